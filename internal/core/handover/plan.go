@@ -207,9 +207,14 @@ func spread[Order ~func(func(int, shape.Component) bool)](components []shape.Com
 	}
 }
 
+// Differs reports whether an edit may change a component's present value. A source then has none.
+func Differs(before, after *shape.Component, edit *shape.Edit) bool {
+	return Edited(before, after, edit) && !edit.Of(after.Name).Hears
+}
+
 func (p *planner) visit(c int) {
 	component, old := &p.After[c], p.Was[c]
-	p.differs[c] = p.isNew[c] || Edited(&p.Before[old], component, p.Edit)
+	p.differs[c] = p.isNew[c] || Differs(&p.Before[old], component, p.Edit)
 	if p.isOrigin(c) {
 		p.origins[c].SetBit(&p.origins[c], c, 1)
 	}

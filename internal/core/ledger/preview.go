@@ -105,8 +105,8 @@ func (l *Ledger) describeSilences(k *carry) map[int][]string {
 	// By kept component: those that keep a present value from it, and those that give one only if their sources agree.
 	g, notes := k.graph, map[int][]string{}
 	silent, torn, keyed := make([][]string, len(k.states)), make([][]string, len(k.states)), make([]bool, len(k.states))
-	// An input's last value is only for slots, so only they miss one that was too large to keep.
-	large := make([][]string, len(k.states))
+	// An input's last value is only for slots, so only they miss one that was too large to keep, or is from another address.
+	unheard := make([][]string, len(k.states))
 	for c, old := range k.states {
 		component := &g.Components[c]
 		if keyed[c] = component.Keyed; old == None {
@@ -116,14 +116,15 @@ func (l *Ledger) describeSilences(k *carry) map[int][]string {
 			if l.Accounts[old].Bytes > 0 && !component.Presents && component.Edge == shape.Inner {
 				silent[c] = []string{component.Name}
 			}
-			if inbox := l.Graph.Nodes[old].Inbox; inbox != None && !component.Presents && component.Edge != shape.Effect && l.Flows[inbox].Head > 0 && len(l.heard[inbox]) == 0 {
-				large[c] = []string{component.Name}
+			if inbox := l.Graph.Nodes[old].Inbox; inbox != None && !component.Presents && component.Edge != shape.Effect && l.Flows[inbox].Head > 0 && len(l.heard[inbox]) == 0 ||
+				component.Edge == shape.Source && !component.Presents && handover.Differs(&l.Graph.Components[old], component, k.edit) {
+				unheard[c] = []string{component.Name}
 			}
 			continue
 		}
 		for _, link := range component.From {
 			from := link.Component
-			large[c] = someOf(slices.Concat(large[c], large[from]))
+			unheard[c] = someOf(slices.Concat(unheard[c], unheard[from]))
 			silent[c], torn[c], keyed[c] = someOf(slices.Concat(silent[c], silent[from])), someOf(slices.Concat(torn[c], torn[from])), keyed[c] || keyed[from]
 		}
 		switch {
@@ -139,7 +140,7 @@ func (l *Ledger) describeSilences(k *carry) map[int][]string {
 			if k.edges[g.Nodes[c].In+input] == None {
 				none, some = append(none, silent[link.Component]...), append(some, torn[link.Component]...)
 				if g.Components[c].Slot(input) != "" {
-					none = append(none, large[link.Component]...)
+					none = append(none, unheard[link.Component]...)
 				}
 			}
 		}

@@ -491,3 +491,12 @@ func TestPresentValuesStayOwedThroughAnEditOnTheirWay(t *testing.T) {
 	o.sleep("")
 	o.shows("out", "5 6")
 }
+
+func TestAPreviewSaysThatASourceWithAnotherAddressGivesNoLastValue(t *testing.T) {
+	const armed, gate = `input "door" { type = int };mqtt_in "armed" {; broker = "mqtt://hub"; type = bool; topics = [%s];};`, `gate "g" {; from = door; by = armed;}`
+	o := newOwner(t, fmt.Sprintf(armed, `"a"`))
+	o.says(fmt.Sprintf(armed, `"b"`)+gate, false, "it gets no present value from armed")
+	if said := o.preview(fmt.Sprintf(armed, `"a", "b"`)+gate, false); strings.Contains(said, "no present value") {
+		t.Error(said)
+	}
+}

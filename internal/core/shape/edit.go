@@ -41,6 +41,8 @@ type StateEdit struct {
 	Recast bool `json:"recast,omitempty"`
 	// Same is set if the component's Config differs only in the names of its sources.
 	Same bool `json:"same,omitempty"`
+	// Hears is set for an edited source that still hears all that it did, so that its last value stands.
+	Hears bool `json:"hears,omitempty"`
 	// Holding is set if the deploy changes it.
 	Holding *Holding `json:"holding,omitempty"`
 	// Note tells the owner why the state goes, or what stays.

@@ -75,7 +75,7 @@ func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back b
 		_, e.recast = slices.BinarySearch(since.Recast, e.before.Name)
 		o.attempt(func() {
 			state := e.state()
-			state.Holding = e.holding()
+			state.Holding, state.Hears = e.holding(), e.hears()
 			readsRenamed := slices.ContainsFunc(after.From, func(l shape.Link) bool { return edit.Was[next.Components[l.Component].Name] != "" })
 			if state.Same = readsRenamed && e.built().Config == e.before.Config; state != (shape.StateEdit{}) {
 				edit.States[after.Name] = state
@@ -205,6 +205,16 @@ func (e editor) onlyNamesZone() bool {
 	e.zone = time.FixedZone(e.formerZone, 0)
 	e.build(probe)
 	return probe.State == e.before.State
+}
+
+// hears reports whether an edited source says that it still hears all that it did.
+func (e editor) hears() bool {
+	type hearer interface{ HearsAllOf(component.Source) bool }
+	if _, tells := e.running.Source.(hearer); !tells || e.before.Kind != e.after.Kind || e.before.Config == e.after.Config {
+		return false
+	}
+	edited, tells := e.built().instance.Source.(hearer)
+	return tells && edited.HearsAllOf(e.running.Source)
 }
 
 // rewired reports whether any slot holds what another connection gave.

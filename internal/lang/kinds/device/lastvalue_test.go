@@ -36,7 +36,9 @@ func gated(t *testing.T, before, after string, heard component.Value) []string {
 		}
 	}
 	r := newRig(t, "%s", after)
-	must(t, primer.Prime(r, slices.IndexFunc(p.Components, func(c shape.Component) bool { return c.Name == "it" }), true))
+	if gate := slices.IndexFunc(p.Components, func(c shape.Component) bool { return c.Name == "it" }); primer.Plan.Due(gate, 0) {
+		must(t, primer.Prime(r, gate, true))
+	}
 	must(t, r.Processor.Process(evaluating{r}, 0, value.String("open")))
 	return r.emitted
 }
@@ -68,4 +70,19 @@ func TestAMessageOfADroppedTopicIsNotTheLastValue(t *testing.T) {
 			t.Fatalf("%s would replace the last value", s.Inbox.AppendJSON(nil, next.value))
 		}
 	}
+}
+
+func TestASourceThatIsEditedWithItsNewGateFillsItIfItHearsTheSame(t *testing.T) {
+	t.Parallel()
+	broker, s := subscribed(t, "payload = int")
+	broker.Publish("home/hall", "21", false)
+	heard, before := s.next().value, fmt.Sprintf(is21, broker.URL, `"home/#"`)
+	equal(t, gated(t, before, fmt.Sprintf(is21, broker.URL, `"home/#", "other"`), heard), `"open"`)
+	equal(t, gated(t, before, fmt.Sprintf(is21, broker.URL, `"other"`), heard))
+	equal(t, gated(t, before, fmt.Sprintf(is21, "mqtt://hub.example", `"home/#"`), heard))
+
+	const sensor = `sensor %q { ; command = ["echo", %q] ; payload = int ; emit = value > %d ; }`
+	heard, before = taken(t, fmt.Sprintf(sensor, "it", "21", 30)), fmt.Sprintf(sensor, "source", "21", 30)
+	equal(t, gated(t, before, fmt.Sprintf(sensor, "source", "21", 20), heard), `"open"`)
+	equal(t, gated(t, before, fmt.Sprintf(sensor, "source", "0", 20), heard))
 }

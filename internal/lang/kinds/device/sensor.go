@@ -73,6 +73,12 @@ type sensor struct {
 	failures atomic.Int32
 }
 
+// HearsAllOf reports whether an edit has left the sensor its instrument.
+func (s *sensor) HearsAllOf(before component.Source) bool {
+	old, is := before.(*sensor)
+	return is && old.address == s.address
+}
+
 func (s *sensor) Run(ctx context.Context, site component.Site, offer func(component.Value, func(bool))) error {
 	if s.every == 0 {
 		ctx, cancel := context.WithCancel(ctx)

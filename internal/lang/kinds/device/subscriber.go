@@ -62,6 +62,12 @@ func buildMQTTIn(b component.Builder) component.Processor {
 	return s
 }
 
+// HearsAllOf reports whether an edit has left the input its broker and its topics.
+func (s *subscriber) HearsAllOf(before component.Source) bool {
+	old, is := before.(*subscriber)
+	return is && old.reader.address == s.reader.address && slices.Equal(union(old.filters, s.filters), s.filters)
+}
+
 func matches(filters []string, topic string) bool {
 	return slices.ContainsFunc(filters, func(filter string) bool { return mqtt.Overlap(filter, topic) })
 }
