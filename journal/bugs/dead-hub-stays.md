@@ -8,6 +8,8 @@
 
 **Fix.** The leader alone checks, by the links that `status` shows. It refuses only a member that runs, and only if most of the others meet with it and not without it, counting sleepers or not.
 
+**What failed.** Judging sleepers by sessions too. In seed 8811, three members that had joined but hardly started made an ordinary member a hub. `TestMembersThatHaveYetToStartMakeNobodyAHub` failed with that.
+
 **What lost.** Letting a running hub go with `--shrink`, in case it is stolen. The Body would stop, and the remedy is the same before as after: another member needs an address. The refusal now says so.
 
 **Cost.** A stolen hub keeps its rights until another member listens, as the manual says and `TestAStolenHubIsRemovedOnceAnotherMemberListens` plays. The simulator's owner had not met the API's check, and now asks again while a hub's heir has yet to run. In a run with no fault and no member that only dials out, that refusal still fails the run.

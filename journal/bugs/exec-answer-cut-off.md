@@ -12,6 +12,8 @@ An answer that grew after the first second and has not ended by then goes to `er
 **What stays open.** A child that is quiet from the first second until the timeout looks like the job in `echo ok; job &`, and one in another session that pauses for a second looks like a daemon.
 To fail there would break those scripts.
 
+**What failed.** The first fix kept the job tied to its host throughout the wait, so a stop killed it, as an independent tester (a model) showed. `TestAJobIsLetGoWhileItsAnswerIsAwaited` failed with that.
+
 **Cost.** A job that keeps the output open delays an answer that is read until the timeout, and fails it if the job goes on printing. The action is under way for that long, so a host that stops meanwhile leaves it in doubt.
 
 **Test.** `TestAnAnswerThatAChildStillPrintsIsNotEmittedInPart` and `TestAnAnswerThatStillGrowsAtTheTimeoutFails`, which failed before.

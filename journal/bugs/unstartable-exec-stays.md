@@ -10,6 +10,7 @@
 A script under `#!/usr/bin/env` does start, so a missing interpreter there is a failed action, as before.
 
 **What lost.** To remember every failed start would keep a lone host waiting after its interpreter was put back.
+The first fix looked at the file after the failure, and so blamed a script's good replacement: an independent tester (a model) stopped a busy `exec` for 66 s that way. `TestAReplacementIsNotBlamedForAFailedStart` covers it.
 
 **Cost.** A host with a binary that it cannot run offers it again each minute.
 

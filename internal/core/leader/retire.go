@@ -23,7 +23,8 @@ func (l *Leader) checkRetire(name string) *ledger.Rejection {
 			running = append(running, member)
 		}
 	}
-	if links := l.peers.Links(view); !slices.Contains(running, hub) || !joins(links, hub, running) && !joins(links, hub, staying) {
+	// Nobody has a session with one that is away, so only addresses say whom it would meet.
+	if !slices.Contains(running, hub) || !joins(l.peers.Links(view), hub, running) && !joins(nil, hub, staying) {
 		return nil
 	}
 	return &ledger.Rejection{Kind: ledger.Invalid, Reason: "without " + name + " the other members could not reach each other; " +

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
 )
 
@@ -43,5 +44,27 @@ func TestOnlyTheLastRunningHubIsKept(t *testing.T) {
 		if retiring != c.retiring {
 			t.Errorf("%s: %q are retiring, want %q", c.what, retiring, c.retiring)
 		}
+	}
+}
+
+func TestMembersThatHaveYetToStartMakeNobodyAHub(t *testing.T) {
+	l := solo(t)
+	view := *l.speculative.View
+	view.Members = slices.Clone(view.Members)
+	leader := msg.IDSet("").With(uint64(view.Members[0].ID))
+	// d has met only the leader so far, and e and f nobody.
+	sessions := map[rune]msg.IDSet{'b': leader.With('c'), 'c': leader.With('b'), 'd': leader}
+	for _, name := range "bcdef" {
+		member := ledger.Member{ID: ledger.MemberID(name), Name: string(name), Key: ident.Key{byte(name)}, Addrs: []string{"host:7447"}}
+		view.Members = append(view.Members, member)
+		if direct, runs := sessions[name]; runs {
+			p := &peers.Peer{Key: member.Key, Greeted: true}
+			p.Greeting.Reach = msg.Reach{Direct: direct, Tunnelled: leader}
+			l.peers.All = append(l.peers.All, p)
+		}
+	}
+	l.speculative.View = &view
+	if rejection := l.checkRetire("a"); rejection != nil {
+		t.Error(rejection.Reason)
 	}
 }

@@ -113,11 +113,12 @@ func (c *command) run(ctx context.Context, site component.Site, order invocation
 	}
 	var stdout, stderr capped
 	cmd.Stdin, cmd.Env = strings.NewReader(order.Stdin), append(cmd.Env, env...)
+	failed := watchStart(cmd.Path)
 	r, err := start(cmd, hidden, &stdout, &stderr)
 	if errors.Is(err, syscall.E2BIG) {
 		return nil, component.Failed(err)
 	} else if err != nil {
-		noteIfRefused(cmd.Path, err)
+		failed(err)
 		return nil, component.NotDone(err)
 	}
 	switch err := r.waitForAnswer(ctx, func() bool { return !unread(site) }); {

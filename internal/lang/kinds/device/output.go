@@ -129,6 +129,7 @@ func (r *running) followChildren(ctx context.Context, wanted func() bool) error 
 		attended := len(membersOf(map[int]bool{r.cmd.Process.Pid: true})) > 0
 		_ = o.reading.SetReadDeadline(time.Now().Add(childGrace))
 		printed := o.copy()
+		r.untether() // What outlasts the grace may be a job that is to stay.
 		switch {
 		case o.whole, !attended && !printed, !wanted():
 			return nil

@@ -38,10 +38,10 @@ func startTethered(cmd *exec.Cmd, hidden []string) (release func(), err error) {
 	}
 	command := fmt.Sprintf("%d:%s", cmd.Process.Pid, mark)
 	theWarden.note(command, true)
-	return func() {
+	return sync.OnceFunc(func() {
 		theWarden.note(command, false)
 		close(released)
-	}, nil
+	}), nil
 }
 
 // wardenScript reads lists of commands, each as SESSION:MARK, and kills those in the last when its input ends.

@@ -61,3 +61,21 @@ func TestAChildWithItsOwnSessionAndEnvironmentEndsWithTheHost(t *testing.T) {
 		t.Fatalf("the child lived on, and printed %q", rest)
 	}
 }
+
+func TestAJobIsLetGoWhileItsAnswerIsAwaited(t *testing.T) {
+	t.Parallel()
+	cmd := exec.Command("sh", "-c", "sleep 10 & echo answer")
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	r, err := start(cmd, nil, io.Discard, io.Discard)
+	if err != nil {
+		t.Fatal(err)
+	}
+	untether, free := r.untether, false
+	r.untether = func() { free = true; untether() }
+	_ = r.waitForAnswer(t.Context(), func() bool {
+		if !free {
+			t.Error("past its grace, the job would still die with its host")
+		}
+		return false
+	})
+}

@@ -24,13 +24,14 @@ type refusedStart struct {
 // refusedStarts has the last for each path.
 var refusedStarts sync.Map
 
-func noteIfRefused(path string, err error) {
-	if !errors.Is(err, syscall.ENOEXEC) && !errors.Is(err, syscall.ENOENT) {
-		return
-	}
-	// What a probe sees for itself needs no note, which would outlast the repair.
-	if file, gone := os.Stat(path); gone == nil && checkStartable(path) == nil {
-		refusedStarts.Store(path, refusedStart{file, time.Now(), err})
+// watchStart returns what takes the error of a start. It looks at the file beforehand, so that a replacement is not blamed.
+func watchStart(path string) (failed func(error)) {
+	file, gone := os.Stat(path)
+	return func(err error) {
+		// What a probe sees for itself needs no note, which would outlast the repair.
+		if (errors.Is(err, syscall.ENOEXEC) || errors.Is(err, syscall.ENOENT)) && gone == nil && checkStartable(path) == nil {
+			refusedStarts.Store(path, refusedStart{file, time.Now(), err})
+		}
 	}
 }
 
