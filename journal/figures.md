@@ -250,3 +250,17 @@ This VM was quiet: its cores waited 3.7 s in the first run of `e2db8f3`, and at 
 | Peak, thousands a second; the largest host's MiB there | 1,650 each; 343, 360, 352 | 1,425, 1,425, 1,500; 287, 282, 283 |
 
 The peak is 14% lower, in a fifth less memory. At `3a549c1` it was not lower, and took as much memory as `e2db8f3`, so that is most likely the price of [the smaller peak of a backlog](bugs/backlog-peak-memory.md).
+
+## The same at `13597d2`
+
+The cores waited 132 s in the first run of `e2db8f3`, and at most 1.9 s in the rest. Both commits were slower than on the last VM.
+
+| Row | `e2db8f3` | Fixed |
+|---|---|---|
+| Two cores: p50/p99, ms | 2.3/4.7, 1.9/3.3, 2.1/5.2 | 2.2/7.4, 2.3/5.2, 2.2/4.7 |
+| CPU of hosts + client, µs | 108.5+20.7, 82.4+12.9, 89.9+14.6 | 105.4+21.9, 101.5+21.0, 94.4+20.9 |
+| Kills, ms: median and worst of 24 | 52, 83 | 54, 88 |
+| Pauses, likewise | 83, 104 | 80, 94 |
+| Peak, thousands a second; the largest host's MiB there | 1,500, 1,650, 1,500; 329, 341, 322 | 1,350, 1,275, 1,275; 300, 318, 309 |
+
+At the medians the peak is 15% lower and CPU 17% higher, much as before.
