@@ -10,6 +10,10 @@
 
 **What lost.** Reopening the store would cut short the actions of all the host's Bodies. Parsing the files could take a write under way for damage.
 
-**Cost.** One more checksum of each write to those files. The reading goes through the kernel's cache, so it misses damage beneath a page that is still there.
+**Cost.** One more checksum of each write to those files.
 
 **Test.** `TestAProofFindsDamageInWhatPebbleReadsOnlyToOpen`, which failed before, `TestAStoreThatWasProvenOpensAgain` and `TestAProofPassesJournalsThatAreBeingWrittenAndReused`.
+
+**Still open.** The reading goes through the kernel's cache, so it misses damage beneath a page that is still there. The last other copy is then deleted, and the damage shows once the page is gone, as after a reboot.
+That loss has not been shown, since such damage takes root. `TestAProofReadsTheDiskAndNotTheKernelsCache` is marked, and shows the cause: a proof of a cached log does not fetch it from the disk.
+It is skipped where the file system counts no reads.

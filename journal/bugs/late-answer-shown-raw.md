@@ -10,6 +10,10 @@
 
 **What lost.** Showing what `emit` would give. That can fail, and the entry must have the whole answer.
 
-**Cost.** None. The entries for a failed action and for an unreadable payload still have the saved record.
+**Cost.** None.
 
 **Test.** `TestALateAnswerIsReportedWithTheValueThatAskedForIt`, which failed before.
+
+**Still open.** The manual says that `errors` has the value that made a component fail. The entry for a failed action has the saved order instead, such as an `exec`'s `args` and `stdin`,
+with the value encoded within `request`. `TestAFailedActionIsReportedWithItsValue` is marked.
+The entry for an unreadable payload has the saved record too. That breaks no promise, since the payload is there as text, under `payload`, so it has no marked test.

@@ -10,6 +10,9 @@
 
 **What lost.** `TCP_USER_TIMEOUT` would also end a slow connection whose receiver is merely full.
 
-**Cost.** A cut of over 10 s ends a publish that might have finished. The long wait remains on macOS, and where the path dies beyond a proxy.
+**Cost.** A cut of over 10 s ends a publish that might have finished.
 
 **Test.** `TestALargePublicationGivesUpOnADeadConnection`, which failed before.
+
+**Still open.** The long wait remains on macOS, and where the path dies beyond a proxy. The proxy acknowledges the bytes, so the client sees what a slow path would show.
+`TestALargePublicationGivesUpOnAPathThatDiesBeyondAProxy` is marked: on a virtual clock, 2 MiB waits for over eight minutes.

@@ -14,3 +14,6 @@ If the heir stays away, the removal ends, and the command says so and exits 1.
 **Cost.** A removal can take 10 s longer. The command asks for the status before and after. The API, and a command whose own access ended, report only the removal.
 
 **Test.** `TestAnHeirThatRestartsDuringItsCopyIsAwaitedUntilItIsLost` and `TestANewLeaderAwaitsAnHeirThatTheLastFoundUnfit`, which failed before, and `TestARemovalFailsOnlyForANewHolderThatIsAway`.
+
+**Still open.** The check for a lost heir is the command's own. Through the API or the Go client, a removal whose heir has been away for 10 s is a plain success, though the Body may survive no loss.
+`status` shows it. `TestTheAPISaysThatARemovalHasLostItsHeir` is marked.

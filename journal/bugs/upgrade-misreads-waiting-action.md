@@ -12,6 +12,8 @@ The answer for "hall" was emitted for "attic", and the server got `/api/lamps/la
 **What lost.** To send them to `errors` after any edit would lose those that an owner rescues by correcting the address. To carry them out rightly needs the old program, and nothing says which that was.
 
 **Cost.** The deploy asks also where the edit is harmless, and for a blob in an effect that is older than the upgrade, since it cannot look inside. An owner who confirms gets the old behaviour.
-It looks at all doubts but only the first 1 MiB that waits, and so misses an old doubt that was retried behind more than that.
 
 **Test.** `TestADeployAsksBeforeItEditsAnEffectWithActionsOfFormat2`, which failed before.
+
+**Still open.** The check looks at all doubts but only the first 1 MiB that waits. It misses an old doubt that was retried behind more than that, so the deploy does not ask.
+`TestADeployAsksAboutAnActionOfFormat2BehindABacklog` passes with 40 KB ahead of it, and is marked with 1.25 MiB.
