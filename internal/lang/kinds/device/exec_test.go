@@ -1,12 +1,15 @@
 package device_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
@@ -47,6 +50,29 @@ func TestAnAnswerThatPausesUntilPastTheTimeoutIsNotEmittedInPart(t *testing.T) {
 	r, _ := shellRig(t, "1s", "printf 123; (sleep 4; echo 45) &")
 	if _ = r.act(""); slices.Contains(r.emitted, "123") {
 		t.Fatal("a part was emitted")
+	}
+}
+
+func TestAStopDuringTheWaitForAQuietJobKeepsTheAnswer(t *testing.T) {
+	if t.Parallel(); known.Rare(t, "the answer is lost, and the action is unsure") {
+		return
+	}
+	r, folder := shellRig(t, "1m", `echo 7; (while kill -0 $$; do sleep 0.1; done; mkdir "$0/exited"; while [ -d "$0" ]; do sleep 0.1; done) &`)
+	v, err := r.From[0].ParseText("")
+	must(t, err)
+	must(t, r.Processor.Process(r, 0, v))
+	ctx, stop := context.WithCancel(t.Context())
+	go func() {
+		defer stop()
+		for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+			if _, err := os.Stat(filepath.Join(folder, "exited")); err == nil {
+				return
+			}
+		}
+	}()
+	answers, err := r.Effect.Act(ctx, r, component.Action{Value: r.handed[0], Lease: func() error { return nil }})
+	if err != nil || len(answers) != 1 {
+		t.Fatalf("the answer is lost, and the action is %s: %v", fate(err), err)
 	}
 }
 
