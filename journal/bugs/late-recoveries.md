@@ -3,6 +3,7 @@
 **Found by** the simulator, in 28 of seeds 1 to 100,000 at `fa5924f`, and by earlier runs of the fleet and the audit. **It is fixed in part:** at `d019ebf` 19 of those seeds are late, by up to 12.1 s.
 
 Each of the 19 was traced, and each cause had an attempt. None of those was kept.
+At `0123e14`, where the seeds mean other runs, 18 were late, by up to 13.0 s (seed 8772). Those were not traced.
 
 | Cause | Seeds | Tried | Result |
 |---|---|---|---|
