@@ -13,6 +13,7 @@ It stopped asking at the first answer that claimed a majority, which may be from
 **Fix.** A wait counts whatever devices are up. The judge asks the members of the majority in turn, for at least 5 s unless a value is saved. Only a Body that says that it waits is excused, as before.
 A report counts the violations of each rule, and lists the first of each kind.
 At `1b7b8a1` the first run has no violation: 588 million inputs were saved, the slowest of 1,413 recoveries took 1.8 s, and 41 waits after a reboot took up to 36 s.
+Nor has seed 2703, with 375 Bodies and 125 hit. Its slowest recovery took 4.4 s, but values took up to 13 s to flow after a return.
 
 **What failed.** At first those answers went to the checker as claims. They overtook others from the same host, and four epochs seemed to go back.
 
