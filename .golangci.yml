@@ -13,7 +13,7 @@ linters:
     depguard:
       rules:
         product:
-          files: ["**/internal/core/**", "**/internal/lang/**", "**/internal/host/**", "**/internal/client/**", "**/internal/cli/**", "!**/testbroker/**", "!$test"]
+          files: ["**/internal/core/**", "**/internal/lang/**", "**/internal/host/**", "**/internal/client/**", "**/internal/cli/**", "!**/testbroker/**", "!**/device/rig/**", "!$test"]
           deny:
             - { pkg: github.com/hearthnet/bodyline/internal/lab, desc: the product does not use its test apparatus }
         core:

@@ -14,7 +14,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/internal/lab/known"
-	kinds "github.com/hearthnet/bodyline/internal/lang/kinds/device"
+	commands "github.com/hearthnet/bodyline/internal/lang/kinds/device/process"
 )
 
 // listener is a server of the test's own, which reports the Key header of each request.
@@ -220,7 +220,7 @@ func TestALaterBodysSensorFollowsARotatedLogButReadsNoSecret(t *testing.T) {
 	log := filepath.Join(filepath.Dir(shared.dir), "app.log")
 	must(t, os.WriteFile(log, []byte("old\n"), 0o600))
 	script := `grep -rh --include=key own "$1"; exec tail -F "$2"`
-	if !kinds.Confines() {
+	if !commands.Confines() {
 		script = `exec tail -F "$2"`
 	}
 	guest.deploy(fmt.Sprintf("sensor \"log\" { command = [\"sh\", \"-c\", %q, \"script\", %q, %q] }\noutput \"out\" { from = log }\n", script, shared.dir, log))
@@ -252,7 +252,7 @@ func TestTheFirstBodysScriptsWorkOnASharedHost(t *testing.T) {
 
 func TestAnAllowedCommandCannotReadAnotherBodysSecret(t *testing.T) {
 	t.Parallel()
-	if !kinds.Confines() && known.Bug(t, "the guest has copied the secret") {
+	if !commands.Confines() && known.Bug(t, "the guest has copied the secret") {
 		return
 	}
 	shared := newDevice(t, "shared").found("storage")
@@ -289,7 +289,7 @@ func TestTheFirstBodysCommandCannotReadAGuestsSecret(t *testing.T) {
 }
 
 func TestTheOperatorSaysWhoseCommandsAreConfined(t *testing.T) {
-	if t.Parallel(); !kinds.Confines() {
+	if t.Parallel(); !commands.Confines() {
 		t.Skip("there is no Landlock")
 	}
 	shared := newDevice(t, "shared").found("storage")
@@ -306,7 +306,7 @@ func TestTheOperatorSaysWhoseCommandsAreConfined(t *testing.T) {
 
 func TestAConfinedTailOfTwoLogsRepeatsNothingWhenOneIsRotated(t *testing.T) {
 	t.Parallel()
-	if kinds.Confines() && known.Bug(t, `the sensor gave "other" again`) {
+	if commands.Confines() && known.Bug(t, `the sensor gave "other" again`) {
 		return
 	}
 	shared := newDevice(t, "shared").found("storage")
@@ -325,7 +325,7 @@ func TestAConfinedTailOfTwoLogsRepeatsNothingWhenOneIsRotated(t *testing.T) {
 }
 
 func TestAChangeOfConfinementReachesARunningSensor(t *testing.T) {
-	if t.Parallel(); !kinds.Confines() {
+	if t.Parallel(); !commands.Confines() {
 		t.Skip("there is no Landlock")
 	}
 	shared := newDevice(t, "shared").found("storage")

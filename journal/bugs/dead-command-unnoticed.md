@@ -6,7 +6,7 @@
 
 **Cause.** The sensor waited for the end of the output, which the child held open.
 
-**Fix.** It waits for the process, gives children a second to print, and kills the group (`device/output.go`).
+**Fix.** It waits for the process, gives children a second to print, and kills the group (`device/process/output.go`).
 
 **Cost.** A script that leaves its work to a background child must now `wait`.
 

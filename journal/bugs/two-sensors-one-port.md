@@ -6,7 +6,7 @@
 
 **Cause.** Each sensor opened the port, and each read took bytes from the other.
 
-**Fix.** A process has one reader for each device (`device/tap.go`), which gives every line to every sensor, of any Body. One that falls 8 MiB behind loses
+**Fix.** A process has one reader for each device (`device/sensor/tap.go`), which gives every line to every sensor, of any Body. One that falls 8 MiB behind loses
 whole lines, and says so. A port is always read, since an overflow in the kernel tears lines.
 
 **What failed.** Refusing the second sensor would forbid the plain way to take two fields. A file lock would let a paused host keep its successor out.

@@ -9,6 +9,11 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/file"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/http"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/process"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/sensor"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/wasm"
 )
 
@@ -41,10 +46,23 @@ var pure = []component.Kind{
 	{Name: "wasm", Build: wasm.Build, Unbounded: true},
 }
 
+// devices are the kinds that touch the world.
+var devices = []component.Kind{
+	{Name: "sensor", Build: sensor.Build},
+	{Name: "mqtt_in", Build: mqtt.BuildIn},
+	{Name: "mqtt_out", Build: mqtt.BuildOut},
+	{Name: "http", Build: http.Build},
+	{Name: "request", Build: http.BuildRequest},
+	{Name: "notify", Build: http.BuildNotify},
+	{Name: "file", Build: file.Build},
+	{Name: "exec", Build: process.BuildExec},
+	{Name: "log", Build: device.BuildLog},
+}
+
 // Builtin returns a new registry of the kinds that every host has.
 func Builtin() *component.Registry {
 	var registry component.Registry
-	for _, kind := range slices.Concat(pure, device.Kinds()) {
+	for _, kind := range slices.Concat(pure, devices) {
 		kind.Standard, kind.Replays = true, true
 		if err := registry.Add(kind); err != nil {
 			panic(err)

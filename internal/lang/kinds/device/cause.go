@@ -37,29 +37,29 @@ const carriedBytes = 1 << 20
 
 var errNoCause = errors.New("the value that asked for it was not kept")
 
-// frameOf fingerprints the constants that an effect joins to its orders.
-func frameOf(constants ...any) uint32 { return crc32.ChecksumIEEE(fmt.Appendf(nil, "%q", constants)) }
+// FrameOf fingerprints the constants that an effect joins to its orders.
+func FrameOf(constants ...any) uint32 { return crc32.ChecksumIEEE(fmt.Appendf(nil, "%q", constants)) }
 
 // exprTracer is a Builder that describes each expression that it goes on to compile.
 type exprTracer interface {
 	TraceExprs(func(string) (trace, gist io.Writer))
 }
 
-// recipe fingerprints the expressions that make an effect's orders. Its gist is for stamps.
-type recipe struct {
+// Recipe fingerprints the expressions that make an effect's orders. Its gist is for stamps.
+type Recipe struct {
 	hash.Hash
-	gist hash.Hash
+	Gist hash.Hash
 }
 
-// recipeOf fills a recipe as b goes on to compile those.
-func recipeOf(b component.Builder) recipe {
-	r := recipe{sha256.New(), sha256.New()}
+// RecipeOf fills a recipe as b goes on to compile those.
+func RecipeOf(b component.Builder) Recipe {
+	r := Recipe{sha256.New(), sha256.New()}
 	b.(exprTracer).TraceExprs(func(attribute string) (trace, gist io.Writer) {
 		if attribute == "emit" {
 			return io.Discard, io.Discard
 		}
-		_, _ = fmt.Fprintf(io.MultiWriter(r, r.gist), "%q\n", attribute) // a hash never fails
-		return r, r.gist
+		_, _ = fmt.Fprintf(io.MultiWriter(r, r.Gist), "%q\n", attribute) // a hash never fails
+		return r, r.Gist
 	})
 	return r
 }
@@ -70,7 +70,7 @@ func (c cause) request() *[]byte {
 }
 
 func readCause(request *[]byte) (c cause, found bool) {
-	data, found := bytes.CutPrefix(orZero(request), causeMark)
+	data, found := bytes.CutPrefix(OrZero(request), causeMark)
 	r := wire.NewReader(data)
 	c = cause{now: time.Unix(0, r.Int()), frame: uint32(r.Uint()), typ: string(r.Bytes()), data: r.Rest()}
 	return c, found && r.Err() == nil
@@ -112,12 +112,12 @@ var ageMark = []byte("\xff\xfeage\x03")
 // withAge makes an answer's Request from that of its order.
 func withAge(request *[]byte, action component.Action) *[]byte {
 	data := wire.AppendUints(wire.AppendInt(bytes.Clone(ageMark), action.Handed.UnixNano()), action.Epoch)
-	return new(append(data, orZero(request)...))
+	return new(append(data, OrZero(request)...))
 }
 
 // keepAge makes what an answer leads to as old as its action, for their expiry. It returns the order's Request.
 func keepAge(ctx component.Context, request *[]byte) *[]byte {
-	data, found := bytes.CutPrefix(orZero(request), ageMark)
+	data, found := bytes.CutPrefix(OrZero(request), ageMark)
 	r := wire.NewReader(data)
 	since := component.Stamp{Nanos: r.Int(), Epoch: int64(r.Uint())}
 	if !found || r.Err() != nil {

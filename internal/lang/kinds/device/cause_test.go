@@ -10,20 +10,12 @@ import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
 func echoPath(t *testing.T) string {
-	return serve(t, func(w http.ResponseWriter, r *http.Request) { _, _ = io.WriteString(w, r.URL.Path) }).URL
-}
-
-// waits hands a value to a block, and returns the rig of the block that a deploy has put in its place.
-func waits(t *testing.T, text, before, after string) *rig {
-	r := newRig(t, "%s", before)
-	v, err := r.From[0].ParseText(text)
-	must(t, err)
-	must(t, r.Processor.Process(r, 0, v))
-	return r.edited("%s", after)
+	return rig.Serve(t, func(w http.ResponseWriter, r *http.Request) { _, _ = io.WriteString(w, r.URL.Path) }).URL
 }
 
 func TestAWaitingValueKeepsItsMeaningThroughAnEdit(t *testing.T) {
@@ -40,58 +32,58 @@ func TestAWaitingValueKeepsItsMeaningThroughAnEdit(t *testing.T) {
 		"an unlike type": {block(two, "", "url_path = [value]"), block("int", "", "emit = upper(value)"), `"/HALL"`},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := waits(t, "hall", c.before, c.after)
-			must(t, r.carryOut())
-			equal(t, r.emitted, c.want)
+			r := rig.Waits(t, "hall", c.before, c.after)
+			must(t, r.CarryOut())
+			rig.Equal(t, r.Emitted, c.want)
 		})
 	}
-	err := waits(t, "hall", block(two, "", named), block("int", "/v2", "")).carryOut()
-	mentions(t, err, `"hall", is no int`)
-	equal(t, []string{fate(err)}, "failed")
+	err := rig.Waits(t, "hall", block(two, "", named), block("int", "/v2", "")).CarryOut()
+	rig.Mentions(t, err, `"hall", is no int`)
+	rig.Equal(t, []string{rig.Fate(err)}, "failed")
 }
 
 func TestAWaitingCommandGetsTheNewProgramsArguments(t *testing.T) {
-	r := waits(t, "on", `exec "it" { ; from = in ; command = ["echo"] ; args = ["lamp", value] ; }`,
+	r := rig.Waits(t, "on", `exec "it" { ; from = in ; command = ["echo"] ; args = ["lamp", value] ; }`,
 		`exec "it" { ; from = in ; command = ["echo", "lamp"] ; args = [value] ; }`)
-	must(t, r.carryOut())
-	equal(t, r.emitted, `"lamp on"`)
+	must(t, r.CarryOut())
+	rig.Equal(t, r.Emitted, `"lamp on"`)
 }
 
 func TestAnOrderOfFormat2IsCarriedOutAsItWasMade(t *testing.T) {
-	r := newRig(t, `request "it" { ; from = in ; url = %q ; emit = "${request} ${value}" ; }`, echoPath(t))
+	r := rig.New(t, `request "it" { ; from = in ; url = %q ; emit = "${request} ${value}" ; }`, echoPath(t))
 	order, err := r.Outbox.ParseJSON([]byte(`{"path":["old"],"query":{},"title":"","body":"","request":"AWE="}`))
 	must(t, err)
-	r.handed = []component.Value{order}
-	must(t, r.carryOut())
-	equal(t, r.emitted, `"a /old"`)
+	r.Handed = []component.Value{order}
+	must(t, r.CarryOut())
+	rig.Equal(t, r.Emitted, `"a /old"`)
 }
 
 func TestAWaitingLineIsWrittenByOneProgram(t *testing.T) {
-	r := waits(t, "on", `file "it" { ; from = in ; path = "old" ; line = "old ${value}" ; }`, `file "it" { ; from = in ; path = "new" ; line = "new ${value}" ; }`)
-	must(t, r.carryOut())
-	equal(t, r.lines("new"), "new on")
-	equal(t, []string{r.shape.Outbox}, shape.LineOrder)
+	r := rig.Waits(t, "on", `file "it" { ; from = in ; path = "old" ; line = "old ${value}" ; }`, `file "it" { ; from = in ; path = "new" ; line = "new ${value}" ; }`)
+	must(t, r.CarryOut())
+	rig.Equal(t, r.Lines("new"), "new on")
+	rig.Equal(t, []string{r.Shape.Outbox}, shape.LineOrder)
 }
 
 func TestAProgramThatWasDeployedWithBareLinesWritesThem(t *testing.T) {
 	const block = `file "it" { ; from = in ; path = "out" ; line = value ; }`
-	r := newRig(t, block)
-	p, err := compile(block)
+	r := rig.New(t, block)
+	p, err := rig.Compile(block)
 	must(t, err)
 	p.Components[1].Outbox = "string"
 	r.Instance = program.Load(p, kinds.Builtin())[1]
 	must(t, r.Err)
-	must(t, r.act("on"))
-	equal(t, r.lines("out"), "on")
+	must(t, r.Act("on"))
+	rig.Equal(t, r.Lines("out"), "on")
 }
 
 func TestALineWithoutItsCauseLeavesAFileOfJSONWhole(t *testing.T) {
-	r := newRig(t, `file "it" { ; from = in ; path = "out" ; }`)
+	r := rig.New(t, `file "it" { ; from = in ; path = "out" ; }`)
 	order, err := r.Outbox.ParseJSON([]byte(`{"line":"on"}`))
 	must(t, err)
-	r.handed = []component.Value{order}
-	must(t, r.carryOut())
-	equal(t, r.lines("out"), `{"seq":1,"epoch":3,"token":"t0k","value":"on"}`)
+	r.Handed = []component.Value{order}
+	must(t, r.CarryOut())
+	rig.Equal(t, r.Lines("out"), `{"seq":1,"epoch":3,"token":"t0k","value":"on"}`)
 }
 
 func TestAValueTooLargeToCarryOutlastsAnEditOfItsDestination(t *testing.T) {
@@ -100,9 +92,9 @@ func TestAValueTooLargeToCarryOutlastsAnEditOfItsDestination(t *testing.T) {
 		return fmt.Sprintf(`file "it" { ; from = in ; path = %q ; %s ; }`, path, more)
 	}
 	for line, want := range map[string]string{"": `{"seq":1,"epoch":3,"token":"t0k","value":"` + large + `"}`, "line = value": large} {
-		r := waits(t, large, file("old", line), file("new", line))
-		must(t, r.carryOut())
-		if got := r.lines("new"); len(got) != 1 || got[0] != want {
+		r := rig.Waits(t, large, file("old", line), file("new", line))
+		must(t, r.CarryOut())
+		if got := r.Lines("new"); len(got) != 1 || got[0] != want {
 			t.Errorf("with %q, the file has %.60q", line, got)
 		}
 	}
@@ -111,11 +103,11 @@ func TestAValueTooLargeToCarryOutlastsAnEditOfItsDestination(t *testing.T) {
 	request := func(path, more string) string {
 		return fmt.Sprintf(`request "it" { ; from = in ; url = "%s%s" ; %s ; }`, url, path, more)
 	}
-	r := waits(t, large, request("/v1", `url_path = ["lamp"]`), request("/v2", `url_path = ["lamp"] ; emit = upper(value)`))
-	must(t, r.carryOut())
-	equal(t, r.emitted, `"/V2/LAMP"`)
+	r := rig.Waits(t, large, request("/v1", `url_path = ["lamp"]`), request("/v2", `url_path = ["lamp"] ; emit = upper(value)`))
+	must(t, r.CarryOut())
+	rig.Equal(t, r.Emitted, `"/V2/LAMP"`)
 
 	// Half of this one would come from each program.
-	mentions(t, waits(t, large, request("/v1", `url_path = ["lamp"]`), request("/v1/lamp", "")).carryOut(), "was not kept")
-	mentions(t, waits(t, large, request("", ""), request("", `method = "POST"`)).carryOut(), "was not kept")
+	rig.Mentions(t, rig.Waits(t, large, request("/v1", `url_path = ["lamp"]`), request("/v1/lamp", "")).CarryOut(), "was not kept")
+	rig.Mentions(t, rig.Waits(t, large, request("", ""), request("", `method = "POST"`)).CarryOut(), "was not kept")
 }

@@ -1,11 +1,12 @@
-// Package device holds the built-in kinds that touch the world: sensors, files, commands, HTTP
-// and MQTT.
+// Package device holds what the built-in kinds that touch the world have in common: messages,
+// effects, secrets and connections. Those kinds are in the packages below it, except for log.
 //
 // Each has two halves. Its Processor evaluates the program's expressions and reads payloads,
 // inside the Body's promises. Its Source or Effect only moves bytes, and alone sees secrets.
 package device
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"time"
@@ -16,35 +17,20 @@ import (
 
 // The capabilities that kinds imply.
 const (
-	needSensor = "sensor"
-	needFiles  = "files"
-	needExec   = "exec"
+	NeedSensor = "sensor"
+	NeedFiles  = "files"
+	NeedExec   = "exec"
 )
 
 const (
-	// maxPayload bounds one message, line, response or command's output.
-	maxPayload     = 1 << 20
-	defaultTimeout = 10 * time.Second
+	// MaxPayload bounds one message, line, response or command's output.
+	MaxPayload     = 1 << 20
+	DefaultTimeout = 10 * time.Second
 	dialTimeout    = 3 * time.Second
 )
 
-// Kinds returns the kinds in this package.
-func Kinds() []component.Kind {
-	return []component.Kind{
-		{Name: "sensor", Build: buildSensor},
-		{Name: "mqtt_in", Build: buildMQTTIn},
-		{Name: "mqtt_out", Build: buildMQTTOut},
-		{Name: "http", Build: buildHTTP},
-		{Name: "request", Build: buildRequest},
-		{Name: "notify", Build: buildNotify},
-		{Name: "file", Build: buildFile},
-		{Name: "exec", Build: buildExec},
-		{Name: "log", Build: buildLog},
-	}
-}
-
-// codec returns the codec of one of this package's own types.
-func codec[T any]() component.Codec[T] {
+// Codec returns the codec of one of this package's own types.
+func Codec[T any]() component.Codec[T] {
 	c, err := component.CodecOf[T]()
 	if err != nil {
 		panic(err)
@@ -52,8 +38,8 @@ func codec[T any]() component.Codec[T] {
 	return c
 }
 
-// choice reads an attribute that is one of a few words.
-func choice(b component.Builder, attribute, fallback string, words ...string) string {
+// Choice reads an attribute that is one of a few words.
+func Choice(b component.Builder, attribute, fallback string, words ...string) string {
 	word := component.Optional(b, attribute, fallback)
 	if !slices.Contains(words, word) {
 		b.Fail(attribute, `%s is one of "%s", not %q`, attribute, strings.Join(words, `", "`), word)
@@ -61,8 +47,8 @@ func choice(b component.Builder, attribute, fallback string, words ...string) st
 	return word
 }
 
-// oneOf returns which of some attributes is set, and requires that exactly one is.
-func oneOf(b component.Builder, attributes ...string) string {
+// OneOf returns which of some attributes is set, and requires that exactly one is.
+func OneOf(b component.Builder, attributes ...string) string {
 	set := slices.DeleteFunc(slices.Clone(attributes), func(name string) bool { return !b.Has(name) })
 	if len(set) == 0 {
 		b.Fail("", "set one of %s", strings.Join(attributes, ", "))
@@ -73,8 +59,8 @@ func oneOf(b component.Builder, attributes ...string) string {
 	return set[0]
 }
 
-// span reads an optional duration that is above zero.
-func span(b component.Builder, attribute string, fallback time.Duration) time.Duration {
+// Span reads an optional duration that is above zero.
+func Span(b component.Builder, attribute string, fallback time.Duration) time.Duration {
 	d := component.Optional(b, attribute, fallback)
 	if d <= 0 && b.Has(attribute) {
 		b.Fail(attribute, "%s must be above zero", attribute)
@@ -82,19 +68,19 @@ func span(b component.Builder, attribute string, fallback time.Duration) time.Du
 	return d
 }
 
-// renderer makes text from a value.
-type renderer func(now time.Time, v component.Value) (string, error)
+// Renderer makes text from a value.
+type Renderer func(now time.Time, v component.Value) (string, error)
 
-// text compiles an attribute over a value of type from. It renders text bare and the rest as
+// Text compiles an attribute over a value of type from. It renders text bare and the rest as
 // JSON. Without the attribute, it renders the value itself.
-func text(b component.Builder, attribute string, from *component.Type) renderer {
+func Text(b component.Builder, attribute string, from *component.Type) Renderer {
 	if !b.Has(attribute) {
 		return func(_ time.Time, v component.Value) (string, error) { return from.Format(v), nil }
 	}
-	return render(b.Expr(attribute, nil, component.Var{Name: "value", Type: from}))
+	return Render(b.Expr(attribute, nil, component.Var{Name: "value", Type: from}))
 }
 
-func render(e *component.Expr) renderer {
+func Render(e *component.Expr) Renderer {
 	return func(now time.Time, v component.Value) (string, error) {
 		result, err := e.Eval(now, v)
 		if err != nil {
@@ -104,23 +90,23 @@ func render(e *component.Expr) renderer {
 	}
 }
 
-func blank(time.Time, component.Value) (string, error) { return "", nil }
+func Blank(time.Time, component.Value) (string, error) { return "", nil }
 
-// textOrBlank is text for an attribute whose absence means no text.
-func textOrBlank(b component.Builder, attribute string, from *component.Type) renderer {
+// TextOrBlank is text for an attribute whose absence means no text.
+func TextOrBlank(b component.Builder, attribute string, from *component.Type) Renderer {
 	if !b.Has(attribute) {
-		return blank
+		return Blank
 	}
-	return text(b, attribute, from)
+	return Text(b, attribute, from)
 }
 
-// asJSON renders the value itself as JSON, even if it is text.
-func asJSON(from *component.Type) renderer {
+// AsJSON renders the value itself as JSON, even if it is text.
+func AsJSON(from *component.Type) Renderer {
 	return func(_ time.Time, v component.Value) (string, error) { return string(from.AppendJSON(nil, v)), nil }
 }
 
-// words compiles an optional attribute that is a list of strings.
-func words(b component.Builder, attribute string, from *component.Type) func(time.Time, component.Value) ([]string, error) {
+// Words compiles an optional attribute that is a list of strings.
+func Words(b component.Builder, attribute string, from *component.Type) func(time.Time, component.Value) ([]string, error) {
 	if !b.Has(attribute) {
 		return func(time.Time, component.Value) ([]string, error) { return nil, nil }
 	}
@@ -134,4 +120,34 @@ func words(b component.Builder, attribute string, from *component.Type) func(tim
 		}
 		return list, nil
 	}
+}
+
+// Repeat calls f now and then at intervals, until it fails or ctx ends.
+func Repeat(ctx context.Context, every time.Duration, f func() error) error {
+	ticker := time.NewTicker(every)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		if err := f(); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+		case <-ticker.C:
+		}
+	}
+	return ctx.Err()
+}
+
+func FileName(b component.Builder, attribute string) string {
+	name := component.Required[string](b, attribute)
+	if name == "" || strings.ContainsRune(name, 0) {
+		b.Fail(attribute, "%q is not a file name", name)
+	}
+	return name
+}
+
+func Union(lists ...[]string) []string {
+	all := slices.Concat(lists...)
+	slices.Sort(all)
+	return slices.Compact(all)
 }

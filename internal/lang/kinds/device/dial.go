@@ -17,19 +17,19 @@ import (
 
 var defaultPorts = map[string]string{"http": "80", "https": "443", "mqtt": "1883", "mqtts": "8883"}
 
-func addressOf(u *url.URL) string {
+func AddressOf(u *url.URL) string {
 	return net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), defaultPorts[u.Scheme]))
 }
 
-// reach connects to the server of a URL, and shakes hands if its scheme has TLS.
-func reach(ctx context.Context, site component.Site, u *url.URL) (net.Conn, error) {
+// Reach connects to the server of a URL, and shakes hands if its scheme has TLS.
+func Reach(ctx context.Context, site component.Site, u *url.URL) (net.Conn, error) {
 	if u.Scheme != "https" && u.Scheme != "mqtts" {
-		return site.Dial(ctx, addressOf(u))
+		return site.Dial(ctx, AddressOf(u))
 	}
-	return dialTLS(ctx, site, addressOf(u), defaultTimeout)
+	return DialTLS(ctx, site, AddressOf(u), DefaultTimeout)
 }
 
-func dialTLS(ctx context.Context, site component.Site, address string, timeout time.Duration) (net.Conn, error) {
+func DialTLS(ctx context.Context, site component.Site, address string, timeout time.Duration) (net.Conn, error) {
 	conn, err := site.Dial(ctx, address)
 	if err != nil {
 		return nil, err
@@ -78,13 +78,13 @@ func (t *tickets) awaitVerdict(conn net.Conn, wait time.Duration) error {
 	return conn.SetReadDeadline(time.Time{})
 }
 
-// refusedLate reports whether err is a refusal that came after that wait. Its server has read no request.
-func refusedLate(err error) bool {
+// RefusedLate reports whether err is a refusal that came after that wait. Its server has read no request.
+func RefusedLate(err error) bool {
 	const badCertificate, certificateRequired tls.AlertError = 42, 116
 	remote, ok := errors.AsType[*net.OpError](err)
 	// crypto/tls has no value for a peer's alert, but words it like its own.
 	return ok && (remote.Err.Error() == badCertificate.Error() || remote.Err.Error() == certificateRequired.Error())
 }
 
-// place tells apart the sites that one effect serves, which must share no connection.
-func place(site component.Site) [2]string { return [2]string{site.Body(), site.Host()} }
+// Place tells apart the sites that one effect serves, which must share no connection.
+func Place(site component.Site) [2]string { return [2]string{site.Body(), site.Host()} }

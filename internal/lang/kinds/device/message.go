@@ -14,9 +14,9 @@ import (
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
-// message is what a device sent, saved as it came. It is read afterwards, by the Processor, so
+// Message is what a device sent, saved as it came. It is read afterwards, by the Processor, so
 // that what cannot be read reaches the error stream and holds nothing up.
-type message struct {
+type Message struct {
 	Payload string
 	// Binary stands in for a Payload that is not UTF-8, and Oversize for one past the limit.
 	Binary   *[]byte
@@ -31,48 +31,48 @@ type message struct {
 	Request *[]byte
 }
 
-var messages = codec[message]()
+var Messages = Codec[Message]()
 
-func newMessage(data []byte) message {
+func NewMessage(data []byte) Message {
 	switch {
-	case len(data) > maxPayload:
-		return message{Oversize: new(true)}
+	case len(data) > MaxPayload:
+		return Message{Oversize: new(true)}
 	case utf8.Valid(data):
-		return message{Payload: string(data)}
+		return Message{Payload: string(data)}
 	default:
-		return message{Binary: new([]byte(string(data)))}
+		return Message{Binary: new([]byte(string(data)))}
 	}
 }
 
-func (m message) data() []byte {
+func (m Message) Data() []byte {
 	if m.Binary != nil {
 		return *m.Binary
 	}
 	return []byte(m.Payload)
 }
 
-func (m message) value() component.Value {
+func (m Message) Value() component.Value {
 	if m.Topic != nil {
 		m.Topic = new(strings.ToValidUTF8(*m.Topic, "\ufffd"))
 	}
-	v, _ := messages.Encode(m) // only text that is not UTF-8 could fail
+	v, _ := Messages.Encode(m) // only text that is not UTF-8 could fail
 	return v
 }
 
-// orZero reads an optional field.
-func orZero[T any](field *T) (v T) {
+// OrZero reads an optional field.
+func OrZero[T any](field *T) (v T) {
 	if field != nil {
 		v = *field
 	}
 	return v
 }
 
-// reader reads messages as a block's attributes say, and emits them on its main port.
-type reader struct {
+// Reader reads messages as a block's attributes say, and emits them on its main port.
+type Reader struct {
 	// stamp gets its address from the kind.
-	stamp
-	typ         *component.Type
-	path        []string
+	Stamp
+	Typ         *component.Type
+	Path        []string
 	zone        *time.Location
 	skipMissing bool
 	// emit is nil if the payload is emitted as it is.
@@ -80,19 +80,19 @@ type reader struct {
 	port int
 }
 
-// newReader reads a block's attributes. Its emit expression may use value, and then vars.
-func newReader(b component.Builder, vars ...component.Var) *reader {
-	r := &reader{
-		typ: value.StringType, zone: b.Zone(),
-		path:        component.Optional[[]string](b, "path", nil),
+// NewReader reads a block's attributes. Its emit expression may use value, and then vars.
+func NewReader(b component.Builder, vars ...component.Var) *Reader {
+	r := &Reader{
+		Typ: value.StringType, zone: b.Zone(),
+		Path:        component.Optional[[]string](b, "path", nil),
 		skipMissing: component.Optional(b, "skip_missing", false),
 	}
 	if declared := b.Declared(); b.Has("payload") {
-		r.typ = b.Type("payload")
+		r.Typ = b.Type("payload")
 	} else if declared != nil && !b.Has("emit") {
-		r.typ = declared
+		r.Typ = declared
 	}
-	emits, emit := r.typ, sha256.New()
+	emits, emit := r.Typ, sha256.New()
 	b.(exprTracer).TraceExprs(func(attribute string) (trace, gist io.Writer) {
 		if attribute != "emit" {
 			return io.Discard, io.Discard
@@ -100,18 +100,18 @@ func newReader(b component.Builder, vars ...component.Var) *reader {
 		return io.Discard, emit
 	})
 	if b.Has("emit") {
-		r.emit = b.Expr("emit", b.Declared(), append([]component.Var{{Name: "value", Type: r.typ}}, vars...)...)
+		r.emit = b.Expr("emit", b.Declared(), append([]component.Var{{Name: "value", Type: r.Typ}}, vars...)...)
 		emits = r.emit.Type()
 	}
-	r.port, r.reading = b.Port("", emits), frameOf(r.typ.String(), r.path, r.zone.String(), emit.Sum(nil))
+	r.port, r.Reading = b.Port("", emits), FrameOf(r.Typ.String(), r.Path, r.zone.String(), emit.Sum(nil))
 	return r
 }
 
-func (r *reader) read(ctx component.Context, m message, vars ...component.Value) error {
-	if orZero(m.Oversize) {
-		return fmt.Errorf("the payload is larger than the limit of %d bytes", maxPayload)
+func (r *Reader) Read(ctx component.Context, m Message, vars ...component.Value) error {
+	if OrZero(m.Oversize) {
+		return fmt.Errorf("the payload is larger than the limit of %d bytes", MaxPayload)
 	}
-	v, err := payload.Read(r.typ, m.data(), r.zone, r.path...)
+	v, err := payload.Read(r.Typ, m.Data(), r.zone, r.Path...)
 	switch {
 	case r.skipMissing && errors.Is(err, payload.ErrMissing):
 		return nil
@@ -125,3 +125,5 @@ func (r *reader) read(ctx component.Context, m message, vars ...component.Value)
 	ctx.Emit(r.port, v)
 	return nil
 }
+
+func Notice(what string) Message { return Message{Request: new([]byte(what))} }

@@ -13,10 +13,10 @@ const (
 	cutAfter = 2
 )
 
-// recall keeps the kernel from delivering an action long after its host has been replaced, as it would once a cut
+// Recall keeps the kernel from delivering an action long after its host has been replaced, as it would once a cut
 // path has healed. Until answered is called, closing the connection discards what is unsent, and it is closed if
 // the path is cut and the lease is over, or if it stays cut for longestCut.
-func recall(conn net.Conn, lease func() error, longestCut time.Duration) (answered func()) {
+func Recall(conn net.Conn, lease func() error, longestCut time.Duration) (answered func()) {
 	if secure, ok := conn.(*tls.Conn); ok {
 		conn = secure.NetConn()
 	}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
 )
 
 // cut has a socket drop each packet that is longer than a TCP header, or else lets all through again.
@@ -45,13 +46,13 @@ func TestAnActionThatACutHeldUpDoesNotArriveAfterItHeals(t *testing.T) {
 			listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 			must(t, err)
 			defer listener.Close()
-			r := newRig(t, block, listener.Addr())
-			r.name = name
+			r := rig.New(t, block, listener.Addr())
+			r.ComponentName = name
 			must(t, r.Processor.Process(r, 0, component.String(strings.Repeat("on", 50))))
 			var checks atomic.Int32
 			ready, ended := make(chan struct{}), make(chan error, 1)
 			go func() {
-				_, err := r.Effect.Act(t.Context(), r, component.Action{Value: r.handed[0], Lease: func() error {
+				_, err := r.Effect.Act(t.Context(), r, component.Action{Value: r.Handed[0], Lease: func() error {
 					if <-ready; checks.Add(1) > 1 && name != "a timeout" {
 						return errors.New("lapsed")
 					}
@@ -72,15 +73,15 @@ func TestAnActionThatACutHeldUpDoesNotArriveAfterItHeals(t *testing.T) {
 			close(ready)
 			select {
 			case err := <-ended:
-				equal(t, []string{fate(err)}, "unsure")
+				rig.Equal(t, []string{rig.Fate(err)}, "unsure")
 			case <-time.After(8 * time.Second):
 			}
 			must(t, server.SetReadDeadline(time.Now().Add(2*time.Second)))
 			_, _ = server.Read(make([]byte, 1)) // a reset is short enough to pass
 			cut(t, server, false)
-			must(t, server.SetReadDeadline(time.Now().Add(patience)))
+			must(t, server.SetReadDeadline(time.Now().Add(rig.Patience)))
 			late, _ := io.ReadAll(server)
-			equal(t, []string{fmt.Sprint(strings.Contains(string(late), "onon"))}, "false")
+			rig.Equal(t, []string{fmt.Sprint(strings.Contains(string(late), "onon"))}, "false")
 		})
 	}
 }
@@ -93,8 +94,8 @@ func TestALargePublicationGivesUpOnADeadConnection(t *testing.T) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	must(t, err)
 	defer listener.Close()
-	r, ended := newRig(t, `mqtt_out "it" { ; from = in ; broker = "mqtt://%s" ; topic = "a" ; }`, listener.Addr()), make(chan error, 1)
-	go func() { ended <- r.act(strings.Repeat("x", 2<<20)) }()
+	r, ended := rig.New(t, `mqtt_out "it" { ; from = in ; broker = "mqtt://%s" ; topic = "a" ; }`, listener.Addr()), make(chan error, 1)
+	go func() { ended <- r.Act(strings.Repeat("x", 2<<20)) }()
 	server, err := listener.AcceptTCP()
 	must(t, err)
 	defer server.Close()
@@ -105,7 +106,7 @@ func TestALargePublicationGivesUpOnADeadConnection(t *testing.T) {
 	must(t, err)
 	select {
 	case err := <-ended:
-		equal(t, []string{fate(err)}, "unsure")
+		rig.Equal(t, []string{rig.Fate(err)}, "unsure")
 	case <-time.After(40 * time.Second):
 		t.Fatal("it still waits, though no byte has been acknowledged")
 	}

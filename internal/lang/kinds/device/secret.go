@@ -19,18 +19,18 @@ import (
 // would match by chance and change a reading.
 const shortestHidden = 6
 
-// secrets fetches the secrets for one action, and keeps them out of whatever it returns.
-type secrets struct {
-	site  component.Site
+// Secrets fetches the secrets for one action, and keeps them out of whatever it returns.
+type Secrets struct {
+	Site  component.Site
 	known []string
 	// Of the parts of a secret URL, likely look like keys, and suspect like ordinary words. Only errors go without the latter.
 	likely, suspect []string
-	// public has the names that the program reads in an answer, which are therefore no keys.
-	public string
+	// Public has the names that the program reads in an answer, which are therefore no keys.
+	Public string
 }
 
-func (s *secrets) get(name string) (string, error) {
-	secret, err := s.site.Secret(name)
+func (s *Secrets) Get(name string) (string, error) {
+	secret, err := s.Site.Secret(name)
 	if err != nil {
 		return "", fmt.Errorf("secret %q: %w", name, err)
 	}
@@ -51,7 +51,7 @@ func (s *secrets) get(name string) (string, error) {
 	return secret, nil
 }
 
-func (s *secrets) add(secret string) { s.known = withSecret(s.known, secret) }
+func (s *Secrets) add(secret string) { s.known = withSecret(s.known, secret) }
 
 func withSecret(list []string, secret string) []string {
 	if secret != "" {
@@ -77,8 +77,8 @@ var (
 	longRun = regexp.MustCompile(`[A-Za-z0-9]{20}`)
 )
 
-// addURL takes the parts of a secret URL that a server may quote back. Most, such as the name of a place, are no secret.
-func (s *secrets) addURL(u *url.URL) {
+// AddURL takes the parts of a secret URL that a server may quote back. Most, such as the name of a place, are no secret.
+func (s *Secrets) AddURL(u *url.URL) {
 	if password, _ := u.User.Password(); u.User != nil {
 		s.add(cmp.Or(password, u.User.Username())) // some servers take a key in place of a name
 		s.add(u.User.Username() + ":" + password)
@@ -195,31 +195,31 @@ func spellingAtOneLevel(text, char string) int {
 	return 0
 }
 
-func (s *secrets) hideAll(text string) string {
+func (s *Secrets) hideAll(text string) string {
 	return hide(text, slices.Concat(s.known, s.likely, s.suspect), 1)
 }
 
-// clean returns an error with the same text but for the secrets, and with nothing inside it.
-func (s *secrets) clean(err error) error {
+// Clean returns an error with the same text but for the secrets, and with nothing inside it.
+func (s *Secrets) Clean(err error) error {
 	if err == nil {
 		return nil
 	}
 	return errors.New(s.hideAll(err.Error()))
 }
 
-// excerpt quotes the start of what a server or command said about a failure.
-func (s *secrets) excerpt(said []byte) string {
+// Excerpt quotes the start of what a server or command said about a failure.
+func (s *Secrets) Excerpt(said []byte) string {
 	if text := strings.TrimSpace(s.hideAll(string(said))); text != "" {
 		return fmt.Sprintf(": %.200q", text)
 	}
 	return ""
 }
 
-// message makes a message of an answer.
-func (s *secrets) message(data []byte) message {
-	if len(s.known) > 0 && len(data) <= maxPayload {
-		keys := slices.DeleteFunc(slices.Clone(s.likely), func(part string) bool { return strings.Contains(s.public, part) })
+// Message makes a message of an answer.
+func (s *Secrets) Message(data []byte) Message {
+	if len(s.known) > 0 && len(data) <= MaxPayload {
+		keys := slices.DeleteFunc(slices.Clone(s.likely), func(part string) bool { return strings.Contains(s.Public, part) })
 		data = []byte(hide(string(data), append(keys, s.known...), shortestHidden))
 	}
-	return newMessage(data)
+	return NewMessage(data)
 }

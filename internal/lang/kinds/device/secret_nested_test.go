@@ -19,8 +19,8 @@ func TestASecretIsHiddenInNestedJSONButItsWordsAreNot(t *testing.T) {
 		{"Bearer kitchen", "kitchen", "[secret]"},
 		{"SSWS 00aB3xYz", "00aB3xYz", "[secret]"},
 	} {
-		s := secrets{site: echoingSite{}}
-		if _, err := s.get(c.secret); err != nil {
+		s := Secrets{Site: echoingSite{}}
+		if _, err := s.Get(c.secret); err != nil {
 			t.Fatal(err)
 		}
 		if got := hide(c.answer, s.known, shortestHidden); got != c.want {

@@ -5,11 +5,13 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
 )
 
 // echoBody answers with the request's body, and refuses it under /refuse.
 func echoBody(t *testing.T) string {
-	return serve(t, func(w http.ResponseWriter, r *http.Request) {
+	return rig.Serve(t, func(w http.ResponseWriter, r *http.Request) {
 		text, _ := io.ReadAll(r.Body)
 		if strings.HasPrefix(r.URL.Path, "/refuse") {
 			w.WriteHeader(http.StatusUnauthorized)
@@ -19,43 +21,43 @@ func echoBody(t *testing.T) string {
 }
 
 func TestASecretIsHiddenHoweverItIsSpelt(t *testing.T) {
-	r := newRig(t, `request "it" { ; from = in ; url = %q ; body = value ; secret_headers = { Key = "key" } ; path = ["a"] ; }`, echoBody(t))
-	r.secrets["key"] = `ab/c+d"é🔑`
+	r := rig.New(t, `request "it" { ; from = in ; url = %q ; body = value ; secret_headers = { Key = "key" } ; path = ["a"] ; }`, echoBody(t))
+	r.Secrets["key"] = `ab/c+d"é🔑`
 	for _, spelling := range []string{`ab/c+d\"é🔑`, `ab\/c\u002Bd\u0022\u00e9\ud83d\udd11`, `ab%2Fc%2bd%22%C3%A9%F0%9F%94%91`, `YWIvYytkIsOp8J+UkQ==`} {
-		r.emitted = nil
-		must(t, r.act(`{"a":"<`+spelling+`>"}`))
-		equal(t, r.emitted, `"<[secret]>"`)
+		r.Emitted = nil
+		must(t, r.Act(`{"a":"<`+spelling+`>"}`))
+		rig.Equal(t, r.Emitted, `"<[secret]>"`)
 	}
 }
 
 func TestOnlyTheKeysInASecretURLAreHiddenInAnswers(t *testing.T) {
-	r := newRig(t, `request "it" { ; from = in ; url_secret = "url" ; body = value ; }`)
+	r := rig.New(t, `request "it" { ; from = in ; url_secret = "url" ; body = value ; }`)
 	url := echoBody(t)
 	const rest = "/berlin-tempelhof/Xk29fPq81LmZ?current=temperature_2m,wind_speed_10m&key=hunter2&sig=a%2Fb%2Bcde"
-	r.secrets["url"] = url + rest
-	must(t, r.act("berlin-tempelhof temperature_2m Xk29fPq81LmZ hunter2 a/b+cde"))
-	equal(t, r.emitted, `"berlin-tempelhof temperature_2m [secret] [secret] [secret]"`)
-	r.secrets["url"] = url + "/refuse" + rest
-	mentions(t, r.act("berlin-tempelhof hunter2"), `"[secret] [secret]"`)
+	r.Secrets["url"] = url + rest
+	must(t, r.Act("berlin-tempelhof temperature_2m Xk29fPq81LmZ hunter2 a/b+cde"))
+	rig.Equal(t, r.Emitted, `"berlin-tempelhof temperature_2m [secret] [secret] [secret]"`)
+	r.Secrets["url"] = url + "/refuse" + rest
+	rig.Mentions(t, r.Act("berlin-tempelhof hunter2"), `"[secret] [secret]"`)
 }
 
 func TestEachLineOfASecretIsHidden(t *testing.T) {
-	r := newRig(t, `sensor "it" { ; command = ["sh", "-c", "printenv KEY; exit 1"] ; secret_env = { KEY = "key" } ; }`)
-	r.secrets["key"] = "hunter2first\nhunter2second"
-	_ = r.start().finish()
-	equal(t, r.emitted, `"[secret]"`, `"[secret]"`)
+	r := rig.New(t, `sensor "it" { ; command = ["sh", "-c", "printenv KEY; exit 1"] ; secret_env = { KEY = "key" } ; }`)
+	r.Secrets["key"] = "hunter2first\nhunter2second"
+	_ = r.Start().Finish()
+	rig.Equal(t, r.Emitted, `"[secret]"`, `"[secret]"`)
 }
 
 func TestAKeyInPlaceOfAUserIsSentAndHidden(t *testing.T) {
-	url, requests := record(t, "Authorization")
-	r := newRig(t, `http "it" { ; from = in ; url_secret = "url" ; body = "" ; }`)
-	r.secrets["url"] = strings.Replace(url, "//", "//hunter2@", 1)
-	must(t, r.act(""))
-	equal(t, receive(t, requests), "POST /", "Basic aHVudGVyMjo=", "")
-	r = newRig(t, `request "it" { ; from = in ; url_secret = "url" ; body = value ; }`)
-	r.secrets["url"] = strings.Replace(echoBody(t), "//", "//hunter2@", 1)
-	must(t, r.act("hunter2"))
-	equal(t, r.emitted, `"[secret]"`)
+	url, requests := rig.Record(t, "Authorization")
+	r := rig.New(t, `http "it" { ; from = in ; url_secret = "url" ; body = "" ; }`)
+	r.Secrets["url"] = strings.Replace(url, "//", "//hunter2@", 1)
+	must(t, r.Act(""))
+	rig.Equal(t, rig.Receive(t, requests), "POST /", "Basic aHVudGVyMjo=", "")
+	r = rig.New(t, `request "it" { ; from = in ; url_secret = "url" ; body = value ; }`)
+	r.Secrets["url"] = strings.Replace(echoBody(t), "//", "//hunter2@", 1)
+	must(t, r.Act("hunter2"))
+	rig.Equal(t, r.Emitted, `"[secret]"`)
 }
 
 func TestWordsOfASecretURLStayInAnswers(t *testing.T) {
@@ -63,20 +65,20 @@ func TestWordsOfASecretURLStayInAnswers(t *testing.T) {
 		"keyword=kitchen": "kitchen", "signal=temperature": "temperature", "compass=northwest": "northwest", "author=austen": "austen",
 		"room=upstairsLivingRoomWindow": "upstairsLivingRoomWindow", "fields=precipitationProbability": "precipitationProbability",
 	} {
-		r := newRig(t, `request "it" { ; from = in ; url_secret = "url" ; body = value ; }`)
-		r.secrets["url"] = echoBody(t) + "/?" + query + "&apikey=hunter2&X-Auth=hunter3&dbpass=hunter4"
-		must(t, r.act(word+" hunter2 hunter3 hunter4"))
-		equal(t, r.emitted, `"`+word+` [secret] [secret] [secret]"`)
+		r := rig.New(t, `request "it" { ; from = in ; url_secret = "url" ; body = value ; }`)
+		r.Secrets["url"] = echoBody(t) + "/?" + query + "&apikey=hunter2&X-Auth=hunter3&dbpass=hunter4"
+		must(t, r.Act(word+" hunter2 hunter3 hunter4"))
+		rig.Equal(t, r.Emitted, `"`+word+` [secret] [secret] [secret]"`)
 	}
 }
 
 func TestASecretURLNeverHidesANameThatTheProgramReads(t *testing.T) {
-	r := newRig(t, `request "it" { ; from = in ; url_secret = "url" ; body = value ; path = ["pm2p5Avg24h1"] ; type = optional(int) ; }`)
-	r.secrets["url"] = echoBody(t) + "/?sort_key=pm2p5Avg24h1"
-	must(t, r.act(`{"pm2p5Avg24h1" : 7}`))
-	equal(t, r.emitted, `7`)
-	r = newRig(t, `request "it" { ; from = in ; url_secret = "url" ; body = value ; }`)
-	r.secrets["url"] = echoBody(t) + "/?apikey=hunter2"
-	must(t, r.act(`{"hunter2":1}`))
-	equal(t, r.emitted, `"{\"[secret]\":1}"`)
+	r := rig.New(t, `request "it" { ; from = in ; url_secret = "url" ; body = value ; path = ["pm2p5Avg24h1"] ; type = optional(int) ; }`)
+	r.Secrets["url"] = echoBody(t) + "/?sort_key=pm2p5Avg24h1"
+	must(t, r.Act(`{"pm2p5Avg24h1" : 7}`))
+	rig.Equal(t, r.Emitted, `7`)
+	r = rig.New(t, `request "it" { ; from = in ; url_secret = "url" ; body = value ; }`)
+	r.Secrets["url"] = echoBody(t) + "/?apikey=hunter2"
+	must(t, r.Act(`{"hunter2":1}`))
+	rig.Equal(t, r.Emitted, `"{\"[secret]\":1}"`)
 }

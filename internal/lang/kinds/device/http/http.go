@@ -1,0 +1,317 @@
+// Package http holds the kinds that call a web server: http, request and notify.
+package http
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"mime"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+// endpoint is a server that takes one request for each value. Values fill in the path's end,
+// the query and the body, each escaped, and so cannot send a request anywhere else.
+type endpoint struct {
+	recipe device.Recipe
+	// Either url is set, or urlSecret names a secret that holds it.
+	url, urlSecret         string
+	method, contentType    string
+	headers, secretHeaders map[string]string
+	timeout                time.Duration
+	// answered is set if the component emits what the server says, and binary if it does so as bytes.
+	answered, binary bool
+	// reads has the names that it looks for in an answer.
+	reads           string
+	keepsConnection bool
+	// callers holds an *http.Transport for each place.
+	callers sync.Map
+}
+
+func (e *endpoint) caller(site component.Site) *http.Transport {
+	kept, ok := e.callers.Load(device.Place(site))
+	if !ok {
+		kept, _ = e.callers.LoadOrStore(device.Place(site), &http.Transport{
+			DisableKeepAlives: !e.keepsConnection, MaxIdleConnsPerHost: component.MaxParallel, IdleConnTimeout: time.Minute,
+			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return site.Dial(ctx, address) },
+			DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+				return device.DialTLS(ctx, site, address, e.timeout)
+			},
+		})
+	}
+	return kept.(*http.Transport)
+}
+
+// call is one request.
+type call struct {
+	Path    []string
+	Query   map[string]string
+	Title   string
+	Body    string
+	Request *[]byte
+}
+
+func (c *call) Cause() **[]byte { return &c.Request }
+
+const (
+	plainText = "text/plain; charset=utf-8"
+	jsonText  = "application/json"
+)
+
+func Build(b component.Builder) component.Processor {
+	from, e := b.From(), newEndpoint(b, http.MethodPost)
+	return e.declare(b, from, e.body(b, from), device.Blank, nil)
+}
+
+func BuildRequest(b component.Builder) component.Processor {
+	from, e := b.From(), newEndpoint(b, http.MethodGet)
+	body, answers := e.body(b, from), device.NewAnswers(b, from)
+	e.answered, e.binary = true, answers.Reader.Typ.Required().Kind() == value.KindBytes
+	e.reads = fmt.Sprint(answers.Reader.Path, answers.Reader.Typ)
+	return e.declare(b, from, body, device.Blank, answers)
+}
+
+func BuildNotify(b component.Builder) component.Processor {
+	from, e := b.From(), newEndpoint(b, http.MethodPost)
+	e.contentType = plainText
+	return e.declare(b, from, device.Text(b, "message", from), device.TextOrBlank(b, "title", from), nil)
+}
+
+func newEndpoint(b component.Builder, method string) *endpoint {
+	e := &endpoint{
+		recipe:        device.RecipeOf(b),
+		method:        device.Choice(b, "method", method, "GET", "POST", "PUT", "PATCH", "DELETE"),
+		headers:       headers(b, "headers"),
+		secretHeaders: headers(b, "secret_headers"),
+		timeout:       device.Span(b, "timeout", device.DefaultTimeout),
+	}
+	if device.OneOf(b, "url", "url_secret") == "url_secret" {
+		e.urlSecret = component.Required[string](b, "url_secret")
+	} else {
+		e.url = component.Required[string](b, "url")
+		if u, err := parseURL(e.url); err != nil {
+			b.Fail("url", "%v", err)
+		} else if u.User != nil {
+			b.Fail("url", "a password here would be stored with the program; use secret_headers or url_secret")
+		}
+	}
+	// On a kept connection, a server that has hung up cannot be told from one that took the
+	// request first, and net/http would quietly send it again.
+	e.keepsConnection = component.Optional(b, "repeatable", false)
+	return e
+}
+
+func headers(b component.Builder, attribute string) map[string]string {
+	all := component.Optional[map[string]string](b, attribute, nil)
+	for _, name := range slices.Sorted(maps.Keys(all)) {
+		if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(all[name]) {
+			b.Fail(attribute, "%q has a character that a header cannot have", name)
+		}
+	}
+	return all
+}
+
+func parseURL(text string) (*url.URL, error) {
+	u, err := url.Parse(text)
+	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Hostname() == "" {
+		return nil, errors.New("a URL looks like http://HOST/PATH or https://HOST/PATH")
+	}
+	u.RawQuery = strings.ReplaceAll(u.RawQuery, " ", "%20") // it is sent as written
+	return u, nil
+}
+
+// body compiles the request's body, which is the value as JSON unless the block says otherwise.
+func (e *endpoint) body(b component.Builder, from *component.Type) device.Renderer {
+	if !b.Has("body") {
+		if e.method == http.MethodGet || e.method == http.MethodDelete {
+			return device.Blank
+		}
+		e.contentType = jsonText
+		return device.AsJSON(from)
+	}
+	body := b.Expr("body", nil, component.Var{Name: "value", Type: from})
+	switch body.Type().Required().Kind() {
+	case value.KindRecord, value.KindMap, value.KindList:
+		e.contentType = jsonText
+	default:
+		e.contentType = plainText
+	}
+	return device.Render(body)
+}
+
+func (e *endpoint) declare(b component.Builder, from *component.Type, body, title device.Renderer, answers *device.Answers) component.Processor {
+	path := device.Words(b, "url_path", from)
+	var names []string
+	var query []device.Renderer
+	if b.Has("query") {
+		for _, name := range b.Entries("query") {
+			names, query = append(names, name), append(query, device.Text(b, "query."+name, from))
+		}
+	}
+	_, _ = fmt.Fprint(e.recipe, e.contentType) // without a body, the method decides what is sent
+	frame := device.FrameOf(e.url, e.urlSecret, e.method, e.contentType)
+	if answers != nil {
+		answers.Reader.Address = device.FrameOf(e.url, e.urlSecret, e.method, e.headers, e.secretHeaders, e.contentType, e.recipe.Gist.Sum(nil))
+	}
+	return (&device.Effect[call]{Actor: e, Limit: e.timeout, AtOnce: device.Parallel(b), Answers: answers, From: from, Frame: frame, Recipe: e.recipe.Sum(nil), Prepare: func(now time.Time, v component.Value) (c call, err error) {
+		if c.Path, err = path(now, v); err != nil {
+			return c, err
+		}
+		if i := slices.IndexFunc(c.Path, func(part string) bool { return part == "" || part == "." || part == ".." }); i >= 0 {
+			return c, fmt.Errorf("%q cannot be a part of url_path", c.Path[i])
+		}
+		c.Query = make(map[string]string, len(names))
+		for i, name := range names {
+			if c.Query[name], err = query[i](now, v); err != nil {
+				return c, err
+			}
+		}
+		if c.Title, err = title(now, v); err != nil {
+			return c, err
+		}
+		c.Body, err = body(now, v)
+		return c, err
+	}}).Declare(b)
+}
+
+func (e *endpoint) target(s *device.Secrets) (*url.URL, error) {
+	if e.urlSecret == "" {
+		return parseURL(e.url)
+	}
+	text, err := s.Get(e.urlSecret)
+	if err != nil {
+		return nil, err
+	}
+	u, err := parseURL(text)
+	if err != nil {
+		return nil, fmt.Errorf("secret %q: %w", e.urlSecret, err)
+	}
+	s.AddURL(u)
+	return u, nil
+}
+
+func (e *endpoint) request(ctx context.Context, s *device.Secrets, c call) (*http.Request, error) {
+	u, err := e.target(s)
+	if err != nil {
+		return nil, err
+	}
+	for _, part := range c.Path {
+		u = u.JoinPath(url.PathEscape(part))
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.Query)) {
+		u.RawQuery = strings.TrimPrefix(u.RawQuery+"&"+url.QueryEscape(name)+"="+url.QueryEscape(c.Query[name]), "&")
+	}
+	request, err := http.NewRequestWithContext(ctx, e.method, u.String(), strings.NewReader(c.Body))
+	if err != nil {
+		return nil, errors.New("the URL is malformed")
+	}
+	if password, _ := u.User.Password(); u.User != nil {
+		request.SetBasicAuth(u.User.Username(), password)
+	}
+	if e.contentType != "" {
+		request.Header.Set("Content-Type", e.contentType)
+	}
+	if c.Title != "" {
+		request.Header.Set("Title", mime.BEncoding.Encode("utf-8", c.Title))
+	}
+	for name, text := range e.headers {
+		request.Header.Set(name, text)
+	}
+	for _, name := range slices.Sorted(maps.Keys(e.secretHeaders)) {
+		secret, err := s.Get(e.secretHeaders[name])
+		if err != nil {
+			return nil, err
+		}
+		if !httpguts.ValidHeaderFieldValue(secret) {
+			return nil, fmt.Errorf("secret %q has a character that a header cannot have", e.secretHeaders[name])
+		}
+		request.Header.Set(name, secret)
+	}
+	request.Host = cmp.Or(request.Header.Get("Host"), request.Host) // net/http sends only this
+	return request, nil
+}
+
+// Probe checks that this host has the secrets and can reach and trust the server. It sends no request.
+func (e *endpoint) Probe(site component.Site) error {
+	s := &device.Secrets{Site: site}
+	request, err := e.request(context.Background(), s, call{})
+	if err != nil {
+		return s.Clean(err)
+	}
+	conn, err := device.Reach(context.Background(), site, request.URL)
+	if err != nil {
+		return s.Clean(err)
+	}
+	_ = conn.Close()
+	return nil
+}
+
+func (e *endpoint) Perform(ctx context.Context, site component.Site, action component.Action, c call) (*device.Message, error) {
+	ctx, cancel := context.WithTimeout(ctx, e.timeout)
+	defer cancel()
+	// Connecting can outlast the lease. GotConn runs on this goroutine, before anything is sent.
+	var connected bool
+	var lapsed error
+	var answered atomic.Pointer[func()]
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		if lapsed = action.Lease(); lapsed != nil {
+			_ = got.Conn.Close()
+		} else {
+			connected = true
+			answered.Store(new(device.Recall(got.Conn, action.Lease, e.timeout)))
+		}
+	}, GotFirstResponseByte: func() {
+		if stop := answered.Load(); stop != nil {
+			(*stop)()
+		}
+	}})
+	s := &device.Secrets{Site: site, Public: e.reads}
+	request, err := e.request(ctx, s, c)
+	if err != nil {
+		return nil, component.NotDone(s.Clean(err))
+	}
+	request.Header.Set("Idempotency-Key", action.Token)
+	request.Header.Set("Bodyline-Token", action.Token)
+	request.Header.Set("Bodyline-Body", site.Body())
+	request.Header.Set("Bodyline-Epoch", strconv.FormatUint(action.Epoch, 10))
+	request.Header.Set("Bodyline-Seq", strconv.FormatUint(action.Seq, 10))
+
+	// The bare transport follows no redirect, which would take the secrets elsewhere.
+	response, err := e.caller(site).RoundTrip(request)
+	switch {
+	case err != nil && (!connected || device.RefusedLate(err)):
+		return nil, cmp.Or(lapsed, component.NotDone(s.Clean(err)))
+	case err != nil:
+		return nil, s.Clean(fmt.Errorf("no answer to the request: %w", err))
+	}
+	defer response.Body.Close()
+	data, err := e.conclude(response, s, cancel)
+	if wait := retryAfter(response); wait > 0 {
+		return nil, component.RetryAfter{Err: err, Wait: wait}
+	} else if err != nil {
+		return nil, err
+	}
+	return new(s.Message(data)), nil
+}
+
+func (e *endpoint) Release(site component.Site) {
+	if kept, ok := e.callers.LoadAndDelete(device.Place(site)); ok {
+		kept.(*http.Transport).CloseIdleConnections()
+	}
+}

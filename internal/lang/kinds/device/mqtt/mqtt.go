@@ -1,0 +1,88 @@
+// Package mqtt holds the kinds mqtt_in and mqtt_out, which connect a Body to an MQTT broker.
+package mqtt
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net"
+	"net/url"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt/mqttclient"
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+// clientIDBytes is as long a client identifier as every broker must accept.
+const clientIDBytes = 23
+
+// broker is an MQTT server.
+type broker struct {
+	url                      *url.URL
+	username, passwordSecret string
+	qos                      byte
+}
+
+// login is the broker attribute as an object, which one constant can give to many components.
+type login struct {
+	URL            string  `json:"url"`
+	Username       *string `json:"username"`
+	PasswordSecret *string `json:"password_secret"`
+}
+
+func newBroker(b component.Builder) broker {
+	var given login
+	if b.Expr("broker", nil).Type().Kind() == value.KindRecord {
+		given = component.Required[login](b, "broker")
+	} else {
+		given.URL = component.Required[string](b, "broker")
+	}
+	u, err := url.Parse(given.URL)
+	if err != nil || u.Scheme != "mqtt" && u.Scheme != "mqtts" || u.Hostname() == "" || len(u.Path) > 1 {
+		b.Fail("broker", "a broker looks like mqtt://HOST:1883, or mqtts://HOST:8883 for TLS")
+	}
+	if u.User != nil {
+		b.Fail("broker", "a password here would be stored with the program; use username and password_secret")
+	}
+	qos := component.Optional(b, "qos", 1)
+	if qos != 0 && qos != 1 {
+		b.Fail("qos", "qos is 0 or 1")
+	}
+	m := broker{
+		url: &url.URL{Scheme: u.Scheme, Host: device.AddressOf(u)}, qos: byte(qos),
+		username:       component.Optional(b, "username", device.OrZero(given.Username)),
+		passwordSecret: component.Optional(b, "password_secret", device.OrZero(given.PasswordSecret)),
+	}
+	if m.passwordSecret != "" && m.username == "" {
+		b.Fail("password_secret", "a password needs a username")
+	}
+	return m
+}
+
+// guest returns the options of a client that leaves nothing on the broker and evicts nobody.
+func guest() mqttclient.Options {
+	return mqttclient.Options{ID: ("bodyline" + rand.Text())[:clientIDBytes]}
+}
+
+func (m broker) connect(ctx context.Context, site component.Site, options mqttclient.Options) (client *mqttclient.Client, err error) {
+	s := &device.Secrets{Site: site}
+	if options.Username = m.username; m.passwordSecret != "" {
+		if options.Password, err = s.Get(m.passwordSecret); err != nil {
+			return nil, err
+		}
+	}
+	options.Dial = func(ctx context.Context) (net.Conn, error) { return device.Reach(ctx, site, m.url) }
+	if client, err = mqttclient.Connect(ctx, options); err != nil {
+		return nil, s.Clean(fmt.Errorf("%s: %w", m.url, err))
+	}
+	return client, nil
+}
+
+func (m broker) Probe(site component.Site) error {
+	client, err := m.connect(context.Background(), site, guest())
+	if err == nil {
+		client.Close()
+	}
+	return err
+}

@@ -1,0 +1,158 @@
+package mqttclient
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/eclipse/paho.golang/packets"
+	old "github.com/eclipse/paho.mqtt.golang/packets"
+)
+
+const (
+	maxFrame = 1<<28 - 1
+	// maxHeaders is room in a packet for the longest topic, and for the properties of any but a PUBLISH.
+	maxHeaders = 256 << 10
+)
+
+var errNotMQTT = errors.New("what the broker sent is not MQTT")
+
+// readFrame reads one packet, and discards what it has past limit.
+func (d dialect) readFrame(r *bufio.Reader, limit int) (*bytes.Buffer, error) {
+	first, err := r.ReadByte()
+	if err != nil {
+		return nil, err
+	}
+	size, err := binary.ReadUvarint(r)
+	if err != nil {
+		return nil, err
+	}
+	if size > maxFrame {
+		return nil, errNotMQTT
+	}
+	var head []byte
+	left := int(size)
+	if d.hasProperties && first>>4 == packets.PUBLISH && left > limit {
+		if head, left, err = skipProperties(r, first, left); err != nil {
+			return nil, err
+		}
+	}
+	kept := min(left, limit-len(head))
+	frame := slices.Concat(binary.AppendUvarint([]byte{first}, uint64(len(head)+kept)), head, make([]byte, kept))
+	if _, err := io.ReadFull(r, frame[len(frame)-kept:]); err != nil {
+		return nil, err
+	}
+	_, err = r.Discard(left - kept)
+	return bytes.NewBuffer(frame), err
+}
+
+// skipProperties reads a PUBLISH up to its payload, whose size it returns. The head has no properties,
+// which nothing uses, and which could take the payload's room.
+func skipProperties(r *bufio.Reader, first byte, size int) (head []byte, payload int, err error) {
+	length, err := r.Peek(2)
+	if err != nil {
+		return nil, 0, err
+	}
+	count := 2 + int(binary.BigEndian.Uint16(length))
+	if qos := first >> 1 & 3; qos > 0 {
+		count += 2
+	}
+	head = make([]byte, count+1)
+	if _, err = io.ReadFull(r, head[:count]); err != nil {
+		return nil, 0, err
+	}
+	properties, err := binary.ReadUvarint(r)
+	if err != nil {
+		return nil, 0, err
+	}
+	if payload = size - count - len(binary.AppendUvarint(nil, properties)) - int(min(properties, maxFrame)); payload < 0 {
+		return nil, 0, errNotMQTT
+	}
+	_, err = r.Discard(int(properties))
+	return head, payload, err
+}
+
+// dialect is a version of MQTT. The client thinks in the packets of version 5.
+type dialect struct {
+	hasProperties bool
+
+	write  func(packets.Packet, io.Writer) error
+	decode func(io.Reader) (*packets.ControlPacket, error)
+}
+
+func (d dialect) encode(p packets.Packet) ([]byte, error) {
+	var frame bytes.Buffer
+	err := d.write(p, &frame)
+	return frame.Bytes(), err
+}
+
+var (
+	version5 = dialect{hasProperties: true, decode: packets.ReadPacket, write: func(p packets.Packet, w io.Writer) error {
+		_, err := p.WriteTo(w)
+		return err
+	}}
+	version311 = dialect{decode: decodeOld, write: func(p packets.Packet, w io.Writer) error { return toOld(p).Write(w) }}
+)
+
+func toOld(packet packets.Packet) old.ControlPacket {
+	switch p := packet.(type) {
+	case *packets.Connect:
+		return &old.ConnectPacket{
+			FixedHeader: old.FixedHeader{MessageType: old.Connect}, ProtocolName: p.ProtocolName, ProtocolVersion: 4,
+			ClientIdentifier: p.ClientID, CleanSession: p.CleanStart, Keepalive: p.KeepAlive,
+			Username: p.Username, UsernameFlag: p.UsernameFlag, Password: p.Password, PasswordFlag: p.PasswordFlag,
+		}
+	case *packets.Publish:
+		header := old.FixedHeader{MessageType: old.Publish, Qos: p.QoS, Retain: p.Retain}
+		return &old.PublishPacket{FixedHeader: header, MessageID: p.PacketID, TopicName: p.Topic, Payload: p.Payload}
+	case *packets.Puback:
+		return &old.PubackPacket{FixedHeader: old.FixedHeader{MessageType: old.Puback}, MessageID: p.PacketID}
+	case *packets.Subscribe:
+		request := &old.SubscribePacket{FixedHeader: old.FixedHeader{MessageType: old.Subscribe, Qos: 1}, MessageID: p.PacketID}
+		for _, s := range p.Subscriptions {
+			request.Topics, request.Qoss = append(request.Topics, s.Topic), append(request.Qoss, s.QoS)
+		}
+		return request
+	case *packets.Unsubscribe:
+		return &old.UnsubscribePacket{FixedHeader: old.FixedHeader{MessageType: old.Unsubscribe, Qos: 1}, MessageID: p.PacketID, Topics: p.Topics}
+	case *packets.Pingreq:
+		return old.NewControlPacket(old.Pingreq)
+	default:
+		return old.NewControlPacket(old.Disconnect)
+	}
+}
+
+// oldRefusals turns the return codes of a CONNACK into reason codes.
+var oldRefusals = map[byte]byte{
+	old.ErrRefusedBadProtocolVersion:    packets.ConnackUnsupportedProtocolVersion,
+	old.ErrRefusedIDRejected:            packets.ConnackInvalidClientID,
+	old.ErrRefusedServerUnavailable:     packets.ConnackServerUnavailable,
+	old.ErrRefusedBadUsernameOrPassword: packets.ConnackBadUsernameOrPassword,
+	old.ErrRefusedNotAuthorised:         packets.ConnackNotAuthorized,
+}
+
+func decodeOld(frame io.Reader) (*packets.ControlPacket, error) {
+	packet, err := old.ReadPacket(frame)
+	if err != nil {
+		return nil, err
+	}
+	var content packets.Packet
+	switch p := packet.(type) {
+	case *old.ConnackPacket:
+		content = &packets.Connack{ReasonCode: max(p.ReturnCode, oldRefusals[p.ReturnCode]), SessionPresent: p.SessionPresent, Properties: &packets.Properties{}}
+	case *old.PublishPacket:
+		content = &packets.Publish{PacketID: p.MessageID, QoS: p.Qos, Retain: p.Retain, Duplicate: p.Dup, Topic: p.TopicName, Payload: p.Payload}
+	case *old.PubackPacket:
+		content = &packets.Puback{PacketID: p.MessageID}
+	case *old.SubackPacket:
+		content = &packets.Suback{PacketID: p.MessageID, Reasons: p.ReturnCodes}
+	case *old.UnsubackPacket:
+		content = &packets.Unsuback{PacketID: p.MessageID}
+	default:
+		content = &packets.Pingresp{} // a sign of life
+	}
+	return &packets.ControlPacket{Content: content}, nil
+}

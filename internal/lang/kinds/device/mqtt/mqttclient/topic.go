@@ -1,0 +1,61 @@
+package mqttclient
+
+import (
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+const (
+	maxTopicBytes = 1<<16 - 1
+	// maxLevels is Mosquitto's limit.
+	maxLevels = 200
+)
+
+// wellFormed refuses what makes a broker hang up (MQTT 3.1.1, section 1.5.3).
+func wellFormed(topic string) bool {
+	return topic != "" && len(topic) <= maxTopicBytes && strings.Count(topic, "/") < maxLevels && utf8.ValidString(topic) &&
+		!strings.ContainsFunc(topic, func(r rune) bool { return unicode.In(r, unicode.Cc, unicode.Noncharacter_Code_Point) })
+}
+
+// ValidTopic reports whether one can publish to topic.
+func ValidTopic(topic string) bool { return wellFormed(topic) && !strings.ContainsAny(topic, "+#") }
+
+// ValidFilter reports whether one can subscribe to filter.
+func ValidFilter(filter string) bool {
+	levels := strings.Split(filter, "/")
+	for i, level := range levels {
+		if strings.ContainsAny(level, "+#") && level != "+" && (level != "#" || i < len(levels)-1) {
+			return false
+		}
+	}
+	return wellFormed(filter)
+}
+
+// Overlap reports whether some topic matches both a and b, each a filter or a topic.
+func Overlap(a, b string) bool {
+	if a, b = unshared(a), unshared(b); strings.HasPrefix(a, "$") != strings.HasPrefix(b, "$") {
+		return false // a wildcard does not stand for a first level such as $SYS
+	}
+	for {
+		levelA, restA, moreA := strings.Cut(a, "/")
+		levelB, restB, moreB := strings.Cut(b, "/")
+		switch {
+		case levelA == "#" || levelB == "#":
+			return true
+		case levelA != levelB && levelA != "+" && levelB != "+":
+			return false
+		case !moreA || !moreB:
+			return moreA == moreB || restA == "#" || restB == "#"
+		}
+		a, b = restA, restB
+	}
+}
+
+// unshared takes off the prefix of a shared subscription, which its messages do not have.
+func unshared(filter string) string {
+	if rest, ok := strings.CutPrefix(filter, "$share/"); ok {
+		_, filter, _ = strings.Cut(rest, "/")
+	}
+	return strings.TrimPrefix(filter, "$queue/")
+}

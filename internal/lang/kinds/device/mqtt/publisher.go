@@ -1,0 +1,226 @@
+package mqtt
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt/mqttclient"
+)
+
+// A connection is dead once its path has been cut for deadCut, however long its message might take.
+const deadCut = 10 * time.Second
+
+// publisher publishes one message for each value.
+type publisher struct {
+	broker
+	retain bool
+	// unconfirmed allows a broker that cannot say whether it took a message.
+	unconfirmed bool
+	// unread has the connections that await flush, even if they have ended.
+	unread pool
+}
+
+// publication is one message to publish.
+type publication struct {
+	Topic, Payload string
+	Request        *[]byte
+}
+
+func (p *publication) Cause() **[]byte { return &p.Request }
+
+// barePublication is the order of a program that was deployed before format 3. The next deploy widens it.
+type barePublication struct{ Topic, Payload string }
+
+type barePublisher struct{ *publisher }
+
+func (p barePublisher) Perform(ctx context.Context, site component.Site, action component.Action, order barePublication) (*device.Message, error) {
+	return p.publisher.Perform(ctx, site, action, publication{Topic: order.Topic, Payload: order.Payload})
+}
+
+func BuildOut(b component.Builder) component.Processor {
+	from, p := b.From(), &publisher{broker: newBroker(b), retain: component.Optional(b, "retain", false)}
+	p.unconfirmed = component.Optional(b, "unconfirmed", false) || p.qos == 0
+	device.OneOf(b, "topic")
+	recipe := device.RecipeOf(b)
+	topic, payload := device.Text(b, "topic", from), device.Text(b, "payload", from)
+	prepare := func(now time.Time, v component.Value) (order barePublication, err error) {
+		if order.Topic, err = topic(now, v); err != nil {
+			return order, err
+		}
+		if !mqttclient.ValidTopic(order.Topic) {
+			return order, fmt.Errorf("cannot publish to %.80q: a topic has 1 to 200 levels, and no +, #, control character or non-character", order.Topic)
+		}
+		order.Payload, err = payload(now, v)
+		return order, err
+	}
+	// The broker itself repeats a retained message, to each device that subscribes, so it must be safe to repeat.
+	repeatable := p.retain
+	if device.WasDeployedWith[barePublication](b) {
+		return (&device.Effect[barePublication]{Actor: barePublisher{p}, Repeatable: repeatable, AtOnce: device.Parallel(b), Prepare: prepare}).Declare(b)
+	}
+	e := &device.Effect[publication]{Actor: p, Repeatable: repeatable, AtOnce: device.Parallel(b), From: from, Frame: device.FrameOf(p.url.String(), fmt.Sprint(p.retain)), Recipe: recipe.Sum(nil)}
+	e.Prepare = func(now time.Time, v component.Value) (publication, error) {
+		order, err := prepare(now, v)
+		return publication{Topic: order.Topic, Payload: order.Payload}, err
+	}
+	return e.Declare(b)
+}
+
+// dial connects, and refuses a broker on which a denied publish would count as done.
+func (p *publisher) dial(ctx context.Context, site component.Site) (*mqttclient.Client, error) {
+	client, err := p.connect(ctx, site, guest())
+	if err == nil && client.Old && !p.unconfirmed {
+		client.Close()
+		return nil, fmt.Errorf("%s speaks only MQTT 3.1.1, in which a denied publish looks done; upgrade it, or set unconfirmed = true", p.url)
+	}
+	return client, err
+}
+
+func (p *publisher) Probe(site component.Site) error {
+	client, err := p.dial(context.Background(), site)
+	if err == nil {
+		client.Close()
+	}
+	return err
+}
+
+func (p *publisher) Perform(ctx context.Context, site component.Site, action component.Action, order publication) (_ *device.Message, err error) {
+	account := p.account(site)
+	client := p.unread.takeAny(account)
+	unread := client != nil
+	if client == nil {
+		client = idle.take(account)
+	}
+	if client == nil {
+		if client, err = p.dial(ctx, site); err != nil {
+			return nil, component.NotDone(err)
+		}
+	}
+	if err = action.Lease(); err == nil { // Connecting can outlast it.
+		err = p.request(client, action.Lease, func() error {
+			return client.Publish(ctx, mqttclient.Message{Topic: order.Topic, Payload: []byte(order.Payload), QoS: p.qos, Retain: p.retain})
+		})
+	}
+	switch {
+	case unread || err == nil && p.qos == 0:
+		p.unread.put(account, client)
+	case err == nil:
+		idle.put(account, client)
+	default:
+		client.Close()
+	}
+	return nil, err
+}
+
+// Flush waits until the broker has read what was published at QoS 0, so that no successor overtakes it.
+func (p *publisher) Flush(ctx context.Context, site component.Site, lease func() error) error {
+	account, failures := p.account(site), make(chan error)
+	count := 0
+	for ; ; count++ {
+		client := p.unread.takeAny(account)
+		if client == nil {
+			break
+		}
+		go func() {
+			err := p.request(client, lease, func() error { return client.Ping(ctx) })
+			if err == nil { // or else the connection has ended
+				idle.put(account, client)
+			}
+			failures <- err
+		}()
+	}
+	var err error
+	for range count {
+		err = cmp.Or(err, <-failures)
+	}
+	return err
+}
+
+// request runs ask, and says in its error what became of the action.
+func (p *publisher) request(client *mqttclient.Client, lease, ask func() error) error {
+	answered := device.Recall(client.Conn(), lease, deadCut)
+	err := ask()
+	if client.Err() == nil {
+		answered()
+	}
+	if err == nil {
+		return nil
+	}
+	switch err = fmt.Errorf("%s: %w", p.url, err); {
+	case errors.Is(err, mqttclient.ErrRejected):
+		return component.Failed(err)
+	case errors.Is(err, mqttclient.ErrNotNow):
+		return component.NotDone(err)
+	}
+	return err
+}
+
+// Release closes connections that other outputs may share. They dial again when they need to.
+func (p *publisher) Release(site component.Site) {
+	for client := idle.take(p.account(site)); client != nil; client = idle.take(p.account(site)) {
+		client.Close()
+	}
+}
+
+// account is one Body's login at one broker, from one host.
+type account struct {
+	place                         [2]string
+	url, username, passwordSecret string
+	unconfirmed                   bool
+	// output is set at QoS 0, where a broker may not have passed on what it has read, and keeps order only within a connection.
+	output string
+}
+
+func (p *publisher) account(site component.Site) account {
+	a := account{place: device.Place(site), url: p.url.String(), username: p.username, passwordSecret: p.passwordSecret, unconfirmed: p.unconfirmed}
+	if p.qos == 0 {
+		a.output = site.Component()
+	}
+	return a
+}
+
+// pool holds connections between actions. The outputs of an account share them, and so have only
+// as many as have published at once.
+type pool struct {
+	mu      sync.Mutex
+	clients map[account][]*mqttclient.Client
+}
+
+var idle pool
+
+func (p *pool) put(a account, client *mqttclient.Client) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.clients == nil {
+		p.clients = map[account][]*mqttclient.Client{}
+	}
+	p.clients[a] = append(p.clients[a], client)
+}
+
+// take returns a connection that has not ended, or nil.
+func (p *pool) take(a account) *mqttclient.Client {
+	for {
+		if client := p.takeAny(a); client == nil || client.Err() == nil {
+			return client
+		}
+	}
+}
+
+func (p *pool) takeAny(a account) *mqttclient.Client {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	kept := p.clients[a]
+	if len(kept) == 0 {
+		return nil
+	}
+	if p.clients[a] = kept[:len(kept)-1]; len(kept) == 1 {
+		delete(p.clients, a)
+	}
+	return kept[len(kept)-1]
+}

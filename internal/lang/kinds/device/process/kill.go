@@ -1,0 +1,60 @@
+package process
+
+import (
+	"maps"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// killSession kills a command and all that it has started. A process group is not enough, since timeout
+// and shells make their own. A process in a new session is known only while its parent is.
+func killSession(leader int) error {
+	// All are stopped first, or a script would go on to its next line when its child dies before it.
+	// Since they may start others meanwhile, it goes on until it finds no more.
+	sessions, stopped := map[int]bool{leader: true}, map[int]bool{}
+	for before := -1; before < len(stopped); {
+		before = len(stopped)
+		for _, pid := range membersOf(sessions) {
+			if unix.Kill(pid, unix.SIGSTOP) == nil {
+				stopped[pid] = true
+			}
+		}
+	}
+	// Children go first, since the system wakes a stopped group whose parent dies.
+	depth := map[int]int{}
+	for pid := range stopped {
+		for above := pid; stopped[above] && depth[pid] < len(stopped); above = parentOf(above) {
+			depth[pid]++
+		}
+	}
+	delete(depth, leader)
+	for _, pid := range slices.SortedFunc(maps.Keys(depth), func(a, b int) int { return depth[b] - depth[a] }) {
+		_ = unix.Kill(pid, unix.SIGKILL) // it may have ended
+	}
+	if err := unix.Kill(-leader, unix.SIGKILL); len(stopped) == 0 {
+		return err
+	}
+	return nil
+}
+
+// membersOf lists the processes of some sessions, to which it adds those that their children have begun.
+func membersOf(sessions map[int]bool) (members []int) {
+	session, founder := map[int]int{}, map[int]int{}
+	for _, pid := range processes() {
+		if id, err := unix.Getsid(pid); err == nil && id > 0 {
+			if session[pid] = id; pid == id {
+				founder[id] = parentOf(pid)
+			}
+		}
+	}
+	for count := 0; count < len(sessions); {
+		count, members = len(sessions), members[:0]
+		for pid, id := range session {
+			if sessions[id] || sessions[session[founder[id]]] {
+				sessions[id], members = true, append(members, pid)
+			}
+		}
+	}
+	return members
+}

@@ -1,0 +1,41 @@
+package rig
+
+import (
+	"context"
+	"strings"
+	"sync"
+)
+
+// bookmarks holds the bookmark of each rig's Body, which is its test.
+var bookmarks sync.Map
+
+func (r *Rig) Bookmark(context.Context) (string, error) {
+	mark, _ := bookmarks.LoadOrStore(r.T, "")
+	return mark.(string), nil
+}
+
+func (r *Rig) SetBookmark(_ context.Context, text string) error {
+	bookmarks.Store(r.T, text)
+	return nil
+}
+
+// missed holds the causes of possible losses, by test.
+var missed sync.Map
+
+func (r *Rig) MayHaveMissed(_ context.Context, cause string) error {
+	missed.Store([2]any{r.T, cause}, true)
+	return nil
+}
+
+// HasMissed reports whether a possible loss has been reported with these words.
+func (r *Rig) HasMissed(words string) (found bool) {
+	for key := range missed.Range {
+		k := key.([2]any)
+		found = found || k[0] == r.T && strings.Contains(k[1].(string), words)
+	}
+	return found
+}
+
+func (r *Rig) BeforeUpgrade(context.Context) (body, name string, err error) {
+	return r.T.Name(), "it", nil
+}

@@ -1,0 +1,249 @@
+package sensor_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
+)
+
+var must = testkit.Must
+
+func TestOnlyACleanExitEndsALine(t *testing.T) {
+	for ending, want := range map[string][]string{
+		"exit 1": {"1013.1", "error"}, "kill -9 $$": {"1013.1", "error"}, "exec >&-; sleep 60": {"1013.1", "error"},
+	} {
+		r := rig.New(t, `sensor "it" { ; command = ["sh", "-c", "printf '1013.1\\n10'; %s"] ; type = float ; }`, ending)
+		rig.Mentions(t, r.Start().Finish(), "its output ended")
+		rig.Equal(t, r.Emitted, want...)
+	}
+}
+
+func TestACommandThatExitsWellIsStartedAgainUnlessItGaveNothing(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, `sensor "it" { ; command = ["sh", "-c", "cd '%s'; mkdir a 2>&- || mkdir b 2>&- || exit 0; printf 1013.1"] ; type = float ; }`, t.TempDir())
+	rig.Mentions(t, r.Start().Finish(), "its output ended")
+	rig.Equal(t, r.Emitted, "1013.1", "1013.1")
+	r.Eventually("the gap is listed", func() bool { return r.HasMissed("started again") })
+}
+
+func TestACommandThatEndsItsLinesGivesNoHalfOne(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, `sensor "it" { ; command = ["sh", "-c", "cd '%s'; mkdir a 2>&- && echo 215; printf 2"] ; type = int ; }`, t.TempDir())
+	rig.Mentions(t, r.Start().Finish(), "its output ended")
+	rig.Equal(t, r.Emitted, "215", "error", "error")
+}
+
+func TestSensorsThatStartTogetherEachGetTheLinesThatWaitInAPipe(t *testing.T) {
+	t.Parallel()
+	first := rig.New(t, `sensor "it" { ; file = "pipe" ; type = int ; }`)
+	second := first.Edited(`sensor "it" { ; file = "pipe" ; type = int ; }`)
+	second.ComponentName = "other"
+	path := filepath.Join(first.Folder, "pipe")
+	must(t, syscall.Mkfifo(path, 0o600))
+	pipe, err := os.OpenFile(path, os.O_RDWR, 0)
+	must(t, err)
+	defer pipe.Close()
+	_, _ = pipe.WriteString("1\n2\n")
+	first.Start().Save(2)
+	s := second.Start()
+	s.Save(2)
+	s.Stop() // as in an edit, after which it must not get them again
+	s = second.Start()
+	second.Eventually("it listens again", func() bool {
+		_, _ = pipe.WriteString("3\n")
+		return len(s.Readings) > 0
+	})
+	s.Save(1)
+	rig.Equal(t, second.Emitted, "1", "2", "3")
+}
+
+func TestStoppingASensorLeavesNoHalfLine(t *testing.T) {
+	for _, instrument := range []string{`file = "pipe"`, `command = ["sh", "-c", "printf '1\\n21'; sleep 60"]`} {
+		r := rig.New(t, `sensor "it" { ; %s ; }`, instrument)
+		must(t, syscall.Mkfifo(filepath.Join(r.Folder, "pipe"), 0o600))
+		pipe, err := os.OpenFile(filepath.Join(r.Folder, "pipe"), os.O_RDWR, 0)
+		must(t, err)
+		defer pipe.Close()
+		_, _ = pipe.WriteString("1\n21")
+		s := r.Start()
+		s.Save(1)
+		s.Stop()
+		_ = s.Finish()
+		rig.Equal(t, r.Emitted, `"1"`)
+	}
+}
+
+func TestALongLineHoldsNothingUp(t *testing.T) {
+	r := rig.New(t, `sensor "it" { command = ["sh", "-c", "head -c 3000000 /dev/zero; printf '\\na\\rb\\r\\n'; exit 1"] }`)
+	_ = r.Start().Finish()
+	rig.Equal(t, r.Emitted, "error", `"a\rb"`)
+}
+
+func TestAFailedReadingIsReportedAndADeadSensorGivenUp(t *testing.T) {
+	count := filepath.Join(t.TempDir(), "count")
+	r := rig.New(t, `sensor "it" { ; every = "1ms" ; type = int ; secret_env = { KEY = "key" } ; command = ["sh", "-c", %q, %q] ; }`,
+		`echo >>$0; n=$(($(wc -l <$0))); case $n in 1|6) echo $n;; *) echo no answer $KEY >&2; exit 1;; esac`, count)
+	s := r.Start()
+	s.Save(1)
+	_, err := s.Take()
+	rig.Mentions(t, err, "no answer")
+	if err := s.Finish(); errors.Is(err, component.ErrFailed) {
+		t.Fatalf("a run that worked for a while ended with %v", err)
+	}
+	rig.Equal(t, r.Emitted, "1", "error", "error", "error", "6", "error", "error", "error", "error", "error")
+
+	r.Emitted = nil
+	if err := r.Start().Finish(); !errors.Is(err, component.ErrFailed) {
+		t.Fatalf("a run that never worked ended with %v", err)
+	}
+	rig.Equal(t, r.Emitted, "error")
+}
+
+func TestSensorFollowsItsName(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, `sensor "it" { ; file = "pipe" ; type = int ; }`)
+	path := filepath.Join(r.Folder, "pipe")
+	must(t, syscall.Mkfifo(path, 0o600))
+	s := r.Start()
+	must(t, os.WriteFile(path, []byte("1\n9"), 0))
+	s.Save(1)
+	must(t, syscall.Mkfifo(path+".new", 0o600))
+	must(t, os.Rename(path+".new", path))
+	go func() { _ = os.WriteFile(path, []byte("2\n"), 0) }()
+	s.Save(2)
+	rig.Equal(t, r.Emitted, "1", "error", "2")
+	must(t, os.Remove(path))
+	rig.Mentions(t, rig.Receive(t, s.Ended), "no such file")
+}
+
+func TestAPipesWriterOutlivesAPauseOfItsSensor(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, `sensor "it" { ; file = "pipe" ; type = int ; }`)
+	path := filepath.Join(r.Folder, "pipe")
+	must(t, syscall.Mkfifo(path, 0o600))
+	s := r.Start()
+	pipe, err := os.OpenFile(path, os.O_WRONLY, 0)
+	must(t, err)
+	defer pipe.Close()
+	_, _ = pipe.WriteString("1\n2")
+	s.Save(1)
+	r.Eventually("its first run is noted", func() bool { mark, _ := r.Bookmark(t.Context()); return mark != "" })
+	s.Stop()
+	_, err = pipe.WriteString("2\n3\n")
+	must(t, err)
+	r.Start().Save(2)
+	rig.Equal(t, r.Emitted, "1", "22", "3")
+	r.Eventually("the gap is reported", func() bool { return r.HasMissed("not listening") })
+}
+
+func TestTheEndOfALineThatAnEarlierReaderBeganIsNoReading(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ first, mark, second string }{{"1013\n", "listened", "13"}, {"1013\n10", "parts", "error"}} {
+		r := rig.New(t, `sensor "it" { ; file = "pipe" ; type = int ; }`)
+		path := filepath.Join(r.Folder, "pipe")
+		must(t, r.SetBookmark(t.Context(), ""))
+		// A new pipe with a writer at it stands for the old one, as a new process finds it.
+		run := func(text string, lines int, mark string) {
+			must(t, syscall.Mkfifo(path+".new", 0o600))
+			pipe, err := os.OpenFile(path+".new", os.O_RDWR, 0)
+			must(t, err)
+			defer pipe.Close()
+			must(t, os.Rename(path+".new", path))
+			_, _ = pipe.WriteString(text)
+			s := r.Start()
+			s.Save(lines)
+			r.Eventually("the run is noted", func() bool { saved, _ := r.Bookmark(t.Context()); return strings.Contains(saved, mark) })
+			s.Stop()
+		}
+		run(c.first, 1, c.mark)
+		run("13\n1014\n", 2, c.mark)
+		rig.Equal(t, r.Emitted, "1013", c.second, "1014")
+	}
+}
+
+func TestAWritersHalfLineIsNotJoinedToTheNext(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, `sensor "it" { ; file = "pipe" ; type = int ; }`)
+	path := filepath.Join(r.Folder, "pipe")
+	must(t, syscall.Mkfifo(path, 0o600))
+	s := r.Start()
+	must(t, os.WriteFile(path, []byte("415\n42"), 0))
+	s.Save(2)
+	must(t, os.WriteFile(path, []byte("425\n"), 0))
+	s.Save(1)
+	rig.Equal(t, r.Emitted, "415", "error", "425")
+}
+
+func TestACommandIsDeadThoughItsChildLives(t *testing.T) {
+	t.Parallel()
+	r := rig.New(t, `sensor "it" { command = ["sh", "-c", "sleep 60 & echo 1; exit 3"] }`)
+	rig.Mentions(t, r.Start().Finish(), "exit status 3")
+	rig.Equal(t, r.Emitted, `"1"`)
+}
+
+// stalled is a site whose folder does not answer.
+type stalled struct{ *rig.Rig }
+
+func (s stalled) Path(string) (string, error) {
+	time.Sleep(time.Hour)
+	return "", errors.New("too late")
+}
+
+func TestASampleThatHangsFails(t *testing.T) {
+	r := rig.New(t, `sensor "it" { ; file = "a" ; every = "1s" ; }`)
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		err := r.Source.Run(t.Context(), stalled{r}, func(component.Value, func(bool)) {})
+		if rig.Mentions(t, err, "did not answer"); time.Since(began) > time.Minute {
+			t.Errorf("it took %v to give up", time.Since(began))
+		}
+		time.Sleep(time.Hour)
+	})
+}
+
+func TestSensorSamplesAFile(t *testing.T) {
+	r := rig.New(t, `sensor "it" { ; file = "temp" ; every = "5ms" ; payload = int ; emit = value / 1000 ; }`)
+	rig.Mentions(t, r.Probe(), "no such file")
+	path := filepath.Join(r.Folder, "temp")
+	must(t, os.WriteFile(path, []byte("21500\r\n"), 0o600))
+	must(t, r.Probe())
+	s := r.Start()
+	s.Save(2)
+	rig.Equal(t, r.Emitted, "21.5", "21.5")
+	must(t, os.Remove(path))
+	rig.Mentions(t, rig.Receive(t, s.Ended), "no such file")
+}
+
+func TestSensorFollowsAPipeAcrossWriters(t *testing.T) {
+	r := rig.New(t, `sensor "it" { ; file = "pipe" ; type = int ; }`)
+	path := filepath.Join(r.Folder, "pipe")
+	must(t, syscall.Mkfifo(path, 0o600))
+	s := r.Start()
+	must(t, os.WriteFile(path, []byte("1\r\n\r\n"), 0))
+	must(t, os.WriteFile(path, []byte("\xff\n3\n"), 0))
+	s.Save(3)
+	rig.Equal(t, r.Emitted, "1", "error", "3")
+}
+
+func TestSensorFollowsACommand(t *testing.T) {
+	r := rig.New(t, `sensor "it" { ; command = ["sh", "-c", "echo ON; echo off; echo unplugged >&2; exit 1"] ; type = bool ; }`)
+	s := r.Start()
+	s.Save(2)
+	rig.Equal(t, r.Emitted, "true", "false")
+	rig.Mentions(t, rig.Receive(t, s.Ended), "unplugged")
+}
+
+func TestSimulatedSensorCounts(t *testing.T) {
+	r := rig.New(t, `sensor "it" { ; every = "1ms" ; simulate = "${host} ${n}" ; }`)
+	r.Start().Save(2)
+	rig.Equal(t, r.Emitted, `"pi 1"`, `"pi 2"`)
+}
