@@ -37,8 +37,59 @@ linters:
             - { pkg: github.com/hearthnet/bodyline/internal/core/worker, desc: only body wires this part }
             - { pkg: github.com/hearthnet/bodyline/internal/core/accord, desc: only body wires this part }
             - { pkg: github.com/hearthnet/bodyline/internal/core/restart, desc: only body wires this part }
+        graph:
+          list-mode: strict
+          files: ["**/internal/core/graph/*.go", "!$test"]
+          allow:
+            - $gostd
+            - github.com/hearthnet/bodyline/internal/core/blob
+            - github.com/hearthnet/bodyline/internal/core/ident
+            - github.com/hearthnet/bodyline/internal/core/invariant
+            - github.com/hearthnet/bodyline/internal/core/prefetch
+            - github.com/hearthnet/bodyline/internal/core/shape
+            - github.com/hearthnet/bodyline/internal/core/wire
+        view:
+          list-mode: strict
+          files: ["**/internal/core/view/*.go", "!$test"]
+          allow:
+            - $gostd
+            - github.com/hearthnet/bodyline/internal/core/ident
+            - github.com/hearthnet/bodyline/internal/core/invariant
+            - github.com/hearthnet/bodyline/internal/core/timing
+        record:
+          list-mode: strict
+          files: ["**/internal/core/record/*.go", "!$test"]
+          allow:
+            - $gostd
+            - github.com/hearthnet/bodyline/internal/core/blob
+            - github.com/hearthnet/bodyline/internal/core/disk
+            - github.com/hearthnet/bodyline/internal/core/graph
+            - github.com/hearthnet/bodyline/internal/core/ident
+            - github.com/hearthnet/bodyline/internal/core/invariant
+            - github.com/hearthnet/bodyline/internal/core/shape
+            - github.com/hearthnet/bodyline/internal/core/timing
+            - github.com/hearthnet/bodyline/internal/core/view
+            - github.com/hearthnet/bodyline/internal/core/wire
+            - github.com/hearthnet/bodyline/internal/lang/value
+            - github.com/klauspost/compress/s2
+        judge:
+          list-mode: strict
+          files: ["**/internal/core/judge/*.go", "!$test"]
+          allow:
+            - $gostd
+            - github.com/hearthnet/bodyline/internal/core/blob
+            - github.com/hearthnet/bodyline/internal/core/graph
+            - github.com/hearthnet/bodyline/internal/core/handover
+            - github.com/hearthnet/bodyline/internal/core/ident
+            - github.com/hearthnet/bodyline/internal/core/invariant
+            - github.com/hearthnet/bodyline/internal/core/prefetch
+            - github.com/hearthnet/bodyline/internal/core/record
+            - github.com/hearthnet/bodyline/internal/core/shape
+            - github.com/hearthnet/bodyline/internal/core/timing
+            - github.com/hearthnet/bodyline/internal/core/view
+            - github.com/hearthnet/bodyline/internal/core/wire
         foundations:
-          files: ["**/internal/core/ledger/*.go", "**/internal/core/replica/*.go", "**/internal/core/runner/*.go", "**/internal/core/planner/*.go", "**/internal/core/timing/*.go", "**/internal/core/reconfig/*.go", "**/internal/core/wire/*.go", "**/internal/core/disk/*.go", "**/internal/core/shape/*.go", "**/internal/core/ident/*.go", "!$test"]
+          files: ["**/internal/core/ledger/*.go", "**/internal/core/preview/*.go", "**/internal/core/replica/*.go", "**/internal/core/runner/*.go", "**/internal/core/planner/*.go", "**/internal/core/timing/*.go", "**/internal/core/reconfig/*.go", "**/internal/core/wire/*.go", "**/internal/core/disk/*.go", "**/internal/core/shape/*.go", "**/internal/core/ident/*.go", "!$test"]
           deny:
             - { pkg: github.com/hearthnet/bodyline/internal/core/local, desc: this is below the parts of a member }
             - { pkg: github.com/hearthnet/bodyline/internal/core/peers, desc: this is below the parts of a member }

@@ -4,7 +4,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 // Connect makes a Client for one Body. It dials when first used, and moves to another member
@@ -100,7 +100,7 @@ type (
 	Version = protocol.Version
 	Program = protocol.Program
 	// Change says what a deploy does to one component.
-	Change = ledger.Change
+	Change = record.Change
 	// Invitation lets one host join.
 	Invitation = protocol.Invitation
 	// Enrolment makes a host a member of a Body.
@@ -124,7 +124,7 @@ type (
 	// Settlement decides values in doubt.
 	Settlement = protocol.Settlement
 	// Verdict is the decision in a Settlement.
-	Verdict = ledger.Verdict
+	Verdict = record.Verdict
 	// Settings are the owner's choices for the whole Body.
 	Settings = protocol.Settings
 	// SettingsChange changes the settings that it sets.
@@ -141,10 +141,10 @@ const (
 
 // The verdicts.
 const (
-	Done    = ledger.Done    // the action happened
-	NotDone = ledger.NotDone // only a host says this: it did not happen, and the value is kept for the owner
-	Retry   = ledger.Retry   // act on the value again
-	Drop    = ledger.Drop    // give it up
+	Done    = record.Done    // the action happened
+	NotDone = record.NotDone // only a host says this: it did not happen, and the value is kept for the owner
+	Retry   = record.Retry   // act on the value again
+	Drop    = record.Drop    // give it up
 )
 
 type (

@@ -19,8 +19,9 @@ import (
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	encoding "github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
@@ -191,7 +192,7 @@ func framesOf(c caller) (send func(n int64), rest *bufio.Reader) {
 	_, err := http.ReadResponse(rest, nil)
 	must(c.t, err)
 	var out protocol.Buffer
-	out.JSON(protocol.KindCall, 1, protocol.Call{OpenSender: &ledger.OpenSender{Input: "in", Nonce: 1}})
+	out.JSON(protocol.KindCall, 1, protocol.Call{OpenSender: &record.OpenSender{Input: "in", Nonce: 1}})
 	must(c.t, out.Flush(w))
 	var reply protocol.Reply
 	for reply.Sender == nil {
@@ -203,7 +204,7 @@ func framesOf(c caller) (send func(n int64), rest *bufio.Reader) {
 	out.Bytes(protocol.KindType, 0, []byte(reply.Type))
 	return func(n int64) {
 		values := encoding.AppendBytes(nil, component.IntType.Append(nil, component.Int(n)))
-		batch := ledger.Send{Sender: reply.Sender.ID, TypeTag: ledger.TypeTag(reply.Type), First: uint64(n), Count: 1, Values: values}
+		batch := record.Send{Sender: reply.Sender.ID, TypeTag: graph.TypeTag(reply.Type), First: uint64(n), Count: 1, Values: values}
 		out.Bytes(protocol.KindSend, uint64(n+1), encoding.AppendBytes(nil, batch.Append(nil)))
 		must(c.t, out.Flush(w))
 	}, rest

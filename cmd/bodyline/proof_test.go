@@ -15,7 +15,7 @@ import (
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/internal/core/admission"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
@@ -69,7 +69,7 @@ func TestASleeperBelievesOnlyAMemberThatJoinedWhileItWasAway(t *testing.T) {
 
 	sleeper, removed, newcomer, stranger := sleeping.papers(), leaving.papers(), joining.papers(), outside.papers()
 	signed := func(by, subject papers) admission.Chain {
-		chain, err := by.Admission.Extend(by.Certificate.PrivateKey.(crypto.Signer), sleeper.Views[0].Body, &ledger.Member{ID: 1000, Key: subject.Key})
+		chain, err := by.Admission.Extend(by.Certificate.PrivateKey.(crypto.Signer), sleeper.Views[0].Body, &view.Member{ID: 1000, Key: subject.Key})
 		must(t, err)
 		return chain
 	}

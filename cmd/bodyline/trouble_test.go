@@ -11,11 +11,11 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 // showsEverywhere waits for status, health and the metrics of every host to have a trouble.
-func (k *cluster) showsEverywhere(kind ledger.TroubleKind, count float64, saying string) {
+func (k *cluster) showsEverywhere(kind record.TroubleKind, count float64, saying string) {
 	k.t.Helper()
 	for _, h := range k.Hosts {
 		status := await(k.t, h.Dir, saying, func(s bodyline.Status) bool {
@@ -60,7 +60,7 @@ http "bell" {
 	dir := k.dir("host5")
 	b.open(link(t, dir))
 	sendNumbers(t, dir, 1, 3)
-	k.showsEverywhere(ledger.Stuck, 1, "bell is stuck on value 2, and later values wait")
+	k.showsEverywhere(record.Stuck, 1, "bell is stuck on value 2, and later values wait")
 	b.sees("#verdict.bad", "1 effect is stuck")
 	b.sees("#attention", "429")
 	b.sees(".chip.troubled[title=bell] .backlog", "2 waiting")
@@ -78,7 +78,7 @@ http "bell" {
 	b.sees("#verdict.good", "Everything is running")
 
 	sendNumbers(t, dir, 4, 4)
-	k.showsEverywhere(ledger.InDoubt, 1, "bell may or may not have acted on 1 value")
+	k.showsEverywhere(record.InDoubt, 1, "bell may or may not have acted on 1 value")
 	b.sees("#verdict.warn", "1 action is in doubt")
 	expect(t, 0, "bell failed on 1 value", "", "dismiss", "--dir", dir)
 	expect(t, 1, "may or may not", "", "health", "--dir", dir)
@@ -95,8 +95,8 @@ func TestFailedValuesShowUntilTheyAreDismissed(t *testing.T) {
 	for range 10 {
 		expect(t, 0, "saved", strings.Repeat("0\n", 10_005), "send", "numbers", "--dir", dir)
 	}
-	k.showsEverywhere(ledger.Failed, 100_050, "checked failed on 100,050 values, most recently")
-	k.showsEverywhere(ledger.Dropped, 50, "dropped 50 failed values")
+	k.showsEverywhere(record.Failed, 100_050, "checked failed on 100,050 values, most recently")
+	k.showsEverywhere(record.Dropped, 50, "dropped 50 failed values")
 	expect(t, 0, "50 failed values", "", "losses", "--dir", dir)
 	b.open(link(t, dir))
 	b.sees("#verdict.warn", "100,050 values have failed")
@@ -139,7 +139,7 @@ func TestALargeFailedValueIsKeptWhole(t *testing.T) {
 	for _, size := range sizes {
 		text := quote(strings.Repeat("x", size))
 		expect(t, 0, "saved", text, "send", "texts", "--dir", dir)
-		failures := decode[ledger.Failure](t, succeed(t, "recv", "errors", "--count", "3", "--dir", dir))
+		failures := decode[record.Failure](t, succeed(t, "recv", "errors", "--count", "3", "--dir", dir))
 		for _, failure := range failures {
 			if string(failure.Value) != text || failure.Packed != nil {
 				t.Errorf("%s: %q has %d of the value's %d bytes", failure.Component, failure.Cause, len(failure.Value), len(text))
@@ -158,7 +158,7 @@ output "heap" { from = texts }`), "--hosts", "3")
 	dir := k.dir("host3")
 	succeed(t, "set", "limit", "1MiB", "--dir", dir)
 	expect(t, 0, "saved", quote(strings.Repeat("x", 2<<20)), "send", "texts", "--dir", dir)
-	k.showsEverywhere(ledger.AtLimit, 1, "new values for texts are refused: the Body is at its limit of 1 MiB")
+	k.showsEverywhere(record.AtLimit, 1, "new values for texts are refused: the Body is at its limit of 1 MiB")
 	b.open(link(t, dir))
 	b.sees("#verdict.bad", "The Body is full")
 	succeed(t, "recv", "heap", "--count", "1", "--dir", dir)

@@ -16,7 +16,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/api"
 	"github.com/hearthnet/bodyline/internal/host/node"
@@ -40,7 +40,7 @@ type enrolling struct {
 
 func (e *enrolling) flags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&e.Name, "name", "", "this member's `name` (default: the machine's)")
-	cmd.Flags().StringSliceVar(&e.Offers, "offer", []string{ledger.Storage}, "`capabilities` to offer, such as storage,display,sensor")
+	cmd.Flags().StringSliceVar(&e.Offers, "offer", []string{view.Storage}, "`capabilities` to offer, such as storage,display,sensor")
 	_ = cmd.RegisterFlagCompletionFunc("offer", completeChoices("storage", "display", "sensor"))
 	addressFlags(cmd, &e.options)
 }

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 // busyBody has nothing waiting at a dry run, and then has values wait for good at one component, if any.
@@ -19,7 +19,7 @@ func (b *busyBody) Deploy(_ context.Context, request protocol.DeployRequest) (*p
 	if b.confirmed = request.Discard; !request.DryRun && b.waitsAt != "" && !slices.Contains(request.Discard, b.waitsAt) {
 		return nil, protocol.Errorf(protocol.Unconfirmed, "values wait at %s", b.waitsAt)
 	}
-	return &protocol.Deployment{Kept: []string{"kept"}, Changes: []ledger.Change{{Component: "edited", Action: "edited"}}}, nil
+	return &protocol.Deployment{Kept: []string{"kept"}, Changes: []record.Change{{Component: "edited", Action: "edited"}}}, nil
 }
 
 func TestYesCoversValuesThatComeAfterThePreview(t *testing.T) {

@@ -19,8 +19,9 @@ import (
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/api"
 	"github.com/hearthnet/bodyline/internal/host/backup"
@@ -35,7 +36,7 @@ func (a *app) settle() *cobra.Command {
 			"`bodyline losses` lists the values in doubt, and `bodyline status` those that are stuck.",
 		ValidArgsFunction: a.completeComponents(""),
 		RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) error {
-			settlement, err := parseSettlement(args[0], args[1], ledger.Verdict(args[2]))
+			settlement, err := parseSettlement(args[0], args[1], record.Verdict(args[2]))
 			if err == nil {
 				err = c.Settle(ctx, settlement)
 			}
@@ -47,7 +48,7 @@ func (a *app) settle() *cobra.Command {
 	}
 }
 
-func parseSettlement(component, numbers string, verdict ledger.Verdict) (protocol.Settlement, error) {
+func parseSettlement(component, numbers string, verdict record.Verdict) (protocol.Settlement, error) {
 	from, to, ranged := strings.Cut(numbers, "-")
 	if !ranged {
 		to = from
@@ -58,7 +59,7 @@ func parseSettlement(component, numbers string, verdict ledger.Verdict) (protoco
 	switch {
 	case firstErr != nil || lastErr != nil || last < first:
 		return settlement, usagef("give a value's number or a range such as 7-9, not %q", numbers)
-	case !slices.Contains([]ledger.Verdict{ledger.Done, ledger.NotDone, ledger.Retry, ledger.Drop}, verdict):
+	case !slices.Contains([]record.Verdict{record.Done, record.NotDone, record.Retry, record.Drop}, verdict):
 		return settlement, usagef("the verdict is done, retry or drop, not %q", verdict)
 	}
 	return settlement, nil
@@ -247,9 +248,9 @@ func (a *app) recoverSurvivor(cmd *cobra.Command, e *enrolling, yes bool, withou
 
 // repeatsRecovery reports whether the command may mean either Body of an unfinished recovery.
 func (a *app) repeatsRecovery(identity *host.Identity) bool {
-	return identity.Heir != nil && slices.ContainsFunc(identity.Views, func(view *ledger.View) bool {
-		_, err := client.Pick([]*ledger.View{view}, a.body)
-		return err == nil && (view == identity.Heir || view.Body == identity.Heir.Ancestor)
+	return identity.Heir != nil && slices.ContainsFunc(identity.Views, func(v *view.View) bool {
+		_, err := client.Pick([]*view.View{v}, a.body)
+		return err == nil && (v == identity.Heir || v.Body == identity.Heir.Ancestor)
 	})
 }
 
@@ -288,7 +289,7 @@ func (a *app) checkGone(ctx context.Context, dir string) (map[string]replica.Pos
 }
 
 // succeed founds the new Body, and keeps the old one's data as a backup in the host's folder if there is room.
-func succeed(h *host.Host, old *ledger.View, enrolment protocol.Enrolment, survivors map[string]replica.Position, without []string) (*protocol.Membership, error) {
+func succeed(h *host.Host, old *view.View, enrolment protocol.Enrolment, survivors map[string]replica.Position, without []string) (*protocol.Membership, error) {
 	image, err := h.Salvage(old.Body)
 	if err != nil {
 		return nil, withRoomAdvice(err)

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 // Acknowledgements are a record in the log, so they come ackInterval apart, or ackBytes of one output.
@@ -18,7 +18,7 @@ const (
 type acks struct {
 	// at is when all that were owed last went.
 	at      time.Time
-	record  ledger.Acks
+	record  record.Acks
 	offered []offeredAck
 }
 

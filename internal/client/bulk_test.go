@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
@@ -15,7 +15,7 @@ func TestAClientWithLargeValuesWaitsOutAnElection(t *testing.T) {
 	for size, stays := range map[int]bool{10: false, DefaultWindow: true} {
 		play(t, func(s *stage) {
 			h := s.host("a", true)
-			go h.answer(protocol.Reply{Sender: &ledger.Sender{ID: 7}, Type: "string"})
+			go h.answer(protocol.Reply{Sender: &record.Sender{ID: 7}, Type: "string"})
 			sender, err := s.client.Sender(s.Context(), "in", SenderOptions{})
 			if err != nil {
 				s.Fatal(err)

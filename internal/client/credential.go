@@ -11,7 +11,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
 )
 
@@ -70,15 +70,15 @@ func Inspect(dir string) (*host.Identity, error) {
 
 // Pick returns the one view whose Body's identity starts with prefix, or that has it for a name. Any Body may
 // take any name, so none stands in the way of an identity that is as long as those that are printed.
-func Pick(views []*ledger.View, prefix string) (*ledger.View, error) {
-	identified := slices.ContainsFunc(views, func(view *ledger.View) bool {
+func Pick(views []*view.View, prefix string) (*view.View, error) {
+	identified := slices.ContainsFunc(views, func(view *view.View) bool {
 		return len(prefix) >= len(view.Body.Short()) && strings.HasPrefix(view.Body.String(), prefix)
 	})
-	var found *ledger.View
+	var found *view.View
 	var names []string
-	for _, view := range views {
-		if strings.HasPrefix(view.Body.String(), prefix) || !identified && view.Labels[ledger.NameLabel] == prefix {
-			found, names = view, append(names, strings.TrimSpace(view.Body.Short()+" "+view.Labels[ledger.NameLabel]))
+	for _, v := range views {
+		if strings.HasPrefix(v.Body.String(), prefix) || !identified && v.Labels[view.NameLabel] == prefix {
+			found, names = v, append(names, strings.TrimSpace(v.Body.Short()+" "+v.Labels[view.NameLabel]))
 		}
 	}
 	switch {

@@ -4,14 +4,14 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 func TestANameCannotHideAnIdentity(t *testing.T) {
-	wanted := &ledger.View{Body: ident.Sum([]byte("first"))}
+	wanted := &view.View{Body: ident.Sum([]byte("first"))}
 	for prefix, clear := range map[string]bool{wanted.Body.String(): true, wanted.Body.Short(): true, wanted.Body.Short()[:4]: false} {
-		namesake := &ledger.View{Body: ident.Sum([]byte("second")), Labels: map[string]string{ledger.NameLabel: prefix}}
-		if got, err := Pick([]*ledger.View{wanted, namesake}, prefix); (got == wanted) != clear || (err == nil) != clear {
+		namesake := &view.View{Body: ident.Sum([]byte("second")), Labels: map[string]string{view.NameLabel: prefix}}
+		if got, err := Pick([]*view.View{wanted, namesake}, prefix); (got == wanted) != clear || (err == nil) != clear {
 			t.Errorf("%s picked %v: %v", prefix, got, err)
 		}
 	}

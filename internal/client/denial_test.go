@@ -8,7 +8,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 func TestOneDenialAmongSilentMembersIsNotFinal(t *testing.T) {
@@ -45,7 +45,7 @@ func TestAnOpeningThatWentUnansweredStaysUnsure(t *testing.T) {
 func TestARemovedHostDoesNotMakeItsClientForgetTheMembers(t *testing.T) {
 	play(t, func(s *stage) {
 		h := s.host("a", true)
-		h.sender(SenderOptions{}, ledger.Sender{ID: 7})
+		h.sender(SenderOptions{}, record.Sender{ID: 7})
 		close(h.hush)
 		h.say(func(out *protocol.Buffer) { out.JSON(protocol.KindHello, 0, protocol.Hello{Reason: "removed"}) })
 		synctest.Wait()

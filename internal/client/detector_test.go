@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
@@ -41,7 +41,7 @@ func (s *stage) expectWithin(limit time.Duration, event func()) {
 func TestAnIdleSenderNoticesASilentHostAsSoonAsABusyOne(t *testing.T) {
 	play(t, func(s *stage) {
 		h := s.host("a", true)
-		sender := h.sender(SenderOptions{}, ledger.Sender{ID: 7})
+		sender := h.sender(SenderOptions{}, record.Sender{ID: 7})
 		other := s.host("b", true)
 		h.idle()
 		time.Sleep(300 * time.Millisecond)
@@ -93,7 +93,7 @@ func TestAnIdleReaderLeavesAHostThatAnotherMemberHasLost(t *testing.T) {
 func TestAnIdleClientStopsTickingUntilThereIsWork(t *testing.T) {
 	play(t, func(s *stage) {
 		h := s.host("a", true)
-		sender := h.sender(SenderOptions{Timeout: time.Second}, ledger.Sender{ID: 7})
+		sender := h.sender(SenderOptions{Timeout: time.Second}, record.Sender{ID: 7})
 		h.idle()
 		s.client.mu.Lock()
 		dozing := s.client.dozing

@@ -4,14 +4,14 @@ import (
 	"bytes"
 	"encoding/json"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
 // unpackFailure appends a value of the error stream, with any packed value turned into JSON.
 func unpackFailure(dst, text []byte) ([]byte, error) {
-	var failure ledger.Failure
+	var failure record.Failure
 	if bytes.Contains(text, []byte(`"packed":`)) {
 		if err := json.Unmarshal(text, &failure); err != nil {
 			return dst, err

@@ -8,7 +8,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 type heldBackLines struct{ lines chan string }
@@ -23,7 +23,7 @@ func TestLinesTellOfRefusalsBehindADoubtAtOnce(t *testing.T) {
 		text, typed := io.Pipe()
 		defer typed.Close()
 		go func() { _ = s.client.SendLines(s.Context(), "in", SenderOptions{}, text, out) }()
-		h.answer(protocol.Reply{Sender: &ledger.Sender{ID: 7}, Type: "int"})
+		h.answer(protocol.Reply{Sender: &record.Sender{ID: 7}, Type: "int"})
 		_, _ = io.WriteString(typed, "1\n")
 		h.refuse(h.expectBatch(7, 1, 1, false), body.Unavailable, true)
 		_, _ = io.WriteString(typed, "2\n")

@@ -5,13 +5,13 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 // outlet joins a Sender's pipeline to the client's link. Everything here needs Client.mu.
 type outlet struct{ *Sender }
 
-func (s outlet) Launch(attempt uint64, batch ledger.Send, retry bool) {
+func (s outlet) Launch(attempt uint64, batch record.Send, retry bool) {
 	l := s.client.link
 	if !s.named {
 		s.named = true

@@ -8,14 +8,14 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/credit"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 func TestNoBatchOutgrowsWhatAHostTakes(t *testing.T) {
 	play(t, func(s *stage) {
 		const each = 8
 		h, shared := s.host("a", true), 0
-		go h.answer(protocol.Reply{Sender: &ledger.Sender{ID: 7}, Type: "string"})
+		go h.answer(protocol.Reply{Sender: &record.Sender{ID: 7}, Type: "string"})
 		sender, err := s.client.Sender(s.Context(), "in", SenderOptions{})
 		if err != nil {
 			s.Fatal(err)
@@ -27,7 +27,7 @@ func TestNoBatchOutgrowsWhatAHostTakes(t *testing.T) {
 			s.client.Dispatch()
 			for left := each; left > 0; {
 				frame := h.expect(protocol.KindSend)
-				b, ok := ledger.ReadSend(frame.Payload)
+				b, ok := record.ReadSend(frame.Payload)
 				if !ok || len(b.Values) > protocol.MaxBatchBytes {
 					s.Fatalf("%d values came in %d bytes", b.Count, len(b.Values))
 				}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
@@ -91,7 +91,7 @@ type Receiver struct {
 
 // arrival is a chunk that the subscription id delivered.
 type arrival struct {
-	ledger.Chunk
+	record.Chunk
 	host string
 	id   uint64
 	size int
@@ -100,7 +100,7 @@ type arrival struct {
 // Receiver becomes the one reader of an output, which takes a majority. The output "errors" holds
 // the values that made a component fail.
 func (c *Client) Receiver(ctx context.Context, output string, options ReceiverOptions) (*Receiver, error) {
-	call := protocol.Call{OpenReader: &ledger.OpenReader{Output: output, Reader: rand.Uint64() | 1, After: options.After}}
+	call := protocol.Call{OpenReader: &record.OpenReader{Output: output, Reader: rand.Uint64() | 1, After: options.After}}
 	if options.Watch {
 		call = protocol.Call{Watch: &output}
 	} else if options.Stream != "" {
@@ -393,7 +393,7 @@ func (r *Receiver) transmit(l *link) {
 	}
 }
 
-func (r *Receiver) arrive(host []byte, chunk ledger.Chunk) {
+func (r *Receiver) arrive(host []byte, chunk record.Chunk) {
 	size := len(chunk.Values)
 	if chunk = chunk.From(r.follow.Next); chunk.Count == 0 {
 		r.credit += size

@@ -13,7 +13,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 func (a *actor) receiver(options ReceiverOptions) *Receiver {
@@ -70,7 +70,7 @@ func (a *actor) expectAcks(reply protocol.Reply, want ...uint64) {
 	a.Helper()
 	frame := a.expect(protocol.KindAcks)
 	var got []uint64
-	ledger.Acks(frame.Payload).Each(func(_ int, ack ledger.Ack) { got = append(got, ack.Seq) })
+	record.Acks(frame.Payload).Each(func(_ int, ack record.Ack) { got = append(got, ack.Seq) })
 	if slices.Sort(got); !slices.Equal(got, want) {
 		a.Fatalf("acknowledged %v, not %v", got, want)
 	}
@@ -138,7 +138,7 @@ func TestHandWrittenJSONMatchesTheTags(t *testing.T) {
 func TestAHandleThatWaitsInSendStopsNeitherReceiptsNorClose(t *testing.T) {
 	play(t, func(s *stage) {
 		h := s.host("a", true)
-		sender := h.sender(SenderOptions{Window: 1}, ledger.Sender{ID: 7})
+		sender := h.sender(SenderOptions{Window: 1}, record.Sender{ID: 7})
 		h.receiver(ReceiverOptions{Handle: func(d Delivery) { sender.SendJSON(d.Value) }})
 		h.chunk(h.expectFollow(1), 1, 3)
 		go h.say(func(out *protocol.Buffer) { out.Receipt(h.expectBatch(7, 1, 1, false), 1, body.Receipt{}) })

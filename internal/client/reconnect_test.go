@@ -8,13 +8,13 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 func TestAClientMovesOnAtOnceFromAHostThatItHasJustFound(t *testing.T) {
 	play(t, func(s *stage) {
 		h := s.host("a", true)
-		h.sender(SenderOptions{}, ledger.Sender{ID: 7})
+		h.sender(SenderOptions{}, record.Sender{ID: 7})
 		for range 3 {
 			time.Sleep(searchBurst * minPause)
 			for _, name := range []string{"b", "c", "a"} {

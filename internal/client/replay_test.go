@@ -13,13 +13,14 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // counted is the log's record of a named sender that has saved the ints from 1 to last, but for skipped.
-func counted(last uint64, skipped ...ledger.Range) ledger.Sender {
-	record := ledger.Sender{ID: 7, Cursor: last, Skipped: skipped, Digest: &ledger.Digest{TypeTag: ledger.TypeTag("int")}}
+func counted(last uint64, skipped ...record.Range) record.Sender {
+	record := record.Sender{ID: 7, Cursor: last, Skipped: skipped, Digest: &record.Digest{TypeTag: graph.TypeTag("int")}}
 	for n, d := uint64(1), record.Digest; n <= last; n++ {
 		if record.LostAmong(n, n) == nil {
 			d.Add(wire.AppendInt(nil, int64(n)))
@@ -39,7 +40,7 @@ func (w watchedSender) sendAll(values ...any) {
 
 func TestANamedSenderThatTheLogHasPartlyForgottenIsNotVouchedFor(t *testing.T) {
 	play(t, func(s *stage) {
-		record := ledger.Sender{ID: 7, Cursor: 2, Forgotten: 1, Digest: &ledger.Digest{TypeTag: ledger.TypeTag("int")}}
+		record := record.Sender{ID: 7, Cursor: 2, Forgotten: 1, Digest: &record.Digest{TypeTag: graph.TypeTag("int")}}
 		sender := s.host("a", true).sender(SenderOptions{Name: "meter"}, record)
 		sender.Send(1)
 		sender.Send(2)
@@ -50,7 +51,7 @@ func TestANamedSenderThatTheLogHasPartlyForgottenIsNotVouchedFor(t *testing.T) {
 func TestANamedSenderAnswersFromTheLog(t *testing.T) {
 	play(t, func(s *stage) {
 		h := s.host("a", true)
-		sender := h.sender(SenderOptions{Name: "meter"}, counted(5, ledger.Range{First: 3, Last: 4}))
+		sender := h.sender(SenderOptions{Name: "meter"}, counted(5, record.Range{First: 3, Last: 4}))
 		sender.sendAll(1, 2, 3, "four", 5, 6)
 		six := h.expectBatch(7, 6, 1, false)
 		sender.expect("1 saved", "2 saved", "3 lost", "4 refused", "5 saved")
@@ -62,7 +63,7 @@ func TestANamedSenderAnswersFromTheLog(t *testing.T) {
 
 func TestAValueThatWasSavedAsAnotherTypeIsNotCalledRefused(t *testing.T) {
 	play(t, func(s *stage) {
-		sender := s.host("a", true).sender(SenderOptions{Name: "meter"}, ledger.Sender{ID: 7, Cursor: 1})
+		sender := s.host("a", true).sender(SenderOptions{Name: "meter"}, record.Sender{ID: 7, Cursor: 1})
 		sender.Send("one")
 		sender.expect("1 unknown")
 	})
@@ -83,7 +84,7 @@ func TestAPauseVouchesForNothing(t *testing.T) {
 
 func TestABadValueVouchesForNothing(t *testing.T) {
 	play(t, func(s *stage) {
-		sender := s.host("a", true).sender(SenderOptions{Name: "meter"}, counted(7, ledger.Range{First: 6, Last: 6}))
+		sender := s.host("a", true).sender(SenderOptions{Name: "meter"}, counted(7, record.Range{First: 6, Last: 6}))
 		sender.sendAll(1, 2, 3, 4, 50, "six", 7)
 		sender.expect("1 saved", "2 saved", "3 saved", "4 saved", "5 unknown", "6 refused", "7 unknown")
 	})
@@ -132,7 +133,7 @@ func (p *tally) Print(o Outcome) error {
 	return nil
 }
 
-func (s *stage) rerun(record ledger.Sender, text io.Reader) *tally {
+func (s *stage) rerun(record record.Sender, text io.Reader) *tally {
 	go s.host("a", true).answer(protocol.Reply{Sender: &record, Type: "int"})
 	var printed tally
 	if err := s.client.SendLines(s.Context(), "in", SenderOptions{Name: "meter"}, text, &printed); err != nil {
@@ -196,7 +197,7 @@ func TestEvenlySpacedLinesAreOnlyCounted(t *testing.T) {
 
 func TestALineAtASkippedNumberIsLostOnlyIfALaterSumVouchesForIt(t *testing.T) {
 	play(t, func(s *stage) {
-		sender := s.host("a", true).sender(SenderOptions{Name: "meter"}, counted(6, ledger.Range{First: 3, Last: 4}))
+		sender := s.host("a", true).sender(SenderOptions{Name: "meter"}, counted(6, record.Range{First: 3, Last: 4}))
 		sender.sendAll(1, 2, 5, 6) // The two that were refused have been deleted.
 		if err := sender.Flush(s.Context()); err != nil {
 			t.Fatal(err)
@@ -211,7 +212,7 @@ func TestWhatTheLogHasForgottenIsProvedByItsSum(t *testing.T) {
 		2:     {"1 saved", "2 unknown", "3 unknown", "4 unknown"},
 	} {
 		play(t, func(s *stage) {
-			h, record := s.host("a", true), counted(4, ledger.Range{First: 2, Last: 2})
+			h, record := s.host("a", true), counted(4, record.Range{First: 2, Last: 2})
 			record.Skipped, record.Forgotten = nil, 2
 			sender := h.sender(SenderOptions{Name: "meter"}, record)
 			sender.sendAll(1, second, 3, 4, 5)
@@ -225,11 +226,11 @@ func TestARerunMatchesASumWithOrWithoutTheSignOfAZero(t *testing.T) {
 	negative := math.Copysign(0, -1)
 	for _, summed := range []float64{0, negative} {
 		play(t, func(s *stage) {
-			h, d := s.host("a", true), &ledger.Digest{TypeTag: ledger.TypeTag("float"), UnsignedFrom: 3}
+			h, d := s.host("a", true), &record.Digest{TypeTag: graph.TypeTag("float"), UnsignedFrom: 3}
 			for _, f := range []float64{0, summed, 0} {
 				d.Add(binary.LittleEndian.AppendUint64(nil, math.Float64bits(f)))
 			}
-			go h.answer(protocol.Reply{Sender: &ledger.Sender{ID: 7, Cursor: 3, Digest: d}, Type: "float"})
+			go h.answer(protocol.Reply{Sender: &record.Sender{ID: 7, Cursor: 3, Digest: d}, Type: "float"})
 			var got []Outcomes
 			sender, err := s.client.Sender(s.Context(), "in", SenderOptions{Name: "garden", OnOutcomes: func(o Outcomes) { got = append(got, o) }})
 			if err != nil {
@@ -246,11 +247,11 @@ func TestARerunMatchesASumWithOrWithoutTheSignOfAZero(t *testing.T) {
 func TestARerunIsNotTurnedDownForAnUpgradeBetweenTwoNegativeZeros(t *testing.T) {
 	play(t, func(s *stage) {
 		negative := math.Copysign(0, -1)
-		h, d := s.host("a", true), &ledger.Digest{TypeTag: ledger.TypeTag("float"), UnsignedFrom: 3}
+		h, d := s.host("a", true), &record.Digest{TypeTag: graph.TypeTag("float"), UnsignedFrom: 3}
 		for _, f := range []float64{negative, 0} {
 			d.Add(binary.LittleEndian.AppendUint64(nil, math.Float64bits(f)))
 		}
-		go h.answer(protocol.Reply{Sender: &ledger.Sender{ID: 7, Cursor: 2, Digest: d}, Type: "float"})
+		go h.answer(protocol.Reply{Sender: &record.Sender{ID: 7, Cursor: 2, Digest: d}, Type: "float"})
 		var got []Outcomes
 		sender, err := s.client.Sender(s.Context(), "in", SenderOptions{Name: "garden", OnOutcomes: func(o Outcomes) { got = append(got, o) }})
 		if err != nil {

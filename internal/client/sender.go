@@ -12,7 +12,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/pipeline"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host/nonblock"
@@ -132,7 +132,7 @@ func (c *Client) senderAfter(ctx context.Context, input string, options SenderOp
 }
 
 func (s *Sender) opening() protocol.Call {
-	return protocol.Call{OpenSender: &ledger.OpenSender{Input: s.input, Name: s.options.Name, Nonce: rand.Uint64()}}
+	return protocol.Call{OpenSender: &record.OpenSender{Input: s.input, Name: s.options.Name, Nonce: rand.Uint64()}}
 }
 
 func (c *Client) senderType(reply protocol.Reply) (*value.Type, error) {

@@ -14,7 +14,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/credit"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 type watchedSender struct {
@@ -24,7 +24,7 @@ type watchedSender struct {
 }
 
 // sender opens a sender of ints, of which the log holds record.
-func (a *actor) sender(options SenderOptions, record ledger.Sender) watchedSender {
+func (a *actor) sender(options SenderOptions, record record.Sender) watchedSender {
 	w := watchedSender{t: a.T, outcomes: make(chan Outcome, 1024)}
 	options.OnOutcome = func(o Outcome) { w.outcomes <- o }
 	go a.answer(protocol.Reply{Sender: &record, Type: "int"})
@@ -52,7 +52,7 @@ func (w watchedSender) expect(want ...string) {
 func TestOutcomesComeInOrderAroundABadValue(t *testing.T) {
 	play(t, func(s *stage) {
 		h := s.host("a", true)
-		sender := h.sender(SenderOptions{}, ledger.Sender{ID: 7})
+		sender := h.sender(SenderOptions{}, record.Sender{ID: 7})
 		sender.Send(1)
 		first := h.expectBatch(7, 1, 1, false)
 		sender.Send("two")
@@ -67,7 +67,7 @@ func TestOutcomesComeInOrderAroundABadValue(t *testing.T) {
 func TestOnlyAReceiptDecidesAnUnansweredValue(t *testing.T) {
 	play(t, func(s *stage) {
 		h := s.host("a", true)
-		sender := h.sender(SenderOptions{}, ledger.Sender{ID: 7})
+		sender := h.sender(SenderOptions{}, record.Sender{ID: 7})
 		sender.Send(1)
 		h.expectBatch(7, 1, 1, false)
 		sender.Send(2)
@@ -82,7 +82,7 @@ func TestOnlyAReceiptDecidesAnUnansweredValue(t *testing.T) {
 		next.refuse(two, body.Busy, false)
 		next.refuse(three, body.Early, false)
 		sender.expect()
-		next.receipt(next.expectBatch(7, 1, 1, true), body.Receipt{Lost: []ledger.Range{{First: 1, Last: 1}}})
+		next.receipt(next.expectBatch(7, 1, 1, true), body.Receipt{Lost: []record.Range{{First: 1, Last: 1}}})
 		two, three = next.expectBatch(7, 2, 1, true), next.expectAfter(2, 3)
 		next.receipt(two, body.Receipt{})
 		next.receipt(three, body.Receipt{})
@@ -93,7 +93,7 @@ func TestOnlyAReceiptDecidesAnUnansweredValue(t *testing.T) {
 func TestWithNoHostLeftOnlyUntriedValuesAreRefused(t *testing.T) {
 	play(t, func(s *stage) {
 		h := s.host("a", true)
-		sender := h.sender(SenderOptions{Timeout: 10 * time.Second}, ledger.Sender{ID: 7})
+		sender := h.sender(SenderOptions{Timeout: 10 * time.Second}, record.Sender{ID: 7})
 		sender.Send(1)
 		h.expectBatch(7, 1, 1, false)
 		h.conn.Close()
@@ -118,7 +118,7 @@ func TestAHostWithoutAMajorityIsLeftBeforeAnythingIsRefused(t *testing.T) {
 	for _, unsure := range []bool{false, true} {
 		play(t, func(s *stage) {
 			h := s.host("a", true)
-			sender := h.sender(SenderOptions{}, ledger.Sender{ID: 7})
+			sender := h.sender(SenderOptions{}, record.Sender{ID: 7})
 			sender.Send(1)
 			other := s.host("b", true)
 			h.refuse(h.expectBatch(7, 1, 1, false), body.Unavailable, unsure)
@@ -131,7 +131,7 @@ func TestAHostWithoutAMajorityIsLeftBeforeAnythingIsRefused(t *testing.T) {
 func TestNoMajorityAnywhereRefusesAtOnce(t *testing.T) {
 	play(t, func(s *stage) {
 		h := s.host("a", false)
-		sender := h.sender(SenderOptions{}, ledger.Sender{ID: 7})
+		sender := h.sender(SenderOptions{}, record.Sender{ID: 7})
 		sender.Send(1)
 		h.refuse(h.expectBatch(7, 1, 1, false), body.Unavailable, false)
 		if o := <-sender.outcomes; o.Outcome != Refused || o.Reason != "it is unavailable" {
@@ -143,7 +143,7 @@ func TestNoMajorityAnywhereRefusesAtOnce(t *testing.T) {
 func TestASilentHostIsLeftWithinItsLimit(t *testing.T) {
 	play(t, func(s *stage) {
 		h := s.host("a", true)
-		sender := h.sender(SenderOptions{}, ledger.Sender{ID: 7})
+		sender := h.sender(SenderOptions{}, record.Sender{ID: 7})
 		other := s.host("b", true)
 		time.Sleep(time.Minute)
 		if host := s.client.Host(); host != "a" {
@@ -162,7 +162,7 @@ func TestASilentHostIsLeftWithinItsLimit(t *testing.T) {
 func TestAnEvictedSenderNeverResendsWhatIsInDoubt(t *testing.T) {
 	play(t, func(s *stage) {
 		h := s.host("a", true)
-		sender := h.sender(SenderOptions{}, ledger.Sender{ID: 7})
+		sender := h.sender(SenderOptions{}, record.Sender{ID: 7})
 		sender.Send(1)
 		one := h.expectBatch(7, 1, 1, false)
 		sender.Send(2)
@@ -170,7 +170,7 @@ func TestAnEvictedSenderNeverResendsWhatIsInDoubt(t *testing.T) {
 		h.refuse(one, body.Closed, false)
 		next := s.host("b", true)
 		h.conn.Close()
-		next.answer(protocol.Reply{Sender: &ledger.Sender{ID: 8}, Type: "int"})
+		next.answer(protocol.Reply{Sender: &record.Sender{ID: 8}, Type: "int"})
 		next.receipt(next.expectBatch(8, 1, 1, false), body.Receipt{})
 		sender.expect("1 saved", "2 unknown")
 		sender.Send(3)
@@ -181,10 +181,10 @@ func TestAnEvictedSenderNeverResendsWhatIsInDoubt(t *testing.T) {
 func TestADeployThatChangesTheTypeRefusesOnlyOldValues(t *testing.T) {
 	play(t, func(s *stage) {
 		h := s.host("a", true)
-		sender := h.sender(SenderOptions{}, ledger.Sender{ID: 7})
+		sender := h.sender(SenderOptions{}, record.Sender{ID: 7})
 		sender.Send(1)
 		h.refuse(h.expectBatch(7, 1, 1, false), body.Closed, false)
-		h.answer(protocol.Reply{Sender: &ledger.Sender{ID: 8}, Type: "string"})
+		h.answer(protocol.Reply{Sender: &record.Sender{ID: 8}, Type: "string"})
 		time.Sleep(2 * tick)
 		sender.Send("two")
 		h.receipt(h.expectBatch(8, 2, 1, false), body.Receipt{})
@@ -195,7 +195,7 @@ func TestADeployThatChangesTheTypeRefusesOnlyOldValues(t *testing.T) {
 func TestAReceiptThatHasForgottenAValueLeavesItUnknown(t *testing.T) {
 	play(t, func(s *stage) {
 		h := s.host("a", true)
-		sender := h.sender(SenderOptions{}, ledger.Sender{ID: 7})
+		sender := h.sender(SenderOptions{}, record.Sender{ID: 7})
 		for n := range uint64(2) {
 			sender.Send(n)
 			h.receipt(h.expectBatch(7, n+1, 1, false), body.Receipt{Forgotten: 1})
@@ -207,7 +207,7 @@ func TestAReceiptThatHasForgottenAValueLeavesItUnknown(t *testing.T) {
 func TestTheWindowBoundsWhatIsUndecided(t *testing.T) {
 	play(t, func(s *stage) {
 		h := s.host("a", true)
-		sender := h.sender(SenderOptions{Window: 1, RefuseWhenFull: true}, ledger.Sender{ID: 7})
+		sender := h.sender(SenderOptions{Window: 1, RefuseWhenFull: true}, record.Sender{ID: 7})
 		for range 100 {
 			sender.Send(1)
 		}
@@ -242,7 +242,7 @@ func TestLinesWithoutASenderAreRefusedUnlessItIsNamed(t *testing.T) {
 func (a *actor) expectAfter(after, first uint64) (attempt uint64) {
 	a.Helper()
 	frame := a.expect(protocol.KindSend, protocol.KindResend)
-	if b, ok := ledger.ReadSend(frame.Payload); !ok || b.After != after || b.First != first {
+	if b, ok := record.ReadSend(frame.Payload); !ok || b.After != after || b.First != first {
 		a.Fatalf("got value %d after %d, want %d after %d", b.First, b.After, first, after)
 	}
 	return frame.ID
@@ -251,7 +251,7 @@ func (a *actor) expectAfter(after, first uint64) (attempt uint64) {
 func TestAPatientSenderWaitsOutOverloadAndKeepsItsOrder(t *testing.T) {
 	play(t, func(s *stage) {
 		h := s.host("a", true)
-		sender := h.sender(SenderOptions{}, ledger.Sender{ID: 7})
+		sender := h.sender(SenderOptions{}, record.Sender{ID: 7})
 		sender.Send(1)
 		one := h.expectAfter(0, 1)
 		sender.Send("bad")
@@ -274,7 +274,7 @@ func TestAPatientSenderWaitsOutOverloadAndKeepsItsOrder(t *testing.T) {
 func TestAValueThatWasGivenUpHoldsBackNoOther(t *testing.T) {
 	play(t, func(s *stage) {
 		h := s.host("a", true)
-		sender := h.sender(SenderOptions{RefuseWhenFull: true}, ledger.Sender{ID: 7})
+		sender := h.sender(SenderOptions{RefuseWhenFull: true}, record.Sender{ID: 7})
 		sender.Send(1)
 		one := h.expectAfter(0, 1)
 		sender.Send(2)
@@ -289,7 +289,7 @@ func TestAValueThatWasGivenUpHoldsBackNoOther(t *testing.T) {
 func TestRefusalsBehindAValueInDoubtAreHeardOfAtOnce(t *testing.T) {
 	play(t, func(s *stage) {
 		h, heard := s.host("a", false), make(chan Outcomes, 8)
-		sender := h.sender(SenderOptions{OnHeldBack: func(o Outcomes) { heard <- o }}, ledger.Sender{ID: 7})
+		sender := h.sender(SenderOptions{OnHeldBack: func(o Outcomes) { heard <- o }}, record.Sender{ID: 7})
 		sender.Send(1)
 		h.refuse(h.expectBatch(7, 1, 1, false), body.Unavailable, true)
 		for n := uint64(2); n <= 3; n++ {
@@ -311,7 +311,7 @@ func TestRefusalsBehindAValueInDoubtAreHeardOfAtOnce(t *testing.T) {
 func TestQueuedValuesLeaveTogetherOnDispatchOrAfterATick(t *testing.T) {
 	play(t, func(s *stage) {
 		h := s.host("a", true)
-		sender := h.sender(SenderOptions{}, ledger.Sender{ID: 7})
+		sender := h.sender(SenderOptions{}, record.Sender{ID: 7})
 		if first := Queue(sender.Sender, []any{1, 2, "three", 4}); first != 1 {
 			t.Fatalf("the first is number %d", first)
 		}
@@ -328,7 +328,7 @@ func TestQueuedValuesLeaveTogetherOnDispatchOrAfterATick(t *testing.T) {
 func TestASenderNamesItsTypeOnlyUntilItsHostKnowsIt(t *testing.T) {
 	play(t, func(s *stage) {
 		h := s.host("a", true)
-		sender := h.sender(SenderOptions{}, ledger.Sender{ID: 7})
+		sender := h.sender(SenderOptions{}, record.Sender{ID: 7})
 		expect := func(times int32) uint64 {
 			frame := h.expect(protocol.KindSend)
 			if named := h.named.Load(); named != times {
@@ -350,7 +350,7 @@ func TestTheSendersOfAClientShareAWaveAndItsReceipt(t *testing.T) {
 		h := s.host("a", true)
 		var senders []watchedSender
 		for id := range uint64(3) {
-			sender := h.sender(SenderOptions{}, ledger.Sender{ID: 7 + id})
+			sender := h.sender(SenderOptions{}, record.Sender{ID: 7 + id})
 			sender.Send(1)
 			h.receipt(h.expectBatch(7+id, 1, 1, false), body.Receipt{})
 			senders = append(senders, sender)
@@ -384,7 +384,7 @@ func (w watchedSender) flood() <-chan struct{} {
 func TestSendWaitsForNoCreditOnceValuesAreRefused(t *testing.T) {
 	play(t, func(s *stage) {
 		h := s.host("a", true)
-		done := h.sender(SenderOptions{}, ledger.Sender{ID: 7}).flood()
+		done := h.sender(SenderOptions{}, record.Sender{ID: 7}).flood()
 		h.expect(protocol.KindSend)
 		h.conn.Close()
 		select {
@@ -397,7 +397,7 @@ func TestSendWaitsForNoCreditOnceValuesAreRefused(t *testing.T) {
 
 func TestTheTimeoutOfAValueRunsWhileItWaitsForCredit(t *testing.T) {
 	play(t, func(s *stage) {
-		sender := s.host("a", true).sender(SenderOptions{Timeout: 2 * time.Second}, ledger.Sender{ID: 7})
+		sender := s.host("a", true).sender(SenderOptions{Timeout: 2 * time.Second}, record.Sender{ID: 7})
 		sender.flood()
 		time.Sleep(2500 * time.Millisecond)
 		if len(sender.outcomes) != 1000 {

@@ -13,7 +13,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/value"
@@ -154,7 +154,7 @@ func (a *actor) answer(reply protocol.Reply) protocol.Call {
 func (a *actor) expectBatch(sender, first uint64, count int, retry bool) uint64 {
 	a.Helper()
 	frame := a.expect(protocol.KindSend, protocol.KindResend)
-	b, ok := ledger.ReadSend(frame.Payload)
+	b, ok := record.ReadSend(frame.Payload)
 	if !ok || b.Sender != sender || b.First != first || b.Count != count || frame.Kind == protocol.KindResend != retry {
 		a.Fatalf("got batch %+v of kind %d, want sender %d, first %d, count %d, retry %v", b, frame.Kind, sender, first, count, retry)
 	}
@@ -172,7 +172,7 @@ func (a *actor) refuse(id uint64, code body.Code, unsure bool) {
 
 // chunk delivers the ints from first to last, under their own numbers.
 func (a *actor) chunk(id, first, last uint64) {
-	chunk := ledger.Chunk{First: first, Count: int(last - first + 1), Epoch: 3}
+	chunk := record.Chunk{First: first, Count: int(last - first + 1), Epoch: 3}
 	for n := first; n <= last; n++ {
 		chunk.Values = wire.AppendBytes(chunk.Values, value.IntType.Append(nil, value.Int(int64(n))))
 	}

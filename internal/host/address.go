@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // None, as Options.Listen, makes a host that only dials out: it listens on loopback, for its
@@ -129,7 +129,7 @@ func (s settings) advertised(interfaces func() []netip.Addr) []string {
 }
 
 // orLastKnown adds a member's recorded addresses, if the machine has none of its own just now. They are likely to come back.
-func (s settings) orLastKnown(advertised []string, self *ledger.Member) []string {
+func (s settings) orLastKnown(advertised []string, self *view.Member) []string {
 	if self == nil || len(s.Advertise) > 0 || !s.Bound.Addr().IsUnspecified() || !slices.Equal(advertised, []string{s.local()}) {
 		return advertised
 	}

@@ -12,7 +12,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/allow"
 	"github.com/hearthnet/bodyline/internal/host/durable"
 )
@@ -98,7 +98,7 @@ func move(from, to string) error {
 	return durable.SyncFolder(filepath.Dir(to))
 }
 
-func offersOf(view *ledger.View, key ident.Key) []string {
+func offersOf(view *view.View, key ident.Key) []string {
 	if self := view.MemberByKey(key); self != nil {
 		return self.Offers
 	}
@@ -215,12 +215,12 @@ func (b *Body) Allowance() *allow.Allowance { return b.allowance.Load() }
 // declines reports whether the host's operator wants no copy of the Body here, not even a stand-in's.
 func (b *Body) declines() bool {
 	a := b.Allowance()
-	return b.host.Declines() || a.Guest && !a.Offers(ledger.Storage) && !b.keeps(b.View())
+	return b.host.Declines() || a.Guest && !a.Offers(view.Storage) && !b.keeps(b.View())
 }
 
 // keeps reports whether the host held under an older version, and has not been relieved. To decline
 // before that could leave the Body a single holder.
-func (b *Body) keeps(view *ledger.View) bool {
+func (b *Body) keeps(view *view.View) bool {
 	if b.Allowance().Kept == 0 {
 		return false
 	}

@@ -8,7 +8,8 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/allow"
 )
 
@@ -17,7 +18,7 @@ func TestAFormat1HostsSecretsGoOnlyToItsOnlyBody(t *testing.T) {
 	for count := 1; count <= 2; count++ {
 		h := open(t, testOptions(t, "host"))
 		for range count {
-			_, err := h.Init("host", []string{ledger.Storage, "exec"})
+			_, err := h.Init("host", []string{view.Storage, "exec"})
 			must(t, err)
 		}
 		must(t, h.Abort())
@@ -27,7 +28,7 @@ func TestAFormat1HostsSecretsGoOnlyToItsOnlyBody(t *testing.T) {
 		for _, b := range open(t, h.options).Bodies() {
 			secret, _ := b.Resources().Secret("key")
 			alone := count == 1
-			if (secret == "sesame") != alone || (b.Resources().Command([]string{"true"}) == nil) != alone || !b.Allowance().Offers(ledger.Storage) {
+			if (secret == "sesame") != alone || (b.Resources().Command([]string{"true"}) == nil) != alone || !b.Allowance().Offers(view.Storage) {
 				t.Errorf("one of %d Bodies has the secret %q and %+v", count, secret, b.Allowance())
 			}
 		}
@@ -38,13 +39,13 @@ func TestAnInviterDecidesNeitherOffersNorWhoIsDisplaced(t *testing.T) {
 	t.Parallel()
 	hosts := runHosts(t, 2)
 	home := form(t, hosts[:1])[0]
-	member := func(id ledger.MemberID) []ledger.Member {
-		return []ledger.Member{{ID: id, Name: "host", Key: hosts[0].Key(), Offers: []string{"exec", "files"}}}
+	member := func(id view.MemberID) []view.Member {
+		return []view.Member{{ID: id, Name: "host", Key: hosts[0].Key(), Offers: []string{"exec", "files"}}}
 	}
-	if _, err := hosts[0].Add(&ledger.View{Body: home.ID(), Height: 99, Members: member(99)}, nil, Terms{}); err == nil || hosts[0].Body(home.ID()) != home {
+	if _, err := hosts[0].Add(&view.View{Body: home.ID(), Height: 99, Members: member(99)}, nil, Terms{}); err == nil || hosts[0].Body(home.ID()) != home {
 		t.Fatalf("a welcome that nobody signed has displaced a Body: %v", err)
 	}
-	guest, err := hosts[0].Add(&ledger.View{Body: ident.Body{1}, Height: 2, Members: member(2)}, nil, Terms{Offers: []string{"display"}})
+	guest, err := hosts[0].Add(&view.View{Body: ident.Body{1}, Height: 2, Members: member(2)}, nil, Terms{Offers: []string{"display"}})
 	must(t, err)
 	if allowed := guest.Allowance(); allowed.Open || home.Allowance().Open || !slices.Equal(allowed.Capabilities, []string{"display"}) {
 		t.Fatalf("the guest has %+v, and the first Body %+v", allowed, home.Allowance())
@@ -56,7 +57,7 @@ func TestALaterBodyIsConfinedThoughTheFirstHasRemovedTheHost(t *testing.T) {
 	hosts := runHosts(t, 2)
 	first := form(t, hosts[:1])[0]
 	bodies := []*Body{first, join(t, first, hosts[1], storageOnly)}
-	submit(t, bodies[0], ledger.Command{Retire: &ledger.Retire{Name: "host2"}})
+	submit(t, bodies[0], record.Command{Retire: &record.Retire{Name: "host2"}})
 	await(t, bodies[1], "it is removed", func(body.Status) bool { return bodies[1].View().MemberByName("host2") == nil })
 	later, err := hosts[1].Init("host2", storageOnly)
 	must(t, err)
@@ -75,7 +76,7 @@ func TestOnlyTheOperatorMakesAHostStoreALaterBody(t *testing.T) {
 	guest := join(t, first, shared, []string{"display"})
 	await(t, guest, "it has joined", hears(4))
 	replicaOf := func(name string) uint64 { return first.View().MemberByName(name).ReplicaID }
-	submit(t, first, ledger.Command{Update: &ledger.Update{Name: "host4", Offers: &storageOnly}})
+	submit(t, first, record.Command{Update: &record.Update{Name: "host4", Offers: &storageOnly}})
 
 	// A member that joins afterwards shows that the leader has had its chance to give a copy.
 	join(t, first, run(t, testOptions(t, "host5")), storageOnly)

@@ -13,8 +13,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/admission"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/allow"
 )
 
@@ -53,7 +53,7 @@ type Body struct {
 
 // bodyState is what a Body shows at one moment. Only its worker replaces it.
 type bodyState struct {
-	view    *ledger.View
+	view    *view.View
 	program *body.Program
 	// running is nil between Lives.
 	running  *MemberRun
@@ -78,7 +78,7 @@ func newBody(h *Host, w *worker, m membership) *Body {
 func (b *Body) ID() ident.Body { return b.id }
 
 // View returns the newest view that the host knows. It is never nil.
-func (b *Body) View() *ledger.View { return b.state.Load().view }
+func (b *Body) View() *view.View { return b.state.Load().view }
 
 // Program returns the newest program that the host has built, or nil.
 func (b *Body) Program() *body.Program { return b.state.Load().program }
@@ -119,7 +119,7 @@ func (b *Body) Call(ctx context.Context, f func(*body.Member)) error {
 // SaveView returns once the host's folder has all that View has shown, but for the plan.
 func (b *Body) SaveView() error { return b.host.saver.flush() }
 
-func (b *Body) save(view *ledger.View) {
+func (b *Body) save(view *view.View) {
 	b.host.saver.note(membership{View: view, Share: b.share, Admission: b.admission, Further: *b.further.Load()})
 }
 
@@ -134,7 +134,7 @@ func (b *Body) noteFurther(seen map[string]replica.Position) {
 	}
 }
 
-func (b *Body) publish(view *ledger.View, program *body.Program, running *MemberRun) {
+func (b *Body) publish(view *view.View, program *body.Program, running *MemberRun) {
 	if worthSaving(b.View(), view) {
 		b.save(view)
 	}

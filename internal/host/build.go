@@ -6,8 +6,8 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
@@ -56,14 +56,14 @@ func (b *Body) awaitReplay() (done func()) {
 }
 
 // aloneOffers reports whether a member offers something that no other does, so that components may be waiting for it.
-func aloneOffers(view *ledger.View, self ident.Key) bool {
-	return slices.ContainsFunc(offersOf(view, self), func(offer string) bool {
-		return !slices.ContainsFunc(view.Members, func(m ledger.Member) bool { return m.Key != self && slices.Contains(m.Offers, offer) })
+func aloneOffers(v *view.View, self ident.Key) bool {
+	return slices.ContainsFunc(offersOf(v, self), func(offer string) bool {
+		return !slices.ContainsFunc(v.Members, func(m view.Member) bool { return m.Key != self && slices.Contains(m.Offers, offer) })
 	})
 }
 
 // build loads a program for the member that is self. It returns nil if the MemberRun ends first.
-func (l *MemberRun) build(self ledger.Host, p *shape.Program) []component.Instance {
+func (l *MemberRun) build(self view.Host, p *shape.Program) []component.Instance {
 	h := l.body.host
 	leisurely := l.awaitLeisure(self)
 	h.builder.places <- struct{}{}
@@ -79,7 +79,7 @@ func (l *MemberRun) build(self ledger.Host, p *shape.Program) []component.Instan
 }
 
 // awaitLeisure reports whether the host had leisure for a program before anyone needed it.
-func (l *MemberRun) awaitLeisure(self ledger.Host) bool {
+func (l *MemberRun) awaitLeisure(self view.Host) bool {
 	for {
 		state := l.body.state.Load()
 		if state.view.Plan.Employs(self) {

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
@@ -18,7 +18,7 @@ func TestABusyHostBuildsOnlyTheProgramsThatAreNeeded(t *testing.T) {
 	}
 	lone, err := program.Compile("lone.hcl", []byte(`input "numbers" { type = int }`), hosts[0].options.Registry, nil)
 	must(t, err)
-	submit(t, bodies[0], ledger.Command{Deploy: &ledger.Deploy{Program: lone}})
+	submit(t, bodies[0], record.Command{Deploy: &record.Deploy{Program: lone}})
 
 	var spare []*Body
 	for _, b := range bodies {

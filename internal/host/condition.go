@@ -9,8 +9,8 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/credit"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/hardware"
 )
 
@@ -88,16 +88,16 @@ func (l *MemberRun) declare() {
 		Addrs: h.identity.settings.orLastKnown(found.addrs, l.member.View().MemberByKey(h.Key())), Extra: h.options.Registry.Offers(), Capacity: h.options.Capacity,
 		Unable: unable, Leaving: l.leaving, Declines: l.body.declines(), Full: found.noRoom != "", Withdrawn: l.forbidden(),
 		DiskShare: l.body.Allowance().DiskBytes, DiskRoom: found.diskRoom, DiskFree: found.diskFree, Spent: credit.Spent(found.diskFree),
-		Memory: portion.memory, Starved: found.starved, Calendar: hardware.Calendar(), Withholds: !l.body.Allowance().Offers(ledger.Storage),
+		Memory: portion.memory, Starved: found.starved, Calendar: hardware.Calendar(), Withholds: !l.body.Allowance().Offers(view.Storage),
 	}
 	switch {
 	case l.mount == nil:
 		condition.Full = false
 	case l.mount.store == nil:
 		condition.Full = h.storage.noRoom() != "" // the survey may be from before the store failed
-		condition.Withdrawn[ledger.Storage] = l.mount.reason
+		condition.Withdrawn[view.Storage] = l.mount.reason
 	case found.noRoom != "":
-		condition.Withdrawn[ledger.Storage] = found.noRoom
+		condition.Withdrawn[view.Storage] = found.noRoom
 	}
 	l.member.SetCondition(condition)
 }

@@ -10,7 +10,8 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
 )
@@ -18,7 +19,7 @@ import (
 // patience bounds every wait, and is far more than any needs on an idle machine.
 const patience = 30 * time.Second
 
-var storageOnly = []string{ledger.Storage}
+var storageOnly = []string{view.Storage}
 
 func testOptions(t *testing.T, name string) Options {
 	return Options{
@@ -72,9 +73,9 @@ func join(t *testing.T, through *Body, h *Host, offers []string) *Body {
 	t.Helper()
 	name := filepath.Base(h.Dir())
 	secret := ident.Sum([]byte(name))
-	submit(t, through, ledger.Command{Invite: &ledger.Invite{Secret: secret, Expires: time.Now().Add(time.Hour).UnixNano()}})
-	member := ledger.Member{Name: name, Key: h.Key(), Offers: offers, Addrs: h.Addrs()}
-	submit(t, through, ledger.Command{Join: &ledger.Join{Secret: secret, Member: member}})
+	submit(t, through, record.Command{Invite: &view.Invite{Secret: secret, Expires: time.Now().Add(time.Hour).UnixNano()}})
+	member := view.Member{Name: name, Key: h.Key(), Offers: offers, Addrs: h.Addrs()}
+	submit(t, through, record.Command{Join: &record.Join{Secret: secret, Member: member}})
 	eventually(t, "the join is in the view", func() bool { return through.View().MemberByKey(h.Key()) != nil })
 	admitted, err := through.Admit(through.View().MemberByKey(h.Key()))
 	must(t, err)
@@ -84,7 +85,7 @@ func join(t *testing.T, through *Body, h *Host, offers []string) *Body {
 }
 
 // submit saves a command, trying again for as long as the member is unavailable.
-func submit(t *testing.T, b *Body, command ledger.Command) {
+func submit(t *testing.T, b *Body, command record.Command) {
 	t.Helper()
 	eventually(t, "the command is saved", func() bool {
 		memberRun := b.Current()
@@ -92,7 +93,7 @@ func submit(t *testing.T, b *Body, command ledger.Command) {
 			return false
 		}
 		outcome := make(chan *body.Error, 1)
-		memberRun.Do(func(m *body.Member) { m.Submit(command, func(_ ledger.Result, err *body.Error) { outcome <- err }) })
+		memberRun.Do(func(m *body.Member) { m.Submit(command, func(_ record.Result, err *body.Error) { outcome <- err }) })
 		select {
 		case err := <-outcome:
 			if err != nil && err.Code != body.Unavailable {
@@ -106,7 +107,7 @@ func submit(t *testing.T, b *Body, command ledger.Command) {
 	})
 }
 
-var barrier = ledger.Command{Barrier: &struct{}{}}
+var barrier = record.Command{Barrier: &struct{}{}}
 
 // await waits for a member's status to satisfy holds.
 func await(t *testing.T, b *Body, what string, holds func(body.Status) bool) (status body.Status) {

@@ -12,7 +12,8 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
@@ -127,7 +128,7 @@ func TestAHostStopsDespiteAStalledDisk(t *testing.T) {
 	hosts := runHosts(t, 1)
 	b := form(t, hosts)[0]
 	must(t, hosts[0].SetConditions(Conditions{DiskStalled: true}))
-	must(t, b.Call(t.Context(), func(m *body.Member) { m.Submit(barrier, func(ledger.Result, *body.Error) {}) }))
+	must(t, b.Call(t.Context(), func(m *body.Member) { m.Submit(barrier, func(record.Result, *body.Error) {}) }))
 	must(t, hosts[0].Close())
 	if Running(hosts[0].Dir()) {
 		t.Fatal("the folder is still locked")
@@ -147,7 +148,7 @@ func TestAHostThatDeclinesOpensItsStoreOnlyOnceItOffersStorage(t *testing.T) {
 	if _, err := os.Stat(filepath.Join(hosts[1].Dir(), dataFolder)); !errors.Is(err, os.ErrNotExist) {
 		t.Fatalf("the data folder: %v", err)
 	}
-	submit(t, b, ledger.Command{Update: &ledger.Update{Name: "host2", Offers: &storageOnly}})
+	submit(t, b, record.Command{Update: &record.Update{Name: "host2", Offers: &storageOnly}})
 	await(t, b, "it has a store", func(body.Status) bool { return hosts[1].storage.peek() != nil })
 }
 
@@ -186,8 +187,8 @@ func TestReadingsReachAFileOnceThroughAHandOver(t *testing.T) {
 	}
 	bodies := form(t, hosts)
 	for _, h := range hosts {
-		offers := []string{ledger.Storage, "sensor", "files"}
-		submit(t, bodies[0], ledger.Command{Update: &ledger.Update{Name: filepath.Base(h.Dir()), Offers: &offers}})
+		offers := []string{view.Storage, "sensor", "files"}
+		submit(t, bodies[0], record.Command{Update: &record.Update{Name: filepath.Base(h.Dir()), Offers: &offers}})
 	}
 	diary, err := program.Compile("diary.hcl", []byte(`
 		sensor "ticks" {
@@ -205,7 +206,7 @@ func TestReadingsReachAFileOnceThroughAHandOver(t *testing.T) {
 		  line = "${value}"
 		}`), hosts[0].options.Registry, nil)
 	must(t, err)
-	submit(t, bodies[0], ledger.Command{Deploy: &ledger.Deploy{Program: diary}})
+	submit(t, bodies[0], record.Command{Deploy: &record.Deploy{Program: diary}})
 
 	var lines []string
 	grow := func() {

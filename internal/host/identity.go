@@ -12,8 +12,8 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/admission"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
@@ -33,8 +33,8 @@ type identity struct {
 // costs the same however many Bodies the host has joined.
 type membership struct {
 	// Share names the Body's part of the store.
-	Share uint64       `json:"share,string"`
-	View  *ledger.View `json:"view"`
+	Share uint64     `json:"share,string"`
+	View  *view.View `json:"view"`
 	// Admission proves this host's join to members that missed it.
 	Admission admission.Chain `json:"admission,omitempty"`
 	// Further has the survivors of a lost majority that were seen to have more than this host.
@@ -51,9 +51,9 @@ type Identity struct {
 	Local string
 	// Views are in order of Body. Their members, holders and tokens are the newest that the host
 	// has seen; their plans may be old.
-	Views []*ledger.View
+	Views []*view.View
 	// Heir is the one of Views that an unfinished recovery founded, or nil. The next Open forgets its ancestor.
-	Heir *ledger.View
+	Heir *view.View
 }
 
 // Inspect reads a host's identity, whether or not the host is running.

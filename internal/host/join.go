@@ -13,8 +13,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // Init founds a Body whose only member is this host.
@@ -32,7 +32,7 @@ func (h *Host) found(name string, offers []string, ancestor body.Image, enrol fu
 		return nil, err
 	}
 	m := membership{Share: rand.Uint64()}
-	founder := ledger.Member{Name: name, Key: h.Key(), Offers: offers, Addrs: h.Addrs()}
+	founder := view.Member{Name: name, Key: h.Key(), Offers: offers, Addrs: h.Addrs()}
 	end, err := h.beginFounding(m.Share)
 	defer end()
 	if err != nil {
@@ -54,7 +54,7 @@ func (h *Host) found(name string, offers []string, ancestor body.Image, enrol fu
 
 // Add makes the host a member of a Body that has let it join. If the host had been removed from
 // that Body, it starts afresh.
-func (h *Host) Add(view *ledger.View, admitted admission.Chain, terms Terms) (*Body, error) {
+func (h *Host) Add(view *view.View, admitted admission.Chain, terms Terms) (*Body, error) {
 	self := view.MemberByKey(h.Key())
 	if self == nil {
 		return nil, fmt.Errorf("this host is not among the members of Body %s", view.Body.Short())
@@ -187,12 +187,12 @@ func (h *Host) hasStarted() bool {
 }
 
 // keepsLog reports whether this host's member needs storage, because it has a copy or may be asked to keep one.
-func (h *Host) keepsLog(view *ledger.View) bool {
+func (h *Host) keepsLog(view *view.View) bool {
 	return h.hasCopy(view) || !h.identity.settings.Declines && view.MemberByKey(h.Key()) != nil
 }
 
 // hasCopy reports whether this host's member offers storage or has a replica.
-func (h *Host) hasCopy(view *ledger.View) bool {
+func (h *Host) hasCopy(view *view.View) bool {
 	self := view.MemberByKey(h.Key())
 	return self != nil && (self.ReplicaID != 0 || self.OffersStorage())
 }

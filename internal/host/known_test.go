@@ -7,7 +7,8 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
@@ -22,11 +23,11 @@ func TestASleeperShunsWhomARemovedMemberSignsFor(t *testing.T) {
 	stolen, sleeper := join(t, home, hosts[1], nil), join(t, home, hosts[2], nil)
 	await(t, sleeper, "all are in", hears(3))
 	must(t, hosts[2].Abort())
-	submit(t, home, ledger.Command{Retire: &ledger.Retire{Name: "host2"}})
+	submit(t, home, record.Command{Retire: &record.Retire{Name: "host2"}})
 	eventually(t, "the removal", func() bool { return home.View().MemberByName("host2") == nil })
 	must(t, hosts[0].Abort())
 
-	stranger := &ledger.Member{ID: 1000, Key: open(t, testOptions(t, "stranger")).Key()}
+	stranger := &view.Member{ID: 1000, Key: open(t, testOptions(t, "stranger")).Key()}
 	proof, err := stolen.Admit(stranger)
 	must(t, err)
 	if _, err := (*prover)(run(t, hosts[2].options)).Judge(t.Context(), home.ID(), stranger.Key, proof); err == nil {
@@ -48,9 +49,9 @@ func TestAConfinedBodyCannotHaveItsHostDialAnAddress(t *testing.T) {
 	tenant, err := shared[0].Init("host1", storageOnly)
 	must(t, err)
 	await(t, tenant, "a majority", func(s body.Status) bool { return s.Majority })
-	submit(t, tenant, ledger.Command{Invite: &ledger.Invite{Secret: ident.Hash{1}, Expires: time.Now().Add(time.Hour).UnixNano()}})
-	member := ledger.Member{Name: "nobody", Key: ident.Key{1}, Addrs: []string{private.Addr().String()}}
-	submit(t, tenant, ledger.Command{Join: &ledger.Join{Secret: ident.Hash{1}, Member: member}})
+	submit(t, tenant, record.Command{Invite: &view.Invite{Secret: ident.Hash{1}, Expires: time.Now().Add(time.Hour).UnixNano()}})
+	member := view.Member{Name: "nobody", Key: ident.Key{1}, Addrs: []string{private.Addr().String()}}
+	submit(t, tenant, record.Command{Join: &record.Join{Secret: ident.Hash{1}, Member: member}})
 	must(t, private.SetDeadline(time.Now().Add(patience)))
 	if conn, err := private.Accept(); err == nil {
 		conn.Close()

@@ -13,8 +13,8 @@ import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/edge"
 	"github.com/hearthnet/bodyline/internal/host/schedule"
 	"github.com/hearthnet/bodyline/internal/host/transport"
@@ -149,7 +149,7 @@ func (l *MemberRun) open() {
 		l.end(ErrStopped)
 		return
 	}
-	var self ledger.Host
+	var self view.Host
 	config := body.Config{
 		Key:     h.Key(),
 		View:    l.body.View(),
@@ -242,7 +242,7 @@ func (l *MemberRun) catchUp() {
 
 // peersOf returns who is let in, and where to dial them. Former members are let in so that they
 // can be told, but are not dialled, and a host that knows itself removed dials nobody.
-func peersOf(view *ledger.View, former []ident.Key, self ident.Key) map[ident.Key][]string {
+func peersOf(view *view.View, former []ident.Key, self ident.Key) map[ident.Key][]string {
 	peers := map[ident.Key][]string{}
 	for _, key := range former {
 		peers[key] = nil

@@ -10,11 +10,11 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/admission"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // Admit signs for a member whose join is saved, so that it can prove it to those who were away.
-func (b *Body) Admit(member *ledger.Member) (admission.Chain, error) {
+func (b *Body) Admit(member *view.Member) (admission.Chain, error) {
 	return b.admission.Extend(b.host.Certificate().PrivateKey.(crypto.Signer), b.id, member)
 }
 
@@ -63,8 +63,8 @@ func (p *prover) Judge(ctx context.Context, id ident.Body, caller ident.Key, pro
 }
 
 // learn gives the Member the View of a caller that has proved to have joined since judged.
-func (b *Body) learn(ctx context.Context, judged *ledger.View, caller ident.Key, news []byte) error {
-	view := &ledger.View{}
+func (b *Body) learn(ctx context.Context, judged *view.View, caller ident.Key, news []byte) error {
+	view := &view.View{}
 	if err := json.Unmarshal(news, view); err != nil {
 		return err
 	}
@@ -84,7 +84,7 @@ func (b *Body) learn(ctx context.Context, judged *ledger.View, caller ident.Key,
 
 // CatchUp takes the View that a member is given as it joins again, from an inviter that has proved its key.
 // Anyone can write an invite that names this Body, so the inviter must be known, or have joined since.
-func (b *Body) CatchUp(ctx context.Context, view *ledger.View, inviter ident.Key, admitted admission.Chain) error {
+func (b *Body) CatchUp(ctx context.Context, view *view.View, inviter ident.Key, admitted admission.Chain) error {
 	known := b.View()
 	if known.Height >= view.Height {
 		return nil

@@ -8,17 +8,17 @@ import (
 	"sync"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // worthSaving reports whether a view has changed in more than a plan does. A restarting host and the
 // commands on its folder go by the saved one. Plans change far more often, and are learnt again.
-func worthSaving(old, view *ledger.View) bool {
-	lasting := func(v ledger.View) ledger.View {
-		v.Height, v.Head, v.Plan, v.Clock, v.Tenures = 0, ident.Hash{}, ledger.Plan{}, ledger.Clock{}, nil
+func worthSaving(old, current *view.View) bool {
+	lasting := func(v view.View) view.View {
+		v.Height, v.Head, v.Plan, v.Clock, v.Tenures = 0, ident.Hash{}, view.Plan{}, view.Clock{}, nil
 		return v
 	}
-	return old != view && !reflect.DeepEqual(lasting(*old), lasting(*view))
+	return old != current && !reflect.DeepEqual(lasting(*old), lasting(*current))
 }
 
 // saver writes memberships off the loops.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/allow"
 	"github.com/hearthnet/bodyline/internal/host/store"
 )
@@ -15,7 +15,7 @@ const bornTogether = time.Second
 
 // rank fills in what older versions left out of allowances.
 func (id *identity) rank(memberships []membership) {
-	var unranked []*ledger.View
+	var unranked []*view.View
 	known, begun := false, false
 	for _, m := range memberships {
 		a, err := id.resources(m.View.Body).Allowance()
@@ -29,7 +29,7 @@ func (id *identity) rank(memberships []membership) {
 	if len(unranked) > 0 && !begun {
 		first = id.eldest(memberships)
 	}
-	if i := slices.IndexFunc(unranked, func(view *ledger.View) bool { return view.Body == first }); i > 0 {
+	if i := slices.IndexFunc(unranked, func(view *view.View) bool { return view.Body == first }); i > 0 {
 		unranked[0], unranked[i] = unranked[i], unranked[0]
 	}
 	hasOwn := known || !first.IsZero() || id.foundedAny(memberships)
@@ -44,7 +44,7 @@ func (id *identity) rank(memberships []membership) {
 
 // place notes whether a Body was the host's first or is its guest. Unless the host
 // is known to have a Body of its own, any may be the owner's, which must not lose a stand-in.
-func (id *identity) place(a *allow.Allowance, view *ledger.View, first, hasOwn bool) {
+func (id *identity) place(a *allow.Allowance, view *view.View, first, hasOwn bool) {
 	if a.Unconfined != nil {
 		return
 	}
@@ -79,7 +79,7 @@ func (id *identity) eldest(memberships []membership) ident.Body {
 }
 
 // founded reports whether the Body's first record let this host in.
-func (id *identity) founded(view *ledger.View) bool {
+func (id *identity) founded(view *view.View) bool {
 	self := view.MemberByKey(id.key)
 	return self != nil && self.ID == 1
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/host/allow"
 	"github.com/hearthnet/bodyline/internal/host/store"
 )
@@ -71,7 +71,7 @@ func TestAnUpgradedHostKeepsALaterBodysCopyUntilItIsRelieved(t *testing.T) {
 		member := tenant.View().MemberByName("host4")
 		return member.ReplicaID == 0 && member.Declines
 	})
-	submit(t, tenant, ledger.Command{Retire: &ledger.Retire{Name: "host3"}})
+	submit(t, tenant, record.Command{Retire: &record.Retire{Name: "host3"}})
 	await(t, tenant, "it stands in again, rather than leave one holder", func(s body.Status) bool { return s.View.MemberByName("host3") == nil && holds(s) })
 }
 

@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 	"strconv"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/store"
 )
 
@@ -57,10 +57,10 @@ func (h *Host) dropShare(from *store.Store, share uint64) error {
 }
 
 // claims returns the shares that are in use, and the views by share of the Bodies that have removed this host.
-func (h *Host) claims() (used map[uint64]bool, former map[uint64]*ledger.View) {
+func (h *Host) claims() (used map[uint64]bool, former map[uint64]*view.View) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	used, former = maps.Clone(h.founding), map[uint64]*ledger.View{}
+	used, former = maps.Clone(h.founding), map[uint64]*view.View{}
 	for _, b := range h.bodies {
 		if view := b.View(); view.MemberByKey(h.Key()) == nil {
 			former[b.share] = view

@@ -7,7 +7,8 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/disk"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // holds reports whether a host's store has any state or blobs of a share.
@@ -22,9 +23,9 @@ func holds(t *testing.T, h *Host, share uint64) (found bool) {
 }
 
 func TestAHolderThatIsLetGoDeletesItsCopy(t *testing.T) {
-	for name, command := range map[string]ledger.Command{
-		"removed":         {Retire: &ledger.Retire{Name: "host3", KeepThree: true}},
-		"without storage": {Update: &ledger.Update{Name: "host3", Offers: &[]string{}}},
+	for name, command := range map[string]record.Command{
+		"removed":         {Retire: &record.Retire{Name: "host3", KeepThree: true}},
+		"without storage": {Update: &record.Update{Name: "host3", Offers: &[]string{}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -41,7 +42,7 @@ func TestAHolderThatIsLetGoDeletesItsCopy(t *testing.T) {
 			eventually(t, "the copy is gone", func() bool { return !holds(t, hosts[2], bodies[2].share) })
 			submit(t, bodies[0], barrier)
 			if command.Update != nil {
-				submit(t, bodies[0], ledger.Command{Update: &ledger.Update{Name: "host3", Offers: &storageOnly}})
+				submit(t, bodies[0], record.Command{Update: &record.Update{Name: "host3", Offers: &storageOnly}})
 				eventually(t, "it has a copy again", func() bool { return holds(t, hosts[2], bodies[2].share) })
 			}
 		})
@@ -93,10 +94,10 @@ func TestARecoveryThatIsKilledLeavesNothing(t *testing.T) {
 }
 
 // withoutFounder is a view from a history in which b's Body grew, and removed it.
-func withoutFounder(b *Body) *ledger.View {
-	view := *b.View()
-	view.Height, view.Members, view.Holders = view.Height+100, nil, ledger.Holders{Voters: []uint64{view.Height + 1}}
-	return &view
+func withoutFounder(b *Body) *view.View {
+	v := *b.View()
+	v.Height, v.Members, v.Holders = v.Height+100, nil, view.Holders{Voters: []uint64{v.Height + 1}}
+	return &v
 }
 
 func TestALoneHolderThatAnotherHistoryHasRemovedKeepsItsOwn(t *testing.T) {
@@ -149,16 +150,16 @@ func TestACopyThatNoMembershipNamesGoesOnlyOnceItsBodyHasReplacedIt(t *testing.T
 			h := run(t, options)
 			b := form(t, []*Host{h})[0]
 			must(t, h.Abort())
-			view := withoutFounder(b)
-			view.Members = []ledger.Member{{ID: 9, Name: "host1", Key: h.Key()}}
+			v := withoutFounder(b)
+			v.Members = []view.Member{{ID: 9, Name: "host1", Key: h.Key()}}
 			switch name {
 			case "still a holder":
-				view.Holders = b.View().Holders
+				v.Holders = b.View().Holders
 			case "another Body":
 				must(t, h.saver.remove(b.id))
-				view.Body[0]++
+				v.Body[0]++
 			}
-			must(t, h.identity.save(membership{Share: b.share + 1, View: view}))
+			must(t, h.identity.save(membership{Share: b.share + 1, View: v}))
 			if kept := holds(t, open(t, options), b.share); kept != (name != "replaced") {
 				t.Errorf("kept is %v", kept)
 			}

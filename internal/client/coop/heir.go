@@ -11,8 +11,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/allow"
 )
@@ -123,7 +123,7 @@ func awaitHeir(ctx context.Context, heir *client.Client, name string) error {
 // heirsDisk keeps a host that cannot store the Body from replacing one that can.
 func heirsDisk(status *protocol.Status) error {
 	for _, m := range status.Members {
-		if m.Name == status.Host && slices.Contains(m.Offers, ledger.Storage) && slices.Contains(cannotStore, msg.Disk(m.Disk)) {
+		if m.Name == status.Host && slices.Contains(m.Offers, view.Storage) && slices.Contains(cannotStore, msg.Disk(m.Disk)) {
 			return fmt.Errorf("%s has joined, but its disk is %s", m.Name, m.Disk)
 		}
 	}

@@ -16,7 +16,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/admission"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 const (
@@ -34,7 +34,7 @@ type Body struct {
 }
 
 // Name is the Body's name, or else the start of its identity.
-func (b Body) Name() string { return cmp.Or(b.Labels[ledger.NameLabel], fmt.Sprintf("%.12s", b.Body)) }
+func (b Body) Name() string { return cmp.Or(b.Labels[view.NameLabel], fmt.Sprintf("%.12s", b.Body)) }
 
 // Problem says what is most wrong with the Body, or nothing.
 func (b Body) Problem() string {
@@ -184,11 +184,11 @@ func (b Body) has(key ident.Key, proof admission.Chain) bool {
 	if b.member(key) != nil {
 		return true
 	}
-	view := ledger.View{Height: b.Height}
+	v := view.View{Height: b.Height}
 	for _, member := range b.Members {
-		view.Members = append(view.Members, ledger.Member{Key: member.Key})
+		v.Members = append(v.Members, view.Member{Key: member.Key})
 	}
-	return view.Body.UnmarshalText([]byte(b.Body)) == nil && proof.Verify(&view, key) == nil
+	return v.Body.UnmarshalText([]byte(b.Body)) == nil && proof.Verify(&v, key) == nil
 }
 
 // merge puts the answers into an inventory that other commands may have changed meanwhile.

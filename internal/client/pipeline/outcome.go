@@ -1,6 +1,8 @@
 package pipeline
 
-import "github.com/hearthnet/bodyline/internal/core/ledger"
+import (
+	"github.com/hearthnet/bodyline/internal/core/record"
+)
 
 // Fate is how a value ended.
 type Fate string
@@ -28,7 +30,7 @@ type verdict struct {
 	reason string
 
 	epoch     uint64
-	lost      []ledger.Range
+	lost      []record.Range
 	forgotten uint64
 }
 

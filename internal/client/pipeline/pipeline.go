@@ -13,8 +13,9 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -39,7 +40,7 @@ type Options struct {
 type Link interface {
 	// Launch sends a batch, whose receipt goes to Answer. Values of over ReusedBytes never change;
 	// smaller ones must be copied.
-	Launch(attempt uint64, batch ledger.Send, retry bool)
+	Launch(attempt uint64, batch record.Send, retry bool)
 	// Reopen asks for a new sender id. The reply goes to Reopened or NotReopened.
 	Reopen()
 }
@@ -74,15 +75,15 @@ type Pipeline struct {
 }
 
 // New returns a Pipeline that has been started.
-func New(options Options, opened ledger.Sender, typ *value.Type, last uint64) *Pipeline {
+func New(options Options, opened record.Sender, typ *value.Type, last uint64) *Pipeline {
 	p := new(Pipeline)
 	p.Start(options, opened, typ, last)
 	return p
 }
 
 // Start begins on a sender that the log has opened. Its first value has the number after last. p must not move afterwards.
-func (p *Pipeline) Start(options Options, opened ledger.Sender, typ *value.Type, last uint64) {
-	*p = Pipeline{options: options, id: opened.ID, typ: typ, tag: ledger.TypeTag(typ.String()), last: last, replays: opened.Cursor}
+func (p *Pipeline) Start(options Options, opened record.Sender, typ *value.Type, last uint64) {
+	*p = Pipeline{options: options, id: opened.ID, typ: typ, tag: graph.TypeTag(typ.String()), last: last, replays: opened.Cursor}
 	p.start()
 	p.beginReplay(opened)
 }
@@ -199,7 +200,7 @@ func (p *Pipeline) launch(link Link, b *batch) {
 	p.flying++
 	p.credit.flying += b.cost
 	b.ahead, b.launched = p.credit.flying, p.options.Now()
-	link.Launch(b.attempt, ledger.Send{Sender: p.id, TypeTag: p.tag, After: p.lastUndecided(), First: b.first, Count: b.count, Values: b.values}, b.doubt)
+	link.Launch(b.attempt, record.Send{Sender: p.id, TypeTag: p.tag, After: p.lastUndecided(), First: b.first, Count: b.count, Values: b.values}, b.doubt)
 }
 
 // lastUndecided is the last value that has been sent and may yet be saved, or 0.
@@ -215,7 +216,7 @@ func (p *Pipeline) lastUndecided() uint64 {
 // Reopened takes the new id, and with it the input's present type.
 func (p *Pipeline) Reopened(id uint64, typ *value.Type) {
 	if p.asking, p.id = false, id; !typ.Equal(p.typ) {
-		p.typ, p.tag = typ, ledger.TypeTag(typ.String())
+		p.typ, p.tag = typ, graph.TypeTag(typ.String())
 	}
 }
 

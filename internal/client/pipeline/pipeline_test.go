@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/credit"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
 func TestRefusalsBeyondTheWindowShareOneBatch(t *testing.T) {
-	p := New(Options{Timeout: time.Hour, Window: 1, BatchBytes: 100, Now: func() time.Duration { return 0 }}, ledger.Sender{ID: 7}, value.IntType, 0)
+	p := New(Options{Timeout: time.Hour, Window: 1, BatchBytes: 100, Now: func() time.Duration { return 0 }}, record.Sender{ID: 7}, value.IntType, 0)
 	for range 100 {
 		p.Add([]byte{2}, nil, nil)
 	}
@@ -28,13 +28,13 @@ func TestRunsSayOfEachValueWhatItsReceiptDoes(t *testing.T) {
 		v := verdict{forgotten: random.Uint64N(30)}
 		for at := random.Uint64N(10) + 1; at < 30; at += 2 + random.Uint64N(10) {
 			last := at + random.Uint64N(4)
-			v.lost, at = append(v.lost, ledger.Range{First: at, Last: last}), last
+			v.lost, at = append(v.lost, record.Range{First: at, Last: last}), last
 		}
 		n := 1 + random.Uint64N(20)
 		for _, run := range v.appendRuns(nil, n, 25) {
 			for ; n <= run.Last; n++ {
 				want := Saved
-				if slices.ContainsFunc(v.lost, func(r ledger.Range) bool { return r.First <= n && n <= r.Last }) {
+				if slices.ContainsFunc(v.lost, func(r record.Range) bool { return r.First <= n && n <= r.Last }) {
 					want = Lost
 				} else if n <= v.forgotten {
 					want = Unknown
@@ -53,12 +53,12 @@ func TestRunsSayOfEachValueWhatItsReceiptDoes(t *testing.T) {
 // launches is a Link that notes the attempts.
 type launches []uint64
 
-func (l *launches) Launch(attempt uint64, _ ledger.Send, _ bool) { *l = append(*l, attempt) }
+func (l *launches) Launch(attempt uint64, _ record.Send, _ bool) { *l = append(*l, attempt) }
 func (l *launches) Reopen()                                      {}
 
 func TestAValueLargerThanTheLeastCreditStillGoesAfterARefusal(t *testing.T) {
 	options := Options{Timeout: time.Hour, Window: 1 << 20, BatchBytes: 100, RefuseWhenFull: true, Now: func() time.Duration { return time.Second }}
-	p, link := New(options, ledger.Sender{ID: 7}, value.IntType, 0), new(launches)
+	p, link := New(options, record.Sender{ID: 7}, value.IntType, 0), new(launches)
 	for n := range 3 {
 		p.Add(make([]byte, 10*credit.LeastGrant), nil, nil)
 		if p.Transmit(link); len(*link) != n+1 {
@@ -75,7 +75,7 @@ func flood(offered, granted int, stalled func(step int) bool) (refusals, longest
 	const steps, gap = 400, 20 * time.Millisecond
 	var step int
 	options := Options{Timeout: time.Hour, Window: 1 << 30, BatchBytes: 1 << 20, RefuseWhenFull: true, Now: func() time.Duration { return time.Duration(step) * gap }}
-	p, link := New(options, ledger.Sender{ID: 7}, value.IntType, 0), new(launches)
+	p, link := New(options, record.Sender{ID: 7}, value.IntType, 0), new(launches)
 	for ; step < steps; step++ {
 		for range offered {
 			p.Add([]byte{2}, nil, nil)

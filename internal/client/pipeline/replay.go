@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -24,14 +24,14 @@ var ErrHalfPair = errors.New("the text has half of a surrogate pair, which is no
 // outcomes are held until the next of those. One that cannot wait so long is unknown.
 type replay struct {
 	// earlier is what the log held of the sender when it was opened.
-	earlier ledger.Sender
+	earlier record.Sender
 	// digest is of this run's values. It is nil if the two cannot be compared, and differs says why.
-	digest  *ledger.Digest
+	digest  *record.Digest
 	differs string
 	// eras are the types that the input had for the values still to come, if not its present one.
 	eras []era
 	// signed is digest with the sign of each zero kept. It is nil while that makes no difference.
-	signed     *ledger.Digest
+	signed     *record.Digest
 	nextSigned []byte
 	// signs counts the values that it makes a difference for, since the last sum that matched.
 	signs int
@@ -61,13 +61,13 @@ type heldFlaw struct {
 	reason string
 }
 
-func (p *Pipeline) beginReplay(earlier ledger.Sender) {
+func (p *Pipeline) beginReplay(earlier record.Sender) {
 	p.earlier, p.inferred = earlier, earlier.Forgotten > 0
 	if earlier.Digest == nil || earlier.Digest.TypeTag != p.tag || p.last != 0 {
 		p.stopComparing()
 		return
 	}
-	p.digest = new(ledger.Digest)
+	p.digest = new(record.Digest)
 	for _, former := range earlier.Digest.Eras {
 		typ, err := value.ParseType(former.Type)
 		if err != nil {
@@ -100,7 +100,7 @@ func (p *Pipeline) sum(n uint64, encoded, signed []byte) {
 		signed = encoded
 	} else if !bytes.Equal(signed, encoded) {
 		if p.signs++; p.signed == nil {
-			p.signed = &ledger.Digest{Sum: p.digest.Sum}
+			p.signed = &record.Digest{Sum: p.digest.Sum}
 		}
 	}
 	if p.digest.Add(p.earlier.Digest.Summed(n, encoded)); p.signed != nil {

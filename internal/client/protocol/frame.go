@@ -29,7 +29,7 @@ const (
 	KindSend     Kind = iota + 1 // a body.Wave, whose batches have this id and the following ones; answered by KindReceipt
 	KindResend                   // the same, with Retry
 	KindType                     // the text of a type, ahead of the first batch that has its tag
-	KindAcks                     // a ledger.Acks; answered by KindReply
+	KindAcks                     // a record.Acks; answered by KindReply
 	KindCall                     // a Call in JSON; answered by KindReply
 	KindFollow                   // a body.Follow in JSON; answered by KindChunks, until KindFailed
 	KindCredit                   // how many bytes of a follow's chunks have been consumed
@@ -43,7 +43,7 @@ const (
 	KindBeat                     // the longest silence to come unless an answer is owed, then the host's slack, both in ms; the id is 1 if the host is in touch with a majority
 	KindReceipt                  // how many batches from this id on, and their body.Receipt
 	KindReply                    // a Reply in JSON, or nothing for an empty one
-	KindChunks                   // any number of a follow's id, a host's name and a ledger.Chunk
+	KindChunks                   // any number of a follow's id, a host's name and a record.Chunk
 	KindFailed                   // an Error in JSON
 )
 

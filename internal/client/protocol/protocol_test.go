@@ -9,16 +9,16 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 var (
-	testBatch   = ledger.Send{Sender: 1, TypeTag: 9, After: 1, First: 2, Count: 1, Values: wire.AppendBytes(nil, "v")}
-	testReceipt = body.Receipt{Epoch: 3, Forgotten: 4, Credit: credit.Grant{Times: 1, Plus: 2, Most: 3, Quickest: 4}, Lost: []ledger.Range{{First: 5, Last: 6}}, Err: &Error{Code: body.Busy, Reason: "full", Unsure: true, RetryAfter: 7}}
+	testBatch   = record.Send{Sender: 1, TypeTag: 9, After: 1, First: 2, Count: 1, Values: wire.AppendBytes(nil, "v")}
+	testReceipt = body.Receipt{Epoch: 3, Forgotten: 4, Credit: credit.Grant{Times: 1, Plus: 2, Most: 3, Quickest: 4}, Lost: []record.Range{{First: 5, Last: 6}}, Err: &Error{Code: body.Busy, Reason: "full", Unsure: true, RetryAfter: 7}}
 )
 
-func written(t testing.TB, chunk ledger.Chunk) []byte {
+func written(t testing.TB, chunk record.Chunk) []byte {
 	var out Buffer
 	out.Send(1, testBatch, true)
 	out.Send(2, testBatch, true)
@@ -36,7 +36,7 @@ func written(t testing.TB, chunk ledger.Chunk) []byte {
 
 func TestFramesSurviveTheWire(t *testing.T) {
 	for _, size := range []int{0, copyLimit + 1} {
-		chunk := ledger.Chunk{First: 7, Count: 1, Epoch: 8, Values: wire.AppendBytes(nil, make([]byte, size))}
+		chunk := record.Chunk{First: 7, Count: 1, Epoch: 8, Values: wire.AppendBytes(nil, make([]byte, size))}
 		r := bufio.NewReader(bytes.NewReader(written(t, chunk)))
 		next := func(id uint64) []byte {
 			frame, err := ReadFrame(r)
@@ -65,7 +65,7 @@ func TestFramesSurviveTheWire(t *testing.T) {
 }
 
 func FuzzFrames(f *testing.F) {
-	f.Add(written(f, ledger.Chunk{Count: 1, Values: []byte{0}}))
+	f.Add(written(f, record.Chunk{Count: 1, Values: []byte{0}}))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		for r := bufio.NewReader(bytes.NewReader(stream)); ; {
 			frame, err := ReadFrame(r)

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 // Status is what one host knows of one Body.
@@ -190,7 +190,7 @@ type Deployment struct {
 	Deployed bool `json:"deployed"`
 	// Kept lists the components that stay as they are.
 	Kept    []string        `json:"kept"`
-	Changes []ledger.Change `json:"changes"`
+	Changes []record.Change `json:"changes"`
 }
 
 // Discarding lists the components whose saved data would go.
@@ -210,14 +210,14 @@ func (h *History) Verify() error {
 	if err := id.UnmarshalText([]byte(h.Body)); err != nil {
 		return err
 	}
-	links := make([]ledger.Link, len(h.Records))
+	links := make([]record.Link, len(h.Records))
 	for i, r := range h.Records {
-		links[i] = ledger.Link{Height: r.Height, Time: r.Time.UnixNano(), Record: []byte(r.Record)}
+		links[i] = record.Link{Height: r.Height, Time: r.Time.UnixNano(), Record: []byte(r.Record)}
 		if err := links[i].Hash.UnmarshalText([]byte(r.Hash)); err != nil {
 			return err
 		}
 	}
-	err := ledger.Verify(id, links)
+	err := record.Verify(id, links)
 	h.Verified = err == nil
 	return err
 }

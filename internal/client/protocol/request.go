@@ -4,7 +4,8 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/allow"
 )
 
@@ -13,9 +14,9 @@ type Role string
 
 // The roles. Each allows everything that the one before does.
 const (
-	Watch Role = "watch"          // reports and taps
-	Use   Role = "use"            // send and recv
-	Owner Role = ledger.OwnerRole // everything that a member may do
+	Watch Role = "watch"        // reports and taps
+	Use   Role = "use"          // send and recv
+	Owner Role = view.OwnerRole // everything that a member may do
 )
 
 // Hook allows only webhooks to the input that the token is named after.
@@ -65,7 +66,7 @@ var ErrOtherVersion = Errorf(body.Rejected, "the joiner and the inviter run diff
 // Welcome is the inviter's answer: the Body as it is with the joiner in it, and the joiner's
 // proof of that, which is an admission.Chain.
 type Welcome struct {
-	ledger.View
+	view.View
 	Admission []byte `json:"admission"`
 }
 
@@ -116,7 +117,7 @@ type Token struct {
 }
 
 // Settlement decides values in doubt.
-type Settlement = ledger.Settle
+type Settlement = record.Settle
 
 // Settings are the owner's choices for the whole Body.
 type Settings struct {

@@ -7,8 +7,9 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // Error says why a request failed.
@@ -46,7 +47,7 @@ type Contact struct {
 }
 
 // Contacts lists the members of a Body.
-func Contacts(view *ledger.View) []Contact {
+func Contacts(view *view.View) []Contact {
 	contacts := make([]Contact, len(view.Members))
 	for i, m := range view.Members {
 		contacts[i] = Contact{Name: m.Name, Key: m.Key, Pin: "sha256//" + base64.StdEncoding.EncodeToString(m.Key[:]), Addrs: m.Addrs}
@@ -70,9 +71,9 @@ type Hello struct {
 
 // Call is a request on the stream connection. Exactly one field is set, and each is safe to repeat.
 type Call struct {
-	OpenSender  *ledger.OpenSender `json:"open_sender,omitempty"`
+	OpenSender  *record.OpenSender `json:"open_sender,omitempty"`
 	CloseSender *uint64            `json:"close_sender,omitempty"`
-	OpenReader  *ledger.OpenReader `json:"open_reader,omitempty"`
+	OpenReader  *record.OpenReader `json:"open_reader,omitempty"`
 	Ack         *Ack               `json:"ack,omitempty"`
 	// Watch asks how to follow this output without being its reader, and Tap a connection.
 	Watch *string `json:"watch,omitempty"`
@@ -95,7 +96,7 @@ type Tap struct {
 // Reply answers a Call.
 type Reply struct {
 	Err    *Error         `json:"error,omitempty"`
-	Sender *ledger.Sender `json:"sender,omitempty"`
+	Sender *record.Sender `json:"sender,omitempty"`
 	// Type is the text of an input's type.
 	Type   string       `json:"type,omitempty"`
 	Follow *body.Follow `json:"follow,omitempty"`

@@ -3,11 +3,11 @@ package protocol
 import (
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 // TroubleKind says what sort of attention a Trouble needs.
-type TroubleKind = ledger.TroubleKind
+type TroubleKind = record.TroubleKind
 
 // The kinds that each member works out for itself. The ledger names the others.
 const (
@@ -35,7 +35,7 @@ type Trouble struct {
 }
 
 // Dismiss names the component whose failed values and losses the owner has seen, or none for all.
-type Dismiss = ledger.Dismiss
+type Dismiss = record.Dismiss
 
 // Dismissal lists what a Dismiss cleared.
 type Dismissal struct {

@@ -5,12 +5,12 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/credit"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // Send adds a batch to the last frame if that is its wave, and otherwise starts one.
-func (b *Buffer) Send(id uint64, batch ledger.Send, retry bool) {
+func (b *Buffer) Send(id uint64, batch record.Send, retry bool) {
 	kind := KindSend
 	if retry {
 		kind = KindResend
@@ -44,7 +44,7 @@ func ReadReceipt(payload []byte) (count int, receipt body.Receipt, err error) {
 	count = r.Small()
 	receipt = body.Receipt{Epoch: r.Uint(), Forgotten: r.Uint(), Credit: credit.Grant{Times: r.Small(), Plus: r.Small(), Most: r.Small(), Quickest: r.Small()}}
 	for range r.Count() {
-		receipt.Lost = append(receipt.Lost, ledger.Range{First: r.Uint(), Last: r.Uint()})
+		receipt.Lost = append(receipt.Lost, record.Range{First: r.Uint(), Last: r.Uint()})
 	}
 	if r.More() {
 		receipt.Err = &Error{Code: body.Code(r.Bytes()), Reason: string(r.Bytes()), Unsure: r.Bool(), RetryAfter: time.Duration(r.Int())}
@@ -54,7 +54,7 @@ func ReadReceipt(payload []byte) (count int, receipt body.Receipt, err error) {
 
 // Chunk adds values that the member named host wrote, for the follow with this id. Those that come
 // together share a frame, which is kept small because a client holds all of it while it holds any.
-func (b *Buffer) Chunk(id uint64, host string, chunk ledger.Chunk) {
+func (b *Buffer) Chunk(id uint64, host string, chunk record.Chunk) {
 	if !b.grows(KindChunks, len(chunk.Values), copyLimit) {
 		b.begin(KindChunks, 0)
 	}
@@ -64,11 +64,11 @@ func (b *Buffer) Chunk(id uint64, host string, chunk ledger.Chunk) {
 }
 
 // ReadChunk decodes the next chunk of a KindChunks frame.
-func ReadChunk(r *wire.Reader) (id uint64, host []byte, chunk ledger.Chunk, err error) {
+func ReadChunk(r *wire.Reader) (id uint64, host []byte, chunk record.Chunk, err error) {
 	id, host = r.Uint(), r.Bytes()
-	chunk = ledger.Chunk{First: r.Uint(), Count: r.Small(), Epoch: r.Uint(), Values: r.Bytes()}
+	chunk = record.Chunk{First: r.Uint(), Count: r.Small(), Epoch: r.Uint(), Values: r.Bytes()}
 	if r.Err() != nil || !wire.Holds(chunk.Values, chunk.Count, maxFrame) {
-		return 0, nil, ledger.Chunk{}, wire.ErrMalformed
+		return 0, nil, record.Chunk{}, wire.ErrMalformed
 	}
 	return id, host, chunk, nil
 }

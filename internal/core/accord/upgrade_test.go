@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/coretest"
 )
 
@@ -15,7 +15,7 @@ func TestAVouchExcusesOnlyThoseOutOfReach(t *testing.T) {
 	saved := m.Saved().View
 	saved.Rules = 0
 	for i, name := range []string{"behind", "away"} {
-		saved.Members = append(saved.Members, ledger.Member{ID: ledger.MemberID(10 + i), Name: name, Key: ident.Key{byte(10 + i)}, ReplicaID: uint64(10 + i)})
+		saved.Members = append(saved.Members, view.Member{ID: view.MemberID(10 + i), Name: name, Key: ident.Key{byte(10 + i)}, ReplicaID: uint64(10 + i)})
 	}
 	for _, member := range saved.Members[1:] {
 		saved.Holders.Voters = append(saved.Holders.Voters, member.ReplicaID)

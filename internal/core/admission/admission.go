@@ -15,7 +15,7 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -29,13 +29,13 @@ type Chain []byte
 // link is one admission. Its subject is the signer of the link before it or, for the first,
 // the host whose Chain it is.
 type link struct {
-	id ledger.MemberID
+	id view.MemberID
 	// signer is a public key in PKIX form, whose hash is an ident.Key.
 	signer, signature []byte
 }
 
 // Extend returns the Chain of a member that the owner of c, whose key is inviter, has let in.
-func (c Chain) Extend(inviter crypto.Signer, body ident.Body, member *ledger.Member) (Chain, error) {
+func (c Chain) Extend(inviter crypto.Signer, body ident.Body, member *view.Member) (Chain, error) {
 	public, err := x509.MarshalPKIXPublicKey(inviter.Public())
 	if err != nil {
 		return nil, err
@@ -57,7 +57,7 @@ var (
 
 // Verify checks that the host with this key joined the Body after view. It checks no signature
 // until it has found a member's, and then that one first, so an invented Chain costs at most one.
-func (c Chain) Verify(view *ledger.View, key ident.Key) error {
+func (c Chain) Verify(view *view.View, key ident.Key) error {
 	links, subjects := c.links(), []ident.Key{key}
 	for i, l := range links {
 		// A subject that had joined by this height, and is not listed, has been removed.
@@ -91,7 +91,7 @@ func checkSignatures(body ident.Body, links []link, subjects []ident.Key) error 
 
 // statement is the digest that an inviter signs. Its prefix sets it apart from all that TLS signs
 // with the same key.
-func statement(body ident.Body, subject ident.Key, id ledger.MemberID) []byte {
+func statement(body ident.Body, subject ident.Key, id view.MemberID) []byte {
 	digest := sha256.Sum256(wire.AppendUints(slices.Concat([]byte("bodyline admission\x00"), body[:], subject[:]), uint64(id)))
 	return digest[:]
 }
@@ -99,7 +99,7 @@ func statement(body ident.Body, subject ident.Key, id ledger.MemberID) []byte {
 // links decodes the Chain as far as it is well formed.
 func (c Chain) links() (links []link) {
 	for in := wire.NewReader(c); in.More() && len(links) < maxLinks; {
-		l := link{id: ledger.MemberID(in.Uint()), signer: in.Bytes(), signature: in.Bytes()}
+		l := link{id: view.MemberID(in.Uint()), signer: in.Bytes(), signature: in.Bytes()}
 		if in.Err() != nil {
 			break
 		}

@@ -9,26 +9,26 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 var home = ident.Body{1}
 
 type host struct {
-	ledger.Member
+	view.Member
 	private *ecdsa.PrivateKey
 	chain   Chain
 }
 
 // newHost derives the key from the id, so that the workers of a fuzz test agree on it.
-func newHost(t testing.TB, id ledger.MemberID) host {
+func newHost(t testing.TB, id view.MemberID) host {
 	secret := ident.Sum([]byte{byte(id)})
 	private, err := ecdsa.ParseRawPrivateKey(elliptic.P256(), secret[:])
 	must(t, err)
 	public, err := x509.MarshalPKIXPublicKey(private.Public())
 	must(t, err)
-	return host{Member: ledger.Member{ID: id, Key: ident.Sum(public)}, private: private}
+	return host{Member: view.Member{ID: id, Key: ident.Sum(public)}, private: private}
 }
 
 func (h host) admit(t testing.TB, joiner host) host {
@@ -38,8 +38,8 @@ func (h host) admit(t testing.TB, joiner host) host {
 	return joiner
 }
 
-func viewAt(height uint64, hosts ...host) *ledger.View {
-	view := &ledger.View{Body: home, Height: height}
+func viewAt(height uint64, hosts ...host) *view.View {
+	view := &view.View{Body: home, Height: height}
 	for _, h := range hosts {
 		view.Members = append(view.Members, h.Member)
 	}
@@ -50,7 +50,7 @@ func viewAt(height uint64, hosts ...host) *ledger.View {
 func lineage(t testing.TB, successors int) []host {
 	hosts := []host{newHost(t, 1)}
 	for i := range successors {
-		hosts = append(hosts, hosts[i].admit(t, newHost(t, ledger.MemberID(i+2))))
+		hosts = append(hosts, hosts[i].admit(t, newHost(t, view.MemberID(i+2))))
 	}
 	return hosts
 }
@@ -70,7 +70,7 @@ func TestVerify(t *testing.T) {
 
 	for _, c := range []struct {
 		what   string
-		view   *ledger.View
+		view   *view.View
 		caller host
 		want   error
 	}{
@@ -123,10 +123,10 @@ func FuzzVerify(f *testing.F) {
 
 func BenchmarkVerify(b *testing.B) {
 	hosts, stranger := lineage(b, maxLinks), newHost(b, 99)
-	view, longest := viewAt(1, hosts[0]), hosts[maxLinks].chain
+	v, longest := viewAt(1, hosts[0]), hosts[maxLinks].chain
 	forged := slices.Clone(longest)
 	forged[len(forged)-1]++
-	run := func(name string, view *ledger.View, chain Chain) {
+	run := func(name string, view *view.View, chain Chain) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				if chain.Verify(view, stranger.Key) == nil {
@@ -136,6 +136,6 @@ func BenchmarkVerify(b *testing.B) {
 		})
 	}
 	run("unknown", viewAt(1), longest)
-	run("forged", view, forged)
-	run("copied", view, longest)
+	run("forged", v, forged)
+	run("copied", v, longest)
 }

@@ -7,11 +7,12 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/query"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // What callers of a Member need from its parts.
@@ -46,7 +47,7 @@ const (
 type Config struct {
 	Key ident.Key
 	// View is the newest that the host remembers, from Found, a join or an earlier Member.
-	View *ledger.View
+	View *view.View
 	// Storage is nil on a host that has no working disk, and NoStorage then says why.
 	Storage   *disk.Storage
 	NoStorage string
@@ -64,29 +65,29 @@ type Config struct {
 // Member stops, it gives up with Unavailable, and another member may do better.
 type Gateway interface {
 	// Submit saves a command.
-	Submit(command ledger.Command, done func(ledger.Result, *Error))
+	Submit(command record.Command, done func(record.Result, *Error))
 	// Send saves the batches of a wave, and gives each one receipt. A sender's batches are sent in order.
 	// Nobody modifies the wave afterwards.
 	Send(wave Wave, answered msg.Answered)
 	// Follow delivers a stream's saved values in order until it is closed or fails.
-	Follow(request Follow, deliver func(ledger.Chunk), failed func(*Error)) Subscription
+	Follow(request Follow, deliver func(record.Chunk), failed func(*Error)) Subscription
 	// Ask answers from the leader's saved state or, failing that, this member's own.
 	Ask(question Question, done func(Answer, *Error))
 	// View and Program are the newest that this member knows, and may be read from any
 	// goroutine. Program is nil until it has arrived; it may lag behind View.Program.
-	View() *ledger.View
+	View() *view.View
 	Program() *Program
 	// Time is the Body's time.
 	Time() time.Time
 }
 
 // Submit implements Gateway.
-func (m *Member) Submit(command ledger.Command, done func(ledger.Result, *Error)) {
+func (m *Member) Submit(command record.Command, done func(record.Result, *Error)) {
 	m.SubmitFor(nil, command, done)
 }
 
 // SubmitFor is Submit for a client.
-func (m *Member) SubmitFor(by *Caller, command ledger.Command, done func(ledger.Result, *Error)) {
+func (m *Member) SubmitFor(by *Caller, command record.Command, done func(record.Result, *Error)) {
 	m.gateway.Submit(by, command, done)
 }
 
@@ -94,12 +95,12 @@ func (m *Member) SubmitFor(by *Caller, command ledger.Command, done func(ledger.
 func (m *Member) Send(wave Wave, answered msg.Answered) { m.gateway.Send(wave, answered) }
 
 // Acknowledge saves how far some readers have come, in no hurry. It gives the positions of those that had no effect.
-func (m *Member) Acknowledge(by *Caller, acks ledger.Acks, done func(refused []int, err *Error)) {
+func (m *Member) Acknowledge(by *Caller, acks record.Acks, done func(refused []int, err *Error)) {
 	m.gateway.Acknowledge(by, acks, done)
 }
 
 // Follow implements Gateway.
-func (m *Member) Follow(request Follow, deliver func(ledger.Chunk), failed func(*Error)) Subscription {
+func (m *Member) Follow(request Follow, deliver func(record.Chunk), failed func(*Error)) Subscription {
 	return m.gateway.Follow(request, deliver, failed)
 }
 
@@ -112,7 +113,7 @@ func (m *Member) AskFor(by *Caller, question Question, done func(Answer, *Error)
 }
 
 // View implements Gateway.
-func (m *Member) View() *ledger.View { return m.local.View() }
+func (m *Member) View() *view.View { return m.local.View() }
 
 // Program implements Gateway.
 func (m *Member) Program() *Program { return m.local.Program() }
@@ -126,7 +127,7 @@ func (m *Member) Locate(stream Follow, done func(next uint64, err *Error)) {
 }
 
 // Self names this member and this boot of it.
-func (m *Member) Self() ledger.Host { return m.local.Self }
+func (m *Member) Self() view.Host { return m.local.Self }
 
 // SetCondition says what the host can do from now on.
 func (m *Member) SetCondition(condition Condition) {

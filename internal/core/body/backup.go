@@ -7,8 +7,9 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/disk"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // Image is a Body's whole saved state, as keys and values in order. It is used off the loop.
@@ -128,12 +129,12 @@ func (m *Member) failBackups(reason string) {
 
 // Found writes a new Body's first state into empty storage. With an ancestor, the new Body keeps
 // that one's program, state and waiting values, and names it.
-func Found(storage disk.Storage, tuning Tuning, founder ledger.Member, nonce uint64, now time.Time, ancestor Image) (*ledger.View, error) {
+func Found(storage disk.Storage, tuning Tuning, founder view.Member, nonce uint64, now time.Time, ancestor Image) (*view.View, error) {
 	var each func(func(key, value []byte) bool) error
 	if ancestor != nil {
 		each = ancestor.Each
 	}
-	return replica.Found(storage, tuning.WithDefaults().PieceBytes, ledger.Found{Nonce: nonce, Founder: founder}, now.UnixNano(), each)
+	return replica.Found(storage, tuning.WithDefaults().PieceBytes, record.Found{Nonce: nonce, Founder: founder}, now.UnixNano(), each)
 }
 
 // Salvage returns everything that a stopped member's storage holds.

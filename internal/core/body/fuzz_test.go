@@ -5,8 +5,9 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/coretest"
 )
@@ -14,7 +15,7 @@ import (
 // A member survives any bytes from its leader, and a stranger's get no answer and change nothing.
 func FuzzReceive(f *testing.F) {
 	self, leader, stranger := ident.Key{1}, ident.Key{2}, ident.Key{3}
-	view := &ledger.View{Height: 2, Members: []ledger.Member{{ID: 1, Key: leader, ReplicaID: 1}, {ID: 2, Key: self}}, Holders: ledger.Holders{Voters: []uint64{1}}}
+	view := &view.View{Height: 2, Members: []view.Member{{ID: 1, Key: leader, ReplicaID: 1}, {ID: 2, Key: self}}, Holders: view.Holders{Voters: []uint64{1}}}
 	const leaderBoot, term = 9, 4
 	message := func(kind uint64, rest []byte) []byte {
 		return append(wire.AppendUints(nil, kind, leaderBoot, 0), rest...)
@@ -27,7 +28,7 @@ func FuzzReceive(f *testing.F) {
 	f.Add(message(msg.KindView, wire.MustJSON(newer)))
 	f.Add(message(msg.KindGreeting, wire.MustJSON(msg.Greeting{Number: 2})))
 	f.Add(item(msg.DownView, wire.MustJSON(newer)))
-	f.Add(item(msg.DownChunk, append(ledger.Chunk{First: 1, Count: 1, Values: []byte{0}}.AppendHeader(nil), 0)))
+	f.Add(item(msg.DownChunk, append(record.Chunk{First: 1, Count: 1, Values: []byte{0}}.AppendHeader(nil), 0)))
 	f.Add(item(msg.DownReply, wire.MustJSON(msg.Reply{Err: &msg.Error{Code: msg.Busy}})))
 	f.Add(item(msg.DownStart, []byte{1, 2, 3}))
 
@@ -40,7 +41,7 @@ func FuzzReceive(f *testing.F) {
 		m.PeerUp(leader, 0)
 		m.PeerUp(stranger, 0)
 		m.Receive(leader, message(msg.KindGreeting, wire.MustJSON(msg.Greeting{Presence: msg.Presence{Leading: term, Open: true}, Number: 1, Heard: m.Self().Boot})))
-		m.Follow(Follow{}, func(ledger.Chunk) {}, func(*msg.Error) {})
+		m.Follow(Follow{}, func(record.Chunk) {}, func(*msg.Error) {})
 		m.Poll()
 		if m.streamClient.leaderStream == nil {
 			t.Fatal("the member opened no leader stream")

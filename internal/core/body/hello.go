@@ -4,9 +4,9 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 func (m *Member) hello() msg.Hello {
@@ -25,11 +25,11 @@ func (m *Member) hello() msg.Hello {
 	c.Withdrawn, c.Unable = maps.Clone(c.Withdrawn), maps.Clone(c.Unable)
 	switch {
 	case m.local.Replica == nil && m.config.NoStorage != "":
-		add(&c.Withdrawn, ledger.Storage, m.config.NoStorage)
-	case m.local.Replica == nil && slices.Contains(m.View().Member(m.local.Self.Member).Offers, ledger.Storage):
-		add(&c.Withdrawn, ledger.Storage, "its disk is not open")
+		add(&c.Withdrawn, view.Storage, m.config.NoStorage)
+	case m.local.Replica == nil && slices.Contains(m.View().Member(m.local.Self.Member).Offers, view.Storage):
+		add(&c.Withdrawn, view.Storage, "its disk is not open")
 	case m.streamClient.stalled:
-		add(&c.Withdrawn, ledger.Storage, "its disk has stalled")
+		add(&c.Withdrawn, view.Storage, "its disk has stalled")
 	}
 	if m.local.Replica != nil && m.local.Replica.Standing() == replica.Sound {
 		h.ReplicaID = m.local.Replica.ReplicaID()

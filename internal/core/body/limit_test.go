@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/coretest"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
@@ -43,7 +45,7 @@ func newSolo(t *testing.T, source string) *solo {
 	}
 	compiled, err := program.Compile("test.hcl", []byte(source), registry, nil)
 	if err == nil {
-		config.View, err = Found(*config.Storage, Tuning{}, ledger.Member{Name: "a", Key: config.Key, Offers: []string{ledger.Storage}}, 1, s.Wall(), nil)
+		config.View, err = Found(*config.Storage, Tuning{}, view.Member{Name: "a", Key: config.Key, Offers: []string{view.Storage}}, 1, s.Wall(), nil)
 	}
 	if err == nil {
 		s.member, err = New(config, s)
@@ -51,8 +53,8 @@ func newSolo(t *testing.T, source string) *solo {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s.submit(ledger.Command{Settings: &ledger.Settings{LimitBytes: smallLimit}})
-	s.submit(ledger.Command{Deploy: &ledger.Deploy{Program: compiled}})
+	s.submit(record.Command{Settings: &view.Settings{LimitBytes: smallLimit}})
+	s.submit(record.Command{Deploy: &record.Deploy{Program: compiled}})
 	return s
 }
 
@@ -69,9 +71,9 @@ func (s *solo) run(d time.Duration) {
 	}
 }
 
-func (s *solo) submit(command ledger.Command) (result ledger.Result) {
+func (s *solo) submit(command record.Command) (result record.Result) {
 	err := &Error{Reason: "no answer"}
-	s.member.Submit(command, func(r ledger.Result, e *Error) { result, err = r, e })
+	s.member.Submit(command, func(r record.Result, e *Error) { result, err = r, e })
 	if s.run(time.Second); err != nil {
 		s.t.Fatal(err)
 	}
@@ -95,7 +97,7 @@ func TestAClockWaitsWhileWhatItFeedsIsAtTheLimit(t *testing.T) {
 	if s.run(time.Minute); outbox.Head > held+1 {
 		t.Fatalf("the next epoch went on from value %d to %d", held, outbox.Head)
 	}
-	s.submit(ledger.Command{OpenReader: &ledger.OpenReader{Output: "out", Reader: 1, After: &held}})
+	s.submit(record.Command{OpenReader: &record.OpenReader{Output: "out", Reader: 1, After: &held}})
 	if s.run(time.Second); outbox.Head < held+10 || len(s.member.Status().Troubles) > 0 {
 		t.Errorf("after room was made, the clock went from value %d only to %d", held, outbox.Head)
 	}
@@ -103,8 +105,8 @@ func TestAClockWaitsWhileWhatItFeedsIsAtTheLimit(t *testing.T) {
 
 // sendTo sends values, in their binary form, to the input "in".
 func (s *solo) sendTo(of string, values ...[]byte) {
-	sender := s.submit(ledger.Command{OpenSender: &ledger.OpenSender{Input: "in"}}).Sender
-	batch := ledger.Send{Sender: sender.ID, TypeTag: ledger.TypeTag(of), First: sender.Cursor + 1, Count: len(values)}
+	sender := s.submit(record.Command{OpenSender: &record.OpenSender{Input: "in"}}).Sender
+	batch := record.Send{Sender: sender.ID, TypeTag: graph.TypeTag(of), First: sender.Cursor + 1, Count: len(values)}
 	for _, value := range values {
 		batch.Values = wire.AppendBytes(batch.Values, value)
 	}
@@ -135,14 +137,14 @@ func TestALoopThatFillsTheBodyWaitsForRoom(t *testing.T) {
 			if s.run(20 * time.Second); saved.StoredBytes() < smallLimit || saved.StoredBytes() > smallLimit*5/4 {
 				t.Fatalf("the Body holds %d bytes, with a limit of %d", saved.StoredBytes(), smallLimit)
 			}
-			if troubles := s.member.Status().Troubles; !slices.ContainsFunc(troubles, func(t ledger.Trouble) bool {
-				return t.Kind == ledger.Paused && t.Component == "again" && strings.Contains(t.Cause, "limit of 1 MiB, and the loop")
+			if troubles := s.member.Status().Troubles; !slices.ContainsFunc(troubles, func(t record.Trouble) bool {
+				return t.Kind == record.Paused && t.Component == "again" && strings.Contains(t.Cause, "limit of 1 MiB, and the loop")
 			}) {
 				t.Errorf("the status gives %+v as troubles", troubles)
 			}
-			s.submit(ledger.Command{Settings: &ledger.Settings{LimitBytes: 2 * smallLimit}})
-			if s.run(20 * time.Second); saved.StoredBytes() < 2*smallLimit || saved.Flows[ledger.ErrorStream].Head > 0 {
-				t.Errorf("with twice the room it holds %d bytes, after %d errors", saved.StoredBytes(), saved.Flows[ledger.ErrorStream].Head)
+			s.submit(record.Command{Settings: &view.Settings{LimitBytes: 2 * smallLimit}})
+			if s.run(20 * time.Second); saved.StoredBytes() < 2*smallLimit || saved.Flows[graph.ErrorStream].Head > 0 {
+				t.Errorf("with twice the room it holds %d bytes, after %d errors", saved.StoredBytes(), saved.Flows[graph.ErrorStream].Head)
 			}
 		})
 	}
@@ -178,13 +180,13 @@ func workOff(t *testing.T, firstLimit, least, most int64, within time.Duration) 
 		  from = left
 		  to   = { rounds = value.rounds - 1, load = value.load }
 		}`)
-	s.submit(ledger.Command{Settings: &ledger.Settings{LimitBytes: firstLimit}})
+	s.submit(record.Command{Settings: &view.Settings{LimitBytes: firstLimit}})
 	s.sendTo("int", slices.Repeat([][]byte{wire.AppendInt(nil, 2)}, values)...)
 	saved := s.member.local.Saved()
 	if s.run(11 * time.Second); saved.StoredBytes() < least || saved.StoredBytes() > most {
 		t.Fatalf("the loop holds %d bytes", saved.StoredBytes())
 	}
-	s.submit(ledger.Command{Settings: &ledger.Settings{LimitBytes: smallLimit}})
+	s.submit(record.Command{Settings: &view.Settings{LimitBytes: smallLimit}})
 	if s.run(within); saved.StoredBytes() != 0 || saved.Flows[saved.Graph.Port("again", "")].Head != 3*values {
 		t.Errorf("%d bytes are left after %d rounds", saved.StoredBytes(), saved.Flows[saved.Graph.Port("again", "")].Head)
 	}
@@ -196,17 +198,17 @@ func TestTheErrorStreamDoesNotFillTheBody(t *testing.T) {
 		  from = in
 		  to   = div(1, length(value) - 100000)
 		}`)
-	sender := s.submit(ledger.Command{OpenSender: &ledger.OpenSender{Input: "in"}}).Sender.ID
+	sender := s.submit(record.Command{OpenSender: &record.OpenSender{Input: "in"}}).Sender.ID
 	values := wire.AppendBytes(nil, wire.AppendBytes(nil, strings.Repeat("x", 100_000)))
 	for n := range uint64(20) {
-		s.member.Send(Wave{}.Add(ledger.Send{Sender: sender, TypeTag: ledger.TypeTag("string"), First: n + 1, Count: 1, Values: values}), func(_, _ int, receipt Receipt) {
+		s.member.Send(Wave{}.Add(record.Send{Sender: sender, TypeTag: graph.TypeTag("string"), First: n + 1, Count: 1, Values: values}), func(_, _ int, receipt Receipt) {
 			if receipt.Err != nil {
 				t.Fatalf("value %d: %v", n+1, receipt.Err)
 			}
 		})
 		s.run(time.Second)
 	}
-	if failed := s.member.local.Saved().Flows[ledger.ErrorStream].Head; failed != 20 {
+	if failed := s.member.local.Saved().Flows[graph.ErrorStream].Head; failed != 20 {
 		t.Errorf("%d of 20 values failed", failed)
 	}
 }
@@ -217,14 +219,14 @@ func TestFailuresPastTheBoundAreCountedAsDroppedWithoutMoreTraffic(t *testing.T)
 		  from = in
 		  to   = div(1, length(value) - 10000)
 		}`)
-	sender := s.submit(ledger.Command{OpenSender: &ledger.OpenSender{Input: "in"}}).Sender.ID
+	sender := s.submit(record.Command{OpenSender: &record.OpenSender{Input: "in"}}).Sender.ID
 	for n := range uint64(20) {
-		send := ledger.Send{Sender: sender, TypeTag: ledger.TypeTag("string"), First: n + 1, Count: 1, Values: wire.AppendBytes(nil, text(10_000))}
+		send := record.Send{Sender: sender, TypeTag: graph.TypeTag("string"), First: n + 1, Count: 1, Values: wire.AppendBytes(nil, text(10_000))}
 		s.member.Send(Wave{}.Add(send), func(int, int, Receipt) {})
 		s.run(10 * time.Millisecond)
 	}
 	s.run(time.Second)
-	if troubles := s.member.Status().Troubles; !slices.Contains(troubles, ledger.Trouble{Kind: ledger.Dropped, Count: 7}) {
+	if troubles := s.member.Status().Troubles; !slices.Contains(troubles, record.Trouble{Kind: record.Dropped, Count: 7}) {
 		t.Errorf("13 of 20 failures fit in an eighth of the limit, and the troubles are %+v", troubles)
 	}
 }

@@ -9,12 +9,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 func (s *solo) offer(offers ...string) {
-	s.submit(ledger.Command{Update: &ledger.Update{Name: "a", Offers: new(append(offers, ledger.Storage))}})
+	s.submit(record.Command{Update: &record.Update{Name: "a", Offers: new(append(offers, view.Storage))}})
 }
 
 func (s *solo) stored() int64 { return s.member.local.Saved().StoredBytes() }
@@ -34,16 +36,16 @@ func TestABacklogThatFeedsAStateIsWorkedOff(t *testing.T) {
 		  start = ""
 		  next  = "`+strings.Repeat("y", 200)+`"
 		}`)
-	s.submit(ledger.Command{Settings: &ledger.Settings{LimitBytes: 8 * smallLimit}})
+	s.submit(record.Command{Settings: &view.Settings{LimitBytes: 8 * smallLimit}})
 	var values [][]byte
 	for n := range int64(2000) {
 		values = append(values, wire.AppendInt(text(1000), n))
 	}
 	s.sendTo(s.member.local.Saved().Graph.Components[0].Inbox, values...)
 	s.run(time.Second)
-	s.submit(ledger.Command{Settings: &ledger.Settings{LimitBytes: smallLimit}})
+	s.submit(record.Command{Settings: &view.Settings{LimitBytes: smallLimit}})
 	s.offer("away")
-	if s.run(time.Minute); s.stored() > smallLimit/2 || s.member.local.Saved().Flows[ledger.ErrorStream].Head > 0 {
+	if s.run(time.Minute); s.stored() > smallLimit/2 || s.member.local.Saved().Flows[graph.ErrorStream].Head > 0 {
 		t.Errorf("the Body still holds %d bytes: %+v", s.stored(), s.member.Status().Troubles)
 	}
 }
@@ -135,13 +137,13 @@ func TestAPausedLoopStaysPausedUnderNewLeaders(t *testing.T) {
 
 func TestABodyThatFallsQuietLetsItsLogGo(t *testing.T) {
 	s := newSolo(t, `input "in" { type = string }`)
-	s.submit(ledger.Command{Settings: &ledger.Settings{LimitBytes: 1 << 30}})
+	s.submit(record.Command{Settings: &view.Settings{LimitBytes: 1 << 30}})
 	random, noise := rand.NewChaCha8([32]byte{}), make([]byte, 20_000)
-	sender, taken := s.submit(ledger.Command{OpenSender: &ledger.OpenSender{Input: "in"}}).Sender, 0
+	sender, taken := s.submit(record.Command{OpenSender: &record.OpenSender{Input: "in"}}).Sender, 0
 	for i := range uint64(100) {
 		_, _ = random.Read(noise)
 		values := wire.AppendBytes(nil, wire.AppendBytes(nil, base64.StdEncoding.EncodeToString(noise)))
-		send := ledger.Send{Sender: sender.ID, TypeTag: ledger.TypeTag("string"), First: i + 1, Count: 1, Values: values}
+		send := record.Send{Sender: sender.ID, TypeTag: graph.TypeTag("string"), First: i + 1, Count: 1, Values: values}
 		s.member.Send(Wave{}.Add(send), func(_, _ int, receipt Receipt) {
 			if receipt.Err == nil {
 				taken++

@@ -3,9 +3,9 @@ package body
 import (
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -46,7 +46,7 @@ func (o owner) SendTo(replicaID uint64, message []byte, bulk bool) {
 	}
 }
 
-func (o owner) Applied(term uint64, result ledger.Result, rejection *ledger.Rejection) {
+func (o owner) Applied(term uint64, result record.Result, rejection *record.Rejection) {
 	if l := o.leader; l != nil && l.Term() == term {
 		l.Applied(result, rejection)
 	}

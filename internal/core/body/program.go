@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 )
 
 var errUnbuilt = errors.New("its components were not built")
@@ -44,7 +44,7 @@ func (m *Member) build(hash ident.Hash, encoded []byte) {
 }
 
 func (c *Config) load(encoded []byte) (Program, error) {
-	graph, err := ledger.DecodeGraph(encoded)
+	graph, err := graph.Decode(encoded)
 	if err != nil {
 		return Program{}, err
 	}

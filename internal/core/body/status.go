@@ -4,35 +4,36 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // Status is what one member knows at one moment.
 type Status struct {
-	View *ledger.View
-	Self ledger.Host
+	View *view.View
+	Self view.Host
 	// Majority is set if this member is in touch with a leader that can save. Otherwise Reason says why not.
 	Majority bool
 	Reason   string
 	// Troubles lists what needs the owner's attention, apart from what the other fields say.
-	Troubles ledger.Troubles
+	Troubles record.Troubles
 	// Leader is 0 if none is in reach.
-	Leader ledger.MemberID
+	Leader view.MemberID
 	// Up lists this member and those that it hears from.
-	Up []ledger.MemberID
+	Up []view.MemberID
 	// Unfit lists those of Up whose replica could not stand in for another just now: the replica is
 	// untrusted, stalled, or still catching up.
-	Unfit []ledger.MemberID
+	Unfit []view.MemberID
 	// Via names the member that passes messages on, for those of Up that are out of direct reach.
-	Via map[ledger.MemberID]string
+	Via map[view.MemberID]string
 	// Reaches has what those of Up say of their own sessions.
 	Reaches peers.Links
 	// Disks says what is wrong with the disks of those of Up.
-	Disks map[ledger.MemberID]msg.Disk
+	Disks map[view.MemberID]msg.Disk
 	// LogEnds says, by name, how far the copies in reach go, while they are no majority.
 	LogEnds map[string]replica.Position
 	// Disk says why this member's replica is not in use, or is empty. If Vouchable, Vouch restores it,
@@ -46,7 +47,7 @@ type Status struct {
 	// LacksBytes is the size of the blobs in use that this member should hold, and has yet to fetch.
 	LacksBytes int64
 	// Running is the plan whose components run here, or nil.
-	Running *ledger.Plan
+	Running *view.Plan
 	// Idle is set if this member neither leads nor runs anything, so that it can stop unnoticed.
 	Idle bool
 	// Removed and Forked are final: the member was removed, or met another history of its Body.
@@ -57,16 +58,16 @@ type Status struct {
 
 // Status reports what this member knows now.
 func (m *Member) Status() Status {
-	view := m.View()
-	s := Status{View: view, Self: m.local.Self, Removed: m.local.Removed, Forked: m.local.Forked, Disk: m.config.NoStorage}
-	s.Disks, s.Via = map[ledger.MemberID]msg.Disk{}, map[ledger.MemberID]string{}
-	s.Reaches = m.peers.Links(view)
-	for _, member := range view.Members {
+	v := m.View()
+	s := Status{View: v, Self: m.local.Self, Removed: m.local.Removed, Forked: m.local.Forked, Disk: m.config.NoStorage}
+	s.Disks, s.Via = map[view.MemberID]msg.Disk{}, map[view.MemberID]string{}
+	s.Reaches = m.peers.Links(v)
+	for _, member := range v.Members {
 		p := m.peers.ByKey(member.Key)
 		if member.ID == m.local.Self.Member || p != nil && p.Present() {
 			s.Up = append(s.Up, member.ID)
-			if via, relayed := m.router.Via(member.Key); relayed && view.MemberByKey(via) != nil {
-				s.Via[member.ID] = view.MemberByKey(via).Name
+			if via, relayed := m.router.Via(member.Key); relayed && v.MemberByKey(via) != nil {
+				s.Via[member.ID] = v.MemberByKey(via).Name
 			}
 			if disk := m.diskOf(p); disk != "" {
 				s.Disks[member.ID] = disk
@@ -87,7 +88,7 @@ func (m *Member) Status() Status {
 	}
 	s.Majority, s.Troubles = s.Reason == "", m.troubles()
 	// What is left of a replica that was handed back is of no concern, whatever has happened to it.
-	if r, self := m.local.Replica, view.Member(s.Self.Member); r != nil && (self == nil || self.Stores() || !view.Retired(r.ReplicaID())) {
+	if r, self := m.local.Replica, v.Member(s.Self.Member); r != nil && (self == nil || self.Stores() || !v.Retired(r.ReplicaID())) {
 		s.Copied, s.CopyTotal = r.Copying()
 		s.LacksBytes = m.custody.Lacking()
 		s.Disk, s.Vouchable = m.diskTrouble(), r.Standing() == replica.Copied
@@ -96,7 +97,7 @@ func (m *Member) Status() Status {
 	s.Rebooted = m.local.Replica != nil && m.local.Replica.Rebooted()
 	s.Vouchable = s.Vouchable || s.Leader == 0 && (m.waiting() != "" || m.accord.Waiting())
 	// Without a majority there is nobody to hand anything to.
-	s.Idle = !view.Plan.Employs(m.local.Self) && m.leader == nil && s.Leader != 0 || !m.local.Active() || !m.peers.SoundMajority(view.Holders) || len(s.Up) == 1
+	s.Idle = !v.Plan.Employs(m.local.Self) && m.leader == nil && s.Leader != 0 || !m.local.Active() || !m.peers.SoundMajority(v.Holders) || len(s.Up) == 1
 	return s
 }
 

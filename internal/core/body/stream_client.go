@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/credit"
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/leaderstream"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -21,7 +22,7 @@ type streamClient struct {
 	// welcomed is set once the leader has answered, and health and troubles are what it last said.
 	welcomed bool
 	health   string
-	troubles ledger.Troubles
+	troubles record.Troubles
 	// stale is set when the hello may have changed since said was sent.
 	stale   bool
 	said    []byte
@@ -146,7 +147,7 @@ func (m *Member) takeItem(kind, number uint64, payload []byte) bool {
 		m.receiveView(payload)
 		m.local.WakeAt(m.local.Now)
 	case msg.DownProgram:
-		if hash := ledger.ProgramHash(payload); hash == m.View().Program && m.lacks(hash) {
+		if hash := graph.ProgramHash(payload); hash == m.View().Program && m.lacks(hash) {
 			m.fetchProgram(hash, payload)
 		}
 		m.streamClient.asked = ident.Hash{}
@@ -160,7 +161,7 @@ func (m *Member) takeItem(kind, number uint64, payload []byte) bool {
 		m.worker.Start(m.streamClient.leaderStream, number, append(m.streamClient.start, payload...))
 		m.streamClient.start = nil
 	case msg.DownTroubles:
-		troubles, ok := msg.Decode[ledger.Troubles](payload)
+		troubles, ok := msg.Decode[record.Troubles](payload)
 		m.streamClient.troubles = troubles
 		return ok
 	case msg.DownPath:
@@ -173,7 +174,7 @@ func (m *Member) takeItem(kind, number uint64, payload []byte) bool {
 	case msg.DownSaved:
 		return m.gateway.Answer(number, in.Uint(), msg.Reply{Receipt: &Receipt{Epoch: in.Uint()}})
 	case msg.DownChunk:
-		if chunk := ledger.ReadChunk(&in); in.Err() == nil {
+		if chunk := record.ReadChunk(&in); in.Err() == nil {
 			m.gateway.Deliver(number, chunk)
 		}
 	case msg.DownGone:

@@ -5,16 +5,16 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // Learn takes a saved view from a member that is not yet a peer, as it would from one that is.
 // The caller has checked that its sender joined after the View that this member has.
-func (m *Member) Learn(view *ledger.View) {
+func (m *Member) Learn(view *view.View) {
 	if m.local.Active() {
 		m.adopt(view)
 	}
@@ -24,28 +24,28 @@ func (m *Member) Learn(view *ledger.View) {
 const mendingQueues = 5
 
 // adopt takes a saved view if it is newer.
-func (m *Member) adopt(view *ledger.View) {
+func (m *Member) adopt(v *view.View) {
 	known := m.View()
-	if view.Body != known.Body || view.Height <= known.Height || m.local.Forked {
+	if v.Body != known.Body || v.Height <= known.Height || m.local.Forked {
 		return
 	}
 	// Nobody can have removed a lone holder without it, so this is an image, and what it has saved is nowhere else.
-	if r := m.local.Replica; r != nil && view.MemberByKey(m.local.Key) == nil && r.Alone() {
+	if r := m.local.Replica; r != nil && v.MemberByKey(m.local.Key) == nil && r.Alone() {
 		m.fork()
 		return
 	}
-	if slices.ContainsFunc(known.Plan.Hosts, func(host ledger.Host) bool { return !slices.Contains(view.Plan.Hosts, host) }) {
+	if slices.ContainsFunc(known.Plan.Hosts, func(host view.Host) bool { return !slices.Contains(v.Plan.Hosts, host) }) {
 		m.mendingUntil = m.local.Now + mendingQueues*timing.QueueTime
 	}
-	m.local.SetView(view)
+	m.local.SetView(v)
 	m.local.Informed = nil
-	m.check.Witnesses.Prune(view)
-	m.local.Removed = m.local.Removed || view.Member(m.local.Self.Member) == nil
-	m.worker.FollowPlan(view)
+	m.check.Witnesses.Prune(v)
+	m.local.Removed = m.local.Removed || v.Member(m.local.Self.Member) == nil
+	m.worker.FollowPlan(v)
 	// A peer that has not heard of a newcomer shuts it out, and so may have no leader stream to hear by.
-	joined := slices.ContainsFunc(view.Members, func(member ledger.Member) bool { return known.Member(member.ID) == nil })
+	joined := slices.ContainsFunc(v.Members, func(member view.Member) bool { return known.Member(member.ID) == nil })
 	for _, p := range m.peers.All {
-		left := view.MemberByKey(p.Key) == nil
+		left := v.MemberByKey(p.Key) == nil
 		// Nor need one that has rebooted, and the view says whom it waits for.
 		if left && p.Greeted || !left && p.Up && (joined || p.Greeting.Rebooted) {
 			p.ToldView = false
@@ -59,7 +59,7 @@ func (m *Member) adopt(view *ledger.View) {
 }
 
 func (m *Member) receiveView(text []byte) {
-	view := &ledger.View{}
+	view := &view.View{}
 	if json.Unmarshal(text, view) == nil {
 		m.adopt(view)
 	}

@@ -4,17 +4,19 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/leaderstream"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/coretest"
 )
 
 func TestANewLeaderPrefersTheTimeAsTheLastOneToldIt(t *testing.T) {
 	_, set, _ := coretest.Member()
-	view := &ledger.View{Plan: ledger.Plan{Term: 7}, Clock: ledger.Clock{Term: 2}}
+	view := &view.View{Plan: view.Plan{Term: 7}, Clock: view.Clock{Term: 2}}
 	clock := Clock{peers: set, term: 2, teller: 6, earliest: 500, latest: 600}
 	for _, c := range []struct {
 		term, teller uint64
@@ -29,7 +31,7 @@ func TestANewLeaderPrefersTheTimeAsTheLastOneToldIt(t *testing.T) {
 
 func TestAnOldBoundTakesTheSetbacksThatItMissed(t *testing.T) {
 	_, set, _ := coretest.Member()
-	view := &ledger.View{Plan: ledger.Plan{Term: 7}, Clock: ledger.Clock{Term: 2, Setbacks: 2}}
+	view := &view.View{Plan: view.Plan{Term: 7}, Clock: view.Clock{Term: 2, Setbacks: 2}}
 	for _, c := range []struct{ teller, taken, want uint64 }{{3, 0, 3}, {6, 2, 3}, {7, 2, 2}, {8, 3, 3}} {
 		clock := Clock{peers: set, term: 2, teller: c.teller, setbacks: c.taken}
 		if offset, setbacks, _ := clock.keptOffset(view); setbacks != c.want || offset != -time.Duration(c.want-c.taken)*timing.QuickTrip {
@@ -62,7 +64,7 @@ func TestOneCalendarThatHasStoppedDoesNotMoveTheTime(t *testing.T) {
 		for range others { // their readings are as old as their way here
 			clock.peers.All = append(clock.peers.All, &peers.Peer{Greeted: true, WallOffset: right - 5*time.Millisecond})
 		}
-		if r := clock.Retiming(ledger.NewSpeculative(&ledger.Ledger{Metadata: ledger.Metadata{View: &ledger.View{}}}, 1)); r.Moves() {
+		if r := clock.Retiming(ledger.NewSpeculative(&ledger.Ledger{Metadata: judge.Metadata{View: &view.View{}}}, 1)); r.Moves() {
 			t.Errorf("beside %d true ones it gave %+v", others, r)
 		}
 	}
@@ -84,7 +86,7 @@ func TestAnIdleBodyWasNotDownWhileItHadALeader(t *testing.T) {
 	for _, told := range []bool{false, true} {
 		clock := newClock()
 		clock.term = 1
-		saved := &ledger.Ledger{Metadata: ledger.Metadata{View: &ledger.View{Clock: ledger.Clock{Term: 1}}, Time: clock.Steady(clock.member.Now)}}
+		saved := &ledger.Ledger{Metadata: judge.Metadata{View: &view.View{Clock: view.Clock{Term: 1}}, Time: clock.Steady(clock.member.Now)}}
 		clock.member.Now += idle
 		if clock.Led(); told { // by a peer, since it has restarted
 			greeting := msg.Greeting{Presence: msg.Presence{TimeTerm: 1}, Led: clock.led}

@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 func TestARestartOfAllDoesNotMakeUpForASetback(t *testing.T) {
@@ -19,7 +21,7 @@ func TestARestartOfAllDoesNotMakeUpForASetback(t *testing.T) {
 		"enough for a step":   {6, []time.Duration{time.Hour}},
 		"more after the step": {8, []time.Duration{time.Hour}},
 	} {
-		b := &boards{log: ledger.NewSpeculative(&ledger.Ledger{Metadata: ledger.Metadata{View: &ledger.View{Members: make([]ledger.Member, 2)}}}, 1)}
+		b := &boards{log: ledger.NewSpeculative(&ledger.Ledger{Metadata: judge.Metadata{View: &view.View{Members: make([]view.Member, 2)}}}, 1)}
 		b.boot(time.Duration(earliestWall)+time.Hour, true)
 		for range c.setbacks {
 			b.earliest -= timing.QuickTrip // as a leader does that has the time only from an earlier one

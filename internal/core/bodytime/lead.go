@@ -9,6 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -52,19 +53,19 @@ func (c *Clock) Lead(speculative *ledger.Speculative, term uint64) {
 
 // Prepared reports whether a leader elected at a moment should go ahead. One that would have to go by
 // calendars first gives the other members time to get in touch, since any may have kept the time.
-func (c *Clock) Prepared(view *ledger.View, elected time.Duration) bool {
-	absent := func(member ledger.Member) bool {
+func (c *Clock) Prepared(v *view.View, elected time.Duration) bool {
+	absent := func(member view.Member) bool {
 		p := c.peers.ByKey(member.Key)
 		return member.Key != c.member.Key && (p == nil || !p.Greeted)
 	}
-	_, _, found := c.keptOffset(view)
-	return found || !slices.ContainsFunc(view.Members, absent) || c.member.Due(min(elected, max(c.member.Started, c.peers.LastGreeted()))+timing.KeeperWait)
+	_, _, found := c.keptOffset(v)
+	return found || !slices.ContainsFunc(v.Members, absent) || c.member.Due(min(elected, max(c.member.Started, c.peers.LastGreeted()))+timing.KeeperWait)
 }
 
 // keptOffset returns the best earliest bound in reach. Each leader may be a little behind the one
 // before, so a bound from before the last plan's leader is the last resort, and is set back to allow
 // for that. Any bound also takes the setbacks that it has missed.
-func (c *Clock) keptOffset(view *ledger.View) (best time.Duration, setbacks uint64, found bool) {
+func (c *Clock) keptOffset(view *view.View) (best time.Duration, setbacks uint64, found bool) {
 	var bestTeller uint64
 	consider := func(term, teller, taken uint64, offset time.Duration) {
 		due := max(taken, view.Clock.Setbacks)
@@ -125,7 +126,7 @@ func (c *Clock) calendar(speculative *ledger.Speculative, guess bool) (reading i
 }
 
 // Retiming returns what the next plan must say of the time.
-func (c *Clock) Retiming(speculative *ledger.Speculative) (r ledger.Retiming) {
+func (c *Clock) Retiming(speculative *ledger.Speculative) (r view.Retiming) {
 	kept := speculative.View.Clock
 	r.Fresh, r.Setbacks = c.term != kept.Term, max(c.setbacks, kept.Setbacks)-kept.Setbacks
 	steady := c.Steady(c.member.Now)

@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // restarted is a leader that has had to guess the time, and has made its first plan.
@@ -21,11 +23,11 @@ func restart(members, inReach int, past time.Duration) restarted {
 	for range inReach - 1 {
 		c.peers.All = append(c.peers.All, &peers.Peer{Greeted: true, WallOffset: c.wallOffset})
 	}
-	view := &ledger.View{Members: make([]ledger.Member, members), Plan: ledger.Plan{Epoch: 3}, Clock: ledger.Clock{Term: 1}}
-	log := ledger.NewSpeculative(&ledger.Ledger{Metadata: ledger.Metadata{View: view, Time: int64(c.wallOffset - past)}}, 2)
+	v := &view.View{Members: make([]view.Member, members), Plan: view.Plan{Epoch: 3}, Clock: view.Clock{Term: 1}}
+	log := ledger.NewSpeculative(&ledger.Ledger{Metadata: judge.Metadata{View: v, Time: int64(c.wallOffset - past)}}, 2)
 	c.Lead(log, 2)
 	first := c.Retiming(log)
-	log.View.Clock = ledger.Clock{Term: 2, Unset: first.Unset, Skew: first.By}
+	log.View.Clock = view.Clock{Term: 2, Unset: first.Unset, Skew: first.By}
 	return restarted{c, log}
 }
 

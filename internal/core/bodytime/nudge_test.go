@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/local"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // datedEnv has a calendar that shows this long after 1970.
@@ -17,7 +19,7 @@ type datedEnv struct {
 func (e datedEnv) Wall() time.Time { return time.Unix(0, int64(e.calendar)) }
 
 func TestARestartOfAllDoesNotCountASmallStepOfTheCalendars(t *testing.T) {
-	b := &boards{log: ledger.NewSpeculative(&ledger.Ledger{Metadata: ledger.Metadata{View: &ledger.View{Members: make([]ledger.Member, 2)}}}, 1)}
+	b := &boards{log: ledger.NewSpeculative(&ledger.Ledger{Metadata: judge.Metadata{View: &view.View{Members: make([]view.Member, 2)}}}, 1)}
 	b.boot(time.Duration(earliestWall)+time.Hour, true)
 	b.run(time.Hour)
 	stepped := b.calendar + 1500*time.Millisecond

@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // boards is a Body of two whose leader's plans are applied to the Clock at once.
@@ -44,9 +46,9 @@ func (b *boards) set(by time.Duration, synced bool) {
 }
 
 func (b *boards) plan(term uint64) {
-	r, view := b.Retiming(b.log), b.log.View
-	view.Plan = ledger.Plan{Epoch: view.Plan.Epoch + 1, Term: term, Retiming: &r}
-	view.Clock = view.Clock.After(&view.Plan)
+	r, v := b.Retiming(b.log), b.log.View
+	v.Plan = view.Plan{Epoch: v.Plan.Epoch + 1, Term: term, Retiming: &r}
+	v.Clock = v.Clock.After(&v.Plan)
 	b.run(0)
 }
 
@@ -74,7 +76,7 @@ func TestARunWithoutTheTimeServiceIsNotAgedByTheOutageBeforeIt(t *testing.T) {
 		"calendars that ran on":        {func(b *boards) { b.boot(long, false) }, func(b *boards) { b.boot(long, true) }, 2 * long, long},
 		"calendars that run on":        {restored, func(b *boards) { b.boot(long, false); b.sync(0) }, long, long},
 	} {
-		b := &boards{log: ledger.NewSpeculative(&ledger.Ledger{Metadata: ledger.Metadata{View: &ledger.View{Members: make([]ledger.Member, 2)}}}, 1)}
+		b := &boards{log: ledger.NewSpeculative(&ledger.Ledger{Metadata: judge.Metadata{View: &view.View{Members: make([]view.Member, 2)}}}, 1)}
 		b.boot(time.Duration(earliestWall)+long, true)
 		b.run(time.Hour)
 		stamp := func() func() time.Duration {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // A blob that was written or read within proofLasts of a change of holders is not read again for it.
@@ -13,7 +14,7 @@ const proofLasts = time.Minute
 // Nothing else reads them before they are used, so a damaged copy would let the last sound one leave.
 type audit struct {
 	// of is where the change began in the log, and since is the time from which proofs count.
-	of     ledger.Place
+	of     view.Place
 	begun  bool
 	since  time.Duration
 	unread []ledger.Use

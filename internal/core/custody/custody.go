@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/leaderstream"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/local"
@@ -160,7 +161,7 @@ func (c *Custody) Tell(to *leaderstream.Stream, told msg.Holdings) msg.Holdings 
 		}
 	}
 	// A reservation that has ended need not be taken back.
-	differs := c.current() && slices.ContainsFunc(c.saved.Reserved, func(r ledger.Reservation) bool { return h.Has(r.Number) != told.Has(r.Number) })
+	differs := c.current() && slices.ContainsFunc(c.saved.Reserved, func(r judge.Reservation) bool { return h.Has(r.Number) != told.Has(r.Number) })
 	if !differs && h.Height == told.Height && h.LacksSince == told.LacksSince && h.Missing == told.Missing && (h.ReplicaID == told.ReplicaID || told.ReplicaID == 0) {
 		return told
 	}

@@ -11,13 +11,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/relay"
 	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // Election is one holder's part in choosing leaders.
@@ -166,7 +166,7 @@ func (e *Election) Poll() (stood bool) {
 
 // awaitsYielder gives a campaign the longest patience if it needs the vote of a holder that would rather not lead.
 // That one's disk may be far slower than this one's, and if it won instead it would only resign again.
-func (e *Election) awaitsYielder(holders ledger.Holders) bool {
+func (e *Election) awaitsYielder(holders view.Holders) bool {
 	least := min(e.Priority(), msg.Modest)
 	return !holders.Majority(func(replicaID uint64) bool {
 		p := e.peers.WithReplica(replicaID)

@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/relay"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/coretest"
 )
 
@@ -16,7 +16,7 @@ func TestAmongHoldersThatDoubtTheirLinksTheLatestGivesWay(t *testing.T) {
 	const replicaID = 99
 	m, set := coretest.Holder(t)
 	e := New(m, set, relay.New(m, nil, nil))
-	holders := ledger.Holders{Voters: []uint64{m.Replica.ReplicaID(), replicaID}}
+	holders := view.Holders{Voters: []uint64{m.Replica.ReplicaID(), replicaID}}
 	// turn returns this member's wait beside another holder, given how long ago each was wedged.
 	turn := func(own, other time.Duration) time.Duration {
 		set.Me.Stumble(m.Now - other)
@@ -34,7 +34,7 @@ func TestAmongHoldersThatDoubtTheirLinksTheLatestGivesWay(t *testing.T) {
 func TestAHolderThatReachesAMajorityDirectlyGoesFirst(t *testing.T) {
 	m, set := coretest.Holder(t)
 	e := New(m, set, relay.New(m, nil, nil))
-	holders := ledger.Holders{Voters: []uint64{m.Replica.ReplicaID(), 99}}
+	holders := view.Holders{Voters: []uint64{m.Replica.ReplicaID(), 99}}
 	for _, relayed := range []bool{false, true} {
 		ballot := msg.Ballot{End: m.Replica.End(), Load: 100, Relayed: relayed}
 		set.All = []*peers.Peer{{ReplicaID: 99, Greeting: msg.Greeting{Presence: msg.Presence{Ready: true, Priority: e.Priority(), Ballot: ballot}}}}
@@ -48,9 +48,9 @@ func TestAHolderThatReachesAMajorityDirectlyGoesFirst(t *testing.T) {
 func TestARetiringHolderWouldLeadToEndAChangeThatKeepsIt(t *testing.T) {
 	m, set := coretest.Holder(t)
 	e, self := New(m, set, relay.New(m, nil, nil)), m.Replica.ReplicaID()
-	m.Saved().View.Holders = ledger.Holders{Voters: []uint64{99}, Outgoing: []uint64{self}}
+	m.Saved().View.Holders = view.Holders{Voters: []uint64{99}, Outgoing: []uint64{self}}
 	outgoing := e.Priority()
-	m.Saved().View.Holders = ledger.Holders{Voters: []uint64{self}, Outgoing: []uint64{99}}
+	m.Saved().View.Holders = view.Holders{Voters: []uint64{self}, Outgoing: []uint64{99}}
 	m.View().Members[0].Retiring = true
 	if kept := e.Priority(); kept <= outgoing || kept >= msg.Modest {
 		t.Errorf("its priority is %d, and an outgoing holder's %d", kept, outgoing)

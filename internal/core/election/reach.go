@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // comparison is how this holder's reach compares with the others'. A relay makes one hop, so a member
@@ -39,19 +39,19 @@ func (e *Election) CompareReach() {
 
 // reachesMore reports whether a peer could lead, and would have hosts for more components than this member, or else more hosts.
 func (e *Election) reachesMore(p *peers.Peer) bool {
-	view := e.member.View()
-	if p.Greeting.Tunnelled == "" || !p.Greeting.Ready || !slices.Contains(view.Holders.Voters, p.ReplicaID) || e.member.Saved() == nil {
+	v := e.member.View()
+	if p.Greeting.Tunnelled == "" || !p.Greeting.Ready || !slices.Contains(v.Holders.Voters, p.ReplicaID) || e.member.Saved() == nil {
 		return false
 	}
 	inTouch := func(key ident.Key) bool {
 		other := e.peers.ByKey(key)
 		return key == e.member.Key || other != nil && other.Up
 	}
-	if !slices.ContainsFunc(view.Members, func(m ledger.Member) bool { return !inTouch(m.Key) && p.Greeting.Reaches(m.ID) }) {
+	if !slices.ContainsFunc(v.Members, func(m view.Member) bool { return !inTouch(m.Key) && p.Greeting.Reaches(m.ID) }) {
 		return false
 	}
-	var mine, theirs []ledger.Member
-	for _, m := range view.Members {
+	var mine, theirs []view.Member
+	for _, m := range v.Members {
 		if inTouch(m.Key) {
 			mine = append(mine, m)
 		}
@@ -63,10 +63,10 @@ func (e *Election) reachesMore(p *peers.Peer) bool {
 }
 
 // placeable counts the components whose needs one of these members meets.
-func (e *Election) placeable(members []ledger.Member) (count int) {
+func (e *Election) placeable(members []view.Member) (count int) {
 	components := e.member.Saved().Graph.Components
 	for c := range components {
-		if slices.ContainsFunc(members, func(m ledger.Member) bool {
+		if slices.ContainsFunc(members, func(m view.Member) bool {
 			return !slices.ContainsFunc(components[c].Needs, func(need string) bool { return !slices.Contains(m.Offers, need) })
 		}) {
 			count++

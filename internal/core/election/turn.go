@@ -8,15 +8,15 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/lag"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // turn is how long this member lets others stand first. All rank the holders alike, by what each has announced:
 // those whose logs can win, by fewest failures, then by priority, then as prefers does.
-func (e *Election) turn(holders ledger.Holders) time.Duration {
+func (e *Election) turn(holders view.Holders) time.Duration {
 	m, priority, load := e.member, e.Priority(), e.Load(e.member.Key)
 	keener, ahead := 0, 0
 	for _, p := range e.peers.All {
@@ -77,7 +77,7 @@ func (e *Election) fit(key ident.Key) (met int) {
 }
 
 // mayWin reports whether a majority might vote for a peer whose log ends here.
-func (e *Election) mayWin(holders ledger.Holders, end replica.Position, p *peers.Peer) bool {
+func (e *Election) mayWin(holders view.Holders, end replica.Position, p *peers.Peer) bool {
 	return holders.Majority(func(replicaID uint64) bool {
 		if replicaID == e.member.Replica.ReplicaID() {
 			return !end.Before(e.member.Replica.End())
@@ -88,11 +88,11 @@ func (e *Election) mayWin(holders ledger.Holders, end replica.Position, p *peers
 
 // Load counts the components that the plan places on a member.
 func (e *Election) Load(key ident.Key) int {
-	view := e.member.View()
-	member := view.MemberByKey(key)
-	on := slices.IndexFunc(view.Plan.Hosts, func(host ledger.Host) bool { return member != nil && host.Member == member.ID })
+	v := e.member.View()
+	member := v.MemberByKey(key)
+	on := slices.IndexFunc(v.Plan.Hosts, func(host view.Host) bool { return member != nil && host.Member == member.ID })
 	if on < 0 {
 		return 0
 	}
-	return bytes.Count(view.Plan.Placement, []byte{byte(on + 1)})
+	return bytes.Count(v.Plan.Placement, []byte{byte(on + 1)})
 }

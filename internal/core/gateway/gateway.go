@@ -14,13 +14,14 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/credit"
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/invariant"
 	"github.com/hearthnet/bodyline/internal/core/leaderstream"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/query"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -111,7 +112,7 @@ type operation struct {
 }
 
 // Submit saves a command.
-func (g *Gateway) Submit(by *msg.Caller, command ledger.Command, done func(ledger.Result, *msg.Error)) {
+func (g *Gateway) Submit(by *msg.Caller, command record.Command, done func(record.Result, *msg.Error)) {
 	if command.Continues() {
 		command.Nonce = g.member.Draw()
 	}
@@ -129,19 +130,19 @@ func (g *Gateway) Submit(by *msg.Caller, command ledger.Command, done func(ledge
 
 // Barrier gives a log index that is past everything saved before the call.
 func (g *Gateway) Barrier(done func(index uint64, err *msg.Error)) {
-	g.enqueue(&operation{kind: msg.UpSubmit, payload: wire.MustJSON(ledger.Command{Barrier: &struct{}{}})}, func(r msg.Reply) { done(r.Index, r.Err) })
+	g.enqueue(&operation{kind: msg.UpSubmit, payload: wire.MustJSON(record.Command{Barrier: &struct{}{}})}, func(r msg.Reply) { done(r.Index, r.Err) })
 }
 
 // Acknowledge saves how far some readers have come, with a commit that is needed anyway if one comes
 // soon. It gives the positions of those that had no effect.
-func (g *Gateway) Acknowledge(by *msg.Caller, acks ledger.Acks, done func(refused []int, err *msg.Error)) {
+func (g *Gateway) Acknowledge(by *msg.Caller, acks record.Acks, done func(refused []int, err *msg.Error)) {
 	g.enqueue(&operation{kind: msg.UpAcks, by: by, payload: acks}, func(r msg.Reply) { done(r.Result.Refused, r.Err) })
 }
 
 // Ask answers from the leader's saved state or, failing that, this member's own.
 func (g *Gateway) Ask(by *msg.Caller, question query.Question, done func(query.Answer, *msg.Error)) {
 	if question.Preview != nil {
-		question.Preview = ledger.Outline(question.Preview)
+		question.Preview = graph.Outline(question.Preview)
 	}
 	g.enqueue(&operation{kind: msg.UpAsk, by: by, payload: wire.MustJSON(question)}, func(r msg.Reply) {
 		own := r.Err != nil && r.Err.Code == msg.Unavailable && g.member.Saved() != nil && !g.member.Stopped && !question.Current

@@ -6,8 +6,8 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/leaderstream"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/coretest"
@@ -51,7 +51,7 @@ func TestOnlyItsOwnSenderWaitsForALargeValue(t *testing.T) {
 		}
 	}
 	send := func(sender, first uint64, size int) {
-		g.Send(msg.Wave{}.Add(ledger.Send{Sender: sender, First: first, Count: 1, Values: wire.AppendBytes(nil, make([]byte, size))}), func(_, _ int, _ msg.Receipt) {})
+		g.Send(msg.Wave{}.Add(record.Send{Sender: sender, First: first, Count: 1, Values: wire.AppendBytes(nil, make([]byte, size))}), func(_, _ int, _ msg.Receipt) {})
 	}
 	send(1, 1, 1<<20)
 	send(1, 2, 1)
@@ -69,7 +69,7 @@ func TestAGatewayRefusesWhatItHasNoRoomToHold(t *testing.T) {
 	g := connected()
 	values, refused := make([]byte, 256<<10-credit.Weight(1000, 0)), 0
 	send := func(sender uint64, count int, values []byte) {
-		g.Send(msg.Wave{}.Add(ledger.Send{Sender: sender, Count: count, Values: values}), func(_, _ int, r msg.Receipt) {
+		g.Send(msg.Wave{}.Add(record.Send{Sender: sender, Count: count, Values: values}), func(_, _ int, r msg.Receipt) {
 			if r.Err != nil && r.Err.Code == msg.Overloaded && r.Err.RetryAfter > 0 {
 				refused++
 			}
@@ -92,7 +92,7 @@ func TestSendsWaitForCreditAndAreRefusedWithoutDoubtIfNoneComes(t *testing.T) {
 	g := connected()
 	var errs []*msg.Error
 	for range 8 {
-		g.Send(msg.Wave{}.Add(ledger.Send{Sender: 1, Count: 1000, Values: make([]byte, 10_000)}), func(_, _ int, r msg.Receipt) { errs = append(errs, r.Err) })
+		g.Send(msg.Wave{}.Add(record.Send{Sender: 1, Count: 1000, Values: make([]byte, 10_000)}), func(_, _ int, r msg.Receipt) { errs = append(errs, r.Err) })
 	}
 	if items := sentUp(t, g); len(items) != 2 || g.HasWork() {
 		t.Fatalf("%v are on the leader stream, and the gateway wants to go on: %v", items, g.HasWork())

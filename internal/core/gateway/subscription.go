@@ -2,8 +2,8 @@ package gateway
 
 import (
 	"github.com/hearthnet/bodyline/internal/core/leaderstream"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/unpack"
 )
 
@@ -26,7 +26,7 @@ type subscription struct {
 }
 
 // Follow delivers a stream's saved values in order until it is closed or fails.
-func (g *Gateway) Follow(request msg.Follow, deliver func(ledger.Chunk), failed func(*msg.Error)) msg.Subscription {
+func (g *Gateway) Follow(request msg.Follow, deliver func(record.Chunk), failed func(*msg.Error)) msg.Subscription {
 	g.lastID++
 	s := &subscription{gateway: g, id: g.lastID, request: request, failed: failed}
 	s.queue = g.member.Unpack.NewQueue(unpack.Reader{Deliver: deliver, Credit: s.credit, Starved: s.starve, Watches: request.Reader == 0, Glances: request.Glance})
@@ -106,7 +106,7 @@ func (s *subscription) tell(to *leaderstream.Stream) {
 }
 
 // Deliver passes a chunk to its subscription.
-func (g *Gateway) Deliver(id uint64, chunk ledger.Chunk) {
+func (g *Gateway) Deliver(id uint64, chunk record.Chunk) {
 	s := g.subscriptions[id]
 	if s == nil {
 		return

@@ -4,8 +4,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/invariant"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -40,8 +40,8 @@ func (g *Gateway) Send(wave msg.Wave, answered msg.Answered) {
 	}
 }
 
-func readSend(record []byte) ledger.Send {
-	send, ok := ledger.ReadSend(record)
+func readSend(rec []byte) record.Send {
+	send, ok := record.ReadSend(rec)
 	invariant.Check(ok, "a wave holds only sends")
 	return send
 }

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/core/credit"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/coretest"
 )
@@ -16,7 +16,7 @@ import (
 func sendWave(g *Gateway, receipts *[]string, sizes ...int) {
 	var wave msg.Wave
 	for i, size := range sizes {
-		wave = wave.Add(ledger.Send{Sender: uint64(i + 1), First: 1, Count: 1, Values: wire.AppendBytes(nil, make([]byte, size))})
+		wave = wave.Add(record.Send{Sender: uint64(i + 1), First: 1, Count: 1, Values: wire.AppendBytes(nil, make([]byte, size))})
 	}
 	g.Send(wave, func(first, count int, r msg.Receipt) {
 		outcome := "saved"

@@ -4,13 +4,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // away lists the holders that cannot vote or write just now.
-func (l *Leader) away(holders ledger.Holders) (replicas []uint64) {
+func (l *Leader) away(holders view.Holders) (replicas []uint64) {
 	for _, replicaID := range slices.Concat(holders.Voters, holders.Outgoing) {
 		if !l.atWork(replicaID) && !slices.Contains(replicas, replicaID) {
 			replicas = append(replicas, replicaID)

@@ -5,9 +5,10 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // A record that names blobs waits here until a majority of holders has synced them. The leader only
@@ -51,7 +52,7 @@ func (link *streamServer) awaits(order uint64) bool {
 }
 
 // awaitSend takes a send that has been admitted, which is before its blobs travel so that a refusal costs no bulk.
-func (link *streamServer) awaitSend(by *msg.Caller, send ledger.Send, record []byte, operation uint64) {
+func (link *streamServer) awaitSend(by *msg.Caller, send record.Send, record []byte, operation uint64) {
 	blobs := blob.AppendIDs(nil, send.Values)
 	if len(blobs) == 0 && !link.awaits(send.Sender) {
 		link.appendSend(by, send, record, operation)
@@ -112,13 +113,13 @@ func (l *Leader) secure(from *streamServer, blobs []blob.ID) bool {
 		}
 	}
 	if len(missing) > 0 {
-		l.decide(ledger.Command{Reserve: &ledger.Reserve{Maker: from.host.Member, Blobs: missing}}, func(ledger.Result) { l.admissionDue = 0 })
+		l.decide(record.Command{Reserve: &record.Reserve{Maker: from.host.Member, Blobs: missing}}, func(record.Result) { l.admissionDue = 0 })
 	}
 	return saved
 }
 
 // majority counts answers by replica, so that one from a disk which has been replaced counts for nothing.
-func (l *Leader) majority(holders ledger.Holders, agrees func(msg.Holdings) bool) bool {
+func (l *Leader) majority(holders view.Holders, agrees func(msg.Holdings) bool) bool {
 	return holders.Majority(func(replicaID uint64) bool {
 		return slices.ContainsFunc(l.servers, func(link *streamServer) bool { return link.holdings.ReplicaID == replicaID && agrees(link.holdings) })
 	})
@@ -150,19 +151,19 @@ func (l *Leader) unreserve(entered []blob.ID) {
 		}
 	}
 	if l.unclaimed = unclaimed; len(ended) > 0 {
-		l.decide(ledger.Command{Unreserve: ended}, nil)
+		l.decide(record.Command{Unreserve: ended}, nil)
 	}
 }
 
 // blobsHandedOver reports whether a majority of the new holders has every blob that was saved without
 // them. Those that came into use in the joint state needed such a majority anyway.
 // One that is missing holds up only a change that deletes a copy.
-func (l *Leader) blobsHandedOver(holders ledger.Holders) bool {
+func (l *Leader) blobsHandedOver(holders view.Holders) bool {
 	if l.jointFrom.index == 0 {
 		l.jointFrom.height, l.jointFrom.index = l.saved.View.Height, l.saved.Index
 	}
 	from := l.jointFrom
-	done := !l.saved.UsesBlobs() || l.majority(ledger.Holders{Voters: holders.Voters}, func(h msg.Holdings) bool {
+	done := !l.saved.UsesBlobs() || l.majority(view.Holders{Voters: holders.Voters}, func(h msg.Holdings) bool {
 		return h.Height >= from.height && (h.LacksSince == 0 || h.LacksSince > from.index || h.Missing.Only && !l.deletesCopy(holders))
 	})
 	if done {
@@ -173,7 +174,7 @@ func (l *Leader) blobsHandedOver(holders ledger.Holders) bool {
 
 // deletesCopy reports whether a change ends the replica of a holder whose blobs may yet be read.
 // The owner has given up those of one that is retiring and gone, which may have been stolen.
-func (l *Leader) deletesCopy(change ledger.Holders) bool {
+func (l *Leader) deletesCopy(change view.Holders) bool {
 	return slices.ContainsFunc(change.Outgoing, func(replicaID uint64) bool {
 		member := l.speculative.View.MemberByReplica(replicaID)
 		if member == nil || member.Stores() || slices.Contains(change.Voters, replicaID) {
@@ -186,7 +187,7 @@ func (l *Leader) deletesCopy(change ledger.Holders) bool {
 
 // couldHandOver reports whether a change of holders could end, since none can be taken back.
 // Before a copy is deleted, one of the new holders must have every blob. A lone heir must have read them, and its state.
-func (l *Leader) couldHandOver(change ledger.Holders) bool {
+func (l *Leader) couldHandOver(change view.Holders) bool {
 	view := l.speculative.View
 	return !l.saved.UsesBlobs() && !view.AwaitsHeir() || !l.deletesCopy(change) || slices.ContainsFunc(change.Voters, func(replicaID uint64) bool {
 		member := view.MemberByReplica(replicaID)
@@ -205,20 +206,20 @@ func (link *streamServer) takeHoldings(h msg.Holdings) {
 }
 
 // takeShipment takes a step that the runner's other steps may pass.
-func (link *streamServer) takeShipment(epoch uint64, record []byte) {
+func (link *streamServer) takeShipment(epoch uint64, rec []byte) {
 	l := link.leader
 	link.fed = false
-	link.await(pending{order: stepOrder, blobs: l.speculative.Unsaved(record), moot: func() bool { return epoch != l.running }, enter: func() {
+	link.await(pending{order: stepOrder, blobs: l.speculative.Unsaved(rec), moot: func() bool { return epoch != l.running }, enter: func() {
 		if epoch != l.running {
 			return
 		}
 		link.Put(msg.DownLanded, epoch, nil)
-		saved := func(ledger.Result) {
+		saved := func(record.Result) {
 			if l.admissionDue = 0; !link.closed {
 				link.PutUints(msg.DownShipped, epoch, l.saved.Index)
 			}
 		}
-		if !link.appendStep(record, waiter{epoch: epoch, then: saved}) {
+		if !link.appendStep(rec, waiter{epoch: epoch, then: saved}) {
 			link.hangUp()
 		}
 		l.awaited = true

@@ -4,8 +4,9 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/preview"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 // maxSubjects bounds what a leader remembers of recent changes.
@@ -28,7 +29,7 @@ type change struct {
 	unsaved int
 }
 
-func subjectOf(c *ledger.Command) (s subject, replaces bool) {
+func subjectOf(c *record.Command) (s subject, replaces bool) {
 	switch {
 	case c.OpenReader != nil:
 		s = subject{kind: "reader", name: c.OpenReader.Output}
@@ -57,7 +58,7 @@ func subjectOf(c *ledger.Command) (s subject, replaces bool) {
 }
 
 // objection returns why a client's command must not enter the log, or nil.
-func (l *Leader) objection(by *msg.Caller, command *ledger.Command) *msg.Error {
+func (l *Leader) objection(by *msg.Caller, command *record.Command) *msg.Error {
 	// A repeat of what is saved changes nothing, even if that ended its own credential.
 	if by == nil || command.Nonce != 0 && slices.Contains(l.speculative.Nonces, command.Nonce) {
 		return nil
@@ -66,7 +67,7 @@ func (l *Leader) objection(by *msg.Caller, command *ledger.Command) *msg.Error {
 		return msg.Denial()
 	}
 	if command.Deploy != nil {
-		if err := l.speculative.CheckWidening(command.Deploy); err != nil {
+		if err := preview.CheckWidening(l.speculative, command.Deploy); err != nil {
 			return &msg.Error{Code: msg.Rejected, Reason: err.Error()}
 		}
 	}
@@ -87,7 +88,7 @@ func (link *streamServer) turnDown(operation uint64, refusal *msg.Error) {
 }
 
 // noteChange follows a command into the log, with an unsaved of 1, and then out of the unsaved part, with -1.
-func (l *Leader) noteChange(command *ledger.Command, unsaved int) {
+func (l *Leader) noteChange(command *record.Command, unsaved int) {
 	s, replaces := subjectOf(command)
 	if !replaces {
 		return

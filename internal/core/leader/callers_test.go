@@ -5,20 +5,21 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/coretest"
 )
 
 func TestACommandIsStaleIfWhatItReplacesMayHaveChangedSince(t *testing.T) {
 	l, _ := looped(coretest.LedgerWithValues(t))
-	view, credential := *l.speculative.View, ledger.Credential{Token: ident.Sum(nil), Key: ident.Key{9}}
-	view.Tokens = []ledger.Token{{Secret: credential.Token, Role: "use"}}
-	l.speculative.View, l.openedIndex = &view, 10
-	reader := func(output string) *ledger.Command {
-		return &ledger.Command{OpenReader: &ledger.OpenReader{Output: output}}
+	v, credential := *l.speculative.View, view.Credential{Token: ident.Sum(nil), Key: ident.Key{9}}
+	v.Tokens = []view.Token{{Secret: credential.Token, Role: "use"}}
+	l.speculative.View, l.openedIndex = &v, 10
+	reader := func(output string) *record.Command {
+		return &record.Command{OpenReader: &record.OpenReader{Output: output}}
 	}
-	expect := func(when string, since uint64, command *ledger.Command, want msg.Code) {
+	expect := func(when string, since uint64, command *record.Command, want msg.Code) {
 		t.Helper()
 		var got msg.Code
 		if err := l.objection(&msg.Caller{Credential: credential, Since: since}, command); err != nil {
@@ -44,7 +45,7 @@ func TestACommandIsStaleIfWhatItReplacesMayHaveChangedSince(t *testing.T) {
 	}
 	expect("once that is forgotten", 19, reader("a"), msg.Stale)
 
-	view.Tokens, l.speculative.Nonces = nil, []uint64{7}
+	v.Tokens, l.speculative.Nonces = nil, []uint64{7}
 	expect("after a revocation", 30, reader("a"), msg.Denied)
-	expect("as a repeat", 9, &ledger.Command{Nonce: 7, Settings: &ledger.Settings{}}, "")
+	expect("as a repeat", 9, &record.Command{Nonce: 7, Settings: &view.Settings{}}, "")
 }

@@ -4,20 +4,20 @@ import (
 	"reflect"
 	"slices"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/planner"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // candidate describes a member to the planner.
-func (link *streamServer) candidate(member *ledger.Member) planner.Candidate {
+func (link *streamServer) candidate(member *view.Member) planner.Candidate {
 	c := link.abilities(member)
 	c.Leader, c.Replica, c.Rank = link.Local(), link.hasReplica(), link.rank(member)
 	return c
 }
 
 // abilities is the part of a candidate that a plan must respect.
-func (link *streamServer) abilities(member *ledger.Member) planner.Candidate {
+func (link *streamServer) abilities(member *view.Member) planner.Candidate {
 	condition := link.hello.Condition
 	withdrawn := map[string]string{}
 	offers := slices.DeleteFunc(slices.Concat(member.Offers, condition.Extra), func(offer string) bool {
@@ -38,11 +38,11 @@ func (link *streamServer) hasReplica() bool {
 	return !link.leader.speculative.View.Retired(link.hello.ReplicaID)
 }
 
-func (link *streamServer) rank(member *ledger.Member) planner.Rank {
+func (link *streamServer) rank(member *view.Member) planner.Rank {
 	switch now := link.member.Now; {
 	case link.Peer.Flapping(now):
 		return planner.Flapping
-	case len(member.Addrs) == 0 && !slices.Contains(member.Offers, ledger.Storage):
+	case len(member.Addrs) == 0 && !slices.Contains(member.Offers, view.Storage):
 		return planner.Roaming
 	case link.slow():
 		return planner.Slow

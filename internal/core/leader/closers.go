@@ -3,13 +3,13 @@ package leader
 import (
 	"slices"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // A member that is being removed gets no work, but stays until it has closed the tenures of its effects.
 
-func (l *Leader) closers(employed []*streamServer) (hosts []ledger.Host) {
+func (l *Leader) closers(employed []*streamServer) (hosts []view.Host) {
 	for _, link := range l.servers {
 		if member := l.speculative.View.Member(link.host.Member); member != nil && member.Retiring && !slices.Contains(employed, link) && l.speculative.HasClaims(link.host) {
 			hosts = append(hosts, link.host)
@@ -18,8 +18,8 @@ func (l *Leader) closers(employed []*streamServer) (hosts []ledger.Host) {
 	return hosts
 }
 
-func (l *Leader) awaitsCloser(id ledger.MemberID) bool {
-	return slices.ContainsFunc(l.speculative.View.Plan.Closers, func(host ledger.Host) bool {
+func (l *Leader) awaitsCloser(id view.MemberID) bool {
+	return slices.ContainsFunc(l.speculative.View.Plan.Closers, func(host view.Host) bool {
 		return host.Member == id && l.speculative.HasClaims(host)
 	})
 }

@@ -5,8 +5,9 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/credit"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -27,7 +28,7 @@ type waitingSend struct {
 	link      *streamServer
 	by        *msg.Caller
 	operation uint64
-	send      ledger.Send
+	send      record.Send
 	record    []byte
 	again     bool
 	since     time.Duration
@@ -36,12 +37,12 @@ type waitingSend struct {
 // takeWave judges each batch by itself. Those that enter together are answered together.
 func (link *streamServer) takeWave(operation uint64, sends []byte, again bool) bool {
 	for r := wire.NewReader(sends); r.More(); operation++ {
-		record := r.Bytes()
-		send, ok := ledger.ReadSend(record)
+		rec := r.Bytes()
+		send, ok := record.ReadSend(rec)
 		if !ok {
 			return false
 		}
-		if l, w := link.leader, (waitingSend{link, link.caller, operation, send, record, again, link.member.Now}); !l.enter(&w) {
+		if l, w := link.leader, (waitingSend{link, link.caller, operation, send, rec, again, link.member.Now}); !l.enter(&w) {
 			l.keep(w)
 		}
 	}
@@ -105,7 +106,7 @@ func (l *Leader) pollEntrance() {
 }
 
 // inputOf returns the component that a send adds values to. If there is none, the log has the answer.
-func (l *Leader) inputOf(sender *ledger.Sender, send ledger.Send) (c int, adds bool) {
+func (l *Leader) inputOf(sender *judge.KnownSender, send record.Send) (c int, adds bool) {
 	if sender == nil || send.Last() <= sender.Cursor {
 		return 0, false
 	}
@@ -113,7 +114,7 @@ func (l *Leader) inputOf(sender *ledger.Sender, send ledger.Send) (c int, adds b
 }
 
 // shortage says what a send must wait for, or is empty.
-func (l *Leader) shortage(send ledger.Send, input int) string {
+func (l *Leader) shortage(send record.Send, input int) string {
 	// What is unsaved is not measured yet, so it must not be enough to take the Body far past its limit.
 	most := unsavedWindows * l.member.Condition.Memory.Of(l.member.Tuning.UnsavedBytes)
 	room := min(most, int(l.room()/2))
@@ -134,7 +135,7 @@ func (l *Leader) shortage(send ledger.Send, input int) string {
 }
 
 // obstacle returns what keeps an input from taking values that no short wait will end, or nil.
-func (l *Leader) obstacle(sender *ledger.Sender, send ledger.Send, input int, again bool) *msg.Error {
+func (l *Leader) obstacle(sender *judge.KnownSender, send record.Send, input int, again bool) *msg.Error {
 	busy := func(reason string) *msg.Error {
 		return &msg.Error{Code: msg.Busy, Reason: reason, RetryAfter: timing.QueueTime}
 	}

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
@@ -45,7 +45,7 @@ type feeds struct {
 	byStream [2]feedIndex
 	queue    []*feed
 	starved  []*feed
-	chunks   []ledger.Chunk
+	chunks   []record.Chunk
 	// indexed is the program whose streams the followers' feeds are listed under.
 	indexed ident.Hash
 	// recheck is set when a follower's stream or reader may have changed.
@@ -194,7 +194,7 @@ func (l *Leader) pump(f *feed) {
 	}
 }
 
-func (f *feed) send(chunk ledger.Chunk) {
+func (f *feed) send(chunk record.Chunk) {
 	f.next, f.credit = chunk.Last()+1, f.credit-len(chunk.Values)
 	if link := f.link; f.ahead {
 		link.fed = link.fed || !chunk.Named() // no entry waits for a blob to be fetched

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/reconfig"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // fitness is the one test of whether a replica could stand in for another: it is ready, and has the log and the
@@ -15,7 +15,7 @@ import (
 type fitness struct {
 	// absent says since when each replica has not been ready, and unseen the same of members without one.
 	absent map[uint64]time.Duration
-	unseen map[ledger.MemberID]time.Duration
+	unseen map[view.MemberID]time.Duration
 	// unfilled lists the absent that had yet to arrive when they left, or that the last leader may have been waiting for.
 	unfilled []uint64
 	// ready has the others.
@@ -96,9 +96,9 @@ func (l *Leader) moveMark() {
 	}
 }
 
-func (l *Leader) noteAbsences(view *ledger.View) {
-	absent, ready, unseen := map[uint64]time.Duration{}, map[uint64]*standing{}, map[ledger.MemberID]time.Duration{}
-	for _, id := range slices.Concat(view.Holders.Voters, view.Holders.Outgoing, view.Holders.Learners) {
+func (l *Leader) noteAbsences(v *view.View) {
+	absent, ready, unseen := map[uint64]time.Duration{}, map[uint64]*standing{}, map[view.MemberID]time.Duration{}
+	for _, id := range slices.Concat(v.Holders.Voters, v.Holders.Outgoing, v.Holders.Learners) {
 		switch {
 		case !l.peers.Ready(id):
 			absent[id] = l.absentSince(id)
@@ -111,8 +111,8 @@ func (l *Leader) noteAbsences(view *ledger.View) {
 			ready[id] = l.ready[id]
 		}
 	}
-	for i := range view.Members {
-		member := &view.Members[i]
+	for i := range v.Members {
+		member := &v.Members[i]
 		if link := l.serverOf(member); member.ReplicaID == 0 && (link == nil || !link.hasDisk()) {
 			if since, known := l.unseen[member.ID]; known {
 				unseen[member.ID] = since
@@ -121,7 +121,7 @@ func (l *Leader) noteAbsences(view *ledger.View) {
 			}
 		}
 	}
-	l.unfilled = slices.DeleteFunc(slices.Clone(view.Holders.Voters), func(id uint64) bool { return ready[id] != nil || !l.yetToArrive(id) })
+	l.unfilled = slices.DeleteFunc(slices.Clone(v.Holders.Voters), func(id uint64) bool { return ready[id] != nil || !l.yetToArrive(id) })
 	l.absent, l.ready, l.unseen = absent, ready, unseen
 }
 
@@ -175,7 +175,7 @@ func (l *Leader) hasBlobs(replicaID, mark uint64) bool {
 }
 
 // rate leaves out a learner that could not be asked to hold. s is nil for a replica that is not ready.
-func (l *Leader) rate(replicaID uint64, member *ledger.Member, s *standing) (rating reconfig.Fitness, counts bool) {
+func (l *Leader) rate(replicaID uint64, member *view.Member, s *standing) (rating reconfig.Fitness, counts bool) {
 	wanted, mayHold := l.wants(member), member != nil && member.MayHold()
 	if !l.speculative.View.Holders.Votes(replicaID) {
 		if s == nil || !wanted || l.leaving(member) || l.full(member) {
@@ -207,7 +207,7 @@ func (l *Leader) rate(replicaID uint64, member *ledger.Member, s *standing) (rat
 }
 
 // storers counts the members with storage that hold, or have not been away for long.
-func (l *Leader) storers(view *ledger.View) (count int) {
+func (l *Leader) storers(view *view.View) (count int) {
 	for i := range view.Members {
 		member := &view.Members[i]
 		since, away := l.absent[member.ReplicaID]
@@ -227,7 +227,7 @@ func (l *Leader) canSave(replicaID uint64) bool {
 }
 
 // awaitsArrival reports whether a holder that is new, or back, has yet to get the data. One that is lost meanwhile must not keep a stolen device in.
-func (l *Leader) awaitsArrival(view *ledger.View) bool {
+func (l *Leader) awaitsArrival(view *view.View) bool {
 	return slices.ContainsFunc(view.Holders.Voters, func(id uint64) bool {
 		return l.yetToArrive(id) && (l.ready[id] != nil || !l.outlasted(l.absent[id], timing.SwapAfter))
 	})

@@ -5,8 +5,9 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
@@ -36,17 +37,17 @@ func (l *Leader) resolve(f *feed) {
 }
 
 func (l *Leader) tryFollow(f *feed) (refusal string) {
-	graph, follow := l.saved.Graph, f.follow
-	switch f.stream = follow.Name().In(graph); {
-	case f.stream == ledger.None:
+	g, follow := l.saved.Graph, f.follow
+	switch f.stream = follow.Name().In(g); {
+	case f.stream == graph.None:
 		return "the program has no such stream from " + follow.Component
-	case graph.Streams[f.stream].Type != follow.Type:
+	case g.Streams[f.stream].Type != follow.Type:
 		return "a deploy changed the type of " + follow.Component
 	case follow.Stream != 0 && l.saved.Flows[f.stream].ID != follow.Stream:
 		return "a deploy replaced " + follow.Component
 	case follow.Reader == 0 && follow.Next > l.saved.Flows[f.stream].Head+1:
 		return fmt.Sprintf("%s has had only %d values, so number %d is from another stream", follow.Component, l.saved.Flows[f.stream].Head, follow.Next-1)
-	case follow.To != "" && !graph.Reads(follow.To, f.stream):
+	case follow.To != "" && !g.Reads(follow.To, f.stream):
 		return "a deploy removed the connection from " + follow.Component + " to " + follow.To
 	case follow.Reader != 0 && l.saved.Flows[f.stream].Reader != follow.Reader:
 		return "another reader has taken over " + follow.Component
@@ -54,13 +55,13 @@ func (l *Leader) tryFollow(f *feed) (refusal string) {
 	l.openFeed(f)
 	if f.next == 0 {
 		f.next = l.saved.Flows[f.stream].Head + 1
-		f.link.travel(f.link.PutChunk(msg.DownChunk, f.id, ledger.Chunk{First: f.next}))
+		f.link.travel(f.link.PutChunk(msg.DownChunk, f.id, record.Chunk{First: f.next}))
 	}
 	if follow.Outbox && !f.begun {
 		l.skipUnkept(f)
 	}
 	f.begun = true
-	if stream := l.speculative.Graph.Port(follow.Component, follow.Port); !follow.Outbox && stream != ledger.None {
+	if stream := l.speculative.Graph.Port(follow.Component, follow.Port); !follow.Outbox && stream != graph.None {
 		l.watch(stream, true)
 	}
 	return ""
@@ -96,7 +97,7 @@ func (l *Leader) watch(stream int, on bool) {
 	graph := l.speculative.Graph
 	c := graph.Streams[stream].Owner
 	port := graph.Components[c].Ports[stream-graph.Nodes[c].Out].Name
-	l.decide(ledger.Command{Watch: &ledger.Watch{Component: graph.Components[c].Name, Port: port, On: on}}, func(ledger.Result) {
+	l.decide(record.Command{Watch: &record.Watch{Component: graph.Components[c].Name, Port: port, On: on}}, func(record.Result) {
 		host, _ := l.speculative.View.Plan.HostOf(c)
 		for _, link := range l.servers {
 			if link.host == host && l.running != 0 && link.epoch == l.running {

@@ -16,7 +16,9 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -27,7 +29,7 @@ type Leader struct {
 	clock    *bodytime.Clock
 	election *election.Election
 	// adopt hands the member each view that is saved, ahead of what follows from it.
-	adopt func(*ledger.View)
+	adopt func(*view.View)
 
 	term  uint64
 	saved *ledger.Ledger
@@ -41,7 +43,7 @@ type Leader struct {
 	servers []*streamServer
 	early   []earlyMessage
 	// told is the view that all leader streams have been sent, and health what they know of the leader.
-	told     *ledger.View
+	told     *view.View
 	health   string
 	clockDue time.Duration
 	// slowSpell is how long the member has been outpaced.
@@ -65,7 +67,7 @@ type Leader struct {
 }
 
 // New starts a term that Raft has just won.
-func New(m *local.Member, set *peers.Set, clock *bodytime.Clock, e *election.Election, adopt func(*ledger.View), term uint64) *Leader {
+func New(m *local.Member, set *peers.Set, clock *bodytime.Clock, e *election.Election, adopt func(*view.View), term uint64) *Leader {
 	l := &Leader{member: m, peers: set, clock: clock, election: e, adopt: adopt, term: term, saved: m.Saved(), electedAt: m.Now, proposer: proposer{progressAt: m.Now}}
 	l.inheritDoubts()
 	return l
@@ -90,7 +92,7 @@ func (l *Leader) MayOpen() bool {
 }
 
 // Open makes the speculative state, after which the leader takes leader streams, and asks for the term's first plan.
-// Everything from earlier terms must have been applied. See ledger.Command for overrules.
+// Everything from earlier terms must have been applied. See record.Command for overrules.
 func (l *Leader) Open(overrules bool) {
 	m := l.member
 	l.speculative, l.openedAt, l.told, l.placed = ledger.NewSpeculative(l.saved, l.term), m.Now, l.saved.View, l.saved.Graph
@@ -98,7 +100,7 @@ func (l *Leader) Open(overrules bool) {
 	l.upkeep = upkeep{expiredAt: m.Now, auditedAt: m.Now}
 	l.clock.Lead(l.speculative, l.term)
 	if !l.speculative.View.Mended() {
-		l.decide(ledger.Command{Rules: ledger.CurrentRules, Overrules: overrules}, nil)
+		l.decide(record.Command{Rules: view.CurrentRules, Overrules: overrules}, nil)
 	}
 	for _, unfinished := range l.saved.Parcels {
 		_, _ = l.append(unfinished.Discard(), waiter{}) // never rejected

@@ -3,8 +3,8 @@ package leader
 import (
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
@@ -18,10 +18,10 @@ type lingerer struct {
 type lingering struct {
 	link      *streamServer
 	operation uint64
-	acks      ledger.Acks
+	acks      record.Acks
 }
 
-func (l *Leader) linger(link *streamServer, operation uint64, acks ledger.Acks) {
+func (l *Leader) linger(link *streamServer, operation uint64, acks record.Acks) {
 	if len(l.lingering) == 0 {
 		l.lingerDue = l.member.Now + timing.LingerTime
 	}
@@ -46,7 +46,7 @@ func (l *Leader) endLingering() {
 	}
 }
 
-func (w lingering) saved(result ledger.Result) {
+func (w lingering) saved(result record.Result) {
 	if len(result.Refused) > 0 {
 		w.link.reply(w.operation, msg.Reply{Result: result})
 	} else {

@@ -6,8 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
@@ -23,8 +24,8 @@ const (
 // overflow is what the leader keeps while the Body is well past its limit. Clocks, feedback loops
 // and components that make more than they take have no send to refuse, and are paused instead.
 type overflow struct {
-	marks    ledger.Overflow
-	loops    []ledger.Loop
+	marks    record.Overflow
+	loops    []graph.Loop
 	loggedAt time.Duration
 	// held lists the components that must wait.
 	held []uint64
@@ -32,7 +33,7 @@ type overflow struct {
 
 // grown returns the bytes that a loop has added by itself since its mark. Values that came from outside or
 // from a backlog were in the Body already, though they take more room in a delay. They were no more than it held.
-func grown(mark, now ledger.LoopMeasure, held int64) int64 {
+func grown(mark, now record.LoopMeasure, held int64) int64 {
 	grown := now.Bytes - mark.Bytes
 	supplied, more := now.Supplied-mark.Supplied, now.Delayed-mark.Delayed
 	if bytes := now.DelayedBytes - mark.DelayedBytes; min(bytes, supplied, more) > 0 {
@@ -50,10 +51,10 @@ func (l *Leader) takeMarks(stored int64) {
 	if o.marks, o.loops = l.speculative.Overflow, graph.Loops(); o.marks.Program == graph.Hash {
 		return
 	}
-	o.marks = ledger.Overflow{Program: graph.Hash, Peak: stored, States: map[int]ledger.StateMark{}}
+	o.marks = record.Overflow{Program: graph.Hash, Peak: stored, States: map[int]record.StateMark{}}
 	for c, account := range l.saved.Accounts {
 		if account.Bytes > 0 {
-			o.marks.States[c] = ledger.StateMark{Bytes: account.Bytes, Fed: account.Bytes, Taken: l.saved.Taken(c)}
+			o.marks.States[c] = record.StateMark{Bytes: account.Bytes, Fed: account.Bytes, Taken: l.saved.Taken(c)}
 		}
 	}
 	for _, loop := range o.loops {
@@ -66,7 +67,7 @@ func (l *Leader) logMarks() {
 	o, logged := &l.overflow, l.speculative.Overflow
 	if o.marks.Program != logged.Program || l.member.Now >= o.loggedAt+timing.ExpiryInterval && !reflect.DeepEqual(o.marks, logged) {
 		o.loggedAt = l.member.Now
-		l.decide(ledger.Command{Overflow: new(o.marks)}, nil)
+		l.decide(record.Command{Overflow: new(o.marks)}, nil)
 	}
 }
 
@@ -105,26 +106,26 @@ func (l *Leader) overfull(limit, stored int64) map[int]string {
 // the last such backlog on a path is never among them, so it can always shrink. A loop has no last
 // reader, and only what has timers is ever paused there.
 func (l *Leader) emitters(limit, stored int64, reason string) map[int]string {
-	graph, reasons, seen := l.saved.Graph, map[int]string{}, map[int]bool{}
+	g, reasons, seen := l.saved.Graph, map[int]string{}, map[int]bool{}
 	slack := limit / loopShare
 	if stored >= limit+limit/4 {
-		slack /= int64(len(graph.Nodes) + 1) // many small backlogs add up
+		slack /= int64(len(g.Nodes) + 1) // many small backlogs add up
 	}
 	pause := func(c int) bool {
 		if seen[c] {
 			return false
 		}
-		if seen[c] = true; !slices.ContainsFunc(l.overflow.loops, func(loop ledger.Loop) bool { return loop.Within[c] }) {
+		if seen[c] = true; !slices.ContainsFunc(l.overflow.loops, func(loop graph.Loop) bool { return loop.Within[c] }) {
 			reasons[c] = reason
 		}
 		return true
 	}
 	pauseSources := func(c int) {
-		for _, from := range graph.Components[c].From {
-			graph.Upstream(from.Component, pause)
+		for _, from := range g.Components[c].From {
+			g.Upstream(from.Component, pause)
 		}
 	}
-	for c, node := range graph.Nodes {
+	for c, node := range g.Nodes {
 		var backlog int64
 		for stream := node.Out; stream < node.Out+node.Outs; stream++ {
 			if stream != node.Outbox {
@@ -132,8 +133,8 @@ func (l *Leader) emitters(limit, stored int64, reason string) map[int]string {
 			}
 		}
 		if backlog > slack {
-			graph.Upstream(c, pause)
-		} else if node.Outbox != ledger.None && l.saved.Backlog(node.Outbox)+l.saved.Doubted(c) > slack {
+			g.Upstream(c, pause)
+		} else if node.Outbox != graph.None && l.saved.Backlog(node.Outbox)+l.saved.Doubted(c) > slack {
 			pauseSources(c) // its own reader or device is what empties it
 		}
 	}
@@ -155,7 +156,7 @@ func (l *Leader) emitters(limit, stored int64, reason string) map[int]string {
 // coming in. The others go on, since their own timers may be what empties them.
 func (l *Leader) reviewStates(stored, slack int64) (swollen, byItself []int) {
 	marks := &l.overflow.marks
-	states := map[int]ledger.StateMark{}
+	states := map[int]record.StateMark{}
 	maps.Copy(states, marks.States)
 	for c, account := range l.saved.Accounts {
 		mark := states[c]
@@ -180,7 +181,7 @@ func (l *Leader) reviewStates(stored, slack int64) (swollen, byItself []int) {
 }
 
 // withholds reports whether a claim would let an effect that is paused bring in more answers.
-func (l *Leader) withholds(claim *ledger.Claim) bool {
+func (l *Leader) withholds(claim *record.Claim) bool {
 	if claim == nil || l.paused[claim.Component] == "" {
 		return false
 	}
@@ -189,7 +190,7 @@ func (l *Leader) withholds(claim *ledger.Claim) bool {
 		return false
 	}
 	node := l.speculative.Graph.Nodes[c]
-	return node.Inbox != ledger.None && node.Outbox != ledger.None && claim.Seq > l.speculative.Flows[node.Outbox].Claimed
+	return node.Inbox != graph.None && node.Outbox != graph.None && claim.Seq > l.speculative.Flows[node.Outbox].Claimed
 }
 
 // hold tells the runners which components must wait.

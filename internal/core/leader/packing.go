@@ -3,7 +3,7 @@ package leader
 import (
 	"slices"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -27,7 +27,7 @@ func (l *Leader) close() {
 	l.closed = append(l.closed, c)
 	if c.size <= min(packedHere, l.member.Tuning.WindowBytes) {
 		entry := c.join()
-		c.packed = ledger.PackEntry(entry)
+		c.packed = record.PackEntry(entry)
 		wire.GiveBack(entry)
 		c.release()
 		l.proposePacked()
@@ -37,7 +37,7 @@ func (l *Leader) close() {
 	var entry, packed []byte
 	l.member.Env.Go(func() {
 		entry = c.join()
-		packed = ledger.PackEntry(entry)
+		packed = record.PackEntry(entry)
 	}, func() {
 		c.entry, c.packed = entry, packed
 		c.release()
@@ -63,7 +63,7 @@ func (l *Leader) proposePacked() {
 func (l *Leader) proposeClosed() {
 	for _, c := range l.closed {
 		if c.packed == nil {
-			c.packed = ledger.PackEntry(c.join())
+			c.packed = record.PackEntry(c.join())
 		}
 	}
 	l.proposePacked()

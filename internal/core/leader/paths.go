@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/credit"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
@@ -19,7 +19,7 @@ const trickle = 16
 // paths gives each input credit for what the components that it feeds can soon take.
 type paths struct {
 	// backlogs follow the edges of the program reviewed, and rooms its components.
-	reviewed *ledger.Graph
+	reviewed *graph.Graph
 	backlogs []credit.Backlog
 	rooms    []pathRoom
 	// pathsAt is the time of the last review, and trickledAt of the last that renewed the trickles.

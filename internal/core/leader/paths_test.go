@@ -3,9 +3,10 @@ package leader
 import (
 	"testing"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/coretest"
 )
 
@@ -19,11 +20,11 @@ func TestOnlyInputsThatFeedAHostWithoutTimeAreSlowed(t *testing.T) {
 		reader.Name, reader.From, reader.Ports = name+"_reader", []shape.Link{{Component: 2 * i}}, ports
 		program.Components = append(program.Components, shape.Component{Name: name, Kind: "input", Edge: shape.Input, Inbox: "int", Ports: ports}, reader)
 	}
-	if _, rejection := l.speculative.Apply(l.speculative.Encode(ledger.Command{Deploy: &ledger.Deploy{Program: program, Discard: []string{"in"}}})); rejection != nil {
+	if _, rejection := l.speculative.Apply(l.speculative.Encode(record.Command{Deploy: &record.Deploy{Program: program, Discard: []string{"in"}}})); rejection != nil {
 		t.Fatal(rejection)
 	}
 	plan := &l.speculative.View.Plan
-	plan.Hosts, plan.Placement = []ledger.Host{{Member: 1}}, []byte{1, 1, 1, 1, 1, 1, 1, 1, 1, 1}
+	plan.Hosts, plan.Placement = []view.Host{{Member: 1}}, []byte{1, 1, 1, 1, 1, 1, 1, 1, 1, 1}
 	plan.Placement[2*unplaced+1], plan.Program = 0, l.speculative.Graph.Hash
 	for range 5 {
 		l.member.Now += timing.QueueTime / 2
@@ -52,11 +53,11 @@ func TestAnOldBacklogThatMovesOnDoesNotShutTheInput(t *testing.T) {
 		{Name: "slow", Kind: "map", From: []shape.Link{{Component: 1}}, Ports: ports},
 	}}
 	tip := l.speculative
-	if _, rejection := tip.Apply(tip.Encode(ledger.Command{Deploy: &ledger.Deploy{Program: program, Discard: []string{"in"}}})); rejection != nil {
+	if _, rejection := tip.Apply(tip.Encode(record.Command{Deploy: &record.Deploy{Program: program, Discard: []string{"in"}}})); rejection != nil {
 		t.Fatal(rejection)
 	}
 	plan, nodes := &tip.View.Plan, tip.Graph.Nodes
-	plan.Hosts, plan.Placement, plan.Program = []ledger.Host{{Member: 1}}, []byte{1, 1, 1}, tip.Graph.Hash
+	plan.Hosts, plan.Placement, plan.Program = []view.Host{{Member: 1}}, []byte{1, 1, 1}, tip.Graph.Hash
 	tip.Flows[nodes[0].Out].Head += 100_000
 	for review := range 200 {
 		l.member.Now += timing.QueueTime / 2

@@ -6,19 +6,20 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/planner"
+	"github.com/hearthnet/bodyline/internal/core/preview"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // makePlan places the speculative state's program on the members that have leader streams, for an epoch with these holders.
-func (l *Leader) makePlan(holders ledger.Holders) (*ledger.Plan, []*streamServer) {
-	m, view, graph := l.member, l.speculative.View, l.speculative.Graph
-	plan := &ledger.Plan{
-		Epoch: view.Plan.Epoch + 1, Term: l.term, Leader: m.Self.Member, Program: view.Program, Roster: view.Name(holders), Away: l.away(holders),
+func (l *Leader) makePlan(holders view.Holders) (*view.Plan, []*streamServer) {
+	m, v, graph := l.member, l.speculative.View, l.speculative.Graph
+	plan := &view.Plan{
+		Epoch: v.Plan.Epoch + 1, Term: l.term, Leader: m.Self.Member, Program: v.Program, Roster: v.Name(holders), Away: l.away(holders),
 	}
 	plan.AwaySince = l.dateAbsences(plan.Away)
-	if r := l.clock.Retiming(l.speculative); r != (ledger.Retiming{Unset: view.Clock.Unset}) {
+	if r := l.clock.Retiming(l.speculative); r != (view.Retiming{Unset: v.Clock.Unset}) {
 		plan.Retiming = &r
 	}
 	links := l.employable()
@@ -27,7 +28,7 @@ func (l *Leader) makePlan(holders ledger.Holders) (*ledger.Plan, []*streamServer
 	input := planner.Input{Components: l.toPlace(), Silent: l.silent(links), Previous: l.previous(links)}
 	for _, link := range links {
 		plan.Hosts = append(plan.Hosts, link.host)
-		input.Candidates = append(input.Candidates, link.candidate(view.Member(link.host.Member)))
+		input.Candidates = append(input.Candidates, link.candidate(v.Member(link.host.Member)))
 	}
 	plan.Cause = strings.Join(append(l.lostWithLeader(plan), l.causes...), "; ")
 	placement := planner.Place(input)
@@ -41,7 +42,7 @@ func (l *Leader) makePlan(holders ledger.Holders) (*ledger.Plan, []*streamServer
 		reason := placement.Reasons[c]
 		if _, listed := refusals[reason]; !listed {
 			refusals[reason] = len(plan.Refusals)
-			plan.Refusals = append(plan.Refusals, ledger.Refusal{Reason: reason})
+			plan.Refusals = append(plan.Refusals, view.Refusal{Reason: reason})
 		}
 		refusal := &plan.Refusals[refusals[reason]]
 		refusal.Components = append(refusal.Components, c)
@@ -59,7 +60,7 @@ func (l *Leader) toPlace() []shape.Component {
 	components = slices.Clone(components)
 	offers, waived := l.offers(), sync.OnceValue(l.saved.Waived)
 	for c, kinds := range priming {
-		if all := slices.Concat(components[c].Needs, kinds); ledger.AnyOffers(offers, all) || !ledger.AnyOffers(offers, kinds) && !waived()[c] {
+		if all := slices.Concat(components[c].Needs, kinds); preview.AnyOffers(offers, all) || !preview.AnyOffers(offers, kinds) && !waived()[c] {
 			components[c].Needs = all
 		}
 	}
@@ -105,12 +106,12 @@ func (l *Leader) silent(links []*streamServer) (silent []planner.Candidate) {
 }
 
 // lostWithLeader names the hosts of the last term's plan that this term's first plan lacks.
-func (l *Leader) lostWithLeader(plan *ledger.Plan) (causes []string) {
-	view := l.speculative.View
-	for _, old := range view.Plan.Hosts {
-		member := view.Member(old.Member)
-		stays := slices.ContainsFunc(plan.Hosts, func(host ledger.Host) bool { return host.Member == old.Member })
-		if view.Plan.Term == l.term || member == nil || member.Retiring || stays {
+func (l *Leader) lostWithLeader(plan *view.Plan) (causes []string) {
+	v := l.speculative.View
+	for _, old := range v.Plan.Hosts {
+		member := v.Member(old.Member)
+		stays := slices.ContainsFunc(plan.Hosts, func(host view.Host) bool { return host.Member == old.Member })
+		if v.Plan.Term == l.term || member == nil || member.Retiring || stays {
 			continue
 		}
 		if p := l.peers.ByKey(member.Key); p != nil && p.Present() {

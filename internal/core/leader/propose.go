@@ -7,7 +7,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/invariant"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -41,7 +41,7 @@ type waiter struct {
 	// Sends have the first one's operation, and a step has an epoch.
 	operation, sends uint64
 	epoch            uint64
-	then             func(ledger.Result)
+	then             func(record.Result)
 }
 
 // absorb reports whether w now stands for the next record too.
@@ -54,35 +54,35 @@ func (w *waiter) absorb(next *waiter) bool {
 }
 
 // append adds a record to the log if the speculative state accepts it. The record must not change afterwards.
-func (l *Leader) append(record []byte, w waiter) (ledger.Result, *ledger.Rejection) {
+func (l *Leader) append(rec []byte, w waiter) (record.Result, *record.Rejection) {
 	m := l.member
 	l.endLingering()
 	l.keepStampFresh()
-	if l.entry.size >= entryBytes || l.entry.size > packedHere && l.entry.size+len(record) >= ledger.MostPackedBytes {
+	if l.entry.size >= entryBytes || l.entry.size > packedHere && l.entry.size+len(rec) >= record.MostPackedBytes {
 		l.close()
 	}
 	if l.entry.size == 0 {
 		l.speculative.Time = l.clock.BodyTime(l.speculative)
 	}
 	began := l.speculative.Time // a plan may correct it
-	result, rejection := l.speculative.Apply(record)
+	result, rejection := l.speculative.Apply(rec)
 	if rejection != nil {
 		return result, rejection
 	}
 	opens := l.entry.size == 0
 	if opens {
-		head := ledger.BeginEntry(wire.Borrow(), began, l.keepFrom)
+		head := record.BeginEntry(wire.Borrow(), began, l.keepFrom)
 		l.entry = draft{small: head, size: len(head)}
 		l.entryBegan = m.Now
 	}
-	l.entry.add(record)
+	l.entry.add(rec)
 	if len(l.waiters) == 0 {
 		l.progressAt, l.timing = m.Now, true
 	}
 	if w.link != nil {
 		l.flowing, l.flowedAt = true, m.Now
 	}
-	w.size = len(record)
+	w.size = len(rec)
 	if l.unsavedBytes += w.size; opens || len(l.waiters) == 0 || !l.waiters[len(l.waiters)-1].absorb(&w) {
 		l.waiters = append(l.waiters, w)
 	}
@@ -103,7 +103,7 @@ func (l *Leader) keepStampFresh() {
 }
 
 // command appends a command, and calls then, if it is not nil, once that is saved.
-func (l *Leader) command(command ledger.Command, then func(ledger.Result)) (ledger.Result, *ledger.Rejection) {
+func (l *Leader) command(command record.Command, then func(record.Result)) (record.Result, *record.Rejection) {
 	if command.Deploy != nil {
 		l.expireAll() // or a longer keep would bring values back
 	} else if command.Plan != nil {
@@ -121,7 +121,7 @@ func (l *Leader) command(command ledger.Command, then func(ledger.Result)) (ledg
 }
 
 // decide appends a command of the leader's own, which the speculative state has no reason to reject.
-func (l *Leader) decide(command ledger.Command, then func(ledger.Result)) {
+func (l *Leader) decide(command record.Command, then func(record.Result)) {
 	if _, rejection := l.command(command, then); rejection != nil {
 		l.fail(rejection.Reason)
 	}
@@ -129,7 +129,7 @@ func (l *Leader) decide(command ledger.Command, then func(ledger.Result)) {
 
 // confirm calls then once everything so far is saved, which shows that this leader still led.
 func (l *Leader) confirm(then func()) {
-	l.decide(ledger.Command{Barrier: &struct{}{}}, func(ledger.Result) { then() })
+	l.decide(record.Command{Barrier: &struct{}{}}, func(record.Result) { then() })
 }
 
 // ProposeIfRipe keeps the entry open while runners are working on values that it holds. Their
@@ -181,7 +181,7 @@ func (l *Leader) cutEntry() draft {
 }
 
 // Applied follows the ledger through this term's records.
-func (l *Leader) Applied(result ledger.Result, rejection *ledger.Rejection) {
+func (l *Leader) Applied(result record.Result, rejection *record.Rejection) {
 	if rejection != nil || len(l.waiters) == 0 {
 		l.fail("the log and its tip disagree")
 		l.waiters = nil

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/lab/coretest"
 )
@@ -15,7 +15,7 @@ func TestARunnerThatMakesNoStepHoldsUpOnlyOneEntry(t *testing.T) {
 	silent := &streamServer{fed: true}
 	l.servers = append(l.servers, silent)
 	waits := func() bool {
-		_, _ = l.append(l.speculative.Encode(ledger.Command{Barrier: &struct{}{}}), waiter{link: silent})
+		_, _ = l.append(l.speculative.Encode(record.Command{Barrier: &struct{}{}}), waiter{link: silent})
 		l.ProposeIfRipe()
 		return l.entry.size > 0
 	}
@@ -57,7 +57,7 @@ func TestARecordIsNotStampedWithTheTimeBeforeAPause(t *testing.T) {
 	} {
 		l := solo(t)
 		stamp := func() int64 {
-			_, _ = l.append(l.speculative.Encode(ledger.Command{Barrier: &struct{}{}}), waiter{})
+			_, _ = l.append(l.speculative.Encode(record.Command{Barrier: &struct{}{}}), waiter{})
 			return l.speculative.Time
 		}
 		l.clock.Lead(l.speculative, 1)

@@ -5,10 +5,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/reconfig"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // reconfigurer makes the holders follow the members, one change at a time.
@@ -21,7 +22,7 @@ type reconfigurer struct {
 	trailed bool
 	fitness
 	// standIns are the members without storage that should have replicas.
-	standIns []ledger.MemberID
+	standIns []view.MemberID
 	tooSmall msg.IDSet
 	// eligible counts the members that are worth waiting for, rather than make do with one holder.
 	eligible int
@@ -40,19 +41,19 @@ func (l *Leader) pollReconfig() {
 	l.recordShares()
 	replicas := l.review()
 	l.releaseLog()
-	view := l.speculative.View
+	v := l.speculative.View
 	l.noteChasers(replicas)
 	l.watchClosers()
-	m.SoonAlone = l.losesLastStandby(view)
-	if holders := view.Holders; len(holders.Outgoing) > 0 {
+	m.SoonAlone = l.losesLastStandby(v)
+	if holders := v.Holders; len(holders.Outgoing) > 0 {
 		// A leader that is on its way out hands over first.
 		if slices.Contains(holders.Voters, m.Replica.ReplicaID()) && l.blobsHandedOver(holders) {
-			l.reconfigure(&ledger.Reconfiguration{Holders: ledger.Holders{Voters: holders.Voters, Learners: holders.Learners}})
+			l.reconfigure(&record.Reconfiguration{Holders: view.Holders{Voters: holders.Voters, Learners: holders.Learners}})
 		}
-	} else if len(view.Parting) > 0 {
+	} else if len(v.Parting) > 0 {
 		l.confirmSwap()
-	} else if !l.enrolNewcomer(view) && !l.swapHolders(view, replicas) && !l.dropLearner(view) && !l.awaitsArrival(view) {
-		l.removeRetired(view)
+	} else if !l.enrolNewcomer(v) && !l.swapHolders(v, replicas) && !l.dropLearner(v) && !l.awaitsArrival(v) {
+		l.removeRetired(v)
 	}
 	if l.reconfigDue != timing.Never {
 		m.WakeAt(l.reconfigDue)
@@ -60,57 +61,57 @@ func (l *Leader) pollReconfig() {
 }
 
 // enrolNewcomer gives a new replica id to a member that has a disk but no sound replica.
-func (l *Leader) enrolNewcomer(view *ledger.View) bool {
+func (l *Leader) enrolNewcomer(v *view.View) bool {
 	for _, link := range l.servers {
-		member := view.Member(link.host.Member)
+		member := v.Member(link.host.Member)
 		if !l.wants(member) || !link.hasDisk() ||
 			member.ReplicaID != 0 && (member.ReplicaID == link.hello.ReplicaID || member.ReplicaBoot == link.host.Boot) {
 			continue
 		}
-		id := view.Height + 1
-		holders := ledger.Holders{Voters: view.Holders.Voters, Learners: append(slices.Clone(view.Holders.Learners), id)}
-		l.reconfigure(&ledger.Reconfiguration{Holders: holders, For: link.host, ReplicaID: id})
+		id := v.Height + 1
+		holders := view.Holders{Voters: v.Holders.Voters, Learners: append(slices.Clone(v.Holders.Learners), id)}
+		l.reconfigure(&record.Reconfiguration{Holders: holders, For: link.host, ReplicaID: id})
 		return true
 	}
 	return false
 }
 
-func (l *Leader) swapHolders(view *ledger.View, replicas []reconfig.Replica) bool {
-	voters := reconfig.ChooseVoters(replicas, l.storers(view), l.eligible, l.member.Replica.ReplicaID())
-	next := ledger.Holders{Voters: voters, Outgoing: view.Holders.Voters}
-	if slices.Equal(voters, view.Holders.Voters) || !view.Holders.Majority(l.canSave) {
+func (l *Leader) swapHolders(v *view.View, replicas []reconfig.Replica) bool {
+	voters := reconfig.ChooseVoters(replicas, l.storers(v), l.eligible, l.member.Replica.ReplicaID())
+	next := view.Holders{Voters: voters, Outgoing: v.Holders.Voters}
+	if slices.Equal(voters, v.Holders.Voters) || !v.Holders.Majority(l.canSave) {
 		return false
 	}
 	if !l.couldHandOver(next) {
 		l.reconfigDue = min(l.reconfigDue, l.member.Now+timing.ReconfigInterval)
 		return false
 	}
-	for _, id := range slices.Concat(view.Holders.Voters, view.Holders.Learners) {
-		if l.wants(view.MemberByReplica(id)) && !slices.Contains(voters, id) {
+	for _, id := range slices.Concat(v.Holders.Voters, v.Holders.Learners) {
+		if l.wants(v.MemberByReplica(id)) && !slices.Contains(voters, id) {
 			next.Learners = append(next.Learners, id)
 		}
 	}
 	if l.mayOpenEpoch() {
-		l.reconfigure(&ledger.Reconfiguration{Holders: next})
+		l.reconfigure(&record.Reconfiguration{Holders: next})
 	}
 	return true
 }
 
-func (l *Leader) dropLearner(view *ledger.View) bool {
-	learners := view.Holders.Learners
-	i := slices.IndexFunc(learners, func(id uint64) bool { return !l.wants(view.MemberByReplica(id)) })
-	if l.member.SoonAlone && !l.provenAlone(view) {
+func (l *Leader) dropLearner(v *view.View) bool {
+	learners := v.Holders.Learners
+	i := slices.IndexFunc(learners, func(id uint64) bool { return !l.wants(v.MemberByReplica(id)) })
+	if l.member.SoonAlone && !l.provenAlone(v) {
 		l.reconfigDue = min(l.reconfigDue, l.member.Now+timing.ReconfigInterval)
 		return false
 	}
 	if i >= 0 {
-		l.reconfigure(&ledger.Reconfiguration{Holders: ledger.Holders{Voters: view.Holders.Voters, Learners: slices.Concat(learners[:i], learners[i+1:])}})
+		l.reconfigure(&record.Reconfiguration{Holders: view.Holders{Voters: v.Holders.Voters, Learners: slices.Concat(learners[:i], learners[i+1:])}})
 	}
 	return i >= 0
 }
 
 // losesLastStandby reports whether a lone holder has standbys in touch, and all of them are to go.
-func (l *Leader) losesLastStandby(view *ledger.View) (loses bool) {
+func (l *Leader) losesLastStandby(view *view.View) (loses bool) {
 	if len(view.Holders.Voters) != 1 || len(view.Holders.Outgoing) > 0 {
 		return false
 	}
@@ -126,22 +127,22 @@ func (l *Leader) losesLastStandby(view *ledger.View) (loses bool) {
 }
 
 // provenAlone reports whether a lone holder has read its copy, and mended what blobs it can.
-func (l *Leader) provenAlone(view *ledger.View) bool {
+func (l *Leader) provenAlone(view *view.View) bool {
 	return l.majority(view.Holders, func(h msg.Holdings) bool {
 		return h.Height != 0 && (h.LacksSince == 0 || h.LacksSince > max(l.mark, 1) || h.Missing.Only)
 	})
 }
 
-func (l *Leader) removeRetired(view *ledger.View) {
+func (l *Leader) removeRetired(view *view.View) {
 	for _, member := range view.Members {
 		if member.Retiring && member.ReplicaID == 0 && !countsOn(view, member.ID) && !l.awaitsCloser(member.ID) {
-			l.decide(ledger.Command{Remove: &member.ID}, nil)
+			l.decide(record.Command{Remove: &member.ID}, nil)
 		}
 	}
 }
 
 // reconfigure proposes a change of holders, in an entry of its own. One that changes who votes opens an epoch.
-func (l *Leader) reconfigure(reconfigure *ledger.Reconfiguration) {
+func (l *Leader) reconfigure(reconfigure *record.Reconfiguration) {
 	l.endLingering()
 	l.propose()
 	l.reconfiguring = true
@@ -163,7 +164,7 @@ func (l *Leader) reconfigure(reconfigure *ledger.Reconfiguration) {
 		}
 		l.openEpoch(reconfigure, reconfigure.Holders, confirm)
 	} else {
-		l.decide(ledger.Command{Reconfiguration: reconfigure}, func(ledger.Result) { confirm() })
+		l.decide(record.Command{Reconfiguration: reconfigure}, func(record.Result) { confirm() })
 	}
 	if entry := l.takeEntry(); !l.broken && !l.member.Replica.ProposeReconfiguration(entry, reconfigure.Holders) {
 		l.fail("Raft dropped a change of holders")
@@ -175,7 +176,7 @@ func (l *Leader) confirmSwap() {
 	if holders := l.speculative.View.Holders; l.mayOpenEpoch() {
 		l.reconfiguring = true
 		l.Replan("the holders are now "+names(l.speculative.View.Roster().Holders), 0)
-		l.openEpoch(&ledger.Reconfiguration{Holders: holders, Confirms: true}, holders, l.reconfigured)
+		l.openEpoch(&record.Reconfiguration{Holders: holders, Confirms: true}, holders, l.reconfigured)
 	}
 }
 
@@ -188,7 +189,7 @@ func (l *Leader) mayOpenEpoch() bool {
 	return may
 }
 
-func names(holders []ledger.Holder) string { return strings.Join(ledger.Names(holders), ", ") }
+func names(holders []view.Holder) string { return strings.Join(view.Names(holders), ", ") }
 
 func (l *Leader) reconfigured() {
 	l.reconfiguring, l.reconfigDue = false, 0

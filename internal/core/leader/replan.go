@@ -5,10 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // maxCauses bounds the causes that one plan names.
@@ -23,7 +25,7 @@ type replanner struct {
 	causes             []string
 	lostAt             time.Duration
 	// placed is the program of the speculative state's plan, if the leader has seen it.
-	placed *ledger.Graph
+	placed *graph.Graph
 	// running is the epoch whose runners are being served, or 0 between epochs.
 	running uint64
 	// deployed is set from a deploy until its first plan has been weighed against other leaders.
@@ -71,19 +73,19 @@ func (l *Leader) welcome(link *streamServer, h msg.Hello) {
 		l.Replan(link.name()+" changed what it can run", 0)
 	}
 	if h.Addrs != nil && (!slices.Equal(*h.Addrs, member.Addrs) || h.Condition.Declines != member.Declines) {
-		update := &ledger.Update{Name: member.Name, Addrs: h.Addrs}
+		update := &record.Update{Name: member.Name, Addrs: h.Addrs}
 		if h.Condition.Declines != member.Declines {
 			update.Declines = &h.Condition.Declines
 		}
-		l.decide(ledger.Command{Update: update}, nil)
+		l.decide(record.Command{Update: update}, nil)
 	}
 	if h.Addrs != nil && h.Condition.Withholds != member.Withholds {
-		l.decide(ledger.Command{Update: &ledger.Update{Name: member.Name, Withholds: &h.Condition.Withholds}}, nil)
+		l.decide(record.Command{Update: &record.Update{Name: member.Name, Withholds: &h.Condition.Withholds}}, nil)
 	}
 }
 
 // reconsider follows a continuity record at the speculative state.
-func (l *Leader) reconsider(before *ledger.View) {
+func (l *Leader) reconsider(before *view.View) {
 	view := l.speculative.View
 	if view.Program != before.Program {
 		l.deployed = true
@@ -112,8 +114,8 @@ func (l *Leader) reconsider(before *ledger.View) {
 }
 
 // countsOn reports whether a member is among the plan's hosts.
-func countsOn(view *ledger.View, id ledger.MemberID) bool {
-	return slices.ContainsFunc(view.Plan.Hosts, func(host ledger.Host) bool { return host.Member == id })
+func countsOn(v *view.View, id view.MemberID) bool {
+	return slices.ContainsFunc(v.Plan.Hosts, func(host view.Host) bool { return host.Member == id })
 }
 
 // awaitsStreams reports whether a member that is in touch, or about to be through a relay, will probably open its leader stream.
@@ -141,7 +143,7 @@ func (l *Leader) pollPlan() {
 }
 
 // openEpoch appends a plan for these holders, in one record with the change that brings them if there is one.
-func (l *Leader) openEpoch(change *ledger.Reconfiguration, holders ledger.Holders, then func()) {
+func (l *Leader) openEpoch(change *record.Reconfiguration, holders view.Holders, then func()) {
 	plan, links := l.makePlan(holders)
 	l.plannedAt = l.member.Now
 	l.planDue, l.causes, l.placed = timing.Never, nil, l.speculative.Graph
@@ -150,7 +152,7 @@ func (l *Leader) openEpoch(change *ledger.Reconfiguration, holders ledger.Holder
 			link.plannedRank = link.rank(l.speculative.View.Member(link.host.Member))
 		}
 	}
-	l.decide(ledger.Command{Plan: plan, Reconfiguration: change}, func(ledger.Result) {
+	l.decide(record.Command{Plan: plan, Reconfiguration: change}, func(record.Result) {
 		l.member.Env.Log("new plan", "epoch", plan.Epoch, "cause", plan.Cause)
 		l.start(plan, links)
 		then()

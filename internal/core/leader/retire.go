@@ -3,18 +3,19 @@ package leader
 import (
 	"slices"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // checkRetire refuses to let a running member go if the others meet only through it. One that is away joins nobody.
 // The leader asks before it writes the record, since links are not in the log, and so that two removals see each other.
-func (l *Leader) checkRetire(name string) *ledger.Rejection {
-	view := l.speculative.View
-	hub := view.MemberByName(name)
-	var staying, running []*ledger.Member
-	for i := range view.Members {
-		member := &view.Members[i]
+func (l *Leader) checkRetire(name string) *record.Rejection {
+	v := l.speculative.View
+	hub := v.MemberByName(name)
+	var staying, running []*view.Member
+	for i := range v.Members {
+		member := &v.Members[i]
 		if member.Retiring {
 			continue
 		}
@@ -24,19 +25,19 @@ func (l *Leader) checkRetire(name string) *ledger.Rejection {
 		}
 	}
 	// Nobody has a session with one that is away, so only addresses say whom it would meet.
-	if !slices.Contains(running, hub) || !joins(l.peers.Links(view), hub, running) && !joins(nil, hub, staying) {
+	if !slices.Contains(running, hub) || !joins(l.peers.Links(v), hub, running) && !joins(nil, hub, staying) {
 		return nil
 	}
-	return &ledger.Rejection{Kind: ledger.Invalid, Reason: "without " + name + " the other members could not reach each other; " +
+	return &record.Rejection{Kind: record.Invalid, Reason: "without " + name + " the other members could not reach each other; " +
 		"first give one an address that they all reach, with --listen or --advertise, or add such a member"}
 }
 
 // joins reports whether most of the rest of a group meet only through one of it.
-func joins(links peers.Links, hub *ledger.Member, group []*ledger.Member) bool {
-	rest := slices.DeleteFunc(slices.Clone(group), func(m *ledger.Member) bool { return m == hub })
-	mostMeet := func(within []*ledger.Member) bool {
-		return slices.ContainsFunc(rest, func(centre *ledger.Member) bool {
-			met := slices.DeleteFunc(slices.Clone(rest), func(m *ledger.Member) bool { return !links.Meet(centre, m, within) })
+func joins(links peers.Links, hub *view.Member, group []*view.Member) bool {
+	rest := slices.DeleteFunc(slices.Clone(group), func(m *view.Member) bool { return m == hub })
+	mostMeet := func(within []*view.Member) bool {
+		return slices.ContainsFunc(rest, func(centre *view.Member) bool {
+			met := slices.DeleteFunc(slices.Clone(rest), func(m *view.Member) bool { return !links.Meet(centre, m, within) })
 			return 2*len(met) > len(rest)
 		})
 	}

@@ -6,9 +6,10 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // The leader a and the phones p and q only dial out, and the hubs x and y listen. No removal is saved before the next comes.
@@ -21,19 +22,19 @@ func TestOnlyTheLastRunningHubIsKept(t *testing.T) {
 		{"phones", "", "pq", "pq"},
 	} {
 		l := solo(t)
-		view := *l.speculative.View
-		view.Members = slices.Clone(view.Members)
+		v := *l.speculative.View
+		v.Members = slices.Clone(v.Members)
 		for _, name := range "pqxy" {
-			member := ledger.Member{ID: ledger.MemberID(name), Name: string(name), Key: ident.Key{byte(name)}}
+			member := view.Member{ID: view.MemberID(name), Name: string(name), Key: ident.Key{byte(name)}}
 			if name >= 'x' {
 				member.Addrs = []string{"hub:7447"}
 			}
-			view.Members = append(view.Members, member)
+			v.Members = append(v.Members, member)
 			l.peers.All = append(l.peers.All, &peers.Peer{Key: member.Key, Greeted: !strings.ContainsRune(c.away, name)})
 		}
-		l.speculative.View = &view
+		l.speculative.View = &v
 		for _, name := range c.removed {
-			l.linkTo(l.peers.Me).submit(nil, 1, ledger.Command{Retire: &ledger.Retire{Name: string(name)}})
+			l.linkTo(l.peers.Me).submit(nil, 1, record.Command{Retire: &record.Retire{Name: string(name)}})
 		}
 		retiring := ""
 		for _, member := range l.speculative.View.Members {
@@ -49,21 +50,21 @@ func TestOnlyTheLastRunningHubIsKept(t *testing.T) {
 
 func TestMembersThatHaveYetToStartMakeNobodyAHub(t *testing.T) {
 	l := solo(t)
-	view := *l.speculative.View
-	view.Members = slices.Clone(view.Members)
-	leader := msg.IDSet("").With(uint64(view.Members[0].ID))
+	v := *l.speculative.View
+	v.Members = slices.Clone(v.Members)
+	leader := msg.IDSet("").With(uint64(v.Members[0].ID))
 	// d has met only the leader so far, and e and f nobody.
 	sessions := map[rune]msg.IDSet{'b': leader.With('c'), 'c': leader.With('b'), 'd': leader}
 	for _, name := range "bcdef" {
-		member := ledger.Member{ID: ledger.MemberID(name), Name: string(name), Key: ident.Key{byte(name)}, Addrs: []string{"host:7447"}}
-		view.Members = append(view.Members, member)
+		member := view.Member{ID: view.MemberID(name), Name: string(name), Key: ident.Key{byte(name)}, Addrs: []string{"host:7447"}}
+		v.Members = append(v.Members, member)
 		if direct, runs := sessions[name]; runs {
 			p := &peers.Peer{Key: member.Key, Greeted: true}
 			p.Greeting.Reach = msg.Reach{Direct: direct, Tunnelled: leader}
 			l.peers.All = append(l.peers.All, p)
 		}
 	}
-	l.speculative.View = &view
+	l.speculative.View = &v
 	if rejection := l.checkRetire("a"); rejection != nil {
 		t.Error(rejection.Reason)
 	}

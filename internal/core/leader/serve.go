@@ -2,9 +2,10 @@ package leader
 
 import (
 	"github.com/hearthnet/bodyline/internal/core/blob"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/preview"
 	"github.com/hearthnet/bodyline/internal/core/query"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -28,7 +29,7 @@ func (link *streamServer) take(kind, number uint64, payload []byte) bool {
 		link.caller = caller
 		return ok
 	case msg.UpSubmit:
-		command, ok := msg.Decode[ledger.Command](payload)
+		command, ok := msg.Decode[record.Command](payload)
 		link.takeSubmit(number, command)
 		return ok
 	case msg.UpAsk:
@@ -80,7 +81,7 @@ func (link *streamServer) take(kind, number uint64, payload []byte) bool {
 func (l *Leader) answer(question query.Question) msg.Reply {
 	reply := l.member.Answer(question)
 	if question.Preview != nil && reply.Answer != nil {
-		reply.Answer.Changes = l.speculative.CheckPreview(question.Preview, reply.Answer.Changes, l.offers())
+		reply.Answer.Changes = preview.CheckPreview(l.speculative, question.Preview, reply.Answer.Changes, l.offers())
 	}
 	return reply
 }
@@ -129,12 +130,12 @@ func (link *streamServer) reply(operation uint64, r msg.Reply) {
 	}
 }
 
-func errorOf(rejection *ledger.Rejection) *msg.Error {
-	codes := [...]msg.Code{ledger.Invalid: msg.Rejected, ledger.Superseded: msg.Closed, ledger.Full: msg.Busy, ledger.Early: msg.Early}
+func errorOf(rejection *record.Rejection) *msg.Error {
+	codes := [...]msg.Code{record.Invalid: msg.Rejected, record.Superseded: msg.Closed, record.Full: msg.Busy, record.Early: msg.Early}
 	return &msg.Error{Code: codes[rejection.Kind], Reason: rejection.Reason}
 }
 
-func (link *streamServer) takeSubmit(operation uint64, command ledger.Command) {
+func (link *streamServer) takeSubmit(operation uint64, command record.Command) {
 	switch {
 	case command.LeaderOnly() || command.Watch != nil || command.Reserve != nil || command.Unreserve != nil || command.Expire != nil || command.Overflow != nil || command.Overrules:
 		link.reply(operation, msg.Reply{Err: &msg.Error{Code: msg.Rejected, Reason: "only the leader makes such a record"}})
@@ -144,7 +145,7 @@ func (link *streamServer) takeSubmit(operation uint64, command ledger.Command) {
 	}
 }
 
-func (link *streamServer) submit(by *msg.Caller, operation uint64, command ledger.Command) {
+func (link *streamServer) submit(by *msg.Caller, operation uint64, command record.Command) {
 	l := link.leader
 	if objection := l.objection(by, &command); objection != nil {
 		link.turnDown(operation, objection)
@@ -155,18 +156,18 @@ func (link *streamServer) submit(by *msg.Caller, operation uint64, command ledge
 		return
 	}
 	if by != nil && command.Deploy != nil {
-		if result, rejection := l.speculative.CheckDeploy(command.Deploy, l.offers()); rejection != nil {
+		if result, rejection := preview.CheckDeploy(l.speculative, command.Deploy, l.offers()); rejection != nil {
 			link.refuse(operation, result, rejection)
 			return
 		}
 	}
 	if command.Retire != nil {
 		if rejection := l.checkRetire(command.Retire.Name); rejection != nil {
-			link.refuse(operation, ledger.Result{}, rejection)
+			link.refuse(operation, record.Result{}, rejection)
 			return
 		}
 	}
-	result, rejection := l.command(command, func(result ledger.Result) {
+	result, rejection := l.command(command, func(result record.Result) {
 		l.noteChange(&command, -1)
 		l.recheck = l.recheck || command.OpenReader != nil
 		if command.Dismiss != nil || command.Settle != nil {
@@ -182,12 +183,12 @@ func (link *streamServer) submit(by *msg.Caller, operation uint64, command ledge
 }
 
 // refuse is turnDown for a command that the ledger rejects.
-func (link *streamServer) refuse(operation uint64, result ledger.Result, rejection *ledger.Rejection) {
+func (link *streamServer) refuse(operation uint64, result record.Result, rejection *record.Rejection) {
 	link.leader.confirm(func() { link.reply(operation, msg.Reply{Result: result, Err: errorOf(rejection)}) })
 }
 
 // appendSend puts the record of a send in the log, to be answered once that is saved.
-func (link *streamServer) appendSend(by *msg.Caller, send ledger.Send, record []byte, operation uint64) {
+func (link *streamServer) appendSend(by *msg.Caller, send record.Send, rec []byte, operation uint64) {
 	l := link.leader
 	if l.denies(by) {
 		link.turnDown(operation, msg.Denial())
@@ -198,13 +199,13 @@ func (link *streamServer) appendSend(by *msg.Caller, send ledger.Send, record []
 	if sender := l.speculative.Senders[send.Sender]; sender != nil && send.First <= sender.Cursor {
 		if lost := sender.LostAmong(send.First, send.Last()); len(lost) > 0 || send.First <= sender.Forgotten {
 			receipt := &msg.Receipt{Lost: lost, Forgotten: sender.Forgotten}
-			w = waiter{link: link, then: func(ledger.Result) {
+			w = waiter{link: link, then: func(record.Result) {
 				receipt.Epoch = l.saved.View.Plan.Epoch
 				link.reply(operation, msg.Reply{Receipt: receipt})
 			}}
 		}
 	}
-	if _, rejection := l.append(record, w); rejection != nil {
+	if _, rejection := l.append(rec, w); rejection != nil {
 		l.confirm(func() {
 			r := msg.Reply{Err: errorOf(rejection)}
 			if loss := l.saved.LossOf(send.Sender); loss != nil {
@@ -223,14 +224,14 @@ func (link *streamServer) tellSaved(first, count uint64) {
 }
 
 // appendStep puts the record of a runner's step in the log, and reports whether the leader stream can go on.
-func (link *streamServer) appendStep(record []byte, w waiter) bool {
+func (link *streamServer) appendStep(rec []byte, w waiter) bool {
 	l := link.leader
-	if host, ok := ledger.StepHost(record); !ok || host != link.host {
+	if host, ok := record.StepHost(rec); !ok || host != link.host {
 		return false
 	}
-	l.company.Pass(len(record), l.member.Now)
+	l.company.Pass(len(rec), l.member.Now)
 	// A step of an epoch that has ended is routine. Any other rejection leaves its runner stranded.
-	if _, rejection := l.append(record, w); rejection != nil && rejection.Kind != ledger.Superseded {
+	if _, rejection := l.append(rec, w); rejection != nil && rejection.Kind != record.Superseded {
 		l.member.Env.Log("rejected a step", "member", link.name(), "reason", rejection.Reason)
 		return false
 	}

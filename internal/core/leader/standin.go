@@ -4,17 +4,17 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/reconfig"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // A host that leaves a Body room to double, and ampleBytes more, is as good as any.
 const ampleBytes = 256 << 20
 
 // wants reports whether a member, which may be nil, should have a replica.
-func (l *Leader) wants(member *ledger.Member) bool {
+func (l *Leader) wants(member *view.Member) bool {
 	return member != nil && (member.Stores() && !l.tooSmall.Has(uint64(member.ID)) || slices.Contains(l.standIns, member.ID))
 }
 
@@ -23,15 +23,15 @@ func (l *Leader) TooSmall() msg.IDSet { return l.tooSmall }
 
 // chooseStandIns decides which members without storage should have replicas, and when to think again.
 func (l *Leader) chooseStandIns() {
-	view, now := l.speculative.View, l.member.Now
-	holders := view.Roster().Holders
+	v, now := l.speculative.View, l.member.Now
+	holders := v.Roster().Holders
 	var able []reconfig.Member
-	var small []*ledger.Member
+	var small []*view.Member
 	stored, limit := l.saved.StoredBytes(), l.storageLimit().bytes
-	for i := range view.Members {
-		member := &view.Members[i]
+	for i := range v.Members {
+		member := &v.Members[i]
 		// A holder whose disk was wiped keeps its place while it is refilled.
-		link, votes := l.serverOf(member), slices.ContainsFunc(holders, func(h ledger.Holder) bool { return h.Member == member.ID })
+		link, votes := l.serverOf(member), slices.ContainsFunc(holders, func(h view.Holder) bool { return h.Member == member.ID })
 		patience := timing.SwapAfter
 		if votes {
 			patience = timing.ShrinkAfter
@@ -56,13 +56,13 @@ func (l *Leader) chooseStandIns() {
 		}
 		able = append(able, candidate)
 	}
-	l.eligible, l.tooSmall = view.Eligible(), ""
+	l.eligible, l.tooSmall = v.Eligible(), ""
 	for _, member := range small {
 		if member.Stores() || len(able) < 3 {
 			l.tooSmall = l.tooSmall.With(uint64(member.ID))
 		}
 	}
-	hasty := slices.ContainsFunc(view.Members, func(m ledger.Member) bool { return m.Hasty && view.Holders.Votes(m.ReplicaID) })
+	hasty := slices.ContainsFunc(v.Members, func(m view.Member) bool { return m.Hasty && v.Holders.Votes(m.ReplicaID) })
 	// A member that has only just joined, or has yet to find a new leader, is worth a short wait.
 	if !hasty {
 		l.shrinkAt = 0
@@ -70,14 +70,14 @@ func (l *Leader) chooseStandIns() {
 		l.eligible = len(able)
 	}
 	// The member that was to take a retiring holder's place may have declined or left since.
-	if slices.ContainsFunc(view.Members, func(m ledger.Member) bool { return m.Retiring && !m.Hasty && view.Holders.Votes(m.ReplicaID) }) && len(view.Holders.Voters) >= 3 {
+	if slices.ContainsFunc(v.Members, func(m view.Member) bool { return m.Retiring && !m.Hasty && v.Holders.Votes(m.ReplicaID) }) && len(v.Holders.Voters) >= 3 {
 		l.eligible = max(l.eligible, 3)
 	}
-	l.standIns = reconfig.StandIns(able, len(view.Holders.Voters), l.eligible)
+	l.standIns = reconfig.StandIns(able, len(v.Holders.Voters), l.eligible)
 }
 
 // serverOf returns a member's leader stream once its hello has come, or nil.
-func (l *Leader) serverOf(member *ledger.Member) *streamServer {
+func (l *Leader) serverOf(member *view.Member) *streamServer {
 	for _, link := range l.servers {
 		if link.host.Member == member.ID && link.greeted {
 			return link
@@ -86,19 +86,19 @@ func (l *Leader) serverOf(member *ledger.Member) *streamServer {
 	return nil
 }
 
-func (l *Leader) leaving(member *ledger.Member) bool {
+func (l *Leader) leaving(member *view.Member) bool {
 	link := l.serverOf(member)
 	return link != nil && link.hello.Condition.Leaving
 }
 
-func (l *Leader) full(member *ledger.Member) bool {
+func (l *Leader) full(member *view.Member) bool {
 	link := l.serverOf(member)
 	return link != nil && link.hello.Condition.Full
 }
 
 // hasDisk reports whether the member could take a new replica id.
 func (link *streamServer) hasDisk() bool {
-	return link.hello.Stores && link.hello.Condition.Withdrawn[ledger.Storage] == ""
+	return link.hello.Stores && link.hello.Condition.Withdrawn[view.Storage] == ""
 }
 
 // allows reports whether the member's host lets the Body store so much.

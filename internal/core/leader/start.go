@@ -4,14 +4,14 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/invariant"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/runner"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // mayStartAhead reports whether the saved ledger already says where each component will stand under the
 // speculative state's plan. Its runners then need not wait for it to be saved: their steps follow it in the log.
-func (l *Leader) mayStartAhead(plan *ledger.Plan) bool {
+func (l *Leader) mayStartAhead(plan *view.Plan) bool {
 	// They correct saved times by the saved Clock, and an outage can move those without any step.
 	sameTimes := !plan.Retiming.Moves() && slices.Equal(l.speculative.View.Clock.Outages, l.saved.View.Clock.Outages)
 	return sameTimes && plan.Program == l.saved.View.Plan.Program && l.speculative.View.Height == l.saved.View.Height+1 &&
@@ -19,7 +19,7 @@ func (l *Leader) mayStartAhead(plan *ledger.Plan) bool {
 }
 
 // start lets the hosts act on a plan, unless they already do, or another is on its way.
-func (l *Leader) start(plan *ledger.Plan, links []*streamServer) {
+func (l *Leader) start(plan *view.Plan, links []*streamServer) {
 	invariant.Check(plan.Term == l.term && (l.saved.View.Plan.Epoch == plan.Epoch || l.mayStartAhead(plan)), "hosts start from saved state, under a plan of this term")
 	l.member.WakeAt(l.member.Now)
 	if l.running == plan.Epoch || l.speculative.View.Plan.Epoch != plan.Epoch || !l.speculative.Live(l.term) || l.speculative.Graph.Hash != l.saved.Graph.Hash {
@@ -69,7 +69,7 @@ func (link *streamServer) answerRunner(question []byte) bool {
 }
 
 // putFirstValues sends a few of the values that a starting runner is about to ask for, which saves it a round trip.
-func (link *streamServer) putFirstValues(plan *ledger.Plan) {
+func (link *streamServer) putFirstValues(plan *view.Plan) {
 	l, graph := link.leader, link.leader.speculative.Graph
 	if link.Local() {
 		return

@@ -8,9 +8,11 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/credit"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // A component is to blame for a full Body if it holds 1/blameShare of the most that any does.
@@ -68,13 +70,13 @@ func (b limit) explain(format string) string {
 // or has room for. A disk that something else has filled is a fault, which a majority can do without.
 // One that is nearly so keeps the Body from growing, but not from passing values through.
 func (l *Leader) storageLimit() limit {
-	view := l.saved.View
-	least := limit{bytes: cmp.Or(view.Settings.LimitBytes, ledger.DefaultLimitBytes)}
-	if member := view.LeastShare(); member != nil && member.DiskShare < least.bytes {
+	v := l.saved.View
+	least := limit{bytes: cmp.Or(v.Settings.LimitBytes, view.DefaultLimitBytes)}
+	if member := v.LeastShare(); member != nil && member.DiskShare < least.bytes {
 		least = limit{bytes: member.DiskShare, by: member.Name}
 	}
 	for _, link := range l.servers {
-		member := view.Member(link.host.Member)
+		member := v.Member(link.host.Member)
 		if member == nil || member.ReplicaID == 0 {
 			continue
 		}
@@ -84,9 +86,9 @@ func (l *Leader) storageLimit() limit {
 			room = l.level + passingBytes
 		}
 		switch {
-		case c.Spent && view.Holders.Votes(link.hello.ReplicaID) && !l.majorityCan(func(c *msg.Condition) bool { return !c.Spent }):
+		case c.Spent && v.Holders.Votes(link.hello.ReplicaID) && !l.majorityCan(func(c *msg.Condition) bool { return !c.Spent }):
 			return limit{on: link}
-		case c.Full && view.Holders.Votes(link.hello.ReplicaID) && !l.majorityHasOver(0):
+		case c.Full && v.Holders.Votes(link.hello.ReplicaID) && !l.majorityHasOver(0):
 			least = limit{bytes: min(least.bytes, passingBytes), on: link}
 		case room > 0 && room < least.bytes && (c.DiskShare == 0 || room < c.DiskShare):
 			least = limit{bytes: room, on: link}
@@ -103,7 +105,7 @@ func (l *Leader) recordShares() {
 		view, share := l.speculative.View, link.hello.Condition.DiskShare
 		// A hello without addresses is from before the host has declared anything.
 		if member := view.Member(link.host.Member); view.Mended() && member != nil && link.hello.Addrs != nil && member.DiskShare != share {
-			l.decide(ledger.Command{Update: &ledger.Update{Name: member.Name, DiskShare: &share}}, nil)
+			l.decide(record.Command{Update: &record.Update{Name: member.Name, DiskShare: &share}}, nil)
 		}
 	}
 }
@@ -126,7 +128,7 @@ func (l *Leader) majorityCan(can func(*msg.Condition) bool) bool {
 }
 
 // tooLarge reports whether a send would take the Body far past what its disks have room for.
-func (l *Leader) tooLarge(send ledger.Send) bool {
+func (l *Leader) tooLarge(send record.Send) bool {
 	if l.limit.on == nil {
 		return false
 	}
@@ -139,7 +141,7 @@ func (l *Leader) tooLarge(send ledger.Send) bool {
 
 // boundErrors lets the error stream grow to a share of the limit. A limit that falls stops its growth, and drops nothing by itself.
 func (l *Leader) boundErrors() {
-	backlog := l.saved.Backlog(ledger.ErrorStream)
+	backlog := l.saved.Backlog(graph.ErrorStream)
 	l.errorBytes = max(l.storageLimit().bytes/errorShare, min(cmp.Or(l.errorBytes, backlog), backlog), leastErrorBytes)
 }
 
@@ -158,10 +160,10 @@ func (l *Leader) pollStorage() {
 		return
 	}
 	l.boundErrors()
-	l.expire(ledger.ErrorStream)
+	l.expire(graph.ErrorStream)
 	l.saved.Tidy()
 	// The error stream has a bound of its own, and must never hold up the program.
-	stored := l.saved.StoredBytes() - l.saved.Backlog(ledger.ErrorStream)
+	stored := l.saved.StoredBytes() - l.saved.Backlog(graph.ErrorStream)
 	l.noteLevel(stored)
 	l.limit = l.storageLimit()
 	limit := l.limit.bytes

@@ -7,11 +7,11 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/lag"
 	"github.com/hearthnet/bodyline/internal/core/leaderstream"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/planner"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -20,7 +20,7 @@ type streamServer struct {
 	*leaderstream.Stream
 	member *local.Member
 	leader *Leader
-	host   ledger.Host
+	host   view.Host
 	hello  msg.Hello
 	// caller is that of the operations that come next.
 	caller *msg.Caller
@@ -115,7 +115,7 @@ func (l *Leader) openServer(p *peers.Peer, id uint64, held time.Duration) {
 	}
 	link := &streamServer{
 		Stream: leaderstream.New(m, l.peers, p, msg.KindFromLeader, l.term, id),
-		member: m, leader: l, host: ledger.Host{Member: member.ID, Boot: p.Boot},
+		member: m, leader: l, host: view.Host{Member: member.ID, Boot: p.Boot},
 		follows: map[uint64]*feed{}, runnerFeeds: map[uint64]*feed{},
 	}
 	l.servers = append(l.servers, link)

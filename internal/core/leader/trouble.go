@@ -5,8 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
@@ -14,7 +15,7 @@ import (
 // troubleList is what the leader last told every member of the Body's troubles. A member can then
 // report them without asking, and a Body that has none sets no timer and sends nothing.
 type troubleList struct {
-	troubles ledger.Troubles
+	troubles record.Troubles
 	// The list was made at version troublesOf of the saved state. If refusing, it has more than that state says.
 	troublesOf  uint64
 	refusing    bool
@@ -30,7 +31,7 @@ func (l *Leader) pollTroubles() {
 		l.overloadedSince, l.overloadCause, l.waitedAt = cmp.Or(l.overloadedSince, l.clock.BodyTime(l.speculative)), cause, l.member.Now
 	}
 	if (l.troublesOf != l.saved.TroubleVersion() || l.refusing || l.refuses()) && l.member.Due(l.troublesDue) {
-		l.expire(ledger.ErrorStream) // or failures would pass for kept until a reader came
+		l.expire(graph.ErrorStream) // or failures would pass for kept until a reader came
 		l.tellTroubles()
 	}
 }
@@ -62,20 +63,20 @@ func (l *Leader) tellTroubles() {
 }
 
 // refusals lists what takes no values at present. Inputs that share a reason make one entry.
-func (l *Leader) refusals() (list ledger.Troubles) {
+func (l *Leader) refusals() (list record.Troubles) {
 	first := map[string]string{}
 	for c := range l.saved.Graph.Components {
 		component := &l.saved.Graph.Components[c]
 		if reason := l.blocked[component.Name]; reason != "" && (component.Edge == shape.Input || component.Edge == shape.Source) {
 			first[reason] = cmp.Or(first[reason], component.Name)
-			list = list.Add(ledger.Trouble{Kind: ledger.AtLimit, Component: first[reason], Count: 1, Cause: reason})
+			list = list.Add(record.Trouble{Kind: record.AtLimit, Component: first[reason], Count: 1, Cause: reason})
 		}
 		if reason := l.paused[component.Name]; reason != "" {
-			list = list.Add(ledger.Trouble{Kind: ledger.Paused, Component: component.Name, Count: 1, Cause: reason})
+			list = list.Add(record.Trouble{Kind: record.Paused, Component: component.Name, Count: 1, Cause: reason})
 		}
 	}
 	if count := l.missingBlobs(); count > 0 {
-		list = append(list, ledger.Trouble{Kind: ledger.Missing, Count: count})
+		list = append(list, record.Trouble{Kind: record.Missing, Count: count})
 	}
 	if l.member.Now-l.waitedAt > timing.CreditPatience {
 		l.overloadedSince = 0
@@ -83,5 +84,5 @@ func (l *Leader) refusals() (list ledger.Troubles) {
 	if l.overloadedSince == 0 {
 		return list
 	}
-	return append(list, ledger.Trouble{Kind: ledger.Overloaded, Count: 1, Cause: l.overloadCause, Since: l.overloadedSince})
+	return append(list, record.Trouble{Kind: record.Overloaded, Count: 1, Cause: l.overloadCause, Since: l.overloadedSince})
 }

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/lab/coretest"
 )
@@ -12,7 +12,7 @@ import (
 func TestOverloadIsListedFromItsStartAndOnlyWhileValuesWait(t *testing.T) {
 	l, own := looped(coretest.LedgerWithValues(t))
 	l.servers = []*streamServer{own}
-	look := func() ledger.Troubles {
+	look := func() record.Troubles {
 		l.member.Now += time.Second
 		l.pollTroubles()
 		return l.troubles
@@ -22,9 +22,9 @@ func TestOverloadIsListedFromItsStartAndOnlyWhileValuesWait(t *testing.T) {
 	}
 	clear(l.rooms)
 	for sender := range l.speculative.Senders {
-		l.keep(waitingSend{link: own, send: ledger.Send{Sender: sender, First: 1, Count: 100}})
+		l.keep(waitingSend{link: own, send: record.Send{Sender: sender, First: 1, Count: 100}})
 	}
-	if first, later := look(), look(); len(later) != 1 || later[0].Kind != ledger.Overloaded || later[0] != first[0] {
+	if first, later := look(), look(); len(later) != 1 || later[0].Kind != record.Overloaded || later[0] != first[0] {
 		t.Errorf("the troubles are %+v, and then %+v", first, later)
 	}
 	l.waiting = nil

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/judge"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
@@ -31,7 +33,7 @@ func (l *Leader) pollUpkeep() {
 	}
 	if l.sinceAudit > 0 && now-l.auditedAt >= timing.AuditInterval {
 		l.auditedAt, l.sinceAudit = now, 0
-		l.decide(ledger.Command{Barrier: &struct{}{}, Audit: true}, nil)
+		l.decide(record.Command{Barrier: &struct{}{}, Audit: true}, nil)
 	}
 }
 
@@ -41,7 +43,7 @@ const spareLogBytes = 1 << 20
 // releaseLog lets the replicas of a Body that has gone quiet trim their logs, since only an entry tells them how far.
 func (l *Leader) releaseLog() {
 	if len(l.waiters) == 0 && l.member.Replica.LogBytes(l.saved.KeepFrom, l.keepFrom) >= spareLogBytes {
-		l.decide(ledger.Command{Barrier: &struct{}{}}, nil)
+		l.decide(record.Command{Barrier: &struct{}{}}, nil)
 	}
 }
 
@@ -59,7 +61,7 @@ func (l *Leader) expireQueues() {
 		return
 	}
 	if expiries := l.saved.OutlivedInQueues(l.savedTime()); len(expiries) > 0 {
-		l.decide(ledger.Command{Expire: expiries}, nil)
+		l.decide(record.Command{Expire: expiries}, nil)
 	}
 }
 
@@ -69,12 +71,12 @@ func (l *Leader) savedTime() int64 { return l.saved.View.Clock.At(l.clock.Steady
 // expire has the log drop what a saved stream no longer keeps, and returns the last such value.
 func (l *Leader) expire(stream int) uint64 {
 	gone := l.saved.Outlived(stream, l.savedTime())
-	if stream == ledger.ErrorStream && l.errorBytes > 0 {
+	if stream == graph.ErrorStream && l.errorBytes > 0 {
 		gone = max(gone, l.saved.ErrorsBeyond(l.errorBytes))
 	}
 	id := l.saved.Flows[stream].ID
-	if gone > l.saved.Gone(stream) && slices.ContainsFunc(l.speculative.Flows, func(f ledger.Flow) bool { return f.ID == id && f.Dropped < gone }) {
-		l.decide(ledger.Command{Expire: []ledger.Expiry{{Flow: id, Through: gone}}}, nil)
+	if gone > l.saved.Gone(stream) && slices.ContainsFunc(l.speculative.Flows, func(f judge.Flow) bool { return f.ID == id && f.Dropped < gone }) {
+		l.decide(record.Command{Expire: []record.Expiry{{Flow: id, Through: gone}}}, nil)
 	}
 	return gone
 }

@@ -4,8 +4,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/coretest"
 )
@@ -17,8 +19,8 @@ func TestOnlyConsecutiveSendsOfOneEntryShareAWaiter(t *testing.T) {
 	var id uint64
 	for id = range l.speculative.Senders {
 	}
-	batch := func(after, first uint64) ledger.Send {
-		return ledger.Send{Sender: id, TypeTag: ledger.TypeTag("bytes"), After: after, First: first, Count: 1, Values: wire.AppendBytes(nil, "\x00")}
+	batch := func(after, first uint64) record.Send {
+		return record.Send{Sender: id, TypeTag: graph.TypeTag("bytes"), After: after, First: first, Count: 1, Values: wire.AppendBytes(nil, "\x00")}
 	}
 	link.takeWave(1, msg.Wave{}.Add(batch(0, 1)).Add(batch(1, 2)).Add(batch(8, 9)).Add(batch(2, 3)).Sends, false)
 	link.takeWave(5, msg.Wave{}.Add(batch(3, 4)).Sends, false)

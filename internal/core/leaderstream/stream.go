@@ -8,9 +8,9 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/credit"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -101,7 +101,7 @@ func (l *Stream) PutJSON(kind, number uint64, v any) { l.Put(kind, number, wire.
 
 // PutChunk sends a chunk after any leading fields, copying its values only once. It returns the
 // size of the payload.
-func (l *Stream) PutChunk(kind, number uint64, chunk ledger.Chunk, fields ...uint64) int {
+func (l *Stream) PutChunk(kind, number uint64, chunk record.Chunk, fields ...uint64) int {
 	l.scratch = chunk.AppendHeader(wire.AppendUints(l.scratch[:0], fields...))
 	l.begin(kind, number, len(l.scratch)+len(chunk.Values))
 	l.out = append(l.out, l.scratch...)

@@ -3,7 +3,9 @@ package ledger
 import (
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -34,7 +36,7 @@ func (l *Ledger) Versions() []Version {
 	}
 	var earlier []Version
 	l.getJSON(archived, nil, &earlier)
-	return append([]Version{{Hash: l.Graph.Hash, Name: l.Graph.Filename, Bytes: programBytes(l.Source())}}, earlier...)
+	return append([]Version{{Hash: l.Graph.Hash, Name: l.Graph.Filename, Bytes: graph.ProgramBytes(l.Source())}}, earlier...)
 }
 
 // SourceOf is Source for any of the Versions. It returns nil for another hash.
@@ -43,15 +45,15 @@ func (l *Ledger) SourceOf(hash ident.Hash) []byte {
 		return l.Source()
 	}
 	// Format 2 could archive another program's text.
-	if stored := l.get(archived, hash[:]); ProgramHash(stored) == hash {
+	if stored := l.get(archived, hash[:]); graph.ProgramHash(stored) == hash {
 		return stored
 	}
 	return nil
 }
 
 // archive keeps the deployed program, as another is about to replace it.
-func (l *Ledger) archive(k *carry) {
-	versions, next := l.Versions(), k.graph.Hash
+func (l *Ledger) archive(k *judge.Carry) {
+	versions, next := l.Versions(), k.Graph.Hash
 	versions[0].Replaced = l.Time
 	l.put(archived, versions[0].Hash[:], l.Source())
 	count, bytes, most := 0, 0, int64(keptProgramBytes)

@@ -6,6 +6,8 @@ import (
 	"sync"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -49,17 +51,17 @@ func (l *Ledger) endEntry() {
 	l.arrivals = nil
 }
 
-func (l *Ledger) addChunk(stream int, chunk Chunk, last []byte) {
+func (l savedShelf) AddChunk(stream int, chunk record.Chunk, last []byte) {
 	if ref, ok := blob.First(chunk.Values); ok {
 		l.nameInStream(stream, chunk.Last(), ref)
 		l.heard[stream] = nil
-	} else if port := &l.Graph.ports[stream]; port.inbox && l.Graph.Components[port.owner].HasNotices() && l.View.Mended() {
+	} else if g := l.Graph; g.IsInbox(stream) && g.Components[g.Owner(stream)].HasNotices() && l.View.Mended() {
 		for value := range wire.Each(chunk.Values) {
 			if !shape.IsNotice(value) {
 				l.hear(stream, wire.AppendBytes(nil, value))
 			}
 		}
-	} else if port.inbox || port.outbox {
+	} else if g.IsInbox(stream) || stream != graph.ErrorStream && g.IsOutbox(stream) {
 		if last == nil {
 			last = wire.Skip(chunk.Values, chunk.Count-1)
 		}
@@ -106,7 +108,7 @@ func (l *Ledger) keepArrivals() {
 }
 
 func (l *Ledger) isDoneWith(c *tailChunk) bool {
-	return c.Last() <= l.consumed(c.stream) && !l.Flows[c.stream].Watched
+	return c.Last() <= l.Consumed(c.stream) && !l.Flows[c.stream].Watched
 }
 
 // trimTail drops what has been consumed, and files what has waited while the tail filled.
@@ -129,7 +131,7 @@ func (l *Ledger) fileChunk(c *tailChunk) bool {
 	}
 	chunk.Origins = bytes.Clone(chunk.Origins)
 	s.recent.add(chunk)
-	s.Added += int64(chunk.size())
+	s.Added += int64(chunk.Size())
 	l.holding.add(c.stream)
 	return true
 }

@@ -6,12 +6,13 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 const (
-	// The error stream keeps only its newest values, because it must never hold up the program.
-	keptErrors     = 100_000
+	// keptErrorBytes bounds the bulk of the error stream.
 	keptErrorBytes = 64 << 20
 	// watchedBytes of a watched stream stay in memory, so that a tap can follow a change of leader.
 	watchedBytes = 1 << 20
@@ -36,7 +37,7 @@ type stock struct {
 	// Doubted has the size of each value in doubt, and doubtedBytes their sum.
 	Doubted map[uint64]int64 `json:"d,omitempty"`
 	// Attempts has the first of each, so that a retry keeps its token.
-	Attempts     map[uint64]Attempt `json:"attempts,omitempty"`
+	Attempts     map[uint64]record.Attempt `json:"attempts,omitempty"`
 	doubtedBytes int64
 
 	recent chunks
@@ -46,22 +47,6 @@ type stock struct {
 	// The stored chunk that holds value measuredAt starts at offset measured.
 	measuredAt uint64
 	measured   int64
-}
-
-// floor returns the last value of a stream that need not be kept.
-func (b *Metadata) floor(stream int) uint64 {
-	floor, head := max(b.consumed(stream), b.Flows[stream].Dropped), b.Flows[stream].Head
-	keep := uint64(keptErrors)
-	if stream != ErrorStream {
-		if !b.Graph.IsOutbox(stream) || b.isEffect(stream) {
-			return floor
-		}
-		keep = b.Graph.Components[b.Graph.Streams[stream].Owner].KeepCount
-	}
-	if keep > 0 && head > keep {
-		floor = max(floor, head-keep)
-	}
-	return floor
 }
 
 // Touched returns the streams that have gained values since the last call.
@@ -88,24 +73,24 @@ func (l *Ledger) tidyStocks() {
 		if l.Flows[stream].Watched {
 			spare = watchedBytes
 		}
-		s.recent.dropThrough(max(l.floor(stream), s.Stored), spare)
+		s.recent.dropThrough(max(l.Gone(stream), s.Stored), spare)
 		return len(s.recent.list) > 0
 	})
 }
 
 // Read appends a stream's values from seq on to into, until it has about maxBytes. Values that
 // are no longer kept are passed over.
-func (l *Ledger) Read(stream int, seq uint64, maxBytes int, into []Chunk) []Chunk {
+func (l *Ledger) Read(stream int, seq uint64, maxBytes int, into []record.Chunk) []record.Chunk {
 	// A deploy and a loss of blobs both empty the tail, so its values need no converting.
 	if found, ok := l.readTail(stream, seq, maxBytes, into); ok {
 		return found
 	}
-	found := l.readAsWritten(stream, seq, maxBytes, into)
+	found := l.ReadAsWritten(stream, seq, maxBytes, into)
 	l.stocks[stream].markLost(found[len(into):])
 	return found[:len(into)+len(l.widen(stream, found[len(into):], maxBytes))]
 }
 
-func (l *Ledger) readTail(stream int, seq uint64, maxBytes int, into []Chunk) (found []Chunk, ok bool) {
+func (l *Ledger) readTail(stream int, seq uint64, maxBytes int, into []record.Chunk) (found []record.Chunk, ok bool) {
 	if seq > l.Flows[stream].Head {
 		return into, true
 	}
@@ -113,7 +98,7 @@ func (l *Ledger) readTail(stream int, seq uint64, maxBytes int, into []Chunk) (f
 	return l.tail.read(stream, seq, maxBytes, tailReach, into)
 }
 
-func (l *Ledger) readAsWritten(stream int, seq uint64, maxBytes int, into []Chunk) []Chunk {
+func (l *Ledger) ReadAsWritten(stream int, seq uint64, maxBytes int, into []record.Chunk) []record.Chunk {
 	if found, ok := l.readTail(stream, seq, maxBytes, into); ok {
 		return found
 	}
@@ -121,12 +106,12 @@ func (l *Ledger) readAsWritten(stream int, seq uint64, maxBytes int, into []Chun
 	if len(s.recent.list) > 0 && s.recent.list[0].First <= seq {
 		return s.recent.read(seq, maxBytes, into)
 	}
-	kept := max(seq, l.floor(stream)+1)
+	kept := max(seq, l.Gone(stream)+1)
 	if kept > s.Stored || len(s.recent.list) > 0 && s.recent.list[0].First <= kept {
 		return s.recent.read(seq, maxBytes, into)
 	}
 	before := len(into)
-	l.scanChunks(stream, kept, func(chunk Chunk) bool {
+	l.scanChunks(stream, kept, func(chunk record.Chunk) bool {
 		chunk = chunk.From(kept)
 		into = append(into, chunk)
 		maxBytes -= len(chunk.Values)
@@ -153,15 +138,15 @@ func (l *Ledger) scanStream(stream int, seq uint64, visit func(stored []byte) bo
 }
 
 // scanChunks visits copies of what storeChunk wrote, from the chunk that holds seq on.
-func (l *Ledger) scanChunks(stream int, seq uint64, visit func(Chunk) bool) {
-	var chunk Chunk
+func (l *Ledger) scanChunks(stream int, seq uint64, visit func(record.Chunk) bool) {
+	var chunk record.Chunk
 	missing := 0
 	l.scanStream(stream, seq, func(stored []byte) bool {
 		r := wire.NewReader(stored)
 		if missing == 0 {
 			r.Int()
-			chunk, missing = readChunkFields(&r), r.Small()
-			chunk.Values, chunk.Origins = make([]byte, 0, min(missing, maxParcelBytes)), bytes.Clone(chunk.Origins)
+			chunk, missing = record.ReadChunkFields(&r), r.Small()
+			chunk.Values, chunk.Origins = make([]byte, 0, min(missing, record.MaxParcelBytes)), bytes.Clone(chunk.Origins)
 		}
 		if missing -= len(r.Rest()); missing < 0 || r.Err() != nil {
 			missing = -1
@@ -178,7 +163,7 @@ func (l *Ledger) scanChunks(stream int, seq uint64, visit func(Chunk) bool) {
 // Backlog is about how many bytes of a stream are waiting.
 func (l *Ledger) Backlog(stream int) int64 { return l.plainBacklog(stream) + l.namedBacklog(stream) }
 
-func (l *Ledger) plainBacklog(stream int) int64 { return l.plainBytesAfter(stream, l.floor(stream)) }
+func (l *Ledger) plainBacklog(stream int) int64 { return l.plainBytesAfter(stream, l.Gone(stream)) }
 
 // plainBytesAfter is the size of the chunks that hold later values than floor, without their blobs.
 func (l *Ledger) plainBytesAfter(stream int, floor uint64) (total int64) {
@@ -190,7 +175,7 @@ func (l *Ledger) plainBytesAfter(stream int, floor uint64) (total int64) {
 		// Values that are gone stay in memory until the next Tidy, or longer for a tap.
 		total = int64(s.recent.bytes)
 		for _, chunk := range s.recent.list[:len(s.recent.list)-len(s.recent.from(floor+1))] {
-			total -= int64(chunk.size())
+			total -= int64(chunk.Size())
 		}
 		return total
 	}
@@ -205,8 +190,8 @@ func (l *Ledger) plainBytesAfter(stream int, floor uint64) (total int64) {
 	return s.Added - s.measured
 }
 
-func (l *Ledger) keepDoubt(stream int, seq uint64) {
-	found := l.readAsWritten(stream, seq, 1, nil)
+func (l savedShelf) KeepDoubt(stream int, seq uint64) {
+	found := l.ReadAsWritten(stream, seq, 1, nil)
 	if len(found) == 0 || found[0].First != seq {
 		l.fail(fmt.Errorf("%w: claimed value %d is missing", disk.ErrDamaged, seq))
 		return
@@ -226,17 +211,17 @@ func (l *Ledger) keepDoubt(stream int, seq uint64) {
 }
 
 // noteAttempt keeps what the token of a chunk's first value is made from.
-func (s *stock) noteAttempt(chunk Chunk) {
+func (s *stock) noteAttempt(chunk record.Chunk) {
 	if s.Attempts == nil {
-		s.Attempts = map[uint64]Attempt{}
+		s.Attempts = map[uint64]record.Attempt{}
 	}
 	for _, origin := range chunk.Runs() {
-		s.Attempts[chunk.First] = origin.FirstAttempt(Attempt{Epoch: chunk.Epoch, Seq: chunk.First})
+		s.Attempts[chunk.First] = origin.FirstAttempt(record.Attempt{Epoch: chunk.Epoch, Seq: chunk.First})
 		return
 	}
 }
 
-func (l *Ledger) forgetDoubt(stream int, seq uint64) {
+func (l savedShelf) ForgetDoubt(stream int, seq uint64) {
 	l.put(folder{doubtKeys, l.Flows[stream].ID}, numberKey(seq), nil)
 	s := &l.stocks[stream]
 	s.doubtedBytes -= s.Doubted[seq]
@@ -256,7 +241,7 @@ func (s *stock) countDoubt(seq uint64, packed []byte) {
 // measureDoubts adds up those of a checkpoint. One from before format 3 has no sizes.
 func (l *Ledger) measureDoubts() {
 	for _, d := range l.Doubts {
-		if outbox := l.Graph.Outbox(d.Component); outbox == None {
+		if outbox := l.Graph.Outbox(d.Component); outbox == graph.None {
 			continue
 		} else if s := &l.stocks[outbox]; s.Doubted[d.Seq] > 0 {
 			s.doubtedBytes += s.Doubted[d.Seq]
@@ -268,24 +253,24 @@ func (l *Ledger) measureDoubts() {
 
 // Doubted is the bytes of a component's values that are in doubt.
 func (l *Ledger) Doubted(c int) int64 {
-	if outbox := l.Graph.Nodes[c].Outbox; outbox != None {
+	if outbox := l.Graph.Nodes[c].Outbox; outbox != graph.None {
 		return l.stocks[outbox].doubtedBytes
 	}
 	return 0
 }
 
-// doubtValue returns a value in doubt, packed.
-func (l *Ledger) doubtValue(stream int, seq uint64) []byte {
-	kept := []Chunk{{First: seq, Count: 1, Values: l.get(folder{doubtKeys, l.Flows[stream].ID}, numberKey(seq))}}
+// DoubtValue returns a value in doubt, packed.
+func (l *Ledger) DoubtValue(stream int, seq uint64) []byte {
+	kept := []record.Chunk{{First: seq, Count: 1, Values: l.get(folder{doubtKeys, l.Flows[stream].ID}, numberKey(seq))}}
 	return l.widen(stream, kept, 1)[0].Values
 }
 
-func (l *Ledger) requeue(stream int, seq uint64, chunk Chunk) {
-	if chunk.Values = l.doubtValue(stream, seq); len(chunk.Values) == 0 {
+func (l savedShelf) Requeue(stream int, seq uint64, chunk record.Chunk) {
+	if chunk.Values = l.DoubtValue(stream, seq); len(chunk.Values) == 0 {
 		chunk.Values = wire.AppendBytes(nil, "")
 	}
 	if first, known := l.stocks[stream].Attempts[seq]; known {
-		chunk.Origins = AppendRun(nil, 1, &Origin{Time: chunk.Time, Now: chunk.Time, Seq: retrySeq, Tie: first.Epoch, Depth: first.Seq})
+		chunk.Origins = record.AppendRun(nil, 1, &record.Origin{Time: chunk.Time, Now: chunk.Time, Seq: record.RetrySeq, Tie: first.Epoch, Depth: first.Seq})
 	}
-	l.addChunk(stream, chunk, nil)
+	l.AddChunk(stream, chunk, nil)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/handover"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -59,7 +60,7 @@ func (l *Ledger) write(f folder, writes []byte, named bool) {
 	switch {
 	case len(writes) == 0:
 	case named || len(l.uses) > 0 && len(l.uses[f]) > 0:
-		for key, value := range eachWrite(writes) {
+		for key, value := range record.EachWrite(writes) {
 			l.put(f, key, value)
 		}
 	default:
@@ -169,7 +170,7 @@ func (l *Ledger) queueNamed(stream int, n named) {
 // namedBacklog ends the uses by a stream's values that are no longer kept, and returns the size of the rest.
 func (l *Ledger) namedBacklog(stream int) int64 {
 	s := &l.stocks[stream]
-	for ; len(s.named) > 0 && s.named[0].last <= l.floor(stream); s.named = s.named[1:] {
+	for ; len(s.named) > 0 && s.named[0].last <= l.Gone(stream); s.named = s.named[1:] {
 		l.endUse(folder{chunkKeys, l.Flows[stream].ID}, string(numberKey(s.named[0].last)), blob.ID{})
 		s.namedBytes -= int64(s.named[0].bytes)
 	}

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -14,23 +16,23 @@ func text(of string) string { return string(wire.AppendBytes(nil, strings.Repeat
 
 func (r *rig) sendLarge(p *blob.Packer, sender, first uint64, values ...string) {
 	r.Helper()
-	send, _ := ReadSend(sendRecord(sender, first, values...))
+	send, _ := record.ReadSend(sendRecord(sender, first, values...))
 	send.Pack(p)
 	_, rejection := r.record(send.Append(nil))
 	r.accept(rejection)
 }
 
 // passLarge takes values to the lamp, and keeps the first as state.
-func (r *rig) passLarge(p *blob.Packer, values ...string) *Step {
+func (r *rig) passLarge(p *blob.Packer, values ...string) *record.Step {
 	step := r.through(values...)
 	step.Pack(p)
 	return step
 }
 
 func (r *rig) expanded(p *blob.Packer, stream int) (values []string) {
-	for _, chunk := range r.Read(stream, r.floor(stream)+1, 1<<20, nil) {
+	for _, chunk := range r.Read(stream, r.Gone(stream)+1, 1<<20, nil) {
 		if ref, ok := blob.First(chunk.Values); ok {
-			chunk.Values = Expand(ref, p.Blobs[max(slices.IndexFunc(p.Blobs, func(b blob.Blob) bool { return b.ID == ref.ID }), 0)].Data)
+			chunk.Values = record.Expand(ref, p.Blobs[max(slices.IndexFunc(p.Blobs, func(b blob.Blob) bool { return b.ID == ref.ID }), 0)].Data)
 		}
 		for v := range wire.Each(chunk.Values) {
 			values = append(values, string(v))
@@ -67,8 +69,8 @@ func TestABlobIsKeptUntilACheckpointHasNoUseForIt(t *testing.T) {
 	r.accept(r.step(step))
 	needs("in the outbox", true, true)
 	tenure := r.View.Tenures["lamp"].ID
-	r.must(Command{Claim: &Claim{Component: "lamp", Tenure: tenure, Seq: 2}})
-	r.must(Command{Ack: &Ack{Component: "lamp", Reader: tenure, Seq: 2, Unsure: []uint64{2}}})
+	r.must(record.Command{Claim: &record.Claim{Component: "lamp", Tenure: tenure, Seq: 2}})
+	r.must(record.Command{Ack: &record.Ack{Component: "lamp", Reader: tenure, Seq: 2, Unsure: []uint64{2}}})
 	needs("as state and in doubt", true, true)
 	r.accept(r.step(r.through("c")))
 	if r.NeedsBlob(a) || !r.KeepsBlob(a) {
@@ -77,22 +79,22 @@ func TestABlobIsKeptUntilACheckpointHasNoUseForIt(t *testing.T) {
 	if r.checkpoint(); r.KeepsBlob(a) {
 		t.Error("a blob is kept past the checkpoint")
 	}
-	r.must(Command{Settle: &Settle{Component: "lamp", First: 2, Last: 2, Verdict: Retry}})
+	r.must(record.Command{Settle: &record.Settle{Component: "lamp", First: 2, Last: 2, Verdict: record.Retry}})
 	needs("queued again", false, true)
 	want(t, r.expanded(p, r.Graph.Nodes[lamp].Outbox), "c", text("b"))
 	without := program()
 	without.Components = without.Components[:lamp]
-	r.must(Command{Deploy: &Deploy{Program: without, Discard: []string{"lamp"}}})
+	r.must(record.Command{Deploy: &record.Deploy{Program: without, Discard: []string{"lamp"}}})
 	needs("after a deploy has discarded it", false, false)
 }
 
 func TestAReservationTakesRoomAndKeepsItsBlob(t *testing.T) {
 	r, id := newRig(t), blob.Identify(make([]byte, 1000))
-	r.must(Command{Reserve: &Reserve{Blobs: []blob.ID{id, id}}})
+	r.must(record.Command{Reserve: &record.Reserve{Blobs: []blob.ID{id, id}}})
 	if r.restart(); !r.NeedsBlob(id) || r.StoredBytes() != 1000 {
 		t.Fatalf("%+v take %d bytes", r.Reserved, r.StoredBytes())
 	}
-	if r.must(Command{Unreserve: []uint64{r.Reservation(id)}}); r.NeedsBlob(id) || !r.KeepsBlob(id) {
+	if r.must(record.Command{Unreserve: []uint64{r.Reservation(id)}}); r.NeedsBlob(id) || !r.KeepsBlob(id) {
 		t.Error("a blob must be kept until the checkpoint, and no longer needed")
 	}
 }
@@ -103,9 +105,9 @@ func TestManySmallValuesShareABlobAndAreReadFromAnyOfThem(t *testing.T) {
 	r.accept(r.send(r.open("", 1), 1, values...))
 	r.accept(r.step(r.passLarge(p, values...)))
 	tenure := r.View.Tenures["lamp"].ID
-	r.must(Command{Claim: &Claim{Component: "lamp", Tenure: tenure, Seq: 4}})
-	r.must(Command{Ack: &Ack{Component: "lamp", Reader: tenure, Seq: 4, Unsure: []uint64{3}}})
-	r.must(Command{Settle: &Settle{Component: "lamp", First: 3, Last: 3, Verdict: Retry}})
+	r.must(record.Command{Claim: &record.Claim{Component: "lamp", Tenure: tenure, Seq: 4}})
+	r.must(record.Command{Ack: &record.Ack{Component: "lamp", Reader: tenure, Seq: 4, Unsure: []uint64{3}}})
+	r.must(record.Command{Settle: &record.Settle{Component: "lamp", First: 3, Last: 3, Verdict: record.Retry}})
 	if r.checkpoint(); len(r.Blobs()) != 1 {
 		t.Fatalf("the values are in %d blobs", len(r.Blobs()))
 	}
@@ -117,7 +119,7 @@ func TestAWaitingBlobIsWidenedOnceItIsFetched(t *testing.T) {
 	r.sendLarge(p, r.open("", 1), 1, text("a"))
 	wider := program()
 	wider.Components[in].Inbox = "optional(string)"
-	r.must(Command{Deploy: &Deploy{Program: wider}})
+	r.must(record.Command{Deploy: &record.Deploy{Program: wider}})
 	r.restart()
 	want(t, r.expanded(p, r.Graph.Nodes[in].Inbox), "\x01"+text("a"))
 }
@@ -131,7 +133,7 @@ func TestABodyFromADiskThatLacksBlobsSaysWhatIsLost(t *testing.T) {
 	}
 	r.restart()
 	want(t, r.expanded(p, r.Graph.Nodes[lamp].Outbox), "", text("b"))
-	if failures := r.values(ErrorStream); len(failures) != 2 || r.State(count, []byte("k")) != nil || len(r.Blobs()) != 1 {
+	if failures := r.values(graph.ErrorStream); len(failures) != 2 || r.State(count, []byte("k")) != nil || len(r.Blobs()) != 1 {
 		t.Errorf("the failures are %q, and %d blobs are in use", failures, len(r.Blobs()))
 	}
 }

@@ -9,6 +9,9 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/judge"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -27,11 +30,11 @@ const (
 
 // storedMetadata is the record that makes a checkpoint whole.
 type storedMetadata struct {
-	Format   int       `json:"format"`
-	Index    uint64    `json:"index"`
-	Term     uint64    `json:"term"`
-	Metadata *Metadata `json:"books"`
-	Stocks   []stock   `json:"stocks"`
+	Format   int             `json:"format"`
+	Index    uint64          `json:"index"`
+	Term     uint64          `json:"term"`
+	Metadata *judge.Metadata `json:"books"`
+	Stocks   []stock         `json:"stocks"`
 }
 
 // Open loads the checkpoint in one area of state.
@@ -47,7 +50,7 @@ func Open(state disk.Reader, area byte) (*Ledger, error) {
 		return nil, fmt.Errorf("the data has format %d, and this version reads up to %d", stored.Format, FormatVersion)
 	}
 	if err == nil && !l.View.Program.IsZero() {
-		l.Graph, err = DecodeGraph(l.Source())
+		l.Graph, err = graph.Decode(l.Source())
 	}
 	l.loadParcels()
 	switch {
@@ -60,7 +63,7 @@ func Open(state disk.Reader, area byte) (*Ledger, error) {
 		return nil, fmt.Errorf("%w: the checkpoint does not match its program", disk.ErrDamaged)
 	}
 	// The copies are without the room that decoding left to grow in.
-	l.Metadata, l.stocks = l.clone(l), slices.Clone(stored.Stocks)
+	l.Metadata, l.stocks = l.Clone(savedShelf{l}), slices.Clone(stored.Stocks)
 	l.Index, l.Term, l.heard = stored.Index, stored.Term, make([][]byte, len(l.stocks))
 	for stream := range l.stocks {
 		l.heard[stream], l.stocks[stream].Heard = l.stocks[stream].Heard, nil
@@ -73,7 +76,7 @@ func Open(state disk.Reader, area byte) (*Ledger, error) {
 func newLedger(state disk.Reader, area byte) *Ledger {
 	l := &Ledger{keys: keys{state: state, area: area}, stocks: make([]stock, 1), heard: make([][]byte, 1)}
 	l.uses, l.blobs = map[folder]map[string]blob.ID{}, map[blob.ID]*usedBlob{}
-	l.Metadata = Metadata{View: &View{}, Graph: noProgram, Flows: make([]Flow, 1), Senders: map[uint64]*Sender{}, shelf: l}
+	l.Metadata = judge.New(savedShelf{l})
 	return l
 }
 
@@ -94,7 +97,7 @@ type streamChange struct {
 	folder folder
 	// The values after cleared, up to floor, are deleted; add, which starts at offset, is stored.
 	cleared, floor uint64
-	add            []Chunk
+	add            []record.Chunk
 	offset         int64
 	hasOrigins     bool
 }
@@ -110,8 +113,8 @@ func (l *Ledger) Unstored() (total int) {
 	}
 	for stream := range l.stocks {
 		s := &l.stocks[stream]
-		for _, chunk := range s.recent.from(max(l.floor(stream), s.Stored) + 1) {
-			total += chunk.size()
+		for _, chunk := range s.recent.from(max(l.Gone(stream), s.Stored) + 1) {
+			total += chunk.Size()
 		}
 	}
 	return total
@@ -122,17 +125,17 @@ func (l *Ledger) BeginCheckpoint() *Checkpoint {
 	l.file()
 	parcels, unused := l.stowParcels(), l.beginDropping()
 	l.turnOver()
-	c := &Checkpoint{Index: l.Index, Term: l.Term, keys: l.keys, parcels: parcels, dropped: l.dropped, unused: unused, implied: l.implied}
+	c := &Checkpoint{Index: l.Index, Term: l.Term, keys: l.keys, parcels: parcels, dropped: l.dropped, unused: unused, implied: l.Implied}
 	l.dropped = nil
 	stocks := make([]stock, len(l.stocks))
 	for stream := range l.stocks {
-		s, floor := &l.stocks[stream], l.floor(stream)
+		s, floor := &l.stocks[stream], l.Gone(stream)
 		change := streamChange{folder: folder{chunkKeys, l.Flows[stream].ID}, cleared: s.Cleared, floor: min(floor, s.Stored), offset: s.Added}
 		change.hasOrigins = l.Graph.HasOrigins(stream)
 		stocks[stream] = stock{Added: s.Added, Stored: s.Stored, Cleared: max(s.Cleared, change.floor), Narrower: s.Narrower, Heard: l.heard[stream], Lost: s.Lost, Doubted: s.Doubted, Attempts: s.Attempts}
 		for _, chunk := range s.recent.from(max(floor, s.Stored) + 1) {
 			change.add = append(change.add, chunk)
-			change.offset -= int64(chunk.size())
+			change.offset -= int64(chunk.Size())
 			stocks[stream].Stored = chunk.Last()
 		}
 		if len(change.add) > 0 || change.floor > change.cleared {
@@ -180,15 +183,15 @@ func (c *Checkpoint) deletions(state disk.State, s streamChange) ([]disk.Change,
 func (c *Checkpoint) appendChunks(changes []disk.Change, s streamChange) []disk.Change {
 	var values, origins []byte
 	for rest := s.add; len(rest) > 0; {
-		joined, size := rest[0], rest[0].size()
+		joined, size := rest[0], rest[0].Size()
 		n := joinable(rest)
 		if n > 1 {
 			values, origins = values[:0], origins[:0]
-			joined.Count, joined.passed, size = 0, 0, 0
+			joined, size = record.Chunk{First: joined.First, Epoch: joined.Epoch, Member: joined.Member}, 0
 			for _, next := range rest[:n] {
-				joined.Count, joined.Time, values, size = joined.Count+next.Count, next.Time, append(values, next.Values...), size+next.size()
+				joined.Count, joined.Time, values, size = joined.Count+next.Count, next.Time, append(values, next.Values...), size+next.Size()
 				if s.hasOrigins { // which keep each one's own time
-					origins = next.appendOrigins(origins)
+					origins = next.AppendOrigins(origins)
 				}
 			}
 			joined.Values, joined.Origins = values, origins
@@ -200,20 +203,20 @@ func (c *Checkpoint) appendChunks(changes []disk.Change, s streamChange) []disk.
 }
 
 // joinable counts the chunks at the start of a list that are stored as one.
-func joinable(list []Chunk) (n int) {
+func joinable(list []record.Chunk) (n int) {
 	for size := 0; n < len(list) && size < storedChunkBytes; n++ {
 		next := &list[n]
-		if next.size() >= storedChunkBytes || next.Named() ||
+		if next.Size() >= storedChunkBytes || next.Named() ||
 			n > 0 && (next.Epoch != list[0].Epoch || next.First != list[n-1].Last()+1 || next.Time-list[0].Time > storedChunkSpan) {
 			break
 		}
-		size += next.size()
+		size += next.Size()
 	}
 	return max(n, 1)
 }
 
 // storeChunk adds the writes of a stream's next chunk. A large one goes on under longer keys.
-func (c *Checkpoint) storeChunk(changes []disk.Change, s streamChange, chunk Chunk) []disk.Change {
+func (c *Checkpoint) storeChunk(changes []disk.Change, s streamChange, chunk record.Chunk) []disk.Change {
 	key, first := c.keys.path(s.folder, numberKey(chunk.Last())), min(len(chunk.Values), storedPartBytes)
 	head := chunk.AppendHeader(wire.AppendInt(make([]byte, 0, first+64), s.offset))
 	changes = append(changes, disk.Change{Key: key, Value: append(head, chunk.Values[:first]...)})
@@ -226,7 +229,7 @@ func (c *Checkpoint) storeChunk(changes []disk.Change, s streamChange, chunk Chu
 
 // EndCheckpoint follows a successful Write.
 func (l *Ledger) EndCheckpoint(c *Checkpoint) {
-	l.flushing, l.implied = overlay{}, l.implied-c.implied
+	l.flushing, l.Implied = overlay{}, l.Implied-c.implied
 	l.endDropping(c.unused)
 	written := make(map[uint64]streamChange, len(c.streams))
 	for _, change := range c.streams {

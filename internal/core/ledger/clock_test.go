@@ -4,47 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
-
-func TestACorrectionMovesOnlyTheTimersThatWereWrong(t *testing.T) {
-	var clock Clock
-	for _, plan := range []Plan{
-		{Epoch: 1, Term: 2, Retiming: &Retiming{Fresh: true}},
-		{Epoch: 5, Term: 3, Retiming: &Retiming{Fresh: true, Unset: true}},
-		{Epoch: 7, Term: 3, Retiming: &Retiming{By: 100}},
-		{Epoch: 9, Term: 4, Retiming: &Retiming{By: -30}},
-	} {
-		clock = clock.After(&plan)
-	}
-	if clock.Term != 3 || clock.Unset || clock.Skew != 70 {
-		t.Errorf("the clock is %+v", clock)
-	}
-	// Before epoch 5 the step forward is time that passed while the Body was down.
-	for epoch, want := range map[uint64]int64{4: -30, 5: 70, 6: 70, 7: -30, 9: 0} {
-		if got := clock.Corrected(0, epoch); got != want {
-			t.Errorf("a timer of epoch %d moves by %d, not %d", epoch, got, want)
-		}
-	}
-}
-
-func TestAnEasedTimeNeitherStepsBackNorHurries(t *testing.T) {
-	var clock Clock
-	last := clock.At(0)
-	for steady := int64(1); steady <= 2000; steady++ {
-		if steady == 100 || steady == 300 {
-			clock = clock.After(&Plan{Retiming: &Retiming{Ease: 30, From: steady}})
-		}
-		now := clock.At(steady)
-		if now < last || now > last+1 {
-			t.Fatalf("at %d the time went from %d to %d", steady, last, now)
-		}
-		last = now
-	}
-	if last != 2000-60 {
-		t.Errorf("the time ended at %d", last)
-	}
-}
 
 func TestACorrectionDoesNotAgeWhatAnOutputKeeps(t *testing.T) {
 	for _, by := range []time.Duration{24 * time.Hour, -24 * time.Hour} {
@@ -52,10 +15,10 @@ func TestACorrectionDoesNotAgeWhatAnOutputKeeps(t *testing.T) {
 		p.Components = append(p.Components, shape.Component{
 			Name: "out", Kind: "output", Edge: shape.Output, Outbox: "string", From: []shape.Link{{Component: in}}, KeepFor: time.Hour,
 		})
-		r.must(Command{Deploy: &Deploy{Program: p}})
+		r.must(record.Command{Deploy: &record.Deploy{Program: p}})
 		out := r.Graph.Outbox("out")
-		r.append(out, pack("kept"))
-		r.View.Clock = r.View.Clock.After(&Plan{Epoch: r.View.Plan.Epoch + 1, Retiming: &Retiming{By: int64(by)}})
+		r.AppendValues(out, pack("kept"))
+		r.View.Clock = r.View.Clock.After(&view.Plan{Epoch: r.View.Plan.Epoch + 1, Retiming: &view.Retiming{By: int64(by)}})
 		for _, c := range []struct {
 			age   time.Duration
 			first uint64

@@ -1,13 +1,8 @@
-// Package ledger gives a Body's log its meaning.
+// Package ledger stores what a Body's log adds up to.
 //
-// A log entry holds records: sends, steps and commands. Metadata judges each record and advances by
-// it, as a pure function of the records before. Every replica keeps a Ledger, which is Metadata
-// plus the values and state that the records carry. The leader also keeps a Speculative: the same Metadata,
-// run ahead over what it has proposed but not yet saved.
+// Every replica keeps a Ledger, which is the judge's Metadata plus the values and state that the records
+// carry. The leader also keeps a Speculative: the same Metadata, run ahead over what it has proposed but
+// not yet saved. No verdict depends on how either stores its bulk, so that may change freely.
 //
-// The fence is in step.go.
-//
-// A verdict depends on no clock, chance or order of a map, and a stored record must always be judged as it
-// first was: new behaviour takes a new field or record. The caller applies entries in order, and checks Err
-// before it trusts what it has read.
+// The caller applies entries in order, and checks Err before it trusts what it has read.
 package ledger

@@ -2,25 +2,11 @@ package ledger
 
 import (
 	"testing"
-	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/known"
 )
-
-// Where no time service is known, the same plans follow from a short first outage and a long second one, for which the age is right.
-func TestALongRunOnStaleCalendarsAgesNothing(t *testing.T) {
-	if known.Bug(t, "has aged by 48h") {
-		return
-	}
-	var l timeline
-	l.start(0)
-	l.start(0) // after two days, with the time of the shutdown
-	noted := l.stamp()
-	l.start(0)
-	if l.step(48 * time.Hour); l.age(noted) != 0 {
-		t.Errorf("what was saved after the long outage has aged by %v", l.age(noted))
-	}
-}
 
 // journal/bugs/example-watch-skips.md
 func TestAWatchersNumberFromBeforeARecoveryStaysInDoubt(t *testing.T) {
@@ -30,7 +16,7 @@ func TestAWatchersNumberFromBeforeARecoveryStaysInDoubt(t *testing.T) {
 	r := newRig(t)
 	r.withOutputs("out")
 	r.fill("out", 2)
-	if err := r.Refound(Found{Founder: Member{Name: "b", Offers: []string{Storage}}}, 2); err != nil {
+	if err := r.Refound(record.Found{Founder: view.Member{Name: "b", Offers: []string{view.Storage}}}, 2); err != nil {
 		t.Fatal(err)
 	}
 	r.restart()

@@ -5,7 +5,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -23,25 +25,25 @@ func TestWaitingAndDoubtedValuesWiden(t *testing.T) {
 	if r.send(r.open("", 1), 1, a, b) != nil || r.step(r.through(a, b)) != nil {
 		t.Fatal("rejected")
 	}
-	r.must(Command{Claim: &Claim{Component: "lamp", Tenure: r.View.Tenures["lamp"].ID, Seq: 1}})
+	r.must(record.Command{Claim: &record.Claim{Component: "lamp", Tenure: r.View.Tenures["lamp"].ID, Seq: 1}})
 	r.host.Boot++
 	r.replan()
-	r.must(Command{Deploy: &Deploy{Program: withOptionalLamp()}})
+	r.must(record.Command{Deploy: &record.Deploy{Program: withOptionalLamp()}})
 	r.restart()
-	r.must(Command{Settle: &Settle{Component: "light", First: 1, Last: 1, Verdict: Retry}})
+	r.must(record.Command{Settle: &record.Settle{Component: "light", First: 1, Last: 1, Verdict: record.Retry}})
 	want(t, r.values(r.Graph.Outbox("light")), "\x01"+b, "\x01"+a)
 }
 
 func TestTheBareLinesThatWaitInAFileAreKept(t *testing.T) {
 	r, p := newRig(t), program()
 	p.Components[lamp].Kind, p.Components[lamp].Outbox = "file", "string"
-	r.must(Command{Deploy: &Deploy{Program: p}})
+	r.must(record.Command{Deploy: &record.Deploy{Program: p}})
 	r.replan()
 	if r.send(r.open("", 1), 1, "\x01a") != nil || r.step(r.through("\x01a")) != nil {
 		t.Fatal("rejected")
 	}
 	p.Components[lamp].Outbox = shape.LineOrder
-	r.must(Command{Deploy: &Deploy{Program: p}})
+	r.must(record.Command{Deploy: &record.Deploy{Program: p}})
 	r.restart()
 	want(t, r.values(r.Graph.Outbox("lamp")), "\x01a\x00")
 }
@@ -53,9 +55,9 @@ func TestADeployOfFormat1IsJudgedAsItWas(t *testing.T) {
 	}
 	wider := program()
 	wider.Components[lamp].Outbox = "optional(string)"
-	text := EncodeProgram(wider)
-	command := Command{Prev: r.View.Head, Deploy: &Deploy{Hash: ident.Sum(text), Discard: []string{"lamp"}}}
-	if _, rejection := r.record(append(wire.AppendBytes([]byte{kindCommand}, wire.MustJSON(command)), text...)); rejection != nil {
+	text := graph.EncodeProgram(wider)
+	command := record.Command{Prev: r.View.Head, Deploy: &record.Deploy{Hash: ident.Sum(text), Discard: []string{"lamp"}}}
+	if _, rejection := r.record(append(wire.AppendBytes([]byte{record.KindCommand}, wire.MustJSON(command)), text...)); rejection != nil {
 		t.Fatal(rejection)
 	}
 	want(t, r.values(r.Graph.Outbox("lamp")))
@@ -64,7 +66,7 @@ func TestADeployOfFormat1IsJudgedAsItWas(t *testing.T) {
 func TestAnEditOfAnotherProgramIsRejected(t *testing.T) {
 	late := withOptionalLamp()
 	late.Edit = &shape.Edit{From: ident.Sum([]byte("another"))}
-	if _, rejection := newRig(t).command(Command{Deploy: &Deploy{Program: late}}); rejection != ErrOvertaken {
+	if _, rejection := newRig(t).command(record.Command{Deploy: &record.Deploy{Program: late}}); rejection != record.ErrOvertaken {
 		t.Fatalf("got %v", rejection)
 	}
 }
@@ -75,7 +77,7 @@ func TestOnlyTheLatestProgramsAreKept(t *testing.T) {
 	for _, n := range append(slices.Repeat([]int{1, 2}, keptPrograms), 1) {
 		p := program()
 		p.Filename = fmt.Sprint(n)
-		r.must(Command{Deploy: &Deploy{Program: p}})
+		r.must(record.Command{Deploy: &record.Deploy{Program: p}})
 	}
 	if r.restart(); len(r.Versions()) != 3 || ident.Sum(r.SourceOf(first)) != first {
 		t.Fatalf("going to and fro left %v", r.Versions())
@@ -83,7 +85,7 @@ func TestOnlyTheLatestProgramsAreKept(t *testing.T) {
 	for n := range keptPrograms {
 		p := program()
 		p.Filename = fmt.Sprint("later", n)
-		r.must(Command{Deploy: &Deploy{Program: p}})
+		r.must(record.Command{Deploy: &record.Deploy{Program: p}})
 	}
 	if len(r.Versions()) != keptPrograms+1 || r.SourceOf(first) != nil {
 		t.Fatalf("the Body keeps %v", r.Versions())

@@ -11,18 +11,19 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // applyPacked applies one compressed entry, and then overwrites the buffer that it was unpacked in.
 func (r *rig) applyPacked(records ...[]byte) {
 	r.Helper()
-	entry := BeginEntry(nil, 1, 0)
+	entry := record.BeginEntry(nil, 1, 0)
 	for _, record := range records {
 		entry = wire.AppendBytes(entry, record)
 	}
 	var buffer []byte
-	r.Apply(r.Index+1, r.term, PackEntry(entry), func(_ Result, rejection *Rejection) {
+	r.Apply(r.Index+1, r.term, record.PackEntry(entry), func(_ record.Result, rejection *record.Rejection) {
 		if buffer = r.arrivals.lent; rejection != nil || buffer == nil {
 			r.Fatalf("the verdict is %v, with %d bytes unpacked", rejection, len(buffer))
 		}
@@ -35,10 +36,10 @@ func TestValuesOutliveTheBufferOfTheirPackedEntry(t *testing.T) {
 	shifted := program()
 	shifted.Components[in].Ports = append(shifted.Components[in].Ports, shifted.Components[in].Ports[0])
 	shifted.Components[in].Ports[1].Name = "other"
-	for name, last := range map[string]Command{
+	for name, last := range map[string]record.Command{
 		"alone":    {Barrier: &struct{}{}},
-		"watched":  {Watch: &Watch{Component: "in", On: true}},
-		"deployed": {Deploy: &Deploy{Program: shifted}},
+		"watched":  {Watch: &record.Watch{Component: "in", On: true}},
+		"deployed": {Deploy: &record.Deploy{Program: shifted}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
@@ -55,19 +56,19 @@ func TestValuesOutliveTheBufferOfTheirPackedEntry(t *testing.T) {
 
 func TestPackingHidesNoBytesFromTheCheckpoints(t *testing.T) {
 	r := newRig(t)
-	record := sendRecord(r.open("", 1), 1, strings.Repeat("a", 80_000))
-	packed := PackEntry(wire.AppendBytes(BeginEntry(nil, 1, 0), record))
+	rec := sendRecord(r.open("", 1), 1, strings.Repeat("a", 80_000))
+	packed := record.PackEntry(wire.AppendBytes(record.BeginEntry(nil, 1, 0), rec))
 	if len(packed) < 10_000 || len(packed) > 11_000 {
 		t.Errorf("80,000 equal bytes were packed into %d", len(packed))
 	}
-	if r.applyPacked(record); len(packed)+r.Unlogged() < 80_000 || r.Held() < 80_000 {
+	if r.applyPacked(rec); len(packed)+r.Unlogged() < 80_000 || r.Held() < 80_000 {
 		t.Errorf("%d bytes are unlogged and %d held", r.Unlogged(), r.Held())
 	}
 }
 
 func TestAnEntryThatCannotBeUnpackedIsDamage(t *testing.T) {
 	r := newRig(t)
-	r.Apply(r.Index+1, r.term, wire.AppendBytes([]byte{1}, "\x40nonsense"), func(Result, *Rejection) { t.Error("a record was applied") })
+	r.Apply(r.Index+1, r.term, wire.AppendBytes([]byte{1}, "\x40nonsense"), func(record.Result, *record.Rejection) { t.Error("a record was applied") })
 	if !errors.Is(r.Err(), disk.ErrDamaged) {
 		t.Errorf("the error is %v", r.Err())
 	}

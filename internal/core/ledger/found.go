@@ -5,36 +5,39 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/judge"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // New founds a Body in an empty area of state. Nothing is stored until a checkpoint.
-func New(state disk.Reader, area byte, found Found, now int64) (*Ledger, error) {
+func New(state disk.Reader, area byte, found record.Found, now int64) (*Ledger, error) {
 	l := newLedger(state, area)
 	return l, l.found(found, now)
 }
 
 // Refound turns the ledger into the start of a new Body that keeps the old one's program, labels, state
 // and waiting values, and none of its members, tokens or history.
-func (l *Ledger) Refound(found Found, now int64) error {
+func (l *Ledger) Refound(found record.Found, now int64) error {
 	old := *l.View
 	old.Tenures = maps.Clone(old.Tenures)
 	for _, name := range slices.Sorted(maps.Keys(old.Tenures)) {
 		c, _ := l.Graph.Index(name)
-		l.endTenure(&old, c)
+		l.EndTenure(&old, c)
 	}
 	l.doubtQueuedActions()
-	l.distrustNumbers()
+	l.DistrustNumbers()
 	for _, link := range l.History() {
 		l.put(folder{kind: historyKeys}, numberKey(link.Height), nil)
 	}
 	for _, term := range l.all(folder{kind: termKeys}) {
 		l.put(folder{kind: termKeys}, term.Key, nil)
 	}
-	found.Ancestor, found.AncestorHead, found.Held = old.Body, old.Head, l.Graph.touchesWorld()
+	found.Ancestor, found.AncestorHead, found.Held = old.Body, old.Head, l.Graph.TouchesWorld()
 	// Epochs go on rising, for receivers that refuse a lower one.
-	l.View = &View{Rules: old.Rules, Program: old.Program, Settings: old.Settings, Labels: old.Labels, Inherited: old.Plan.Epoch, Plan: Plan{Epoch: old.Plan.Epoch}}
-	l.View.Recovery = old.recoveryAfter(l.Time, now)
+	l.View = &view.View{Rules: old.Rules, Program: old.Program, Settings: old.Settings, Labels: old.Labels, Inherited: old.Plan.Epoch, Plan: view.Plan{Epoch: old.Plan.Epoch}}
+	l.View.Recovery = old.RecoveryAfter(l.Time, now)
 	l.View.Clock.Corrections, l.View.Clock.Outages = old.Clock.Corrections, old.Clock.Outages
 	if err := l.found(found, now); err != nil {
 		return err
@@ -57,17 +60,17 @@ func (l *Ledger) doubtQueuedActions() {
 		}
 		outbox := l.Graph.Nodes[c].Outbox
 		flow := &l.Flows[outbox]
-		for flow.Acked < flow.Head && len(l.Doubts) < maxDoubts/2 && room > 0 {
-			l.doubtInherited(outbox)
-			room -= len(l.doubtValue(outbox, flow.Acked))
+		for flow.Acked < flow.Head && len(l.Doubts) < judge.MaxDoubts/2 && room > 0 {
+			l.DoubtInherited(outbox)
+			room -= len(l.DoubtValue(outbox, flow.Acked))
 		}
 		flow.Claimed = flow.Acked
 	}
 }
 
-func (l *Ledger) found(found Found, now int64) error {
+func (l *Ledger) found(found record.Found, now int64) error {
 	l.Index, l.Term, l.Time = 1, 1, max(now, l.Time)
-	if _, rejection := l.apply(l.Term, l.Encode(Command{Found: &found, Rules: CurrentRules})); rejection != nil {
+	if _, rejection := l.Judge(l.Term, l.Encode(record.Command{Found: &found, Rules: view.CurrentRules})); rejection != nil {
 		return rejection
 	}
 	return nil

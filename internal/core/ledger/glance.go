@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -55,13 +56,13 @@ func (l *Ledger) Glances(look Look) map[string]Glance {
 
 func (l *Ledger) glance(c int, look Look, room *int) (g Glance) {
 	node, account := l.Graph.Nodes[c], l.Accounts[c]
-	if node.Inbox != None {
+	if node.Inbox != graph.None {
 		g.Heard = l.heard[node.Inbox]
 	}
-	if node.Outbox != None {
+	if node.Outbox != graph.None {
 		g.Handed = l.heard[node.Outbox]
 	}
-	g.Held = uint64(max(0, l.unpassed(c)-account.Unmet))
+	g.Held = uint64(max(0, l.Unpassed(c)-account.Unmet))
 	switch {
 	case account.Bytes == 0:
 	case look.Component != "" && look.Key == nil:
@@ -95,17 +96,14 @@ func (l *Ledger) glance(c int, look Look, room *int) (g Glance) {
 	return g
 }
 
-// unpassed is how far a component's first port and its failures are behind its links, leaving out those that only steer it.
-func (b *Metadata) unpassed(c int) int64 {
-	node, spec := b.Graph.Nodes[c], &b.Graph.Components[c]
-	count := -int64(b.Accounts[c].Failed)
-	for link := range spec.From {
-		if spec.Slot(link) == "" {
-			count += int64(b.Cursors[node.In+link])
-		}
-	}
-	if len(spec.Ports) > 0 {
-		count -= int64(b.Flows[node.Out].Head)
-	}
-	return count
+// Traffic counts what has passed through one component.
+type Traffic struct {
+	// In counts the values consumed, Out those emitted or handed, and Waiting those queued for it.
+	In, Out, Waiting uint64
+	// Unacknowledged counts the values in its outbox.
+	Unacknowledged uint64
+	StateBytes     int64
+	Timers         int
+	// Failed counts what it has put in the error stream.
+	Failed uint64
 }

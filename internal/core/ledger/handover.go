@@ -8,7 +8,9 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/handover"
+	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -48,10 +50,10 @@ func (l *Ledger) decode(stored []byte, read func([]byte) error) {
 }
 
 // handOver notes what the next program needs of this one, which is still deployed.
-func (l *Ledger) handOver(k *carry) {
+func (l *Ledger) handOver(k *judge.Carry) {
 	plan, stored := l.planHandover(k), []byte(nil)
-	for c, old := range k.states {
-		if edit := k.edit.Of(k.graph.Components[c].Name); old != None && edit.Converted {
+	for c, old := range k.States {
+		if edit := k.Edit.Of(k.Graph.Components[c].Name); old != graph.None && edit.Converted {
 			l.put(folder{layoutKeys, l.Accounts[old].ID}, nil, wire.MustJSON(l.layoutsAfter(k, c)))
 		}
 	}
@@ -60,23 +62,23 @@ func (l *Ledger) handOver(k *carry) {
 	}
 	l.put(folder{kind: handoverKeys}, nil, stored)
 	l.keepPresents(plan)
-	for stream, old := range k.streams {
-		if old != None && l.Graph.Streams[old].Type != k.graph.Streams[stream].Type {
-			l.retype(old, k.graph.Streams[stream].Type)
+	for stream, old := range k.Streams {
+		if old != graph.None && l.Graph.Streams[old].Type != k.Graph.Streams[stream].Type {
+			l.retype(old, k.Graph.Streams[stream].Type)
 		}
 	}
 }
 
-func (l *Ledger) layoutsAfter(k *carry, c int) []handover.Layout {
-	earlier := l.Layouts(k.states[c])
-	if edit := k.edit.Of(k.graph.Components[c].Name); edit.Converted {
+func (l *Ledger) layoutsAfter(k *judge.Carry, c int) []handover.Layout {
+	earlier := l.Layouts(k.States[c])
+	if edit := k.Edit.Of(k.Graph.Components[c].Name); edit.Converted {
 		return append(earlier, handover.LayoutOf(edit, l.Time))
 	}
 	return earlier
 }
 
-// unprimed returns what is still due of the last handover. A present value no longer acts where newer ones are queued.
-func (l *Ledger) unprimed() handover.Plan {
+// Unprimed returns what is still due of the last handover. A present value no longer acts where newer ones are queued.
+func (l *Ledger) Unprimed() handover.Plan {
 	plan := l.Handover()
 	maps.DeleteFunc(plan, func(c int, _ *handover.Part) bool { return c >= len(l.Accounts) || !plan.Due(c, l.Accounts[c].Version) })
 	for c, part := range plan {
@@ -88,49 +90,49 @@ func (l *Ledger) unprimed() handover.Plan {
 	return plan
 }
 
-func (l *Ledger) planHandover(k *carry) handover.Plan {
-	change := l.changeFor(k, l.unprimed())
+func (l *Ledger) planHandover(k *judge.Carry) handover.Plan {
+	change := l.ChangeFor(k, l.Unprimed())
 	plan := change.Plan()
-	tooLarge := l.tooLarge(k, plan)
+	tooLarge := l.TooLarge(k, plan)
 	for _, c := range slices.Sorted(maps.Keys(plan)) {
-		part, node := plan[c], k.graph.Nodes[c]
-		for edge := range node.edges {
-			old := k.edges[edge]
-			waits := old != None && l.hasWaiting(old)
-			if part.Busy = part.Busy || waits; waits && k.edit.Exact {
+		part, node := plan[c], k.Graph.Nodes[c]
+		for edge := range node.Edges {
+			old := k.Edges[edge]
+			waits := old != graph.None && l.HasWaiting(old)
+			if part.Busy = part.Busy || waits; waits && k.Edit.Exact {
 				part.Waits = append(part.Waits, edge-node.In)
 			}
-			if waits && k.edit.Ahead {
+			if waits && k.Edit.Ahead {
 				part.Queue(edge-node.In, l.Flows[l.Graph.Edges[old].Stream].Head)
 			}
 		}
-		old := k.states[c]
-		if old == None {
+		old := k.States[c]
+		if old == graph.None {
 			continue
 		}
 		part.Version, part.Timed = l.Accounts[old].Version, l.Accounts[old].Timers > 0
-		if k.graph.Components[c].Presents {
+		if k.Graph.Components[c].Presents {
 			part.Earlier = l.layoutsAfter(k, c)
-			if !k.graph.Components[c].Keyed {
+			if !k.Graph.Components[c].Keyed {
 				part.Add("", l.State(old, nil))
 			} else if !slices.Contains(tooLarge, c) {
 				for _, pair := range l.AllState(old) {
 					part.Add(string(pair.Key), pair.Value)
 				}
 			}
-		} else if node.Inbox != None && k.streams[node.Inbox] != None {
-			inbox := k.streams[node.Inbox]
-			part.Heard = l.widened(l.heard[inbox], l.Graph.Streams[inbox].Type, k.graph.Streams[node.Inbox].Type)
+		} else if node.Inbox != graph.None && k.Streams[node.Inbox] != graph.None {
+			inbox := k.Streams[node.Inbox]
+			part.Heard = l.widened(l.heard[inbox], l.Graph.Streams[inbox].Type, k.Graph.Streams[node.Inbox].Type)
 		}
 	}
-	if k.edit.Ahead {
+	if k.Edit.Ahead {
 		l.noteTurns(k, plan, change.Unprimed)
 	}
-	if k.edit.Exact {
+	if k.Edit.Exact {
 		l.noteQueuedKeys(k, plan)
 		change.Carry(plan, l.Handover(), l.bareSource(), func(c, oldInput int) int {
-			node := k.graph.Nodes[c]
-			return slices.Index(k.edges[node.In:][:node.Ins], l.Graph.Nodes[k.components[c]].In+oldInput)
+			node := k.Graph.Nodes[c]
+			return slices.Index(k.Edges[node.In:][:node.Ins], l.Graph.Nodes[k.Components[c]].In+oldInput)
 		})
 		l.noteUntimed(k, plan, change.Unprimed)
 	}
@@ -148,6 +150,9 @@ func (l *Ledger) bareSource() []byte {
 
 // maxHeardBytes bounds the last value that is kept of each inbox and outbox, since every checkpoint repeats them.
 const maxHeardBytes = 1 << 10
+
+// Heard returns the last value of an inbox or outbox, or nothing if that was large.
+func (l *Ledger) Heard(stream int) []byte { return l.heard[stream] }
 
 // hear keeps the last value of a chunk, for a component that is added later, and for the owner to see.
 func (l *Ledger) hear(stream int, packed []byte) {

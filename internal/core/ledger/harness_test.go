@@ -5,7 +5,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
@@ -35,27 +38,27 @@ type rig struct {
 	disk        testkit.Memory
 	speculative *Speculative
 	term        uint64
-	host        Host
+	host        view.Host
 }
 
 func newRig(t testing.TB) *rig {
-	r := &rig{TB: t, disk: testkit.Memory{}, term: 2, host: Host{Member: 1, Boot: 7}}
+	r := &rig{TB: t, disk: testkit.Memory{}, term: 2, host: view.Host{Member: 1, Boot: 7}}
 	var err error
-	if r.Ledger, err = New(r.disk, 0, Found{Founder: Member{Name: "a", Offers: []string{Storage}}}, 1); err != nil {
+	if r.Ledger, err = New(r.disk, 0, record.Found{Founder: view.Member{Name: "a", Offers: []string{view.Storage}}}, 1); err != nil {
 		t.Fatal(err)
 	}
 	r.speculative = NewSpeculative(r.Ledger, r.term)
-	r.must(Command{Deploy: &Deploy{Program: program()}})
+	r.must(record.Command{Deploy: &record.Deploy{Program: program()}})
 	r.replan()
 	return r
 }
 
-func (r *rig) record(record []byte) (result Result, rejection *Rejection) {
+func (r *rig) record(rec []byte) (result record.Result, rejection *record.Rejection) {
 	r.Helper()
-	if result, rejection = r.speculative.Apply(record); rejection != nil {
+	if result, rejection = r.speculative.Apply(rec); rejection != nil {
 		return result, rejection
 	}
-	r.Apply(r.Index+1, r.term, wire.AppendBytes(BeginEntry(nil, r.speculative.Time, 0), record), func(_ Result, late *Rejection) {
+	r.Apply(r.Index+1, r.term, wire.AppendBytes(record.BeginEntry(nil, r.speculative.Time, 0), rec), func(_ record.Result, late *record.Rejection) {
 		if late != nil {
 			r.Fatalf("the tip accepted what the log rejects: %v", late)
 		}
@@ -72,9 +75,11 @@ func (r *rig) record(record []byte) (result Result, rejection *Rejection) {
 	return result, nil
 }
 
-func (r *rig) command(c Command) (Result, *Rejection) { return r.record(r.speculative.Encode(c)) }
+func (r *rig) command(c record.Command) (record.Result, *record.Rejection) {
+	return r.record(r.speculative.Encode(c))
+}
 
-func (r *rig) must(c Command) Result {
+func (r *rig) must(c record.Command) record.Result {
 	r.Helper()
 	result, rejection := r.command(c)
 	if rejection != nil {
@@ -85,15 +90,15 @@ func (r *rig) must(c Command) Result {
 
 func (r *rig) replan() {
 	r.Helper()
-	r.must(Command{Plan: &Plan{
+	r.must(record.Command{Plan: &view.Plan{
 		Epoch: r.View.Plan.Epoch + 1, Term: r.term, Program: r.View.Program,
-		Hosts: []Host{r.host}, Placement: bytes.Repeat([]byte{1}, len(r.Graph.Nodes)),
+		Hosts: []view.Host{r.host}, Placement: bytes.Repeat([]byte{1}, len(r.Graph.Nodes)),
 	}})
 }
 
 func (r *rig) open(name string, nonce uint64) uint64 {
 	r.Helper()
-	return r.must(Command{OpenSender: &OpenSender{Input: "in", Name: name, Nonce: nonce}}).Sender.ID
+	return r.must(record.Command{OpenSender: &record.OpenSender{Input: "in", Name: name, Nonce: nonce}}).Sender.ID
 }
 
 func pack(values ...string) (packed []byte) {
@@ -104,22 +109,22 @@ func pack(values ...string) (packed []byte) {
 }
 
 func sendRecord(sender, first uint64, values ...string) []byte {
-	return Send{Sender: sender, TypeTag: TypeTag("string"), First: first, Count: len(values), Values: pack(values...)}.Append(nil)
+	return record.Send{Sender: sender, TypeTag: graph.TypeTag("string"), First: first, Count: len(values), Values: pack(values...)}.Append(nil)
 }
 
-func (r *rig) send(sender, first uint64, values ...string) *Rejection {
+func (r *rig) send(sender, first uint64, values ...string) *record.Rejection {
 	_, rejection := r.record(sendRecord(sender, first, values...))
 	return rejection
 }
 
 // through is a step that takes values from the inbox all the way to the lamp's outbox.
-func (r *rig) through(values ...string) *Step {
-	s := &Step{Epoch: r.View.Plan.Epoch, Host: r.host, Version: r.HostVersions[0][0]}
+func (r *rig) through(values ...string) *record.Step {
+	s := &record.Step{Epoch: r.View.Plan.Epoch, Host: r.host, Version: r.HostVersions[0][0]}
 	for _, c := range []int{in, count, lamp} {
 		node := r.Graph.Nodes[c]
-		s.Parts = append(s.Parts, Part{Component: c})
-		s.Takes = append(s.Takes, Take{Edge: node.In, Count: len(values)})
-		s.Emissions = append(s.Emissions, Emission{Stream: node.Out, Count: len(values)})
+		s.Parts = append(s.Parts, record.Part{Component: c})
+		s.Takes = append(s.Takes, record.Take{Edge: node.In, Count: len(values)})
+		s.Emissions = append(s.Emissions, record.Emission{Stream: node.Out, Count: len(values)})
 	}
 	s.Emissions[lamp].Written, s.Emissions[lamp].Values = len(values), pack(values...)
 	s.Parts[count].Bytes = 2
@@ -127,13 +132,13 @@ func (r *rig) through(values ...string) *Step {
 	return s
 }
 
-func (r *rig) step(s *Step) *Rejection {
+func (r *rig) step(s *record.Step) *record.Rejection {
 	_, rejection := r.record(s.Append(nil))
 	return rejection
 }
 
 func (r *rig) values(stream int) (values []string) {
-	for next := r.floor(stream) + 1; next <= r.Flows[stream].Head; {
+	for next := r.Gone(stream) + 1; next <= r.Flows[stream].Head; {
 		for _, chunk := range r.Read(stream, next, 3, nil) {
 			for v := range wire.Each(chunk.Values) {
 				values = append(values, string(v))

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -53,7 +54,7 @@ func (k *keys) path(f folder, key []byte) []byte {
 func (k *keys) end(f folder) []byte { return k.path(folder{f.kind, f.id + 1}, nil) }
 
 func (k *keys) put(f folder, key, value []byte) {
-	write := AppendWrite(wire.Borrow(), key, value)
+	write := record.AppendWrite(wire.Borrow(), key, value)
 	k.fresh.write(f, write)
 	wire.GiveBack(write)
 }

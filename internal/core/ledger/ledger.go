@@ -6,15 +6,19 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/invariant"
+	"github.com/hearthnet/bodyline/internal/core/judge"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // Ledger is one replica's saved state: the Metadata as of one log position, with the component
 // state and the waiting values that go with them.
 type Ledger struct {
-	Metadata
+	judge.Metadata
 	// Index and Term are the position of the last entry applied.
 	Index, Term uint64
 	// KeepFrom is the leader's last word on how much log a lagging holder still needs.
@@ -41,7 +45,7 @@ type Ledger struct {
 }
 
 // Apply applies one committed entry, and calls each with the verdict on each of its records.
-func (l *Ledger) Apply(index, term uint64, data []byte, each func(Result, *Rejection)) {
+func (l *Ledger) Apply(index, term uint64, data []byte, each func(record.Result, *record.Rejection)) {
 	invariant.Check(index == l.Index+1 && term >= l.Term, "entries are applied once each, in order")
 	if term != l.Term {
 		l.endTerm()
@@ -56,19 +60,19 @@ func (l *Ledger) Apply(index, term uint64, data []byte, each func(Result, *Rejec
 		return
 	}
 	if unpacked != nil {
-		l.implied += len(unpacked) - len(data)
+		l.Implied += len(unpacked) - len(data)
 		data = unpacked
 	}
 	l.prefetch(len(data))
 	l.beginEntry(unpacked)
 	defer l.endEntry()
-	time, keepFrom, records := readEntry(data)
+	time, keepFrom, records := record.ReadEntry(data)
 	l.Time, l.KeepFrom, l.untidy = time, keepFrom, l.untidy+len(data)
 	for record := range records {
 		before := l.View
-		result, rejection := l.apply(term, record)
+		result, rejection := l.Judge(term, record)
 		if l.View != before && len(before.Holders.Outgoing) == 0 && len(l.View.Holders.Outgoing) > 0 {
-			l.View.JointAt = Place{Index: index, Term: term} // nobody has seen the new View yet
+			l.View.JointAt = view.Place{Index: index, Term: term} // nobody has seen the new View yet
 		}
 		if rejection != nil {
 			l.Void = true
@@ -100,8 +104,8 @@ func (l *Ledger) Timers(c int) []Pair {
 func (l *Ledger) Source() []byte { return l.get(folder{kind: programKeys}, nil) }
 
 // History returns the first record of the chain and the most recent ones.
-func (l *Ledger) History() []Link {
-	var history []Link
+func (l *Ledger) History() []record.Link {
+	var history []record.Link
 	for _, pair := range l.all(folder{kind: historyKeys}) {
 		history = append(history, l.decodeLink(pair.Value))
 	}
@@ -120,7 +124,7 @@ func (l *Ledger) HashAt(height uint64) (ident.Hash, bool) {
 	return l.decodeLink(stored).Hash, l.err == nil
 }
 
-func (l *Ledger) decodeLink(stored []byte) (link Link) {
+func (l *Ledger) decodeLink(stored []byte) (link record.Link) {
 	if err := json.Unmarshal(stored, &link); err != nil {
 		l.fail(fmt.Errorf("%w: history: %w", disk.ErrDamaged, err))
 	}
@@ -128,10 +132,10 @@ func (l *Ledger) decodeLink(stored []byte) (link Link) {
 }
 
 // DoubtsWithValues returns the values in doubt. Past maxBytes, it leaves out the values themselves.
-func (l *Ledger) DoubtsWithValues(maxBytes int) []Doubt {
-	doubts := append([]Doubt(nil), l.Doubts...)
+func (l *Ledger) DoubtsWithValues(maxBytes int) []record.Doubt {
+	doubts := append([]record.Doubt(nil), l.Doubts...)
 	for i := 0; i < len(doubts) && maxBytes > 0; i++ {
-		r := wire.NewReader(l.doubtValue(l.Graph.Outbox(doubts[i].Component), doubts[i].Seq))
+		r := wire.NewReader(l.DoubtValue(l.Graph.Outbox(doubts[i].Component), doubts[i].Seq))
 		value, named := r.Marked()
 		if ref, _ := blob.Read(value); named {
 			doubts[i].Named, maxBytes = value, maxBytes-ref.Bytes()
@@ -147,15 +151,15 @@ func (l *Ledger) Traffic() map[string]Traffic {
 	all := make(map[string]Traffic, len(l.Accounts))
 	for c, node := range l.Graph.Nodes {
 		traffic := Traffic{StateBytes: l.Accounts[c].Bytes + l.Doubted(c), Timers: int(l.Accounts[c].Timers), Failed: l.Accounts[c].Failed}
-		for edge := range node.edges {
+		for edge := range node.Edges {
 			traffic.In += l.Cursors[edge]
 			traffic.Waiting += l.Flows[l.Graph.Edges[edge].Stream].Head - l.Cursors[edge]
 		}
 		for _, flow := range l.Flows[node.Out : node.Out+node.Outs] {
 			traffic.Out += flow.Head
 		}
-		if node.Outbox != None {
-			traffic.Unacknowledged = l.Flows[node.Outbox].Head - l.floor(node.Outbox)
+		if node.Outbox != graph.None {
+			traffic.Unacknowledged = l.Flows[node.Outbox].Head - l.Gone(node.Outbox)
 		}
 		all[l.Graph.Components[c].Name] = traffic
 	}
@@ -185,26 +189,9 @@ func (l *Ledger) Held() (total int) {
 	return total
 }
 
-func (l *Ledger) leave(k *carry) {
-	if l.file(); k.edit == nil {
-		return
+func (l *Ledger) stateFolder(c int, timers bool) folder {
+	if timers {
+		return folder{timerKeys, l.Accounts[c].ID}
 	}
-	// A first deploy has a handover too: it gives a gate the start of its variable.
-	if l.handOver(k); !l.View.Program.IsZero() {
-		l.archive(k)
-	}
-}
-
-func (l *Ledger) reshape(program []byte, kept []int, dropped []folder) {
-	l.put(folder{kind: programKeys}, nil, program)
-	l.stocks, l.heard = carryOver(l.stocks, kept), carryOver(l.heard, kept)
-	l.dropped = append(l.dropped, dropped...)
-	for _, f := range dropped {
-		l.endUses(f)
-	}
-	l.touched, l.holding, l.naming = touched{}, touched{}, touched{}
-	for stream := range kept {
-		l.naming.add(stream)
-		l.holding.add(stream)
-	}
+	return folder{stateKeys, l.Accounts[c].ID}
 }

@@ -6,7 +6,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/judge"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 func withoutCount() *shape.Program {
@@ -22,9 +26,9 @@ func TestDeployingTheOldProgramAgainDoesNotReviveItsEpoch(t *testing.T) {
 		t.Fatal(rejection)
 	}
 	late := r.through("a")
-	r.must(Command{Deploy: &Deploy{Program: withoutCount()}})
-	r.must(Command{Deploy: &Deploy{Program: program()}})
-	if rejection := r.step(late); rejection == nil || rejection.Kind != Superseded {
+	r.must(record.Command{Deploy: &record.Deploy{Program: withoutCount()}})
+	r.must(record.Command{Deploy: &record.Deploy{Program: program()}})
+	if rejection := r.step(late); rejection == nil || rejection.Kind != record.Superseded {
 		t.Fatalf("a step from before both deploys got the verdict %v", rejection)
 	}
 	r.replan()
@@ -40,7 +44,7 @@ func TestTheSpeculativeStateKeepsValuesOfAStreamThatWasMadeAnew(t *testing.T) {
 		t.Fatal(rejection)
 	}
 	for _, p := range []*shape.Program{{}, program()} {
-		if _, rejection := r.speculative.Apply(r.speculative.Encode(Command{Deploy: &Deploy{Program: p, Discard: []string{"in"}}})); rejection != nil {
+		if _, rejection := r.speculative.Apply(r.speculative.Encode(record.Command{Deploy: &record.Deploy{Program: p, Discard: []string{"in"}}})); rejection != nil {
 			t.Fatal(rejection)
 		}
 	}
@@ -56,9 +60,9 @@ func TestABurstOfErrorsKeepsTheNewest(t *testing.T) {
 	r := newRig(t)
 	failure := pack(strings.Repeat("x", keptErrorBytes/8))
 	for range 10 {
-		r.append(ErrorStream, failure)
+		r.AppendValues(graph.ErrorStream, failure)
 	}
-	if first := r.Outlived(ErrorStream, 0) + 1; first != 4 {
+	if first := r.Outlived(graph.ErrorStream, 0) + 1; first != 4 {
 		t.Errorf("of 10 errors, of which 7 fit, the first that is kept is %d", first)
 	}
 }
@@ -66,68 +70,70 @@ func TestABurstOfErrorsKeepsTheNewest(t *testing.T) {
 func TestAHistoryOfLargePlansIsFoldedToFitAMessage(t *testing.T) {
 	r := newRig(t)
 	for range 12 {
-		r.must(Command{Plan: &Plan{
+		r.must(record.Command{Plan: &view.Plan{
 			Epoch: r.View.Plan.Epoch + 1, Term: r.term, Program: r.View.Program, Placement: make([]byte, len(r.Graph.Nodes)),
 			Cause: strings.Repeat("x", 1000),
 		}})
 	}
-	history := Newest(r.History(), 4000)
-	if err := Verify(r.View.Body, history); err != nil || len(history) != 4 || history[3].Height != r.View.Height {
+	history := record.Newest(r.History(), 4000)
+	if err := record.Verify(r.View.Body, history); err != nil || len(history) != 4 || history[3].Height != r.View.Height {
 		t.Errorf("%d records are left: %v", len(history), err)
 	}
-	if whole := r.History(); len(Newest(whole, 1<<20)) != int(r.View.Height) {
+	if whole := r.History(); len(record.Newest(whole, 1<<20)) != int(r.View.Height) {
 		t.Error("a history that fits was folded")
 	}
 }
 
 func TestANewSenderNameEvictsOneThatIsThenRefused(t *testing.T) {
 	r := newRig(t)
-	for i := range maxNamedSenders {
-		id := r.newID()
-		r.Senders[id] = &Sender{ID: id, Input: "in", Name: fmt.Sprint(i), Used: id}
+	for i := range judge.MaxNamedSenders {
+		r.LastID++
+		id := r.LastID
+		r.Senders[id] = &judge.KnownSender{Sender: record.Sender{ID: id, Input: "in", Name: fmt.Sprint(i), Used: id}}
 	}
 	r.speculative = NewSpeculative(r.Ledger, r.term)
-	open := func(name string) *Rejection {
-		_, rejection := r.command(Command{OpenSender: &OpenSender{Input: "in", Name: name, Nonce: 1}})
+	open := func(name string) *record.Rejection {
+		_, rejection := r.command(record.Command{OpenSender: &record.OpenSender{Input: "in", Name: name, Nonce: 1}})
 		return rejection
 	}
 	before := len(r.Senders)
 	if rejection := open("new"); rejection != nil || len(r.Senders) != before {
 		t.Fatalf("one name more got the verdict %v, and left %d senders", rejection, len(r.Senders))
 	}
-	if oldest, next := open("0"), open("1"); oldest == nil || oldest.Kind != Invalid || next != nil {
+	if oldest, next := open("0"), open("1"); oldest == nil || oldest.Kind != record.Invalid || next != nil {
 		t.Fatalf("the evicted name got the verdict %v, and the next %v", oldest, next)
 	}
-	r.SpentNames = make(spentNames, maxSpentNames*nameHashBytes)
+	r.SpentNames = make(judge.SpentNames, judge.MaxSpentNames*judge.NameHashBytes)
 	r.speculative = NewSpeculative(r.Ledger, r.term)
-	if rejection := open("too many"); rejection == nil || rejection.Kind != Invalid {
+	if rejection := open("too many"); rejection == nil || rejection.Kind != record.Invalid {
 		t.Fatalf("one name too many got the verdict %v", rejection)
 	}
 	renamed := program()
 	renamed.Components[in].Name = "other"
-	r.must(Command{Deploy: &Deploy{Program: renamed}})
-	if r.must(Command{OpenSender: &OpenSender{Input: "other", Name: "new"}}); len(r.Senders) != before {
+	r.must(record.Command{Deploy: &record.Deploy{Program: renamed}})
+	if r.must(record.Command{OpenSender: &record.OpenSender{Input: "other", Name: "new"}}); len(r.Senders) != before {
 		t.Errorf("the senders went from %d to %d", before, len(r.Senders))
 	}
 }
 
 func TestBriefNamesNeverRunOutAndEvictNoOthers(t *testing.T) {
 	r := newRig(t)
-	r.SpentNames, r.SpentBriefly = make(spentNames, maxSpentNames*nameHashBytes), make(spentNames, maxSpentBriefly*nameHashBytes)
-	for i := range maxNamedSenders + maxBriefSenders {
-		id, name := r.newID(), fmt.Sprint(i)
-		if i >= maxNamedSenders {
-			name = fmt.Sprint("~", i-maxNamedSenders)
+	r.SpentNames, r.SpentBriefly = make(judge.SpentNames, judge.MaxSpentNames*judge.NameHashBytes), make(judge.SpentNames, judge.MaxSpentBriefly*judge.NameHashBytes)
+	for i := range judge.MaxNamedSenders + judge.MaxBriefSenders {
+		r.LastID++
+		id, name := r.LastID, fmt.Sprint(i)
+		if i >= judge.MaxNamedSenders {
+			name = fmt.Sprint("~", i-judge.MaxNamedSenders)
 		}
-		r.Senders[id] = &Sender{ID: id, Input: "in", Name: name, Used: id}
+		r.Senders[id] = &judge.KnownSender{Sender: record.Sender{ID: id, Input: "in", Name: name, Used: id}}
 	}
 	r.speculative = NewSpeculative(r.Ledger, r.term)
-	open := func(name string) *Rejection {
-		_, rejection := r.command(Command{OpenSender: &OpenSender{Input: "in", Name: name, Nonce: 1}})
+	open := func(name string) *record.Rejection {
+		_, rejection := r.command(record.Command{OpenSender: &record.OpenSender{Input: "in", Name: name, Nonce: 1}})
 		return rejection
 	}
 	before := len(r.Senders)
-	if rejection := open("~new"); rejection != nil || len(r.Senders) != before || len(r.SpentBriefly) != maxSpentBriefly*nameHashBytes {
+	if rejection := open("~new"); rejection != nil || len(r.Senders) != before || len(r.SpentBriefly) != judge.MaxSpentBriefly*judge.NameHashBytes {
 		t.Fatalf("one name more got the verdict %v, and left %d senders", rejection, len(r.Senders))
 	}
 	r.restart()
@@ -140,10 +146,11 @@ func TestFailuresThatAreGoneDoNotCountAgainstTheRest(t *testing.T) {
 	failure := pack(strings.Repeat("x", 10_000))
 	for _, onDisk := range []bool{false, true} {
 		r := newRig(t)
-		fail := func(count int) { r.append(ErrorStream, bytes.Repeat(failure, count)) }
+		fail := func(count int) { r.AppendValues(graph.ErrorStream, bytes.Repeat(failure, count)) }
 		trim := func() uint64 {
-			r.expire([]Expiry{{Through: r.ErrorsBeyond(int64(30 * len(failure)))}})
-			return r.Gone(ErrorStream)
+			_, rejection := r.Judge(r.term, r.Encode(record.Command{Expire: []record.Expiry{{Through: r.ErrorsBeyond(int64(30 * len(failure)))}}}))
+			r.accept(rejection)
+			return r.Gone(graph.ErrorStream)
 		}
 		for range 5 {
 			fail(10)
@@ -157,7 +164,7 @@ func TestFailuresThatAreGoneDoNotCountAgainstTheRest(t *testing.T) {
 		}
 		want(t, []uint64{trim(), trim()}, 20, 20)
 
-		r.Flows[ErrorStream].Acked = 29
+		r.Flows[graph.ErrorStream].Acked = 29
 		fail(9)
 		want(t, []uint64{trim()}, 29)
 

@@ -1,11 +1,11 @@
 package ledger
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -23,11 +23,11 @@ func (l *Ledger) LineageOf(hash ident.Hash) (lineage *shape.Lineage) {
 }
 
 // traceLineages takes the lineage of each kept program through a deploy.
-func (l *Ledger) traceLineages(k *carry, kept []Version) {
-	names := l.newNames(k)
+func (l *Ledger) traceLineages(k *judge.Carry, kept []Version) {
+	names := l.NewNames(k)
 	var recast []string
-	for c := range k.graph.Components {
-		if name := k.graph.Components[c].Name; k.edit.Of(name).Recast {
+	for c := range k.Graph.Components {
+		if name := k.Graph.Components[c].Name; k.Edit.Of(name).Recast {
 			recast = append(recast, name)
 		}
 	}
@@ -64,32 +64,4 @@ func traced(before *shape.Lineage, names map[string]string, recast []string) sha
 	slices.Sort(after.Recast)
 	after.Recast = slices.Compact(after.Recast)
 	return after
-}
-
-// newNames maps the name of each component that a deploy keeps to the one that it gets.
-func (b *Metadata) newNames(k *carry) map[string]string {
-	names := map[string]string{}
-	for c, old := range k.components {
-		if old != None {
-			names[b.Graph.Components[old].Name] = k.graph.Components[c].Name
-		}
-	}
-	return names
-}
-
-// moveTroubles keeps what the owner has yet to see with the components that get these names.
-func (b *Metadata) moveTroubles(names map[string]string) {
-	b.Stalls = slices.DeleteFunc(b.Stalls, func(stall Trouble) bool { return names[stall.Component] == "" })
-	for i := range b.Stalls {
-		b.Stalls[i].Component = names[b.Stalls[i].Component]
-	}
-	for i := range b.Losses {
-		b.Losses[i].Component = cmp.Or(names[b.Losses[i].Component], b.Losses[i].Component)
-	}
-	var failing Troubles
-	for _, t := range b.Failing {
-		t.Component = cmp.Or(names[t.Component], t.Component)
-		failing = failing.Add(t)
-	}
-	b.Failing = failing
 }

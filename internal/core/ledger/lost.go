@@ -10,6 +10,8 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 // One holder's disk may lack blobs that were saved on the others. A Body that is made from it alone
@@ -38,9 +40,9 @@ func (l *Ledger) LoseBlobs(missing func(blob.ID) bool) error {
 				count++
 			}
 		}
-		if count > 0 && c != None {
+		if count > 0 && c != graph.None {
 			cause := fmt.Sprintf("%d large %s had not reached the copy that this Body was recovered from", count, what)
-			l.appendFailures(Failure{Component: l.Graph.Components[c].Name, Cause: cause}.Append(nil))
+			l.AppendFailures(record.Failure{Component: l.Graph.Components[c].Name, Cause: cause}.Append(nil))
 		}
 	}
 	for c := range l.Accounts {
@@ -63,7 +65,7 @@ func (l *Ledger) LoseBlobs(missing func(blob.ID) bool) error {
 }
 
 // markLost empties the Refs of a stream's chunks whose blobs were given up.
-func (s *stock) markLost(chunks []Chunk) {
+func (s *stock) markLost(chunks []record.Chunk) {
 	for i, chunk := range chunks {
 		if slices.Contains(s.Lost, chunk.Last()) {
 			chunks[i].Values = blob.Ref{Run: chunk.Count}.AppendField(nil)
@@ -79,6 +81,6 @@ func (l *Ledger) ReportRejected() (cause string) {
 	}
 	cause = fmt.Sprintf("the survivor's state is out of step with its log, so recovery leaves out %s, the first because %s; "+
 		"saved values, state and edits may be missing", english.Plural(l.rejected, "record", ""), l.firstRejection)
-	l.appendFailures(Failure{Component: "recover", Cause: cause}.Append(nil))
+	l.AppendFailures(record.Failure{Component: "recover", Cause: cause}.Append(nil))
 	return cause
 }

@@ -5,7 +5,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hearthnet/bodyline/internal/core/judge"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // withOutputs deploys the test program with outputs. "new<old" renames one.
@@ -18,16 +21,16 @@ func (r *rig) withOutputs(names ...string) {
 			Name: name, RenamedFrom: former, Kind: "output", Edge: shape.Output, Outbox: "string", From: []shape.Link{{Component: in}},
 		})
 	}
-	r.must(Command{Deploy: &Deploy{Program: p, Discard: []string{"out"}}})
+	r.must(record.Command{Deploy: &record.Deploy{Program: p, Discard: []string{"out"}}})
 }
 
 func (r *rig) fill(output string, count int) {
-	r.append(r.Graph.Outbox(output), pack(slices.Repeat([]string{"v"}, count)...))
+	r.AppendValues(r.Graph.Outbox(output), pack(slices.Repeat([]string{"v"}, count)...))
 	r.restart()
 }
 
-func (r *rig) resume(output string, after uint64) (unread uint64, rejection *Rejection) {
-	result, rejection := r.command(Command{OpenReader: &OpenReader{Output: output, Reader: 1, After: &after}})
+func (r *rig) resume(output string, after uint64) (unread uint64, rejection *record.Rejection) {
+	result, rejection := r.command(record.Command{OpenReader: &record.OpenReader{Output: output, Reader: 1, After: &after}})
 	return r.Flows[r.Graph.Outbox(output)].Head - result.Cursor, rejection
 }
 
@@ -39,7 +42,7 @@ func TestAnOutputThatComesBackGoesOnFromItsLastNumber(t *testing.T) {
 		r.withOutputs(between...)
 		r.withOutputs(append(between, "out")...)
 		r.fill("out", 8)
-		if cursor := r.must(Command{OpenReader: &OpenReader{Output: "out", Reader: 1}}).Cursor; cursor != 0 || r.Gone(r.Graph.Outbox("out")) != 5 {
+		if cursor := r.must(record.Command{OpenReader: &record.OpenReader{Output: "out", Reader: 1}}).Cursor; cursor != 0 || r.Gone(r.Graph.Outbox("out")) != 5 {
 			t.Errorf("after %q a reader starts at %d, and so does not miss the first five", between, cursor)
 		}
 		if unread, rejection := r.resume("out", 5); unread != 8 || rejection != nil {
@@ -52,7 +55,7 @@ func TestANumberThatMayMeanAnotherValueIsRefused(t *testing.T) {
 	for name, reuse := range map[string]func(*rig){
 		"recovery": func(r *rig) {
 			r.fill("out", 2)
-			if err := r.Refound(Found{Founder: Member{Name: "b", Offers: []string{Storage}}}, 2); err != nil {
+			if err := r.Refound(record.Found{Founder: view.Member{Name: "b", Offers: []string{view.Storage}}}, 2); err != nil {
 				t.Fatal(err)
 			}
 			r.restart()
@@ -60,7 +63,7 @@ func TestANumberThatMayMeanAnotherValueIsRefused(t *testing.T) {
 		"recovery from when it had been removed": func(r *rig) {
 			r.fill("out", 2)
 			r.withOutputs("other")
-			if err := r.Refound(Found{Founder: Member{Name: "b", Offers: []string{Storage}}}, 2); err != nil {
+			if err := r.Refound(record.Found{Founder: view.Member{Name: "b", Offers: []string{view.Storage}}}, 2); err != nil {
 				t.Fatal(err)
 			}
 			r.restart()
@@ -85,7 +88,7 @@ func TestANumberThatMayMeanAnotherValueIsRefused(t *testing.T) {
 		if unread, rejection := r.resume("out", 2); unread != 25 || rejection != nil {
 			t.Errorf("after a %s, %d values are left: %v", name, unread, rejection)
 		}
-		r.must(Command{Ack: &Ack{Component: "out", Reader: 1, Seq: 3}})
+		r.must(record.Command{Ack: &record.Ack{Component: "out", Reader: 1, Seq: 3}})
 		if unread, rejection := r.resume("out", 20); unread != 7 || rejection != nil {
 			t.Errorf("after a %s and a new start, %d values are left: %v", name, unread, rejection)
 		}
@@ -95,12 +98,12 @@ func TestANumberThatMayMeanAnotherValueIsRefused(t *testing.T) {
 func TestAnOldNumberIsRefusedAfterAnotherReaderHasRead(t *testing.T) {
 	r := newRig(t)
 	r.withOutputs("out")
-	if err := r.Refound(Found{Founder: Member{Name: "b", Offers: []string{Storage}}}, 2); err != nil {
+	if err := r.Refound(record.Found{Founder: view.Member{Name: "b", Offers: []string{view.Storage}}}, 2); err != nil {
 		t.Fatal(err)
 	}
 	r.fill("out", 25)
-	r.must(Command{OpenReader: &OpenReader{Output: "out", Reader: 2}})
-	r.must(Command{Ack: &Ack{Component: "out", Reader: 2, Seq: 1}})
+	r.must(record.Command{OpenReader: &record.OpenReader{Output: "out", Reader: 2}})
+	r.must(record.Command{Ack: &record.Ack{Component: "out", Reader: 2, Seq: 1}})
 	if unread, rejection := r.resume("out", 20); rejection == nil && unread != 24 {
 		t.Errorf("by a number of the old Body, %d values are acknowledged unseen", 24-unread)
 	}
@@ -113,15 +116,15 @@ func TestAnOldNumberIsRefusedAfterAnotherReaderHasRead(t *testing.T) {
 
 func TestSpentNamesAndTroublesFollowARename(t *testing.T) {
 	r := newRig(t)
-	r.SpentNames = nameHash("in", "old")
-	r.appendFailures(Failure{Component: "in", Cause: "a test"}.Append(nil))
+	r.SpentNames = judge.NameHash("in", "old")
+	r.AppendFailures(record.Failure{Component: "in", Cause: "a test"}.Append(nil))
 	r.restart()
 	for _, names := range [][2]string{{"in", "door"}, {"door", "gate"}} {
 		p := program()
 		p.Components[in].RenamedFrom, p.Components[in].Name = names[0], names[1]
-		r.must(Command{Deploy: &Deploy{Program: p}})
+		r.must(record.Command{Deploy: &record.Deploy{Program: p}})
 		r.restart()
-		if _, rejection := r.command(Command{OpenSender: &OpenSender{Input: names[1], Name: "old"}}); rejection == nil {
+		if _, rejection := r.command(record.Command{OpenSender: &record.OpenSender{Input: names[1], Name: "old"}}); rejection == nil {
 			t.Errorf("a spent name may send to %s", names[1])
 		}
 		if r.Failing[0].Component != names[1] {
@@ -132,7 +135,7 @@ func TestSpentNamesAndTroublesFollowARename(t *testing.T) {
 
 func TestANumberIsRefusedForAnOutputThatIsYoungerThanTheBackup(t *testing.T) {
 	r := newRig(t)
-	if err := r.Refound(Found{Founder: Member{Name: "b", Offers: []string{Storage}}}, 2); err != nil {
+	if err := r.Refound(record.Found{Founder: view.Member{Name: "b", Offers: []string{view.Storage}}}, 2); err != nil {
 		t.Fatal(err)
 	}
 	r.restart()

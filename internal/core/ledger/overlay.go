@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -98,7 +99,7 @@ func (c *changedKeys) index(runs []byte, stepsOnly bool) {
 			keys = map[string][]byte{}
 			(*c)[number] = keys
 		}
-		for key, value := range eachWrite(writes) {
+		for key, value := range record.EachWrite(writes) {
 			keys[wire.View(key)] = value
 		}
 	}

@@ -7,36 +7,37 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-func (r *rig) accept(rejection *Rejection) {
+func (r *rig) accept(rejection *record.Rejection) {
 	if r.Helper(); rejection != nil {
 		r.Fatal(rejection)
 	}
 }
 
 // piece applies one as format 1 wrote it.
-func (r *rig) piece(p piece) *Rejection {
-	q := p.quote
-	head := wire.AppendUints(nil, kindPiece, uint64(r.host.Member), 7, uint64(p.size), uint64(p.offset), q.epoch, uint64(q.stream), q.seq)
-	_, rejection := r.record(append(head, p.data...))
+func (r *rig) piece(p record.Piece) *record.Rejection {
+	q := p.Quote
+	head := wire.AppendUints(nil, record.KindPiece, uint64(r.host.Member), 7, uint64(p.Size), uint64(p.Offset), q.Epoch, uint64(q.Stream), q.Seq)
+	_, rejection := r.record(append(head, p.Data...))
 	return rejection
 }
 
 // ship adds a record in pieces of four bytes, and calls between after each.
-func (r *rig) ship(record []byte, between func()) {
+func (r *rig) ship(rec []byte, between func()) {
 	r.Helper()
 	offset := 0
-	for data := range slices.Chunk(record, 4) {
-		r.accept(r.piece(piece{size: len(record), offset: offset, data: data}))
+	for data := range slices.Chunk(rec, 4) {
+		r.accept(r.piece(record.Piece{Size: len(rec), Offset: offset, Data: data}))
 		offset += len(data)
 		between()
 	}
 }
 
-func (r *rig) unwrap() *Rejection {
-	_, rejection := r.record(wire.AppendUints(nil, kindUnwrap, uint64(r.host.Member)))
+func (r *rig) unwrap() *record.Rejection {
+	_, rejection := r.record(wire.AppendUints(nil, record.KindUnwrap, uint64(r.host.Member)))
 	return rejection
 }
 
@@ -63,7 +64,7 @@ func TestAPlanAmongThePiecesFencesTheirStep(t *testing.T) {
 	r.accept(r.send(r.open("", 1), 1, "a"))
 	r.ship(r.longRecord(r.through("a")), func() {})
 	r.replan()
-	if rejection := r.unwrap(); rejection == nil || rejection.Kind != Superseded {
+	if rejection := r.unwrap(); rejection == nil || rejection.Kind != record.Superseded {
 		t.Errorf("the old epoch's step gave %v", rejection)
 	}
 	if _, rejection := r.record(r.Parcels[0].Discard()); rejection != nil || len(r.Parcels) != 0 {
@@ -77,33 +78,33 @@ func TestAPieceQuotesOnlyAValueThatStillWaits(t *testing.T) {
 	r.accept(r.step(r.through("first")))
 	r.restart() // so that the value is read from the disk
 	epoch, inbox, outbox := r.View.Plan.Epoch, r.Graph.Nodes[in].Inbox, r.Graph.Nodes[lamp].Outbox
-	for _, q := range []quote{{epoch, inbox, 1}, {epoch, inbox, 3}, {epoch - 1, inbox, 2}, {epoch, outbox, 1}, {epoch, 99, 1}} {
-		if r.piece(piece{size: 100, quote: q}) == nil {
+	for _, q := range []record.Quote{{Epoch: epoch, Stream: inbox, Seq: 1}, {Epoch: epoch, Stream: inbox, Seq: 3}, {Epoch: epoch - 1, Stream: inbox, Seq: 2}, {Epoch: epoch, Stream: outbox, Seq: 1}, {Epoch: epoch, Stream: 99, Seq: 1}} {
+		if r.piece(record.Piece{Size: 100, Quote: q}) == nil {
 			t.Errorf("%+v was accepted", q)
 		}
 	}
-	record := r.longRecord(r.through("second"))
-	before, after, _ := bytes.Cut(record, []byte("second"))
-	r.accept(r.piece(piece{size: len(record), data: before}))
-	r.accept(r.piece(piece{size: len(record), offset: len(before), quote: quote{epoch, inbox, 2}}))
-	r.accept(r.piece(piece{size: len(record), offset: len(record) - len(after), data: after}))
+	rec := r.longRecord(r.through("second"))
+	before, after, _ := bytes.Cut(rec, []byte("second"))
+	r.accept(r.piece(record.Piece{Size: len(rec), Data: before}))
+	r.accept(r.piece(record.Piece{Size: len(rec), Offset: len(before), Quote: record.Quote{Epoch: epoch, Stream: inbox, Seq: 2}}))
+	r.accept(r.piece(record.Piece{Size: len(rec), Offset: len(rec) - len(after), Data: after}))
 	r.accept(r.unwrap())
 	want(t, r.values(outbox), "first", "second")
 }
 
 func TestAPieceThatDoesNotFitChangesNothing(t *testing.T) {
 	r := newRig(t)
-	two := []byte{kindUnwrap, byte(r.host.Member)}
-	r.accept(r.piece(piece{size: 4, data: two}))
-	for _, p := range []piece{{size: 4, offset: 1, data: two}, {size: 5, offset: 2, data: two}, {size: 1, data: two}, {size: maxParcelBytes + 1}} {
-		if r.piece(p) == nil || len(r.parcel(r.host.Member).Data) != 2 {
+	two := []byte{record.KindUnwrap, byte(r.host.Member)}
+	r.accept(r.piece(record.Piece{Size: 4, Data: two}))
+	for _, p := range []record.Piece{{Size: 4, Offset: 1, Data: two}, {Size: 5, Offset: 2, Data: two}, {Size: 1, Data: two}, {Size: record.MaxParcelBytes + 1}} {
+		if r.piece(p) == nil || len(r.Parcels[0].Data) != 2 {
 			t.Errorf("%+v was accepted", p)
 		}
 	}
 	if r.unwrap() == nil {
 		t.Error("half a parcel was unwrapped")
 	}
-	if r.accept(r.piece(piece{size: 2, data: two})); r.unwrap() == nil {
+	if r.accept(r.piece(record.Piece{Size: 2, Data: two})); r.unwrap() == nil {
 		t.Error("a parcel unwrapped itself")
 	}
 }
@@ -135,7 +136,7 @@ func TestALargeValueIsStoredInPartsAndDeletedWhole(t *testing.T) {
 func TestACheckpointHoldsNoCopyOfAnUnfinishedParcel(t *testing.T) {
 	r := newRig(t)
 	const arrived = 4 << 20
-	r.accept(r.piece(piece{size: 2 * arrived, data: make([]byte, arrived)}))
+	r.accept(r.piece(record.Piece{Size: 2 * arrived, Data: make([]byte, arrived)}))
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	r.BeginCheckpoint()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -19,7 +20,7 @@ func (l *Ledger) Proposed(entry, packed []byte) {
 // unpackOwn is unpack, but looks among the proposals first.
 func (l *Ledger) unpackOwn(data []byte) ([]byte, error) {
 	if len(l.proposed) == 0 || !bytes.Equal(l.proposed[0].packed, data) {
-		return unpack(data)
+		return record.UnpackEntry(data)
 	}
 	own := l.proposed[0]
 	l.proposed = slices.Delete(l.proposed, 0, 1)

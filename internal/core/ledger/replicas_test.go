@@ -10,7 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
@@ -57,15 +59,15 @@ func (b *randomBody) randomProgram() *shape.Program {
 	return p
 }
 
-func (b *randomBody) propose(record []byte) (Result, bool) {
-	result, rejection := b.record(record)
+func (b *randomBody) propose(rec []byte) (record.Result, bool) {
+	result, rejection := b.record(rec)
 	if rejection == nil {
-		b.entries = append(b.entries, wire.AppendBytes(BeginEntry(nil, b.speculative.Time, 0), record))
+		b.entries = append(b.entries, wire.AppendBytes(record.BeginEntry(nil, b.speculative.Time, 0), rec))
 	}
 	return result, rejection == nil
 }
 
-func (b *randomBody) order(c Command) Result {
+func (b *randomBody) order(c record.Command) record.Result {
 	result, _ := b.propose(b.speculative.Encode(c))
 	return result
 }
@@ -77,9 +79,9 @@ func (b *randomBody) deploy(p *shape.Program) {
 	}
 	p.Edit.From = b.View.Program
 	b.programs = append(b.programs, p)
-	b.order(Command{Deploy: &Deploy{Program: p, Discard: all}})
-	b.order(Command{Plan: &Plan{
-		Epoch: b.View.Plan.Epoch + 1, Term: b.term, Program: b.View.Program, Hosts: []Host{b.host}, Placement: bytes.Repeat([]byte{1}, len(b.Graph.Nodes)),
+	b.order(record.Command{Deploy: &record.Deploy{Program: p, Discard: all}})
+	b.order(record.Command{Plan: &view.Plan{
+		Epoch: b.View.Plan.Epoch + 1, Term: b.term, Program: b.View.Program, Hosts: []view.Host{b.host}, Placement: bytes.Repeat([]byte{1}, len(b.Graph.Nodes)),
 	}})
 }
 
@@ -94,12 +96,12 @@ func (b *randomBody) lead() {
 		b.deploy(b.programs[len(b.programs)-1-b.random.IntN(min(4, len(b.programs)))])
 	case 2:
 		b.nonce++
-		b.order(Command{OpenSender: &OpenSender{Input: input, Name: "meter", Nonce: b.nonce}})
+		b.order(record.Command{OpenSender: &record.OpenSender{Input: input, Name: "meter", Nonce: b.nonce}})
 	case 3:
-		b.order(Command{OpenReader: &OpenReader{Output: out, Reader: 1, After: new(b.random.Uint64N(b.Flows[b.Graph.Outbox(out)].Head + 1))}})
+		b.order(record.Command{OpenReader: &record.OpenReader{Output: out, Reader: 1, After: new(b.random.Uint64N(b.Flows[b.Graph.Outbox(out)].Head + 1))}})
 	case 4:
 		stream := b.Graph.Outbox(out)
-		b.order(Command{Expire: []Expiry{{Flow: b.Flows[stream].ID, Through: b.Outlived(stream, b.Time)}}})
+		b.order(record.Command{Expire: []record.Expiry{{Flow: b.Flows[stream].ID, Through: b.Outlived(stream, b.Time)}}})
 	case 5, 6, 7:
 		if ids := slices.Sorted(maps.Keys(b.Senders)); len(ids) > 0 {
 			sender := b.Senders[ids[b.random.IntN(len(ids))]]
@@ -114,11 +116,11 @@ func (b *randomBody) lead() {
 func (b *randomBody) work(path int) {
 	first := b.Graph.Nodes[path]
 	waiting := int(b.Flows[first.Inbox].Head - b.Cursors[first.In])
-	s := &Step{Epoch: b.View.Plan.Epoch, Host: b.host, Version: b.HostVersions[0][0]}
-	s.Parts = []Part{{Component: path + 1, Bytes: 1, StateWrites: pack(fmt.Sprint(b.random.IntN(4)), strings.Repeat("s", sliceBytes/2)+fmt.Sprint(b.Index))}}
+	s := &record.Step{Epoch: b.View.Plan.Epoch, Host: b.host, Version: b.HostVersions[0][0]}
+	s.Parts = []record.Part{{Component: path + 1, Bytes: 1, StateWrites: pack(fmt.Sprint(b.random.IntN(4)), strings.Repeat("s", sliceBytes/2)+fmt.Sprint(b.Index))}}
 	for c := path; c < path+3 && waiting > 0; c++ {
-		s.Takes = append(s.Takes, Take{Edge: b.Graph.Nodes[c].In, Count: waiting})
-		s.Emissions = append(s.Emissions, Emission{Stream: b.Graph.Nodes[c].Out, Count: waiting})
+		s.Takes = append(s.Takes, record.Take{Edge: b.Graph.Nodes[c].In, Count: waiting})
+		s.Emissions = append(s.Emissions, record.Emission{Stream: b.Graph.Nodes[c].Out, Count: waiting})
 	}
 	if waiting > 0 {
 		s.Emissions[2].Written, s.Emissions[2].Values = waiting, pack(slices.Repeat([]string{fmt.Sprint(b.Index)}, waiting)...)
@@ -128,7 +130,7 @@ func (b *randomBody) work(path int) {
 
 func (b *randomBody) follow(f *follower, through uint64) {
 	for f.Index < through {
-		f.Apply(f.Index+1, b.term, b.entries[f.Index-b.base], func(_ Result, rejection *Rejection) {
+		f.Apply(f.Index+1, b.term, b.entries[f.Index-b.base], func(_ record.Result, rejection *record.Rejection) {
 			if rejection != nil {
 				b.Fatalf("a follower rejects entry %d: %v", f.Index, rejection)
 			}
@@ -234,7 +236,7 @@ func TestARollbackOverARenameSendsToTheRightInput(t *testing.T) {
 		for i := range inputs {
 			inputs[i].Kind, inputs[i].Edge, inputs[i].Inbox, inputs[i].Ports = "input", shape.Input, "string", []shape.Port{{Type: "string"}}
 		}
-		r.must(Command{Deploy: &Deploy{Program: &shape.Program{Components: inputs}, Discard: []string{"in", "live"}}})
+		r.must(record.Command{Deploy: &record.Deploy{Program: &shape.Program{Components: inputs}, Discard: []string{"in", "live"}}})
 	}
 	deploy(shape.Component{Name: "in"}, shape.Component{Name: "live"})
 	sender := r.open("meter", 1)
@@ -252,7 +254,7 @@ func TestALongerKeepBringsNothingBackOnAHolderThatReplays(t *testing.T) {
 	keep := func(age time.Duration) {
 		p := program()
 		p.Components[lamp] = shape.Component{Name: "lamp", Kind: "output", Edge: shape.Output, Outbox: "string", From: []shape.Link{{Component: count}}, KeepFor: age}
-		r.must(Command{Deploy: &Deploy{Program: p}})
+		r.must(record.Command{Deploy: &record.Deploy{Program: p}})
 		r.replan()
 	}
 	keep(time.Second)
@@ -260,10 +262,10 @@ func TestALongerKeepBringsNothingBackOnAHolderThatReplays(t *testing.T) {
 	r.accept(r.send(r.open("", 1), 1, "old"))
 	r.accept(r.step(r.through("old")))
 	r.speculative.Time += int64(time.Hour)
-	r.must(Command{Barrier: &struct{}{}})
+	r.must(record.Command{Barrier: &struct{}{}})
 	r.restart()
 	want(t, r.values(out), "old") // a checkpoint decides nothing
-	r.must(Command{Expire: []Expiry{{Flow: r.Flows[out].ID, Through: r.Outlived(out, r.Time)}}})
+	r.must(record.Command{Expire: []record.Expiry{{Flow: r.Flows[out].ID, Through: r.Outlived(out, r.Time)}}})
 	keep(24 * time.Hour)
 	want(t, r.values(out))
 	want(t, []uint64{r.Flows[out].Acked}, 0)
@@ -277,7 +279,7 @@ func TestAnotherStateShowsAtTheNextPlan(t *testing.T) {
 	other.Flows[other.Graph.Nodes[in].Inbox].Head++
 	plan := r.View.Plan
 	plan.Epoch++
-	other.Apply(other.Index+1, r.term, wire.AppendBytes(BeginEntry(nil, r.Time, 0), r.speculative.Encode(Command{Plan: &plan})), func(Result, *Rejection) {})
+	other.Apply(other.Index+1, r.term, wire.AppendBytes(record.BeginEntry(nil, r.Time, 0), r.speculative.Encode(record.Command{Plan: &plan})), func(record.Result, *record.Rejection) {})
 	if other.Dissent.Index != other.Index || other.View.Plan.Epoch == plan.Epoch {
 		t.Errorf("the dissent is %+v in epoch %d", other.Dissent, other.View.Plan.Epoch)
 	}

@@ -5,18 +5,22 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/invariant"
+	"github.com/hearthnet/bodyline/internal/core/judge"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // Speculative is the leader's Metadata, run ahead over the records that it has proposed. It holds the
 // values of those records only until they are saved.
 type Speculative struct {
-	Metadata
+	judge.Metadata
 	// Handed is set whenever a value enters an outbox.
 	Handed bool
 
 	// downFrom is when the Body is last known to have had a leader before this term, and downUntil its first plan.
-	downFrom, downUntil Noted
+	downFrom, downUntil view.Noted
 
 	saved   *Ledger
 	term    uint64
@@ -31,22 +35,22 @@ type Speculative struct {
 
 // NewSpeculative starts from a Ledger that has applied the whole log of the leader of this term.
 func NewSpeculative(saved *Ledger, term uint64) *Speculative {
-	t := &Speculative{saved: saved, term: term, downFrom: saved.noteTime()}
-	t.Metadata = saved.clone(t)
+	t := &Speculative{saved: saved, term: term, downFrom: saved.Now()}
+	t.Metadata = saved.Clone(unsavedShelf{t})
 	return t
 }
 
 // Apply judges a record for the entry being built, whose time is Time, and advances by it if it
 // is accepted. Only accepted records may be proposed, and the record must not change afterwards.
-func (t *Speculative) Apply(record []byte) (Result, *Rejection) {
+func (t *Speculative) Apply(record []byte) (record.Result, *record.Rejection) {
 	if t.Time != t.entryTime { // an entry is likely to be as large as the one before
-		t.prefetch(t.entryBytes)
+		t.Prefetch(t.entryBytes)
 		t.entryTime, t.entryBytes = t.Time, 0
 	}
 	t.entryBytes += len(record)
-	result, rejection := t.apply(t.term, record)
+	result, rejection := t.Judge(t.term, record)
 	if t.downUntil.At == 0 && t.View.Plan.Term == t.term {
-		t.downUntil = t.noteTime()
+		t.downUntil = t.Now()
 	}
 	return result, rejection
 }
@@ -56,12 +60,12 @@ func (t *Speculative) WasLed(at int64) { t.downFrom.At = max(t.downFrom.At, at) 
 
 // Down returns the time for which the Body had no leader before this term.
 func (t *Speculative) Down() (from, until int64) {
-	return t.corrected(t.downFrom), t.corrected(t.downUntil)
+	return t.Corrected(t.downFrom), t.Corrected(t.downUntil)
 }
 
 // Read returns the values of a stream from seq on, saved or not, as Ledger.Read does.
 // It needs the speculative state and the saved ledger to have the same program.
-func (t *Speculative) Read(stream int, seq uint64, maxBytes int, into []Chunk) []Chunk {
+func (t *Speculative) Read(stream int, seq uint64, maxBytes int, into []record.Chunk) []record.Chunk {
 	if seq <= t.saved.Flows[stream].Head {
 		return t.saved.Read(stream, seq, maxBytes, into)
 	}
@@ -92,7 +96,13 @@ func (t *Speculative) Tidy() {
 	})
 }
 
-func (t *Speculative) addChunk(stream int, chunk Chunk, _ []byte) {
+// Saved returns the Ledger that the Speculative runs ahead of.
+func (t *Speculative) Saved() *Ledger { return t.saved }
+
+// unsavedShelf is a Speculative as the judge sees it. It keeps only the values that components have yet to be fed.
+type unsavedShelf struct{ *Speculative }
+
+func (t unsavedShelf) AddChunk(stream int, chunk record.Chunk, _ []byte) {
 	if t.noteBulk(stream, &chunk); t.Graph.IsOutbox(stream) {
 		t.Handed = true
 		return
@@ -101,34 +111,34 @@ func (t *Speculative) addChunk(stream int, chunk Chunk, _ []byte) {
 	t.touched.add(stream)
 }
 
-func (t *Speculative) reshape(_ []byte, kept []int, _ []folder) {
+func (t unsavedShelf) Reshape(_ []byte, kept []int) {
 	before := t.unsaved
 	t.unsaved, t.touched = tail{}, touched{}
-	moved := heirs(kept, len(before.newest)+slices.Max(kept)+1)
+	moved := judge.Heirs(kept, len(before.newest)+slices.Max(kept)+1)
 	for i := range t.bulky {
 		t.bulky[i].stream = slices.Index(kept, t.bulky[i].stream)
 	}
-	t.bulky = slices.DeleteFunc(t.bulky, func(c bulkyChunk) bool { return c.stream == None })
+	t.bulky = slices.DeleteFunc(t.bulky, func(c bulkyChunk) bool { return c.stream == graph.None })
 	before.dropWhile(func(c *tailChunk) bool {
-		if moved[c.stream] != None {
+		if moved[c.stream] != graph.None {
 			t.unsaved.add(moved[c.stream], c.Chunk)
 		}
 		return true
 	})
 }
 
-func (*Speculative) letGo(blob.ID)              {}
-func (*Speculative) leave(*carry)               {}
-func (*Speculative) put(folder, []byte, []byte) {}
-func (*Speculative) write(folder, []byte, bool) {}
-func (*Speculative) keepDoubt(int, uint64)      {}
-func (*Speculative) forgetDoubt(int, uint64)    {}
-func (*Speculative) requeue(int, uint64, Chunk) {}
+func (unsavedShelf) LetGo(blob.ID)                     {}
+func (unsavedShelf) Leave(*judge.Carry)                {}
+func (unsavedShelf) AddLink(record.Link)               {}
+func (unsavedShelf) Write(uint64, *record.Part)        {}
+func (unsavedShelf) KeepDoubt(int, uint64)             {}
+func (unsavedShelf) ForgetDoubt(int, uint64)           {}
+func (unsavedShelf) Requeue(int, uint64, record.Chunk) {}
 
 func carryOver[T any](before []T, kept []int) []T {
 	after := make([]T, len(kept))
 	for i, old := range kept {
-		if old != None {
+		if old != graph.None {
 			after[i] = before[old]
 		}
 	}

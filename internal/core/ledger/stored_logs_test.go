@@ -14,6 +14,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
+
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 var writeLogs = flag.String("write-logs", "", "store random logs in this file, for later versions to replay")
@@ -43,7 +45,7 @@ func TestTheLogsOfEarlierVersionsAreJudgedAsTheyWere(t *testing.T) {
 			l, err := Open(log.Disk, 0)
 			testkit.Must(t, err)
 			for _, entry := range log.Entries {
-				l.Apply(l.Index+1, log.Term, entry, func(_ Result, rejection *Rejection) {
+				l.Apply(l.Index+1, log.Term, entry, func(_ record.Result, rejection *record.Rejection) {
 					if rejection != nil {
 						t.Fatalf("entry %d of log %d in %s is rejected: %v", l.Index, i, path, rejection)
 					}

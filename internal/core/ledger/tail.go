@@ -1,6 +1,10 @@
 package ledger
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/record"
+)
 
 // tail holds the newest chunks of all streams in one ring, in the order of the log. Adding a wave and
 // dropping it each walk memory in order, however many streams it touches.
@@ -14,7 +18,7 @@ type tail struct {
 }
 
 type tailChunk struct {
-	Chunk
+	record.Chunk
 	stream int
 	// previous numbers the stream's chunk before this one.
 	previous uint64
@@ -30,7 +34,7 @@ func (t *tail) count() int { return int(t.added - t.dropped) }
 
 func (t *tail) at(number uint64) *tailChunk { return &t.ring[number&uint64(len(t.ring)-1)] }
 
-func (t *tail) add(stream int, chunk Chunk) {
+func (t *tail) add(stream int, chunk record.Chunk) {
 	if t.count() == len(t.ring) {
 		full := *t
 		t.ring = make([]tailChunk, max(leastRing, 2*len(t.ring)))
@@ -60,7 +64,7 @@ func (t *tail) dropWhile(done func(*tailChunk) bool) {
 
 // read appends a stream's values from seq on, until it has about maxBytes. It looks at up to
 // most chunks, from the newest back, and reports whether they reached back to seq.
-func (t *tail) read(stream int, seq uint64, maxBytes, most int, into []Chunk) (found []Chunk, reached bool) {
+func (t *tail) read(stream int, seq uint64, maxBytes, most int, into []record.Chunk) (found []record.Chunk, reached bool) {
 	if found = into; stream >= len(t.newest) {
 		return found, false
 	}

@@ -4,22 +4,14 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// Place names a point in a Body's history. Two histories can have the same term at the same
-// index, but not under the same leader.
-type Place struct {
-	Index uint64 `json:"index"`
-	Term  uint64 `json:"term"`
-	// Leader is the boot that made the term's plans, or 0 if that is not known.
-	Leader uint64 `json:"leader,omitempty"`
-}
-
 // Place returns how far the ledger has come.
-func (l *Ledger) Place() Place {
-	place, plan := Place{Index: l.Index, Term: l.Term}, &l.View.Plan
-	if at := slices.IndexFunc(plan.Hosts, func(h Host) bool { return h.Member == plan.Leader }); at >= 0 && plan.Term == l.Term {
+func (l *Ledger) Place() view.Place {
+	place, plan := view.Place{Index: l.Index, Term: l.Term}, &l.View.Plan
+	if at := slices.IndexFunc(plan.Hosts, func(h view.Host) bool { return h.Member == plan.Leader }); at >= 0 && plan.Term == l.Term {
 		place.Leader = plan.Hosts[at].Boot
 	}
 	return place
@@ -34,7 +26,7 @@ func (l *Ledger) endTerm() {
 
 // Contradicts reports whether a place that another ledger has reached is not in this one's history.
 // Of two ledgers, the one in the later term can tell.
-func (l *Ledger) Contradicts(other Place) bool {
+func (l *Ledger) Contradicts(other view.Place) bool {
 	own := l.Place()
 	switch {
 	case other.Term > own.Term:

@@ -1,6 +1,11 @@
 package ledger
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
+)
 
 func TestAPlaceInAnotherHistoryIsContradicted(t *testing.T) {
 	r := newRig(t)
@@ -14,20 +19,20 @@ func TestAPlaceInAnotherHistoryIsContradicted(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for place, want := range map[Place]bool{
-		ended:                              false,
-		{ended.Index - 1, ended.Term, 0}:   false,
-		{ended.Index + 9, 5, 8}:            false,
-		{ended.Index, 6, 8}:                false,
-		{ended.Index + 1, 2, ended.Leader}: true,
-		{ended.Index, 2, ended.Leader + 1}: true,
-		{ended.Index + 1, 3, ended.Leader}: true,
+	for place, want := range map[view.Place]bool{
+		ended: false,
+		{Index: ended.Index - 1, Term: ended.Term, Leader: 0}:   false,
+		{Index: ended.Index + 9, Term: 5, Leader: 8}:            false,
+		{Index: ended.Index, Term: 6, Leader: 8}:                false,
+		{Index: ended.Index + 1, Term: 2, Leader: ended.Leader}: true,
+		{Index: ended.Index, Term: 2, Leader: ended.Leader + 1}: true,
+		{Index: ended.Index + 1, Term: 3, Leader: ended.Leader}: true,
 	} {
 		if got := reopened.Contradicts(place); got != want {
 			t.Errorf("%+v is contradicted: %v", place, got)
 		}
 	}
-	if err := reopened.Refound(Found{Founder: Member{Name: "b", Offers: []string{Storage}}}, 2); err != nil {
+	if err := reopened.Refound(record.Found{Founder: view.Member{Name: "b", Offers: []string{view.Storage}}}, 2); err != nil {
 		t.Fatal(err)
 	}
 	if kept := reopened.all(folder{kind: termKeys}); len(kept) > 0 {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"testing"
 
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
@@ -15,10 +16,10 @@ func TestADeployAsksBeforeItEditsAnEffectWithActionsOfFormat2(t *testing.T) {
 		r := newRig(t)
 		_ = r.send(r.open("", 1), 1, order)
 		_ = r.step(r.through(order))
-		r.fixOrigins() // as the upgrade does
+		r.FixOrigins() // as the upgrade does
 		r.restart()
 		asks := func(p *shape.Program, confirmed ...string) bool {
-			_, rejection := r.speculative.CheckDeploy(&Deploy{Program: p, Discard: confirmed}, nil)
+			_, rejection := DeployCheck(r.speculative, &record.Deploy{Program: p, Discard: confirmed}, nil)
 			return rejection != nil
 		}
 		expect := func(asked bool) {
@@ -27,10 +28,13 @@ func TestADeployAsksBeforeItEditsAnEffectWithActionsOfFormat2(t *testing.T) {
 		}
 		expect(bare)
 		tenure := r.View.Tenures["lamp"].ID
-		r.must(Command{Claim: &Claim{Component: "lamp", Tenure: tenure, Seq: 1}})
-		r.must(Command{Ack: &Ack{Component: "lamp", Reader: tenure, Seq: 1, Unsure: []uint64{1}}})
+		r.must(record.Command{Claim: &record.Claim{Component: "lamp", Tenure: tenure, Seq: 1}})
+		r.must(record.Command{Ack: &record.Ack{Component: "lamp", Reader: tenure, Seq: 1, Unsure: []uint64{1}}})
 		expect(bare)
-		r.must(Command{Settle: &Settle{Component: "lamp", First: 1, Last: 1, Verdict: Done}})
+		r.must(record.Command{Settle: &record.Settle{Component: "lamp", First: 1, Last: 1, Verdict: record.Done}})
 		expect(false)
 	}
 }
+
+// DeployCheck is preview.CheckDeploy, which this package cannot import.
+var DeployCheck func(*Speculative, *record.Deploy, [][]string) (record.Result, *record.Rejection)

@@ -2,13 +2,14 @@ package ledger
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
-	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
 // A deploy that widens a stream's type leaves its waiting values as they were written. They are
@@ -23,7 +24,7 @@ type narrower struct {
 // retype follows a deploy that gives a stream the wider type to.
 func (l *Ledger) retype(stream int, to string) {
 	s, from := &l.stocks[stream], l.Graph.Streams[stream].Type
-	needed := l.floor(stream) + 1
+	needed := l.Gone(stream) + 1
 	for _, doubt := range l.Doubts {
 		if l.Graph.Outbox(doubt.Component) == stream {
 			needed = min(needed, doubt.Seq)
@@ -50,7 +51,7 @@ func (l *Ledger) widener(earlier []narrower, to string) func(dst []byte, seq uin
 	for i, n := range earlier {
 		types[i] = n.Type
 	}
-	steps, unusable := parseWidening(append(types, to))
+	steps, unusable := record.ParseWidening(append(types, to))
 	if unusable != nil {
 		l.fail(fmt.Errorf("%w: %w", disk.ErrDamaged, unusable))
 	}
@@ -58,32 +59,8 @@ func (l *Ledger) widener(earlier []narrower, to string) func(dst []byte, seq uin
 		if unusable != nil {
 			return append(dst, data...)
 		}
-		return steps[layoutOf(earlier, seq):].append(dst, data)
+		return steps[layoutOf(earlier, seq):].Append(dst, data)
 	}
-}
-
-// widening is the types that values pass through.
-type widening []*value.Type
-
-func parseWidening(types []string) (steps widening, err error) {
-	steps = make(widening, len(types))
-	for i := 0; i < len(types) && err == nil; i++ {
-		steps[i], err = value.ParseType(types[i])
-	}
-	return steps, err
-}
-
-// append appends a value in the last type. It may then be past the limits on a value, which a client can still
-// read, and which fails a component. One that no message could carry is left empty.
-func (steps widening) append(dst, data []byte) []byte {
-	for i := 1; i < len(steps); i++ {
-		wider, err := steps[i].Widen(nil, steps[i-1], data, maxEncodedBytes)
-		if err != nil {
-			return dst
-		}
-		data = wider
-	}
-	return append(dst, data...)
 }
 
 // layoutOf returns the position of the type that a value was written in.
@@ -97,7 +74,7 @@ const widenedBytes = 1 << 20
 
 // widen converts those of a stream's chunks that hold values of a narrower type. Values can grow
 // many times over, so it returns only about maxBytes of them.
-func (l *Ledger) widen(stream int, chunks []Chunk, maxBytes int) []Chunk {
+func (l *Ledger) widen(stream int, chunks []record.Chunk, maxBytes int) []record.Chunk {
 	earlier := l.stocks[stream].Narrower
 	if len(earlier) == 0 || len(chunks) == 0 || chunks[0].First > earlier[len(earlier)-1].Through {
 		return chunks
@@ -122,4 +99,17 @@ func (l *Ledger) widen(stream int, chunks []Chunk, maxBytes int) []Chunk {
 		}
 	}
 	return chunks
+}
+
+// widenRef notes, in a Ref among values, the types that they have to pass through once they are fetched.
+func widenRef(ref blob.Ref, earlier []narrower, to string) []byte {
+	var types []string
+	if json.Unmarshal(ref.Note, &types) == nil {
+		types = types[:len(types)-1]
+	}
+	for _, n := range earlier {
+		types = append(types, n.Type)
+	}
+	ref.Note = wire.MustJSON(append(types, to))
+	return ref.AppendField(nil)
 }

@@ -1,10 +1,12 @@
 package ledger
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/judge"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 // The leader refuses a deploy that might widen a value past what a message carries. It cannot read the
@@ -23,7 +25,7 @@ type bulkyChunk struct {
 	last          uint64
 }
 
-func (t *Speculative) noteBulk(stream int, chunk *Chunk) {
+func (t *Speculative) noteBulk(stream int, chunk *record.Chunk) {
 	bytes := len(chunk.Values)
 	if ref, named := blob.First(chunk.Values); named {
 		bytes = ref.Bytes()
@@ -33,30 +35,10 @@ func (t *Speculative) noteBulk(stream int, chunk *Chunk) {
 	}
 }
 
-// CheckWidening says why a deploy might lose a value that waits, whether it is saved, unsaved or in doubt.
-func (t *Speculative) CheckWidening(deploy *Deploy) error {
-	k := t.carryFor(deploy)
-	if k == nil {
-		return nil
-	}
-	g := k.graph
-	for stream, old := range k.streams {
-		if old == None || t.Graph.Streams[old].Type == g.Streams[stream].Type {
-			continue
-		}
-		written, largest := t.largestWaiting(old)
-		if types, err := parseWidening([]string{written, g.Streams[stream].Type}); largest > 0 && err == nil && types[1].MostWidened(types[0], largest) > maxEncodedBytes {
-			return fmt.Errorf("values that wait at %s might pass %d MiB in their new type, and be lost; deploy once they have been read or settled",
-				t.Graph.Components[t.Graph.Streams[old].Owner].Name, maxEncodedBytes>>20)
-		}
-	}
-	return nil
-}
-
-// largestWaiting bounds the bytes of a stream's values, and gives the narrowest type that they may have.
-func (t *Speculative) largestWaiting(stream int) (written string, largest int64) {
+// LargestWaiting bounds the bytes of a stream's values, and gives the narrowest type that they may have.
+func (t *Speculative) LargestWaiting(stream int) (written string, largest int64) {
 	written, flow, savedHead := t.Graph.Streams[stream].Type, &t.Flows[stream], uint64(0)
-	if saved := slices.IndexFunc(t.saved.Flows, func(f Flow) bool { return f.ID == flow.ID }); saved != None {
+	if saved := slices.IndexFunc(t.saved.Flows, func(f judge.Flow) bool { return f.ID == flow.ID }); saved != graph.None {
 		written, largest = t.saved.largestWaiting(saved)
 		savedHead = t.saved.Flows[saved].Head
 	}
@@ -72,7 +54,7 @@ func (t *Speculative) largestWaiting(stream int) (written string, largest int64)
 }
 
 func (l *Ledger) largestWaiting(stream int) (written string, largest int64) {
-	s, first := l.stock(stream), l.floor(stream)+1
+	s, first := l.stock(stream), l.Gone(stream)+1
 	if l.Backlog(stream) > 0 {
 		largest = min(l.plainBacklog(stream), inlineBytes)
 		for _, n := range s.named {

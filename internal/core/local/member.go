@@ -8,6 +8,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/blob"
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/lag"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
@@ -16,6 +17,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/unpack"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // Member is what all parts of a member know of it. Only package body changes it, apart from the Round.
@@ -23,7 +25,7 @@ type Member struct {
 	timing.Round
 	Env    Env
 	Key    ident.Key
-	Self   ledger.Host
+	Self   view.Host
 	Tuning Tuning
 	// Started is when this boot began.
 	Started time.Duration
@@ -45,21 +47,21 @@ type Member struct {
 	// Each of these is final. A member is Halting from when it must restart until that is on disk.
 	Removed, Forked, Halting, Stopped bool
 
-	view    atomic.Pointer[ledger.View]
+	view    atomic.Pointer[view.View]
 	program atomic.Pointer[Program]
 }
 
 // Program is a deployed program as one member has built it.
 type Program struct {
-	*ledger.Graph
+	*graph.Graph
 	Instances []component.Instance
 }
 
 // View is the newest that this member knows. It may be read from any goroutine.
-func (m *Member) View() *ledger.View { return m.view.Load() }
+func (m *Member) View() *view.View { return m.view.Load() }
 
 // SetView replaces the View.
-func (m *Member) SetView(view *ledger.View) { m.view.Store(view) }
+func (m *Member) SetView(view *view.View) { m.view.Store(view) }
 
 // Program is the deployed program as built here, or nil until it has arrived. It may be read from any goroutine.
 func (m *Member) Program() *Program { return m.program.Load() }

@@ -1,11 +1,13 @@
 package msg
 
-import "github.com/hearthnet/bodyline/internal/core/ledger"
+import (
+	"github.com/hearthnet/bodyline/internal/core/view"
+)
 
 // Caller is the client for whom a member makes a request. The member may have slept, so the leader
 // judges the request again as it appends. A member's own requests have none. It is never modified.
 type Caller struct {
-	Credential ledger.Credential `json:"credential"`
+	Credential view.Credential `json:"credential"`
 	// Since, unless 0, is a log index that was saved while the client still waited. A command is
 	// Stale if what it replaces has changed after that.
 	Since uint64 `json:"since,omitempty"`

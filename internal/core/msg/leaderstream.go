@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/credit"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/query"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 // What a member sends up its leader stream. Each item is its kind, a number and a payload.
@@ -17,7 +17,7 @@ const (
 	UpAsk                   // operation; a Question
 	UpSend                  // the first of as many operations as it has batches; a Wave's Sends
 	UpResend                // the same, for values that may be in the log already
-	UpAcks                  // operation; a ledger.Acks
+	UpAcks                  // operation; a record.Acks
 	UpFollow                // subscription; a followRequest
 	UpCredit                // subscription; bytes
 	UpUnfollow              // subscription
@@ -105,7 +105,7 @@ func (h Holdings) Has(number uint64) bool {
 }
 
 // Order returns what a command shares with those that it must not pass, as a send does its sender, or 0.
-func Order(command *ledger.Command) uint64 {
+func Order(command *record.Command) uint64 {
 	switch {
 	case command.Ack != nil:
 		return command.Ack.Reader
@@ -118,7 +118,7 @@ func Order(command *ledger.Command) uint64 {
 // Reply answers an operation.
 type Reply struct {
 	Err     *Error        `json:"err,omitempty"`
-	Result  ledger.Result `json:"result,omitzero"`
+	Result  record.Result `json:"result,omitzero"`
 	Receipt *Receipt      `json:"receipt,omitempty"`
 	Answer  *query.Answer `json:"answer,omitempty"`
 	// Index is where the log stood.

@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/lag"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // The kinds of message between members. Each starts with its kind, its sender's boot, and the
@@ -76,7 +77,7 @@ type Reach struct {
 }
 
 // Reaches reports whether a member is listed.
-func (r Reach) Reaches(id ledger.MemberID) bool {
+func (r Reach) Reaches(id view.MemberID) bool {
 	return r.Direct.Has(uint64(id)) || r.Tunnelled.Has(uint64(id))
 }
 
@@ -158,7 +159,7 @@ type Greeting struct {
 	Head   ident.Hash `json:"head"`
 	View   uint64     `json:"view"`
 	// Applied is how far that data goes.
-	Applied ledger.Place `json:"applied,omitzero"`
+	Applied view.Place `json:"applied,omitzero"`
 	// Diverges says that the receiver's history is not the sender's.
 	Diverges bool `json:"diverges,omitempty"`
 }

@@ -4,7 +4,8 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/credit"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 // Code classifies an Error.
@@ -50,7 +51,7 @@ func (e *Error) Error() string { return e.Reason }
 // Wave is batches that travel together, of any of one connection's senders. They cost one
 // operation and one receipt for as long as they fare alike, but each is judged by itself.
 type Wave struct {
-	// Sends holds the record of each batch, a ledger.Send, as a field: that is how an entry holds them too.
+	// Sends holds the record of each batch, a record.Send, as a field: that is how an entry holds them too.
 	Sends []byte
 	// Retry marks batches whose earlier attempt went unanswered.
 	Retry bool
@@ -61,7 +62,7 @@ type Wave struct {
 }
 
 // Add appends a batch.
-func (w Wave) Add(send ledger.Send) Wave {
+func (w Wave) Add(send record.Send) Wave {
 	w.Sends = append(send.AppendHead(w.Sends), send.Values...)
 	return w
 }
@@ -74,7 +75,7 @@ type Answered func(first, count int, receipt Receipt)
 type Receipt struct {
 	Err       *Error
 	Epoch     uint64
-	Lost      []ledger.Range
+	Lost      []record.Range
 	Forgotten uint64
 	// Final is set with Closed for a source whose tenure has ended: its readings up to Final are
 	// decided as above, and the rest are lost.
@@ -107,8 +108,8 @@ type Follow struct {
 }
 
 // Name is what the Follow calls its stream.
-func (f Follow) Name() ledger.StreamName {
-	return ledger.StreamName{Component: f.Component, Port: f.Port, Outbox: f.Outbox}
+func (f Follow) Name() graph.StreamName {
+	return graph.StreamName{Component: f.Component, Port: f.Port, Outbox: f.Outbox}
 }
 
 // Subscription is a running Follow. Only a bounded number of bytes are delivered ahead of Done.

@@ -3,15 +3,15 @@ package peers
 import (
 	"slices"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // Links has what members say of their own sessions. One that says nothing is judged by the addresses.
-type Links map[ledger.MemberID]msg.Reach
+type Links map[view.MemberID]msg.Reach
 
 // Links gathers what this member and its peers last announced.
-func (s *Set) Links(view *ledger.View) Links {
+func (s *Set) Links(view *view.View) Links {
 	links := Links{s.member.Self.Member: s.Reach}
 	for _, member := range view.Members {
 		if p := s.ByKey(member.Key); p != nil {
@@ -22,12 +22,12 @@ func (s *Set) Links(view *ledger.View) Links {
 }
 
 // Meet reports whether two members of a group have a session, or both have one with a third.
-func (l Links) Meet(a, b *ledger.Member, group []*ledger.Member) bool {
-	return slices.ContainsFunc(group, func(via *ledger.Member) bool { return l.direct(a, via) && l.direct(via, b) })
+func (l Links) Meet(a, b *view.Member, group []*view.Member) bool {
+	return slices.ContainsFunc(group, func(via *view.Member) bool { return l.direct(a, via) && l.direct(via, b) })
 }
 
-func (l Links) direct(a, b *ledger.Member) bool {
-	denies := func(from, to *ledger.Member) bool {
+func (l Links) direct(a, b *view.Member) bool {
+	denies := func(from, to *view.Member) bool {
 		reach := l[from.ID]
 		return reach.Tunnelled != "" && !reach.Direct.Has(uint64(to.ID))
 	}

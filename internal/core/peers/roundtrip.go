@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -60,7 +60,7 @@ func (s *Set) Distance() time.Duration {
 }
 
 // LongestTrip is the round trip to the farthest holder that can vote.
-func (s *Set) LongestTrip(holders ledger.Holders) (trip time.Duration) {
+func (s *Set) LongestTrip(holders view.Holders) (trip time.Duration) {
 	for _, p := range s.All {
 		if p.ReplicaID != 0 && p.Greeting.Ready && holders.Votes(p.ReplicaID) {
 			trip = max(trip, p.RoundTrip(s.member.Now))
@@ -70,7 +70,7 @@ func (s *Set) LongestTrip(holders ledger.Holders) (trip time.Duration) {
 }
 
 // TimedTrip is LongestTrip without the trips under way, for judging a silence that would lengthen those.
-func (s *Set) TimedTrip(holders ledger.Holders) (trip time.Duration) {
+func (s *Set) TimedTrip(holders view.Holders) (trip time.Duration) {
 	for _, p := range s.All {
 		if p.ReplicaID != 0 && holders.Votes(p.ReplicaID) {
 			trip = max(trip, min(p.probe.took, timing.MaxRoundTrip))

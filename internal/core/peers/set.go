@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // Set is a member's peers, in the order in which it first met them.
@@ -92,7 +92,7 @@ func (s *Set) WithReplica(replicaID uint64) *Peer {
 }
 
 // SoundMajority reports whether a majority of holders are in touch, with disks that nothing has ruled out.
-func (s *Set) SoundMajority(holders ledger.Holders) bool {
+func (s *Set) SoundMajority(holders view.Holders) bool {
 	return holders.Majority(func(replicaID uint64) bool {
 		return s.WithReplica(replicaID) != nil || s.member.Replica != nil && s.member.Replica.ReplicaID() == replicaID && s.member.Replica.Standing() == replica.Sound
 	})

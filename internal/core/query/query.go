@@ -6,8 +6,11 @@ package query
 import (
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/preview"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
@@ -28,7 +31,7 @@ type Question struct {
 	// Lineage asks what has become of a kept program's components.
 	Lineage ident.Hash `json:"lineage,omitzero"`
 	// Stream asks for the identity of a stream.
-	Stream *ledger.StreamName `json:"stream,omitempty"`
+	Stream *graph.StreamName `json:"stream,omitempty"`
 }
 
 // Answer is a report on saved state.
@@ -37,27 +40,27 @@ type Answer struct {
 	Index uint64 `json:"-"`
 	Own   bool   `json:"-"`
 	// History holds the first record and the most recent ones; those between are folded away.
-	History []ledger.Link             `json:"history,omitempty"`
-	Losses  []ledger.Loss             `json:"losses,omitempty"`
-	Doubts  []ledger.Doubt            `json:"doubts,omitempty"`
+	History []record.Link             `json:"history,omitempty"`
+	Losses  []record.Loss             `json:"losses,omitempty"`
+	Doubts  []record.Doubt            `json:"doubts,omitempty"`
 	Pending map[string]ledger.Pending `json:"pending,omitempty"`
 	// Glances and Lineage hold for the program LookedAt.
 	Lineage  *shape.Lineage           `json:"lineage,omitempty"`
 	Glances  map[string]ledger.Glance `json:"glances,omitempty"`
 	LookedAt ident.Hash               `json:"looked_at,omitzero"`
 	// Troubles comes with Losses.
-	Troubles ledger.Troubles `json:"troubles,omitempty"`
+	Troubles record.Troubles `json:"troubles,omitempty"`
 	// Traffic is by component name. StoredBytes is state and backlog together.
 	Traffic     map[string]ledger.Traffic `json:"traffic,omitempty"`
 	StoredBytes int64                     `json:"stored_bytes,omitempty"`
-	Changes     []ledger.Change           `json:"changes,omitempty"`
+	Changes     []record.Change           `json:"changes,omitempty"`
 	Versions    []ledger.Version          `json:"versions,omitempty"`
 	// Program is a shape.Program in JSON, or is empty if it is not kept.
 	Program []byte `json:"program,omitempty"`
 	// Stream is 0 if there is none of that name.
 	Stream uint64 `json:"stream,omitempty"`
-	// Doubted is that stream's ledger.Flow.Doubted.
-	Doubted ledger.Range `json:"doubted,omitzero"`
+	// Doubted is that stream's judge.Flow.Doubted.
+	Doubted record.Range `json:"doubted,omitzero"`
 }
 
 const (
@@ -71,7 +74,7 @@ const (
 func (q Question) Run(saved *ledger.Ledger) (answer *Answer, err error) {
 	answer = &Answer{}
 	if q.History {
-		answer.History = ledger.Newest(saved.History(), historyBytes)
+		answer.History = record.Newest(saved.History(), historyBytes)
 	}
 	if q.Losses {
 		answer.Losses, answer.Doubts = slices.Clone(saved.Losses), saved.DoubtsWithValues(doubtBytes)
@@ -96,12 +99,12 @@ func (q Question) Run(saved *ledger.Ledger) (answer *Answer, err error) {
 		answer.Lineage, answer.LookedAt = saved.LineageOf(q.Lineage), saved.Graph.Hash
 	}
 	if q.Stream != nil {
-		if stream := q.Stream.In(saved.Graph); stream != ledger.None {
+		if stream := q.Stream.In(saved.Graph); stream != graph.None {
 			answer.Stream, answer.Doubted = saved.Flows[stream].ID, saved.Flows[stream].Doubted()
 		}
 	}
 	if q.Preview != nil {
-		answer.Changes, err = saved.Preview(q.Preview)
+		answer.Changes, err = preview.Changes(saved, q.Preview)
 	}
 	return answer, err
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // TestTranscripts plays testdata/*. Each "choose" lists the members, one to a line, with the words
@@ -28,7 +28,7 @@ func choose(input string) string {
 		words := strings.Fields(line)
 		is := func(word string) bool { return slices.Contains(words[1:], word) }
 		m := Member{
-			ID: ledger.MemberID(len(lines)), Stores: is("storage"), DialOnly: is("dial-only"), HasReplica: is("holder"), Votes: is("holder"),
+			ID: view.MemberID(len(lines)), Stores: is("storage"), DialOnly: is("dial-only"), HasReplica: is("holder"), Votes: is("holder"),
 			Away: is("silent") || is("napping"), Settled: !is("just-back") && !is("flapping"), Flaps: is("flapping"),
 		}
 		if lines = append(lines, words); !is("gone") && !is("full") {
@@ -46,7 +46,7 @@ func choose(input string) string {
 	for id, words := range lines {
 		is := func(word string) bool { return slices.Contains(words[1:], word) }
 		replicaID := Replica{ID: uint64(id), DialOnly: is("dial-only"), StandIn: !is("storage")}
-		switch wanted := (is("storage") || slices.Contains(standIns, ledger.MemberID(id))) && !is("full"); {
+		switch wanted := (is("storage") || slices.Contains(standIns, view.MemberID(id))) && !is("full"); {
 		case !is("holder") && !wanted:
 			continue
 		case !is("holder"):

@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // Member is one that could hold: it has a working disk with room, or has a replica and may soon be back.
 type Member struct {
-	ID ledger.MemberID
+	ID view.MemberID
 	// Stores marks a member that offers storage, and so keeps a replica whether or not it is needed.
 	Stores, DialOnly bool
 	// Members with HasReplica have one, and those that Vote are holders.
@@ -27,7 +27,7 @@ type Member struct {
 // that could be asked whatever their state.
 //
 // A holder gives way only to a member of a better kind that has settled, so two that are alike never trade places.
-func StandIns(members []Member, voters, eligible int) (chosen []ledger.MemberID) {
+func StandIns(members []Member, voters, eligible int) (chosen []view.MemberID) {
 	size := 1
 	if len(members) >= 3 || voters >= 3 && eligible >= 3 {
 		size = 3

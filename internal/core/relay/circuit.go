@@ -3,14 +3,14 @@ package relay
 import (
 	"slices"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // circuit is a tunnel as the member in its middle sees it. There is at most one for a pair.
 type circuit struct {
 	id   uint64
 	ends [2]*path
-	ids  [2]ledger.MemberID
+	ids  [2]view.MemberID
 }
 
 // forward passes an envelope on between two members, and reports whether it could.
@@ -22,7 +22,7 @@ func (r *Router) forward(from *path, e envelope) bool {
 	at := slices.IndexFunc(r.circuits, func(c circuit) bool { return c.ends == [2]*path{from, to} || c.ends == [2]*path{to, from} })
 	switch {
 	case e.op == opOpen && at < 0:
-		r.circuits = append(r.circuits, circuit{e.tunnel, [2]*path{from, to}, [2]ledger.MemberID{sender, e.peer}})
+		r.circuits = append(r.circuits, circuit{e.tunnel, [2]*path{from, to}, [2]view.MemberID{sender, e.peer}})
 	case e.op == opOpen:
 		r.circuits[at].id = e.tunnel
 	case at < 0 || r.circuits[at].id != e.tunnel:

@@ -1,8 +1,8 @@
 package relay
 
 import (
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -27,7 +27,7 @@ type envelope struct {
 	op     uint64
 	inward bool
 	// peer is the far end: the receiver on the way out, and the sender on the way in.
-	peer    ledger.MemberID
+	peer    view.MemberID
 	tunnel  uint64
 	lane    wire.Lane
 	payload []byte
@@ -43,12 +43,12 @@ func (r *Router) post(to *path, e envelope) {
 // open acts on an envelope from a neighbour.
 func (r *Router) open(from *path, data []byte) {
 	in := wire.NewReader(data)
-	e := envelope{op: in.Uint(), inward: in.Bool(), peer: ledger.MemberID(in.Uint()), tunnel: in.Uint(), lane: wire.Lane(in.Uint())}
+	e := envelope{op: in.Uint(), inward: in.Bool(), peer: view.MemberID(in.Uint()), tunnel: in.Uint(), lane: wire.Lane(in.Uint())}
 	switch e.payload = in.Rest(); {
 	case in.Err() != nil || e.lane >= wire.Lanes:
 	case e.op == opReaches:
 		for from.reaches, r.due = nil, 0; in.More() && in.Err() == nil; {
-			from.reaches = append(from.reaches, ledger.MemberID(in.Uint()))
+			from.reaches = append(from.reaches, view.MemberID(in.Uint()))
 		}
 	case e.op == opAfresh:
 		if from.tunnel != nil && from.tunnel.id == e.tunnel {

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/coretest"
 )
@@ -42,18 +42,18 @@ type node struct {
 
 func key(i int) ident.Key { return ident.Key{byte(i)} }
 
-func viewOf(members ...int) *ledger.View {
-	view := &ledger.View{}
+func viewOf(members ...int) *view.View {
+	v := &view.View{}
 	for _, i := range members {
-		view.Members = append(view.Members, ledger.Member{ID: ledger.MemberID(i + 1), Key: key(i)})
+		v.Members = append(v.Members, view.Member{ID: view.MemberID(i + 1), Key: key(i)})
 	}
-	return view
+	return v
 }
 
 func newNetwork(t *testing.T, seed uint64) *network {
 	w := &network{t: t, random: rand.New(rand.NewPCG(seed, 0)), env: &coretest.Env{}}
 	for i := range w.nodes {
-		n := &node{Env: w.env, network: w, index: i, member: &local.Member{Key: key(i), Self: ledger.Host{Member: ledger.MemberID(i + 1), Boot: 1}}}
+		n := &node{Env: w.env, network: w, index: i, member: &local.Member{Key: key(i), Self: view.Host{Member: view.MemberID(i + 1), Boot: 1}}}
 		n.member.SetView(viewOf(0, 1, 2, 3))
 		n.router, w.nodes[i] = New(n.member, n, n), n
 	}

@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -37,7 +37,7 @@ type Router struct {
 	circuits []circuit
 	// There is nothing to review until due, unless the view is a new one.
 	due   time.Duration
-	view  *ledger.View
+	view  *view.View
 	reach msg.Reach
 }
 
@@ -48,7 +48,7 @@ type path struct {
 	// opening is that of the direct session.
 	opening peers.Opening
 	// reaches is whom the peer has direct sessions with, and told what it was last told of this member's.
-	reaches, told []ledger.MemberID
+	reaches, told []view.MemberID
 	tunnel        *tunnel
 	// failures counts the tunnels in a row that were refused or ended young.
 	failures int
@@ -70,7 +70,7 @@ func (r *Router) find(key ident.Key) *path {
 }
 
 // pathTo returns the path to a member, or nil if the view has no such member.
-func (r *Router) pathTo(id ledger.MemberID) *path {
+func (r *Router) pathTo(id view.MemberID) *path {
 	member := r.member.View().Member(id)
 	if member == nil || member.Key == r.member.Key {
 		return nil
@@ -84,7 +84,7 @@ func (r *Router) pathTo(id ledger.MemberID) *path {
 }
 
 // idOf returns 0 for a peer that is not a member.
-func (r *Router) idOf(p *path) ledger.MemberID {
+func (r *Router) idOf(p *path) view.MemberID {
 	if member := r.member.View().MemberByKey(p.key); member != nil {
 		return member.ID
 	}
@@ -238,7 +238,7 @@ func (r *Router) dropStrangers() {
 }
 
 func (r *Router) advertise() {
-	var all []ledger.MemberID
+	var all []view.MemberID
 	for _, p := range r.paths {
 		if id := r.idOf(p); p.direct && id != 0 {
 			all = append(all, id)
@@ -247,7 +247,7 @@ func (r *Router) advertise() {
 	for _, p := range r.paths {
 		id := r.idOf(p)
 		// Only the members older than the peer are any that it would ask for.
-		older := slices.DeleteFunc(slices.Clone(all), func(other ledger.MemberID) bool { return other >= id })
+		older := slices.DeleteFunc(slices.Clone(all), func(other view.MemberID) bool { return other >= id })
 		if p.direct && !slices.Equal(older, p.told) {
 			var list []byte
 			for _, other := range older {

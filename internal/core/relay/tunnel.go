@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -17,7 +17,7 @@ import (
 type tunnel struct {
 	id   uint64
 	via  *path
-	peer ledger.MemberID
+	peer view.MemberID
 	// The id is a challenge only for the end that drew it.
 	opening peers.Opening
 	// up is set once the owner has been told. The end that asked waits for the other to speak, and
@@ -29,7 +29,7 @@ type tunnel struct {
 }
 
 // seek asks for a tunnel to a member that is out of direct reach. Each failure tries the next neighbour.
-func (r *Router) seek(p *path, id ledger.MemberID) {
+func (r *Router) seek(p *path, id view.MemberID) {
 	if p.direct || p.tunnel != nil {
 		return
 	}

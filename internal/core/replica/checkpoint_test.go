@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 func TestReplicasThatStartTogetherCheckpointApart(t *testing.T) {
@@ -32,7 +34,7 @@ func TestReplicasThatStartTogetherCheckpointApart(t *testing.T) {
 func TestALargeStoreGetsLargerCheckpoints(t *testing.T) {
 	const least = 1 << 10
 	for stored, want := range map[int64]int{0: least, 2 * storedShare * least: 2 * least, 1 << 40: lightStretch * least} {
-		saved, err := ledger.New(nil, 0, ledger.Found{Founder: ledger.Member{Name: "a", Offers: []string{ledger.Storage}}}, 1)
+		saved, err := ledger.New(nil, 0, record.Found{Founder: view.Member{Name: "a", Offers: []string{view.Storage}}}, 1)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -49,7 +51,7 @@ func TestALargeStoreGetsLargerCheckpoints(t *testing.T) {
 
 func TestOnlyATricklePutsItsCheckpointOff(t *testing.T) {
 	const least = 1 << 20
-	saved, err := ledger.New(nil, 0, ledger.Found{Founder: ledger.Member{Name: "a", Offers: []string{ledger.Storage}}}, 1)
+	saved, err := ledger.New(nil, 0, record.Found{Founder: view.Member{Name: "a", Offers: []string{view.Storage}}}, 1)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -12,7 +12,8 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 const (
@@ -206,7 +207,7 @@ func (r *Replica) apply(entry *pb.Entry) {
 	if entry.GetType() == pb.EntryConfChangeV2 {
 		data = reconfigurationEntry(data)
 	}
-	r.ledger.Apply(entry.GetIndex(), term, data, func(result ledger.Result, rejection *ledger.Rejection) {
+	r.ledger.Apply(entry.GetIndex(), term, data, func(result record.Result, rejection *record.Rejection) {
 		r.Owner.Applied(term, result, rejection)
 	})
 	// The ledger's verdict decides, so Raft never sees a change that it would panic on.
@@ -322,7 +323,7 @@ type storage struct {
 
 func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	m := s.replica.meta
-	var holders ledger.Holders
+	var holders view.Holders
 	if s.replica.ledger != nil {
 		holders = s.replica.ledger.View.Holders
 	}

@@ -5,7 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // The leader builds its next entry in the same memory. If a new Raft fails this, Propose must copy.
@@ -18,7 +18,7 @@ func TestAProposalDoesNotShareItsCallersMemory(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	node.ApplyConfChange(confChange(ledger.Holders{}, ledger.Holders{Voters: []uint64{1}}))
+	node.ApplyConfChange(confChange(view.Holders{}, view.Holders{Voters: []uint64{1}}))
 	r.node, r.meta.replicaID = node, 1
 	r.Campaign(0)
 	r.respond(node.Ready().Messages[0].Responses) // its own vote

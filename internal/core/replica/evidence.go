@@ -6,6 +6,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -122,7 +123,7 @@ func (w *Witnesses) Note(replicaID uint64, mark Mark) {
 }
 
 // Prune forgets the replicas that a view shows to be gone for good.
-func (w *Witnesses) Prune(view *ledger.View) {
+func (w *Witnesses) Prune(view *view.View) {
 	w.Seen = slices.DeleteFunc(w.Seen, func(witness Witness) bool { return view.Retired(witness.ReplicaID) })
 }
 

@@ -6,11 +6,12 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // HandBack deletes a replica that a saved view has no more use for, and whatever an earlier run left of one.
 // It reports whether the replica's id has changed.
-func (r *Replica) HandBack(view *ledger.View) bool {
+func (r *Replica) HandBack(view *view.View) bool {
 	id := r.meta.replicaID
 	if r.handing || len(r.meta.chain.Boots) == 0 || id != 0 && (!view.Retired(id) || view.Needed().Has(id)) {
 		return false
@@ -40,7 +41,7 @@ func (r *Replica) HandedBack() bool { return r.handedBack }
 
 // Superseded reports whether a Body, as of view, has gone on without the stopped replica in log.
 // One that has met another history never is: it may be all that is left of its own.
-func Superseded(log disk.Log, view *ledger.View) bool {
+func Superseded(log disk.Log, view *view.View) bool {
 	stored, _, err := log.Load()
 	if err != nil || stored == nil {
 		return false

@@ -7,11 +7,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // ProposeReconfiguration appends an entry whose one record changes the holders. Raft would silently blank
 // it if an earlier change were unapplied, so the caller waits for that.
-func (r *Replica) ProposeReconfiguration(entry []byte, next ledger.Holders) (ok bool) {
+func (r *Replica) ProposeReconfiguration(entry []byte, next view.Holders) (ok bool) {
 	defer r.guard()
 	change := confChange(r.ledger.View.Holders, next)
 	if r.leading == 0 || change == nil {
@@ -31,7 +32,7 @@ func reconfigurationEntry(data []byte) []byte {
 }
 
 // confChange states a change of holders in Raft's terms, and is nil if there is none.
-func confChange(from, to ledger.Holders) *pb.ConfChangeV2 {
+func confChange(from, to view.Holders) *pb.ConfChangeV2 {
 	change := &pb.ConfChangeV2{}
 	if len(from.Outgoing) > 0 {
 		if len(to.Outgoing) > 0 {
@@ -58,7 +59,7 @@ func confChange(from, to ledger.Holders) *pb.ConfChangeV2 {
 	return change
 }
 
-func confState(holders ledger.Holders) *pb.ConfState {
+func confState(holders view.Holders) *pb.ConfState {
 	state := &pb.ConfState{Voters: slices.Clone(holders.Voters), VotersOutgoing: slices.Clone(holders.Outgoing), AutoLeave: new(false)}
 	for _, replicaID := range holders.Learners {
 		if slices.Contains(holders.Outgoing, replicaID) {

@@ -12,6 +12,8 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
@@ -84,7 +86,7 @@ func (c *snapshotRig) restartReceiver() { c.receiver = c.replica(c.target) }
 func (c *snapshotRig) elect(term uint64) {
 	r := c.replica(c.source)
 	var err error
-	r.ledger, err = ledger.New(c.source, 0, ledger.Found{Founder: ledger.Member{Name: "a", Offers: []string{ledger.Storage}}}, 1)
+	r.ledger, err = ledger.New(c.source, 0, record.Found{Founder: view.Member{Name: "a", Offers: []string{view.Storage}}}, 1)
 	r.fail(err)
 	r.fail(r.ledger.BeginCheckpoint().Write(c.source))
 	r.node, err = raft.NewRawNode(&raft.Config{ID: 1, Storage: raft.NewMemoryStorage(), HeartbeatTick: 1, ElectionTick: 2, MaxInflightMsgs: 1, Logger: quiet})

@@ -9,6 +9,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // offlineBatchBytes bounds the memory that restoring or salvaging takes.
@@ -19,7 +21,7 @@ const salvageBytes = 64 << 20
 
 // Found writes a new Body's first state into empty storage. If ancestor is not nil, it visits
 // the keys and values of the Whole to start from.
-func Found(storage disk.Storage, pieceBytes int, found ledger.Found, now int64, ancestor func(visit func(key, value []byte) bool) error) (*ledger.View, error) {
+func Found(storage disk.Storage, pieceBytes int, found record.Found, now int64, ancestor func(visit func(key, value []byte) bool) error) (*view.View, error) {
 	if stored, _, err := storage.Log.Load(); err != nil || stored != nil {
 		return nil, errors.Join(errors.New("the storage already holds a Body"), err)
 	}
@@ -30,7 +32,7 @@ func Found(storage disk.Storage, pieceBytes int, found ledger.Found, now int64, 
 	if err := first.BeginCheckpoint().Write(storage.State); err != nil {
 		return nil, err
 	}
-	m := meta{replicaID: ledger.FirstReplicaID, term: first.Term, commit: first.Index, hasState: true, lineage: storage.Lineage, reboot: storage.Reboot}
+	m := meta{replicaID: view.FirstReplicaID, term: first.Term, commit: first.Index, hasState: true, lineage: storage.Lineage, reboot: storage.Reboot}
 	return first.View, appendNow(storage.Log, disk.Batch{Meta: m.append(nil, &Witnesses{}), Reset: true})
 }
 
@@ -60,7 +62,7 @@ func Disown(log disk.Log) error {
 	return appendNow(log, disk.Batch{Meta: m.append(nil, &witnesses)})
 }
 
-func firstLedger(state disk.State, files blob.Files, found ledger.Found, now int64, ancestor func(func(key, value []byte) bool) error) (*ledger.Ledger, error) {
+func firstLedger(state disk.State, files blob.Files, found record.Found, now int64, ancestor func(func(key, value []byte) bool) error) (*ledger.Ledger, error) {
 	if ancestor == nil {
 		return ledger.New(state, 0, found, now)
 	}
@@ -213,7 +215,7 @@ func replay(stored disk.Log, l *ledger.Ledger, last uint64) error {
 		if pb.EntryType(entry.Type) == pb.EntryConfChangeV2 {
 			entry.Data = reconfigurationEntry(entry.Data)
 		}
-		l.Apply(entry.Index, entry.Term, entry.Data, func(ledger.Result, *ledger.Rejection) {})
+		l.Apply(entry.Index, entry.Term, entry.Data, func(record.Result, *record.Rejection) {})
 	}
 	return l.Err()
 }

@@ -6,7 +6,10 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
@@ -21,7 +24,7 @@ func (l stoppedLog) Load() (stored []byte, extents []disk.Extent, err error) {
 	for _, e := range l.entries {
 		extents = append(extents, disk.Extent{Index: e.Index, Term: e.Term, Size: len(e.Data)})
 	}
-	return (&meta{replicaID: ledger.FirstReplicaID, hasState: true}).append(nil, &Witnesses{}), extents, nil
+	return (&meta{replicaID: view.FirstReplicaID, hasState: true}).append(nil, &Witnesses{}), extents, nil
 }
 
 func (l stoppedLog) Entries(lo, _ uint64, _ int) ([]disk.Entry, error) {
@@ -33,22 +36,22 @@ func TestASalvageReportsTheRecordsThatItRejects(t *testing.T) {
 		var contents []map[string]string
 		for _, memoryBytes := range []int{0, salvageBytes} {
 			state := testkit.Memory{}
-			first, err := ledger.New(state, 0, ledger.Found{Founder: ledger.Member{Name: "a", Offers: []string{ledger.Storage}}}, 1)
+			first, err := ledger.New(state, 0, record.Found{Founder: view.Member{Name: "a", Offers: []string{view.Storage}}}, 1)
 			testkit.Must(t, err)
 			testkit.Must(t, checkpointNow(first, state))
 			var log stoppedLog
 			for i, name := range names {
-				offers := []string{ledger.Storage, strings.Repeat("x", i+1)}
-				record := ledger.Command{Update: &ledger.Update{Name: name, Offers: &offers}}
-				data := wire.AppendBytes(ledger.BeginEntry(nil, 1, 0), first.Encode(record))
-				first.Apply(first.Index+1, first.Term, data, func(ledger.Result, *ledger.Rejection) {})
+				offers := []string{view.Storage, strings.Repeat("x", i+1)}
+				rec := record.Command{Update: &record.Update{Name: name, Offers: &offers}}
+				data := wire.AppendBytes(record.BeginEntry(nil, 1, 0), first.Encode(rec))
+				first.Apply(first.Index+1, first.Term, data, func(record.Result, *record.Rejection) {})
 				log.entries = append(log.entries, disk.Entry{Index: first.Index, Term: first.Term, Data: data})
 			}
 			image, err := salvage(disk.Storage{State: state, Log: log}, memoryBytes)
 			testkit.Must(t, err)
 			saved, err := ledger.Open(image.snapshot, image.area)
 			testkit.Must(t, err)
-			reports := saved.Read(ledger.ErrorStream, 1, 1<<10, nil)
+			reports := saved.Read(graph.ErrorStream, 1, 1<<10, nil)
 			if len(reports) != rejected || (image.Gap != "") != (rejected > 0) || rejected > 0 && !strings.Contains(string(reports[0].Values), "1 record") {
 				t.Errorf("of %d rejected, the gap is %q and the error stream has %v", rejected, image.Gap, reports)
 			}

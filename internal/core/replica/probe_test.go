@@ -8,6 +8,8 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -29,7 +31,7 @@ func TestARepeatedProbeGoesWithoutItsEntries(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	node.ApplyConfChange(confChange(ledger.Holders{}, ledger.Holders{Voters: []uint64{2}}))
+	node.ApplyConfChange(confChange(view.Holders{}, view.Holders{Voters: []uint64{2}}))
 	r.node, r.leading = node, 3
 	for i, probe := range []struct {
 		index, term uint64
@@ -49,8 +51,8 @@ func TestTheRepeatsOfAProbeThatHasBeenAnsweredGoWithoutTheirEntries(t *testing.T
 	if err != nil {
 		t.Fatal(err)
 	}
-	node.ApplyConfChange(confChange(ledger.Holders{}, ledger.Holders{Voters: []uint64{1}}))
-	node.ApplyConfChange(confChange(ledger.Holders{Voters: []uint64{1}}, ledger.Holders{Voters: []uint64{1}, Learners: []uint64{2}}))
+	node.ApplyConfChange(confChange(view.Holders{}, view.Holders{Voters: []uint64{1}}))
+	node.ApplyConfChange(confChange(view.Holders{Voters: []uint64{1}}, view.Holders{Voters: []uint64{1}, Learners: []uint64{2}}))
 	if err := node.Campaign(); err != nil {
 		t.Fatal(err)
 	}
@@ -77,7 +79,7 @@ func TestTheRepeatsOfAProbeThatHasBeenAnsweredGoWithoutTheirEntries(t *testing.T
 }
 
 func TestALeaderKeepsTellingItsCommitUntilTheUpgradeIsDone(t *testing.T) {
-	for rules, beats := range map[int]bool{0: true, ledger.CurrentRules: false} {
+	for rules, beats := range map[int]bool{0: true, view.CurrentRules: false} {
 		link := &scales{}
 		r := &Replica{Config: Config{Owner: link}}
 		r.log.reset(Position{})
@@ -85,10 +87,10 @@ func TestALeaderKeepsTellingItsCommitUntilTheUpgradeIsDone(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if r.ledger, err = ledger.New(testkit.Memory{}, 0, ledger.Found{Founder: ledger.Member{Name: "a"}}, 1); err != nil {
+		if r.ledger, err = ledger.New(testkit.Memory{}, 0, record.Found{Founder: view.Member{Name: "a"}}, 1); err != nil {
 			t.Fatal(err)
 		}
-		node.ApplyConfChange(confChange(ledger.Holders{}, ledger.Holders{Voters: []uint64{1}}))
+		node.ApplyConfChange(confChange(view.Holders{}, view.Holders{Voters: []uint64{1}}))
 		r.node, r.meta.replicaID, r.leading, r.ledger.View.Rules = node, 1, 1, rules
 		if due := r.pollConsensus(time.Second); (due == time.Second+probeInterval) != beats {
 			t.Errorf("under rules %d, with nobody behind, the next heartbeat is at %v", rules, due)

@@ -18,6 +18,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 // Owner is the member that a Replica belongs to. All calls are on its loop, except Post.
@@ -31,7 +32,7 @@ type Owner interface {
 	Message(size int) []byte
 	SendTo(replicaID uint64, message []byte, bulk bool)
 	// Applied is called with the verdict on each committed record, in order.
-	Applied(term uint64, result ledger.Result, rejection *ledger.Rejection)
+	Applied(term uint64, result record.Result, rejection *record.Rejection)
 }
 
 // Config is what a Replica needs.

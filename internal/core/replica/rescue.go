@@ -5,7 +5,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -46,7 +46,7 @@ func (r *Replica) atRest() bool {
 // LearnJoint commits the entry that began a saved view's joint state, if the log has it. After a power cut no
 // replica may know of that commit, while a newcomer has the only log that the others' guards let them vote for.
 // An index and a term name one entry, so this is as safe as the news of any other commit.
-func (r *Replica) LearnJoint(view *ledger.View) {
+func (r *Replica) LearnJoint(view *view.View) {
 	defer r.guard()
 	other := slices.IndexFunc(view.Holders.Outgoing, func(replicaID uint64) bool { return replicaID != r.meta.replicaID })
 	if other >= 0 && r.ledger != nil && view.JointAt.Index > r.meta.commit && r.atRest() {

@@ -6,6 +6,8 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -42,7 +44,7 @@ func (l *snapshotLink) SendTo(_ uint64, message []byte, _ bool) {
 
 func TestACopyFillsItsLinkWithoutALongQueue(t *testing.T) {
 	const size, trip = 64 << 20, 2 * time.Millisecond
-	state, err := ledger.New(nil, 0, ledger.Found{Founder: ledger.Member{Name: "a", Offers: []string{ledger.Storage}}}, 1)
+	state, err := ledger.New(nil, 0, record.Found{Founder: view.Member{Name: "a", Offers: []string{view.Storage}}}, 1)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -33,7 +33,7 @@ func (c *Check) Poll() {
 
 // guard weighs the answers to a reboot, and reports whether the replica may take part. It then
 // supports no candidate below the vote guard, however long the holder with that log stays away.
-func (c *Check) guard(view *ledger.View) bool {
+func (c *Check) guard(view *view.View) bool {
 	r := c.member.Replica
 	for _, p := range c.peers.All {
 		// A newer view may have fewer holders away, and is on its way.
@@ -73,7 +73,7 @@ func (c *Check) clear() {
 
 // Awaits names the holders without which this member's replica cannot count, and that cannot answer just now.
 func (c *Check) Awaits() string {
-	r, view := c.member.Replica, c.member.View()
+	r, v := c.member.Replica, c.member.View()
 	if r == nil || !r.Rebooted() {
 		return ""
 	}
@@ -86,14 +86,14 @@ func (c *Check) Awaits() string {
 	if r.Started() && !longest.Before(r.VoteGuard()) {
 		return ""
 	}
-	answering := func(id ledger.MemberID) bool {
-		p := c.peers.ByKey(view.Member(id).Key)
+	answering := func(id view.MemberID) bool {
+		p := c.peers.ByKey(v.Member(id).Key)
 		return c.answers.upTo(longest)(id) || p != nil && p.Present() && p.Greeting.Kept
 	}
-	if standbys := silentStandbys(view, r.ReplicaID(), answering); len(standbys) > 0 {
+	if standbys := silentStandbys(v, r.ReplicaID(), answering); len(standbys) > 0 {
 		return strings.Join(standbys, " and ")
 	}
-	return strings.Join(awaited(view, r.ReplicaID(), answering), " or ")
+	return strings.Join(awaited(v, r.ReplicaID(), answering), " or ")
 }
 
 // Waiting says which rebooted members are waiting for whom, or nothing.

@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // Each member is a letter, which is also its id and its replica.
@@ -16,18 +16,18 @@ func replicas(letters string) (all []uint64) {
 	return all
 }
 
-func viewOf(voters, outgoing, away string) *ledger.View {
-	view := &ledger.View{Holders: ledger.Holders{Voters: replicas(voters), Outgoing: replicas(outgoing)}, Plan: ledger.Plan{Away: replicas(away)}}
+func viewOf(voters, outgoing, away string) *view.View {
+	v := &view.View{Holders: view.Holders{Voters: replicas(voters), Outgoing: replicas(outgoing)}, Plan: view.Plan{Away: replicas(away)}}
 	for _, letter := range "abcde" {
-		view.Members = append(view.Members, ledger.Member{ID: ledger.MemberID(letter), Name: string(letter), ReplicaID: uint64(letter)})
+		v.Members = append(v.Members, view.Member{ID: view.MemberID(letter), Name: string(letter), ReplicaID: uint64(letter)})
 	}
-	return view
+	return v
 }
 
 func TestWhomARebootAwaits(t *testing.T) {
 	for name, c := range map[string]struct {
 		voters, outgoing, away, answered, want string
-		settings                               ledger.Settings
+		settings                               view.Settings
 		strict                                 bool
 	}{
 		"nobody, as the only holder":    {voters: "a"},
@@ -41,16 +41,16 @@ func TestWhomARebootAwaits(t *testing.T) {
 		"a third of four":               {voters: "abcde", answered: "bc", want: "de"},
 		"no fourth, even if strict":     {voters: "abcde", answered: "bcd", strict: true},
 		"one that is away, if strict":   {voters: "abc", away: "c", answered: "b", want: "c", strict: true},
-		"nobody, if trusting":           {voters: "abc", settings: ledger.Settings{TrustReboots: true}},
+		"nobody, if trusting":           {voters: "abc", settings: view.Settings{TrustReboots: true}},
 		"either half of a joint state":  {voters: "abd", outgoing: "abc", answered: "bc", want: "d"},
 		"a majority, as a standby":      {voters: "bcd", answered: "b", want: "cd"},
 	} {
-		view := viewOf(c.voters, c.outgoing, c.away)
+		v := viewOf(c.voters, c.outgoing, c.away)
 		if !c.strict { // which is the default
-			view.Settings = c.settings
-			view.Settings.LaxRollCall = true
+			v.Settings = c.settings
+			v.Settings.LaxRollCall = true
 		}
-		got := awaited(view, 'a', func(id ledger.MemberID) bool { return strings.ContainsRune(c.answered, rune(id)) })
+		got := awaited(v, 'a', func(id view.MemberID) bool { return strings.ContainsRune(c.answered, rune(id)) })
 		if strings.Join(got, "") != c.want {
 			t.Errorf("%s: awaits %v", name, got)
 		}

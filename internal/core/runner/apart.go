@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 // Work of unknown length never runs on the loop, which also serves Raft and other Bodies. A unit
@@ -62,7 +62,7 @@ func (u *unit) leave() {
 		missed = u.find(key) == noCell || missed
 	}
 	if missed && !u.instance.Apart && u.begun && u.dueTimer() != nil {
-		u.probeTimers(&ledger.Origin{Now: u.clock})
+		u.probeTimers(&record.Origin{Now: u.clock})
 	}
 	if missed {
 		u.fetch()
@@ -151,7 +151,7 @@ func (u *unit) planErrand() *errand {
 }
 
 // dueAlarms lists the calls for the first timer, and for those that follow it and go before an origin.
-func (u *unit) dueAlarms(limit *ledger.Origin) (alarms []ring) {
+func (u *unit) dueAlarms(limit *record.Origin) (alarms []ring) {
 	var taken []*timer
 	for last := u.last; len(alarms) < errandCalls && len(u.pending) > 0 && u.pending[0].firesAt <= u.runner.now; last = alarms[len(alarms)-1].origin {
 		if origin := u.originOf(u.pending[0], &last); len(alarms) > 0 && origin.Compare(limit) > 0 {

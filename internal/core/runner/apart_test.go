@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -88,7 +88,7 @@ func TestACountedCallNeverFailsForBeingSlow(t *testing.T) {
 func TestABacklogTakesNoMoreMemoryThanItsBytes(t *testing.T) {
 	const count = 4 << 20
 	h := startFar(t, "map \"it\" {\n from = in\n to = value\n}", 1<<20)
-	chunk := ledger.Chunk{First: 1, Count: count}
+	chunk := record.Chunk{First: 1, Count: count}
 	for range count {
 		chunk.Values = wire.AppendBytes(chunk.Values, "\x02")
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -76,7 +76,7 @@ func TestAValueThatWasSavedInTimeEndsAWaitHoweverLateItIsTaken(t *testing.T) {
 
 func TestValuesOfTwoSourcesThatWaitedAreTakenOldestFirst(t *testing.T) {
 	w := startWorld(t, `input "in" { type = int }; input "other" { type = int }; map "far" {; from = other; to = -value; }; output "out" { from = [in, far] }`)
-	senders := [2]uint64{w.sender, w.command(ledger.Command{OpenSender: &ledger.OpenSender{Input: "other"}}).Sender.ID}
+	senders := [2]uint64{w.sender, w.command(record.Command{OpenSender: &record.OpenSender{Input: "other"}}).Sender.ID}
 	for n := range 6 {
 		w.sender = senders[n%2]
 		w.sendAt(time.Duration(n)*time.Millisecond, n)

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
@@ -38,7 +38,7 @@ func (a *alone) Ask(question []byte) {
 	a.errands = append(a.errands, func() { nothingElse(a.runner, question) })
 }
 
-func (a *alone) Step(step *ledger.Step) int {
+func (a *alone) Step(step *record.Step) int {
 	if step.Failed > 0 {
 		panic(string(step.Failures))
 	}
@@ -64,7 +64,7 @@ func (a *alone) run(b testing.TB, wave []streamChunk) {
 
 type streamChunk struct {
 	stream int
-	ledger.Chunk
+	record.Chunk
 }
 
 // BenchmarkInput times an input's way through a whole program. With many Bodies, each wave finds
@@ -97,7 +97,7 @@ func manyAlone(b testing.TB, shape workload.Shape, count, size int) (bodies []*a
 	w.must(err)
 	compiled, err := program.Compile("bench.hcl", []byte(generated.Source()), kinds.Builtin(), nil)
 	w.must(err)
-	w.command(ledger.Command{Deploy: &ledger.Deploy{Program: compiled}})
+	w.command(record.Command{Deploy: &record.Deploy{Program: compiled}})
 	w.config.Instances = program.Load(compiled, kinds.Builtin())
 	w.replan(1)
 	for seed := range 101 {
@@ -132,7 +132,7 @@ func drawWave(w *world, generated *workload.Program, seed, size int) (wave []str
 	}
 	for _, input := range generated.Inputs {
 		if graph := w.saved.Graph; values[input] != nil {
-			wave = append(wave, streamChunk{graph.Edges[graph.Nodes[position(input)].In].Stream, ledger.Chunk{Count: counts[input], Values: values[input]}})
+			wave = append(wave, streamChunk{graph.Edges[graph.Nodes[position(input)].In].Stream, record.Chunk{Count: counts[input], Values: values[input]}})
 		}
 	}
 	return wave

@@ -9,7 +9,11 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
 	"github.com/hearthnet/bodyline/internal/lang/program"
@@ -47,9 +51,9 @@ func (h *farHost) Ask(question []byte) {
 
 // nothingElse answers for a leader that has nothing more, and never will.
 func nothingElse(r *Runner, question []byte) {
-	idle := &ledger.Speculative{Metadata: ledger.Metadata{
-		View: &ledger.View{Plan: *r.Plan}, Graph: r.graph, Accounts: make([]ledger.Account, len(r.units)),
-		Flows: make([]ledger.Flow, len(r.graph.Streams)), Cursors: make([]uint64, len(r.graph.Edges)),
+	idle := &ledger.Speculative{Metadata: judge.Metadata{
+		View: &view.View{Plan: *r.Plan}, Graph: r.graph, Accounts: make([]judge.Account, len(r.units)),
+		Flows: make([]judge.Flow, len(r.graph.Streams)), Cursors: make([]uint64, len(r.graph.Edges)),
 	}}
 	answer, _ := Source{Speculative: idle, Host: r.Host, Now: math.MaxInt64}.Answer(question)
 	r.Answered(answer)
@@ -60,7 +64,7 @@ func (h *farHost) Now() time.Duration {
 	return h.now
 }
 
-func (h *farHost) Step(step *ledger.Step) int {
+func (h *farHost) Step(step *record.Step) int {
 	h.failures += string(step.Failures)
 	h.largest = max(h.largest, len(step.Append(nil)))
 	for _, part := range step.Parts {
@@ -83,15 +87,15 @@ func startFar(t *testing.T, source string, cacheBytes int) *farHost {
 	if err != nil {
 		t.Fatal(err)
 	}
-	graph, err := ledger.DecodeGraph(ledger.EncodeProgram(compiled))
+	graph, err := graph.Decode(graph.EncodeProgram(compiled))
 	if err != nil {
 		t.Fatal(err)
 	}
-	host := ledger.Host{Member: 1, Boot: 1}
-	plan := ledger.Plan{Epoch: 1, Hosts: []ledger.Host{host}, Placement: slices.Repeat([]byte{1}, len(graph.Nodes))}
-	saved := &ledger.Ledger{Metadata: ledger.Metadata{
-		View: &ledger.View{Plan: plan}, Graph: graph, Accounts: slices.Repeat([]ledger.Account{{Bytes: 1}}, len(graph.Nodes)),
-		Flows: make([]ledger.Flow, len(graph.Streams)), Cursors: make([]uint64, len(graph.Edges)),
+	host := view.Host{Member: 1, Boot: 1}
+	plan := view.Plan{Epoch: 1, Hosts: []view.Host{host}, Placement: slices.Repeat([]byte{1}, len(graph.Nodes))}
+	saved := &ledger.Ledger{Metadata: judge.Metadata{
+		View: &view.View{Plan: plan}, Graph: graph, Accounts: slices.Repeat([]judge.Account{{Bytes: 1}}, len(graph.Nodes)),
+		Flows: make([]judge.Flow, len(graph.Streams)), Cursors: make([]uint64, len(graph.Edges)),
 	}}
 	h := &farHost{t: t}
 	h.Runner, err = New(Config{
@@ -114,7 +118,7 @@ func (h *farHost) mapper() *component.Instance {
 
 // feed sends the next count numbers.
 func (h *farHost) feed(count int) {
-	chunk := ledger.Chunk{First: h.fed + 1, Count: count}
+	chunk := record.Chunk{First: h.fed + 1, Count: count}
 	for range count {
 		h.fed++
 		value, err := h.Instances[0].Inbox.FromJSON(nil, fmt.Append(nil, h.fed))

@@ -3,7 +3,7 @@ package runner
 import (
 	"slices"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 // A step with something large in it is slow to save, and a Runner's steps are saved in order. So
@@ -63,11 +63,11 @@ func (r *Runner) setBulkAside() []byte {
 	aside := extract(&r.touched, func(u *unit) bool { return stopped[u] })
 	r.madeShipments, r.shipping = r.madeShipments+1, true
 	rest := r.step
-	r.step = ledger.Step{Version: r.firstVersion + uint64(r.madeShipments-1), Shipped: true}
+	r.step = record.Step{Version: r.firstVersion + uint64(r.madeShipments-1), Shipped: true}
 	emits := func(stream int) bool { return stopped[r.units[r.graph.Streams[stream].Owner]] }
-	r.step.Takes = extract(&rest.Takes, func(t ledger.Take) bool { return stopped[r.units[r.graph.Edges[t.Edge].Reader]] })
-	r.step.Passes = extract(&rest.Passes, func(p ledger.Pass) bool { return emits(p.Stream) })
-	r.step.Emissions = extract(&rest.Emissions, func(e ledger.Emission) bool { return emits(e.Stream) })
+	r.step.Takes = extract(&rest.Takes, func(t record.Take) bool { return stopped[r.units[r.graph.Edges[t.Edge].Reader]] })
+	r.step.Passes = extract(&rest.Passes, func(p record.Pass) bool { return emits(p.Stream) })
+	r.step.Emissions = extract(&rest.Emissions, func(e record.Emission) bool { return emits(e.Stream) })
 	record := r.compose(aside).Append(nil)
 	r.step, r.shipping = rest, false
 	r.bulky, r.shipments, r.shippedBytes = r.bulky[:0], append(r.shipments, shipment{stopped, len(record)}), r.shippedBytes+len(record)

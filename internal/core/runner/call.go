@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/lang/vm"
 )
 
@@ -23,7 +23,7 @@ type call struct {
 	timers  []timerUndo
 	reports []string
 	// lost holds the states that it could not convert.
-	lost []*ledger.Failure
+	lost []*record.Failure
 	// found is the last cell that the call looked up. Most calls load one key and then store it.
 	found int32
 	// former holds what the registers of the cells held.
@@ -50,7 +50,7 @@ type timerUndo struct {
 	asked int64
 }
 
-func (c *call) open(u *unit, origin *ledger.Origin) *call {
+func (c *call) open(u *unit, origin *record.Origin) *call {
 	u.disturb()
 	c.unit, c.found, c.missed, c.long = u, noCell, false, false
 	c.begin(origin, c.runner.now)
@@ -80,7 +80,7 @@ func (c *call) close(err error, t *component.Type, v *item) bool {
 	if origin.Compare(&c.unit.last) != 0 {
 		c.unit.branches = 0
 	}
-	if c.unit.touch(); c.origin.Seq != ledger.BeginSeq {
+	if c.unit.touch(); c.origin.Seq != record.BeginSeq {
 		c.unit.last, c.unit.clock = origin, max(c.origin.Now, c.unit.clock)
 	}
 	if err != nil {
@@ -135,8 +135,8 @@ func (c *call) undo() {
 	}
 }
 
-func (u *unit) failure(cause string) ledger.Failure {
-	return ledger.Failure{Component: u.runner.graph.Components[u.index].Name, Cause: cause[:min(len(cause), causeBytes)]}
+func (u *unit) failure(cause string) record.Failure {
+	return record.Failure{Component: u.runner.graph.Components[u.index].Name, Cause: cause[:min(len(cause), causeBytes)]}
 }
 
 func (c *call) fail(cause string, t *component.Type, v *item) {
@@ -147,7 +147,7 @@ func (c *call) fail(cause string, t *component.Type, v *item) {
 	c.report(failure)
 }
 
-func (c *call) report(failure ledger.Failure) {
+func (c *call) report(failure record.Failure) {
 	r, u := c.runner, c.unit
 	before := len(u.failures)
 	if failure.Packed != nil && len(failure.Packed.Data) > r.LargeBytes && u.instance.Err == nil { // so it is shipped

@@ -8,6 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -19,7 +20,7 @@ type inheritance struct {
 	Behind map[int]bool `json:"behind,omitempty"`
 }
 
-func appendInheritance(dst []byte, saved *ledger.Ledger, placed *ledger.Plan, host ledger.Host) []byte {
+func appendInheritance(dst []byte, saved *ledger.Ledger, placed *view.Plan, host view.Host) []byte {
 	left, plan := inheritance{Layouts: map[int][]handover.Layout{}}, saved.Handover()
 	var due []int
 	for c := range saved.Graph.Nodes {

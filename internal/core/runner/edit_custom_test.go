@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 func tallyOf[S any](count func(*S) *int64) component.Kind {
@@ -100,7 +100,7 @@ func TestANewReaderGetsAGoKindsPresentValue(t *testing.T) {
 // addReaderWithoutTheKind deploys an output behind the component t, and runs it on a host that has only the built-in kinds.
 func (o *owner) addReaderWithoutTheKind() {
 	o.running = o.checked(tallied("")+`output "later" { from = t }`, false)
-	o.command(ledger.Command{Deploy: &ledger.Deploy{Program: o.running}})
+	o.command(record.Command{Deploy: &record.Deploy{Program: o.running}})
 	o.build()
 	o.without("t")
 }

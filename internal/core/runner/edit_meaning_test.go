@@ -10,9 +10,11 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/preview"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
@@ -55,7 +57,7 @@ func (o *owner) checked(source string, back bool) *shape.Program {
 	o.must(err)
 	running := program.Deployed{Components: o.saved.Graph.Components, Instances: o.config.Instances}
 	if back {
-		running.Since = o.saved.LineageOf(ident.Sum(ledger.EncodeProgram(next)))
+		running.Since = o.saved.LineageOf(ident.Sum(graph.EncodeProgram(next)))
 	}
 	next.Edit, err = running.Edit(next, o.kinds, back)
 	o.must(err)
@@ -65,7 +67,7 @@ func (o *owner) checked(source string, back bool) *shape.Program {
 
 func (o *owner) preview(source string, back bool) string {
 	o.Helper()
-	changes, err := o.saved.Preview(o.checked(source, back))
+	changes, err := preview.Changes(o.saved, o.checked(source, back))
 	o.must(err)
 	return string(wire.MustJSON(changes))
 }
@@ -81,7 +83,7 @@ func (o *owner) back(source string) { o.Helper(); o.replace(o.checked(source, tr
 
 func (o *owner) replace(next *shape.Program, discard ...string) {
 	o.Helper()
-	o.command(ledger.Command{Deploy: &ledger.Deploy{Program: next, Discard: discard}})
+	o.command(record.Command{Deploy: &record.Deploy{Program: next, Discard: discard}})
 	o.running, o.config.Instances = next, program.Load(next, o.kinds)
 	o.now += 1e9
 	o.sleep(o.asleep)
@@ -99,8 +101,8 @@ func (o *owner) sleep(name string) {
 func (o *owner) tell(input string, texts ...string) {
 	o.Helper()
 	c, _ := o.saved.Graph.Index(input)
-	sender := o.command(ledger.Command{OpenSender: &ledger.OpenSender{Input: input, Name: "owner", Nonce: o.last()}}).Sender
-	send := ledger.Send{Sender: sender.ID, TypeTag: ledger.TypeTag(o.saved.Graph.Components[c].Inbox), First: sender.Cursor + 1, Count: len(texts)}
+	sender := o.command(record.Command{OpenSender: &record.OpenSender{Input: input, Name: "owner", Nonce: o.last()}}).Sender
+	send := record.Send{Sender: sender.ID, TypeTag: graph.TypeTag(o.saved.Graph.Components[c].Inbox), First: sender.Cursor + 1, Count: len(texts)}
 	for _, text := range texts {
 		data, err := o.config.Instances[c].Inbox.FromJSON(nil, []byte(text))
 		o.must(err)
@@ -360,7 +362,7 @@ func TestAPresentValueGoesWithTheNewerOnesThatKeepDrops(t *testing.T) {
 	o.place(1, 0)
 	o.tell("mode", `"away"`)
 	o.now += 4e9
-	o.command(ledger.Command{Expire: o.saved.OutlivedInQueues(o.now)})
+	o.command(record.Command{Expire: o.saved.OutlivedInQueues(o.now)})
 	o.sleep("")
 	o.tell("mode", `"night"`)
 	if flow := o.saved.Flows[o.saved.Graph.Outbox("screen")]; flow.Dropped != 1 || flow.Head != 2 {

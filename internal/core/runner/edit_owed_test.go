@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
@@ -48,7 +48,7 @@ func TestPresentValuesStayOwedThroughARewiringOfOneThatHasNotRunEither(t *testin
 	o := newOwner(t, `variable "amount" { start = 5 };input "other" { type = int }`)
 	for _, from := range []string{"amount", "[other, amount]", "[amount, other]"} {
 		o.running = o.checked(fmt.Sprintf(owedTotal, from, "passed"), false)
-		o.command(ledger.Command{Deploy: &ledger.Deploy{Program: o.running}})
+		o.command(record.Command{Deploy: &record.Deploy{Program: o.running}})
 		o.config.Instances = program.Load(o.running, o.kinds)
 		o.place(1, 1, 0, 0, 1)
 		if from == "amount" {

@@ -3,7 +3,7 @@ package runner
 import (
 	"slices"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 // The values that were on their way to a kept component at a deploy are older than its present values, and so go first.
@@ -28,7 +28,7 @@ func (u *unit) yields(behind bool) bool {
 }
 
 // deploy is after all that entered the Body before the unit's deploy, and before the rest.
-func (u *unit) deploy() ledger.Origin { return through(u.deployed - 1) }
+func (u *unit) deploy() record.Origin { return through(u.deployed - 1) }
 
 // isBehind reports whether the inlet's next value goes before the present ones.
 func (in *inlet) isBehind() bool {
@@ -64,7 +64,7 @@ func (u *unit) presentsAreNext() bool {
 
 // stopYielding has the first call follow, unless something older is yet to come.
 func (u *unit) stopYielding() bool {
-	first, limit := u.deploy(), ledger.LastOrigin
+	first, limit := u.deploy(), record.LastOrigin
 	early := len(u.waiting) > 0 && u.waiting[0].head.Time < u.deployed
 	if early {
 		first = u.waiting[0].head

@@ -5,14 +5,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/preview"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 // asks checks which components the leader would have the owner confirm, among members with these offers.
 func (o *owner) asks(source, want string, offers ...[]string) {
 	o.Helper()
-	deploy := &ledger.Deploy{Program: o.checked(source, false)}
-	result, rejection := o.speculative.CheckDeploy(deploy, offers)
+	deploy := &record.Deploy{Program: o.checked(source, false)}
+	result, rejection := preview.CheckDeploy(o.speculative, deploy, offers)
 	for _, change := range result.Changes {
 		if len(change.Discards) > 0 {
 			deploy.Discard = append(deploy.Discard, change.Component)
@@ -21,7 +22,7 @@ func (o *owner) asks(source, want string, offers ...[]string) {
 	if got := strings.Join(deploy.Discard, " "); got != want || (rejection == nil) != (want == "") {
 		o.Fatalf("it asks about %q, not %q: %v", got, want, result.Changes)
 	}
-	if _, rejection := o.speculative.CheckDeploy(deploy, offers); rejection != nil {
+	if _, rejection := preview.CheckDeploy(o.speculative, deploy, offers); rejection != nil {
 		o.Fatalf("once it is confirmed: %v", rejection)
 	}
 }

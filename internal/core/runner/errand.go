@@ -9,7 +9,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/handover"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -91,7 +91,7 @@ type act struct {
 	earlier int
 	value   component.Value
 	window  *window
-	lost    *ledger.Failure
+	lost    *record.Failure
 	// number is the size of what is emitted, or the time that a timer is set for. That is due then, unless it was already set.
 	number, due int64
 }
@@ -117,7 +117,7 @@ type result struct {
 	bytes int
 	err   error
 	// The call had this origin, and saw the time now.
-	origin ledger.Origin
+	origin record.Origin
 	now    int64
 }
 

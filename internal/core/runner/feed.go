@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/prefetch"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 // feedsPerWindow feeds get a whole window of credit each. More than that share it.
@@ -67,7 +67,7 @@ func (r *Runner) feedOf(number uint64) *feed {
 func (r *Runner) Feeds(number uint64) bool { return r.feedOf(number) != nil }
 
 // Feed takes values that Link.Open asked for. Their memory must never change.
-func (r *Runner) Feed(number uint64, chunk ledger.Chunk) error {
+func (r *Runner) Feed(number uint64, chunk record.Chunk) error {
 	f := r.feedOf(number)
 	if f == nil {
 		return nil

@@ -11,9 +11,12 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -98,7 +101,7 @@ const term = 2
 
 func newWorld(t testing.TB, seed uint64, config Config) *world {
 	w := &world{TB: t, random: rand.New(rand.NewPCG(seed, 1)), config: config, disk: memory{pairs: map[string][]byte{}}}
-	found := ledger.Found{Founder: ledger.Member{Name: "a", Offers: []string{ledger.Storage}}}
+	found := record.Found{Founder: view.Member{Name: "a", Offers: []string{view.Storage}}}
 	var err error
 	w.saved, err = ledger.New(w.disk, 0, found, 0)
 	w.must(err)
@@ -115,7 +118,7 @@ func (w *world) must(err error) {
 	}
 }
 
-func (w *world) propose(record []byte, saved func()) ledger.Result {
+func (w *world) propose(record []byte, saved func()) record.Result {
 	w.speculative.Time = w.now
 	result, rejection := w.speculative.Apply(record)
 	if w.Helper(); rejection != nil {
@@ -125,7 +128,7 @@ func (w *world) propose(record []byte, saved func()) ledger.Result {
 	return result
 }
 
-func (w *world) command(c ledger.Command) ledger.Result {
+func (w *world) command(c record.Command) record.Result {
 	return w.propose(w.speculative.Encode(c), nil)
 }
 
@@ -134,8 +137,8 @@ func (w *world) last() uint64 { return uint64(len(w.log)) + 1 }
 // apply takes a ledger up to an index.
 func (w *world) apply(l *ledger.Ledger, index uint64) {
 	for l.Index < index {
-		entry := wire.AppendBytes(ledger.BeginEntry(nil, w.log[l.Index-1].time, 0), w.log[l.Index-1].record)
-		l.Apply(l.Index+1, term, entry, func(_ ledger.Result, rejection *ledger.Rejection) {
+		entry := wire.AppendBytes(record.BeginEntry(nil, w.log[l.Index-1].time, 0), w.log[l.Index-1].record)
+		l.Apply(l.Index+1, term, entry, func(_ record.Result, rejection *record.Rejection) {
 			if rejection != nil {
 				w.Fatalf("the tip accepted what the log rejects: %v", rejection)
 			}
@@ -181,9 +184,9 @@ func (w *world) restart() {
 
 // deploy starts a program whose input is named "in".
 func (w *world) deploy(program *shape.Program, instances []component.Instance, hosts int, discard ...string) {
-	w.command(ledger.Command{Deploy: &ledger.Deploy{Program: program, Discard: discard}})
+	w.command(record.Command{Deploy: &record.Deploy{Program: program, Discard: discard}})
 	w.config.Instances = instances
-	w.sender = w.command(ledger.Command{OpenSender: &ledger.OpenSender{Input: "in"}}).Sender.ID
+	w.sender = w.command(record.Command{OpenSender: &record.OpenSender{Input: "in"}}).Sender.ID
 	w.replan(hosts)
 }
 
@@ -199,10 +202,10 @@ func (w *world) place(hosts ...byte) {
 // correct is replan with a step of the time.
 func (w *world) correct(hosts int, by time.Duration) {
 	w.now += int64(by)
-	view := w.speculative.View
-	plan := &ledger.Plan{Epoch: view.Plan.Epoch + 1, Term: term, Program: view.Program, Retiming: &ledger.Retiming{By: int64(by)}}
+	v := w.speculative.View
+	plan := &view.Plan{Epoch: v.Plan.Epoch + 1, Term: term, Program: v.Program, Retiming: &view.Retiming{By: int64(by)}}
 	for boot := range hosts {
-		plan.Hosts = append(plan.Hosts, ledger.Host{Member: 1, Boot: uint64(boot + 1)})
+		plan.Hosts = append(plan.Hosts, view.Host{Member: 1, Boot: uint64(boot + 1)})
 	}
 	for range w.speculative.Graph.Nodes {
 		plan.Placement = append(plan.Placement, byte(1+w.random.IntN(hosts)))
@@ -210,7 +213,7 @@ func (w *world) correct(hosts int, by time.Duration) {
 	if w.placement != nil {
 		plan.Placement, w.placement = w.placement, nil
 	}
-	w.command(ledger.Command{Plan: plan})
+	w.command(record.Command{Plan: plan})
 	w.save(w.last())
 	w.sites = nil
 	for _, host := range plan.Hosts {
@@ -232,8 +235,8 @@ func (w *world) correct(hosts int, by time.Duration) {
 // send appends values to the input, in their binary form.
 func (w *world) send(values ...[]byte) {
 	c, _ := w.speculative.Graph.Index("in")
-	send := ledger.Send{
-		Sender: w.sender, TypeTag: ledger.TypeTag(w.speculative.Graph.Components[c].Inbox), First: w.sent() + 1, Count: len(values),
+	send := record.Send{
+		Sender: w.sender, TypeTag: graph.TypeTag(w.speculative.Graph.Components[c].Inbox), First: w.sent() + 1, Count: len(values),
 	}
 	for _, value := range values {
 		send.Values = wire.AppendBytes(send.Values, value)
@@ -337,7 +340,7 @@ func (s *site) Credit(feed uint64, bytes int) {
 
 func (s *site) Close(feed uint64) { s.up = append(s.up, func() { delete(s.supplies, feed) }) }
 
-func (s *site) Step(step *ledger.Step) int {
+func (s *site) Step(step *record.Step) int {
 	record := step.Append(nil)
 	s.up = append(s.up, func() {
 		s.world.propose(record, func() {

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -23,7 +25,7 @@ const longestPause = 100 * time.Millisecond
 // inquiry is what a unit has been told.
 type inquiry struct {
 	// Nothing before told was then on its way to it, but for what the answer promised.
-	told ledger.Origin
+	told record.Origin
 	// inquires is set from its first question on, and asking while one is out.
 	inquires, asking bool
 	pause            time.Duration
@@ -35,12 +37,12 @@ type inquiries struct {
 	// asked is set while a question is out. One at a time lets each answer be used before the next voids it.
 	asked bool
 	// surprise is the earliest value since the last answer that was not promised. What goes with it may be on its way.
-	surprise ledger.Origin
+	surprise record.Origin
 }
 
-func (u *unit) toldBound() ledger.Origin {
+func (u *unit) toldBound() record.Origin {
 	if !u.inquires {
-		u.inquires, u.told, u.runner.inquirers = true, ledger.FirstOrigin, append(u.runner.inquirers, u)
+		u.inquires, u.told, u.runner.inquirers = true, record.FirstOrigin, append(u.runner.inquirers, u)
 	}
 	u.told.Lower(u.runner.surprise)
 	return u.told
@@ -75,16 +77,16 @@ func (r *Runner) Answered(answer []byte) bool {
 	for range in.Count() {
 		if w, head := r.shared[in.Small()], in.Uint(); w != nil && !w.local {
 			if head > w.promised { // no earlier answer allowed for these, and they will be no surprise
-				w.promised, r.surprise = head, ledger.FirstOrigin
+				w.promised, r.surprise = head, record.FirstOrigin
 			}
 		}
 	}
 	for _, u := range r.inquirers {
 		u.toldBound()
 	}
-	r.surprise, r.asked, r.seen = ledger.LastOrigin, false, max(r.seen, in.Int())
+	r.surprise, r.asked, r.seen = record.LastOrigin, false, max(r.seen, in.Int())
 	for in.More() {
-		u, told, seen := r.unit(in.Small()), ledger.ReadOrigin(&in), in.Int()
+		u, told, seen := r.unit(in.Small()), record.ReadOrigin(&in), in.Int()
 		if u == nil || in.Err() != nil {
 			return false
 		}
@@ -105,7 +107,7 @@ func (r *Runner) unit(c int) *unit {
 type Source struct {
 	Saved       *ledger.Ledger
 	Speculative *ledger.Speculative
-	Host        ledger.Host
+	Host        view.Host
 	// Held lists the components that take no values, in order.
 	Held []uint64
 	// Now is the Body's time.
@@ -127,7 +129,7 @@ func (s Source) Answer(question []byte) (answer []byte, ok bool) {
 	}
 	answer = wire.AppendUints(wire.AppendUints(answer, uint64(len(heads)/2)), heads...)
 	answer = wire.AppendInt(answer, log.LastSent())
-	waiting := map[int]ledger.Origin{}
+	waiting := map[int]record.Origin{}
 	for in.More() {
 		c := in.Small()
 		if c >= len(log.Graph.Nodes) {
@@ -146,7 +148,7 @@ func (s Source) isHere(c int) bool {
 
 // elsewhere returns the earliest origin that has yet to pass another host on its way to a component, and the
 // time of the latest that it met. What waits for a component that does not run holds up nothing.
-func (s Source) elsewhere(c int, waiting map[int]ledger.Origin) (earliest ledger.Origin, seen int64) {
+func (s Source) elsewhere(c int, waiting map[int]record.Origin) (earliest record.Origin, seen int64) {
 	type place struct {
 		c int
 		// beyond is set from another host on.
@@ -180,7 +182,7 @@ func (s Source) elsewhere(c int, waiting map[int]ledger.Origin) (earliest ledger
 }
 
 // waitingOn remembers, since each look may take the disk.
-func (s Source) waitingOn(edge int, matters bool, known map[int]ledger.Origin) (origin ledger.Origin, waits bool) {
+func (s Source) waitingOn(edge int, matters bool, known map[int]record.Origin) (origin record.Origin, waits bool) {
 	if !matters {
 		return origin, false
 	}

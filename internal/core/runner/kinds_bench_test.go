@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
 	"github.com/hearthnet/bodyline/internal/lang/program"
@@ -65,12 +65,12 @@ func oneKind(b *testing.B, blocks string) (a *alone, waves [][]streamChunk) {
 	source := "input \"in\" { type = { key = string, n = int, x = float } }\n" + blocks + "\noutput \"out\" { from = then }"
 	compiled, err := program.Compile("bench.hcl", []byte(source), registry, nil)
 	w.must(err)
-	w.command(ledger.Command{Deploy: &ledger.Deploy{Program: compiled}})
+	w.command(record.Command{Deploy: &record.Deploy{Program: compiled}})
 	w.config.Instances = program.Load(compiled, registry)
 	w.replan(1)
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 101 {
-		chunk := ledger.Chunk{Count: 200}
+		chunk := record.Chunk{Count: 200}
 		for range chunk.Count {
 			v := component.Record(component.String(fmt.Sprint("room", random.IntN(500))), component.Int(random.Int64N(1e6)), component.Float(40*random.Float64()))
 			chunk.Values = wire.AppendBytes(chunk.Values, w.config.Instances[0].Inbox.Append(nil, v))

@@ -9,7 +9,8 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/blob"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/preview"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
@@ -29,7 +30,7 @@ func TestACallStaysWithinTheBodysMemory(t *testing.T) {
 func (w *world) packed(from int) (largest int, names []blob.ID) {
 	for _, p := range w.log[from:] {
 		packer := &blob.Packer{PieceBytes: w.config.LargeBytes / blob.LargePieces}
-		if step := new(ledger.Step); step.Read(p.record) {
+		if step := new(record.Step); step.Read(p.record) {
 			step.Pack(packer)
 			largest = max(largest, len(step.Append(nil)))
 		}
@@ -121,7 +122,7 @@ func TestAGateCanBeRewiredOnPathsThatNeverEmpty(t *testing.T) {
 		if o.tell("in", "1"); n < 150 {
 			continue
 		}
-		if _, rejection := o.speculative.CheckDeploy(&ledger.Deploy{Program: o.checked(gate("new"), false)}, nil); rejection == nil {
+		if _, rejection := preview.CheckDeploy(o.speculative, &record.Deploy{Program: o.checked(gate("new"), false)}, nil); rejection == nil {
 			return
 		}
 	}

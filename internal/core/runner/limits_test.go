@@ -7,7 +7,8 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/preview"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
@@ -102,7 +103,7 @@ func TestADeployThatMightWidenAValuePastAMessageIsRefused(t *testing.T) {
 	check := func(fields int) error {
 		next, err := program.Compile("it.hcl", []byte(lines(fmt.Sprintf(source, repeated("b%d = optional(int),", fields)))), kinds.Builtin(), nil)
 		w.must(err)
-		return w.speculative.CheckWidening(&ledger.Deploy{Program: next})
+		return preview.CheckWidening(w.speculative, &record.Deploy{Program: next})
 	}
 	w.sendValues(records(10, 1))
 	w.must(check(80))
@@ -118,12 +119,12 @@ func TestAWaitingValueThatWidensPastAMessageIsKept(t *testing.T) {
 	w := startWorld(t, fmt.Sprintf(source, ""))
 	next, err := program.Compile("it.hcl", []byte(lines(fmt.Sprintf(source, repeated("b%d = optional(int),", 80)))), kinds.Builtin(), nil)
 	w.must(err)
-	deploy := &ledger.Deploy{Program: next}
+	deploy := &record.Deploy{Program: next}
 	w.send(w.config.Instances[0].Inbox.Append(nil, records(10, 1)))
-	w.must(w.speculative.CheckWidening(deploy))
+	w.must(preview.CheckWidening(w.speculative, deploy))
 	// The deploy comes before the value is saved.
-	if w.send(w.config.Instances[0].Inbox.Append(nil, records(450_000, 1))); w.speculative.CheckWidening(deploy) == nil {
-		w.command(ledger.Command{Deploy: deploy})
+	if w.send(w.config.Instances[0].Inbox.Append(nil, records(450_000, 1))); preview.CheckWidening(w.speculative, deploy) == nil {
+		w.command(record.Command{Deploy: deploy})
 		w.config.Instances = program.Load(next, kinds.Builtin())
 		w.replan(1)
 	}

@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
@@ -152,9 +152,9 @@ func (m *model) outcome() outcome {
 	return o
 }
 
-func (w *world) failures() (failures []ledger.Failure) {
+func (w *world) failures() (failures []record.Failure) {
 	for _, value := range w.outbox(shape.Errors) {
-		var failure ledger.Failure
+		var failure record.Failure
 		w.must(json.Unmarshal(value, &failure))
 		failures = append(failures, failure)
 	}

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 // A unit takes its values and due timers in the order of their origins, and sees the times of those. So its
@@ -24,7 +24,7 @@ type Span struct{ From, Until int64 }
 // standing is a unit's place in the order.
 type standing struct {
 	// last is the origin of its last call, and clock the latest Now of any.
-	last  ledger.Origin
+	last  record.Origin
 	clock int64
 	// floor is the clock as it was restored, or as present values left it. It is saved until a call has passed it.
 	floor int64
@@ -85,34 +85,34 @@ func (u *unit) timeAt(now, present int64) int64 {
 
 // nowBefore returns the Now of an origin that next may follow. A late clock or spaced value has seen the present, but
 // must not make the values that waited behind it do so.
-func nowBefore(origin, next *ledger.Origin) int64 {
+func nowBefore(origin, next *record.Origin) int64 {
 	if origin.Fresh > int64(staleAfter) || isLate(origin) && next.Now >= next.Time && !isLate(next) {
 		return min(origin.Now, max(origin.Time, next.Time))
 	}
 	return origin.Now
 }
 
-func isLate(origin *ledger.Origin) bool { return origin.Now-int64(staleAfter) > origin.Time }
+func isLate(origin *record.Origin) bool { return origin.Now-int64(staleAfter) > origin.Time }
 
 // inFuture reports whether a time is from a clock that has since gone back.
 func inFuture(at, present int64) bool { return at > present+int64(staleAfter) }
 
 // beginning is the origin of a unit's first call. What that emits ages only from the plan.
-func (u *unit) beginning() ledger.Origin {
+func (u *unit) beginning() record.Origin {
 	at := u.deployed
 	if u.live {
 		at = u.runner.planned
 	}
-	return ledger.Origin{Time: at, Now: max(at, u.clock), Fresh: u.runner.planned - at, Seq: ledger.BeginSeq}.Step(u.index)
+	return record.Origin{Time: at, Now: max(at, u.clock), Fresh: u.runner.planned - at, Seq: record.BeginSeq}.Step(u.index)
 }
 
 // inTurn returns the origin for what a call emits. A unit may take a newer value before an older one, but
 // those after it must keep to the order that it chose.
-func (u *unit) inTurn(origin ledger.Origin) ledger.Origin {
-	if !u.fine || origin.Seq == ledger.BeginSeq {
+func (u *unit) inTurn(origin record.Origin) record.Origin {
+	if !u.fine || origin.Seq == record.BeginSeq {
 		return origin
 	}
-	origin.Seq = cmp.Or(origin.Seq, ledger.TimerSeq) // what comes round a loop may be coarse, and a feed would refine that
+	origin.Seq = cmp.Or(origin.Seq, record.TimerSeq) // what comes round a loop may be coarse, and a feed would refine that
 	if origin.Compare(&u.last) < 0 && !inFuture(u.last.Time, u.runner.now) {
 		return origin.Behind(&u.last)
 	}
@@ -141,7 +141,7 @@ func (in *inlet) queue() {
 type choice struct {
 	timer *timer
 	inlet *inlet
-	limit ledger.Origin
+	limit record.Origin
 }
 
 // choose reports whether the unit has anything that it may take now. If it must wait, it is woken.
@@ -152,8 +152,8 @@ func (u *unit) choose() (next choice, any bool) {
 	if u.yielding && u.presentsAreNext() {
 		return next, u.stopYielding()
 	}
-	r, first := u.runner, ledger.LastOrigin
-	if next.limit = ledger.LastOrigin; len(u.waiting) > 0 {
+	r, first := u.runner, record.LastOrigin
+	if next.limit = record.LastOrigin; len(u.waiting) > 0 {
 		next.inlet, first = u.waiting[0], u.waiting[0].head
 	}
 	if len(u.waiting) > 1 {
@@ -181,7 +181,7 @@ func (u *unit) choose() (next choice, any bool) {
 }
 
 // isFirst reports whether nothing can reach the unit that is earlier than first, and lowers limit to what can. Otherwise the unit is woken.
-func (u *unit) isFirst(first, limit *ledger.Origin, careful bool) bool {
+func (u *unit) isFirst(first, limit *record.Origin, careful bool) bool {
 	// To wait for the leader to reach a time in the future could take years.
 	if len(u.waiting) == len(u.inlets) || inFuture(first.Time, u.runner.now) {
 		return true
@@ -204,7 +204,7 @@ func (u *unit) isFirst(first, limit *ledger.Origin, careful bool) bool {
 }
 
 // isOverdue reports whether a due timer goes before a value.
-func (u *unit) isOverdue(order int64, value *ledger.Origin) bool {
+func (u *unit) isOverdue(order int64, value *record.Origin) bool {
 	if u.live {
 		return order <= value.Time
 	}
@@ -212,11 +212,11 @@ func (u *unit) isOverdue(order int64, value *ledger.Origin) bool {
 }
 
 // originOf returns the origin of a timer that fires after a call of the origin last.
-func (u *unit) originOf(t *timer, last *ledger.Origin) ledger.Origin {
+func (u *unit) originOf(t *timer, last *record.Origin) record.Origin {
 	r := u.runner
-	origin := ledger.Origin{Time: t.order, Seq: ledger.TimerSeq, Tie: uint64(u.index) << 32}
+	origin := record.Origin{Time: t.order, Seq: record.TimerSeq, Tie: uint64(u.index) << 32}
 	if origin.Compare(last) <= 0 {
-		origin = ledger.Origin{Time: last.Time, Seq: last.Seq, Tie: last.Tie + 1}
+		origin = record.Origin{Time: last.Time, Seq: last.Seq, Tie: last.Tie + 1}
 		if last.Seq > 0 { // those that one value has left overdue go by when they were due, and then by component
 			origin.Tie = max(origin.Tie, uint64(max(t.order, 0))&^(componentTies-1)|uint64(u.index))
 		}
@@ -235,14 +235,14 @@ func (u *unit) originOf(t *timer, last *ledger.Origin) ledger.Origin {
 
 // horizon is the earliest origin that may be on its way to a unit on this host.
 type horizon struct {
-	ledger.Origin
+	record.Origin
 	// fed is set if more may come from the leader, and remote if that may be from another host's components.
 	fed, remote bool
 }
 
 // coming looks at all that can reach the unit's empty inlets.
 func (u *unit) coming() horizon {
-	h := horizon{Origin: ledger.LastOrigin}
+	h := horizon{Origin: record.LastOrigin}
 	u.runner.walks++
 	for i := range u.inlets {
 		if in := &u.inlets[i]; !in.queued {
@@ -260,12 +260,12 @@ func (h *horizon) look(in *inlet) {
 	case in.queued:
 		h.Lower(in.head)
 	case in.cursor < max(w.last(), w.promised):
-		h.Origin = ledger.FirstOrigin // the feed will tell
+		h.Origin = record.FirstOrigin // the feed will tell
 	case from == nil:
 		h.fed, h.remote = true, h.remote || r.graph.Streams[w.stream].Owner != in.unit.index
 	case from.walk == r.walks || from.held || from.instance.Err != nil:
 	case from.loading:
-		h.Origin = ledger.FirstOrigin
+		h.Origin = record.FirstOrigin
 	default:
 		if from.walk = r.walks; !from.begun || from.yielding && from.place.Awaits == nil {
 			h.Lower(from.beginning())
@@ -295,4 +295,4 @@ func (r *Runner) unblock() {
 }
 
 // through returns the last origin at a time.
-func through(at int64) ledger.Origin { return ledger.Origin{Time: at, Seq: math.MaxInt64} }
+func through(at int64) record.Origin { return record.Origin{Time: at, Seq: math.MaxInt64} }

@@ -4,7 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -57,7 +58,7 @@ func TestAnActionAgesFromItsOwnOriginUnlessAClockSpokeOfThePresent(t *testing.T)
 		w.replan(1)
 		w.rest()
 		outbox := w.saved.Graph.Outbox("act")
-		var last ledger.Origin
+		var last record.Origin
 		for _, last = range w.saved.Read(outbox, w.saved.Flows[outbox].Head, 1, nil)[0].Runs() {
 			continue
 		}
@@ -71,7 +72,7 @@ func TestAGateGetsTheLastMessageOfAnMQTTInThoughNoticesFollowedIt(t *testing.T) 
 	const inputs = `input "door" { type = string }; mqtt_in "armed" {; broker = "mqtt://hub.example"; topic = "a"; type = bool;};`
 	o := newOwner(t, inputs)
 	armed, _ := o.saved.Graph.Index("armed")
-	send := ledger.Send{Sender: o.saved.View.Tenures["armed"].ID, TypeTag: ledger.TypeTag(o.saved.Graph.Components[armed].Inbox), First: 1, Count: 2}
+	send := record.Send{Sender: o.saved.View.Tenures["armed"].ID, TypeTag: graph.TypeTag(o.saved.Graph.Components[armed].Inbox), First: 1, Count: 2}
 	for _, text := range []string{`{"payload":"true","topic":"a"}`, `{"payload":"","request":"Y2F1Z2h0IHVw"}`} {
 		data, err := o.config.Instances[armed].Inbox.FromJSON(nil, []byte(text))
 		o.must(err)

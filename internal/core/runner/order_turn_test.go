@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 // without places all but some components on one host.
@@ -50,7 +51,7 @@ func TestAStartValueHasItsPlaceAtTheDeployThatAddedIt(t *testing.T) {
 	o := newOwner(t, inputs)
 	deploy := func(source string) {
 		o.running = o.checked(source, false)
-		o.command(ledger.Command{Deploy: &ledger.Deploy{Program: o.running}})
+		o.command(record.Command{Deploy: &record.Deploy{Program: o.running}})
 		o.build()
 		o.without("armed", "g")
 	}

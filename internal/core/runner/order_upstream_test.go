@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
@@ -99,7 +99,7 @@ func TestAPresentValueFollowsOlderValuesFromFurtherUpAndThroughLaterDeploys(t *t
 // keepOff deploys while some components are not placed.
 func (o *owner) keepOff(source string, off []string) {
 	next := o.checked(source, false)
-	o.command(ledger.Command{Deploy: &ledger.Deploy{Program: next}})
+	o.command(record.Command{Deploy: &record.Deploy{Program: next}})
 	o.running, o.config.Instances = next, program.Load(next, o.kinds)
 	o.without(off...)
 }

@@ -4,7 +4,8 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 // originBytes is about what an origin takes in a step, besides its path.
@@ -13,13 +14,13 @@ const originBytes = 32
 // run gives the origins of a stream's values, from the one numbered first until the next run.
 type run struct {
 	first uint64
-	ledger.Origin
+	record.Origin
 }
 
 type runs []run
 
 // note says that a stream's values from first on start at this origin.
-func (rs *runs) note(first uint64, origin ledger.Origin) {
+func (rs *runs) note(first uint64, origin record.Origin) {
 	if n := len(*rs) - 1; n < 0 || (*rs)[n].After(first-(*rs)[n].first) != origin {
 		*rs = append(*rs, run{first, origin})
 	}
@@ -50,7 +51,7 @@ func (rs runs) append(dst []byte, first, last uint64) []byte {
 		if len(rs) > 1 {
 			next = min(next, rs[1].first)
 		}
-		dst, first = ledger.AppendRun(dst, int(next-first), &origin), next
+		dst, first = record.AppendRun(dst, int(next-first), &origin), next
 	}
 	return dst
 }
@@ -60,18 +61,18 @@ type origins struct {
 	runs runs
 	// next is the number of the value that peek tells of, and last that of the last there is.
 	next, last uint64
-	branches   ledger.Branches
-	limit      ledger.Origin
+	branches   graph.Branches
+	limit      record.Origin
 	// clock is the unit's, as of the values that were skipped.
 	clock int64
 }
 
-func (in *inlet) origins(limit ledger.Origin) origins {
+func (in *inlet) origins(limit record.Origin) origins {
 	return origins{runs: in.window.runs.from(in.cursor + 1), next: in.cursor + 1, last: in.window.last(), branches: in.branches, limit: limit, clock: in.unit.clock}
 }
 
 // peek returns the origin of the next value, and how many from that on have its times and are within the limit.
-func (o *origins) peek() (origin ledger.Origin, count uint64) {
+func (o *origins) peek() (origin record.Origin, count uint64) {
 	if o.next > o.last {
 		return origin, 0
 	}
@@ -93,6 +94,6 @@ func (o *origins) peek() (origin ledger.Origin, count uint64) {
 }
 
 // skip passes some of the values that peek told of.
-func (o *origins) skip(count uint64, origin *ledger.Origin) {
+func (o *origins) skip(count uint64, origin *record.Origin) {
 	o.next, o.clock = o.next+count, origin.Now
 }

@@ -12,8 +12,10 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/handover"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lang/vm"
 )
 
@@ -24,7 +26,7 @@ type Link interface {
 	Credit(feed uint64, bytes int)
 	Close(feed uint64)
 	// Step submits a step, which is valid only during the call, and returns its encoded size.
-	Step(step *ledger.Step) int
+	Step(step *record.Step) int
 	// Ship keeps and submits the record of a large step, after all so far but perhaps after later ones too.
 	// It is not counted by Runner.Saved, but answered by Runner.Landed and then Runner.Shipped.
 	Ship(record []byte)
@@ -43,13 +45,13 @@ type Link interface {
 // Config is what a Runner needs.
 type Config struct {
 	Link      Link
-	Graph     *ledger.Graph
+	Graph     *graph.Graph
 	Instances []component.Instance
 	// Earlier has the start's EarlierPrograms.
 	Earlier map[int]handover.Built
-	Plan    *ledger.Plan
-	Clock   ledger.Clock
-	Host    ledger.Host
+	Plan    *view.Plan
+	Clock   view.Clock
+	Host    view.Host
 	// Margin is how far the times given to Round may be ahead of the leader's, and of those of earlier epochs.
 	Margin time.Duration
 	// Slack is how long before it was sent a value's time may be, since its log entry had begun.
@@ -78,7 +80,7 @@ const (
 // Runner runs the components that one plan places on one member.
 type Runner struct {
 	Config
-	graph *ledger.Graph
+	graph *graph.Graph
 
 	units  []*unit // by component; nil where placed elsewhere
 	ready  []uint64
@@ -121,7 +123,7 @@ func New(config Config, start []byte) (*Runner, error) {
 		shared: map[int]*window{}, feeds: feeds{ownFeeds: map[uint64]*feed{}}, StepCredit: config.UnsavedBytes, Intake: roundBytes,
 	}
 	r.call.runner, r.call.evaluator.Arena, r.call.evaluator.Allowance = r, &r.arena, quickSteps
-	r.surprise = ledger.LastOrigin
+	r.surprise = record.LastOrigin
 	return r, r.readStart(start)
 }
 

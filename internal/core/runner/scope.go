@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
@@ -26,7 +26,7 @@ const (
 type scope struct {
 	unit *unit
 	// origin is that of the call, which sees the time now. ringing is set if it is for a timer.
-	origin  ledger.Origin
+	origin  record.Origin
 	now     int64
 	ringing bool
 	// bytes is about how much the call has made. Of that, large is in values that travel as blobs.
@@ -36,7 +36,7 @@ type scope struct {
 }
 
 // begin readies the scope for a call, at the present time.
-func (s *scope) begin(origin *ledger.Origin, present int64) {
+func (s *scope) begin(origin *record.Origin, present int64) {
 	s.origin, s.now, s.ringing = *origin, s.unit.timeAt(origin.Now, present), false
 	s.bytes, s.large, s.evaluator.Spent = 0, 0, 0
 }

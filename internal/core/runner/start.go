@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"math"
 
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -16,7 +19,7 @@ const (
 
 // AppendStart encodes where a plan's components on one host stand. It must be called before any step has been
 // accepted in this epoch, which began at a time of the Body's. That was down before the leader's term.
-func AppendStart(dst []byte, saved *ledger.Ledger, plan *ledger.Plan, host ledger.Host, preload bool, began int64, down Span) []byte {
+func AppendStart(dst []byte, saved *ledger.Ledger, plan *view.Plan, host view.Host, preload bool, began int64, down Span) []byte {
 	dst = wire.AppendUints(dst, saved.Index)
 	dst = wire.AppendUints(appendInheritance(dst, saved, plan, host), saved.Steps)
 	dst = wire.AppendInt(wire.AppendInt(wire.AppendInt(dst, began), down.From), down.Until)
@@ -54,7 +57,7 @@ func AppendStart(dst []byte, saved *ledger.Ledger, plan *ledger.Plan, host ledge
 }
 
 // appendBranches leaves out how far the last one goes, which is to the end.
-func appendBranches(dst []byte, branches ledger.Branches) []byte {
+func appendBranches(dst []byte, branches graph.Branches) []byte {
 	last := len(branches) - 1
 	dst = wire.AppendUints(dst, uint64(last))
 	for _, former := range branches[:last] {
@@ -63,11 +66,11 @@ func appendBranches(dst []byte, branches ledger.Branches) []byte {
 	return wire.AppendUints(dst, uint64(branches[last].Position))
 }
 
-func readBranches(in *wire.Reader) (branches ledger.Branches) {
+func readBranches(in *wire.Reader) (branches graph.Branches) {
 	for range in.Count() {
-		branches = append(branches, ledger.Branch{Through: in.Uint(), Position: in.Small()})
+		branches = append(branches, graph.Branch{Through: in.Uint(), Position: in.Small()})
 	}
-	return append(branches, ledger.Branch{Through: math.MaxUint64, Position: in.Small()})
+	return append(branches, graph.Branch{Through: math.MaxUint64, Position: in.Small()})
 }
 
 func appendPairs(dst []byte, pairs []ledger.Pair) []byte {
@@ -114,13 +117,13 @@ func (r *Runner) readUnit(in *wire.Reader, c int) *unit {
 	node := r.graph.Nodes[c]
 	u := newUnit(r, c)
 	u.version, u.begun = in.Uint(), in.Bool()
-	clock, last, epoch := in.Int(), ledger.ReadTurn(in), in.Uint()
+	clock, last, epoch := in.Int(), record.ReadTurn(in), in.Uint()
 	if clock != 0 && !u.live {
 		u.clock = r.Clock.Corrected(clock, epoch)
 		u.floor = u.clock
 	}
 	if last.Seq != 0 {
-		u.last = ledger.Origin{Time: r.Clock.Corrected(last.Time, epoch), Seq: last.Seq, Tie: last.Tie}
+		u.last = record.Origin{Time: r.Clock.Corrected(last.Time, epoch), Seq: last.Seq, Tie: last.Tie}
 	}
 	u.deployed = min(cmp.Or(in.Int(), r.planned), r.planned)
 	u.inlets = make([]inlet, node.Ins)

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
@@ -16,7 +16,7 @@ const keptBufferBytes = 1 << 20
 // draft is the step that the current round is making. Takes, passes and a chain's emissions join it
 // as they happen, and what calls have changed at the end.
 type draft struct {
-	step ledger.Step
+	step record.Step
 	// buffer backs the step's values. Growing it leaves earlier slices valid.
 	buffer  []byte
 	touched []*unit
@@ -79,7 +79,7 @@ func (r *Runner) submit() {
 }
 
 // compose completes the draft's step with these units' changes.
-func (r *Runner) compose(units []*unit) *ledger.Step {
+func (r *Runner) compose(units []*unit) *record.Step {
 	step := &r.step
 	step.Epoch, step.Host = r.Plan.Epoch, r.Host
 	for _, u := range units {
@@ -88,7 +88,7 @@ func (r *Runner) compose(units []*unit) *ledger.Step {
 				r.addEmission(w)
 			}
 		}
-		part := ledger.Part{Component: u.index, Owed: u.yielding || u.unprimed && !u.passive}
+		part := record.Part{Component: u.index, Owed: u.yielding || u.unprimed && !u.passive}
 		if u.keepsClock || u.clock == u.floor {
 			part.Clock = u.clock
 		}
@@ -120,7 +120,7 @@ func (r *Runner) addTake(in *inlet, count int) {
 		r.step.Takes[n].Count += count
 		return
 	}
-	r.step.Takes = append(r.step.Takes, ledger.Take{Edge: in.edge, Count: count})
+	r.step.Takes = append(r.step.Takes, record.Take{Edge: in.edge, Count: count})
 }
 
 // addEmission adds a window's fresh values.
@@ -131,7 +131,7 @@ func (r *Runner) addEmission(w *window) {
 	written := w.unconsumed()
 	origins := r.originsOf(w.stream, w.runs, w.last()+1-uint64(written), w.last())
 	r.step.Emissions = append(r.step.Emissions,
-		ledger.Emission{Stream: w.stream, Count: w.fresh, Written: written, Values: r.rowsAfter(w, w.last()-uint64(written)), Origins: origins})
+		record.Emission{Stream: w.stream, Count: w.fresh, Written: written, Values: r.rowsAfter(w, w.last()-uint64(written)), Origins: origins})
 	w.fresh = 0
 }
 
@@ -179,7 +179,7 @@ func (w *window) unconsumed() int {
 	return int(min(waiting, uint64(w.fresh)))
 }
 
-func (r *Runner) addCells(u *unit, part *ledger.Part) {
+func (r *Runner) addCells(u *unit, part *record.Part) {
 	buffer := r.buffer
 	for _, id := range u.dirtyCells {
 		c, key := u.cell(id), u.key(id)
@@ -203,7 +203,7 @@ func (r *Runner) addCells(u *unit, part *ledger.Part) {
 	u.dirtyCells, part.StateWrites, r.buffer = u.dirtyCells[:0], buffer[len(r.buffer):], buffer
 }
 
-func (r *Runner) addTimers(u *unit, part *ledger.Part) {
+func (r *Runner) addTimers(u *unit, part *record.Part) {
 	start := len(r.buffer)
 	for _, t := range u.dirtyTimers {
 		var room [3 * binary.MaxVarintLen64]byte

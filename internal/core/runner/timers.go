@@ -8,7 +8,8 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 const (
@@ -58,7 +59,7 @@ func (u *unit) timer(name string) *timer {
 
 // TimerDue returns when a timer that was saved in an epoch is due, if the Body's time has taken
 // steps since. A timer keeps its duration, unless its component keeps dates.
-func TimerDue(processor component.Processor, clock ledger.Clock, saved int64, epoch uint64) int64 {
+func TimerDue(processor component.Processor, clock view.Clock, saved int64, epoch uint64) int64 {
 	if _, dated := processor.(component.Dated); dated {
 		return saved
 	}
@@ -117,11 +118,11 @@ func (u *unit) wakeUp(ctx component.Context, name string, due int64) error {
 type ring struct {
 	name          string
 	due, earliest int64
-	origin        ledger.Origin
+	origin        record.Origin
 }
 
 // ringOf returns the call for a timer that follows a call of the origin last, and goes before one of the origin next.
-func (u *unit) ringOf(t *timer, last, next *ledger.Origin) ring {
+func (u *unit) ringOf(t *timer, last, next *record.Origin) ring {
 	origin := u.originOf(t, last)
 	now := max(origin.Now, last.Now, u.clock)
 	origin.Lower(*next)
@@ -151,7 +152,7 @@ func (u *unit) fire(alarm *ring, wake func(*call) error) bool {
 }
 
 // fireHere fires a timer on the loop.
-func (u *unit) fireHere(t *timer, next *ledger.Origin) {
+func (u *unit) fireHere(t *timer, next *record.Origin) {
 	alarm := u.ringOf(t, &u.last, next)
 	if u.fire(&alarm, func(c *call) error { return guard(func() error { return u.wakeUp(c, alarm.name, alarm.due) }) }) {
 		return
@@ -163,7 +164,7 @@ func (u *unit) fireHere(t *timer, next *ledger.Origin) {
 }
 
 // probeTimers is probe for timers, due or not. Each sees what those before it did, since one may set the next.
-func (u *unit) probeTimers(origin *ledger.Origin) {
+func (u *unit) probeTimers(origin *record.Origin) {
 	r := u.runner
 	c := r.call.open(u, origin)
 	for n, idle := 0, 0; n < timersAhead && idle < idleProbes && len(u.pending) > 0 && c.bytes < stepBytes && r.work < r.turnEnd+2*turnSteps; n++ {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
@@ -19,7 +19,7 @@ func (almanac) Begin(component.Context) error { return nil }
 func (almanac) KeepsDates()                   {}
 
 func TestACorrectedTimeMovesDurationsButNotDates(t *testing.T) {
-	r := &Runner{Config: Config{Clock: ledger.Clock{Corrections: []ledger.Correction{{Before: 5, By: 100}}}}}
+	r := &Runner{Config: Config{Clock: view.Clock{Corrections: []view.Correction{{Before: 5, By: 100}}}}}
 	for _, c := range []struct {
 		processor component.Processor
 		epoch     uint64

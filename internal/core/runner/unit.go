@@ -7,7 +7,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/handover"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -94,7 +94,7 @@ func newUnit(r *Runner, c int) *unit {
 	u := &unit{turnState: turnState{runner: r, index: c}, instance: instance, state: newState(instance.State)}
 	_, timed := instance.Processor.(component.Waker)
 	u.keepsClock = timed && r.graph.Nodes[c].Ins > 0 || len(instance.From) > 1
-	u.last, u.live = ledger.FirstOrigin, instance.Live || r.graph.Nodes[c].Ins == 0
+	u.last, u.live = record.FirstOrigin, instance.Live || r.graph.Nodes[c].Ins == 0
 	return u
 }
 
@@ -160,7 +160,7 @@ func (t *taking) read(in *inlet) reading {
 }
 
 // drain processes values of one inlet, as far as an origin or a timer that goes first.
-func (u *unit) drain(in *inlet, limit ledger.Origin, t *taking) {
+func (u *unit) drain(in *inlet, limit record.Origin, t *taking) {
 	r, w, done := u.runner, in.window, 0
 	// Values from this round that only this inlet reads will not be written.
 	public := w.last()
@@ -209,7 +209,7 @@ func (u *unit) drain(in *inlet, limit ledger.Origin, t *taking) {
 }
 
 // handle makes the call for an inlet's next value, and returns false if it must be made again.
-func (u *unit) handle(in *inlet, next *item, origin *ledger.Origin) bool {
+func (u *unit) handle(in *inlet, next *item, origin *record.Origin) bool {
 	c := u.runner.call.open(u, origin)
 	return c.close(c.process(in, next), in.window.valueType, next)
 }
@@ -231,7 +231,7 @@ func unreadable(cause error) error { return fmt.Errorf("the value cannot be read
 
 // probe follows a call that must be made again. It runs later values only to learn which keys they
 // need, then fetches them all.
-func (u *unit) probe(in *inlet, later items, count uint64, origin *ledger.Origin) {
+func (u *unit) probe(in *inlet, later items, count uint64, origin *record.Origin) {
 	r := u.runner
 	for n := min(count, lookAhead); n > 0 && u.stops == 0 && !u.long && r.work < r.turnEnd; n-- {
 		c, next := r.call.open(u, origin), later.next()

@@ -6,7 +6,7 @@ import (
 	"sort"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -16,7 +16,7 @@ type values struct {
 	// The chunks follow the value numbered base, and made follows them.
 	base, sealed uint64
 	made         []item
-	chunks       []ledger.Chunk
+	chunks       []record.Chunk
 	bytes        int
 	runs         runs
 	// The last borrowed chunks are in memory that lasts only for this round.
@@ -41,7 +41,7 @@ func (i *item) encoded(t *component.Type) []byte {
 // items reads values in order. Its user knows how many there are.
 type items struct {
 	rows, after []byte
-	chunks      []ledger.Chunk
+	chunks      []record.Chunk
 	made        []item
 }
 
@@ -88,7 +88,7 @@ func (v *values) after(seq uint64) items {
 
 // add takes count rows. Nothing may be in made.
 func (v *values) add(rows []byte, count int) {
-	v.chunks = append(v.chunks, ledger.Chunk{First: v.sealed + 1, Count: count, Values: rows})
+	v.chunks = append(v.chunks, record.Chunk{First: v.sealed + 1, Count: count, Values: rows})
 	v.sealed, v.bytes = v.sealed+uint64(count), v.bytes+len(rows)
 }
 

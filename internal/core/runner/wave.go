@@ -1,7 +1,7 @@
 package runner
 
 import (
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 	"github.com/hearthnet/bodyline/internal/lang/vm"
@@ -262,11 +262,11 @@ func (w *wave) deliver() {
 func (r *Runner) emitWave(l *link, count int, rows []byte, rs runs) {
 	switch l.way {
 	case passes:
-		r.step.Passes = append(r.step.Passes, ledger.Pass{Stream: int(l.stream), Count: count})
+		r.step.Passes = append(r.step.Passes, record.Pass{Stream: int(l.stream), Count: count})
 		l.unnoted, r.calls, r.produced = l.unnoted+uint64(count), r.calls+count*len(l.joined), r.produced+1
 	case leaves:
 		origins := r.originsOf(int(l.stream), rs, 1, uint64(count))
-		r.step.Emissions = append(r.step.Emissions, ledger.Emission{Stream: int(l.stream), Count: count, Written: count, Values: rows, Origins: origins})
+		r.step.Emissions = append(r.step.Emissions, record.Emission{Stream: int(l.stream), Count: count, Written: count, Values: rows, Origins: origins})
 		r.produced += len(origins)
 	case waits:
 		out := l.window

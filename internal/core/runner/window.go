@@ -4,7 +4,8 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 // window holds the values of a stream that some local readers have yet to consume.
@@ -47,10 +48,10 @@ type inlet struct {
 	// early is set if all that entered the Body before the deploy does so too.
 	early bool
 	// branches has its place among the stream's readers.
-	branches ledger.Branches
+	branches graph.Branches
 	// While it is queued, head is the origin of its next value.
 	queued bool
-	head   ledger.Origin
+	head   record.Origin
 }
 
 func (in *inlet) available() uint64 { return in.window.last() - in.cursor }

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -27,7 +27,7 @@ type Set struct {
 
 // Reader takes what a Queue passes on.
 type Reader struct {
-	Deliver func(ledger.Chunk)
+	Deliver func(record.Chunk)
 	// Credit says that so many of the bytes that were added are done with.
 	Credit func(bytes int)
 	// Starved, if it is set, is told of a value whose blob nobody in touch has. Without it, lost values
@@ -54,7 +54,7 @@ type Queue struct {
 }
 
 type item struct {
-	chunk ledger.Chunk
+	chunk record.Chunk
 	ref   blob.Ref
 	fetch *blob.Fetch
 	// values is set once the chunk is ready.
@@ -66,7 +66,7 @@ type item struct {
 func (s *Set) NewQueue(r Reader) *Queue { return &Queue{set: s, Reader: r} }
 
 // Add takes the next chunk.
-func (q *Queue) Add(chunk ledger.Chunk) {
+func (q *Queue) Add(chunk record.Chunk) {
 	ref, named := blob.First(chunk.Values)
 	if q.Glances && ref.Run == 0 {
 		ref, named = blob.Ref{}, false
@@ -143,7 +143,7 @@ func (q *Queue) poll() {
 			var values []byte
 			data := it.fetch.Data
 			it.fetch = nil
-			q.set.Store.Owner.Go(func() { values = ledger.Expand(it.ref, data) }, func() {
+			q.set.Store.Owner.Go(func() { values = record.Expand(it.ref, data) }, func() {
 				if it.values == nil {
 					it.values = values
 				}
@@ -175,7 +175,7 @@ func (q *Queue) begin() {
 			it.fetch = s.Store.Fetch(it.ref.ID)
 			s.Store.Owner.WakeAt(s.Store.Owner.Now())
 		case q.Starved == nil:
-			it.values = ledger.Expand(it.ref, nil)
+			it.values = record.Expand(it.ref, nil)
 		default:
 			it.values = []byte{}
 		}
@@ -203,7 +203,7 @@ func (q *Queue) pass(it *item) {
 // done, at once if there are none. Unless it is patient, it leaves nil for one that nobody in touch has.
 func (s *Set) Resolve(stored []*[]byte, patient bool, done func()) (cancel func()) {
 	q := s.NewQueue(Reader{Credit: func(int) {}})
-	q.Deliver = func(chunk ledger.Chunk) {
+	q.Deliver = func(chunk record.Chunk) {
 		if chunk.Count == 0 {
 			q.Close()
 			done()
@@ -222,9 +222,9 @@ func (s *Set) Resolve(stored []*[]byte, patient bool, done func()) (cancel func(
 	for i, value := range stored {
 		if ref, ok := blob.Read(*value); ok {
 			*value = nil
-			q.Add(ledger.Chunk{First: uint64(i), Count: 1, Values: ref.AppendField(nil)})
+			q.Add(record.Chunk{First: uint64(i), Count: 1, Values: ref.AppendField(nil)})
 		}
 	}
-	q.Add(ledger.Chunk{})
+	q.Add(record.Chunk{})
 	return q.Close
 }

@@ -1,15 +1,17 @@
 package worker
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/hearthnet/bodyline/internal/core/blob"
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/handover"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/runner"
 	"github.com/hearthnet/bodyline/internal/core/unpack"
 	"github.com/hearthnet/bodyline/internal/core/wire"
-	"maps"
-	"slices"
 )
 
 // A runner meets only whole values. Blobs are fetched before it is fed, and named after it has shipped a step.
@@ -52,7 +54,7 @@ func (w *Worker) completeStart() {
 	w.start, w.reads = nil, map[int]func(){}
 	ended := false
 	cancel := w.member.Unpack.Resolve(stored, true, func() { w.buildEarlier(rewrite(), &ended) })
-	w.reads[ledger.None] = func() { cancel(); ended = true }
+	w.reads[graph.None] = func() { cancel(); ended = true }
 }
 
 // buildEarlier releases the start once the programs that its present values stem from are built.
@@ -80,11 +82,11 @@ func (w *Worker) buildEarlier(start []byte, ended *bool) {
 }
 
 // feed passes a chunk to the runner. From a feed's first blob on, a queue keeps its chunks in order.
-func (w *Worker) feed(feed uint64, chunk ledger.Chunk) {
+func (w *Worker) feed(feed uint64, chunk record.Chunk) {
 	q := w.queues[feed]
 	if q == nil && chunk.Named() && w.runner.Feeds(feed) {
 		q = w.member.Unpack.NewQueue(unpack.Reader{
-			Deliver: func(chunk ledger.Chunk) { w.deliver(feed, chunk) },
+			Deliver: func(chunk record.Chunk) { w.deliver(feed, chunk) },
 			Credit:  func(bytes int) { w.refill(feed, bytes) },
 		})
 		if w.queues == nil {
@@ -99,7 +101,7 @@ func (w *Worker) feed(feed uint64, chunk ledger.Chunk) {
 	}
 }
 
-func (w *Worker) deliver(feed uint64, chunk ledger.Chunk) {
+func (w *Worker) deliver(feed uint64, chunk record.Chunk) {
 	if err := w.runner.Feed(feed, chunk); err != nil {
 		w.broken = err
 	}
@@ -126,20 +128,20 @@ func (w *Worker) takeFetched(in *wire.Reader) {
 }
 
 // ship names the large parts of a step off the loop, and sends such steps in order.
-func (w *Worker) ship(record []byte) {
+func (w *Worker) ship(rec []byte) {
 	s, from := &shipment{}, w.runner
 	packer := &blob.Packer{PieceBytes: w.member.Tuning.PieceBytes}
 	w.shipments = append(w.shipments, s)
 	w.member.Env.Go(func() {
-		var step ledger.Step
-		step.Read(record)
+		var step record.Step
+		step.Read(rec)
 		step.Pack(packer)
-		record = step.Append(nil)
+		rec = step.Append(nil)
 	}, func() {
 		if w.runner != from {
 			return
 		}
-		s.record, s.release = record, w.member.Blobs.Hold(packer.Blobs)
+		s.record, s.release = rec, w.member.Blobs.Hold(packer.Blobs)
 		for ; w.launched < len(w.shipments) && w.shipments[w.launched].record != nil; w.launched++ {
 			w.leaderStream.Put(msg.UpShip, w.plan.Epoch, w.shipments[w.launched].record)
 		}

@@ -1,20 +1,20 @@
 package worker
 
 import (
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // firstValues came with the start, before the runner could ask for them.
 type firstValues struct {
 	stream int
-	chunk  ledger.Chunk
+	chunk  record.Chunk
 	// feed is the one that has taken them, or 0.
 	feed uint64
 }
 
 func (w *Worker) takeFirst(in *wire.Reader) {
-	if first := (firstValues{stream: in.Small(), chunk: ledger.ReadChunk(in)}); w.runner == nil && in.Err() == nil {
+	if first := (firstValues{stream: in.Small(), chunk: record.ReadChunk(in)}); w.runner == nil && in.Err() == nil {
 		w.first = append(w.first, first)
 	}
 }

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -37,7 +37,7 @@ func (l runnerLink) Close(feed uint64) {
 	l.leaderStream.PutUints(msg.UpClose, l.plan.Epoch, feed)
 }
 
-func (l runnerLink) Step(step *ledger.Step) int {
+func (l runnerLink) Step(step *record.Step) int {
 	record := step.Append(wire.Grow(wire.Borrow(), step.Size()))
 	defer wire.GiveBack(record)
 	l.leaderStream.Put(msg.UpStep, step.Epoch, record)

@@ -12,11 +12,12 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/leaderstream"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/runner"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -29,7 +30,7 @@ type Worker struct {
 	// leaderStream is the one that started the work.
 	leaderStream *leaderstream.Stream
 	// ahead is the last plan that came before it was saved.
-	ahead *ledger.Plan
+	ahead *view.Plan
 	// intake outlasts each runner, since the next works at much the same pace.
 	intake credit.Intake
 	work
@@ -54,7 +55,7 @@ func (w *Worker) begin(next work) {
 
 // work is this member's part in one epoch. It lasts no longer than the leader stream that started it.
 type work struct {
-	plan *ledger.Plan
+	plan *view.Plan
 	// start waits for the program and the time, and watches and held, if not nil, with it.
 	start   []byte
 	earlier map[int]handover.Built
@@ -72,7 +73,7 @@ type watch struct {
 }
 
 // Running is the plan whose components run here, or nil. It may not be saved yet.
-func (w *Worker) Running() *ledger.Plan {
+func (w *Worker) Running() *view.Plan {
 	if w.runner == nil {
 		return nil
 	}
@@ -80,7 +81,7 @@ func (w *Worker) Running() *ledger.Plan {
 }
 
 // FollowPlan stops work that a newer view has ended.
-func (w *Worker) FollowPlan(view *ledger.View) {
+func (w *Worker) FollowPlan(view *view.View) {
 	if plan := w.plan; plan != nil && (view.Plan.Epoch > plan.Epoch || view.Program != plan.Program) {
 		w.begin(work{})
 	}
@@ -104,7 +105,7 @@ func (w *Worker) Start(from *leaderstream.Stream, epoch uint64, start []byte) {
 // Take handles an item about one epoch.
 func (w *Worker) Take(kind, epoch uint64, in *wire.Reader) bool {
 	if kind == msg.DownPlan {
-		plan, ok := msg.Decode[ledger.Plan](in.Rest())
+		plan, ok := msg.Decode[view.Plan](in.Rest())
 		w.ahead = &plan
 		return ok
 	}
@@ -131,7 +132,7 @@ func (w *Worker) Take(kind, epoch uint64, in *wire.Reader) bool {
 	}
 	switch kind {
 	case msg.DownFeed:
-		w.feed(in.Uint(), ledger.ReadChunk(in))
+		w.feed(in.Uint(), record.ReadChunk(in))
 	case msg.DownStepsSaved:
 		w.stepsSaved(in.Uint(), in.Uint(), in.Small())
 	case msg.DownLanded:

@@ -9,7 +9,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
@@ -53,11 +53,11 @@ func heedCopies(s body.Status, links dials) body.Status {
 }
 
 // dialProblems says why each member that is down could not be dialled, and names those that run another version.
-func dialProblems(s body.Status, links dials) (problems map[ledger.MemberID]string, outdated []string) {
+func dialProblems(s body.Status, links dials) (problems map[view.MemberID]string, outdated []string) {
 	if len(s.Up) >= len(s.View.Members) {
 		return nil, nil
 	}
-	problems = map[ledger.MemberID]string{}
+	problems = map[view.MemberID]string{}
 	for _, link := range links.Links() {
 		if m := s.View.MemberByKey(link.Key); m != nil && !slices.Contains(s.Up, m.ID) {
 			if problems[m.ID] = link.Problem; isOutdated(link.Problem) {

@@ -12,8 +12,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
@@ -41,11 +41,11 @@ var (
 )
 
 // roleIn returns "" for a stranger. A removed host hears of no revocation, so it admits nobody.
-func (c credential) roleIn(view *ledger.View) protocol.Role {
-	if view.MemberByKey(c.here) == nil {
+func (c credential) roleIn(v *view.View) protocol.Role {
+	if v.MemberByKey(c.here) == nil {
 		return ""
 	}
-	return protocol.Role(view.RoleOf(ledger.Credential{Token: c.token, Key: c.key}))
+	return protocol.Role(v.RoleOf(view.Credential{Token: c.token, Key: c.key}))
 }
 
 // Authenticate finds the Body that a request is about: the one named by its "body" parameter, or
@@ -91,7 +91,7 @@ func (s *Server) Authenticate(r *http.Request) (Grant, error) {
 }
 
 // admittedBy returns the Views that know the credential. The host's own key is good for all, even if there are none.
-func (c credential) admittedBy(bodies []*host.Body) (views []*ledger.View, _ error) {
+func (c credential) admittedBy(bodies []*host.Body) (views []*view.View, _ error) {
 	removals := 0
 	for _, b := range bodies {
 		if view := b.View(); c.key == c.here || c.roleIn(view) != "" {

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/nonblock"
 )
@@ -73,7 +73,7 @@ func callerOf(ctx context.Context) *body.Caller {
 // isOperator reports whether a request was made with the key of the host that answers it.
 func isOperator(ctx context.Context, b *host.Body) bool {
 	caller := callerOf(ctx)
-	return caller != nil && caller.Credential == ledger.Credential{Key: b.Host().Key()}
+	return caller != nil && caller.Credential == view.Credential{Key: b.Host().Key()}
 }
 
 // caller stands for the client on ctx's connection, from now until it hangs up, its deadline passes or the machine sleeps.
@@ -85,7 +85,7 @@ func (g Grant) caller(ctx context.Context) *body.Caller {
 	if g.hook {
 		grace = time.Second
 	}
-	return &body.Caller{Credential: ledger.Credential{Token: g.token, Key: g.key}, Gone: func() bool {
+	return &body.Caller{Credential: view.Credential{Token: g.token, Key: g.key}, Gone: func() bool {
 		closed, silence := nonblock.HungUp(conn)
 		return ctx.Err() != nil || closed && silence >= grace || asleep()-before >= nap || overdue(ctx)
 	}}

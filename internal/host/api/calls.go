@@ -7,7 +7,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/host"
 )
@@ -26,7 +26,7 @@ func answer(ctx context.Context, grant Grant, call protocol.Call) protocol.Reply
 	case call.OpenSender != nil:
 		reply.Sender, reply.Type, err = openSender(ctx, b, call.OpenSender)
 	case call.CloseSender != nil:
-		_, err = submit(ctx, b, ledger.Command{CloseSender: call.CloseSender})
+		_, err = submit(ctx, b, record.Command{CloseSender: call.CloseSender})
 	case call.OpenReader != nil:
 		reply.Follow, err = openReader(ctx, b, call.OpenReader)
 	case call.Ack != nil:
@@ -41,12 +41,12 @@ func answer(ctx context.Context, grant Grant, call protocol.Call) protocol.Reply
 }
 
 // openSender goes to the leader first, as this member's program may be behind.
-func openSender(ctx context.Context, b *host.Body, open *ledger.OpenSender) (*ledger.Sender, string, error) {
+func openSender(ctx context.Context, b *host.Body, open *record.OpenSender) (*record.Sender, string, error) {
 	opening := submit
 	if open.Name != "" {
 		opening = takeOver
 	}
-	result, err := opening(ctx, b, ledger.Command{OpenSender: open})
+	result, err := opening(ctx, b, record.Command{OpenSender: open})
 	if err != nil {
 		return nil, "", withChoices(err, b, open.Input, shape.Input)
 	}
@@ -57,8 +57,8 @@ func openSender(ctx context.Context, b *host.Body, open *ledger.OpenSender) (*le
 	return result.Sender, input.Inbox, nil
 }
 
-func openReader(ctx context.Context, b *host.Body, open *ledger.OpenReader) (*body.Follow, error) {
-	result, err := takeOver(ctx, b, ledger.Command{OpenReader: open})
+func openReader(ctx context.Context, b *host.Body, open *record.OpenReader) (*body.Follow, error) {
+	result, err := takeOver(ctx, b, record.Command{OpenReader: open})
 	if err != nil {
 		return nil, withChoices(err, b, open.Output, shape.Output)
 	}
@@ -75,10 +75,10 @@ func openReader(ctx context.Context, b *host.Body, open *ledger.OpenReader) (*bo
 }
 
 // takeOver submits an opening that shuts out an earlier one. It is for the client to try again if that is Stale.
-func takeOver(ctx context.Context, b *host.Body, opening ledger.Command) (ledger.Result, error) {
+func takeOver(ctx context.Context, b *host.Body, opening record.Command) (record.Result, error) {
 	ctx, err := upToDate(ctx, b)
 	if err != nil {
-		return ledger.Result{}, err
+		return record.Result{}, err
 	}
 	return submit(ctx, b, opening)
 }
@@ -129,7 +129,7 @@ func acknowledge(ctx context.Context, b *host.Body, ack protocol.Ack) error {
 	if _, effect := b.View().Tenures[ack.Output]; effect {
 		return protocol.Errorf(protocol.Forbidden, "only its own host confirms the actions of %s", ack.Output)
 	}
-	_, err := submit(ctx, b, ledger.Command{Ack: &ledger.Ack{Component: ack.Output, Reader: ack.Reader, Seq: ack.Seq}})
+	_, err := submit(ctx, b, record.Command{Ack: &record.Ack{Component: ack.Output, Reader: ack.Reader, Seq: ack.Seq}})
 	return err
 }
 

@@ -13,7 +13,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
@@ -28,7 +29,7 @@ func (s *Server) routeCoop() {
 	s.Handle("POST /v1/labels", protocol.Owner, changing(setLabels))
 }
 
-func labelsOf(view *ledger.View) map[string]string {
+func labelsOf(view *view.View) map[string]string {
 	labels := map[string]string{}
 	maps.Copy(labels, view.Labels)
 	return labels
@@ -42,7 +43,7 @@ func setLabels(r *Request) (any, error) {
 	if len(changes) == 0 {
 		return nil, protocol.Errorf(body.Rejected, "give at least one label")
 	}
-	err := save(r.Context(), r.Body, ledger.Command{Label: changes}, func(v *ledger.View) bool {
+	err := save(r.Context(), r.Body, record.Command{Label: changes}, func(v *view.View) bool {
 		return !slices.ContainsFunc(slices.Collect(maps.Keys(changes)), func(key string) bool { return v.Labels[key] != changes[key] })
 	})
 	if err == nil {
@@ -66,8 +67,8 @@ func admitOperator(r *Request) (any, error) {
 	if (credential{key: admission.Key, here: r.Grant.here}).roleIn(r.Body.View()) == role {
 		return done, nil
 	}
-	record := ledger.Token{Name: admission.Name, Secret: admission.Key, IsKey: true, Role: string(role), Issuer: r.Grant.issuer()}
-	return done, save(r.Context(), r.Body, ledger.Command{Grant: &record}, func(v *ledger.View) bool { return slices.Contains(v.Tokens, record) })
+	rec := view.Token{Name: admission.Name, Secret: admission.Key, IsKey: true, Role: string(role), Issuer: r.Grant.issuer()}
+	return done, save(r.Context(), r.Body, record.Command{Grant: &rec}, func(v *view.View) bool { return slices.Contains(v.Tokens, rec) })
 }
 
 func (s *Server) census(r *http.Request, texts *textDigests) (*protocol.Census, error) {

@@ -9,20 +9,21 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
 )
 
 // issuer is who the ledger takes the credential for. If that is nobody any more, it is a token that
 // the ledger will not find.
-func (g Grant) issuer() ledger.Issuer {
+func (g Grant) issuer() view.Issuer {
 	if member := g.Body.View().MemberByKey(g.key); member != nil && g.token.IsZero() {
-		return ledger.Issuer{Member: member.ID}
+		return view.Issuer{Member: member.ID}
 	}
-	return ledger.Issuer{Token: cmp.Or(g.token, g.key)}
+	return view.Issuer{Token: cmp.Or(g.token, g.key)}
 }
 
-func issuerName(view *ledger.View, issuer ledger.Issuer) string {
+func issuerName(view *view.View, issuer view.Issuer) string {
 	if issuer.Member != 0 {
 		return "member " + view.NameOf(issuer.Member)
 	}
@@ -67,10 +68,10 @@ func issueToken(r *Request) (any, error) {
 // issue saves a token with the given name and role, and fills in the rest.
 func (g Grant) issue(ctx context.Context, token protocol.Token) (protocol.Token, error) {
 	bearer := protocol.NewBearer(g.Body.ID(), g.here)
-	record := ledger.Token{Name: token.Name, Secret: ident.Sum(bearer.Secret), Role: string(token.Role), Issuer: g.issuer()}
-	err := save(ctx, g.Body, ledger.Command{Grant: &record}, func(v *ledger.View) bool { return slices.Contains(v.Tokens, record) })
+	rec := view.Token{Name: token.Name, Secret: ident.Sum(bearer.Secret), Role: string(token.Role), Issuer: g.issuer()}
+	err := save(ctx, g.Body, record.Command{Grant: &rec}, func(v *view.View) bool { return slices.Contains(v.Tokens, rec) })
 	view := g.Body.View()
-	token.Token, token.Hosts, token.Issuer = bearer.Token(), protocol.Contacts(view), issuerName(view, record.Issuer)
+	token.Token, token.Hosts, token.Issuer = bearer.Token(), protocol.Contacts(view), issuerName(view, rec.Issuer)
 	return token, err
 }
 
@@ -79,18 +80,18 @@ func revokeToken(r *Request) (any, error) {
 	if err := r.Decode(&request); err != nil {
 		return nil, err
 	}
-	view := r.Body.View()
+	v := r.Body.View()
 	// A slip in the name must not pass for a revocation.
-	i := slices.IndexFunc(view.Tokens, func(t ledger.Token) bool { return t.Name == request.Name })
+	i := slices.IndexFunc(v.Tokens, func(t view.Token) bool { return t.Name == request.Name })
 	if i < 0 {
 		return nil, protocol.Errorf(body.Rejected, "no token is named %q", request.Name)
 	}
-	token := view.Tokens[i]
-	ending := ledger.Ending{
-		Secret: token.Secret, Name: token.Name, Unnamed: token.Issuer == ledger.Issuer{} && token.Role == string(protocol.Owner),
+	token := v.Tokens[i]
+	ending := view.Ending{
+		Secret: token.Secret, Name: token.Name, Unnamed: token.Issuer == view.Issuer{} && token.Role == string(protocol.Owner),
 		Keep: request.KeepTokens, Heir: r.Grant.issuer(),
 	}
-	return ended(view, ledger.Issuer{Token: token.Secret}, ending), revoke(r.Context(), r.Body, ending)
+	return ended(v, view.Issuer{Token: token.Secret}, ending), revoke(r.Context(), r.Body, ending)
 }
 
 func revokeInvite(r *Request) (any, error) {
@@ -100,39 +101,39 @@ func revokeInvite(r *Request) (any, error) {
 	}
 	for _, invite := range r.Body.View().Invites {
 		if invite.Secret.Short() == request.ID {
-			return done, revoke(r.Context(), r.Body, ledger.Ending{Secret: invite.Secret})
+			return done, revoke(r.Context(), r.Body, view.Ending{Secret: invite.Secret})
 		}
 	}
 	return nil, protocol.Errorf(body.Rejected, "no open invite has the id %q", request.ID)
 }
 
-func revoke(ctx context.Context, b *host.Body, ending ledger.Ending) error {
-	return save(ctx, b, ledger.Command{End: &ending}, func(v *ledger.View) bool {
-		return !slices.ContainsFunc(v.Tokens, func(t ledger.Token) bool { return t.Secret == ending.Secret }) &&
-			!slices.ContainsFunc(v.Invites, func(i ledger.Invite) bool { return i.Secret == ending.Secret })
+func revoke(ctx context.Context, b *host.Body, ending view.Ending) error {
+	return save(ctx, b, record.Command{End: &ending}, func(v *view.View) bool {
+		return !slices.ContainsFunc(v.Tokens, func(t view.Token) bool { return t.Secret == ending.Secret }) &&
+			!slices.ContainsFunc(v.Invites, func(i view.Invite) bool { return i.Secret == ending.Secret })
 	})
 }
 
 // ended says what goes with root, and which members it has let in.
-func ended(view *ledger.View, root ledger.Issuer, ending ledger.Ending) protocol.Ended {
+func ended(v *view.View, root view.Issuer, ending view.Ending) protocol.Ended {
 	report := protocol.Ended{Tokens: []string{}, Invites: []string{}, Admitted: []string{}}
 	if ending.Keep {
 		return report
 	}
-	view = view.Sparing(root, &ending)
-	line := view.Line(root, ending.Unnamed)
-	for _, token := range view.Tokens {
+	v = v.Sparing(root, &ending)
+	line := v.Line(root, ending.Unnamed)
+	for _, token := range v.Tokens {
 		if slices.Contains(line, token.Issuer) && token.Secret != root.Token {
 			report.Tokens = append(report.Tokens, token.Name)
 		}
 	}
-	for _, invite := range view.Invites {
+	for _, invite := range v.Invites {
 		if slices.Contains(line, invite.Issuer) {
 			report.Invites = append(report.Invites, invite.Secret.Short())
 		}
 	}
-	for _, member := range view.Members {
-		if member.Inviter != (ledger.Issuer{}) && slices.Contains(line, member.Inviter) {
+	for _, member := range v.Members {
+		if member.Inviter != (view.Issuer{}) && slices.Contains(line, member.Inviter) {
 			report.Admitted = append(report.Admitted, member.Name)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/host"
 )
 
@@ -77,7 +77,7 @@ func (f *refresher) await(ctx context.Context, b *host.Body) error {
 	}
 	time.Sleep(refreshEvery - time.Since(f.tried))
 	f.tried = time.Now()
-	_, err := submit(ctx, b, ledger.Command{Barrier: &struct{}{}})
+	_, err := submit(ctx, b, record.Command{Barrier: &struct{}{}})
 	if err == nil {
 		f.saved = f.tried
 	}

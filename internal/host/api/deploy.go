@@ -13,9 +13,11 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
@@ -102,7 +104,7 @@ func (s *Server) deployText(r *Request, request protocol.DeployRequest, asWritte
 		if checked, err = s.withEdit(r, *checked, back); err == nil {
 			report, err = deployChecked(r, checked, request)
 		}
-		if err == nil || checked == nil || asFailure(err).Reason != ledger.ErrOvertaken.Reason {
+		if err == nil || checked == nil || asFailure(err).Reason != record.ErrOvertaken.Reason {
 			return report, err
 		}
 		ctx, cancel := context.WithTimeout(r.Context(), catchUp)
@@ -114,7 +116,7 @@ func (s *Server) deployText(r *Request, request protocol.DeployRequest, asWritte
 }
 
 // checkShare refuses a program that alone would pass what a holder allows the Body.
-func checkShare(view *ledger.View, request protocol.DeployRequest) error {
+func checkShare(view *view.View, request protocol.DeployRequest) error {
 	size := len(request.Source)
 	for _, file := range request.Files {
 		size += len(file)
@@ -157,13 +159,13 @@ func (s *Server) withEdit(r *Request, next shape.Program, back ident.Hash) (*sha
 const finishing = 3 * time.Second
 
 // whenFinished repeats an attempt while it lists such values that are not confirmed, and returns the last.
-func whenFinished(ctx context.Context, confirmed []string, attempt func() ([]ledger.Change, error)) ([]ledger.Change, error) {
+func whenFinished(ctx context.Context, confirmed []string, attempt func() ([]record.Change, error)) ([]record.Change, error) {
 	for end := time.Now().Add(finishing); ; {
 		began := time.Now()
 		changes, err := attempt()
 		// The pause leaves the leader most of its time, however large the program is.
 		next := time.Now().Add(max(4*time.Since(began), finishing/100))
-		if next.After(end) || !slices.ContainsFunc(changes, func(c ledger.Change) bool { return c.Unfinished && !slices.Contains(confirmed, c.Component) }) {
+		if next.After(end) || !slices.ContainsFunc(changes, func(c record.Change) bool { return c.Unfinished && !slices.Contains(confirmed, c.Component) }) {
 			return changes, err
 		}
 		select {
@@ -176,14 +178,14 @@ func whenFinished(ctx context.Context, confirmed []string, attempt func() ([]led
 
 func deployChecked(r *Request, checked *shape.Program, request protocol.DeployRequest) (*protocol.Deployment, error) {
 	if request.DryRun {
-		changes, err := whenFinished(r.Context(), nil, func() ([]ledger.Change, error) {
+		changes, err := whenFinished(r.Context(), nil, func() ([]record.Change, error) {
 			answer, err := ask(r.Context(), r.Body, body.Question{Preview: checked, Current: true})
 			return answer.Changes, err
 		})
 		return deployment(checked, changes), err
 	}
-	changes, err := whenFinished(r.Context(), request.Discard, func() ([]ledger.Change, error) {
-		result, err := submit(r.Context(), r.Body, ledger.Command{Deploy: &ledger.Deploy{Program: checked, Discard: request.Discard}})
+	changes, err := whenFinished(r.Context(), request.Discard, func() ([]record.Change, error) {
+		result, err := submit(r.Context(), r.Body, record.Command{Deploy: &record.Deploy{Program: checked, Discard: request.Discard}})
 		return result.Changes, err
 	})
 	report := deployment(checked, changes)
@@ -196,7 +198,7 @@ func deployChecked(r *Request, checked *shape.Program, request protocol.DeployRe
 	// Whatever the caller does next through this host should meet the new program, placed.
 	ctx, cancel := context.WithTimeout(r.Context(), catchUp)
 	defer cancel()
-	hash := ident.Sum(ledger.EncodeProgram(checked))
+	hash := ident.Sum(graph.EncodeProgram(checked))
 	_ = untilBuilt(ctx, r.Body, func() bool {
 		built := r.Body.Program()
 		return r.Body.View().Plan.Program == hash && built != nil && built.Hash == hash
@@ -205,8 +207,8 @@ func deployChecked(r *Request, checked *shape.Program, request protocol.DeployRe
 	return report, nil
 }
 
-func deployment(checked *shape.Program, changes []ledger.Change) *protocol.Deployment {
-	report := &protocol.Deployment{Kept: []string{}, Changes: append([]ledger.Change{}, changes...)}
+func deployment(checked *shape.Program, changes []record.Change) *protocol.Deployment {
+	report := &protocol.Deployment{Kept: []string{}, Changes: append([]record.Change{}, changes...)}
 	changed := map[string]bool{}
 	for _, change := range changes {
 		changed[change.Name()] = change.Action != "removed"

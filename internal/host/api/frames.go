@@ -6,8 +6,8 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -64,7 +64,7 @@ func (s *session) reply(id uint64, reply protocol.Reply) {
 	s.emit(callWeight, func(out *protocol.Buffer) { out.JSON(protocol.KindReply, id, reply) })
 }
 
-func (s *session) acknowledge(id uint64, acks ledger.Acks) {
+func (s *session) acknowledge(id uint64, acks record.Acks) {
 	if err := s.grant.Allow(protocol.Use); err != nil {
 		s.reply(id, protocol.Reply{Err: asFailure(err)})
 		return
@@ -98,7 +98,7 @@ func (s *session) follow(m *body.Member, id uint64, request body.Follow) {
 	}
 	f := new(following)
 	s.follows[id] = f
-	f.Subscription = m.Follow(request, func(chunk ledger.Chunk) {
+	f.Subscription = m.Follow(request, func(chunk record.Chunk) {
 		// A member that wakes hears of a revocation just ahead of the values, and the session takes longer to end.
 		if view := m.View(); view == s.admitting || s.grant.roleIn(view) != "" {
 			s.admitting = view
@@ -111,7 +111,7 @@ func (s *session) follow(m *body.Member, id uint64, request body.Follow) {
 
 // deliver passes a chunk on. Each stream has a window of its own, so a client that follows many
 // and reads slowly is told to come back for some of them.
-func (s *session) deliver(id uint64, f *following, host string, chunk ledger.Chunk) {
+func (s *session) deliver(id uint64, f *following, host string, chunk record.Chunk) {
 	room := false
 	s.emit(0, func(out *protocol.Buffer) {
 		if room = out.Len() <= maxUnwrittenBytes; room {

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
@@ -19,7 +19,7 @@ func (c *closeCounter) Close() { c.closed++ }
 func TestAClientThatFollowsManyStreamsAndReadsNoneHoldsBoundedMemory(t *testing.T) {
 	const streams, size = 100, 1 << 20
 	s, subscriptions := &session{wake: func() {}, follows: map[uint64]*following{}}, new(closeCounter)
-	chunk := ledger.Chunk{First: 1, Count: 1, Values: make([]byte, size)}
+	chunk := record.Chunk{First: 1, Count: 1, Values: make([]byte, size)}
 	for id := range uint64(streams) {
 		s.follows[id] = &following{Subscription: subscriptions}
 		s.deliver(id, s.follows[id], "host", chunk)
@@ -43,7 +43,7 @@ func TestOnlyALoneValueMayOutgrowABatch(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		batch := ledger.Send{Sender: 1 << 62, First: 1, Count: c.count}
+		batch := record.Send{Sender: 1 << 62, First: 1, Count: c.count}
 		for range c.count {
 			batch.Values = wire.AppendBytes(batch.Values, encoded)
 		}

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
@@ -58,7 +58,7 @@ func TestASessionBeatsOftenOnlyForAClientThatWaits(t *testing.T) {
 		during(5*time.Second, beats)
 
 		deliver := func() {
-			s.deliver(1, s.follows[1], "host", ledger.Chunk{First: 1, Count: 1})
+			s.deliver(1, s.follows[1], "host", record.Chunk{First: 1, Count: 1})
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			s.heartbeat.speak(&s.out, false, 0)

@@ -5,7 +5,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // reviewEvery is how often, at most, a session checks that its last Hello still holds.
@@ -14,7 +14,7 @@ const reviewEvery = 100 * time.Millisecond
 // standing is what a Hello is made from.
 type standing struct {
 	height   uint64
-	leader   ledger.MemberID
+	leader   view.MemberID
 	majority bool
 	reason   string
 	gap      time.Duration

@@ -9,7 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/backup"
 )
@@ -64,7 +64,7 @@ func Memberships(h *host.Host) []*protocol.Membership {
 }
 
 // Membership describes the place in a Body of the host with this key. A removed host has no name.
-func Membership(view *ledger.View, key ident.Key) *protocol.Membership {
+func Membership(view *view.View, key ident.Key) *protocol.Membership {
 	membership := &protocol.Membership{Body: view.Body.String(), Offers: []string{}, Held: view.Held}
 	if !view.Ancestor.IsZero() {
 		membership.Ancestor = view.Ancestor.String()
@@ -95,7 +95,7 @@ func Join(ctx context.Context, h *host.Host, enrolment protocol.Enrolment) (*pro
 	if err != nil {
 		return nil, err
 	}
-	declines := h.Declines() || h.Guest(enrolment.Rank) && !slices.Contains(enrolment.Offers, ledger.Storage)
+	declines := h.Declines() || h.Guest(enrolment.Rank) && !slices.Contains(enrolment.Offers, view.Storage)
 	application := protocol.Application{Secret: invite.Secret, Name: enrolment.Name, Offers: enrolment.Offers, Addrs: h.Addrs(), Declines: declines}
 	welcome, err := client.Apply(ctx, h.Certificate(), invite, application)
 	if err != nil {

@@ -7,13 +7,13 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // linkMargin counts the holders, up to most, that can be lost before the rest cannot find a majority among
 // themselves. If that is none, it says whose loss would part them.
 func linkMargin(s body.Status, most int) (survives int, advice string) {
-	var up, holders []*ledger.Member
+	var up, holders []*view.Member
 	for _, id := range s.Up {
 		m := s.View.Member(id)
 		if up = append(up, m); s.View.Holders.Votes(m.ReplicaID) && !slices.Contains(s.Unfit, id) {
@@ -31,11 +31,11 @@ func linkMargin(s body.Status, most int) (survives int, advice string) {
 }
 
 // parting returns n of the candidates without which no majority meets, or nil.
-func parting(s body.Status, up, candidates []*ledger.Member, n int) []*ledger.Member {
+func parting(s body.Status, up, candidates []*view.Member, n int) []*view.Member {
 	for i, m := range candidates {
-		left := slices.DeleteFunc(slices.Clone(up), func(other *ledger.Member) bool { return other == m })
+		left := slices.DeleteFunc(slices.Clone(up), func(other *view.Member) bool { return other == m })
 		if n == 1 && !majorityMeets(s, left) {
-			return []*ledger.Member{m}
+			return []*view.Member{m}
 		} else if n > 1 {
 			if more := parting(s, left, candidates[i+1:], n-1); more != nil {
 				return append(more, m)
@@ -46,8 +46,8 @@ func parting(s body.Status, up, candidates []*ledger.Member, n int) []*ledger.Me
 }
 
 // majorityMeets reports whether one of these members holds, and reaches a majority directly or through another of them.
-func majorityMeets(s body.Status, up []*ledger.Member) bool {
-	return slices.ContainsFunc(up, func(leader *ledger.Member) bool {
+func majorityMeets(s body.Status, up []*view.Member) bool {
+	return slices.ContainsFunc(up, func(leader *view.Member) bool {
 		return s.View.Holders.Votes(leader.ReplicaID) && s.View.Holders.Majority(func(replicaID uint64) bool {
 			holder := s.View.MemberByReplica(replicaID)
 			return slices.Contains(up, holder) && !slices.Contains(s.Unfit, holder.ID) && s.Reaches.Meet(leader, holder, up)
@@ -55,7 +55,7 @@ func majorityMeets(s body.Status, up []*ledger.Member) bool {
 	})
 }
 
-func relayAdvice(holders []*ledger.Member, hub *ledger.Member) string {
+func relayAdvice(holders []*view.Member, hub *view.Member) string {
 	var others []string
 	dialable := false
 	for _, m := range holders {

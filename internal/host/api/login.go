@@ -16,7 +16,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/nonblock"
 )
 
@@ -176,9 +176,9 @@ func enrolBrowser(ctx context.Context, link pass) (protocol.Token, error) {
 	defer cancel()
 	ctx = withCaller(ctx, link.issuer.caller(ctx))
 	b := link.issuer.Body
-	browsers := slices.DeleteFunc(slices.Clone(b.View().Tokens), func(t ledger.Token) bool { return !strings.HasPrefix(t.Name, browserPrefix) })
+	browsers := slices.DeleteFunc(slices.Clone(b.View().Tokens), func(t view.Token) bool { return !strings.HasPrefix(t.Name, browserPrefix) })
 	for _, oldest := range browsers[:max(0, len(browsers)+1-maxBrowsers)] {
-		if err := revoke(ctx, b, ledger.Ending{Secret: oldest.Secret, Name: oldest.Name}); err != nil {
+		if err := revoke(ctx, b, view.Ending{Secret: oldest.Secret, Name: oldest.Name}); err != nil {
 			return protocol.Token{}, err
 		}
 	}
@@ -190,7 +190,7 @@ func (s *Server) logout(r *Request) (any, error) {
 	s.passes.drop(bearerOf(r.Request))
 	for _, token := range r.Body.View().Tokens {
 		if token.Secret == r.Grant.token && strings.HasPrefix(token.Name, browserPrefix) {
-			return done, revoke(r.Context(), r.Body, ledger.Ending{Secret: token.Secret, Name: token.Name})
+			return done, revoke(r.Context(), r.Body, view.Ending{Secret: token.Secret, Name: token.Name})
 		}
 	}
 	return done, nil

@@ -6,8 +6,9 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
 )
 
@@ -64,12 +65,12 @@ func onLoop[T any](ctx context.Context, b *host.Body, start func(*body.Member, f
 	}
 }
 
-func submit(ctx context.Context, b *host.Body, command ledger.Command) (ledger.Result, error) {
-	return onLoop(ctx, b, func(m *body.Member, done func(ledger.Result, *body.Error)) { m.SubmitFor(callerOf(ctx), command, done) })
+func submit(ctx context.Context, b *host.Body, command record.Command) (record.Result, error) {
+	return onLoop(ctx, b, func(m *body.Member, done func(record.Result, *body.Error)) { m.SubmitFor(callerOf(ctx), command, done) })
 }
 
 // save submits a command, and then gives this member a moment to show it in its View.
-func save(ctx context.Context, b *host.Body, command ledger.Command, shown func(*ledger.View) bool) error {
+func save(ctx context.Context, b *host.Body, command record.Command, shown func(*view.View) bool) error {
 	if _, err := submit(ctx, b, command); err != nil {
 		return err
 	}
@@ -113,7 +114,7 @@ func deployed(ctx context.Context, b *host.Body) (*body.Program, error) {
 	ctx, cancel := context.WithTimeout(ctx, catchUp)
 	defer cancel()
 	var program *body.Program
-	var view *ledger.View
+	var view *view.View
 	err := untilBuilt(ctx, b, func() bool {
 		program, view = b.Program(), b.View()
 		return view.Program.IsZero() || program != nil && program.Hash == view.Program

@@ -7,8 +7,9 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // headcount sorts one set of holders by what can be expected of them.
@@ -20,7 +21,7 @@ type headcount struct {
 	broken []string
 }
 
-func count(s body.Status, holders []ledger.Holder) headcount {
+func count(s body.Status, holders []view.Holder) headcount {
 	t := headcount{spare: -(len(holders)/2 + 1)}
 	t.voting = t.spare
 	for _, h := range holders {
@@ -92,7 +93,7 @@ func margin(s body.Status) (survives int, advice string) {
 }
 
 func missesValue(s body.Status) bool {
-	return slices.ContainsFunc(s.Troubles, func(t ledger.Trouble) bool { return t.Kind == ledger.Missing })
+	return slices.ContainsFunc(s.Troubles, func(t record.Trouble) bool { return t.Kind == record.Missing })
 }
 
 func makeRoom(names []string) string {
@@ -145,14 +146,14 @@ func moreHolders(s body.Status) string {
 
 // settled reports whether the plan covers every member that is up, and no change of holders is due.
 func settled(s body.Status) bool {
-	view := s.View
-	if !s.Majority || view.Plan.Leader != s.Leader || view.Plan.Program != view.Program || len(view.Needed().Outgoing) > 0 {
+	v := s.View
+	if !s.Majority || v.Plan.Leader != s.Leader || v.Plan.Program != v.Program || len(v.Needed().Outgoing) > 0 {
 		return false
 	}
 	var able, storers, standIns int
-	for _, m := range view.Members {
-		up, votes := slices.Contains(s.Up, m.ID), view.Holders.Votes(m.ReplicaID)
-		planned := slices.ContainsFunc(view.Plan.Hosts, func(h ledger.Host) bool {
+	for _, m := range v.Members {
+		up, votes := slices.Contains(s.Up, m.ID), v.Holders.Votes(m.ReplicaID)
+		planned := slices.ContainsFunc(v.Plan.Hosts, func(h view.Host) bool {
 			return h.Member == m.ID && (m.ID != s.Self.Member || h == s.Self)
 		})
 		sound := up && m.MayHold() && s.Disks[m.ID] == ""
@@ -169,8 +170,8 @@ func settled(s body.Status) bool {
 		}
 	}
 	// Holders come in ones, threes and fives, and members that offer storage go first.
-	voters := view.Holders.Voters
-	lost := slices.ContainsFunc(voters, func(replicaID uint64) bool { return view.MemberByReplica(replicaID) == nil })
+	voters := v.Holders.Voters
+	lost := slices.ContainsFunc(voters, func(replicaID uint64) bool { return v.MemberByReplica(replicaID) == nil })
 	return !lost && len(voters) >= max(min((storers-1)|1, 5), min((able-1)|1, 3)) && standIns <= max(0, len(voters)-storers) &&
-		(len(voters) == 1 || view.Eligible() >= 3)
+		(len(voters) == 1 || v.Eligible() >= 3)
 }

@@ -12,9 +12,10 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/allow"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
@@ -40,8 +41,8 @@ func (s *Server) invite(r *Request) (any, error) {
 	if len(invite.Addrs) == 0 {
 		return nil, protocol.Errorf(body.Unavailable, "this host can only dial out, so nobody could reach it with an invite")
 	}
-	record, err := onLoop(r.Context(), r.Body, func(m *body.Member, done func(ledger.Invite, *body.Error)) {
-		record := ledger.Invite{Secret: ident.Sum(invite.Secret), Expires: m.Time().Add(ttl).UnixNano(), Issuer: r.Grant.issuer()}
+	rec, err := onLoop(r.Context(), r.Body, func(m *body.Member, done func(view.Invite, *body.Error)) {
+		record := view.Invite{Secret: ident.Sum(invite.Secret), Expires: m.Time().Add(ttl).UnixNano(), Issuer: r.Grant.issuer()}
 		if view := m.Status().View; view.Mended() {
 			record.Epoch = view.Plan.Epoch
 		}
@@ -50,11 +51,11 @@ func (s *Server) invite(r *Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = save(r.Context(), r.Body, ledger.Command{Invite: &record}, func(v *ledger.View) bool { return slices.Contains(v.Invites, record) })
-	if issuer := r.Body.View().Member(record.Issuer.Member); err != nil && asFailure(err).Code == body.Rejected && issuer != nil && issuer.Retiring {
+	err = save(r.Context(), r.Body, record.Command{Invite: &rec}, func(v *view.View) bool { return slices.Contains(v.Invites, rec) })
+	if issuer := r.Body.View().Member(rec.Issuer.Member); err != nil && asFailure(err).Code == body.Rejected && issuer != nil && issuer.Retiring {
 		return nil, protocol.Errorf(body.Rejected, "%s is being removed; invite from another running member", issuer.Name)
 	}
-	return protocol.Invitation{ID: record.Secret.Short(), Issuer: issuerName(r.Body.View(), record.Issuer), Code: invite.Code(), Expires: time.Unix(0, record.Expires).UTC()}, err
+	return protocol.Invitation{ID: rec.Secret.Short(), Issuer: issuerName(r.Body.View(), rec.Issuer), Code: invite.Code(), Expires: time.Unix(0, rec.Expires).UTC()}, err
 }
 
 // admit answers a joiner, whose credential is the invite's secret.
@@ -74,8 +75,8 @@ func (s *Server) admitted(r *Request) (*protocol.Welcome, error) {
 	}
 	secret := ident.Sum(application.Secret)
 	// A joiner whose first answer went astray is a member already, and may ask again.
-	invited := func(v *ledger.View) bool {
-		return v.MemberByKey(key) != nil || slices.ContainsFunc(v.Invites, func(i ledger.Invite) bool { return i.Secret == secret })
+	invited := func(v *view.View) bool {
+		return v.MemberByKey(key) != nil || slices.ContainsFunc(v.Invites, func(i view.Invite) bool { return i.Secret == secret })
 	}
 	bodies := s.candidates(r.URL.Query().Get("body"))
 	if len(bodies) != 1 || !invited(bodies[0].View()) {
@@ -85,9 +86,9 @@ func (s *Server) admitted(r *Request) (*protocol.Welcome, error) {
 		return nil, protocol.ErrOtherVersion
 	}
 	b := bodies[0]
-	joined := func(v *ledger.View) bool { return v.MemberByKey(key) != nil }
-	member := ledger.Member{Name: application.Name, Key: key, Offers: application.Offers, Addrs: application.Addrs, Declines: application.Declines}
-	if err := save(r.Context(), b, ledger.Command{Join: &ledger.Join{Secret: secret, Member: member}}, joined); err != nil {
+	joined := func(v *view.View) bool { return v.MemberByKey(key) != nil }
+	member := view.Member{Name: application.Name, Key: key, Offers: application.Offers, Addrs: application.Addrs, Declines: application.Declines}
+	if err := save(r.Context(), b, record.Command{Join: &record.Join{Secret: secret, Member: member}}, joined); err != nil {
 		return nil, err
 	}
 	if view := b.View(); joined(view) {
@@ -102,21 +103,21 @@ func remove(r *Request) (any, error) {
 	if err := r.Decode(&removal); err != nil {
 		return nil, err
 	}
-	view := r.Body.View()
-	member := view.MemberByName(removal.Name)
+	v := r.Body.View()
+	member := v.MemberByName(removal.Name)
 	if member == nil {
 		return nil, protocol.Errorf(body.Rejected, "no member is named %q", removal.Name)
 	}
-	ending := ledger.Ending{Unnamed: true, Keep: removal.KeepTokens, Heir: r.Grant.issuer(), Spare: r.Grant.key}
-	retire := ledger.Retire{Name: removal.Name, KeepThree: !removal.Shrink, Ending: &ending}
-	if _, err := submit(r.Context(), r.Body, ledger.Command{Retire: &retire}); err != nil {
+	ending := view.Ending{Unnamed: true, Keep: removal.KeepTokens, Heir: r.Grant.issuer(), Spare: r.Grant.key}
+	retire := record.Retire{Name: removal.Name, KeepThree: !removal.Shrink, Ending: &ending}
+	if _, err := submit(r.Context(), r.Body, record.Command{Retire: &retire}); err != nil {
 		return nil, err
 	}
-	return ended(view, ledger.Issuer{Member: member.ID}, ending), awaitRemoval(r, member, removal.Shrink)
+	return ended(v, view.Issuer{Member: member.ID}, ending), awaitRemoval(r, member, removal.Shrink)
 }
 
 // awaitRemoval also asks the member, because a host that is removed may get no further View.
-func awaitRemoval(r *Request, member *ledger.Member, shrink bool) error {
+func awaitRemoval(r *Request, member *view.Member, shrink bool) error {
 	name := member.Name
 	gone := func() bool {
 		// The last View of a removed host lists no members at all.
@@ -161,7 +162,7 @@ func awaitRemoval(r *Request, member *ledger.Member, shrink bool) error {
 }
 
 // keptForMissing reports whether a member is a running holder, whose copy of a missing large value may yet be read.
-func keptForMissing(s body.Status, id ledger.MemberID) bool {
+func keptForMissing(s body.Status, id view.MemberID) bool {
 	member := s.View.Member(id)
 	return member != nil && s.View.Holders.Votes(member.ReplicaID) && slices.Contains(s.Up, id) && missesValue(s)
 }
@@ -218,8 +219,8 @@ func offer(r *Request) (any, error) {
 	if slices.Contains(offers, allow.Exec) && !slices.Contains(member.Offers, allow.Exec) && r.Grant.key != member.Key {
 		return nil, protocol.Errorf(protocol.Forbidden, "only the operator of %s can offer exec: run `bodyline offer` there, with its folder", name)
 	}
-	update := ledger.Update{Name: name, Offers: &offers}
-	return protocol.Offer{Name: name, Offers: offers}, save(r.Context(), r.Body, ledger.Command{Update: &update}, func(v *ledger.View) bool {
+	update := record.Update{Name: name, Offers: &offers}
+	return protocol.Offer{Name: name, Offers: offers}, save(r.Context(), r.Body, record.Command{Update: &update}, func(v *view.View) bool {
 		member := v.MemberByName(name)
 		return member == nil || slices.Equal(member.Offers, offers)
 	})

@@ -9,14 +9,15 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/backup"
 )
 
 const minLimitBytes = 1 << 20
 
-func present(s ledger.Settings) protocol.Settings {
-	return protocol.Settings{LimitBytes: cmp.Or(s.LimitBytes, ledger.DefaultLimitBytes), StrictRollCall: !s.LaxRollCall && !s.TrustReboots, TrustReboots: s.TrustReboots}
+func present(s view.Settings) protocol.Settings {
+	return protocol.Settings{LimitBytes: cmp.Or(s.LimitBytes, view.DefaultLimitBytes), StrictRollCall: !s.LaxRollCall && !s.TrustReboots, TrustReboots: s.TrustReboots}
 }
 
 func settings(r *Request) (any, error) { return present(r.Body.View().Settings), nil }
@@ -41,11 +42,11 @@ func set(r *Request) (any, error) {
 	if change.StrictRollCall != nil && *change.StrictRollCall && next.TrustReboots {
 		return nil, protocol.Errorf(body.Rejected, "strict-roll-call and trust-reboots cannot both be true; set the other to false first")
 	}
-	return present(next), save(r.Context(), r.Body, ledger.Command{Settings: &next}, func(v *ledger.View) bool { return v.Settings == next })
+	return present(next), save(r.Context(), r.Body, record.Command{Settings: &next}, func(v *view.View) bool { return v.Settings == next })
 }
 
 func writeBackup(r *Request) (any, error) {
-	if view := r.Body.View(); !slices.ContainsFunc(view.Members, func(m ledger.Member) bool { return m.Key == r.Grant.here && m.ReplicaID != 0 }) {
+	if v := r.Body.View(); !slices.ContainsFunc(v.Members, func(m view.Member) bool { return m.Key == r.Grant.here && m.ReplicaID != 0 }) {
 		return nil, protocol.Errorf(body.Unavailable, "this host keeps no copy of the Body; ask a holder")
 	}
 	// The image must be closed, so it is waited for even if the caller goes.

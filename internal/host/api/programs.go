@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
@@ -60,7 +61,7 @@ func keptProgram(r *Request, name string) (*protocol.Program, error) {
 func keptVersion(r *Request, name string) (kept ledger.Version, stale bool, err error) {
 	// A rollback builds on the answer. The barrier shows that the leader who gives it has not been deposed.
 	if name == protocol.Previous {
-		if _, err := submit(r.Context(), r.Body, ledger.Command{Barrier: &struct{}{}}); err != nil {
+		if _, err := submit(r.Context(), r.Body, record.Command{Barrier: &struct{}{}}); err != nil {
 			return kept, false, withDoubt(err, false)
 		}
 	}
@@ -98,7 +99,7 @@ func lineageOf(r *Request, hash, running ident.Hash) (*shape.Lineage, error) {
 		if err != nil {
 			return nil, err
 		} else if answer.LookedAt != running {
-			return nil, protocol.Errorf(body.Rejected, "%s", ledger.ErrOvertaken.Reason)
+			return nil, protocol.Errorf(body.Rejected, "%s", record.ErrOvertaken.Reason)
 		} else if answer.Lineage != nil && since == nil {
 			return answer.Lineage, nil
 		}

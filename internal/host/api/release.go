@@ -8,8 +8,9 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
 )
 
@@ -24,7 +25,7 @@ func release(r *Request) (any, error) {
 		return nil, protocol.Errorf(body.Rejected, "the Body is not held")
 	}
 	// The barrier shows that this member has a leader, and so the Body's time.
-	if _, err := submit(r.Context(), r.Body, ledger.Command{Barrier: &struct{}{}}); err != nil {
+	if _, err := submit(r.Context(), r.Body, record.Command{Barrier: &struct{}{}}); err != nil {
 		return nil, err
 	}
 	now, err := bodyTime(r.Context(), r.Body)
@@ -49,7 +50,7 @@ func release(r *Request) (any, error) {
 		return nil, protocol.Errorf(protocol.Unconfirmed, "the Body is still held, because the calendar was behind the backup, and the old Body may have "+
 			"reached the timers of %s; set the calendar and recover again, wait until they have run out, or let them act", strings.Join(found.undated, ", "))
 	}
-	return protocol.Release{InDoubt: found.actions}, save(r.Context(), r.Body, ledger.Command{Release: &struct{}{}}, func(v *ledger.View) bool { return !v.Held && v.Recovery == nil })
+	return protocol.Release{InDoubt: found.actions}, save(r.Context(), r.Body, record.Command{Release: &struct{}{}}, func(v *view.View) bool { return !v.Held && v.Recovery == nil })
 }
 
 func bodyTime(ctx context.Context, b *host.Body) (time.Time, error) {

@@ -10,7 +10,8 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/lang/value"
@@ -36,16 +37,16 @@ func History(ctx context.Context, b *host.Body) (*protocol.History, error) {
 }
 
 // memberNames learns names along the chain, so that it can name members that are gone.
-type memberNames map[ledger.MemberID]string
+type memberNames map[view.MemberID]string
 
-func (names memberNames) of(id ledger.MemberID) string {
+func (names memberNames) of(id view.MemberID) string {
 	if name, ok := names[id]; ok {
 		return name
 	}
 	return fmt.Sprintf("member %d", id)
 }
 
-func (names memberNames) by(issuer ledger.Issuer) string {
+func (names memberNames) by(issuer view.Issuer) string {
 	switch {
 	case issuer.Member != 0:
 		return ", by " + names.of(issuer.Member)
@@ -55,12 +56,12 @@ func (names memberNames) by(issuer ledger.Issuer) string {
 	return ""
 }
 
-func (names memberNames) summarize(link ledger.Link) (kind, summary string) {
-	var c ledger.Command
+func (names memberNames) summarize(link record.Link) (kind, summary string) {
+	var c record.Command
 	_ = json.Unmarshal(link.Record, &c) // Verify reports a record that does not parse.
-	admitted := func(m ledger.Member) string {
-		if _, known := names[ledger.MemberID(link.Height)]; !known {
-			names[ledger.MemberID(link.Height)] = m.Name
+	admitted := func(m view.Member) string {
+		if _, known := names[view.MemberID(link.Height)]; !known {
+			names[view.MemberID(link.Height)] = m.Name
 		}
 		return fmt.Sprintf("%s, offering [%s]", m.Name, strings.Join(m.Offers, ", "))
 	}
@@ -148,7 +149,7 @@ func Losses(ctx context.Context, b *host.Body) (*protocol.Losses, error) {
 		})
 	}
 	for _, t := range answer.Troubles {
-		if t.Kind == ledger.Dropped {
+		if t.Kind == record.Dropped {
 			report.DroppedFailures = t.Count
 		}
 	}
@@ -161,7 +162,7 @@ func Losses(ctx context.Context, b *host.Body) (*protocol.Losses, error) {
 }
 
 // doubtful returns the JSON of a value in doubt, or nil if this host cannot tell its type.
-func doubtful(program *body.Program, doubt ledger.Doubt) json.RawMessage {
+func doubtful(program *body.Program, doubt record.Doubt) json.RawMessage {
 	if program == nil {
 		return nil
 	}

@@ -4,7 +4,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/allow"
 )
@@ -58,7 +58,7 @@ func listed(names []string, err error) (any, error) { return append([]string{}, 
 // OnResources runs f on what h keeps for the Body whose identity starts with prefix, or for the
 // first that it will have. That Body then follows any change.
 func OnResources(h *host.Host, prefix string, f func(host.Resources) error) error {
-	var views []*ledger.View
+	var views []*view.View
 	for _, b := range h.Bodies() {
 		views = append(views, b.View())
 	}

@@ -12,8 +12,8 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/loop"
 	"github.com/hearthnet/bodyline/internal/host/nonblock"
@@ -57,13 +57,13 @@ type session struct {
 	// caller is that of what has been read since the machine had been asleep for so long.
 	caller *body.Caller
 	asleep time.Duration
-	// types holds those that the client has named, by ledger.TypeTag.
+	// types holds those that the client has named, by graph.TypeTag.
 	types map[uint32]*value.Type
 
 	// The loop owns these.
 	follows map[uint64]*following
 	// admitting is the last View in which the credential was found good.
-	admitting *ledger.View
+	admitting *view.View
 	told      standing
 	reviewed  time.Time
 	following bool

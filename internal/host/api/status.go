@@ -8,7 +8,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
 )
 
@@ -24,30 +24,30 @@ func Status(ctx context.Context, b *host.Body) (*protocol.Status, error) {
 }
 
 func describe(s body.Status, links dials, program *body.Program) *protocol.Status {
-	view, roster := s.View, s.View.Roster()
+	v, roster := s.View, s.View.Roster()
 	s.Up = slices.Concat(s.Up, upByHearsay(s))
 	s = heedCopies(s, links)
 	report := &protocol.Status{
-		Body: view.Body.String(), Host: nameOf(view, s.Self.Member), Epoch: view.Plan.Epoch,
-		Majority: s.Majority, Reason: s.Reason, Leader: nameOf(view, s.Leader),
-		Holders: ledger.Names(roster.Holders), Outgoing: ledger.Names(roster.Outgoing), Standbys: []string{}, Placement: map[string]string{}, Refused: map[string]string{},
+		Body: v.Body.String(), Host: nameOf(v, s.Self.Member), Epoch: v.Plan.Epoch,
+		Majority: s.Majority, Reason: s.Reason, Leader: nameOf(v, s.Leader),
+		Holders: view.Names(roster.Holders), Outgoing: view.Names(roster.Outgoing), Standbys: []string{}, Placement: map[string]string{}, Refused: map[string]string{},
 		Paused: paused(s.Troubles), Disk: s.Disk, Vouchable: s.Vouchable,
 	}
-	if !view.Ancestor.IsZero() {
-		report.Ancestor = view.Ancestor.String()
+	if !v.Ancestor.IsZero() {
+		report.Ancestor = v.Ancestor.String()
 	}
 	if s.CopyTotal > 0 {
 		report.Copy = &protocol.Progress{Bytes: s.Copied, Total: s.CopyTotal}
 	}
 	report.Fetching = s.LacksBytes
-	for _, m := range view.Members {
+	for _, m := range v.Members {
 		member := protocol.MemberStatus{
 			Name: m.Name, Key: m.Key.String(), Offers: append([]string{}, m.Offers...), Addrs: append([]string{}, m.Addrs...),
 			Up: slices.Contains(s.Up, m.ID), Role: "member", Retiring: m.Retiring, Declines: m.Declines, Disk: string(s.Disks[m.ID]),
 			Via: s.Via[m.ID],
 		}
-		if slices.ContainsFunc(roster.All(), func(h ledger.Holder) bool { return h.Member == m.ID }) {
-			if member.Role = "holder"; !view.Needed().Votes(m.ReplicaID) {
+		if slices.ContainsFunc(roster.All(), func(h view.Holder) bool { return h.Member == m.ID }) {
+			if member.Role = "holder"; !v.Needed().Votes(m.ReplicaID) {
 				member.Disk = cmp.Or(member.Disk, "being refilled")
 			}
 		} else if m.ReplicaID != 0 {
@@ -58,28 +58,28 @@ func describe(s body.Status, links dials, program *body.Program) *protocol.Statu
 		}
 		report.Members = append(report.Members, member)
 	}
-	planned := program != nil && program.Hash == view.Plan.Program
+	planned := program != nil && program.Hash == v.Plan.Program
 	if planned {
 		report.Program = program.Name
-		for c, reason := range refusals(&view.Plan) {
+		for c, reason := range refusals(&v.Plan) {
 			report.Refused[program.Components[c].Name] = reason
 		}
 		for c := range program.Components {
-			if on, ok := view.Plan.HostOf(c); ok {
-				report.Placement[program.Components[c].Name] = nameOf(view, on.Member)
+			if on, ok := v.Plan.HostOf(c); ok {
+				report.Placement[program.Components[c].Name] = nameOf(v, on.Member)
 			}
 		}
 	}
 	report.Survives, report.Advice = advise(s, links)
 	report.Troubles = troubles(s, links, program)
-	report.Settled = settled(s) && (planned || view.Program.IsZero())
+	report.Settled = settled(s) && (planned || v.Program.IsZero())
 	return report
 }
 
 // upByHearsay goes by the plan for the members that this one can never hear from itself, because
 // both only dial out.
-func upByHearsay(s body.Status) (up []ledger.MemberID) {
-	dialsOnly := func(id ledger.MemberID) bool {
+func upByHearsay(s body.Status) (up []view.MemberID) {
+	dialsOnly := func(id view.MemberID) bool {
 		member := s.View.Member(id)
 		return member != nil && len(member.Addrs) == 0
 	}
@@ -92,14 +92,14 @@ func upByHearsay(s body.Status) (up []ledger.MemberID) {
 }
 
 // nameOf is empty for the id 0, and for a member that has been removed.
-func nameOf(view *ledger.View, id ledger.MemberID) string {
+func nameOf(view *view.View, id view.MemberID) string {
 	if member := view.Member(id); member != nil {
 		return member.Name
 	}
 	return ""
 }
 
-func refusals(plan *ledger.Plan) map[int]string {
+func refusals(plan *view.Plan) map[int]string {
 	reasons := map[int]string{}
 	for _, refusal := range plan.Refusals {
 		for _, c := range refusal.Components {
@@ -113,7 +113,7 @@ func refusals(plan *ledger.Plan) map[int]string {
 func Plan(ctx context.Context, b *host.Body) (*protocol.Plan, error) {
 	ctx, cancel := context.WithTimeout(ctx, catchUp)
 	defer cancel()
-	var view *ledger.View
+	var view *view.View
 	var program *body.Program
 	err := untilBuilt(ctx, b, func() bool {
 		view, program = b.View(), b.Program()
@@ -143,7 +143,7 @@ func Plan(ctx context.Context, b *host.Body) (*protocol.Plan, error) {
 }
 
 // explain gives the facts about a placement that the planner goes by.
-func explain(plan *ledger.Plan, program *body.Program, c int) string {
+func explain(plan *view.Plan, program *body.Program, c int) string {
 	component := &program.Components[c]
 	why := "needs nothing"
 	if len(component.Needs) > 0 {

@@ -6,23 +6,24 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
 func TestAHolderWithoutTheStateAddsNothingToTheLossesSurvived(t *testing.T) {
-	view := &ledger.View{Holders: ledger.Holders{Voters: []uint64{1, 2, 3}}}
-	s := body.Status{View: view, Majority: true}
+	v := &view.View{Holders: view.Holders{Voters: []uint64{1, 2, 3}}}
+	s := body.Status{View: v, Majority: true}
 	for i, name := range []string{"pi", "nas", "laptop"} {
-		id := ledger.MemberID(i + 1)
-		view.Members = append(view.Members, ledger.Member{ID: id, Name: name, ReplicaID: uint64(id), Offers: []string{ledger.Storage}, Addrs: []string{name}})
+		id := view.MemberID(i + 1)
+		v.Members = append(v.Members, view.Member{ID: id, Name: name, ReplicaID: uint64(id), Offers: []string{view.Storage}, Addrs: []string{name}})
 		s.Up = append(s.Up, id)
 	}
 	if survives, _ := margin(s); survives != 1 {
 		t.Fatalf("three sound holders survive %d losses", survives)
 	}
-	s.Unfit = []ledger.MemberID{2}
+	s.Unfit = []view.MemberID{2}
 	if survives, advice := margin(s); survives != 0 || !strings.Contains(advice, "nas") {
 		t.Errorf("with one holder still copying, %d losses are survived, and the advice is %q", survives, advice)
 	}
@@ -30,12 +31,12 @@ func TestAHolderWithoutTheStateAddsNothingToTheLossesSurvived(t *testing.T) {
 
 func TestHoldersThatMeetOnlyThroughAnotherDoNotSurviveItsLoss(t *testing.T) {
 	s := household()
-	s.Up, s.Majority = []ledger.MemberID{1, 2, 3, 4, 5}, true
+	s.Up, s.Majority = []view.MemberID{1, 2, 3, 4, 5}, true
 	for _, c := range []struct {
 		direct msg.IDSet
 		want   int
 	}{{"(1)", 0}, {"(1)(2)", 1}, {"(1)(2)(3)", 2}} {
-		s.Reaches = map[ledger.MemberID]msg.Reach{}
+		s.Reaches = map[view.MemberID]msg.Reach{}
 		for _, id := range s.Up {
 			if !c.direct.Has(uint64(id)) {
 				s.Reaches[id] = msg.Reach{Direct: c.direct, Tunnelled: "(4)(5)"}
@@ -49,12 +50,12 @@ func TestHoldersThatMeetOnlyThroughAnotherDoNotSurviveItsLoss(t *testing.T) {
 
 // household is a Body of five holders that a's host sees without a majority.
 func household() body.Status {
-	view := &ledger.View{Holders: ledger.Holders{Voters: []uint64{1, 2, 3, 4, 5}}}
+	v := &view.View{Holders: view.Holders{Voters: []uint64{1, 2, 3, 4, 5}}}
 	for i, name := range []string{"a", "b", "c", "d", "e"} {
-		view.Members = append(view.Members, ledger.Member{ID: ledger.MemberID(i + 1), Name: name, ReplicaID: uint64(i + 1), Addrs: []string{name}})
+		v.Members = append(v.Members, view.Member{ID: view.MemberID(i + 1), Name: name, ReplicaID: uint64(i + 1), Addrs: []string{name}})
 	}
-	view.Plan.Roster = view.Roster()
-	return body.Status{View: view, Up: []ledger.MemberID{1}}
+	v.Plan.Roster = v.Roster()
+	return body.Status{View: v, Up: []view.MemberID{1}}
 }
 
 func TestTheAdviceSaysHowManyHoldersToBringBack(t *testing.T) {
@@ -69,7 +70,7 @@ func TestTheAdviceSaysHowManyHoldersToBringBack(t *testing.T) {
 
 func TestTheAdviceDoesNotRestOnANewMemberWhileALargeValueIsMissing(t *testing.T) {
 	s := household()
-	s.Up, s.Majority, s.Troubles = []ledger.MemberID{1, 2, 3}, true, ledger.Troubles{{Kind: ledger.Missing, Count: 1}}
+	s.Up, s.Majority, s.Troubles = []view.MemberID{1, 2, 3}, true, record.Troubles{{Kind: record.Missing, Count: 1}}
 	if _, advice := margin(s); !strings.HasPrefix(advice, "bring back d or e") || !strings.Contains(advice, "bodyline remove") {
 		t.Errorf("the advice is %q", advice)
 	}
@@ -100,7 +101,7 @@ func TestTheAdviceAfterAStartNamesAWayOut(t *testing.T) {
 		},
 	} {
 		s, found := household(), twins(nil)
-		s.Up = []ledger.MemberID{1, 2, 3, 4, 5}
+		s.Up = []view.MemberID{1, 2, 3, 4, 5}
 		arrange(&s, &found)
 		if _, advice := advise(s, found); !strings.Contains(advice, want) {
 			t.Errorf("the advice is %q, and lacks %q", advice, want)

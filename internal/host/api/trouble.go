@@ -12,7 +12,8 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 const (
@@ -47,17 +48,17 @@ func troubles(s body.Status, links dials, program *body.Program) []protocol.Trou
 }
 
 // paused gives the reason for each component that waits for room.
-func paused(troubles ledger.Troubles) map[string]string {
+func paused(troubles record.Troubles) map[string]string {
 	reasons := map[string]string{}
 	for _, t := range troubles {
-		if t.Kind == ledger.Paused && t.Component != "" {
+		if t.Kind == record.Paused && t.Component != "" {
 			reasons[t.Component] = t.Cause
 		}
 	}
 	return reasons
 }
 
-func notRunning(plan *ledger.Plan, program *body.Program) (list []protocol.Trouble) {
+func notRunning(plan *view.Plan, program *body.Program) (list []protocol.Trouble) {
 	for _, refusal := range plan.Refusals {
 		count := len(refusal.Components)
 		if len(list) > listedRefusals {
@@ -84,7 +85,7 @@ func notRunning(plan *ledger.Plan, program *body.Program) (list []protocol.Troub
 	return list
 }
 
-func explainAll(found []ledger.Trouble) []protocol.Trouble {
+func explainAll(found []record.Trouble) []protocol.Trouble {
 	list := make([]protocol.Trouble, len(found))
 	for i, t := range found {
 		list[i] = protocol.Trouble{Kind: t.Kind, Component: t.Component, Count: t.Count, Seq: t.Seq}
@@ -96,36 +97,36 @@ func explainAll(found []ledger.Trouble) []protocol.Trouble {
 	return list
 }
 
-func inWords(t ledger.Trouble) (summary, advice string) {
+func inWords(t record.Trouble) (summary, advice string) {
 	who, cause := cmp.Or(t.Component, "other components"), oneLine(t.Cause)
 	some := func(noun string) string { return english.Plural(int(t.Count), noun, "") }
 	const dismiss = "`bodyline dismiss` clears this"
 	switch t.Kind {
-	case ledger.Stuck:
+	case record.Stuck:
 		if t.Component == "" {
 			return some("more effect") + " stuck", ""
 		}
 		return fmt.Sprintf("%s is stuck on value %d, and later values wait: %s", who, t.Seq, cause),
 			fmt.Sprintf("mend the cause, or give the value up with `bodyline settle %s %d drop`", who, t.Seq)
-	case ledger.InDoubt:
+	case record.InDoubt:
 		return fmt.Sprintf("%s may or may not have acted on %s", who, some("value")), "`bodyline losses` lists them, and `bodyline settle` decides them"
-	case ledger.Lost:
+	case record.Lost:
 		return fmt.Sprintf("%s lost %s, %s", who, some("reading"), cause), "`bodyline losses` says which; " + dismiss
-	case ledger.Failed:
+	case record.Failed:
 		return fmt.Sprintf("%s failed on %s, most recently: %s", who, some("value"), cause), "`bodyline recv errors` has them; " + dismiss
-	case ledger.Dropped:
+	case record.Dropped:
 		return fmt.Sprintf("the error stream was full, and dropped %s unread", some("failed value")), dismiss
-	case ledger.AtLimit:
+	case record.AtLimit:
 		if t.Count > 1 && t.Component != "" {
 			who += fmt.Sprintf(" and %d more", t.Count-1)
 		}
 		return fmt.Sprintf("new values for %s are refused: %s", who, cause), "`bodyline traffic` shows what waits; read or settle it, or raise the limit: `bodyline set limit`, unless a host is named"
-	case ledger.Paused:
+	case record.Paused:
 		return fmt.Sprintf("%s is paused: %s", who, cause), ""
-	case ledger.Missing:
+	case record.Missing:
 		return "no host in reach has a sound copy of " + some("large value") + ", and what needs one waits",
 			"start any holder that is away; if none has a copy, stop all hosts, and `bodyline recover` on one goes on without it"
-	case ledger.Overloaded:
+	case record.Overloaded:
 		return "senders are being slowed: " + cause, "give that host more CPU or fewer Bodies"
 	}
 	return cause, ""
@@ -150,13 +151,13 @@ func settle(r *Request) (any, error) {
 		return component == settlement.Component && settlement.First <= seq && seq <= settlement.Last
 	}
 	switch {
-	case slices.ContainsFunc(answer.Doubts, func(d ledger.Doubt) bool { return meant(d.Component, d.Seq) }):
-	case !slices.ContainsFunc(answer.Troubles, func(t ledger.Trouble) bool { return t.Kind == ledger.Stuck && meant(t.Component, t.Seq) }):
+	case slices.ContainsFunc(answer.Doubts, func(d record.Doubt) bool { return meant(d.Component, d.Seq) }):
+	case !slices.ContainsFunc(answer.Troubles, func(t record.Trouble) bool { return t.Kind == record.Stuck && meant(t.Component, t.Seq) }):
 		return nil, protocol.Errorf(body.Rejected, "%s has no such value in doubt or stuck; `bodyline losses` and `bodyline status` list them", settlement.Component)
-	case settlement.Verdict != ledger.Drop && settlement.Verdict != ledger.Done:
+	case settlement.Verdict != record.Drop && settlement.Verdict != record.Done:
 		return nil, protocol.Errorf(body.Rejected, "%s is still trying that value; say drop to give it up", settlement.Component)
 	}
-	_, err = submit(r.Context(), r.Body, ledger.Command{Settle: &settlement})
+	_, err = submit(r.Context(), r.Body, record.Command{Settle: &settlement})
 	return done, err
 }
 
@@ -165,6 +166,6 @@ func dismiss(r *Request) (any, error) {
 	if err := r.Decode(&request); err != nil {
 		return nil, err
 	}
-	result, err := submit(r.Context(), r.Body, ledger.Command{Dismiss: &request})
+	result, err := submit(r.Context(), r.Body, record.Command{Dismiss: &request})
 	return protocol.Dismissal{Dismissed: explainAll(result.Dismissed)}, err
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/runner"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
 )
 
@@ -80,7 +81,7 @@ func valuesOf(ctx context.Context, b *host.Body, look ledger.Look) (*protocol.Va
 
 var tooLarge = json.RawMessage(`"(too large to show)"`)
 
-func standingOf(program *body.Program, c int, glance ledger.Glance, clock ledger.Clock) protocol.Standing {
+func standingOf(program *body.Program, c int, glance ledger.Glance, clock view.Clock) protocol.Standing {
 	spec, instance := &program.Components[c], program.Instances[c]
 	s := protocol.Standing{Name: spec.Name, Kind: spec.Kind, MoreKeys: glance.More}
 	if last, typ := glance.Heard, instance.Inbox; typ != nil && last != nil {

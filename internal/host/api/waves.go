@@ -5,7 +5,8 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/value"
@@ -29,7 +30,7 @@ func (s *session) takeWave(frame protocol.Frame, release func()) error {
 	next, good := &run{session: s, first: frame.ID}, frame.Payload
 	for r := wire.NewReader(good); r.More(); {
 		from := r.Rest()
-		batch, ok := ledger.ReadSend(r.Bytes())
+		batch, ok := record.ReadSend(r.Bytes())
 		if !ok || len(frame.Payload) > protocol.LargeBytes && (r.More() || len(from) < len(frame.Payload)) { // a large batch comes alone
 			release()
 			return wire.ErrMalformed
@@ -68,13 +69,13 @@ func (r *run) answered(at, count int, receipt body.Receipt) {
 }
 
 // check trusts nothing that the client encoded.
-func (s *session) check(batch *ledger.Send) error {
+func (s *session) check(batch *record.Send) error {
 	if err := s.grant.Allow(protocol.Use); err != nil {
 		return err
 	}
 	typ := s.types[batch.TypeTag]
 	switch {
-	case !ledger.OpenedByClient(batch.Sender):
+	case !record.OpenedByClient(batch.Sender):
 		return protocol.Errorf(protocol.Forbidden, "no client opened this sender; only its own host sends for a source")
 	case typ == nil:
 		return protocol.Errorf(body.Early, "the batch's type must be named first")
@@ -93,7 +94,7 @@ func (s *session) check(batch *ledger.Send) error {
 
 // learnType passes over the types of a client that may not send, whose batches will be refused.
 func (s *session) learnType(text string) error {
-	if known := s.types[ledger.TypeTag(text)]; known != nil && known.String() == text || s.grant.Allow(protocol.Use) != nil {
+	if known := s.types[graph.TypeTag(text)]; known != nil && known.String() == text || s.grant.Allow(protocol.Use) != nil {
 		return nil
 	}
 	typ, err := value.ParseType(text)
@@ -103,6 +104,6 @@ func (s *session) learnType(text string) error {
 	if len(s.types) >= maxTypes {
 		clear(s.types)
 	}
-	s.types[ledger.TypeTag(typ.String())] = typ
+	s.types[graph.TypeTag(typ.String())] = typ
 	return nil
 }

@@ -12,7 +12,8 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
@@ -23,7 +24,7 @@ func TestAWrongBatchIsRefusedAndTheRestOfItsWaveGoesOn(t *testing.T) {
 	if err := s.learnType("bool"); err != nil {
 		t.Fatal(err)
 	}
-	good := ledger.Send{Sender: 1 << 62, TypeTag: ledger.TypeTag("bool"), First: 1, Count: 1, Values: wire.AppendBytes(nil, "\x01")}
+	good := record.Send{Sender: 1 << 62, TypeTag: graph.TypeTag("bool"), First: 1, Count: 1, Values: wire.AppendBytes(nil, "\x01")}
 	malformed, unnamed, ofSource := good, good, good
 	malformed.Values, unnamed.TypeTag, ofSource.Sender = wire.AppendBytes(nil, "\x02"), 1, 1
 	wave, released := body.Wave{}.Add(good).Add(good).Add(malformed).Add(unnamed).Add(good).Add(ofSource).Add(good), 0

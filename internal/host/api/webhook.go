@@ -16,7 +16,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/pipeline"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -68,7 +68,7 @@ func (s *Server) hook(w http.ResponseWriter, r *http.Request) {
 }
 
 func (g Grant) hooks(input string) bool {
-	return g.Role == protocol.Hook && slices.ContainsFunc(g.Body.View().Tokens, func(t ledger.Token) bool { return t.Secret == g.token && t.Name == input })
+	return g.Role == protocol.Hook && slices.ContainsFunc(g.Body.View().Tokens, func(t view.Token) bool { return t.Secret == g.token && t.Name == input })
 }
 
 // hookValue returns a request's value as one line of JSON.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 // bookmarks implements component.Bookmarks, for a source that runs off the loop.
@@ -25,23 +25,23 @@ func (g *Goroutines) withBookmarks(site component.Site, feed Feed) component.Sit
 }
 
 func (b bookmarks) Bookmark(ctx context.Context) (string, error) {
-	return b.ask(ctx, ledger.Bookmark{})
+	return b.ask(ctx, record.Bookmark{})
 }
 
 func (b bookmarks) SetBookmark(ctx context.Context, text string) error {
-	_, err := b.ask(ctx, ledger.Bookmark{Text: &text})
+	_, err := b.ask(ctx, record.Bookmark{Text: &text})
 	return err
 }
 
 func (b bookmarks) MayHaveMissed(ctx context.Context, cause string) error {
-	_, err := b.ask(ctx, ledger.Bookmark{Missed: cause})
+	_, err := b.ask(ctx, record.Bookmark{Missed: cause})
 	return err
 }
 
-func (b bookmarks) ask(ctx context.Context, mark ledger.Bookmark) (string, error) {
+func (b bookmarks) ask(ctx context.Context, mark record.Bookmark) (string, error) {
 	s, answered := b.source, make(chan struct{})
 	mark.Component, mark.Tenure = s.shape.Name, s.ID
-	var result ledger.Result
+	var result record.Result
 	var refusal *body.Error
 	var retry backoff
 	var submit func()
@@ -49,7 +49,7 @@ func (b bookmarks) ask(ctx context.Context, mark ledger.Bookmark) (string, error
 		if s.edges.stopped || ctx.Err() != nil {
 			return
 		}
-		s.edges.Member.Submit(ledger.Command{Bookmark: &mark}, func(r ledger.Result, err *body.Error) {
+		s.edges.Member.Submit(record.Command{Bookmark: &mark}, func(r record.Result, err *body.Error) {
 			if err != nil && passing(err) {
 				s.edges.after(retry.next(requestRetry), submit)
 				return

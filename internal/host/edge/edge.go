@@ -16,14 +16,14 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // Member is the part of body.Member that the edges use.
 type Member interface {
 	body.Gateway
-	Self() ledger.Host
+	Self() view.Host
 	Status() body.Status
 }
 
@@ -91,7 +91,7 @@ type Config struct {
 // It sets no timer and starts no work for a program that has neither.
 type Edges struct {
 	Config
-	view    *ledger.View
+	view    *view.View
 	program *body.Program
 	// drivers holds the tenures in the view, by component name. Those that have left the view
 	// stay in retired until they have reported what they know.

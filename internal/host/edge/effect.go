@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -55,7 +55,7 @@ type effect struct {
 	// done is the last value that needs no more attempts.
 	done uint64
 	// obstacle is why the last attempt failed, until that value is done. Each claim carries it.
-	obstacle *ledger.Obstacle
+	obstacle *record.Obstacle
 	// suspected is the last value whose slow action has led to a probe.
 	suspected uint64
 
@@ -70,7 +70,7 @@ type effect struct {
 
 	// No action begins before restUntil, by the Env's clock. rest tells the ledger.
 	restUntil time.Duration
-	rest      ledger.Rest
+	rest      record.Rest
 
 	hasClaimed bool
 	stage      stage
@@ -84,7 +84,7 @@ type effect struct {
 type task struct {
 	// epoch is that of the step that handed the value, and handed is when what it stems from was saved.
 	seq, epoch uint64
-	first      ledger.Attempt
+	first      record.Attempt
 	handed     int64
 	value      []byte
 	// release is set on the last value of a chunk, and makes room for another.
@@ -157,19 +157,19 @@ func (f *effect) follow() {
 	})
 }
 
-func (f *effect) delivered(chunk ledger.Chunk) {
+func (f *effect) delivered(chunk record.Chunk) {
 	outbox := f.outbox
 	if outbox == nil {
 		return
 	}
 	f.following.succeeded()
-	seq, origins := chunk.First, make([]*ledger.Origin, 0, chunk.Count)
+	seq, origins := chunk.First, make([]*record.Origin, 0, chunk.Count)
 	for count, origin := range chunk.Runs() {
-		origins = append(origins, slices.Repeat([]*ledger.Origin{&origin}, count)...)
+		origins = append(origins, slices.Repeat([]*record.Origin{&origin}, count)...)
 	}
 	for value := range wire.Each(chunk.Values) {
 		origin := origins[seq-chunk.First]
-		t := task{seq: seq, epoch: chunk.Epoch, first: origin.FirstAttempt(ledger.Attempt{Epoch: chunk.Epoch, Seq: seq}), handed: origin.Born(), value: value}
+		t := task{seq: seq, epoch: chunk.Epoch, first: origin.FirstAttempt(record.Attempt{Epoch: chunk.Epoch, Seq: seq}), handed: origin.Born(), value: value}
 		if seq == chunk.Last() {
 			t.release = func() {
 				if f.outbox == outbox {
@@ -217,8 +217,8 @@ func (f *effect) claim() {
 		seq = max(seq, f.granted)
 	}
 	f.claiming.busy, f.hasClaimed, f.asked = true, true, max(f.asked, seq)
-	claim := &ledger.Claim{Component: f.shape.Name, Tenure: f.ID, Seq: seq, Lease: f.lease.ask(sent, f.acting(sent)), Obstacle: f.hindrance(sent), Rest: f.rest}
-	f.edges.Member.Submit(ledger.Command{Claim: claim}, func(result ledger.Result, err *body.Error) {
+	claim := &record.Claim{Component: f.shape.Name, Tenure: f.ID, Seq: seq, Lease: f.lease.ask(sent, f.acting(sent)), Obstacle: f.hindrance(sent), Rest: f.rest}
+	f.edges.Member.Submit(record.Command{Claim: claim}, func(result record.Result, err *body.Error) {
 		if err != nil {
 			f.refused(&f.claiming, err)
 			return
@@ -323,20 +323,20 @@ func (f *effect) acted() {
 		f.resting.succeeded()
 		saving := f.lease.saving
 		fits := min(claimsAhead*saving, f.lease.needed()) * time.Duration(count) / max(r.took, 1)
-		most := min(max(nearWindow, saving*farRate/time.Second), ledger.MaxClaim/2)
+		most := min(max(nearWindow, saving*farRate/time.Second), record.MaxClaim/2)
 		f.window = int(max(1, min(fits, time.Duration(growth*f.window), most)))
 		if width := f.width(); width > 1 {
 			f.window = max(f.window, 2*width)
 		}
 	}
 	if wait := r.restUntil - f.edges.Env.Now(); r.restUntil > f.restUntil {
-		f.restUntil, f.rest = r.restUntil, ledger.Rest{Until: f.edges.Member.Time().Add(wait).UnixNano(), Epoch: f.edges.Member.View().Plan.Epoch, Config: f.shape.Config}
+		f.restUntil, f.rest = r.restUntil, record.Rest{Until: f.edges.Member.Time().Add(wait).UnixNano(), Epoch: f.edges.Member.View().Plan.Epoch, Config: f.shape.Config}
 	}
 	if r.obstacle != nil {
 		if f.resting.retry.last == 0 {
 			f.log("an action will be tried again", "seq", r.tasks[count].seq, "reason", clipped(r.obstacle))
 		}
-		f.window, f.obstacle = 1, &ledger.Obstacle{Seq: r.tasks[count].seq, Cause: clipped(r.obstacle)}
+		f.window, f.obstacle = 1, &record.Obstacle{Seq: r.tasks[count].seq, Cause: clipped(r.obstacle)}
 		f.resting.failed(f.edges, actRetry, f)
 		f.edges.suspect(f.shape.Name)
 	}

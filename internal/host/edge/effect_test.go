@@ -11,9 +11,10 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // lamp is an effect that notes what it did, and checks that each action was claimed.
@@ -144,7 +145,7 @@ func TestSuccessorWaitsOutTheLeaseAndSkipsConfirmedValues(t *testing.T) {
 	w, l := newLamp(t, false)
 	w.hand(5)
 	w.cursor = 3
-	w.plan(ledger.Tenure{ID: 1, Host: here, Wait: true})
+	w.plan(view.Tenure{ID: 1, Host: here, Wait: true})
 	w.run(timing.FirstLease - 1)
 	equal(t, "actions during the lease", l.acted, nil)
 	w.run(time.Second)
@@ -204,7 +205,7 @@ func TestACorrectedTimeDoesNotAgeAnAction(t *testing.T) {
 	l.expiry = time.Hour
 	w.hand(2)
 	const step = int64(24 * time.Hour)
-	w.view.Clock = ledger.Clock{Skew: step, Corrections: []ledger.Correction{{Before: 100, By: step}}}
+	w.view.Clock = view.Clock{Skew: step, Corrections: []view.Correction{{Before: 100, By: step}}}
 	w.place()
 	w.run(time.Second)
 	equal(t, "actions", l.acted, upTo(2))
@@ -277,7 +278,7 @@ func TestAStuckEffectSaysWhyAndGoesOnOnceItsValueIsGivenUp(t *testing.T) {
 		w.place()
 		w.hand(3)
 		w.run(time.Minute)
-		equal(t, "the obstacle", []ledger.Obstacle{*w.obstacle}, []ledger.Obstacle{{Seq: 2, Cause: "too large"}})
+		equal(t, "the obstacle", []record.Obstacle{*w.obstacle}, []record.Obstacle{{Seq: 2, Cause: "too large"}})
 		if giveUp = duringAnAttempt; !giveUp {
 			w.cursor = 2
 		}
@@ -344,7 +345,7 @@ func TestTokenIsTheSameInTheNextTenure(t *testing.T) {
 	w.hand(1)
 	w.run(time.Second)
 	l.during = nil
-	w.plan(ledger.Tenure{ID: 3, Host: here, Wait: true}) // delivered again, with another time
+	w.plan(view.Tenure{ID: 3, Host: here, Wait: true}) // delivered again, with another time
 	w.run(time.Minute)
 	equal(t, "actions", l.acted, upTo(1))
 	equal(t, "distinct tokens", slices.Compact(slices.Clone(l.tokens)), l.tokens[:1])

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 // underWay is an action, and when it began by the Env's clock.
@@ -17,7 +17,7 @@ type underWay struct {
 const overrun = time.Second
 
 // hindrance is the obstacle that a claim carries: the last failure, or else an action that has not ended when it should.
-func (f *effect) hindrance(now time.Duration) *ledger.Obstacle {
+func (f *effect) hindrance(now time.Duration) *record.Obstacle {
 	if f.obstacle != nil || f.round == nil {
 		return f.obstacle
 	}
@@ -26,7 +26,7 @@ func (f *effect) hindrance(now time.Duration) *ledger.Obstacle {
 			f.suspected = action.seq
 			f.edges.suspect(f.shape.Name)
 		}
-		return &ledger.Obstacle{Seq: action.seq, Cause: "the action has begun, and has neither ended nor failed"}
+		return &record.Obstacle{Seq: action.seq, Cause: "the action has begun, and has neither ended nor failed"}
 	}
 	return nil
 }

@@ -4,7 +4,9 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
@@ -17,15 +19,15 @@ func TestASourcesFirstNameOutlivesARenameAndThenARecovery(t *testing.T) {
 	if known.Bug(t, `after the recovery, it looks for the session of "new"`) {
 		return
 	}
-	found := ledger.Found{Founder: ledger.Member{Name: "a", Offers: []string{ledger.Storage}}}
+	found := record.Found{Founder: view.Member{Name: "a", Offers: []string{view.Storage}}}
 	saved, err := ledger.New(testkit.Memory{}, 0, found, 1)
 	testkit.Must(t, err)
 	for _, names := range [][2]string{{"old", ""}, {"new", "old"}} {
 		p, err := program.Compile("test.hcl", []byte("mqtt_in \""+names[0]+"\" {\nbroker = \"mqtt://127.0.0.1\"\ntopic = \"a\"\n}"), kinds.Builtin(), nil)
 		testkit.Must(t, err)
 		p.Edit = &shape.Edit{From: saved.View.Program, Exact: true, Was: map[string]string{names[0]: names[1]}}
-		record := saved.Encode(ledger.Command{Deploy: &ledger.Deploy{Program: p}})
-		saved.Apply(saved.Index+1, saved.Term, wire.AppendBytes(ledger.BeginEntry(nil, saved.Time, 0), record), func(_ ledger.Result, rejection *ledger.Rejection) {
+		rec := saved.Encode(record.Command{Deploy: &record.Deploy{Program: p}})
+		saved.Apply(saved.Index+1, saved.Term, wire.AppendBytes(record.BeginEntry(nil, saved.Time, 0), rec), func(_ record.Result, rejection *record.Rejection) {
 			if rejection != nil {
 				t.Fatal(rejection)
 			}

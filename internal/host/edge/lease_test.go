@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 func TestEffectKeepsUpAtAnyDistance(t *testing.T) {
@@ -43,7 +43,7 @@ func TestSuccessorWaitsForTheRecordedLease(t *testing.T) {
 	for _, recorded := range []time.Duration{210 * time.Millisecond, 3 * time.Second} {
 		w, l := newLamp(t, false)
 		w.hand(1)
-		w.plan(ledger.Tenure{ID: 1, Host: here, Wait: true, Lease: recorded})
+		w.plan(view.Tenure{ID: 1, Host: here, Wait: true, Lease: recorded})
 		w.run(recorded - 1)
 		equal(t, "actions during the lease", l.acted, nil)
 		w.run(2 * commitTime)

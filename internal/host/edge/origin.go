@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 // BeforeUpgrade returns the Body and name that the source had in format 2, from which mqtt_in named its session.
@@ -35,9 +35,9 @@ func (b bookmarks) BeforeUpgrade(ctx context.Context) (founder, name string, err
 }
 
 // undoSinceUpgrade takes back the renames and the recovery that format 3 has recorded.
-func undoSinceUpgrade(history []ledger.Link, founder, name string) (string, string, error) {
+func undoSinceUpgrade(history []record.Link, founder, name string) (string, string, error) {
 	for _, link := range slices.Backward(history) {
-		var c ledger.Command
+		var c record.Command
 		switch err := json.Unmarshal(link.Record, &c); {
 		case err != nil:
 			return "", "", err

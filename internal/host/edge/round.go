@@ -12,8 +12,9 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // resultOverhead is about what a result takes in a request, beyond its own bytes.
@@ -48,7 +49,7 @@ type round struct {
 	// bodyTime was the Body's time when clock read began, after the corrections in bodyClock.
 	began     time.Duration
 	bodyTime  time.Time
-	bodyClock ledger.Clock
+	bodyClock view.Clock
 
 	// outcomes has an entry for each task that needs no more attempts. If obstacle is set, it
 	// says why the next task does.
@@ -67,7 +68,7 @@ type outcome struct {
 	// unsure is set if the action may or may not have happened.
 	unsure  bool
 	results [][]byte
-	failure *ledger.Failure
+	failure *record.Failure
 	// kept is set for an early one that the ledger has.
 	kept bool
 }
@@ -256,7 +257,7 @@ func (r *round) succeeded(t task, results []component.Value) outcome {
 }
 
 func (r *round) failed(t task, cause error) outcome {
-	failure := &ledger.Failure{Component: r.shape.Name, Cause: clipped(cause)}
+	failure := &record.Failure{Component: r.shape.Name, Cause: clipped(cause)}
 	failure.Attach(r.instance.Outbox, t.value)
 	return outcome{seq: t.seq, failure: failure}
 }

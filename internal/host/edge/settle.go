@@ -8,7 +8,8 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -34,10 +35,10 @@ const (
 )
 
 // tell sends an Ack, and then calls saved. A tenure has one under way at a time.
-func (f *effect) tell(ack ledger.Ack, saved func()) {
+func (f *effect) tell(ack record.Ack, saved func()) {
 	ack.Component, ack.Reader, ack.Rest = f.shape.Name, f.ID, f.rest
 	f.acking.busy = true
-	f.edges.Member.Submit(ledger.Command{Ack: &ack}, func(_ ledger.Result, err *body.Error) {
+	f.edges.Member.Submit(record.Command{Ack: &ack}, func(_ record.Result, err *body.Error) {
 		switch {
 		case err == nil:
 			f.acking.succeeded()
@@ -75,7 +76,7 @@ func (f *effect) acknowledge() {
 	if f.acked == 0 {
 		f.acked = f.fitting()
 	}
-	var ack ledger.Ack
+	var ack record.Ack
 	for _, o := range f.outcomes[:f.acked] {
 		ack.Seq, ack.Results = o.seq, append(ack.Results, o.results...)
 		if o.failure != nil {
@@ -86,7 +87,7 @@ func (f *effect) acknowledge() {
 		}
 	}
 	if len(ack.Results) > 0 {
-		ack.Inbox = ledger.TypeTag(f.shape.Inbox)
+		ack.Inbox = graph.TypeTag(f.shape.Inbox)
 	}
 	f.tell(ack, func() { f.outcomes, f.acked = f.outcomes[f.acked:], 0 })
 }
@@ -107,9 +108,9 @@ func (f *effect) conclude() {
 		f.acknowledge()
 	case f.round == nil && f.leaveEarly():
 	case f.round == nil:
-		f.tell(ledger.Ack{Close: &ledger.Close{}}, func() { f.stage = accounted })
+		f.tell(record.Ack{Close: &record.Close{}}, func() { f.stage = accounted })
 	case f.hung:
-		f.tell(ledger.Ack{Close: &ledger.Close{Begun: max(f.round.begun(), f.furthest)}}, func() { f.stage = late })
+		f.tell(record.Ack{Close: &record.Close{Begun: max(f.round.begun(), f.furthest)}}, func() { f.stage = late })
 	}
 }
 
@@ -130,7 +131,7 @@ func (f *effect) awaitAction() {
 
 // leaveEarly saves the outcomes that wait behind a value which is about to be given back, and reports whether there are any.
 func (f *effect) leaveEarly() bool {
-	var ack ledger.Ack
+	var ack record.Ack
 	room, size := earlyBytes, 0
 	for _, seq := range slices.Sorted(maps.Keys(f.early)) {
 		o := f.early[seq]
@@ -142,7 +143,7 @@ func (f *effect) leaveEarly() bool {
 				ack.Failures, o.failure = append(ack.Failures, *o.failure), nil
 			}
 		}
-		ack.Early = append(ack.Early, ledger.Outcome{Seq: seq, Unsure: o.unsure, Results: o.results, Inbox: f.shape.Inbox, Failure: o.failure})
+		ack.Early = append(ack.Early, record.Outcome{Seq: seq, Unsure: o.unsure, Results: o.results, Inbox: f.shape.Inbox, Failure: o.failure})
 	}
 	if len(ack.Early) == 0 {
 		return false
@@ -158,11 +159,11 @@ func (f *effect) leaveEarly() bool {
 }
 
 // inherit takes over what earlier tenures have left.
-func (f *effect) inherit(duty *ledger.Duty) {
+func (f *effect) inherit(duty *record.Duty) {
 	if duty == nil || f.round != nil {
 		return
 	}
-	if rest := duty.Rest; f.rest == (ledger.Rest{}) && rest.Epoch != 0 && rest.Config == f.shape.Config {
+	if rest := duty.Rest; f.rest == (record.Rest{}) && rest.Epoch != 0 && rest.Config == f.shape.Config {
 		until := time.Unix(0, f.edges.Member.View().Clock.Corrected(rest.Until, rest.Epoch))
 		f.rest, f.restUntil = rest, f.edges.Env.Now()+min(until.Sub(f.edges.Member.Time()), component.LongestRetryAfter)
 	}
@@ -188,7 +189,7 @@ func (f *effect) settleLate() {
 	}
 	clear(f.early)
 	count := f.fitting()
-	ack := ledger.Ack{Late: &ledger.Late{}}
+	ack := record.Ack{Late: &record.Late{}}
 	for _, o := range f.outcomes[:count] {
 		switch o = f.unanswered(o, "came after the Body had gone on without this host"); {
 		case o.unsure:
@@ -198,7 +199,7 @@ func (f *effect) settleLate() {
 			ack.Late.Failed, ack.Failures = append(ack.Late.Failed, o.seq), append(ack.Failures, *o.failure)
 		}
 	}
-	for seq := max(f.done, f.asked-min(f.asked, ledger.MaxClaim)) + 1; seq <= f.asked; seq++ {
+	for seq := max(f.done, f.asked-min(f.asked, record.MaxClaim)) + 1; seq <= f.asked; seq++ {
 		if !slices.Contains(f.passed, seq) {
 			ack.Late.Undone = append(ack.Late.Undone, seq)
 		}
@@ -239,7 +240,7 @@ func (o outcome) unanswered(name string, inbox *component.Type, why string) outc
 	if len(o.results) > 1 {
 		inbox, data = component.ListOf(inbox), append(wire.AppendUints(nil, uint64(len(o.results))), slices.Concat(o.results...)...)
 	}
-	o.results, o.failure = nil, &ledger.Failure{Component: name, Cause: fmt.Sprintf("the action on value %d was done, but its answer %s", o.seq, why)}
+	o.results, o.failure = nil, &record.Failure{Component: name, Cause: fmt.Sprintf("the action on value %d was done, but its answer %s", o.seq, why)}
 	o.failure.Attach(inbox, data)
 	return o
 }

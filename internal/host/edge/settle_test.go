@@ -9,7 +9,8 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
@@ -103,7 +104,7 @@ func TestAStepOfTheTimeLeavesRetryAfterItsLength(t *testing.T) {
 		w.place()
 		w.hand(1)
 		w.run(time.Minute)
-		w.view.Clock = w.view.Clock.After(&ledger.Plan{Epoch: w.view.Plan.Epoch + 1, Retiming: &ledger.Retiming{By: int64(step)}})
+		w.view.Clock = w.view.Clock.After(&view.Plan{Epoch: w.view.Plan.Epoch + 1, Retiming: &view.Retiming{By: int64(step)}})
 		w.edit()
 		w.run(8 * time.Minute)
 		equal(t, "actions during the pause", l.acted, nil)
@@ -136,10 +137,10 @@ func TestAValueAgesFromWhenItWasSavedThoughItIsHandedLater(t *testing.T) {
 	l.expiry = time.Minute
 	w.place()
 	w.run(time.Hour)
-	chunk := ledger.Chunk{First: 1, Count: 3, Time: int64(w.now)}
+	chunk := record.Chunk{First: 1, Count: 3, Time: int64(w.now)}
 	for n, age := range []time.Duration{time.Hour, 2 * time.Minute, time.Second} {
 		chunk.Values = wire.AppendBytes(chunk.Values, value.IntType.Append(nil, value.Int(int64(n+1))))
-		chunk.Origins = ledger.AppendRun(chunk.Origins, 1, &ledger.Origin{Time: int64(w.now - age), Now: int64(w.now)})
+		chunk.Origins = record.AppendRun(chunk.Origins, 1, &record.Origin{Time: int64(w.now - age), Now: int64(w.now)})
 	}
 	w.deliver(chunk)
 	w.run(time.Second)

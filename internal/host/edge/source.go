@@ -7,7 +7,8 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -73,7 +74,7 @@ func (s *source) advance() {
 		// A report of no loss matters too: it turns "any from here on" into "none".
 		s.reported = true
 		s.closeDevice(s.instance.Source)
-		s.report(ledger.Command{Counted: &ledger.LossReport{Tenure: s.ID, Last: s.decided - s.spared}})
+		s.report(record.Command{Counted: &record.LossReport{Tenure: s.ID, Last: s.decided - s.spared}})
 	}
 	s.edges.checkDrained()
 }
@@ -94,7 +95,7 @@ func (s *source) abort() {
 // would evict the successor's.
 func (s *source) confirmAndStart() {
 	s.starting.busy = true
-	s.edges.Member.Submit(ledger.Command{Barrier: &struct{}{}}, func(_ ledger.Result, err *body.Error) {
+	s.edges.Member.Submit(record.Command{Barrier: &struct{}{}}, func(_ record.Result, err *body.Error) {
 		if err != nil {
 			s.starting.failed(s.edges, requestRetry, s)
 			return
@@ -160,7 +161,7 @@ func (s *source) End(err error) {
 }
 
 func (s *source) send() {
-	batch := ledger.Send{Sender: s.ID, TypeTag: ledger.TypeTag(s.shape.Inbox), First: s.decided + 1}
+	batch := record.Send{Sender: s.ID, TypeTag: graph.TypeTag(s.shape.Inbox), First: s.decided + 1}
 	for _, reading := range s.unsaved {
 		if batch.Count > 0 && len(batch.Values)+len(reading.Value) > batchBytes {
 			break
@@ -196,7 +197,7 @@ func (s *source) received(count int, receipt body.Receipt) {
 func (s *source) decide(count int, receipt body.Receipt, final uint64) {
 	for i, reading := range s.unsaved[:count] {
 		s.decided++
-		skipped := slices.ContainsFunc(receipt.Lost, func(r ledger.Range) bool { return r.First <= s.decided && s.decided <= r.Last })
+		skipped := slices.ContainsFunc(receipt.Lost, func(r record.Range) bool { return r.First <= s.decided && s.decided <= r.Last })
 		if reading.Settled != nil {
 			reading.Settled(s.decided <= final && s.decided > receipt.Forgotten && !skipped)
 		}

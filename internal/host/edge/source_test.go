@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
@@ -66,7 +66,7 @@ func TestSourceReportsExactlyWhatItLost(t *testing.T) {
 		m.cut = false
 		m.run(time.Second)
 		equal(t, "fates", m.fates, []bool{true, true, false, false}[:2+lost])
-		equal(t, "reports", m.losses, []ledger.LossReport{{Tenure: 1, Last: uint64(2 + lost)}})
+		equal(t, "reports", m.losses, []record.LossReport{{Tenure: 1, Last: uint64(2 + lost)}})
 		if len(m.events) > 0 {
 			t.Errorf("%d timers outlive the tenure", len(m.events))
 		}

@@ -7,14 +7,15 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/local"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // tenure is what the drivers of sources and effects have in common.
 type tenure struct {
-	ledger.Tenure
+	view.Tenure
 	edges    *Edges
 	shape    shape.Component
 	instance component.Instance
@@ -33,12 +34,12 @@ func (t *tenure) wanted() bool {
 }
 
 // report submits a command until the ledger has judged it.
-func (t *tenure) report(command ledger.Command) {
+func (t *tenure) report(command record.Command) {
 	t.reports++
 	var retry backoff
 	var submit func()
 	submit = func() {
-		t.edges.Member.Submit(command, func(_ ledger.Result, err *body.Error) {
+		t.edges.Member.Submit(command, func(_ record.Result, err *body.Error) {
 			if err != nil && passing(err) {
 				t.edges.after(retry.next(requestRetry), submit)
 				return

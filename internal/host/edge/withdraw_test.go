@@ -6,8 +6,9 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 func TestLastReadingsAreSavedBeforeTheHostWithdraws(t *testing.T) {
@@ -40,7 +41,7 @@ func TestAStandbyThatFailsOnceInEachOutageIsSoonOfferedAgain(t *testing.T) {
 			t.Fatalf("still withdrawn after outage %d", outage)
 		}
 		m.run(time.Minute)
-		m.plan(ledger.Tenure{ID: 3 + outage, Host: here})
+		m.plan(view.Tenure{ID: 3 + outage, Host: here})
 		m.run(100 * time.Millisecond)
 	}
 }
@@ -59,5 +60,5 @@ func TestReadingsThatTheDeviceRepeatsAreNotLost(t *testing.T) {
 	m.moveAway()
 	m.take(5)
 	m.run(time.Second)
-	equal(t, "reports", m.losses, []ledger.LossReport{{Tenure: 1, Last: 2 + 2}})
+	equal(t, "reports", m.losses, []record.LossReport{{Tenure: 1, Last: 2 + 2}})
 }

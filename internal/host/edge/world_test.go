@@ -11,10 +11,12 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
@@ -35,28 +37,28 @@ type world struct {
 	// far is added to each half of a commit.
 	far time.Duration
 
-	view    *ledger.View
+	view    *view.View
 	program *body.Program
 	unable  []map[string]string
 
 	feed          Feed
 	starts, stops int
 	saved         []int64
-	losses        []ledger.LossReport
+	losses        []record.LossReport
 
 	outbox          []int64
-	deliver         func(ledger.Chunk)
+	deliver         func(record.Chunk)
 	claimed, cursor uint64
 	claims          int
 	// lease is that of the last claim, and leased when a successor would have waited it out.
 	lease, leased time.Duration
-	obstacle      *ledger.Obstacle
-	acks          []ledger.Ack
-	doubts        []ledger.Doubt
-	lates         []ledger.Ack
+	obstacle      *record.Obstacle
+	acks          []record.Ack
+	doubts        []record.Doubt
+	lates         []record.Ack
 	// closing is an ended tenure that may still confirm.
 	closing uint64
-	duty    ledger.Duty
+	duty    record.Duty
 }
 
 type event struct {
@@ -64,17 +66,17 @@ type event struct {
 	run func()
 }
 
-var here = ledger.Host{Member: 1, Boot: 7}
+var here = view.Host{Member: 1, Boot: 7}
 
 func newWorld(t *testing.T, placed shape.Component, instance component.Instance) *world {
 	placed.Name, instance.Inbox, instance.Outbox = "it", value.IntType, value.IntType
 	hash := ident.Sum([]byte("program"))
 	w := &world{t: t, random: rand.New(rand.NewPCG(1, 1))}
 	w.program = &body.Program{
-		Graph:     &ledger.Graph{Program: &shape.Program{Components: []shape.Component{placed}}, Hash: hash},
+		Graph:     &graph.Graph{Program: &shape.Program{Components: []shape.Component{placed}}, Hash: hash},
 		Instances: []component.Instance{instance},
 	}
-	w.view = &ledger.View{Members: []ledger.Member{{ID: 1, Name: "pi"}}, Program: hash, Plan: ledger.Plan{Program: hash}}
+	w.view = &view.View{Members: []view.Member{{ID: 1, Name: "pi"}}, Program: hash, Plan: view.Plan{Program: hash}}
 	w.edges = New(Config{Member: w, Env: w, Devices: w, Unable: func(reasons map[string]string) {
 		w.unable = append(w.unable, maps.Clone(reasons))
 	}})
@@ -83,20 +85,20 @@ func newWorld(t *testing.T, placed shape.Component, instance component.Instance)
 }
 
 // plan opens an epoch, in which the component has this tenure.
-func (w *world) plan(tenure ledger.Tenure) {
-	view := *w.view
-	if old := view.Tenures["it"]; old.ID != tenure.ID && w.closing == 0 {
+func (w *world) plan(tenure view.Tenure) {
+	v := *w.view
+	if old := v.Tenures["it"]; old.ID != tenure.ID && w.closing == 0 {
 		w.doubt(old.ID, w.claimed)
 	}
-	view.Plan.Epoch++
-	view.Tenures = map[string]ledger.Tenure{"it": tenure}
-	w.view = &view
+	v.Plan.Epoch++
+	v.Tenures = map[string]view.Tenure{"it": tenure}
+	w.view = &v
 	w.After(0, w.edges.Changed)
 }
 
 func (w *world) doubt(tenure, through uint64) {
 	for ; w.cursor < through && !w.program.Components[0].Repeatable; w.cursor++ {
-		w.doubts = append(w.doubts, ledger.Doubt{Component: "it", Seq: w.cursor + 1, Tenure: tenure})
+		w.doubts = append(w.doubts, record.Doubt{Component: "it", Seq: w.cursor + 1, Tenure: tenure})
 	}
 }
 
@@ -106,11 +108,11 @@ func (w *world) edit() {
 	if w.closing == 0 && w.claimed > w.cursor {
 		w.closing = old
 	}
-	w.plan(ledger.Tenure{ID: old + 1, Host: here})
+	w.plan(view.Tenure{ID: old + 1, Host: here})
 }
 
-func (w *world) place()    { w.plan(ledger.Tenure{ID: 1, Host: here}) }
-func (w *world) moveAway() { w.plan(ledger.Tenure{ID: 2, Host: ledger.Host{Member: 2}}) }
+func (w *world) place()    { w.plan(view.Tenure{ID: 1, Host: here}) }
+func (w *world) moveAway() { w.plan(view.Tenure{ID: 2, Host: view.Host{Member: 2}}) }
 
 func (w *world) run(d time.Duration) {
 	end := w.now + d
@@ -148,9 +150,9 @@ func (w *world) Read(_ *component.Instance, _ component.Site, feed Feed) func() 
 	}
 }
 
-func (w *world) Self() ledger.Host      { return here }
+func (w *world) Self() view.Host        { return here }
 func (w *world) Status() body.Status    { return body.Status{Majority: !w.cut} }
-func (w *world) View() *ledger.View     { return w.view }
+func (w *world) View() *view.View       { return w.view }
 func (w *world) Program() *body.Program { return w.program }
 func (w *world) Time() time.Time        { return time.Unix(0, int64(w.now)+w.view.Clock.Skew) }
 
@@ -180,7 +182,7 @@ func (w *world) fence(tenure uint64) *body.Error {
 	return nil
 }
 
-func (w *world) Submit(c ledger.Command, done func(ledger.Result, *body.Error)) {
+func (w *world) Submit(c record.Command, done func(record.Result, *body.Error)) {
 	w.request(func() *body.Error {
 		switch {
 		case c.Claim != nil:
@@ -191,10 +193,10 @@ func (w *world) Submit(c ledger.Command, done func(ledger.Result, *body.Error)) 
 			w.losses = append(w.losses, *c.Counted)
 		}
 		return nil
-	}, func(err *body.Error) { done(ledger.Result{Cursor: w.cursor, Duty: new(w.duty)}, err) })
+	}, func(err *body.Error) { done(record.Result{Cursor: w.cursor, Duty: new(w.duty)}, err) })
 }
 
-func (w *world) claim(claim ledger.Claim) *body.Error {
+func (w *world) claim(claim record.Claim) *body.Error {
 	if err := w.fence(claim.Tenure); err != nil {
 		return err
 	}
@@ -202,7 +204,7 @@ func (w *world) claim(claim ledger.Claim) *body.Error {
 		return &body.Error{Code: body.Busy}
 	}
 	w.duty.Rest = cmp.Or(claim.Rest, w.duty.Rest)
-	if claim.Seq > w.cursor+ledger.MaxClaim {
+	if claim.Seq > w.cursor+record.MaxClaim {
 		w.t.Errorf("claimed up to %d with the cursor at %d", claim.Seq, w.cursor)
 	}
 	w.claimed, w.obstacle = claim.Seq, claim.Obstacle
@@ -210,7 +212,7 @@ func (w *world) claim(claim ledger.Claim) *body.Error {
 	return nil
 }
 
-func (w *world) ack(ack ledger.Ack) *body.Error {
+func (w *world) ack(ack record.Ack) *body.Error {
 	if ack.Late != nil {
 		w.lates = append(w.lates, ack)
 		return nil
@@ -234,7 +236,7 @@ func (w *world) ack(ack ledger.Ack) *body.Error {
 
 func (w *world) Send(wave body.Wave, done msg.Answered) {
 	sends := wire.NewReader(wave.Sends)
-	batch, _ := ledger.ReadSend(sends.Bytes())
+	batch, _ := record.ReadSend(sends.Bytes())
 	w.request(func() *body.Error {
 		if err := w.fence(batch.Sender); err != nil {
 			return err
@@ -262,7 +264,7 @@ func (w *world) Send(wave body.Wave, done msg.Answered) {
 func (w *world) Ask(body.Question, func(body.Answer, *body.Error)) {}
 
 // Follow starts from the value asked for even if it is confirmed, as a lagging replica might.
-func (w *world) Follow(request body.Follow, deliver func(ledger.Chunk), _ func(*body.Error)) body.Subscription {
+func (w *world) Follow(request body.Follow, deliver func(record.Chunk), _ func(*body.Error)) body.Subscription {
 	w.deliver = deliver
 	w.publish(request.Next)
 	return w
@@ -281,7 +283,7 @@ func (w *world) hand(count int) {
 }
 
 func (w *world) publish(first uint64) {
-	chunk := ledger.Chunk{First: first, Time: int64(w.now)}
+	chunk := record.Chunk{First: first, Time: int64(w.now)}
 	for _, n := range w.outbox[first-1:] {
 		chunk.Values = wire.AppendBytes(chunk.Values, value.IntType.Append(nil, value.Int(n)))
 		chunk.Count++

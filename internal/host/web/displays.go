@@ -14,7 +14,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host"
@@ -116,7 +116,7 @@ func (d *displays) follow(m *body.Member, t *tile, newest uint64) {
 	t.unfollow()
 	next := max(t.seen, newest-min(newest, valuesShown)) + 1
 	request := body.Follow{Component: t.Name, Outbox: true, Next: next, Type: t.typ.String(), Glance: true}
-	t.following = m.Follow(request, func(chunk ledger.Chunk) {
+	t.following = m.Follow(request, func(chunk record.Chunk) {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		t.take(chunk)
@@ -137,7 +137,7 @@ func (t *tile) unfollow() {
 	}
 }
 
-func (t *tile) take(chunk ledger.Chunk) {
+func (t *tile) take(chunk record.Chunk) {
 	t.current = time.Now()
 	t.restUntil = time.Now().Add(time.Duration(len(chunk.Values)) * time.Second / tileBytesPerSecond)
 	t.seen = chunk.Last()

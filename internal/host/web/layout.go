@@ -2,8 +2,8 @@ package web
 
 import (
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -13,8 +13,8 @@ type layout struct {
 	Program    string `json:"program"`
 	Components []node `json:"components"`
 	// Forms has one entry for each type of input, however many inputs share it.
-	Forms    []field          `json:"forms"`
-	Refusals []ledger.Refusal `json:"refusals"`
+	Forms    []field        `json:"forms"`
+	Refusals []view.Refusal `json:"refusals"`
 }
 
 // node is one component. Host is empty if it is not placed.
@@ -38,22 +38,22 @@ type field struct {
 	Fields   []field  `json:"fields,omitempty"`
 }
 
-func layOut(version string, view *ledger.View, program *body.Program) layout {
+func layOut(version string, v *view.View, program *body.Program) layout {
 	l := layout{Version: version, Components: []node{}}
 	if program == nil {
 		return l
 	}
-	plan := &view.Plan
+	plan := &v.Plan
 	if plan.Program != program.Hash {
-		plan = new(ledger.Plan) // The plan for this program is on its way.
+		plan = new(view.Plan) // The plan for this program is on its way.
 	}
 	l.Program, l.Refusals = program.Name, plan.Refusals
 	forms := map[string]*int{}
 	for i := range program.Components {
 		c := &program.Components[i]
 		n := node{Name: c.Name, Kind: c.Kind, Needs: c.Needs}
-		if on, ok := plan.HostOf(i); ok && view.Member(on.Member) != nil {
-			n.Host = view.Member(on.Member).Name
+		if on, ok := plan.HostOf(i); ok && v.Member(on.Member) != nil {
+			n.Host = v.Member(on.Member).Name
 		}
 		for _, link := range c.From {
 			n.From = append(n.From, link.Component)

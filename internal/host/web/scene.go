@@ -9,8 +9,8 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/api"
 )
@@ -158,7 +158,7 @@ func (s *scene) refresh() error {
 }
 
 // arrange lays the graph out again if the program or the plan has changed.
-func (s *scene) arrange(view *ledger.View, program *body.Program) (err error) {
+func (s *scene) arrange(view *view.View, program *body.Program) (err error) {
 	version := fmt.Sprint(view.Plan.Epoch)
 	if program != nil {
 		version += "-" + program.Hash.Short()

@@ -10,7 +10,8 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // event is one line of the timeline.
@@ -25,16 +26,16 @@ type event struct {
 var routine = []string{"token", "revoke", "invite", "holders", "loss"}
 
 // timeline lists the latest events, newest first.
-func timeline(records []protocol.Record, view *ledger.View, program *body.Program) []event {
+func timeline(records []protocol.Record, v *view.View, program *body.Program) []event {
 	records = slices.DeleteFunc(records, func(r protocol.Record) bool { return slices.Contains(routine, r.Kind) })
 	var events []event
-	var before *ledger.Plan
-	for _, record := range records[max(0, len(records)-listed):] {
-		e := event{Time: record.Time.UnixMilli(), Kind: record.Kind, Summary: record.Summary}
-		var command ledger.Command
-		if json.Unmarshal([]byte(record.Record), &command) == nil && command.Plan != nil {
+	var before *view.Plan
+	for _, rec := range records[max(0, len(records)-listed):] {
+		e := event{Time: rec.Time.UnixMilli(), Kind: rec.Kind, Summary: rec.Summary}
+		var command record.Command
+		if json.Unmarshal([]byte(rec.Record), &command) == nil && command.Plan != nil {
 			if before != nil {
-				e.Summary, e.Detail = difference(before, command.Plan, view, program), record.Summary
+				e.Summary, e.Detail = difference(before, command.Plan, v, program), rec.Summary
 			}
 			before = command.Plan
 		}
@@ -45,11 +46,11 @@ func timeline(records []protocol.Record, view *ledger.View, program *body.Progra
 }
 
 // difference says what a plan changed, which its cause does not: a new leader knows only who is up.
-func difference(before, after *ledger.Plan, view *ledger.View, program *body.Program) string {
+func difference(before, after *view.Plan, v *view.View, program *body.Program) string {
 	var changes []string
-	compare := func(these, those *ledger.Plan, verb string) {
+	compare := func(these, those *view.Plan, verb string) {
 		for _, h := range these.Hosts {
-			if member := view.Member(h.Member); member != nil && !slices.ContainsFunc(those.Hosts, func(o ledger.Host) bool { return o.Member == h.Member }) {
+			if member := v.Member(h.Member); member != nil && !slices.ContainsFunc(those.Hosts, func(o view.Host) bool { return o.Member == h.Member }) {
 				changes = append(changes, member.Name+verb)
 			}
 		}

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"unicode/utf8"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 func TestAssetsParseNoMarkupAndNameNoOtherSite(t *testing.T) {
@@ -24,11 +24,11 @@ func TestAssetsParseNoMarkupAndNameNoOtherSite(t *testing.T) {
 }
 
 func TestDifferenceSaysWhatAPlanChanged(t *testing.T) {
-	view := &ledger.View{Members: []ledger.Member{{ID: 1, Name: "pi"}, {ID: 2, Name: "laptop"}, {ID: 3, Name: "phone"}}}
-	before := &ledger.Plan{Hosts: []ledger.Host{{Member: 1}, {Member: 2}}, Placement: []byte{1, 1, 1, 2, 0}}
-	after := &ledger.Plan{Hosts: []ledger.Host{{Member: 2}, {Member: 3}}, Placement: []byte{1, 2, 0, 1, 2}}
+	v := &view.View{Members: []view.Member{{ID: 1, Name: "pi"}, {ID: 2, Name: "laptop"}, {ID: 3, Name: "phone"}}}
+	before := &view.Plan{Hosts: []view.Host{{Member: 1}, {Member: 2}}, Placement: []byte{1, 1, 1, 2, 0}}
+	after := &view.Plan{Hosts: []view.Host{{Member: 2}, {Member: 3}}, Placement: []byte{1, 2, 0, 1, 2}}
 	const want = "pi dropped out, phone came in, 1 component placed, 2 components moved, 1 component refused"
-	if got := difference(before, after, view, nil); got != want {
+	if got := difference(before, after, v, nil); got != want {
 		t.Errorf("got %q", got)
 	}
 }

@@ -9,13 +9,16 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/unpack"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
@@ -94,11 +97,11 @@ func Storage() disk.Storage {
 func Holder(t *testing.T) (*local.Member, *peers.Set) {
 	m, set, env := Member()
 	env.Clock, m.Now, m.Key = time.Hour, time.Hour, ident.Key{1}
-	storage, founder := Storage(), ledger.Member{Name: "a", Key: m.Key, Offers: []string{ledger.Storage}}
-	view, err := replica.Found(storage, m.Tuning.PieceBytes, ledger.Found{Nonce: 1, Founder: founder}, 1, nil)
+	storage, founder := Storage(), view.Member{Name: "a", Key: m.Key, Offers: []string{view.Storage}}
+	v, err := replica.Found(storage, m.Tuning.PieceBytes, record.Found{Nonce: 1, Founder: founder}, 1, nil)
 	testkit.Must(t, err)
-	m.SetView(view)
-	m.Self = ledger.Host{Member: view.Members[0].ID, Boot: 1}
+	m.SetView(v)
+	m.Self = view.Host{Member: v.Members[0].ID, Boot: 1}
 	m.Replica, err = replica.Open(replica.Config{Owner: owner{env: env}, Storage: storage, Boot: 1, Witnesses: &replica.Witnesses{}})
 	testkit.Must(t, err)
 	return m, set
@@ -114,12 +117,12 @@ func (owner) Post(func())          {}
 
 // LedgerWithValues returns a ledger whose one input has been sent a value of each size.
 func LedgerWithValues(t *testing.T, sizes ...int) *ledger.Ledger {
-	saved, err := ledger.New(nil, 0, ledger.Found{Founder: ledger.Member{Name: "a", Offers: []string{ledger.Storage}}}, 1)
+	saved, err := ledger.New(nil, 0, record.Found{Founder: view.Member{Name: "a", Offers: []string{view.Storage}}}, 1)
 	if err != nil {
 		t.Fatal(err)
 	}
-	apply := func(record []byte) (result ledger.Result) {
-		saved.Apply(saved.Index+1, 1, wire.AppendBytes(ledger.BeginEntry(nil, 1, 0), record), func(r ledger.Result, rejection *ledger.Rejection) {
+	apply := func(rec []byte) (result record.Result) {
+		saved.Apply(saved.Index+1, 1, wire.AppendBytes(record.BeginEntry(nil, 1, 0), rec), func(r record.Result, rejection *record.Rejection) {
 			if result = r; rejection != nil {
 				t.Fatal(rejection)
 			}
@@ -127,11 +130,11 @@ func LedgerWithValues(t *testing.T, sizes ...int) *ledger.Ledger {
 		return result
 	}
 	input := shape.Component{Name: "in", Kind: "input", Edge: shape.Input, Inbox: "bytes", Ports: []shape.Port{{Type: "bytes"}}}
-	apply(saved.Encode(ledger.Command{Deploy: &ledger.Deploy{Program: &shape.Program{Components: []shape.Component{input}}}}))
-	sender := apply(saved.Encode(ledger.Command{OpenSender: &ledger.OpenSender{Input: "in", Nonce: 1}})).Sender.ID
+	apply(saved.Encode(record.Command{Deploy: &record.Deploy{Program: &shape.Program{Components: []shape.Component{input}}}}))
+	sender := apply(saved.Encode(record.Command{OpenSender: &record.OpenSender{Input: "in", Nonce: 1}})).Sender.ID
 	for i, size := range sizes {
 		values := wire.AppendBytes(nil, make([]byte, size))
-		apply(ledger.Send{Sender: sender, TypeTag: ledger.TypeTag("bytes"), First: uint64(i + 1), Count: 1, Values: values}.Append(nil))
+		apply(record.Send{Sender: sender, TypeTag: graph.TypeTag("bytes"), First: uint64(i + 1), Count: 1, Values: values}.Append(nil))
 	}
 	return saved
 }

@@ -8,13 +8,14 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
 // datedPlan is a plan of the continuity chain, with its time in the run.
 type datedPlan struct {
-	*ledger.Plan
+	*view.Plan
 	at time.Duration
 }
 
@@ -27,14 +28,14 @@ func (h *household) readChain(ctx context.Context) (plans []datedPlan) {
 	}
 	var links []history.Link
 	var records, bytes int64
-	for _, record := range chain.Records {
-		links = append(links, history.Link{Height: record.Height, Hash: record.Hash, Record: record.Record})
-		if record.Time.After(h.run.Start) {
-			records, bytes = records+1, bytes+int64(len(record.Record))
+	for _, rec := range chain.Records {
+		links = append(links, history.Link{Height: rec.Height, Hash: rec.Hash, Record: rec.Record})
+		if rec.Time.After(h.run.Start) {
+			records, bytes = records+1, bytes+int64(len(rec.Record))
 		}
-		var command ledger.Command
-		if json.Unmarshal([]byte(record.Record), &command) == nil && command.Plan != nil {
-			plans = append(plans, datedPlan{command.Plan, record.Time.Sub(h.run.Start)})
+		var command record.Command
+		if json.Unmarshal([]byte(rec.Record), &command) == nil && command.Plan != nil {
+			plans = append(plans, datedPlan{command.Plan, rec.Time.Sub(h.run.Start)})
 		}
 	}
 	h.checker.Chain("the leader", h.id, links)
@@ -85,7 +86,7 @@ func (h *household) judgeRecoveries(plans []datedPlan) {
 func lackedMajority(plans []datedPlan, late lateRecovery) bool {
 	for i, plan := range plans {
 		inForce := plan.at < late.since+history.RecoveryLimit && (i+1 == len(plans) || plans[i+1].at > late.since)
-		if inForce && (!isMajority(late.live, ledger.Names(plan.Roster.Holders)) || !isMajority(late.live, ledger.Names(plan.Roster.Outgoing))) {
+		if inForce && (!isMajority(late.live, view.Names(plan.Roster.Holders)) || !isMajority(late.live, view.Names(plan.Roster.Outgoing))) {
 			return true
 		}
 	}

@@ -4,18 +4,18 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 func TestOnlyHoldersWithoutAMajorityExcuseALateRecovery(t *testing.T) {
-	holders := func(names string) (list []ledger.Holder) {
+	holders := func(names string) (list []view.Holder) {
 		for _, name := range names {
-			list = append(list, ledger.Holder{Name: string(name)})
+			list = append(list, view.Holder{Name: string(name)})
 		}
 		return list
 	}
 	plan := func(seconds time.Duration, voters, outgoing string) datedPlan {
-		return datedPlan{&ledger.Plan{Roster: ledger.Roster{Holders: holders(voters), Outgoing: holders(outgoing)}}, seconds * time.Second}
+		return datedPlan{&view.Plan{Roster: view.Roster{Holders: holders(voters), Outgoing: holders(outgoing)}}, seconds * time.Second}
 	}
 	late := lateRecovery{since: 10 * time.Second, live: []string{"a", "b"}}
 	for name, c := range map[string]struct {

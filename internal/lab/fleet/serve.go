@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/allow"
 	"github.com/hearthnet/bodyline/internal/host/node"
@@ -84,7 +84,7 @@ func consent(ctx context.Context, h *host.Host) {
 		case <-tick:
 		}
 		for _, b := range h.Bodies() {
-			if a := b.Allowance(); a != nil && a.Guest && !a.Offers(ledger.Storage) {
+			if a := b.Allowance(); a != nil && a.Guest && !a.Offers(view.Storage) {
 				// A failure is tried again at the next tick.
 				_ = b.Resources().Allow(func(a *allow.Allowance) error { a.Guest = false; return nil })
 				b.Review()

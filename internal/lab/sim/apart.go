@@ -6,7 +6,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
@@ -71,7 +71,7 @@ func (w *world) slowValues() {
 	slow, err := program.Compile("sim.hcl", []byte(w.first.Source+slowBranch), w.kinds, nil)
 	w.must(err)
 	before := w.newest.Program
-	w.command(ledger.Command{Deploy: &ledger.Deploy{Program: slow}}, func(ledger.Result) {})
+	w.command(record.Command{Deploy: &record.Deploy{Program: slow}}, func(record.Result) {})
 	w.await("its plan", settleLimit, func() bool { return w.newest.Program != before && w.newest.Plan.Program == w.newest.Program })
 	w.wait(3 * time.Second)
 	epoch := w.newest.Plan.Epoch

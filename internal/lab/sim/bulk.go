@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
@@ -36,7 +36,7 @@ func (w *world) watchBulk() *bulkPath {
 	}
 	reader.unhurried = true
 	take := reader.take
-	reader.take = func(seq uint64, chunk ledger.Chunk, v component.Value) {
+	reader.take = func(seq uint64, chunk record.Chunk, v component.Value) {
 		take(seq, chunk, v)
 		value := w.delivery(seq, chunk, reader.of, v).Value
 		for _, s := range b.feeders {

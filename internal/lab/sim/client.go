@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 // patience is how long a client waits for a host before it tries another.
@@ -69,8 +69,8 @@ func (w *world) insist(request func(p *process, done func() bool)) {
 }
 
 // command saves a command that the Body has no reason to reject.
-func (w *world) command(command ledger.Command, then func(ledger.Result)) {
-	w.attempt(command, func(result ledger.Result, err *body.Error) {
+func (w *world) command(command record.Command, then func(record.Result)) {
+	w.attempt(command, func(result record.Result, err *body.Error) {
 		if err != nil {
 			w.fail("a command was rejected: %v", err)
 			return
@@ -80,9 +80,9 @@ func (w *world) command(command ledger.Command, then func(ledger.Result)) {
 }
 
 // attempt gets the Body's verdict on a command.
-func (w *world) attempt(command ledger.Command, then func(ledger.Result, *body.Error)) {
+func (w *world) attempt(command record.Command, then func(record.Result, *body.Error)) {
 	w.insist(func(p *process, done func() bool) {
-		p.member.Submit(command, func(result ledger.Result, err *body.Error) {
+		p.member.Submit(command, func(result record.Result, err *body.Error) {
 			if (err == nil || err.Code == body.Rejected || err.Code == body.Closed) && done() {
 				w.after(0, func() { then(result, err) })
 			}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/host/edge"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lang/value"
@@ -125,7 +125,7 @@ func (a actuator) Act(_ context.Context, site component.Site, action component.A
 
 func (w *world) watchDevices() {
 	d := &w.devices
-	w.startReader("metered", func(seq uint64, _ ledger.Chunk, v component.Value) {
+	w.startReader("metered", func(seq uint64, _ record.Chunk, v component.Value) {
 		r := reading(v.Int())
 		if d.metered = append(d.metered, r); seq != uint64(len(d.metered)) {
 			w.checker.Report(history.Sequence, "metered delivered number %d after %d", seq, len(d.metered)-1)
@@ -134,7 +134,7 @@ func (w *world) watchDevices() {
 		w.checker.EffectHanded("valve", seq)
 		w.checker.EffectHanded("lamp", seq)
 	})
-	w.startReader("rung", func(_ uint64, _ ledger.Chunk, v component.Value) {
+	w.startReader("rung", func(_ uint64, _ record.Chunk, v component.Value) {
 		r := reading(v.Int())
 		if d.rung[r] {
 			w.checker.Report(history.Repeated, "the timer for reading %d of tenure %d fired twice", r.number(), r.tenure())

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
@@ -25,10 +25,10 @@ func restoreEarlyImage(t *testing.T, hosts int) {
 		founder := w.leader()
 		w.takeBackups()
 		if hosts == 1 {
-			w.join([]string{ledger.Storage}, func() {})
+			w.join([]string{view.Storage}, func() {})
 			w.wait(2 * time.Second)
 		}
-		w.join([]string{ledger.Storage}, func() {})
+		w.join([]string{view.Storage}, func() {})
 		w.await("three holders", settleLimit, func() bool { return w.settled() && len(w.newest.Holders.Voters) == 3 })
 		mend := w.split(founder)
 		w.reimage(founder)()

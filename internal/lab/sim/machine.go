@@ -15,7 +15,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host/edge"
 	"github.com/hearthnet/bodyline/internal/host/hardware"
@@ -40,7 +40,7 @@ type machine struct {
 	// mimics is the machine whose hardware this one cannot be told from, if any.
 	mimics *machine
 	// view is the one in the identity folder.
-	view *ledger.View
+	view *view.View
 	// marker is the count of syncs that the machine remembers until it loses power.
 	marker uint64
 	// watched is set while the marker shows the drive to be current, and rebooted from when it did not
@@ -71,7 +71,7 @@ type machine struct {
 
 type backup struct {
 	files
-	view *ledger.View
+	view *view.View
 }
 
 func (m *machine) running() bool { return m.process != nil && !m.process.paused && !m.process.dead }
@@ -100,7 +100,7 @@ type process struct {
 	diskless bool
 	declared declaration
 	// shown is the last view whose plan the checker has seen from here.
-	shown *ledger.View
+	shown *view.View
 	// keptTime is the Clock.Term of the last plan that it took part in.
 	keptTime uint64
 	// copied is how much of a copy of the state it had at the last survey.

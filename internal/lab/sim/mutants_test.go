@@ -21,9 +21,9 @@ var mutantSeeds = flag.Int("mutants", 0, "build each broken variant of the core,
 type edit struct{ file, old, new string }
 
 var (
-	noEpochCheck   = edit{"ledger/step.go", "s.Epoch != b.View.Plan.Epoch || !b.Live(term)", "false"}
-	noHostCheck    = edit{"ledger/step.go", " || !b.isPlacedOn(byte(host+1), s)", ""}
-	noVersionCheck = edit{"ledger/step.go", "s.Version != *version", "false"}
+	noEpochCheck   = edit{"judge/step.go", "s.Epoch != b.View.Plan.Epoch || !b.Live(term)", "false"}
+	noHostCheck    = edit{"judge/step.go", " || !b.isPlacedOn(byte(host+1), s)", ""}
+	noVersionCheck = edit{"judge/step.go", "s.Version != *version", "false"}
 )
 
 var mutants = []struct {
@@ -42,8 +42,8 @@ var mutants = []struct {
 			}
 		}`}}},
 	{"duplicate tracking off", "two-hosts", []edit{
-		{"ledger/sender.go", "if send.Last() <= sender.Cursor {", "if false {"},
-		{"ledger/sender.go", "known := int(sender.Cursor + 1 - send.First)", "known := 0"},
+		{"judge/sender.go", "if send.Last() <= sender.Cursor {", "if false {"},
+		{"judge/sender.go", "known := int(sender.Cursor + 1 - send.First)", "known := 0"},
 	}},
 	{"old-disk rule off", "old-disk-majority", []edit{
 		{"replica/replica.go", "r.meta.lineage.Behind != r.Storage.Lineage.Behind", "false"},

@@ -9,7 +9,8 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
@@ -30,7 +31,7 @@ func (w *world) tell(s story) {
 	}
 	// Under the lax rule fewer waits after a reboot are excused, so half of the seeds keep to it.
 	if w.lax {
-		w.choose(ledger.Settings{LaxRollCall: true})
+		w.choose(view.Settings{LaxRollCall: true})
 	}
 	w.startClients()
 	w.wait(w.between(200*ms, time.Second))
@@ -43,7 +44,7 @@ func (w *world) tell(s story) {
 }
 
 func (w *world) found(offers [][]string) {
-	w.drawProgram(slices.Contains(offers[0], ledger.Storage))
+	w.drawProgram(slices.Contains(offers[0], view.Storage))
 	w.checker = history.New(w.workload)
 	w.every(50*ms, w.tendNetwork)
 	w.every(400*ms, w.survey)
@@ -60,7 +61,7 @@ func (w *world) drawOffers(hosts, storers int) [][]string {
 	}
 	offers := make([][]string, hosts)
 	for i := range max(storers, 0) {
-		offers[i] = []string{ledger.Storage}
+		offers[i] = []string{view.Storage}
 	}
 	for _, capability := range append([]string{"display", "sensor"}, workload.CustomCapabilities...) {
 		for n, i := range w.random.Perm(hosts) {
@@ -85,8 +86,8 @@ func (w *world) newMachine(offers []string) *machine {
 	return m
 }
 
-func (m *machine) member() ledger.Member {
-	return ledger.Member{Name: m.name, Key: m.key, Offers: m.offers, Addrs: m.addrs()}
+func (m *machine) member() view.Member {
+	return view.Member{Name: m.name, Key: m.key, Offers: m.offers, Addrs: m.addrs()}
 }
 
 func (w *world) build(offers [][]string) {
@@ -108,8 +109,8 @@ func (w *world) join(offers []string, then func()) *machine {
 	m := w.newMachine(offers)
 	secret := ident.Sum(m.key[:])
 	w.chores++
-	w.command(ledger.Command{Invite: &ledger.Invite{Secret: secret, Expires: math.MaxInt64}}, func(ledger.Result) {
-		w.command(ledger.Command{Join: &ledger.Join{Secret: secret, Member: m.member()}}, func(ledger.Result) {
+	w.command(record.Command{Invite: &view.Invite{Secret: secret, Expires: math.MaxInt64}}, func(record.Result) {
+		w.command(record.Command{Join: &record.Join{Secret: secret, Member: m.member()}}, func(record.Result) {
 			w.insist(func(p *process, done func() bool) {
 				if view := p.member.View(); view.MemberByKey(m.key) != nil && done() {
 					chain, err := p.admission.Extend(p.private, view.Body, view.MemberByKey(m.key))
@@ -137,7 +138,7 @@ func (w *world) replace(old *machine) *machine {
 
 func (w *world) retire(old *machine) {
 	// A repeat is rejected if the first attempt has already had its effect.
-	w.attempt(ledger.Command{Retire: &ledger.Retire{Name: old.name, KeepThree: !w.scarce}}, func(_ ledger.Result, err *body.Error) {
+	w.attempt(record.Command{Retire: &record.Retire{Name: old.name, KeepThree: !w.scarce}}, func(_ record.Result, err *body.Error) {
 		// A hub stays until its heir runs. The chore is still open, so a refusal that lasts fails the run.
 		mayBeHub := len(w.result.Faults) > 0 || slices.ContainsFunc(w.machines, func(m *machine) bool { return m.dialsOut })
 		if err != nil && mayBeHub && strings.Contains(err.Reason, "could not reach each other") {
@@ -150,13 +151,13 @@ func (w *world) retire(old *machine) {
 
 // deploy makes the next revision the Body's program. Revisions differ by a branch without data.
 func (w *world) deploy() {
-	deploy := &ledger.Deploy{Program: w.compile(w.revision)}
+	deploy := &record.Deploy{Program: w.compile(w.revision)}
 	w.revision++
 	for revision := range w.revision + 8 { // a slow attempt may arrive after later revisions
 		deploy.Discard = append(deploy.Discard, fmt.Sprint("never_", revision), fmt.Sprint("spare_", revision))
 	}
 	w.chores++
-	w.command(ledger.Command{Deploy: deploy}, func(ledger.Result) { w.chores-- })
+	w.command(record.Command{Deploy: deploy}, func(record.Result) { w.chores-- })
 }
 
 func (w *world) startClients() {
@@ -251,7 +252,7 @@ func (w *world) finish() {
 		}
 		w.wait(500 * ms)
 	}
-	w.must(ledger.Verify(w.newest.Body, answer.History))
+	w.must(record.Verify(w.newest.Body, answer.History))
 	w.reportLosses(answer)
 	if w.checker.Finish().Delivered == 0 {
 		w.fail("nothing was delivered")

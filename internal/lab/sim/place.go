@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 const (
@@ -30,7 +30,7 @@ type place struct {
 
 // drawPlace puts a machine at or near the limits of the run.
 func (w *world) drawPlace(offers []string) (p place) {
-	if w.phone && !slices.Contains(offers, ledger.Storage) {
+	if w.phone && !slices.Contains(offers, view.Storage) {
 		p.dialsOut, w.phone = true, false
 	}
 	if w.farthest > 0 {

@@ -6,8 +6,8 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
 	"github.com/hearthnet/bodyline/internal/lang/program"
@@ -44,7 +44,7 @@ func (w *world) drawProgram(withStorage bool) {
 	}
 	for i := range w.workload.Components {
 		c := &w.workload.Components[i]
-		c.Needs = filter(c.Needs, func(need string) bool { return withStorage || need != ledger.Storage })
+		c.Needs = filter(c.Needs, func(need string) bool { return withStorage || need != view.Storage })
 	}
 	w.kinds = kinds.Builtin()
 	w.must(w.kinds.Add(append(w.deviceKinds(), w.dawdlerKind())...))

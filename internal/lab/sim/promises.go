@@ -4,7 +4,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
@@ -18,21 +19,21 @@ func (w *world) observe(p *process) {
 		w.after(0, p.leave)
 		return
 	}
-	view, program := status.View, p.member.Program()
-	for _, member := range view.Members {
+	v, program := status.View, p.member.Program()
+	for _, member := range v.Members {
 		w.names[member.ID] = member.Name
 	}
-	if status.Leader != 0 && slices.Contains(view.Plan.Hosts, status.Self) {
-		p.keptTime = view.Clock.Term
+	if status.Leader != 0 && slices.Contains(v.Plan.Hosts, status.Self) {
+		p.keptTime = v.Clock.Term
 	}
 	claim := history.Claim{
-		Host: p.name, Boot: status.Self.Boot, Body: view.Body.String(), Majority: status.Majority,
-		Height: view.Height, Head: view.Head.String(), Epoch: view.Plan.Epoch,
-		Holders: ledger.Names(view.Roster().Holders), Outgoing: ledger.Names(view.Roster().Outgoing),
+		Host: p.name, Boot: status.Self.Boot, Body: v.Body.String(), Majority: status.Majority,
+		Height: v.Height, Head: v.Head.String(), Epoch: v.Plan.Epoch,
+		Holders: view.Names(v.Roster().Holders), Outgoing: view.Names(v.Roster().Outgoing),
 	}
-	if view != p.shown && program != nil && program.Hash == view.Plan.Program {
-		p.shown = view
-		w.describePlan(&claim, &view.Plan, program.Graph)
+	if v != p.shown && program != nil && program.Hash == v.Plan.Program {
+		p.shown = v
+		w.describePlan(&claim, &v.Plan, program.Graph)
 	}
 	w.checker.Claimed(claim, w.now)
 	if status.Disk != "" && !p.suspect && !p.diskless && !strings.Contains(status.Disk, "stalled") {
@@ -46,12 +47,12 @@ func (w *world) observe(p *process) {
 	if status.Forked {
 		w.checker.Report(history.Fork, "%s has met another history", p.name)
 	}
-	if view.Height > w.newest.Height {
-		w.advance(view)
+	if v.Height > w.newest.Height {
+		w.advance(v)
 	}
 }
 
-func (w *world) describePlan(claim *history.Claim, plan *ledger.Plan, graph *ledger.Graph) {
+func (w *world) describePlan(claim *history.Claim, plan *view.Plan, graph *graph.Graph) {
 	claim.Placement, claim.Refused = map[string]string{}, map[string]string{}
 	for _, host := range plan.Hosts {
 		claim.Live = append(claim.Live, w.names[host.Member])
@@ -78,7 +79,7 @@ func (w *world) describePlan(claim *history.Claim, plan *ledger.Plan, graph *led
 }
 
 // advance notes the newest view that any host has.
-func (w *world) advance(view *ledger.View) {
+func (w *world) advance(view *view.View) {
 	before := w.newest
 	w.newest = view
 	w.trace("the Body", "is at height", view.Height, "epoch", view.Plan.Epoch, view.Plan.Cause, "holders", view.Holders, "leader", w.names[view.Plan.Leader])
@@ -134,7 +135,7 @@ func (w *world) outcasts() (names []string) {
 	for _, m := range w.machines {
 		side := reach(m, present, w.linked)
 		// Half of a joint majority is enough, as the other half may be about to go.
-		majority := ledger.Holders{Voters: w.newest.Holders.Voters}.Majority(func(replicaID uint64) bool {
+		majority := view.Holders{Voters: w.newest.Holders.Voters}.Majority(func(replicaID uint64) bool {
 			member := w.newest.MemberByReplica(replicaID)
 			// A replica that its member has given up may live on in a clone, or in its original.
 			return slices.ContainsFunc(side, func(other *machine) bool {
@@ -216,7 +217,7 @@ func (w *world) canDecide(side []*machine) bool {
 }
 
 // replicatesAsDue reports whether a member has a replica if it offers storage, and otherwise only as a holder that is needed.
-func replicatesAsDue(view *ledger.View, member *ledger.Member) bool {
+func replicatesAsDue(view *view.View, member *view.Member) bool {
 	if member.Stores() {
 		return member.ReplicaID != 0 && (view.Holders.Votes(member.ReplicaID) || view.Storers() > len(view.Holders.Voters))
 	}

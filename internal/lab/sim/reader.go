@@ -5,7 +5,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
@@ -16,7 +16,7 @@ type follower struct {
 	client
 	request body.Follow
 	of      *component.Type
-	take    func(seq uint64, chunk ledger.Chunk, v component.Value)
+	take    func(seq uint64, chunk record.Chunk, v component.Value)
 	// reconnected, unless nil, is called before each new subscription.
 	reconnected func()
 
@@ -28,17 +28,17 @@ type follower struct {
 	unhurried bool
 	// unread holds what has arrived while the follower is stalled.
 	stalled int
-	unread  []ledger.Chunk
+	unread  []record.Chunk
 	acked   uint64
 }
 
 // startReader becomes an output's reader, and resumes exactly after any failure.
-func (w *world) startReader(output string, take func(uint64, ledger.Chunk, component.Value)) {
+func (w *world) startReader(output string, take func(uint64, record.Chunk, component.Value)) {
 	of := w.instance(output).Outbox
 	f := &follower{client: client{world: w}, of: of, take: take}
 	f.request = body.Follow{Component: output, Outbox: true, Reader: w.random.Uint64() | 1, Next: 1, Type: of.String()}
 	w.readers = append(w.readers, f)
-	w.command(ledger.Command{OpenReader: &ledger.OpenReader{Output: output, Reader: f.request.Reader}}, func(ledger.Result) {
+	w.command(record.Command{OpenReader: &record.OpenReader{Output: output, Reader: f.request.Reader}}, func(record.Result) {
 		f.tick()
 		w.every(200*ms, f.tick)
 		w.every(pick(&w.timeline, time.Second, 4*time.Second), f.acknowledge)
@@ -47,7 +47,7 @@ func (w *world) startReader(output string, take func(uint64, ledger.Chunk, compo
 
 func (w *world) readOutput(output string) {
 	of := w.instance(output).Outbox
-	w.startReader(output, func(seq uint64, chunk ledger.Chunk, v component.Value) {
+	w.startReader(output, func(seq uint64, chunk record.Chunk, v component.Value) {
 		w.checker.Delivered(output, w.delivery(seq, chunk, of, v), w.now)
 	})
 }
@@ -63,11 +63,11 @@ func (w *world) startTap(c workload.Component) {
 	f.request.Type = f.of.String()
 	var tap *history.Tap
 	f.reconnected = func() { tap, f.request.Next = w.checker.Tap(c.Name), 0 }
-	f.take = func(seq uint64, chunk ledger.Chunk, v component.Value) { tap.Saw(w.delivery(seq, chunk, f.of, v)) }
+	f.take = func(seq uint64, chunk record.Chunk, v component.Value) { tap.Saw(w.delivery(seq, chunk, f.of, v)) }
 	w.every(500*ms, f.tick)
 }
 
-func (w *world) delivery(seq uint64, chunk ledger.Chunk, of *component.Type, v component.Value) history.Delivery {
+func (w *world) delivery(seq uint64, chunk record.Chunk, of *component.Type, v component.Value) history.Delivery {
 	value, err := workload.ParseValue(of.AppendJSON(nil, v))
 	w.must(err)
 	return history.Delivery{Seq: seq, Epoch: chunk.Epoch, Host: w.names[chunk.Member], Value: value}
@@ -93,7 +93,7 @@ func (f *follower) reconnect() {
 	}
 	generation, via := f.generation, f.via
 	via.do(func() {
-		f.subscription = via.member.Follow(f.request, func(chunk ledger.Chunk) {
+		f.subscription = via.member.Follow(f.request, func(chunk record.Chunk) {
 			if f.generation == generation {
 				f.heard, f.unread = f.now, append(f.unread, chunk)
 				f.read()
@@ -130,17 +130,17 @@ func (f *follower) acknowledge() {
 	if via == nil || seq == f.acked {
 		return
 	}
-	ack := &ledger.Ack{Component: f.request.Component, Reader: f.request.Reader, Seq: seq}
+	ack := &record.Ack{Component: f.request.Component, Reader: f.request.Reader, Seq: seq}
 	via.do(func() {
 		if seq%2 == 0 {
-			via.member.Acknowledge(nil, ledger.Acks{}.Add(ack.Component, ack.Reader, seq), func(refused []int, err *body.Error) {
+			via.member.Acknowledge(nil, record.Acks{}.Add(ack.Component, ack.Reader, seq), func(refused []int, err *body.Error) {
 				if len(refused) > 0 {
 					err = &body.Error{Code: body.Rejected, Reason: "it had no effect"}
 				}
 				f.acknowledged(seq, err)
 			})
 		} else {
-			via.member.Submit(ledger.Command{Ack: ack}, func(_ ledger.Result, err *body.Error) { f.acknowledged(seq, err) })
+			via.member.Submit(record.Command{Ack: ack}, func(_ record.Result, err *body.Error) { f.acknowledged(seq, err) })
 		}
 	})
 }

@@ -3,7 +3,8 @@ package sim
 import (
 	"slices"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // mayWait reports whether the promises let a rebooted machine wait for holders that are not in a
@@ -57,8 +58,8 @@ func (w *world) followReboots() {
 	}
 }
 
-func (w *world) choose(settings ledger.Settings) {
-	w.command(ledger.Command{Settings: &settings}, func(ledger.Result) {})
+func (w *world) choose(settings view.Settings) {
+	w.command(record.Command{Settings: &settings}, func(record.Result) {})
 	w.await("the settings", settleLimit, func() bool { return w.newest.Settings == settings })
 	w.settle()
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/disk"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 const (
@@ -103,7 +103,7 @@ func (m *machine) declareRoom() {
 	m.amend(func(c *body.Condition) {
 		c.DiskFree, c.Spent = free, credit.Spent(free)
 		if c.Full, c.DiskRoom, c.Withdrawn = full, room, nil; full {
-			c.Withdrawn = map[string]string{ledger.Storage: "its disk has no room"}
+			c.Withdrawn = map[string]string{view.Storage: "its disk has no room"}
 		}
 	})
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/credit"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
@@ -40,7 +40,7 @@ func (w *world) startSender(input string, pinned *machine) {
 	}
 	s := &sender{client: client{world: w, pinned: pinned}, input: input, record: w.checker.Sender(input, via)}
 	w.senders = append(w.senders, s)
-	w.command(ledger.Command{OpenSender: &ledger.OpenSender{Input: input, Nonce: w.random.Uint64()}}, func(result ledger.Result) {
+	w.command(record.Command{OpenSender: &record.OpenSender{Input: input, Nonce: w.random.Uint64()}}, func(result record.Result) {
 		s.pipeline = pipeline.New(pipeline.Options{
 			Input: input, Timeout: pick(&w.timeline, 10*time.Second, time.Hour, time.Hour), Window: 1 << 30,
 			BatchBytes: cmp.Or(w.batchBytes, protocol.MaxBatchBytes), RefuseWhenFull: w.oneIn(2), Now: func() time.Duration { return w.now },
@@ -142,7 +142,7 @@ type senderLink struct {
 	host *process
 }
 
-func (l senderLink) Launch(attempt uint64, batch ledger.Send, retry bool) {
+func (l senderLink) Launch(attempt uint64, batch record.Send, retry bool) {
 	link := l.link
 	l.host.send(batch, retry, func(receipt body.Receipt) {
 		if l.judge(batch, receipt); l.link == link {
@@ -167,7 +167,7 @@ func (l senderLink) cross(arrive func()) {
 func (l senderLink) Reopen() { l.fail("%v was evicted", l.record) }
 
 // judge checks any receipt, even one that the client no longer waits for.
-func (l senderLink) judge(batch ledger.Send, receipt body.Receipt) {
+func (l senderLink) judge(batch record.Send, receipt body.Receipt) {
 	first, last := int64(batch.First), int64(batch.First)+int64(batch.Count)-1
 	l.trace(l.host.name, "answers", l.record, first, last, receipt.Err, receipt.Lost)
 	if waiting := int(l.last - l.told); receipt.Credit.Most > 0 && l.pipeline.Credit() < credit.Weight(waiting, waiting*len(batch.Values)/batch.Count) {

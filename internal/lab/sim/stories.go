@@ -4,7 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
@@ -210,7 +211,7 @@ func (w *world) rest(d time.Duration) {
 // fullBody stalls the readers until the backlog reaches its limit, and loses a host meanwhile.
 func (w *world) fullBody() {
 	limit := func(bytes int64) {
-		w.command(ledger.Command{Settings: &ledger.Settings{LimitBytes: bytes}}, func(ledger.Result) {})
+		w.command(record.Command{Settings: &view.Settings{LimitBytes: bytes}}, func(record.Result) {})
 		w.await("the new limit", settleLimit, func() bool { return w.newest.Settings.LimitBytes == bytes })
 	}
 	var readers []heal

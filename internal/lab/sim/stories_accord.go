@@ -8,7 +8,8 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/judge"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
@@ -32,7 +33,7 @@ func (m *machine) checkpoints() (records []disk.Change) {
 // willReplayAPlan reports whether a restart would have the machine judge the newest plan again.
 func (m *machine) willReplayAPlan() bool {
 	covers := func(record disk.Change) bool {
-		var stored struct{ Books ledger.Metadata }
+		var stored struct{ Books judge.Metadata }
 		m.must(json.Unmarshal(record.Value, &stored))
 		return stored.Books.View.Plan.Epoch >= m.newest.Plan.Epoch
 	}
@@ -51,7 +52,7 @@ func (w *world) skew(holders ...*machine) heal {
 	}
 	for slices.ContainsFunc(holders, func(m *machine) bool { return !m.willReplayAPlan() }) {
 		epoch, member := w.newest.Plan.Epoch, w.newest.Member(w.newest.Plan.Leader)
-		w.command(ledger.Command{Update: &ledger.Update{Name: member.Name, Offers: new(append(slices.Clone(member.Offers), "x"+w.newest.Head.String()[:8]))}}, func(ledger.Result) {})
+		w.command(record.Command{Update: &record.Update{Name: member.Name, Offers: new(append(slices.Clone(member.Offers), "x"+w.newest.Head.String()[:8]))}}, func(record.Result) {})
 		w.await("a plan", settleLimit, func() bool { return w.newest.Plan.Epoch > epoch })
 		w.wait(200 * ms)
 	}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
@@ -90,7 +90,7 @@ func (b *bulkPath) savedPads() map[string]bool {
 
 // requireHeld checks promise 2 on the disks themselves. In a joint state, the old holders still answer for it.
 func (b *bulkPath) requireHeld() {
-	holders := ledger.Holders{Voters: b.newest.Holders.Voters}
+	holders := view.Holders{Voters: b.newest.Holders.Voters}
 	if outgoing := b.newest.Holders.Outgoing; len(outgoing) > 0 {
 		holders.Voters = outgoing
 	}

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
@@ -147,16 +147,16 @@ func (w *world) largeRecord(submit func(noise []byte)) {
 func (w *world) largeResult() {
 	w.largeRecord(func(noise []byte) {
 		p, reader := pick(&w.timeline, w.members()...).process, w.readers[0].request
-		ack := &ledger.Ack{Component: reader.Component, Reader: reader.Reader, Results: [][]byte{noise}}
-		p.do(func() { p.member.Submit(ledger.Command{Ack: ack}, func(ledger.Result, *body.Error) {}) })
+		ack := &record.Ack{Component: reader.Component, Reader: reader.Reader, Results: [][]byte{noise}}
+		p.do(func() { p.member.Submit(record.Command{Ack: ack}, func(record.Result, *body.Error) {}) })
 	})
 }
 
 func (w *world) largeDeploy() {
 	w.largeRecord(func(noise []byte) {
 		w.remarks = "# " + base64.StdEncoding.EncodeToString(noise[:program.MaxSourceBytes/bulkScale*3/4]) + "\n"
-		p, deploy := pick(&w.timeline, w.members()...).process, &ledger.Deploy{Program: w.compile(1)}
-		p.do(func() { p.member.Submit(ledger.Command{Deploy: deploy}, func(ledger.Result, *body.Error) {}) })
+		p, deploy := pick(&w.timeline, w.members()...).process, &record.Deploy{Program: w.compile(1)}
+		p.do(func() { p.member.Submit(record.Command{Deploy: deploy}, func(record.Result, *body.Error) {}) })
 	})
 }
 

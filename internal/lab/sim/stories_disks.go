@@ -4,7 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
@@ -78,7 +79,7 @@ func (w *world) oldDiskMajority() {
 // perhapsTrustReboots takes away the wait after a reboot, which would cover for the rule that a story aims at.
 func (w *world) perhapsTrustReboots() {
 	if w.oneIn(2) {
-		w.choose(ledger.Settings{TrustReboots: true})
+		w.choose(view.Settings{TrustReboots: true})
 	}
 }
 
@@ -166,7 +167,7 @@ func (w *world) cutLink(a, b *machine) heal {
 }
 
 func (w *world) beStrict() {
-	w.command(ledger.Command{Settings: &ledger.Settings{}}, func(ledger.Result) {})
+	w.command(record.Command{Settings: &view.Settings{}}, func(record.Result) {})
 	w.wait(2 * time.Second)
 	w.settle()
 }

@@ -5,8 +5,9 @@ import (
 	"strings"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
@@ -116,8 +117,8 @@ func (e *editor) deployNext() {
 	if e.must(err); err != nil {
 		return
 	}
-	next.Edit.From, e.deployed = ident.Sum(ledger.EncodeProgram(e.deployed)), next
-	e.command(ledger.Command{Deploy: &ledger.Deploy{Program: next}}, func(ledger.Result) {
+	next.Edit.From, e.deployed = ident.Sum(graph.EncodeProgram(e.deployed)), next
+	e.command(record.Command{Deploy: &record.Deploy{Program: next}}, func(record.Result) {
 		if e.owed--; e.owed > 0 {
 			e.deployNext()
 		} else {

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
@@ -37,7 +37,7 @@ func (w *world) slowStandby() {
 	w.kill(standby)()
 	on := w.kill(lost)
 	for end := w.now + timing.SwapAfter + 3*time.Second; w.now < end; w.wait(10 * ms) {
-		w.command(ledger.Command{Barrier: &struct{}{}}, func(ledger.Result) {})
+		w.command(record.Command{Barrier: &struct{}{}}, func(record.Result) {})
 	}
 	if !w.holds(standby) {
 		w.fail("%s never counted as caught up", standby.name)
@@ -148,7 +148,7 @@ func (w *world) stutteringLeader() {
 	}
 	barriers := func(d time.Duration) {
 		for end := w.now + d; w.now < end; w.wait(20 * ms) {
-			w.command(ledger.Command{Barrier: &struct{}{}}, func(ledger.Result) {})
+			w.command(record.Command{Barrier: &struct{}{}}, func(record.Result) {})
 		}
 	}
 	for range 3 {

@@ -8,7 +8,9 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
@@ -30,7 +32,7 @@ func (w *world) quietFork() {
 	w.wait(2 * time.Second)
 	w.takeBackups()
 	// Without the follower every input may be refused, and a history that saves nothing more has not forked.
-	w.command(ledger.Command{Barrier: &struct{}{}}, func(ledger.Result) {})
+	w.command(record.Command{Barrier: &struct{}{}}, func(record.Result) {})
 	w.wait(3 * time.Second)
 	mend := w.secondHistory(behind, rejoin)
 	w.wait(6 * time.Second)
@@ -43,7 +45,7 @@ func (w *world) longFork() {
 	w.takeBackups()
 	mend, saved := w.secondHistory(w.planOut()), 0
 	for range records {
-		w.command(ledger.Command{Settings: &ledger.Settings{}}, func(ledger.Result) { saved++ })
+		w.command(record.Command{Settings: &view.Settings{}}, func(record.Result) { saved++ })
 		w.wait(5 * ms)
 	}
 	w.await("the records", settleLimit, func() bool { return saved == records })
@@ -80,7 +82,7 @@ func (w *world) secondHistory(behind *machine, rejoin heal) (mend heal) {
 
 // meet joins the two histories.
 func (w *world) meet(mend heal) {
-	views := map[*machine]*ledger.View{}
+	views := map[*machine]*view.View{}
 	for _, m := range w.members() {
 		views[m] = m.process.member.View()
 	}
@@ -105,7 +107,7 @@ func (w *world) requireStopped(machines []*machine) {
 			w.fail("%s has not stopped for a second history: %q", m.name, s.Reason)
 		}
 		m.process.do(func() {
-			m.process.member.Submit(ledger.Command{Barrier: &struct{}{}}, func(_ ledger.Result, err *body.Error) {
+			m.process.member.Submit(record.Command{Barrier: &struct{}{}}, func(_ record.Result, err *body.Error) {
 				if err == nil {
 					w.fail("%s saved a record after the histories met", m.name)
 				}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
@@ -263,8 +263,8 @@ func (w *world) longSleeper() {
 func (w *world) joinsAtOnce() {
 	w.wait(2 * time.Second)
 	w.replace(w.leader())
-	w.join([]string{ledger.Storage}, func() {})
-	w.join([]string{ledger.Storage}, func() {})
+	w.join([]string{view.Storage}, func() {})
+	w.join([]string{view.Storage}, func() {})
 	w.await("five holders", 2*settleLimit, func() bool { return w.settled() && len(w.newest.Holders.Voters) == 5 })
 }
 

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
@@ -237,16 +237,16 @@ func (w *world) fillAndRead() {
 
 // fillAndDeploy fills the disks with an output that nobody reads, and deploys a program without it.
 func (w *world) fillAndDeploy() {
-	deploy := func(what string, revised ledger.Deploy) {
+	deploy := func(what string, revised record.Deploy) {
 		old := w.newest.Program
-		w.command(ledger.Command{Deploy: &revised}, func(ledger.Result) {})
+		w.command(record.Command{Deploy: &revised}, func(record.Result) {})
 		w.await(what, settleLimit, func() bool { return w.newest.Plan.Program != old })
 	}
 	w.remarks = "output \"hoard\" {\n  from = " + w.senders[0].input + "\n}\n"
-	deploy("the hoard", ledger.Deploy{Program: w.compile(1)})
+	deploy("the hoard", record.Deploy{Program: w.compile(1)})
 	enlarge := w.fillDisks()
 	w.remarks = ""
-	deploy("a deploy on full disks", ledger.Deploy{Program: w.compile(1), Discard: []string{"hoard"}})
+	deploy("a deploy on full disks", record.Deploy{Program: w.compile(1), Discard: []string{"hoard"}})
 	w.takesValuesAgain()
 	enlarge()
 }

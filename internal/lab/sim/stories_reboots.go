@@ -6,7 +6,8 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
@@ -16,10 +17,10 @@ var rebootStories = []story{
 	{"reboot-while-asleep", 0, 3, (*world).rebootWhileAsleep},
 	{"restart-in-the-dark", 0, 3, func(w *world) { w.oneStaysOff(w.kill, false) }},
 	{"one-stays-dark", 0, 3, func(w *world) { w.oneStaysOff(w.blackOut, true) }},
-	{"trusted-reboots", 0, 3, func(w *world) { w.choose(ledger.Settings{TrustReboots: true}); w.oneStaysOff(w.blackOut, false) }},
+	{"trusted-reboots", 0, 3, func(w *world) { w.choose(view.Settings{TrustReboots: true}); w.oneStaysOff(w.blackOut, false) }},
 	{"image-from-trusting-days", 3, 3, (*world).imageFromTrustingDays},
 	{"floor-wait", 3, 3, (*world).floorWait},
-	{"trusted-floor-wait", 3, 3, func(w *world) { w.choose(ledger.Settings{TrustReboots: true}); w.floorWait() }},
+	{"trusted-floor-wait", 3, 3, func(w *world) { w.choose(view.Settings{TrustReboots: true}); w.floorWait() }},
 	{"old-image-majority", 3, 3, func(w *world) { w.turnBackAmongStrangers(w.reimage) }},
 	{"slow-witness", 3, 3, func(w *world) { w.imagePastACut(6 * time.Second) }},
 	{"witness-lost", 3, 3, (*world).witnessLost},
@@ -40,7 +41,7 @@ func (w *world) requireRecovery() {
 
 // rebootWhileAsleep reboots one or both of the other holders while the third sleeps or cannot write.
 func (w *world) rebootWhileAsleep() {
-	w.choose(ledger.Settings{LaxRollCall: true})
+	w.choose(view.Settings{LaxRollCall: true})
 	holders := shuffled(&w.timeline, w.holders())
 	wake := pick(&w.timeline, func(m *machine) heal { return w.pause(m, false) }, w.blackOut, w.stallDisk, w.fillDisk)(holders[0])
 	w.wait(history.RecoveryLimit)
@@ -59,12 +60,12 @@ func (w *world) rebootWhileAsleep() {
 func (w *world) imageFromTrustingDays() {
 	holders := shuffled(&w.timeline, w.holders())
 	m, stranger, knowing := holders[0], holders[1], holders[2]
-	w.choose(ledger.Settings{TrustReboots: true})
+	w.choose(view.Settings{TrustReboots: true})
 	w.wait(2 * time.Second)
 	on := w.kill(m)
 	w.takeBackups()
 	w.recover()
-	w.command(ledger.Command{Settings: &ledger.Settings{}}, func(ledger.Result) {})
+	w.command(record.Command{Settings: &view.Settings{}}, func(record.Result) {})
 	w.await("the setting", settleLimit, func() bool { return !stranger.process.member.View().Settings.TrustReboots })
 	back := w.split(stranger)
 	on()
@@ -112,7 +113,7 @@ func (w *world) floorWait() {
 	lead, short := w.leader(), w.follower()
 	on := w.powerCut(without(w.holders(), lead)...)
 	p := lead.process
-	p.do(func() { p.member.Submit(ledger.Command{Barrier: &struct{}{}}, func(ledger.Result, *body.Error) {}) })
+	p.do(func() { p.member.Submit(record.Command{Barrier: &struct{}{}}, func(record.Result, *body.Error) {}) })
 	w.wait(150 * ms)
 	mend := w.cutLink(lead, short)
 	w.wait(3 * time.Second)
@@ -167,7 +168,7 @@ func (w *world) darkInSwap(busy bool) {
 	for deadline := w.now + 3*time.Second; !w.joint() && w.now < deadline; {
 		w.senders[0].produce()
 		if busy {
-			w.command(ledger.Command{Settings: &ledger.Settings{}}, func(ledger.Result) {})
+			w.command(record.Command{Settings: &view.Settings{}}, func(record.Result) {})
 		}
 		w.watchFor(2*ms, w.joint)
 	}

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
@@ -55,7 +55,7 @@ func (w *world) returnToANarrowLink() {
 	w.wait(time.Second)
 	saved := false
 	away.process.do(func() {
-		away.process.member.Submit(ledger.Command{Barrier: &struct{}{}}, func(_ ledger.Result, err *body.Error) { saved = err == nil })
+		away.process.member.Submit(record.Command{Barrier: &struct{}{}}, func(_ record.Result, err *body.Error) { saved = err == nil })
 	})
 	w.await("an answer through the holder", 4*time.Second, func() bool { return saved })
 	w.linkRate, w.draining = 0, false
@@ -105,7 +105,7 @@ func (w *world) unheardLeader() {
 	leader, term := w.leader(), w.newest.Plan.Term
 	mend := w.bring("held links", leader.unreliable(w.impairBothWays([]*machine{leader}, w.machines, flickering)), leader)
 	p := leader.process
-	p.do(func() { p.member.Submit(ledger.Command{Barrier: &struct{}{}}, func(ledger.Result, *body.Error) {}) })
+	p.do(func() { p.member.Submit(record.Command{Barrier: &struct{}{}}, func(record.Result, *body.Error) {}) })
 	w.wait(1600 * ms)
 	mend()
 	w.await("another term", history.RecoveryLimit, func() bool { return w.newest.Plan.Term > term })

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 var rewrite = flag.Bool("rewrite", false, "put what happens in place of what the transcripts expect")
@@ -132,7 +132,7 @@ func (r *recital) do(command string) string {
 			r.heals[fault+" "+role(slices.Index(r.cast, m))]()
 		}
 	case "be-lax":
-		r.choose(ledger.Settings{LaxRollCall: true})
+		r.choose(view.Settings{LaxRollCall: true})
 	case "vouch":
 		r.vouch(hosts[0])
 	case "forgo-promises":
@@ -150,7 +150,7 @@ func role(i int) string { return string(rune('A' + i)) }
 
 // holderRoles names the holders in the newest saved record, and any that are on their way out.
 func (r *recital) holderRoles() string {
-	roles := func(holders []ledger.Holder) (list []string) {
+	roles := func(holders []view.Holder) (list []string) {
 		for _, h := range holders {
 			list = append(list, role(slices.Index(r.cast, r.machine(h.Name))))
 		}

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
@@ -59,7 +59,7 @@ func (w *world) way(route *workload.Route, older int, least uint64) (total time.
 }
 
 // runs finds the machine that runs a component in an epoch no older than least, for a leader that can save.
-func (w *world) runs(name string, least uint64) (*machine, *ledger.Plan) {
+func (w *world) runs(name string, least uint64) (*machine, *view.Plan) {
 	for _, m := range filter(w.machines, (*machine).running) {
 		status := m.process.member.Status()
 		if plan := status.Running; plan != nil && plan.Epoch >= least && status.Majority {

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 const (
@@ -41,7 +41,7 @@ debounce "waiting" {
   for  = "1000h"
 }
 `, timers)
-	w.command(ledger.Command{Deploy: &ledger.Deploy{Program: w.compile(1)}}, func(ledger.Result) {})
+	w.command(record.Command{Deploy: &record.Deploy{Program: w.compile(1)}}, func(record.Result) {})
 	w.await("the timers to be on disk", settleLimit, func() bool {
 		return len(filter(w.holders(), func(m *machine) bool { return len(m.drive.state) < timers })) == 0
 	})

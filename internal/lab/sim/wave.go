@@ -3,7 +3,7 @@ package sim
 import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 // wave is the batches that a process has been given and has yet to take. All its senders share it, as those of one client do.
@@ -12,7 +12,7 @@ type wave struct {
 	receivers []func(body.Receipt)
 }
 
-func (p *process) send(batch ledger.Send, retry bool, received func(body.Receipt)) {
+func (p *process) send(batch record.Send, retry bool, received func(body.Receipt)) {
 	w := p.wave
 	if w == nil || w.Retry != retry || len(w.Sends)+len(batch.Values) > protocol.MaxBatchBytes {
 		w = &wave{Wave: body.Wave{Retry: retry}}

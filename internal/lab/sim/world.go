@@ -12,8 +12,8 @@ import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
@@ -71,8 +71,8 @@ type world struct {
 	revision int
 
 	machines []*machine
-	names    map[ledger.MemberID]string
-	newest   *ledger.View
+	names    map[view.MemberID]string
+	newest   *view.View
 	logged   map[logPosition]uint64 // checksums of entries
 	senders  []*sender
 	readers  []*follower
@@ -143,7 +143,7 @@ func newWorld(t timeline, config Config) *world {
 		adjust:   config.adjust,
 		result:   Result{Story: config.Story, Faults: map[string]int{}},
 		built:    map[string][]component.Instance{},
-		names:    map[ledger.MemberID]string{},
+		names:    map[view.MemberID]string{},
 		logged:   map[logPosition]uint64{},
 		devices:  devicesRecord{counts: map[uint64]int64{}, rung: map[reading]bool{}},
 	}

@@ -1,0 +1,59 @@
+package graph
+
+import (
+	"slices"
+)
+
+// Before gives the components that one reads, except round a loop.
+func (g *Graph) Before(c int) func(yield func(int) bool) {
+	return func(yield func(int) bool) {
+		for _, link := range g.Components[c].From {
+			if link.Component < c && !yield(link.Component) {
+				return
+			}
+		}
+	}
+}
+
+// Meetings marks the components where paths from one source meet again.
+func (g *Graph) Meetings() []bool {
+	// sources has a bit for each component that reads no other.
+	sources, count, meets := make([][]uint64, len(g.Nodes)), 0, make([]bool, len(g.Nodes))
+	for c := range g.Nodes {
+		for from := range g.Before(c) {
+			if sources[c] == nil {
+				sources[c] = sources[from]
+				continue
+			}
+			sources[c] = append(slices.Clone(sources[c]), make([]uint64, max(0, len(sources[from])-len(sources[c])))...)
+			for i, word := range sources[from] {
+				meets[c], sources[c][i] = meets[c] || sources[c][i]&word != 0, sources[c][i]|word
+			}
+		}
+		if sources[c] == nil {
+			sources[c] = append(make([]uint64, count/64), 1<<(count%64))
+			count++
+		}
+	}
+	return meets
+}
+
+// Spread marks all that comes after a marked component.
+func (g *Graph) Spread(marked []bool) {
+	var next []int
+	for c, is := range marked {
+		if is {
+			next = append(next, c)
+		}
+	}
+	for ; len(next) > 0; next = next[1:] {
+		node := g.Nodes[next[0]]
+		for _, stream := range g.Streams[node.Out : node.Out+node.Outs] {
+			for _, edge := range stream.Readers {
+				if reader := g.Edges[edge].Reader; !marked[reader] {
+					marked[reader], next = true, append(next, reader)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,35 @@
+package judge
+
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/record"
+)
+
+const (
+	MaxBookmarkBytes = 1 << 20
+	maxMissedBytes   = 200
+)
+
+func (b *Metadata) bookmark(mark *record.Bookmark) (record.Result, *record.Rejection) {
+	c, known := b.Graph.Index(mark.Component)
+	if tenure, held := b.View.Tenures[mark.Component]; !known || !held || tenure.ID != mark.Tenure {
+		return record.Result{}, record.Reject(record.Superseded, "tenure %d of %s is over", mark.Tenure, mark.Component)
+	}
+	if mark.Missed != "" {
+		if len(mark.Missed) > maxMissedBytes {
+			return record.Result{}, record.Reject(record.Invalid, "the cause has %d bytes, and the limit is %d", len(mark.Missed), maxMissedBytes)
+		}
+		b.Losses = slices.DeleteFunc(b.Losses, func(l record.Loss) bool { return l.Component == mark.Component && l.Unseen == mark.Missed })
+		b.AddLoss(record.Loss{Component: mark.Component, Time: b.Time, Unseen: mark.Missed})
+		return record.Result{}, nil
+	}
+	if mark.Text == nil {
+		return record.Result{Bookmark: b.Accounts[c].Bookmark}, nil
+	}
+	if len(*mark.Text) > MaxBookmarkBytes {
+		return record.Result{}, record.Reject(record.Invalid, "the bookmark has %d bytes, and the limit is %d", len(*mark.Text), MaxBookmarkBytes)
+	}
+	b.Accounts[c].Bookmark = *mark.Text
+	return record.Result{}, nil
+}

@@ -1,0 +1,126 @@
+package judge
+
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// An effect's tenure that ends with claims, on a host that lives, is left closing. That host confirms what
+// it did and gives the rest back, and only then may a successor claim. A lost host's claims are in doubt.
+
+// DutyOrZero returns a copy, for Flow.Duty to point to once it is changed.
+func (f *Flow) DutyOrZero() (duty record.Duty) {
+	if f.Duty != nil {
+		duty = *f.Duty
+	}
+	return duty
+}
+
+func (f *Flow) closing() record.Closing { return f.DutyOrZero().Closing }
+
+func (f *Flow) amend(change func(*record.Duty)) {
+	duty := f.DutyOrZero()
+	change(&duty)
+	duty.Early = slices.DeleteFunc(slices.Clone(duty.Early), func(e record.Outcome) bool { return e.Seq <= f.Acked })
+	f.Duty = &duty
+}
+
+// FixOrigins keeps the tokens of the effects that the rules record finds.
+func (b *Metadata) FixOrigins() {
+	for stream := range b.Graph.Streams {
+		if b.Graph.IsOutbox(stream) && b.isEffect(stream) {
+			b.Flows[stream].amend(func(d *record.Duty) { d.Origin = b.Graph.Components[b.Graph.Streams[stream].Owner].Name })
+		}
+	}
+}
+
+// closingOutbox returns the outbox in which a tenure is closing, under whatever name, or None.
+func (b *Metadata) closingOutbox(tenure uint64) int {
+	if tenure == 0 {
+		return graph.None
+	}
+	return slices.IndexFunc(b.Flows, func(f Flow) bool { return f.Duty != nil && f.Duty.Closing.Tenure == tenure })
+}
+
+func lives(p *view.Plan, host view.Host) bool {
+	return slices.Contains(p.Hosts, host) || slices.Contains(p.Closers, host)
+}
+
+// HasClaims reports whether losing a host would lose claims of an effect's.
+func (b *Metadata) HasClaims(host view.Host) bool {
+	for name, tenure := range b.View.Tenures {
+		if outbox := b.Graph.Outbox(name); tenure.Host == host && outbox != graph.None && b.Flows[outbox].Claimed > b.Flows[outbox].Acked {
+			return true
+		}
+	}
+	return slices.ContainsFunc(b.Flows, func(f Flow) bool { return f.Duty != nil && f.Duty.Closing.Host == host })
+}
+
+// lapse puts in doubt what a tenure has claimed up to through, unless that is safe to repeat, and gives back the rest.
+func (b *Metadata) lapse(outbox int, by record.Closing, through uint64) {
+	flow := &b.Flows[outbox]
+	for ; !by.Repeatable && flow.Acked < min(through, flow.Claimed); flow.Acked++ {
+		b.doubt(outbox, by, flow.Acked+1)
+	}
+	if flow.Claimed = flow.Acked; flow.Duty != nil {
+		flow.amend(func(d *record.Duty) { d.Closing = record.Closing{} })
+	}
+}
+
+// loseClaims follows the loss of a host, which may yet act under its lease.
+func (b *Metadata) loseClaims(outbox int, by record.Closing) {
+	flow := &b.Flows[outbox]
+	flow.Leased = flow.Leased || flow.Claimed > flow.Acked
+	b.lapse(outbox, by, flow.Claimed)
+}
+
+// keepEarly saves outcomes for a successor. Any failures that come with them are of answers too large to keep.
+func (b *Metadata) keepEarly(outbox int, ack *record.Ack) {
+	flow := &b.Flows[outbox]
+	first := ack.Early[0].Seq
+	if first <= flow.Acked || slices.ContainsFunc(flow.DutyOrZero().Early, func(e record.Outcome) bool { return e.Seq == first }) {
+		return
+	}
+	flow.amend(func(d *record.Duty) { d.Early = slices.Concat(d.Early, ack.Early) })
+	_, failures := ack.Outcomes()
+	b.AppendFailures(failures)
+}
+
+func (b *Metadata) noteRest(outbox int, rest record.Rest) {
+	if flow := &b.Flows[outbox]; rest != (record.Rest{}) && rest != flow.DutyOrZero().Rest {
+		flow.amend(func(d *record.Duty) { d.Rest = rest })
+	}
+}
+
+// settleLate touches only the tenure's own doubts. If its last claim was never saved, the same values may be a successor's.
+func (b *Metadata) settleLate(ack *record.Ack) {
+	_, rest := ack.Outcomes()
+	over, undone := map[uint64][]byte{}, map[uint64]bool{}
+	for _, seq := range ack.Late.Failed {
+		failure := rest
+		rest = wire.Skip(rest, 1)
+		over[seq] = failure[:len(failure)-len(rest)]
+	}
+	for _, seq := range ack.Late.Done {
+		over[seq] = nil
+	}
+	for _, seq := range ack.Late.Undone {
+		undone[seq] = true
+	}
+	var remaining []record.Doubt
+	for _, doubt := range b.Doubts {
+		if failure, known := over[doubt.Seq]; known && doubt.Tenure == ack.Reader {
+			b.AppendFailures(failure)
+			b.shelf.ForgetDoubt(b.Graph.Outbox(doubt.Component), doubt.Seq)
+			continue
+		}
+		doubt.NotDone = doubt.NotDone || doubt.Tenure == ack.Reader && undone[doubt.Seq]
+		remaining = append(remaining, doubt)
+	}
+	b.Doubts = remaining
+	b.troubleEdits++
+}

@@ -1,0 +1,260 @@
+package judge
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/handover"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
+)
+
+// Carry maps a new Graph onto the deployed one. Each entry is an old position, or None.
+type Carry struct {
+	Graph *graph.Graph
+	// Edit is nil in a record of format 1, which widens nothing and hands over no present values.
+	Edit *shape.Edit
+	// Components continue the same one, and States also keep its state.
+	Components, States []int
+	// Numbering has the same name, so sequence numbers go on; Streams also keep their values.
+	Numbering, Streams []int
+	Edges              []int
+}
+
+func (b *Metadata) CarryTo(g *graph.Graph, edit *shape.Edit) *Carry {
+	unmatched := func(n int) []int { return slices.Repeat([]int{graph.None}, n) }
+	k := &Carry{
+		Graph: g, Edit: edit, Components: handover.Match(b.Graph.Components, g.Components, edit), States: unmatched(len(g.Nodes)),
+		Numbering: unmatched(len(g.Streams)), Streams: unmatched(len(g.Streams)), Edges: unmatched(len(g.Edges)),
+	}
+	k.Numbering[graph.ErrorStream], k.Streams[graph.ErrorStream] = graph.ErrorStream, graph.ErrorStream
+	for c, old := range k.Components {
+		if old != graph.None {
+			k.matchComponent(b.Graph, old, c)
+		}
+	}
+	for c, old := range k.Components {
+		if old != graph.None {
+			k.matchEdges(b.Graph, old, c)
+		}
+	}
+	return k
+}
+
+func (k *Carry) matchComponent(from *graph.Graph, old, c int) {
+	before, after := &from.Components[old], &k.Graph.Components[c]
+	if handover.KeepsState(before, after, k.Edit) {
+		k.States[c] = old
+	}
+	match := func(oldStream, stream int, alike bool) {
+		if oldStream == graph.None || stream == graph.None {
+			return
+		}
+		k.Numbering[stream] = oldStream
+		was, is := from.Streams[oldStream].Type, k.Graph.Streams[stream].Type
+		gainsCause := stream == k.Graph.Nodes[c].Outbox && was == "string" && after.HandsLines()
+		if alike && (was == is || k.Edit != nil && (gainsCause || handover.Wider(was, is))) {
+			k.Streams[stream] = oldStream
+		}
+	}
+	for p, port := range after.Ports {
+		match(from.Port(before.Name, port.Name), k.Graph.Nodes[c].Out+p, true)
+	}
+	match(from.Nodes[old].Inbox, k.Graph.Nodes[c].Inbox, before.Kind == after.Kind)
+	match(from.Nodes[old].Outbox, k.Graph.Nodes[c].Outbox, before.Kind == after.Kind)
+}
+
+func (k *Carry) matchEdges(from *graph.Graph, old, c int) {
+	byStream := map[int][]int{}
+	for edge := range from.Nodes[old].Edges {
+		byStream[from.Edges[edge].Stream] = append(byStream[from.Edges[edge].Stream], edge)
+	}
+	for edge := range k.Graph.Nodes[c].Edges {
+		stream := k.Streams[k.Graph.Edges[edge].Stream]
+		if candidates := byStream[stream]; len(candidates) > 0 {
+			k.Edges[edge], byStream[stream] = candidates[0], candidates[1:]
+		}
+	}
+}
+
+// Heirs gives, for each old position, the new one that carries it on, or None.
+func Heirs(positions []int, count int) []int {
+	next := slices.Repeat([]int{graph.None}, count)
+	for position, old := range positions {
+		if old != graph.None {
+			next[old] = position
+		}
+	}
+	return next
+}
+
+// EditOf returns a program's Edit. One that comes without converts no state.
+func (b *Metadata) EditOf(program *shape.Program) *shape.Edit {
+	return cmp.Or(program.Edit, &shape.Edit{From: b.View.Program})
+}
+
+func (b *Metadata) deploy(next *view.View, deploy *record.Deploy, program []byte) ([]record.Change, *record.Rejection) {
+	g, err := graph.Decode(program)
+	if err != nil || g.Hash != deploy.Hash {
+		return nil, record.Reject(record.Invalid, "the program cannot be deployed: %v", cmp.Or[error](err, record.ErrMalformed))
+	}
+	if g.Hash == next.Program {
+		return nil, nil
+	}
+	if deploy.Edit != nil && deploy.Edit.From != next.Program {
+		return nil, record.ErrOvertaken
+	}
+	k := b.CarryTo(g, deploy.Edit)
+	changes := b.NoteTooLarge(b.Changes(k, SomeState), k, nil)
+	if rejection := Unconfirmed(changes, deploy); rejection != nil {
+		return changes, rejection
+	}
+	next.Tenures = maps.Clone(next.Tenures)
+	for _, change := range changes {
+		if _, held := next.Tenures[change.Component]; held {
+			old, _ := b.Graph.Index(change.Component)
+			b.relieve(next, old)
+		}
+	}
+	b.relieveRetyped(next, k)
+	b.reshape(k, program)
+	b.HandedOver = deploy.Edit != nil
+	next.Program, b.Void = g.Hash, true
+	next.Held = next.Held || next.Recovery != nil && g.TouchesWorld()
+	return changes, nil
+}
+
+// Unconfirmed rejects a deploy whose Discard lacks a component that would lose something.
+func Unconfirmed(changes []record.Change, deploy *record.Deploy) *record.Rejection {
+	var names []string
+	for _, change := range changes {
+		if len(change.Discards) > 0 && !slices.Contains(deploy.Discard, change.Component) {
+			names = append(names, change.Component)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return record.Reject(record.Invalid, "the deploy would discard saved data of %s", strings.Join(names, ", "))
+}
+
+// reshape moves the Metadata onto the new Graph.
+func (b *Metadata) reshape(k *Carry, program []byte) {
+	b.shelf.Leave(k)
+	accounts, held := make([]Account, len(k.States)), make([]int64, len(k.States))
+	for c, old := range k.States {
+		if old == graph.None {
+			accounts[c].ID = b.newID()
+			continue
+		}
+		accounts[c] = b.Accounts[old]
+		accounts[c].Added = b.added(old)
+		held[c] = b.Unpassed(old) - accounts[c].Unmet
+		accounts[c].Begun = accounts[c].Begun && !handover.Edited(&b.Graph.Components[old], &k.Graph.Components[c], k.Edit)
+		accounts[c].Converted = accounts[c].Converted || k.Edit.Of(k.Graph.Components[c].Name).Converted
+	}
+	flows := make([]Flow, len(k.Streams))
+	for stream, old := range k.Streams {
+		if old != graph.None {
+			flows[stream] = b.Flows[old]
+			// What an earlier keep setting let go stays gone under a more generous one.
+			switch {
+			case !b.Graph.IsOutbox(old):
+			case b.View.Mended():
+				flows[stream].Dropped = b.Gone(old)
+			default:
+				flows[stream].Acked = b.Gone(old)
+			}
+			continue
+		}
+		flows[stream].ID = b.newID()
+		if named := k.Numbering[stream]; named != graph.None {
+			head := b.Flows[named].Head
+			flows[stream].Head, flows[stream].Acked, flows[stream].Claimed = head, head, head
+		}
+	}
+	b.renumber(k, flows)
+	cursors := make([]uint64, len(k.Edges))
+	for edge, old := range k.Edges {
+		cursors[edge] = flows[k.Graph.Edges[edge].Stream].Head
+		if old != graph.None {
+			cursors[edge] = b.Cursors[old]
+		}
+	}
+	if b.rename(k); b.View.Mended() {
+		b.retypeDigests(k)
+		b.Deployed, b.FormerBranches = b.Now(), b.carryBranches(k)
+	}
+	b.Doubts = slices.DeleteFunc(b.Doubts, func(d record.Doubt) bool {
+		outbox := k.Graph.Outbox(d.Component)
+		return outbox == graph.None || k.Streams[outbox] == graph.None
+	})
+	b.Graph, b.Accounts, b.Flows, b.Cursors = k.Graph, accounts, flows, cursors
+	if b.View.Mended() {
+		for c := range accounts {
+			accounts[c].Unmet = b.Unpassed(c) - held[c]
+		}
+	}
+	b.shelf.Reshape(program, k.Streams)
+}
+
+// rename moves what is listed under a component's name to its new one.
+func (b *Metadata) rename(k *Carry) {
+	names := b.NewNames(k)
+	if b.View.Mended() {
+		b.Doubts = slices.DeleteFunc(b.Doubts, func(d record.Doubt) bool { return names[d.Component] == "" }) // another may get its name
+		b.moveSpentNames(names)
+		b.moveTroubles(names)
+	}
+	for i := range b.Doubts {
+		b.Doubts[i].Component = cmp.Or(names[b.Doubts[i].Component], b.Doubts[i].Component)
+	}
+	// A sender that was left over from an earlier input of the new name would have a twin.
+	renamed := map[string]bool{}
+	for old, name := range names {
+		renamed[name] = name != old
+	}
+	for _, id := range slices.Sorted(maps.Keys(b.Senders)) {
+		if sender := b.Senders[id]; renamed[sender.Input] && names[sender.Input] == "" {
+			if k.Edit != nil && k.Edit.Spends && b.poolOf(sender.Name) == lastingPool { // a rollback may bring its input back
+				b.SpentNames = append(b.SpentNames, NameHash(sender.Input, sender.Name)...)
+			}
+			delete(b.Senders, id)
+		}
+	}
+	for _, sender := range b.Senders {
+		sender.Input = cmp.Or(names[sender.Input], sender.Input)
+	}
+}
+
+// NewNames maps the name of each component that a deploy keeps to the one that it gets.
+func (b *Metadata) NewNames(k *Carry) map[string]string {
+	names := map[string]string{}
+	for c, old := range k.Components {
+		if old != graph.None {
+			names[b.Graph.Components[old].Name] = k.Graph.Components[c].Name
+		}
+	}
+	return names
+}
+
+// moveTroubles keeps what the owner has yet to see with the components that get these names.
+func (b *Metadata) moveTroubles(names map[string]string) {
+	b.Stalls = slices.DeleteFunc(b.Stalls, func(stall record.Trouble) bool { return names[stall.Component] == "" })
+	for i := range b.Stalls {
+		b.Stalls[i].Component = names[b.Stalls[i].Component]
+	}
+	for i := range b.Losses {
+		b.Losses[i].Component = cmp.Or(names[b.Losses[i].Component], b.Losses[i].Component)
+	}
+	var failing record.Troubles
+	for _, t := range b.Failing {
+		t.Component = cmp.Or(names[t.Component], t.Component)
+		failing = failing.Add(t)
+	}
+	b.Failing = failing
+}

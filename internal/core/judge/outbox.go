@@ -1,0 +1,191 @@
+package judge
+
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+)
+
+// MaxDoubts stops an effect from claiming more while this many values await a verdict.
+const MaxDoubts = 10_000
+
+func (b *Metadata) openReader(open *record.OpenReader) (record.Result, *record.Rejection) {
+	stream := b.Graph.Outbox(open.Output)
+	if stream == graph.None || b.isEffect(stream) || open.Reader == 0 {
+		return record.Result{}, record.Reject(record.Invalid, "the program has no output named %q", open.Output)
+	}
+	flow := &b.Flows[stream]
+	if open.After != nil {
+		if rejection := flow.resume(open.Output, *open.After); rejection != nil {
+			return record.Result{}, rejection
+		}
+	}
+	if flow.Reader = open.Reader; b.View.Mended() {
+		flow.OpenedAs = open.Output
+	}
+	return record.Result{Cursor: flow.Acked}, nil
+}
+
+func (b *Metadata) isEffect(outbox int) bool {
+	return outbox != graph.ErrorStream && b.Graph.Components[b.Graph.Streams[outbox].Owner].Edge == shape.Effect
+}
+
+// readBy returns the outbox of a name, or else of the output that has that one's reader and has since been renamed.
+func (b *Metadata) readBy(component string, reader uint64) int {
+	named := b.Graph.Outbox(component)
+	if reader == 0 || named != graph.None && b.Flows[named].Reader == reader || !b.View.Mended() {
+		return named
+	}
+	for stream := range b.Flows {
+		if b.Flows[stream].Reader == reader && b.Flows[stream].OpenedAs == component {
+			return stream
+		}
+	}
+	return named
+}
+
+// heldBy returns a component's outbox if reader is the one that holds it.
+func (b *Metadata) heldBy(component string, reader uint64) (int, *record.Rejection) {
+	stream := b.readBy(component, reader)
+	if stream == graph.None || reader == 0 || b.Flows[stream].Reader != reader {
+		return graph.None, record.Reject(record.Superseded, "another reader has taken over %s", component)
+	}
+	return stream, nil
+}
+
+func (b *Metadata) claim(claim *record.Claim) (record.Result, *record.Rejection) {
+	stream, rejection := b.heldBy(claim.Component, claim.Tenure)
+	if rejection != nil {
+		return record.Result{}, rejection
+	}
+	flow := &b.Flows[stream]
+	switch {
+	case b.View.Held:
+		return record.Result{}, errHeld
+	case !b.isEffect(stream) || claim.Seq > flow.Head || claim.Seq > flow.Acked+record.MaxClaim:
+		return record.Result{}, record.Reject(record.Invalid, "%s cannot claim up to %d", claim.Component, claim.Seq)
+	case flow.closing().Tenure != 0 && claim.Seq > flow.Acked:
+		return record.Result{}, record.Reject(record.Full, "the host that ran %s before has yet to confirm its actions", claim.Component)
+	case flow.closing().Tenure != 0:
+		return record.Result{Cursor: flow.Acked}, nil
+	case claim.Seq > flow.Claimed && len(b.Doubts) >= MaxDoubts:
+		return record.Result{}, record.Reject(record.Full, "%d values are in doubt; settle some", len(b.Doubts))
+	}
+	flow.Claimed, flow.Lease = max(claim.Seq, flow.Acked), claim.Lease
+	b.noteObstacle(stream, claim.Component, claim.Obstacle)
+	b.noteRest(stream, claim.Rest)
+	return record.Result{Cursor: flow.Acked, Duty: flow.Duty}, nil
+}
+
+func (b *Metadata) ack(ack *record.Ack) (record.Result, *record.Rejection) {
+	if ack.Late != nil && ack.Reader != 0 {
+		b.settleLate(ack)
+		return record.Result{}, nil
+	}
+	stream, rejection := b.heldBy(ack.Component, ack.Reader)
+	if rejection != nil {
+		if stream = b.closingOutbox(ack.Reader); stream == graph.None {
+			return record.Result{}, rejection
+		}
+	}
+	flow := &b.Flows[stream]
+	if ack.Seq > flow.Head || b.isEffect(stream) && ack.Seq > flow.Claimed {
+		return record.Result{}, record.Reject(record.Invalid, "%s cannot acknowledge up to %d", ack.Component, ack.Seq)
+	}
+	if b.isEffect(stream) {
+		if rejection := b.takeOutcomes(stream, ack); rejection != nil {
+			return record.Result{}, rejection
+		}
+	} else if ack.Seq > flow.Acked {
+		flow.Acked, flow.Leased = ack.Seq, false
+	}
+	b.clearStalls()
+	return record.Result{Cursor: flow.Acked}, nil
+}
+
+// takeOutcomes records what an effect's actions led to.
+func (b *Metadata) takeOutcomes(outbox int, ack *record.Ack) *record.Rejection {
+	flow, inbox := &b.Flows[outbox], b.Graph.Nodes[b.Graph.Streams[outbox].Owner].Inbox
+	by, closing := record.Closing{Tenure: ack.Reader, Host: b.View.Tenures[ack.Component].Host}, flow.closing()
+	if closing.Tenure == ack.Reader {
+		by = closing
+	}
+	switch {
+	case ack.Seq > flow.Acked:
+		if ack.Inbox != 0 && (inbox == graph.None || ack.Inbox != graph.TypeTag(b.Graph.Streams[inbox].Type)) {
+			return record.Reject(record.Invalid, "a deploy has changed the type of its answers")
+		}
+		results, failures := ack.Outcomes()
+		if inbox != graph.None {
+			b.AppendValues(inbox, results)
+		}
+		b.AppendFailures(failures)
+		for ; flow.Acked < ack.Seq; flow.Acked++ {
+			if slices.Contains(ack.Unsure, flow.Acked+1) {
+				b.doubt(outbox, by, flow.Acked+1)
+			}
+		}
+		if flow.Leased = false; len(flow.DutyOrZero().Early) > 0 {
+			flow.amend(func(*record.Duty) {})
+		}
+	case len(ack.Early) > 0:
+		b.keepEarly(outbox, ack)
+	case ack.Close != nil && by == closing:
+		b.lapse(outbox, by, ack.Close.Begun)
+	}
+	b.noteRest(outbox, ack.Rest)
+	return nil
+}
+
+func (b *Metadata) doubt(outbox int, by record.Closing, seq uint64) {
+	b.Doubts = append(b.Doubts, record.Doubt{
+		Component: b.Graph.Components[b.Graph.Streams[outbox].Owner].Name, Seq: seq,
+		Host: b.View.NameOf(by.Host.Member), Tenure: by.Tenure, Epoch: b.View.Plan.Epoch,
+	})
+	b.shelf.KeepDoubt(outbox, seq)
+	b.troubleEdits++
+}
+
+func (b *Metadata) settle(settle *record.Settle) *record.Rejection {
+	stream := b.Graph.Outbox(settle.Component)
+	if stream == graph.None || !b.isEffect(stream) {
+		return record.Reject(record.Invalid, "the program has no effect named %q", settle.Component)
+	}
+	if !slices.Contains([]record.Verdict{record.Done, record.NotDone, record.Retry, record.Drop}, settle.Verdict) {
+		return record.Reject(record.Invalid, "%q is not a verdict", settle.Verdict)
+	}
+	if b.View.Held && settle.Verdict == record.Retry { // the release would put it in doubt again
+		return errHeld
+	}
+	if rejection := b.giveUp(stream, settle); rejection != nil {
+		return rejection
+	}
+	var remaining []record.Doubt
+	for _, doubt := range b.Doubts {
+		switch {
+		case doubt.Component != settle.Component || doubt.Seq < settle.First || doubt.Seq > settle.Last:
+			remaining = append(remaining, doubt)
+		case settle.Verdict == record.NotDone:
+			doubt.NotDone = true
+			remaining = append(remaining, doubt)
+		default:
+			if settle.Verdict == record.Retry {
+				b.shelf.Requeue(stream, doubt.Seq, b.nextChunk(stream, 1, nil))
+			}
+			b.shelf.ForgetDoubt(stream, doubt.Seq)
+		}
+	}
+	b.Doubts = remaining
+	return nil
+}
+
+func (b *Metadata) watch(watch *record.Watch) *record.Rejection {
+	stream := b.Graph.Port(watch.Component, watch.Port)
+	if stream == graph.None {
+		return record.Reject(record.Invalid, "%s has no such stream", watch.Component)
+	}
+	b.Flows[stream].Watched = watch.On
+	return nil
+}

@@ -1,0 +1,30 @@
+package judge
+
+import (
+	"github.com/hearthnet/bodyline/internal/core/blob"
+	"github.com/hearthnet/bodyline/internal/core/record"
+)
+
+// Shelf takes the bulk that accepted records carry. It is the seam between what a version fixes and how a replica stores it.
+type Shelf interface {
+	// AddChunk appends values to a stream. last is the chunk's last value with its length, or nil if that has not been found.
+	AddChunk(stream int, chunk record.Chunk, last []byte)
+	// Value returns one that is waiting in a stream.
+	Value(stream int, seq uint64) []byte
+	// Write stores what a step has changed in the state and timers of an account.
+	Write(account uint64, part *record.Part)
+	// AddLink stores the newest record of the chain.
+	AddLink(link record.Link)
+	// KeepDoubt copies a value out of an outbox, ForgetDoubt drops that copy, and Requeue appends it as chunk.
+	KeepDoubt(stream int, seq uint64)
+	ForgetDoubt(stream int, seq uint64)
+	Requeue(stream int, seq uint64, chunk record.Chunk)
+	// LetGo follows the end of a blob's reservation.
+	LetGo(id blob.ID)
+	// LayoutSum covers the earlier layouts of all stored state.
+	LayoutSum() uint64
+	// Leave comes just before a deploy, while the old program is still in place.
+	Leave(k *Carry)
+	// Reshape follows a deploy. kept gives each new stream's old position, or None.
+	Reshape(program []byte, kept []int)
+}

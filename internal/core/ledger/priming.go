@@ -1,0 +1,46 @@
+package ledger
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/record"
+)
+
+// PrimingNeeds returns, by component, the custom kinds that its host needs to work out the present values that are due to it.
+// That is known once the program is saved.
+func (t *Speculative) PrimingNeeds() map[int][]string {
+	if t.Graph.Hash != t.Saved().Graph.Hash || !t.Graph.TellsByKind() {
+		return nil
+	}
+	plan := t.Saved().Handover()
+	needs := plan.Needs(t.Graph.Components, func(c int) bool { return len(plan[c].Keys) > 0 })
+	maps.DeleteFunc(needs, func(c int, _ []string) bool { return !plan.Due(c, t.Accounts[c].Version) })
+	return needs
+}
+
+// Waived marks the components that are owed present values by a deploy in which the owner confirmed a loss of theirs.
+func (l *Ledger) Waived() map[int]bool {
+	plan, owed, waived := l.Handover(), map[int64][]int{}, map[int]bool{}
+	for c := range l.Accounts {
+		if plan.Due(c, l.Accounts[c].Version) && plan.OwedSince(c) != 0 {
+			owed[plan.OwedSince(c)] = append(owed[plan.OwedSince(c)], c)
+		}
+	}
+	for height := l.View.Height; len(owed) > 0; height-- {
+		stored := l.get(folder{kind: historyKeys}, numberKey(height))
+		if stored == nil {
+			break
+		}
+		var command record.Command
+		if link := l.decodeLink(stored); owed[link.Time] != nil && json.Unmarshal(link.Record, &command) == nil && command.Deploy != nil {
+			for _, c := range owed[link.Time] {
+				component := &l.Graph.Components[c]
+				waived[c] = slices.Contains(command.Deploy.Discard, component.Name) || slices.Contains(command.Deploy.Discard, component.RenamedFrom)
+			}
+			delete(owed, link.Time)
+		}
+	}
+	return waived
+}

@@ -1,0 +1,221 @@
+package record
+
+import (
+	"github.com/hearthnet/bodyline/internal/core/blob"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/view"
+)
+
+// Command is any record other than a send or a step. Exactly one of its pointers is set,
+// except that a Reconfiguration which changes who votes comes with the Plan of the epoch that it opens.
+// Each is safe to submit twice, because an attempt can go unanswered.
+type Command struct {
+	// Prev is the hash of the continuity record before this one. The leader fills it in.
+	Prev ident.Hash `json:"prev,omitzero"`
+
+	// Nonce marks the attempts at one continuity record, so that a repeat cannot undo a later one.
+	Nonce uint64 `json:"nonce,omitempty"`
+
+	// Sum is that of the leader's state just before the record. Encode fills it in; see dissent.go.
+	Sum uint64 `json:"sum,omitempty"`
+
+	// Continuity records that only the leader makes.
+	Found           *Found           `json:"found,omitempty"`
+	Plan            *view.Plan       `json:"plan,omitempty"`
+	Reconfiguration *Reconfiguration `json:"reseat,omitempty"`
+	Remove          *view.MemberID   `json:"remove,omitempty"`
+	// Rules brings the Body under CurrentRules. It comes alone, or with Found.
+	Rules int `json:"rules,omitempty"`
+	// Overrules comes with Rules if the holders differed, and the leader's state was found to be the right one.
+	Overrules bool `json:"overrules,omitempty"`
+
+	// Continuity records that members ask for.
+	Invite   *view.Invite      `json:"invite,omitempty"`
+	Join     *Join             `json:"join,omitempty"`
+	Update   *Update           `json:"update,omitempty"`
+	Retire   *Retire           `json:"retire,omitempty"`
+	Grant    *view.Token       `json:"grant,omitempty"`
+	End      *view.Ending      `json:"end,omitempty"`
+	Release  *struct{}         `json:"release,omitempty"`
+	Settings *view.Settings    `json:"settings,omitempty"`
+	Label    map[string]string `json:"label,omitempty"`
+	Deploy   *Deploy           `json:"deploy,omitempty"`
+	Settle   *Settle           `json:"settle,omitempty"`
+	Dismiss  *Dismiss          `json:"dismiss,omitempty"`
+	// Revoke is End as format 1 wrote it, by name.
+	Revoke *string `json:"revoke,omitempty"`
+	// Lost is Counted as format 1 wrote it, in the chain.
+	Lost *LossReport `json:"lost,omitempty"`
+
+	// Records about the flow of values, outside the chain.
+	OpenSender  *OpenSender `json:"open_sender,omitempty"`
+	CloseSender *uint64     `json:"close_sender,omitempty"`
+	OpenReader  *OpenReader `json:"open_reader,omitempty"`
+	Bookmark    *Bookmark   `json:"bookmark,omitempty"`
+	Claim       *Claim      `json:"claim,omitempty"`
+	Ack         *Ack        `json:"ack,omitempty"`
+	Counted     *LossReport `json:"counted,omitempty"`
+	Watch       *Watch      `json:"watch,omitempty"`
+	// Unreserve ends the reservations with these numbers. Only the leader makes it, or a Reserve.
+	Reserve   *Reserve `json:"reserve,omitempty"`
+	Unreserve []uint64 `json:"unreserve,omitempty"`
+	// Expire and Overflow are the leader's too.
+	Expire   []Expiry  `json:"expire,omitempty"`
+	Overflow *Overflow `json:"overflow,omitempty"`
+	// Barrier changes nothing. Once it is saved, so is everything before it. With Audit, it has a Sum.
+	Barrier *struct{} `json:"barrier,omitempty"`
+	Audit   bool      `json:"-"`
+}
+
+// Found is the first record of a Body.
+type Found struct {
+	Nonce    uint64      `json:"nonce"`
+	Founder  view.Member `json:"founder"`
+	Ancestor ident.Body  `json:"ancestor,omitzero"`
+	// AncestorHead is where the ancestor's chain stood.
+	AncestorHead ident.Hash `json:"ancestor_head,omitzero"`
+	Held         bool       `json:"held,omitempty"`
+}
+
+// Reconfiguration changes the holders, and may give one member a new replica id among the learners.
+type Reconfiguration struct {
+	Holders   view.Holders `json:"holders"`
+	For       view.Host    `json:"for,omitzero"`
+	ReplicaID uint64       `json:"seat,omitempty"`
+	// Confirms marks the record after a joint state, which changes nothing but clears View.Parting.
+	Confirms bool `json:"confirms,omitempty"`
+}
+
+// Join adds a member. Only Name, Key, Offers, Addrs and Declines of Member are read.
+type Join struct {
+	// Secret is the hash of the secret that the joiner showed.
+	Secret ident.Hash  `json:"secret"`
+	Member view.Member `json:"member"`
+}
+
+// Update replaces those facts about a member that are set.
+type Update struct {
+	Name      string    `json:"name"`
+	Offers    *[]string `json:"offers,omitempty"`
+	Addrs     *[]string `json:"addrs,omitempty"`
+	Declines  *bool     `json:"declines,omitempty"`
+	Withholds *bool     `json:"withholds,omitempty"`
+	// DiskShare is set only under the mended rules.
+	DiskShare *int64 `json:"disk_share,omitempty"`
+}
+
+// Retire starts a member's removal. The member leaves the View once its replica is handed over.
+type Retire struct {
+	Name string `json:"name"`
+	// KeepThree refuses the removal if it would leave too few members for three holders.
+	KeepThree bool `json:"keep_three,omitempty"`
+	// Ending says what becomes of all that the member issued.
+	Ending *view.Ending `json:"ending,omitempty"`
+}
+
+// OpenReader makes Reader, which is random and not zero, the one reader of an output.
+type OpenReader struct {
+	Output string `json:"output"`
+	Reader uint64 `json:"reader"`
+	// After, if set, acknowledges everything up to it.
+	After *uint64 `json:"after,omitempty"`
+}
+
+// Watch says whether a stream's values are written and briefly kept for taps.
+type Watch struct {
+	Component string `json:"component"`
+	Port      string `json:"port,omitempty"`
+	On        bool   `json:"on"`
+}
+
+// Result is what an accepted command gives back.
+type Result struct {
+	// Sender answers OpenSender.
+	Sender *Sender `json:"sender,omitempty"`
+	// Cursor answers OpenReader, Claim and Ack: the last value that is acknowledged or dropped.
+	Cursor uint64 `json:"cursor,omitempty"`
+	// Duty also answers Claim.
+	Duty *Duty `json:"duty,omitempty"`
+	// Refused answers a record of Acks with the positions of those that had no effect.
+	Refused []int `json:"refused,omitempty"`
+	// Bookmark answers a Bookmark that has no Text.
+	Bookmark string `json:"bookmark,omitempty"`
+	// Changes answers Deploy, also when it is refused.
+	Changes []Change `json:"changes,omitempty"`
+	// Dismissed answers Dismiss.
+	Dismissed Troubles `json:"dismissed,omitempty"`
+}
+
+// Bookmark asks for the text that a source keeps from one tenure to the next, and replaces it
+// unless Text is nil. With Missed, it instead reports that the source may have missed readings, and why.
+type Bookmark struct {
+	Component string  `json:"component"`
+	Tenure    uint64  `json:"tenure"`
+	Text      *string `json:"text,omitempty"`
+	Missed    string  `json:"missed,omitempty"`
+}
+
+// Continues reports whether a command becomes a record of the chain.
+func (c *Command) Continues() bool {
+	return c.LeaderOnly() || c.Invite != nil || c.Join != nil || c.Update != nil || c.Retire != nil ||
+		c.Grant != nil || c.Revoke != nil || c.Settings != nil || c.Deploy != nil || c.Lost != nil || c.Settle != nil ||
+		c.Dismiss != nil || c.Label != nil || c.End != nil || c.Release != nil
+}
+
+// LeaderOnly reports whether a command is one that no member may ask for.
+func (c *Command) LeaderOnly() bool {
+	return c.Found != nil || c.Plan != nil || c.Reconfiguration != nil || c.Remove != nil || c.Rules != 0
+}
+
+// Expiry lets go of the values of one Flow, up to Through.
+type Expiry struct {
+	Flow    uint64 `json:"flow"`
+	Through uint64 `json:"through"`
+	// Queue, if set, is the Flow that Through counts in: one whose values wait for an output that has no host.
+	Queue uint64 `json:"queue,omitempty"`
+	// Presents is set if the present values that the output is still owed are older, and so go too.
+	Presents bool `json:"presents,omitempty"`
+}
+
+// Overflow is how a Body stood when it went well past its limit, and is zero while it is not. The leader measures
+// growth from there, and keeps it in the log so that the next leader does not allow as much again. It is never modified.
+type Overflow struct {
+	Program ident.Hash `json:"program,omitzero"`
+	// Peak is the most that the Body stored before any state had grown.
+	Peak   int64             `json:"peak,omitempty"`
+	States map[int]StateMark `json:"states,omitempty"`
+	Loops  []LoopMeasure     `json:"loops,omitempty"`
+}
+
+// StateMark is the size of a component's state then, and when it was first seen to have Taken so many values.
+type StateMark struct {
+	Bytes int64  `json:"b,omitempty"`
+	Fed   int64  `json:"f,omitempty"`
+	Taken uint64 `json:"t,omitempty"`
+}
+
+// LoopMeasure is where a Loop stands. Its counts of values mean something only as differences.
+type LoopMeasure struct {
+	// Bytes is held by the loop and all that it feeds, and DelayedBytes of that is in its delays.
+	Bytes, DelayedBytes int64
+	// Delayed counts the values in its delays. Supplied counts those that have come into the loop,
+	// less those that wait on its connections. Unless the loop makes more, Delayed rises no faster.
+	Delayed, Supplied int64
+}
+
+// MaxClaim bounds the values that an effect has claimed but not confirmed.
+const MaxClaim = 4096
+
+// Reserve has the holders fetch blobs that a record is about to name, and keep them until an Unreserve.
+// They count toward the Body's limit meanwhile.
+type Reserve struct {
+	// Maker is the member that has them.
+	Maker view.MemberID `json:"maker"`
+	Blobs []blob.ID     `json:"blobs"`
+}
+
+// Obstacle says why an effect's last attempt at a value failed, and that it will try again.
+type Obstacle struct {
+	Seq   uint64 `json:"seq"`
+	Cause string `json:"cause"`
+}

@@ -1,0 +1,39 @@
+package record
+
+import (
+	"cmp"
+
+	"github.com/hearthnet/bodyline/internal/core/blob"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+)
+
+// Name is the component's name after the deploy.
+func (c *Change) Name() string { return cmp.Or(c.To, c.Component) }
+
+// Deploy replaces the program. It is refused if it would discard saved data of a component
+// that Discard does not name; the Result then lists what would go.
+type Deploy struct {
+	Program *shape.Program `json:"program,omitempty"`
+	Discard []string       `json:"discard,omitempty"`
+	// Whole, if set, is the program as a blob, and Program is then only its Outline.
+	Whole *blob.ID `json:"whole,omitempty"`
+	// Hash and Edit stand for Program in the chain. The ledger fills them in.
+	Hash ident.Hash  `json:"hash,omitzero"`
+	Edit *shape.Edit `json:"edit,omitempty"`
+}
+
+// Change says what a deploy does to one component.
+type Change struct {
+	Component string `json:"component"`
+	// Action is "added", "edited", "renamed" or "removed", or in a preview "kept". Components that are not listed keep everything.
+	Action string `json:"action"`
+	// To is the new name of a component that is renamed.
+	To string `json:"to,omitempty"`
+	// Discards describes saved data that would go, and is empty if none would.
+	Discards []string `json:"discards,omitempty"`
+	// Notes say why, or what becomes of what is kept.
+	Notes []string `json:"notes,omitempty"`
+	// Unfinished is set if some of Discards holds only until the old program has finished the values that wait.
+	Unfinished bool `json:"unfinished,omitempty"`
+}

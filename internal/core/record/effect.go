@@ -1,0 +1,123 @@
+package record
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/view"
+)
+
+// Duty is what an effect's outbox keeps from one tenure to the next. One that a Flow points to is never modified.
+type Duty struct {
+	// Origin is the effect's name when the rules changed, if it is that old. Its tokens are made from that.
+	Origin  string  `json:"origin,omitempty"`
+	Closing Closing `json:"closing,omitzero"`
+	// Early has the outcomes of actions that passed one which was given back.
+	Early []Outcome `json:"early,omitempty"`
+	Rest  Rest      `json:"rest,omitzero"`
+}
+
+// Closing is an ended tenure whose claims still stand.
+type Closing struct {
+	Tenure uint64    `json:"tenure"`
+	Host   view.Host `json:"host"`
+	// Repeatable is that of the program under which it claimed.
+	Repeatable bool `json:"repeatable,omitempty"`
+}
+
+// Outcome is that of an action which a successor confirms in its turn, without acting.
+type Outcome struct {
+	Seq    uint64 `json:"seq"`
+	Unsure bool   `json:"unsure,omitempty"`
+	// Results have the type Inbox.
+	Results [][]byte `json:"results,omitempty"`
+	Inbox   string   `json:"inbox,omitempty"`
+	Failure *Failure `json:"failure,omitempty"`
+}
+
+// Rest says that a device wants no actions until a moment of the Body's time as of Epoch, from the effect with this Config.
+type Rest struct {
+	Until  int64  `json:"until"`
+	Epoch  uint64 `json:"epoch,omitempty"`
+	Config string `json:"config"`
+}
+
+// Close is a tenure's last word. It gives back all that is claimed after Begun, and leaves the rest in doubt.
+type Close struct {
+	Begun uint64 `json:"begun,omitempty"`
+}
+
+// Late settles the doubts that a tenure has left, from what its host knows. The Ack has a failure for each of Failed.
+type Late struct {
+	Done   []uint64 `json:"done,omitempty"`
+	Failed []uint64 `json:"failed,omitempty"`
+	Undone []uint64 `json:"undone,omitempty"`
+}
+
+// Verdict is a decision about values in doubt.
+type Verdict string
+
+// The verdicts.
+const (
+	Done    Verdict = "done"     // the action happened; forget the value
+	NotDone Verdict = "not-done" // it did not happen; keep the value for the owner
+	Retry   Verdict = "retry"    // put the value at the end of the outbox again
+	Drop    Verdict = "drop"     // give it up
+)
+
+// Settle decides the values from First to Last that are in doubt, or that the effect is stuck on.
+type Settle struct {
+	Component string  `json:"component"`
+	First     uint64  `json:"first"`
+	Last      uint64  `json:"last"`
+	Verdict   Verdict `json:"verdict"`
+}
+
+// Claim sets how far an effect's host may act: up to Seq. A lower Seq gives claims back.
+type Claim struct {
+	Component string `json:"component"`
+	Tenure    uint64 `json:"tenure"`
+	Seq       uint64 `json:"seq"`
+	// Lease is for how long from now the host may begin actions, under this claim or an earlier one.
+	// In format 1 it is absent, and was timing.FirstLease.
+	Lease time.Duration `json:"lease,omitempty"`
+	// Obstacle is set while the effect is failing on a value.
+	Obstacle *Obstacle `json:"obstacle,omitempty"`
+	Rest     Rest      `json:"rest,omitzero"`
+}
+
+// Ack confirms an outbox's values up to Seq. Reader is the output's reader or the effect's tenure.
+type Ack struct {
+	Component string `json:"component"`
+	Reader    uint64 `json:"reader"`
+	Seq       uint64 `json:"seq"`
+	// Results go to an effect's inbox, in binary form, and Failures to the error stream.
+	Results  [][]byte  `json:"results,omitempty"`
+	Failures []Failure `json:"failures,omitempty"`
+	// PackedResults and PackedFailures take their place if any is large. See Command.Pack.
+	PackedResults  []byte `json:"packed_results,omitempty"`
+	PackedFailures []byte `json:"packed_failures,omitempty"`
+	// Unsure lists actions that may or may not have happened. They are kept as in doubt.
+	Unsure []uint64 `json:"unsure,omitempty"`
+	// Inbox, unless 0, is the TypeTag of the results.
+	Inbox uint32 `json:"inbox,omitempty"`
+	Rest  Rest   `json:"rest,omitzero"`
+	// An ended tenure may send one of these in place of a Seq.
+	Early []Outcome `json:"early,omitempty"`
+	Close *Close    `json:"close,omitempty"`
+	Late  *Late     `json:"late,omitempty"`
+}
+
+// Doubt is a value that an effect claimed and never confirmed.
+type Doubt struct {
+	Component string `json:"component"`
+	Seq       uint64 `json:"seq"`
+	Host      string `json:"host"`
+	Tenure    uint64 `json:"tenure"`
+	Epoch     uint64 `json:"epoch"`
+	// NotDone is set once the host has said that it never acted.
+	NotDone bool `json:"not_done,omitempty"`
+	// Value is in the binary form of the component's outbox type. Only reports carry it.
+	Value []byte `json:"value,omitempty"`
+	// Named is a blob.Ref in its place, until the gateway has fetched that.
+	Named []byte `json:"named,omitempty"`
+}

@@ -1,0 +1,34 @@
+package record
+
+// Loss reports readings that a source took, or may have taken, and the Body never saved.
+type Loss struct {
+	Component string `json:"component"`
+	Host      string `json:"host"`
+	Tenure    uint64 `json:"tenure"`
+	// Epoch is the plan that ended the tenure, at Time, in Unix nanoseconds.
+	Epoch uint64 `json:"epoch"`
+	Time  int64  `json:"time"`
+	// Any readings from First on are lost. If Exact, the host has reported that Last was its
+	// last, so none were lost if Last is below First.
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last,omitempty"`
+	Exact bool   `json:"exact,omitempty"`
+	// Unseen says why the source may have missed readings altogether. Such a report has no tenure or numbers.
+	Unseen string `json:"unseen,omitempty"`
+	// Held keeps a certain loss from being pushed out by possible ones, until it is Dismissed.
+	Held      bool `json:"held,omitempty"`
+	Dismissed bool `json:"dismissed,omitempty"`
+}
+
+// LossReport says how many readings a source had taken when it learnt that its tenure was over.
+type LossReport struct {
+	Tenure uint64 `json:"tenure"`
+	Last   uint64 `json:"last"`
+}
+
+// Certain reports whether readings are known to be lost.
+func (l *Loss) Certain() bool { return l.Exact && l.Last >= l.First }
+
+func (l *Loss) Trouble() Trouble {
+	return Trouble{Kind: Lost, Component: l.Component, Count: l.Last - l.First + 1, Cause: "taken on " + l.Host, Since: l.Time}
+}

@@ -1,0 +1,208 @@
+package record
+
+import (
+	"cmp"
+	"encoding/binary"
+	"iter"
+	"math"
+	"strings"
+
+	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// Origin says what a value stems from: a value that entered the Body, a timer, or a component's beginning.
+// Origins are in the order in which values would pass if each of those were followed to its end before
+// the next, breadth first. See journal/order.md.
+type Origin struct {
+	// Time is when that was saved, or due. Now is the time that components see, and has no part in the order.
+	Time, Now int64
+	// Fresh is how long after Time a clock has said this of the present. What stems from that ages only from then.
+	Fresh int64
+	// The rest is kept only on the way to where paths from one source meet again, and is otherwise zero.
+	// Seq is the value's number in its inbox, TimerSeq or BeginSeq. Tie orders timers.
+	Seq int64
+	Tie uint64
+	// Depth counts the steps since, and Path lists those that took a branch other than the first.
+	Depth uint64
+	Path  string
+}
+
+// At one time, beginnings come before timers, and those before values.
+const (
+	BeginSeq = -2
+	TimerSeq = -1
+)
+
+// RetrySeq marks a value that was put back in an effect's outbox. Tie and Depth then give its FirstAttempt.
+const RetrySeq = -3
+
+// Attempt is the place in an effect's outbox from which a value's token is made.
+type Attempt struct {
+	Epoch uint64 `json:"epoch"`
+	Seq   uint64 `json:"seq"`
+}
+
+// FirstAttempt returns the place that a value first had, if it now has this one.
+func (o *Origin) FirstAttempt(now Attempt) Attempt {
+	if o.Seq == RetrySeq {
+		return Attempt{Epoch: o.Tie, Seq: o.Depth}
+	}
+	return now
+}
+
+// Born is the time from which a value's age counts.
+func (o *Origin) Born() int64 { return o.Time + o.Fresh }
+
+// maxPathBytes is twenty forks. Later ones are ordered by their connections.
+const maxPathBytes = 120
+
+// Bounds on all origins.
+var (
+	FirstOrigin = Origin{Time: math.MinInt64}
+	LastOrigin  = Origin{Time: math.MaxInt64}
+)
+
+// Compare orders two origins.
+func (o *Origin) Compare(other *Origin) int {
+	if o.Time != other.Time {
+		return cmp.Compare(o.Time, other.Time)
+	}
+	return cmp.Or(cmp.Compare(o.Seq, other.Seq), cmp.Compare(o.Tie, other.Tie), cmp.Compare(o.Depth, other.Depth), strings.Compare(o.Path, other.Path))
+}
+
+// Lower makes o the earlier of the two.
+func (o *Origin) Lower(other Origin) {
+	if other.Compare(o) < 0 {
+		*o = other
+	}
+}
+
+// Step follows a value to one of its stream's readers, or a call to one of the values that it emits.
+func (o Origin) Step(branch int) Origin {
+	if o.Seq == 0 {
+		return o
+	}
+	if o.Depth++; branch > 0 && len(o.Path) < maxPathBytes {
+		var fork [6]byte // an earlier fork outweighs all later ones
+		binary.BigEndian.PutUint16(fork[:], ^uint16(o.Depth))
+		binary.BigEndian.PutUint32(fork[2:], uint32(branch))
+		o.Path += string(fork[:])
+	}
+	return o
+}
+
+// After returns the origin of the value that is n further on in the same run.
+func (o Origin) After(n uint64) Origin {
+	if o.Seq > 0 {
+		o.Seq += int64(n)
+	}
+	return o
+}
+
+// Turn is the part of an Origin that all which stems from one value or timer shares.
+type Turn struct {
+	Time int64  `json:"t"`
+	Seq  int64  `json:"s,omitempty"`
+	Tie  uint64 `json:"i,omitempty"`
+}
+
+// Turn returns the origin's.
+func (o *Origin) Turn() Turn { return Turn{o.Time, o.Seq, o.Tie} }
+
+// Append encodes the turn.
+func (t Turn) Append(dst []byte) []byte {
+	return wire.AppendUints(wire.AppendInt(wire.AppendInt(dst, t.Time), t.Seq), t.Tie)
+}
+
+// ReadTurn decodes what Append wrote.
+func ReadTurn(r *wire.Reader) Turn { return Turn{r.Int(), r.Int(), r.Uint()} }
+
+// Behind moves an origin to the turn after that of last. It keeps its age and the time that components see.
+func (o Origin) Behind(last *Origin) Origin {
+	return Origin{Time: last.Time, Now: o.Now, Fresh: o.Born() - last.Time, Seq: last.Seq, Tie: last.Tie + 1}
+}
+
+// Refined gives a Coarse origin a turn of its own, by its number in a stream. That is before any which
+// the stream's later values may have.
+func (o Origin) Refined(seq uint64) Origin {
+	if o.Seq == 0 {
+		o.Time, o.Fresh, o.Seq = o.Time-1, o.Fresh+1, int64(seq)
+	}
+	return o
+}
+
+// Coarse leaves only the times.
+func (o Origin) Coarse() Origin { return Origin{Time: o.Time, Now: o.Now, Fresh: o.Fresh} }
+
+// Corrected is Clock.Corrected.
+func (o Origin) Corrected(clock *view.Clock, epoch uint64) Origin {
+	o.Time, o.Now = clock.Corrected(o.Time, epoch), clock.Corrected(o.Now, epoch)
+	return o
+}
+
+// Append encodes the origin.
+func (o *Origin) Append(dst []byte) []byte {
+	dst = wire.AppendInt(wire.AppendInt(wire.AppendInt(dst, o.Time), o.Now-o.Time), o.Fresh)
+	if dst = wire.AppendInt(dst, o.Seq); o.Seq == 0 {
+		return dst
+	}
+	return wire.AppendBytes(wire.AppendUints(dst, o.Tie, o.Depth), o.Path)
+}
+
+// ReadOrigin decodes what Append wrote.
+func ReadOrigin(r *wire.Reader) (o Origin) {
+	o.Time = r.Int()
+	if o.Now, o.Fresh, o.Seq = o.Time+r.Int(), r.Int(), r.Int(); o.Seq != 0 {
+		o.Tie, o.Depth, o.Path = r.Uint(), r.Uint(), string(r.Bytes())
+	}
+	return o
+}
+
+// AppendRun adds count values to the Origins of a Chunk or an Emission.
+func AppendRun(origins []byte, count int, first *Origin) []byte {
+	return first.Append(wire.AppendUints(origins, uint64(count)))
+}
+
+// Runs gives the chunk's values in runs: how many, and the origin of the first, as of the chunk's Epoch.
+// Values without Origins are their own.
+func (c Chunk) Runs() iter.Seq2[int, Origin] {
+	return func(yield func(int, Origin) bool) {
+		r, skip, left := wire.NewReader(c.Origins), c.passed, c.Count
+		for left > 0 && r.More() {
+			count, origin := r.Small(), ReadOrigin(&r)
+			taken := min(count-skip, left)
+			if taken > 0 && !yield(taken, origin.After(uint64(skip))) {
+				return
+			}
+			left, skip = left-max(taken, 0), max(skip-count, 0)
+		}
+		if left > 0 {
+			yield(left, Origin{Time: c.Time, Now: c.Time, Seq: int64(c.Last()) + 1 - int64(left)})
+		}
+	}
+}
+
+// TakeOrigins gives the chunk the origins that another has from its first value on.
+func (c *Chunk) TakeOrigins(from *Chunk) { c.Origins, c.passed = from.Origins, from.passed }
+
+// PassOrigins moves the Origins past some values.
+func (c *Chunk) PassOrigins(count int) {
+	for c.passed += count; len(c.Origins) > 0; {
+		r := wire.NewReader(c.Origins)
+		if count = r.Small(); count > c.passed {
+			return
+		}
+		ReadOrigin(&r)
+		c.Origins, c.passed = r.Rest(), c.passed-count
+	}
+	c.Origins, c.passed = nil, 0
+}
+
+// AppendOrigins spells out those of just this chunk's values.
+func (c Chunk) AppendOrigins(origins []byte) []byte {
+	for count, origin := range c.Runs() {
+		origins = AppendRun(origins, count, &origin)
+	}
+	return origins
+}

@@ -1,0 +1,66 @@
+package record
+
+import (
+	"slices"
+)
+
+// OpenSender asks for a sender id. Opening a Name again gives a new id that carries on from the
+// same cursor, and shuts out the old id. A sender without a name is evicted when there are too many.
+type OpenSender struct {
+	Input string `json:"input"`
+	Name  string `json:"name,omitempty"`
+	// Nonce is random, and the same when the command is repeated.
+	Nonce uint64 `json:"nonce"`
+}
+
+// Sender is the log's record of one sender. Its values are numbered from 1.
+type Sender struct {
+	ID    uint64 `json:"id"`
+	Input string `json:"input"`
+	Name  string `json:"name,omitempty"`
+	Nonce uint64 `json:"nonce,omitempty"`
+	// Every value up to Cursor is decided: lost if it is in Skipped, otherwise saved.
+	Cursor  uint64  `json:"cursor"`
+	Skipped []Range `json:"skipped,omitempty"`
+	// Forgotten is the last value for which the log no longer knows which.
+	Forgotten uint64 `json:"forgotten,omitempty"`
+	// Digest is kept for a named sender, until its values change their type.
+	Digest *Digest `json:"digest,omitempty"`
+	// Used orders senders for eviction.
+	Used uint64 `json:"used,omitempty"`
+	// Source marks the sender of a source's tenure.
+	Source bool `json:"source,omitempty"`
+}
+
+// Range is the sequence numbers from First to Last.
+type Range struct {
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
+}
+
+// LostAmong returns the values from first to last that were skipped.
+func (s *Sender) LostAmong(first, last uint64) []Range {
+	var lost []Range
+	for _, r := range slices.Backward(s.Skipped) {
+		if r.Last < first {
+			break
+		}
+		if r.First <= last {
+			lost = append(lost, Range{First: max(r.First, first), Last: min(r.Last, last)})
+		}
+	}
+	slices.Reverse(lost)
+	return lost
+}
+
+func (s *Sender) Clone() *Sender {
+	c := *s
+	c.Skipped, c.Digest = slices.Clone(s.Skipped), s.Digest.clone()
+	return &c
+}
+
+// ClientBit is set in the id of every sender that a client opened, and in no tenure's.
+const ClientBit = 1 << 62
+
+// OpenedByClient reports whether a sender's id is of the kind that OpenSender gives out.
+func OpenedByClient(id uint64) bool { return id&ClientBit != 0 }

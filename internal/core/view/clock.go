@@ -1,0 +1,140 @@
+package view
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// keptCorrections is far more steps than the Body's time takes in the life of one timer.
+	keptCorrections = 64
+	// easePace is how many seconds it takes to ease the time back by one.
+	easePace = 20
+)
+
+// Clock relates the Body's time to the steady time that its members keep and pass on. A step is
+// part of a plan, so that every host takes it between epochs, together with its timers.
+type Clock struct {
+	// Term is that of the leader which last had to start the steady time, and Since its first epoch.
+	Term  uint64 `json:"term,omitempty"`
+	Since uint64 `json:"since,omitempty"`
+	// Began is the Body's time as of that start, or 0 if it was the founding or has been stepped forward since.
+	Began int64 `json:"began,omitempty"`
+	// Unset says that no calendar has had a say since then.
+	Unset bool `json:"unset,omitempty"`
+	// Unsynced says that most calendars were then waiting for their time service, and that none has confirmed the time since.
+	Unsynced bool `json:"unsynced,omitempty"`
+	// Setbacks counts the leaders that set the steady time back, since nobody in reach had it from the last.
+	Setbacks uint64 `json:"setbacks,omitempty"`
+	// Lag is the most that a plan has found the calendars ahead, by too little for a step, since the last step or start.
+	Lag int64 `json:"lag,omitempty"`
+	// Skew is what the Body's time adds to the steady time, in nanoseconds.
+	Skew        int64        `json:"skew,omitempty"`
+	Corrections []Correction `json:"corrections,omitempty"`
+	// Outages has one for each time that the steady time was started since format 3, oldest first.
+	Outages []Outage `json:"outages,omitempty"`
+	// Ahead is added too, but dwindles to nothing by the steady time Until.
+	Ahead int64 `json:"ahead,omitempty"`
+	Until int64 `json:"until,omitempty"`
+}
+
+// At returns the Body's time at a steady time. It never runs faster than that, or backwards.
+func (c *Clock) At(steady int64) int64 { return steady + c.Skew + c.aheadAt(steady) }
+
+func (c *Clock) aheadAt(steady int64) int64 { return min(max(0, (c.Until-steady)/easePace), c.Ahead) }
+
+// Correction moves the times that were noted in the epochs from First until Before.
+type Correction struct {
+	First  uint64 `json:"first,omitempty"`
+	Before uint64 `json:"before"`
+	By     int64  `json:"by"`
+}
+
+// Retiming is what a plan does to the Clock.
+type Retiming struct {
+	// Fresh says that nobody in reach had kept the steady time, so the plan's leader started another.
+	Fresh bool `json:"fresh,omitempty"`
+	Unset bool `json:"unset,omitempty"`
+	// Gap comes with Fresh, and is how far past the log's last entry the time began. It is 0 only before format 3.
+	Gap int64 `json:"gap,omitempty"`
+	// Soon comes with Fresh if the calendars of the last guess may not have been set yet. Mixed adds that they now have, which Gap includes.
+	Soon  bool `json:"soon,omitempty"`
+	Mixed bool `json:"mixed,omitempty"`
+	// Unsynced comes with Fresh, and is the Clock's until a plan has Synced.
+	Unsynced bool  `json:"unsynced,omitempty"`
+	Synced   bool  `json:"synced,omitempty"`
+	Began    int64 `json:"began,omitempty"`
+	// Setbacks and Lag are added to the Clock's.
+	Setbacks uint64 `json:"setbacks,omitempty"`
+	Lag      int64  `json:"lag,omitempty"`
+	// By is a step. Ease is lost gradually instead, from the steady time From.
+	By   int64 `json:"by,omitempty"`
+	Ease int64 `json:"ease,omitempty"`
+	From int64 `json:"from,omitempty"`
+}
+
+// Moves reports whether r, which may be nil, changes any reading of the time.
+func (r *Retiming) Moves() bool { return r != nil && (r.By != 0 || r.Ease != 0) }
+
+// KeptLag is the Lag that outlasts r. A step or a start makes it up.
+func (c *Clock) KeptLag(r *Retiming) int64 {
+	if r.Fresh || r.By != 0 {
+		return 0
+	}
+	return c.Lag
+}
+
+// After returns the Clock as of a plan that has a Retiming.
+func (c Clock) After(plan *Plan) Clock {
+	r := plan.Retiming
+	c.Setbacks, c.Outages = c.Setbacks+r.Setbacks, c.outagesAfter(plan)
+	c.Lag = c.KeptLag(r) + r.Lag
+	c.Unsynced = r.Unsynced || c.Unsynced && !r.Fresh && !r.Synced
+	if c.Unset = r.Unset; r.Fresh {
+		c.Term, c.Since, c.Began = plan.Term, plan.Epoch, r.Began
+	}
+	if r.By > 0 {
+		c.Began = 0
+	}
+	if r.Ease != 0 {
+		c.Skew, c.Ahead = c.Skew-r.Ease, c.aheadAt(r.From)+r.Ease
+		c.Until = r.From + c.Ahead*easePace
+	}
+	if r.By == 0 {
+		return c
+	}
+	// For an older timer, a step changes how long the Body was down. Before format 3, only a step forward did.
+	correction := Correction{Before: plan.Epoch, By: r.By}
+	if r.By > 0 || len(c.Outages) > 0 {
+		correction.First = c.Since
+	}
+	c.Skew += r.By
+	c.Corrections = append(slices.Clone(c.Corrections[max(0, len(c.Corrections)+1-keptCorrections):]), correction)
+	return c
+}
+
+// Corrected moves a time that was noted in an epoch by the steps since, so that a wait until it, or
+// an age from it, keeps its length.
+func (c *Clock) Corrected(at int64, epoch uint64) int64 {
+	for _, correction := range c.Corrections {
+		if correction.First <= epoch && epoch < correction.Before {
+			at = moved(at, correction.By)
+		}
+	}
+	if n := len(c.Outages); n == 0 || c.Outages[n-1].Before <= epoch {
+		return at
+	}
+	next := slices.IndexFunc(c.Outages, func(o Outage) bool { return epoch < o.Before })
+	return moved(at, c.Outages[next].moves())
+}
+
+// moved saturates.
+func moved(at, by int64) int64 {
+	return int64(time.Unix(0, at).Add(time.Duration(by)).Sub(time.Unix(0, 0)))
+}
+
+// Noted is a reading of the Body's time in an epoch.
+type Noted struct {
+	At    int64  `json:"at"`
+	Epoch uint64 `json:"epoch"`
+}

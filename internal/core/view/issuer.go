@@ -1,0 +1,58 @@
+package view
+
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+)
+
+// Issuer is whoever made a token or an invite: a member, or else the token with this hashed secret.
+// It is zero where nobody is on record, as in format 1.
+type Issuer struct {
+	Member MemberID   `json:"member,omitempty"`
+	Token  ident.Hash `json:"token,omitzero"`
+}
+
+// Ending revokes a token or an invite, or comes with a Retire. What was issued by whoever goes ends
+// too, and so on down.
+type Ending struct {
+	// Secret is that of the token or invite.
+	Secret ident.Hash `json:"secret,omitzero"`
+	// Name is the token's, for the history.
+	Name string `json:"name,omitempty"`
+	// Unnamed also takes what has no issuer on record, since whoever goes may have issued it.
+	Unnamed bool `json:"unnamed,omitempty"`
+	// Keep passes all that to Heir instead, or to nobody if Heir would have ended with it.
+	Keep bool   `json:"keep,omitempty"`
+	Heir Issuer `json:"heir,omitzero"`
+	// Spare is an operator's key that asked for this. If it would end too, it stands on its own instead.
+	Spare ident.Hash `json:"spare,omitzero"`
+}
+
+// Line returns the issuers that end with root: itself, and the tokens that descend from it.
+func (v *View) Line(root Issuer, unnamed bool) []Issuer {
+	line := []Issuer{root}
+	if unnamed {
+		line = append(line, Issuer{})
+	}
+	for i := 0; i < len(line); i++ {
+		for _, token := range v.Tokens {
+			if child := (Issuer{Token: token.Secret}); token.Issuer == line[i] && !slices.Contains(line, child) {
+				line = append(line, child)
+			}
+		}
+	}
+	return line
+}
+
+// Sparing returns a copy of the View, with tokens of its own, in which the ending cannot reach its Spare.
+func (v *View) Sparing(root Issuer, ending *Ending) *View {
+	next, spare := *v, Issuer{Token: ending.Spare}
+	next.Tokens = slices.Clone(v.Tokens)
+	for i, token := range next.Tokens {
+		if token.IsKey && token.Secret == ending.Spare && slices.Contains(v.Line(root, ending.Unnamed), spare) {
+			next.Tokens[i].Issuer = spare
+		}
+	}
+	return &next
+}

@@ -1,0 +1,84 @@
+package view
+
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// keptOutages bounds the list. Older ones are joined, which can only make a timer late.
+const keptOutages = 16
+
+// Outage is a time for which nobody kept the Body's time. Only calendars say how long it was, and they may be
+// wrong at first, so its length is the sum of all that the time has jumped since it began, and never less than none.
+// It counts for what was noted between the outage before it and Before.
+type Outage struct {
+	Before uint64 `json:"before"`
+	Jumped int64  `json:"jumped,omitempty"`
+	// Unset and Behind say that the time was already wrong as it began: without a calendar, or by so much at least.
+	// The jumps that put that right say nothing of this outage. They are Repaid.
+	Unset  bool  `json:"unset,omitempty"`
+	Behind int64 `json:"behind,omitempty"`
+	Repaid int64 `json:"repaid,omitempty"`
+	// Soon says that it may have been: a board that restores the time of its shutdown looks as if it had been off
+	// for a moment. Stepped then sums the steps, which count as Repaid if they go forward.
+	Soon    bool  `json:"soon,omitempty"`
+	Stepped int64 `json:"stepped,omitempty"`
+	// Lag is the Clock's as it began. So much of the jumps only caught up with the calendars.
+	Lag int64 `json:"lag,omitempty"`
+}
+
+// moves is the part of the jumps that was not time passing.
+func (o Outage) moves() int64 {
+	if o.Unset {
+		return o.Jumped
+	}
+	stepped := max(o.Stepped, 0)
+	return o.Repaid + stepped + min(o.Jumped, 0) + min(o.Lag, max(o.Jumped-stepped, 0))
+}
+
+// Offline reports whether the Body has run without its time service since an outage that its calendars
+// made out to be short, as those do that only restore the time of their shutdown.
+func (c *Clock) Offline() bool {
+	n := len(c.Outages)
+	return c.Unsynced && n > 0 && c.Outages[n-1].Jumped+c.Outages[n-1].Repaid < int64(timing.LoneJumpDelay)
+}
+
+// untimedSince reports whether there has been an outage since an epoch whose length the calendars have not shown.
+func (c *Clock) untimedSince(epoch uint64) bool {
+	return epoch < c.Since && (c.Unset || c.Offline()) ||
+		slices.ContainsFunc(c.Outages, func(o Outage) bool { return epoch < o.Before && o.Jumped < -int64(timing.ClockTolerance) })
+}
+
+// outagesAfter returns the outages as of a plan. The Clock is that from before it.
+func (c *Clock) outagesAfter(plan *Plan) []Outage {
+	r, outages := plan.Retiming, slices.Clone(c.Outages)
+	if r.Gap != 0 {
+		// A founding time that no calendar has confirmed is no mark to be behind.
+		begun := Outage{Before: plan.Epoch, Unset: c.Unset || plan.Epoch == 1 && r.Unset, Soon: r.Soon, Lag: c.Lag}
+		if r.Mixed {
+			begun.Stepped = r.Gap
+		}
+		for i := range outages {
+			earlier := &outages[i]
+			if begun.Behind = max(begun.Behind, -earlier.Jumped); !r.Soon {
+				repaid := max(earlier.Stepped, 0)
+				earlier.Repaid, earlier.Jumped, earlier.Soon, earlier.Stepped = earlier.Repaid+repaid, earlier.Jumped-repaid, false, 0
+			}
+		}
+		if outages = append(outages, begun); len(outages) > keptOutages {
+			outages[0].Before, outages[0].Lag = outages[1].Before, max(outages[0].Lag, outages[1].Lag)
+			outages = slices.Delete(outages, 1, 2)
+		}
+	}
+	for i := range outages {
+		o := &outages[i]
+		if o.Soon {
+			o.Stepped += r.By
+		}
+		if o.Jumped += r.Gap + r.By; !r.Unset && (o.Unset || o.Behind > 0 && o.Jumped >= o.Behind-int64(timing.ClockTolerance)) {
+			*o = Outage{Before: o.Before, Repaid: o.Jumped}
+		}
+	}
+	return outages
+}

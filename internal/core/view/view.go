@@ -1,0 +1,301 @@
+package view
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+)
+
+// View is what the continuity chain adds up to at one height. Every member has one, whether
+// or not it keeps the log. A View is never modified once it is shared.
+type View struct {
+	Body     ident.Body `json:"body"`
+	Ancestor ident.Body `json:"ancestor,omitzero"`
+	// Inherited is the ancestor's last epoch. Values up to it were written by none of these members.
+	Inherited uint64 `json:"inherited,omitempty"`
+	// Held is set from a recovery until its owner releases the sources and effects.
+	Held bool `json:"held,omitempty"`
+	// Recovery is set for as long, also if the program has nothing to hold yet. Format 2 did not set it.
+	Recovery *Recovery `json:"recovery,omitempty"`
+	// Rules is CurrentRules once the chain has said so, and 0 before. See Mended.
+	Rules int `json:"rules,omitempty"`
+	// Height counts the chain's records, and Head is the hash of the last.
+	Height uint64     `json:"height"`
+	Head   ident.Hash `json:"head"`
+
+	Members []Member `json:"members"`
+	// Former holds the keys of recently removed members, so that they can be told.
+	Former   []ident.Key `json:"former,omitempty"`
+	Departed []Departed  `json:"departed,omitempty"`
+	Holders  Holders     `json:"holders"`
+	// JointAt is the entry that began the last joint state. Only a Ledger sets it, so that entry is committed.
+	JointAt Place `json:"joint_at,omitzero"`
+	// Parting keeps the outgoing holders for one more record after a joint state. Until that is
+	// saved, a majority need not know that the joint state is over, and may wait for them.
+	Parting  []uint64 `json:"parting,omitempty"`
+	Invites  []Invite `json:"invites,omitempty"`
+	Tokens   []Token  `json:"tokens,omitempty"`
+	Settings Settings `json:"settings,omitzero"`
+	// Labels are the owner's, for finding the Body among many.
+	Labels map[string]string `json:"labels,omitempty"`
+
+	// Program is the hash of the deployed program, and zero before the first deploy.
+	Program ident.Hash `json:"program,omitzero"`
+	Plan    Plan       `json:"plan"`
+	Clock   Clock      `json:"clock,omitzero"`
+	// Tenures has an entry for each source and effect that is placed, by component name.
+	Tenures map[string]Tenure `json:"tenures,omitempty"`
+}
+
+// MemberID numbers a member. It is never reused.
+type MemberID uint64
+
+// Member is a host's place in one Body.
+type Member struct {
+	ID     MemberID  `json:"id"`
+	Name   string    `json:"name"`
+	Key    ident.Key `json:"key"`
+	Offers []string  `json:"offers,omitempty"`
+	// Addrs is empty for a member that can only dial out.
+	Addrs []string `json:"addrs,omitempty"`
+	// ReplicaID is the Raft id of the member's replica, or 0. Only ReplicaBoot may create that replica,
+	// so a disk that lost it cannot start it again from nothing.
+	ReplicaID   uint64 `json:"seat,omitempty"`
+	ReplicaBoot uint64 `json:"seat_boot,omitempty"`
+	// Declines marks a member whose host does not want to keep the log.
+	Declines bool `json:"declines,omitempty"`
+	// DiskShare is the most that its host last allowed the Body to store, or 0.
+	DiskShare int64 `json:"disk_share,omitempty"`
+	// Withholds marks one whose host's operator has not offered storage, whatever Offers says.
+	Withholds bool `json:"withholds,omitempty"`
+	// Inviter made the invite by which the member joined.
+	Inviter Issuer `json:"inviter,omitzero"`
+	// Retiring marks a member that is removed as soon as its replica has been handed over.
+	Retiring bool `json:"retiring,omitempty"`
+	// Hasty lets a retiring holder go even if no member is there to take its place.
+	Hasty bool `json:"hasty,omitempty"`
+}
+
+// Storage is the capability of the members that are first choice to keep the log.
+const Storage = "storage"
+
+// Holders lists replicas by role. While Outgoing is set, both it and Voters must agree.
+type Holders struct {
+	Voters   []uint64 `json:"voters"`
+	Outgoing []uint64 `json:"outgoing,omitempty"`
+	Learners []uint64 `json:"learners,omitempty"`
+}
+
+// Invite lets one host join. Secret is the hash of the secret in the code.
+type Invite struct {
+	Secret ident.Hash `json:"secret"`
+	// Expires is in the Body's time, as Unix nanoseconds.
+	Expires int64  `json:"expires"`
+	Issuer  Issuer `json:"issuer,omitzero"`
+	// Epoch, unless 0, is that by whose Clock Expires was reckoned.
+	Epoch uint64 `json:"epoch,omitempty"`
+}
+
+// Token lets a client in. Secret is the hash of the token's secret.
+type Token struct {
+	Name   string     `json:"name"`
+	Secret ident.Hash `json:"secret"`
+	// IsKey says that Secret is a key, which its holder proves by TLS.
+	IsKey bool `json:"is_key,omitempty"`
+	// Role is interpreted by the API.
+	Role   string `json:"role,omitempty"`
+	Issuer Issuer `json:"issuer,omitzero"`
+}
+
+// Settings are the owner's choices for the whole Body.
+type Settings struct {
+	// LimitBytes bounds state and backlog together. Zero means DefaultLimitBytes.
+	LimitBytes int64 `json:"limit_bytes,omitempty"`
+	// A rebooted holder waits for all others. With LaxRollCall it does not for those that are recorded as away,
+	// and with TrustReboots for none. Format 2 was lax unless it said otherwise; its Bodies are now strict too.
+	LaxRollCall  bool `json:"lax_roll_call,omitempty"`
+	TrustReboots bool `json:"trust_reboots,omitempty"`
+}
+
+// DefaultLimitBytes is the default bound on a Body's state and backlog.
+const DefaultLimitBytes = 4 << 30
+
+// Plan is an immutable placement of every component.
+type Plan struct {
+	Epoch uint64 `json:"epoch"`
+	// Term is the Raft term of the leader that made the plan. Steps count only in that term.
+	Term   uint64   `json:"term"`
+	Leader MemberID `json:"leader"`
+	// Program is the program that was placed. The plan is void once another is deployed.
+	Program ident.Hash `json:"program,omitzero"`
+	// Hosts are the members that were live.
+	Hosts []Host `json:"hosts"`
+	// Closers are live members that are being removed, and have yet to confirm an effect's actions.
+	Closers []Host `json:"closers,omitempty"`
+	// Roster names the holders, which stay the same throughout an epoch.
+	Roster Roster `json:"roster,omitzero"`
+	// Away has the replicas of the holders that could not vote or write. A rebooted holder does not wait for them.
+	Away []uint64 `json:"away,omitempty"`
+	// AwaySince dates each of those absences in the Body's time, so that an election does not begin it again.
+	AwaySince map[uint64]int64 `json:"away_since,omitempty"`
+	// Placement has, for each component, its position in Hosts plus one, or 0 if it is refused.
+	Placement []byte    `json:"placement,omitempty"`
+	Refusals  []Refusal `json:"refusals,omitempty"`
+	// Cause says why this epoch opened.
+	Cause string `json:"cause,omitempty"`
+	// Retiming is set if the Body's time starts afresh, is set back or takes a step with this epoch.
+	Retiming *Retiming `json:"retiming,omitempty"`
+}
+
+// Host is one boot of a member.
+type Host struct {
+	Member MemberID `json:"member"`
+	Boot   uint64   `json:"boot"`
+}
+
+// Refusal says why some components are not placed.
+type Refusal struct {
+	Reason     string `json:"reason"`
+	Components []int  `json:"components"`
+}
+
+// Tenure is an unbroken stay of a source or effect on one boot of one member.
+type Tenure struct {
+	// ID is the sender of the source's readings, or the reader of the effect's outbox.
+	ID   uint64 `json:"id"`
+	Host Host   `json:"host"`
+	// Wait is set if an earlier tenure left claims unconfirmed, so its Lease must run out first.
+	Wait  bool          `json:"wait,omitempty"`
+	Lease time.Duration `json:"lease,omitempty"`
+	// Doubtful is that of the effect's Flow.
+	Doubtful uint64 `json:"doubtful,omitempty"`
+	// Origin tells the effect's outbox from every other, under whatever name. It is empty before the rules record.
+	Origin string `json:"origin,omitempty"`
+}
+
+// HostOf returns where component c is placed.
+func (p *Plan) HostOf(c int) (Host, bool) {
+	if c >= len(p.Placement) || p.Placement[c] == 0 {
+		return Host{}, false
+	}
+	return p.Hosts[p.Placement[c]-1], true
+}
+
+// Employs reports whether any component is placed on a host.
+func (p *Plan) Employs(host Host) bool {
+	at := slices.Index(p.Hosts, host)
+	return at >= 0 && slices.Contains(p.Placement, byte(at+1))
+}
+
+// Reason returns why component c is refused.
+func (p *Plan) Reason(c int) string {
+	for _, r := range p.Refusals {
+		if slices.Contains(r.Components, c) {
+			return r.Reason
+		}
+	}
+	return ""
+}
+
+// For returns what a host may know of the view: all of it if it is a member, and otherwise only
+// enough to see that it no longer is.
+func (v *View) For(key ident.Key) *View {
+	if v.MemberByKey(key) != nil {
+		return v
+	}
+	return &View{Body: v.Body, Height: v.Height, Head: v.Head, Former: []ident.Key{key}}
+}
+
+// Member returns the member with this id, or nil.
+func (v *View) Member(id MemberID) *Member {
+	return v.find(func(m *Member) bool { return m.ID == id })
+}
+
+// MemberByKey returns the member with this key, or nil.
+func (v *View) MemberByKey(key ident.Key) *Member {
+	return v.find(func(m *Member) bool { return m.Key == key })
+}
+
+// MemberByName returns the member with this name, or nil.
+func (v *View) MemberByName(name string) *Member {
+	return v.find(func(m *Member) bool { return m.Name == name })
+}
+
+// MemberByReplica returns the member with this replica id, or nil if the replica is retired.
+func (v *View) MemberByReplica(replicaID uint64) *Member {
+	return v.find(func(m *Member) bool { return replicaID != 0 && m.ReplicaID == replicaID })
+}
+
+func (v *View) find(match func(*Member) bool) *Member {
+	for i := range v.Members {
+		if match(&v.Members[i]) {
+			return &v.Members[i]
+		}
+	}
+	return nil
+}
+
+// Retired reports whether a replica was given out and has since been given up.
+func (v *View) Retired(replicaID uint64) bool {
+	return replicaID <= v.Height && !v.Holders.Has(replicaID)
+}
+
+// Needed returns the holders whose majority is sure to be enough to elect a leader.
+func (v *View) Needed() Holders {
+	needed := v.Holders
+	if len(v.Parting) > 0 {
+		needed.Outgoing = v.Parting
+	}
+	return needed
+}
+
+// Votes reports whether a replica counts toward a majority.
+func (h Holders) Votes(replicaID uint64) bool {
+	return slices.Contains(h.Voters, replicaID) || slices.Contains(h.Outgoing, replicaID)
+}
+
+// Majority reports whether the replicas for which present is true can decide.
+func (h Holders) Majority(present func(replicaID uint64) bool) bool {
+	enough := func(replicas []uint64) bool {
+		count := 0
+		for _, replicaID := range replicas {
+			if present(replicaID) {
+				count++
+			}
+		}
+		return 2*count > len(replicas)
+	}
+	return enough(h.Voters) && (len(h.Outgoing) == 0 || enough(h.Outgoing))
+}
+
+// NameLabel is the label that holds a Body's name.
+const NameLabel = "name"
+
+// EndOf returns the Body's time at which an invite expires. It is 0 while nobody can tell the invite's age.
+func (v *View) EndOf(invite Invite) int64 {
+	switch {
+	case invite.Epoch == 0:
+		return invite.Expires
+	case v.Clock.untimedSince(invite.Epoch):
+		return 0
+	}
+	return v.Clock.Corrected(invite.Expires, invite.Epoch)
+}
+
+// CurrentRules numbers the way in which this version judges records.
+const CurrentRules = 3
+
+// Mended reports whether records are judged by CurrentRules. Those before the record that says so were written
+// in format 1 or 2, and are judged as format 2 judged them, faults included: a replica that replays them
+// must come to the same state as one that had them in its checkpoint.
+func (v *View) Mended() bool { return v.Rules >= CurrentRules }
+
+// Place names a point in a Body's history. Two histories can have the same term at the same
+// index, but not under the same leader.
+type Place struct {
+	Index uint64 `json:"index"`
+	Term  uint64 `json:"term"`
+	// Leader is the boot that made the term's plans, or 0 if that is not known.
+	Leader uint64 `json:"leader,omitempty"`
+}
