@@ -83,6 +83,11 @@ parsetime("2006-01-02 15 MST", "2026-07-01 12 PDT") → e:1:1: "PDT" is not a na
 [for z in ["GMT+3", "GMT-11"] : parsetime("2006-01-02 15 MST", "2026-07-01 12 ${z}")] → ["2026-07-01T09:00:00Z","2026-07-01T23:00:00Z"]
 [for z in ["UTC+03:00"] : parsetime("2006-01-02 15 MST-07:00", "2026-07-01 12 ${z}")] → ["2026-07-01T09:00:00Z"]
 [duration("0d3h20m"), duration("0d"), duration("-0d1h"), duration("-1d1h")] → ["3h20m0s","0s","-1h0m0s","-25h0m0s"]
+formattime("15:04Z", now) → "12:00Z"
+formattime("YYYY-MM", now) → e:1:12: "YYYY" means nothing in the layout "YYYY-MM"
+formattime(value.s, now) → fails: the layout "Küche" has no part of a time
+parsetime("2006-01-02 15:04", "2025-10-26 02:${value.n + 10}") → "2025-10-26T01:17:00Z"
+urlencode("${value.s} & +2") → "K%C3%BCche%20%26%20%2B2"
 parsetime("2006", value.s) → fails: "Küche" is no time in the layout "2006"
 value.n > value.x && !(value.s < "A") || false → true: bool
 value.n == 7.0 → true: bool

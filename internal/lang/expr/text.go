@@ -2,6 +2,7 @@ package expr
 
 import (
 	"encoding/base64"
+	"net/url"
 	"regexp"
 	"regexp/syntax"
 	"strings"
@@ -26,6 +27,7 @@ var textFunctions = map[string]function{
 	"lower":      rewrite(strings.ToLower),
 	"upper":      rewrite(strings.ToUpper),
 	"normalize":  rewrite(norm.NFC.String),
+	"urlencode":  rewrite(func(text string) string { return strings.ReplaceAll(url.QueryEscape(text), "+", "%20") }),
 	"trimspace":  rewrite(strings.TrimSpace),
 	"trimprefix": forms(two(tString, tString, tString, func(a, b val) val { return value.String(strings.TrimPrefix(a.Text(), b.Text())) })),
 	"trimsuffix": forms(two(tString, tString, tString, func(a, b val) val { return value.String(strings.TrimSuffix(a.Text(), b.Text())) })),

@@ -37,18 +37,40 @@ var timeFunctions = map[string]function{
 	"weekday": local(WeekdayType, func(t time.Time) val { return value.String(Weekday(t.Weekday())) }),
 	"date":    local(tString, func(t time.Time) val { return value.String(t.Format(time.DateOnly)) }),
 	"clock":   local(tString, func(t time.Time) val { return value.String(t.Format("15:04")) }),
-	"parsetime": func(c call) node {
+	"parsetime": withLayout(tTime, tString, func(layout payload.Layout, text val, now time.Time) val {
+		return must(layout.Parse(text.Text(), now))
+	}),
+	"formattime": withLayout(tString, tTime, func(layout payload.Layout, at val, _ time.Time) val {
+		return value.String(layout.Format(shown(at, time.UTC)))
+	}),
+}
+
+// layoutSteps is the price of checking one byte of a layout.
+const layoutSteps = 100
+
+// withLayout returns a function of a layout and one more argument. A constant layout is checked along with the program.
+func withLayout(result, param typ, use func(layout payload.Layout, arg val, now time.Time) val) function {
+	return func(c call) node {
 		zone := c.zone
-		return c.choose(two(tTime, tString, tString, func(layout, text val) val {
-			return must(payload.ParseTime(layout.Text(), text.Text(), zone))
+		layoutOf := func(m *vm.Machine, text val) payload.Layout {
+			if err := m.Spend(layoutSteps * int64(text.Len())); err != nil {
+				vm.Fail(err)
+			}
+			return must(payload.NewLayout(text.Text(), zone))
+		}
+		if len(c.args) == 2 && c.args[0].constant && c.args[0].of == tString {
+			written := c.args[0]
+			written.budget.Spend(written.at, layoutSteps*written.known().Len())
+			layout, err := payload.NewLayout(written.known().Text(), zone)
+			if err != nil {
+				reject(written.at, "%v", err)
+			}
+			layoutOf = func(*vm.Machine, val) payload.Layout { return layout }
+		}
+		return c.choose(called(result, []typ{tString, param}, func(m *vm.Machine, args []val) val {
+			return use(layoutOf(m, args[0]), args[1], time.Unix(0, m.Now))
 		}))
-	},
-	"formattime": func(c call) node {
-		zone := c.zone
-		return c.choose(two(tString, tString, tTime, func(layout, at val) val {
-			return value.String(shown(at, zone).Format(layout.Text()))
-		}))
-	},
+	}
 }
 
 func inUnits(unit time.Duration) function {

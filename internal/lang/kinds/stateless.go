@@ -72,7 +72,7 @@ func buildParse(b component.Builder) component.Processor {
 		if err := ctx.Evaluator().Spend(textSteps * int64(text.Len())); err != nil {
 			return err
 		}
-		v, err := payload.Read(of, text.Bytes(), zone, path...)
+		v, err := payload.Read(of, text.Bytes(), ctx.Now().In(zone), path...)
 		if err == nil {
 			ctx.Emit(0, v)
 		} else if skipMissing && errors.Is(err, payload.ErrMissing) {

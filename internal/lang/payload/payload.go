@@ -20,15 +20,16 @@ import (
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
-// ErrMissing is returned where the device gave no reading and the type is not optional.
+// ErrMissing is returned if the device gave none of the readings that a type requires. If it gave only some,
+// the error is another, so that they are not passed over unnoticed.
 var ErrMissing = errors.New("there is no reading")
 
 var errNotUTF8 = errors.New("it is not UTF-8 text")
 
 // Read reads data as type t. A path leads to a part of it first, by keys and list positions.
-// Times without an offset are in zone.
-func Read(t *value.Type, data []byte, zone *time.Location, path ...string) (value.Value, error) {
-	r, whole := &reading{zone: zone}, len(path) == 0
+// Times without an offset are in the location of now. Of two that the clocks show alike, the one nearer to now is meant.
+func Read(t *value.Type, data []byte, now time.Time, path ...string) (value.Value, error) {
+	r, whole := &reading{now: now}, len(path) == 0
 	if whole && t.Required().Kind() == value.KindBytes {
 		return value.Bytes(data), nil
 	}
@@ -42,7 +43,11 @@ func Read(t *value.Type, data []byte, zone *time.Location, path ...string) (valu
 	if err != nil {
 		return value.Value{}, err
 	}
-	return r.descend(t, node, path)
+	v, err := r.descend(t, node, path)
+	if r.found && errors.Is(err, ErrMissing) {
+		err = errors.New(err.Error() + ", though others beside it are there; make its type optional")
+	}
+	return v, err
 }
 
 // noReading are the words that devices send for no reading, in any case.
@@ -144,7 +149,9 @@ func countItems(data []byte) (count int) {
 
 // reading turns one tree into a value.
 type reading struct {
-	zone *time.Location
+	now time.Time
+	// found is whether a part that is not optional has been read.
+	found bool
 	// items counts the value's, which can be far more than the text's, since fields may be left out.
 	items int
 }
@@ -220,7 +227,7 @@ func (r *reading) convert(t *value.Type, node any) (value.Value, error) {
 	case !isUTF8(node):
 		return value.Value{}, errNotUTF8
 	default:
-		v, ok := scalar(required, node, r.zone)
+		v, ok := scalar(required, node, r.now)
 		if !ok && required.Kind() == value.KindTime {
 			return v, fmt.Errorf("want time, got %s%s", describe(node), timeHint(fmt.Sprint(node)))
 		} else if !ok {
@@ -230,20 +237,36 @@ func (r *reading) convert(t *value.Type, node any) (value.Value, error) {
 	}
 }
 
-func (r *reading) convertList(elem *value.Type, list []any) (_ value.Value, err error) {
-	if err := r.count(len(list)); err != nil {
+// convertPart converts an item or a field.
+func (r *reading) convertPart(t *value.Type, node any) (value.Value, error) {
+	foundBefore := r.found
+	v, err := r.convert(t, node)
+	if err == nil {
+		r.found = foundBefore || !t.Nullable()
+	}
+	return v, err
+}
+
+// isFinal reports whether an error ends the reading. After a missing part it goes on, to see if others are there.
+func isFinal(err error) bool { return err != nil && !errors.Is(err, ErrMissing) }
+
+func (r *reading) convertList(elem *value.Type, list []any) (_ value.Value, missing error) {
+	err := r.count(len(list))
+	if err != nil {
 		return value.Value{}, err
 	}
 	items := make([]value.Value, len(list))
 	for i, node := range list {
-		if items[i], err = r.convert(elem, node); err != nil {
+		if items[i], err = r.convertPart(elem, node); isFinal(err) {
 			return value.Value{}, value.AtIndex(i, err)
+		} else if err != nil && missing == nil {
+			missing = value.AtIndex(i, err)
 		}
 	}
-	return value.List(items...), nil
+	return value.List(items...), missing
 }
 
-func (r *reading) convertObject(t *value.Type, object map[string]any) (value.Value, error) {
+func (r *reading) convertObject(t *value.Type, object map[string]any) (_ value.Value, missing error) {
 	count := len(t.Fields())
 	if t.Kind() == value.KindMap {
 		count = 2 * len(object)
@@ -257,22 +280,26 @@ func (r *reading) convertObject(t *value.Type, object map[string]any) (value.Val
 			if !utf8.ValidString(key) {
 				return value.Value{}, errNotUTF8
 			}
-			v, err := r.convert(t.Elem(), object[key])
-			if err != nil {
+			v, err := r.convertPart(t.Elem(), object[key])
+			if isFinal(err) {
 				return v, value.AtField(key, err)
+			} else if err != nil && missing == nil {
+				missing = value.AtField(key, err)
 			}
 			parts = append(parts, value.String(key), v)
 		}
-		return value.SortedMap(parts), nil
+		return value.SortedMap(parts), missing
 	}
 	for _, field := range t.Fields() {
-		v, err := r.convert(field.Type, object[field.Name])
-		if err != nil {
+		v, err := r.convertPart(field.Type, object[field.Name])
+		if isFinal(err) {
 			return v, value.AtField(field.Name, err)
+		} else if err != nil && missing == nil {
+			missing = value.AtField(field.Name, err)
 		}
 		parts = append(parts, v)
 	}
-	return value.Record(parts...), nil
+	return value.Record(parts...), missing
 }
 
 func describe(node any) string {

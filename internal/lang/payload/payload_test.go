@@ -105,7 +105,7 @@ var cases = []struct{ data, typ, path, want string }{
 	{"2026-01-01 24:15", "time", "", "!want time"},
 }
 
-var zone = time.FixedZone("", 3600)
+var now = time.Date(2026, time.July, 1, 12, 0, 0, 0, time.FixedZone("", 3600))
 
 func steps(path string) []string {
 	return strings.FieldsFunc(path, func(r rune) bool { return r == '/' })
@@ -117,7 +117,7 @@ func TestRead(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		v, err := Read(typ, []byte(c.data), zone, steps(c.path)...)
+		v, err := Read(typ, []byte(c.data), now, steps(c.path)...)
 		if cause, fails := strings.CutPrefix(c.want, "!"); fails || err != nil {
 			if !fails || err == nil || !strings.Contains(err.Error(), cause) {
 				t.Errorf("%q as %s: error %v, want %s", c.data, c.typ, err, c.want)
@@ -137,7 +137,7 @@ func FuzzRead(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if v, err := Read(typ, data, zone, steps(path)...); err == nil {
+		if v, err := Read(typ, data, now, steps(path)...); err == nil {
 			if err := typ.Check(v); err != nil {
 				t.Fatalf("%q was read as something that is no %s: %v", data, typ, err)
 			}
@@ -147,7 +147,7 @@ func FuzzRead(f *testing.F) {
 
 func BenchmarkRead(b *testing.B) {
 	for b.Loop() {
-		if _, err := Read(value.FloatType, []byte(tasmota), zone, "DS18B20-1", "Temperature"); err != nil {
+		if _, err := Read(value.FloatType, []byte(tasmota), now, "DS18B20-1", "Temperature"); err != nil {
 			b.Fatal(err)
 		}
 	}
@@ -155,10 +155,38 @@ func BenchmarkRead(b *testing.B) {
 
 func TestTooManyItemsAreRefusedBeforeTheyAreRead(t *testing.T) {
 	many := strings.Repeat("0,", value.MaxItems)
-	if _, err := Read(value.IntType, []byte("["+many+"0]"), time.UTC, "0"); !errors.Is(err, value.ErrTooManyItems) {
+	if _, err := Read(value.IntType, []byte("["+many+"0]"), now, "0"); !errors.Is(err, value.ErrTooManyItems) {
 		t.Errorf("a long list: %v", err)
 	}
-	if v, err := Read(value.IntType, []byte(`[7, "\"`+many+`"]`), time.UTC, "0"); err != nil || v.Int() != 7 {
+	if v, err := Read(value.IntType, []byte(`[7, "\"`+many+`"]`), now, "0"); err != nil || v.Int() != 7 {
 		t.Errorf("a long text: %v", err)
+	}
+}
+
+func TestAMessageIsMissingOnlyIfItHasNoneOfTheRequiredReadings(t *testing.T) {
+	const leak = "{battery = int, leak = bool}"
+	for _, c := range []struct {
+		data, typ string
+		missing   bool
+	}{
+		{`[2.5,-3,null]`, "list(float)", false},
+		{`[null,2.5]`, "list(float)", false},
+		{`{"flue":240,"tank":null}`, "map(float)", false},
+		{`{"leak":true,"battery":null}`, leak, false},
+		{`{"leak":"very"}`, leak, false},
+		{`[{},{"leak":true,"battery":1}]`, "list(" + leak + ")", false},
+		{`{"a":{"leak":true}}`, "{a = optional(" + leak + ")}", false},
+		{`{"rssi":-60}`, leak, true},
+		{`[null,"nan"]`, "list(float)", true},
+		{`{"a":{}}`, "{a = " + leak + "}", true},
+		{`{"battery":90,"update":{"state":"idle"}}`, "{battery = optional(int), leak = bool, update = optional({state = string})}", true},
+	} {
+		typ, err := value.ParseType(c.typ)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := Read(typ, []byte(c.data), now); err == nil || errors.Is(err, ErrMissing) != c.missing {
+			t.Errorf("%s as %s: %v; want missing = %t", c.data, c.typ, err, c.missing)
+		}
 	}
 }

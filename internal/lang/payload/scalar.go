@@ -14,7 +14,7 @@ import (
 )
 
 // scalar reads node as a type without parts. Quotes around it make no difference.
-func scalar(t *value.Type, node any, zone *time.Location) (value.Value, bool) {
+func scalar(t *value.Type, node any, now time.Time) (value.Value, bool) {
 	var text string
 	switch node.(type) {
 	case []any, map[string]any:
@@ -43,7 +43,7 @@ func scalar(t *value.Type, node any, zone *time.Location) (value.Value, bool) {
 		data, err := base64.StdEncoding.DecodeString(text)
 		return value.Bytes(data), err == nil
 	case value.KindTime:
-		return moment(text, zone)
+		return moment(text, now)
 	case value.KindDuration:
 		if d, ok := seconds(text); ok {
 			return value.Duration(d), true

@@ -111,7 +111,7 @@ func (r *Reader) Read(ctx component.Context, m Message, vars ...component.Value)
 	if OrZero(m.Oversize) {
 		return fmt.Errorf("the payload is larger than the limit of %d bytes", MaxPayload)
 	}
-	v, err := payload.Read(r.Typ, m.Data(), r.zone, r.Path...)
+	v, err := payload.Read(r.Typ, m.Data(), ctx.Now().In(r.zone), r.Path...)
 	switch {
 	case r.skipMissing && errors.Is(err, payload.ErrMissing):
 		return nil
