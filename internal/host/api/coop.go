@@ -15,6 +15,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/host/access"
+	"github.com/hearthnet/bodyline/internal/host/report"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
@@ -43,7 +45,7 @@ func setLabels(r *Request) (any, error) {
 	if len(changes) == 0 {
 		return nil, protocol.Errorf(body.Rejected, "give at least one label")
 	}
-	err := save(r.Context(), r.Body, record.Command{Label: changes}, func(v *view.View) bool {
+	err := access.Save(r.Context(), r.Body, record.Command{Label: changes}, func(v *view.View) bool {
 		return !slices.ContainsFunc(slices.Collect(maps.Keys(changes)), func(key string) bool { return v.Labels[key] != changes[key] })
 	})
 	if err == nil {
@@ -61,29 +63,29 @@ func admitOperator(r *Request) (any, error) {
 		return nil, err
 	}
 	role := cmp.Or(admission.Role, protocol.Owner)
-	if !slices.Contains(ranks, role) || admission.Key.IsZero() {
+	if !slices.Contains(access.Ranks, role) || admission.Key.IsZero() {
 		return nil, protocol.Errorf(body.Rejected, "give a key, and a role of watch, use or owner")
 	}
-	if (credential{key: admission.Key, here: r.Grant.here}).roleIn(r.Body.View()) == role {
+	if (access.Credential{Key: admission.Key, Here: r.Grant.Here}).RoleIn(r.Body.View()) == role {
 		return done, nil
 	}
-	rec := view.Token{Name: admission.Name, Secret: admission.Key, IsKey: true, Role: string(role), Issuer: r.Grant.issuer()}
-	return done, save(r.Context(), r.Body, record.Command{Grant: &rec}, func(v *view.View) bool { return slices.Contains(v.Tokens, rec) })
+	rec := view.Token{Name: admission.Name, Secret: admission.Key, IsKey: true, Role: string(role), Issuer: r.Grant.Issuer()}
+	return done, access.Save(r.Context(), r.Body, record.Command{Grant: &rec}, func(v *view.View) bool { return slices.Contains(v.Tokens, rec) })
 }
 
 func (s *Server) census(r *http.Request, texts *textDigests) (*protocol.Census, error) {
-	c := credential{here: s.host.Key()}
-	c.key, _ = transport.KeyOf(r.TLS)
+	c := access.Credential{Here: s.host.Key()}
+	c.Key, _ = transport.KeyOf(r.TLS)
 	var visible []*Request
-	ctx, cancel := context.WithTimeout(r.Context(), surveyPatience)
+	ctx, cancel := context.WithTimeout(r.Context(), report.SurveyPatience)
 	defer cancel()
 	for _, b := range s.host.Bodies() {
-		if role := c.roleIn(b.View()); role != "" {
-			visible = append(visible, &Request{Request: r.WithContext(ctx), Body: b, Grant: Grant{Body: b, Role: role, credential: c}})
+		if role := c.RoleIn(b.View()); role != "" {
+			visible = append(visible, &Request{Request: r.WithContext(ctx), Body: b, Grant: access.Grant{Body: b, Role: role, Credential: c}})
 		}
 	}
 	if len(visible) == 0 {
-		return nil, errDenied
+		return nil, access.ErrDenied
 	}
 	census := &protocol.Census{Version: protocol.BuildVersion(), Bodies: make([]protocol.Summary, len(visible))}
 	var asking errgroup.Group
@@ -97,22 +99,22 @@ func (s *Server) census(r *http.Request, texts *textDigests) (*protocol.Census, 
 }
 
 func summarise(r *Request, texts *textDigests) protocol.Summary {
-	status, err := memberStatus(r.Context(), r.Body)
+	status, err := access.MemberStatus(r.Context(), r.Body)
 	if err != nil {
 		status = body.Status{View: r.Body.View(), Reason: "the Body does not answer on this host"}
 	}
 	view, program := status.View, r.Body.Program()
-	report := describe(status, r.Body, program)
+	described := report.Describe(status, r.Body, program)
 	summary := protocol.Summary{
-		Body: report.Body, Labels: view.Labels, Height: view.Height, Program: report.Program,
-		Majority: report.Majority, Settled: report.Settled, Survives: report.Survives, Troubles: report.Troubles, Admission: r.Body.Admission(),
+		Body: described.Body, Labels: view.Labels, Height: view.Height, Program: described.Program,
+		Majority: described.Majority, Settled: described.Settled, Survives: described.Survives, Troubles: described.Troubles, Admission: r.Body.Admission(),
 	}
-	if report.Majority && !view.Program.IsZero() {
+	if described.Majority && !view.Program.IsZero() {
 		summary.Text = texts.of(r, view.Program)
 	}
 	for i, contact := range protocol.Contacts(view) {
-		summary.Members = append(summary.Members, protocol.MemberSummary{Contact: contact, Offers: view.Members[i].Offers, Up: report.Members[i].Up, Holds: view.Members[i].ReplicaID != 0})
-		if allowed := r.Body.Allowance(); contact.Key == r.Grant.here && allowed != nil {
+		summary.Members = append(summary.Members, protocol.MemberSummary{Contact: contact, Offers: view.Members[i].Offers, Up: described.Members[i].Up, Holds: view.Members[i].ReplicaID != 0})
+		if allowed := r.Body.Allowance(); contact.Key == r.Grant.Here && allowed != nil {
 			summary.Members[i].Consent = &protocol.Consent{Open: allowed.Open, Capabilities: allowed.Capabilities, Rank: new(r.Body.Rank())}
 		}
 	}

@@ -12,16 +12,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/access"
 )
-
-// issuer is who the ledger takes the credential for. If that is nobody any more, it is a token that
-// the ledger will not find.
-func (g Grant) issuer() view.Issuer {
-	if member := g.Body.View().MemberByKey(g.key); member != nil && g.token.IsZero() {
-		return view.Issuer{Member: member.ID}
-	}
-	return view.Issuer{Token: cmp.Or(g.token, g.key)}
-}
 
 func issuerName(view *view.View, issuer view.Issuer) string {
 	if issuer.Member != 0 {
@@ -44,7 +36,7 @@ func tokens(r *Request) (any, error) {
 }
 
 func invites(r *Request) (any, error) {
-	now, err := bodyTime(r.Context(), r.Body)
+	now, err := access.BodyTime(r.Context(), r.Body)
 	view, list := r.Body.View(), []protocol.Invitation{}
 	for _, invite := range view.Invites {
 		if expires := time.Unix(0, view.EndOf(invite)).UTC(); !expires.Before(now) {
@@ -59,19 +51,19 @@ func issueToken(r *Request) (any, error) {
 	if err := r.Decode(&token); err != nil {
 		return nil, err
 	}
-	if token.Role = cmp.Or(token.Role, protocol.Use); !slices.Contains(ranks, token.Role) && token.Role != protocol.Hook {
+	if token.Role = cmp.Or(token.Role, protocol.Use); !slices.Contains(access.Ranks, token.Role) && token.Role != protocol.Hook {
 		return nil, protocol.Errorf(body.Rejected, "a role is hook, watch, use or owner, not %q", token.Role)
 	}
-	return r.Grant.issue(r.Context(), token)
+	return issue(r.Context(), r.Grant, token)
 }
 
 // issue saves a token with the given name and role, and fills in the rest.
-func (g Grant) issue(ctx context.Context, token protocol.Token) (protocol.Token, error) {
-	bearer := protocol.NewBearer(g.Body.ID(), g.here)
-	rec := view.Token{Name: token.Name, Secret: ident.Sum(bearer.Secret), Role: string(token.Role), Issuer: g.issuer()}
-	err := save(ctx, g.Body, record.Command{Grant: &rec}, func(v *view.View) bool { return slices.Contains(v.Tokens, rec) })
-	view := g.Body.View()
-	token.Token, token.Hosts, token.Issuer = bearer.Token(), protocol.Contacts(view), issuerName(view, rec.Issuer)
+func issue(ctx context.Context, g access.Grant, token protocol.Token) (protocol.Token, error) {
+	bearer := protocol.NewBearer(g.Body.ID(), g.Here)
+	rec := view.Token{Name: token.Name, Secret: ident.Sum(bearer.Secret), Role: string(token.Role), Issuer: g.Issuer()}
+	err := access.Save(ctx, g.Body, record.Command{Grant: &rec}, func(v *view.View) bool { return slices.Contains(v.Tokens, rec) })
+	v := g.Body.View()
+	token.Token, token.Hosts, token.Issuer = bearer.Token(), protocol.Contacts(v), issuerName(v, rec.Issuer)
 	return token, err
 }
 
@@ -89,7 +81,7 @@ func revokeToken(r *Request) (any, error) {
 	token := v.Tokens[i]
 	ending := view.Ending{
 		Secret: token.Secret, Name: token.Name, Unnamed: token.Issuer == view.Issuer{} && token.Role == string(protocol.Owner),
-		Keep: request.KeepTokens, Heir: r.Grant.issuer(),
+		Keep: request.KeepTokens, Heir: r.Grant.Issuer(),
 	}
 	return ended(v, view.Issuer{Token: token.Secret}, ending), revoke(r.Context(), r.Body, ending)
 }
@@ -108,7 +100,7 @@ func revokeInvite(r *Request) (any, error) {
 }
 
 func revoke(ctx context.Context, b *host.Body, ending view.Ending) error {
-	return save(ctx, b, record.Command{End: &ending}, func(v *view.View) bool {
+	return access.Save(ctx, b, record.Command{End: &ending}, func(v *view.View) bool {
 		return !slices.ContainsFunc(v.Tokens, func(t view.Token) bool { return t.Secret == ending.Secret }) &&
 			!slices.ContainsFunc(v.Invites, func(i view.Invite) bool { return i.Secret == ending.Secret })
 	})

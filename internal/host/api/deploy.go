@@ -18,6 +18,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/host/access"
+	"github.com/hearthnet/bodyline/internal/host/stream"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
@@ -38,10 +40,10 @@ func (s *Server) compile(ctx context.Context, request protocol.DeployRequest, as
 	if last := s.previewed.Swap(nil); last.is(request, asWritten) {
 		return last.checked, nil
 	}
-	if err := s.intakes.programs.Acquire(ctx, 1); err != nil {
+	if err := s.intakes.Programs.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer s.intakes.programs.Release(1)
+	defer s.intakes.Programs.Release(1)
 	checked, err := program.Recompile(cmp.Or(request.Filename, "program.hcl"), []byte(request.Source), s.registry, program.Among(request.Files), asWritten)
 	if err != nil {
 		return nil, protocol.Errorf(protocol.Invalid, "%v", err)
@@ -54,12 +56,12 @@ func (s *Server) compile(ctx context.Context, request protocol.DeployRequest, as
 
 func (s *Server) deploy(r *Request) (any, error) {
 	if r.ContentLength < 0 || r.ContentLength > protocol.LargeBytes {
-		done, err := r.intake.awaitLine(r.Context(), requestTimeout)
+		done, err := r.intake.AwaitLine(r.Context(), requestTimeout)
 		if err != nil {
 			return nil, err
 		}
 		defer done()
-		r.Request.Body = io.NopCloser(&guardedReader{Reader: r.Request.Body, cut: r.cutReading, hasTurn: true})
+		r.Request.Body = io.NopCloser(stream.DuringTurn(r.Request.Body, r.cutReading))
 	}
 	var request protocol.DeployRequest
 	if err := r.decodeUpTo(maxDeployBytes, &request); err != nil {
@@ -104,11 +106,11 @@ func (s *Server) deployText(r *Request, request protocol.DeployRequest, asWritte
 		if checked, err = s.withEdit(r, *checked, back); err == nil {
 			report, err = deployChecked(r, checked, request)
 		}
-		if err == nil || checked == nil || asFailure(err).Reason != record.ErrOvertaken.Reason {
+		if err == nil || checked == nil || access.AsFailure(err).Reason != record.ErrOvertaken.Reason {
 			return report, err
 		}
-		ctx, cancel := context.WithTimeout(r.Context(), catchUp)
-		late := untilBuilt(ctx, r.Body, func() bool { return r.Body.View().Program != checked.Edit.From })
+		ctx, cancel := context.WithTimeout(r.Context(), access.CatchUp)
+		late := access.UntilBuilt(ctx, r.Body, func() bool { return r.Body.View().Program != checked.Edit.From })
 		if cancel(); late != nil {
 			return nil, err
 		}
@@ -134,7 +136,7 @@ func (s *Server) withEdit(r *Request, next shape.Program, back ident.Hash) (*sha
 	if next.Edit = new(shape.Edit); r.Body.View().Program.IsZero() {
 		return &next, nil
 	}
-	running, err := deployed(r.Context(), r.Body)
+	running, err := access.Deployed(r.Context(), r.Body)
 	if err != nil {
 		return nil, err
 	}
@@ -144,10 +146,10 @@ func (s *Server) withEdit(r *Request, next shape.Program, back ident.Hash) (*sha
 			return &next, err
 		}
 	}
-	if err := s.intakes.programs.Acquire(r.Context(), 1); err != nil {
+	if err := s.intakes.Programs.Acquire(r.Context(), 1); err != nil {
 		return nil, err
 	}
-	defer s.intakes.programs.Release(1)
+	defer s.intakes.Programs.Release(1)
 	if next.Edit, err = from.Edit(&next, s.registry, !back.IsZero()); err != nil {
 		return nil, protocol.Errorf(protocol.Invalid, "%v", err)
 	}
@@ -179,27 +181,27 @@ func whenFinished(ctx context.Context, confirmed []string, attempt func() ([]rec
 func deployChecked(r *Request, checked *shape.Program, request protocol.DeployRequest) (*protocol.Deployment, error) {
 	if request.DryRun {
 		changes, err := whenFinished(r.Context(), nil, func() ([]record.Change, error) {
-			answer, err := ask(r.Context(), r.Body, body.Question{Preview: checked, Current: true})
+			answer, err := access.Ask(r.Context(), r.Body, body.Question{Preview: checked, Current: true})
 			return answer.Changes, err
 		})
 		return deployment(checked, changes), err
 	}
 	changes, err := whenFinished(r.Context(), request.Discard, func() ([]record.Change, error) {
-		result, err := submit(r.Context(), r.Body, record.Command{Deploy: &record.Deploy{Program: checked, Discard: request.Discard}})
+		result, err := access.Submit(r.Context(), r.Body, record.Command{Deploy: &record.Deploy{Program: checked, Discard: request.Discard}})
 		return result.Changes, err
 	})
 	report := deployment(checked, changes)
 	if err != nil {
-		if failure := asFailure(err); failure.Code == body.Rejected && len(report.Discarding()) > 0 {
+		if failure := access.AsFailure(err); failure.Code == body.Rejected && len(report.Discarding()) > 0 {
 			return nil, protocol.Errorf(protocol.Unconfirmed, "%s", failure.Reason)
 		}
 		return nil, err
 	}
 	// Whatever the caller does next through this host should meet the new program, placed.
-	ctx, cancel := context.WithTimeout(r.Context(), catchUp)
+	ctx, cancel := context.WithTimeout(r.Context(), access.CatchUp)
 	defer cancel()
 	hash := ident.Sum(graph.EncodeProgram(checked))
-	_ = untilBuilt(ctx, r.Body, func() bool {
+	_ = access.UntilBuilt(ctx, r.Body, func() bool {
 		built := r.Body.Program()
 		return r.Body.View().Plan.Program == hash && built != nil && built.Hash == hash
 	})

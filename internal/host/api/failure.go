@@ -1,15 +1,13 @@
 package api
 
 import (
-	"context"
-	"errors"
 	"net/http"
 	"strconv"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/access"
 )
 
 var errStopping = protocol.Errorf(body.Unavailable, "this host is stopping; ask another member")
@@ -28,7 +26,7 @@ var statusOf = map[body.Code]int{
 
 func respond(w http.ResponseWriter, result any, err error) {
 	if err != nil {
-		failure := asFailure(err)
+		failure := access.AsFailure(err)
 		if statusOf[failure.Code] == 0 {
 			failure = &protocol.Error{Code: body.Busy, Reason: failure.Reason, Unsure: failure.Unsure, RetryAfter: failure.RetryAfter}
 		}
@@ -49,25 +47,4 @@ func fail(w http.ResponseWriter, status int, failure *protocol.Error) {
 		w.Header().Set("Retry-After", strconv.Itoa(int((failure.RetryAfter+time.Second-1)/time.Second)))
 	}
 	reply(w, status, protocol.Problem{Error: failure})
-}
-
-// asFailure never blames the request for work that was cut short, nor says that such work had no effect.
-func asFailure(err error) *protocol.Error {
-	if failure, ok := errors.AsType[*protocol.Error](err); ok {
-		return failure
-	}
-	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, host.ErrStopped) {
-		return &protocol.Error{Code: body.Unavailable, Reason: "the request was cut short: " + err.Error(), Unsure: true}
-	}
-	return protocol.Errorf(body.Rejected, "%v", err)
-}
-
-// withDoubt says whether the request that failed with err, which may be nil, may have had an effect.
-func withDoubt(err error, unsure bool) error {
-	if err == nil {
-		return nil
-	}
-	failure := *asFailure(err)
-	failure.Unsure = unsure
-	return &failure
 }

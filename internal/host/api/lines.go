@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
-	"net"
 	"net/http"
 	"strconv"
 	"time"
@@ -15,9 +14,10 @@ import (
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/access"
+	"github.com/hearthnet/bodyline/internal/host/stream"
 )
 
 // lastWords is how long a stream that was ended has to say why, and to acknowledge.
@@ -32,41 +32,15 @@ type lineStream struct {
 	started bool
 }
 
-// localClient returns a client that is joined to a session on this host, and a context for its work.
-// That ends with parent or the credential, or if the caller has gone when something is to be opened.
-func localClient(parent context.Context, r *Request) (c *client.Client, ctx context.Context, done func()) {
-	ctx, abandon := context.WithCancelCause(parent)
-	ctx, cancel := r.Grant.While(ctx)
-	mayOpen := func() bool {
-		if callerOf(r.Context()).Gone() {
-			abandon(msg.Abandonment())
-		}
-		return ctx.Err() == nil
-	}
-	c = client.Over(func() net.Conn {
-		near, far := net.Pipe()
-		go func() {
-			defer far.Close()
-			// It outlasts the request, for the last acknowledgement.
-			ctx := context.WithoutCancel(r.Context())
-			if memberRun, err := alive(ctx, r.Body); err == nil {
-				serveSession(ctx, r, memberRun, far, mayOpen)
-			}
-		}()
-		return near
-	})
-	return c, ctx, func() { c.Close(); cancel(); abandon(nil) }
-}
-
 func streamLines(r *Request, run func(*lineStream) error) (any, error) {
 	if r.Grant.Role == "" {
-		return nil, errRemoved
+		return nil, access.ErrRemoved
 	}
-	if !r.intake.streams.TryAcquire(1) {
+	if !r.places.streams.TryAcquire(1) {
 		return nil, &protocol.Error{Code: body.Busy, RetryAfter: time.Second, Reason: fmt.Sprintf("this host serves at most %d streams of one Body over plain HTTP", maxStreams)}
 	}
-	defer r.intake.streams.Release(1)
-	c, ctx, done := localClient(r.Context(), r)
+	defer r.places.streams.Release(1)
+	c, ctx, done := stream.LocalClient(r.Context(), r.Context(), r.Grant, r.intake)
 	defer done()
 	controller := http.NewResponseController(r.Writer)
 	if err := controller.EnableFullDuplex(); err != nil {
@@ -80,12 +54,12 @@ func streamLines(r *Request, run func(*lineStream) error) (any, error) {
 	s := &lineStream{request: r, ctx: ctx, client: c}
 	err := run(s)
 	if err != nil && ctx.Err() != nil {
-		err = withDoubt(context.Cause(ctx), asFailure(err).Unsure)
+		err = access.WithDoubt(context.Cause(ctx), access.AsFailure(err).Unsure)
 	}
 	if err == nil || s.started {
 		setType(r.Writer, "application/jsonl")
 		if err != nil {
-			_ = json.NewEncoder(r.Writer).Encode(protocol.Problem{Error: asFailure(err)})
+			_ = json.NewEncoder(r.Writer).Encode(protocol.Problem{Error: access.AsFailure(err)})
 		}
 		return nil, nil
 	}
@@ -119,7 +93,7 @@ func send(r *Request) (any, error) {
 	return streamLines(r, func(s *lineStream) error {
 		out := client.JSONLines[client.Outcome]{Writer: bufio.NewWriterSize(s, 16<<10)}
 		_ = http.NewResponseController(r.Writer).SetReadDeadline(time.Time{}) // Lines may be any time apart.
-		text := &lineSource{guardedReader{Reader: r.Request.Body, cut: r.cutReading}, r.intake, options}
+		text := r.intake.Lines(r.Request.Body, r.cutReading, options)
 		if heldBack {
 			return s.client.SendLines(s.ctx, r.PathValue("input"), options, text, withHeldBack{out})
 		}
@@ -198,7 +172,7 @@ func deliver(r *Request, open opener) (any, error) {
 			}
 			stop()
 		}
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), catchUp)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), access.CatchUp)
 		defer cancel()
 		if closeErr := receiver.Close(ctx); err == nil {
 			return closeErr
@@ -221,7 +195,7 @@ func whileInTouch(parent context.Context, b *host.Body) (_ context.Context, stop
 				return
 			case <-time.After(time.Second):
 			}
-			if status, err := memberStatus(ctx, b); err == nil && status.Majority {
+			if status, err := access.MemberStatus(ctx, b); err == nil && status.Majority {
 				heard = time.Now()
 			}
 		}
@@ -235,7 +209,7 @@ func ack(r *Request) (any, error) {
 	if err := r.Decode(&ack); err != nil {
 		return nil, err
 	}
-	return done, acknowledge(r.Context(), r.Body, ack)
+	return done, stream.Acknowledge(r.Context(), r.Body, ack)
 }
 
 // number reads an optional parameter.

@@ -17,6 +17,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/host/nonblock"
 )
 
@@ -37,7 +38,7 @@ var errLink = protocol.Errorf(protocol.Denied, "this link has been used or has e
 
 // pass is a link or a visit. It is good only while its issuer is an owner of the Body.
 type pass struct {
-	issuer Grant
+	issuer access.Grant
 	role   protocol.Role
 	visit  bool
 	// expires is by nonblock.Uptime, since Go's own clock stands still while the machine sleeps.
@@ -83,7 +84,7 @@ func (p *passes) find(secret string, visit bool) (pass, bool) {
 	if !visit {
 		delete(p.open, hash)
 	}
-	return found, nonblock.Uptime() < found.expires && found.issuer.roleIn(found.issuer.Body.View()) == protocol.Owner
+	return found, nonblock.Uptime() < found.expires && found.issuer.RoleIn(found.issuer.Body.View()) == protocol.Owner
 }
 
 func (p *passes) drop(secret string) {
@@ -106,8 +107,8 @@ func (s *Server) HandlePage(pattern string, handler Handler) {
 	s.Mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		grant, err := s.Authenticate(r)
 		if visit, ok := s.passes.find(bearerOf(r), true); ok {
-			grant = Grant{Body: visit.issuer.Body, Role: protocol.Watch}
-			err = s.seat(r, Grant{Body: grant.Body, credential: credential{token: ident.Sum([]byte(bearerOf(r))), here: s.host.Key()}})
+			grant = access.Grant{Body: visit.issuer.Body, Role: protocol.Watch}
+			err = s.seat(r, access.Grant{Body: grant.Body, Credential: access.Credential{Token: ident.Sum([]byte(bearerOf(r))), Here: s.host.Key()}})
 		}
 		if err == nil {
 			err = grant.Allow(protocol.Watch)
@@ -172,9 +173,9 @@ func (s *Server) stay(r *http.Request) (protocol.Token, error) {
 }
 
 func enrolBrowser(ctx context.Context, link pass) (protocol.Token, error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*catchUp)
+	ctx, cancel := context.WithTimeout(ctx, 2*access.CatchUp)
 	defer cancel()
-	ctx = withCaller(ctx, link.issuer.caller(ctx))
+	ctx = access.WithCaller(ctx, link.issuer.Caller(ctx))
 	b := link.issuer.Body
 	browsers := slices.DeleteFunc(slices.Clone(b.View().Tokens), func(t view.Token) bool { return !strings.HasPrefix(t.Name, browserPrefix) })
 	for _, oldest := range browsers[:max(0, len(browsers)+1-maxBrowsers)] {
@@ -183,13 +184,13 @@ func enrolBrowser(ctx context.Context, link pass) (protocol.Token, error) {
 		}
 	}
 	name := browserPrefix + time.Now().Format(time.DateOnly) + ":" + strings.ToLower(rand.Text()[:6])
-	return link.issuer.issue(ctx, protocol.Token{Name: name, Role: link.role})
+	return issue(ctx, link.issuer, protocol.Token{Name: name, Role: link.role})
 }
 
 func (s *Server) logout(r *Request) (any, error) {
 	s.passes.drop(bearerOf(r.Request))
 	for _, token := range r.Body.View().Tokens {
-		if token.Secret == r.Grant.token && strings.HasPrefix(token.Name, browserPrefix) {
+		if token.Secret == r.Grant.Token && strings.HasPrefix(token.Name, browserPrefix) {
 			return done, revoke(r.Context(), r.Body, view.Ending{Secret: token.Secret, Name: token.Name})
 		}
 	}

@@ -16,7 +16,9 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/host/allow"
+	"github.com/hearthnet/bodyline/internal/host/report"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
@@ -41,18 +43,18 @@ func (s *Server) invite(r *Request) (any, error) {
 	if len(invite.Addrs) == 0 {
 		return nil, protocol.Errorf(body.Unavailable, "this host can only dial out, so nobody could reach it with an invite")
 	}
-	rec, err := onLoop(r.Context(), r.Body, func(m *body.Member, done func(view.Invite, *body.Error)) {
-		record := view.Invite{Secret: ident.Sum(invite.Secret), Expires: m.Time().Add(ttl).UnixNano(), Issuer: r.Grant.issuer()}
-		if view := m.Status().View; view.Mended() {
-			record.Epoch = view.Plan.Epoch
+	rec, err := access.OnLoop(r.Context(), r.Body, func(m *body.Member, done func(view.Invite, *body.Error)) {
+		rec := view.Invite{Secret: ident.Sum(invite.Secret), Expires: m.Time().Add(ttl).UnixNano(), Issuer: r.Grant.Issuer()}
+		if v := m.Status().View; v.Mended() {
+			rec.Epoch = v.Plan.Epoch
 		}
-		done(record, nil)
+		done(rec, nil)
 	})
 	if err != nil {
 		return nil, err
 	}
-	err = save(r.Context(), r.Body, record.Command{Invite: &rec}, func(v *view.View) bool { return slices.Contains(v.Invites, rec) })
-	if issuer := r.Body.View().Member(rec.Issuer.Member); err != nil && asFailure(err).Code == body.Rejected && issuer != nil && issuer.Retiring {
+	err = access.Save(r.Context(), r.Body, record.Command{Invite: &rec}, func(v *view.View) bool { return slices.Contains(v.Invites, rec) })
+	if issuer := r.Body.View().Member(rec.Issuer.Member); err != nil && access.AsFailure(err).Code == body.Rejected && issuer != nil && issuer.Retiring {
 		return nil, protocol.Errorf(body.Rejected, "%s is being removed; invite from another running member", issuer.Name)
 	}
 	return protocol.Invitation{ID: rec.Secret.Short(), Issuer: issuerName(r.Body.View(), rec.Issuer), Code: invite.Code(), Expires: time.Unix(0, rec.Expires).UTC()}, err
@@ -78,7 +80,7 @@ func (s *Server) admitted(r *Request) (*protocol.Welcome, error) {
 	invited := func(v *view.View) bool {
 		return v.MemberByKey(key) != nil || slices.ContainsFunc(v.Invites, func(i view.Invite) bool { return i.Secret == secret })
 	}
-	bodies := s.candidates(r.URL.Query().Get("body"))
+	bodies := s.gate.Candidates(r.URL.Query().Get("body"))
 	if len(bodies) != 1 || !invited(bodies[0].View()) {
 		return nil, protocol.Errorf(protocol.Denied, "the invite is used, expired or not from this Body; make another with `bodyline invite`")
 	}
@@ -88,12 +90,12 @@ func (s *Server) admitted(r *Request) (*protocol.Welcome, error) {
 	b := bodies[0]
 	joined := func(v *view.View) bool { return v.MemberByKey(key) != nil }
 	member := view.Member{Name: application.Name, Key: key, Offers: application.Offers, Addrs: application.Addrs, Declines: application.Declines}
-	if err := save(r.Context(), b, record.Command{Join: &record.Join{Secret: secret, Member: member}}, joined); err != nil {
+	if err := access.Save(r.Context(), b, record.Command{Join: &record.Join{Secret: secret, Member: member}}, joined); err != nil {
 		return nil, err
 	}
-	if view := b.View(); joined(view) {
-		admission, err := b.Admit(view.MemberByKey(key))
-		return &protocol.Welcome{View: *view, Admission: admission}, err
+	if v := b.View(); joined(v) {
+		admission, err := b.Admit(v.MemberByKey(key))
+		return &protocol.Welcome{View: *v, Admission: admission}, err
 	}
 	return nil, &protocol.Error{Code: body.Unavailable, Unsure: true, Reason: "the inviter has fallen behind; join again with the same code"}
 }
@@ -108,9 +110,9 @@ func remove(r *Request) (any, error) {
 	if member == nil {
 		return nil, protocol.Errorf(body.Rejected, "no member is named %q", removal.Name)
 	}
-	ending := view.Ending{Unnamed: true, Keep: removal.KeepTokens, Heir: r.Grant.issuer(), Spare: r.Grant.key}
+	ending := view.Ending{Unnamed: true, Keep: removal.KeepTokens, Heir: r.Grant.Issuer(), Spare: r.Grant.Key}
 	retire := record.Retire{Name: removal.Name, KeepThree: !removal.Shrink, Ending: &ending}
-	if _, err := submit(r.Context(), r.Body, record.Command{Retire: &retire}); err != nil {
+	if _, err := access.Submit(r.Context(), r.Body, record.Command{Retire: &retire}); err != nil {
 		return nil, err
 	}
 	return ended(v, view.Issuer{Member: member.ID}, ending), awaitRemoval(r, member, removal.Shrink)
@@ -126,12 +128,12 @@ func awaitRemoval(r *Request, member *view.Member, shrink bool) error {
 	}
 	for wantedAt, wholeAt := time.Now(), time.Now(); r.Context().Err() == nil; {
 		ctx, cancel := context.WithTimeout(r.Context(), 200*time.Millisecond)
-		err := until(ctx, r.Body, gone)
+		err := access.Until(ctx, r.Body, gone)
 		cancel()
 		if err == nil {
 			return nil
 		}
-		status, err := memberStatus(r.Context(), r.Body)
+		status, err := access.MemberStatus(r.Context(), r.Body)
 		if err != nil {
 			continue
 		}
@@ -149,11 +151,11 @@ func awaitRemoval(r *Request, member *view.Member, shrink bool) error {
 		case shrink || len(small)+len(away) == 0:
 			wantedAt = time.Now()
 		case len(away) == 0:
-			return protocol.Errorf(body.Rejected, "%s is retiring, but no member has room to take its place; %s, "+acceptShrink, name, makeRoom(small))
+			return protocol.Errorf(body.Rejected, "%s is retiring, but no member has room to take its place; %s, "+acceptShrink, name, report.MakeRoom(small))
 		case time.Since(wantedAt) > timing.SwapAfter:
 			remedy := "bring back " + english.WordSeries(away, "or")
 			if len(small) > 0 {
-				remedy += ", " + makeRoom(small)
+				remedy += ", " + report.MakeRoom(small)
 			}
 			return &protocol.Error{Code: body.Unavailable, Unsure: true, Reason: name + " is retiring, but no running member can take its place; " + remedy + ", " + acceptShrink}
 		}
@@ -164,7 +166,7 @@ func awaitRemoval(r *Request, member *view.Member, shrink bool) error {
 // keptForMissing reports whether a member is a running holder, whose copy of a missing large value may yet be read.
 func keptForMissing(s body.Status, id view.MemberID) bool {
 	member := s.View.Member(id)
-	return member != nil && s.View.Holders.Votes(member.ReplicaID) && slices.Contains(s.Up, id) && missesValue(s)
+	return member != nil && s.View.Holders.Votes(member.ReplicaID) && slices.Contains(s.Up, id) && report.MissesValue(s)
 }
 
 const acceptShrink = "or remove it again and accept the shrink"
@@ -201,7 +203,7 @@ func offer(r *Request) (any, error) {
 	if offer.Offers == nil && offer.Add == nil && offer.Drop == nil {
 		return nil, protocol.Errorf(body.Rejected, "offers is missing; to offer nothing, give []")
 	}
-	name := cmp.Or(offer.Name, r.Grant.name())
+	name := cmp.Or(offer.Name, r.Grant.Name())
 	member := r.Body.View().MemberByName(name)
 	if member == nil {
 		return nil, protocol.Errorf(body.Rejected, "no member is named %q", name)
@@ -216,11 +218,11 @@ func offer(r *Request) (any, error) {
 		}
 	}
 	// The host may still have its operator's consent from before another member dropped the offer.
-	if slices.Contains(offers, allow.Exec) && !slices.Contains(member.Offers, allow.Exec) && r.Grant.key != member.Key {
+	if slices.Contains(offers, allow.Exec) && !slices.Contains(member.Offers, allow.Exec) && r.Grant.Key != member.Key {
 		return nil, protocol.Errorf(protocol.Forbidden, "only the operator of %s can offer exec: run `bodyline offer` there, with its folder", name)
 	}
 	update := record.Update{Name: name, Offers: &offers}
-	return protocol.Offer{Name: name, Offers: offers}, save(r.Context(), r.Body, record.Command{Update: &update}, func(v *view.View) bool {
+	return protocol.Offer{Name: name, Offers: offers}, access.Save(r.Context(), r.Body, record.Command{Update: &update}, func(v *view.View) bool {
 		member := v.MemberByName(name)
 		return member == nil || slices.Equal(member.Offers, offers)
 	})
@@ -233,7 +235,7 @@ const wakeUp = time.Second
 func confirmCaller(r *Request) error {
 	judged, err := judgeCaller(r, wakeUp)
 	if !judged && !awaitsOwner(r) {
-		_, err = judgeCaller(r, catchUp-wakeUp)
+		_, err = judgeCaller(r, access.CatchUp-wakeUp)
 	}
 	return err
 }
@@ -242,7 +244,7 @@ func judgeCaller(r *Request, within time.Duration) (judged bool, _ error) {
 	ctx, cancel := context.WithTimeout(r.Context(), within)
 	defer cancel()
 	for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
-		if _, err := upToDate(ctx, r.Body); err == nil || asFailure(err).Code == protocol.Denied {
+		if _, err := access.UpToDate(ctx, r.Body); err == nil || access.AsFailure(err).Code == protocol.Denied {
 			return true, err
 		}
 	}
@@ -251,7 +253,7 @@ func judgeCaller(r *Request, within time.Duration) (judged bool, _ error) {
 
 // awaitsOwner reports whether a majority of the holders is in reach and waits, so that no leader will come before a vouch.
 func awaitsOwner(r *Request) bool {
-	s, err := onLoop(r.Context(), r.Body, func(m *body.Member, finish func(body.Status, *body.Error)) { finish(m.Status(), nil) })
+	s, err := access.OnLoop(r.Context(), r.Body, func(m *body.Member, finish func(body.Status, *body.Error)) { finish(m.Status(), nil) })
 	return err == nil && s.Leader == 0 && s.Vouchable && s.Disk == "" && s.View.Holders.Majority(func(replicaID uint64) bool {
 		member := s.View.MemberByReplica(replicaID)
 		return member != nil && slices.Contains(s.Up, member.ID)
@@ -259,15 +261,15 @@ func awaitsOwner(r *Request) bool {
 }
 
 func vouch(r *Request) (any, error) {
-	if !isOperator(r.Context(), r.Body) {
+	if !access.IsOperator(r.Context(), r.Body) {
 		if err := confirmCaller(r); err != nil {
 			return nil, err
 		}
 	}
-	return onLoop(r.Context(), r.Body, func(m *body.Member, finish func(struct{}, *body.Error)) {
+	return access.OnLoop(r.Context(), r.Body, func(m *body.Member, finish func(struct{}, *body.Error)) {
 		m.Vouch(func(err error) {
 			if err != nil {
-				finish(done, asFailure(err))
+				finish(done, access.AsFailure(err))
 			} else {
 				finish(done, nil)
 			}

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -11,16 +10,14 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/host/backup"
+	"github.com/hearthnet/bodyline/internal/host/report"
 )
 
 const minLimitBytes = 1 << 20
 
-func present(s view.Settings) protocol.Settings {
-	return protocol.Settings{LimitBytes: cmp.Or(s.LimitBytes, view.DefaultLimitBytes), StrictRollCall: !s.LaxRollCall && !s.TrustReboots, TrustReboots: s.TrustReboots}
-}
-
-func settings(r *Request) (any, error) { return present(r.Body.View().Settings), nil }
+func settings(r *Request) (any, error) { return report.Settings(r.Body.View().Settings), nil }
 
 func set(r *Request) (any, error) {
 	var change protocol.SettingsChange
@@ -42,21 +39,21 @@ func set(r *Request) (any, error) {
 	if change.StrictRollCall != nil && *change.StrictRollCall && next.TrustReboots {
 		return nil, protocol.Errorf(body.Rejected, "strict-roll-call and trust-reboots cannot both be true; set the other to false first")
 	}
-	return present(next), save(r.Context(), r.Body, record.Command{Settings: &next}, func(v *view.View) bool { return v.Settings == next })
+	return report.Settings(next), access.Save(r.Context(), r.Body, record.Command{Settings: &next}, func(v *view.View) bool { return v.Settings == next })
 }
 
 func writeBackup(r *Request) (any, error) {
-	if v := r.Body.View(); !slices.ContainsFunc(v.Members, func(m view.Member) bool { return m.Key == r.Grant.here && m.ReplicaID != 0 }) {
+	if v := r.Body.View(); !slices.ContainsFunc(v.Members, func(m view.Member) bool { return m.Key == r.Grant.Here && m.ReplicaID != 0 }) {
 		return nil, protocol.Errorf(body.Unavailable, "this host keeps no copy of the Body; ask a holder")
 	}
 	// The image must be closed, so it is waited for even if the caller goes.
-	image, err := onLoop(context.WithoutCancel(r.Context()), r.Body, (*body.Member).Backup)
+	image, err := access.OnLoop(context.WithoutCancel(r.Context()), r.Body, (*body.Member).Backup)
 	if err != nil {
 		return nil, err
 	}
 	defer image.Close()
-	if r.Grant.roleIn(r.Body.View()) == "" { // This member may only now have caught up.
-		return nil, errDenied
+	if r.Grant.RoleIn(r.Body.View()) == "" { // This member may only now have caught up.
+		return nil, access.ErrDenied
 	}
 	ctx, cancel := r.Grant.While(r.Context())
 	defer cancel()

@@ -13,6 +13,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/host/access"
 )
 
 func describeVersion(kept ledger.Version) protocol.Version {
@@ -24,7 +25,7 @@ func describeVersion(kept ledger.Version) protocol.Version {
 }
 
 func versions(r *Request) (any, error) {
-	answer, err := ask(r.Context(), r.Body, body.Question{Versions: true})
+	answer, err := access.Ask(r.Context(), r.Body, body.Question{Versions: true})
 	report := protocol.Versions{Versions: []protocol.Version{}, Stale: answer.Own}
 	for _, kept := range answer.Versions {
 		report.Versions = append(report.Versions, describeVersion(kept))
@@ -61,11 +62,11 @@ func keptProgram(r *Request, name string) (*protocol.Program, error) {
 func keptVersion(r *Request, name string) (kept ledger.Version, stale bool, err error) {
 	// A rollback builds on the answer. The barrier shows that the leader who gives it has not been deposed.
 	if name == protocol.Previous {
-		if _, err := submit(r.Context(), r.Body, record.Command{Barrier: &struct{}{}}); err != nil {
-			return kept, false, withDoubt(err, false)
+		if _, err := access.Submit(r.Context(), r.Body, record.Command{Barrier: &struct{}{}}); err != nil {
+			return kept, false, access.WithDoubt(err, false)
 		}
 	}
-	answer, err := ask(r.Context(), r.Body, body.Question{Versions: true, Current: name == protocol.Previous})
+	answer, err := access.Ask(r.Context(), r.Body, body.Question{Versions: true, Current: name == protocol.Previous})
 	if err != nil {
 		return kept, false, err
 	}
@@ -81,7 +82,7 @@ func textOf(r *Request, kept ledger.Version, stale bool) (*protocol.Program, err
 }
 
 func readKept(r *Request, hash ident.Hash, into any) error {
-	answer, err := ask(r.Context(), r.Body, body.Question{Program: hash})
+	answer, err := access.Ask(r.Context(), r.Body, body.Question{Program: hash})
 	if err != nil {
 		return err
 	} else if len(answer.Program) == 0 {
@@ -95,7 +96,7 @@ func readKept(r *Request, hash ident.Hash, into any) error {
 func lineageOf(r *Request, hash, running ident.Hash) (*shape.Lineage, error) {
 	var since [][]shape.Component
 	for {
-		answer, err := ask(r.Context(), r.Body, body.Question{Lineage: hash, Versions: true, Current: true})
+		answer, err := access.Ask(r.Context(), r.Body, body.Question{Lineage: hash, Versions: true, Current: true})
 		if err != nil {
 			return nil, err
 		} else if answer.LookedAt != running {

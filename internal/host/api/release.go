@@ -12,6 +12,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/access"
 )
 
 // release lets a recovered Body's sources and effects work. Whatever is due by now must first have
@@ -21,19 +22,19 @@ func release(r *Request) (any, error) {
 	if err := r.Decode(&request); err != nil {
 		return nil, err
 	}
-	if view := r.Body.View(); !view.Held && view.Recovery == nil {
+	if v := r.Body.View(); !v.Held && v.Recovery == nil {
 		return nil, protocol.Errorf(body.Rejected, "the Body is not held")
 	}
 	// The barrier shows that this member has a leader, and so the Body's time.
-	if _, err := submit(r.Context(), r.Body, record.Command{Barrier: &struct{}{}}); err != nil {
+	if _, err := access.Submit(r.Context(), r.Body, record.Command{Barrier: &struct{}{}}); err != nil {
 		return nil, err
 	}
-	now, err := bodyTime(r.Context(), r.Body)
+	now, err := access.BodyTime(r.Context(), r.Body)
 	if err != nil {
 		return nil, err
 	}
 	var found backlog
-	for deadline := time.Now().Add(catchUp); ; time.Sleep(50 * time.Millisecond) {
+	for deadline := time.Now().Add(access.CatchUp); ; time.Sleep(50 * time.Millisecond) {
 		if found, err = backlogOf(r.Context(), r.Body, now); err != nil {
 			return nil, err
 		} else if found.behind == "" {
@@ -50,11 +51,7 @@ func release(r *Request) (any, error) {
 		return nil, protocol.Errorf(protocol.Unconfirmed, "the Body is still held, because the calendar was behind the backup, and the old Body may have "+
 			"reached the timers of %s; set the calendar and recover again, wait until they have run out, or let them act", strings.Join(found.undated, ", "))
 	}
-	return protocol.Release{InDoubt: found.actions}, save(r.Context(), r.Body, record.Command{Release: &struct{}{}}, func(v *view.View) bool { return !v.Held && v.Recovery == nil })
-}
-
-func bodyTime(ctx context.Context, b *host.Body) (time.Time, error) {
-	return onLoop(ctx, b, func(m *body.Member, done func(time.Time, *body.Error)) { done(m.Time(), nil) })
+	return protocol.Release{InDoubt: found.actions}, access.Save(r.Context(), r.Body, record.Command{Release: &struct{}{}}, func(v *view.View) bool { return !v.Held && v.Recovery == nil })
 }
 
 // backlog is what lies on the way to a held Body's effects.
@@ -69,11 +66,11 @@ type backlog struct {
 }
 
 func backlogOf(ctx context.Context, b *host.Body, now time.Time) (found backlog, err error) {
-	program, err := deployed(ctx, b)
+	program, err := access.Deployed(ctx, b)
 	if err != nil {
 		return found, err
 	}
-	answer, err := ask(ctx, b, body.Question{Traffic: true, Losses: true, Pending: true})
+	answer, err := access.Ask(ctx, b, body.Question{Traffic: true, Losses: true, Pending: true})
 	if err != nil {
 		return found, err
 	}

@@ -69,11 +69,11 @@ func OnResources(h *host.Host, prefix string, f func(host.Resources) error) erro
 		}
 		return f(p)
 	}
-	view, err := client.Pick(views, prefix)
+	v, err := client.Pick(views, prefix)
 	if err != nil {
 		return err
 	}
-	b := h.Body(view.Body)
+	b := h.Body(v.Body)
 	if b == nil {
 		return host.ErrStopped
 	}

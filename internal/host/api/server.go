@@ -14,6 +14,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,7 +25,10 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/host/lobby"
+	"github.com/hearthnet/bodyline/internal/host/report"
+	"github.com/hearthnet/bodyline/internal/host/stream"
 )
 
 // Server is the API of one host.
@@ -38,8 +42,10 @@ type Server struct {
 	open      context.Context
 	stop      context.CancelCauseFunc
 	passes    passes
-	surveyor  surveyor
-	intakes   *intakes
+	surveyor  report.Surveyor
+	intakes   *stream.Intakes
+	gate      *access.Gate
+	places    sync.Map // of *places, by ident.Body
 	strangers *lobby.Lobby
 	guests    *lobby.Hall
 	previewed atomic.Pointer[previewed]
@@ -55,9 +61,10 @@ type Request struct {
 	Writer http.ResponseWriter
 	// Body hides the HTTP request's content, which Decode reads.
 	Body  *host.Body
-	Grant Grant
+	Grant access.Grant
 
-	intake intake
+	intake stream.Intake
+	places *places
 }
 
 // done is the response of a command that has nothing to report.
@@ -66,7 +73,7 @@ var done = struct{}{}
 // New makes the API of a host. Programs are checked against the kinds in registry.
 func New(h *host.Host, registry *component.Registry) *Server {
 	ctx, stop := context.WithCancelCause(context.Background())
-	s := &Server{Mux: http.NewServeMux(), host: h, registry: registry, stop: stop, intakes: newIntakes(h.Budget()), strangers: lobby.New(), guests: lobby.NewHall()}
+	s := &Server{Mux: http.NewServeMux(), host: h, registry: registry, stop: stop, gate: access.NewGate(h), intakes: stream.NewIntakes(h.Budget()), strangers: lobby.New(), guests: lobby.NewHall()}
 	s.open = ctx
 	s.http = s.serverOf(allowOrigins(s.Mux))
 	s.route()
@@ -81,7 +88,7 @@ func (s *Server) serverOf(handler http.Handler) *http.Server {
 		MaxHeaderBytes:    16 << 10,
 		ErrorLog:          log.New(io.Discard, "", 0),
 		BaseContext:       func(net.Listener) context.Context { return s.open },
-		ConnContext:       withConn,
+		ConnContext:       access.WithConn,
 		ConnState:         s.track,
 	}
 }
@@ -93,11 +100,11 @@ func (s *Server) route() {
 		reply(w, http.StatusNotFound, protocol.Problem{Error: protocol.Errorf(body.Rejected, "the API has no %s %s", r.Method, r.URL.Path)})
 	})
 
-	s.Handle("GET /v1/status", protocol.Watch, inTurn(func(r *Request) (any, error) { return Status(r.Context(), r.Body) }))
-	s.Handle("GET /v1/plan", protocol.Watch, inTurn(func(r *Request) (any, error) { return Plan(r.Context(), r.Body) }))
-	s.Handle("GET /v1/history", protocol.Watch, inTurn(func(r *Request) (any, error) { return History(r.Context(), r.Body) }))
-	s.Handle("GET /v1/losses", protocol.Watch, inTurn(func(r *Request) (any, error) { return Losses(r.Context(), r.Body) }))
-	s.Handle("GET /v1/traffic", protocol.Watch, inTurn(func(r *Request) (any, error) { return Traffic(r.Context(), r.Body) }))
+	s.Handle("GET /v1/status", protocol.Watch, inTurn(func(r *Request) (any, error) { return report.Status(r.Context(), r.Body) }))
+	s.Handle("GET /v1/plan", protocol.Watch, inTurn(func(r *Request) (any, error) { return report.Plan(r.Context(), r.Body) }))
+	s.Handle("GET /v1/history", protocol.Watch, inTurn(func(r *Request) (any, error) { return report.History(r.Context(), r.Body) }))
+	s.Handle("GET /v1/losses", protocol.Watch, inTurn(func(r *Request) (any, error) { return report.Losses(r.Context(), r.Body) }))
+	s.Handle("GET /v1/traffic", protocol.Watch, inTurn(func(r *Request) (any, error) { return report.Traffic(r.Context(), r.Body) }))
 	s.Handle("GET /v1/settings", protocol.Watch, settings)
 	s.Handle("GET /v1/stream", protocol.Watch, s.upgrade)
 	s.Handle("GET /v1/tap/{from}/{to}", protocol.Watch, tap, "after", "stream", "count")
@@ -126,7 +133,7 @@ func (s *Server) route() {
 	s.Handle("POST /v1/vouch", protocol.Owner, vouch)
 	s.Handle("GET /v1/backup", protocol.Owner, writeBackup)
 
-	s.HandleMonitor("GET /v1/host/health", func(*Request) (any, error) { return s.surveyWithin(0), nil })
+	s.HandleMonitor("GET /v1/host/health", func(*Request) (any, error) { return s.surveyor.Within(s.host, 0), nil })
 	s.routeValues()
 	s.routeCoop()
 	s.routeHost()
@@ -149,11 +156,11 @@ func (s *Server) guard(role protocol.Role, handler Handler, parameters ...string
 		var result any
 		if err == nil {
 			ctx := withDeadline(r)
-			r = r.WithContext(withCaller(ctx, grant.caller(ctx)))
-			if overdue(ctx) {
+			r = r.WithContext(access.WithCaller(ctx, grant.Caller(ctx)))
+			if access.Overdue(ctx) {
 				err = protocol.Errorf(body.Unavailable, "the host did not get to it in time")
 			} else {
-				result, err = handler(&Request{Request: r, Writer: w, Body: grant.Body, Grant: grant, intake: s.intakes.ofBody(grant.Body)})
+				result, err = handler(&Request{Request: r, Writer: w, Body: grant.Body, Grant: grant, intake: s.intakes.OfBody(grant.Body), places: s.placesOf(grant.Body.ID())})
 			}
 		}
 		respond(w, result, err)
@@ -251,3 +258,6 @@ func (r *Request) decodeUpTo(limit int64, into any) error {
 	}
 	return controller.SetReadDeadline(time.Time{})
 }
+
+// Survey reports on the host and all its Bodies. The caller must not modify the result.
+func (s *Server) Survey() *protocol.Survey { return s.surveyor.Within(s.host, report.SurveyLife) }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/host/access"
 )
 
 const (
@@ -47,9 +48,9 @@ func (s *Server) track(conn net.Conn, state http.ConnState) {
 var errCrowded = protocol.Errorf(body.Unavailable, "this host has no room for another connection with this credential; close some, or ask another member")
 
 // seat recognises a Body's caller, if there is room. There always is for the host's own key.
-func (s *Server) seat(r *http.Request, grant Grant) error {
-	conn, ok := r.Context().Value(connKey{}).(net.Conn)
-	if ok && grant.key != grant.here && !s.guests.Seat(conn, grant.Body.ID(), cmp.Or(grant.token, grant.key)) {
+func (s *Server) seat(r *http.Request, grant access.Grant) error {
+	conn, ok := r.Context().Value(access.ConnKey{}).(net.Conn)
+	if ok && grant.Key != grant.Here && !s.guests.Seat(conn, grant.Body.ID(), cmp.Or(grant.Token, grant.Key)) {
 		return errCrowded
 	}
 	s.recognise(r)
@@ -58,7 +59,7 @@ func (s *Server) seat(r *http.Request, grant Grant) error {
 
 // recognise follows a good credential, whose answer may be a stream without end.
 func (s *Server) recognise(r *http.Request) {
-	if conn, ok := r.Context().Value(connKey{}).(net.Conn); ok {
+	if conn, ok := r.Context().Value(access.ConnKey{}).(net.Conn); ok {
 		s.strangers.Leave(conn)
 		_ = conn.SetWriteDeadline(time.Time{})
 	}

@@ -18,6 +18,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/host/access"
+	"github.com/hearthnet/bodyline/internal/host/stream"
 )
 
 // hookPattern takes GET too, since that is all that many switches and doorbells can send.
@@ -47,7 +49,7 @@ func (s *Server) hook(w http.ResponseWriter, r *http.Request) {
 	r = r.WithContext(context.WithoutCancel(r.Context()))
 	s.guard(protocol.Hook, func(r *Request) (any, error) {
 		switch input := r.PathValue("input"); {
-		case !r.Grant.hooks(input):
+		case !hooks(r.Grant, input):
 			return nil, protocol.Errorf(protocol.Forbidden,
 				"this webhook takes only the token from `bodyline token issue %s --role hook`; revoke this one if it travelled unencrypted", input)
 		case r.Method != http.MethodGet && r.Method != http.MethodPost && r.Method != http.MethodPut:
@@ -59,16 +61,16 @@ func (s *Server) hook(w http.ResponseWriter, r *http.Request) {
 		}
 		r.Grant.Role = protocol.Use // for this one value
 		saved, err := s.sendOne(r, value.Bytes())
-		if err != nil && asFailure(err).Unsure { // A device reads nothing but the status.
-			fail(w, http.StatusGatewayTimeout, asFailure(err))
+		if err != nil && access.AsFailure(err).Unsure { // A device reads nothing but the status.
+			fail(w, http.StatusGatewayTimeout, access.AsFailure(err))
 			return nil, nil
 		}
 		return saved, err
 	}, "token", "value", "text")(w, r)
 }
 
-func (g Grant) hooks(input string) bool {
-	return g.Role == protocol.Hook && slices.ContainsFunc(g.Body.View().Tokens, func(t view.Token) bool { return t.Secret == g.token && t.Name == input })
+func hooks(g access.Grant, input string) bool {
+	return g.Role == protocol.Hook && slices.ContainsFunc(g.Body.View().Tokens, func(t view.Token) bool { return t.Secret == g.Token && t.Name == input })
 }
 
 // hookValue returns a request's value as one line of JSON.
@@ -103,11 +105,11 @@ func (*lastOutcome) Flush() error                   { return nil }
 
 // sendOne fails with Unsure unless the value was saved, or certainly never will be.
 func (s *Server) sendOne(r *Request, line []byte) (client.Outcome, error) {
-	if !r.intake.hooks.TryAcquire(1) {
+	if !r.places.hooks.TryAcquire(1) {
 		return client.Outcome{}, &protocol.Error{Code: body.Unavailable, RetryAfter: time.Second, Reason: "too many webhooks are waiting on this host"}
 	}
-	defer r.intake.hooks.Release(1)
-	c, ctx, done := localClient(s.open, r)
+	defer r.places.hooks.Release(1)
+	c, ctx, done := stream.LocalClient(s.open, r.Context(), r.Grant, r.intake)
 	defer done()
 	var last lastOutcome
 	err := c.SendLines(ctx, r.PathValue("input"), client.SenderOptions{}, bytes.NewReader(line), &last)
@@ -117,9 +119,9 @@ func (s *Server) sendOne(r *Request, line []byte) (client.Outcome, error) {
 	case o.Outcome == client.Unknown:
 		return o, &protocol.Error{Code: body.Unavailable, Reason: o.Reason, Unsure: true}
 	case ctx.Err() != nil:
-		return o, withDoubt(context.Cause(ctx), false)
+		return o, access.WithDoubt(context.Cause(ctx), false)
 	case o.N == 0:
-		return o, withDoubt(err, false)
+		return o, access.WithDoubt(err, false)
 	case misfits(r, line, o.Reason) || strings.Contains(o.Reason, pipeline.ErrHalfPair.Error()):
 		return o, protocol.Errorf(body.Rejected, "%s: %s", o.Outcome, o.Reason)
 	default: // senders try again only after a 5xx

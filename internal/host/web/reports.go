@@ -7,7 +7,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/host"
-	"github.com/hearthnet/bodyline/internal/host/api"
+	"github.com/hearthnet/bodyline/internal/host/report"
 )
 
 // reports holds the newest of the chain's records, the possible losses and the doubts.
@@ -32,7 +32,7 @@ type doubt struct {
 // refresh keeps what it has of any report that is out of reach.
 func (r *reports) refresh(ctx context.Context, b *host.Body, height uint64) {
 	if height != r.height && ctx.Err() == nil {
-		if history, err := api.History(ctx, b); err == nil {
+		if history, err := report.History(ctx, b); err == nil {
 			r.height, r.lossesStale = height, time.Time{}
 			r.Events = timeline(history.Records, b.View(), b.Program())
 		}
@@ -40,7 +40,7 @@ func (r *reports) refresh(ctx context.Context, b *host.Body, height uint64) {
 	if time.Now().Before(r.lossesStale) || ctx.Err() != nil {
 		return
 	}
-	losses, err := api.Losses(ctx, b)
+	losses, err := report.Losses(ctx, b)
 	if err != nil {
 		return
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
-	"github.com/hearthnet/bodyline/internal/host/api"
+	"github.com/hearthnet/bodyline/internal/host/report"
 )
 
 const (
@@ -121,7 +121,7 @@ func (s *scene) current() (*frame, error) {
 func (s *scene) refresh() error {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	status, err := api.Outline(ctx, s.body)
+	status, err := report.Outline(ctx, s.body)
 	if err != nil {
 		return err
 	}
@@ -143,7 +143,7 @@ func (s *scene) refresh() error {
 		}
 		traffic := vouched
 		if traffic == nil {
-			traffic, _ = api.Traffic(ctx, s.body) // the page does without
+			traffic, _ = report.Traffic(ctx, s.body) // the page does without
 		}
 		if traffic != nil {
 			next.Counts = count(program, traffic)

@@ -14,7 +14,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/host"
-	"github.com/hearthnet/bodyline/internal/host/api"
+	"github.com/hearthnet/bodyline/internal/host/report"
 )
 
 // standing is what the page shows of where a component stands.
@@ -30,7 +30,7 @@ type standing struct {
 
 // standings is nil without a majority, so that no old value passes for the present one.
 func standings(ctx context.Context, b *host.Body, program *body.Program) (map[string]standing, *protocol.Traffic) {
-	values, traffic, err := api.Values(ctx, b, ledger.Look{})
+	values, traffic, err := report.Values(ctx, b, ledger.Look{})
 	if err != nil {
 		return nil, nil
 	}

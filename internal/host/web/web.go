@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/host/api"
 )
 
@@ -44,7 +45,7 @@ func Mount(server *api.Server) {
 			current, err := scenes.of(r.Body).current()
 			if err == nil {
 				r.Writer.Header().Set("Bodyline-Role", string(r.Grant.Role))
-				r.Writer.Header().Set(api.ClockHeader, strconv.FormatInt(api.Clock(), 10))
+				r.Writer.Header().Set(api.ClockHeader, strconv.FormatInt(access.Clock(), 10))
 				write(r.Writer, "application/json", part(current))
 			}
 			return nil, err

@@ -1,4 +1,4 @@
-package api
+package stream
 
 import (
 	"context"
@@ -10,10 +10,11 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/access"
 )
 
 // answer carries out one request from a stream connection.
-func answer(ctx context.Context, grant Grant, call protocol.Call) protocol.Reply {
+func answer(ctx context.Context, grant access.Grant, call protocol.Call) protocol.Reply {
 	var reply protocol.Reply
 	b := grant.Body
 	err := grant.Allow(protocol.Use)
@@ -26,23 +27,23 @@ func answer(ctx context.Context, grant Grant, call protocol.Call) protocol.Reply
 	case call.OpenSender != nil:
 		reply.Sender, reply.Type, err = openSender(ctx, b, call.OpenSender)
 	case call.CloseSender != nil:
-		_, err = submit(ctx, b, record.Command{CloseSender: call.CloseSender})
+		_, err = access.Submit(ctx, b, record.Command{CloseSender: call.CloseSender})
 	case call.OpenReader != nil:
 		reply.Follow, err = openReader(ctx, b, call.OpenReader)
 	case call.Ack != nil:
-		err = acknowledge(ctx, b, *call.Ack)
+		err = Acknowledge(ctx, b, *call.Ack)
 	default:
 		err = protocol.Errorf(body.Rejected, "this host does not know that request")
 	}
 	if err != nil {
-		return protocol.Reply{Err: asFailure(err)}
+		return protocol.Reply{Err: access.AsFailure(err)}
 	}
 	return reply
 }
 
 // openSender goes to the leader first, as this member's program may be behind.
 func openSender(ctx context.Context, b *host.Body, open *record.OpenSender) (*record.Sender, string, error) {
-	opening := submit
+	opening := access.Submit
 	if open.Name != "" {
 		opening = takeOver
 	}
@@ -52,7 +53,7 @@ func openSender(ctx context.Context, b *host.Body, open *record.OpenSender) (*re
 	}
 	input, err := arrived(ctx, b, open.Input)
 	if err != nil {
-		return nil, "", withDoubt(err, open.Name != "")
+		return nil, "", access.WithDoubt(err, open.Name != "")
 	}
 	return result.Sender, input.Inbox, nil
 }
@@ -68,7 +69,7 @@ func openReader(ctx context.Context, b *host.Body, open *record.OpenReader) (*bo
 	}
 	output, err := arrived(ctx, b, open.Output)
 	if err != nil {
-		return nil, withDoubt(err, true)
+		return nil, access.WithDoubt(err, true)
 	}
 	follow.Type = output.Outbox
 	return follow, nil
@@ -76,20 +77,20 @@ func openReader(ctx context.Context, b *host.Body, open *record.OpenReader) (*bo
 
 // takeOver submits an opening that shuts out an earlier one. It is for the client to try again if that is Stale.
 func takeOver(ctx context.Context, b *host.Body, opening record.Command) (record.Result, error) {
-	ctx, err := upToDate(ctx, b)
+	ctx, err := access.UpToDate(ctx, b)
 	if err != nil {
 		return record.Result{}, err
 	}
-	return submit(ctx, b, opening)
+	return access.Submit(ctx, b, opening)
 }
 
 // arrived waits for a component that the leader has shown to exist.
 func arrived(ctx context.Context, b *host.Body, name string) (found *shape.Component, err error) {
-	ctx, cancel := context.WithTimeout(ctx, catchUp)
+	ctx, cancel := context.WithTimeout(ctx, access.CatchUp)
 	defer cancel()
-	err = untilBuilt(ctx, b, func() bool {
+	err = access.UntilBuilt(ctx, b, func() bool {
 		if program := b.Program(); program != nil && program.Hash == b.View().Program {
-			found, _ = find(program, name)
+			found, _ = access.Find(program, name)
 		}
 		return found != nil
 	})
@@ -99,17 +100,9 @@ func arrived(ctx context.Context, b *host.Body, name string) (found *shape.Compo
 	return found, nil
 }
 
-func find(program *body.Program, name string) (*shape.Component, error) {
-	c, ok := program.Index(name)
-	if !ok {
-		return nil, protocol.Errorf(body.Rejected, "the program has no component named %q", name)
-	}
-	return &program.Components[c], nil
-}
-
 // withChoices adds, to the rejection of an unknown name, the names that would do.
 func withChoices(err error, b *host.Body, name string, edge shape.Edge) error {
-	failure, program := asFailure(err), b.Program()
+	failure, program := access.AsFailure(err), b.Program()
 	if failure.Code != body.Rejected || program == nil {
 		return err
 	}
@@ -125,11 +118,12 @@ func withChoices(err error, b *host.Body, name string, edge shape.Edge) error {
 	return protocol.Errorf(body.Rejected, "%s; it has %s", failure.Reason, strings.Join(names, ", "))
 }
 
-func acknowledge(ctx context.Context, b *host.Body, ack protocol.Ack) error {
+// Acknowledge saves that an output's reader has taken its values up to a number.
+func Acknowledge(ctx context.Context, b *host.Body, ack protocol.Ack) error {
 	if _, effect := b.View().Tenures[ack.Output]; effect {
 		return protocol.Errorf(protocol.Forbidden, "only its own host confirms the actions of %s", ack.Output)
 	}
-	_, err := submit(ctx, b, record.Command{Ack: &record.Ack{Component: ack.Output, Reader: ack.Reader, Seq: ack.Seq}})
+	_, err := access.Submit(ctx, b, record.Command{Ack: &record.Ack{Component: ack.Output, Reader: ack.Reader, Seq: ack.Seq}})
 	return err
 }
 
@@ -142,7 +136,7 @@ func followOutput(ctx context.Context, b *host.Body, name string) (protocol.Repl
 	if err != nil {
 		return protocol.Reply{}, err
 	}
-	output, err := find(program, name)
+	output, err := access.Find(program, name)
 	if err != nil {
 		return protocol.Reply{}, err
 	}
@@ -154,21 +148,21 @@ func followOutput(ctx context.Context, b *host.Body, name string) (protocol.Repl
 
 // latest returns the leader's program, since a name that this member lacks may have been added without it.
 func latest(ctx context.Context, b *host.Body) (*body.Program, error) {
-	if _, err := ask(ctx, b, body.Question{Current: true}); err != nil {
+	if _, err := access.Ask(ctx, b, body.Question{Current: true}); err != nil {
 		return nil, err
 	}
-	return deployed(ctx, b)
+	return access.Deployed(ctx, b)
 }
 
 // fromNow fixes where a watcher starts, so that no value is passed over in silence if it has to
 // move to another member before its first. The numbers are those of one stream, whatever later gets its name.
 func fromNow(ctx context.Context, b *host.Body, follow body.Follow) (protocol.Reply, error) {
-	answer, err := ask(ctx, b, body.Question{Stream: new(follow.Name()), Current: true})
+	answer, err := access.Ask(ctx, b, body.Question{Stream: new(follow.Name()), Current: true})
 	if err != nil {
 		return protocol.Reply{}, err
 	}
 	follow.Stream = answer.Stream
-	next, err := onLoop(ctx, b, func(m *body.Member, done func(uint64, *body.Error)) { m.Locate(follow, done) })
+	next, err := access.OnLoop(ctx, b, func(m *body.Member, done func(uint64, *body.Error)) { m.Locate(follow, done) })
 	if err != nil {
 		return protocol.Reply{}, err
 	}
@@ -181,11 +175,11 @@ func followConnection(ctx context.Context, b *host.Body, tap protocol.Tap) (prot
 	if err != nil {
 		return protocol.Reply{}, err
 	}
-	reader, err := find(program, tap.To)
+	reader, err := access.Find(program, tap.To)
 	if err != nil {
 		return protocol.Reply{}, err
 	}
-	names := sources(program, reader)
+	names := access.Sources(program, reader)
 	i := slices.Index(names, tap.From)
 	if i < 0 {
 		i = slices.IndexFunc(reader.From, func(l shape.Link) bool { return program.Components[l.Component].Name == tap.From })
@@ -196,17 +190,4 @@ func followConnection(ctx context.Context, b *host.Body, tap protocol.Tap) (prot
 	source := &program.Components[reader.From[i].Component]
 	port := source.Ports[reader.From[i].Port]
 	return fromNow(ctx, b, body.Follow{Component: source.Name, Port: port.Name, Type: port.Type, To: reader.Name})
-}
-
-// sources names the ports that a component reads, as a program would.
-func sources(program *body.Program, reader *shape.Component) []string {
-	names := make([]string, len(reader.From))
-	for i, link := range reader.From {
-		source := &program.Components[link.Component]
-		names[i] = source.Name
-		if port := source.Ports[link.Port].Name; port != "" {
-			names[i] += "." + port
-		}
-	}
-	return names
 }

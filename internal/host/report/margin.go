@@ -1,4 +1,4 @@
-package api
+package report
 
 import (
 	"fmt"
@@ -66,7 +66,7 @@ func margin(s body.Status) (survives int, advice string) {
 	case len(t.full) > 0 && (t.voting+len(t.full) >= 0 || len(t.away) == 0):
 		return 0, "free some space on the disk of " + english.WordSeries(t.full, "and")
 	case len(t.small) > 0 && t.voting >= 0:
-		return 0, makeRoom(t.small)
+		return 0, MakeRoom(t.small)
 	case s.Vouchable && s.Disk == "" && len(t.away) > 0:
 		return 0, fmt.Sprintf("bring back %s, or run `bodyline vouch` if no disk was restored or cloned", english.WordSeries(t.away, "or"))
 	case s.Vouchable && s.Disk == "" && len(roster.Holders) == 1 && len(s.View.Holders.Learners) > 0:
@@ -83,7 +83,7 @@ func margin(s body.Status) (survives int, advice string) {
 	case t.voting < 0 && len(t.away) > 0:
 		return 0, fmt.Sprintf("bring back %s; if one has a new address, say so with `bodyline locate`; "+
 			"if the Body replaced them while this host was away, join it again; if they are gone for good, `bodyline recover` founds a new Body from a survivor", someOf(t.away, -t.voting))
-	case len(t.away) > 0 && missesValue(s):
+	case len(t.away) > 0 && MissesValue(s):
 		return 0, fmt.Sprintf("bring back %s, which may have a large value that is missing; "+
 			"for a holder that is gone for good, add a member and run `bodyline remove`", english.WordSeries(t.away, "or"))
 	case len(t.away) > 0:
@@ -92,11 +92,13 @@ func margin(s body.Status) (survives int, advice string) {
 	return 0, moreHolders(s)
 }
 
-func missesValue(s body.Status) bool {
+// MissesValue reports whether no host in reach has a sound copy of some large value.
+func MissesValue(s body.Status) bool {
 	return slices.ContainsFunc(s.Troubles, func(t record.Trouble) bool { return t.Kind == record.Missing })
 }
 
-func makeRoom(names []string) string {
+// MakeRoom advises on the members whose disks are too small to hold the Body.
+func MakeRoom(names []string) string {
 	return "make room for the Body on " + english.WordSeries(names, "or") + ", with `bodyline allow disk` or by freeing space, or add a member"
 }
 
@@ -137,7 +139,7 @@ func moreHolders(s body.Status) string {
 	case short > 0 && len(away) > 0:
 		return "bring back " + someOf(away, short)
 	case short > 0 && len(small) > 0:
-		return makeRoom(small)
+		return MakeRoom(small)
 	case short > 0:
 		return "mend the disk of " + someOf(ailing, short)
 	}

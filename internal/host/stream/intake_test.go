@@ -1,4 +1,4 @@
-package api
+package stream
 
 import (
 	"bufio"
@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
-	"net/http"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -22,7 +21,7 @@ import (
 
 // uploader is a client that sends a frame of size bytes, or only its start, and a session that
 // reads it. The frame's done goes to read.
-func uploader(t *testing.T, in intake, size int, whole bool, read chan<- func()) io.Writer {
+func uploader(t *testing.T, in Intake, size int, whole bool, read chan<- func()) io.Writer {
 	s, _ := beating(t)
 	near, far := io.Pipe()
 	s.ctx, s.memberRun, s.intake = t.Context(), &host.MemberRun{}, in
@@ -44,7 +43,7 @@ func uploader(t *testing.T, in intake, size int, whole bool, read chan<- func())
 
 func TestLargeFramesTakeTurnsAndSmallOnesPass(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		in, large, small := newIntakes(0).of(ident.Body{}), make(chan func(), 5), make(chan func(), 1)
+		in, large, small := NewIntakes(0).of(ident.Body{}), make(chan func(), 5), make(chan func(), 1)
 		for range cap(large) {
 			uploader(t, in, shape.MaxValueBytes+100, true, large)
 		}
@@ -62,7 +61,7 @@ func TestLargeFramesTakeTurnsAndSmallOnesPass(t *testing.T) {
 
 func TestAClientThatStallsLosesItsTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		in, read := newIntakes(0).of(ident.Body{}), make(chan func(), 1)
+		in, read := NewIntakes(0).of(ident.Body{}), make(chan func(), 1)
 		for _, whole := range []bool{false, false, true} {
 			uploader(t, in, shape.MaxValueBytes, whole, read)
 		}
@@ -75,7 +74,7 @@ func TestAClientThatStallsLosesItsTurn(t *testing.T) {
 
 func TestClientsThatTrickleHoldOthersUpOnlyForATurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		in, read := newIntakes(0).of(ident.Body{}), make(chan func(), 1)
+		in, read := NewIntakes(0).of(ident.Body{}), make(chan func(), 1)
 		for range 2 {
 			far := uploader(t, in, shape.MaxValueBytes, false, read)
 			go func() {
@@ -98,7 +97,7 @@ func TestClientsThatTrickleHoldOthersUpOnlyForATurn(t *testing.T) {
 
 func TestLargeLinesTakeTurnsThatLapse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		in := newIntakes(0).of(ident.Body{})
+		in := NewIntakes(0).of(ident.Body{})
 		var turns atomic.Int64
 		for range 2 * largeLines {
 			go func() {
@@ -116,7 +115,7 @@ func TestLargeLinesTakeTurnsThatLapse(t *testing.T) {
 
 func TestOneBodysUploadsKeepNoOtherWaiting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		all, read := newIntakes(0), make(chan func(), 1)
+		all, read := NewIntakes(0), make(chan func(), 1)
 		for range 10 {
 			uploader(t, all.of(ident.Body{1}), shape.MaxValueBytes, false, read)
 		}
@@ -125,27 +124,5 @@ func TestOneBodysUploadsKeepNoOtherWaiting(t *testing.T) {
 		}
 		(<-read)()
 		time.Sleep(longestTurn * timing.LargeTurn * 10)
-	})
-}
-
-func TestReportsTakeTurns(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		in, finish := newIntakes(0).of(ident.Body{1}), make(chan struct{})
-		var begun atomic.Int32
-		report := inTurn(func(*Request) (any, error) { begun.Add(1); <-finish; return done, nil })
-		ask := func(c credential) {
-			_, _ = report(&Request{Request: new(http.Request), Grant: Grant{credential: c}, intake: in})
-		}
-		for range 3 * maxReports {
-			go ask(credential{token: ident.Hash{1}, here: ident.Hash{2}})
-		}
-		go ask(credential{key: ident.Hash{2}, here: ident.Hash{2}})
-		if synctest.Wait(); begun.Load() != maxReports+1 {
-			t.Errorf("%d reports are drawn up at once, the operator's included", begun.Load())
-		}
-		close(finish)
-		if synctest.Wait(); begun.Load() != 3*maxReports+1 {
-			t.Errorf("only %d reports had their turn", begun.Load())
-		}
 	})
 }

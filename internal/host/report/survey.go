@@ -1,9 +1,8 @@
-package api
+package report
 
 import (
 	"cmp"
 	"context"
-	"net/http"
 	"strings"
 	"sync"
 	"time"
@@ -11,39 +10,37 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/access"
 )
 
 const (
-	// surveyLife is how long one survey serves everybody. Strangers can ask for health, and must
+	// SurveyLife is how long one survey serves everybody. Strangers can ask for health, and must
 	// not be able to keep the loops busy.
-	surveyLife = time.Second
-	// surveyPatience is how long the Bodies' loops have to answer.
-	surveyPatience = 2 * time.Second
+	SurveyLife = time.Second
+	// SurveyPatience is how long the Bodies' loops have to answer.
+	SurveyPatience = 2 * time.Second
 )
 
-// surveyor keeps the latest survey.
-type surveyor struct {
+// Surveyor keeps the latest survey.
+type Surveyor struct {
 	mu     sync.Mutex
 	latest *protocol.Survey
 	taken  time.Time
 }
 
-// Survey reports on the host and all its Bodies. The caller must not modify the result.
-func (s *Server) Survey() *protocol.Survey { return s.surveyWithin(surveyLife) }
-
-// surveyWithin keeps what it finds, so that no later report is older than one that has been given.
-func (s *Server) surveyWithin(age time.Duration) *protocol.Survey {
-	s.surveyor.mu.Lock()
-	defer s.surveyor.mu.Unlock()
-	if time.Since(s.surveyor.taken) >= age {
-		s.surveyor.latest = survey(s.host)
-		s.surveyor.taken = time.Now()
+// Within returns a survey of the host that is no older than age. It keeps what it finds, so that no later report is older than one that has been given.
+func (s *Surveyor) Within(h *host.Host, age time.Duration) *protocol.Survey {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Since(s.taken) >= age {
+		s.latest = survey(h)
+		s.taken = time.Now()
 	}
-	return s.surveyor.latest
+	return s.latest
 }
 
 func survey(h *host.Host) *protocol.Survey {
-	ctx, cancel := context.WithTimeout(context.Background(), surveyPatience)
+	ctx, cancel := context.WithTimeout(context.Background(), SurveyPatience)
 	defer cancel()
 	bodies := h.Bodies()
 	statuses := make([]body.Status, len(bodies))
@@ -51,7 +48,7 @@ func survey(h *host.Host) *protocol.Survey {
 	for i, b := range bodies {
 		asking.Go(func() {
 			var err error
-			if statuses[i], err = memberStatus(ctx, b); err != nil {
+			if statuses[i], err = access.MemberStatus(ctx, b); err != nil {
 				statuses[i] = body.Status{View: b.View(), Reason: "the Body does not answer on this host"}
 			}
 		})
@@ -109,36 +106,13 @@ func tally(report *protocol.Survey, s body.Status, b *host.Body) {
 	report.Troubled = append(report.Troubled, trouble)
 }
 
-func memberStatus(ctx context.Context, b *host.Body) (body.Status, error) {
-	return onLoop(ctx, b, func(m *body.Member, done func(body.Status, *body.Error)) { done(m.Status(), nil) })
-}
-
 // Outline is Status without a line for each component, so its cost does not grow with it.
 func Outline(ctx context.Context, b *host.Body) (*protocol.Status, error) {
-	status, err := memberStatus(ctx, b)
+	status, err := access.MemberStatus(ctx, b)
 	if err != nil {
 		return nil, err
 	}
-	outline := describe(status, b, nil)
+	outline := Describe(status, b, nil)
 	outline.Troubles = troubles(status, b, b.Program())
 	return outline, nil
-}
-
-// HandleMonitor adds a route that only reads about the host, for its own key or its monitor token.
-func (s *Server) HandleMonitor(pattern string, handler Handler) {
-	s.Mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-		if !s.isOwner(r) && !s.host.IsMonitorToken(bearerOf(r)) {
-			respond(w, nil, protocol.Errorf(protocol.Denied, "this needs the host's own key, or a token from `bodyline metrics --new-token`"))
-			return
-		}
-		result, err := handler(&Request{Request: r, Writer: w})
-		respond(w, result, err)
-	})
-}
-
-func bearerOf(r *http.Request) string {
-	if scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
-		return token
-	}
-	return ""
 }

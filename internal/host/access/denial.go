@@ -1,4 +1,4 @@
-package api
+package access
 
 import (
 	"bytes"
@@ -28,13 +28,13 @@ const (
 var errUnheardOf = protocol.Errorf(body.Unavailable, "this member does not know that token or key, and reaches no majority that might; ask another member")
 
 // mayBeNewIn returns the Bodies that may know a credential though this member does not.
-func (c credential) mayBeNewIn(bodies []*host.Body, bearer protocol.Bearer) []*host.Body {
-	if c.token.IsZero() && c.key.IsZero() {
+func (c Credential) mayBeNewIn(bodies []*host.Body, bearer protocol.Bearer) []*host.Body {
+	if c.Token.IsZero() && c.Key.IsZero() {
 		return nil
 	}
 	bodies = slices.DeleteFunc(slices.Clone(bodies), func(b *host.Body) bool {
 		id := b.ID()
-		return !bytes.HasPrefix(id[:], bearer.Body) || b.View().MemberByKey(c.here) == nil
+		return !bytes.HasPrefix(id[:], bearer.Body) || b.View().MemberByKey(c.Here) == nil
 	})
 	issuers := slices.DeleteFunc(slices.Clone(bodies), func(b *host.Body) bool { return b.View().MemberByKey(bearer.Issuer) == nil })
 	if len(issuers) == 0 && len(bodies) <= maxRefreshed { // a key has no issuer, and a token's may be new too
@@ -44,19 +44,24 @@ func (c credential) mayBeNewIn(bodies []*host.Body, bearer protocol.Bearer) []*h
 }
 
 // refresh fails unless each Body's View has all that was saved before the call.
-func (s *Server) refresh(ctx context.Context, bodies []*host.Body) error {
+func (g *Gate) refresh(ctx context.Context, bodies []*host.Body) error {
 	ctx, cancel := context.WithTimeout(ctx, refreshPatience)
 	defer cancel()
 	var all errgroup.Group
 	for _, b := range bodies {
 		all.Go(func() error {
-			if stranded(ctx, b) || s.intakes.of(b.ID()).refresher.await(ctx, b) != nil {
+			if Stranded(ctx, b) || g.refresherOf(b).await(ctx, b) != nil {
 				return errUnheardOf
 			}
 			return nil
 		})
 	}
 	return all.Wait()
+}
+
+func (g *Gate) refresherOf(b *host.Body) *refresher {
+	f, _ := g.refreshers.LoadOrStore(b.ID(), &refresher{turn: semaphore.NewWeighted(1)})
+	return f.(*refresher)
 }
 
 // refresher lets one Body's strangers share a record.
@@ -77,7 +82,7 @@ func (f *refresher) await(ctx context.Context, b *host.Body) error {
 	}
 	time.Sleep(refreshEvery - time.Since(f.tried))
 	f.tried = time.Now()
-	_, err := submit(ctx, b, record.Command{Barrier: &struct{}{}})
+	_, err := Submit(ctx, b, record.Command{Barrier: &struct{}{}})
 	if err == nil {
 		f.saved = f.tried
 	}

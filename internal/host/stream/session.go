@@ -1,11 +1,9 @@
-package api
+package stream
 
 import (
 	"bufio"
 	"context"
-	"io"
 	"net"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +13,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/host/loop"
 	"github.com/hearthnet/bodyline/internal/host/nonblock"
 	"github.com/hearthnet/bodyline/internal/lang/value"
@@ -36,7 +35,7 @@ const (
 // session is the host's end of one stream connection. It keeps nothing that a client would miss
 // on another host.
 type session struct {
-	grant     Grant
+	grant     access.Grant
 	memberRun *host.MemberRun
 	ctx       context.Context
 	conn      net.Conn
@@ -52,7 +51,7 @@ type session struct {
 	// The reader owns these. task is nil unless it runs on the process's loop.
 	task     *loop.Task
 	in       guardedReader
-	intake   intake
+	intake   Intake
 	gathered []request
 	// caller is that of what has been read since the machine had been asleep for so long.
 	caller *body.Caller
@@ -85,56 +84,30 @@ type following struct {
 	uncredited int
 }
 
-func (s *Server) upgrade(r *Request) (any, error) {
-	if r.Header.Get("Upgrade") != protocol.Upgrade {
-		return nil, protocol.Errorf(body.Rejected, "this host speaks the stream protocol %s", protocol.Upgrade)
-	}
-	if r.Grant.Role == "" {
-		return nil, errRemoved
-	}
-	memberRun, err := alive(r.Context(), r.Body)
-	if err != nil {
-		return nil, err
-	}
-	conn, buffered, err := http.NewResponseController(r.Writer).Hijack()
-	if err != nil {
-		return nil, err
-	}
-	defer s.guests.Leave(conn)
-	defer conn.Close()
-	if buffered.Reader.Buffered() > 0 {
-		return nil, nil // A client speaks only after the hello.
-	}
-	if _, err := io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol.Upgrade+"\r\n\r\n"); err == nil {
-		serveSession(r.Context(), r, memberRun, conn, nil)
-	}
-	return nil, nil
-}
-
-// serveSession returns when the connection, the credential or the member's life ends.
-func serveSession(ctx context.Context, r *Request, memberRun *host.MemberRun, conn net.Conn, mayOpen func() bool) {
-	ctx, cancel := r.Grant.While(ctx)
+// Serve returns when the connection, the credential or the member's life ends.
+func Serve(ctx context.Context, grant access.Grant, in Intake, memberRun *host.MemberRun, conn net.Conn, mayOpen func() bool) {
+	ctx, cancel := grant.While(ctx)
 	s := &session{
-		roaming: mayOpen == nil, mayOpen: mayOpen, grant: r.Grant, memberRun: memberRun, ctx: ctx, conn: conn, cork: nonblock.CorkOf(conn),
-		intake: r.intake, in: guardedReader{Reader: conn, cut: cancel},
+		roaming: mayOpen == nil, mayOpen: mayOpen, grant: grant, memberRun: memberRun, ctx: ctx, conn: conn, cork: nonblock.CorkOf(conn),
+		intake: in, in: guardedReader{Reader: conn, cut: cancel},
 		number: connections.Add(1), types: map[uint32]*value.Type{}, follows: map[uint64]*following{},
 	}
 	s.room = sync.NewCond(&s.mu)
-	process := r.Body.Loop()
+	process := grant.Body.Loop()
 	s.wake = process.NewJob(s.flush, nil).Wake
 	beat := process.NewJob(s.beat, nil)
 	s.mu.Lock()
 	s.heartbeat = newHeartbeat(beat.WakeAfter)
 	s.mu.Unlock()
 	defer beat.StopTimer()
-	changed := r.Body.Changed()
+	changed := grant.Body.Changed()
 	memberRun.Do(s.review)
 	var running sync.WaitGroup
 	running.Go(func() { process.Serve(conn, s.read); cancel() })
 	for ctx.Err() == nil {
 		select {
 		case <-changed:
-			changed = r.Body.Changed()
+			changed = grant.Body.Changed()
 			memberRun.Do(s.review)
 		case <-ctx.Done():
 		case <-memberRun.Done():
@@ -174,8 +147,8 @@ func (s *session) read(task *loop.Task) {
 		var err error
 		frames, done, err = s.readFrames(frames[:0], in)
 		s.gathered = make([]request, 0, len(frames))
-		if now := asleep(); s.caller == nil || now-s.asleep >= nap {
-			s.caller, s.asleep = s.grant.caller(s.ctx), now
+		if now := access.Asleep(); s.caller == nil || now-s.asleep >= access.Nap {
+			s.caller, s.asleep = s.grant.Caller(s.ctx), now
 		}
 		for i := 0; i < len(frames) && err == nil; i++ {
 			err = s.take(frames[i], done)

@@ -1,4 +1,4 @@
-package api
+package report
 
 import (
 	"strings"
@@ -85,7 +85,7 @@ func (t twins) Twins() []transport.Twin { return t }
 func TestAWipedHolderIsListedUntilItIsReplaced(t *testing.T) {
 	s := household()
 	s.View.Members[1].ReplicaID, s.View.Holders.Learners = 9, []uint64{9}
-	if report := describe(s, twins(nil), nil); strings.Join(report.Holders, "") != "abcde" || report.Members[1].Disk != "being refilled" {
+	if report := Describe(s, twins(nil), nil); strings.Join(report.Holders, "") != "abcde" || report.Members[1].Disk != "being refilled" {
 		t.Errorf("the holders are %v, and b is %+v", report.Holders, report.Members[1])
 	}
 }

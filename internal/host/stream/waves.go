@@ -1,4 +1,4 @@
-package api
+package stream
 
 import (
 	"sync/atomic"
@@ -9,6 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -40,7 +41,7 @@ func (s *session) takeWave(frame protocol.Frame, release func()) error {
 		} else {
 			id := next.first + uint64(next.left)
 			next.gather(good[:len(good)-len(from)], frame.Kind)
-			s.emit(0, func(out *protocol.Buffer) { out.Receipt(id, 1, body.Receipt{Err: asFailure(err)}) })
+			s.emit(0, func(out *protocol.Buffer) { out.Receipt(id, 1, body.Receipt{Err: access.AsFailure(err)}) })
 			next, good = &run{session: s, first: id + 1}, r.Rest()
 		}
 	}

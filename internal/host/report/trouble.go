@@ -1,9 +1,8 @@
-package api
+package report
 
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -44,7 +43,7 @@ func troubles(s body.Status, links dials, program *body.Program) []protocol.Trou
 	if s.View.Held {
 		list = append(list, protocol.Trouble{Kind: protocol.Held, Count: 1, Summary: protocol.HeldSummary, Advice: protocol.HeldAdvice})
 	}
-	return append(append(list, notRunning(&s.View.Plan, program)...), explainAll(s.Troubles)...)
+	return append(append(list, notRunning(&s.View.Plan, program)...), ExplainAll(s.Troubles)...)
 }
 
 // paused gives the reason for each component that waits for room.
@@ -85,7 +84,8 @@ func notRunning(plan *view.Plan, program *body.Program) (list []protocol.Trouble
 	return list
 }
 
-func explainAll(found []record.Trouble) []protocol.Trouble {
+// ExplainAll puts the ledger's troubles into words.
+func ExplainAll(found []record.Trouble) []protocol.Trouble {
 	list := make([]protocol.Trouble, len(found))
 	for i, t := range found {
 		list[i] = protocol.Trouble{Kind: t.Kind, Component: t.Component, Count: t.Count, Seq: t.Seq}
@@ -135,37 +135,4 @@ func inWords(t record.Trouble) (summary, advice string) {
 // oneLine flattens a cause, which may be any text from a device or a command.
 func oneLine(text string) string {
 	return strings.Join(strings.FieldsFunc(text, func(r rune) bool { return r == ' ' || !unicode.IsPrint(r) }), " ")
-}
-
-func settle(r *Request) (any, error) {
-	var settlement protocol.Settlement
-	if err := r.Decode(&settlement); err != nil {
-		return nil, err
-	}
-	settlement.Last = cmp.Or(settlement.Last, settlement.First)
-	answer, err := ask(r.Context(), r.Body, body.Question{Losses: true})
-	if err != nil {
-		return nil, err
-	}
-	meant := func(component string, seq uint64) bool {
-		return component == settlement.Component && settlement.First <= seq && seq <= settlement.Last
-	}
-	switch {
-	case slices.ContainsFunc(answer.Doubts, func(d record.Doubt) bool { return meant(d.Component, d.Seq) }):
-	case !slices.ContainsFunc(answer.Troubles, func(t record.Trouble) bool { return t.Kind == record.Stuck && meant(t.Component, t.Seq) }):
-		return nil, protocol.Errorf(body.Rejected, "%s has no such value in doubt or stuck; `bodyline losses` and `bodyline status` list them", settlement.Component)
-	case settlement.Verdict != record.Drop && settlement.Verdict != record.Done:
-		return nil, protocol.Errorf(body.Rejected, "%s is still trying that value; say drop to give it up", settlement.Component)
-	}
-	_, err = submit(r.Context(), r.Body, record.Command{Settle: &settlement})
-	return done, err
-}
-
-func dismiss(r *Request) (any, error) {
-	var request protocol.Dismiss
-	if err := r.Decode(&request); err != nil {
-		return nil, err
-	}
-	result, err := submit(r.Context(), r.Body, record.Command{Dismiss: &request})
-	return protocol.Dismissal{Dismissed: explainAll(result.Dismissed)}, err
 }

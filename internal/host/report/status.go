@@ -1,4 +1,4 @@
-package api
+package report
 
 import (
 	"cmp"
@@ -10,26 +10,28 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/access"
 )
 
 // Status reports what this host knows of a Body.
 func Status(ctx context.Context, b *host.Body) (*protocol.Status, error) {
-	status, err := memberStatus(ctx, b)
+	status, err := access.MemberStatus(ctx, b)
 	if err != nil {
 		return nil, err
 	}
-	report := describe(status, b, b.Program())
-	explainAbsences(report, status, b, b.Allowance().Open || isOperator(ctx, b))
+	report := Describe(status, b, b.Program())
+	explainAbsences(report, status, b, b.Allowance().Open || access.IsOperator(ctx, b))
 	return report, nil
 }
 
-func describe(s body.Status, links dials, program *body.Program) *protocol.Status {
+// Describe turns a member's status into a report. program may be nil.
+func Describe(s body.Status, links dials, program *body.Program) *protocol.Status {
 	v, roster := s.View, s.View.Roster()
 	s.Up = slices.Concat(s.Up, upByHearsay(s))
 	s = heedCopies(s, links)
 	report := &protocol.Status{
-		Body: v.Body.String(), Host: nameOf(v, s.Self.Member), Epoch: v.Plan.Epoch,
-		Majority: s.Majority, Reason: s.Reason, Leader: nameOf(v, s.Leader),
+		Body: v.Body.String(), Host: access.NameOf(v, s.Self.Member), Epoch: v.Plan.Epoch,
+		Majority: s.Majority, Reason: s.Reason, Leader: access.NameOf(v, s.Leader),
 		Holders: view.Names(roster.Holders), Outgoing: view.Names(roster.Outgoing), Standbys: []string{}, Placement: map[string]string{}, Refused: map[string]string{},
 		Paused: paused(s.Troubles), Disk: s.Disk, Vouchable: s.Vouchable,
 	}
@@ -66,7 +68,7 @@ func describe(s body.Status, links dials, program *body.Program) *protocol.Statu
 		}
 		for c := range program.Components {
 			if on, ok := v.Plan.HostOf(c); ok {
-				report.Placement[program.Components[c].Name] = nameOf(v, on.Member)
+				report.Placement[program.Components[c].Name] = access.NameOf(v, on.Member)
 			}
 		}
 	}
@@ -91,14 +93,6 @@ func upByHearsay(s body.Status) (up []view.MemberID) {
 	return up
 }
 
-// nameOf is empty for the id 0, and for a member that has been removed.
-func nameOf(view *view.View, id view.MemberID) string {
-	if member := view.Member(id); member != nil {
-		return member.Name
-	}
-	return ""
-}
-
 func refusals(plan *view.Plan) map[int]string {
 	reasons := map[int]string{}
 	for _, refusal := range plan.Refusals {
@@ -111,31 +105,31 @@ func refusals(plan *view.Plan) map[int]string {
 
 // Plan reports where a Body's components run, and why.
 func Plan(ctx context.Context, b *host.Body) (*protocol.Plan, error) {
-	ctx, cancel := context.WithTimeout(ctx, catchUp)
+	ctx, cancel := context.WithTimeout(ctx, access.CatchUp)
 	defer cancel()
-	var view *view.View
+	var v *view.View
 	var program *body.Program
-	err := untilBuilt(ctx, b, func() bool {
-		view, program = b.View(), b.Program()
-		return view.Program.IsZero() || program != nil && program.Hash == view.Plan.Program
+	err := access.UntilBuilt(ctx, b, func() bool {
+		v, program = b.View(), b.Program()
+		return v.Program.IsZero() || program != nil && program.Hash == v.Plan.Program
 	})
 	if err != nil {
 		return nil, protocol.Errorf(body.Unavailable, "this host has no plan for the deployed program yet")
 	}
-	plan := &view.Plan
+	plan := &v.Plan
 	report := &protocol.Plan{
-		Body: view.Body.String(), Epoch: plan.Epoch, Cause: plan.Cause, Leader: nameOf(view, plan.Leader),
+		Body: v.Body.String(), Epoch: plan.Epoch, Cause: plan.Cause, Leader: access.NameOf(v, plan.Leader),
 		Hosts: []string{}, Components: []protocol.Placed{},
 	}
 	for _, h := range plan.Hosts {
-		report.Hosts = append(report.Hosts, nameOf(view, h.Member))
+		report.Hosts = append(report.Hosts, access.NameOf(v, h.Member))
 	}
 	reasons := refusals(plan)
 	for c := range plan.Placement {
 		component := &program.Components[c]
-		placed := protocol.Placed{Name: component.Name, Kind: component.Kind, From: sources(program, component), Needs: component.Needs, Why: reasons[c]}
+		placed := protocol.Placed{Name: component.Name, Kind: component.Kind, From: access.Sources(program, component), Needs: component.Needs, Why: reasons[c]}
 		if on, ok := plan.HostOf(c); ok {
-			placed.Host, placed.Why = nameOf(view, on.Member), explain(plan, program, c)
+			placed.Host, placed.Why = access.NameOf(v, on.Member), explain(plan, program, c)
 		}
 		report.Components = append(report.Components, placed)
 	}

@@ -1,6 +1,8 @@
-package api
+package stream
 
-import "github.com/hearthnet/bodyline/internal/client/protocol"
+import (
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+)
 
 // hastyBytes bounds a write that the process's loop makes itself. A larger one is worth another thread.
 const hastyBytes = 128 << 10

@@ -1,4 +1,4 @@
-package api
+package stream
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/host/access"
 )
 
 // take checks one of the client's frames, and gathers the work that it asks of the loop.
@@ -26,7 +27,7 @@ func (s *session) take(frame protocol.Frame, done func()) error {
 			return err
 		}
 		s.owe(callWeight)
-		go s.call(withCaller(s.ctx, s.caller), id, call)
+		go s.call(access.WithCaller(s.ctx, s.caller), id, call)
 	case protocol.KindType:
 		return s.learnType(string(frame.Payload))
 	case protocol.KindAcks:
@@ -66,7 +67,7 @@ func (s *session) reply(id uint64, reply protocol.Reply) {
 
 func (s *session) acknowledge(id uint64, acks record.Acks) {
 	if err := s.grant.Allow(protocol.Use); err != nil {
-		s.reply(id, protocol.Reply{Err: asFailure(err)})
+		s.reply(id, protocol.Reply{Err: access.AsFailure(err)})
 		return
 	}
 	if len(acks) > protocol.MaxBatchBytes {
@@ -89,7 +90,7 @@ func (s *session) follow(m *body.Member, id uint64, request body.Follow) {
 	failed := func(err *body.Error) { s.fail(id, err) }
 	s.unfollow(id)
 	if err := s.grant.Allow(protocol.Use); request.Reader != 0 && err != nil {
-		failed(asFailure(err))
+		failed(access.AsFailure(err))
 		return
 	}
 	if len(s.follows) >= maxFollows {
@@ -100,7 +101,7 @@ func (s *session) follow(m *body.Member, id uint64, request body.Follow) {
 	s.follows[id] = f
 	f.Subscription = m.Follow(request, func(chunk record.Chunk) {
 		// A member that wakes hears of a revocation just ahead of the values, and the session takes longer to end.
-		if view := m.View(); view == s.admitting || s.grant.roleIn(view) != "" {
+		if view := m.View(); view == s.admitting || s.grant.RoleIn(view) != "" {
 			s.admitting = view
 			s.deliver(id, f, view.NameOf(chunk.Member), chunk)
 		} else {

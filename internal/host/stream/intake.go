@@ -1,4 +1,4 @@
-package api
+package stream
 
 import (
 	"bytes"
@@ -18,6 +18,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/access"
 )
 
 const (
@@ -27,24 +28,16 @@ const (
 	largeLines = 2
 	// The host has room for at least leastBodies to do so, and for more if its budget allows.
 	leastBodies = 2
-	// maxStreams of JSON lines may be open for one Body. Each has a client, with buffers of its own.
-	maxStreams = 256
-	// maxReports are drawn up at once for one Body, since each takes a share of a turn of its loop.
-	maxReports = 4
 	// A client that stalls in its turn loses its connection. One that trickles, or reads no outcomes, loses the turn after longestTurn times as long.
 	longestTurn = 6
 	// strandedEvery is how often a turn looks whether its Body has lost its majority.
 	strandedEvery = 200 * time.Millisecond
 )
 
-// intake bounds the memory that a host gives to one Body's clients. Those with large values take turns
+// Intake bounds the memory that a host gives to one Body's clients. Those with large values take turns
 // in order of arrival, and those that wait are not read, so their values stay with them.
-type intake struct {
+type Intake struct {
 	frames, lines room
-	// Webhooks have places of their own, since streams may keep theirs for ever.
-	streams, hooks *semaphore.Weighted
-	reports        *semaphore.Weighted
-	refresher      *refresher
 }
 
 // room is a Body's own, and then the host's. No one Body can fill that.
@@ -54,75 +47,50 @@ type room struct {
 	stranded func(context.Context) bool
 }
 
-// intakes shares a host's room among its Bodies.
-type intakes struct {
+// Intakes shares a host's room among its Bodies.
+type Intakes struct {
 	frames, lines *semaphore.Weighted
 	// Programs, whose checking costs the most, are checked one at a time.
-	programs *semaphore.Weighted
+	Programs *semaphore.Weighted
 	bodies   sync.Map
 }
 
-func newIntakes(budget int64) *intakes {
+// NewIntakes sizes the room by the memory that the host may use, in bytes.
+func NewIntakes(budget int64) *Intakes {
 	bodies := max(budget/(4*frameRoom), leastBodies)
-	return &intakes{frames: semaphore.NewWeighted(bodies * frameRoom), lines: semaphore.NewWeighted(bodies * largeLines), programs: semaphore.NewWeighted(1)}
+	return &Intakes{frames: semaphore.NewWeighted(bodies * frameRoom), lines: semaphore.NewWeighted(bodies * largeLines), Programs: semaphore.NewWeighted(1)}
 }
 
-func (all *intakes) of(id ident.Body) intake {
+func (all *Intakes) of(id ident.Body) Intake {
 	in, known := all.bodies.Load(id)
 	if !known {
-		in, _ = all.bodies.LoadOrStore(id, intake{
+		in, _ = all.bodies.LoadOrStore(id, Intake{
 			frames: room{own: semaphore.NewWeighted(frameRoom), host: all.frames}, lines: room{own: semaphore.NewWeighted(largeLines), host: all.lines},
-			streams: semaphore.NewWeighted(maxStreams), hooks: semaphore.NewWeighted(maxStreams), reports: semaphore.NewWeighted(maxReports),
-			refresher: &refresher{turn: semaphore.NewWeighted(1)},
 		})
 	}
-	return in.(intake)
+	return in.(Intake)
 }
 
-// ofBody is for a request, which may be about no Body.
-func (all *intakes) ofBody(b *host.Body) intake {
+// OfBody is for a request, which may be about no Body.
+func (all *Intakes) OfBody(b *host.Body) Intake {
 	if b == nil {
 		return all.of(ident.Body{})
 	}
 	in := all.of(b.ID())
-	in.lines.stranded = func(ctx context.Context) bool { return stranded(ctx, b) }
+	in.lines.stranded = func(ctx context.Context) bool { return access.Stranded(ctx, b) }
 	in.frames.stranded = in.lines.stranded
 	return in
 }
 
-// stranded reports whether a Body is known to have no majority.
-func stranded(ctx context.Context, b *host.Body) bool {
-	majority := false
-	if run := b.Current(); run != nil && run.Call(ctx, func(m *body.Member) { majority = m.Status().Majority }) != nil {
-		return false
-	}
-	return !majority
-}
-
-// inTurn has a report wait for its turn, unless the host's own key asks. Its answer is written after the turn.
-func inTurn(report Handler) Handler {
-	return func(r *Request) (any, error) {
-		if r.Grant.key != r.Grant.here {
-			ctx, cancel := context.WithTimeout(r.Context(), 2*catchUp)
-			defer cancel()
-			if r.intake.reports.Acquire(ctx, 1) != nil {
-				return nil, protocol.Errorf(body.Unavailable, "too many reports are being asked of this member; another may do")
-			}
-			defer r.intake.reports.Release(1)
-		}
-		return report(r)
-	}
-}
-
 // awaitFrame waits for a frame's turn. That outlasts the session, as the frame's values do, but not the member.
-func (in intake) awaitFrame(ctx context.Context, size int, memberOver <-chan struct{}) (done func(), err error) {
+func (in Intake) awaitFrame(ctx context.Context, size int, memberOver <-chan struct{}) (done func(), err error) {
 	return takeTurn(ctx, in.frames, int64(min(size, frameRoom)), memberOver)
 }
 
 var errNoTurn = &protocol.Error{Code: body.Busy, RetryAfter: time.Second, Reason: client.ErrNoTurn.Error()}
 
-// awaitLine waits for a turn to read a large piece of JSON, which ends with ctx at the latest.
-func (in intake) awaitLine(ctx context.Context, patience time.Duration) (done func(), err error) {
+// AwaitLine waits for a turn to read a large piece of JSON, which ends with ctx at the latest.
+func (in Intake) AwaitLine(ctx context.Context, patience time.Duration) (done func(), err error) {
 	waiting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	if done, err = takeTurn(waiting, in.lines, 1, ctx.Done()); err != nil && ctx.Err() == nil {
@@ -169,6 +137,11 @@ type guardedReader struct {
 	hasTurn bool
 }
 
+// DuringTurn returns a reader that calls cut if r stalls. It is for a client that has a turn.
+func DuringTurn(r io.Reader, cut func()) io.Reader {
+	return &guardedReader{Reader: r, cut: cut, hasTurn: true}
+}
+
 func (r *guardedReader) Read(p []byte) (int, error) {
 	if r.hasTurn {
 		defer time.AfterFunc(timing.LargeTurn, r.cut).Stop()
@@ -179,12 +152,17 @@ func (r *guardedReader) Read(p []byte) (int, error) {
 // lineSource is the lines of a request, as a client.Rationed.
 type lineSource struct {
 	guardedReader
-	intake  intake
+	intake  Intake
 	options client.SenderOptions
 }
 
+// Lines has each large line of text wait for its turn. It calls cut if text stalls during a turn.
+func (in Intake) Lines(text io.Reader, cut func(), options client.SenderOptions) io.Reader {
+	return &lineSource{guardedReader{Reader: text, cut: cut}, in, options}
+}
+
 func (s *lineSource) AwaitTurn(ctx context.Context) (done func(), err error) {
-	done, err = s.intake.awaitLine(ctx, cmp.Or(s.options.Timeout, client.DefaultTimeout))
+	done, err = s.intake.AwaitLine(ctx, cmp.Or(s.options.Timeout, client.DefaultTimeout))
 	s.hasTurn = err == nil
 	// An earlier run may have saved a named sender's line, so that ends its stream and is not refused.
 	if errors.Is(err, errNoTurn) && s.options.Name == "" {

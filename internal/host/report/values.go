@@ -1,4 +1,4 @@
-package api
+package report
 
 import (
 	"context"
@@ -15,22 +15,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/runner"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/access"
 )
-
-func (s *Server) routeValues() {
-	look := func(r *Request) (any, error) {
-		look := ledger.Look{Component: r.PathValue("component")}
-		if key := r.PathValue("key"); key != "" {
-			look.Key = &key
-		}
-		report, _, err := Values(r.Context(), r.Body, look)
-		return report, err
-	}
-	for _, path := range []string{"", "/{component}", "/{component}/{key...}"} {
-		s.Handle("GET /v1/values"+path, protocol.Watch, inTurn(look))
-	}
-	s.Handle("GET /v1/why/{component}", protocol.Watch, inTurn(why))
-}
 
 // Values reports saved values and timers, and the traffic at that moment. It needs a majority, since an old value could pass for the present one.
 func Values(ctx context.Context, b *host.Body, look ledger.Look) (*protocol.Values, *protocol.Traffic, error) {
@@ -42,7 +28,7 @@ func Values(ctx context.Context, b *host.Body, look ledger.Look) (*protocol.Valu
 }
 
 func valuesOf(ctx context.Context, b *host.Body, look ledger.Look) (*protocol.Values, body.Answer, *body.Program, error) {
-	answer, err := ask(ctx, b, body.Question{Look: &look, Traffic: true})
+	answer, err := access.Ask(ctx, b, body.Question{Look: &look, Traffic: true})
 	if err != nil {
 		return nil, answer, nil, err
 	}
@@ -50,13 +36,13 @@ func valuesOf(ctx context.Context, b *host.Body, look ledger.Look) (*protocol.Va
 	if answer.LookedAt.IsZero() {
 		return report, answer, nil, nil
 	}
-	waiting, cancel := context.WithTimeout(ctx, catchUp)
+	waiting, cancel := context.WithTimeout(ctx, access.CatchUp)
 	defer cancel()
 	var program *body.Program
-	if untilBuilt(waiting, b, func() bool { program = b.Program(); return program != nil && program.Hash == answer.LookedAt }) != nil {
+	if access.UntilBuilt(waiting, b, func() bool { program = b.Program(); return program != nil && program.Hash == answer.LookedAt }) != nil {
 		return nil, answer, nil, protocol.Errorf(body.Unavailable, "the program is changing; ask again")
 	}
-	status, err := memberStatus(ctx, b)
+	status, err := access.MemberStatus(ctx, b)
 	if err != nil {
 		return nil, answer, nil, err
 	}

@@ -1,4 +1,4 @@
-package api
+package stream
 
 import (
 	"strconv"
@@ -8,6 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -34,7 +35,7 @@ func TestOnlyALoneValueMayOutgrowABatch(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &session{grant: Grant{Role: protocol.Use}, types: map[uint32]*value.Type{0: text}}
+	s := &session{grant: access.Grant{Role: protocol.Use}, types: map[uint32]*value.Type{0: text}}
 	for _, c := range []struct {
 		count, size int
 		taken       bool

@@ -1,4 +1,4 @@
-package api
+package stream
 
 import (
 	"time"
@@ -6,6 +6,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/host/access"
 )
 
 // reviewEvery is how often, at most, a session checks that its last Hello still holds.
@@ -66,13 +67,13 @@ func (s *session) greet(m *body.Member) {
 func (s *session) hello(status body.Status) protocol.Hello {
 	view := status.View
 	hello := protocol.Hello{
-		Body: view.Body, Host: nameOf(view, status.Self.Member), Leader: nameOf(view, status.Leader),
+		Body: view.Body, Host: access.NameOf(view, status.Self.Member), Leader: access.NameOf(view, status.Leader),
 		Majority: status.Majority, Reason: status.Reason, Gap: s.grant.Body.Host().WaveGap(),
 	}
 	if s.roaming {
 		hello.Members = protocol.Contacts(view)
 		for _, host := range view.Plan.Hosts {
-			hello.Planned = append(hello.Planned, nameOf(view, host.Member))
+			hello.Planned = append(hello.Planned, access.NameOf(view, host.Member))
 		}
 	}
 	return hello

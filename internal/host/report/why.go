@@ -1,6 +1,7 @@
-package api
+package report
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,15 +14,15 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/host"
 )
 
-// why reports on a component and everything upstream of it.
-func why(r *Request) (any, error) {
-	report, _, program, err := valuesOf(r.Context(), r.Body, ledger.Look{})
+// Why reports on a component and everything upstream of it.
+func Why(ctx context.Context, b *host.Body, name string) (*protocol.Values, error) {
+	report, _, program, err := valuesOf(ctx, b, ledger.Look{})
 	if err != nil {
 		return nil, err
 	}
-	name := r.PathValue("component")
 	c := slices.IndexFunc(report.Components, func(s protocol.Standing) bool { return s.Name == name })
 	if c < 0 {
 		return nil, protocol.Errorf(body.Rejected, "the program has no component named %q", name)

@@ -1,4 +1,4 @@
-package api
+package stream
 
 import (
 	"bufio"
@@ -15,11 +15,12 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
 func TestAWrongBatchIsRefusedAndTheRestOfItsWaveGoesOn(t *testing.T) {
-	s := &session{grant: Grant{Role: protocol.Use}, types: map[uint32]*value.Type{}, wake: func() {}, heartbeat: newHeartbeat(func(time.Duration) {})}
+	s := &session{grant: access.Grant{Role: protocol.Use}, types: map[uint32]*value.Type{}, wake: func() {}, heartbeat: newHeartbeat(func(time.Duration) {})}
 	s.room = sync.NewCond(&s.mu)
 	if err := s.learnType("bool"); err != nil {
 		t.Fatal(err)
@@ -33,9 +34,9 @@ func TestAWrongBatchIsRefusedAndTheRestOfItsWaveGoesOn(t *testing.T) {
 	}
 	for _, r := range s.gathered {
 		count := 0
-		for record := range wire.Each(r.wave.Sends) {
-			if count++; !bytes.Equal(record, good.Append(nil)) {
-				t.Errorf("the Body was given %v", record)
+		for rec := range wire.Each(r.wave.Sends) {
+			if count++; !bytes.Equal(rec, good.Append(nil)) {
+				t.Errorf("the Body was given %v", rec)
 			}
 		}
 		r.run.answered(0, count, body.Receipt{})

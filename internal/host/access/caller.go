@@ -1,0 +1,96 @@
+package access
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/nonblock"
+)
+
+// A request's context carries its caller, so that whatever is asked of the Body on its behalf is
+// judged again by the leader. journal/callers.md has the argument.
+
+type (
+	ConnKey     struct{}
+	callerKey   struct{}
+	deadlineKey struct{}
+)
+
+// Nap is the least time asleep that counts. A client that gives up meanwhile cannot say so.
+const Nap = time.Second
+
+var origin = time.Now()
+
+// Asleep grows by the time that the machine is suspended.
+func Asleep() time.Duration { return nonblock.Uptime() - time.Since(origin) }
+
+// WithConn notes the client's connection, so that its hanging up can be seen.
+func WithConn(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, ConnKey{}, conn)
+}
+
+// Clock is in milliseconds, and counts the time asleep.
+func Clock() int64 { return nonblock.Uptime().Milliseconds() }
+
+// WithDeadline notes the reading of Clock after which a request is too late.
+func WithDeadline(ctx context.Context, deadline int64) context.Context {
+	return context.WithValue(ctx, deadlineKey{}, deadline)
+}
+
+// Overdue reports whether a request's deadline has passed.
+func Overdue(ctx context.Context) bool {
+	deadline, timed := ctx.Value(deadlineKey{}).(int64)
+	return timed && Clock() > deadline
+}
+
+// WithCaller has whatever is asked with the context judged as coming from caller.
+func WithCaller(ctx context.Context, caller *body.Caller) context.Context {
+	return context.WithValue(ctx, callerKey{}, caller)
+}
+
+// CallerOf is nil for the host's own requests.
+func CallerOf(ctx context.Context) *body.Caller {
+	caller, _ := ctx.Value(callerKey{}).(*body.Caller)
+	return caller
+}
+
+// IsOperator reports whether a request was made with the key of the host that answers it.
+func IsOperator(ctx context.Context, b *host.Body) bool {
+	caller := CallerOf(ctx)
+	return caller != nil && caller.Credential == view.Credential{Key: b.Host().Key()}
+}
+
+// Caller stands for the client on ctx's connection, from now until it hangs up, its deadline passes or the machine sleeps.
+func (g Grant) Caller(ctx context.Context) *body.Caller {
+	conn, _ := ctx.Value(ConnKey{}).(net.Conn)
+	before := Asleep()
+	// Some devices close their half of the connection once they have spoken, and then wait for the answer.
+	grace := time.Duration(0)
+	if g.hook {
+		grace = time.Second
+	}
+	return &body.Caller{Credential: view.Credential{Token: g.Token, Key: g.Key}, Gone: func() bool {
+		closed, silence := nonblock.HungUp(conn)
+		return ctx.Err() != nil || closed && silence >= grace || Asleep()-before >= Nap || Overdue(ctx)
+	}}
+}
+
+// UpToDate brings this member's View up to the leader's. A command that is submitted with the context
+// that it returns replaces only what was saved while its client still waited, and is otherwise Stale.
+func UpToDate(ctx context.Context, b *host.Body) (context.Context, error) {
+	answer, err := Ask(ctx, b, body.Question{Current: true})
+	if err != nil {
+		return nil, err
+	}
+	caller := *CallerOf(ctx)
+	if caller.Gone() {
+		return nil, msg.Abandonment()
+	}
+	caller.Since = answer.Index
+	return WithCaller(ctx, &caller), nil
+}

@@ -1,0 +1,87 @@
+package access
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/host"
+)
+
+// Gate checks the credentials that are shown to one host.
+type Gate struct {
+	host *host.Host
+	// refreshers holds a *refresher for each ident.Body.
+	refreshers sync.Map
+}
+
+// NewGate makes the Gate of a host. All of the host's listeners should share it.
+func NewGate(h *host.Host) *Gate { return &Gate{host: h} }
+
+// Admit finds what a client may do. The client shows a token or, if token is nil, a key that it has proved.
+// The Body is the one that prefix names, or else the only one that the credential is good for.
+func (g *Gate) Admit(ctx context.Context, token *protocol.Bearer, key ident.Key, prefix string) (Grant, error) {
+	c := Credential{Here: g.host.Key()}
+	var bearer protocol.Bearer
+	if token == nil {
+		c.Key = key
+	} else {
+		bearer, c.Token = *token, ident.Sum(token.Secret)
+	}
+	candidates := g.Candidates(prefix)
+	views, err := c.admittedBy(candidates)
+	if errors.Is(err, ErrDenied) {
+		unsure := g.refresh(ctx, c.mayBeNewIn(candidates, bearer))
+		if views, err = c.admittedBy(candidates); err != nil {
+			err = cmp.Or(unsure, err)
+		}
+	}
+	if err != nil {
+		return Grant{}, err
+	}
+	view, err := client.Pick(views, prefix)
+	if err != nil {
+		return Grant{}, err
+	}
+	b, role := g.host.Body(view.Body), c.RoleIn(view)
+	if b == nil {
+		return Grant{}, ErrDenied
+	}
+	return Grant{Body: b, Role: role, Credential: c, hook: role == protocol.Hook}, nil
+}
+
+// admittedBy returns the Views that know the credential. The host's own key is good for all, even if there are none.
+func (c Credential) admittedBy(bodies []*host.Body) (views []*view.View, _ error) {
+	removals := 0
+	for _, b := range bodies {
+		if view := b.View(); c.Key == c.Here || c.RoleIn(view) != "" {
+			views = append(views, view)
+		} else if view.MemberByKey(c.Here) == nil {
+			removals++
+		}
+	}
+	switch {
+	case removals > 0 && removals == len(bodies):
+		return nil, errElsewhere
+	case len(views) == 0 && c.Key != c.Here:
+		return nil, ErrDenied
+	}
+	return views, nil
+}
+
+// Candidates returns the Bodies that prefix may name. A whole id spares a host with hundreds of Bodies from trying each.
+func (g *Gate) Candidates(prefix string) []*host.Body {
+	var id ident.Body
+	if id.UnmarshalText([]byte(prefix)) != nil {
+		return g.host.Bodies()
+	}
+	if b := g.host.Body(id); b != nil {
+		return []*host.Body{b}
+	}
+	return nil
+}

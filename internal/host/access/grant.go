@@ -1,0 +1,85 @@
+package access
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/host"
+)
+
+// Grant is what one credential may do in one Body.
+type Grant struct {
+	Body *host.Body
+	Role protocol.Role
+	Credential
+	// hook is set for a webhook.
+	hook bool
+}
+
+// Credential is a token's hashed secret, or else a key, as shown to the host with the key here.
+type Credential struct {
+	Token, Key, Here ident.Hash
+}
+
+var (
+	ErrDenied  = msg.Denial()
+	ErrRemoved = protocol.Errorf(protocol.Denied, "this host has been removed from the Body")
+	// errElsewhere is for a credential that may well be good, which a removed host cannot know.
+	errElsewhere = protocol.Errorf(body.Unavailable, "this host has been removed from the Body; ask another member")
+	Ranks        = []protocol.Role{protocol.Watch, protocol.Use, protocol.Owner}
+)
+
+// RoleIn returns "" for a stranger. A removed host hears of no revocation, so it admits nobody.
+func (c Credential) RoleIn(v *view.View) protocol.Role {
+	if v.MemberByKey(c.Here) == nil {
+		return ""
+	}
+	return protocol.Role(v.RoleOf(view.Credential{Token: c.Token, Key: c.Key}))
+}
+
+// Allow fails unless the grant covers role. The owner of a removed host may still read its reports.
+func (g Grant) Allow(role protocol.Role) error {
+	switch {
+	case g.Role == "" && role == protocol.Watch && g.Key == g.Here:
+		return nil
+	case g.Role == "":
+		return ErrRemoved
+	case slices.Index(Ranks, g.Role) < slices.Index(Ranks, role):
+		return protocol.Errorf(protocol.Forbidden, "this token's role is %s, and that takes %s", g.Role, role)
+	}
+	return nil
+}
+
+// While returns a context that also ends when the credential is revoked or its member removed.
+func (g Grant) While(parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(parent)
+	go func() {
+		if Until(ctx, g.Body, func() bool { return g.RoleIn(g.Body.View()) == "" }) == nil {
+			cancel(ErrDenied)
+		}
+	}()
+	return ctx, func() { cancel(nil) }
+}
+
+// Name is what the Body calls the host that answers.
+func (g Grant) Name() string {
+	if member := g.Body.View().MemberByKey(g.Here); member != nil {
+		return member.Name
+	}
+	return ""
+}
+
+// Issuer is who the ledger takes the credential for. If that is nobody any more, it is a token that
+// the ledger will not find.
+func (g Grant) Issuer() view.Issuer {
+	if member := g.Body.View().MemberByKey(g.Key); member != nil && g.Token.IsZero() {
+		return view.Issuer{Member: member.ID}
+	}
+	return view.Issuer{Token: cmp.Or(g.Token, g.Key)}
+}

@@ -1,0 +1,32 @@
+package api
+
+import (
+	"golang.org/x/sync/semaphore"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+)
+
+const (
+	// maxStreams of JSON lines may be open for one Body. Each has a client, with buffers of its own.
+	maxStreams = 256
+	// maxReports are drawn up at once for one Body, since each takes a share of a turn of its loop.
+	maxReports = 4
+)
+
+// places bounds the requests of each sort that are served for one Body at once.
+// Webhooks have places of their own, since streams may keep theirs for ever.
+type places struct {
+	streams, hooks, reports *semaphore.Weighted
+}
+
+func newPlaces() *places {
+	return &places{semaphore.NewWeighted(maxStreams), semaphore.NewWeighted(maxStreams), semaphore.NewWeighted(maxReports)}
+}
+
+func (s *Server) placesOf(id ident.Body) *places {
+	found, known := s.places.Load(id)
+	if !known {
+		found, _ = s.places.LoadOrStore(id, newPlaces())
+	}
+	return found.(*places)
+}
