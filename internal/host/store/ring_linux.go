@@ -119,7 +119,11 @@ func (r *ring) write(t *loop.Task, sectors []byte, offset int64) error {
 	r.waiter.Store(t)
 	for len(sectors) > 0 { // a disk that fills takes a part, and then says why
 		n, err := r.writeSome(t, sectors, offset)
-		if err != nil {
+		// Linux cancels or interrupts a write when the thread that began it ends, as one does for each confined command.
+		// That says nothing about the disk, and the same bytes can go to the same place again.
+		if errors.Is(err, unix.ECANCELED) || errors.Is(err, unix.EINTR) {
+			continue
+		} else if err != nil {
 			return err
 		}
 		sectors, offset = sectors[n:], offset+int64(n)
