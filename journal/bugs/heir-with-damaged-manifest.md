@@ -14,6 +14,4 @@
 
 **Test.** `TestAProofFindsDamageInWhatPebbleReadsOnlyToOpen`, which failed before, `TestAStoreThatWasProvenOpensAgain` and `TestAProofPassesJournalsThatAreBeingWrittenAndReused`.
 
-**Still open.** The reading goes through the kernel's cache, so it misses damage beneath a page that is still there. The last other copy is then deleted, and the damage shows once the page is gone, as after a reboot.
-That loss has not been shown, since such damage takes root. `TestAProofReadsTheDiskAndNotTheKernelsCache` is marked, and shows the cause: a proof of a cached log does not fetch it from the disk.
-It is skipped where the file system counts no reads.
+The reading then still [went through two caches](proof-reads-caches.md).

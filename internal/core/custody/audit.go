@@ -35,9 +35,17 @@ func (c *Custody) pollAudit() {
 		if heir {
 			read := new(bool)
 			a.stateRead = read
-			c.member.Replica.Prove(func() { *read = true })
+			c.member.Replica.Prove(func() {
+				// The proof has emptied the kernel's cache, so only what is read from now on is known to be on the disk.
+				if *read = true; a.stateRead == read {
+					a.since = c.member.Env.Now()
+				}
+			})
 			c.member.WakeAt(c.member.Now)
 		}
+	}
+	if a.stateRead != nil && !*a.stateRead {
+		return
 	}
 	// One that is not sealed is among those that are lacking.
 	for len(a.unread) > 0 && (!store.Sealed(a.unread[0].ID) || store.ProvenSince(a.unread[0].ID, a.since)) {

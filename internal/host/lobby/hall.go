@@ -5,10 +5,8 @@ import (
 	"sync"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/host/descriptors"
 )
-
-// A hall takes 1/hallShare of the process's descriptors, and mostSeats at most.
-const hallShare, mostSeats = 2, 1 << 15
 
 // Hall bounds the connections whose callers are known. A Body may have no more than are still free,
 // and a credential no more than its Body may still take, so neither shuts out the others.
@@ -28,7 +26,7 @@ type guest struct {
 
 // NewHall makes an empty Hall.
 func NewHall() *Hall {
-	return &Hall{seats: share(hallShare, mostSeats), seated: map[net.Conn]guest{}, taken: map[guest]int{}}
+	return &Hall{seats: descriptors.ForCallers(), seated: map[net.Conn]guest{}, taken: map[guest]int{}}
 }
 
 // Seat reports whether a connection has a seat, which it keeps until Leave.

@@ -9,16 +9,11 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/hearthnet/bodyline/internal/host/descriptors"
 )
 
-const (
-	// A lobby takes 1/descriptorShare of the process's descriptors, and mostPlaces at most.
-	descriptorShare = 6
-	mostPlaces      = 4096
-	// grace is how long a connection keeps its place, however many others want one.
-	grace = time.Second
-)
+// grace is how long a connection keeps its place, however many others want one.
+const grace = time.Second
 
 // Lobby holds the connections whose callers have yet to show who they are. It is safe for concurrent use.
 type Lobby struct {
@@ -38,14 +33,7 @@ type visitor struct {
 
 // New makes an empty Lobby.
 func New() *Lobby {
-	return &Lobby{places: share(descriptorShare, mostPlaces), left: make(chan struct{}, 1), waiting: map[net.Conn]*list.Element{}}
-}
-
-// share returns one of so many parts of the process's descriptors.
-func share(parts, most uint64) int {
-	limit := unix.Rlimit{Cur: 1024}
-	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
-	return int(min(max(limit.Cur/parts, 1), most))
+	return &Lobby{places: descriptors.ForStrangers(), left: make(chan struct{}, 1), waiting: map[net.Conn]*list.Element{}}
 }
 
 // Enter gives a connection a place. If none comes free, it closes the oldest once that has had its grace.

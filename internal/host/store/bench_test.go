@@ -148,6 +148,6 @@ func BenchmarkIdle(b *testing.B) {
 
 func BenchmarkSyncDelay(b *testing.B) {
 	for b.Loop() {
-		block(4 * time.Millisecond)
+		sleepThread(4 * time.Millisecond)
 	}
 }

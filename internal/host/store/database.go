@@ -17,6 +17,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"golang.org/x/sync/singleflight"
+
+	"github.com/hearthnet/bodyline/internal/host/descriptors"
 )
 
 const (
@@ -45,10 +47,11 @@ var separation = pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 1 << 1
 // database is a Pebble that is small, sleeps when idle, and neither exits nor hangs on errors.
 type database struct {
 	*pebble.DB
-	fuse        *fuse
-	compactions *scheduler
-	receipts    receipts
-	reading     singleflight.Group
+	fuse         *fuse
+	compactions  *scheduler
+	receipts     receipts
+	reading      singleflight.Group
+	tableOptions sstable.ReaderOptions
 	// startCompacting is left to the first commit, so that files are checked before they are used.
 	startCompacting func()
 	commits         uint64
@@ -107,7 +110,7 @@ func startDatabase(files *watchedFS, dir string, opts Options, adjust func(*pebb
 		CacheSize:             cacheSize,
 		MemTableSize:          uint64(opts.memTableSize),
 		MaxManifestFileSize:   1 << 20,
-		MaxOpenFiles:          2000,
+		MaxOpenFiles:          descriptors.ForStore(),
 		LBaseMaxBytes:         16 << 20,
 		L0CompactionThreshold: 2 * compactedSublevels,
 		L0StopWritesThreshold: math.MaxInt32, // see awaitCompactions
@@ -139,6 +142,8 @@ func startDatabase(files *watchedFS, dir string, opts Options, adjust func(*pebb
 		return pebble.UniformDBCompressionSettings(sstable.NoCompression)
 	})
 	adjust(options)
+	options.EnsureDefaults()
+	db.tableOptions = options.MakeReaderOptions()
 	db.DB, err = pebble.Open(dir, options)
 	return db, err
 }

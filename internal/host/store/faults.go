@@ -60,8 +60,8 @@ func (f *Faults) awaitResume(giveUp <-chan struct{}) error {
 	}
 }
 
-// block waits in a system call, as a slow sync does. time.Sleep can be a millisecond late.
-func block(delay time.Duration) {
+// sleepThread waits in a system call, as a slow sync does. time.Sleep can be a millisecond late.
+func sleepThread(delay time.Duration) {
 	for deadline := time.Now().Add(delay); delay > 0; delay = time.Until(deadline) {
 		timeout := unix.NsecToTimeval(delay.Nanoseconds())
 		_, _ = unix.Select(0, nil, nil, nil, &timeout)

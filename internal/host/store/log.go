@@ -108,10 +108,7 @@ func (l *logShare) Entries(lo, hi uint64, maxBytes int) (entries []disk.Entry, e
 	return entries, err
 }
 
-func (l *logShare) Prove() error {
-	s := l.store
-	return s.use(func() error { return inOrder(s.log.prove, func() error { return s.state.prove(s.fs) }) })
-}
+func (l *logShare) Prove() error { return l.store.use(l.store.prove) }
 
 func (l *logShare) Trim(index uint64) {
 	l.store.appends.submit(logOp{kind: opTrim, id: l.id, index: index}, 0, nil)

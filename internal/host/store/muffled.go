@@ -7,7 +7,7 @@ import (
 	"os"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -114,16 +114,10 @@ func (m muffledFS) List(dir string) ([]string, error) {
 var errUnreadableBlob = errors.New("a file of large values is unreadable")
 
 func (m muffledFS) vetBlob(path string) error {
-	file, err := m.openJudged(path)
-	if err != nil {
+	return m.readBlocks(path, func(file objstorage.Readable) error {
+		_, err := blob.NewFileReader(context.Background(), file, blob.FileReaderOptions{})
 		return err
-	}
-	defer file.Close()
-	readable, err := sstable.NewSimpleReadable(file)
-	if err == nil {
-		_, err = blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
-	}
-	return err
+	})
 }
 
 func (m muffledFS) Link(old, path string) error { return ignore(m.watchedFS.Link(old, path)) }

@@ -7,8 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
-
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // Only root could damage a disk beneath the cache, so this counts what a proof fetches from the disk.
@@ -30,9 +28,6 @@ func TestAProofReadsTheDiskAndNotTheKernelsCache(t *testing.T) {
 	}
 	if fetched() < entries*size {
 		t.Skip("this file system counts no reads from a disk")
-	}
-	if known.Bug(t, "the proof fetched only") {
-		return
 	}
 	if got := fetched(); got < entries*size {
 		t.Errorf("the proof fetched only %d of %d bytes from the disk", got, entries*size)

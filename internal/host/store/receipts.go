@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"hash/crc32"
 	"io"
 	"path/filepath"
@@ -91,32 +90,6 @@ func (f *receiptedFile) note() error {
 	defer f.all.mu.Unlock()
 	f.synced.written = f.written
 	return nil
-}
-
-// prove reads back what the next opening will, and all shares, since damage to any ends the Store. Commits go on meanwhile.
-func (db *database) prove(files *watchedFS) error {
-	needed := func() []receipt { return db.receipts.needed(db.Metrics().WAL.Files) }
-	for _, file := range needed() {
-		if err := file.check(files); err != nil && slices.ContainsFunc(needed(), func(still receipt) bool { return still.path == file.path }) {
-			// The files of a drive that is away are not damaged.
-			return cmp.Or(files.home.Load().check(files.FS), readFailure(err))
-		}
-	}
-	// Bodies that come together share one reading.
-	_, err, _ := db.reading.Do("", func() (any, error) { return nil, db.readAll(files.impatient) })
-	return err
-}
-
-func (db *database) readAll(closing <-chan struct{}) (cut error) {
-	err := scan(db, []byte{0}, []byte{0xff}, func(_, _ []byte) bool {
-		select {
-		case <-closing:
-			cut = ErrClosed
-		default:
-		}
-		return cut == nil
-	})
-	return cmp.Or(err, cut)
 }
 
 func (r receipt) check(files *watchedFS) error {

@@ -6,9 +6,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
 )
@@ -71,4 +74,40 @@ func TestAProofPassesJournalsThatAreBeingWrittenAndReused(t *testing.T) {
 	for range 150 {
 		check(t, s.Share(0).State.Write([]disk.Change{{Key: noise(random, 2), Value: noise(random, 1+random.IntN(40_000))}}))
 	}
+}
+
+// Pebble has every block in its cache after the reads, and would not read a filter for a scan.
+func TestAProofFindsDamageAnywhereInFilesThatHaveBeenRead(t *testing.T) {
+	t.Parallel()
+	const places = 12
+	for _, suffix := range []string{".sst", ".blob"} {
+		for place := range int64(places) {
+			opts, random := Options{FS: vfs.NewCrashableMem(), MarkerDir: t.TempDir()}, rand.New(rand.NewPCG(2, 2))
+			s := mustOpen(t, testDir, opts)
+			var changes []disk.Change
+			for i := range 2000 {
+				changes = append(changes, disk.Change{Key: noise(random, 4), Value: noise(random, 1+2000*(i%100/99))})
+			}
+			check(t, errors.Join(s.Share(1).State.Write(changes), s.state.Flush()))
+			check(t, errors.Join(s.Share(1).State.Scan(nil, nil, func(_, _ []byte) bool { return true }), proveStore(s)))
+			path, size := largestFile(opts.FS, suffix)
+			file, err := opts.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+			check(t, err)
+			at := (size - 4) * place / (places - 1)
+			_, err = file.WriteAt([]byte("ROT!"), at)
+			check(t, errors.Join(err, file.Close()))
+			if err := proveStore(s); !errors.Is(err, disk.ErrDamaged) {
+				t.Errorf("damage at %d of %d in %s gave %v", at, size, path, err)
+			}
+		}
+	}
+}
+
+func largestFile(files vfs.FS, suffix string) (largest string, size int64) {
+	for _, path := range filesUnder(files, testCurrent) {
+		if info, err := files.Stat(path); err == nil && strings.HasSuffix(path, suffix) && info.Size() > size {
+			largest, size = path, info.Size()
+		}
+	}
+	return largest, size
 }

@@ -210,7 +210,7 @@ func (f *watchedFile) sync(sync func() error) error {
 		if err := f.fs.opts.Faults.awaitResume(f.fs.impatient); err != nil {
 			return err
 		}
-		block(f.fs.opts.SyncDelay)
+		sleepThread(f.fs.opts.SyncDelay)
 		f.fs.syncs.Add(1)
 		return inOrder(f.release, sync)
 	})

@@ -1,0 +1,23 @@
+// Package descriptors divides the process's file descriptors among the uses that grow without a bound of their own.
+//
+// A host has two lobbies, one hall and one store. They leave a twelfth for members, devices and commands.
+package descriptors
+
+import "golang.org/x/sys/unix"
+
+// ForStrangers is how many connections without a credential one listener may keep open.
+func ForStrangers() int { return share(6, 4096) }
+
+// ForCallers is how many connections with a credential a host may keep open.
+func ForCallers() int { return share(2, 1<<15) }
+
+// ForStore is how many files the store may keep open between reads. Pebble keeps at least 64,
+// and during a scan it may be up to 100 behind in closing others.
+func ForStore() int { return share(12, 2000) }
+
+// share returns one of so many parts of the process's limit, but at least 1 and no more than most.
+func share(parts, most uint64) int {
+	limit := unix.Rlimit{Cur: 1024}
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
+	return int(min(max(limit.Cur/parts, 1), most))
+}
