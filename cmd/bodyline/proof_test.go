@@ -16,18 +16,18 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/admission"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/view"
-	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
 // papers are what a device's folder holds of its one Body.
 type papers struct {
-	*host.Identity
+	*hostdir.Identity
 	Admission admission.Chain
 }
 
 func (d *device) papers() (p papers) {
-	identity, err := host.Inspect(d.dir)
+	identity, err := hostdir.Inspect(d.dir)
 	must(d.t, err)
 	path := filepath.Join(d.dir, "identity", "bodies", identity.Views[0].Body.String()+".json")
 	must(d.t, json.Unmarshal([]byte(read(d.t, path)), &p))

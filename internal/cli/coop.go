@@ -19,7 +19,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/coop"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 )
 
 // coopApp is what the commands on many Bodies share.
@@ -105,7 +105,7 @@ func (c *coopApp) admit() *cobra.Command {
 	return cmd
 }
 
-func (c *coopApp) admitTo(ctx context.Context, identity *host.Identity, bodies []string, admission protocol.Admission) error {
+func (c *coopApp) admitTo(ctx context.Context, identity *hostdir.Identity, bodies []string, admission protocol.Admission) error {
 	failures, addr := make([]error, len(bodies)), identity.Local
 	var admitting errgroup.Group
 	admitting.SetLimit(32)

@@ -19,6 +19,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/api"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/host/node"
 )
 
@@ -50,7 +51,7 @@ func (e *enrolling) settle() error {
 	machine, _ := os.Hostname()
 	machine, _, _ = strings.Cut(machine, ".")
 	e.Name, e.Offers = cmp.Or(e.Name, machine, "host"), tidy(e.Offers)
-	if err := host.CheckAddresses(e.options.Listen, e.options.Advertise); err != nil {
+	if err := hostdir.CheckAddresses(e.options.Listen, e.options.Advertise); err != nil {
 		return usageError{err}
 	}
 	return nil
@@ -184,7 +185,7 @@ func (a *app) run() *cobra.Command {
 		Use: "run", Short: "Run the host; Ctrl-C or SIGTERM hands its work over first", Args: takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			options.Dir, options.Registry, options.Logger = a.folderGiven(), a.registry, slog.New(slog.NewTextHandler(stderr, nil))
-			if err := host.CheckAddresses(options.Listen, options.Advertise); err != nil {
+			if err := hostdir.CheckAddresses(options.Listen, options.Advertise); err != nil {
 				return usageError{err}
 			}
 			// A slip in --dir must not start a new, empty host.

@@ -26,6 +26,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/host/api"
 	"github.com/hearthnet/bodyline/internal/host/backup"
 	"github.com/hearthnet/bodyline/internal/host/durable"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/host/store"
 )
 
@@ -247,7 +248,7 @@ func (a *app) recoverSurvivor(cmd *cobra.Command, e *enrolling, yes bool, withou
 }
 
 // repeatsRecovery reports whether the command may mean either Body of an unfinished recovery.
-func (a *app) repeatsRecovery(identity *host.Identity) bool {
+func (a *app) repeatsRecovery(identity *hostdir.Identity) bool {
 	return identity.Heir != nil && slices.ContainsFunc(identity.Views, func(v *view.View) bool {
 		_, err := client.Pick([]*view.View{v}, a.body)
 		return err == nil && (v == identity.Heir || v.Body == identity.Heir.Ancestor)

@@ -19,8 +19,8 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/pipeline"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -43,7 +43,7 @@ type Options struct {
 }
 
 // ErrClosed is returned by a Client, Sender or Receiver that has been closed.
-var ErrClosed = &protocol.Error{Code: body.Closed, Reason: "the client was closed"}
+var ErrClosed = &protocol.Error{Code: service.Closed, Reason: "the client was closed"}
 
 // Client is a way into one Body. It is safe for concurrent use.
 type Client struct {
@@ -211,14 +211,14 @@ func (c *Client) call(ctx context.Context, call protocol.Call) (protocol.Reply, 
 		case reply := <-replies:
 			if reply.Err == nil {
 				return reply, nil
-			} else if reply.Err.Code != body.Unavailable && reply.Err.Code != body.Stale {
+			} else if reply.Err.Code != service.Unavailable && reply.Err.Code != service.Stale {
 				return reply, failed(*reply.Err)
 			}
 			unsure = unsure || reply.Err.Unsure
 		case <-changed:
 		case <-ctx.Done():
 			unsure = unsure || changed == nil
-			return protocol.Reply{}, fmt.Errorf("%w: %w", failed(protocol.Error{Code: body.Unavailable, Reason: "no answer from the Body"}), context.Cause(ctx))
+			return protocol.Reply{}, fmt.Errorf("%w: %w", failed(protocol.Error{Code: service.Unavailable, Reason: "no answer from the Body"}), context.Cause(ctx))
 		}
 	}
 }
@@ -228,7 +228,7 @@ func (c *Client) insist(ctx context.Context, call protocol.Call) error {
 	for began := time.Now(); ; {
 		_, err := c.call(ctx, call)
 		failure, _ := errors.AsType[*protocol.Error](err)
-		if failure == nil || failure.Code != body.Unavailable || c.ctx.Err() != nil || time.Since(began) >= DefaultTimeout {
+		if failure == nil || failure.Code != service.Unavailable || c.ctx.Err() != nil || time.Since(began) >= DefaultTimeout {
 			return err
 		}
 		select {

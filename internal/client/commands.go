@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/host/backup"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
@@ -185,5 +185,5 @@ func apply(ctx context.Context, certificate tls.Certificate, invite protocol.Inv
 
 func isRejected(err error) bool {
 	failure, ok := errors.AsType[*protocol.Error](err)
-	return ok && failure.Code == body.Rejected
+	return ok && failure.Code == service.Rejected
 }

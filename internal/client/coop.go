@@ -6,7 +6,7 @@ import (
 	"net/http"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 )
 
 // WithKey makes a Client that shows a key to these members of a Body.
@@ -23,7 +23,7 @@ func WithKey(certificate *tls.Certificate, body string, members ...protocol.Cont
 }
 
 // AsHost makes a Client that shows the host on this machine its own key.
-func AsHost(identity *host.Identity, body string) *Client {
+func AsHost(identity *hostdir.Identity, body string) *Client {
 	return WithKey(&identity.Certificate, body, protocol.Contact{Key: identity.Key, Addrs: []string{identity.Local}})
 }
 

@@ -10,9 +10,9 @@ import (
 	"strings"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/view"
-	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 )
 
 // A Client gets in with a token, or with the key in a host's folder.
@@ -22,7 +22,7 @@ func (c *Client) useToken() error {
 		return errors.New("an address and a token go together: give both")
 	}
 	c.home.addr = strings.TrimSuffix(strings.TrimPrefix(c.options.Addr, "https://"), "/")
-	if key, monitors := host.ParseMonitorToken(c.options.Token); monitors {
+	if key, monitors := hostdir.ParseMonitorToken(c.options.Token); monitors {
 		if c.options.Key = cmp.Or(c.options.Key, key); c.options.Key == "" {
 			return errors.New("this monitor token does not name its host; give --key, or make another with `bodyline metrics --new-token`")
 		}
@@ -60,8 +60,8 @@ func (c *Client) useFolder() error {
 }
 
 // Inspect reads a host's identity, and says what to do if there is none.
-func Inspect(dir string) (*host.Identity, error) {
-	identity, err := host.Inspect(dir)
+func Inspect(dir string) (*hostdir.Identity, error) {
+	identity, err := hostdir.Inspect(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s is not a host's folder; name one with --dir, or make one with `bodyline init` or `bodyline join`", dir)
 	}
@@ -85,9 +85,9 @@ func Pick(views []*view.View, prefix string) (*view.View, error) {
 	case len(names) == 1:
 		return found, nil
 	case len(names) > 1:
-		return nil, protocol.Errorf(body.Rejected, "this host belongs to %d Bodies, so say which with --body: %s", len(names), strings.Join(names[:min(len(names), 8)], ", "))
+		return nil, protocol.Errorf(service.Rejected, "this host belongs to %d Bodies, so say which with --body: %s", len(names), strings.Join(names[:min(len(names), 8)], ", "))
 	case prefix != "":
-		return nil, protocol.Errorf(body.Rejected, "this host belongs to no Body whose name is, or whose identity starts with, %q", prefix)
+		return nil, protocol.Errorf(service.Rejected, "this host belongs to no Body whose name is, or whose identity starts with, %q", prefix)
 	}
-	return nil, protocol.Errorf(body.Rejected, "this host belongs to no Body; found one with `bodyline init`, or use `bodyline join`")
+	return nil, protocol.Errorf(service.Rejected, "this host belongs to no Body; found one with `bodyline init`, or use `bodyline join`")
 }

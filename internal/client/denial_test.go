@@ -7,17 +7,17 @@ import (
 	"testing/synctest"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 )
 
 func TestOneDenialAmongSilentMembersIsNotFinal(t *testing.T) {
 	denied := protocol.Errorf(protocol.Denied, "unknown token")
 	for _, c := range []struct {
 		failures []error
-		want     body.Code
+		want     service.Code
 	}{
-		{[]error{io.EOF, denied, io.EOF}, body.Unavailable},
+		{[]error{io.EOF, denied, io.EOF}, service.Unavailable},
 		{[]error{denied, io.EOF, denied}, protocol.Denied},
 		{[]error{denied}, protocol.Denied},
 	} {

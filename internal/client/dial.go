@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/host/mdns"
 	"github.com/hearthnet/bodyline/internal/host/nonblock"
 	"github.com/hearthnet/bodyline/internal/host/transport"
@@ -84,7 +84,7 @@ func (c *Client) dial(ctx context.Context, t target) (net.Conn, error) {
 	if err := secured.HandshakeContext(ctx); err != nil {
 		conn.Close()
 		if errors.Is(err, transport.ErrWrongKey) && t.key == c.home.key && c.options.Token != "" && c.options.Key == "" {
-			return nil, protocol.Errorf(body.Unavailable, "the host at %s did not issue this token, so it must be named by its key: "+
+			return nil, protocol.Errorf(service.Unavailable, "the host at %s did not issue this token, so it must be named by its key: "+
 				"give --key, as `bodyline status --json` lists it for that member", t.addr)
 		}
 		return nil, fmt.Errorf("%s: %w", t.addr, err)
@@ -140,7 +140,7 @@ func exchange(w io.Writer, r *bufio.Reader, request *http.Request) (*http.Respon
 	}
 	var problem protocol.Problem
 	if json.NewDecoder(io.LimitReader(response.Body, 1<<20)).Decode(&problem) != nil || problem.Error == nil {
-		return nil, protocol.Errorf(body.Rejected, "the host answered %s", response.Status)
+		return nil, protocol.Errorf(service.Rejected, "the host answered %s", response.Status)
 	}
 	return nil, problem.Error
 }
@@ -209,16 +209,16 @@ func telling(failures []error) *protocol.Error {
 		// A member that has only just joined knows neither the Body nor its tokens. A denial ends
 		// every receiver, so it takes a second, unless there is nobody else to ask.
 		if said.Code == protocol.Denied && len(answers) == 1 && len(failures) > 1 {
-			return protocol.Errorf(body.Unavailable, "only one member answers, and it says: %s", said.Reason)
+			return protocol.Errorf(service.Unavailable, "only one member answers, and it says: %s", said.Reason)
 		}
 		return said
 	}
 	if len(failures) == 0 {
-		return protocol.Errorf(body.Unavailable, "no other member can be dialled")
+		return protocol.Errorf(service.Unavailable, "no other member can be dialled")
 	}
 	hint := "is `bodyline run` running?"
 	if errors.Is(failures[0], errSlow) {
 		hint = "it may be off, paused, cut off or too far away"
 	}
-	return protocol.Errorf(body.Unavailable, "no host of this Body answers (%v); %s", failures[0], hint)
+	return protocol.Errorf(service.Unavailable, "no host of this Body answers (%v); %s", failures[0], hint)
 }

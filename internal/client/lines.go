@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -46,7 +46,7 @@ type HeldBackPrinter interface {
 // transient reports whether err says that the Body cannot take work just now.
 func transient(err error) bool {
 	var failure *protocol.Error
-	return errors.As(err, &failure) && (failure.Code == body.Unavailable || failure.Code == body.Busy)
+	return errors.As(err, &failure) && (failure.Code == service.Unavailable || failure.Code == service.Busy)
 }
 
 // feed passes lines to a sender, which it may have to open more than once.

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 )
 
 type heldBackLines struct{ lines chan string }
@@ -25,7 +25,7 @@ func TestLinesTellOfRefusalsBehindADoubtAtOnce(t *testing.T) {
 		go func() { _ = s.client.SendLines(s.Context(), "in", SenderOptions{}, text, out) }()
 		h.answer(protocol.Reply{Sender: &record.Sender{ID: 7}, Type: "int"})
 		_, _ = io.WriteString(typed, "1\n")
-		h.refuse(h.expectBatch(7, 1, 1, false), body.Unavailable, true)
+		h.refuse(h.expectBatch(7, 1, 1, false), service.Unavailable, true)
 		_, _ = io.WriteString(typed, "2\n")
 		time.Sleep(time.Second)
 		if synctest.Wait(); len(out.lines) != 1 || <-out.lines != "held back" {

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host/nonblock"
@@ -282,8 +282,8 @@ func (l *link) apply(frame protocol.Frame) error {
 
 // note stops using a host that has given up on finding a majority.
 func (l *link) note(err *protocol.Error) {
-	if err != nil && err.Code == body.Unavailable && l.gaveUp == nil {
-		l.gaveUp = protocol.Errorf(body.Unavailable, "%s", err.Reason)
+	if err != nil && err.Code == service.Unavailable && l.gaveUp == nil {
+		l.gaveUp = protocol.Errorf(service.Unavailable, "%s", err.Reason)
 		l.client.trouble.raise()
 	}
 }
@@ -340,7 +340,7 @@ func (c *Client) drop(l *link, cause error) {
 	c.link = nil
 	close(l.gone)
 	l.conn.Close()
-	unanswered := &protocol.Error{Code: body.Unavailable, Unsure: true, Reason: fmt.Sprintf("lost %s: %v", l.hello.Host, cause)}
+	unanswered := &protocol.Error{Code: service.Unavailable, Unsure: true, Reason: fmt.Sprintf("lost %s: %v", l.hello.Host, cause)}
 	for _, done := range l.calls {
 		done(protocol.Reply{Err: unanswered})
 	}

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 )
 
 // outlet joins a Sender's pipeline to the client's link. Everything here needs Client.mu.
@@ -52,7 +52,7 @@ func (s *Sender) stir(soon bool) {
 
 func (s *Sender) transmit(*link) { s.pipeline.Transmit(outlet{s}) }
 
-func (s *Sender) answer(attempt uint64, receipt *body.Receipt) {
+func (s *Sender) answer(attempt uint64, receipt *service.Receipt) {
 	if receipt.Err != nil {
 		s.named = false // The host may have forgotten it.
 	}

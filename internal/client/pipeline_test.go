@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 )
 
 func TestNoBatchOutgrowsWhatAHostTakes(t *testing.T) {
@@ -32,7 +32,7 @@ func TestNoBatchOutgrowsWhatAHostTakes(t *testing.T) {
 					s.Fatalf("%d values came in %d bytes", b.Count, len(b.Values))
 				}
 				left, shared = left-b.Count, shared+b.Count-1
-				h.receipt(frame.ID, body.Receipt{Credit: credit.Exactly(8 << 20)})
+				h.receipt(frame.ID, service.Receipt{Credit: credit.Exactly(8 << 20)})
 			}
 		}
 		if shared == 0 {
@@ -44,5 +44,5 @@ func TestNoBatchOutgrowsWhatAHostTakes(t *testing.T) {
 // trust has a new sender of strings save its first value, for a receipt with ample credit.
 func (a *actor) trust(sender *Sender) {
 	sender.Send("")
-	a.receipt(a.expectBatch(7, 1, 1, false), body.Receipt{Credit: credit.Exactly(64 << 20)})
+	a.receipt(a.expectBatch(7, 1, 1, false), service.Receipt{Credit: credit.Exactly(64 << 20)})
 }

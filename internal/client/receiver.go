@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
@@ -82,7 +82,7 @@ type Receiver struct {
 	acked, ackSaved       uint64
 	err                   error
 	// follow.Next is the first value that has not arrived.
-	follow body.Follow
+	follow service.Follow
 
 	connection, body, stream string
 	arrived                  signal
@@ -104,7 +104,7 @@ func (c *Client) Receiver(ctx context.Context, output string, options ReceiverOp
 	if options.Watch {
 		call = protocol.Call{Watch: &output}
 	} else if options.Stream != "" {
-		return nil, protocol.Errorf(body.Rejected, "only a watcher or a tap names its stream")
+		return nil, protocol.Errorf(service.Rejected, "only a watcher or a tap names its stream")
 	}
 	return c.receiver(ctx, call, output, options)
 }
@@ -157,9 +157,9 @@ func (c *Client) receiver(ctx context.Context, call protocol.Call, connection st
 func (r *Receiver) checkPlace(options ReceiverOptions, reused, until uint64) error {
 	switch {
 	case options.Stream != "" && options.Stream != r.stream:
-		return protocol.Errorf(body.Closed, "%s is another stream than %q since a deploy or a recovery; start again without a number", r.connection, options.Stream)
+		return protocol.Errorf(service.Closed, "%s is another stream than %q since a deploy or a recovery; start again without a number", r.connection, options.Stream)
 	case options.Stream == "" && options.After != nil && reused != 0 && reused <= *options.After && *options.After <= until:
-		return protocol.Errorf(body.Rejected, "number %d of %s may be from another stream, before a recovery or a rename; give the stream that came with it, which is %s now",
+		return protocol.Errorf(service.Rejected, "number %d of %s may be from another stream, before a recovery or a rename; give the stream that came with it, which is %s now",
 			*options.After, r.connection, r.stream)
 	}
 	return nil
@@ -416,9 +416,9 @@ func (r *Receiver) arrive(host []byte, chunk record.Chunk) {
 func (r *Receiver) interrupt(err *protocol.Error) {
 	r.detach()
 	switch err.Code {
-	case body.Unavailable:
+	case service.Unavailable:
 		r.client.schedule(r)
-	case body.Busy:
+	case service.Busy:
 		r.paused = true
 	default:
 		r.end(err)
@@ -444,7 +444,7 @@ func (r *Receiver) end(err error) {
 
 func (r *Receiver) tend(now time.Time) bool {
 	c := r.client
-	if c.refusal != nil && c.refusal.Code != body.Unavailable {
+	if c.refusal != nil && c.refusal.Code != service.Unavailable {
 		r.end(c.refusal)
 		return false
 	}

@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 )
 
 func (a *actor) receiver(options ReceiverOptions) *Receiver {
-	go a.answer(protocol.Reply{Follow: &body.Follow{Component: "out", Outbox: true, Reader: 9, Next: 1, Type: "int"}})
+	go a.answer(protocol.Reply{Follow: &service.Follow{Component: "out", Outbox: true, Reader: 9, Next: 1, Type: "int"}})
 	r, err := a.client.Receiver(a.Context(), "out", options)
 	if err != nil {
 		a.Fatal(err)
@@ -27,7 +27,7 @@ func (a *actor) receiver(options ReceiverOptions) *Receiver {
 
 func (a *actor) expectFollow(next uint64) uint64 {
 	a.Helper()
-	id, follow := expectJSON[body.Follow](a, protocol.KindFollow)
+	id, follow := expectJSON[service.Follow](a, protocol.KindFollow)
 	if follow.Reader != 9 || follow.Next != next {
 		a.Fatalf("got %+v, want reader 9 from %d", follow, next)
 	}
@@ -57,9 +57,9 @@ func TestAReceiverResumesElsewhereAndSeesEachValueOnce(t *testing.T) {
 		s.expectDelivery(r, 3, 0)
 		s.expectDelivery(r, 7, 3)
 
-		next.say(func(out *protocol.Buffer) { out.JSON(protocol.KindFailed, id, body.Error{Code: body.Closed}) })
+		next.say(func(out *protocol.Buffer) { out.JSON(protocol.KindFailed, id, service.Error{Code: service.Closed}) })
 		_, err := r.Next(s.Context())
-		if failure, ok := errors.AsType[*protocol.Error](err); !ok || failure.Code != body.Closed {
+		if failure, ok := errors.AsType[*protocol.Error](err); !ok || failure.Code != service.Closed {
 			t.Fatalf("after a takeover: %v", err)
 		}
 	})
@@ -141,7 +141,7 @@ func TestAHandleThatWaitsInSendStopsNeitherReceiptsNorClose(t *testing.T) {
 		sender := h.sender(SenderOptions{Window: 1}, record.Sender{ID: 7})
 		h.receiver(ReceiverOptions{Handle: func(d Delivery) { sender.SendJSON(d.Value) }})
 		h.chunk(h.expectFollow(1), 1, 3)
-		go h.say(func(out *protocol.Buffer) { out.Receipt(h.expectBatch(7, 1, 1, false), 1, body.Receipt{}) })
+		go h.say(func(out *protocol.Buffer) { out.Receipt(h.expectBatch(7, 1, 1, false), 1, service.Receipt{}) })
 		time.Sleep(time.Second)
 		sender.expect("1 saved")
 		h.expectBatch(7, 2, 1, false)

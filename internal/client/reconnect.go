@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
@@ -186,7 +186,7 @@ func (c *Client) consider(found *link, err error, troubled time.Duration) (moved
 	switch {
 	case !unreachable && present.gaveUp != nil:
 		c.refuse(present.gaveUp)
-	case unreachable && errors.As(err, &failure) && (failure.Code != body.Unavailable || troubled >= patience):
+	case unreachable && errors.As(err, &failure) && (failure.Code != service.Unavailable || troubled >= patience):
 		c.refuse(failure)
 	}
 	return false

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -55,7 +55,7 @@ func TestANamedSenderAnswersFromTheLog(t *testing.T) {
 		sender.sendAll(1, 2, 3, "four", 5, 6)
 		six := h.expectBatch(7, 6, 1, false)
 		sender.expect("1 saved", "2 saved", "3 lost", "4 refused", "5 saved")
-		h.refuse(six, body.Closed, false)
+		h.refuse(six, service.Closed, false)
 		sender.Send(7)
 		sender.expect("6 unknown", "7 unknown")
 	})

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/service"
 )
 
 // reach says who may answer a request.
@@ -86,7 +86,7 @@ func (c *Client) request(ctx context.Context, who reach, method, path string, me
 		// Another host may have slept through the credential's making, so its denial takes a second.
 		if failure.Code == protocol.Denied && !denied && !c.isHome(conn.target) {
 			denied, refusal = true, err
-		} else if failure.Code != body.Unavailable {
+		} else if failure.Code != service.Unavailable {
 			return err
 		}
 		refusal = cmp.Or(refusal, err)
@@ -160,7 +160,7 @@ func (c *Client) requestOn(ctx context.Context, conn dialled, impatient bool, me
 	}
 	if err != nil {
 		reason := fmt.Sprintf("no answer from %s: %v", conn.target.addr, cmp.Or(context.Cause(ctx), err))
-		return &protocol.Error{Code: body.Unavailable, Reason: reason, Unsure: method != http.MethodGet}
+		return &protocol.Error{Code: service.Unavailable, Reason: reason, Unsure: method != http.MethodGet}
 	}
 	if read == nil {
 		return nil

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 )
 
 type watchedSender struct {
@@ -57,9 +57,9 @@ func TestOutcomesComeInOrderAroundABadValue(t *testing.T) {
 		first := h.expectBatch(7, 1, 1, false)
 		sender.Send("two")
 		sender.Send(3)
-		h.receipt(h.expectBatch(7, 3, 1, false), body.Receipt{})
+		h.receipt(h.expectBatch(7, 3, 1, false), service.Receipt{})
 		sender.expect()
-		h.refuse(first, body.Busy, false)
+		h.refuse(first, service.Busy, false)
 		sender.expect("1 refused", "2 refused", "3 saved")
 	})
 }
@@ -78,14 +78,14 @@ func TestOnlyAReceiptDecidesAnUnansweredValue(t *testing.T) {
 		one, two := next.expectBatch(7, 1, 1, true), next.expectBatch(7, 2, 1, true)
 		sender.Send(3)
 		three := next.expectAfter(2, 3)
-		next.refuse(one, body.Busy, false)
-		next.refuse(two, body.Busy, false)
-		next.refuse(three, body.Early, false)
+		next.refuse(one, service.Busy, false)
+		next.refuse(two, service.Busy, false)
+		next.refuse(three, service.Early, false)
 		sender.expect()
-		next.receipt(next.expectBatch(7, 1, 1, true), body.Receipt{Lost: []record.Range{{First: 1, Last: 1}}})
+		next.receipt(next.expectBatch(7, 1, 1, true), service.Receipt{Lost: []record.Range{{First: 1, Last: 1}}})
 		two, three = next.expectBatch(7, 2, 1, true), next.expectAfter(2, 3)
-		next.receipt(two, body.Receipt{})
-		next.receipt(three, body.Receipt{})
+		next.receipt(two, service.Receipt{})
+		next.receipt(three, service.Receipt{})
 		sender.expect("1 lost", "2 saved", "3 saved")
 	})
 }
@@ -109,7 +109,7 @@ func TestWithNoHostLeftOnlyUntriedValuesAreRefused(t *testing.T) {
 		back := s.host("a", true)
 		time.Sleep(time.Second)
 		sender.Send(4)
-		back.receipt(back.expectBatch(7, 4, 1, false), body.Receipt{})
+		back.receipt(back.expectBatch(7, 4, 1, false), service.Receipt{})
 		sender.expect("4 saved")
 	})
 }
@@ -121,8 +121,8 @@ func TestAHostWithoutAMajorityIsLeftBeforeAnythingIsRefused(t *testing.T) {
 			sender := h.sender(SenderOptions{}, record.Sender{ID: 7})
 			sender.Send(1)
 			other := s.host("b", true)
-			h.refuse(h.expectBatch(7, 1, 1, false), body.Unavailable, unsure)
-			other.receipt(other.expectBatch(7, 1, 1, unsure), body.Receipt{})
+			h.refuse(h.expectBatch(7, 1, 1, false), service.Unavailable, unsure)
+			other.receipt(other.expectBatch(7, 1, 1, unsure), service.Receipt{})
 			sender.expect("1 saved")
 		})
 	}
@@ -133,7 +133,7 @@ func TestNoMajorityAnywhereRefusesAtOnce(t *testing.T) {
 		h := s.host("a", false)
 		sender := h.sender(SenderOptions{}, record.Sender{ID: 7})
 		sender.Send(1)
-		h.refuse(h.expectBatch(7, 1, 1, false), body.Unavailable, false)
+		h.refuse(h.expectBatch(7, 1, 1, false), service.Unavailable, false)
 		if o := <-sender.outcomes; o.Outcome != Refused || o.Reason != "it is unavailable" {
 			t.Fatalf("got %+v", o)
 		}
@@ -167,11 +167,11 @@ func TestAnEvictedSenderNeverResendsWhatIsInDoubt(t *testing.T) {
 		one := h.expectBatch(7, 1, 1, false)
 		sender.Send(2)
 		h.expectBatch(7, 2, 1, false)
-		h.refuse(one, body.Closed, false)
+		h.refuse(one, service.Closed, false)
 		next := s.host("b", true)
 		h.conn.Close()
 		next.answer(protocol.Reply{Sender: &record.Sender{ID: 8}, Type: "int"})
-		next.receipt(next.expectBatch(8, 1, 1, false), body.Receipt{})
+		next.receipt(next.expectBatch(8, 1, 1, false), service.Receipt{})
 		sender.expect("1 saved", "2 unknown")
 		sender.Send(3)
 		next.expectBatch(8, 3, 1, false)
@@ -183,11 +183,11 @@ func TestADeployThatChangesTheTypeRefusesOnlyOldValues(t *testing.T) {
 		h := s.host("a", true)
 		sender := h.sender(SenderOptions{}, record.Sender{ID: 7})
 		sender.Send(1)
-		h.refuse(h.expectBatch(7, 1, 1, false), body.Closed, false)
+		h.refuse(h.expectBatch(7, 1, 1, false), service.Closed, false)
 		h.answer(protocol.Reply{Sender: &record.Sender{ID: 8}, Type: "string"})
 		time.Sleep(2 * tick)
 		sender.Send("two")
-		h.receipt(h.expectBatch(8, 2, 1, false), body.Receipt{})
+		h.receipt(h.expectBatch(8, 2, 1, false), service.Receipt{})
 		sender.expect("1 refused", "2 saved")
 	})
 }
@@ -198,7 +198,7 @@ func TestAReceiptThatHasForgottenAValueLeavesItUnknown(t *testing.T) {
 		sender := h.sender(SenderOptions{}, record.Sender{ID: 7})
 		for n := range uint64(2) {
 			sender.Send(n)
-			h.receipt(h.expectBatch(7, n+1, 1, false), body.Receipt{Forgotten: 1})
+			h.receipt(h.expectBatch(7, n+1, 1, false), service.Receipt{Forgotten: 1})
 		}
 		sender.expect("1 unknown", "2 saved")
 	})
@@ -211,7 +211,7 @@ func TestTheWindowBoundsWhatIsUndecided(t *testing.T) {
 		for range 100 {
 			sender.Send(1)
 		}
-		h.receipt(h.expectBatch(7, 1, 1, false), body.Receipt{})
+		h.receipt(h.expectBatch(7, 1, 1, false), service.Receipt{})
 		if len(sender.outcomes) != 100 {
 			t.Fatalf("%d outcomes", len(sender.outcomes))
 		}
@@ -258,15 +258,15 @@ func TestAPatientSenderWaitsOutOverloadAndKeepsItsOrder(t *testing.T) {
 		sender.Send(3)
 		three := h.expectAfter(1, 3)
 		refused := time.Now()
-		h.receipt(one, body.Receipt{Err: &body.Error{Code: body.Overloaded, RetryAfter: time.Second}, Credit: credit.Exactly(1)})
-		h.refuse(three, body.Early, false)
+		h.receipt(one, service.Receipt{Err: &service.Error{Code: service.Overloaded, RetryAfter: time.Second}, Credit: credit.Exactly(1)})
+		h.refuse(three, service.Early, false)
 		one = h.expectAfter(0, 1)
 		if waited := time.Since(refused); waited < time.Second {
 			t.Errorf("it came back after %v", waited)
 		}
 		h.expectNothing()
-		h.receipt(one, body.Receipt{})
-		h.receipt(h.expectBatch(7, 3, 1, false), body.Receipt{})
+		h.receipt(one, service.Receipt{})
+		h.receipt(h.expectBatch(7, 3, 1, false), service.Receipt{})
 		sender.expect("1 saved", "2 refused", "3 saved")
 	})
 }
@@ -279,9 +279,9 @@ func TestAValueThatWasGivenUpHoldsBackNoOther(t *testing.T) {
 		one := h.expectAfter(0, 1)
 		sender.Send(2)
 		two := h.expectAfter(1, 2)
-		h.refuse(one, body.Overloaded, false)
-		h.refuse(two, body.Early, false)
-		h.receipt(h.expectAfter(0, 2), body.Receipt{})
+		h.refuse(one, service.Overloaded, false)
+		h.refuse(two, service.Early, false)
+		h.receipt(h.expectAfter(0, 2), service.Receipt{})
 		sender.expect("1 refused", "2 saved")
 	})
 }
@@ -291,7 +291,7 @@ func TestRefusalsBehindAValueInDoubtAreHeardOfAtOnce(t *testing.T) {
 		h, heard := s.host("a", false), make(chan Outcomes, 8)
 		sender := h.sender(SenderOptions{OnHeldBack: func(o Outcomes) { heard <- o }}, record.Sender{ID: 7})
 		sender.Send(1)
-		h.refuse(h.expectBatch(7, 1, 1, false), body.Unavailable, true)
+		h.refuse(h.expectBatch(7, 1, 1, false), service.Unavailable, true)
 		for n := uint64(2); n <= 3; n++ {
 			sender.Send(n)
 			time.Sleep(time.Second)
@@ -317,8 +317,8 @@ func TestQueuedValuesLeaveTogetherOnDispatchOrAfterATick(t *testing.T) {
 		}
 		h.expectNothing()
 		s.client.Dispatch()
-		h.receipt(h.expectBatch(7, 1, 2, false), body.Receipt{})
-		h.receipt(h.expectBatch(7, 4, 1, false), body.Receipt{Credit: credit.Exactly(16 << 10)})
+		h.receipt(h.expectBatch(7, 1, 2, false), service.Receipt{})
+		h.receipt(h.expectBatch(7, 4, 1, false), service.Receipt{Credit: credit.Exactly(16 << 10)})
 		sender.expect("1 saved", "2 saved", "3 refused", "4 saved")
 		Queue(sender.Sender, make([]int, 3*groupSize))
 		h.expectBatch(7, 5, 3*groupSize, false)
@@ -337,10 +337,10 @@ func TestASenderNamesItsTypeOnlyUntilItsHostKnowsIt(t *testing.T) {
 			return frame.ID
 		}
 		sender.Send(1)
-		h.receipt(expect(1), body.Receipt{})
+		h.receipt(expect(1), service.Receipt{})
 		sender.Send(2)
-		h.refuse(expect(1), body.Early, false)
-		h.receipt(expect(2), body.Receipt{})
+		h.refuse(expect(1), service.Early, false)
+		h.receipt(expect(2), service.Receipt{})
 		sender.expect("1 saved", "2 saved")
 	})
 }
@@ -352,7 +352,7 @@ func TestTheSendersOfAClientShareAWaveAndItsReceipt(t *testing.T) {
 		for id := range uint64(3) {
 			sender := h.sender(SenderOptions{}, record.Sender{ID: 7 + id})
 			sender.Send(1)
-			h.receipt(h.expectBatch(7+id, 1, 1, false), body.Receipt{})
+			h.receipt(h.expectBatch(7+id, 1, 1, false), service.Receipt{})
 			senders = append(senders, sender)
 		}
 		for _, sender := range senders {
@@ -363,8 +363,8 @@ func TestTheSendersOfAClientShareAWaveAndItsReceipt(t *testing.T) {
 		if waves := h.waves.Load() - 3; waves != 1 {
 			t.Errorf("they came in %d waves", waves)
 		}
-		h.say(func(out *protocol.Buffer) { out.Receipt(first, 2, body.Receipt{}) })
-		h.refuse(third, body.Busy, false)
+		h.say(func(out *protocol.Buffer) { out.Receipt(first, 2, service.Receipt{}) })
+		h.refuse(third, service.Busy, false)
 		senders[0].expect("1 saved", "2 saved")
 		senders[1].expect("1 saved", "2 saved")
 		senders[2].expect("1 saved", "2 refused")

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/value"
@@ -161,13 +161,13 @@ func (a *actor) expectBatch(sender, first uint64, count int, retry bool) uint64 
 	return frame.ID
 }
 
-func (a *actor) receipt(id uint64, receipt body.Receipt) {
+func (a *actor) receipt(id uint64, receipt service.Receipt) {
 	a.say(func(out *protocol.Buffer) { out.Receipt(id, 1, receipt) })
 	synctest.Wait()
 }
 
-func (a *actor) refuse(id uint64, code body.Code, unsure bool) {
-	a.receipt(id, body.Receipt{Err: &body.Error{Code: code, Reason: "it is " + string(code), Unsure: unsure}})
+func (a *actor) refuse(id uint64, code service.Code, unsure bool) {
+	a.receipt(id, service.Receipt{Err: &service.Error{Code: code, Reason: "it is " + string(code), Unsure: unsure}})
 }
 
 // chunk delivers the ints from first to last, under their own numbers.

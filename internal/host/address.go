@@ -2,67 +2,25 @@ package host
 
 import (
 	"cmp"
-	"fmt"
 	"net"
 	"net/netip"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 )
 
-// None, as Options.Listen, makes a host that only dials out: it listens on loopback, for its
-// own commands, and advertises nothing. As Options.Advertise it only does the latter.
-const None = "none"
-
-// DefaultPort is where a host listens unless told otherwise, or unless the port is taken.
-const DefaultPort = 7447
+// None and DefaultPort are for Options.Listen and Options.Advertise.
+const (
+	None        = hostdir.None
+	DefaultPort = hostdir.DefaultPort
+)
 
 // maxAdvertised bounds the addresses taken from a machine with many interfaces.
 const maxAdvertised = 8
 
 // settings is what a host remembers of its options.
-type settings struct {
-	Format    int      `json:"format"`
-	Listen    string   `json:"listen,omitempty"`
-	Advertise []string `json:"advertise,omitempty"`
-	// Declines is set on a host that does not want to be a holder.
-	Declines bool `json:"declines,omitempty"`
-	// Bound is the address that Listen last came to.
-	Bound netip.AddrPort `json:"bound"`
-}
-
-// CheckAddresses says what is wrong with Options.Listen and Options.Advertise, if anything.
-func CheckAddresses(listen string, advertise []string) error {
-	if listen != "" && listen != None {
-		if _, port, err := net.SplitHostPort(listen); err != nil || !isPort(port) {
-			return fmt.Errorf("cannot listen on %q: give host:port, such as 0.0.0.0:%d, or %q", listen, DefaultPort, None)
-		}
-	}
-	for _, addr := range advertise {
-		name, port, _ := net.SplitHostPort(withPort(addr, DefaultPort))
-		ip, err := netip.ParseAddr(name)
-		named := err != nil && name != "" && !strings.ContainsAny(name, ":/,@ \t\r\n")
-		if !named && (err != nil || ip.IsUnspecified()) || !isPort(port) || port == "0" || addr == None && len(advertise) > 1 {
-			return fmt.Errorf("cannot advertise %q: give a host or host:port that peers can dial, or only %q", addr, None)
-		}
-	}
-	return nil
-}
-
-func isPort(text string) bool {
-	_, err := strconv.ParseUint(text, 10, 16)
-	return err == nil
-}
-
-// withPort adds a port to an address that has none.
-func withPort(addr string, port uint16) string {
-	if _, _, err := net.SplitHostPort(addr); err == nil {
-		return addr
-	}
-	return net.JoinHostPort(strings.Trim(addr, "[]"), strconv.Itoa(int(port)))
-}
+type settings hostdir.Settings
 
 // with returns the settings as changed by the options that were given.
 func (s settings) with(options Options) settings {
@@ -87,7 +45,7 @@ func (s *settings) bind() (listener net.Listener, err error) {
 		port, kept = "0", cmp.Or(kept, DefaultPort)
 	}
 	if port == "0" {
-		listener, _ = net.Listen("tcp", withPort(name, kept)) // if it is taken, any other will do
+		listener, _ = net.Listen("tcp", hostdir.WithPort(name, kept)) // if it is taken, any other will do
 	}
 	if listener == nil {
 		if listener, err = net.Listen("tcp", net.JoinHostPort(name, port)); err != nil {
@@ -99,12 +57,7 @@ func (s *settings) bind() (listener net.Listener, err error) {
 	return listener, nil
 }
 
-func (s settings) local() string {
-	if s.Bound.Addr().IsUnspecified() {
-		return withPort("127.0.0.1", s.Bound.Port())
-	}
-	return s.Bound.String()
-}
+func (s settings) local() string { return hostdir.Settings(s).Local() }
 
 // advertised returns where peers should dial.
 func (s settings) advertised(interfaces func() []netip.Addr) []string {
@@ -123,7 +76,7 @@ func (s settings) advertised(interfaces func() []netip.Addr) []string {
 	}
 	addrs := make([]string, len(names))
 	for i, name := range names {
-		addrs[i] = withPort(name, s.Bound.Port())
+		addrs[i] = hostdir.WithPort(name, s.Bound.Port())
 	}
 	return addrs
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/allow"
 	"github.com/hearthnet/bodyline/internal/host/durable"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 )
 
 // ResourcesOf returns what the host in dir keeps for a Body, whether or not the host is running.
@@ -171,7 +172,7 @@ func (p Resources) allowancePath() string { return filepath.Join(p.dir, allowanc
 
 // Allowance reads what the Body may use.
 func (p Resources) Allowance() (a allow.Allowance, err error) {
-	if err = readJSON(p.allowancePath(), &a); err != nil {
+	if err = hostdir.ReadJSON(p.allowancePath(), &a); err != nil {
 		a = allow.Allowance{}
 	}
 	if errors.Is(err, fs.ErrNotExist) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/host/mdns"
 )
 
@@ -82,7 +83,7 @@ func (h *Host) hasDistantPeer() bool {
 	}
 	// A peer that only dials out has no address but the one that it came from.
 	for _, link := range h.Links() {
-		if link.Seen != "" && elsewhere(withPort(link.Seen, 0)) {
+		if link.Seen != "" && elsewhere(hostdir.WithPort(link.Seen, 0)) {
 			return true
 		}
 	}

@@ -1,7 +1,6 @@
 package host
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,18 +11,19 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/hearthnet/bodyline/internal/host/durable"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 )
 
 // What a host's folder holds.
 const (
 	lockFile       = "lock"
 	dataFolder     = "data"
-	identityFolder = "identity"
+	identityFolder = hostdir.IdentityFolder
 
 	// These are inside identityFolder.
-	keyFile         = "key.pem"
-	settingsFile    = "host.json"
-	bodiesFolder    = "bodies"
+	keyFile         = hostdir.KeyFile
+	settingsFile    = hostdir.SettingsFile
+	bodiesFolder    = hostdir.BodiesFolder
 	resourcesFolder = "premises"
 	unclaimedFolder = "unclaimed"
 
@@ -112,21 +112,4 @@ func writeJSON(path string, value any) error {
 		return err
 	}
 	return writeFile(path, append(data, '\n'))
-}
-
-// readText reads a file that a person may have saved, with or without a byte-order mark.
-func readText(path string) ([]byte, error) {
-	data, err := os.ReadFile(path)
-	return bytes.TrimPrefix(data, []byte("\uFEFF")), err
-}
-
-func readJSON(path string, value any) error {
-	data, err := readText(path)
-	if err != nil {
-		return err
-	}
-	if err := json.Unmarshal(data, value); err != nil {
-		return fmt.Errorf("%s is damaged: %w", path, err)
-	}
-	return nil
 }

@@ -13,11 +13,13 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 )
 
 func TestAFolderHasOneHostAndKeepsItsKeyAndPort(t *testing.T) {
 	options := testOptions(t, "host")
-	if _, err := Inspect(options.Dir); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := hostdir.Inspect(options.Dir); !errors.Is(err, fs.ErrNotExist) {
 		t.Fatalf("inspecting nothing gave %v", err)
 	}
 	options.Advertise = []string{"pi.home"}
@@ -86,16 +88,16 @@ func TestADamagedIdentityIsNamedAndLeftAlone(t *testing.T) {
 
 func TestWrongAddressesAreRefused(t *testing.T) {
 	for _, listen := range []string{"7447", "host", "host:99999", "host:http"} {
-		if CheckAddresses(listen, nil) == nil {
+		if hostdir.CheckAddresses(listen, nil) == nil {
 			t.Errorf("listening on %q was accepted", listen)
 		}
 	}
 	for _, advertise := range [][]string{{""}, {"0.0.0.0"}, {":1"}, {"a:0"}, {"a b"}, {"https://a"}, {"a", None}} {
-		if CheckAddresses("", advertise) == nil {
+		if hostdir.CheckAddresses("", advertise) == nil {
 			t.Errorf("advertising %q was accepted", advertise)
 		}
 	}
-	must(t, CheckAddresses("[::]:0", []string{"pi.local", "10.0.0.2:1", "fd00::1", "[fd00::1]:2"}))
+	must(t, hostdir.CheckAddresses("[::]:0", []string{"pi.local", "10.0.0.2:1", "fd00::1", "[fd00::1]:2"}))
 }
 
 func TestAWildcardAdvertisesTheInterfaces(t *testing.T) {

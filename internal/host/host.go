@@ -26,6 +26,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/host/loop"
 	"github.com/hearthnet/bodyline/internal/host/schedule"
 	"github.com/hearthnet/bodyline/internal/host/store"
@@ -111,7 +112,7 @@ func Open(options Options) (_ *Host, err error) {
 	if options.Dir, err = filepath.Abs(options.Dir); err != nil {
 		return nil, err
 	}
-	if err := CheckAddresses(options.Listen, options.Advertise); err != nil {
+	if err := hostdir.CheckAddresses(options.Listen, options.Advertise); err != nil {
 		return nil, err
 	}
 	h := &Host{options: options, logger: options.Logger, bodies: map[ident.Body]*Body{}, founding: map[uint64]bool{}}

@@ -14,6 +14,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
@@ -172,7 +173,7 @@ func TestASurvivorFoundsANewBodyAndForgetsTheOld(t *testing.T) {
 	must(t, survivor.Forget(lost))
 	submit(t, heir, barrier)
 
-	found, err := Inspect(survivor.Dir())
+	found, err := hostdir.Inspect(survivor.Dir())
 	must(t, err)
 	if len(found.Views) != 1 || found.Views[0].Ancestor != lost || found.Views[0].Body == lost {
 		t.Fatalf("the identity holds %+v", found.Views)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/host/transport/impair"
 )
 
@@ -60,7 +61,7 @@ func (c *Conditions) check() error {
 }
 
 func readConditions(path string) (*Conditions, error) {
-	data, err := readText(path)
+	data, err := hostdir.ReadText(path)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", ConditionsVariable, err)
 	}

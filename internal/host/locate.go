@@ -3,20 +3,21 @@ package host
 import (
 	"fmt"
 
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
 // Locate has the host dial a member at an address. That needs no majority, and a wrong address
 // harms nothing, because the member must show its key there.
 func (h *Host) Locate(name, addr string) error {
-	if addr == None || CheckAddresses("", []string{addr}) != nil {
+	if addr == None || hostdir.CheckAddresses("", []string{addr}) != nil {
 		return fmt.Errorf("%q is no address; give a host or host:port", addr)
 	}
 	found := false
 	for _, b := range h.unsortedBodies() {
 		for _, member := range b.View().Members {
 			if member.Name == name && member.Key != h.Key() {
-				h.transport.Locate(member.Key, withPort(addr, DefaultPort))
+				h.transport.Locate(member.Key, hostdir.WithPort(addr, DefaultPort))
 				found = true
 			}
 		}

@@ -1,16 +1,13 @@
 package host
 
 import (
-	"crypto/rand"
 	"errors"
 	"io/fs"
 	"path/filepath"
-	"strings"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 )
-
-const monitorPrefix = "blm1_"
 
 // monitor is what a host keeps of the token that reads its metrics.
 type monitor struct {
@@ -21,18 +18,12 @@ func monitorPath(dir string) string { return filepath.Join(dir, identityFolder, 
 
 // NewMonitorToken replaces the token that reads the metrics of the host in dir.
 func NewMonitorToken(dir string) (string, error) {
-	identity, err := Inspect(dir)
+	identity, err := hostdir.Inspect(dir)
 	if err != nil {
 		return "", err
 	}
-	token := monitorPrefix + rand.Text() + "." + identity.Key.String()
+	token := hostdir.MonitorToken(identity.Key)
 	return token, writeJSON(monitorPath(dir), monitor{ident.Sum([]byte(token))})
-}
-
-// ParseMonitorToken reports whether token has the form of one, and gives the key of its host if it names that.
-func ParseMonitorToken(token string) (key string, ok bool) {
-	_, key, _ = strings.Cut(token, ".")
-	return key, strings.HasPrefix(token, monitorPrefix)
 }
 
 // RevokeMonitorToken leaves the metrics to the host's own key.
@@ -47,5 +38,5 @@ func RevokeMonitorToken(dir string) error {
 // IsMonitorToken reports whether token is the newest from NewMonitorToken, and not revoked.
 func (h *Host) IsMonitorToken(token string) bool {
 	var kept monitor
-	return readJSON(monitorPath(h.Dir()), &kept) == nil && kept.Hash == ident.Sum([]byte(token))
+	return hostdir.ReadJSON(monitorPath(h.Dir()), &kept) == nil && kept.Hash == ident.Sum([]byte(token))
 }

@@ -12,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 )
 
 // Resources is what a host's operator has made available to one Body: secrets, folders and an
@@ -113,7 +114,7 @@ func (p Resources) SetFolders(paths []string) error {
 // Folders returns what SetFolders stored.
 func (p Resources) Folders() ([]string, error) {
 	var paths []string
-	err := readJSON(filepath.Join(p.dir, foldersFile), &paths)
+	err := hostdir.ReadJSON(filepath.Join(p.dir, foldersFile), &paths)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}

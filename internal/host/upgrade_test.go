@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 )
 
 // A version that reads format 1 starts on any folder whose settings say 1.
@@ -21,7 +22,7 @@ func TestAnUpgradedFolderShutsOlderVersionsOut(t *testing.T) {
 		must(t, writeFile(path, []byte(`{"format": 1}`)))
 		format := func() int {
 			var s settings
-			must(t, readJSON(path, &s))
+			must(t, hostdir.ReadJSON(path, &s))
 			return s.Format
 		}
 

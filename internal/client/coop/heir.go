@@ -15,12 +15,13 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/allow"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 )
 
 // Heir is a running host on this machine. It joins as Name, or keeps the name that it has in a Body.
 type Heir struct {
 	Dir      string
-	Identity *host.Identity
+	Identity *hostdir.Identity
 	Name     string
 }
 

@@ -14,8 +14,8 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/graph"
-	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -118,7 +118,7 @@ func (p *Pipeline) windowFull() bool {
 
 // Waits reports whether the next value should wait for room. One that will be refused takes no credit.
 // The caller asks again at each Tick, and calls Served once it has added all that it holds.
-func (p *Pipeline) Waits(refusal *msg.Error) bool {
+func (p *Pipeline) Waits(refusal *service.Error) bool {
 	if p.options.RefuseWhenFull || !p.Full() {
 		return false
 	}
@@ -134,7 +134,7 @@ func (p *Pipeline) Served() { p.waited = false }
 
 // Add takes the next value, or the flaw that kept it from being encoded. refusal is set while no
 // host can take work.
-func (p *Pipeline) Add(encoded []byte, flaw error, refusal *msg.Error) {
+func (p *Pipeline) Add(encoded []byte, flaw error, refusal *service.Error) {
 	switch p.last++; {
 	case p.last <= p.replays:
 		p.replayed(encoded, flaw)
@@ -221,20 +221,20 @@ func (p *Pipeline) Reopened(id uint64, typ *value.Type) {
 }
 
 // NotReopened takes the failure of Reopen.
-func (p *Pipeline) NotReopened(err *msg.Error) {
-	if p.asking = false; err.Code == msg.Busy {
+func (p *Pipeline) NotReopened(err *service.Error) {
+	if p.asking = false; err.Code == service.Busy {
 		p.pause(err)
-	} else if err.Code != msg.Unavailable {
+	} else if err.Code != service.Unavailable {
 		p.End(err.Reason)
 	}
 }
 
-func (p *Pipeline) pause(refusal *msg.Error) {
+func (p *Pipeline) pause(refusal *service.Error) {
 	p.notBefore = p.options.Now() + cmp.Or(refusal.RetryAfter, Tick/2)
 }
 
 // Answer takes a receipt. One for an attempt that was abandoned is ignored.
-func (p *Pipeline) Answer(attempt uint64, receipt *msg.Receipt) {
+func (p *Pipeline) Answer(attempt uint64, receipt *service.Receipt) {
 	at := slices.IndexFunc(p.batches[:p.sent], func(b *batch) bool { return b.attempt == attempt })
 	if at < 0 {
 		return
@@ -248,21 +248,21 @@ func (p *Pipeline) Answer(attempt uint64, receipt *msg.Receipt) {
 	}
 }
 
-func (p *Pipeline) failed(b *batch, err *msg.Error) {
-	if err.Code != msg.Early || b.obstacle == "" {
+func (p *Pipeline) failed(b *batch, err *service.Error) {
+	if err.Code != service.Early || b.obstacle == "" {
 		b.obstacle = err.Reason
 	}
 	b.doubt = b.doubt || err.Unsure
 	switch {
-	case err.Code == msg.Unavailable || err.Code == msg.Early:
+	case err.Code == service.Unavailable || err.Code == service.Early:
 		p.rewind = true
-	case b.doubt && (err.Code == msg.Busy || err.Code == msg.Overloaded), err.Code == msg.Overloaded && !p.options.RefuseWhenFull:
+	case b.doubt && (err.Code == service.Busy || err.Code == service.Overloaded), err.Code == service.Overloaded && !p.options.RefuseWhenFull:
 		p.rewind = true
 		p.pause(err)
-	case err.Code == msg.Closed && p.options.Name != "":
+	case err.Code == service.Closed && p.options.Name != "":
 		// Whoever has the name now may be sending these same values.
 		p.end(verdict{fate: Unknown, reason: err.Reason})
-	case err.Code == msg.Closed:
+	case err.Code == service.Closed:
 		p.id, p.rewind = 0, true
 	default:
 		p.giveUp(b, err.Reason)
@@ -331,7 +331,7 @@ func (p *Pipeline) Detach() {
 func (p *Pipeline) Credit() int { return p.credit.size() }
 
 // Tend applies timeouts, and the refusal if there is one. It reports whether it needs another Tick.
-func (p *Pipeline) Tend(refusal *msg.Error) bool {
+func (p *Pipeline) Tend(refusal *service.Error) bool {
 	now := p.options.Now()
 	p.releaseIfStill(now)
 	for _, b := range p.batches {
@@ -339,7 +339,7 @@ func (p *Pipeline) Tend(refusal *msg.Error) bool {
 		b.sealed = b.sealed || now-b.began >= Tick/2
 		switch {
 		case b.done:
-		case refusal != nil && (refusal.Code != msg.Unavailable || !b.doubt && b.attempt == 0):
+		case refusal != nil && (refusal.Code != service.Unavailable || !b.doubt && b.attempt == 0):
 			p.giveUp(b, refusal.Reason)
 		case now-b.began > p.options.Timeout:
 			p.giveUp(b, p.overdue(b, refusal))
@@ -351,7 +351,7 @@ func (p *Pipeline) Tend(refusal *msg.Error) bool {
 	return len(p.batches) > 0 || p.held > 0 || p.notBefore != 0
 }
 
-func (p *Pipeline) overdue(b *batch, refusal *msg.Error) string {
+func (p *Pipeline) overdue(b *batch, refusal *service.Error) string {
 	reason := fmt.Sprintf("no answer within %v", p.options.Timeout)
 	if refusal != nil {
 		return reason + ": " + refusal.Reason

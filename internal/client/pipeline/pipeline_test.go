@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/credit"
-	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -64,7 +64,7 @@ func TestAValueLargerThanTheLeastCreditStillGoesAfterARefusal(t *testing.T) {
 		if p.Transmit(link); len(*link) != n+1 {
 			t.Fatalf("value %d was never sent: %+v", n+1, p.Take(nil))
 		}
-		p.Answer((*link)[n], &msg.Receipt{Err: msg.Overload("busy", 0), Credit: credit.Exactly(credit.LeastGrant)})
+		p.Answer((*link)[n], &service.Receipt{Err: service.Overload("busy", 0), Credit: credit.Exactly(credit.LeastGrant)})
 		p.Take(nil)
 	}
 }
@@ -86,7 +86,7 @@ func flood(offered, granted int, stalled func(step int) bool) (refusals, longest
 			if left -= p.batches[at].cost; step > steps/2 {
 				longest = max(longest, step-int(p.batches[at].began/gap))
 			}
-			p.Answer((*link)[0], &msg.Receipt{Credit: credit.Exactly(granted)})
+			p.Answer((*link)[0], &service.Receipt{Credit: credit.Exactly(granted)})
 			*link = (*link)[1:]
 		}
 		for _, run := range p.Take(nil) {

@@ -26,12 +26,12 @@ type Kind byte
 
 // Frames from a client. It chooses the ids.
 const (
-	KindSend     Kind = iota + 1 // a body.Wave, whose batches have this id and the following ones; answered by KindReceipt
+	KindSend     Kind = iota + 1 // a service.Wave, whose batches have this id and the following ones; answered by KindReceipt
 	KindResend                   // the same, with Retry
 	KindType                     // the text of a type, ahead of the first batch that has its tag
 	KindAcks                     // a record.Acks; answered by KindReply
 	KindCall                     // a Call in JSON; answered by KindReply
-	KindFollow                   // a body.Follow in JSON; answered by KindChunks, until KindFailed
+	KindFollow                   // a service.Follow in JSON; answered by KindChunks, until KindFailed
 	KindCredit                   // how many bytes of a follow's chunks have been consumed
 	KindUnfollow                 // nothing
 	KindGreet                    // nothing; answered by KindHello
@@ -41,7 +41,7 @@ const (
 const (
 	KindHello   Kind = iota + 16 // a Hello in JSON: first, and again when it changes
 	KindBeat                     // the longest silence to come unless an answer is owed, then the host's slack, both in ms; the id is 1 if the host is in touch with a majority
-	KindReceipt                  // how many batches from this id on, and their body.Receipt
+	KindReceipt                  // how many batches from this id on, and their service.Receipt
 	KindReply                    // a Reply in JSON, or nothing for an empty one
 	KindChunks                   // any number of a follow's id, a host's name and a record.Chunk
 	KindFailed                   // an Error in JSON

@@ -6,16 +6,16 @@ import (
 	"reflect"
 	"testing"
 
-	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 var (
 	testBatch   = record.Send{Sender: 1, TypeTag: 9, After: 1, First: 2, Count: 1, Values: wire.AppendBytes(nil, "v")}
-	testReceipt = body.Receipt{Epoch: 3, Forgotten: 4, Credit: credit.Grant{Times: 1, Plus: 2, Most: 3, Quickest: 4}, Lost: []record.Range{{First: 5, Last: 6}}, Err: &Error{Code: body.Busy, Reason: "full", Unsure: true, RetryAfter: 7}}
+	testReceipt = service.Receipt{Epoch: 3, Forgotten: 4, Credit: credit.Grant{Times: 1, Plus: 2, Most: 3, Quickest: 4}, Lost: []record.Range{{First: 5, Last: 6}}, Err: &Error{Code: service.Busy, Reason: "full", Unsure: true, RetryAfter: 7}}
 )
 
 func written(t testing.TB, chunk record.Chunk) []byte {
@@ -45,7 +45,7 @@ func TestFramesSurviveTheWire(t *testing.T) {
 			}
 			return frame.Payload
 		}
-		one := body.Wave{}.Add(testBatch)
+		one := service.Wave{}.Add(testBatch)
 		if again, fresh := next(1), next(3); !bytes.Equal(again, one.Add(testBatch).Sends) || !bytes.Equal(fresh, one.Sends) {
 			t.Errorf("waves: %v and %v", again, fresh)
 		}

@@ -3,8 +3,8 @@ package protocol
 import (
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/allow"
 )
@@ -61,7 +61,7 @@ type Application struct {
 }
 
 // ErrOtherVersion refuses a joiner that could not talk to the members.
-var ErrOtherVersion = Errorf(body.Rejected, "the joiner and the inviter run different versions of Bodyline; install one version on both")
+var ErrOtherVersion = Errorf(service.Rejected, "the joiner and the inviter run different versions of Bodyline; install one version on both")
 
 // Welcome is the inviter's answer: the Body as it is with the joiner in it, and the joiner's
 // proof of that, which is an admission.Chain.

@@ -5,30 +5,29 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // Error says why a request failed.
-type Error = body.Error
+type Error = service.Error
 
 // Codes that the API adds to those of the gateway.
 const (
 	// Denied means that the credential is missing, unknown or revoked.
-	Denied = msg.Denied
+	Denied = service.Denied
 	// Forbidden means that the credential's role does not allow the request.
-	Forbidden body.Code = "forbidden"
+	Forbidden service.Code = "forbidden"
 	// Invalid means that a program has mistakes.
-	Invalid body.Code = "invalid"
+	Invalid service.Code = "invalid"
 	// Unconfirmed means that a deploy would discard saved data that the request did not name.
-	Unconfirmed body.Code = "unconfirmed"
+	Unconfirmed service.Code = "unconfirmed"
 )
 
 // Errorf makes an Error.
-func Errorf(code body.Code, format string, args ...any) *Error {
+func Errorf(code service.Code, format string, args ...any) *Error {
 	return &Error{Code: code, Reason: fmt.Sprintf(format, args...)}
 }
 
@@ -98,8 +97,8 @@ type Reply struct {
 	Err    *Error         `json:"error,omitempty"`
 	Sender *record.Sender `json:"sender,omitempty"`
 	// Type is the text of an input's type.
-	Type   string       `json:"type,omitempty"`
-	Follow *body.Follow `json:"follow,omitempty"`
+	Type   string          `json:"type,omitempty"`
+	Follow *service.Follow `json:"follow,omitempty"`
 	// Reused, unless 0, is the first number that a watcher may know for a value of another stream, and ReusedUntil the last.
 	Reused      uint64 `json:"reused,omitempty"`
 	ReusedUntil uint64 `json:"reused_until,omitempty"`

@@ -3,9 +3,9 @@ package protocol
 import (
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -23,7 +23,7 @@ func (b *Buffer) Send(id uint64, batch record.Send, retry bool) {
 }
 
 // Receipt adds the one receipt of count batches.
-func (b *Buffer) Receipt(first uint64, count int, receipt body.Receipt) {
+func (b *Buffer) Receipt(first uint64, count int, receipt service.Receipt) {
 	b.begin(KindReceipt, first)
 	grant := receipt.Credit
 	b.tail = wire.AppendUints(b.tail, uint64(count), receipt.Epoch, receipt.Forgotten,
@@ -39,15 +39,15 @@ func (b *Buffer) Receipt(first uint64, count int, receipt body.Receipt) {
 }
 
 // ReadReceipt decodes a KindReceipt frame.
-func ReadReceipt(payload []byte) (count int, receipt body.Receipt, err error) {
+func ReadReceipt(payload []byte) (count int, receipt service.Receipt, err error) {
 	r := wire.NewReader(payload)
 	count = r.Small()
-	receipt = body.Receipt{Epoch: r.Uint(), Forgotten: r.Uint(), Credit: credit.Grant{Times: r.Small(), Plus: r.Small(), Most: r.Small(), Quickest: r.Small()}}
+	receipt = service.Receipt{Epoch: r.Uint(), Forgotten: r.Uint(), Credit: credit.Grant{Times: r.Small(), Plus: r.Small(), Most: r.Small(), Quickest: r.Small()}}
 	for range r.Count() {
 		receipt.Lost = append(receipt.Lost, record.Range{First: r.Uint(), Last: r.Uint()})
 	}
 	if r.More() {
-		receipt.Err = &Error{Code: body.Code(r.Bytes()), Reason: string(r.Bytes()), Unsure: r.Bool(), RetryAfter: time.Duration(r.Int())}
+		receipt.Err = &Error{Code: service.Code(r.Bytes()), Reason: string(r.Bytes()), Unsure: r.Bool(), RetryAfter: time.Duration(r.Int())}
 	}
 	return count, receipt, r.Err()
 }

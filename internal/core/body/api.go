@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/query"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
@@ -21,26 +22,26 @@ type (
 	Tuning       = local.Tuning
 	Program      = local.Program
 	Condition    = msg.Condition
-	Caller       = msg.Caller
-	Code         = msg.Code
-	Error        = msg.Error
-	Wave         = msg.Wave
-	Receipt      = msg.Receipt
-	Follow       = msg.Follow
-	Subscription = msg.Subscription
+	Caller       = service.Caller
+	Code         = service.Code
+	Error        = service.Error
+	Wave         = service.Wave
+	Receipt      = service.Receipt
+	Follow       = service.Follow
+	Subscription = service.Subscription
 	Question     = query.Question
 	Answer       = query.Answer
 )
 
 // The codes of an Error.
 const (
-	Rejected    = msg.Rejected
-	Busy        = msg.Busy
-	Overloaded  = msg.Overloaded
-	Early       = msg.Early
-	Closed      = msg.Closed
-	Unavailable = msg.Unavailable
-	Stale       = msg.Stale
+	Rejected    = service.Rejected
+	Busy        = service.Busy
+	Overloaded  = service.Overloaded
+	Early       = service.Early
+	Closed      = service.Closed
+	Unavailable = service.Unavailable
+	Stale       = service.Stale
 )
 
 // Config is what a Member starts from.
@@ -68,7 +69,7 @@ type Gateway interface {
 	Submit(command record.Command, done func(record.Result, *Error))
 	// Send saves the batches of a wave, and gives each one receipt. A sender's batches are sent in order.
 	// Nobody modifies the wave afterwards.
-	Send(wave Wave, answered msg.Answered)
+	Send(wave Wave, answered service.Answered)
 	// Follow delivers a stream's saved values in order until it is closed or fails.
 	Follow(request Follow, deliver func(record.Chunk), failed func(*Error)) Subscription
 	// Ask answers from the leader's saved state or, failing that, this member's own.
@@ -92,7 +93,7 @@ func (m *Member) SubmitFor(by *Caller, command record.Command, done func(record.
 }
 
 // Send implements Gateway.
-func (m *Member) Send(wave Wave, answered msg.Answered) { m.gateway.Send(wave, answered) }
+func (m *Member) Send(wave Wave, answered service.Answered) { m.gateway.Send(wave, answered) }
 
 // Acknowledge saves how far some readers have come, in no hurry. It gives the positions of those that had no effect.
 func (m *Member) Acknowledge(by *Caller, acks record.Acks, done func(refused []int, err *Error)) {

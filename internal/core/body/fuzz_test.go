@@ -7,6 +7,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/coretest"
@@ -29,7 +30,7 @@ func FuzzReceive(f *testing.F) {
 	f.Add(message(msg.KindGreeting, wire.MustJSON(msg.Greeting{Number: 2})))
 	f.Add(item(msg.DownView, wire.MustJSON(newer)))
 	f.Add(item(msg.DownChunk, append(record.Chunk{First: 1, Count: 1, Values: []byte{0}}.AppendHeader(nil), 0)))
-	f.Add(item(msg.DownReply, wire.MustJSON(msg.Reply{Err: &msg.Error{Code: msg.Busy}})))
+	f.Add(item(msg.DownReply, wire.MustJSON(msg.Reply{Err: &service.Error{Code: service.Busy}})))
 	f.Add(item(msg.DownStart, []byte{1, 2, 3}))
 
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -41,7 +42,7 @@ func FuzzReceive(f *testing.F) {
 		m.PeerUp(leader, 0)
 		m.PeerUp(stranger, 0)
 		m.Receive(leader, message(msg.KindGreeting, wire.MustJSON(msg.Greeting{Presence: msg.Presence{Leading: term, Open: true}, Number: 1, Heard: m.Self().Boot})))
-		m.Follow(Follow{}, func(record.Chunk) {}, func(*msg.Error) {})
+		m.Follow(Follow{}, func(record.Chunk) {}, func(*service.Error) {})
 		m.Poll()
 		if m.streamClient.leaderStream == nil {
 			t.Fatal("the member opened no leader stream")

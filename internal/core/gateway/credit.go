@@ -5,6 +5,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
@@ -48,7 +49,7 @@ func (g *Gateway) launchWaiting() {
 		switch {
 		case g.gate.Deadline() <= now:
 			for _, op := range g.gate.Expire() {
-				g.finish(op, msg.Reply{Err: msg.Overload("the Body saves values more slowly than they come", timing.QueueTime)})
+				g.finish(op, msg.Reply{Err: service.Overload("the Body saves values more slowly than they come", timing.QueueTime)})
 			}
 		case g.gate.Ready():
 			g.launch(g.gate.Next(now))

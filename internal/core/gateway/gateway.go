@@ -22,6 +22,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/query"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -42,7 +43,7 @@ type Gateway struct {
 	// leaderStream is nil while there is no leader.
 	leaderStream *leaderstream.Stream
 	// caller is the last that was named on it.
-	caller *msg.Caller
+	caller *service.Caller
 
 	lastID uint64
 	queued []*operation
@@ -83,7 +84,7 @@ func (g *Gateway) dropAbandoned() {
 		return gone
 	})
 	for _, op := range abandoned {
-		g.finish(op, msg.Reply{Err: msg.Abandonment()})
+		g.finish(op, msg.Reply{Err: service.Abandonment()})
 	}
 }
 
@@ -91,7 +92,7 @@ type operation struct {
 	// A wave takes as many ids as it has batches, and any other operation one.
 	id, ids, kind uint64
 	payload       []byte
-	by            *msg.Caller
+	by            *service.Caller
 	// order is shared by the operations that must keep theirs, and is 0 for one that need not.
 	order uint64
 	// An operation that has bulk bytes for blobs gets its payload from pack, and holds them until release.
@@ -103,7 +104,7 @@ type operation struct {
 	done   func(msg.Reply)
 	// Only a wave has the rest. It is from position at on of the one that answered was given for,
 	// and credit is its senders' once it is answered.
-	answered msg.Answered
+	answered service.Answered
 	at       int
 	ticket   credit.Ticket[*operation]
 	credit   credit.Grant
@@ -112,7 +113,7 @@ type operation struct {
 }
 
 // Submit saves a command.
-func (g *Gateway) Submit(by *msg.Caller, command record.Command, done func(record.Result, *msg.Error)) {
+func (g *Gateway) Submit(by *service.Caller, command record.Command, done func(record.Result, *service.Error)) {
 	if command.Continues() {
 		command.Nonce = g.member.Draw()
 	}
@@ -129,23 +130,23 @@ func (g *Gateway) Submit(by *msg.Caller, command record.Command, done func(recor
 }
 
 // Barrier gives a log index that is past everything saved before the call.
-func (g *Gateway) Barrier(done func(index uint64, err *msg.Error)) {
+func (g *Gateway) Barrier(done func(index uint64, err *service.Error)) {
 	g.enqueue(&operation{kind: msg.UpSubmit, payload: wire.MustJSON(record.Command{Barrier: &struct{}{}})}, func(r msg.Reply) { done(r.Index, r.Err) })
 }
 
 // Acknowledge saves how far some readers have come, with a commit that is needed anyway if one comes
 // soon. It gives the positions of those that had no effect.
-func (g *Gateway) Acknowledge(by *msg.Caller, acks record.Acks, done func(refused []int, err *msg.Error)) {
+func (g *Gateway) Acknowledge(by *service.Caller, acks record.Acks, done func(refused []int, err *service.Error)) {
 	g.enqueue(&operation{kind: msg.UpAcks, by: by, payload: acks}, func(r msg.Reply) { done(r.Result.Refused, r.Err) })
 }
 
 // Ask answers from the leader's saved state or, failing that, this member's own.
-func (g *Gateway) Ask(by *msg.Caller, question query.Question, done func(query.Answer, *msg.Error)) {
+func (g *Gateway) Ask(by *service.Caller, question query.Question, done func(query.Answer, *service.Error)) {
 	if question.Preview != nil {
 		question.Preview = graph.Outline(question.Preview)
 	}
 	g.enqueue(&operation{kind: msg.UpAsk, by: by, payload: wire.MustJSON(question)}, func(r msg.Reply) {
-		own := r.Err != nil && r.Err.Code == msg.Unavailable && g.member.Saved() != nil && !g.member.Stopped && !question.Current
+		own := r.Err != nil && r.Err.Code == service.Unavailable && g.member.Saved() != nil && !g.member.Stopped && !question.Current
 		if own {
 			r = g.member.Answer(question)
 		}
@@ -158,13 +159,13 @@ func (g *Gateway) Ask(by *msg.Caller, question query.Question, done func(query.A
 func (g *Gateway) enqueue(op *operation, done func(msg.Reply)) {
 	switch {
 	case g.member.Stopped:
-		g.member.Env.Post(func() { done(msg.Reply{Err: &msg.Error{Code: msg.Unavailable, Reason: "the host stopped"}}) })
+		g.member.Env.Post(func() { done(msg.Reply{Err: &service.Error{Code: service.Unavailable, Reason: "the host stopped"}}) })
 	case len(op.payload)+op.bulk > maxOperationBytes:
 		reason := fmt.Sprintf("a request has at most %d MiB", maxOperationBytes>>20)
-		g.member.Env.Post(func() { done(msg.Reply{Err: &msg.Error{Code: msg.Rejected, Reason: reason}}) })
+		g.member.Env.Post(func() { done(msg.Reply{Err: &service.Error{Code: service.Rejected, Reason: reason}}) })
 	case op.isSend() && !g.canHold(op):
 		g.member.Env.Post(func() {
-			done(msg.Reply{Err: msg.Overload("too much waits on this host for the leader", timing.QueueTime)})
+			done(msg.Reply{Err: service.Overload("too much waits on this host for the leader", timing.QueueTime)})
 		})
 	default:
 		op.id, op.ids = g.lastID+1, max(op.ids, 1)
@@ -283,10 +284,10 @@ func (g *Gateway) GiveUp(reason string) {
 	queued, ids := g.queued, slices.Sorted(maps.Keys(g.subscriptions))
 	g.queued, g.stirred = nil, nil
 	for _, op := range queued {
-		g.finish(op, msg.Reply{Err: &msg.Error{Code: msg.Unavailable, Reason: reason}})
+		g.finish(op, msg.Reply{Err: &service.Error{Code: service.Unavailable, Reason: reason}})
 	}
 	for _, id := range ids {
-		g.End(id, &msg.Error{Code: msg.Unavailable, Reason: reason})
+		g.End(id, &service.Error{Code: service.Unavailable, Reason: reason})
 	}
 	if len(g.queued)+len(g.subscriptions) > 0 {
 		g.member.WakeAt(g.member.Now + timing.MinorityPatience) // the callbacks have asked again

@@ -8,6 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/leaderstream"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/coretest"
@@ -51,7 +52,7 @@ func TestOnlyItsOwnSenderWaitsForALargeValue(t *testing.T) {
 		}
 	}
 	send := func(sender, first uint64, size int) {
-		g.Send(msg.Wave{}.Add(record.Send{Sender: sender, First: first, Count: 1, Values: wire.AppendBytes(nil, make([]byte, size))}), func(_, _ int, _ msg.Receipt) {})
+		g.Send(service.Wave{}.Add(record.Send{Sender: sender, First: first, Count: 1, Values: wire.AppendBytes(nil, make([]byte, size))}), func(_, _ int, _ service.Receipt) {})
 	}
 	send(1, 1, 1<<20)
 	send(1, 2, 1)
@@ -69,8 +70,8 @@ func TestAGatewayRefusesWhatItHasNoRoomToHold(t *testing.T) {
 	g := connected()
 	values, refused := make([]byte, 256<<10-credit.Weight(1000, 0)), 0
 	send := func(sender uint64, count int, values []byte) {
-		g.Send(msg.Wave{}.Add(record.Send{Sender: sender, Count: count, Values: values}), func(_, _ int, r msg.Receipt) {
-			if r.Err != nil && r.Err.Code == msg.Overloaded && r.Err.RetryAfter > 0 {
+		g.Send(service.Wave{}.Add(record.Send{Sender: sender, Count: count, Values: values}), func(_, _ int, r service.Receipt) {
+			if r.Err != nil && r.Err.Code == service.Overloaded && r.Err.RetryAfter > 0 {
 				refused++
 			}
 		})
@@ -90,15 +91,15 @@ func TestAGatewayRefusesWhatItHasNoRoomToHold(t *testing.T) {
 
 func TestSendsWaitForCreditAndAreRefusedWithoutDoubtIfNoneComes(t *testing.T) {
 	g := connected()
-	var errs []*msg.Error
+	var errs []*service.Error
 	for range 8 {
-		g.Send(msg.Wave{}.Add(record.Send{Sender: 1, Count: 1000, Values: make([]byte, 10_000)}), func(_, _ int, r msg.Receipt) { errs = append(errs, r.Err) })
+		g.Send(service.Wave{}.Add(record.Send{Sender: 1, Count: 1000, Values: make([]byte, 10_000)}), func(_, _ int, r service.Receipt) { errs = append(errs, r.Err) })
 	}
 	if items := sentUp(t, g); len(items) != 2 || g.HasWork() {
 		t.Fatalf("%v are on the leader stream, and the gateway wants to go on: %v", items, g.HasWork())
 	}
 	g.member.Now += timing.CreditPatience
-	if g.Poll(); len(errs) != 6 || errs[0].Code != msg.Overloaded || errs[0].Unsure || errs[0].RetryAfter == 0 {
+	if g.Poll(); len(errs) != 6 || errs[0].Code != service.Overloaded || errs[0].Unsure || errs[0].RetryAfter == 0 {
 		t.Errorf("the waiting sends got %+v", errs)
 	}
 }

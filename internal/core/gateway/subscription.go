@@ -4,6 +4,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/leaderstream"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/unpack"
 )
 
@@ -11,9 +12,9 @@ import (
 type subscription struct {
 	gateway *Gateway
 	id      uint64
-	request msg.Follow
+	request service.Follow
 	queue   *unpack.Queue
-	failed  func(*msg.Error)
+	failed  func(*service.Error)
 	// located is set by Locate.
 	located func(next uint64)
 
@@ -26,7 +27,7 @@ type subscription struct {
 }
 
 // Follow delivers a stream's saved values in order until it is closed or fails.
-func (g *Gateway) Follow(request msg.Follow, deliver func(record.Chunk), failed func(*msg.Error)) msg.Subscription {
+func (g *Gateway) Follow(request service.Follow, deliver func(record.Chunk), failed func(*service.Error)) service.Subscription {
 	g.lastID++
 	s := &subscription{gateway: g, id: g.lastID, request: request, failed: failed}
 	s.queue = g.member.Unpack.NewQueue(unpack.Reader{Deliver: deliver, Credit: s.credit, Starved: s.starve, Watches: request.Reader == 0, Glances: request.Glance})
@@ -34,16 +35,16 @@ func (g *Gateway) Follow(request msg.Follow, deliver func(record.Chunk), failed 
 	g.subscriptions[s.id] = s
 	s.stir()
 	if g.member.Stopped {
-		g.member.Env.Post(func() { g.End(s.id, &msg.Error{Code: msg.Unavailable, Reason: "the host stopped"}) })
+		g.member.Env.Post(func() { g.End(s.id, &service.Error{Code: service.Unavailable, Reason: "the host stopped"}) })
 	}
 	return s
 }
 
 // Locate gives the sequence number of a stream's next value to be saved. A watcher that starts
 // from it can tell what it misses, whichever members it then follows the stream through.
-func (g *Gateway) Locate(stream msg.Follow, done func(next uint64, err *msg.Error)) {
+func (g *Gateway) Locate(stream service.Follow, done func(next uint64, err *service.Error)) {
 	stream.Next = 0
-	s := g.Follow(stream, nil, func(err *msg.Error) { done(0, err) }).(*subscription)
+	s := g.Follow(stream, nil, func(err *service.Error) { done(0, err) }).(*subscription)
 	s.located = func(next uint64) {
 		s.Close()
 		done(next, nil)
@@ -122,7 +123,7 @@ func (g *Gateway) Deliver(id uint64, chunk record.Chunk) {
 }
 
 // End fails a subscription.
-func (g *Gateway) End(id uint64, reason *msg.Error) {
+func (g *Gateway) End(id uint64, reason *service.Error) {
 	if s := g.subscriptions[id]; s != nil {
 		s.closed, s.open = true, false
 		s.queue.Close()

@@ -6,6 +6,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/invariant"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -16,7 +17,7 @@ import (
 const connectionBit = 1 << 63
 
 // Send saves the batches of a wave, which nobody modifies afterwards. Each gets one receipt.
-func (g *Gateway) Send(wave msg.Wave, answered msg.Answered) {
+func (g *Gateway) Send(wave service.Wave, answered service.Answered) {
 	op := &operation{kind: msg.UpSend, payload: wave.Sends, by: wave.By, answered: answered}
 	if wave.Retry {
 		op.kind = msg.UpResend
@@ -77,18 +78,18 @@ func (g *Gateway) packIfLarge(batch *operation) {
 		batch.payload, batch.bulk, batch.ticket.Weight = nil, len(send.Values), credit.Weight(send.Count, 0)
 		batch.pack = func(p *blob.Packer) []byte {
 			send.Pack(p)
-			return msg.Wave{}.Add(send).Sends
+			return service.Wave{}.Add(send).Sends
 		}
 	}
 }
 
 func (op *operation) receive(r msg.Reply) {
-	var receipt msg.Receipt
+	var receipt service.Receipt
 	if r.Receipt != nil {
 		receipt = *r.Receipt
 	}
 	receipt.Err, receipt.Credit = r.Err, op.credit
-	if r.Err != nil && r.Err.Code == msg.Overloaded {
+	if r.Err != nil && r.Err.Code == service.Overloaded {
 		receipt.Credit = credit.Exactly(credit.LeastGrant) // whatever follows a refused batch travels for nothing
 	}
 	op.answered(op.at, int(op.ids), receipt)

@@ -8,17 +8,18 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/coretest"
 )
 
 // sendWave sends one value of each size, from senders 1 and up, and notes the receipts.
 func sendWave(g *Gateway, receipts *[]string, sizes ...int) {
-	var wave msg.Wave
+	var wave service.Wave
 	for i, size := range sizes {
 		wave = wave.Add(record.Send{Sender: uint64(i + 1), First: 1, Count: 1, Values: wire.AppendBytes(nil, make([]byte, size))})
 	}
-	g.Send(wave, func(first, count int, r msg.Receipt) {
+	g.Send(wave, func(first, count int, r service.Receipt) {
 		outcome := "saved"
 		if r.Err != nil {
 			outcome = fmt.Sprint(r.Err.Code, " unsure=", r.Err.Unsure)
@@ -49,13 +50,13 @@ func TestABatchOfAWaveIsRefusedOrRepeatedByItself(t *testing.T) {
 	g, receipts := connected(), []string(nil)
 	sendWave(g, &receipts, 1, 1, 1, 1)
 	sentUp(t, g)
-	g.Answer(3, 1, msg.Reply{Err: &msg.Error{Code: msg.Busy}})
+	g.Answer(3, 1, msg.Reply{Err: &service.Error{Code: service.Busy}})
 	g.Answer(1, 1, msg.Reply{})
 	up := g.leaderStream
 	g.StreamLost(true)
 	g.StreamOpened(up)
 	expectEqual(t, "repeated", sentUp(t, g), 2, 4)
-	g.Answer(4, 1, msg.Reply{Err: &msg.Error{Code: msg.Busy}})
+	g.Answer(4, 1, msg.Reply{Err: &service.Error{Code: service.Busy}})
 	g.Answer(2, 1, msg.Reply{})
 	expectEqual(t, "receipts", receipts, "2+1 busy unsure=false", "0+1 saved", "3+1 busy unsure=true", "1+1 saved")
 	if !g.gate.Fits(credit.Initial) || g.held != 0 {

@@ -7,6 +7,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
@@ -52,7 +53,7 @@ func (link *streamServer) awaits(order uint64) bool {
 }
 
 // awaitSend takes a send that has been admitted, which is before its blobs travel so that a refusal costs no bulk.
-func (link *streamServer) awaitSend(by *msg.Caller, send record.Send, record []byte, operation uint64) {
+func (link *streamServer) awaitSend(by *service.Caller, send record.Send, record []byte, operation uint64) {
 	blobs := blob.AppendIDs(nil, send.Values)
 	if len(blobs) == 0 && !link.awaits(send.Sender) {
 		link.appendSend(by, send, record, operation)

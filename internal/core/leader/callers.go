@@ -7,6 +7,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/preview"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 )
 
 // maxSubjects bounds what a leader remembers of recent changes.
@@ -58,32 +59,32 @@ func subjectOf(c *record.Command) (s subject, replaces bool) {
 }
 
 // objection returns why a client's command must not enter the log, or nil.
-func (l *Leader) objection(by *msg.Caller, command *record.Command) *msg.Error {
+func (l *Leader) objection(by *service.Caller, command *record.Command) *service.Error {
 	// A repeat of what is saved changes nothing, even if that ended its own credential.
 	if by == nil || command.Nonce != 0 && slices.Contains(l.speculative.Nonces, command.Nonce) {
 		return nil
 	}
 	if l.denies(by) {
-		return msg.Denial()
+		return service.Denial()
 	}
 	if command.Deploy != nil {
 		if err := preview.CheckWidening(l.speculative, command.Deploy); err != nil {
-			return &msg.Error{Code: msg.Rejected, Reason: err.Error()}
+			return &service.Error{Code: service.Rejected, Reason: err.Error()}
 		}
 	}
 	s, replaces := subjectOf(command)
 	if last := l.changed[s]; replaces && by.Since != 0 && (last.unsaved > 0 || by.Since < max(last.index, l.forgotten, l.openedIndex)) {
-		return &msg.Error{Code: msg.Stale, Reason: "the Body has changed since this request was made"}
+		return &service.Error{Code: service.Stale, Reason: "the Body has changed since this request was made"}
 	}
 	return nil
 }
 
-func (l *Leader) denies(by *msg.Caller) bool {
+func (l *Leader) denies(by *service.Caller) bool {
 	return by != nil && l.speculative.View.RoleOf(by.Credential) == ""
 }
 
 // turnDown answers once all that the refusal rests on is saved.
-func (link *streamServer) turnDown(operation uint64, refusal *msg.Error) {
+func (link *streamServer) turnDown(operation uint64, refusal *service.Error) {
 	link.leader.confirm(func() { link.reply(operation, msg.Reply{Err: refusal}) })
 }
 

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/coretest"
 )
@@ -19,23 +19,23 @@ func TestACommandIsStaleIfWhatItReplacesMayHaveChangedSince(t *testing.T) {
 	reader := func(output string) *record.Command {
 		return &record.Command{OpenReader: &record.OpenReader{Output: output}}
 	}
-	expect := func(when string, since uint64, command *record.Command, want msg.Code) {
+	expect := func(when string, since uint64, command *record.Command, want service.Code) {
 		t.Helper()
-		var got msg.Code
-		if err := l.objection(&msg.Caller{Credential: credential, Since: since}, command); err != nil {
+		var got service.Code
+		if err := l.objection(&service.Caller{Credential: credential, Since: since}, command); err != nil {
 			got = err.Code
 		}
 		if got != want {
 			t.Errorf("%s, a command since %d got %q, not %q", when, since, got, want)
 		}
 	}
-	expect("from an earlier leader", 9, reader("a"), msg.Stale)
+	expect("from an earlier leader", 9, reader("a"), service.Stale)
 	expect("with nothing changed", 10, reader("a"), "")
 	l.noteChange(reader("a"), 1)
-	expect("behind an unsaved change", 99, reader("a"), msg.Stale)
+	expect("behind an unsaved change", 99, reader("a"), service.Stale)
 	l.saved.Index = 20
 	l.noteChange(reader("a"), -1)
-	expect("before a change", 19, reader("a"), msg.Stale)
+	expect("before a change", 19, reader("a"), service.Stale)
 	expect("after it", 20, reader("a"), "")
 	expect("for another output", 19, reader("b"), "")
 
@@ -43,9 +43,9 @@ func TestACommandIsStaleIfWhatItReplacesMayHaveChangedSince(t *testing.T) {
 	for n := range maxSubjects {
 		l.noteChange(reader(fmt.Sprint(n)), 0)
 	}
-	expect("once that is forgotten", 19, reader("a"), msg.Stale)
+	expect("once that is forgotten", 19, reader("a"), service.Stale)
 
 	v.Tokens, l.speculative.Nonces = nil, []uint64{7}
-	expect("after a revocation", 30, reader("a"), msg.Denied)
+	expect("after a revocation", 30, reader("a"), service.Denied)
 	expect("as a repeat", 9, &record.Command{Nonce: 7, Settings: &view.Settings{}}, "")
 }

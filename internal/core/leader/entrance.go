@@ -8,6 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -26,7 +27,7 @@ type entrance struct {
 
 type waitingSend struct {
 	link      *streamServer
-	by        *msg.Caller
+	by        *service.Caller
 	operation uint64
 	send      record.Send
 	record    []byte
@@ -75,7 +76,7 @@ func (l *Leader) enter(w *waitingSend) bool {
 			case !l.member.Due(w.since + timing.CreditPatience):
 				return false
 			default:
-				refusal = msg.Overload(shortage, timing.QueueTime)
+				refusal = service.Overload(shortage, timing.QueueTime)
 			}
 		}
 		if refusal != nil {
@@ -135,9 +136,9 @@ func (l *Leader) shortage(send record.Send, input int) string {
 }
 
 // obstacle returns what keeps an input from taking values that no short wait will end, or nil.
-func (l *Leader) obstacle(sender *judge.KnownSender, send record.Send, input int, again bool) *msg.Error {
-	busy := func(reason string) *msg.Error {
-		return &msg.Error{Code: msg.Busy, Reason: reason, RetryAfter: timing.QueueTime}
+func (l *Leader) obstacle(sender *judge.KnownSender, send record.Send, input int, again bool) *service.Error {
+	busy := func(reason string) *service.Error {
+		return &service.Error{Code: service.Busy, Reason: reason, RetryAfter: timing.QueueTime}
 	}
 	switch {
 	case l.health != "" && !again:

@@ -6,6 +6,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
@@ -29,7 +30,7 @@ type feed struct {
 	begun, queued, parked, closed bool
 	// ahead marks a runner's feed, which gets values before they are saved. The others serve a Follow.
 	ahead  bool
-	follow msg.Follow
+	follow service.Follow
 	// starvedAt is a value whose blob the follower cannot find, or 0.
 	starvedAt uint64
 }

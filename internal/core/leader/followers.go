@@ -8,6 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
@@ -31,7 +32,7 @@ func (l *Leader) resolve(f *feed) {
 		}
 		if reason := l.tryFollow(f); reason != "" {
 			delete(f.link.follows, f.id)
-			f.link.PutJSON(msg.DownEnded, f.id, msg.Error{Code: msg.Closed, Reason: reason})
+			f.link.PutJSON(msg.DownEnded, f.id, service.Error{Code: service.Closed, Reason: reason})
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/preview"
 	"github.com/hearthnet/bodyline/internal/core/query"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -25,7 +26,7 @@ func (link *streamServer) take(kind, number uint64, payload []byte) bool {
 	case msg.UpProgram:
 		link.Put(msg.DownProgram, 0, l.saved.Source())
 	case msg.UpCaller:
-		caller, ok := msg.Decode[*msg.Caller](payload)
+		caller, ok := msg.Decode[*service.Caller](payload)
 		link.caller = caller
 		return ok
 	case msg.UpSubmit:
@@ -35,7 +36,7 @@ func (link *streamServer) take(kind, number uint64, payload []byte) bool {
 	case msg.UpAsk:
 		question, ok := msg.Decode[query.Question](payload)
 		if l.denies(link.caller) {
-			link.turnDown(number, msg.Denial())
+			link.turnDown(number, service.Denial())
 		} else {
 			link.reply(number, l.answer(question))
 		}
@@ -44,7 +45,7 @@ func (link *streamServer) take(kind, number uint64, payload []byte) bool {
 		return link.takeWave(number, payload, kind == msg.UpResend)
 	case msg.UpAcks:
 		if l.denies(link.caller) {
-			link.turnDown(number, msg.Denial())
+			link.turnDown(number, service.Denial())
 		} else {
 			l.linger(link, number, payload)
 		}
@@ -130,29 +131,29 @@ func (link *streamServer) reply(operation uint64, r msg.Reply) {
 	}
 }
 
-func errorOf(rejection *record.Rejection) *msg.Error {
-	codes := [...]msg.Code{record.Invalid: msg.Rejected, record.Superseded: msg.Closed, record.Full: msg.Busy, record.Early: msg.Early}
-	return &msg.Error{Code: codes[rejection.Kind], Reason: rejection.Reason}
+func errorOf(rejection *record.Rejection) *service.Error {
+	codes := [...]service.Code{record.Invalid: service.Rejected, record.Superseded: service.Closed, record.Full: service.Busy, record.Early: service.Early}
+	return &service.Error{Code: codes[rejection.Kind], Reason: rejection.Reason}
 }
 
 func (link *streamServer) takeSubmit(operation uint64, command record.Command) {
 	switch {
 	case command.LeaderOnly() || command.Watch != nil || command.Reserve != nil || command.Unreserve != nil || command.Expire != nil || command.Overflow != nil || command.Overrules:
-		link.reply(operation, msg.Reply{Err: &msg.Error{Code: msg.Rejected, Reason: "only the leader makes such a record"}})
+		link.reply(operation, msg.Reply{Err: &service.Error{Code: service.Rejected, Reason: "only the leader makes such a record"}})
 	default:
 		by := link.caller
 		link.await(pending{order: msg.Order(&command), blobs: command.Blobs(), enter: func() { link.submit(by, operation, command) }})
 	}
 }
 
-func (link *streamServer) submit(by *msg.Caller, operation uint64, command record.Command) {
+func (link *streamServer) submit(by *service.Caller, operation uint64, command record.Command) {
 	l := link.leader
 	if objection := l.objection(by, &command); objection != nil {
 		link.turnDown(operation, objection)
 		return
 	}
 	if l.withholds(command.Claim) {
-		link.turnDown(operation, &msg.Error{Code: msg.Busy, Reason: l.paused[command.Claim.Component]})
+		link.turnDown(operation, &service.Error{Code: service.Busy, Reason: l.paused[command.Claim.Component]})
 		return
 	}
 	if by != nil && command.Deploy != nil {
@@ -188,17 +189,17 @@ func (link *streamServer) refuse(operation uint64, result record.Result, rejecti
 }
 
 // appendSend puts the record of a send in the log, to be answered once that is saved.
-func (link *streamServer) appendSend(by *msg.Caller, send record.Send, rec []byte, operation uint64) {
+func (link *streamServer) appendSend(by *service.Caller, send record.Send, rec []byte, operation uint64) {
 	l := link.leader
 	if l.denies(by) {
-		link.turnDown(operation, msg.Denial())
+		link.turnDown(operation, service.Denial())
 		return
 	}
 	w := waiter{link: link, operation: operation, sends: 1}
 	// Only values that come again can have been passed over.
 	if sender := l.speculative.Senders[send.Sender]; sender != nil && send.First <= sender.Cursor {
 		if lost := sender.LostAmong(send.First, send.Last()); len(lost) > 0 || send.First <= sender.Forgotten {
-			receipt := &msg.Receipt{Lost: lost, Forgotten: sender.Forgotten}
+			receipt := &service.Receipt{Lost: lost, Forgotten: sender.Forgotten}
 			w = waiter{link: link, then: func(record.Result) {
 				receipt.Epoch = l.saved.View.Plan.Epoch
 				link.reply(operation, msg.Reply{Receipt: receipt})
@@ -209,7 +210,7 @@ func (link *streamServer) appendSend(by *msg.Caller, send record.Send, rec []byt
 		l.confirm(func() {
 			r := msg.Reply{Err: errorOf(rejection)}
 			if loss := l.saved.LossOf(send.Sender); loss != nil {
-				r.Receipt = &msg.Receipt{Epoch: loss.Epoch, Final: new(loss.First - 1)}
+				r.Receipt = &service.Receipt{Epoch: loss.Epoch, Final: new(loss.First - 1)}
 			}
 			link.reply(operation, r)
 		})

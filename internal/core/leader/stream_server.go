@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/planner"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -23,7 +24,7 @@ type streamServer struct {
 	host   view.Host
 	hello  msg.Hello
 	// caller is that of the operations that come next.
-	caller *msg.Caller
+	caller *service.Caller
 	// greeted is set once the hello has come, and planned once a plan has counted on this leader stream.
 	greeted, planned, closed bool
 	// plannedRank is the rank that the plan was last held against.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
-	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/coretest"
 )
@@ -22,10 +22,10 @@ func TestOnlyConsecutiveSendsOfOneEntryShareAWaiter(t *testing.T) {
 	batch := func(after, first uint64) record.Send {
 		return record.Send{Sender: id, TypeTag: graph.TypeTag("bytes"), After: after, First: first, Count: 1, Values: wire.AppendBytes(nil, "\x00")}
 	}
-	link.takeWave(1, msg.Wave{}.Add(batch(0, 1)).Add(batch(1, 2)).Add(batch(8, 9)).Add(batch(2, 3)).Sends, false)
-	link.takeWave(5, msg.Wave{}.Add(batch(3, 4)).Sends, false)
+	link.takeWave(1, service.Wave{}.Add(batch(0, 1)).Add(batch(1, 2)).Add(batch(8, 9)).Add(batch(2, 3)).Sends, false)
+	link.takeWave(5, service.Wave{}.Add(batch(3, 4)).Sends, false)
 	l.cutEntry()
-	link.takeWave(6, msg.Wave{}.Add(batch(4, 5)).Sends, false)
+	link.takeWave(6, service.Wave{}.Add(batch(4, 5)).Sends, false)
 	var got [][2]uint64
 	for _, w := range l.waiters {
 		got = append(got, [2]uint64{w.operation, w.sends})

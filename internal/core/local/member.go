@@ -15,6 +15,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/query"
 	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/unpack"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -108,10 +109,10 @@ func (m *Member) Answer(question query.Question) msg.Reply {
 	saved := m.Saved()
 	answer, err := question.Run(saved)
 	if err != nil {
-		return msg.Reply{Err: &msg.Error{Code: msg.Rejected, Reason: err.Error()}}
+		return msg.Reply{Err: &service.Error{Code: service.Rejected, Reason: err.Error()}}
 	}
 	if err = saved.Err(); err != nil {
-		return msg.Reply{Err: &msg.Error{Code: msg.Unavailable, Reason: err.Error()}}
+		return msg.Reply{Err: &service.Error{Code: service.Unavailable, Reason: err.Error()}}
 	}
 	return msg.Reply{Answer: answer}
 }

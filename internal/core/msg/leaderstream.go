@@ -7,6 +7,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/query"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 )
 
 // What a member sends up its leader stream. Each item is its kind, a number and a payload.
@@ -117,17 +118,17 @@ func Order(command *record.Command) uint64 {
 
 // Reply answers an operation.
 type Reply struct {
-	Err     *Error        `json:"err,omitempty"`
-	Result  record.Result `json:"result,omitzero"`
-	Receipt *Receipt      `json:"receipt,omitempty"`
-	Answer  *query.Answer `json:"answer,omitempty"`
+	Err     *service.Error   `json:"err,omitempty"`
+	Result  record.Result    `json:"result,omitzero"`
+	Receipt *service.Receipt `json:"receipt,omitempty"`
+	Answer  *query.Answer    `json:"answer,omitempty"`
 	// Index is where the log stood.
 	Index uint64 `json:"index,omitempty"`
 }
 
 type FollowRequest struct {
-	Follow Follow `json:"follow"`
-	Credit int    `json:"credit"`
+	Follow service.Follow `json:"follow"`
+	Credit int            `json:"credit"`
 }
 
 // Decode reads a JSON payload.

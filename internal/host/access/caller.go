@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/nonblock"
@@ -89,7 +89,7 @@ func UpToDate(ctx context.Context, b *host.Body) (context.Context, error) {
 	}
 	caller := *CallerOf(ctx)
 	if caller.Gone() {
-		return nil, msg.Abandonment()
+		return nil, service.Abandonment()
 	}
 	caller.Since = answer.Index
 	return WithCaller(ctx, &caller), nil

@@ -8,7 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
 )
@@ -28,7 +28,7 @@ type Credential struct {
 }
 
 var (
-	ErrDenied  = msg.Denial()
+	ErrDenied  = service.Denial()
 	ErrRemoved = protocol.Errorf(protocol.Denied, "this host has been removed from the Body")
 	// errElsewhere is for a credential that may well be good, which a removed host cannot know.
 	errElsewhere = protocol.Errorf(body.Unavailable, "this host has been removed from the Body; ask another member")

@@ -6,8 +6,8 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
 )
@@ -51,7 +51,7 @@ func OnLoop[T any](ctx context.Context, b *host.Body, start func(*body.Member, f
 		return none, err
 	}
 	if ctx.Err() != nil {
-		return none, msg.Abandonment()
+		return none, service.Abandonment()
 	}
 	outcomes := make(chan outcome, 1)
 	memberRun.Do(func(m *body.Member) {

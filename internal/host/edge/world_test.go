@@ -13,8 +13,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -234,7 +234,7 @@ func (w *world) ack(ack record.Ack) *body.Error {
 	return nil
 }
 
-func (w *world) Send(wave body.Wave, done msg.Answered) {
+func (w *world) Send(wave body.Wave, done service.Answered) {
 	sends := wire.NewReader(wave.Sends)
 	batch, _ := record.ReadSend(sends.Bytes())
 	w.request(func() *body.Error {

@@ -6,8 +6,8 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host/access"
 )
@@ -55,7 +55,7 @@ func (s *session) take(frame protocol.Frame, done func()) error {
 
 func (s *session) call(ctx context.Context, id uint64, call protocol.Call) {
 	if s.mayOpen != nil && (call.OpenSender != nil || call.OpenReader != nil) && !s.mayOpen() {
-		s.reply(id, protocol.Reply{Err: msg.Abandonment()})
+		s.reply(id, protocol.Reply{Err: service.Abandonment()})
 		return
 	}
 	s.reply(id, answer(ctx, s.grant, call))

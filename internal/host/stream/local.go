@@ -5,7 +5,7 @@ import (
 	"net"
 
 	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/host/access"
 )
 
@@ -16,7 +16,7 @@ func LocalClient(parent, request context.Context, grant access.Grant, in Intake)
 	ctx, cancel := grant.While(ctx)
 	mayOpen := func() bool {
 		if access.CallerOf(request).Gone() {
-			abandon(msg.Abandonment())
+			abandon(service.Abandonment())
 		}
 		return ctx.Err() == nil
 	}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/lab"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 )
@@ -197,7 +198,7 @@ func (p *process) usageLocked() (now lab.Usage) {
 
 // takeCensus notes which Bodies the host has joined, and what they cost it while idle.
 func (p *process) takeCensus(ctx context.Context) error {
-	identity, err := host.Inspect(p.dir)
+	identity, err := hostdir.Inspect(p.dir)
 	if err != nil {
 		return err
 	}

@@ -1,4 +1,4 @@
-package msg
+package service
 
 import (
 	"github.com/hearthnet/bodyline/internal/core/view"

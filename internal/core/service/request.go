@@ -1,4 +1,4 @@
-package msg
+package service
 
 import (
 	"time"
