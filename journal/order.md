@@ -29,7 +29,7 @@ These were argued, not built.
 - **A unit waits** only if one of its inlets is empty, and it is about to fire a timer, take a value that has waited, or take any where paths meet. It walks
   upstream on its own host. If that leads to a feed and the feed matters, it asks the leader, who knows the head of each stream, the first value on each edge,
   and each component's first timer, which its steps now save.
-- **No wait is circular,** since a unit waits only for those before it, and edges that close a loop are left out. Components that are not placed, or are paused, hold up nothing.
+- **No wait is circular,** since a unit waits only for those before it, and edges that close a loop are left out. Components that are not placed, or are paused, [hold up only what depends on them](bugs/disarmed-alarm-fires.md).
 - **A time in the future** waits for nothing, since the leader would vouch for it only once that had come.
 - **An answer goes stale.** A value that it did not promise may have a sibling in the same step, so the answer then counts only up to that value. Voiding it
   instead would starve a unit under steady load.

@@ -157,3 +157,32 @@ func TestABodyThatFallsQuietLetsItsLogGo(t *testing.T) {
 		t.Errorf("after %d values, %d bytes are kept for nobody", taken, kept)
 	}
 }
+
+// While "far" has no host, its gate holds up a backlog that is over the limit. All that feeds that is then paused.
+func TestABacklogThatWaitsForAPausedComponentIsWorkedOff(t *testing.T) {
+	s := newSolo(t, `input "in" { type = string }
+		map "far" {
+		  from  = in
+		  to    = value
+		  needs = ["away"]
+		}
+		interval "tick" { every = "100ms" }
+		map "bulk" {
+		  from = tick
+		  to   = "`+strings.Repeat("x", 20_000)+`"
+		}
+		merge "both" { from = [far, bulk] }
+		gate "shut" {
+		  from = both
+		  by   = far
+		  when = latest == ""
+		}`)
+	s.sendTo("string", text(1))
+	if s.run(time.Minute); s.stored() < smallLimit || s.stored() > smallLimit*5/4 {
+		t.Fatalf("the Body holds %d bytes, with a limit of %d", s.stored(), smallLimit)
+	}
+	s.offer("away")
+	if s.run(time.Minute); s.stored() > smallLimit/2 {
+		t.Errorf("the Body still holds %d bytes: %+v", s.stored(), s.member.Status().Troubles)
+	}
+}

@@ -27,8 +27,9 @@ type overflow struct {
 	marks    record.Overflow
 	loops    []graph.Loop
 	loggedAt time.Duration
-	// held lists the components that must wait.
-	held []uint64
+	// held lists the components that must wait. progress rises whenever one of them takes a step all the same.
+	held     []int
+	progress uint64
 }
 
 // grown returns the bytes that a loop has added by itself since its mark. Values that came from outside or
@@ -44,14 +45,14 @@ func grown(mark, now record.LoopMeasure, held int64) int64 {
 
 // takeMarks notes how the Body stands as it becomes overfull, unless an earlier leader has.
 func (l *Leader) takeMarks(stored int64) {
-	o, graph := &l.overflow, l.saved.Graph
-	if o.marks.Program == graph.Hash {
+	o, g := &l.overflow, l.saved.Graph
+	if o.marks.Program == g.Hash {
 		return
 	}
-	if o.marks, o.loops = l.speculative.Overflow, graph.Loops(); o.marks.Program == graph.Hash {
+	if o.marks, o.loops = l.speculative.Overflow, g.Loops(); o.marks.Program == g.Hash {
 		return
 	}
-	o.marks = record.Overflow{Program: graph.Hash, Peak: stored, States: map[int]record.StateMark{}}
+	o.marks = record.Overflow{Program: g.Hash, Peak: stored, States: map[int]record.StateMark{}}
 	for c, account := range l.saved.Accounts {
 		if account.Bytes > 0 {
 			o.marks.States[c] = record.StateMark{Bytes: account.Bytes, Fed: account.Bytes, Taken: l.saved.Taken(c)}
@@ -75,7 +76,7 @@ func (l *Leader) logMarks() {
 // do, because a tick may be what empties a state. A loop stops only while it stays larger than it
 // was, so one that is working its values off can bring the Body back under its limit.
 func (l *Leader) overfull(limit, stored int64) map[int]string {
-	graph := l.saved.Graph
+	g := l.saved.Graph
 	defer l.logMarks()
 	if stored < limit+limit/8 {
 		l.overflow = overflow{}
@@ -84,8 +85,8 @@ func (l *Leader) overfull(limit, stored int64) map[int]string {
 	l.takeMarks(stored)
 	feeds := l.limit.passed() + ", and this feeds what fills it"
 	reasons := l.emitters(limit, stored, feeds)
-	for c, node := range graph.Nodes {
-		if node.Ins == 0 && l.blocked[graph.Components[c].Name] != "" {
+	for c, node := range g.Nodes {
+		if node.Ins == 0 && l.blocked[g.Components[c].Name] != "" {
 			reasons[c] = feeds
 		}
 	}
@@ -125,30 +126,39 @@ func (l *Leader) emitters(limit, stored int64, reason string) map[int]string {
 			g.Upstream(from.Component, pause)
 		}
 	}
+	var backlogs []int
 	for c, node := range g.Nodes {
-		var backlog int64
+		backlog, largest := int64(0), node.Out
 		for stream := node.Out; stream < node.Out+node.Outs; stream++ {
 			if stream != node.Outbox {
 				backlog += l.saved.Backlog(stream)
+				if l.saved.Backlog(stream) > l.saved.Backlog(largest) {
+					largest = stream
+				}
 			}
 		}
 		if backlog > slack {
-			g.Upstream(c, pause)
+			backlogs = append(backlogs, largest)
 		} else if node.Outbox != graph.None && l.saved.Backlog(node.Outbox)+l.saved.Doubted(c) > slack {
 			pauseSources(c) // its own reader or device is what empties it
 		}
 	}
 	swollen, byItself := l.reviewStates(stored, slack)
 	// A state that grows as a larger backlog is worked off is what empties the Body.
-	if stored <= l.overflow.marks.Peak+limit/growthShare {
-		return reasons
+	if stored > l.overflow.marks.Peak+limit/growthShare {
+		for _, c := range swollen {
+			pauseSources(c)
+		}
+		for _, c := range byItself {
+			pause(c)
+		}
 	}
-	for _, c := range swollen {
-		pauseSources(c)
+	firm := maps.Clone(reasons)
+	clear(seen)
+	for _, stream := range backlogs {
+		g.Upstream(g.Streams[stream].Owner, pause)
 	}
-	for _, c := range byItself {
-		pause(c)
-	}
+	l.spareAwaited(reasons, firm, backlogs)
 	return reasons
 }
 
@@ -195,21 +205,28 @@ func (l *Leader) withholds(claim *record.Claim) bool {
 
 // hold tells the runners which components must wait.
 func (l *Leader) hold(reasons map[int]string) {
-	var held []uint64
-	paused := map[string]string{}
+	held, paused, progress := slices.Sorted(maps.Keys(reasons)), map[string]string{}, uint64(0)
 	for c, reason := range reasons {
-		held, paused[l.saved.Graph.Components[c].Name] = append(held, uint64(c)), reason
+		paused[l.saved.Graph.Components[c].Name] = reason
+		progress += l.saved.Taken(c) + l.saved.Accounts[c].Version
 	}
-	slices.Sort(held)
-	l.paused, l.overflow.held = paused, held
+	moved := progress != l.overflow.progress
+	l.paused, l.overflow.held, l.overflow.progress = paused, held, progress
 	for _, link := range l.servers {
-		link.tellHeld()
+		link.tellHeld(moved)
 	}
 }
 
-func (link *streamServer) tellHeld() {
-	if l := link.leader; l.running != 0 && link.epoch == l.running && !slices.Equal(link.held, l.overflow.held) {
-		link.held = l.overflow.held
-		link.PutUints(msg.DownHold, link.epoch, link.held...)
+// tellHeld tells the runner of a change. With again it does so anyway, so that the runner asks anew what waits for those that are held.
+func (link *streamServer) tellHeld(again bool) {
+	l := link.leader
+	if l.running == 0 || link.epoch != l.running || !again && slices.Equal(link.held, l.overflow.held) {
+		return
 	}
+	link.held = l.overflow.held
+	var held []uint64
+	for _, c := range link.held {
+		held = append(held, uint64(c))
+	}
+	link.PutUints(msg.DownHold, link.epoch, held...)
 }

@@ -85,7 +85,7 @@ func (l *Leader) reviewPaths() {
 			room.trickled = 0
 		}
 	}
-	behind, distance := false, l.peers.Distance()
+	behind, distance, stalls := false, l.peers.Distance(), l.stalls(l.overflow.held)
 	for i, edge := range graph.Edges {
 		head, cursor, writer := speculative.Flows[edge.Stream].Head, speculative.Cursors[i], graph.Streams[edge.Stream].Owner
 		held, most := int64(head-cursor), l.backlogs[i].Review(cursor, elapsed, distance)
@@ -95,7 +95,7 @@ func (l *Leader) reviewPaths() {
 		// Further on, it is not known how many values one that enters will become.
 		switch inbox := graph.Nodes[writer].Inbox == edge.Stream; {
 		case !inbox && 2*held <= most:
-		case l.setsPace(edge.Reader) && (inbox || !l.rooms[writer].drained):
+		case l.setsPace(edge.Reader) && !stalls.Values[i].Begun && (inbox || !l.rooms[writer].drained):
 			l.narrow(writer, int(min(most-held, math.MaxInt32)), i)
 			behind = behind || !inbox
 		default:

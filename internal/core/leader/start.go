@@ -41,7 +41,7 @@ func (l *Leader) start(plan *view.Plan, links []*streamServer) {
 			link.PutJSON(msg.DownPlan, plan.Epoch, plan)
 		}
 		link.putStart(runner.AppendStart(nil, l.saved, plan, link.host, !link.hasReplica(), began, down))
-		link.tellHeld()
+		link.tellHeld(false)
 		link.putFirstValues(plan)
 	}
 }

@@ -39,7 +39,7 @@ type streamServer struct {
 	fed bool
 
 	// held is what the runner was last told to hold.
-	held []uint64
+	held []int
 
 	follows, runnerFeeds map[uint64]*feed
 	// travelling is the credit for values on their way down, and parked holds the feeds that wait for more.

@@ -20,6 +20,8 @@ type troubleList struct {
 	troublesOf  uint64
 	refusing    bool
 	troublesDue time.Duration
+	// stallsOf is the log index at which the list was made, if any later record may begin a wait for a component that does not run.
+	stallsOf uint64
 	// overloadedSince is the Body's time from which sends have waited again and again, or 0, and waitedAt when they last did.
 	overloadedSince int64
 	waitedAt        time.Duration
@@ -30,7 +32,8 @@ func (l *Leader) pollTroubles() {
 	if cause := l.overload(); cause != "" {
 		l.overloadedSince, l.overloadCause, l.waitedAt = cmp.Or(l.overloadedSince, l.clock.BodyTime(l.speculative)), cause, l.member.Now
 	}
-	if (l.troublesOf != l.saved.TroubleVersion() || l.refusing || l.refuses()) && l.member.Due(l.troublesDue) {
+	outdated := l.troublesOf != l.saved.TroubleVersion() || l.stallsOf != 0 && l.stallsOf != l.saved.Index
+	if (outdated || l.refusing || l.refuses()) && l.member.Due(l.troublesDue) {
 		l.expire(graph.ErrorStream) // or failures would pass for kept until a reader came
 		l.tellTroubles()
 	}
@@ -52,7 +55,10 @@ func (l *Leader) missingBlobs() uint64 {
 
 func (l *Leader) tellTroubles() {
 	l.troublesOf, l.refusing, l.troublesDue = l.saved.TroubleVersion(), l.refuses(), l.member.Now+timing.TroubleInterval
-	list := append(l.refusals(), l.saved.Troubles()...)
+	if l.stallsOf = 0; l.mayStall() {
+		l.stallsOf = l.saved.Index
+	}
+	list := slices.Concat(l.refusals(), l.waitingTroubles(), l.saved.Troubles())
 	if slices.Equal(list, l.troubles) {
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"math"
 	"strings"
 
+	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -54,8 +55,8 @@ func (o *Origin) FirstAttempt(now Attempt) Attempt {
 // Born is the time from which a value's age counts.
 func (o *Origin) Born() int64 { return o.Time + o.Fresh }
 
-// maxPathBytes is twenty forks. Later ones are ordered by their connections.
-const maxPathBytes = 120
+// maxPathBytes allows for two forks of six bytes at every component, so it bounds only a path that goes round a loop.
+const maxPathBytes = 12 * shape.MaxComponents
 
 // Bounds on all origins.
 var (

@@ -22,6 +22,7 @@ const (
 const (
 	AtLimit    TroubleKind = "full"       // inputs refuse values, for want of room
 	Paused     TroubleKind = "paused"     // a component waits for room
+	Waiting    TroubleKind = "waiting"    // a component waits for one that does not run, which the cause names
 	Overloaded TroubleKind = "overloaded" // senders are slowed, for want of time
 	Missing    TroubleKind = "missing"    // no member in touch has a sound copy of some large values
 )

@@ -93,7 +93,7 @@ func (o *owner) sleep(name string) {
 	o.replan(1)
 	o.asleep = name
 	if c, found := o.saved.Graph.Index(name); found {
-		o.sites[0].Hold([]int{c})
+		o.pause(c)
 	}
 	o.runUntil(o.now)
 }

@@ -77,6 +77,9 @@ type world struct {
 	far bool
 	// placement, unless nil, is that of the next plan.
 	placement []byte
+	// Each plan leaves out one component in away, unless that is zero. paused is what the leader holds in the present plan.
+	away   int
+	paused []int
 
 	disk           memory
 	saved, replica *ledger.Ledger
@@ -120,12 +123,25 @@ func (w *world) must(err error) {
 
 func (w *world) propose(record []byte, saved func()) record.Result {
 	w.speculative.Time = w.now
+	before := w.takenByPaused()
 	result, rejection := w.speculative.Apply(record)
 	if w.Helper(); rejection != nil {
 		w.Fatal(rejection)
 	}
 	w.log = append(w.log, proposal{record, w.now, saved})
+	if w.takenByPaused() != before {
+		w.pause(w.paused...)
+	}
 	return result
+}
+
+func (w *world) takenByPaused() (taken uint64) {
+	for e, edge := range w.speculative.Graph.Edges {
+		if slices.Contains(w.paused, edge.Reader) {
+			taken += w.speculative.Cursors[e]
+		}
+	}
+	return taken
 }
 
 func (w *world) command(c record.Command) record.Result {
@@ -208,14 +224,18 @@ func (w *world) correct(hosts int, by time.Duration) {
 		plan.Hosts = append(plan.Hosts, view.Host{Member: 1, Boot: uint64(boot + 1)})
 	}
 	for range w.speculative.Graph.Nodes {
-		plan.Placement = append(plan.Placement, byte(1+w.random.IntN(hosts)))
+		host := byte(1 + w.random.IntN(hosts))
+		if w.away > 0 && len(plan.Placement) > 0 && w.random.IntN(w.away) == 0 {
+			host = 0
+		}
+		plan.Placement = append(plan.Placement, host)
 	}
 	if w.placement != nil {
 		plan.Placement, w.placement = w.placement, nil
 	}
 	w.command(record.Command{Plan: plan})
 	w.save(w.last())
-	w.sites = nil
+	w.sites, w.paused = nil, nil
 	for _, host := range plan.Hosts {
 		s := &site{world: w, stores: w.random.IntN(2) == 0 && !w.far, supplies: map[uint64]*supply{}}
 		config := w.config
@@ -229,6 +249,14 @@ func (w *world) correct(hosts int, by time.Duration) {
 		s.Runner, err = New(config, start)
 		w.must(err)
 		w.sites = append(w.sites, s)
+	}
+}
+
+// pause has the leader hold some components, which each host hears of in its own time.
+func (w *world) pause(components ...int) {
+	w.paused = components
+	for _, s := range w.sites {
+		s.down = append(s.down, func() { s.Hold(components) })
 	}
 }
 
@@ -389,7 +417,7 @@ func (s *site) Fetch(c int, keys []string) {
 func (s *site) Ask(question []byte) {
 	s.up = append(s.up, func() {
 		w := s.world
-		answer, ok := Source{Saved: w.saved, Speculative: w.speculative, Host: s.Host, Now: w.now}.Answer(question)
+		answer, ok := Source{Saved: w.saved, Speculative: w.speculative, Host: s.Host, Held: w.paused, Now: w.now}.Answer(question)
 		s.down = append(s.down, func() {
 			if !ok || !s.Answered(answer) {
 				w.Fatal("a question or its answer makes no sense")

@@ -1,12 +1,11 @@
 package runner
 
 import (
-	"math"
-	"slices"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/stall"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -90,6 +89,7 @@ func (r *Runner) Answered(answer []byte) bool {
 		if u == nil || in.Err() != nil {
 			return false
 		}
+		u.readWaits(&in)
 		u.told, u.asking, u.askAt, r.seen = told, false, r.now+int64(u.pause), max(r.seen, seen)
 		u.pause = min(max(2*u.pause, time.Millisecond), longestPause)
 	}
@@ -109,7 +109,7 @@ type Source struct {
 	Speculative *ledger.Speculative
 	Host        view.Host
 	// Held lists the components that take no values, in order.
-	Held []uint64
+	Held []int
 	// Now is the Body's time.
 	Now int64
 }
@@ -129,14 +129,16 @@ func (s Source) Answer(question []byte) (answer []byte, ok bool) {
 	}
 	answer = wire.AppendUints(wire.AppendUints(answer, uint64(len(heads)/2)), heads...)
 	answer = wire.AppendInt(answer, log.LastSent())
-	waiting := map[int]record.Origin{}
+	stops := stall.Stops{Graph: log.Graph, Plan: &log.View.Plan, Paused: s.Held}
+	upstream := survey{s, stops, stops.Find(log), map[int]record.Origin{}}
 	for in.More() {
 		c := in.Small()
 		if c >= len(log.Graph.Nodes) {
 			return nil, false
 		}
-		told, seen := s.elsewhere(c, waiting)
+		told, seen := upstream.elsewhere(c)
 		answer = wire.AppendInt(told.Append(wire.AppendUints(answer, uint64(c))), seen)
+		answer = appendWaits(answer, upstream.waits, c, log.Graph.Nodes[c])
 	}
 	return answer, in.Err() == nil
 }
@@ -146,34 +148,46 @@ func (s Source) isHere(c int) bool {
 	return host == s.Host
 }
 
-// elsewhere returns the earliest origin that has yet to pass another host on its way to a component, and the
-// time of the latest that it met. What waits for a component that does not run holds up nothing.
-func (s Source) elsewhere(c int, waiting map[int]record.Origin) (earliest record.Origin, seen int64) {
+// survey is what one answer is worked out from.
+type survey struct {
+	Source
+	stops stall.Stops
+	waits stall.Waits
+	// waiting remembers the origin of the first value on an edge, since each look may take the disk.
+	waiting map[int]record.Origin
+}
+
+// elsewhere returns the earliest origin that is on its way to a component where its host cannot see it, and the
+// time of the latest that it met. It leaves out what cannot go on for now, which the waits allow for.
+func (s survey) elsewhere(c int) (earliest record.Origin, seen int64) {
 	type place struct {
 		c int
-		// beyond is set from another host on.
+		// beyond is set from another host on, or from a component that does not run. While there are waits it is set for all
+		// that are upstream, since a value that is still on its way may yet be parked, and hold up more.
 		beyond bool
 	}
 	log, earliest := s.Speculative, through(s.Now)
 	visited := map[place]bool{}
 	for queue := []place{{c: c}}; len(queue) > 0; queue = queue[1:] {
-		at, node := queue[0], log.Graph.Nodes[queue[0].c]
-		if due, known := log.FirstDue(at.c); known && at.beyond {
-			earliest.Lower(through(max(due, math.MinInt64+1) - 1))
+		at, node, stopped := queue[0], log.Graph.Nodes[queue[0].c], s.stops.Has(queue[0].c)
+		if origin, known := stall.BeforeTimers(log, at.c); known && at.beyond && !stopped && !s.waits.Timers[at.c].Begun {
+			earliest.Lower(origin)
 		}
 		for edge := node.In; edge < node.In+node.Ins; edge++ {
-			if log.Graph.ClosesLoop(edge) {
+			stream := log.Graph.Edges[edge].Stream
+			queued := log.Cursors[edge] < log.Flows[stream].Head
+			if log.Graph.ClosesLoop(edge) || s.waits.Values[edge].Begun || stopped && queued {
 				continue
 			}
-			if origin, waits := s.waitingOn(edge, at.beyond, waiting); waits {
+			if wait, found := s.waits.Values[edge]; found && queued { // some of those may be parked too
+				earliest.Lower(wait.After)
+			}
+			if origin, waits := s.waitingOn(edge, at.beyond); waits {
 				seen = max(seen, origin.Now)
 				earliest.Lower(origin)
 			}
-			from := log.Graph.Streams[log.Graph.Edges[edge].Stream].Owner
-			_, placed := log.View.Plan.HostOf(from)
-			_, held := slices.BinarySearch(s.Held, uint64(from))
-			next := place{from, at.beyond || !s.isHere(from)}
-			if from != at.c && placed && !held && !visited[next] {
+			from := log.Graph.Streams[stream].Owner
+			if next := (place{from, at.beyond || !s.isHere(from) || s.stops.Has(from) || len(s.waits.Values) > 0}); from != at.c && !visited[next] {
 				visited[next], queue = true, append(queue, next)
 			}
 		}
@@ -181,14 +195,13 @@ func (s Source) elsewhere(c int, waiting map[int]record.Origin) (earliest record
 	return earliest, seen
 }
 
-// waitingOn remembers, since each look may take the disk.
-func (s Source) waitingOn(edge int, matters bool, known map[int]record.Origin) (origin record.Origin, waits bool) {
+func (s survey) waitingOn(edge int, matters bool) (origin record.Origin, waits bool) {
 	if !matters {
 		return origin, false
 	}
-	if origin, waits = known[edge]; !waits {
+	if origin, waits = s.waiting[edge]; !waits {
 		if origin, waits = s.Speculative.Waiting(edge); waits {
-			known[edge] = origin
+			s.waiting[edge] = origin
 		}
 	}
 	return origin, waits

@@ -40,6 +40,10 @@ type standing struct {
 	keepsClock bool
 	// meets is set where paths from one source meet again, and fine on the way there.
 	meets, fine bool
+	// wary is set if its values may have to wait for a component that does not run. Only the leader can tell.
+	wary bool
+	// timersUntil, unless nil, is the last origin at which a timer may fire meanwhile.
+	timersUntil *record.Origin
 	// blocked is set while it waits for something older.
 	blocked bool
 	// walk is the last that passed here.
@@ -132,6 +136,10 @@ func (in *inlet) queue() {
 	first := &in.window.runs.from(in.cursor + 1)[0]
 	branch, _ := in.branches.At(in.cursor + 1)
 	in.head = first.After(in.cursor + 1 - first.first).Step(branch)
+	if in.until != nil && in.head.Compare(in.until) > 0 {
+		in.queued = false
+		return
+	}
 	at, _ := slices.BinarySearchFunc(u.waiting, in, func(a, b *inlet) int { return cmp.Or(a.head.Compare(&b.head), a.edge-b.edge) })
 	u.waiting = slices.Insert(u.waiting, at, in)
 }
@@ -176,14 +184,19 @@ func (u *unit) choose() (next choice, any bool) {
 	if next.inlet != nil && u.yielding && next.inlet.cursor >= next.inlet.ahead && next.inlet.isBehind() {
 		next.limit.Lower(u.deploy())
 	}
+	if next.inlet != nil && next.inlet.until != nil {
+		next.limit.Lower(*next.inlet.until)
+	} else if next.timer != nil && u.timersUntil != nil {
+		next.limit.Lower(*u.timersUntil)
+	}
 	careful := next.timer != nil || u.yielding && u.isBehind() || first.Time < max(r.planned, r.now-int64(staleAfter))
-	return next, !careful && !u.meets || u.isFirst(&first, &next.limit, careful)
+	return next, !careful && !u.meets && !u.wary || u.isFirst(&first, &next.limit, careful)
 }
 
 // isFirst reports whether nothing can reach the unit that is earlier than first, and lowers limit to what can. Otherwise the unit is woken.
 func (u *unit) isFirst(first, limit *record.Origin, careful bool) bool {
 	// To wait for the leader to reach a time in the future could take years.
-	if len(u.waiting) == len(u.inlets) || inFuture(first.Time, u.runner.now) {
+	if len(u.waiting) == len(u.inlets) && !u.wary || inFuture(first.Time, u.runner.now) {
 		return true
 	}
 	coming := u.coming()
@@ -191,7 +204,7 @@ func (u *unit) isFirst(first, limit *record.Origin, careful bool) bool {
 		u.block()
 		return false
 	}
-	if limit.Lower(coming.Origin); coming.remote || coming.fed && careful {
+	if limit.Lower(coming.Origin); coming.remote || coming.fed && careful || u.wary {
 		told := u.toldBound()
 		if told.Compare(first) < 0 {
 			u.ask()
@@ -236,7 +249,7 @@ func (u *unit) originOf(t *timer, last *record.Origin) record.Origin {
 // horizon is the earliest origin that may be on its way to a unit on this host.
 type horizon struct {
 	record.Origin
-	// fed is set if more may come from the leader, and remote if that may be from another host's components.
+	// fed is set if more may come from the leader, and remote if that may be from components that are on another host, or do not run.
 	fed, remote bool
 }
 
@@ -259,12 +272,16 @@ func (h *horizon) look(in *inlet) {
 	case r.graph.ClosesLoop(in.edge):
 	case in.queued:
 		h.Lower(in.head)
+	case in.isParked():
+		h.remote = true
 	case in.cursor < max(w.last(), w.promised):
 		h.Origin = record.FirstOrigin // the feed will tell
 	case from == nil:
 		h.fed, h.remote = true, h.remote || r.graph.Streams[w.stream].Owner != in.unit.index
-	case from.walk == r.walks || from.held || from.instance.Err != nil:
-	case from.loading:
+	case from.walk == r.walks:
+	case from.held:
+		h.remote = true
+	case from.loading || from.instance.Err != nil: // the next plan moves one that could not be built
 		h.Origin = record.FirstOrigin
 	default:
 		if from.walk = r.walks; !from.begun || from.yielding && from.place.Awaits == nil {

@@ -19,7 +19,7 @@ func TestAnEditDoesNotLetAGateJudgeByWhatCameLater(t *testing.T) {
 		if o.sleep(asleep); asleep == "on" {
 			gate, _ := o.saved.Graph.Index("g")
 			on, _ := o.saved.Graph.Index("on")
-			o.sites[0].Hold([]int{on, gate})
+			o.pause(on, gate)
 		}
 		for _, event := range [][2]string{{"door", `"owner"`}, {"armed", "true"}, {"door", `"burglar"`}} {
 			o.now += int64(2 * time.Second)
@@ -156,7 +156,7 @@ func TestNowDoesNotGoBackAfterAPresentValue(t *testing.T) {
 		if replans {
 			o.replan(1)
 		}
-		o.sites[0].Hold(nil)
+		o.pause()
 		o.runUntil(o.now)
 		o.shows("out", "true true")
 	}

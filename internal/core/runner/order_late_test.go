@@ -14,7 +14,7 @@ func TestANewWatchdogCountsFromTheDeployThoughOlderValuesReachIt(t *testing.T) {
 		o.now += int64(time.Hour)
 		o.put(beats + `watchdog "dog" {; from = far; for = "10m";}; output "out" { from = dog }`)
 		if !replans {
-			o.sites[0].Hold(nil)
+			o.pause()
 		} else {
 			o.sleep("")
 		}

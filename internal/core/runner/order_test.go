@@ -118,6 +118,8 @@ func TestRunsGiveWhatTheTestCommandDoes(t *testing.T) {
 		// The time steps at one value in steps, and the steps sum to zero. If they linger, values come between them, and no block reads the date.
 		steps  int
 		linger bool
+		// A plan has no host for one component in away, and one in paused is paused. The input always has a host.
+		away, paused int
 	}{
 		{name: "singly", every: 1},
 		{name: "in batches", every: 6},
@@ -125,6 +127,8 @@ func TestRunsGiveWhatTheTestCommandDoes(t *testing.T) {
 		{name: "across an outage", every: 1000, replans: 15},
 		{name: "on several hosts", every: 6, apart: 4, replans: 20, hosts: 3},
 		{name: "on distant hosts", apart: 4, replans: 8, hosts: 3, distant: true},
+		{name: "while hosts are away", every: 3, apart: 4, replans: 8, hosts: 3, away: 4},
+		{name: "while components are paused", every: 3, apart: 4, replans: 20, hosts: 3, paused: 4},
 		{name: "through edits", every: 6, replans: 6, hosts: 3, edits: true},
 		{name: "through steps that cancel at once", every: 6, hosts: 3, steps: 5},
 		{name: "through steps that cancel later", every: 6, hosts: 3, steps: 5, linger: true},
@@ -144,6 +148,9 @@ func TestRunsGiveWhatTheTestCommandDoes(t *testing.T) {
 				})
 				if way.linger {
 					blocks = slices.DeleteFunc(blocks, func(b string) bool { return strings.Contains(b, "now") || strings.Contains(b, "during") })
+				}
+				if way.paused > 0 { // timers do not wait for those
+					blocks = untimedBlocks
 				}
 				var off time.Duration
 				stepTo := func(next time.Duration) {
@@ -169,6 +176,7 @@ func TestRunsGiveWhatTheTestCommandDoes(t *testing.T) {
 				w.now = trialStart
 				compiled := deploy(0)
 				w.rest()
+				w.away = way.away
 				var steps strings.Builder
 				for range 60 {
 					wait, n := time.Duration(pick(0, 0, 0, 250, 1000, 3100))*time.Millisecond, random.IntN(1000)
@@ -182,7 +190,7 @@ func TestRunsGiveWhatTheTestCommandDoes(t *testing.T) {
 					if w.save(w.last()); oneIn(5) {
 						w.advanceCheckpoint()
 					}
-					for s := 0; (way.edits || way.distant || way.steps > 0) && s < 8; s++ { // so that a plan finds values half way
+					for s := 0; (way.edits || way.distant || way.steps+way.away+way.paused > 0) && s < 8; s++ { // so that a plan finds values half way
 						w.advance(w.sites[random.IntN(len(w.sites))])
 					}
 					if oneIn(way.replans) {
@@ -192,6 +200,15 @@ func TestRunsGiveWhatTheTestCommandDoes(t *testing.T) {
 						if w.replan(hosts); way.edits {
 							deploy(random.IntN(3))
 						}
+					}
+					if way.paused > 0 && oneIn(8) {
+						var some []int
+						for c := range compiled.Components {
+							if oneIn(way.paused) {
+								some = append(some, c)
+							}
+						}
+						w.pause(some...)
 					}
 					if oneIn(way.steps) {
 						if stepTo(time.Duration(pick(-1, 1)*pick(3, 100, 3600, 30*86400)) * time.Second); !way.linger {
@@ -206,6 +223,11 @@ func TestRunsGiveWhatTheTestCommandDoes(t *testing.T) {
 					w.config.Slack, w.config.Margin = 0, 0
 					w.replan(hosts)
 				}
+				if w.away = 0; way.away > 0 {
+					w.replan(hosts)
+				} else if way.paused > 0 {
+					w.pause()
+				}
 				if off != 0 {
 					stepTo(0)
 				}
@@ -214,4 +236,15 @@ func TestRunsGiveWhatTheTestCommandDoes(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestValuesKeepTheirOrderAfterManyForks(t *testing.T) {
+	source, from := `input "in" { type = int };`, "in"
+	for i := range 40 { // each emits a zero first, which the next one drops
+		source += fmt.Sprintf(`script "s%d" {; from = %s; start = 0; next = 0; send = value == 0 ? [] : [0, value];};`, i, from)
+		from = fmt.Sprint("s", i)
+	}
+	o := newOwner(t, source+`route "r" {; from = `+from+`; ports = { zero = value == 0 };}; output "out" { from = [r.other, r.zero] }`)
+	o.tell("in", "1")
+	o.shows("out", "0 1")
 }

@@ -106,6 +106,7 @@ func (r *Runner) readStart(start []byte) error {
 		}
 	}
 	r.findMeetings()
+	r.noteStops(nil)
 	r.joinChains()
 	if r.openFeeds(); !r.readTimers(&in) {
 		return wire.ErrMalformed

@@ -3,7 +3,6 @@ package runner
 import (
 	"container/heap"
 	"errors"
-	"slices"
 	"strings"
 	"time"
 
@@ -100,7 +99,7 @@ func (t *timer) earliest() int64 {
 
 // dueTimer returns the unit's first timer, if that is due. It holds its place from then on, though it may fire a little later.
 func (u *unit) dueTimer() *timer {
-	if len(u.pending) == 0 || u.pending[0].earliest() > u.runner.now {
+	if len(u.pending) == 0 || u.pending[0].earliest() > u.runner.now || u.isTimerParked() {
 		return nil
 	}
 	return u.pending[0]
@@ -180,21 +179,6 @@ func (u *unit) probeTimers(origin *record.Origin) {
 		}
 	}
 	c.undo()
-}
-
-// Hold keeps these components, which are in order, from taking values and firing timers until the next Hold.
-func (r *Runner) Hold(components []int) {
-	for c, u := range r.units {
-		if u != nil {
-			u.disturb()
-			if _, u.held = slices.BinarySearch(components, c); u.held && u.errand != nil && !u.away {
-				u.errand.grant(0)
-			}
-			if len(u.waiting)+len(u.pending) > 0 || u.errand != nil || (!u.begun || u.yielding) && u.instance.Err == nil {
-				r.wake(u)
-			}
-		}
-	}
 }
 
 // timerHeap orders the timers that a unit has set by when they fire.

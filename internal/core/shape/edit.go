@@ -93,3 +93,13 @@ func (c *Component) Merges() bool { return len(c.From) > 1 && c.Plain && c.State
 func (c *Component) Relays() bool {
 	return len(c.From) == 1 && (c.Passes || c.Plain && c.State == "")
 }
+
+// Compares reports whether the component judges the values of one input by the latest of another, as a gate or a combine does.
+func (c *Component) Compares() bool {
+	for input := range c.From {
+		if c.Slot(input) != c.Slot(0) {
+			return true
+		}
+	}
+	return false
+}

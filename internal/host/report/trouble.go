@@ -123,6 +123,8 @@ func inWords(t record.Trouble) (summary, advice string) {
 		return fmt.Sprintf("new values for %s are refused: %s", who, cause), "`bodyline traffic` shows what waits; read or settle it, or raise the limit: `bodyline set limit`, unless a host is named"
 	case record.Paused:
 		return fmt.Sprintf("%s is paused: %s", who, cause), ""
+	case record.Waiting:
+		return fmt.Sprintf("%s must wait for earlier values from %s, which does not run", who, cause), fmt.Sprintf("`bodyline why %s` says what that one lacks", cause)
 	case record.Missing:
 		return "no host in reach has a sound copy of " + some("large value") + ", and what needs one waits",
 			"start any holder that is away; if none has a copy, stop all hosts, and `bodyline recover` on one goes on without it"

@@ -1,0 +1,59 @@
+package main
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/hearthnet/bodyline"
+)
+
+func TestADisarmedAlarmStaysSilentWhileTheDisarmingHasNoHost(t *testing.T) {
+	t.Parallel()
+	dir, _ := alone(t)
+	succeed(t, "offer", "--add", "extra", "--dir", dir)
+	succeed(t, "deploy", write(t, "alarm.hcl", `
+input "events" { type = int }
+filter "switches" {
+  from = events
+  when = value < 2
+}
+map "armed" {
+  from  = switches
+  to    = value == 1
+  needs = ["extra"]
+}
+filter "doors" {
+  from = events
+  when = value >= 2
+}
+gate "breach" {
+  from = doors
+  by   = armed
+}
+output "alarm" { from = breach }`), "--dir", dir)
+	send := func(values string) { expect(t, 0, "saved", values, "send", "events", "--dir", dir) }
+	rings := func(want string) {
+		t.Helper()
+		if got := strings.TrimSpace(succeed(t, "recv", "alarm", "--count", "1", "--dir", dir)); got != want {
+			t.Fatalf("the alarm rang for %s, not %s", got, want)
+		}
+	}
+	waits := func(s bodyline.Status) bool {
+		return slices.ContainsFunc(s.Troubles, func(trouble bodyline.Trouble) bool { return trouble.Kind == "waiting" })
+	}
+	send("1\n2\n")
+	rings("2")
+	succeed(t, "offer", "--drop", "extra", "--dir", dir)
+	await(t, dir, "armed to be refused", func(s bodyline.Status) bool { return s.Refused["armed"] != "" })
+	send("0\n")
+	for range 3 { // far more than flow control lets pile up in front of a component that runs
+		send(numbers(3, 5000))
+	}
+	await(t, dir, "the wait to be reported", waits)
+	expect(t, 0, "breach must wait for earlier values from armed", "", "why", "alarm", "--dir", dir)
+	succeed(t, "offer", "--add", "extra", "--dir", dir)
+	send("1\n9999\n")
+	rings("9999")
+	await(t, dir, "the report to clear", func(s bodyline.Status) bool { return !waits(s) })
+}

@@ -1,0 +1,89 @@
+package runner
+
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/stall"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// What waits for a component that does not run may wait for days. The leader's answers say how far each inlet, and a unit's
+// timers, may go meanwhile. An inlet that has got that far is parked: it is left out of the unit's choices, so that values
+// of other sources can pass it.
+
+// Hold keeps these components, which are in order, from taking values and firing timers until the next Hold.
+// The caller repeats it whenever one of them has gone on a little, before its own host heard of it.
+func (r *Runner) Hold(components []int) {
+	r.noteStops(components)
+	for c, u := range r.units {
+		if u != nil {
+			u.disturb()
+			if _, u.held = slices.BinarySearch(components, c); u.held && u.errand != nil && !u.away {
+				u.errand.grant(0)
+			}
+			if len(u.waiting)+len(u.pending) > 0 || u.errand != nil || (!u.begun || u.yielding) && u.instance.Err == nil {
+				r.wake(u)
+			}
+		}
+	}
+}
+
+// noteStops forgets what the leader has said, which was true only while the same components stood still.
+func (r *Runner) noteStops(paused []int) {
+	downstream := stall.Stops{Graph: r.graph, Plan: r.Plan, Paused: paused}.Downstream()
+	for c, u := range r.units {
+		if u == nil {
+			continue
+		}
+		u.wary = downstream != nil && downstream[c] && (u.meets || r.graph.Components[c].Compares())
+		u.told, u.timersUntil = record.FirstOrigin, nil
+		for i := range u.inlets {
+			u.inlets[i].goUntil(nil)
+		}
+	}
+}
+
+func (in *inlet) goUntil(last *record.Origin) {
+	if changed := last != nil || in.until != nil; changed {
+		in.until = last
+		in.queue()
+	}
+}
+
+func (in *inlet) isParked() bool { return in.until != nil && !in.queued && in.available() > 0 }
+
+// isTimerParked reports whether the unit's first timer waits for a component that does not run.
+func (u *unit) isTimerParked() bool {
+	return u.timersUntil != nil && len(u.pending) > 0 && new(u.originOf(u.pending[0], &u.last)).Compare(u.timersUntil) > 0
+}
+
+// appendWaits encodes how far a component's timers may go, and then each of its edges.
+func appendWaits(dst []byte, waits stall.Waits, c int, node graph.Node) []byte {
+	add := func(wait stall.Wait, found bool) {
+		if dst = wire.AppendBool(dst, found); found {
+			dst = wait.After.Append(dst)
+		}
+	}
+	wait, found := waits.Timers[c]
+	add(wait, found)
+	for edge := node.In; edge < node.In+node.Ins; edge++ {
+		wait, found = waits.Values[edge]
+		add(wait, found)
+	}
+	return dst
+}
+
+func (u *unit) readWaits(in *wire.Reader) {
+	next := func() *record.Origin {
+		if !in.Bool() {
+			return nil
+		}
+		return new(record.ReadOrigin(in))
+	}
+	u.timersUntil = next()
+	for i := range u.inlets {
+		u.inlets[i].goUntil(next())
+	}
+}

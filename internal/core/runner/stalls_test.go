@@ -1,0 +1,78 @@
+package runner
+
+import (
+	"testing"
+	"time"
+)
+
+const (
+	// In oneInputAlarm, 0 disarms, 1 arms, and any other value is a door.
+	oneInputAlarm = `input "keypad" { type = int }; filter "switches" {; from = keypad; when = value < 2;}; map "far" {; from = switches; to = value == 1;};
+		filter "doors" {; from = keypad; when = value >= 2;}; gate "breach" {; from = doors; by = far;};`
+	twoInputAlarm = `input "keypad" { type = int }; input "door" { type = int }; map "far" {; from = keypad; to = value == 1;};
+		map "doors" {; from = door; to = value;}; gate "breach" {; from = doors; by = far;};`
+)
+
+// tellLater sends values a little after all that went before.
+func (o *owner) tellLater(input string, texts ...string) {
+	o.now += int64(time.Millisecond)
+	o.tell(input, texts...)
+}
+
+func TestAGateWaitsForEarlierValuesInFrontOfAComponentThatDoesNotRun(t *testing.T) {
+	for door, source := range map[string]string{"keypad": oneInputAlarm, "door": twoInputAlarm} {
+		for how, stop := range map[string]func(*owner, string){"unplaced": func(o *owner, name string) { o.without(name) }, "paused": (*owner).sleep} {
+			for _, stopped := range []string{"far", "doors", "keypad"} {
+				t.Run(door+"/"+how+"/"+stopped, func(t *testing.T) {
+					o := newOwner(t, source+`output "alarm" { from = breach }`)
+					o.tellLater("keypad", "1")
+					stop(o, stopped)
+					o.tellLater("keypad", "0")
+					o.tellLater(door, "7")
+					o.tellLater("keypad", "1")
+					o.tellLater(door, "8")
+					o.without()
+					o.shows("alarm", "8")
+				})
+			}
+		}
+	}
+}
+
+func TestAGateGoesOnWhileNothingWaitsForTheComponentThatDoesNotRun(t *testing.T) {
+	o := newOwner(t, oneInputAlarm+`output "alarm" { from = breach }`)
+	o.tellLater("keypad", "1")
+	o.without("far")
+	o.tellLater("keypad", "7", "0", "8")
+	o.shows("alarm", "7")
+}
+
+func TestOtherSourcesPassValuesThatWaitForAComponentThatDoesNotRun(t *testing.T) {
+	for _, from := range []string{"[breach, smoke]", "[breach, doors, smoke]"} {
+		o := newOwner(t, oneInputAlarm+`input "smoke" { type = int }; debounce "calm" {; from = `+from+`; for = "1s";}; output "siren" { from = calm }`)
+		o.without("far", "calm")
+		o.tellLater("keypad", "1", "7")
+		o.tellLater("smoke", "99")
+		o.without("far")
+		o.shows("siren", "99")
+	}
+}
+
+func TestATimerWaitsForAValueThatMayCancelIt(t *testing.T) {
+	o := newOwner(t, `input "door" { type = int }; map "far" {; from = door; to = value;};
+		held "open" {; from = far; when = value > 0; for = "10m";}; output "warning" { from = open }`)
+	o.tellLater("door", "1")
+	o.without("far")
+	o.tellLater("door", "0")
+	o.live(o.now + int64(time.Hour))
+	o.without()
+	o.shows("warning", "")
+}
+
+func TestAWatchdogReportsASourceThatDoesNotRun(t *testing.T) {
+	o := newOwner(t, `input "beat" { type = int }; watchdog "dog" {; from = beat; for = "10m";}; output "out" { from = dog }`)
+	o.without("beat")
+	o.tellLater("beat", "1")
+	o.live(o.now + int64(time.Hour))
+	o.shows("out", "true")
+}

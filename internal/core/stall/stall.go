@@ -1,0 +1,245 @@
+// Package stall works out what must wait because a component does not run.
+//
+// A component that has no host, or is paused, may have saved values or timers in front of it. Later values
+// that depend on those must not overtake them, and values that have nothing to do with them must go on.
+// A wait is always for something earlier that is upstream, or at the same component, so none is circular.
+// The answer is a pure function of the log. See journal/bugs/disarmed-alarm-fires.md.
+package stall
+
+import (
+	"math"
+	"math/big"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
+)
+
+// Stops says which components of a program do not run.
+type Stops struct {
+	Graph *graph.Graph
+	Plan  *view.Plan
+	// Paused lists, in order, the components that wait for the Body to have room.
+	Paused []int
+}
+
+// Has reports whether a component does not run.
+func (s Stops) Has(c int) bool {
+	_, paused := slices.BinarySearch(s.Paused, c)
+	return paused || !s.isPlaced(c)
+}
+
+func (s Stops) isPlaced(c int) bool {
+	_, placed := s.Plan.HostOf(c)
+	return placed
+}
+
+// holdsUp reports whether a component is stopped, and others may have to wait for it. Nothing waits for a device, a clock
+// or a loop, whose values enter the order only as it emits them, or for a component that emits nothing.
+func (s Stops) holdsUp(c int) bool {
+	if !s.Has(c) {
+		return false
+	}
+	spec := &s.Graph.Components[c]
+	closesLoop := slices.ContainsFunc(spec.From, func(link shape.Link) bool { return link.Component >= c })
+	return spec.Edge == shape.Input || spec.Edge == shape.Inner && len(spec.From) > 0 && len(spec.Ports) > 0 && !closesLoop
+}
+
+// Downstream marks the components that a stopped one may hold up. It returns nil if there are none.
+func (s Stops) Downstream() (marked []bool) {
+	for c := range s.Graph.Nodes {
+		for from := range s.Graph.Before(c) {
+			if marked != nil && marked[from] || s.holdsUp(from) {
+				if marked == nil {
+					marked = make([]bool, len(s.Graph.Nodes))
+				}
+				marked[c] = true
+			}
+		}
+	}
+	return marked
+}
+
+// Wait says that nothing later than an origin may be taken until a component runs again.
+type Wait struct {
+	After record.Origin
+	For   int
+	// Begun is set if the first value on the edge, or the component's first timer, is later.
+	Begun bool
+}
+
+// Waits has the waits of values, by edge, and of timers, by component.
+type Waits struct{ Values, Timers map[int]Wait }
+
+// stuck is a value or timer that cannot go on until the component cause runs again.
+type stuck struct {
+	origin record.Origin
+	cause  int
+	// It stems from one of the sources of the component behind. That is None while it is in an input's inbox,
+	// where it is on no path yet, and all later values of its source are behind it.
+	behind int
+	// edge is the one by which it will reach the component in hand.
+	edge int
+}
+
+// search goes through a program's components, each after those that it reads.
+type search struct {
+	Stops
+	Waits
+	log *ledger.Speculative
+	// sources has, for each component, a bit for each source that its values may stem from.
+	sources []big.Int
+	// owed has, for each component, what is stuck and will come out of it.
+	owed [][]stuck
+}
+
+// Find returns the waits as the log stands.
+func (s Stops) Find(log *ledger.Speculative) Waits {
+	downstream := s.Downstream()
+	if downstream == nil {
+		return Waits{}
+	}
+	n := len(s.Graph.Nodes)
+	f := search{s, Waits{map[int]Wait{}, map[int]Wait{}}, log, make([]big.Int, n), make([][]stuck, n)}
+	for c := range n {
+		if f.findSources(c); downstream[c] || s.holdsUp(c) {
+			f.visit(c)
+		}
+	}
+	return f.Waits
+}
+
+// findSources counts an effect as the source of its answers.
+func (f *search) findSources(c int) {
+	sources := &f.sources[c]
+	if f.Graph.Components[c].Edge != shape.Effect {
+		for from := range f.Graph.Before(c) {
+			sources.Or(sources, &f.sources[from])
+		}
+	}
+	if sources.Sign() == 0 {
+		sources.SetBit(sources, c, 1)
+	}
+}
+
+func (f *search) visit(c int) {
+	spec, edges := &f.Graph.Components[c], f.links(c)
+	var all []stuck
+	for _, edge := range edges {
+		for _, s := range f.owed[f.writer(edge)] {
+			s.edge = edge
+			all = append(all, s)
+		}
+	}
+	switch {
+	case f.holdsUp(c):
+		all = append(all, f.stuckAt(c, edges)...)
+	case f.Has(c):
+		return
+	default:
+		all = f.holdValues(c, edges, all)
+		f.holdTimers(c, all)
+	}
+	if spec.Edge != shape.Effect {
+		f.passOn(c, all)
+	}
+}
+
+// links returns the edges by which a component reads others, except round a loop.
+func (f *search) links(c int) (edges []int) {
+	for input := range f.Graph.Components[c].From {
+		if edge := f.Graph.Nodes[c].In + input; !f.Graph.ClosesLoop(edge) {
+			edges = append(edges, edge)
+		}
+	}
+	return edges
+}
+
+func (f *search) writer(edge int) int { return f.Graph.Streams[f.Graph.Edges[edge].Stream].Owner }
+
+// stuckAt returns what is in front of a stopped component.
+func (f *search) stuckAt(c int, edges []int) (found []stuck) {
+	for _, edge := range edges {
+		if origin, waits := f.log.Waiting(edge); waits {
+			found = append(found, stuck{origin: origin, cause: c, behind: f.writer(edge)})
+		}
+	}
+	if node := f.Graph.Nodes[c]; node.Inbox != graph.None {
+		if origin, waits := f.log.Waiting(node.In + node.Ins - 1); waits {
+			found = append(found, stuck{origin: origin, cause: c, behind: graph.None})
+		}
+	}
+	if origin, known := BeforeTimers(f.log, c); known {
+		found = append(found, stuck{origin: origin, cause: c, behind: c})
+	}
+	return found
+}
+
+// BeforeTimers returns the last origin that is sure to go before all of a component's timers, if it has any.
+func BeforeTimers(log *ledger.Speculative, c int) (origin record.Origin, known bool) {
+	due, known := log.FirstDue(c)
+	return record.Origin{Time: max(due, math.MinInt64+1) - 1, Seq: math.MaxInt64}, known
+}
+
+// holdValues finds the waits of a running component's edges, and adds the values that wait to what is stuck.
+// Each of those can hold up further edges in turn.
+func (f *search) holdValues(c int, edges []int, all []stuck) []stuck {
+	compares := f.Graph.Components[c].Compares()
+	for known := 0; known < len(all); {
+		known = len(all)
+		slices.SortStableFunc(all, earliestFirst)
+		for _, edge := range edges {
+			first := slices.IndexFunc(all[:known], func(s stuck) bool {
+				return s.edge != edge && (compares || f.shareASource(s.behind, f.writer(edge)))
+			})
+			if first < 0 || f.Values[edge].Begun {
+				continue
+			}
+			wait := Wait{After: all[first].origin, For: all[first].cause}
+			if origin, waits := f.log.Waiting(edge); waits && origin.Compare(&wait.After) > 0 {
+				wait.Begun, all = true, append(all, stuck{origin, wait.For, f.writer(edge), edge})
+			}
+			f.Values[edge] = wait
+		}
+	}
+	return all
+}
+
+func earliestFirst(a, b stuck) int { return a.origin.Compare(&b.origin) }
+
+func (f *search) shareASource(a, b int) bool {
+	return a != graph.None && new(big.Int).And(&f.sources[a], &f.sources[b]).Sign() != 0
+}
+
+// holdTimers has a component's timers wait for the earliest of what is stuck, which may move or cancel them. They go on if
+// the component has other sources to serve. They never wait for one that is paused, since they may be what makes room.
+func (f *search) holdTimers(c int, all []stuck) {
+	first := slices.IndexFunc(all, func(s stuck) bool {
+		return !f.isPlaced(s.cause) && s.behind != graph.None && f.sources[s.behind].Cmp(&f.sources[c]) == 0
+	})
+	if first >= 0 {
+		timer, known := BeforeTimers(f.log, c)
+		f.Timers[c] = Wait{After: all[first].origin, For: all[first].cause, Begun: known && timer.Compare(&all[first].origin) >= 0}
+	}
+}
+
+// passOn notes what a component's readers may have to wait for. Of those that would hold up the same, the earliest is enough.
+func (f *search) passOn(c int, all []stuck) {
+	type likeness struct {
+		behind int
+		paused bool
+	}
+	seen, compares := map[likeness]bool{}, f.Graph.Components[c].Compares()
+	slices.SortStableFunc(all, earliestFirst)
+	for _, s := range all {
+		if compares { // all of its sources now wait
+			s.behind = c
+		}
+		if like := (likeness{s.behind, f.isPlaced(s.cause)}); !seen[like] {
+			seen[like], f.owed[c] = true, append(f.owed[c], s)
+		}
+	}
+}
