@@ -31,7 +31,10 @@ exec "act" {
   timeout = "3s"
 }
 output "acted" { from = act }
-` + heldBack + frames + onEach(`
+` + heldBack + frames + counters
+
+// counters counts the numbers on each holder.
+var counters = onEach(`
 fold "count_%[1]s" {
   from  = numbers
   needs = ["%[1]s"]

@@ -1,0 +1,340 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/host/backup"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
+)
+
+// farmArchives has a folder for each format since 3. Each archive in it has the folders of a Body's holders and a backup,
+// as a released binary wrote them. The Body runs testdata/farm.hcl, and farm_write_test.go says what happened to it.
+// The archives are never rewritten.
+const farmArchives = "testdata/formats/farm"
+
+// farm is the Body of one such archive.
+type farm struct {
+	t       *testing.T
+	root    string
+	holders []*device
+}
+
+func eachFarm(t *testing.T, archive string, test func(t *testing.T, f *farm)) {
+	t.Parallel()
+	paths, _ := filepath.Glob(filepath.Join(farmArchives, "*", archive+".zip"))
+	if len(paths) == 0 {
+		t.Fatal("there are no archives")
+	}
+	for _, path := range paths {
+		t.Run("format "+filepath.Base(filepath.Dir(path)), func(t *testing.T) {
+			f := &farm{t: t, root: unpack(t, path)}
+			for _, name := range []string{"a", "b", "c", "d"} {
+				if _, err := os.Stat(filepath.Join(f.root, name)); err == nil {
+					f.holders = append(f.holders, &device{t: t, name: name, dir: filepath.Join(f.root, name), listen: vacantAddr(t)})
+				}
+			}
+			test(t, f)
+		})
+	}
+}
+
+// runApart runs the holders, which do not yet know each other's addresses, and returns where their logs end.
+func (f *farm) runApart() (ends []protocol.LogEnd) {
+	for _, d := range f.holders {
+		d.vouchForCopy()
+		d.await("the end of its log", func(s bodyline.Status) bool {
+			for _, m := range s.Members {
+				if m.Name == d.name && m.Log != nil {
+					ends = append(ends, *m.Log)
+					return true
+				}
+			}
+			return false
+		})
+	}
+	return ends
+}
+
+// Only a has the last entry, and c lacks saved values. If a takes part in the election, its old entry is saved now.
+func TestAnOldUnsavedTailCanBeSavedAfterTheUpgrade(t *testing.T) {
+	eachFarm(t, "unequal", func(t *testing.T, f *farm) {
+		if ends := f.runApart(); ends[0].Index <= ends[1].Index || ends[1].Index <= ends[2].Index {
+			t.Fatalf("the logs end at %+v", ends)
+		}
+		a, c := f.holders[0], f.holders[2]
+		introduce(a, c)
+		c.await("a majority", hasMajority)
+		introduce(f.holders...)
+		f.carryOn(2)
+	})
+}
+
+func TestAnOldUnsavedTailCanBeOverwrittenAfterTheUpgrade(t *testing.T) {
+	eachFarm(t, "unequal", func(_ *testing.T, f *farm) {
+		f.runApart()
+		b, c := f.holders[1], f.holders[2]
+		introduce(b, c)
+		c.await("a majority", hasMajority)
+		c.do("label", "without=a")
+		introduce(f.holders...)
+		f.carryOn(1)
+	})
+}
+
+// The tail of a has a value that a later leader of the old version had already replaced.
+func TestATailThatWasOverwrittenBeforeTheUpgradeStaysOut(t *testing.T) {
+	eachFarm(t, "overwritten", func(t *testing.T, f *farm) {
+		if ends := f.runApart(); ends[0].Term >= ends[1].Term || ends[0].Term >= ends[2].Term {
+			t.Fatalf("the logs end at %+v", ends)
+		}
+		introduce(f.holders...)
+		f.carryOn(1)
+	})
+}
+
+func TestAChangeOfHoldersEndsAfterTheUpgrade(t *testing.T) {
+	eachFarm(t, "joint", func(_ *testing.T, f *farm) {
+		f.runApart()
+		a := f.holders[0]
+		a.await("both sets of holders", func(s bodyline.Status) bool { return slices.Contains(s.Outgoing, "c") })
+		for _, i := range []int{2, 1, 3} { // c first, while it is a member
+			introduce(a, f.holders[i])
+		}
+		a.await("the end of the change", func(s bodyline.Status) bool { return whole(s) && len(s.Members) == 3 })
+		f.holders = slices.Delete(f.holders, 2, 3)
+		f.carryOn(1)
+	})
+}
+
+// The backup was taken after number 15.
+func TestAnOldBackupIsRecoveredWhole(t *testing.T) {
+	eachFarm(t, "unequal", func(t *testing.T, f *farm) {
+		heir := newDevice(t, "heir")
+		heir.do("recover", filepath.Join(f.root, "backup"), "--offer", "storage,a,b,c", "--listen", heir.listen)
+		f.carryOnRecovered(heir.run(), 0)
+	})
+}
+
+// A recovery keeps even the unsaved tail of the survivor's log, since it cannot know what was saved.
+func TestAnOldFolderIsRecoveredWithItsTail(t *testing.T) {
+	eachFarm(t, "overwritten", func(_ *testing.T, f *farm) {
+		a := f.holders[0]
+		a.do("recover", "--yes")
+		a.run("--listen", a.listen, "--mdns=false").do("offer", "--add", "a,b,c")
+		f.carryOnRecovered(a, 2)
+	})
+}
+
+// carryOn checks all that the old version left, and that the holders agree under each one's lead.
+func (f *farm) carryOn(visitsOfCy int) {
+	a, sent := f.holders[0], 25
+	f.compareHolders()
+	receiveCounts(a, 6, sent)
+	f.checkCredentials(a)
+	for _, heir := range f.holders {
+		handLeadTo(heir, f.holders)
+		sent++
+		sendFile(heir, sent)
+		receiveCounts(heir, sent, sent)
+		f.compareHolders()
+	}
+	f.checkReports(a)
+	f.checkState(a, sent, visitsOfCy)
+	f.checkPayloads(a)
+
+	a.do("offer", "--add", "tools")
+	a.do("settle", "act", "2", "retry")
+	values(f.t, a.dir, "acted", "[1,1]", "[4,4]", "[3,3]", "[5,5]", "[2,2]")
+	f.awaitFailure(a, "stale", "expired")
+	f.editWhatWaits(a)
+	values(f.t, a.dir, "redid", `"new-8181"`)
+	f.compareHolders()
+}
+
+func (f *farm) carryOnRecovered(heir *device, visitsOfCy int) {
+	sendFile(heir, 28)
+	receiveCounts(heir, 6, 28)
+	f.checkState(heir, 28, visitsOfCy)
+	f.checkPayloads(heir)
+	f.editWhatWaits(heir)
+	heir.do("offer", "--add", "tools")
+	heir.await("the release", func(bodyline.Status) bool { return attempt(f.t, "", "release", "--yes", "--dir", heir.dir).status == 0 })
+	heir.await("a doubt for each action that waited", func(bodyline.Status) bool {
+		return slices.Equal(f.doubts(heir), []string{"act 2", "act 4", "act 5", "act 6", "act 7", "redone 1", "redone 2", "slow 1", "stale 1", "stale 2"})
+	})
+}
+
+func (f *farm) doubts(d *device) (doubts []string) {
+	for _, doubt := range fetch[protocol.Losses](f.t, "losses", "--dir", d.dir).Doubts {
+		doubts = append(doubts, fmt.Sprint(doubt.Component, " ", doubt.Seq))
+	}
+	slices.Sort(doubts)
+	return doubts
+}
+
+func (f *farm) checkCredentials(d *device) {
+	t := f.t
+	expect(t, 0, "saved", numbers(1, 25), "send", "numbers", "--sender", "file", "--addr", d.listen, "--token", read(t, filepath.Join(f.root, "user.token")))
+	expect(t, 1, "token", "", "status", "--addr", d.listen, "--token", read(t, filepath.Join(f.root, "revoked.token")))
+	expect(t, 0, "elm", "", "label", "--dir", d.dir)
+	expect(t, 0, fmt.Sprint(3<<30), "", "set", "--json", "--dir", d.dir)
+	expect(t, 0, "porch", "", "history", "--dir", d.dir)
+}
+
+func (f *farm) checkReports(d *device) {
+	if doubts := f.doubts(d); !slices.Equal(doubts, []string{"act 2", "act 4", "redone 1", "slow 1", "stale 1"}) {
+		f.t.Errorf("the doubts are %q", doubts)
+	}
+	losses := fetch[protocol.Losses](f.t, "losses", "--dir", d.dir).Losses
+	for component, host := range map[string]string{"meter": "shed", "gauge": "shed", "idle": "a"} {
+		if !slices.ContainsFunc(losses, func(l protocol.Loss) bool { return l.Component == component && l.Host == host }) {
+			f.t.Errorf("no loss is reported of %s on %s: %+v", component, host, losses)
+		}
+	}
+}
+
+// checkState needs the keyed state, windows, timers, backlogs, large values, senders and the pending migration.
+func (f *farm) checkState(d *device, sent, visitsOfCy int) {
+	t := f.t
+	var sums, pairs []string
+	var thirds [3]int
+	for n := 1; n <= sent; n++ {
+		thirds[n%3] += n
+		sums, pairs = append(sums, fmt.Sprint(thirds[n%3])), append(pairs, fmt.Sprintf("[%d,%d]", n-2, n))
+	}
+	pairs[0], pairs[1] = "[1]", "[2]"
+	values(t, d.dir, "sums", sums...)
+	values(t, d.dir, "pairs", pairs...)
+	values(t, d.dir, "dozens", "[1,2,3,4,5,6,7,8,9,10,11,12,13]", "[14,15,16,17,18,19,20,21,22,23,24,25,26]")
+	d.do("offer", "--add", "spare,exec,sensor")
+	values(t, d.dir, "unparked", sums...)
+	if flows := d.traffic().Components; flows["later"].Timers != 1 || flows["dozen"].Timers != 1 || flows["later"].Out != 0 {
+		t.Errorf("the delay is at %+v, and the window at %+v", flows["later"], flows["dozen"])
+	}
+	f.awaitFailure(d, "inverse", "zero")
+
+	sendFrames(t, d.dir, 3)
+	receiveFrames(t, d.dir, 3)
+	if r := attempt(t, numbers(2, sent+1), "send", "numbers", "--sender", "file", "--dir", d.dir); r.status == 0 {
+		t.Errorf("other lines under the sender's name pass for saved:\n%s", r.stdout)
+	}
+	expect(t, 0, "saved", `"bob"`, "send", "guests", "--sender", "~once", "--dir", d.dir)
+	d.send("guests", `"ann"`, `"bob"`, `"cy"`)
+	visits := slices.Concat([]string{"1", "2", "1", "11"}, strings.Fields(numbers(1, visitsOfCy)), []string{"21", "12", fmt.Sprint(visitsOfCy + 1)})
+	values(t, d.dir, "visited", visits...)
+}
+
+// checkPayloads gives a host to the components whose saved answer and readings have not been read.
+func (f *farm) checkPayloads(d *device) {
+	d.do("offer", "--add", "shed")
+	values(f.t, d.dir, "answers", "[6,42]")
+	values(f.t, d.dir, "metered", "21")
+}
+
+// editWhatWaits deploys edits that must know which block took a waiting payload, and from which value an action was made.
+func (f *farm) editWhatWaits(d *device) {
+	edited := strings.NewReplacer("old-", "new-", "value + 1000", "value + 2000").Replace(d.do("program"))
+	d.deploy(regexp.MustCompile(`mqtt://[^"]*`).ReplaceAllString(edited, "mqtt://"+vacantAddr(f.t)))
+	d.do("offer", "--add", "cellar,porch,edited")
+	values(f.t, d.dir, "doors", `"open"`)
+	f.awaitFailure(d, "gauge", "3131")
+	d.await("the notices read", func(bodyline.Status) bool { return d.traffic().Components["bell"].In > 0 })
+	for name, want := range map[string]uint64{"gauge": 0, "door": 1, "bell": 0} {
+		if flow := d.traffic().Components[name]; flow.Out != want {
+			f.t.Errorf("%s has emitted %d values, want %d", name, flow.Out, want)
+		}
+	}
+}
+
+// awaitFailure reads the error stream from its start, until a component's failure says something.
+func (f *farm) awaitFailure(d *device, component, saying string) {
+	f.t.Helper()
+	reader := start(f.t, "recv", "errors", "--after", "0", "--dir", d.dir)
+	defer reader.stop()
+	for found := false; !found; {
+		found = strings.Contains(reader.lineWith(`"component":`+quote(component)), saying)
+	}
+}
+
+// compareHolders checks that all holders come to rest with the same state, and that none got it by being refilled.
+func (f *farm) compareHolders() {
+	f.t.Helper()
+	for _, d := range f.holders {
+		d.await("three sound holders", whole)
+	}
+	for deadline := time.Now().Add(patience); ; {
+		difference := f.difference()
+		if difference == "" {
+			return
+		}
+		if time.Now().After(deadline) {
+			f.t.Fatal(difference)
+		}
+	}
+}
+
+// difference compares the holders' backups, since each makes one from its own replica.
+func (f *farm) difference() string {
+	old := readBackup(f.t, filepath.Join(f.root, "backup"))
+	var states []savedState
+	for _, d := range f.holders {
+		path := filepath.Join(f.t.TempDir(), "backup")
+		d.do("backup", path)
+		state := readBackup(f.t, path)
+		if id, held := old.replicas[d.name]; held && state.replicas[d.name] != id {
+			f.t.Fatalf("%s has given up its replica", d.name)
+		}
+		states = append(states, state)
+	}
+	for i, state := range states {
+		j := (i + 1) % len(states)
+		for key, value := range state.keys {
+			if other := states[j].keys[key]; !bytes.Equal(value, other) {
+				return fmt.Sprintf("under the key %q, %s has\n%.20000q\nand %s has\n%.20000q", key, f.holders[i].name, value, f.holders[j].name, other)
+			}
+		}
+	}
+	return ""
+}
+
+// savedState is the part of a backup that must be the same on every holder.
+type savedState struct {
+	keys     map[string][]byte
+	replicas map[string]uint64 // by member
+}
+
+func readBackup(t *testing.T, path string) savedState {
+	file, err := backup.Open(path)
+	must(t, err)
+	defer file.Close()
+	stored, state := testkit.Memory{}, savedState{keys: map[string][]byte{}, replicas: map[string]uint64{}}
+	must(t, file.Each(func(key, value []byte) bool {
+		stored["\x00"+string(key)] = value
+		// How waiting values are cut into chunks (c), and the record of that (b), depend on when checkpoints were taken.
+		if key[0] != 'b' && key[0] != 'c' {
+			state.keys[string(key)] = value
+		}
+		return true
+	}))
+	l, err := ledger.Open(stored, 0)
+	must(t, err)
+	l.Time = 0 // Each backup adds an entry to the log.
+	state.keys["metadata"], err = json.Marshal(&l.Metadata)
+	must(t, err)
+	for _, m := range l.View.Members {
+		state.replicas[m.Name] = m.ReplicaID
+	}
+	return state
+}
