@@ -74,12 +74,10 @@ type Renderer func(now time.Time, v component.Value) (string, error)
 // Text compiles an attribute over a value of type from. It renders text bare and the rest as
 // JSON. Without the attribute, it renders the value itself.
 func Text(b component.Builder, attribute string, from *component.Type) Renderer {
-	if !b.Has(attribute) {
-		return func(_ time.Time, v component.Value) (string, error) { return from.Format(v), nil }
-	}
-	return Render(b.Expr(attribute, nil, component.Var{Name: "value", Type: from}))
+	return Render(ValueOr(b, attribute, from))
 }
 
+// Render renders text bare, and the rest as JSON.
 func Render(e *component.Expr) Renderer {
 	return func(now time.Time, v component.Value) (string, error) {
 		result, err := e.Eval(now, v)

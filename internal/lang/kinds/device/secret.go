@@ -15,9 +15,11 @@ import (
 	"github.com/hearthnet/bodyline/component"
 )
 
-// shortestHidden is the length below which a secret is not looked for in an answer, where it
-// would match by chance and change a reading.
-const shortestHidden = 6
+// shortestDistinct is the length below which a secret is often part of an ordinary word.
+const shortestDistinct = 6
+
+// mask takes a secret's place.
+const mask = "[secret]"
 
 // Secrets fetches the secrets for one action, and keeps them out of whatever it returns.
 type Secrets struct {
@@ -44,7 +46,7 @@ func (s *Secrets) Get(name string) (string, error) {
 		return secret, nil
 	}
 	for line := range strings.Lines(secret) { // a sensor reads them one by one
-		if line = strings.TrimSpace(line); len(line) >= shortestHidden {
+		if line = strings.TrimSpace(line); len(line) >= shortestDistinct {
 			s.add(line)
 		}
 	}
@@ -57,7 +59,7 @@ func withSecret(list []string, secret string) []string {
 	if secret != "" {
 		list = append(list, secret)
 	}
-	if len(secret) >= shortestHidden { // JSON has bytes in this form
+	if len(secret) >= shortestDistinct { // JSON has bytes in this form
 		list = append(list, base64.StdEncoding.EncodeToString([]byte(secret)))
 	}
 	return list
@@ -106,22 +108,28 @@ func (s *Secrets) AddURL(u *url.URL) {
 	for _, part := range parts {
 		if looksRandom(part) {
 			s.likely = withSecret(s.likely, part)
-		} else if len(part) >= shortestHidden {
+		} else if len(part) >= shortestDistinct {
 			s.suspect = append(s.suspect, part)
 		}
 	}
 }
 
 func looksRandom(part string) bool {
-	return len(part) >= 2*shortestHidden && !phrase.MatchString(part) && (len(turn.FindAllString(part, 3)) == 3 || longRun.MatchString(part))
+	return len(part) >= 2*shortestDistinct && !phrase.MatchString(part) && (len(turn.FindAllString(part, 3)) == 3 || longRun.MatchString(part))
 }
 
-// hide replaces the secrets of at least some length, however they are spelt.
-func hide(text string, known []string, shortest int) string {
+// masker is given a text and a secret. What it returns is called for each place that spells the secret, in order,
+// and gives what to put there, or "" to leave it.
+type masker func(text, secret string) func(from, to int) string
+
+func maskEverywhere(string, string) func(int, int) string {
+	return func(int, int) string { return mask }
+}
+
+// hide replaces secrets, however they are spelt.
+func hide(text string, known []string, masks masker) string {
 	for _, secret := range slices.SortedFunc(slices.Values(known), func(a, b string) int { return len(b) - len(a) }) {
-		if len(secret) < shortest {
-			break
-		}
+		maskAt := masks(text, secret)
 		var hidden strings.Builder
 		copied := 0
 		for at := 0; at < len(text); at++ {
@@ -129,8 +137,11 @@ func hide(text string, known []string, shortest int) string {
 				continue
 			}
 			if size := spelling(text[at:], secret); size > 0 {
-				hidden.WriteString(text[copied:at] + "[secret]")
-				copied, at = at+size, at+size-1
+				if with := maskAt(at, at+size); with != "" {
+					hidden.WriteString(text[copied:at] + with)
+					copied = at + size
+				}
+				at += size - 1
 			}
 		}
 		if copied > 0 {
@@ -196,7 +207,7 @@ func spellingAtOneLevel(text, char string) int {
 }
 
 func (s *Secrets) hideAll(text string) string {
-	return hide(text, slices.Concat(s.known, s.likely, s.suspect), 1)
+	return hide(text, slices.Concat(s.known, s.likely, s.suspect), maskEverywhere)
 }
 
 // Clean returns an error with the same text but for the secrets, and with nothing inside it.
@@ -213,13 +224,4 @@ func (s *Secrets) Excerpt(said []byte) string {
 		return fmt.Sprintf(": %.200q", text)
 	}
 	return ""
-}
-
-// Message makes a message of an answer.
-func (s *Secrets) Message(data []byte) Message {
-	if len(s.known) > 0 && len(data) <= MaxPayload {
-		keys := slices.DeleteFunc(slices.Clone(s.likely), func(part string) bool { return strings.Contains(s.Public, part) })
-		data = []byte(hide(string(data), append(keys, s.known...), shortestHidden))
-	}
-	return NewMessage(data)
 }

@@ -31,6 +31,7 @@ type fileWriter struct {
 	stamped bool
 	// sheet is set for a file that a spreadsheet would open.
 	sheet bool
+	line  device.Content
 }
 
 // oneLine keeps a value from passing for several.
@@ -41,16 +42,16 @@ func Build(b component.Builder) component.Processor {
 	from, recipe := b.From(), device.RecipeOf(b)
 	w := &fileWriter{name: device.FileName(b, "path"), replace: device.Choice(b, "mode", "append", "append", "replace") == "replace", stamped: !b.Has("line")}
 	w.sheet = slices.Contains([]string{".csv", ".tsv"}, strings.ToLower(filepath.Ext(w.name)))
-	line := device.AsJSON(from)
+	w.line.Render = device.AsJSON(from)
 	if !w.stamped {
-		line = device.Text(b, "line", from)
+		w.line = device.ContentOf(device.ValueOr(b, "line", from))
 	}
 	if device.WasDeployedWith[string](b) {
-		return (&device.Effect[string]{Actor: w, Prepare: line, Repeatable: w.replace}).Declare(b)
+		return (&device.Effect[string]{Actor: w, Prepare: w.line.Render, Repeatable: w.replace}).Declare(b)
 	}
-	e := &device.Effect[entry]{Actor: entryWriter{w}, Repeatable: w.replace, From: from, Frame: device.FrameOf(w.name, fmt.Sprint(w.replace)), Recipe: recipe.Sum(nil)}
+	e := &device.Effect[entry]{Actor: entryWriter{w}, Repeatable: w.replace, From: from, Frame: w.line.Frame(recipe, w.name, fmt.Sprint(w.replace)), Recipe: recipe.Sum(nil)}
 	e.Prepare = func(now time.Time, v component.Value) (entry, error) {
-		text, err := line(now, v)
+		text, err := w.line.Render(now, v)
 		return entry{Line: text}, err
 	}
 	return e.Declare(b)
@@ -93,8 +94,11 @@ func (w *fileWriter) Probe(site component.Site) error {
 	return nil
 }
 
-func (w *fileWriter) Perform(_ context.Context, site component.Site, action component.Action, line string) (*device.Message, error) {
+// finish returns what to write for an order: a line with its end, or bytes as they are.
+func (w *fileWriter) finish(action component.Action, line string) (string, error) {
 	switch {
+	case w.line.Binary:
+		return w.line.Unwrap(line)
 	case w.stamped:
 		if !json.Valid([]byte(line)) || strings.Contains(line, "\n") { // it has waited since the block had a line
 			line = string(value.StringType.AppendJSON(nil, value.String(line)))
@@ -108,12 +112,20 @@ func (w *fileWriter) Perform(_ context.Context, site component.Site, action comp
 	} else if w.sheet {
 		line = payload.Defuse(line)
 	}
+	return line + "\n", nil
+}
+
+func (w *fileWriter) Perform(_ context.Context, site component.Site, action component.Action, line string) (*device.Message, error) {
+	line, err := w.finish(action, line)
+	if err != nil {
+		return nil, err
+	}
 	path, err := site.Path(w.name)
 	if err != nil {
 		return nil, component.NotDone(err)
 	}
 	err = w.save(site, path, line, action.Lease)
-	noteIfFull(path, len(line)+1, err)
+	noteIfFull(path, len(line), err)
 	return nil, err
 }
 
@@ -155,7 +167,10 @@ func (w *fileWriter) write(file *os.File, line string, lease func() error) (int,
 		time.Sleep(time.Millisecond)
 	}
 	defer func() { _ = lock(unix.LOCK_UN) }()
-	torn := isTorn(file)
+	if w.line.Binary {
+		defer passBytes(file)()
+	}
+	torn := !w.line.Binary && isTorn(file)
 	// Opening and waiting can outlast it. A file that is replaced in place is empty by now, and better filled.
 	if err := lease(); err != nil && !w.replace {
 		return 0, err
@@ -165,11 +180,28 @@ func (w *fileWriter) write(file *os.File, line string, lease func() error) (int,
 			return 0, err
 		}
 	}
-	n, err := file.WriteString(line + "\n")
+	n, err := file.WriteString(line)
 	if err != nil && n > 0 && takeBack(file, int64(n)) {
 		n = 0
 	}
 	return n, err
+}
+
+// passBytes keeps a serial port from adding a CR to each LF, as it does by default. It leaves any other file alone.
+func passBytes(file *os.File) (restore func()) {
+	setProcessing := func(on bool) (changed bool) {
+		_ = device.Control(file, func(fd int) error {
+			settings, err := unix.IoctlGetTermios(fd, device.GetTermios)
+			if changed = err == nil && (settings.Oflag&unix.OPOST != 0) != on; !changed {
+				return err
+			}
+			settings.Oflag ^= unix.OPOST
+			return unix.IoctlSetTermios(fd, device.SetTermios, settings)
+		})
+		return changed
+	}
+	wasOn := setProcessing(false)
+	return func() { setProcessing(wasOn) }
 }
 
 // takeBack removes the start of a line for which a disk had no more room, unless something else has written since.
@@ -244,7 +276,7 @@ func swap(site component.Site, path, line string, lease func() error) error {
 	if exists && errors.Join(file.Chown(int(old.Uid), int(old.Gid)), file.Chmod(fs.FileMode(old.Mode).Perm())) != nil {
 		return errInPlace
 	}
-	if _, err = file.WriteString(line + "\n"); err == nil {
+	if _, err = file.WriteString(line); err == nil {
 		err = file.Sync()
 	}
 	if err != nil {

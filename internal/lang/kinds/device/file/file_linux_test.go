@@ -1,6 +1,7 @@
 package file_test
 
 import (
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
 )
 
@@ -61,5 +63,17 @@ func TestAHostWithdrawsAFileWhileItsDiskIsFull(t *testing.T) {
 		must(t, r.Probe())
 		must(t, r.CarryOut())
 		rig.Equal(t, r.Lines("out"), line)
+	}
+}
+
+func TestASerialPortGetsBytesAsTheyAre(t *testing.T) {
+	t.Parallel()
+	port := testkit.NewPort(t)
+	before := *port.Settings()
+	must(t, rig.New(t, `file "it" { ; from = in ; path = %q ; line = bytes(value) ; }`, port.Path).Act("\x01\n\x02"))
+	frame := make([]byte, 3)
+	_, err := io.ReadFull(port, frame)
+	if err != nil || string(frame) != "\x01\n\x02" || *port.Settings() != before {
+		t.Fatalf("the device got %q, %v, or the port's settings have changed", frame, err)
 	}
 }

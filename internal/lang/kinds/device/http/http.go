@@ -32,7 +32,8 @@ type endpoint struct {
 	recipe device.Recipe
 	// Either url is set, or urlSecret names a secret that holds it.
 	url, urlSecret         string
-	method, contentType    string
+	method                 string
+	body                   body
 	headers, secretHeaders map[string]string
 	timeout                time.Duration
 	// answered is set if the component emits what the server says, and binary if it does so as bytes.
@@ -69,28 +70,25 @@ type call struct {
 
 func (c *call) Cause() **[]byte { return &c.Request }
 
-const (
-	plainText = "text/plain; charset=utf-8"
-	jsonText  = "application/json"
-)
-
 func Build(b component.Builder) component.Processor {
 	from, e := b.From(), newEndpoint(b, http.MethodPost)
-	return e.declare(b, from, e.body(b, from), device.Blank, nil)
+	e.body = e.newBody(b, from)
+	return e.declare(b, from, device.Blank, nil)
 }
 
 func BuildRequest(b component.Builder) component.Processor {
 	from, e := b.From(), newEndpoint(b, http.MethodGet)
-	body, answers := e.body(b, from), device.NewAnswers(b, from)
+	e.body = e.newBody(b, from)
+	answers := device.NewAnswers(b, from)
 	e.answered, e.binary = true, answers.Reader.Typ.Required().Kind() == value.KindBytes
 	e.reads = fmt.Sprint(answers.Reader.Path, answers.Reader.Typ)
-	return e.declare(b, from, body, device.Blank, answers)
+	return e.declare(b, from, device.Blank, answers)
 }
 
 func BuildNotify(b component.Builder) component.Processor {
 	from, e := b.From(), newEndpoint(b, http.MethodPost)
-	e.contentType = plainText
-	return e.declare(b, from, device.Text(b, "message", from), device.TextOrBlank(b, "title", from), nil)
+	e.body = e.bareBody(device.ValueOr(b, "message", from))
+	return e.declare(b, from, device.TextOrBlank(b, "title", from), nil)
 }
 
 func newEndpoint(b component.Builder, method string) *endpoint {
@@ -136,26 +134,7 @@ func parseURL(text string) (*url.URL, error) {
 	return u, nil
 }
 
-// body compiles the request's body, which is the value as JSON unless the block says otherwise.
-func (e *endpoint) body(b component.Builder, from *component.Type) device.Renderer {
-	if !b.Has("body") {
-		if e.method == http.MethodGet || e.method == http.MethodDelete {
-			return device.Blank
-		}
-		e.contentType = jsonText
-		return device.AsJSON(from)
-	}
-	body := b.Expr("body", nil, component.Var{Name: "value", Type: from})
-	switch body.Type().Required().Kind() {
-	case value.KindRecord, value.KindMap, value.KindList:
-		e.contentType = jsonText
-	default:
-		e.contentType = plainText
-	}
-	return device.Render(body)
-}
-
-func (e *endpoint) declare(b component.Builder, from *component.Type, body, title device.Renderer, answers *device.Answers) component.Processor {
+func (e *endpoint) declare(b component.Builder, from *component.Type, title device.Renderer, answers *device.Answers) component.Processor {
 	path := device.Words(b, "url_path", from)
 	var names []string
 	var query []device.Renderer
@@ -164,10 +143,10 @@ func (e *endpoint) declare(b component.Builder, from *component.Type, body, titl
 			names, query = append(names, name), append(query, device.Text(b, "query."+name, from))
 		}
 	}
-	_, _ = fmt.Fprint(e.recipe, e.contentType) // without a body, the method decides what is sent
-	frame := device.FrameOf(e.url, e.urlSecret, e.method, e.contentType)
+	_, _ = fmt.Fprint(e.recipe, e.body.contentType) // without a body, the method decides what is sent
+	frame := device.FrameOf(e.url, e.urlSecret, e.method, e.body.contentType)
 	if answers != nil {
-		answers.Reader.Address = device.FrameOf(e.url, e.urlSecret, e.method, e.headers, e.secretHeaders, e.contentType, e.recipe.Gist.Sum(nil))
+		answers.Reader.Address = device.FrameOf(e.url, e.urlSecret, e.method, e.headers, e.secretHeaders, e.body.contentType, e.recipe.Gist.Sum(nil))
 	}
 	return (&device.Effect[call]{Actor: e, Limit: e.timeout, AtOnce: device.Parallel(b), Answers: answers, From: from, Frame: frame, Recipe: e.recipe.Sum(nil), Prepare: func(now time.Time, v component.Value) (c call, err error) {
 		if c.Path, err = path(now, v); err != nil {
@@ -185,7 +164,7 @@ func (e *endpoint) declare(b component.Builder, from *component.Type, body, titl
 		if c.Title, err = title(now, v); err != nil {
 			return c, err
 		}
-		c.Body, err = body(now, v)
+		c.Body, err = e.body.Render(now, v)
 		return c, err
 	}}).Declare(b)
 }
@@ -224,8 +203,8 @@ func (e *endpoint) request(ctx context.Context, s *device.Secrets, c call) (*htt
 	if password, _ := u.User.Password(); u.User != nil {
 		request.SetBasicAuth(u.User.Username(), password)
 	}
-	if e.contentType != "" {
-		request.Header.Set("Content-Type", e.contentType)
+	if e.body.contentType != "" {
+		request.Header.Set("Content-Type", e.body.contentType)
 	}
 	if c.Title != "" {
 		request.Header.Set("Title", mime.BEncoding.Encode("utf-8", c.Title))
@@ -243,6 +222,7 @@ func (e *endpoint) request(ctx context.Context, s *device.Secrets, c call) (*htt
 		}
 		request.Header.Set(name, secret)
 	}
+	e.body.nameBoundary(request.Header, c.Body)
 	request.Host = cmp.Or(request.Header.Get("Host"), request.Host) // net/http sends only this
 	return request, nil
 }
@@ -262,7 +242,10 @@ func (e *endpoint) Probe(site component.Site) error {
 	return nil
 }
 
-func (e *endpoint) Perform(ctx context.Context, site component.Site, action component.Action, c call) (*device.Message, error) {
+func (e *endpoint) Perform(ctx context.Context, site component.Site, action component.Action, c call) (_ *device.Message, err error) {
+	if c.Body, err = e.body.unwrap(c.Body); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, e.timeout)
 	defer cancel()
 	// Connecting can outlast the lease. GotConn runs on this goroutine, before anything is sent.

@@ -1,13 +1,16 @@
 package http
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"mime"
 	"net/http"
 	"strconv"
 	"time"
+	"unicode/utf8"
 
+	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -29,7 +32,10 @@ func (e *endpoint) conclude(response *http.Response, s *device.Secrets, hangUp f
 		_, _ = io.CopyN(io.Discard, response.Body, device.MaxPayload)
 		return nil, nil
 	}
-	data, err := io.ReadAll(io.LimitReader(e.decoded(response), device.MaxPayload+1))
+	data, err := io.ReadAll(io.LimitReader(response.Body, device.MaxPayload+1))
+	if len(data) <= device.MaxPayload && !e.binary {
+		data = inUTF8(data, response.Header.Get("Content-Type"))
+	}
 	switch {
 	case !done:
 		return nil, refusal(status, fmt.Errorf("the server answered %d %s%s", status, http.StatusText(status), s.Excerpt(data)))
@@ -39,14 +45,21 @@ func (e *endpoint) conclude(response *http.Response, s *device.Secrets, hangUp f
 	return data, nil
 }
 
-// decoded returns a response's body, in UTF-8 if it is text and declares another charset.
-func (e *endpoint) decoded(response *http.Response) io.Reader {
-	_, parameters, _ := mime.ParseMediaType(response.Header.Get("Content-Type"))
-	charset, err := htmlindex.Get(parameters["charset"])
-	if err != nil || charset == unicode.UTF8 || e.binary {
-		return response.Body
+// inUTF8 converts a text from the charset that its Content-Type names.
+//
+// Many servers label everything ASCII or Latin-1. Text that really is Latin-1 is hardly ever valid UTF-8, so what is valid is
+// left alone. That also goes for JSON under any other charset of one byte, since JSON ought to be UTF-8. In a charset of two
+// bytes, short words are often valid UTF-8 by chance, so that label is believed.
+func inUTF8(data []byte, contentType string) []byte {
+	_, parameters, _ := mime.ParseMediaType(contentType)
+	named, err := htmlindex.Get(parameters["charset"])
+	_, oneByte := named.(*charmap.Charmap)
+	western := named == charmap.Windows1252 || named == charmap.ISO8859_15
+	if err != nil || named == unicode.UTF8 || utf8.Valid(data) && (western || oneByte && json.Valid(data)) {
+		return data
 	}
-	return transform.NewReader(response.Body, unicode.BOMOverride(charset.NewDecoder()))
+	data, _, _ = transform.Bytes(unicode.BOMOverride(named.NewDecoder()), data) // A decoder replaces what it cannot read.
+	return data
 }
 
 // refusal says what a status leaves certain. A server error may come after the work is done.

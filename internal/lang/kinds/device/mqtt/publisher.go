@@ -19,7 +19,8 @@ const deadCut = 10 * time.Second
 // publisher publishes one message for each value.
 type publisher struct {
 	broker
-	retain bool
+	payload device.Content
+	retain  bool
 	// unconfirmed allows a broker that cannot say whether it took a message.
 	unconfirmed bool
 	// unread has the connections that await flush, even if they have ended.
@@ -48,7 +49,8 @@ func BuildOut(b component.Builder) component.Processor {
 	p.unconfirmed = component.Optional(b, "unconfirmed", false) || p.qos == 0
 	device.OneOf(b, "topic")
 	recipe := device.RecipeOf(b)
-	topic, payload := device.Text(b, "topic", from), device.Text(b, "payload", from)
+	topic := device.Text(b, "topic", from)
+	p.payload = device.ContentOf(device.ValueOr(b, "payload", from))
 	prepare := func(now time.Time, v component.Value) (order barePublication, err error) {
 		if order.Topic, err = topic(now, v); err != nil {
 			return order, err
@@ -56,7 +58,7 @@ func BuildOut(b component.Builder) component.Processor {
 		if !mqttclient.ValidTopic(order.Topic) {
 			return order, fmt.Errorf("cannot publish to %.80q: a topic has 1 to 200 levels, and no +, #, control character or non-character", order.Topic)
 		}
-		order.Payload, err = payload(now, v)
+		order.Payload, err = p.payload.Render(now, v)
 		return order, err
 	}
 	// The broker itself repeats a retained message, to each device that subscribes, so it must be safe to repeat.
@@ -64,7 +66,7 @@ func BuildOut(b component.Builder) component.Processor {
 	if device.WasDeployedWith[barePublication](b) {
 		return (&device.Effect[barePublication]{Actor: barePublisher{p}, Repeatable: repeatable, AtOnce: device.Parallel(b), Prepare: prepare}).Declare(b)
 	}
-	e := &device.Effect[publication]{Actor: p, Repeatable: repeatable, AtOnce: device.Parallel(b), From: from, Frame: device.FrameOf(p.url.String(), fmt.Sprint(p.retain)), Recipe: recipe.Sum(nil)}
+	e := &device.Effect[publication]{Actor: p, Repeatable: repeatable, AtOnce: device.Parallel(b), From: from, Frame: p.payload.Frame(recipe, p.url.String(), fmt.Sprint(p.retain)), Recipe: recipe.Sum(nil)}
 	e.Prepare = func(now time.Time, v component.Value) (publication, error) {
 		order, err := prepare(now, v)
 		return publication{Topic: order.Topic, Payload: order.Payload}, err
@@ -91,6 +93,9 @@ func (p *publisher) Probe(site component.Site) error {
 }
 
 func (p *publisher) Perform(ctx context.Context, site component.Site, action component.Action, order publication) (_ *device.Message, err error) {
+	if order.Payload, err = p.payload.Unwrap(order.Payload); err != nil {
+		return nil, err
+	}
 	account := p.account(site)
 	client := p.unread.takeAny(account)
 	unread := client != nil

@@ -28,6 +28,7 @@ type Command struct {
 	// SecretEnv gives the name of a secret for each of some environment variables.
 	SecretEnv map[string]string
 	timeout   time.Duration
+	stdin     device.Content
 	// EndsLines is set once it has given a sensor a line with an end.
 	EndsLines atomic.Bool
 }
@@ -154,7 +155,10 @@ func wasKilled(err error) bool {
 	return slices.Contains([]syscall.Signal{syscall.SIGKILL, syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGQUIT}, status.Signal())
 }
 
-func (c *Command) Perform(ctx context.Context, site component.Site, action component.Action, order Invocation) (*device.Message, error) {
+func (c *Command) Perform(ctx context.Context, site component.Site, action component.Action, order Invocation) (_ *device.Message, err error) {
+	if order.Stdin, err = c.stdin.Unwrap(order.Stdin); err != nil {
+		return nil, err
+	}
 	return c.Run(ctx, site, order, action.Lease, "BODYLINE_TOKEN="+action.Token, fmt.Sprint("BODYLINE_EPOCH=", action.Epoch), fmt.Sprint("BODYLINE_SEQ=", action.Seq))
 }
 
@@ -172,9 +176,13 @@ func BuildExec(b component.Builder) component.Processor {
 		b.Fail("command", `a value would become the shell's script; write the script here and let it use the value, as in ["sh", "-c", "echo \"$1\"", "script"]`)
 	}
 	options, recipe := component.Optional[[]string](b, "options", nil), device.RecipeOf(b)
-	args, stdin, answers := device.Words(b, "args", from), device.TextOrBlank(b, "stdin", from), device.NewAnswers(b, from)
+	args := device.Words(b, "args", from)
+	if c.stdin.Render = device.Blank; b.Has("stdin") {
+		c.stdin = device.ContentOf(device.ValueOr(b, "stdin", from))
+	}
+	answers := device.NewAnswers(b, from)
 	answers.Reader.Address = device.FrameOf(c.Argv, c.SecretEnv, recipe.Gist.Sum(nil))
-	return (&device.Effect[Invocation]{Actor: c, Limit: c.timeout, Answers: answers, From: from, Frame: device.FrameOf(c.Argv), Prepare: func(now time.Time, v component.Value) (order Invocation, err error) {
+	return (&device.Effect[Invocation]{Actor: c, Limit: c.timeout, Answers: answers, From: from, Frame: c.stdin.Frame(recipe, c.Argv), Prepare: func(now time.Time, v component.Value) (order Invocation, err error) {
 		if order.Args, err = args(now, v); err != nil {
 			return order, err
 		}
@@ -184,7 +192,7 @@ func BuildExec(b component.Builder) component.Processor {
 		if option, found := strayOption(c.Argv, options, order.Args); found {
 			return order, fmt.Errorf(`%s could take %.40q for an option; end its command with "--", or list it in options`, c.Argv[0], option)
 		}
-		order.Stdin, err = stdin(now, v)
+		order.Stdin, err = c.stdin.Render(now, v)
 		return order, err
 	}}).Declare(b)
 }

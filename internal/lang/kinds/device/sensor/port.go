@@ -23,7 +23,7 @@ var bauds = []int{300, 600, 1200, 2400, 4800, 9600, 19200, 38400, 57600, 115200,
 func joinPort(file *os.File, baud int) (port bool, first []byte, err error) {
 	var settings *unix.Termios
 	if err := device.Control(file, func(fd int) (err error) {
-		settings, err = unix.IoctlGetTermios(fd, getTermios)
+		settings, err = unix.IoctlGetTermios(fd, device.GetTermios)
 		return err
 	}); err != nil {
 		if baud != 0 {
@@ -40,7 +40,7 @@ func joinPort(file *os.File, baud int) (port bool, first []byte, err error) {
 	if baud != 0 {
 		setSpeed(settings, baud)
 	}
-	if err := device.Control(file, func(fd int) error { return unix.IoctlSetTermios(fd, setTermios, settings) }); err != nil {
+	if err := device.Control(file, func(fd int) error { return unix.IoctlSetTermios(fd, device.SetTermios, settings) }); err != nil {
 		return false, nil, fmt.Errorf("cannot set the port up: %w", err)
 	}
 
