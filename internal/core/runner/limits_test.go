@@ -1,10 +1,12 @@
 package runner
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/preview"
@@ -77,14 +79,57 @@ func records(count, fields int) component.Value {
 
 func TestAWindowThatADeployHasWidenedStaysWithinTheLimit(t *testing.T) {
 	narrow, wide := "list({ a = int })", "list({ a = int, "+repeated("b%d = optional(int),", 30)+" })"
-	for attributes, want := range map[string]string{"count = 5": "2 5", "count = 5; sliding = true": "1 2 3 4 3 4 5"} {
+	for attributes, want := range map[string]struct {
+		sizes   string
+		reports int
+	}{"count = 5": {"2 5", 1}, "count = 5; sliding = true": {"1 2 3 4 5", 2}} {
 		w := startWorld(t, fmt.Sprintf(countingWindow, narrow, attributes))
 		w.sendValues(slices.Repeat([]component.Value{records(11_000, 1)}, 4)...)
 		w.edit(lines(fmt.Sprintf(countingWindow, wide, attributes)))
 		w.sendValues(component.List(), component.List(), component.List())
-		w.expectNoFailure()
-		w.expect("out", want)
+		w.expect("out", want.sizes)
+		w.expectShortLists(want.reports)
 	}
+}
+
+func (w *world) expectShortLists(count int) {
+	w.Helper()
+	failures := w.outbox(shape.Errors)
+	if len(failures) != count || slices.ContainsFunc(failures, func(f []byte) bool { return !bytes.Contains(f, []byte("a window holds at most")) }) {
+		w.Errorf("want %d reports of a short list, and errors has %.200s", count, failures)
+	}
+}
+
+func TestNoWindowEmitsAShortListUnreported(t *testing.T) {
+	large, small := component.String(strings.Repeat("x", 1500<<10)), component.String("")
+	for _, c := range []struct {
+		attributes, want string
+		reports          int
+	}{
+		{`count = 4; sliding = true`, "1 2 4", 2},
+		{`for = "1m"; sliding = true`, "1 2 2", 2},
+		{`count = 4`, "2", 1},
+		{`for = "1m"`, "2 2 1", 1},
+	} {
+		w := startWorld(t, fmt.Sprintf(countingWindow, "string", c.attributes))
+		for _, v := range []component.Value{large, large, large, small, small} {
+			if v.Text() == "" {
+				w.live(w.now + int64(40*time.Second))
+			}
+			w.send(component.StringType.Append(nil, v))
+		}
+		w.live(w.now + int64(time.Hour))
+		w.expect("out", c.want)
+		w.expectShortLists(c.reports)
+	}
+}
+
+func TestAWindowOfTimeReportsThatItHasTooManyValues(t *testing.T) {
+	w := startWorld(t, fmt.Sprintf(countingWindow, "int", `for = "1h"`))
+	w.sendAt(0, upTo(100_001)...)
+	w.rest()
+	w.expect("out", "100000")
+	w.expectShortLists(1)
 }
 
 func TestAWaitingValueThatWidensPastTheLimitIsStillRead(t *testing.T) {

@@ -95,9 +95,10 @@ func TestSun(t *testing.T) {
 // memory is a Context with no host behind it, on which timers never fire by themselves.
 type memory struct {
 	component.Context
-	now    time.Time
-	state  map[string]component.Value
-	timers map[string]time.Time
+	reports int
+	now     time.Time
+	state   map[string]component.Value
+	timers  map[string]time.Time
 	// skew is the sum of the corrections so far. It stands in for the epoch in stamps.
 	skew    int64
 	emitted int
@@ -134,6 +135,8 @@ func alone(t testing.TB, kind, attributes string) (component.Processor, *memory)
 	return program.Load(p, Builtin())[1].Processor, &memory{now: time.Unix(1e9, 0), state: map[string]component.Value{}, timers: map[string]time.Time{}}
 }
 
+func (m *memory) Report(string) { m.reports++ }
+
 var reading = component.Record(component.String("hall"), component.Int(215))
 
 func TestAWindowStaysWithinTheLimitOfItems(t *testing.T) {
@@ -143,8 +146,8 @@ func TestAWindowStaysWithinTheLimitOfItems(t *testing.T) {
 		for range 5 {
 			_ = window.Process(ctx, 0, flags)
 		}
-		if ctx.last.Len() != 3 {
-			t.Errorf("sliding %s: the window has %d values, of which 3 fit", sliding, ctx.last.Len())
+		if ctx.last.Len() != 3 || ctx.reports == 0 {
+			t.Errorf("sliding %s: the window has %d values, of which 3 fit, and made %d reports", sliding, ctx.last.Len(), ctx.reports)
 		}
 	}
 }

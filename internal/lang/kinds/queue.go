@@ -27,6 +27,8 @@ type queue struct {
 	packed int64
 	// gathered is set if a window has yet to emit the items.
 	gathered bool
+	// spilled, unless nil, is the stamp of the newest item that a sliding window had no room for, while that still belongs in it.
+	spilled *component.Stamp
 }
 
 // queueType is the state type of a component with queues. It holds either a queue's counts, or a
@@ -43,7 +45,9 @@ func openQueue(ctx component.Context, key string) queue {
 	if state, found := ctx.Load(q.key); found {
 		counts := state.Index(0).Items()
 		q.first, q.next, q.bytes, q.packed = counts[0].Int(), counts[1].Int(), counts[2].Int(), counts[3].Int()
-		q.gathered = len(counts) > 4
+		if q.gathered = len(counts) > 4 && counts[4].Int() == 1; len(counts) > 5 {
+			q.spilled = &component.Stamp{Nanos: counts[5].Int(), Epoch: counts[6].Int()}
+		}
 	}
 	return q
 }
@@ -91,7 +95,7 @@ func (q *queue) oldest() time.Time {
 	return q.ctx.When(component.Stamp{Nanos: stamps[0].Int(), Epoch: stamps[1].Int()})
 }
 
-// newest drops the older items until the rest are within a weight, or one is left, and lists those. It weighs
+// newest spills the older items until the rest are within a weight, or one is left, and lists those. It weighs
 // them afresh, since a deploy may have widened them.
 func (q *queue) newest(most int64) component.Value {
 	kept, n := make([]component.Value, 0, q.length()), q.next
@@ -104,7 +108,7 @@ func (q *queue) newest(most int64) component.Value {
 		for _, v := range slices.Backward(values) {
 			weight := weight(v)
 			if len(kept) > 0 && q.bytes+weight > most {
-				q.dropBefore(n)
+				q.spillBefore(n)
 				break
 			}
 			kept, q.bytes, n = append(kept, v), q.bytes+weight, n-1
@@ -113,6 +117,14 @@ func (q *queue) newest(most int64) component.Value {
 	}
 	slices.Reverse(kept)
 	return component.List(kept...)
+}
+
+// spillBefore drops items for want of room, and notes the newest of them.
+func (q *queue) spillBefore(n int64) {
+	if stamps, _ := q.run(n - 1); stamps != nil {
+		q.spilled = &component.Stamp{Nanos: stamps[0].Int(), Epoch: stamps[1].Int()}
+	}
+	q.dropBefore(n)
 }
 
 // dropBefore deletes items without reading them.
@@ -215,9 +227,11 @@ func (q *queue) save() {
 		q.ctx.Delete(q.key)
 		return
 	}
-	counts := []component.Value{component.Int(q.first), component.Int(q.next), component.Int(q.bytes), component.Int(q.packed), component.Int(1)}
-	if !q.gathered {
-		counts = counts[:4]
+	counts := append(make([]component.Value, 0, 7), component.Int(q.first), component.Int(q.next), component.Int(q.bytes), component.Int(q.packed))
+	if q.gathered {
+		counts = append(counts, component.Int(1))
+	} else if q.spilled != nil {
+		counts = append(counts, component.Int(0), component.Int(q.spilled.Nanos), component.Int(q.spilled.Epoch))
 	}
 	q.store(q.key, counts, nil)
 }

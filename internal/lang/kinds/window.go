@@ -1,13 +1,14 @@
 package kinds
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
 )
 
-// A window is emitted as one value, so it closes early, or slides, rather than outgrow these.
+// A window is emitted as one value, so it cannot outgrow these. It reports each list that they make too short.
 const (
 	maxWindowItems = 100_000
 	maxWindowBytes = 4 << 20
@@ -17,15 +18,20 @@ const (
 	maxLists = 10_000
 )
 
+// windowLimit spells out those limits.
+var windowLimit = fmt.Sprintf("a window holds at most %d values or about %d MiB", maxWindowItems, maxWindowBytes>>20)
+
 // window gathers values into lists, by number, by age or by both.
 type window struct {
 	count int64
 	span  time.Duration // or zero
+	// counted is set if the block gives the count. Otherwise that is the most that a window holds.
+	counted bool
 }
 
 func buildWindow(b component.Builder) component.Processor {
 	of := b.From()
-	w := window{positiveOr[int64](b, "count", maxWindowItems), positiveOr[time.Duration](b, "for", 0)}
+	w := window{positiveOr[int64](b, "count", maxWindowItems), positiveOr[time.Duration](b, "for", 0), b.Has("count")}
 	if !b.Has("count") && w.span == 0 {
 		b.Fail("", `say how large the window is, with count = 10 or for = "1m"`)
 	} else if w.count > maxWindowItems {
@@ -60,27 +66,38 @@ func (holding) MoveKey(ctx component.Context, from, to string) bool {
 
 func (w window) gather(ctx component.Context, key string, v component.Value) error {
 	q := openQueue(ctx, key)
-	if q.length() > 0 && q.bytes+weight(v) > maxWindowBytes {
-		w.drain(&q, q.length())
+	if q.length() > 0 && q.bytes+weight(v) > maxWindowBytes || !w.counted && q.length() >= w.count {
+		w.closeEarly(&q)
 	}
 	if _, set := ctx.Timer(key); w.span > 0 && (q.length() == 0 || !set) {
 		ctx.SetTimer(key, ctx.Now().Add(w.span))
 	}
 	// A value that fills the window alone leaves at once. If no list can hold it, its own call then fails.
-	if q.push(ctx.Now(), v); q.length() >= w.count || q.bytes > maxWindowBytes {
-		due := q.length()
-		if q.bytes <= maxWindowBytes {
-			due -= due % w.count
-		}
-		if w.drain(&q, due); q.length() == 0 {
-			ctx.CancelTimer(key)
-		}
+	if q.push(ctx.Now(), v); q.bytes > maxWindowBytes {
+		w.closeEarly(&q)
+	} else if w.counted && q.length() >= w.count {
+		w.drain(&q, q.length()-q.length()%w.count)
 	} else if len(key) > longKey {
 		q.pack()
+	}
+	if q.length() == 0 {
+		ctx.CancelTimer(key)
 	}
 	q.gathered = true
 	q.save()
 	return nil
+}
+
+// closeEarly empties a window that has no more room.
+func (w window) closeEarly(q *queue) {
+	short := !w.counted || q.length()%w.count != 0
+	if whole := w.drain(q, q.length()); whole && short {
+		reportSplit(q.ctx)
+	}
+}
+
+func reportSplit(ctx component.Context) {
+	ctx.Report(windowLimit + ", so it emitted a list before that was complete; no value is lost")
 }
 
 func (w window) close(ctx component.Context, key string) error {
@@ -94,8 +111,8 @@ func (w window) close(ctx component.Context, key string) error {
 }
 
 // drain emits so many of a queue's values, as one list unless a deploy has lowered the count.
-// It leaves some of them only after a deploy, or if their keys are too many.
-func (w window) drain(q *queue, due int64) {
+// It leaves some of them only after a deploy, or if their keys are too many. If that splits a list, it reports so, and returns false.
+func (w window) drain(q *queue, due int64) (whole bool) {
 	items, end := make([]component.Value, 0, due), q.first+min(due, maxLists*w.count)
 	for bytes, deleted := int64(0), 0; q.first < end && deleted < maxDeletedBytes; q.dropBefore(q.first + 1) {
 		if q.first >= q.packed {
@@ -115,6 +132,10 @@ func (w window) drain(q *queue, due int64) {
 	for list := range slices.Chunk(items, int(w.count)) {
 		q.ctx.Emit(0, component.List(list...))
 	}
+	if whole = q.first == end || int64(len(items))%w.count == 0; !whole {
+		reportSplit(q.ctx)
+	}
+	return whole
 }
 
 func (w window) slide(ctx component.Context, key string, v component.Value) error {
@@ -126,7 +147,12 @@ func (w window) slide(ctx component.Context, key string, v component.Value) erro
 	q.gathered = false
 	q.push(ctx.Now(), v)
 	w.evict(&q)
-	ctx.Emit(0, q.newest(maxWindowBytes))
+	if list := q.newest(maxWindowBytes); w.isWhole(&q) {
+		q.spilled = nil
+		ctx.Emit(0, list)
+	} else { // To fail the call would undo the slide, and a window that is full would then never take a value again.
+		ctx.Report(windowLimit + ", so it emitted no list for this value, which still counts in later ones")
+	}
 	q.pack()
 	q.save()
 	if w.span > 0 {
@@ -147,9 +173,17 @@ func (w window) forget(ctx component.Context, key string) error {
 }
 
 func (w window) evict(q *queue) {
-	for q.length() > 0 && (w.isOld(q) || q.length() > w.count) {
+	for q.length() > 0 && (w.isOld(q) || w.counted && q.length() > w.count) {
 		q.pop()
 	}
+	if q.length() > w.count {
+		q.spillBefore(q.next - w.count)
+	}
+}
+
+// isWhole reports whether all that a sliding window had no room for would have left it by now.
+func (w window) isWhole(q *queue) bool {
+	return q.spilled == nil || w.counted && q.length() >= w.count || w.span > 0 && q.ctx.Now().Sub(q.ctx.When(*q.spilled)) >= w.span
 }
 
 func (w window) isOld(q *queue) bool { return w.span > 0 && q.ctx.Now().Sub(q.oldest()) >= w.span }

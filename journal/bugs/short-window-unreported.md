@@ -1,0 +1,24 @@
+# A full window emitted short lists, unreported
+
+**Found by** an independent tester (a model), on real hosts.
+
+**How it showed.** 1,300 values of 4 KB went into a sliding window of 2,000. Its lists stopped growing at 1,048, so any sum over them was wrong, and `errors` was empty.
+A window that does not slide closed early in silence too, and so did either kind with only a `for`, at 100,000 values.
+
+**Cause.** A window is emitted as one value, and so holds at most 4 MiB. It made room by dropping or emitting, and told nobody.
+
+**Options,** all argued.
+
+| Option | Why not |
+|---|---|
+| Raise the limit | A value has at most 16 MiB, so this only moves the fault. |
+| Fail the call | That undoes the slide. A window with only a `count` would stay full, and fail every later value. Later lists would also lack the failed values. |
+| **Slide, but emit nothing and report it** | Kept |
+
+**Fix.** A sliding window saves the time of the newest value that it had no room for. Until that value would have left by count or by age, each call reports in place of emitting. So every list that it emits is whole.
+A window that does not slide still emits early, since that loses nothing, and reports each time.
+
+**Cost.** Two more numbers in the state of a window that is full. A program that relied on the limit to cut batches now sees reports, until it sets a `count` that fits.
+A window that was already full under an older version did not note that, so its first lists can still be short, unless the next value overfills it again.
+
+**Tests.** `TestNoWindowEmitsAShortListUnreported` and `TestAWindowOfTimeReportsThatItHasTooManyValues`. `TestAWindowThatADeployHasWidenedStaysWithinTheLimit` expected short lists and no report, and now expects the opposite.
