@@ -155,6 +155,8 @@ type Instance struct {
 	Unchecked bool
 	// Apart is set if its calls may take long, or keep the values that they see.
 	Apart bool
+	// LimitsItself is set if it ends those calls that take too long, so that its host need not give any up.
+	LimitsItself bool
 	// Live is set if its calls see the present time even in a backlog, and Paced if its timers also space values out.
 	Live, Paced bool
 	// MemoryBytes is what a host must set aside while it runs there.

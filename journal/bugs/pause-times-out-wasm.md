@@ -8,8 +8,8 @@
 
 **Fix.** It is ten waits in a row, so a pause of any length costs a call at most a tenth of it. The limit on a module's start works the same way. The same run then failed no value.
 
-**What lost.** Processor time is not kept for a goroutine. A second try would double what a runaway module takes.
+**What lost.** A second try would double what a runaway module takes.
 
-**Cost.** A runaway module is stopped later by the lateness of ten timers. A host that is only starved of processor time can still time a call out.
+**Cost.** A runaway module is stopped later by the lateness of ten timers. A host that was only starved of processor time [could still time a call out](busy-host-times-out-wasm.md).
 
 **Test.** `TestAPauseOfTheHostIsNotAModulesTimeout`, which failed before.

@@ -103,6 +103,7 @@ func (b *builder) finish(processor component.Processor) {
 	if sized, ok := processor.(interface{ MemoryBytes() int64 }); ok {
 		b.instance.MemoryBytes = sized.MemoryBytes()
 	}
+	_, b.instance.LimitsItself = processor.(interface{ LimitsItself() })
 	switch processor.(type) {
 	case component.Forward, component.Relay:
 	default:

@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
@@ -68,6 +69,9 @@ func decode(of *component.Type, data []byte) component.Value {
 }
 
 func (c *call) Now() time.Time { return c.now }
+
+// Random gives a WebAssembly module bytes that differ from call to call, and are the same whenever the case is run.
+func (c *call) Random() io.Reader { return c.random }
 
 func (c *call) Evaluator() *component.Evaluator { return &component.Evaluator{Now: c.now.UnixNano()} }
 

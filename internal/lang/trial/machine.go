@@ -9,6 +9,7 @@ import (
 	"container/heap"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
@@ -46,6 +47,7 @@ type machine struct {
 	alarms  alarms
 	pending []delivery
 	calls   int
+	random  *rand.ChaCha8
 
 	// seen gathers the values on the streams that are its keys.
 	seen   map[stream][]component.Value
@@ -60,7 +62,7 @@ type slot struct {
 
 func newMachine(p *shape.Program, kinds *component.Registry, now time.Time) *machine {
 	m := &machine{
-		program: p, kinds: kinds, now: now, readers: map[stream][]reader{},
+		program: p, kinds: kinds, now: now, random: rand.NewChaCha8([32]byte{}), readers: map[stream][]reader{},
 		state: map[slot][]byte{}, timers: map[slot]time.Time{}, heard: map[int][]byte{}, seen: map[stream][]component.Value{},
 	}
 	for c, described := range p.Components {

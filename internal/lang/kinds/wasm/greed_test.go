@@ -5,14 +5,15 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 	"github.com/hearthnet/bodyline/internal/lang/trial"
 )
 
-// failsWith runs code once, and expects an error. Function 0 is emit and 1 random_get, and the 64 MiB of memory start with the digit 0.
-func failsWith(t *testing.T, timeout, code, want string) {
+// running returns a program whose module runs some code. Function 0 is emit and 1 random_get, and the 64 MiB of memory start with the digit 0.
+func running(t *testing.T, timeout, code string) *shape.Program {
 	field := func(text string) string { return string(wire.AppendBytes(nil, text)) }
 	module := "\x00asm\x01\x00\x00\x00" +
 		"\x01" + field("\x03\x60\x02\x7f\x7f\x00\x60\x02\x7f\x7f\x01\x7f\x60\x00\x00") +
@@ -27,7 +28,12 @@ func failsWith(t *testing.T, timeout, code, want string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	results, err := trial.Run(p, kinds.Builtin(), "cases", []byte("case \"c\" {\nsend \"i\" { value = 0 }\nexpect \"errors\" { value = \""+want+"\" }\n}"))
+	return p
+}
+
+// failsWith runs code once, and expects an error.
+func failsWith(t *testing.T, timeout, code, want string) {
+	results, err := trial.Run(running(t, timeout, code), kinds.Builtin(), "cases", []byte("case \"c\" {\nsend \"i\" { value = 0 }\nexpect \"errors\" { value = \""+want+"\" }\n}"))
 	if err != nil || !results[0].Passed {
 		t.Error(results, err)
 	}

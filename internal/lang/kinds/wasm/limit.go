@@ -3,19 +3,28 @@ package wasm
 import (
 	"context"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
-// limitSteps is how many waits make up a time limit. A pause of the host costs a call at most one of them.
+// limitSteps is how many times a limit is looked at, if the guest has a processor to itself.
 const limitSteps = 10
 
-// withLimit returns a context that is cancelled once the host has run for limit. A deadline
-// would also pass while the process is stopped or its machine is paused, and fail a good value.
+// withLimit returns a context that is cancelled once the caller, which is locked to its thread, has had limit of processor time.
+// A deadline would also pass while the host is busy with other work, and fail a good value.
+//
+// No wait counts for more than its own length, since a virtual machine that was paused may charge the pause to its threads.
 func withLimit(parent context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(parent)
-	step := limit / limitSteps
+	step, clock := max(limit/limitSteps, 1), threadClock()
+	last := clock.read()
 	first := time.AfterFunc(step, func() {
 		defer cancel()
-		for range limitSteps - 1 {
+		for left := limit; ; {
+			now := clock.read()
+			if left, last = left-min(now-last, step), now; left <= 0 {
+				return
+			}
 			select {
 			case <-time.After(step):
 			case <-ctx.Done():
@@ -27,4 +36,13 @@ func withLimit(parent context.Context, limit time.Duration) (context.Context, co
 		first.Stop()
 		cancel()
 	}
+}
+
+// processorClock is the system's number for a clock of processor time.
+type processorClock int32
+
+func (c processorClock) read() time.Duration {
+	var used unix.Timespec
+	_ = unix.ClockGettime(int32(c), &used) // it fails only once the thread has ended, and the call with it
+	return time.Duration(used.Nano())
 }

@@ -2,10 +2,11 @@ package wasm
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"math/rand"
+	"io"
 	"runtime"
 	"slices"
 	"sync"
@@ -14,6 +15,9 @@ import (
 	"github.com/tetratelabs/wazero"
 	"github.com/tetratelabs/wazero/api"
 	"github.com/tetratelabs/wazero/imports/wasi_snapshot_preview1"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/wrapped"
 )
 
 const pagesPerMiB = 16
@@ -102,19 +106,25 @@ func (m *module) start(ctx context.Context, random *noise) (api.Module, error) {
 	return m.runtime.InstantiateModule(ctx, m.compiled, wazero.NewModuleConfig().WithName("").WithStartFunctions("_initialize").WithRandSource(random))
 }
 
-// noise gives the bytes that wazero would, which are the same for every call. It stops a guest whose time is up,
-// since one request can take seconds.
+// noise gives a guest its random bytes. It stops one whose time is up, since one request can take seconds.
 type noise struct {
 	limit  context.Context
-	source *rand.Rand
+	source io.Reader
+}
+
+// randomSource returns the system's, unless the call is part of a test, which must give the same on every run.
+// A call that is made again may well get other bytes, since nothing of the first was saved, or has left the Body.
+func randomSource(ctx component.Context) io.Reader {
+	if test, seeded := wrapped.As[interface{ Random() io.Reader }](ctx); seeded {
+		return test.Random()
+	}
+	return rand.Reader
 }
 
 func (n *noise) Read(to []byte) (int, error) {
-	const seed, pieceBytes = 42, 64 << 10
+	const pieceBytes = 64 << 10
 	if err := n.limit.Err(); err != nil {
 		panic(err)
-	} else if n.source == nil {
-		n.source = rand.New(rand.NewSource(seed))
 	}
 	return n.source.Read(to[:min(len(to), pieceBytes)])
 }

@@ -71,6 +71,9 @@ func Build(b component.Builder) component.Processor {
 // MemoryBytes is what its host must set aside while the module runs there.
 func (p *processor) MemoryBytes() int64 { return p.memoryBytes }
 
+// LimitsItself keeps the host from giving a call up by the clock, which runs on while the host is busy.
+func (*processor) LimitsItself() {}
+
 func (p *processor) Process(ctx component.Context, _ int, v component.Value) error {
 	c, whole := &call{processor: p, ctx: ctx}, false
 	if c.value, whole = p.in.AppendJSONWithin(nil, v, maxGivenBytes); !whole {
@@ -97,9 +100,11 @@ func (p *processor) Process(ctx component.Context, _ int, v component.Value) err
 // run gives the call a guest of its own. One that was used before would bring what other calls left in it.
 func (p *processor) run(c *call) error {
 	defer runtime.KeepAlive(p.module)
+	runtime.LockOSThread() // whose processor time the limits count
+	defer runtime.UnlockOSThread()
 	starting, cancel := withLimit(context.Background(), startTimeout)
 	defer cancel()
-	random := &noise{limit: starting}
+	random := &noise{limit: starting, source: randomSource(c.ctx)}
 	guest, err := p.module.start(starting, random)
 	if errors.Is(err, context.Canceled) {
 		return fmt.Errorf("the module did not start within %v", startTimeout)
