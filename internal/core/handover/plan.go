@@ -41,7 +41,7 @@ type Part struct {
 	Keys    []string `json:"keys,omitempty"`
 	States  [][]byte `json:"states,omitempty"`
 	Earlier []Layout `json:"earlier,omitempty"`
-	// Untimed are the timers that Holding needs. Like Primes, they are due until the component takes a step.
+	// Like Primes, the timers that Holding needs are due until the component takes a step. Only a deploy of format 3 lists them in Untimed.
 	Holding *shape.Holding `json:"holding,omitempty"`
 	Untimed []string       `json:"untimed,omitempty"`
 	// Heard is the last value in the inbox of an input or source.

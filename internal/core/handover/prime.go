@@ -42,7 +42,7 @@ type present struct {
 
 // Due reports whether a component, at this version, has yet to be primed.
 func (p Plan) Due(c int, version uint64) bool {
-	return p[c] != nil && (len(p[c].Primes) > 0 || len(p[c].Debts) > 0 || len(p[c].Untimed) > 0) && p[c].Version == version
+	return p[c] != nil && (len(p[c].Primes) > 0 || len(p[c].Debts) > 0 || p[c].LacksTimers()) && p[c].Version == version
 }
 
 // Owes reports whether a component, at this version, has yet to be primed on one of its inputs.
@@ -57,7 +57,6 @@ func (p *Part) inDebt(input int) bool {
 // Prime gives component c its present values, within one call. Unless act is set, it only fills slots.
 // Nothing from before the deploy is left on the way to the inputs settled.
 func (p *Primer) Prime(ctx component.Context, c int, act bool, settled ...int) error {
-	p.startTimers(ctx, c)
 	part := p.Plan[c]
 	for _, debt := range part.Debts {
 		if err := p.pay(ctx, c, debt, act); err != nil {

@@ -20,7 +20,7 @@ type Turn struct {
 // given: a new slot, or timers.
 func (p *Primer) Turn(c int) (turn Turn, yields bool) {
 	part := p.Plan[c]
-	if part.New || len(part.Untimed) > 0 {
+	if part.New || part.LacksTimers() {
 		return turn, false
 	}
 	turn = Turn{At: part.At, Epoch: part.Epoch, Latest: true, Ahead: part.Ahead}

@@ -3,8 +3,10 @@ package handover
 import (
 	"cmp"
 	"fmt"
+	"strings"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
 // Timer is a processor whose state says when each key is due.
@@ -12,16 +14,21 @@ type Timer interface {
 	Time(ctx component.Context, key string) error
 }
 
-// startTimers sets those that a deploy has found missing.
-func (p *Primer) startTimers(ctx component.Context, c int) {
-	part := p.Plan[c]
-	timer, timed := p.Instances[c].Processor.(Timer)
+// LacksTimers reports whether the component's keys may lack the timers that its Holding needs.
+func (p *Part) LacksTimers() bool {
+	return p.Holding.Waits() && (p.Holding.Unlisted || len(p.Untimed) > 0)
+}
+
+// StartTimers sets the timers that some keys of state lack. It does no harm to repeat that before the component goes on.
+func StartTimers(ctx component.Context, processor component.Processor, holding *shape.Holding, keys []string) {
+	timer, timed := processor.(Timer)
 	var failure error
-	for _, name := range part.Untimed {
+	for _, key := range keys {
+		name, held := strings.CutPrefix(key, holding.Prefix)
 		switch _, set := ctx.Timer(name); {
-		case set:
-		case !part.Holding.ByState:
-			ctx.SetTimer(name, ctx.Now().Add(part.Holding.For))
+		case set || !held:
+		case !holding.ByState:
+			ctx.SetTimer(name, ctx.Now().Add(holding.For))
 		case timed:
 			failure = cmp.Or(failure, timer.Time(ctx, name))
 		}

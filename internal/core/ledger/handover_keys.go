@@ -59,7 +59,7 @@ func (l *Ledger) widenerTo(stream int, to string) func([]byte) []byte {
 	return func(data []byte) []byte { return widen(nil, 0, data) }
 }
 
-// noteUntimed lists the keys that may lack a timer, after this deploy or one that the component has yet to run under.
+// noteUntimed notes the components whose keys may lack a timer, after this deploy or one that the component has yet to run under.
 func (l *Ledger) noteUntimed(k *judge.Carry, plan, unprimed handover.Plan) {
 	room := judge.MaxHandedBytes
 	for c, old := range k.States {
@@ -67,13 +67,15 @@ func (l *Ledger) noteUntimed(k *judge.Carry, plan, unprimed handover.Plan) {
 		if holding == nil && unprimed[old] != nil {
 			holding = unprimed[old].Holding
 		}
-		if old == graph.None || !holding.Waits() || room <= 0 {
+		if old == graph.None || !holding.Waits() || room <= 0 && !holding.Unlisted {
 			continue
 		}
 		if plan[c] == nil {
 			plan[c] = &handover.Part{Version: l.Accounts[old].Version}
 		}
-		plan[c].Holding = holding
+		if plan[c].Holding = holding; holding.Unlisted {
+			continue
+		}
 		pairs, _ := l.page(l.stateFolder(old, false), []byte(holding.Prefix), room, room)
 		for _, pair := range pairs {
 			plan[c].Hold(string(pair.Key))

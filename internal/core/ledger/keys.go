@@ -144,6 +144,12 @@ func (l *Ledger) TimersFrom(c int, name []byte, n, maxBytes int) (timers []Pair,
 	return l.page(l.stateFolder(c, true), name, n, maxBytes)
 }
 
+// StateFrom returns one page of a component's state, from a key on.
+func (l *Ledger) StateFrom(c int, key []byte, n, maxBytes int) []Pair {
+	pairs, _ := l.page(l.stateFolder(c, false), key, n, maxBytes)
+	return pairs
+}
+
 // changes lists an overlay as writes, in order of key.
 func (k *keys) changes(layer overlay) []disk.Change {
 	var changes []disk.Change

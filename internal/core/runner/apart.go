@@ -48,13 +48,13 @@ func (u *unit) runsApart() bool {
 	return u.chain == nil && u.instance.Apart || u.long || u.unprimed
 }
 
-// counted reports whether the unit's calls end by their count of steps. No clock may then fail one,
+// counted reports whether the unit's calls end by their count of steps, or of processor time. No clock may then fail one,
 // or a value that passes on one host would fail on a slower or busier one.
-func (u *unit) counted() bool { return !u.instance.Apart && !u.unprimed }
+func (u *unit) counted() bool { return (!u.instance.Apart || u.instance.LimitsItself) && !u.unprimed }
 
 // leave has the unit go at the end of the round, once it has the keys that it is known to need.
 func (u *unit) leave() {
-	if !u.mayRun() || u.overdue >= maxOverdue {
+	if !u.mayRun() || u.overdue >= maxOverdue || u.askForKeys() {
 		return
 	}
 	r, missed := u.runner, false

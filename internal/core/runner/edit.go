@@ -125,6 +125,9 @@ func (u *unit) inherit(left inheritance) (err error) {
 		if u.yielding = u.yields(left.Behind[u.index]); !u.yielding {
 			u.unprimed, u.begun = true, false
 		}
+		if part := left.Plan[u.index]; part.LacksTimers() {
+			u.untimed = &untimed{holding: part.Holding, from: part.Holding.Prefix}
+		}
 		u.runner.unprimed++
 	}
 	if earlier := left.Layouts[u.index]; earlier != nil && u.instance.State != nil {
@@ -137,6 +140,9 @@ func (u *unit) inherit(left inheritance) (err error) {
 // firstCall returns a component's first call after an edit. Present values are part of it, so they
 // are given exactly once, and before any later value.
 func (u *unit) firstCall() func(component.Context) error {
+	if u.untimed != nil {
+		return u.timePage()
+	}
 	var primer *handover.Primer
 	if u.unprimed {
 		primer = u.runner.primer
@@ -179,6 +185,10 @@ func (u *unit) beginWith(first func(*call) error) bool {
 	if !c.close(err, nil, nil) {
 		u.fetch()
 		return false
+	}
+	if u.untimed != nil {
+		u.untimed.page = nil
+		return true
 	}
 	if (u.unprimed && acted || waits) && err == nil && !u.live { // values that entered earlier may follow
 		u.clock, u.floor = c.origin.Now, c.origin.Now

@@ -2,6 +2,7 @@ package runner
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 )
@@ -49,4 +50,37 @@ func TestAScriptThatIsGivenADeadlineTimesItsState(t *testing.T) {
 	o.now += int64(time.Hour)
 	o.runUntil(o.now)
 	o.shows("out", "1 2 3")
+}
+
+func TestEveryKeyGetsTheTimerThatAnEditAdds(t *testing.T) {
+	const keys = 3000 // of 500 bytes each
+	block := func(kind, attributes string) string {
+		return fmt.Sprintf(`input "in" { type = int }; %s "it" {; from = in; key = "${value}%s"; %s;}; output "out" { from = it }`, kind, strings.Repeat("k", 500), attributes)
+	}
+	const script = `start = { until = null }; next = { until = now + "1m" }; send = state.until == null ? [1] : [];`
+	for kind, attributes := range map[string][2]string{
+		"window": {"count = 10", `count = 10; for = "1m"`},
+		"script": {script, script + "deadline = state.until; timeout = { until = null }"},
+	} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			o := newOwner(t, block(kind, attributes[0]))
+			o.far = true
+			var values []string
+			for n := range keys {
+				values = append(values, fmt.Sprint(n))
+			}
+			o.tell("in", values...)
+			o.keepOff(block(kind, attributes[1]), []string{"it"})
+			it, _ := o.saved.Graph.Index("it")
+			for o.replan(1); o.saved.Accounts[it].Timers == 0; { // so that the next plan finds it half way
+				o.advance(o.sites[0])
+			}
+			o.now += int64(time.Hour)
+			if o.without(); len(o.outbox("out")) != keys {
+				t.Errorf("%d of %d timers fired", len(o.outbox("out")), keys)
+			}
+			o.expectNoFailure()
+		})
+	}
 }

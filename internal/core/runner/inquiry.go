@@ -16,6 +16,7 @@ import (
 const (
 	aboutValues = iota
 	aboutTimers
+	aboutKeys
 )
 
 // A unit whose answers keep it waiting asks less and less often, down to once in longestPause.
@@ -70,8 +71,11 @@ func (r *Runner) inquire() {
 func (r *Runner) Answered(answer []byte) bool {
 	in := wire.NewReader(answer)
 	defer r.unblock()
-	if in.Uint() == aboutTimers {
+	switch in.Uint() {
+	case aboutTimers:
 		return r.readTimers(&in)
+	case aboutKeys:
+		return r.readKeys(&in)
 	}
 	for range in.Count() {
 		if w, head := r.shared[in.Small()], in.Uint(); w != nil && !w.local {
@@ -118,8 +122,11 @@ type Source struct {
 func (s Source) Answer(question []byte) (answer []byte, ok bool) {
 	in, log := wire.NewReader(question), s.Speculative
 	about := in.Uint()
-	if answer = wire.AppendUints(nil, about); about == aboutTimers {
+	switch answer = wire.AppendUints(nil, about); about {
+	case aboutTimers:
 		return appendTimers(answer, s.Saved, &in, pageBytes)
+	case aboutKeys:
+		return appendKeys(answer, s.Saved, &in)
 	}
 	var heads []uint64
 	for e, edge := range log.Graph.Edges {

@@ -43,6 +43,8 @@ type unit struct {
 	// passive is set if acting on the primer's values has failed. They then only fill its slots.
 	passive bool
 	place   handover.Turn
+	// untimed is set while it starts the timers that a deploy has left missing.
+	untimed *untimed
 	// settled is set once nothing from before the deploy can reach it.
 	settled    bool
 	timers     map[string]*timer
@@ -79,8 +81,8 @@ type turnState struct {
 	head bool
 	// fetching is set while keys are on their way, and away while an errand is.
 	fetching, away bool
-	// loading is set until it has all its timers.
-	loading bool
+	// loading is set until it has all its timers, and listing while it waits for a page of its keys.
+	loading, listing bool
 	// checksDue is set until it has held its first timer against savedDue.
 	checksDue bool
 	// signed is set until it has looked for state under a zero with a sign.
@@ -100,7 +102,9 @@ func newUnit(r *Runner, c int) *unit {
 
 func inGraphOrder(a, b *unit) int { return a.index - b.index }
 
-func (u *unit) mayRun() bool { return !u.fetching && !u.held && u.stops == 0 && !u.away && !u.loading }
+func (u *unit) mayRun() bool {
+	return !u.fetching && !u.held && u.stops == 0 && !u.away && !u.loading && !u.listing
+}
 
 // turn takes values and due timers: turnSteps' worth, and share bytes for each inlet, of those that are fed.
 func (u *unit) turn(share int) {

@@ -50,12 +50,14 @@ type StateEdit struct {
 }
 
 // Holding says that each key of state with this Prefix needs a timer, named by the rest of the key, if it Waits.
-// A component cannot list its keys, so a deploy starts the timers that are missing.
+// A component cannot list its keys, so its host goes through them after a deploy, and starts the timers that are missing.
 type Holding struct {
 	Prefix string        `json:"prefix"`
 	For    time.Duration `json:"for,omitempty"`
 	// ByState is set in place of For if the processor is a handover.Timer.
 	ByState bool `json:"by_state,omitempty"`
+	// Unlisted is set from format 4 on. Before that, a deploy listed the keys itself, as far as 1 MiB.
+	Unlisted bool `json:"unlisted,omitempty"`
 }
 
 // Waits reports whether any key needs a timer.

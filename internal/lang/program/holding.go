@@ -16,9 +16,9 @@ func holdingOf(processor component.Processor) *shape.Holding {
 		Holds() (string, time.Duration)
 	}:
 		prefix, span := p.Holds()
-		return &shape.Holding{Prefix: prefix, For: span}
+		return &shape.Holding{Prefix: prefix, For: span, Unlisted: true}
 	case interface{ HasDeadline() bool }:
-		return &shape.Holding{ByState: p.HasDeadline()}
+		return &shape.Holding{ByState: p.HasDeadline(), Unlisted: true}
 	}
 	return nil
 }

@@ -1,7 +1,6 @@
 package trial
 
 import (
-	"cmp"
 	"container/heap"
 	"fmt"
 	"maps"
@@ -58,6 +57,7 @@ func (s *script) deploy(step *hclsyntax.Block, watched *[]stream) func(*machine)
 func (m *machine) deploy(p *shape.Program, discard []string, watched []stream) error {
 	old := *m
 	*m = *newMachine(p, old.kinds, old.now)
+	m.random = old.random
 	for _, on := range watched {
 		m.seen[on] = nil
 	}
@@ -73,15 +73,12 @@ func (m *machine) deploy(p *shape.Program, discard []string, watched []stream) e
 		return err
 	}
 	primer := handover.Primer{Plan: change.Plan(), Components: p.Components, Instances: m.instances}
+	keys := map[int][]string{}
 	for _, at := range slices.SortedFunc(maps.Keys(m.state), func(a, b slot) int { return strings.Compare(a.name, b.name) }) {
 		if part := primer.Plan[at.component]; part != nil && p.Components[at.component].Presents {
 			part.Add(at.name, append(handover.Mark(nil, 0), m.state[at]...))
 		}
-		if holding := edit.Of(p.Components[at.component].Name).Holding; holding.Waits() {
-			part := cmp.Or(primer.Plan[at.component], new(handover.Part))
-			part.Holding, primer.Plan[at.component] = holding, part
-			part.Hold(at.name)
-		}
+		keys[at.component] = append(keys[at.component], at.name)
 	}
 	for c, part := range primer.Plan {
 		part.Heard = m.heard[c]
@@ -92,6 +89,12 @@ func (m *machine) deploy(p *shape.Program, discard []string, watched []stream) e
 		}
 	}
 	for c, was := range change.Was {
+		if holding := edit.Of(p.Components[c].Name).Holding; holding.Waits() {
+			m.call(c, func(ctx component.Context) error {
+				handover.StartTimers(ctx, m.instances[c].Processor, holding, keys[c])
+				return nil
+			})
+		}
 		if primer.Plan.Due(c, 0) {
 			m.call(c, func(ctx component.Context) error { return primer.Prime(ctx, c, true) })
 		}
