@@ -67,7 +67,7 @@ func (m *Member) presence() msg.Presence {
 	if r := m.local.Replica; m.local.Active() && r != nil && r.Standing() == replica.Sound && r.Synced() != 0 {
 		now.ReplicaID, now.Started, now.Term = r.ReplicaID(), r.Started(), r.Term()
 		now.Ready, now.Installing, now.Priority = now.Started && m.local.Ready(), r.Installing() || m.custody.Installing(), m.election.Priority()
-		now.Awaits, now.Ballot = m.check.Awaits(), m.election.Ballot()
+		now.Awaits, now.NewTerm, now.Ballot = m.check.Awaits(), m.check.NewTerm(), m.election.Ballot()
 	}
 	now.Rebooted = m.local.Replica != nil && m.local.Replica.Rebooted()
 	if m.leader != nil {
@@ -86,7 +86,7 @@ func (m *Member) announce() {
 		m.peers.Unfit, m.peers.KnowsUnfit = now.Unfit, true
 	}
 	for _, p := range m.peers.All {
-		if p.Up && (changed || p.MustGreet || !p.ToldKept && m.check.Keeps(p)) {
+		if p.Up && (changed || p.MustGreet || m.check.OwesAnswer(p)) {
 			m.greet(p, now)
 		}
 	}
@@ -104,8 +104,8 @@ func (m *Member) greet(p *peers.Peer, now msg.Presence) {
 		Presence: now, Number: m.greetings, Challenge: m.peers.Challenge(p), Heard: p.Heard, Wall: m.local.Env.Wall().UnixNano(),
 		Witnesses: m.check.Witnesses.Seen, Height: view.Height, Head: view.Head, View: view.Height, Diverges: p.Diverges,
 	}
-	p.ToldKept = m.check.Keeps(p)
-	g.Kept = p.ToldKept
+	p.Answered = m.check.Answer(p)
+	g.RollAnswer = p.Answered
 	m.clock.Greet(&g)
 	if now.ReplicaID != 0 {
 		g.Chain, g.Last = m.local.Replica.Chain(), m.local.Replica.Last()

@@ -46,6 +46,8 @@ type Presence struct {
 	// Rebooted says that the replica has yet to be cleared, and Awaits names whom that waits for; see package restart.
 	Rebooted bool   `json:"rebooted,omitempty"`
 	Awaits   string `json:"awaits,omitempty"`
+	// NewTerm is the term that a rebooted replica asks the others to save, in the second round of its roll call.
+	NewTerm uint64 `json:"new_term,omitempty"`
 	Ballot
 	Accord
 	// Leading is the term that the member leads, and Open says that it takes leader streams.
@@ -130,6 +132,14 @@ type Accord struct {
 	Split    bool   `json:"split,omitempty"`
 }
 
+// RollAnswer is a member's answer to a rebooted one; see package restart.
+type RollAnswer struct {
+	// Kept says that the sender has saved the receiver's mark.
+	Kept bool `json:"kept,omitempty"`
+	// KeptTerm repeats the receiver's NewTerm, once the sender can acknowledge nothing in an earlier term.
+	KeptTerm uint64 `json:"kept_term,omitempty"`
+}
+
 // Greeting opens every session, and follows each change of Presence.
 type Greeting struct {
 	Presence
@@ -137,8 +147,7 @@ type Greeting struct {
 	// Challenge is new in each of the sender's contacts with the receiver, and Heard is the last that it had from there.
 	Challenge uint64 `json:"challenge"`
 	Heard     uint64 `json:"heard,omitempty"`
-	// Kept says that the sender has saved the receiver's mark.
-	Kept bool `json:"kept,omitempty"`
+	RollAnswer
 	// Wall is the sender's calendar clock, and Time the earliest that the Body's steady time can
 	// be, if the sender keeps it, as told by the leader of the term Teller after so many Setbacks.
 	Wall     int64  `json:"wall"`

@@ -36,10 +36,12 @@ type Peer struct {
 	// Within one boot, leader streams only count up, so replays are recognised.
 	lastBoot, LastStream uint64
 
-	// KeptAt is the count of syncs at which this member has the peer's boot on disk, and ToldKept
-	// is set once the peer has heard so.
+	// KeptAt is the count of syncs at which this member has a rebooted peer's boot on disk, and Answered
+	// is what the peer was last told of that.
 	KeptAt   uint64
-	ToldKept bool
+	Answered msg.RollAnswer
+	// Heralded is the last rebooted boot of the peer that this member has told all the others of.
+	Heralded uint64
 	// TimeOffset follows the Body's steady time as the peer keeps it, if it does.
 	TimeOffset time.Duration
 
@@ -57,6 +59,9 @@ type Peer struct {
 // Present reports whether a peer is in touch and taking part.
 func (p *Peer) Present() bool { return p.Greeted && !p.Greeting.Absent }
 
+// GreetAtOnce has the peer greeted in this round, by a message that no later one can overtake.
+func (p *Peer) GreetAtOnce() { p.MustGreet, p.ToldLeading = true, false }
+
 // Begin starts a contact with a boot that has answered the challenge.
 func (p *Peer) Begin(boot uint64, now time.Duration) {
 	if p.Resumed = boot == p.lastBoot; !p.Resumed {
@@ -71,7 +76,7 @@ func (p *Peer) Lose(now time.Duration) {
 		p.Stumble(now)
 	}
 	p.Boot, p.Greeted, p.Greeting, p.ReplicaID, p.Diverges = 0, false, msg.Greeting{}, 0, false
-	p.KeptAt, p.ToldKept = 0, false
+	p.KeptAt, p.Answered = 0, msg.RollAnswer{}
 	p.probe.out, p.probe.quickest = false, 0 // the next contact may go another way
 	p.Heard, p.opening, p.ended = 0, 0, p.ended+1
 }

@@ -34,6 +34,8 @@ type consensus struct {
 	voteGuard Position
 	// request is the last for a vote, unless that campaign was given up.
 	request *pb.Message
+	// backers lists the replicas that have granted their votes since this one last campaigned.
+	backers []uint64
 	// applies holds committed entries that wait for the state store.
 	applies []*pb.Message
 	// commits holds, for each follower, an append that says only how far the log is committed.
@@ -66,9 +68,6 @@ func (r *Replica) Start() {
 // Started reports whether the replica takes part in Raft.
 func (r *Replica) Started() bool { return r.node != nil }
 
-// Term is the highest term that the replica has seen.
-func (r *Replica) Term() uint64 { return r.meta.term }
-
 // Leading returns the term in which this replica leads, or 0.
 func (r *Replica) Leading() uint64 { return r.leading }
 
@@ -82,9 +81,8 @@ func (r *Replica) Campaign(after uint64) {
 	if r.Last().Before(r.voteGuard) {
 		return
 	}
-	if after > r.node.BasicStatus().GetTerm() {
-		r.step(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: &after})
-	}
+	r.RaiseTerm(after)
+	r.backers = nil
 	r.fail(r.node.Campaign())
 	var replicas []uint64
 	r.Progress(func(replicaID, _ uint64, _ bool) { replicas = append(replicas, replicaID) })
@@ -108,15 +106,6 @@ func (r *Replica) VoteGuard() Position { return r.voteGuard }
 
 // SetVoteGuard makes the replica support no candidate, itself included, whose log ends before voteGuard.
 func (r *Replica) SetVoteGuard(voteGuard Position) { r.voteGuard = voteGuard }
-
-// Resign stops leading. Raft has no call for it, but seeing a higher term has just that effect.
-func (r *Replica) Resign() {
-	defer r.guard()
-	if r.leading != 0 {
-		r.thrift.reset(r.transmit)
-		r.step(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: new(r.leading + 1)})
-	}
-}
 
 // Propose appends a copy of an entry, and reports whether it is now in the log of this leader's term.
 // The copy is Raft's, which its documentation does not promise; a test holds it to that.
@@ -149,6 +138,9 @@ func (r *Replica) step(message *pb.Message) {
 		if holders := r.ledger.View.Holders; len(holders.Outgoing) == 0 && holders.Votes(from) {
 			r.thrift.acknowledged(from, message.GetIndex(), len(holders.Voters)/2, r.Owner.Now())
 		}
+	}
+	if message.GetType() == pb.MsgVoteResp && !message.GetReject() && !slices.Contains(r.backers, message.GetFrom()) {
+		r.backers = append(r.backers, message.GetFrom())
 	}
 	_ = r.node.Step(message) // fails only for a response from a replica that is gone
 	// Asking costs allocations, and only a vote or a newer term can change who leads.

@@ -80,12 +80,10 @@ func (w *Witnesses) Against(replicaID uint64, chain Chain) (Witness, bool) {
 }
 
 // Accept puts the mark of a boot that nothing is against in place of the replica's other boots'.
-// It reports whether the boot is new here.
-func (w *Witnesses) Accept(replicaID uint64, mark Mark) (fresh bool) {
+func (w *Witnesses) Accept(replicaID uint64, mark Mark) {
 	w.Seen = slices.DeleteFunc(w.Seen, func(seen Witness) bool { return seen.ReplicaID == replicaID && seen.Boot != mark.Boot })
-	fresh = w.Learn(Witness{replicaID, mark})
+	w.Learn(Witness{replicaID, mark})
 	w.Note(replicaID, mark)
-	return fresh
 }
 
 // Learn keeps the mark of a boot that is new here, beside any others, and reports whether it was.

@@ -60,6 +60,7 @@ type Replica struct {
 	copied bool
 	// synced is this boot's count of the last write that completed, or 0 before the first.
 	synced    uint64
+	savedTerm uint64
 	log       log
 	writes    []write
 	writeTime time.Duration
@@ -242,7 +243,7 @@ func (r *Replica) Take(replicaID uint64) {
 	r.halt()
 	count := r.meta.chain.Last().Count
 	r.meta = meta{replicaID: replicaID, area: r.meta.area, lineage: r.Storage.Lineage, reboot: r.Storage.Reboot, chain: Chain{Boots: []Mark{{Boot: r.Boot, Count: count}}}}
-	r.synced, r.checkpoint, r.unloaded, r.copied = 0, Position{}, Position{}, false
+	r.synced, r.savedTerm, r.checkpoint, r.unloaded, r.copied = 0, 0, Position{}, Position{}, false
 	r.handing, r.handedBack = false, false
 	r.log.reset(Position{})
 	r.write(disk.Batch{Reset: true}, nil)

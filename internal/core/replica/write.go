@@ -17,6 +17,7 @@ type write struct {
 	// outrunAt is when the others had saved its first entry without it, or 0.
 	outrunAt  time.Duration
 	count     uint64
+	term      uint64
 	then      func()
 	entries   []*pb.Entry
 	responses []*pb.Message
@@ -31,7 +32,7 @@ func (r *Replica) write(batch disk.Batch, then func()) *write {
 	boot.Count++
 	batch.Meta = r.meta.append(make([]byte, 0, 160), r.Witnesses)
 	r.Witnesses.changed, r.witnessDue = false, 0
-	r.writes = append(r.writes, write{began: r.Owner.Now(), count: boot.Count, then: then})
+	r.writes = append(r.writes, write{began: r.Owner.Now(), count: boot.Count, term: r.meta.term, then: then})
 	r.Storage.Log.Append(batch, func(err error) {
 		r.log.finished.Add(1)
 		r.Owner.Post(func() { r.written(err) })
@@ -47,7 +48,7 @@ func (r *Replica) written(err error) {
 		return
 	}
 	defer r.guard()
-	r.synced = max(r.synced, w.count)
+	r.synced, r.savedTerm = max(r.synced, w.count), max(r.savedTerm, w.term)
 	r.rate(w)
 	r.writeTime = max(r.Owner.Now()-w.began, r.writeTime-r.writeTime/4)
 	if w.then != nil {

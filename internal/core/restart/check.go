@@ -1,6 +1,8 @@
 package restart
 
 import (
+	"time"
+
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
@@ -25,12 +27,14 @@ type Check struct {
 	peers  *peers.Set
 	owner  Owner
 
-	answers answers
+	roll rollCall
+	// patientUntil is when the roll call stops waiting for every holder to answer, or 0 until enough have.
+	patientUntil time.Duration
 }
 
 // New returns a Check that has heard from nobody.
 func New(m *local.Member, set *peers.Set, owner Owner) *Check {
-	return &Check{member: m, peers: set, owner: owner, answers: answers{}}
+	return &Check{member: m, peers: set, owner: owner, roll: newRollCall()}
 }
 
 // Examine checks a peer's greeting against this member's history and disk, and the other way
@@ -53,19 +57,21 @@ func (c *Check) Examine(p *peers.Peer) (tell bool) {
 		return true // our witness will show it that it is behind
 	}
 	p.ReplicaID = g.ReplicaID
-	if c.Witnesses.Accept(p.ReplicaID, g.Chain.Last()) && g.Rebooted {
-		for _, other := range c.peers.All {
-			other.MustGreet = true // one may still hear the original of this boot
-		}
-	}
+	c.Witnesses.Accept(p.ReplicaID, g.Chain.Last())
 	if c.member.Replica != nil && g.Rebooted && p.KeptAt == 0 {
 		p.KeptAt = c.member.Replica.SaveWitnesses()
+	}
+	if g.Rebooted && p.Heralded != p.Boot {
+		p.Heralded = p.Boot
+		for _, other := range c.peers.All {
+			other.GreetAtOnce() // it may still hear the original of this boot, or count its vote
+		}
 	}
 	return false
 }
 
-// Recollect takes a peer's word on the boots of the others. No promise rests on this, but it gives
-// away a clone that was cleared while this member was recorded as away.
+// Recollect takes a peer's word on the boots of the others. A member that has answered a reboot greets a candidate
+// before it votes for it, so no term is won with both that vote and one that the rebooted disk may have forgotten.
 func (c *Check) Recollect(from *peers.Peer) {
 	if c.member.Replica == nil || from.Diverges {
 		return
@@ -74,16 +80,31 @@ func (c *Check) Recollect(from *peers.Peer) {
 	for _, witness := range from.Greeting.Witnesses {
 		p := c.peers.WithReplica(witness.ReplicaID)
 		known := witness.ReplicaID == c.member.Replica.ReplicaID() || view.Retired(witness.ReplicaID) || p != nil && p.Greeting.Chain.Covers(witness.Mark)
-		if !known && c.Witnesses.Learn(witness) && p != nil && c.Examine(p) {
+		if known || !c.Witnesses.Learn(witness) {
+			continue
+		}
+		c.member.Replica.DistrustVote(witness.ReplicaID)
+		if p != nil && c.Examine(p) {
 			p.MustGreet = true
 		}
 	}
 }
 
-// Keeps reports whether this member has a rebooted peer's mark on disk. Until then it could restart,
-// forget a clone, and accept the original again. A disk without a replica has no vote to give that one.
-func (c *Check) Keeps(p *peers.Peer) bool {
-	return p.ReplicaID != 0 && p.Greeting.Rebooted && c.member.Replica != nil && c.member.Replica.Synced() >= p.KeptAt
+// Answer is what this member can tell a rebooted peer. It answers only once it has the peer's mark on disk. Until then it could
+// restart, forget a clone, and accept the original again. A disk without a replica has no vote to give, and no term to save.
+func (c *Check) Answer(p *peers.Peer) (answer msg.RollAnswer) {
+	r := c.member.Replica
+	answer.Kept = p.ReplicaID != 0 && p.Greeting.Rebooted && r != nil && r.Synced() >= p.KeptAt
+	if answer.Kept && (r.ReplicaID() == 0 || r.SavedTerm() >= p.Greeting.NewTerm) {
+		answer.KeptTerm = p.Greeting.NewTerm
+	}
+	return answer
+}
+
+// OwesAnswer reports whether there is an Answer that a peer has not been told.
+func (c *Check) OwesAnswer(p *peers.Peer) bool {
+	answer := c.Answer(p)
+	return answer.Kept && answer != p.Answered
 }
 
 // contradicts reports whether a greeting comes from another history than this member's.

@@ -8,53 +8,62 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// Poll starts the replica once it may count, and guards its votes until it has caught up.
+// Poll saves the terms that rebooted peers ask for. It starts the replica once it may count, and guards its votes until it has caught up.
 func (c *Check) Poll() {
-	r, view := c.member.Replica, c.member.View()
+	r, v := c.member.Replica, c.member.View()
 	if r == nil || !c.member.Active() {
 		return
 	}
 	// Only the boot that the log names may start a replica from nothing, and only once.
-	if member := view.Member(c.member.Self.Member); member.ReplicaBoot == c.member.Self.Boot && member.ReplicaID > r.ReplicaID() {
+	if member := v.Member(c.member.Self.Member); member.ReplicaBoot == c.member.Self.Boot && member.ReplicaID > r.ReplicaID() {
 		r.Take(member.ReplicaID)
 		c.owner.TookReplicaID()
 	}
-	if r.Standing() != replica.Sound || r.Synced() == 0 || r.ReplicaID() == 0 || r.Rebooted() && !c.guard(view) {
+	for _, p := range c.peers.All {
+		if p.Greeting.NewTerm > r.Term() && p.ReplicaID != 0 && r.ReplicaID() != 0 {
+			r.RaiseTerm(p.Greeting.NewTerm)
+		}
+	}
+	if r.Standing() != replica.Sound || r.Synced() == 0 || r.ReplicaID() == 0 || r.Rebooted() && !c.guard(v) {
 		return
 	}
 	if !r.Started() {
+		r.RaiseTerm(c.roll.highestTerm()) // so that it helps no leader which its original helped to depose
 		r.Start()
 	}
 }
 
 // guard weighs the answers to a reboot, and reports whether the replica may take part. It then
 // supports no candidate below the vote guard, however long the holder with that log stays away.
-func (c *Check) guard(view *view.View) bool {
+func (c *Check) guard(v *view.View) bool {
 	r := c.member.Replica
 	for _, p := range c.peers.All {
 		// A newer view may have fewer holders away, and is on its way.
-		if member := view.MemberByKey(p.Key); member != nil && p.Present() && p.Greeting.Kept && p.Greeting.View <= view.Height {
-			// A log gets shorter only if its disk has been ruled out, and then this is not the bad one.
-			if end, known := c.answers[member.ID]; !known || p.Greeting.Last.Before(end) {
-				c.answers[member.ID] = p.Greeting.Last
-			}
+		if member := v.MemberByKey(p.Key); member != nil && p.Present() && p.Greeting.Kept && p.Greeting.View <= v.Height {
+			c.roll.hear(member.ID, &p.Greeting)
 		}
 	}
 	// The owner may have stopped trusting reboots since this disk last heard, and those who answer would know.
-	if view.Settings.TrustReboots && !r.Started() && !view.Holders.Majority(func(replicaID uint64) bool {
-		member := view.MemberByReplica(replicaID)
-		return replicaID == r.ReplicaID() || member != nil && c.answers.has(member.ID)
+	if v.Settings.TrustReboots && !r.Started() && !v.Holders.Majority(func(replicaID uint64) bool {
+		member := v.MemberByReplica(replicaID)
+		return replicaID == r.ReplicaID() || member != nil && c.roll.first.has(member.ID)
 	}) {
 		return false
 	}
-	if !r.Started() && len(silentStandbys(view, r.ReplicaID(), c.answers.has)) > 0 {
+	if !r.Started() && len(silentStandbys(v, r.ReplicaID(), c.roll.first.has)) > 0 {
 		return false
 	}
-	voteGuard, known := c.answers.voteGuard(view, r.ReplicaID())
+	voteGuard, known := c.roll.voteGuard(v, r.ReplicaID())
+	if (!known || r.Last().Before(voteGuard)) && c.roll.gainsByNewTerm(v, r.ReplicaID()) && c.outOfPatience(v) {
+		c.roll.nameTerm(r.Term())
+		c.member.Env.Log("asking the holders for a new term, since this machine has rebooted and cannot hear from all of them", "term", c.roll.newTerm)
+		r.RaiseTerm(c.roll.newTerm)
+	}
 	if known && (!r.Started() || voteGuard.Before(r.VoteGuard())) {
 		r.SetVoteGuard(voteGuard)
 	} else if !r.Started() {
@@ -64,6 +73,42 @@ func (c *Check) guard(view *view.View) bool {
 		c.clear()
 	}
 	return true
+}
+
+// outOfPatience reports whether the second round is worth the election that it costs. It is not while the first
+// may soon be complete, or while a leader is bringing this replica up to its vote guard.
+func (c *Check) outOfPatience(v *view.View) bool {
+	r, longest := c.member.Replica, c.longestLog()
+	led := slices.ContainsFunc(c.peers.All, func(p *peers.Peer) bool {
+		return p.ReplicaID != 0 && p.Greeting.Started && p.Greeting.Ballot == msg.Ballot{}
+	})
+	if c.patientUntil == 0 || led && r.Started() {
+		c.patientUntil = c.member.Now + timing.RollCallWait(c.peers.LongestTrip(v.Holders))
+	}
+	expected := func(id view.MemberID) bool {
+		p := c.peers.ByKey(v.Member(id).Key)
+		return c.roll.first.upTo(longest)(id) || p != nil && p.Up
+	}
+	return !led && !complete(v, r.ReplicaID(), expected) || c.member.Due(c.patientUntil)
+}
+
+// longestLog is the end of the longest log in reach, this member's included.
+func (c *Check) longestLog() replica.Position {
+	longest := c.member.Replica.Last()
+	for _, p := range c.peers.All {
+		if p.ReplicaID != 0 && longest.Before(p.Greeting.Last) {
+			longest = p.Greeting.Last
+		}
+	}
+	return longest
+}
+
+// NewTerm is the term that this member's roll call asks the others to save, or 0.
+func (c *Check) NewTerm() uint64 {
+	if !c.member.Replica.Rebooted() {
+		return 0
+	}
+	return c.roll.newTerm
 }
 
 func (c *Check) clear() {
@@ -77,23 +122,19 @@ func (c *Check) Awaits() string {
 	if r == nil || !r.Rebooted() {
 		return ""
 	}
-	longest := r.Last()
-	for _, p := range c.peers.All {
-		if p.ReplicaID != 0 && longest.Before(p.Greeting.Last) {
-			longest = p.Greeting.Last
-		}
-	}
+	longest := c.longestLog()
 	if r.Started() && !longest.Before(r.VoteGuard()) {
 		return ""
 	}
-	answering := func(id view.MemberID) bool {
+	present := func(id view.MemberID) bool {
 		p := c.peers.ByKey(v.Member(id).Key)
-		return c.answers.upTo(longest)(id) || p != nil && p.Present() && p.Greeting.Kept
+		return p != nil && p.Present() && p.Greeting.Kept
 	}
+	answering := func(id view.MemberID) bool { return c.roll.first.upTo(longest)(id) || present(id) }
 	if standbys := silentStandbys(v, r.ReplicaID(), answering); len(standbys) > 0 {
 		return strings.Join(standbys, " and ")
 	}
-	return strings.Join(awaited(v, r.ReplicaID(), answering), " or ")
+	return strings.Join(c.roll.awaits(v, r.ReplicaID(), longest, present), " or ")
 }
 
 // Waiting says which rebooted members are waiting for whom, or nothing.

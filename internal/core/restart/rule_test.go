@@ -62,7 +62,7 @@ func TestTheVoteGuardIsTheShortestLogThatClearsAReboot(t *testing.T) {
 	for away, want := range map[string]replica.Position{"": heard['c'], "a": heard['b'], "bd": heard['c']} {
 		view := viewOf("abcde", "", away)
 		view.Settings.LaxRollCall = true
-		if voteGuard, known := heard.voteGuard(view, 'a'); !known || voteGuard != want {
+		if voteGuard, known := heard.shortest(func(answered hasAnswered) bool { return enough(view, 'a', answered) }); !known || voteGuard != want {
 			t.Errorf("with %q away, the floor is %v", away, voteGuard)
 		}
 	}

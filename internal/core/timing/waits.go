@@ -16,6 +16,10 @@ func Turn(keener, ahead int, trip time.Duration) time.Duration {
 // Campaign is how long one is given: ample for its votes to travel, since a loss is announced, and more after each failure.
 func Campaign(backoff, trip time.Duration) time.Duration { return backoff + 3*trip }
 
+// RollCallWait is how long a rebooted holder that has enough answers waits for the rest, which would spare the Body an election.
+// It allows for a dial, a greeting and a sync.
+func RollCallWait(trip time.Duration) time.Duration { return DialBeat + Slack + 2*trip }
+
 // OpenWait is how long a member keeps its leader stream to a new leader that has yet to save its first entry.
 func OpenWait(trip time.Duration) time.Duration { return KeeperWait + 2*trip }
 

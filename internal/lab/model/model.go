@@ -4,6 +4,8 @@
 // the image is later started as its double. Any message may be lost, so every partition is
 // and every sleeping host is covered. Nothing need be written after the image, as in an idle Body.
 // Any process may restart, and any machine or all may lose power. The model shares no code with the product.
+//
+// A second, coarser world has five holders, and checks the two rounds of a roll call (five.go).
 package model
 
 // Fault is what the double starts from.

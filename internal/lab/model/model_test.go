@@ -10,18 +10,21 @@ import (
 	"testing"
 )
 
-var deep = flag.Bool("deep", false, "search safe worlds with one more power cut, and with longer logs")
+var deep = flag.Bool("deep", false, "search safe worlds with one more power cut, with longer logs, and with a clone among five holders")
 
 func expect(t *testing.T, name string, safe bool, config Config) {
 	t.Run(name, func(t *testing.T) {
 		t.Parallel()
 		config.Terms, config.Entries = 2, max(1, config.Entries)
-		result := Search(config)
-		t.Logf("%d states. %s", result.States, strings.Join(result.Trace, "; "))
-		if safe != (result.Trace == nil) {
-			t.Errorf("safe is %v, want %v", !safe, safe)
-		}
+		judge(t, safe, Search(config))
 	})
+}
+
+func judge(t *testing.T, safe bool, result Result) {
+	t.Logf("%d states. %s", result.States, strings.Join(result.Trace, "; "))
+	if safe != (result.Trace == nil) {
+		t.Errorf("safe is %v, want %v", !safe, safe)
+	}
 }
 
 func TestSafeWorlds(t *testing.T) {
@@ -103,4 +106,26 @@ func TestWhyMarksAreNotEnough(t *testing.T) {
 	expect(t, "a leader sends before it syncs", false, with(false, true))
 	expect(t, "a witness restarts before it saves", false, with(true, false))
 	expect(t, "neither", true, with(true, true))
+}
+
+func TestFiveHolders(t *testing.T) {
+	worlds := map[string]FiveConfig{
+		"image":                 {Rules: AllFiveRules, Terms: 2},
+		"without HighestTerm":   {Rules: AllFiveRules &^ HighestTerm, Terms: 2},
+		"without NewTerm":       {Rules: AllFiveRules &^ NewTerm, Terms: 2, OnlyLosses: true},
+		"without SaveTerm":      {Rules: AllFiveRules &^ SaveTerm, Terms: 2},
+		"without SecondLogs":    {Rules: AllFiveRules &^ SecondLogs, Terms: 2},
+		"without LongestLog":    {Rules: AllFiveRules &^ LongestLog, Terms: 2},
+		"without DistrustVotes": {Rules: AllFiveRules &^ DistrustVotes, Terms: 2},
+	}
+	if *deep {
+		worlds["clone"] = FiveConfig{Rules: AllFiveRules, Terms: 2, Clone: true}
+		worlds["image, three terms"] = FiveConfig{Rules: AllFiveRules, Terms: 3}
+	}
+	for name, config := range worlds {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			judge(t, config.Rules == AllFiveRules, SearchFive(config))
+		})
+	}
 }

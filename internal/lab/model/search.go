@@ -13,18 +13,19 @@ type Result struct {
 	Trace []string
 }
 
-type action struct {
+// action is one step in a world of type W. It reports whether it was possible.
+type action[W any] struct {
 	name string
-	do   func(*world) bool
+	do   func(*W) bool
 }
 
 var names = [machines]string{"A", "B", "C", "A's double"}
 
-func actions() []action {
-	all := []action{{"A's disk is imaged", (*world).takeImage}, {"A's double starts", (*world).startDouble}}
-	all = append(all, action{"all lose power and start again", func(w *world) bool { return w.restart(true, original, peerB, peerC, double) }})
+func actions() []action[world] {
+	all := []action[world]{{"A's disk is imaged", (*world).takeImage}, {"A's double starts", (*world).startDouble}}
+	all = append(all, action[world]{"all lose power and start again", func(w *world) bool { return w.restart(true, original, peerB, peerC, double) }})
 	add := func(do func(*world) bool, format string, args ...any) {
-		all = append(all, action{fmt.Sprintf(format, args...), do})
+		all = append(all, action[world]{fmt.Sprintf(format, args...), do})
 	}
 	for m, name := range names {
 		add(func(w *world) bool { return w.campaign(m) }, "%s campaigns", name)
@@ -53,34 +54,41 @@ func actions() []action {
 	return all
 }
 
-// Search visits every reachable state, breadth first, until one is bad.
+// Search visits every state that three holders can reach, until one is bad.
 func Search(config Config) Result {
+	start := world{&config, initial(&config)}
+	seen := map[state]bool{start.state: true}
+	bad := func(w *world) bool { return w.broken || w.Fault == NoFault && w.machines[original].disk.retired }
+	return explore(start, actions(), bad, func(w *world) bool {
+		if w.normalise(); seen[w.state] || seen[w.mirrored()] {
+			return false
+		}
+		seen[w.state] = true
+		return true
+	})
+}
+
+// explore searches breadth first. visit may simplify a world, and reports whether it is new.
+func explore[W comparable](start W, steps []action[W], bad, visit func(*W) bool) Result {
 	type arrival struct{ from, by int32 }
-	steps := actions()
-	states, arrivals := []state{initial(&config)}, []arrival{{}}
-	seen := map[state]bool{states[0]: true}
-	w := &world{Config: &config}
-	for at := 0; at < len(states); at++ {
-		if states[at].broken || config.Fault == NoFault && states[at].machines[original].disk.retired {
+	queue, arrivals := []W{start}, []arrival{{}}
+	w := new(W)
+	for at := 0; len(queue) > 0; at, queue = at+1, queue[1:] {
+		if bad(&queue[0]) {
 			var trace []string
 			for ; at != 0; at = int(arrivals[at].from) {
 				trace = append(trace, steps[arrivals[at].by].name)
 			}
 			slices.Reverse(trace)
-			return Result{States: len(states), Trace: trace}
+			return Result{States: len(arrivals), Trace: trace}
 		}
 		for i, step := range steps {
-			if w.state = states[at]; !step.do(w) || w.state == states[at] {
-				continue
-			}
-			w.normalise()
-			if !seen[w.state] && !seen[w.mirrored()] {
-				seen[w.state] = true
-				states, arrivals = append(states, w.state), append(arrivals, arrival{int32(at), int32(i)})
+			if *w = queue[0]; step.do(w) && *w != queue[0] && visit(w) {
+				queue, arrivals = append(queue, *w), append(arrivals, arrival{int32(at), int32(i)})
 			}
 		}
 	}
-	return Result{States: len(states)}
+	return Result{States: len(arrivals)}
 }
 
 // normalise forgets what can no longer matter, so that more states coincide.

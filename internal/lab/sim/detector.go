@@ -126,5 +126,18 @@ func (w *world) arrive(to *end, p packet, datagram bool) {
 	}
 	to.controlsTaken = max(to.controlsTaken, p.number)
 	w.overhear(to, p.message)
-	to.process.post(schedule.Event{From: to.peer.process, Message: p.message, Urgent: p.number != 0})
+	event := schedule.Event{From: to.peer.process, Message: p.message, Urgent: p.number != 0}
+	if to.link.holding {
+		to.link.hold(to, event)
+		return
+	}
+	to.process.post(event)
+}
+
+func (l *link) hold(to *end, event schedule.Event) {
+	l.held = append(l.held, func() {
+		if to.open {
+			to.process.post(event)
+		}
+	})
 }

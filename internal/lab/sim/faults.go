@@ -206,6 +206,18 @@ func (w *world) smallPackets(m *machine) heal {
 	return w.bring("small packets only", m.unreliable(w.impairBothWays([]*machine{m}, slices.Clone(w.machines), narrowing)), m)
 }
 
+// stallStream holds up the messages from one machine to another, while their heartbeats keep the session open.
+func (w *world) stallStream(from, to *machine) heal {
+	l := w.link(from, to)
+	l.holding = true
+	return w.bring("stalled stream", from.unreliable(func() {
+		for _, deliver := range l.held {
+			deliver()
+		}
+		l.holding, l.held = false, nil
+	}), from, to)
+}
+
 func (w *world) badWiFi() heal {
 	machines := slices.Clone(w.machines)
 	return w.bring("bad Wi-Fi", w.impair(machines, machines, slowing))

@@ -49,6 +49,12 @@ var mutants = []struct {
 		{"replica/replica.go", "r.meta.lineage.Behind != r.Storage.Lineage.Behind", "false"},
 		{"replica/replica.go", "r.meta.lineage.Copied != r.Storage.Lineage.Copied", "false"},
 	}},
+	{"a roll call without every holder takes one round", "forgotten-acknowledgement", []edit{{"restart/rollcall.go",
+		"return complete(view, own, answered)", "return enough(view, own, answered)"}}},
+	{"holders answer the second round from their old term", "forgotten-acknowledgement", []edit{
+		{"restart/reboot.go", "r.RaiseTerm(p.Greeting.NewTerm)", ""},
+		{"restart/check.go", "r.SavedTerm() >= p.Greeting.NewTerm", "true"},
+	}},
 	{"a blob counts as saved before it is on any disk", heirsStory, []edit{{"leader/blobs.go",
 		"saved = saved && l.majority(", "saved = saved || l.majority("}}},
 	{"pages whose sync failed are believed", rotStory, []edit{{"blob/keep.go", "(e.inherited || !e.loaded)", "!e.loaded"}}},

@@ -29,6 +29,9 @@ type link struct {
 	// evidence is what the receiving process, knownBy, had learnt of the link when its last session ended.
 	evidence liveness.Link
 	knownBy  *process
+	// While holding is set, the Body's messages gather in held, and only the host's heartbeats arrive.
+	holding bool
+	held    []func()
 }
 
 // path is one direction between two computers.

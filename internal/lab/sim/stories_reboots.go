@@ -24,6 +24,7 @@ var rebootStories = []story{
 	{"old-image-majority", 3, 3, func(w *world) { w.turnBackAmongStrangers(w.reimage) }},
 	{"slow-witness", 3, 3, func(w *world) { w.imagePastACut(6 * time.Second) }},
 	{"witness-lost", 3, 3, (*world).witnessLost},
+	{"forgotten-acknowledgement", 5, 5, (*world).forgottenAcknowledgement},
 	{"cloned-container", 0, 3, func(w *world) { w.cloneAcrossASplit(perfectImage) }},
 	{"quiet-fork", 3, 3, (*world).quietFork},
 	{"long-fork", 3, 3, (*world).longFork},
@@ -152,6 +153,41 @@ func (w *world) witnessLost() {
 	back := w.split(knowing)
 	rejoin()
 	w.outlast(back)
+}
+
+// forgottenAcknowledgement has one of five holders acknowledge values and go back to an image from before them. The three that
+// lack the values answer its roll call. Only then do the values reach one of those, and the leader counts three disks where
+// there are two. Both are cut off at once, which leaves a majority that lacks the values.
+func (w *world) forgottenAcknowledgement() {
+	w.await("all to hold", settleLimit, func() bool { return w.settled() && len(w.holders()) == 5 })
+	lead := w.leader()
+	followers := shuffled(&w.timeline, without(w.holders(), lead))
+	m, late, others := followers[0], followers[1], followers[2:]
+	stall := func(a, b *machine) heal { return all(w.stallStream(a, b), w.stallStream(b, a)) }
+	reachLate, reachOthers := stall(lead, late), all(stall(lead, others[0]), stall(lead, others[1]))
+	// Only the leader may see the disk get further than its image.
+	speak := all(w.stallStream(m, late), w.stallStream(m, others[0]), w.stallStream(m, others[1]))
+	w.takeBackups()
+	saved, p := false, lead.process
+	p.do(func() {
+		p.member.Submit(record.Command{Settings: &view.Settings{}}, func(_ record.Result, err *body.Error) { saved = err == nil })
+	})
+	for _, s := range w.senders {
+		s.produce()
+	}
+	w.wait(4*w.latency + 60*ms)
+
+	mend := w.cutLink(lead, m)
+	on := w.reimage(m)
+	for _, other := range followers[1:] {
+		w.link(m, other).held = nil // what its kernel had not sent is lost
+	}
+	all(speak, on)()
+	w.watchFor(time.Second, func() bool { return m.running() && !m.process.member.Status().Rebooted })
+	apart := w.impairBothWays([]*machine{lead, late}, append([]*machine{m}, others...), cutting)
+	reachLate()
+	w.watchFor(200*ms, func() bool { return saved })
+	w.outlast(all(apart, w.split(lead, late), mend, reachOthers))
 }
 
 // darkInSwap cuts all power just as a swap is saved, but for a member that has lost its disk. The newcomer may
