@@ -2,7 +2,7 @@
 
 **The decision.** A starting holder is stale, current or rebooted, and no timer decides which. A stale disk takes a new seat. A current one, which
 the machine's memory vouches for, joins Raft at once. A rebooted one counts once the holders that have not answered it could be no majority with
-its original. An answer counts only for candidates whose log is not behind the answerer's.
+its original. An answer counts only for candidates whose log is not behind the answerer's. If any holder has not answered, it takes [a second round, in a new term](new-term.md).
 Otherwise the Body waits and says so. The rule is `awaited` in `internal/core/restart/rule.go`. With `strict-roll-call` off it leaves out the holders that the
 newest plan has *away*, and `trust-reboots` waits for nobody.
 
@@ -110,7 +110,7 @@ Empty disks, copied files, snapshots without a reboot and clones on other hardwa
 needed: with it off, the search finds a bad state, and `-v` prints the shortest way there.
 
 **What is left under the lax rule** takes a holder that is recorded as away to come back and work with the original, unknown to those who answer (`TestWhatIsLeft`). The likeliest
-way is to stop a holder, clone it, and start both across a split. The model has one bad disk, one record and no changes of holders. Five holders, swaps
+way is to stop a holder, clone it, and start both across a split. The model has one bad disk, one record and no changes of holders. Five holders have [a model of their own](new-term.md). Swaps
 and the real code are the simulator's job.
 
 ## On real disks

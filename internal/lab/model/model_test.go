@@ -120,7 +120,6 @@ func TestFiveHolders(t *testing.T) {
 	}
 	if *deep {
 		worlds["clone"] = FiveConfig{Rules: AllFiveRules, Terms: 2, Clone: true}
-		worlds["image, three terms"] = FiveConfig{Rules: AllFiveRules, Terms: 3}
 	}
 	for name, config := range worlds {
 		t.Run(name, func(t *testing.T) {
