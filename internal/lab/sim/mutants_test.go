@@ -50,7 +50,7 @@ var mutants = []struct {
 		{"replica/replica.go", "r.meta.lineage.Copied != r.Storage.Lineage.Copied", "false"},
 	}},
 	{"a roll call without every holder takes one round", "forgotten-acknowledgement", []edit{{"restart/rollcall.go",
-		"return complete(view, own, answered)", "return enough(view, own, answered)"}}},
+		"return complete(v, own, answered)", "return enough(v, own, answered)"}}},
 	{"holders answer the second round from their old term", "forgotten-acknowledgement", []edit{
 		{"restart/reboot.go", "r.RaiseTerm(p.Greeting.NewTerm)", ""},
 		{"restart/check.go", "r.SavedTerm() >= p.Greeting.NewTerm", "true"},
