@@ -102,7 +102,8 @@ type process struct {
 	// shown is the last view whose plan the checker has seen from here.
 	shown *view.View
 	// keptTime is the Clock.Term of the last plan that it took part in.
-	keptTime uint64
+	keptTime  uint64
+	startedAt time.Duration
 	// copied is how much of a copy of the state it had at the last survey.
 	copied int64
 
@@ -120,7 +121,7 @@ func (m *machine) start() {
 	if m.process != nil || m.down > 0 || m.gone || m.view == nil {
 		return
 	}
-	p := &process{machine: m, diskless: m.cannotOpen(), proofs: map[*machine]proving{}, channels: map[ident.Key]*end{}}
+	p := &process{machine: m, startedAt: m.now, diskless: m.cannotOpen(), proofs: map[*machine]proving{}, channels: map[ident.Key]*end{}}
 	p.task.Owner = p
 	config := body.Config{Key: m.key, View: m.view, Load: m.load, Tuning: m.tuning}
 	config.Tuning.DiskScale = diskScale
