@@ -25,19 +25,19 @@ func (a *app) show() *cobra.Command {
 			}
 			return a.print(values, func(p *page) {
 				if len(args) == 0 {
-					showOverview(p, values.Components)
+					showOverview(p, values.Components, values.Time)
 				} else {
-					showStanding(p, values.Components[0])
+					showStanding(p, values.Components[0], values.Time)
 				}
 			})
 		}),
 	}
 }
 
-func showOverview(p *page, components []protocol.Standing) {
+func showOverview(p *page, components []protocol.Standing, now time.Time) {
 	p.line("COMPONENT\tKIND\tVALUE\tTIMER")
 	for _, s := range components {
-		if value, timer := briefValue(s), briefTimer(s); value != "" || timer != "" {
+		if value, timer := briefValue(s), briefTimer(s, now); value != "" || timer != "" {
 			p.line("%s\t%s\t%s\t%s", s.Name, s.Kind, value, timer)
 		}
 	}
@@ -54,21 +54,21 @@ func briefValue(s protocol.Standing) string {
 	return text
 }
 
-func briefTimer(s protocol.Standing) string {
+func briefTimer(s protocol.Standing, now time.Time) string {
 	switch {
 	case len(s.Timers) == 0:
 		return ""
 	case s.Flow.Timers > 1:
-		return fmt.Sprintf("%s, of %d", due(s.Timers[0]), s.Flow.Timers)
+		return fmt.Sprintf("%s, of %d", due(s.Timers[0], now), s.Flow.Timers)
 	}
-	return due(s.Timers[0])
+	return due(s.Timers[0], now)
 }
 
-func due(timer protocol.Timer) string {
-	return fmt.Sprintf("%s, in %v", timer.Due.Local().Format(time.DateTime), time.Until(timer.Due).Round(time.Second))
+func due(timer protocol.Timer, now time.Time) string {
+	return fmt.Sprintf("%s, in %v", timer.Due.Local().Format(time.DateTime), timer.Due.Sub(now).Round(time.Second))
 }
 
-func showStanding(p *page, s protocol.Standing) {
+func showStanding(p *page, s protocol.Standing, now time.Time) {
 	p.line("%s\t%s", s.Kind, s.Name)
 	if s.Value != nil {
 		p.line("value\t%s", s.Value)
@@ -83,7 +83,7 @@ func showStanding(p *page, s protocol.Standing) {
 		p.line("…\tthere are more keys; name one to see it")
 	}
 	for _, timer := range s.Timers {
-		p.line("timer %s\t%s", timer.Key, due(timer))
+		p.line("timer %s\t%s", timer.Key, due(timer, now))
 	}
 	if s.Why != "" {
 		p.line("note\t%s", s.Why)
@@ -101,7 +101,7 @@ func (a *app) why() *cobra.Command {
 			return a.print(values, func(p *page) {
 				p.line("COMPONENT\tKIND\tIN\tOUT\tVALUE\tTIMER\tWHY VALUES STOP")
 				for _, s := range values.Components {
-					p.line("%s\t%s\t%d\t%d\t%s\t%s\t%s", s.Name, s.Kind, s.Flow.In, s.Flow.Out, briefValue(s), briefTimer(s), s.Why)
+					p.line("%s\t%s\t%d\t%d\t%s\t%s\t%s", s.Name, s.Kind, s.Flow.In, s.Flow.Out, briefValue(s), briefTimer(s, values.Time), s.Why)
 				}
 			})
 		}),

@@ -7,6 +7,8 @@ import (
 
 // Values says where components stand, in the program's order.
 type Values struct {
+	// Time is the Body's time, by which timers are due. It may differ from any one machine's.
+	Time       time.Time  `json:"time,omitzero"`
 	Components []Standing `json:"components"`
 }
 

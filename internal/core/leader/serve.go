@@ -38,7 +38,7 @@ func (link *streamServer) take(kind, number uint64, payload []byte) bool {
 		if l.denies(link.caller) {
 			link.turnDown(number, service.Denial())
 		} else {
-			link.reply(number, l.answer(question))
+			link.answerAsLeader(number, question)
 		}
 		return ok
 	case msg.UpSend, msg.UpResend:
@@ -76,6 +76,17 @@ func (link *streamServer) take(kind, number uint64, payload []byte) bool {
 		return number != link.epoch || link.epoch != l.running || link.takeFromRunner(kind, &in)
 	}
 	return in.Err() == nil
+}
+
+// answerAsLeader answers once a majority has confirmed the lead. A leader that is cut off does not
+// notice at once, and the others may already have saved newer values.
+func (link *streamServer) answerAsLeader(operation uint64, question query.Question) {
+	l := link.leader
+	l.member.Replica.ConfirmLead(func() {
+		if !link.closed && !l.broken {
+			link.reply(operation, l.answer(question))
+		}
+	})
 }
 
 // answer adds to a preview what only the leader checks.

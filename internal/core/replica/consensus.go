@@ -46,6 +46,7 @@ type consensus struct {
 	probeDue time.Duration
 	thrift   thrift
 	replays  []*catchUp
+	checks   leadChecks
 }
 
 // Start joins Raft. The replica must be Sound, and its boot synced.
@@ -158,7 +159,7 @@ func (r *Replica) noteRole() {
 	}
 	if leading != r.leading {
 		r.leading, r.commits = leading, nil
-		r.thrift, r.replays = thrift{}, nil
+		r.thrift, r.replays, r.checks = thrift{}, nil, leadChecks{}
 		r.closeOutgoing()
 	}
 }
@@ -167,7 +168,9 @@ func (r *Replica) noteRole() {
 func (r *Replica) Advance() {
 	defer r.guard()
 	for r.applyWaiting(); r.node != nil && r.Err() == nil && r.node.HasReady(); r.applyWaiting() {
-		for _, message := range r.node.Ready().Messages {
+		ready := r.node.Ready()
+		r.checks.note(ready.ReadStates)
+		for _, message := range ready.Messages {
 			switch message.GetTo() {
 			case raft.LocalAppendThread:
 				r.store(message)
@@ -191,6 +194,7 @@ func (r *Replica) applyWaiting() {
 		r.urgent = r.urgent || r.ledger.View.Height != height || r.ledger.LastReserved() > reserved || !r.ledger.View.Mended()
 		r.respond(request.Responses)
 	}
+	r.finishChecks()
 	r.noteCongestion()
 }
 
@@ -268,7 +272,7 @@ func (r *Replica) pollConsensus(now time.Duration) (next time.Duration) {
 	// Raft can take a commit for told that a follower has dropped. The next entry mends that, but an upgrade
 	// appends none until every holder has applied the log.
 	upgrading := !r.ledger.View.Mended()
-	return min(r.thrift.poll(now, r.meta.commit, r.transmit), r.pollCommits(now, probing), r.pollProbe(now, behind || probing || upgrading))
+	return min(r.thrift.poll(now, r.meta.commit, r.transmit), r.pollCommits(now, probing), r.pollProbe(now, behind || probing || len(r.checks.waiting) > 0 || upgrading))
 }
 
 // pollCommits tells followers of commits that no entry has carried to them. Under load an entry
@@ -302,6 +306,9 @@ func (r *Replica) pollProbe(now time.Duration, needed bool) (next time.Duration)
 	case now >= r.probeDue:
 		r.probeDue = now + probeInterval
 		r.node.Tick()
+		if len(r.checks.waiting) > 0 { // Raft never finishes a round that is open when the last other voter leaves.
+			r.beginRound()
+		}
 		r.Advance()
 	}
 	return r.probeDue

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"encoding/binary"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
@@ -49,7 +51,14 @@ func appendMessage(dst []byte, m *pb.Message) []byte {
 	for _, entry := range m.Entries {
 		dst = wire.AppendBytes(wire.AppendUints(dst, entry.GetTerm(), uint64(entry.GetType())), entry.Data)
 	}
+	if isHeartbeat(m.GetType()) {
+		dst = wire.AppendUints(dst, roundOf(m.Context))
+	}
 	return dst
+}
+
+func isHeartbeat(kind pb.MessageType) bool {
+	return kind == pb.MsgHeartbeat || kind == pb.MsgHeartbeatResp
 }
 
 func readMessage(from uint64, in *wire.Reader) *pb.Message {
@@ -65,6 +74,11 @@ func readMessage(from uint64, in *wire.Reader) *pb.Message {
 	}
 	for i := range in.Count() {
 		m.Entries = append(m.Entries, fromDisk(disk.Entry{Index: f.index + 1 + uint64(i), Term: in.Uint(), Type: uint8(in.Uint()), Data: in.Bytes()}))
+	}
+	if isHeartbeat(f.kind) {
+		if round := in.Uint(); round != 0 {
+			m.Context = binary.LittleEndian.AppendUint64(nil, round)
+		}
 	}
 	return m
 }
@@ -103,7 +117,9 @@ func (r *Replica) accepts(message *pb.Message) bool {
 		return !Position{message.GetIndex(), message.GetLogTerm()}.Before(r.voteGuard)
 	case pb.MsgApp:
 		return !r.shuns(message)
-	case pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp, pb.MsgVoteResp:
+	case pb.MsgHeartbeatResp:
+		return roundOf(message.Context) <= r.checks.asked
+	case pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgVoteResp:
 		return true
 	}
 	return false

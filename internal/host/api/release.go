@@ -70,7 +70,7 @@ func backlogOf(ctx context.Context, b *host.Body, now time.Time) (found backlog,
 	if err != nil {
 		return found, err
 	}
-	answer, err := access.Ask(ctx, b, body.Question{Traffic: true, Losses: true, Pending: true})
+	answer, err := access.Ask(ctx, b, body.Question{Traffic: true, Losses: true, Pending: true, Current: true})
 	if err != nil {
 		return found, err
 	}

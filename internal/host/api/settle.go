@@ -17,7 +17,7 @@ func settle(r *Request) (any, error) {
 		return nil, err
 	}
 	settlement.Last = cmp.Or(settlement.Last, settlement.First)
-	answer, err := access.Ask(r.Context(), r.Body, body.Question{Losses: true})
+	answer, err := access.Ask(r.Context(), r.Body, body.Question{Losses: true, Current: true})
 	if err != nil {
 		return nil, err
 	}

@@ -28,7 +28,7 @@ func Values(ctx context.Context, b *host.Body, look ledger.Look) (*protocol.Valu
 }
 
 func valuesOf(ctx context.Context, b *host.Body, look ledger.Look) (*protocol.Values, body.Answer, *body.Program, error) {
-	answer, err := access.Ask(ctx, b, body.Question{Look: &look, Traffic: true})
+	answer, err := access.Ask(ctx, b, body.Question{Look: &look, Traffic: true, Current: true})
 	if err != nil {
 		return nil, answer, nil, err
 	}
@@ -49,7 +49,12 @@ func valuesOf(ctx context.Context, b *host.Body, look ledger.Look) (*protocol.Va
 	if !status.Majority {
 		return nil, answer, nil, protocol.Errorf(body.Unavailable, "%s", status.Reason)
 	}
-	hindrances, now := hindrancesOf(status, b, program), time.Now()
+	now, err := access.BodyTime(ctx, b)
+	if err != nil {
+		return nil, answer, nil, err
+	}
+	report.Time = now.UTC()
+	hindrances := hindrancesOf(status, b, program)
 	for c := range program.Components {
 		name := program.Components[c].Name
 		if glance, looked := answer.Glances[name]; looked {
