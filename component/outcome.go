@@ -64,6 +64,13 @@ type Overlapper interface {
 	Parallel() int
 }
 
+// AheadClaimer is an Effect that may ask its host to claim many values in one save, and not each just before its action.
+// That is faster, above all on a slow link, but a host that is lost then leaves values in doubt that it never began.
+// A repeatable Effect always claims ahead, since a successor carries those values out.
+type AheadClaimer interface {
+	ClaimsAhead() bool
+}
+
 // Releaser is an Effect or Source that keeps something, such as a connection, between actions or runs. One
 // may serve several Bodies at once, so it keeps one for each site's Body and Host.
 type Releaser interface {

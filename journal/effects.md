@@ -1,6 +1,6 @@
 # Acting on the world
 
-**An effect claims as much as it does while four claims are saved, acts within a lease that the claim records, and confirms. A living host closes its tenure, and what a lost one leaves is in doubt.**
+**An effect claims what it will begin at once, or if it is repeatable as much as it does while four claims are saved. It acts within a lease that the claim records, and confirms. A living host closes its tenure, and what a lost one leaves is in doubt.**
 MQTT's sessions have since been [rebuilt](mqtt.md).
 
 A lamp cannot tell a repeat from a new command, so a host that dies between acting and confirming leaves a question that
@@ -8,6 +8,8 @@ no protocol answers. Effects therefore claim, act and confirm, and report what i
 choices made inside that scheme. Timings are from three hosts on loopback on a busy shared VM, and are rough.
 
 ## How much to claim
+
+The rule below was once that of every effect. It [left values undone](bugs/untried-doubts.md), and now holds only with `repeatable` or `claim_ahead`.
 
 A claim per value costs a commit per action. A large claim is fast, but everything in it is in doubt when the host is lost,
 and each doubt is a chore for the owner.

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 func TestAFailedAnswerHasNoTopic(t *testing.T) {
@@ -24,15 +23,28 @@ func TestAFailedAnswerHasNoTopic(t *testing.T) {
 }
 
 func TestSettlingTheOnlyDoubtLeavesNoTrouble(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "call failed on 1 value, most recently: in doubt") {
-		return
-	}
+	t.Parallel()
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusInternalServerError) }))
 	defer server.Close()
 	pi := newDevice(t, "pi").found("storage")
 	pi.deploy(fmt.Sprintf("input \"in\" { type = int }\nhttp \"call\" {\nfrom = in\nurl = %q\n}", server.URL))
 	pi.send("in", "1")
 	pi.await("a doubt", func(s bodyline.Status) bool { return len(s.Troubles) > 0 && s.Troubles[0].Kind == "doubt" })
+	if listed := pi.do("losses"); !strings.Contains(listed, "500 Internal Server Error") || !strings.Contains(listed, `"request":1`) {
+		t.Errorf("the doubt lacks its cause or its value: %s", listed)
+	}
 	pi.do("settle", "call", "1", "done")
 	pi.do("health")
+}
+
+func TestAFailedActionIsReportedWithItsValue(t *testing.T) {
+	t.Parallel()
+	a := newDevice(t, "a").found("storage,exec")
+	a.deploy("input \"in\" { type = string }\nexec \"it\" {\nfrom = in\ncommand = [\"false\"]\n}")
+	a.send("in", `"the porch"`)
+	if entry := a.do("recv", "errors", "--count", "1"); !strings.Contains(entry, "exit status 1") {
+		t.Errorf("another failure: %s", entry)
+	} else if !strings.Contains(entry, `"request":"the porch"`) {
+		t.Errorf("the entry does not show the value: %s", entry)
+	}
 }

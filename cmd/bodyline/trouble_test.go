@@ -80,7 +80,7 @@ http "bell" {
 	sendNumbers(t, dir, 4, 4)
 	k.showsEverywhere(record.InDoubt, 1, "bell may or may not have acted on 1 value")
 	b.sees("#verdict.warn", "1 action is in doubt")
-	expect(t, 0, "bell failed on 1 value", "", "dismiss", "--dir", dir)
+	expect(t, 0, "Dismissed 0", "", "dismiss", "--dir", dir)
 	expect(t, 1, "may or may not", "", "health", "--dir", dir)
 	succeed(t, "settle", "bell", "4", "done", "--dir", dir)
 	k.healthyEverywhere()

@@ -83,6 +83,9 @@ func showDoubts(p *page, doubts []protocol.Doubt) {
 			state = "not done"
 		}
 		p.line("%s\t%s\tvalue %d\tclaimed by %s in epoch %d: %.200s", state, d.Component, d.Seq, d.Host, d.Epoch, d.Value)
+		if d.Cause != "" {
+			p.line("\t\t\t%q", strings.TrimPrefix(d.Cause, "in doubt: "))
+		}
 	}
 	if len(doubts) > 0 {
 		p.line("Decide each with `bodyline settle COMPONENT NUMBER done|retry|drop`.")

@@ -14,6 +14,6 @@
 
 **Test.** `TestALateAnswerIsReportedWithTheValueThatAskedForIt`, which failed before.
 
-**Still open.** The manual says that `errors` has the value that made a component fail. The entry for a failed action has the saved order instead, such as an `exec`'s `args` and `stdin`,
-with the value encoded within `request`. `TestAFailedActionIsReportedWithItsValue` is marked.
+**The same for orders.** The entry for a failed action, and a doubt in `losses`, had the saved order, such as an `exec`'s `args` and `stdin`, with the value encoded within `request`.
+The kind now decodes that field too. The order's other fields stay, since they say what was to be sent. `TestAFailedActionIsReportedWithItsValue` failed before.
 The entry for an unreadable payload has the saved record too. That breaks no promise, since the payload is there as text, under `payload`, so it has no marked test.

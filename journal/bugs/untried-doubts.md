@@ -1,4 +1,4 @@
-# A lost host leaves values in doubt that it never began (open)
+# A lost host left values in doubt that it never began
 
 **Found by** the project's own reasoning, before any tester.
 
@@ -6,13 +6,34 @@
 
 **Cause.** A host claims ahead, and what it did with its claims dies with it.
 
-**Fix.** None for a lost host. Edits, moves, removals and failed probes no longer make any doubts.
+Nobody carries those values out until the owner settles them, and the owner cannot tell which were begun.
 
-**What failed.** The survivors know only what was committed. If k actions may begin under one commit, a loss before the first looks like a loss after the last, so all k are in doubt.
-Only a commit before each action avoids that, and even it leaves one. That was built, as a window of one, and it passed the test below. But on three hosts on loopback, in one run each of 1,000 values,
-`http` fell from 896 to 442 a second and `mqtt_out` from 3,880 to 713. In `TestEffectKeepsUpAtAnyDistance` the effect was 18 to 30 s behind, and did not keep up. Late actions are worse than doubts that are listed, so it was undone.
-An effect whose values come one at a time claims only those, and has no such doubts.
+**Fix.** The survivors know only what was committed. If k actions may begin under one commit, a loss before the first looks like a loss after the last. So an effect now claims only what it will begin at once:
+one value, or one group with `parallel`. One doubt must remain, since no system can tell a death just before an action from one just after.
+A repeatable effect still claims ahead, and `claim_ahead = true` lets any other do so.
 
-**Cost.** None.
+The confirmation of one action and the claim of the next share a commit, so the cost is one commit for each action, which is the least for this guarantee.
+Values that will have expired share a claim, as do those that a recovery puts in doubt. Otherwise an overloaded effect would spend all its commits on expired values, and never act again.
 
-**Test.** `TestALostHostLeavesInDoubtOnlyWhatItBegan` is an expected failure.
+**Cost.** `BenchmarkEffect`, in actions a second: 3,000 values on three hosts on loopback, on four cores of a busy machine, one run each.
+
+| Effect | Claiming ahead | One by one |
+|---|---|---|
+| `file` | 2,322 | 601 |
+| `http` | 1,339 | 549 |
+| `exec` | 700 | 334 |
+| `mqtt_out` | 6,960 | 934 |
+| `mqtt_out` with `claim_ahead` | | 6,558 |
+| `mqtt_out` with `parallel = 32` | | 11,342 |
+
+An effect whose values come one at a time is as fast as before. At a distance, a commit of 200 ms allows five actions a second.
+
+**What lost.**
+
+| Option | Why not |
+|---|---|
+| Claim ahead by default | An earlier version of this fix was undone for that, after `http` fell from 896 to 442 a second, and a distant effect fell 18 to 30 s behind. But a slow effect only delays values, while an untried doubt drops one until somebody looks. |
+| Claim the next value during an action | It would hide the commit behind a slow action, but every loss under a backlog would leave one value in doubt that was never begun. |
+| Tell the other holders of each action in memory, without a sync | It saves the sync but not the round trip, and needs a second protocol beside the log. Not built. |
+
+**Test.** `TestALostHostLeavesInDoubtOnlyWhatItBegan`, which failed before, and the others in `claim_test.go`. `TestEffectKeepsUpAtAnyDistance` now holds for an effect that claims ahead.

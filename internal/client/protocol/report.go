@@ -163,6 +163,8 @@ type Doubt struct {
 	Seq       uint64 `json:"seq"`
 	Host      string `json:"host"`
 	Epoch     uint64 `json:"epoch"`
+	// Cause is the start of the error that left the action in doubt. It is empty if the host was lost.
+	Cause string `json:"cause,omitempty"`
 	// NotDone is set once the host has said that it never acted.
 	NotDone bool            `json:"not_done,omitempty"`
 	Value   json.RawMessage `json:"value,omitempty"`

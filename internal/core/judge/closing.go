@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/graph"
@@ -64,10 +65,20 @@ func (b *Metadata) HasClaims(host view.Host) bool {
 func (b *Metadata) lapse(outbox int, by record.Closing, through uint64) {
 	flow := &b.Flows[outbox]
 	for ; !by.Repeatable && flow.Acked < min(through, flow.Claimed); flow.Acked++ {
-		b.doubt(outbox, by, flow.Acked+1)
+		b.doubt(outbox, by, flow.Acked+1, "")
+	}
+	if flow.NotesTries {
+		flow.noteTried(min(through, flow.Claimed))
 	}
 	if flow.Claimed = flow.Acked; flow.Duty != nil {
 		flow.amend(func(d *record.Duty) { d.Closing = record.Closing{} })
+	}
+}
+
+// noteTried remembers, for later tenures, that attempts on the values up to seq may have taken effect.
+func (f *Flow) noteTried(seq uint64) {
+	if seq > max(f.Acked, f.DutyOrZero().Tried) {
+		f.amend(func(d *record.Duty) { d.Tried = seq })
 	}
 }
 
@@ -98,6 +109,9 @@ func (b *Metadata) noteRest(outbox int, rest record.Rest) {
 
 // settleLate touches only the tenure's own doubts. If its last claim was never saved, the same values may be a successor's.
 func (b *Metadata) settleLate(ack *record.Ack) {
+	if ack.Late.Overran != 0 {
+		b.noteOverrun(ack)
+	}
 	_, rest := ack.Outcomes()
 	over, undone := map[uint64][]byte{}, map[uint64]bool{}
 	for _, seq := range ack.Late.Failed {
@@ -123,4 +137,23 @@ func (b *Metadata) settleLate(ack *record.Ack) {
 	}
 	b.Doubts = remaining
 	b.troubleEdits++
+}
+
+// noteOverrun tells the owner of an action that outlasted its lease, if a successor has gone on to later values.
+// The action has ended by now, so a successor that has not done so cannot overtake it any more.
+func (b *Metadata) noteOverrun(ack *record.Ack) {
+	name, lastOwn := ack.Component, ack.Late.Overran
+	for _, doubt := range b.Doubts {
+		if doubt.Tenure == ack.Reader {
+			name, lastOwn = doubt.Component, max(lastOwn, doubt.Seq)
+		}
+	}
+	if outbox := b.Graph.Outbox(name); outbox != graph.None && b.Flows[outbox].Claimed <= lastOwn {
+		return
+	}
+	cause := fmt.Sprintf("the action on value %d may have taken effect after later ones", ack.Late.Overran)
+	repeated := slices.ContainsFunc(b.Failing, func(t record.Trouble) bool { return t.Component == name && t.Cause == cause })
+	if !repeated {
+		b.Failing = b.Failing.Add(record.Trouble{Kind: record.Overtaken, Component: name, Count: 1, Seq: ack.Late.Overran, Cause: cause, Since: b.Time})
+	}
 }

@@ -1,6 +1,8 @@
 package judge
 
 import (
+	"fmt"
+
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -8,8 +10,16 @@ import (
 )
 
 // AppendFailures adds to the error stream, and counts each failure against its component.
-func (b *Metadata) AppendFailures(failures []byte) {
+func (b *Metadata) AppendFailures(failures []byte) { b.appendFailures(failures, nil) }
+
+// appendFailures is given an Ack's Explains, and returns the cause for each of those values.
+// A failure that explains a doubt is no trouble of its own, so that settling the doubt is enough.
+func (b *Metadata) appendFailures(failures []byte, explains map[int]uint64) (causes map[uint64]string) {
+	if len(explains) > 0 {
+		causes = map[uint64]string{}
+	}
 	b.AppendValues(graph.ErrorStream, failures)
+	position := 0
 	for text := range wire.Each(failures) {
 		if ref, ok := blob.Read(text); ok {
 			text = ref.Head
@@ -18,8 +28,14 @@ func (b *Metadata) AppendFailures(failures []byte) {
 		if c, known := b.Graph.Index(component); known {
 			b.Accounts[c].Failed++
 		}
-		b.Failing = b.Failing.Add(record.Trouble{Kind: record.Failed, Component: component, Count: 1, Cause: record.Clip(cause), Since: b.Time})
+		if seq, doubted := explains[position]; doubted {
+			causes[seq] = fmt.Sprintf("%.200s", cause) // there may be thousands, and the error stream has the rest
+		} else {
+			b.Failing = b.Failing.Add(record.Trouble{Kind: record.Failed, Component: component, Count: 1, Cause: record.Clip(cause), Since: b.Time})
+		}
+		position++
 	}
+	return causes
 }
 
 // DroppedFailures counts the values that the error stream has let go, and that the owner has

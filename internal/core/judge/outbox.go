@@ -74,6 +74,9 @@ func (b *Metadata) claim(claim *record.Claim) (record.Result, *record.Rejection)
 		return record.Result{}, record.Reject(record.Full, "%d values are in doubt; settle some", len(b.Doubts))
 	}
 	flow.Claimed, flow.Lease = max(claim.Seq, flow.Acked), claim.Lease
+	if flow.NotesTries = claim.Tried != nil; flow.NotesTries {
+		flow.noteTried(*claim.Tried)
+	}
 	b.noteObstacle(stream, claim.Component, claim.Obstacle)
 	b.noteRest(stream, claim.Rest)
 	return record.Result{Cursor: flow.Acked, Duty: flow.Duty}, nil
@@ -121,10 +124,10 @@ func (b *Metadata) takeOutcomes(outbox int, ack *record.Ack) *record.Rejection {
 		if inbox != graph.None {
 			b.AppendValues(inbox, results)
 		}
-		b.AppendFailures(failures)
+		causes := b.appendFailures(failures, ack.Explains)
 		for ; flow.Acked < ack.Seq; flow.Acked++ {
 			if slices.Contains(ack.Unsure, flow.Acked+1) {
-				b.doubt(outbox, by, flow.Acked+1)
+				b.doubt(outbox, by, flow.Acked+1, causes[flow.Acked+1])
 			}
 		}
 		if flow.Leased = false; len(flow.DutyOrZero().Early) > 0 {
@@ -139,9 +142,9 @@ func (b *Metadata) takeOutcomes(outbox int, ack *record.Ack) *record.Rejection {
 	return nil
 }
 
-func (b *Metadata) doubt(outbox int, by record.Closing, seq uint64) {
+func (b *Metadata) doubt(outbox int, by record.Closing, seq uint64, cause string) {
 	b.Doubts = append(b.Doubts, record.Doubt{
-		Component: b.Graph.Components[b.Graph.Streams[outbox].Owner].Name, Seq: seq,
+		Component: b.Graph.Components[b.Graph.Streams[outbox].Owner].Name, Seq: seq, Cause: cause,
 		Host: b.View.NameOf(by.Host.Member), Tenure: by.Tenure, Epoch: b.View.Plan.Epoch,
 	})
 	b.shelf.KeepDoubt(outbox, seq)

@@ -109,3 +109,35 @@ func TestAnEffectThatReadsAnotherTypeGetsANewTenure(t *testing.T) {
 		t.Errorf("tenure %d is followed by %+v", tenure, r.View.Tenures["lamp"])
 	}
 }
+
+func TestAnOverrunIsATroubleOnlyIfASuccessorHasGoneOn(t *testing.T) {
+	for _, goesOn := range []bool{false, true} {
+		r, p, old := busyLamp(t)
+		r.host.Boot++
+		r.replan()
+		next := r.renameLamp(p)
+		var troubles []string
+		if goesOn {
+			r.must(record.Command{Claim: &record.Claim{Component: "light", Tenure: next.ID, Seq: 4}})
+			troubles = []string{"overtaken light 1 the action on value 3 may have taken effect after later ones"}
+		}
+		r.must(record.Command{Ack: &record.Ack{Component: "lamp", Reader: old, Late: &record.Late{Done: []uint64{1, 2, 3}, Overran: 3}}})
+		r.restart()
+		want(t, r.troubles(), troubles...)
+	}
+}
+
+func TestTheClaimsOfALostHostCountAsTried(t *testing.T) {
+	r, p, _ := busyLamp(t)
+	r.must(record.Command{Claim: &record.Claim{Component: "lamp", Tenure: r.View.Tenures["lamp"].ID}})
+	p.Components[lamp].Repeatable = true
+	r.renameLamp(p)
+	claim := func(seq uint64) *record.Duty {
+		return r.must(record.Command{Claim: &record.Claim{Component: "light", Tenure: r.View.Tenures["light"].ID, Seq: seq, Tried: new(uint64)}}).Duty
+	}
+	claim(2)
+	r.restart()
+	r.host.Boot++
+	r.replan()
+	want(t, []uint64{claim(1).Tried}, 2)
+}

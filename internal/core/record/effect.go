@@ -14,6 +14,8 @@ type Duty struct {
 	// Early has the outcomes of actions that passed one which was given back.
 	Early []Outcome `json:"early,omitempty"`
 	Rest  Rest      `json:"rest,omitzero"`
+	// Tried is the last value on which an attempt of a repeatable effect may have taken effect.
+	Tried uint64 `json:"tried,omitempty"`
 }
 
 // Closing is an ended tenure whose claims still stand.
@@ -41,7 +43,8 @@ type Rest struct {
 	Config string `json:"config"`
 }
 
-// Close is a tenure's last word. It gives back all that is claimed after Begun, and leaves the rest in doubt.
+// Close is a tenure's last word. It gives back all that is claimed after Begun.
+// The rest is left in doubt, or counts as tried if the effect is repeatable.
 type Close struct {
 	Begun uint64 `json:"begun,omitempty"`
 }
@@ -51,6 +54,8 @@ type Late struct {
 	Done   []uint64 `json:"done,omitempty"`
 	Failed []uint64 `json:"failed,omitempty"`
 	Undone []uint64 `json:"undone,omitempty"`
+	// Overran, unless 0, is a value whose action was still under way when the tenure's lease ran out.
+	Overran uint64 `json:"overran,omitempty"`
 }
 
 // Verdict is a decision about values in doubt.
@@ -83,6 +88,9 @@ type Claim struct {
 	// Obstacle is set while the effect is failing on a value.
 	Obstacle *Obstacle `json:"obstacle,omitempty"`
 	Rest     Rest      `json:"rest,omitzero"`
+	// Tried is set by a repeatable effect. It is the last value on which an attempt has ended without a sure outcome, or 0.
+	// If the host is lost, all that it has claimed counts as tried too.
+	Tried *uint64 `json:"tried,omitempty"`
 }
 
 // Ack confirms an outbox's values up to Seq. Reader is the output's reader or the effect's tenure.
@@ -98,6 +106,9 @@ type Ack struct {
 	PackedFailures []byte `json:"packed_failures,omitempty"`
 	// Unsure lists actions that may or may not have happened. They are kept as in doubt.
 	Unsure []uint64 `json:"unsure,omitempty"`
+	// Explains has, by the position of a failure, the value of Unsure whose cause it gives.
+	// The doubt then stands for that failure among the troubles.
+	Explains map[int]uint64 `json:"explains,omitempty"`
 	// Inbox, unless 0, is the TypeTag of the results.
 	Inbox uint32 `json:"inbox,omitempty"`
 	Rest  Rest   `json:"rest,omitzero"`
@@ -114,6 +125,8 @@ type Doubt struct {
 	Host      string `json:"host"`
 	Tenure    uint64 `json:"tenure"`
 	Epoch     uint64 `json:"epoch"`
+	// Cause is the start of the error that left the action in doubt. It is empty if the host was lost.
+	Cause string `json:"cause,omitempty"`
 	// NotDone is set once the host has said that it never acted.
 	NotDone bool `json:"not_done,omitempty"`
 	// Value is in the binary form of the component's outbox type. Only reports carry it.

@@ -11,11 +11,12 @@ type TroubleKind string
 
 // The kinds that follow from saved state.
 const (
-	Stuck   TroubleKind = "stuck"   // an effect keeps failing on one value, and later ones wait
-	InDoubt TroubleKind = "doubt"   // actions may or may not have happened
-	Lost    TroubleKind = "lost"    // readings are known not to have been saved
-	Failed  TroubleKind = "failed"  // values went to the error stream
-	Dropped TroubleKind = "dropped" // the error stream let failed values go unread
+	Stuck     TroubleKind = "stuck"     // an effect keeps failing on one value, and later ones wait
+	InDoubt   TroubleKind = "doubt"     // actions may or may not have happened
+	Overtaken TroubleKind = "overtaken" // an action may have taken effect after later ones
+	Lost      TroubleKind = "lost"      // readings are known not to have been saved
+	Failed    TroubleKind = "failed"    // values went to the error stream
+	Dropped   TroubleKind = "dropped"   // the error stream let failed values go unread
 )
 
 // The kinds that only the leader knows.

@@ -5,16 +5,18 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 const (
-	// A host that is lost leaves all it has claimed in doubt, so it claims only enough work to stay
-	// busy: what it can do while claimsAhead claims are saved, and within one lease.
-	claimsAhead = 4
+	// An effect that claims ahead claims only enough work to stay busy:
+	// what it can do while savesAhead claims are saved, and within one lease.
+	savesAhead = 4
 	// However fast the device, the window is nearWindow, or enough for farRate values a second if that is more.
 	nearWindow = 128
 	farRate    = 2000
@@ -56,6 +58,10 @@ type effect struct {
 	done uint64
 	// obstacle is why the last attempt failed, until that value is done. Each claim carries it.
 	obstacle *record.Obstacle
+	// tried is the last value on which an attempt, here or in an earlier tenure, may have taken effect and is to be repeated.
+	tried uint64
+	// overran is a value whose action outlasted the lease. It is 0 again once the ledger shows that no successor had begun.
+	overran uint64
 	// suspected is the last value whose slow action has led to a probe.
 	suspected uint64
 
@@ -218,10 +224,17 @@ func (f *effect) claim() {
 	}
 	f.claiming.busy, f.hasClaimed, f.asked = true, true, max(f.asked, seq)
 	claim := &record.Claim{Component: f.shape.Name, Tenure: f.ID, Seq: seq, Lease: f.lease.ask(sent, f.acting(sent)), Obstacle: f.hindrance(sent), Rest: f.rest}
+	if f.shape.Repeatable {
+		claim.Tried = new(f.tried)
+	}
+	overran := f.overran
 	f.edges.Member.Submit(record.Command{Claim: claim}, func(result record.Result, err *body.Error) {
 		if err != nil {
 			f.refused(&f.claiming, err)
 			return
+		}
+		if f.overran == overran {
+			f.overran = 0
 		}
 		if f.claiming.succeeded(); f.ended {
 			return
@@ -257,6 +270,13 @@ func (f *effect) passOver(seq uint64) {
 	}
 }
 
+// claimsAhead reports whether a tenure claims values while it acts on earlier ones. A host that is lost leaves all its
+// claims in doubt, and nobody carries those out, so by default it claims only what it will begin at once.
+func (t *tenure) claimsAhead() bool {
+	claimer, ok := t.instance.Effect.(component.AheadClaimer)
+	return t.shape.Repeatable || ok && claimer.ClaimsAhead()
+}
+
 // ambition is the last value that should be claimed now.
 func (f *effect) ambition() uint64 {
 	seq, room, oldest := f.done, f.window, uint64(0)
@@ -267,28 +287,50 @@ func (f *effect) ambition() uint64 {
 		tasks := f.round.tasks
 		seq, room, oldest = tasks[len(tasks)-1].seq, room-len(tasks), tasks[0].seq
 	}
-	if f.resting.busy || !f.wanted() {
+	ahead := f.claimsAhead()
+	if f.resting.busy || !f.wanted() || f.round != nil && !ahead {
 		return seq
 	}
 	if len(f.outcomes) > 0 {
 		oldest = f.outcomes[0].seq
 	}
-	for _, t := range f.waiting[:min(max(room, 0), len(f.waiting))] {
-		if t.seq < oldest+uint64(2*max(f.window, nearWindow)) {
-			seq = t.seq
+	for _, t := range f.waiting {
+		if room <= 0 || t.seq >= oldest+uint64(2*f.widestWindow()) {
+			break
+		}
+		if seq = t.seq; ahead || f.willAct(t) {
+			room--
 		}
 	}
 	return seq
 }
 
-// act starts a round with up to half the window, so that the other half is claimed meanwhile.
+// willAct reports whether a value that is claimed now can be expected to get its action. Those that cannot share a claim.
+// With a save for each, values could expire faster than they were reported, and no fresh one would ever have its turn.
+func (f *effect) willAct(t task) bool {
+	v := f.edges.view
+	if f.ancestorMayHaveDone(v, t) {
+		return false
+	}
+	return f.expiry() == 0 || f.edges.Member.Time().Add(2*f.lease.saving).Sub(t.handedAt(&v.Clock)) <= f.expiry()
+}
+
+// widestWindow is how many values may be claimed ahead on the present link.
+func (f *effect) widestWindow() int {
+	return int(min(max(nearWindow, f.lease.saving*farRate/time.Second), record.MaxClaim/2))
+}
+
+// act starts a round. One that claims ahead takes up to half the window, so that the other half is claimed meanwhile.
 func (f *effect) act() {
 	now := f.edges.Env.Now()
 	if f.round != nil || f.resting.busy || !f.wanted() || now >= f.lease.expires {
 		return
 	}
-	count := 0
-	for count < min(len(f.waiting), (f.window+1)/2) && f.waiting[count].seq <= f.granted {
+	count, most := 0, len(f.waiting)
+	if f.claimsAhead() || f.obstacle != nil {
+		most = min(most, (f.window+1)/2)
+	}
+	for count < most && f.waiting[count].seq <= f.granted {
 		count++
 	}
 	if count == 0 {
@@ -296,7 +338,7 @@ func (f *effect) act() {
 	}
 	r := &round{
 		tenure: f.tenure, tasks: f.waiting[:count:count], early: f.early, clock: f.edges.Env.Now, expires: f.lease.expires,
-		epoch: f.edges.view.Plan.Epoch, inherited: f.edges.view.Inherited, ancestor: f.edges.view.Ancestor, doubtful: f.edges.view.Tenures[f.shape.Name].Doubtful,
+		view: f.edges.view, tried: f.tried,
 		restUntil: f.restUntil, began: now, bodyTime: f.edges.Member.Time(), bodyClock: f.edges.Member.View().Clock,
 	}
 	r.renewed.Store(int64(f.lease.expires))
@@ -319,15 +361,10 @@ func (f *effect) acted() {
 		f.waiting = slices.Concat(r.tasks[count:], f.waiting)
 	}
 	f.outcomes = append(f.outcomes, r.outcomes...)
+	f.tried, f.overran = max(f.tried, r.tried), cmp.Or(f.overran, r.overran)
 	if count > 0 {
 		f.resting.succeeded()
-		saving := f.lease.saving
-		fits := min(claimsAhead*saving, f.lease.needed()) * time.Duration(count) / max(r.took, 1)
-		most := min(max(nearWindow, saving*farRate/time.Second), record.MaxClaim/2)
-		f.window = int(max(1, min(fits, time.Duration(growth*f.window), most)))
-		if width := f.width(); width > 1 {
-			f.window = max(f.window, 2*width)
-		}
+		f.window = f.windowAfter(count, r.took)
 	}
 	if wait := r.restUntil - f.edges.Env.Now(); r.restUntil > f.restUntil {
 		f.restUntil, f.rest = r.restUntil, record.Rest{Until: f.edges.Member.Time().Add(wait).UnixNano(), Epoch: f.edges.Member.View().Plan.Epoch, Config: f.shape.Config}
@@ -349,6 +386,25 @@ func (f *effect) acted() {
 	}
 	f.passOver(f.done) // The owner may have given a value up during the attempt.
 	f.advance()
+}
+
+// windowAfter is the window that follows a round in which so many actions took so long.
+func (f *effect) windowAfter(count int, took time.Duration) int {
+	width := f.width()
+	if !f.claimsAhead() {
+		return width
+	}
+	fits := min(savesAhead*f.lease.saving, f.lease.needed()) * time.Duration(count) / max(took, 1)
+	window := int(max(1, min(fits, time.Duration(min(growth*f.window, f.widestWindow())))))
+	if width > 1 {
+		return max(window, 2*width)
+	}
+	return window
+}
+
+// handedAt is when what the value stems from was saved, after the corrections of a clock.
+func (t task) handedAt(clock *view.Clock) time.Time {
+	return time.Unix(0, clock.Corrected(t.handed, t.epoch))
 }
 
 func (t task) finish() {

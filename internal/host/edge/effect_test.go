@@ -23,6 +23,8 @@ type lamp struct {
 	acted  []int64
 	tokens []string
 	expiry time.Duration
+	// oneByOne makes it claim as an effect does by default.
+	oneByOne bool
 	// during, if set, runs in each attempt and gives its error.
 	during func(seq uint64) error
 	// lease is that of the latest attempt.
@@ -30,6 +32,8 @@ type lamp struct {
 }
 
 func (l *lamp) Expiry() time.Duration { return l.expiry }
+
+func (l *lamp) ClaimsAhead() bool { return !l.oneByOne }
 
 func (l *lamp) Act(_ context.Context, _ component.Site, action component.Action) ([]component.Value, error) {
 	if action.Seq > l.w.claimed {
@@ -55,8 +59,9 @@ func newLamp(t *testing.T, repeatable bool) (*world, *lamp) {
 }
 
 func TestEffectActsOnceInOrderThroughFailedRequests(t *testing.T) {
-	for seed := range uint64(50) {
+	for seed := range uint64(100) {
 		w, l := newLamp(t, false)
+		l.oneByOne = seed >= 50
 		w.random, w.flaky = rand.New(rand.NewPCG(seed, 0)), 0.3
 		l.during = func(uint64) error {
 			if w.random.IntN(100) == 0 {

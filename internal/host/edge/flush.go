@@ -26,7 +26,7 @@ func (r *round) flush(ctx context.Context) {
 	}
 	seemsDone := func(_ uint64, o outcome) bool { return o.failure == nil && !o.kept }
 	if r.shape.Repeatable && !errors.Is(err, component.ErrFailed) {
-		r.outcomes, r.obstacle = nil, err
+		r.outcomes, r.obstacle, r.tried = nil, err, max(r.tried, r.tasks[len(r.tasks)-1].seq)
 		maps.DeleteFunc(r.early, seemsDone)
 		return
 	}

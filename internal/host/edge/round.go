@@ -41,11 +41,8 @@ type round struct {
 	renewed atomic.Int64
 	// current is the action that is under way, if any.
 	current atomic.Pointer[underWay]
-	// inherited is the last epoch of the Body that this one was recovered from, or 0.
-	epoch, inherited uint64
-	ancestor         ident.Body
-	// doubtful is the last value that was handed before this Body's release.
-	doubtful uint64
+	// view is the newest when the round began.
+	view *view.View
 	// bodyTime was the Body's time when clock read began, after the corrections in bodyClock.
 	began     time.Duration
 	bodyTime  time.Time
@@ -58,8 +55,11 @@ type round struct {
 	// early has those of later tasks, from this round or one before, which overlapped one that must be tried again.
 	early map[uint64]outcome
 	took  time.Duration
-	// restUntil is when the device takes actions again. It changes only between groups.
+	// restUntil is when the device takes actions again, and tried is the effect's. They change only between groups.
 	restUntil time.Duration
+	tried     uint64
+	// latest is the first value of the latest group that may have taken effect. If the round outlasts its lease, so is overran.
+	latest, overran uint64
 }
 
 // outcome is what became of one value.
@@ -92,7 +92,9 @@ func (r *round) perform(ctx context.Context) {
 		}
 	}
 	r.took = r.clock() - start // without the flush, which a smaller window would not shorten
-	r.flush(ctx)
+	if r.flush(ctx); r.clock() >= time.Duration(r.renewed.Load()) {
+		r.overran = r.latest
+	}
 	r.current.Store(nil)
 }
 
@@ -107,8 +109,10 @@ func (t *tenure) width() int {
 // attempted is the outcome of an attempt, if it has one, or else any obstacle.
 type attempted struct {
 	outcome
-	over     bool
-	obstacle error
+	over bool
+	// begun is set if the effect was called, and effective if the device may have acted.
+	begun, effective bool
+	obstacle         error
 	// restUntil is set if the device has asked for a pause.
 	restUntil time.Duration
 }
@@ -122,7 +126,8 @@ func (r *round) performTogether(ctx context.Context, group []task) bool {
 			go func() { result <- r.attempt(ctx, t) }()
 		}
 	}
-	began, unbroken, restUntil := r.clock(), true, r.restUntil
+	began, unbroken, restUntil, tried := r.clock(), true, r.restUntil, r.tried
+	var effective uint64
 	for i, t := range group {
 		r.current.Store(&underWay{t.seq, began})
 		var a attempted
@@ -133,6 +138,15 @@ func (r *round) performTogether(ctx context.Context, group []task) bool {
 		default:
 			a = <-others[i-1]
 		}
+		if a.effective {
+			effective = cmp.Or(effective, t.seq)
+		}
+		if a.begun {
+			r.latest = effective
+		}
+		if a.effective && !a.over {
+			tried = max(tried, t.seq)
+		}
 		switch restUntil = max(restUntil, a.restUntil); {
 		case unbroken && a.over:
 			r.outcomes = append(r.outcomes, a.outcome)
@@ -142,7 +156,7 @@ func (r *round) performTogether(ctx context.Context, group []task) bool {
 			r.early[t.seq] = a.outcome
 		}
 	}
-	r.restUntil = restUntil
+	r.restUntil, r.tried = restUntil, tried
 	return unbroken
 }
 
@@ -153,15 +167,15 @@ func (r *round) attempt(ctx context.Context, t task) (a attempted) {
 	if err != nil {
 		return over(r.failed(t, err))
 	}
-	if t.seq <= r.doubtful || r.inherited != 0 && t.epoch <= r.inherited && !r.shape.Repeatable {
+	if r.ancestorMayHaveDone(r.view, t) {
 		return over(r.doubted(t, errors.New("the Body that this one was recovered from may have done it")))
 	}
-	handed := time.Unix(0, r.bodyClock.Corrected(t.handed, t.epoch))
+	handed := t.handedAt(&r.bodyClock)
 	action := component.Action{
-		Value: v, Token: r.token(t), Epoch: r.epoch, Seq: t.seq, Handed: handed, Now: r.now(), Lease: r.leaseFor(handed),
+		Value: v, Token: r.token(t), Epoch: r.view.Plan.Epoch, Seq: t.seq, Handed: handed, Now: r.now(), Lease: r.leaseFor(handed),
 	}
 	if err := r.expired(handed); err != nil {
-		return over(r.failed(t, err))
+		return over(r.givenUp(t, err))
 	}
 
 	if wait := r.restUntil - r.clock(); wait > 0 {
@@ -180,19 +194,27 @@ func (r *round) attempt(ctx context.Context, t task) (a attempted) {
 		return err
 	})
 
-	if pause, ok := errors.AsType[component.RetryAfter](err); ok {
-		defer func() { a.restUntil = r.clock() + min(pause.Wait, component.LongestRetryAfter) }()
-	}
+	refused, notDone := errors.Is(err, component.ErrFailed), errors.Is(err, component.ErrNotDone)
 	switch {
 	case err == nil:
-		return over(r.succeeded(t, results))
-	case errors.Is(err, component.ErrFailed), !returned && r.shape.Repeatable:
-		return over(r.failed(t, err))
-	case errors.Is(err, component.ErrNotDone), r.shape.Repeatable:
-		return attempted{obstacle: err}
+		a = over(r.succeeded(t, results))
+	case refused, !returned && r.shape.Repeatable:
+		a = over(r.givenUp(t, err))
+	case notDone, r.shape.Repeatable:
+		a.obstacle = err
 	default:
-		return over(r.doubted(t, err))
+		a = over(r.doubted(t, err))
 	}
+	if pause, ok := errors.AsType[component.RetryAfter](err); ok {
+		a.restUntil = r.clock() + min(pause.Wait, component.LongestRetryAfter)
+	}
+	a.begun, a.effective = true, !refused && !notDone
+	return a
+}
+
+// ancestorMayHaveDone reports whether a value is from before a recovery or its release, and so goes into doubt without an action.
+func (t *tenure) ancestorMayHaveDone(v *view.View, value task) bool {
+	return value.seq <= v.Tenures[t.shape.Name].Doubtful || v.Inherited != 0 && value.epoch <= v.Inherited && !t.shape.Repeatable
 }
 
 var errLapsed = component.NotDone(errors.New("the lease ran out before the device could be reached"))
@@ -222,10 +244,18 @@ func (r *round) lapsed() error {
 
 func (r *round) now() time.Time { return r.bodyTime.Add(r.clock() - r.began) }
 
+// expiry is how long a value may wait, or 0 if there is no limit.
+func (t *tenure) expiry() time.Duration {
+	if expirer, ok := t.instance.Effect.(component.Expirer); ok {
+		return max(expirer.Expiry(), 0)
+	}
+	return 0
+}
+
 func (r *round) expired(handed time.Time) error {
-	if expirer, ok := r.instance.Effect.(component.Expirer); ok && expirer.Expiry() > 0 {
-		if waited := r.now().Sub(handed); waited > expirer.Expiry() {
-			return fmt.Errorf("expired: it waited %v, and its expiry is %v", waited.Round(time.Millisecond), expirer.Expiry())
+	if expiry := r.expiry(); expiry > 0 {
+		if waited := r.now().Sub(handed); waited > expiry {
+			return fmt.Errorf("expired: it waited %v, and its expiry is %v", waited.Round(time.Millisecond), expiry)
 		}
 	}
 	return nil
@@ -234,8 +264,8 @@ func (r *round) expired(handed time.Time) error {
 // token names a value for all time. Its time would not do for the epoch: stored chunks merge and share one.
 func (r *round) token(t task) string {
 	body := r.site.Body()
-	if r.inherited != 0 && t.first.Epoch <= r.inherited {
-		body = r.ancestor.String()
+	if r.view.Inherited != 0 && t.first.Epoch <= r.view.Inherited {
+		body = r.view.Ancestor.String()
 	}
 	return ident.Sum(fmt.Appendf(nil, "%s %q %d %d", body, cmp.Or(r.Origin, r.shape.Name), t.first.Epoch, t.first.Seq)).String()[:32]
 }
@@ -258,8 +288,16 @@ func (r *round) succeeded(t task, results []component.Value) outcome {
 
 func (r *round) failed(t task, cause error) outcome {
 	failure := &record.Failure{Component: r.shape.Name, Cause: clipped(cause)}
-	failure.Attach(r.instance.Outbox, t.value)
+	failure.Attach(ShowAction(r.instance, t.value))
 	return outcome{seq: t.seq, failure: failure}
+}
+
+// givenUp is the outcome of a value whose last attempt certainly had no effect.
+func (r *round) givenUp(t task, cause error) outcome {
+	if t.seq <= r.tried {
+		cause = fmt.Errorf("%.1000s; but an earlier attempt may have taken effect", cause.Error())
+	}
+	return r.failed(t, cause)
 }
 
 func (r *round) doubted(t task, cause error) outcome {

@@ -76,20 +76,27 @@ func (f *effect) acknowledge() {
 	if f.acked == 0 {
 		f.acked = f.fitting()
 	}
-	var ack record.Ack
+	ack := record.Ack{Explains: map[int]uint64{}}
 	for _, o := range f.outcomes[:f.acked] {
 		ack.Seq, ack.Results = o.seq, append(ack.Results, o.results...)
-		if o.failure != nil {
-			ack.Failures = append(ack.Failures, *o.failure)
-		}
 		if o.unsure {
 			ack.Unsure = append(ack.Unsure, o.seq)
+		}
+		if o.unsure && o.failure != nil {
+			ack.Explains[len(ack.Failures)] = o.seq
+		}
+		if o.failure != nil {
+			ack.Failures = append(ack.Failures, *o.failure)
 		}
 	}
 	if len(ack.Results) > 0 {
 		ack.Inbox = graph.TypeTag(f.shape.Inbox)
 	}
-	f.tell(ack, func() { f.outcomes, f.acked = f.outcomes[f.acked:], 0 })
+	f.tell(ack, func() {
+		if f.outcomes, f.acked = f.outcomes[f.acked:], 0; f.overran <= ack.Seq {
+			f.overran = 0
+		}
+	})
 }
 
 // conclude takes the next step in winding up an ended tenure.
@@ -100,7 +107,7 @@ func (f *effect) conclude() {
 	}
 	switch {
 	case f.acking.busy || f.stage == accounted:
-	case !f.hasClaimed, f.stage == late && f.round == nil && len(f.outcomes) == 0 && f.asked <= f.done:
+	case !f.hasClaimed, f.stage == late && f.round == nil && len(f.outcomes) == 0 && f.asked <= f.done && f.overran == 0:
 		f.stage = accounted
 	case f.stage == late:
 		f.settleLate()
@@ -108,10 +115,18 @@ func (f *effect) conclude() {
 		f.acknowledge()
 	case f.round == nil && f.leaveEarly():
 	case f.round == nil:
-		f.tell(record.Ack{Close: &record.Close{}}, func() { f.stage = accounted })
+		f.tell(record.Ack{Close: &record.Close{Begun: f.ownTries()}}, func() { f.stage = accounted })
 	case f.hung:
 		f.tell(record.Ack{Close: &record.Close{Begun: max(f.round.begun(), f.furthest)}}, func() { f.stage = late })
 	}
+}
+
+// ownTries is the last value whose unsure attempt this tenure has still to report. Only a repeatable one makes any.
+func (f *effect) ownTries() uint64 {
+	if f.shape.Repeatable {
+		return f.tried
+	}
+	return 0
 }
 
 // awaitAction keeps an action that never ends from holding up the successor for ever.
@@ -163,6 +178,7 @@ func (f *effect) inherit(duty *record.Duty) {
 	if duty == nil || f.round != nil {
 		return
 	}
+	f.tried = max(f.tried, duty.Tried)
 	if rest := duty.Rest; f.rest == (record.Rest{}) && rest.Epoch != 0 && rest.Config == f.shape.Config {
 		until := time.Unix(0, f.edges.Member.View().Clock.Corrected(rest.Until, rest.Epoch))
 		f.rest, f.restUntil = rest, f.edges.Env.Now()+min(until.Sub(f.edges.Member.Time()), component.LongestRetryAfter)
@@ -189,7 +205,7 @@ func (f *effect) settleLate() {
 	}
 	clear(f.early)
 	count := f.fitting()
-	ack := record.Ack{Late: &record.Late{}}
+	ack := record.Ack{Late: &record.Late{Overran: f.overran}}
 	for _, o := range f.outcomes[:count] {
 		switch o = f.unanswered(o, "came after the Body had gone on without this host"); {
 		case o.unsure:
@@ -211,22 +227,12 @@ func (f *effect) settleLate() {
 	})
 }
 
-// resultShower is an Effect whose result has notes that only it can read.
-type resultShower interface {
-	ShowResult(result component.Value) (*component.Type, component.Value)
-}
-
 func (f *effect) unanswered(o outcome, why string) outcome {
 	typ := f.instance.Inbox
-	if shower, ok := f.instance.Effect.(resultShower); ok && len(o.results) == 1 {
-		if v, err := typ.Decode(o.results[0]); err == nil {
-			shown, v := shower.ShowResult(v)
-			data := shown.Append(nil, v)
-			// Wrapped around the deepest or largest value, it would be past the limits.
-			if _, err := component.ParseType(shown.String()); err == nil && shown.Validate(data) == nil {
-				typ, o.results = shown, [][]byte{data}
-			}
-		}
+	if effect, ok := f.instance.Effect.(shower); ok && len(o.results) == 1 {
+		var data []byte
+		typ, data = show(effect.ShowResult, typ, o.results[0])
+		o.results = [][]byte{data}
 	}
 	return o.unanswered(f.shape.Name, typ, why)
 }

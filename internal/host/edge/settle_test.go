@@ -16,8 +16,9 @@ import (
 )
 
 func TestEditsSkipNoValueAndDropNoAnswer(t *testing.T) {
-	for seed := range uint64(50) {
+	for seed := range uint64(100) {
 		w, l := newLamp(t, false)
+		l.oneByOne = seed >= 50
 		w.random, w.flaky = rand.New(rand.NewPCG(seed, 0)), 0.2
 		l.during = func(uint64) error {
 			if w.random.IntN(20) == 0 {

@@ -203,6 +203,9 @@ func (w *world) claim(claim record.Claim) *body.Error {
 	if w.closing != 0 {
 		return &body.Error{Code: body.Busy}
 	}
+	if claim.Tried != nil {
+		w.duty.Tried = max(w.duty.Tried, *claim.Tried)
+	}
 	w.duty.Rest = cmp.Or(claim.Rest, w.duty.Rest)
 	if claim.Seq > w.cursor+record.MaxClaim {
 		w.t.Errorf("claimed up to %d with the cursor at %d", claim.Seq, w.cursor)

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -15,6 +16,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/access"
+	"github.com/hearthnet/bodyline/internal/host/edge"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -161,7 +163,7 @@ func Losses(ctx context.Context, b *host.Body) (*protocol.Losses, error) {
 	}
 	for _, d := range answer.Doubts {
 		report.Doubts = append(report.Doubts, protocol.Doubt{
-			Component: d.Component, Seq: d.Seq, Host: d.Host, Epoch: d.Epoch, NotDone: d.NotDone, Value: doubtful(b.Program(), d),
+			Component: d.Component, Seq: d.Seq, Host: d.Host, Epoch: d.Epoch, Cause: d.Cause, NotDone: d.NotDone, Value: doubtful(b.Program(), d),
 		})
 	}
 	return report, nil
@@ -172,15 +174,23 @@ func doubtful(program *body.Program, doubt record.Doubt) json.RawMessage {
 	if program == nil {
 		return nil
 	}
-	effect, err := access.Find(program, doubt.Component)
-	if err != nil {
+	c, found := program.Index(doubt.Component)
+	if !found {
 		return nil
 	}
-	typ, err := value.ParseType(effect.Outbox)
-	if err != nil {
+	instance := program.Instances[c]
+	if instance.Err != nil { // this host cannot build the effect, and shows the value as it is saved
+		saved, err := value.ParseType(program.Components[c].Outbox)
+		if err != nil {
+			return nil
+		}
+		instance = component.Instance{Outbox: saved}
+	}
+	if instance.Outbox == nil {
 		return nil
 	}
-	text, _ := typ.ToJSON(nil, doubt.Value)
+	typ, data := edge.ShowAction(instance, doubt.Value)
+	text, _ := typ.ToJSON(nil, data)
 	return text
 }
 

@@ -110,6 +110,9 @@ func inWords(t record.Trouble) (summary, advice string) {
 			fmt.Sprintf("mend the cause, or give the value up with `bodyline settle %s %d drop`", who, t.Seq)
 	case record.InDoubt:
 		return fmt.Sprintf("%s may or may not have acted on %s", who, some("value")), "`bodyline losses` lists them, and `bodyline settle` decides them"
+	case record.Overtaken:
+		return fmt.Sprintf("%s may have left its device wrong: %s, since its host was paused or cut off", who, cause),
+			"check the device, and send its last value again if need be; " + dismiss
 	case record.Lost:
 		return fmt.Sprintf("%s lost %s, %s", who, some("reading"), cause), "`bodyline losses` says which; " + dismiss
 	case record.Failed:

@@ -22,6 +22,8 @@ func BenchmarkEffect(b *testing.B) {
 		{"http", "http", fmt.Sprintf("url = %q", server.URL)},
 		{"repeatable-http", "http", fmt.Sprintf("url = %q\nrepeatable = true", server.URL)},
 		{"mqtt", "mqtt_out", fmt.Sprintf("broker = %q\ntopic = \"out\"", testbroker.Start(b).URL)},
+		{"mqtt-ahead", "mqtt_out", fmt.Sprintf("broker = %q\ntopic = \"out\"\nclaim_ahead = true", testbroker.Start(b).URL)},
+		{"mqtt-parallel", "mqtt_out", fmt.Sprintf("broker = %q\ntopic = \"out\"\nparallel = 32", testbroker.Start(b).URL)},
 		{"exec", "exec", `command = ["true"]`},
 	} {
 		b.Run(c.name, func(b *testing.B) {

@@ -102,6 +102,35 @@ func TestPausedEffectSettlesItsOwnDoubt(t *testing.T) {
 	expect(t, requests, 3).release()
 }
 
+func TestAnActionThatALaterOneMayHaveOvertakenIsReported(t *testing.T) {
+	t.Parallel()
+	for _, repeatable := range []bool{false, true} {
+		t.Run(fmt.Sprint("repeatable=", repeatable), func(t *testing.T) {
+			t.Parallel()
+			url, requests := receiver(t)
+			h := up(t, 3, caller, url, fmt.Sprint("repeatable = ", repeatable))
+			h.send(1, 2)
+			first := expect(t, requests, 1)
+			wake := h.pause(h.hostOf("call"))
+			if repeatable {
+				expect(t, requests, 1).release()
+			}
+			expect(t, requests, 2).release()
+			first.release()
+			wake()
+			h.awaitDoubts()
+			reported := func() bool {
+				return slices.ContainsFunc(ask[bodyline.Status](h, "status").Troubles, func(t bodyline.Trouble) bool {
+					return t.Kind == "overtaken" && t.Component == "call" && t.Seq == 1
+				})
+			}
+			h.eventually("the late action is reported", reported)
+			h.on("", "", "dismiss", "call")
+			h.eventually("the report is dismissed", func() bool { return !reported() })
+		})
+	}
+}
+
 func TestALateAnswerIsReportedWithTheValueThatAskedForIt(t *testing.T) {
 	t.Parallel()
 	url, requests := receiver(t)

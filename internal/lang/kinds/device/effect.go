@@ -39,8 +39,9 @@ type Effect[O any] struct {
 	// AtOnce is how many actions may be under way at once, if that is over 1.
 	AtOnce int
 
-	orders component.Codec[O]
-	expiry time.Duration
+	orders      component.Codec[O]
+	expiry      time.Duration
+	claimsAhead bool
 }
 
 // WasDeployedWith reports whether the block is being loaded from a program whose orders have type O.
@@ -52,6 +53,7 @@ func WasDeployedWith[O any](b component.Builder) bool {
 // Declare reads the attributes that every effect has, and makes the block this effect.
 func (e *Effect[O]) Declare(b component.Builder) component.Processor {
 	e.orders, e.expiry = Codec[O](), Span(b, "expiry", 0)
+	e.claimsAhead = component.Optional(b, "claim_ahead", false)
 	spec := component.EffectSpec{Actions: e.orders.Type(), Repeatable: component.Optional(b, "repeatable", e.Repeatable)}
 	if e.Answers != nil {
 		spec.Results = Messages.Type()
@@ -125,6 +127,8 @@ func (e *Effect[O]) Expiry() time.Duration { return e.expiry }
 func (e *Effect[O]) Timeout() time.Duration { return e.Limit }
 
 func (e *Effect[O]) Parallel() int { return e.AtOnce }
+
+func (e *Effect[O]) ClaimsAhead() bool { return e.claimsAhead }
 
 // Parallel reads that attribute, for a kind whose actions can overlap.
 func Parallel(b component.Builder) int {

@@ -1,9 +1,27 @@
 package device
 
 import (
+	"slices"
+
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
+
+// ShowAction returns an order as reports should have it: its request is the value that asked for it, or is left out if that was not kept.
+func (e *Effect[O]) ShowAction(action component.Value) (*component.Type, component.Value) {
+	saved, order := e.orders.Type(), e.orders.Decode(action)
+	withCause, ok := any(&order).(caused)
+	if !ok {
+		return saved, action
+	}
+	at, _ := saved.FieldIndex("request")
+	fields, values := slices.Clone(saved.Fields()), slices.Clone(action.Items())
+	asked, err := valueOf(*withCause.Cause(), e.From)
+	if fields[at].Type, values[at] = e.From, asked; err != nil {
+		fields, values = slices.Delete(fields, at, at+1), slices.Delete(values, at, at+1)
+	}
+	return value.RecordOf(fields...), value.Record(values...)
+}
 
 // ShowResult returns an answer that cannot be emitted, as the error stream should have it: what the
 // device said, and the value that asked for it if that was kept.

@@ -1,0 +1,31 @@
+package edge
+
+import "github.com/hearthnet/bodyline/component"
+
+// shower is an Effect whose actions and results are saved with notes that only it can read.
+type shower interface {
+	ShowAction(action component.Value) (*component.Type, component.Value)
+	ShowResult(result component.Value) (*component.Type, component.Value)
+}
+
+// ShowAction turns a value of an effect's outbox into what its owner should see. Both are in binary form.
+func ShowAction(instance component.Instance, data []byte) (*component.Type, []byte) {
+	if effect, ok := instance.Effect.(shower); ok {
+		return show(effect.ShowAction, instance.Outbox, data)
+	}
+	return instance.Outbox, data
+}
+
+// show leaves a value as it is saved if the shown one would be past the limits, as it is around the deepest or largest value.
+func show(convert func(component.Value) (*component.Type, component.Value), typ *component.Type, data []byte) (*component.Type, []byte) {
+	v, err := typ.Decode(data)
+	if err != nil {
+		return typ, data
+	}
+	shownType, v := convert(v)
+	shown := shownType.Append(nil, v)
+	if _, err := component.ParseType(shownType.String()); err != nil || shownType.Validate(shown) != nil {
+		return typ, data
+	}
+	return shownType, shown
+}
