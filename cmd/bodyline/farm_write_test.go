@@ -97,7 +97,9 @@ func (f *oldFarm) live() {
 func (f *oldFarm) leaveDoubts() {
 	a := f.a
 	a.send("orders", "1", "2", "3")
-	a.await("two doubts", func(bodyline.Status) bool { return len(fetch[protocol.Losses](f.t, "losses", "--dir", a.dir).Doubts) == 2 })
+	a.await("two doubts", func(bodyline.Status) bool {
+		return len(fetch[protocol.Losses](f.t, "losses", "--dir", a.dir).Doubts) == 2
+	})
 	a.do("offer", "--drop", "tools")
 	a.await("no host for act", func(s bodyline.Status) bool { return s.Refused["act"] != "" })
 }

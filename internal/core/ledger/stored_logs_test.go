@@ -1,17 +1,12 @@
 package ledger
 
 import (
-	"bytes"
-	"encoding/gob"
 	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"testing"
-
-	"github.com/klauspost/compress/zstd"
 
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 
@@ -34,14 +29,7 @@ func TestTheLogsOfEarlierVersionsAreJudgedAsTheyWere(t *testing.T) {
 		t.Fatal("no logs are stored")
 	}
 	for _, path := range paths {
-		packed, err := os.ReadFile(path)
-		testkit.Must(t, err)
-		unpacker, err := zstd.NewReader(bytes.NewReader(packed))
-		testkit.Must(t, err)
-		var logs []storedLog
-		testkit.Must(t, gob.NewDecoder(unpacker).Decode(&logs))
-		unpacker.Close()
-		for i, log := range logs {
+		for i, log := range readPacked[[]storedLog](t, path) {
 			l, err := Open(log.Disk, 0)
 			testkit.Must(t, err)
 			for _, entry := range log.Entries {
@@ -72,10 +60,5 @@ func TestWriteLogs(t *testing.T) {
 			logs = append(logs, storedLog{disk, b.term, b.entries})
 		})
 	}
-	var packed bytes.Buffer
-	packer, err := zstd.NewWriter(&packed, zstd.WithEncoderLevel(zstd.SpeedBestCompression))
-	testkit.Must(t, err)
-	testkit.Must(t, gob.NewEncoder(packer).Encode(logs))
-	testkit.Must(t, packer.Close())
-	testkit.Must(t, os.WriteFile(*writeLogs, packed.Bytes(), 0o644))
+	writePacked(t, *writeLogs, logs)
 }
