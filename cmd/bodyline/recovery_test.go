@@ -168,6 +168,7 @@ func refusesBehind(t *testing.T, copied bool) {
 	e.host.stop()
 	expect(t, 1, "this host has less than e", "", "recover", "--yes", "--dir", d.dir)
 	e.do("recover", "--yes")
+	values(t, e.run().dir, "out", "1")
 	d.do("recover", "--yes", "--without", "e")
 }
 
