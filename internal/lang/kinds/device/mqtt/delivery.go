@@ -10,7 +10,6 @@ import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
 	"github.com/hearthnet/bodyline/internal/lang/value"
-	"github.com/hearthnet/bodyline/internal/lang/wrapped"
 )
 
 // This file is the Processor of mqtt_in. It decides which of a broker's messages are new, and
@@ -30,7 +29,7 @@ const (
 	waitedBit = arrivals + 1
 )
 
-// Notices take their place among the messages. Only a stray one has a device's payload.
+// Notices take their place among the messages. Only those that aside makes have a device's payload.
 const (
 	sessionBegun = "session begun"
 	sessionLost  = "session lost"
@@ -40,8 +39,18 @@ const (
 	// These say whether what the broker drops leaves gaps in its packet numbers.
 	dropsNumbered   = "drops are numbered"
 	dropsUnnumbered = "drops are not numbered"
-	// A stray message is followed by its topic, which an edit has dropped. The new program was not written for it.
+	// These say what the retain flag means on the messages of the session.
+	flagsAsPublished = "flags are as published"
+	flagsOnReplays   = "flags are on replays"
+	// These are for a broker whose drops are not numbered.
+	acksConfirmed = "acknowledgements confirmed"
+	queueEmptied  = "queue emptied"
+	// A stray message has a topic that an edit has dropped. The new program was not written for it.
 	strayMessage = "stray message"
+	// A copied message is one that the broker sends more than once, for several subscriptions.
+	copiedMessage = "copied message"
+	// An overtaken message is a retained one whose topic has had a newer message.
+	overtakenMessage = "overtaken message"
 	// Only the numbers of these count.
 	versionMessage = "version message"
 	versionAsked   = "version asked"
@@ -54,10 +63,19 @@ func noticeOf(what, detail string) device.Message {
 	return device.Message{Request: new([]byte(what)), Payload: strings.ToValidUTF8(detail, "")}
 }
 
+// aside makes a notice of a message that is not to be read. Its topic moves to the notice's name, since
+// whatever has a Topic becomes the input's last value.
+func aside(why string, m device.Message) device.Message {
+	m.Request, m.Topic = device.Notice(why+*m.Topic).Request, nil
+	return m
+}
+
 func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) error {
 	m, taken := s.reader.Open(v)
-	if topic, stray := strings.CutPrefix(string(device.OrZero(m.Request)), strayMessage); stray && topic != "" {
-		m.Request, m.Topic = device.Notice(strayMessage).Request, &topic
+	for _, why := range [...]string{strayMessage, copiedMessage, overtakenMessage} {
+		if topic, found := strings.CutPrefix(string(device.OrZero(m.Request)), why); found && topic != "" {
+			m.Request, m.Topic = device.Notice(why).Request, &topic
+		}
 	}
 	switch string(device.OrZero(m.Request)) {
 	case sessionLost:
@@ -67,11 +85,8 @@ func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) er
 	case sessionInherited:
 		ctx.Store("inherited", value.Int(1))
 	case dropsNumbered:
-		// Without numbers, anything may have been missed up to now.
-		if filters := fingerprint("", m); load(ctx, "filters") != filters || load(ctx, "numbered") == 0 {
-			ctx.Store("filters", value.Int(filters))
-			noteBreak(ctx)
-		}
+		noteConnection(ctx, m)
+		ctx.Delete("settled")
 		ctx.Store("numbered", value.Int(1))
 		ctx.Store("waited", value.Int(waitedBit)) // until the version comes, which is queued behind the rest
 	case versionAsked:
@@ -80,7 +95,19 @@ func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) er
 		noteUptime(ctx, m)
 	case uptimeAge:
 		s.checkUptime(ctx, m)
+	case flagsAsPublished:
+		ctx.Store("flagged", value.Int(1))
+	case flagsOnReplays:
+		ctx.Delete("flagged")
+	case overtakenMessage:
+		s.noteOvertaken(ctx, m)
+	case acksConfirmed:
+		dropReceipts(ctx, m)
+	case queueEmptied:
+		ctx.Store("settled", value.Int(load(ctx, "connected at")))
 	case dropsUnnumbered:
+		noteConnection(ctx, m)
+		connectUnnumbered(ctx)
 		ctx.Delete("numbered")
 		ctx.Delete("waited")
 		ctx.Delete("last")
@@ -88,15 +115,11 @@ func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) er
 	if m.Packet != nil && !s.isNew(ctx, m) {
 		return nil
 	}
-	if string(device.OrZero(m.Request)) == strayMessage && m.Packet != nil && m.Topic != nil && !device.OrZero(m.Retained) {
+	if string(device.OrZero(m.Request)) == strayMessage && m.Packet != nil && m.Topic != nil && !isReplay(ctx, m) {
 		ctx.Report(fmt.Sprintf("the message %.1000q came on %q, which the edited input no longer reads", m.Data(), *m.Topic))
 	}
 	if m.Request != nil {
 		return nil
-	}
-	// A last value outlives many edits, and is still its topic's after the broker has got a new address.
-	if _, last := wrapped.As[interface{ ReadsLastValue() }](ctx); last {
-		taken.Address = s.reader.Address
 	}
 	if taken.Reading != s.reader.Reading && !matches(s.filters, device.OrZero(m.Topic)) {
 		taken.Address = ^s.reader.Address // a dropped topic is another address on the same broker
@@ -112,10 +135,20 @@ func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) er
 	return nil
 }
 
+// noteConnection begins a run. Its notice lists the filters for which the broker queues messages.
+func noteConnection(ctx component.Context, notice device.Message) {
+	ctx.Store("connected at", value.Int(load(ctx, "count")))
+	if filters := fingerprint("", notice); load(ctx, "filters") != filters || notice.Payload == "" {
+		ctx.Store("filters", value.Int(filters))
+		noteBreak(ctx)
+	}
+}
+
 // beginSession follows a new start of packet numbers, so that none of the old ones match.
 func beginSession(ctx component.Context) {
 	stepBack(ctx)
 	ctx.Delete("steps back")
+	ctx.Delete("flags repeats")
 }
 
 // stepBack follows a broker that gives out some numbers again. Only the receipts of what it has repeated
@@ -153,25 +186,44 @@ func fingerprint(about string, m device.Message) int64 {
 	return int64(max(hash.Sum64(), 1))
 }
 
+func receiptKey(packet int) string { return "packet " + strconv.Itoa(packet) }
+
+// printOf returns the fingerprint that a numbered message has in its receipt.
+func printOf(ctx component.Context, m device.Message) int64 {
+	return fingerprint(fmt.Sprintf("%d %d %q", load(ctx, "session"), *m.Packet&packetNumbers, device.OrZero(m.Topic)), m)
+}
+
+func fits(receipt, print int64) bool { return (receipt^print)&^(waitedBit|arrivals) == 0 }
+
+func keepReceipt(ctx component.Context, m device.Message, waited int64) {
+	count := load(ctx, "count") + 1
+	ctx.Store("count", value.Int(count))
+	ctx.Store(receiptKey(*m.Packet&packetNumbers), value.Int(printOf(ctx, m)&^(waitedBit|arrivals)|waited|count&arrivals))
+}
+
+// isFirst reports whether no new message has come on this connection. Only then can a broker turn out to have crashed.
+func isFirst(ctx component.Context) bool {
+	at, connected := ctx.Load("connected at")
+	return !connected || at.Int() == load(ctx, "count")
+}
+
 // isNew reports whether a numbered message has not been saved before, and then keeps its receipt.
 func (s *subscriber) isNew(ctx component.Context, m device.Message) bool {
-	packet, version := *m.Packet&packetNumbers, string(device.OrZero(m.Request)) == versionMessage
-	key := func(packet int) string { return "packet " + strconv.Itoa(packet) }
-	print := func() int64 {
-		return fingerprint(fmt.Sprintf("%d %d %q", load(ctx, "session"), packet, device.OrZero(m.Topic)), m)
+	if _, confirms := ctx.Load("settled"); confirms {
+		return isNewUnnumbered(ctx, m)
 	}
-	receipt, count, waited, whole := load(ctx, key(packet)), load(ctx, "count"), load(ctx, "waited"), print()
-	fits := func(receipt int64) bool { return (receipt^whole)&^(waitedBit|arrivals) == 0 }
+	packet, version := *m.Packet&packetNumbers, string(device.OrZero(m.Request)) == versionMessage
+	receipt, count, waited, whole := load(ctx, receiptKey(packet)), load(ctx, "count"), load(ctx, "waited"), printOf(ctx, m)
 	// The twin of a lap ago would follow on from the last number.
 	before := int(load(ctx, "last"))
 	last := before & packetNumbers
 	leaps, follows := last != 0 && gapAfter(last, packet) > recentPackets, last != 0 && gapAfter(last, packet) <= before>>packetBits
 	// A queue that a crash has brought back may be any number of laps old, and then starts at any number.
 	strays, lapped := last != 0 && waited != 0 && (!follows || load(ctx, "rewound") != 0), "lapped "+strconv.Itoa(packet)
-	if strays && (!fits(receipt) || receipt&waitedBit == 0) && fits(load(ctx, lapped)) && (count-load(ctx, lapped))&arrivals < lappedPackets {
+	if strays && (!fits(receipt, whole) || receipt&waitedBit == 0) && fits(load(ctx, lapped), whole) && (count-load(ctx, lapped))&arrivals < lappedPackets {
 		receipt = load(ctx, lapped)
 	}
-	same, age := fits(receipt), (count-receipt)&arrivals
+	same, age := fits(receipt, whole), (count-receipt)&arrivals
 	repeated := func() int64 {
 		about := fmt.Sprintf("repeated %d %d %q", load(ctx, "session")-load(ctx, "steps back"), packet, device.OrZero(m.Topic))
 		return fingerprint(about, m)&^(waitedBit|arrivals) | receipt&(waitedBit|arrivals)
@@ -179,19 +231,22 @@ func (s *subscriber) isNew(ctx component.Context, m device.Message) bool {
 	same = same || receipt != 0 && !follows && receipt == repeated()
 	switch {
 	// Format 2 kept whole fingerprints, under fewer keys.
-	case device.OrZero(m.Duplicate) && (same && age < recentPackets || load(ctx, key(packet%recentPackets)) == whole):
+	case device.OrZero(m.Duplicate) && (same && age < recentPackets || load(ctx, receiptKey(packet%recentPackets)) == whole):
 		if same {
-			ctx.Store(key(packet), value.Int(repeated()))
+			ctx.Store(receiptKey(packet), value.Int(repeated()))
 		}
 		return false // a host saved it, and did not live to acknowledge it
 	case same && (!version && receipt&waited != 0 && (age < rewoundPackets || leaps || strays) || device.OrZero(m.Duplicate) && leaps):
 		// It was queued or under way when the broker last saved that, and the broker has crashed since.
 		// All versions are alike, so only the flag tells an old one from the one that has just been asked for.
-		if load(ctx, "rewound") == 0 {
-			s.reportLoss(ctx, wentBack)
-			ctx.Store("rewound", value.Int(1))
+		s.rewind(ctx)
+		ctx.Store(receiptKey(packet), value.Int(repeated()))
+		return false
+	case device.OrZero(m.Duplicate) && strays && !follows && (!version || packet != 1) && mayBeOfAnEarlierLap(ctx):
+		// Receipts do not last so long, so a repeat and a new message look the same. It must not count twice.
+		if s.rewind(ctx); m.Request == nil {
+			ctx.Report(fmt.Sprintf("the message %.1000q on %q is not delivered, since it may have been delivered before the broker went back", m.Data(), device.OrZero(m.Topic)))
 		}
-		ctx.Store(key(packet), value.Int(repeated()))
 		return false
 	case load(ctx, "rewound") != 0:
 		stepBack(ctx)
@@ -204,13 +259,31 @@ func (s *subscriber) isNew(ctx component.Context, m device.Message) bool {
 		ctx.Delete("inherited")
 		ctx.Store("breaks passed", value.Int(load(ctx, "breaks")))
 	}
-	if old := load(ctx, key(packet)); old&waitedBit != 0 {
+	if old := load(ctx, receiptKey(packet)); old&waitedBit != 0 {
 		ctx.Store(lapped, value.Int(old))
 	}
-	count = (count + 1) & arrivals
-	ctx.Store("count", value.Int(count))
-	ctx.Store(key(packet), value.Int(print()&^(waitedBit|arrivals)|waited|count))
+	keepReceipt(ctx, m, waited)
 	return true
+}
+
+// rewind reports, once, that the broker is sending again what it had when it last saved.
+func (s *subscriber) rewind(ctx component.Context) {
+	if load(ctx, "rewound") == 0 {
+		s.reportStepBack(ctx)
+		ctx.Store("rewound", value.Int(1))
+	}
+}
+
+// reportStepBack gives no count, since the numbers do not tell whether the broker had anything more when it crashed.
+func (s *subscriber) reportStepBack(ctx component.Context) {
+	ctx.Report(fmt.Sprintf("%s %s, as after a crash: if it held newer messages for the input then, those are lost", s.url, wentBack))
+}
+
+// mayBeOfAnEarlierLap reports whether a leap in the numbers may be a step back to a message that has no receipt any more.
+// If the broker has been dropping messages just now, a leap is taken for more of that.
+func mayBeOfAnEarlierLap(ctx component.Context) bool {
+	count := load(ctx, "count")
+	return isFirst(ctx) && load(ctx, "inherited") == 0 && count >= packetNumbers-recentPackets && count-load(ctx, "dropped at") > recentPackets
 }
 
 // gapAfter counts the numbers between two packets.
@@ -234,7 +307,7 @@ func (s *subscriber) checkNumber(ctx component.Context, m device.Message) {
 	lost := max(gap-spared-asked, 1)
 	switch {
 	case last == 0 || gap <= spared:
-	case back && device.OrZero(m.Duplicate):
+	case back && device.OrZero(m.Duplicate) && load(ctx, "waited") != 0:
 		return // it was sent before those that are known
 	case packet == 1 && version:
 		s.loseSession(ctx, "no longer has this input's session, as after a restart")
@@ -242,8 +315,8 @@ func (s *subscriber) checkNumber(ctx component.Context, m device.Message) {
 		ctx.Report(fmt.Sprintf("at least %d messages are lost: the Body that this one was recovered from took them, or %s dropped them since", lost, s.url))
 		ctx.Delete("asked")
 		stepBack(ctx)
-	case back:
-		s.reportLoss(ctx, fmt.Sprintf("%s, or dropped at least %d messages", wentBack, lost))
+	case gap > recentPackets && isFirst(ctx):
+		s.reportStepBack(ctx)
 		stepBack(ctx)
 	default:
 		count := fmt.Sprintf("at least %d messages are lost", lost)
@@ -251,10 +324,11 @@ func (s *subscriber) checkNumber(ctx component.Context, m device.Message) {
 			count = fmt.Sprintf("at least %d messages are lost, or up to %d as the topics overlap", (lost-1)/len(s.filters)+1, lost)
 		}
 		report := fmt.Sprintf("%s: %s dropped them, as a broker does when its queue for a client is full (in Mosquitto, max_queued_messages)", count, s.url)
-		if load(ctx, "waited") != 0 { // on a new connection, a step back looks the same
+		if isFirst(ctx) { // a step back by nearly a whole lap looks the same
 			report += "; or else it has crashed and " + strings.TrimPrefix(wentBack, "has ")
 		}
 		ctx.Report(report)
+		ctx.Store("dropped at", value.Int(load(ctx, "count")))
 		ctx.Delete("asked")
 		noteBreak(ctx)
 	}

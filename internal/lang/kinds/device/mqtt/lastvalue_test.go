@@ -46,16 +46,17 @@ func gated(t *testing.T, before, after string, heard component.Value) []string {
 
 const is21 = `mqtt_in "source" { ; broker = %q ; topics = [%s] ; payload = int ; emit = value == 21 ; }`
 
-func TestALastMessageFillsAGateAfterEditsOfTheBrokerAndOfEmit(t *testing.T) {
+func TestALastMessageFillsAGateUnlessBothItsAddressAndItsReadingHaveChanged(t *testing.T) {
 	t.Parallel()
 	broker, s := subscribed(t, "payload = int")
 	broker.Publish("home/hall", "21", false)
 	heard := s.Next().Value
-	moved := fmt.Sprintf(is21, "mqtt://hub.example", `"home/#"`)
-	rig.Equal(t, gated(t, moved, moved, heard), `"open"`)
-	other := fmt.Sprintf(is21, broker.URL, `"other"`)
-	rig.Equal(t, gated(t, other, other, heard), `error: it gets no present value from source, and waits for the next: `+
-		`the payload "21" is from before an edit that changed both where payloads come from and how they are read`)
+	same := fmt.Sprintf(is21, broker.URL, `"home/#"`)
+	rig.Equal(t, gated(t, same, same, heard), `"open"`)
+	for _, other := range []string{fmt.Sprintf(is21, "mqtt://hub.example", `"home/#"`), fmt.Sprintf(is21, broker.URL, `"other"`)} {
+		rig.Equal(t, gated(t, other, other, heard), `error: it gets no present value from source, and waits for the next: `+
+			`the payload "21" is from before an edit that changed both where payloads come from and how they are read`)
+	}
 }
 
 func TestAMessageOfADroppedTopicIsNotTheLastValue(t *testing.T) {
@@ -86,4 +87,15 @@ func TestASourceThatIsEditedWithItsNewGateFillsItIfItHearsTheSame(t *testing.T) 
 	heard, before = rig.Taken(t, fmt.Sprintf(sensor, "it", "21", 30)), fmt.Sprintf(sensor, "source", "21", 30)
 	rig.Equal(t, gated(t, before, fmt.Sprintf(sensor, "source", "21", 20), heard), `"open"`)
 	rig.Equal(t, gated(t, before, fmt.Sprintf(sensor, "source", "0", 20), heard))
+}
+
+// journal/bugs/new-gate-gets-no-last-value.md
+func TestANewGateDoesNotReadAnOldBrokersMessageWithTheNewEmit(t *testing.T) {
+	t.Parallel()
+	celsius, s := subscribed(t, "payload = int ; emit = value < 0")
+	celsius.Publish("home/hall", "20", false)
+	const frost = `mqtt_in "source" { ; broker = "mqtt://fahrenheit.example" ; topics = ["home/#"] ; payload = int ; emit = value < 32 ; }`
+	if slices.Contains(gated(t, frost, frost, s.Next().Value), `"open"`) {
+		t.Error("Celsius was read as Fahrenheit")
+	}
 }

@@ -4,9 +4,11 @@ package mqtt
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"net"
 	"net/url"
+	"time"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
@@ -73,16 +75,26 @@ func (m broker) connect(ctx context.Context, site component.Site, options mqttcl
 		}
 	}
 	options.Dial = func(ctx context.Context) (net.Conn, error) { return device.Reach(ctx, site, m.url) }
-	if client, err = mqttclient.Connect(ctx, options); err != nil {
-		return nil, s.Clean(fmt.Errorf("%s: %w", m.url, err))
+	if client, err = mqttclient.Connect(ctx, options); err == nil {
+		return client, nil
 	}
-	return client, nil
+	failure := s.Clean(fmt.Errorf("%s: %w", m.url, err))
+	if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" {
+		return nil, absent{failure}
+	}
+	return nil, failure
 }
 
-func (m broker) Probe(site component.Site) error {
-	client, err := m.connect(context.Background(), site, guest())
-	if err == nil {
-		client.Close()
+// absent is the error of a connection that never reached the broker.
+type absent struct{ error }
+
+// absentRetry is how often a host looks for a broker that is away. Devices return to it at once, and a busy home fills its queue in seconds.
+const absentRetry = 250 * time.Millisecond
+
+// soonAgain keeps the pauses between probes short while the broker is away, when they cost it nothing.
+func soonAgain(err error) error {
+	if _, away := errors.AsType[absent](err); away {
+		return component.RetryAfter{Err: err, Wait: absentRetry}
 	}
 	return err
 }

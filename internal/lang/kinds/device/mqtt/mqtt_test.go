@@ -70,11 +70,7 @@ func TestMQTTInLosesAndRepeatsNothingInAMove(t *testing.T) {
 
 	s = s.Start()
 	s.SaveUntil("2")
-	for retained := false; !retained; {
-		next := s.Next()
-		retained = s.Field(next, "retained").Bool()
-		s.Keep(next)
-	}
+	saveUntilReplay(s)
 	rig.Equal(t, s.Emitted, "0", "1", "2", "2")
 }
 
@@ -315,7 +311,7 @@ func TestAnOversizeMessageHoldsNothingUp(t *testing.T) {
 		broker.Publish("a", "1", false)
 		s.SaveUntil("1")
 		rig.Equal(t, s.Emitted, "0", "error: the payload is larger than the limit of 1048576 bytes", "1")
-	})
+	}, "max_packet_size 4000000") // Mosquitto 2.1 takes only 2 MB by default.
 }
 
 func TestNoTopicWedgesAnOutput(t *testing.T) {

@@ -3,46 +3,106 @@ package mqtt
 import (
 	"crypto/sha256"
 	"fmt"
+	"strconv"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
 	"github.com/hearthnet/bodyline/internal/lang/value"
+	"github.com/hearthnet/bodyline/internal/lang/wrapped"
 )
 
 // noteBreak follows anything by which the session may have missed a message with QoS 1.
 func noteBreak(ctx component.Context) { ctx.Store("breaks", value.Int(load(ctx, "breaks")+1)) }
 
-// replayed reports whether m is a retained message that must not count. The broker sends those
-// at each subscription, so by default one counts only if it differs from the last on its topic.
-func (s *subscriber) replayed(ctx component.Context, m device.Message) bool {
-	key := fmt.Sprintf("topic %.16x", sha256.Sum256([]byte(device.OrZero(m.Topic))))
-	last, heard := ctx.Load(key)
-	if s.retained == "ignore" || s.retained == "always" {
-		if heard {
-			ctx.Delete(key) // it would be out of date after another edit
-		}
-		return s.retained == "ignore" && device.OrZero(m.Retained)
+// cameOnSession tells a message of the input's session from one that a guest fetched, which has no duplicate flag.
+func cameOnSession(m device.Message) bool { return m.Duplicate != nil }
+
+// isReplay reports whether the broker sent m because it has retained it, and not because it was just published.
+func isReplay(ctx component.Context, m device.Message) bool {
+	if !device.OrZero(m.Retained) {
+		return false
 	}
-	// A retained message with a number was published with QoS 1. The session has brought each such
-	// message since the last break, so on a topic that it has heard since then, this one is old.
-	// But an ACL hides messages without a break, so it must also be one that came.
-	print := fingerprint("", m)
-	since, breaks, familiar := "since "+key, load(ctx, "breaks"), notePayload(ctx, "payloads "+key, print, device.OrZero(m.Retained))
-	if device.OrZero(m.Retained) && heard && familiar && m.Packet != nil && load(ctx, "numbered") != 0 && breaks != 0 && load(ctx, since) == breaks {
+	_, stateless := wrapped.As[interface{ ReadsLastValue() }](ctx)
+	return !cameOnSession(m) || !stateless && load(ctx, "flagged") == 0
+}
+
+// topicKey is where the state has the fingerprint of a topic's last message.
+func topicKey(m device.Message) string {
+	return fmt.Sprintf("topic %.16x", sha256.Sum256([]byte(device.OrZero(m.Topic))))
+}
+
+// keptPrint stands for a message as the one that the broker retains. A broker that loses the session loses that message too.
+func keptPrint(ctx component.Context, m device.Message) int64 {
+	return fingerprint(strconv.FormatInt(load(ctx, "session")-load(ctx, "steps back"), 10), m)
+}
+
+// update sets the state under key, where 0 stands for none, and returns what it was.
+func update(ctx component.Context, key string, to int64) (was int64) {
+	switch was = load(ctx, key); to {
+	case was:
+	case 0:
+		ctx.Delete(key)
+	default:
+		ctx.Store(key, value.Int(to))
+	}
+	return was
+}
+
+func (s *subscriber) remembersTopics() bool { return s.retained == "changed" || s.retained == "first" }
+
+// noteOvertaken keeps a replay that came too late from counting when it comes again.
+func (s *subscriber) noteOvertaken(ctx component.Context, m device.Message) {
+	if s.remembersTopics() {
+		update(ctx, "kept "+topicKey(m), keptPrint(ctx, m))
+	}
+}
+
+// replayed reports whether m is a replay that must not count. Replays come at each connection, so by default
+// one counts only if it is neither the last message on its topic nor the last one known to be retained.
+func (s *subscriber) replayed(ctx component.Context, m device.Message) bool {
+	key, replay := topicKey(m), isReplay(ctx, m)
+	last, heard := ctx.Load(key)
+	if !s.remembersTopics() {
+		if heard { // it would be out of date after another edit
+			ctx.Delete(key)
+			ctx.Delete("kept " + key)
+		}
+		return s.retained == "ignore" && replay
+	}
+	print, flagged, known := fingerprint("", m), load(ctx, "flagged") != 0, false
+	if device.OrZero(m.Retained) {
+		kept := keptPrint(ctx, m)
+		known = update(ctx, "kept "+key, kept) == kept
+	} else if !flagged {
+		update(ctx, "kept "+key, 0) // Nothing says whether this one was retained.
+	}
+	if !flagged && wasBrought(ctx, key, m, heard) || replay && known && heard {
+		return true
+	}
+	same := update(ctx, key, print) == print
+	// 0 says that something was heard, but not what.
+	return replay && heard && (same || last.Int() == 0 || s.retained == "first")
+}
+
+// wasBrought reports whether m is a replay of a message that a session with plain subscriptions has already brought.
+// A replay with a number was published with QoS 1. The session has brought each such message since the last break,
+// so on a topic that it has heard since then, this one is old. But an ACL hides messages without a break, so it
+// must also have a payload that came.
+func wasBrought(ctx component.Context, key string, m device.Message, heard bool) bool {
+	replay, breaks, since := device.OrZero(m.Retained), load(ctx, "breaks"), "since "+key
+	// Format 2 kept neither payloads nor breaks, and the upgrade from it is the first break.
+	upgraded := breaks == 1 && load(ctx, "payloads "+key) == 0
+	familiar := notePayload(ctx, "payloads "+key, fingerprint("", m), replay)
+	if replay && heard && m.Packet != nil && (upgraded || familiar && breaks != 0 && load(ctx, since) == breaks) {
 		return true
 	}
 	if load(ctx, "waited") != 0 { // it may be from before the break
 		breaks = load(ctx, "breaks passed")
 	}
-	if m.Packet != nil && load(ctx, since) != breaks { // without a number, the subscription may still have QoS 0
-		ctx.Store(since, value.Int(breaks))
+	if m.Packet != nil { // without a number, the subscription may still have QoS 0
+		update(ctx, since, breaks)
 	}
-	same := heard && last.Int() == print
-	if !same {
-		ctx.Store(key, value.Int(print))
-	}
-	// 0 says that something was heard, but not what.
-	return device.OrZero(m.Retained) && heard && (same || last.Int() == 0 || s.retained == "first")
+	return false
 }
 
 // notePayload reports whether a payload may be among those that a topic has had from its last replay on, and adds it.

@@ -2,25 +2,36 @@ package mqtt_test
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
-// replay moves an input, and saves what comes up to the first retained message.
+// replay moves an input, and saves what comes up to the first replay of a retained message.
 func replay(s *rig.Run) *rig.Run {
 	s.Stop()
-	s = s.Start()
-	for retained := false; !retained; {
+	return saveUntilReplay(s.Start())
+}
+
+func saveUntilReplay(s *rig.Run) *rig.Run {
+	for {
 		next := s.Next()
-		retained = s.Field(next, "retained").Bool()
 		s.Keep(next)
+		// With live subscriptions, a replay is what a guest has fetched, which has no duplicate flag.
+		_, live := s.State["flagged"]
+		if m, _ := (device.Stamp{}).Open(next.Value); *m.Retained && (!live || m.Duplicate == nil) {
+			return s
+		}
 	}
-	return s
 }
 
 func TestAStaleRetainedMessageDoesNotCountAgain(t *testing.T) {
@@ -148,4 +159,105 @@ func TestAnOvertakenPayloadIsNewsOnceAnotherHasBeenRetained(t *testing.T) {
 	broker.RetainAtQoS0("a", "5")
 	broker.Publish("elsewhere", "", false)
 	rig.Equal(t, replay(s).Emitted, "0", "5", "1", "2", "5")
+}
+
+func TestAStaleRetainedMessageWithQoS0DoesNotCountAgain(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t)
+	s := listen(t, broker, broker.URL, "")
+	broker.RetainAtQoS0("a", "5")
+	s.SaveUntil("5")
+	broker.Publish("a", "1", false)
+	s.SaveUntil("1")
+	replay(s)
+	rig.Equal(t, s.Emitted, "0", "5", "1")
+}
+
+func TestARetainedMessageThatWasOvertakenDuringAMoveDoesNotCountAgain(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t)
+	s := listen(t, broker, broker.URL, "")
+	broker.RetainAtQoS0("a", "5")
+	s.SaveUntil("5")
+	s.Stop()
+	broker.Publish("a", "1", false)
+	rig.Equal(t, replay(s).Emitted, "0", "5", "1")
+}
+
+func TestAStaleRetainedMessageDoesNotCountAgainAfterAnEditOfTheTopics(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t)
+	s := listen(t, broker, broker.URL, "")
+	broker.Publish("a", "1", false)
+	s.SaveUntil("1")
+	s.Stop()
+	rig.Equal(t, replay(s.Edited(intInput, broker.URL, `"a", "b"`).Start()).Emitted, "0", "1")
+}
+
+func TestAnEarlierRetainedMessageThatCameAgainBehindAnACLCounts(t *testing.T) {
+	t.Parallel()
+	rig.Equal(t, hiddenAwhile(t, true, "0").Emitted, "0", "1", "0")
+}
+
+// The broker sends the same bytes as if the hidden message had never been published.
+func TestAHiddenRepeatOfTheRetainedMessageChangesNothing(t *testing.T) {
+	t.Parallel()
+	rig.Equal(t, hiddenAwhile(t, false, "0").Emitted, "0", "1")
+}
+
+// journal/bugs/stale-retained.md
+func TestAStaleRetainedMessageDoesNotCountAgainAfterTheUpgrade(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t)
+	s := listen(t, broker, broker.Old(), "") // which makes plain subscriptions, as format 2 did
+	broker.Publish("a", "1", false)
+	s.SaveUntil("1")
+	s.Stop()
+	keptByFormat2 := []string{"session", "numbered", "last", "packet", "topic"}
+	maps.DeleteFunc(s.State, func(key string, _ component.Value) bool {
+		return !slices.Contains(keptByFormat2, strings.Fields(key)[0])
+	})
+	rig.Equal(t, replay(s.Edited(intInput, broker.URL, `"a"`).Start()).Emitted, "0", "1")
+}
+
+// journal/bugs/retained-overtakes-queue.md. A broker that is not known as Mosquitto shows it soonest.
+func TestARetainedMessageDoesNotOvertakeASlowQueue(t *testing.T) {
+	t.Parallel()
+	acl := filepath.Join(t.TempDir(), "acl")
+	must(t, os.WriteFile(acl, []byte("topic readwrite #\n"), 0o600)) // which leaves out $SYS
+	broker := testbroker.Start(t, "acl_file "+acl, "max_inflight_messages 2")
+	s := listen(t, broker, broker.Old(), "")
+	s.Stop()
+	broker.Burst("a", 1, 500)
+	broker.RetainAtQoS0("a", "501")
+	broker.Publish("elsewhere", "", false)
+	s = s.Start()
+	first := s.Next()
+	time.Sleep(6 * time.Second)
+	s.Keep(first)
+	s.SaveUntil("501")
+	if behind := len(rig.Numbers(0, 501)) - len(s.Emitted); behind > 0 {
+		t.Fatalf("it has overtaken %d messages", behind)
+	}
+}
+
+// journal/bugs/retained-overtakes-queue.md
+func TestARetainedMessageDoesNotOvertakeTheQueueAfterAnEditOfTheTopics(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes 20 s")
+	}
+	t.Parallel()
+	broker := testbroker.Start(t, "max_inflight_messages 1")
+	url := broker.Old()
+	s := listen(t, broker, url, "")
+	s.Stop()
+	broker.Burst("a", 1, 500)
+	broker.RetainAtQoS0("a", "501")
+	broker.Publish("elsewhere", "", false)
+	for s = s.Edited(intInput, url, `"a", "b"`).Start(); !slices.Contains(s.Emitted, "501"); time.Sleep(20 * time.Millisecond) {
+		s.Save(1)
+	}
+	if behind := len(rig.Numbers(0, 501)) - len(s.Emitted); behind > 0 {
+		t.Fatalf("it has overtaken %d messages", behind)
+	}
 }

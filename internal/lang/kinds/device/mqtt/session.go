@@ -8,10 +8,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-
-	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
-	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt/mqttclient"
 )
 
 // session is an input's bookmark, which alone says what the broker has for it. An input that a deploy has put back has none.
@@ -22,11 +18,26 @@ type session struct {
 	Founder, Keeper string `json:",omitempty"`
 	// Broker is where the session was last found.
 	Broker string
-	// Filters are all that it may have, or that its queued messages may have matched.
+	// Filters are all that it may have, or that its queued messages may have matched. The oldest is first.
 	Filters []string
 	// Former are the latest that it has given up, which a broker that crashes may bring back.
 	Former []string `json:",omitempty"`
+	// Options says how its subscriptions treat retained messages.
+	Options options `json:",omitempty"`
+	// Replaying is set while it may hold retained messages that a plain subscription has brought.
+	Replaying bool `json:",omitempty"`
 }
+
+type options string
+
+const (
+	// A plain subscription brings the retained messages, and should flag only those. MQTT 3.1.1 has no other kind, nor had format 3.
+	plain options = ""
+	// A live subscription brings none, and flags each message that its publisher retained.
+	live options = "live"
+	// A session is turning while its plain subscriptions are being replaced by live ones.
+	turning options = "turning"
+)
 
 const maxFormer = 64
 
@@ -36,7 +47,7 @@ type upgraded interface {
 }
 
 // resume connects to the session of the bookmark, at whatever address the broker now has, or to a new one.
-func (l *listening) resume() (*mqttclient.Client, error) {
+func (l *listening) resume() (*connection, error) {
 	mark, err := l.marks.Bookmark(l.ctx)
 	if err == nil {
 		l.numbered, err = l.numbersDrops(l.ctx, l.site)
@@ -44,9 +55,9 @@ func (l *listening) resume() (*mqttclient.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	begins := json.Unmarshal([]byte(mark), &l.saved) != nil
-	if l.session = l.saved; begins {
-		l.begin()
+	begins := json.Unmarshal([]byte(mark), &l.session) != nil
+	if l.bookmark = mark; begins {
+		l.beginSession()
 	} else if err := l.marks.MayHaveMissed(l.ctx, mayMissAway); err != nil {
 		return nil, err
 	}
@@ -59,44 +70,48 @@ func (l *listening) resume() (*mqttclient.Client, error) {
 	if l.session.Keeper != "" && l.session.Keeper != l.site.Body() {
 		l.tell(sessionInherited)
 	}
-	if l.numbered {
-		l.offer(noticeOf(dropsNumbered, strings.Join(l.filters, "\x00")).Value(), nil)
-	} else if l.tell(dropsUnnumbered); l.qos > 0 {
-		if err := l.marks.MayHaveMissed(l.ctx, mayMissAny); err != nil {
-			return nil, err
-		}
+	if err := l.tellOfBroker(); err != nil {
+		return nil, err
 	}
-	client, err := l.attach(l.hold(device.Union(l.session.Filters, l.filters)))
-	if err != nil || begins || client.Resumed {
-		return client, err
+	c := l.newConnection()
+	if err := c.attach(); err != nil {
+		return nil, err
+	}
+	if begins || c.client.Resumed {
+		return c, nil
 	}
 	if l.tell(sessionLost); l.session.Broker == l.url.String() {
-		return client, nil
+		return c, nil
 	}
 	// This is another broker. Under the same name, going back would bring all that the first has gathered meanwhile.
-	client.Close()
-	l.begin()
-	return l.attach(l.hold(l.filters))
+	c.client.Close()
+	l.beginSession()
+	c = l.newConnection()
+	return c, c.attach()
 }
 
-func (l *listening) begin() {
+// tellOfBroker starts a run's notices with what its packet numbers will mean.
+func (l *listening) tellOfBroker() error {
+	if l.qos == 0 {
+		l.tell(dropsUnnumbered)
+		return nil
+	}
+	filters := strings.Join(l.filters, "\x00")
+	if l.numbered {
+		l.offer(noticeOf(dropsNumbered, filters).Value(), nil)
+		return nil
+	}
+	l.offer(noticeOf(dropsUnnumbered, filters).Value(), nil)
+	return l.marks.MayHaveMissed(l.ctx, mayMissAny)
+}
+
+func (l *listening) beginSession() {
 	l.session = session{Name: rand.Text(), Founder: l.site.Body()}
 	l.tell(sessionBegun)
 }
 
-// hold sets the filters by which messages are taken to have been queued, and returns them.
-func (l *listening) hold(filters []string) []string {
-	l.held.Store(&filters)
-	return filters
-}
-
-// attach connects to a session that may have these filters.
-func (l *listening) attach(filters []string) (*mqttclient.Client, error) {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%s %q", l.session.Founder, l.session.Name))
-	return l.connect(l.ctx, l.site, mqttclient.Options{
-		ID: fmt.Sprintf("bodyline%x", sum)[:clientIDBytes], Session: sessionLife, Window: window, Receive: l.receive, MaxPayload: device.MaxPayload,
-		Old: overlap(filters), // in version 5, Mosquitto sends a message once for each filter that it matches
-	})
+func (s session) clientID() string {
+	return fmt.Sprintf("bodyline%x", sha256.Sum256(fmt.Appendf(nil, "%s %q", s.Founder, s.Name)))[:clientIDBytes]
 }
 
 // remember saves the bookmark, with these filters.
@@ -104,70 +119,10 @@ func (l *listening) remember(filters []string) error {
 	former := without(slices.Concat(l.session.Former, l.session.Filters), filters)
 	l.session.Broker, l.session.Filters, l.session.Former = l.url.String(), filters, former[max(0, len(former)-maxFormer):]
 	l.session.Keeper = l.site.Body()
-	if now, was := l.session, l.saved; now.Name == was.Name && now.Keeper == was.Keeper && now.Broker == was.Broker && slices.Equal(filters, was.Filters) {
+	mark, _ := json.Marshal(l.session) // it has only text
+	if string(mark) == l.bookmark {
 		return nil
 	}
-	l.saved = l.session
-	mark, _ := json.Marshal(l.session)
-	return l.marks.SetBookmark(l.ctx, string(mark))
-}
-
-// subscribe gives the session this input's filters and no others, and returns the connection to go on with.
-// The new come before the old go, so a topic that both match misses nothing.
-func (l *listening) subscribe(client *mqttclient.Client) (*mqttclient.Client, error) {
-	both := *l.held.Load()
-	if err := l.remember(both); err != nil {
-		return client, err
-	}
-	if len(l.session.Former) > 0 {
-		if err := client.Unsubscribe(l.ctx, l.session.Former...); err != nil {
-			return client, err
-		}
-	}
-	// Renewing a subscription brings the retained messages, with any that changed meanwhile.
-	if err := client.Subscribe(l.ctx, l.qos, l.filters...); err != nil {
-		return client, err
-	}
-	dropped := without(both, l.filters)
-	if len(dropped) == 0 {
-		return client, nil
-	}
-	if err := client.Unsubscribe(l.ctx, dropped...); err != nil || !overlap(both) || l.overlapping {
-		return client, err
-	}
-	// Only version 5 has the window that a burst needs.
-	client.Close()
-	client.Drain()
-	next, err := l.attach(l.filters)
-	if err != nil {
-		return client, err
-	}
-	if !next.Resumed {
-		next.Close()
-		return client, errSessionGone
-	}
-	return next, nil
-}
-
-// forgetDropped follows the last message that may have matched a filter which the input no longer has.
-func (l *listening) forgetDropped() error { return l.remember(l.hold(l.filters)) }
-
-func without(filters, others []string) []string {
-	return slices.DeleteFunc(slices.Clone(filters), func(filter string) bool { return slices.Contains(others, filter) })
-}
-
-// overlap reports whether a topic can match two of the filters.
-func overlap(filters []string) bool {
-	for i, filter := range filters {
-		if matches(filters[:i], filter) {
-			return true
-		}
-	}
-	return false
-}
-
-// Repeats reports whether a reading is none of a device's, or one that the broker keeps until it is saved.
-func (s *subscriber) Repeats(v component.Value) bool {
-	m, _ := s.reader.Open(v)
-	return m.Packet != nil || m.Request != nil || device.OrZero(m.Retained)
+	l.bookmark = string(mark)
+	return l.marks.SetBookmark(l.ctx, l.bookmark)
 }

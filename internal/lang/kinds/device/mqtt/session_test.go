@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/eclipse/paho.golang/packets"
 
+	"github.com/hearthnet/bodyline/internal/lab"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt/mqttclient"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
@@ -335,7 +337,7 @@ func TestABrokerThatHidesItsUptimeIsAPossibleLoss(t *testing.T) {
 
 func TestLargePropertiesLeaveAPayloadWhole(t *testing.T) {
 	t.Parallel()
-	broker := testbroker.Start(t)
+	broker := testbroker.Start(t, "max_packet_size 4000000")
 	s := listen(t, broker, broker.URL, "")
 	client, err := mqttclient.Connect(t.Context(), mqttclient.Options{ID: "device", Dial: func(ctx context.Context) (net.Conn, error) {
 		return s.Dial(ctx, strings.TrimPrefix(broker.URL, "mqtt://"))
@@ -406,4 +408,45 @@ func TestASessionOfFormat2OutlivesARenameAndARecovery(t *testing.T) {
 	next.State, next.ComponentName, next.BodyName = s.State, "renamed", "recovered"
 	next.Start().SaveUntil("4")
 	rig.Equal(t, next.Emitted, rig.Numbers(1, 4)...)
+}
+
+func TestWhatWasUnderWayALapBeforeACrashIsNotRepeated(t *testing.T) {
+	t.Parallel()
+	r := afterLaps(t, 70_000)
+	if r.Hear(numberedMessage, 200, 200, true); slices.Contains(r.Emitted, "200") {
+		t.Fatal("it came again")
+	}
+}
+
+// No client can tell a hidden topic from a quiet one: journal/bugs/mqtt-unseen-losses.md.
+func TestATopicThatAnACLHidesDoesNotDisturbTheOthers(t *testing.T) {
+	t.Parallel()
+	acl := filepath.Join(t.TempDir(), "acl")
+	must(t, os.WriteFile(acl, []byte("topic readwrite a\ntopic write b\ntopic read $SYS/#\n"), 0o600))
+	broker := testbroker.Start(t, "acl_file "+acl)
+	s := listen(t, broker, broker.URL, `"b"`)
+	broker.Publish("b", "1", false)
+	broker.Publish("a", "2", false)
+	s.SaveUntil("2")
+	rig.Equal(t, s.Emitted, "0", "2")
+}
+
+func TestOverlappingFiltersBringAMessageOnceFromABrokerThatCopiesIt(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t, "allow_duplicate_messages true")
+	s := listen(t, broker, broker.URL, `"b/+", "+/c"`)
+	broker.Publish("b/c", "1", false)
+	broker.Publish("a", "2", false)
+	s.SaveUntil("2")
+	rig.Equal(t, s.Emitted, rig.Numbers(0, 2)...)
+}
+
+func TestABrokerThatNamesClientsByTheirLoginIsRefused(t *testing.T) {
+	t.Parallel()
+	addr, reservation, err := lab.ReserveAddr()
+	must(t, err)
+	defer reservation.Close()
+	testbroker.Start(t, fmt.Sprintf("listener %d 127.0.0.1", netip.MustParseAddrPort(addr).Port()), "use_username_as_clientid true")
+	r := rig.New(t, `mqtt_in "it" { ; broker = "mqtt://%s" ; topic = "a" ; username = "me" ; }`, addr)
+	rig.Mentions(t, r.Probe(), "use_username_as_clientid")
 }

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
@@ -15,20 +15,13 @@ import (
 )
 
 const (
-	// window is how many messages may be unacknowledged. A burst that fits waits in the
-	// connection, and not in the broker's queue, which overflows.
+	// window is how many messages may be unacknowledged. A burst that fits does not fill the broker's queue.
 	window = 4096
 	// sessionLife is how long a broker keeps the session of an input that is away, or gone.
 	sessionLife = 7 * 24 * time.Hour
 	// A burst is over after a lull.
 	lull = time.Second
-	// Without a lull, what was queued is taken to have come after longestQueue.
-	longestQueue = time.Minute
-	// Where no message marks a queue's end, steady traffic looks the same, and holds up subscribing for unmarkedQueue.
-	unmarkedQueue = 5 * time.Second
 )
-
-var errSessionGone = errors.New("the broker forgot the session while its topics were changing")
 
 // subscriber takes messages from a broker. Every host uses the same session, so the broker keeps
 // what arrives during a move, and sends again whatever was not acknowledged.
@@ -55,6 +48,7 @@ func BuildIn(b component.Builder) component.Processor {
 			b.Fail(attribute, "%q is not a topic filter: + stands for one whole level, and # for all that remain", filter)
 		}
 	}
+	s.filters = widest(s.filters)
 	s.overlapping = overlap(s.filters)
 	b.Source(s, device.Messages.Type())
 	b.State(value.IntType)
@@ -69,8 +63,26 @@ func (s *subscriber) HearsAllOf(before component.Source) bool {
 	return is && old.reader.Address == s.reader.Address && slices.Equal(device.Union(old.filters, s.filters), s.filters)
 }
 
-func matches(filters []string, topic string) bool {
-	return slices.ContainsFunc(filters, func(filter string) bool { return mqttclient.Overlap(filter, topic) })
+// Probe refuses a broker at which the input would lose or double messages.
+func (s *subscriber) Probe(site component.Site) error {
+	ctx := context.Background()
+	first, err := s.connect(ctx, site, guest())
+	if err != nil {
+		return soonAgain(err)
+	}
+	defer first.Close()
+	if s.overlapping && !first.Identifies() {
+		return fmt.Errorf("%s lacks the subscription identifiers of MQTT 5, so a message that matches two of the topics could count twice; use topics that do not overlap", s.url)
+	}
+	second, err := s.connect(ctx, site, guest())
+	if err != nil {
+		return soonAgain(fmt.Errorf("the input needs a second connection: %w", err))
+	}
+	defer second.Close()
+	if first.Ping(ctx) != nil && second.Ping(ctx) == nil {
+		return fmt.Errorf("%s ends a connection when another has the same login, which would also end the input's session (in Mosquitto, turn off use_username_as_clientid)", s.url)
+	}
+	return first.Err()
 }
 
 // listening is one run of a subscriber.
@@ -80,22 +92,13 @@ type listening struct {
 	offer func(component.Value, func(bool))
 	marks component.Bookmarks
 	site  component.Site
-	// saved is the session as the bookmark has it.
-	session, saved session
-	held           atomic.Pointer[[]string]
-	// arrivals counts the numbered messages, and marked is set once the input's own is among them.
-	arrivals atomic.Uint64
-	marked   atomic.Bool
-	// unsettled has an entry for each numbered message on its way to be saved.
-	unsettled chan struct{}
+	// session is what the broker has for the input, and bookmark is the text under which it was last saved.
+	session  session
+	bookmark string
 	// numbered is set if the broker's drops show as gaps in its packet numbers.
 	numbered bool
-	// heard is set by each numbered message of a device, and quiet marks the next lull.
-	heard atomic.Bool
-	quiet *time.Timer
-	// bursts tells of what gauge has noticed.
-	gauge  gauge
-	bursts chan struct{}
+	// hasReplayed is set once the broker's retained messages have been offered.
+	hasReplayed bool
 }
 
 func (s *subscriber) Run(ctx context.Context, site component.Site, offer func(component.Value, func(bool))) error {
@@ -105,47 +108,32 @@ func (s *subscriber) Run(ctx context.Context, site component.Site, offer func(co
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	l := &listening{
-		subscriber: s, ctx: ctx, offer: offer, marks: marks, site: site,
-		unsettled: make(chan struct{}, window), quiet: time.NewTimer(lull), bursts: make(chan struct{}, 1),
-	}
-	client, err := l.resume()
+	l := &listening{subscriber: s, ctx: ctx, offer: offer, marks: marks, site: site}
+	c, err := l.resume()
 	if err != nil {
 		return err
 	}
-	defer func() { client.Close() }()
-	if err = l.catchUp(client); err == nil {
-		client, err = l.subscribe(client)
+	watchUptime := sync.OnceFunc(func() { go l.watchUptime() })
+	for {
+		if err = c.begin(); err == nil {
+			if l.numbered {
+				watchUptime()
+			}
+			err = c.serve()
+		}
+		if !errors.Is(err, mqttclient.ErrDropped) {
+			c.client.Close()
+			return fmt.Errorf("%s: %w", s.url, err)
+		}
+		if c, err = c.replace(); err != nil {
+			return err
+		}
 	}
-	if err == nil {
-		err = l.stay(client)
-	}
-	return fmt.Errorf("%s: %w", s.url, err)
 }
 
 func (l *listening) tell(news string) { l.offer(device.Notice(news).Value(), nil) }
 
-// catchUp returns once the Body knows which session this is, so that a new one has no message before
-// then. A host may have made it and died, and only the number of its next packet shows that.
-// It also lets the broker's queue empty, since a retained message with QoS 0 would overtake that.
-// An edit of the topics cannot wait, since the broker keeps nothing for a topic until it is subscribed.
-func (l *listening) catchUp(client *mqttclient.Client) error {
-	l.askNumber(client)
-	waits, limit := client.Resumed && slices.Equal(l.session.Filters, l.filters), unmarkedQueue
-	if l.numbered {
-		limit = longestQueue
-	}
-	for began := time.Now(); ; {
-		before := l.arrivals.Load()
-		if err := l.save(device.Notice(caughtUp)); err != nil || !waits || l.marked.Load() || time.Since(began) > limit {
-			return err
-		}
-		// All those are acknowledged, so a broker that has more sends some before it answers.
-		if err := client.Ping(l.ctx); err != nil || l.arrivals.Load() == before {
-			return err
-		}
-	}
-}
+var errUnsaved = errors.New("the state of the session was not saved")
 
 // save returns once a notice, and so all before it, has been saved.
 func (l *listening) save(news device.Message) error {
@@ -154,7 +142,7 @@ func (l *listening) save(news device.Message) error {
 	select {
 	case saved := <-settled:
 		if !saved {
-			return errors.New("the state of the session was not saved")
+			return errUnsaved
 		}
 		return nil
 	case <-l.ctx.Done():
@@ -162,98 +150,8 @@ func (l *listening) save(news device.Message) error {
 	}
 }
 
-// askNumber has the broker number a message of its own. That too may be dropped, and must not count as lost.
-func (l *listening) askNumber(client *mqttclient.Client) {
-	if l.numbered {
-		l.tell(versionAsked)
-		askVersion(l.ctx, client, 1)
-	}
-}
-
-// stay waits for the connection's end. What a broker has dropped shows only in the number of the
-// next message, which may be long in coming, so at each lull it asks for one.
-func (l *listening) stay(client *mqttclient.Client) error {
-	emptied := time.NewTimer(longestQueue)
-	defer emptied.Stop()
-	l.quiet.Reset(lull)
-	if l.numbered {
-		go l.watchUptime()
-	}
-	for {
-		select {
-		case <-emptied.C:
-			if err := l.forgetDropped(); err != nil {
-				return err
-			}
-		case <-l.ctx.Done():
-			return l.ctx.Err()
-		case <-client.Done():
-			return client.Err()
-		case <-l.bursts:
-			if err := l.marks.MayHaveMissed(l.ctx, mayMissBehind); err != nil {
-				return err
-			}
-		case <-l.quiet.C:
-			if len(l.unsettled) > 0 {
-				l.quiet.Reset(lull)
-			} else if emptied.Reset(0); l.heard.Swap(false) {
-				l.askNumber(client)
-			}
-		}
-	}
-}
-
-func (l *listening) receive(received *mqttclient.Message, ack func()) {
-	m := device.NewMessage(received.Payload)
-	m.Topic, m.Retained = &received.Topic, &received.Retain
-	switch {
-	case matches(l.filters, received.Topic):
-	case received.Topic == versionTopic:
-		if m = device.Notice(versionMessage); !received.Duplicate { // or else an earlier host asked for it
-			l.marked.Store(true)
-		}
-	default:
-		m.Request, m.Topic = device.Notice(strayMessage+received.Topic).Request, nil // with a Topic, it would be the last value
-	}
-	if l.gauge.add(time.Now(), received) {
-		select {
-		case l.bursts <- struct{}{}:
-		default:
-		}
-	}
-	if received.QoS == 0 {
-		l.offer(l.reader.Stamped(m), nil)
-		return
-	}
-	select {
-	case l.unsettled <- struct{}{}: // a broker of version 3.1.1 knows nothing of the window
-	case <-l.ctx.Done():
-	}
-	if l.ctx.Err() != nil { // The successor gets this one, and so must get all that follow.
-		return
-	}
-	if received.Topic != versionTopic {
-		l.heard.Store(true)
-	}
-	l.arrivals.Add(1)
-	l.quiet.Reset(lull)
-	m.Packet, m.Duplicate = new(spared(*l.held.Load(), received)<<packetBits|int(received.PacketID)), &received.Duplicate
-	l.offer(l.reader.Stamped(m), func(saved bool) {
-		if saved {
-			ack()
-		}
-		<-l.unsettled
-	})
-}
-
-// spared counts the filters past the first that a live message matches. Each costs a packet number.
-func spared(filters []string, m *mqttclient.Message) (copies int) {
-	if len(filters) > 1 && !m.Retain {
-		for _, filter := range filters {
-			if mqttclient.Overlap(filter, m.Topic) {
-				copies++
-			}
-		}
-	}
-	return max(copies-1, 0)
+// Repeats reports whether a reading is none of a device's, or one that the broker keeps until it is saved.
+func (s *subscriber) Repeats(v component.Value) bool {
+	m, _ := s.reader.Open(v)
+	return m.Packet != nil || m.Request != nil || device.OrZero(m.Retained) && !cameOnSession(m)
 }

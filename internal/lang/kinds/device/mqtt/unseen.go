@@ -13,10 +13,12 @@ import (
 // This file is about losses that no client of a broker can see. mqtt_in reports them as possible.
 
 const (
-	mayMissAway   = "it was away from its broker, which need not keep QoS 0 messages"
-	mayMissBehind = "messages came in a burst, during which a broker may drop those with QoS 0"
-	mayMissAny    = "its broker does not tell what it drops; Mosquitto does, if the input may read " + versionTopic
-	mayMissCrash  = "its broker does not tell when it has crashed; Mosquitto does, if the input may read " + uptimeTopic
+	mayMissAway     = "it was away from its broker, which need not keep QoS 0 messages"
+	mayMissBehind   = "messages came in a burst, during which a broker may drop those with QoS 0"
+	mayMissAny      = "its broker does not tell what it drops or which messages it repeats; Mosquitto does, if the input may read " + versionTopic
+	mayMissCrash    = "its broker does not tell when it has crashed; Mosquitto does, if the input may read " + uptimeTopic
+	mayMissRetained = "it could not read its broker's retained messages, and tries again each minute"
+	mayMissRenewal  = "it had to subscribe anew after an upgrade, and its broker kept nothing for that moment"
 
 	// Mosquitto always has a retained message on versionTopic.
 	versionTopic = "$SYS/broker/version"
@@ -36,7 +38,7 @@ func (s *subscriber) numbersDrops(ctx context.Context, site component.Site) (boo
 	}
 	var known atomic.Bool
 	options := guest()
-	options.Receive = func(m *mqttclient.Message, _ func()) { known.Store(strings.HasPrefix(string(m.Payload), "mosquitto ")) }
+	options.Receive = func(m mqttclient.Received, _ func()) { known.Store(strings.HasPrefix(string(m.Payload), "mosquitto ")) }
 	client, err := s.connect(ctx, site, options)
 	if err != nil {
 		return false, err
@@ -48,7 +50,7 @@ func (s *subscriber) numbersDrops(ctx context.Context, site component.Site) (boo
 
 // askVersion returns after the broker has sent or queued its version, unless it refuses.
 func askVersion(ctx context.Context, client *mqttclient.Client, qos byte) {
-	if client.Subscribe(ctx, qos, versionTopic) == nil {
+	if client.Subscribe(ctx, mqttclient.Subscription{QoS: qos}, versionTopic) == nil {
 		_ = client.Unsubscribe(ctx, versionTopic) // a lost connection shows at its next use
 	}
 }

@@ -42,9 +42,9 @@ func (l *listening) watchUptime() {
 	answered.Store(new(time.Now()))
 	uptimes := make(chan uptime, 2)
 	options := guest()
-	options.Receive = func(m *mqttclient.Message, _ func()) {
+	options.Receive = func(m mqttclient.Received, _ func()) {
 		select {
-		case uptimes <- uptime{m, *answered.Load()}:
+		case uptimes <- uptime{m.Message, *answered.Load()}:
 		default:
 		}
 	}
@@ -54,7 +54,7 @@ func (l *listening) watchUptime() {
 			return nil //nolint:nilerr // It is tried again.
 		}
 		defer client.Close()
-		_ = client.Subscribe(ctx, 0, uptimeTopic) // a refusal shows as silence
+		_ = client.Subscribe(ctx, mqttclient.Subscription{}, uptimeTopic) // a refusal shows as silence
 		for probe := (<-chan time.Time)(nil); ctx.Err() == nil && client.Err() == nil; {
 			select {
 			case u := <-uptimes:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
@@ -42,10 +43,25 @@ func (r *Rig) Start() *Run {
 	return s
 }
 
+// receive returns the next reading. If none comes, it says whether the source has ended, and why.
+func (s *Run) receive() Reading {
+	s.T.Helper()
+	select {
+	case next := <-s.Readings:
+		return next
+	case <-time.After(Patience):
+	}
+	if len(s.Ended) > 0 {
+		s.T.Fatalf("nothing arrived, and the source has ended: %v", <-s.Ended)
+	}
+	s.T.Fatal("nothing arrived")
+	return Reading{}
+}
+
 // Take processes the next reading, and returns its callback and the Processor's error.
 func (s *Run) Take() (func(bool), error) {
 	s.T.Helper()
-	next := Receive(s.T, s.Readings)
+	next := s.receive()
 	if err := s.Inbox.Check(next.Value); err != nil {
 		s.T.Fatal(err)
 	}
@@ -94,7 +110,7 @@ func (r *Rig) Interrupt(after int) {
 func (s *Run) Next() Reading {
 	s.T.Helper()
 	for {
-		next := Receive(s.T, s.Readings)
+		next := s.receive()
 		if m, _ := (device.Stamp{}).Open(next.Value); m.Request == nil {
 			return next
 		}

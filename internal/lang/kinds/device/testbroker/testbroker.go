@@ -157,6 +157,19 @@ func (b *Broker) Burst(topic string, first, last int) {
 	b.await(token)
 }
 
+// BurstOf is a Burst whose payloads are padded with spaces to a size. If topic has %d in it, each number is retained on a topic of its own.
+func (b *Broker) BurstOf(size int, topic string, first, last int) {
+	b.t.Helper()
+	var token paho.Token
+	for n := first; n <= last; n++ {
+		own := strings.ReplaceAll(topic, "%d", fmt.Sprint(n))
+		if token = b.client.Publish(own, 1, own != topic, fmt.Sprintf("%-*d", size, n)); n%500 == 0 {
+			b.await(token) // The broker would drop its answers too.
+		}
+	}
+	b.await(token)
+}
+
 // Old returns a URL at which the broker refuses every version but 3.1.1, as an old one does.
 func (b *Broker) Old() string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

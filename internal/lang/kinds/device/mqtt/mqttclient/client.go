@@ -35,6 +35,13 @@ const (
 // Message is one publication.
 type Message = packets.Publish
 
+// Received is a message from a broker.
+type Received struct {
+	*Message
+	// Subscriptions has the identifiers of those for which the broker sent it, if they have any.
+	Subscriptions []int
+}
+
 // Options says how to connect.
 type Options struct {
 	Dial                   func(context.Context) (net.Conn, error)
@@ -44,15 +51,16 @@ type Options struct {
 	Session time.Duration
 	// Window, unless zero, is how many messages a broker of version 5 may leave unacknowledged.
 	Window uint16
-	// Old keeps to version 3.1.1.
-	Old bool
+	// Lossy is for a broker that answers in order, but drops packets when the connection is full.
+	// The client then finds out if an answer was dropped, and ends with ErrDropped.
+	Lossy bool
 	// Receive is called with each message in turn, and calls ack when the broker may forget it.
 	// A payload past MaxPayload is cut, but stays longer than that.
-	Receive    func(m *Message, ack func())
+	Receive    func(m Received, ack func())
 	MaxPayload int
 }
 
-// Client is one connection. It takes one request at a time.
+// Client is one connection. Its requests take turns.
 type Client struct {
 	// Resumed is set if the broker still had the session.
 	Resumed bool
@@ -76,6 +84,13 @@ type Client struct {
 	// unread counts the bytes of requests since the broker last answered one.
 	unread atomic.Int64
 
+	// pending is the number of the request that has no answer yet, or 0.
+	pending atomic.Uint32
+	// onPong, if set, is called before anything that follows the awaited answer is read.
+	onPong atomic.Pointer[func()]
+
+	// asking is held for the whole of a request, and guards lastID.
+	asking  sync.Mutex
 	lastID  uint16
 	answers chan *packets.ControlPacket
 	life    context.Context
@@ -84,20 +99,18 @@ type Client struct {
 
 // Connect dials a broker, and dials again for version 3.1.1 if it does not take 5.
 func Connect(ctx context.Context, o Options) (*Client, error) {
-	if !o.Old {
-		c, err := connect(ctx, o, version5)
-		// Some old brokers only hang up, and so does any that is restarting. It counts once the broker is seen to be up.
-		if errors.Is(err, errHungUp) {
-			if err := awake(ctx, o); err != nil {
-				return nil, err
-			}
-			c, err = connect(ctx, o, version5)
+	c, err := connect(ctx, o, version5)
+	// Some old brokers only hang up, and so does any that is restarting. It counts once the broker is seen to be up.
+	if errors.Is(err, errHungUp) {
+		if err := awake(ctx, o); err != nil {
+			return nil, err
 		}
-		if !errors.Is(err, errVersion) && !errors.Is(err, errHungUp) {
-			return c, err
-		}
+		c, err = connect(ctx, o, version5)
 	}
-	c, err := connect(ctx, o, version311)
+	if !errors.Is(err, errVersion) && !errors.Is(err, errHungUp) {
+		return c, err
+	}
+	c, err = connect(ctx, o, version311)
 	if err == nil {
 		c.Old = true
 	}
@@ -165,7 +178,7 @@ func (c *Client) greet() (*packets.Connack, error) {
 	_, err := c.reader.Peek(1)
 	if err == nil {
 		failure = errVersion // an old broker answers in its own form
-		answer, err = c.read()
+		answer, _, err = c.read()
 	}
 	if timeout := net.Error(nil); errors.As(err, &timeout) && timeout.Timeout() {
 		return nil, errSilent
@@ -200,12 +213,12 @@ func (c *Client) extra() time.Duration {
 
 func (c *Client) deadline(usual time.Duration) time.Time { return time.Now().Add(usual + c.extra()) }
 
-func (c *Client) read() (*packets.ControlPacket, error) {
-	frame, err := c.dialect.readFrame(c.reader, c.options.MaxPayload+maxHeaders)
-	if err != nil {
-		return nil, err
+func (c *Client) read() (packet *packets.ControlPacket, subscriptions []int, err error) {
+	frame, subscriptions, err := c.dialect.readFrame(c.reader, c.options.MaxPayload+maxHeaders)
+	if err == nil {
+		packet, err = c.dialect.decode(frame)
 	}
-	return c.dialect.decode(frame)
+	return packet, subscriptions, err
 }
 
 func (c *Client) write(p packets.Packet) error {
@@ -242,7 +255,7 @@ func (c *Client) ping(interval time.Duration) {
 
 func (c *Client) listen() error {
 	for pongs := uint64(0); ; {
-		packet, err := c.read()
+		packet, subscriptions, err := c.read()
 		if err != nil {
 			return err
 		}
@@ -253,7 +266,7 @@ func (c *Client) listen() error {
 			}
 			id := p.PacketID // the payload need not wait for the acknowledgement
 			c.receiving.Store(true)
-			c.options.Receive(p, func() {
+			c.options.Receive(Received{p, subscriptions}, func() {
 				if id != 0 {
 					_ = c.write(&packets.Puback{PacketID: id})
 				}
@@ -265,9 +278,16 @@ func (c *Client) listen() error {
 			}
 			return Refusal(p.ReasonCode)
 		case *packets.Puback, *packets.Suback, *packets.Unsuback:
-			c.answer(packet)
+			if id := packet.PacketID(); id <= lastRequestID {
+				c.answer(packet)
+			} else if uint32(id-lastRequestID) == c.pending.Load() {
+				return ErrDropped
+			}
 		case *packets.Pingresp:
 			if pongs++; pongs == c.awaited.Load() {
+				if then := c.onPong.Swap(nil); then != nil {
+					(*then)()
+				}
 				c.answer(packet)
 			}
 		}
@@ -275,11 +295,20 @@ func (c *Client) listen() error {
 }
 
 func (c *Client) answer(packet *packets.ControlPacket) {
+	c.pending.Store(0)
 	select {
 	case c.answers <- packet:
 	default:
 	}
 }
+
+// Identifies reports whether the broker says for which subscriptions it sends a message.
+func (c *Client) Identifies() bool { return c.offers(c.limits.SubIDAvailable) }
+
+// Shares reports whether the broker has shared subscriptions.
+func (c *Client) Shares() bool { return c.offers(c.limits.SharedSubAvailable) }
+
+func (c *Client) offers(feature *byte) bool { return !c.Old && (feature == nil || *feature != 0) }
 
 // Conn is the connection, for its socket's sake.
 func (c *Client) Conn() net.Conn { return c.conn }

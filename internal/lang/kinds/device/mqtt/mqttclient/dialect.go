@@ -1,79 +1,12 @@
 package mqttclient
 
 import (
-	"bufio"
 	"bytes"
-	"encoding/binary"
-	"errors"
 	"io"
-	"slices"
 
 	"github.com/eclipse/paho.golang/packets"
 	old "github.com/eclipse/paho.mqtt.golang/packets"
 )
-
-const (
-	maxFrame = 1<<28 - 1
-	// maxHeaders is room in a packet for the longest topic, and for the properties of any but a PUBLISH.
-	maxHeaders = 256 << 10
-)
-
-var errNotMQTT = errors.New("what the broker sent is not MQTT")
-
-// readFrame reads one packet, and discards what it has past limit.
-func (d dialect) readFrame(r *bufio.Reader, limit int) (*bytes.Buffer, error) {
-	first, err := r.ReadByte()
-	if err != nil {
-		return nil, err
-	}
-	size, err := binary.ReadUvarint(r)
-	if err != nil {
-		return nil, err
-	}
-	if size > maxFrame {
-		return nil, errNotMQTT
-	}
-	var head []byte
-	left := int(size)
-	if d.hasProperties && first>>4 == packets.PUBLISH && left > limit {
-		if head, left, err = skipProperties(r, first, left); err != nil {
-			return nil, err
-		}
-	}
-	kept := min(left, limit-len(head))
-	frame := slices.Concat(binary.AppendUvarint([]byte{first}, uint64(len(head)+kept)), head, make([]byte, kept))
-	if _, err := io.ReadFull(r, frame[len(frame)-kept:]); err != nil {
-		return nil, err
-	}
-	_, err = r.Discard(left - kept)
-	return bytes.NewBuffer(frame), err
-}
-
-// skipProperties reads a PUBLISH up to its payload, whose size it returns. The head has no properties,
-// which nothing uses, and which could take the payload's room.
-func skipProperties(r *bufio.Reader, first byte, size int) (head []byte, payload int, err error) {
-	length, err := r.Peek(2)
-	if err != nil {
-		return nil, 0, err
-	}
-	count := 2 + int(binary.BigEndian.Uint16(length))
-	if qos := first >> 1 & 3; qos > 0 {
-		count += 2
-	}
-	head = make([]byte, count+1)
-	if _, err = io.ReadFull(r, head[:count]); err != nil {
-		return nil, 0, err
-	}
-	properties, err := binary.ReadUvarint(r)
-	if err != nil {
-		return nil, 0, err
-	}
-	if payload = size - count - len(binary.AppendUvarint(nil, properties)) - int(min(properties, maxFrame)); payload < 0 {
-		return nil, 0, errNotMQTT
-	}
-	_, err = r.Discard(int(properties))
-	return head, payload, err
-}
 
 // dialect is a version of MQTT. The client thinks in the packets of version 5.
 type dialect struct {

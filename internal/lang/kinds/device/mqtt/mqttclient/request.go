@@ -41,8 +41,13 @@ var (
 	ErrNotNow   = errors.New("the broker cannot take the message now")
 )
 
+// ErrDropped ends a Lossy connection on which the broker has skipped an answer.
+var ErrDropped = errors.New("the broker dropped packets, because the connection was full")
+
 // Publish returns once the broker has taken a message, or for QoS 0 once it is sent.
 func (c *Client) Publish(ctx context.Context, m Message) error {
+	c.asking.Lock()
+	defer c.asking.Unlock()
 	m.PacketID = c.nextID()
 	frame, err := c.dialect.encode(&m)
 	switch limits := c.limits; {
@@ -81,7 +86,14 @@ func rejection(err error) error {
 }
 
 // Ping returns once the broker has read all that was sent before. ErrRejected is about one of those messages.
-func (c *Client) Ping(ctx context.Context) error {
+func (c *Client) Ping(ctx context.Context) error { return c.PingThen(ctx, func() {}) }
+
+// PingThen is a Ping that calls then at the answer's place among the messages.
+func (c *Client) PingThen(ctx context.Context, then func()) error {
+	c.asking.Lock()
+	defer c.asking.Unlock()
+	c.nextID() // for its nudges
+	c.onPong.Store(&then)
 	ping, err := c.dialect.encode(&packets.Pingreq{})
 	if err == nil {
 		c.awaited.Store(c.pings.Add(1))
@@ -90,11 +102,35 @@ func (c *Client) Ping(ctx context.Context) error {
 	return rejection(err)
 }
 
-// Subscribe adds subscriptions or renews them, and so asks for their retained messages.
-func (c *Client) Subscribe(ctx context.Context, qos byte, filters ...string) error {
-	request := &packets.Subscribe{PacketID: c.nextID()}
+// Subscription says how to subscribe. Version 3.1.1 has only QoS.
+type Subscription struct {
+	QoS byte
+	// ID, unless zero, comes with each message if the broker Identifies. It is at most MaxSubscriptionID.
+	ID int
+	// Live asks for none of the messages that the broker has retained. Each message then has its publisher's retain flag.
+	Live bool
+}
+
+// MaxSubscriptionID is the largest identifier that a subscription can have.
+const MaxSubscriptionID = 1<<28 - 1
+
+// Subscribe adds subscriptions or renews them.
+func (c *Client) Subscribe(ctx context.Context, how Subscription, filters ...string) error {
+	if len(filters) == 0 {
+		return nil
+	}
+	c.asking.Lock()
+	defer c.asking.Unlock()
+	request := &packets.Subscribe{PacketID: c.nextID(), Properties: &packets.Properties{}}
+	if how.ID != 0 && c.Identifies() {
+		request.Properties.SubscriptionIdentifier = &how.ID
+	}
 	for _, filter := range filters {
-		request.Subscriptions = append(request.Subscriptions, packets.SubOptions{Topic: filter, QoS: qos})
+		options := packets.SubOptions{Topic: filter, QoS: how.QoS}
+		if how.Live {
+			options.RetainAsPublished, options.RetainHandling = true, packets.RetainDoNotSend
+		}
+		request.Subscriptions = append(request.Subscriptions, options)
 	}
 	frame, err := c.dialect.encode(request)
 	if err != nil {
@@ -114,6 +150,11 @@ func (c *Client) Subscribe(ctx context.Context, qos byte, filters ...string) err
 
 // Unsubscribe ends subscriptions, if the session has them.
 func (c *Client) Unsubscribe(ctx context.Context, filters ...string) error {
+	if len(filters) == 0 {
+		return nil
+	}
+	c.asking.Lock()
+	defer c.asking.Unlock()
 	frame, err := c.dialect.encode(&packets.Unsubscribe{PacketID: c.nextID(), Topics: filters})
 	if err == nil {
 		_, err = ask[*packets.Unsuback](ctx, c, frame)
@@ -121,8 +162,16 @@ func (c *Client) Unsubscribe(ctx context.Context, filters ...string) error {
 	return err
 }
 
+// Requests are numbered up to lastRequestID. A nudge has the number of the request that it follows, plus that.
+const lastRequestID = math.MaxInt16
+
+// nudge sends a request that does nothing. If its answer comes before that of the pending request, the broker has dropped that.
+func (c *Client) nudge() {
+	_ = c.write(&packets.Unsubscribe{PacketID: c.lastID + lastRequestID, Topics: []string{c.options.ID}}) // a failure ends the connection
+}
+
 func (c *Client) nextID() uint16 {
-	c.lastID = c.lastID%math.MaxUint16 + 1
+	c.lastID = c.lastID%lastRequestID + 1
 	return c.lastID
 }
 
@@ -142,6 +191,7 @@ func (c *Client) send(ctx context.Context, frame []byte) error {
 // ask sends a ping or the request numbered lastID, and ends the connection unless its answer comes.
 func ask[Answer packets.Packet](ctx context.Context, c *Client, frame []byte) (answer Answer, err error) {
 	defer context.AfterFunc(ctx, func() { c.end(ctx.Err()) })()
+	c.pending.Store(uint32(c.lastID))
 	_ = c.send(ctx, frame) // a failure ends the connection
 	packet := c.await()
 	c.unread.Store(0)
@@ -166,6 +216,9 @@ func (c *Client) await() *packets.ControlPacket {
 		case packet := <-c.answers:
 			return packet
 		case <-tick.C:
+			if c.options.Lossy {
+				c.nudge()
+			}
 			if now := c.reads.Load(); now != reads || c.receiving.Load() {
 				reads, idle = now, 0
 			} else if idle += patience / checks; idle >= patience+c.extra() {

@@ -52,6 +52,26 @@ func Overlap(a, b string) bool {
 	}
 }
 
+// Covers reports whether filter a matches every topic that filter b matches.
+func Covers(a, b string) bool {
+	if !Overlap(a, b) {
+		return false
+	}
+	wide, narrow := strings.Split(unshared(a), "/"), strings.Split(unshared(b), "/")
+	for i, level := range narrow {
+		switch {
+		case i < len(wide) && wide[i] == "#":
+			return true
+		case level == "#" || level == "+" && wide[i] != "+":
+			return false
+		}
+	}
+	return true
+}
+
+// Shared reports whether a filter names a group of clients, of which only one gets each message.
+func Shared(filter string) bool { return unshared(filter) != filter }
+
 // unshared takes off the prefix of a shared subscription, which its messages do not have.
 func unshared(filter string) string {
 	if rest, ok := strings.CutPrefix(filter, "$share/"); ok {

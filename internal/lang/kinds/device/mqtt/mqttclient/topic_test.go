@@ -1,6 +1,10 @@
 package mqttclient
 
-import "testing"
+import (
+	"slices"
+	"strings"
+	"testing"
+)
 
 func TestOverlap(t *testing.T) {
 	for pair, want := range map[[2]string]bool{
@@ -10,6 +14,28 @@ func TestOverlap(t *testing.T) {
 	} {
 		if Overlap(pair[0], pair[1]) != want || Overlap(pair[1], pair[0]) != want {
 			t.Errorf("%q: want %v", pair, want)
+		}
+	}
+}
+
+func TestCoversAgreesWithEveryShortTopic(t *testing.T) {
+	spell := func(depth int, levels ...string) []string {
+		all := slices.Clone(levels)
+		for i := 0; strings.Count(all[i], "/") < depth-1; i++ {
+			for _, level := range levels {
+				all = append(all, all[i]+"/"+level)
+			}
+		}
+		return slices.DeleteFunc(all, func(filter string) bool { return !ValidFilter(filter) })
+	}
+	filters, topics := spell(3, "a", "b", "+", "#"), spell(4, "a", "b", "c")
+	for _, wide := range filters {
+		for _, narrow := range filters {
+			want := !slices.ContainsFunc(topics, func(topic string) bool { return Overlap(narrow, topic) && !Overlap(wide, topic) })
+			// These two match the same topics, and only one may count as the wider.
+			if want = want && (wide != "+/#" || narrow != "#"); Covers(wide, narrow) != want {
+				t.Errorf("%q covers %q: want %v", wide, narrow, want)
+			}
 		}
 	}
 }

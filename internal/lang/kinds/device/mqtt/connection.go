@@ -1,0 +1,271 @@
+package mqtt
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt/mqttclient"
+)
+
+// connection is one connection to an input's session.
+type connection struct {
+	*listening
+	client *mqttclient.Client
+	// replaces is set if it has taken over from an earlier connection of the same run.
+	replaces bool
+	// ready is closed once messages may be taken.
+	ready chan struct{}
+	// unsettled has an entry for each numbered message on its way to be saved.
+	unsettled chan struct{}
+	// quiet marks the next lull.
+	quiet *time.Timer
+	// stalled is closed at a gap in the packet numbers, after which no numbered message is taken.
+	stalled chan struct{}
+	// toConfirm is signalled when there are acknowledgements to confirm.
+	toConfirm chan struct{}
+
+	// acking is held while acknowledgements are sent, so that they keep their order. While withholding is set, they wait in withheld.
+	acking      sync.Mutex
+	withholding bool
+	withheld    []func()
+
+	// mu guards the rest, which the client's reader uses.
+	mu sync.Mutex
+	// held are the filters by which messages are taken to have been queued, oldest first.
+	held []string
+	// queued are the filters that the session had before this connection, and asked those that it has subscribed to since.
+	queued, asked []string
+	// flagged is set if the subscriptions are live ones.
+	flagged bool
+	// emptied is set once all that the broker had queued has come.
+	emptied bool
+	// heard is set by each message after which the broker may have dropped others unseen.
+	heard bool
+	// arrivals counts the numbered messages taken, and acked those whose acknowledgement has been sent.
+	arrivals, acked int
+	// atArrival, if set, is called before the next numbered message.
+	atArrival func()
+	gauge     gauge
+	numbering
+	replays
+	// unconfirmed has the numbers of the messages whose acknowledgements the broker is not yet known to have read.
+	unconfirmed map[uint16]bool
+}
+
+func (l *listening) newConnection() *connection {
+	return &connection{
+		listening: l, ready: make(chan struct{}), unsettled: make(chan struct{}, window), quiet: time.NewTimer(lull),
+		stalled: make(chan struct{}), toConfirm: make(chan struct{}, 1), unconfirmed: map[uint16]bool{},
+		held:    slices.Concat(l.session.Filters, without(l.filters, l.session.Filters)),
+		replays: replays{spoken: map[string]bool{}, replayed: map[string]int64{}, interrupted: l.session.Replaying},
+	}
+}
+
+// attach connects to the session. Its messages wait for begin.
+func (c *connection) attach() (err error) {
+	c.client, err = c.connect(c.ctx, c.site, mqttclient.Options{
+		ID: c.session.clientID(), Session: sessionLife, Window: window, Lossy: c.numbered, Receive: c.receive, MaxPayload: device.MaxPayload,
+	})
+	return err
+}
+
+// begin starts to take messages, and returns once the Body knows which session this is, so that a new one has no
+// message before then. A host may have made it and died, and only the number of its next packet shows that.
+func (c *connection) begin() error {
+	switch {
+	case c.client.Old:
+		c.setOptions(plain)
+	case !c.client.Resumed:
+		c.setOptions(live)
+	default:
+		c.setOptions(c.session.Options)
+	}
+	if c.emptied = !c.client.Resumed; c.client.Resumed {
+		c.queued = c.session.Filters
+	}
+	close(c.ready)
+	if !c.numbered {
+		go c.confirm()
+	} else if !c.replaces || !c.client.Resumed {
+		c.askNumber()
+	}
+	return c.save(device.Notice(caughtUp))
+}
+
+// setOptions says what the retain flag means from here on.
+func (c *connection) setOptions(o options) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.session.Options, c.flagged = o, o != plain; c.flagged {
+		c.tell(flagsAsPublished)
+	} else {
+		c.tell(flagsOnReplays)
+	}
+}
+
+// askNumber has the broker number a message of its own. That too may be dropped, and must not count as lost.
+func (c *connection) askNumber() {
+	c.tell(versionAsked)
+	askVersion(c.ctx, c.client, 1)
+}
+
+// serve subscribes, and then waits for the connection's end. It returns ErrDropped if it must be replaced.
+func (c *connection) serve() error {
+	if err := c.subscribe(); err != nil {
+		return err
+	}
+	if !c.numbered {
+		c.tell(queueEmptied)
+	}
+	c.quiet.Reset(lull)
+	for fetch := time.NewTimer(0); ; {
+		var err error
+		select {
+		case <-c.ctx.Done():
+			err = c.ctx.Err()
+		case <-c.client.Done():
+			err = c.client.Err()
+		case <-c.stalled:
+			err = mqttclient.ErrDropped
+		case <-c.quiet.C:
+			err = c.checkEnd()
+		case <-fetch.C:
+			if c.fetchRetained() != nil && c.client.Err() == nil && !c.isStalled() && c.ctx.Err() == nil {
+				fetch.Reset(guestRetry)
+				err = c.marks.MayHaveMissed(c.ctx, mayMissRetained)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// checkEnd follows a lull. What a broker has dropped shows only in the number of the next message,
+// which may be long in coming, so it asks for one.
+func (c *connection) checkEnd() error {
+	if len(c.unsettled) > 0 {
+		c.quiet.Reset(lull)
+		return nil
+	}
+	c.mu.Lock()
+	heard, before := c.heard, c.arrivals
+	c.heard = false
+	c.mu.Unlock()
+	if !heard || !c.numbered {
+		return nil
+	}
+	c.askNumber()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.arrivals == before && c.client.Err() == nil {
+		return mqttclient.ErrDropped // Messages whose packets were dropped fill the broker's whole window.
+	}
+	return nil
+}
+
+func (l *listening) pause(d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-l.ctx.Done():
+	}
+}
+
+func (c *connection) receive(received mqttclient.Received, ack func()) {
+	select {
+	case <-c.ready:
+	case <-c.ctx.Done():
+		return
+	}
+	m, taken := c.admit(received)
+	if !taken {
+		return
+	}
+	if received.QoS == 0 {
+		c.offer(c.reader.Stamped(m), nil)
+		return
+	}
+	select {
+	case c.unsettled <- struct{}{}: // a broker of version 3.1.1 knows nothing of the window
+	case <-c.ctx.Done():
+	}
+	if c.ctx.Err() != nil { // The successor gets this one, and so must get all that follow.
+		return
+	}
+	number := received.PacketID
+	c.offer(c.reader.Stamped(m), func(saved bool) {
+		if saved {
+			c.acknowledge(number, ack)
+		}
+		<-c.unsettled
+	})
+}
+
+// admit returns what is to be saved of a message, if anything.
+func (c *connection) admit(received mqttclient.Received) (m device.Message, taken bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.gauge.add(time.Now(), received.Message) {
+		go func() { _ = c.marks.MayHaveMissed(c.ctx, mayMissBehind) }() // it fails only if the run is over
+	}
+	if received.QoS > 0 || c.gauge.bytes >= burstBytes {
+		c.heard = c.heard || received.Topic != versionTopic
+		c.quiet.Reset(lull)
+	}
+	m = device.NewMessage(received.Payload)
+	m.Topic, m.Retained, m.Duplicate = &received.Topic, &received.Retain, &received.Duplicate
+	if received.QoS > 0 {
+		spared := spared(received, c.held)
+		if c.numbered && !c.follows(received, spared) {
+			return m, false
+		}
+		m.Packet = new(spared<<packetBits | int(received.PacketID))
+		c.arrivals++
+		if then := c.atArrival; then != nil {
+			c.atArrival = nil
+			then()
+		}
+	}
+	switch wanted := matches(c.filters, received.Topic); {
+	case !wanted && received.Topic == versionTopic:
+		m = device.Message{Request: device.Notice(versionMessage).Request, Packet: m.Packet, Duplicate: m.Duplicate}
+	case isCopy(received, c.held) || !c.sortRetained(&m):
+		m = aside(copiedMessage, m)
+	case !wanted:
+		// If this one was queued after the new filters were added, then so are all that follow.
+		if received.QoS > 0 && slices.ContainsFunc(without(c.held, c.filters), func(dropped string) bool {
+			return slices.Contains(received.Subscriptions, subscriptionID(dropped)|leavingBit)
+		}) {
+			c.held = c.filters
+		}
+		m = aside(strayMessage, m)
+	default:
+		return m, true
+	}
+	return m, received.QoS > 0
+}
+
+func (c *connection) acknowledge(number uint16, ack func()) {
+	c.acking.Lock()
+	defer c.acking.Unlock()
+	if c.withholding {
+		c.withheld = append(c.withheld, func() { c.sendAck(number, ack) })
+	} else {
+		c.sendAck(number, ack)
+	}
+}
+
+func (c *connection) sendAck(number uint16, ack func()) {
+	ack()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.acked++; !c.numbered {
+		c.unconfirmed[number] = true
+		select {
+		case c.toConfirm <- struct{}{}:
+		default:
+		}
+	}
+}

@@ -1,0 +1,139 @@
+package mqttclient
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/eclipse/paho.golang/packets"
+)
+
+const (
+	maxFrame = 1<<28 - 1
+	// maxHeaders is room in a packet for the longest topic, and for the properties of any but a PUBLISH.
+	maxHeaders = 256 << 10
+)
+
+var errNotMQTT = errors.New("what the broker sent is not MQTT")
+
+// readFrame reads one packet, and discards what it has past limit. It leaves out the properties of a PUBLISH,
+// which could take the payload's room, and returns its subscription identifiers, of which Paho would keep only one.
+func (d dialect) readFrame(r *bufio.Reader, limit int) (_ *bytes.Buffer, subscriptions []int, err error) {
+	first, err := r.ReadByte()
+	if err != nil {
+		return nil, nil, err
+	}
+	size, err := binary.ReadUvarint(r)
+	if err != nil {
+		return nil, nil, err
+	}
+	if size > maxFrame {
+		return nil, nil, errNotMQTT
+	}
+	var head []byte
+	rest := remainder{r: r, left: int(size)}
+	if d.hasProperties && first>>4 == packets.PUBLISH {
+		head = rest.publishHead(first)
+		if subscriptions = rest.subscriptions(); rest.err != nil {
+			return nil, nil, rest.err
+		}
+	}
+	kept := min(rest.left, limit-len(head))
+	frame := slices.Concat(binary.AppendUvarint([]byte{first}, uint64(len(head)+kept)), head, make([]byte, kept))
+	if _, err := io.ReadFull(r, frame[len(frame)-kept:]); err != nil {
+		return nil, nil, err
+	}
+	_, err = r.Discard(rest.left - kept)
+	return bytes.NewBuffer(frame), subscriptions, err
+}
+
+// remainder is the unread part of a packet. After its first error it reads nothing more.
+type remainder struct {
+	r    *bufio.Reader
+	left int
+	err  error
+}
+
+// claim reports whether count more bytes may be read, and counts them as read.
+func (p *remainder) claim(count int) bool {
+	if p.left -= count; p.left < 0 && p.err == nil {
+		p.err = errNotMQTT
+	}
+	return p.err == nil
+}
+
+func (p *remainder) ReadByte() (b byte, _ error) {
+	if p.claim(1) {
+		b, p.err = p.r.ReadByte()
+	}
+	return b, p.err
+}
+
+func (p *remainder) skip(count int) {
+	if p.claim(count) {
+		_, p.err = p.r.Discard(count)
+	}
+}
+
+// length reads the two bytes that come before a string.
+func (p *remainder) length() int {
+	high, _ := p.ReadByte()
+	low, _ := p.ReadByte()
+	return int(high)<<8 | int(low)
+}
+
+func (p *remainder) varint() int {
+	n, err := binary.ReadUvarint(p)
+	if p.err == nil && (err != nil || n > maxFrame) {
+		p.err = errNotMQTT
+	}
+	return int(n & maxFrame)
+}
+
+// publishHead reads the topic and number of a PUBLISH, and returns them with an empty list of properties.
+func (p *remainder) publishHead(first byte) []byte {
+	topic := p.length()
+	count := topic
+	if qos := first >> 1 & 3; qos > 0 {
+		count += 2
+	}
+	head := make([]byte, 2+count+1)
+	binary.BigEndian.PutUint16(head, uint16(topic))
+	if p.claim(count) {
+		_, p.err = io.ReadFull(p.r, head[2:2+count])
+	}
+	return head
+}
+
+// subscriptions reads the properties of a PUBLISH, and returns the subscription identifiers among them.
+func (p *remainder) subscriptions() (ids []int) {
+	size := p.varint()
+	end := p.left - size
+	for p.left > end && p.err == nil {
+		switch p.varint() {
+		case int(packets.PropSubscriptionIdentifier):
+			if ids = append(ids, p.varint()); len(ids) > maxHeaders {
+				p.err = errNotMQTT
+			}
+		case int(packets.PropPayloadFormat):
+			p.skip(1)
+		case int(packets.PropMessageExpiry):
+			p.skip(4)
+		case int(packets.PropContentType), int(packets.PropResponseTopic), int(packets.PropCorrelationData):
+			p.skip(p.length())
+		case int(packets.PropUser):
+			p.skip(p.length())
+			p.skip(p.length())
+		default: // which includes a topic alias, since the client allows none
+			p.err = cmp.Or(p.err, errNotMQTT)
+		}
+	}
+	if p.left != end {
+		p.err = cmp.Or(p.err, errNotMQTT)
+	}
+	return ids
+}

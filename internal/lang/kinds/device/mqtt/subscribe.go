@@ -1,0 +1,169 @@
+package mqtt
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt/mqttclient"
+)
+
+// This file gives a session the input's subscriptions. The bookmark is saved before each step that
+// adds something, so whenever a host dies, it covers all that the broker may have.
+
+// subscribe gives the session the input's filters and no others, and returns once its queue has emptied.
+func (c *connection) subscribe() error {
+	if err := c.change(c.filters); err != nil {
+		return err
+	}
+	if c.session.Options == plain {
+		if err := c.replay(); err != nil || c.client.Old {
+			return err
+		}
+	}
+	if c.session.Options != live {
+		return c.turnLive()
+	}
+	return nil
+}
+
+// change makes wanted the session's filters. The new come before the old go, so a topic that both match misses nothing.
+func (c *connection) change(wanted []string) error {
+	added, dropped := without(wanted, c.session.Filters), without(c.session.Filters, wanted)
+	c.mu.Lock()
+	c.held = slices.Concat(c.held, without(wanted, c.held))
+	c.mu.Unlock()
+	first := slices.Concat(added, without(wanted, added))
+	if c.session.Options == plain {
+		if c.client.Resumed {
+			first = added // Renewing the others would bring retained messages ahead of the queue.
+		}
+		c.session.Replaying = c.session.Replaying || len(first) > 0
+	}
+	if err := c.remember(slices.Concat(c.session.Filters, added)); err != nil {
+		return err
+	}
+	if err := c.add(first); err != nil {
+		return err
+	}
+	if err := c.client.Unsubscribe(c.ctx, c.session.Former...); err != nil {
+		return err
+	}
+	if c.client.Identifies() && slices.ContainsFunc(dropped, func(filter string) bool { return matches(wanted, filter) }) {
+		if err := c.handOver(dropped, wanted); err != nil {
+			return err
+		}
+	}
+	if err := c.client.Unsubscribe(c.ctx, dropped...); err != nil {
+		return err
+	}
+	if err := c.drain(func() { c.held, c.emptied = wanted, true }); err != nil {
+		return err
+	}
+	return c.remember(wanted)
+}
+
+// add subscribes to filters, or renews them.
+func (c *connection) add(filters []string) error {
+	c.mu.Lock()
+	c.asked = device.Union(c.asked, filters)
+	c.mu.Unlock()
+	if !c.client.Identifies() {
+		return c.client.Subscribe(c.ctx, c.subscription(0), filters...)
+	}
+	for _, filter := range filters { // A request has only one identifier.
+		if err := c.client.Subscribe(c.ctx, c.subscription(subscriptionID(filter)), filter); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *connection) subscription(id int) mqttclient.Subscription {
+	return mqttclient.Subscription{QoS: c.qos, ID: id, Live: c.session.Options != plain}
+}
+
+// handOver makes the wanted filters' messages the ones that count, in place of those of the dropped filters
+// that overlap them. It must wait for the messages that were queued when only the dropped ones stood.
+func (c *connection) handOver(dropped, wanted []string) error {
+	for _, filter := range dropped {
+		// A queue that never empties ends the wait with this identifier. A lost connection shows below.
+		_ = c.client.Subscribe(c.ctx, c.subscription(subscriptionID(filter)|leavingBit), filter)
+	}
+	if err := c.drain(func() { c.held = wanted }); err != nil && !c.holdsOnly(wanted) {
+		return err
+	}
+	if err := c.save(device.Notice(caughtUp)); err != nil {
+		return err
+	}
+	return c.remember(wanted)
+}
+
+func (c *connection) holdsOnly(filters []string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Equal(c.held, filters)
+}
+
+// replay renews plain subscriptions, which brings their retained messages, and waits for those.
+func (c *connection) replay() error {
+	if c.client.Resumed {
+		c.session.Replaying = true
+		if err := c.remember(c.filters); err != nil {
+			return err
+		}
+		if err := c.add(c.filters); err != nil {
+			return err
+		}
+	}
+	if err := c.drain(func() {}); err != nil {
+		return err
+	}
+	if err := c.save(device.Notice(caughtUp)); err != nil {
+		return err
+	}
+	c.session.Replaying, c.hasReplayed = false, true
+	return c.remember(c.filters)
+}
+
+// standInPrefix starts the name of a group of subscribers that has only one input in it.
+const standInPrefix = "$share/stand-in-"
+
+func isStandIn(filter string) bool { return strings.HasPrefix(filter, standInPrefix) }
+
+// turnLive replaces plain subscriptions by live ones. Mosquitto 2.0 keeps a subscription's options when it
+// is renewed, so each must be ended first. Meanwhile a shared subscription stands in for it.
+func (c *connection) turnLive() error {
+	c.setOptions(turning)
+	var standIns []string
+	for _, filter := range c.filters {
+		if !mqttclient.Shared(filter) { // A shared one brings no retained messages anyway.
+			filter = standInPrefix + c.session.clientID() + "/" + filter
+		}
+		standIns = append(standIns, filter)
+	}
+	covered := c.client.Shares() && c.client.Identifies()
+	if covered {
+		err := c.change(standIns)
+		if _, refused := errors.AsType[mqttclient.Refusal](err); err != nil && !refused {
+			return err
+		}
+		covered = err == nil
+	}
+	if !covered {
+		if err := c.marks.MayHaveMissed(c.ctx, mayMissRenewal); err != nil {
+			return err
+		}
+		for _, filter := range c.filters {
+			if err := errors.Join(c.client.Unsubscribe(c.ctx, filter), c.add([]string{filter})); err != nil {
+				return err
+			}
+		}
+	}
+	if err := c.change(c.filters); err != nil {
+		return err
+	}
+	c.session.Options = live
+	return c.remember(c.filters)
+}
