@@ -56,7 +56,7 @@ Applying that to every name would break `hub.local` at each new DHCP lease, so n
 
 Holding is consented to like any capability ([why](bugs/token-offers-storage.md)), and a Body that has removed the host still counts as its first.
 
-Left: a command runs as the host's user, and [only Landlock keeps a later Body's from the host's files](bugs/exec-is-no-sandbox.md). Peers' addresses are [dialled without a rule](bugs/peers-bypass-network-rules.md), with only a
+Left: a command runs as the host's user, and [only a later Body's is confined](bugs/exec-is-no-sandbox.md). Peers' addresses are [dialled without a rule](bugs/peers-bypass-network-rules.md), with only a
 TLS greeting. The share of memory is stored and not enforced.
 
 The share of disk lowers the Body's limit while that host keeps its log, which reuses the refusal at the inputs. Withdrawing `storage`

@@ -13,8 +13,6 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
-	"github.com/hearthnet/bodyline/internal/lab/known"
-	commands "github.com/hearthnet/bodyline/internal/lang/kinds/device/process"
 )
 
 // listener is a server of the test's own, which reports the Key header of each request.
@@ -140,6 +138,7 @@ func TestNoTokenWidensWhatAHostOffers(t *testing.T) {
 	if _, err := os.Stat(mark); err == nil {
 		t.Fatal("the guest has written in the host's folder")
 	}
+	shared.do("allow", "unconfined", "--body", body)
 	succeed(t, "allow", "command", "--dir", shared.dir, "--body", body, "--", "touch", mark)
 	eventually(t, "the command has run", func() bool {
 		_, err := os.Stat(mark)
@@ -207,138 +206,5 @@ func TestOnlyItsOperatorLearnsWhyAHostCouldNotDialForALaterBody(t *testing.T) {
 	})
 	if said := attempt(t, "", shared.as(token, "status", "--json")...).stdout; !strings.Contains(said, `"majority":false`) || strings.Contains(said, "connection refused") {
 		t.Errorf("the tenant is told %s", said)
-	}
-}
-
-// journal/bugs/exec-is-no-sandbox.md
-func TestALaterBodysSensorFollowsARotatedLogButReadsNoSecret(t *testing.T) {
-	t.Parallel()
-	shared := newDevice(t, "shared").found("storage")
-	expect(t, 0, "Stored", "the first's own", "secret", "set", "key", "--dir", shared.dir)
-	guest, body := guestOn(t, shared, "sensor,exec")
-	succeed(t, "allow", "command", "--dir", shared.dir, "--body", body, "--", "sh")
-	log := filepath.Join(filepath.Dir(shared.dir), "app.log")
-	must(t, os.WriteFile(log, []byte("old\n"), 0o600))
-	script := `grep -rh --include=key own "$1"; exec tail -F "$2"`
-	if !commands.Confines() {
-		script = `exec tail -F "$2"`
-	}
-	guest.deploy(fmt.Sprintf("sensor \"log\" { command = [\"sh\", \"-c\", %q, \"script\", %q, %q] }\noutput \"out\" { from = log }\n", script, shared.dir, log))
-	for _, want := range []string{"old", "new"} {
-		if got := guest.do("recv", "out", "--count", "1"); !strings.Contains(got, want) {
-			t.Fatalf("the sensor gave %s, want %s", got, want)
-		}
-		must(t, os.WriteFile(log+".next", []byte("new\n"), 0o600))
-		must(t, os.Rename(log+".next", log))
-	}
-}
-
-func TestTheFirstBodysScriptsWorkOnASharedHost(t *testing.T) {
-	t.Parallel()
-	shared := newDevice(t, "shared").found("storage,exec")
-	const script = `echo made > "$1.new" && mv "$1.new" "$1" && cat "$1" || echo refused`
-	shared.deploy(fmt.Sprintf("input \"in\" { type = int }\nexec \"save\" {\n from = in\n command = [\"sh\", \"-c\", %q, \"script\", %q]\n}\noutput \"out\" { from = save }\n",
-		script, filepath.Join(filepath.Dir(shared.dir), "level")))
-	first := shared.await("a settled Body", settled).Body
-	run := func() {
-		t.Helper()
-		expect(t, 0, "", "1", "send", "in", "--dir", shared.dir, "--body", first)
-		expect(t, 0, "made", "", "recv", "out", "--count", "1", "--dir", shared.dir, "--body", first)
-	}
-	run()
-	guestOn(t, shared, "display")
-	run()
-}
-
-func TestAnAllowedCommandCannotReadAnotherBodysSecret(t *testing.T) {
-	t.Parallel()
-	if !commands.Confines() && known.Bug(t, "the guest has copied the secret") {
-		return
-	}
-	shared := newDevice(t, "shared").found("storage")
-	expect(t, 0, "Stored", "the first's own", "secret", "set", "key", "--dir", shared.dir)
-	first := shared.await("a settled Body", settled).Body
-	guest, body := guestOn(t, shared, "exec")
-	succeed(t, "allow", "command", "--dir", shared.dir, "--body", body, "--", "sh")
-	const script = `ln -s "$1" "$2/link"; grep -rh --include=key own "$1" "$2/link/"; mv "$1/identity" "$2"; grep -rh own "$2"; echo elsewhere > "$2/new"; cat "$2/new"`
-	guest.deploy(fmt.Sprintf("input \"in\" { type = int }\nexec \"look\" {\n from = in\n command = [\"sh\", \"-c\", %q, \"script\", %q, %q]\n}\noutput \"out\" { from = look }\n",
-		script, shared.dir, t.TempDir()))
-	guest.send("in", "1")
-	if found := guest.do("recv", "out", "--count", "1"); strings.Contains(found, "first's own") {
-		t.Errorf("the guest has copied the secret: %s", found)
-	} else if !strings.Contains(found, "elsewhere") {
-		t.Errorf("the command could not use another folder: %s", found)
-	}
-	expect(t, 0, "key", "", "secret", "list", "--dir", shared.dir, "--body", first)
-}
-
-func TestTheFirstBodysCommandCannotReadAGuestsSecret(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "the first Body has copied the secret") {
-		return
-	}
-	shared := newDevice(t, "shared").found("storage,exec")
-	shared.deploy(fmt.Sprintf("input \"in\" { type = int }\nexec \"look\" {\n from = in\n command = [\"sh\", \"-c\", %q, \"script\", %q]\n}\noutput \"out\" { from = look }\n",
-		`grep -rh --include=key own "$1" || echo refused`, shared.dir))
-	first := shared.await("a settled Body", settled).Body
-	_, body := guestOn(t, shared, "display")
-	expect(t, 0, "Stored", "the guest's own", "secret", "set", "key", "--dir", shared.dir, "--body", body)
-	expect(t, 0, "", "1", "send", "in", "--dir", shared.dir, "--body", first)
-	if found := shared.do("recv", "out", "--count", "1", "--body", first); strings.Contains(found, "guest's own") {
-		t.Errorf("the first Body has copied the secret: %s", found)
-	}
-}
-
-func TestTheOperatorSaysWhoseCommandsAreConfined(t *testing.T) {
-	if t.Parallel(); !commands.Confines() {
-		t.Skip("there is no Landlock")
-	}
-	shared := newDevice(t, "shared").found("storage")
-	guest, body := guestOn(t, shared, "exec")
-	succeed(t, "allow", "command", "--dir", shared.dir, "--body", body, "--", "sh")
-	guest.deploy(fmt.Sprintf("input \"in\" { type = int }\nexec \"look\" {\n from = in\n command = [\"sh\", \"-c\", %q, \"script\", %q]\n}\noutput \"out\" { from = look }\n",
-		`(echo > "$1/identity/mark") && echo open || echo shut`, shared.dir))
-	for _, c := range [][2]string{{"allow", `"open"`}, {"deny", `"shut"`}} {
-		succeed(t, c[0], "unconfined", "--dir", shared.dir, "--body", body)
-		guest.send("in", "1")
-		values(t, guest.dir, "out", c[1])
-	}
-}
-
-func TestAConfinedTailOfTwoLogsRepeatsNothingWhenOneIsRotated(t *testing.T) {
-	t.Parallel()
-	if commands.Confines() && known.Bug(t, `the sensor gave "other" again`) {
-		return
-	}
-	shared := newDevice(t, "shared").found("storage")
-	guest, body := guestOn(t, shared, "sensor,exec")
-	succeed(t, "allow", "command", "--dir", shared.dir, "--body", body, "--", "tail")
-	log, other := filepath.Join(filepath.Dir(shared.dir), "app.log"), filepath.Join(filepath.Dir(shared.dir), "other.log")
-	must(t, os.WriteFile(log, nil, 0o600))
-	must(t, os.WriteFile(other, []byte("other\n"), 0o600))
-	guest.deploy(fmt.Sprintf("sensor \"log\" { command = [\"tail\", \"-qF\", %q, %q] }\noutput \"out\" { from = log }\n", other, log))
-	values(t, guest.dir, "out", `"other"`)
-	must(t, os.WriteFile(log+".next", []byte("new\n"), 0o600))
-	must(t, os.Rename(log+".next", log))
-	if got := strings.TrimSpace(guest.do("recv", "out", "--count", "1")); got != `"new"` {
-		t.Errorf("the sensor gave %s again", got)
-	}
-}
-
-func TestAChangeOfConfinementReachesARunningSensor(t *testing.T) {
-	if t.Parallel(); !commands.Confines() {
-		t.Skip("there is no Landlock")
-	}
-	shared := newDevice(t, "shared").found("storage")
-	if said := shared.do("deny", "unconfined"); strings.Contains(said, "any other network") {
-		t.Errorf("after a denial the first Body has %s", said)
-	}
-	guest, body := guestOn(t, shared, "sensor,exec")
-	succeed(t, "allow", "command", "--dir", shared.dir, "--body", body, "--", "sh")
-	guest.deploy(fmt.Sprintf("sensor \"look\" { command = [\"sh\", \"-c\", %q, \"script\", %q] }\noutput \"out\" { from = look }\n",
-		`(echo > "$1/identity/mark") 2>&- && echo open || echo shut; exec sleep 600`, shared.dir))
-	values(t, guest.dir, "out", `"shut"`)
-	for _, c := range [][2]string{{"allow", `"open"`}, {"deny", `"shut"`}} {
-		succeed(t, c[0], "unconfined", "--dir", shared.dir, "--body", body)
-		values(t, guest.dir, "out", c[1])
 	}
 }

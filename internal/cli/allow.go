@@ -63,7 +63,7 @@ const allowHelp = `What a Body may use on this host is for this host's folder to
   network RULE...     any, public, a name, an address or a range, each with or without :PORT
   command -- WORD...  commands that start with these words, or any; they also need ` + "`offer --add exec`" + `
   memory|disk SIZE    the Body's share; 0 for no bound of its own
-  unconfined          its commands may open this host's own files, as those of its first Body may
+  unconfined          its commands may do all that this host's user can, as those of its first Body may
 See also offer, folder and secret. A host's first Body needs none of this until a second joins or
 something is denied; it then keeps what it has used.`
 
@@ -172,7 +172,7 @@ func showAllowance(p *page, allowed allow.Allowance) {
 		p.line("Command\t%q", words)
 	}
 	if len(allowed.Commands) > 0 && !allowed.IsUnconfined() {
-		p.line("Confined\tfrom this host's own files, if it has other Bodies")
+		p.line("Confined\tto the system's folders and its own, with no network unless that is any")
 	}
 	if allowed.MemoryBytes > 0 {
 		p.line("Memory\t%s", size(allowed.MemoryBytes))

@@ -140,13 +140,18 @@ func (p Resources) Path(name string) (string, error) {
 	if path, err = resolve(path); err != nil {
 		return "", fmt.Errorf("cannot use %q: %w", name, err)
 	}
-	if salvaged(path) && inside([]string{p.host}, path) || inside(p.own(), path) {
+	if p.isOwn(path) {
 		return "", fmt.Errorf("cannot use %q: %w", name, errOutside)
 	}
 	if !inside(folders, path) && !listedIn(folders, named, path) {
 		return "", fmt.Errorf("cannot use %q: %w", name, whyOutside(folders, named))
 	}
 	return path, nil
+}
+
+// isOwn reports whether a resolved path is among the host's own files.
+func (p Resources) isOwn(path string) bool {
+	return salvaged(path) && inside([]string{p.host}, path) || inside(p.own(), path)
 }
 
 // own lists the host's own files.
@@ -157,40 +162,6 @@ func (p Resources) own() []string {
 // salvaged reports whether a file in the host's folder may be an old Body's data, which recovery from a survivor leaves there.
 // One that was cut short has more after that ending.
 func salvaged(path string) bool { return strings.Contains(filepath.Base(path)+".", ".backup.") }
-
-// Hidden returns the resolved paths that the Body's commands must not open: the host's own files,
-// if it keeps anything for another Body and this one is confined.
-func (p Resources) Hidden() ([]string, error) {
-	bodies, err := os.ReadDir(filepath.Dir(p.dir))
-	if err != nil || len(bodies) < 2 {
-		return nil, err
-	}
-	if a, err := p.Allowance(); err != nil || a.IsUnconfined() {
-		return nil, err
-	}
-	entries, err := os.ReadDir(p.host)
-	if err != nil {
-		return nil, err
-	}
-	hidden := p.own()
-	for _, entry := range entries {
-		if salvaged(entry.Name()) {
-			hidden = append(hidden, filepath.Join(p.host, entry.Name()))
-		}
-	}
-	for i, path := range hidden {
-		if path, err = filepath.Abs(path); err != nil {
-			return nil, err
-		}
-		// A link that leads nowhere, as to a drive that has dropped out, has nothing to hide.
-		if hidden[i], err = resolve(path); errors.Is(err, fs.ErrNotExist) {
-			hidden[i] = path
-		} else if err != nil {
-			return nil, err
-		}
-	}
-	return hidden, nil
-}
 
 // resolve follows the links in as much of an absolute path as exists.
 func resolve(path string) (string, error) {

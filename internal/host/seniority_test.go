@@ -3,6 +3,7 @@ package host
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -37,9 +38,8 @@ func TestAfterAnUpgradeAHostStandsInOnlyForTheBodyThatItJoinedFirst(t *testing.T
 
 	upgraded := open(t, hosts[2].options)
 	for _, b := range upgraded.Bodies() {
-		hidden, err := b.Resources().Hidden()
-		if isLater := b.ID() == later.ID(); err != nil || b.declines() != isLater || len(hidden) > 0 != isLater {
-			t.Errorf("later: %v; declines: %v; hidden: %v, %v", isLater, b.declines(), hidden, err)
+		if isLater := b.ID() == later.ID(); b.declines() != isLater || isConfined(t, b) != isLater {
+			t.Errorf("later: %v; declines: %v; confined: %v", isLater, b.declines(), isConfined(t, b))
 		}
 	}
 }
@@ -130,8 +130,17 @@ func TestAnUpgradeTrustsNoBodyOnAGuess(t *testing.T) {
 	_, err := hosts[1].Init("host2", storageOnly)
 	must(t, err)
 	for _, b := range upgradeCopy(t, hosts[1]).Bodies() {
-		if hidden, err := b.Resources().Hidden(); err != nil || len(hidden) == 0 {
-			t.Errorf("nothing is hidden from a Body of %d: %v", len(b.View().Members), err)
+		if !isConfined(t, b) {
+			t.Errorf("a Body of %d is not confined", len(b.View().Members))
 		}
 	}
+}
+
+// isConfined reports whether a Body's commands are confined, or refused because they cannot be.
+func isConfined(t *testing.T, b *Body) bool {
+	confinement, err := b.Resources().Confinement([]string{"true"})
+	if err != nil && !strings.Contains(err.Error(), "cannot be confined") {
+		t.Fatal(err)
+	}
+	return confinement != nil || err != nil
 }

@@ -1,8 +1,8 @@
-# A child with its own session and environment outlives a killed host (open)
+# A child with its own session and environment outlived a killed host
 
 **Found by** an independent tester (a model), on the fixes to commands.
 
-**How it shows.** The lamp got OFF from the successor, and then ON from the child.
+**How it showed.** The lamp got OFF from the successor, and then ON from the child.
 
 **Cause.** Such a child carries no mark of the command that started it.
 
@@ -14,4 +14,6 @@ Of 1,600 scripts that began such a child at once, the child lacked the mark in 1
 To kill whoever holds the command's pipes would hit servers that were handed them, such as a shared `ssh` connection. A spare descriptor as the mark is closed by Python's `subprocess`.
 That leaves a cgroup for each command, or a process that adopts its orphans.
 
-**Test.** `TestAChildWithItsOwnSessionAndEnvironmentEndsWithTheHost`, marked as a known bug.
+**Fix.** Each command has [a warden that adopts its orphans](../command-warden.md), so no mark is needed. A timeout now ends its daemons too. That entry gives the cost.
+
+**Test.** `TestAChildWithItsOwnSessionAndEnvironmentEndsWithTheHost`, which was an expected failure before.

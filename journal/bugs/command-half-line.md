@@ -1,4 +1,4 @@
-# A command that ended in mid-line gave half a reading (open for its first output)
+# A command that ended in mid-line gave half a reading
 
 **Found by** an independent tester (a model), on connectors.
 
@@ -6,11 +6,10 @@
 
 **Cause.** A clean exit ended the last line, for the sake of commands that print one value without a newline. Relays exit cleanly too.
 
-**Fix.** Once a command has ended a line, what it leaves unfinished is a failed reading, in that run and in later ones.
+**What failed.** The first fix refused an unfinished line only once the command had ended another. A relay that was cut off in its first line still gave half a reading, since it has the same bytes and status as `curl` with a whole answer.
 
-**What stays open.** Before that, a relay that is cut off in its first line gives the same bytes and status as `curl` with a whole answer. Refusing both would stop such a command for good.
-The habit is not kept in the bookmark, since it would outlive an edit of the command.
+**Fix.** Without `every`, a line needs its newline. What is left over goes to `errors` with its text. With `every`, the whole output is the reading, as before.
 
-**Cost.** A command that prints several lines must end the last one too.
+**Cost.** A command that prints one value without a newline needs `every`, or an `echo` after it.
 
-**Test.** `TestACommandThatEndsItsLinesGivesNoHalfOne`, which failed before. `TestTheFirstOutputOfARelayIsNotSavedInPart` is an expected failure.
+**Test.** `TestACommandThatEndsItsLinesGivesNoHalfOne`, and `TestTheFirstOutputOfARelayIsNotSavedInPart`, which was an expected failure before.

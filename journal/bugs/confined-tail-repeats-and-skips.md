@@ -1,4 +1,4 @@
-# Restarting a confined `tail -F` repeats readings and skips others (open)
+# Restarting a confined `tail -F` repeated readings and skipped others
 
 **Found by** an independent tester (a model), on the fixes.
 
@@ -16,6 +16,7 @@ and of bursts just after a rotation, 62 of 180 were missed. `losses` listed only
 | Have the host open such files, through seccomp's notifications | It was built and taken out. A signal made any `open` fail with `EINTR`, and a tester's Perl sensor saved 88 wrong sums of 146. |
 | Leave sensors unconfined | A tenant reads every Body's secrets, which is worse. |
 
-Logs in a subfolder, or `allow unconfined`, avoid it.
+**Fix.** A confined command gets [a list of whole folders](guest-command-reaches-out.md), and no longer everything but the host's. New files in them need no new start.
+A folder that holds the host's own cannot be on that list, so such a command is refused, with the reason.
 
-**Test.** `TestAConfinedTailOfTwoLogsRepeatsNothingWhenOneIsRotated`, marked as a known bug.
+**Test.** `TestAConfinedTailOfTwoLogsRepeatsNothingWhenOneIsRotated`, and `TestACommandThatCannotBeConfinedWaitsForTheOperator` for the refusal.

@@ -1,4 +1,4 @@
-# `exec` emitted a part of its answer if a child was still printing (open for a long pause, and for a stop)
+# `exec` emitted a part of its answer if a child was still printing
 
 **Found by** an independent tester (a model), on connectors.
 
@@ -6,18 +6,13 @@
 
 **Cause.** Children got a second after the command exited, since a daemon may hold its output open for ever. What had come by then counted as the answer.
 
-**Fix.** An output that is still open is read on, until the timeout, while the command's session has a process or each second brings more.
-An answer that grew after the first second and has not ended by then goes to `errors`. Nothing is killed. An `exec` that nothing reads waits only the second.
+**What failed.** The first fix read on while the command's session had a process or each second brought more, and took a quiet child for a job that was meant to stay. A child that paused until the timeout still had its first part emitted.
+A host that stopped during that wait left the action in doubt, though the command had exited with 0. An earlier form also killed the job at such a stop.
 
-**What stays open.** A child that is quiet from the first second until the timeout looks like the job in `echo ok; job &`, and one in another session that pauses for a second looks like a daemon.
-To fail there would break those scripts.
+**Fix.** An answer is whole only at the end of its output. If that is still open at the timeout, or when the host begins to hand over, what was printed goes to `errors`, which says that the command succeeded.
+Nothing is in doubt, and nothing is killed. An `exec` that nothing reads does not wait.
 
-**Still open.** A host that stops while `exec` waits on a quiet job loses the answer and leaves the action in doubt, though the command has exited with 0. The wait brought this: `914c486` emitted the answer.
-`TestAStopDuringTheWaitForAQuietJobKeepsTheAnswer` is an expected failure.
+**Cost.** `echo ok; job &` now fails if its answer is read. The error says to write `job >/dev/null &`.
 
-**What failed.** The first fix kept the job tied to its host throughout the wait, so a stop killed it, as an independent tester (a model) showed. `TestAJobIsLetGoWhileItsAnswerIsAwaited` failed with that.
-
-**Cost.** A job that keeps the output open delays an answer that is read until the timeout, and fails it if the job goes on printing. The action is under way for that long.
-
-**Test.** `TestAnAnswerThatAChildStillPrintsIsNotEmittedInPart` and `TestAnAnswerThatStillGrowsAtTheTimeoutFails`, which failed before.
-`TestAQuietJobNeitherFailsItsCommandNorIsKilled` and `TestAJobDoesNotHoldUpAnExecThatNothingReads` guard what worked. `TestAnAnswerThatPausesUntilPastTheTimeoutIsNotEmittedInPart` is an expected failure.
+**Test.** `TestAnAnswerThatPausesUntilPastTheTimeoutIsNotEmittedInPart`, whose child now pauses until the test ends, and `TestAStopDuringTheWaitForAQuietJobLeavesNoDoubt`, which stops a real host once the command has exited.
+`TestAnAnswerThatAChildStillPrintsIsNotEmittedInPart` and `TestAJobDoesNotHoldUpAnExecThatNothingReads` guard what worked.

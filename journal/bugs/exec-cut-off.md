@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestWhatWaitsInThePipeAtTheDeadlineIsRead`, of the new code. The tester's case gave 0 of 160.
+**Test.** `TestWhatWaitsInThePipeIsReadByAHostThatWasHeldUp`, of the new code. The tester's case gave 0 of 160.

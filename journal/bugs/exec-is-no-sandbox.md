@@ -1,4 +1,4 @@
-# An allowed command could read other Bodies' secrets (open without Landlock)
+# An allowed command could read other Bodies' secrets (open for the first Body's)
 
 **Found by** the project's own reasoning, before any tester.
 
@@ -6,7 +6,7 @@
 
 **Cause.** A command runs as the host's user, who owns the host's folder.
 
-**Fix.** Each command of a Body other than the host's first starts from a thread that Landlock has shut out of the host's key, secrets and data, for reading and for writing.
+**First fix.** Each command of a Body other than the host's first starts from a thread that Landlock has shut out of the host's key, secrets and data, for reading and for writing.
 Landlock only grants, so everything else is granted, entry by entry along the way down. `go-landlock` restricts all of a process's threads, so the three calls go through `x/sys`.
 
 | Option | Why it lost |
@@ -18,10 +18,10 @@ Landlock only grants, so everything else is granted, entry by entry along the wa
 | Hiding everything but a list | A new language of permissions, and every existing command stops |
 | A user for each Body | A host is not root, and cannot become another user |
 
-**What is left.** The [first Body's commands](first-body-scripts-confined.md) are trusted. Commands run as before on macOS and on kernels without Landlock, and so does one that gains rights as it starts, such as `sudo`.
-An allowed shell can still have something run outside, by the user's profile or service manager, and root can read the disk. Tenants that need a shell can have a host under a user of their own.
+That left a command unconfined without Landlock, under root, or if it gained rights as it started. An allowed shell could also have something run outside, through the user's profile or service manager.
 
-**Cost.** A later Body's command cannot add or remove entries directly in the host's folder or those above it, which may include the home folder. It cannot use `sudo` from a script, or `bodyline --dir` on its own host.
-The host leaves no core dump once it has run one.
+**Fix.** The list won after all: see [what a guest's command could reach](guest-command-reaches-out.md). A command that cannot be confined is now refused until `allow unconfined`.
 
-**Test.** `TestAnAllowedCommandCannotReadAnotherBodysSecret`, which failed before. It is an expected failure where there is no Landlock, and `TestTheFirstBodysCommandCannotReadAGuestsSecret` is one everywhere.
+**What is left.** The first Body's commands are trusted as the operator's own, until `deny unconfined`. To confine them when a second Body joins was tried, and [broke the household's own scripts](first-body-scripts-confined.md).
+
+**Test.** `TestAnAllowedCommandCannotReadAnotherBodysSecret` and `TestACommandThatCannotBeConfinedWaitsForTheOperator`. `TestTheFirstBodysCommandCannotReadAGuestsSecret` is an expected failure.

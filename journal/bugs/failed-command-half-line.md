@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestOnlyACleanExitEndsALine`, which expected the silence, now requires the error. So changed, it failed before.
+**Test.** `TestOnlyANewlineEndsALine`, which expected the silence, now requires the error. So changed, it failed before.

@@ -1,4 +1,4 @@
-# Half a line is saved if a port pauses as it is opened (open for a device's first pause)
+# Half a line was saved if a port paused as it was opened
 
 **Found by** the project's own reasoning, before any tester.
 
@@ -6,13 +6,14 @@
 
 **Cause.** A quiet first second is taken for the start of a line.
 
-**Fix.** A device that pauses so has a habit of it, as when it prints a label and then measures. Once it has been silent in mid-line for half a second, the sensor's bookmark says so,
-and from then on the first line after each opening is a failed reading, on any host.
+**What failed.** The sensor learnt whether its device ever paused in mid-line, and distrusted a first line only then. The first such pause still gave a wrong reading.
 
-**Why the rest cannot be fixed.** Take two devices that have never been seen to pause. One sent `21` before the port was opened and sends `8` two seconds after. The other is a button that sends `8` then.
-A closed port keeps nothing, so the host gets the same bytes at the same times, and must treat them alike: it saves half a line of the first, or refuses a whole one of the second.
-Refusing would cost every button and card reader its first line after every start, to guard against a pause that the device has never shown.
+**Fix.** The first line after a port is opened is never a reading. If the port was quiet at first, the line goes to `errors` with its text. The learnt habit is gone for ports.
+Pipes keep it, since their usual writer opens the pipe for one whole line.
 
-**Cost.** A device that has paused once, or that ends its output with a prompt, has one line in `errors` after each quiet opening.
+**Why nothing better is possible.** One device sent `21` before the port was opened, and sends `8` two seconds after. Another is a button that sends `8` then.
+A closed port keeps nothing, so the host gets the same bytes at the same times, and must treat them alike.
 
-**Test.** `TestAPortThatHasPausedInMidLineIsNotTrustedAsItIsOpened`, which failed before. `TestALineThatPausesAsThePortIsOpenedIsNotSavedInPart` is an expected failure.
+**Cost.** A button or card reader has its first line in `errors` after each opening, unless it begins its lines with a newline, or greets when its port is opened.
+
+**Test.** `TestALineThatPausesAsThePortIsOpenedIsNotSavedInPart`, which repeats the pause until the host has heard it as one.

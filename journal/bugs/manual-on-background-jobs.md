@@ -10,4 +10,4 @@
 
 **Cost.** None. Such a job is no part of the action, so later actions do not wait for it.
 
-**Test.** `TestAQuietJobNeitherFailsItsCommandNorIsKilled`.
+**Test.** `TestAJobLivesOnAndMayPrint`.

@@ -10,4 +10,6 @@
 
 **Cost.** A confined command under root cannot trace a child of another user.
 
-**Test.** `TestAConfinedCommandCannotOpenItsHostsMemory`, which failed before, as root.
+A host that is root now [refuses such commands](exec-is-no-sandbox.md), and no thread of the host has a command's rules.
+
+**Test.** `TestACommandThatCannotBeConfinedDoesNotRun` and `TestAConfinedCommandUsesOnlyWhatIsListed`.

@@ -14,4 +14,6 @@ At first a new `~/app.log` also restarted a command that named `/elsewhere/app.l
 
 **Cost.** At that restart the command begins afresh: `tail -n0` misses the new file's first lines, and a `tail` of several files repeats the others' last lines. The sensor is listed as one that may have missed readings.
 
-**Test.** `TestALaterBodysSensorFollowsARotatedLogButReadsNoSecret`, which fails without either half, and `TestAConfinedSensorRunsOnWhenANamesakeOfItsFileComes`, which fails without the last rule.
+That restart was removed when commands came to get [whole folders](confined-tail-repeats-and-skips.md).
+
+**Test.** `TestALaterBodysSensorFollowsARotatedLogButReadsNoSecret`.

@@ -12,12 +12,14 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/process/spawn"
 )
 
 // Member is the part of body.Member that the edges use.
@@ -67,8 +69,8 @@ type Resources interface {
 	Path(name string) (string, error)
 	Dial(ctx context.Context, address string) (net.Conn, error)
 	Command(argv []string) error
-	// Hidden returns the paths that a command must not open.
-	Hidden() ([]string, error)
+	// Confinement returns what a command may use, or nil if that is everything.
+	Confinement(argv []string) (*spawn.Confinement, error)
 	// Offers fails unless the Body may use a capability on this host.
 	Offers(capability string) error
 }
@@ -100,7 +102,7 @@ type Edges struct {
 	offers  map[string]*offer
 	unable  map[string]string
 
-	draining bool
+	draining atomic.Bool
 	drained  func()
 	stopped  bool
 }
@@ -149,13 +151,15 @@ func (e *Edges) Changed() {
 // body.Condition.Leaving leaves nothing lost or in doubt. Without a majority done is never
 // called, so the wait needs a limit. It may be called before Drain returns.
 func (e *Edges) Drain(done func()) {
-	e.draining, e.drained = true, done
+	e.draining.Store(true)
+	e.drained = done
 	e.advance()
 }
 
 // Resume undoes Drain.
 func (e *Edges) Resume() {
-	e.draining, e.drained = false, nil
+	e.draining.Store(false)
+	e.drained = nil
 	e.advance()
 }
 

@@ -3,6 +3,7 @@ package edge
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
@@ -30,7 +31,7 @@ func (t *tenure) id() uint64 { return t.ID }
 
 // wanted reports whether the device should take on new work.
 func (t *tenure) wanted() bool {
-	return !t.ended && !t.edges.draining && !t.edges.view.Held && t.edges.able(t.shape.Name)
+	return !t.ended && !t.edges.draining.Load() && !t.edges.view.Held && t.edges.able(t.shape.Name)
 }
 
 // report submits a command until the ledger has judged it.
@@ -109,11 +110,12 @@ type site struct {
 	Resources
 	admitLog              func(context.Context, string) (string, error)
 	program               func() *local.Program
+	draining              *atomic.Bool
 	body, host, component string
 }
 
 func (e *Edges) site(name string) site {
-	s := site{Resources: e.Resources, admitLog: e.AdmitLog, program: e.Member.Program, body: e.view.Body.String(), component: name}
+	s := site{Resources: e.Resources, admitLog: e.AdmitLog, program: e.Member.Program, draining: &e.draining, body: e.view.Body.String(), component: name}
 	if self := e.view.Member(e.Member.Self().Member); self != nil {
 		s.host = self.Name
 	}
@@ -135,6 +137,9 @@ func (s site) Unread() bool {
 		return slices.ContainsFunc(c.From, func(link shape.Link) bool { return link.Component == own })
 	})
 }
+
+// Leaving reports whether the host is handing its work over.
+func (s site) Leaving() bool { return s.draining.Load() }
 
 func (s site) Body() string      { return s.body }
 func (s site) Host() string      { return s.host }

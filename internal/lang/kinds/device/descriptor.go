@@ -1,7 +1,6 @@
 package device
 
 import (
-	"cmp"
 	"os"
 	"syscall"
 
@@ -16,16 +15,6 @@ func Waiting(file *os.File) []byte {
 		return err
 	})
 	return data[:max(n, 0)]
-}
-
-// Abandoned reports whether a pipe is empty, and has no writer.
-func Abandoned(pipe *os.File) bool {
-	return Control(pipe, func(fd int) error {
-		if n, err := unix.Read(fd, make([]byte, 1)); n != 0 {
-			return cmp.Or[error](err, unix.EAGAIN)
-		}
-		return nil
-	}) == nil
 }
 
 // Control uses a file's descriptor. File.Fd would make its reads block.

@@ -1,16 +1,11 @@
 package process_test
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
-	"time"
 
-	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
 )
@@ -36,48 +31,25 @@ func TestAnAnswerThatStillGrowsAtTheTimeoutFails(t *testing.T) {
 	rig.Mentions(t, r.Expect("", "failed"), "had not finished printing")
 }
 
-func TestAQuietJobNeitherFailsItsCommandNorIsKilled(t *testing.T) {
+func TestAJobLivesOnAndMayPrint(t *testing.T) {
 	t.Parallel()
-	r, folder := shellRig(t, "3s", `echo 7; while [ -d "$0" ]; do rmdir "$0/ping" 2>&-; sleep 0.1; done &`)
-	must(t, r.Act(""))
-	rig.Equal(t, r.Emitted, "7")
-	ping := filepath.Join(folder, "ping")
-	must(t, os.Mkdir(ping, 0o700))
-	r.Eventually("the job runs on", func() bool { _, err := os.Stat(ping); return err != nil })
+	for redirection, fate := range map[string]string{">/dev/null": "done", "": "failed"} {
+		r, folder := shellRig(t, "3s", `echo 7; while [ -d "$0" ]; do [ -d "$0/ping" ] && echo pong && echo warning >&2 && rmdir "$0/ping"; sleep 0.1; done `+redirection+" &")
+		if r.Expect("", fate) == nil {
+			rig.Equal(t, r.Emitted, "7")
+		}
+		ping := filepath.Join(folder, "ping")
+		must(t, os.Mkdir(ping, 0o700))
+		r.Eventually("the job runs on", func() bool { _, err := os.Stat(ping); return err != nil })
+	}
 }
 
 func TestAnAnswerThatPausesUntilPastTheTimeoutIsNotEmittedInPart(t *testing.T) {
 	t.Parallel()
-	if known.Rare(t, "a part was emitted") {
-		return
-	}
-	r, _ := shellRig(t, "1s", "printf 123; (sleep 4; echo 45) &")
-	if _ = r.Act(""); slices.Contains(r.Emitted, "123") {
-		t.Fatal("a part was emitted")
-	}
-}
-
-func TestAStopDuringTheWaitForAQuietJobKeepsTheAnswer(t *testing.T) {
-	if t.Parallel(); known.Rare(t, "the answer is lost, and the action is unsure") {
-		return
-	}
-	r, folder := shellRig(t, "1m", `echo 7; (while kill -0 $$; do sleep 0.1; done; mkdir "$0/exited"; while [ -d "$0" ]; do sleep 0.1; done) &`)
-	v, err := r.From[0].ParseText("")
-	must(t, err)
-	must(t, r.Processor.Process(r, 0, v))
-	ctx, stop := context.WithCancel(t.Context())
-	go func() {
-		defer stop()
-		for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-			if _, err := os.Stat(filepath.Join(folder, "exited")); err == nil {
-				return
-			}
-		}
-	}()
-	answers, err := r.Effect.Act(ctx, r, component.Action{Value: r.Handed[0], Lease: func() error { return nil }})
-	if err != nil || len(answers) != 1 {
-		t.Fatalf("the answer is lost, and the action is %s: %v", rig.Fate(err), err)
-	}
+	// The pause lasts until the test has ended.
+	r, _ := shellRig(t, "3s", `printf 123; (while [ -d "$0" ]; do sleep 0.1; done; echo 45) &`)
+	rig.Mentions(t, r.Expect("", "failed"), `"123"`)
+	rig.Equal(t, r.Emitted)
 }
 
 func TestAScriptWithoutItsInterpreterFailsItsProbe(t *testing.T) {

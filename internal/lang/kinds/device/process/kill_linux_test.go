@@ -14,6 +14,7 @@ func TestAllThatACommandStartedEndsAtItsTimeout(t *testing.T) {
 	t.Parallel()
 	for name, script := range map[string]string{
 		"in another group": `timeout 50 sh -c "$1" "$0"; true`, "an orphan": `(timeout 50 sh -c "$1" "$0" &); sleep 50`, "in another session": `setsid sh -c "$1" "$0"; true`,
+		"a daemon": `(setsid sh -c "$1" "$0" &); sleep 50`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -12,7 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
 )
 
-// quiet is how long a port must be silent for its next byte to begin a line.
+// A device that is heard within quiet of its port being opened sends all the time, so its first line is dropped without a report.
 const quiet = time.Second
 
 // bauds are the speeds that a program may ask for.
@@ -50,19 +49,4 @@ func joinPort(file *os.File, baud int) (port bool, first []byte, err error) {
 		first = device.Waiting(file) // a host that was held up misses the deadline without looking
 	}
 	return true, first, nil
-}
-
-// hasText is false for the framing that some devices send after a line's end.
-func hasText(line []byte) bool {
-	return slices.ContainsFunc(line, func(b byte) bool { return b > ' ' })
-}
-
-// isDrained tells a device that is silent from a host that has been held up.
-func isDrained(port *os.File) (drained bool) {
-	_ = device.Control(port, func(fd int) error {
-		n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
-		drained = n == 0 && err == nil
-		return nil
-	})
-	return drained
 }

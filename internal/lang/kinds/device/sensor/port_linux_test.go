@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -58,7 +57,7 @@ func TestAQuietPortGivesEveryByteAndEchoesNone(t *testing.T) {
 	s := r.Start()
 	awaitRaw(t, port)
 	time.Sleep(2 * time.Second)
-	port.Send("\x020A1B\r\n\x03\x04\x11\x13\x15\x16\x7f!\n")
+	port.Send("\n\x020A1B\r\n\x03\x04\x11\x13\x15\x16\x7f!\n")
 	s.Save(2)
 	rig.Equal(t, r.Emitted, `"\u00020A1B"`, `"\u0003\u0004\u0011\u0013\u0015\u0016`+"\x7f!\"")
 	must(t, port.SetReadDeadline(time.Now().Add(50*time.Millisecond)))
@@ -69,25 +68,23 @@ func TestAQuietPortGivesEveryByteAndEchoesNone(t *testing.T) {
 	rig.Mentions(t, rig.Receive(t, s.Ended), "port")
 }
 
-func TestAPortThatHasPausedInMidLineIsNotTrustedAsItIsOpened(t *testing.T) {
+func TestALineThatPausesAsThePortIsOpenedIsNotSavedInPart(t *testing.T) {
 	t.Parallel()
 	r := rig.New(t, `sensor "it" { ; file = "port" ; type = int ; }`)
-	port := plug(r)
-	port.Send("x\n217\n21")
-	s := r.Start()
-	s.Save(1)
-	r.Eventually("the pause is noted", func() bool {
-		mark, _ := r.Bookmark(t.Context())
-		return strings.Contains(mark, "in parts")
+	// A host that is held up hears the line within its first second, and drops it. The pause is repeated until it has been heard as one.
+	r.Eventually("the line is reported", func() bool {
+		port := plug(r)
+		s := r.Start()
+		defer s.Stop()
+		awaitRaw(t, port)
+		time.Sleep(2 * time.Second)
+		r.Emitted = nil
+		port.Send("8\n219\n") // the end of 218
+		if s.SaveUntil("219"); slices.Contains(r.Emitted, "8") {
+			t.Fatal("a part was saved")
+		}
+		return slices.Equal(r.Emitted, []string{"error", "219"})
 	})
-	s.Stop()
-	port = plug(r)
-	s = r.Start()
-	awaitRaw(t, port)
-	time.Sleep(2 * time.Second)
-	port.Send("8\n219\n220\n")
-	s.SaveUntil("220")
-	rig.Equal(t, slices.DeleteFunc(s.Emitted, func(text string) bool { return text == "error" }), "217", "219", "220")
 }
 
 func TestBaudIsForPorts(t *testing.T) {

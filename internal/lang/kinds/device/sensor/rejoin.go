@@ -72,8 +72,13 @@ func (r *rejoining) take(m device.Message) {
 		r.doubted = r.inParts
 	case r.doubted:
 		r.doubted = false
-		r.offer(failedReading(fmt.Errorf("%.200q may be only the end of a line that began before the pipe or port was opened", m.Data())))
+		r.offer(doubtful(m.Data()))
 	default:
 		r.offer(m)
 	}
+}
+
+// doubtful reports a line whose start may have been missed. The end of a line and a whole one are the same bytes.
+func doubtful(line []byte) device.Message {
+	return failedReading(fmt.Errorf("%.200q may be only the end of a line that began before the pipe or port was opened", line))
 }

@@ -4,8 +4,6 @@ package sensor
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -17,9 +15,6 @@ import (
 
 // deadAfter is how many readings in a row must fail before a host gives its sensor up.
 const deadAfter = 5
-
-// restartGap is the least time between two starts of a sensor's command.
-const restartGap = time.Second
 
 // instrument is something that a sensor reads.
 type instrument interface {
@@ -114,81 +109,4 @@ func (s *sensor) Release(site component.Site) {
 	if releaser, ok := s.instrument.(component.Releaser); ok {
 		releaser.Release(site)
 	}
-}
-
-// command is an instrument that takes its readings from what a program prints.
-type command struct{ *process.Command }
-
-func (c command) sample(ctx context.Context, site component.Site) (*device.Message, error) {
-	return c.Run(ctx, site, process.Invocation{}, func() error { return nil })
-}
-
-// stream starts a command again for as long as it gives lines and exits well, as one does that waits for one event.
-func (c command) stream(ctx context.Context, site component.Site, take func(device.Message)) error {
-	marks, untold := site.(component.Bookmarks)
-	for {
-		next := time.After(restartGap)
-		if err := c.streamOnce(ctx, site, take); err != nil {
-			return err
-		}
-		if untold {
-			untold = false
-			go func() { _ = marks.MayHaveMissed(ctx, mayMissBetween) }() // it fails only if the run is over
-		}
-		select {
-		case <-next:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-}
-
-func (c command) streamOnce(sensing context.Context, site component.Site, take func(device.Message)) error {
-	ctx, cancel := context.WithCancel(sensing)
-	defer cancel()
-	s := &device.Secrets{Site: site}
-	cmd, err := c.Prepare(ctx, s)
-	if err != nil {
-		return err
-	}
-	var stderr process.Capped
-	var gave atomic.Bool
-	output := &lines{ends: "\n", take: func(line []byte) {
-		gave.Store(true)
-		take(s.Message(line))
-	}}
-	kept, err := process.ConfinementOf(site, cmd)
-	if err != nil {
-		return err
-	}
-	r, err := process.Start(cmd, kept.Hidden, output, io.MultiWriter(&stderr, kept))
-	if err != nil {
-		return err
-	}
-	var replaced atomic.Bool
-	go func() {
-		if kept.AwaitChange(ctx) {
-			replaced.Store(true)
-			cancel()
-		}
-	}()
-	go func() {
-		<-r.Stdout.Ended
-		time.AfterFunc(process.ChildGrace, cancel) // it may have closed its output and run on
-	}()
-	if _ = r.Wait(); gave.Load() {
-		c.EndsLines.Store(true)
-	}
-	// A command that prints one value may leave out the end. But a relay exits well too, wherever its stream breaks off.
-	switch clean := r.Stdout.Whole && ctx.Err() == nil && cmd.ProcessState.Success(); {
-	case clean && !c.EndsLines.Load():
-		output.end()
-	case sensing.Err() == nil && output.breakOff():
-		take(failedReading(errors.New("the command ended in mid-line")))
-	}
-	_ = cmd.Cancel() // for the children that it left
-	if replaced.Load() || gave.Load() && cmd.ProcessState.Success() {
-		return nil
-	}
-	return fmt.Errorf("%s: its output ended, with %v%s", c.Argv[0], cmd.ProcessState, s.Excerpt(stderr.Kept.Bytes()))
 }

@@ -17,7 +17,7 @@ import (
 
 var must = testkit.Must
 
-func TestOnlyACleanExitEndsALine(t *testing.T) {
+func TestOnlyANewlineEndsALine(t *testing.T) {
 	for ending, want := range map[string][]string{
 		"exit 1": {"1013.1", "error"}, "kill -9 $$": {"1013.1", "error"}, "exec >&-; sleep 60": {"1013.1", "error"},
 	} {
@@ -29,10 +29,17 @@ func TestOnlyACleanExitEndsALine(t *testing.T) {
 
 func TestACommandThatExitsWellIsStartedAgainUnlessItGaveNothing(t *testing.T) {
 	t.Parallel()
-	r := rig.New(t, `sensor "it" { ; command = ["sh", "-c", "cd '%s'; mkdir a 2>&- || mkdir b 2>&- || exit 0; printf 1013.1"] ; type = float ; }`, t.TempDir())
+	r := rig.New(t, `sensor "it" { ; command = ["sh", "-c", "cd '%s'; mkdir a 2>&- || mkdir b 2>&- || exit 0; echo 1013.1"] ; type = float ; }`, t.TempDir())
 	rig.Mentions(t, r.Start().Finish(), "its output ended")
 	rig.Equal(t, r.Emitted, "1013.1", "1013.1")
 	r.Eventually("the gap is listed", func() bool { return r.HasMissed("started again") })
+}
+
+func TestTheFirstOutputOfARelayIsNotSavedInPart(t *testing.T) {
+	t.Parallel()
+	s := rig.New(t, `sensor "it" { ; command = ["sh", "-c", "echo 216 | head -c 1"] ; type = int ; }`).Start()
+	s.Save(1)
+	rig.Equal(t, s.Emitted, "error")
 }
 
 func TestACommandThatEndsItsLinesGivesNoHalfOne(t *testing.T) {

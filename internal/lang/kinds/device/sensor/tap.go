@@ -223,7 +223,11 @@ func (t *tap) read() error {
 	_ = t.file.SetReadDeadline(time.Time{})
 	output := &lines{ends: "\n", headless: len(first) > 0}
 	output.take = func(line []byte) {
-		if (port || t.isPipe()) && !output.ended {
+		if port && !output.ended {
+			t.deliver(doubtful(line))
+			return
+		}
+		if t.isPipe() && !output.ended {
 			t.deliver(device.Notice(writerWasThere))
 		}
 		t.deliver(device.NewMessage(line))
@@ -233,16 +237,6 @@ func (t *tap) read() error {
 	}
 	data := make([]byte, 16<<10)
 	var failure error
-	// A device that pauses in mid-line may do so for all of the quiet second, when its port is next opened.
-	var heard time.Time
-	pause := time.AfterFunc(quiet/2, func() {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		if port && time.Since(heard) >= quiet/2 && hasText(output.line) && isDrained(t.file) {
-			t.warn()
-		}
-	})
-	defer pause.Stop()
 	once := func(fd uintptr) (done bool) {
 		t.mu.Lock()
 		defer t.mu.Unlock()
@@ -258,9 +252,6 @@ func (t *tap) read() error {
 		case n > 0:
 			if _, _ = output.Write(data[:n]); t.isPipe() && len(output.line) > 0 {
 				t.warn()
-			} else if port && len(output.line) > 0 {
-				heard = time.Now()
-				pause.Reset(quiet / 2)
 			}
 		case errors.Is(err, unix.EINTR):
 		case errors.Is(err, unix.EAGAIN):

@@ -1,4 +1,4 @@
-package process
+package spawn
 
 import (
 	"maps"
@@ -9,7 +9,10 @@ import (
 
 // killSession kills a command and all that it has started. A process group is not enough, since timeout
 // and shells make their own. A process in a new session is known only while its parent is.
-func killSession(leader int) error {
+func killSession(leader int) {
+	if leader == 0 { // Its warden died before it could name it, and 0 would mean the host's own group.
+		return
+	}
 	// All are stopped first, or a script would go on to its next line when its child dies before it.
 	// Since they may start others meanwhile, it goes on until it finds no more.
 	sessions, stopped := map[int]bool{leader: true}, map[int]bool{}
@@ -32,10 +35,7 @@ func killSession(leader int) error {
 	for _, pid := range slices.SortedFunc(maps.Keys(depth), func(a, b int) int { return depth[b] - depth[a] }) {
 		_ = unix.Kill(pid, unix.SIGKILL) // it may have ended
 	}
-	if err := unix.Kill(-leader, unix.SIGKILL); len(stopped) == 0 {
-		return err
-	}
-	return nil
+	_ = unix.Kill(-leader, unix.SIGKILL)
 }
 
 // membersOf lists the processes of some sessions, to which it adds those that their children have begun.

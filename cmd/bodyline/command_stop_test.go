@@ -1,0 +1,29 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestAStopDuringTheWaitForAQuietJobLeavesNoDoubt(t *testing.T) {
+	t.Parallel()
+	pi, folder := newDevice(t, "pi").found("storage,exec"), t.TempDir()
+	const script = `echo 4711; (while kill -0 $$; do sleep 0.1; done; mkdir "$0/exited"; while [ -d "$0" ]; do sleep 0.1; done) &`
+	pi.deploy(fmt.Sprintf("input \"in\" { type = int }\nexec \"run\" {\n from = in\n timeout = \"1h\"\n command = [\"sh\", \"-c\", %q, %q]\n}\noutput \"out\" { from = run }\n", script, folder))
+	pi.send("in", "1")
+	eventually(t, "the command has exited", func() bool {
+		_, err := os.Stat(filepath.Join(folder, "exited"))
+		return err == nil
+	})
+	pi.host.stop()
+	pi.run().await("a settled Body", settled)
+	if losses := pi.do("losses"); strings.Contains(losses, "run") {
+		t.Fatalf("the losses are %s", losses)
+	}
+	if report := pi.do("recv", "errors", "--count", "1"); !strings.Contains(report, "has succeeded") || !strings.Contains(report, "4711") {
+		t.Fatalf("the error is %s", report)
+	}
+}

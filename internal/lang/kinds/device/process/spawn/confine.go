@@ -1,0 +1,46 @@
+package spawn
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+)
+
+// Confinement lists what a command may use. Besides that it gets a few harmless devices, and a
+// temporary folder for as long as it runs. It can signal only the processes that it has started, and reach no Unix socket.
+type Confinement struct {
+	// Read and Write hold files, and folders with all that is in them. What may be written may be read too.
+	Read, Write []string
+	// Network allows every address, since the kernel cannot tell them apart for an ordinary user.
+	Network bool
+}
+
+// SystemFolders hold what ordinary programs need to read: their libraries and settings, and facts about the processor.
+var SystemFolders = []string{
+	"/bin", "/sbin", "/lib", "/lib32", "/lib64", "/usr", "/nix/store", "/etc", "/proc", "/sys/devices/system/cpu",
+	"/run/systemd/resolve", "/run/resolvconf", "/run/NetworkManager/resolv.conf",
+}
+
+// CheckConfinable says why a program cannot be confined on this host, if it cannot.
+func CheckConfinable(program string) error {
+	switch {
+	case !CanConfine():
+		return errors.New("that takes Linux 6.12 or later, with Landlock")
+	case os.Geteuid() == 0:
+		return errors.New("the host runs as root")
+	case privileged(program):
+		return fmt.Errorf("%s gains rights as it starts", program)
+	}
+	return nil
+}
+
+// confinedEnv leaves out the ways to the user's session, and makes a temporary folder the command's home.
+func confinedEnv(env []string, scratch string) []string {
+	env = slices.DeleteFunc(slices.Clone(env), func(entry string) bool {
+		name, _, _ := strings.Cut(entry, "=")
+		return slices.Contains([]string{"HOME", "TMPDIR", "DISPLAY", "XDG_RUNTIME_DIR", "DBUS_SESSION_BUS_ADDRESS"}, name)
+	})
+	return append(env, "HOME="+scratch, "TMPDIR="+scratch)
+}

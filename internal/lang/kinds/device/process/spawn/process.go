@@ -1,0 +1,169 @@
+// Package spawn runs a host's commands, so that all that a command starts ends with the host, and confines those of guests.
+//
+// Every Process must get a call of Kill or Release, and each of its outlets one of Detach.
+package spawn
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// Command is a program to run, in a session of its own.
+type Command struct {
+	// Path is the program's file, and Args begins with its name.
+	Path      string
+	Args, Env []string
+	Stdin     string
+	// Stdout and Stderr are each written from one goroutine, and must not fail.
+	Stdout, Stderr io.Writer
+	// Confinement is nil if the command may do all that the host's user can.
+	Confinement *Confinement
+}
+
+// Process is a command that has been started.
+type Process struct {
+	Stdout, Stderr *Outlet
+	// Exited is closed once the command's own process has ended. Status may be read from then on.
+	Exited chan struct{}
+	Status Status
+
+	tether tether
+	stdin  *os.File
+	// scratch is the temporary folder of a confined command.
+	scratch string
+	over    sync.Once
+}
+
+// tether ties a command and its descendants to the host's life.
+type tether interface {
+	pid() int
+	// wait returns once the command's own process has ended.
+	wait() Status
+	// One of kill and release is called, once.
+	kill()
+	release()
+	// close follows either, once the host has stopped reading the outputs.
+	close()
+}
+
+// Start starts a command. If it fails, the command has not run.
+func Start(c Command) (*Process, error) {
+	if hasWarden() {
+		return start(c, startWithWarden)
+	}
+	return start(c, startWithShell)
+}
+
+func start(c Command, launch func(c Command, stdio [3]*os.File) (tether, error)) (_ *Process, err error) {
+	if slices.ContainsFunc(c.Env, func(entry string) bool { return strings.ContainsRune(entry, 0) }) {
+		return nil, errors.New("an environment variable cannot contain a NUL character")
+	}
+	p := &Process{Exited: make(chan struct{})}
+	var ours, theirs [3]*os.File
+	defer func() {
+		if closeAll(theirs[:]...); err != nil {
+			closeAll(ours[:]...)
+			_ = os.RemoveAll(p.scratch)
+		}
+	}()
+	for i := range ours {
+		if ours[i], theirs[i], err = os.Pipe(); err != nil {
+			return nil, err
+		}
+	}
+	ours[0], theirs[0] = theirs[0], ours[0]
+	if c.Confinement != nil {
+		if err = CheckConfinable(c.Path); err != nil {
+			return nil, err
+		}
+		if p.scratch, err = os.MkdirTemp("", "bodyline-command-"); err != nil {
+			return nil, err
+		}
+		widened := *c.Confinement
+		widened.Write = append(slices.Clip(widened.Write), p.scratch)
+		c.Env, c.Confinement = confinedEnv(c.Env, p.scratch), &widened
+	}
+	if p.tether, err = launch(c, theirs); err != nil {
+		return nil, err
+	}
+	p.stdin, p.Stdout, p.Stderr = ours[0], newOutlet(ours[1], c.Stdout), newOutlet(ours[2], c.Stderr)
+	go func() {
+		_, _ = p.stdin.WriteString(c.Stdin) // A command need not read its input.
+		_ = p.stdin.Close()
+	}()
+	go func() {
+		p.Status = p.tether.wait()
+		close(p.Exited)
+	}()
+	return p, nil
+}
+
+func closeAll(files ...*os.File) {
+	for _, file := range files {
+		_ = file.Close()
+	}
+}
+
+// Kill ends the command and all that it has started, unless they have been released. It waits for the command to exit.
+func (p *Process) Kill() { p.end(p.tether.kill) }
+
+// Release lets the jobs that a command has left behind outlive the host. The command itself must have exited.
+func (p *Process) Release() { p.end(p.tether.release) }
+
+// ReleaseDaemons is Release for only those jobs that have left both their parent and their session. It kills the others.
+func (p *Process) ReleaseDaemons() {
+	p.end(func() {
+		killSession(p.tether.pid())
+		p.tether.release()
+	})
+}
+
+func (p *Process) end(how func()) {
+	p.over.Do(func() {
+		how()
+		<-p.Exited
+		_ = p.stdin.SetWriteDeadline(time.Now().Add(inputLinger))
+		_ = os.RemoveAll(p.scratch)
+		go func() {
+			<-p.Stdout.closed
+			<-p.Stderr.closed
+			p.tether.close()
+		}()
+	})
+}
+
+// inputLinger is how long a job that has been left the command's input may take to read it.
+const inputLinger = time.Minute
+
+// Status says how a process ended.
+type Status struct{ syscall.WaitStatus }
+
+// lost is the status of a process whose end could not be seen.
+var lost = Status{syscall.WaitStatus(syscall.SIGKILL)}
+
+// Success reports whether it exited with status 0.
+func (s Status) Success() bool { return s.WaitStatus == 0 }
+
+// Interrupted reports whether something else ended it. A process that crashed would do so again, and does not count.
+// A script passes its child's fate on by exiting with 128 plus the signal's number.
+func (s Status) Interrupted() bool {
+	signal := s.Signal()
+	if s.Exited() {
+		signal = syscall.Signal(s.ExitStatus() - 128)
+	}
+	return slices.Contains([]syscall.Signal{syscall.SIGKILL, syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGQUIT}, signal)
+}
+
+func (s Status) String() string {
+	if s.Signaled() {
+		return "signal: " + s.Signal().String()
+	}
+	return fmt.Sprint("exit status ", s.ExitStatus())
+}

@@ -1,0 +1,139 @@
+package spawn
+
+import (
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"os/exec"
+	"reflect"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/process/warden"
+)
+
+// hasWarden reports whether starting this process's program again would run this package first. That is not so if the host
+// is a library in a program of another language, or was started through a loader.
+var hasWarden = sync.OnceValue(func() bool {
+	if build, ok := debug.ReadBuildInfo(); ok && slices.Contains(build.Settings, debug.BuildSetting{Key: "-buildmode", Value: "c-archive"}) {
+		return false
+	}
+	// The kernel gives the bounds of the program's code as fields 26 and 27, of which the name is the second.
+	stat, _ := os.ReadFile("/proc/self/stat")
+	fields := strings.Fields(string(stat[strings.LastIndexByte(string(stat), ')')+1:]))
+	var from, to uintptr
+	if len(fields) > 24 {
+		_, _ = fmt.Sscan(fields[23]+" "+fields[24], &from, &to)
+	}
+	code := reflect.ValueOf(warden.Decode).Pointer()
+	return from <= code && code < to && warden.Permitted()
+})
+
+// wardenTether is the host's end of warden.TetherFD.
+type wardenTether struct {
+	socket  *os.File
+	command int
+	// gone is closed once the warden has exited.
+	gone chan struct{}
+}
+
+func startWithWarden(c Command, stdio [3]*os.File) (_ tether, err error) {
+	t := &wardenTether{gone: make(chan struct{})}
+	var orders *os.File
+	theirs := make([]*os.File, 2, 3)
+	defer func() {
+		if closeAll(append(theirs, orders)...); err != nil {
+			_ = t.socket.Close()
+		}
+	}()
+	if t.socket, theirs[0], err = socketPair(); err != nil {
+		return nil, err
+	}
+	if orders, theirs[1], err = socketPair(); err != nil {
+		return nil, err
+	}
+	order, role := warden.Order{Path: c.Path, Args: c.Args, Env: c.Env}, warden.Plain
+	if c.Confinement != nil {
+		rules, err := c.Confinement.ruleset()
+		if err != nil {
+			return nil, fmt.Errorf("cannot confine the command: %w", err)
+		}
+		order.Filter, role, theirs = string(c.Confinement.filter()), warden.Confined, append(theirs, rules)
+	}
+	cmd := &exec.Cmd{
+		Path: warden.Self, Args: []string{warden.Name},
+		// The host's environment may be needed to load its program, but the runtime must print nothing on the command's outputs.
+		Env:   append(os.Environ(), warden.Variable+"="+role, "GOMAXPROCS=4", "GODEBUG="),
+		Stdin: stdio[0], Stdout: stdio[1], Stderr: stdio[2], ExtraFiles: theirs,
+		SysProcAttr: &syscall.SysProcAttr{Setsid: true},
+	}
+	if err := cmd.Start(); err != nil {
+		return nil, fmt.Errorf("cannot start the command's warden: %s", err.Error()) // Its error number says nothing of the command.
+	}
+	closeAll(theirs...)
+	go func() {
+		_ = cmd.Wait()
+		close(t.gone)
+	}()
+
+	if _, err := orders.Write(order.Encode()); err != nil {
+		return nil, fmt.Errorf("the command's warden has failed: %w", err)
+	}
+	closeWrite(orders)
+	if errno, refused := readNumber(orders); refused {
+		return nil, &fs.PathError{Op: "fork/exec", Path: c.Path, Err: syscall.Errno(errno)}
+	}
+	t.command, _ = readNumber(t.socket) // If the warden has been killed, the command may have run, and wait says so.
+	return t, nil
+}
+
+func socketPair() (ours, theirs *os.File, err error) {
+	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	err = unix.SetNonblock(ends[0], true)
+	return os.NewFile(uintptr(ends[0]), warden.Name), os.NewFile(uintptr(ends[1]), warden.Name), err
+}
+
+func closeWrite(socket *os.File) {
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_WR) })
+	}
+}
+
+func readNumber(socket *os.File) (n int, ok bool) {
+	data := make([]byte, 4)
+	_, err := io.ReadFull(socket, data)
+	return warden.Number(data), err == nil
+}
+
+func (t *wardenTether) pid() int { return t.command }
+
+func (t *wardenTether) wait() Status {
+	status, ok := readNumber(t.socket)
+	if !ok { // The warden has been killed, and the command's own process with it.
+		killSession(t.command)
+		return lost
+	}
+	return Status{syscall.WaitStatus(status)}
+}
+
+func (t *wardenTether) kill() {
+	closeWrite(t.socket)
+	<-t.gone
+}
+
+func (t *wardenTether) release() { _, _ = t.socket.Write([]byte{0}) }
+
+func (t *wardenTether) close() { _ = t.socket.Close() }
+
+func processes() []int { return warden.Processes() }
+
+func parentOf(pid int) int { return warden.ParentOf(pid) }

@@ -1,0 +1,70 @@
+// Package warden is the parent of a command on Linux. It adopts the command's orphans, and kills them all if the host dies.
+//
+// A warden is the host's own program, started again with Variable in its environment. This package's init function then
+// takes over, and never returns. Go initialises a package as soon as its imports allow, so by importing little beyond
+// syscall it runs before os, and before any package that needs os. That keeps the start quick, and keeps a program that
+// embeds a host from running its own initialisation again. journal/command-warden.md has the reasons.
+package warden
+
+// Variable is set to Plain or Confined in a warden's environment.
+const (
+	Variable = "BODYLINE_WARDEN"
+	Plain    = "plain"
+	Confined = "confined"
+)
+
+// A warden passes its descriptors 0 to 2 on to the command, and has these besides. It writes numbers as four bytes, lowest first.
+const (
+	// TetherFD is a socket on which it reports the command's process id, and later its wait status. If the host writes
+	// a byte, the command's descendants may live on, and the socket's end hands their outputs to the warden.
+	// If it ends without one, they are killed.
+	TetherFD = 3 + iota
+	// OrderFD is a socket from which it reads an Order, to the end. It answers with an error number if the command cannot start.
+	OrderFD
+	// RulesFD is the Landlock ruleset of a confined command.
+	RulesFD
+)
+
+// Order says what to run.
+type Order struct {
+	Path      string
+	Args, Env []string
+	// Filter is the seccomp program of a confined command.
+	Filter string
+}
+
+// Encode writes the order as three lists of texts. Each list and each text starts with its length.
+func (o Order) Encode() (data []byte) {
+	for _, list := range [][]string{{o.Path, o.Filter}, o.Args, o.Env} {
+		data = appendNumber(data, len(list))
+		for _, text := range list {
+			data = append(appendNumber(data, len(text)), text...)
+		}
+	}
+	return data
+}
+
+// Decode reverses Encode. Its input comes from the same program, so it panics on any other.
+func Decode(data []byte) Order {
+	take := func(size int) (part []byte) {
+		part, data = data[:size], data[size:]
+		return part
+	}
+	var lists [3][]string
+	for i := range lists {
+		for range Number(take(4)) {
+			lists[i] = append(lists[i], string(take(Number(take(4)))))
+		}
+	}
+	return Order{Path: lists[0][0], Filter: lists[0][1], Args: lists[1], Env: lists[2]}
+}
+
+// appendNumber does without encoding/binary, which is initialised too late.
+func appendNumber(data []byte, n int) []byte {
+	return append(data, byte(n), byte(n>>8), byte(n>>16), byte(n>>24))
+}
+
+// Number reads a number that a warden has written.
+func Number(data []byte) int {
+	return int(data[0]) | int(data[1])<<8 | int(data[2])<<16 | int(data[3])<<24
+}
