@@ -22,6 +22,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	encoding "github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
@@ -233,7 +234,7 @@ func TestWhatWasRevokedOpensNoWayInThroughAMemberThatSlept(t *testing.T) {
 	pi.do("invite", "revoke", invitation.ID)
 	before := pi.owned()
 	send(2)
-	join.ask("POST /v1/join", string(encoding.MustJSON(protocol.Application{Protocol: transport.Protocol, Secret: invite.Secret, Name: "stale"})))
+	join.ask("POST /v1/join", string(encoding.MustJSON(protocol.Application{Version: version.Newest, Secret: invite.Secret, Name: "stale"})))
 	link.ask("POST /v1/page/link", "{}")
 	stream.askForStream()
 	laptop.signal(syscall.SIGCONT)

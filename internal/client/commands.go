@@ -13,8 +13,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/service"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/host/backup"
-	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
 // Status reports what the client's own host knows. If that host does not answer, another
@@ -160,12 +160,12 @@ func (c *Client) enrol(ctx context.Context, path string, request any) (*protocol
 // Apply shows an invite to its inviter, proving the joiner's key, and returns the Body as it is
 // with the joiner in it.
 func Apply(ctx context.Context, certificate tls.Certificate, invite protocol.Invite, application protocol.Application) (*protocol.Welcome, error) {
-	application.Protocol = transport.Protocol
+	application.Version = version.Newest
 	welcome, err := apply(ctx, certificate, invite, application)
 	if isRejected(err) {
-		// An inviter that can read an application with a protocol gets as far as denying one for no Body.
+		// An inviter that can read an application with a version gets as far as denying one for no Body.
 		invite.Body = ident.Body{}
-		if _, probed := apply(ctx, certificate, invite, protocol.Application{Protocol: transport.Protocol}); isRejected(probed) {
+		if _, probed := apply(ctx, certificate, invite, protocol.Application{Version: version.Newest}); isRejected(probed) {
 			return nil, protocol.ErrOtherVersion
 		}
 	}

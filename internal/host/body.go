@@ -14,6 +14,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/allow"
 )
@@ -35,6 +36,8 @@ type Body struct {
 	reviewing sync.Mutex
 	// further is the membership's.
 	further atomic.Pointer[map[string]replica.Position]
+	// needs is the Body's version, once a Member has found it too new for this build. Only the supervisor uses it.
+	needs version.Number
 	usage
 	logged logRation
 
@@ -159,7 +162,10 @@ func (b *Body) supervise() {
 				return
 			}
 		}
-		if !errors.Is(b.live(m), errRemount) { // the storage paces its own retries
+		cause := b.live(m)
+		if tooNew, is := errors.AsType[version.TooNew](cause); is {
+			b.needs = tooNew.Needed
+		} else if !errors.Is(cause, errRemount) { // the storage paces its own retries
 			retry.wait(b.ctx)
 		}
 	}

@@ -1,10 +1,12 @@
 package host
 
 import (
+	"errors"
 	"math/rand/v2"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host/nonblock"
 	"github.com/hearthnet/bodyline/internal/host/schedule"
@@ -64,6 +66,8 @@ func (e *env) Changed() {
 func (e *env) Restart(err error) {
 	if err == nil {
 		err = errRestart
+	} else if _, tooNew := errors.AsType[version.TooNew](err); tooNew {
+		e.body.logger.Error("this host takes no part in the Body until it is upgraded", "reason", err)
 	} else {
 		e.body.logger.Warn("the member stopped and will restart", "error", err)
 	}

@@ -153,6 +153,7 @@ func (l *MemberRun) open() {
 	config := body.Config{
 		Key:     h.Key(),
 		View:    l.body.View(),
+		Needs:   l.body.needs,
 		Arrears: &l.loans,
 		Load:    func(p *shape.Program) []component.Instance { return l.build(self, p) },
 	}

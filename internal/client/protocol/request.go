@@ -5,6 +5,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/service"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/allow"
 )
@@ -50,17 +51,17 @@ type Invitation struct {
 
 // Application is what a joiner shows the inviter. Its key comes from its TLS certificate.
 type Application struct {
-	// Protocol is that of the joiner's sessions. An inviter from before this field refuses it as unknown.
-	Protocol string   `json:"protocol"`
-	Secret   []byte   `json:"secret"`
-	Name     string   `json:"name"`
-	Offers   []string `json:"offers,omitempty"`
-	Addrs    []string `json:"addrs,omitempty"`
+	// Version is the highest at which the joiner can work. An inviter from before format 4 refuses this field as unknown.
+	Version version.Number `json:"version"`
+	Secret  []byte         `json:"secret"`
+	Name    string         `json:"name"`
+	Offers  []string       `json:"offers,omitempty"`
+	Addrs   []string       `json:"addrs,omitempty"`
 	// Declines says that the host does not want to hold.
 	Declines bool `json:"declines,omitempty"`
 }
 
-// ErrOtherVersion refuses a joiner that could not talk to the members.
+// ErrOtherVersion is what a joiner makes of an inviter that cannot read its Application.
 var ErrOtherVersion = Errorf(service.Rejected, "the joiner and the inviter run different versions of Bodyline; install one version on both")
 
 // Welcome is the inviter's answer: the Body as it is with the joiner in it, and the joiner's

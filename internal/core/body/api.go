@@ -13,6 +13,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
@@ -52,6 +53,8 @@ type Config struct {
 	// Storage is nil on a host that has no working disk, and NoStorage then says why.
 	Storage   *disk.Storage
 	NoStorage string
+	// Needs is that of the version.TooNew which ended an earlier Member, if one did. This one then takes no part, and does not touch Storage.
+	Needs version.Number
 	// Arrears, if set, is the host's memory for catching up on large values.
 	Arrears blob.Lender
 	// Load builds a program's components, one Instance each. It is called off the loop.

@@ -134,7 +134,9 @@ func Found(storage disk.Storage, tuning Tuning, founder view.Member, nonce uint6
 	if ancestor != nil {
 		each = ancestor.Each
 	}
-	return replica.Found(storage, tuning.WithDefaults().PieceBytes, record.Found{Nonce: nonce, Founder: founder}, now.UnixNano(), each)
+	tuning = tuning.WithDefaults()
+	founder.Newest = tuning.Newest
+	return replica.Found(storage, tuning.PieceBytes, record.Found{Nonce: nonce, Founder: founder}, now.UnixNano(), each)
 }
 
 // Salvage returns everything that a stopped member's storage holds.

@@ -11,6 +11,9 @@ import (
 // hear takes a greeting. A contact begins only with one that answers this member's challenge, so
 // nothing that was said before it, by this boot or a dead one, is evidence of anything.
 func (m *Member) hear(p *peers.Peer, boot uint64, g msg.Greeting) {
+	if !g.Versions.Overlaps(m.local.Versions()) || g.Versions.Newest < m.View().Version {
+		g.Presence = msg.Presence{Versions: g.Versions, Absent: true}
+	}
 	switch {
 	case !p.Greeted:
 	case boot == p.Boot && g.Number <= p.Greeting.Number:
@@ -38,6 +41,9 @@ func (m *Member) hear(p *peers.Peer, boot uint64, g msg.Greeting) {
 		p.StoodAt = m.local.Now
 	}
 	answer = m.check.Examine(p) || answer
+	if !p.Diverges && m.meets(g.Version) {
+		return
+	}
 	m.check.Recollect(p)
 	if answer {
 		m.greet(p, m.presence())
@@ -60,7 +66,7 @@ func (m *Member) hear(p *peers.Peer, boot uint64, g msg.Greeting) {
 }
 
 func (m *Member) presence() msg.Presence {
-	now := msg.Presence{Absent: !m.local.Active(), Forked: m.local.Forked, Disk: m.disk(), Lag: m.local.Lag.Announced(m.local.Now)}
+	now := msg.Presence{Versions: m.local.Versions(), Absent: !m.local.Active(), Forked: m.local.Forked, Disk: m.disk(), Lag: m.local.Lag.Announced(m.local.Now)}
 	now.Reach = m.router.Reach()
 	m.clock.Announce(&now)
 	m.accord.Announce(&now)
@@ -102,7 +108,7 @@ func (m *Member) greet(p *peers.Peer, now msg.Presence) {
 	m.greetings++
 	g := msg.Greeting{
 		Presence: now, Number: m.greetings, Challenge: m.peers.Challenge(p), Heard: p.Heard, Wall: m.local.Env.Wall().UnixNano(),
-		Witnesses: m.check.Witnesses.Seen, Height: view.Height, Head: view.Head, View: view.Height, Diverges: p.Diverges,
+		Witnesses: m.check.Witnesses.Seen, Height: view.Height, Head: view.Head, View: view.Height, Version: view.Version, Diverges: p.Diverges,
 	}
 	p.Answered = m.check.Answer(p)
 	g.RollAnswer = p.Answered

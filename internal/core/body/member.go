@@ -61,7 +61,13 @@ type Member struct {
 // New makes a Member. It sends nothing until the first Poll.
 func New(config Config, env Env) (*Member, error) {
 	config.Tuning = config.Tuning.WithDefaults()
-	self := &local.Member{Env: env, Key: config.Key, Tuning: config.Tuning, Started: env.Now()}
+	if config.View.Version > config.Tuning.Newest {
+		config.Needs = max(config.Needs, config.View.Version)
+	}
+	if config.Needs != 0 {
+		config.Storage = nil
+	}
+	self := &local.Member{Needs: config.Needs, Env: env, Key: config.Key, Tuning: config.Tuning, Started: env.Now()}
 	self.Now, self.Self.Boot = self.Started, self.Draw()
 	m := &Member{config: config, local: self, peers: peers.NewSet(self)}
 	m.router = relay.New(self, env, sessions{m})

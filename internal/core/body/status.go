@@ -8,7 +8,9 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/rollout"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
@@ -28,6 +30,9 @@ type Status struct {
 	// Unfit lists those of Up whose replica could not stand in for another just now: the replica is
 	// untrusted, stalled, or still catching up.
 	Unfit []view.MemberID
+	// Rollout says how far an upgrade has come. Needs is the Body's version if that is too new for this member, and otherwise 0.
+	Rollout rollout.Progress
+	Needs   version.Number
 	// Via names the member that passes messages on, for those of Up that are out of direct reach.
 	Via map[view.MemberID]string
 	// Reaches has what those of Up say of their own sessions.
@@ -61,6 +66,7 @@ func (m *Member) Status() Status {
 	v := m.View()
 	s := Status{View: v, Self: m.local.Self, Removed: m.local.Removed, Forked: m.local.Forked, Disk: m.config.NoStorage}
 	s.Disks, s.Via = map[view.MemberID]msg.Disk{}, map[view.MemberID]string{}
+	s.Rollout, s.Needs = rollout.Assess(v, m.peers.Newest), m.local.Needs
 	s.Reaches = m.peers.Links(v)
 	for _, member := range v.Members {
 		p := m.peers.ByKey(member.Key)
@@ -175,6 +181,8 @@ func (m *Member) whyNoLeader() string {
 	switch {
 	case m.local.Removed:
 		return "this member was removed from the Body"
+	case m.local.Needs != 0:
+		return version.TooNew{Needed: m.local.Needs, Newest: m.local.Tuning.Newest}.Error()
 	case m.local.Forked:
 		return "this Body has two histories, so this host has stopped and keeps its data as it was"
 	case differ != "":
@@ -217,6 +225,8 @@ func (m *Member) missingHolders() (missing []string) {
 		case member.ID == m.local.Self.Member && m.diskTrouble() != "":
 			trouble = "cannot vote: " + m.diskTrouble()
 		case member.ID == m.local.Self.Member:
+		case p != nil && p.Greeted && p.Greeting.Versions.Newest < view.Version:
+			trouble = fmt.Sprintf("needs a release of Bodyline with version %d", view.Version)
 		case p == nil || !p.Present():
 			trouble = "is out of reach"
 		case p.ReplicaID != replicaID:

@@ -29,6 +29,10 @@ func (m *Member) adopt(v *view.View) {
 	if v.Body != known.Body || v.Height <= known.Height || m.local.Forked {
 		return
 	}
+	if v.Version > m.local.Tuning.Newest {
+		m.meets(v.Version) // the host must not save a view without the fields that it does not know
+		return
+	}
 	// Nobody can have removed a lone holder without it, so this is an image, and what it has saved is nowhere else.
 	if r := m.local.Replica; r != nil && v.MemberByKey(m.local.Key) == nil && r.Alone() {
 		m.fork()

@@ -19,6 +19,9 @@ func (b *Metadata) extendChain(term uint64, c *record.Command, rec, program []by
 	if c.Nonce != 0 && slices.Contains(b.Nonces, c.Nonce) {
 		return record.Result{}, nil
 	}
+	if rejection := checkRaise(b.View, c); rejection != nil {
+		return record.Result{}, rejection
+	}
 	next := *b.View
 	next.Height, next.Head = next.Height+1, ident.Sum(rec)
 	next.Members = slices.Clone(next.Members)
@@ -75,6 +78,7 @@ func (b *Metadata) extendChain(term uint64, c *record.Command, rec, program []by
 	if c.Rules > next.Rules {
 		b.adoptRules(&next)
 	}
+	next.Version = max(next.Version, c.Raise)
 	if c.Overrules {
 		b.reportRepair()
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
@@ -46,10 +47,12 @@ func admit(v *view.View, m view.Member) *record.Rejection {
 		return record.Reject(record.Invalid, "a member is already named %q", m.Name)
 	case len(v.Members) >= shape.MaxMembers:
 		return record.Reject(record.Full, "a Body has at most %d members", shape.MaxMembers)
+	case m.Newest != 0 && m.Newest < v.Version:
+		return record.Reject(record.Invalid, "%v", version.TooNew{Needed: v.Version, Newest: m.Newest})
 	case len(m.Addrs) > maxListed:
 		return record.Reject(record.Invalid, "a member has at most %d addresses", maxListed)
 	}
-	v.Members = append(v.Members, view.Member{ID: view.MemberID(v.Height), Name: m.Name, Key: m.Key, Offers: m.Offers, Addrs: m.Addrs, Declines: m.Declines})
+	v.Members = append(v.Members, view.Member{ID: view.MemberID(v.Height), Name: m.Name, Key: m.Key, Offers: m.Offers, Addrs: m.Addrs, Declines: m.Declines, Newest: m.Newest})
 	v.Former = slices.DeleteFunc(slices.Clone(v.Former), func(key ident.Key) bool { return key == m.Key })
 	return nil
 }
@@ -119,6 +122,10 @@ func applyUpdate(v *view.View, update *record.Update) *record.Rejection {
 	if update.Withholds != nil {
 		member.Withholds = *update.Withholds
 	}
+	if update.Newest != 0 {
+		member.Newest, member.Forgone = update.Newest, 0
+	}
+	member.Forgone = max(member.Forgone, update.Forgone)
 	if update.Offers == nil {
 		return nil
 	}

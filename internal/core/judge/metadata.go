@@ -1,11 +1,11 @@
 package judge
 
 import (
-	"encoding/json"
 	"slices"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
+	"github.com/hearthnet/bodyline/internal/core/former"
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -146,29 +146,50 @@ func (b *Metadata) Judge(term uint64, rec []byte) (record.Result, *record.Reject
 	switch kind := r.Uint(); kind {
 	case record.KindSend, record.KindSendAfter:
 		return record.Result{}, b.applySend(kind, &r)
-	case record.KindStep, record.KindLongStep:
+	case record.KindStep, former.KindStep, former.KindLongStep:
 		return record.Result{}, b.applyStepRecord(term, kind, &r)
 	case record.KindAcks:
 		return b.applyAcks(r.Rest())
-	case record.KindPiece:
+	case former.KindPiece:
 		return record.Result{}, b.applyPiece(term, &r)
-	case record.KindUnwrap:
+	case former.KindUnwrap:
 		return record.Result{}, b.applyUnwrap(term, view.MemberID(r.Uint()))
-	case record.KindCommand:
-		var command record.Command
-		text := r.Bytes()
-		if json.Unmarshal(text, &command) != nil {
-			return record.Result{}, record.ErrMalformed
-		}
-		if command.Sum != 0 && command.Sum != b.SumFor(&command) {
-			return record.Result{}, errOtherState
-		}
-		if command.Continues() {
-			return b.extendChain(term, &command, text, r.Rest())
-		}
-		return b.applyFlowCommand(&command)
+	case record.KindCommand, former.KindCommand:
+		return b.applyCommand(term, rec)
 	}
 	return record.Result{}, record.ErrMalformed
+}
+
+// ReadCommand decodes the record of a command, of any format. It also returns the command's text, and the program that follows a deploy.
+func ReadCommand(rec []byte) (command record.Command, text, program []byte, err error) {
+	r := wire.NewReader(rec)
+	kind, text := r.Uint(), r.Bytes()
+	switch kind {
+	case record.KindCommand:
+		err = wire.StrictJSON(text, &command)
+	case former.KindCommand:
+		err = former.ReadCommand(text, &command)
+	default:
+		err = wire.ErrMalformed
+	}
+	return command, text, r.Rest(), err
+}
+
+func (b *Metadata) applyCommand(term uint64, rec []byte) (record.Result, *record.Rejection) {
+	command, text, program, err := ReadCommand(rec)
+	if err != nil {
+		return record.Result{}, record.ErrMalformed
+	}
+	if rejection := b.checkVersion(&command); rejection != nil {
+		return record.Result{}, rejection
+	}
+	if command.Sum != 0 && command.Sum != b.SumFor(&command) {
+		return record.Result{}, errOtherState
+	}
+	if command.Continues() {
+		return b.extendChain(term, &command, text, program)
+	}
+	return b.applyFlowCommand(&command)
 }
 
 // Encode makes the record of a command that follows everything in this Metadata.
@@ -177,7 +198,7 @@ func (b *Metadata) Encode(command record.Command) []byte {
 	if command.Continues() {
 		command.Prev = b.View.Head
 	}
-	if command.Found == nil && (command.Plan != nil || command.Rules != 0 || command.Audit) {
+	if command.Found == nil && (command.Plan != nil || command.Rules != 0 || command.Raise != 0 || command.Audit) {
 		command.Sum = b.SumFor(&command)
 	}
 	if deploy := command.Deploy; deploy != nil && deploy.Program != nil {

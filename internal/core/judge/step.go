@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
+	"github.com/hearthnet/bodyline/internal/core/former"
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -18,11 +19,19 @@ func (b *Metadata) applyStepRecord(term, kind uint64, r *wire.Reader) *record.Re
 	s := spareSteps.Get().(*record.Step)
 	defer spareSteps.Put(s)
 	defer s.Reset()
-	if kind == record.KindLongStep {
+	switch kind {
+	case former.KindLongStep:
 		return b.applyLongStep(term, s, r)
+	case former.KindStep:
+		former.ReadStep(s, r)
+	default:
+		s.ReadFields(r)
 	}
-	if s.ReadFields(r); r.Err() != nil {
+	if r.Err() != nil {
 		return record.ErrMalformed
+	}
+	if rejection := b.checkVersion(s); rejection != nil {
+		return rejection
 	}
 	return b.applyStep(term, s)
 }

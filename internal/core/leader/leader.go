@@ -18,6 +18,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -46,6 +47,8 @@ type Leader struct {
 	told     *view.View
 	health   string
 	clockDue time.Duration
+	// versionsDue is set when a greeting or a new view may bear on the Body's version.
+	versionsDue bool
 	// slowSpell is how long the member has been outpaced.
 	slowSpell lag.Spell
 
@@ -100,8 +103,10 @@ func (l *Leader) Open(overrules bool) {
 	l.upkeep = upkeep{expiredAt: m.Now, auditedAt: m.Now}
 	l.clock.Lead(l.speculative, l.term)
 	if !l.speculative.View.Mended() {
-		l.decide(record.Command{Rules: view.CurrentRules, Overrules: overrules}, nil)
+		l.decide(record.Command{Rules: view.MendedRules, Overrules: overrules}, nil)
 	}
+	l.raise(version.Oldest)
+	l.versionsDue = true
 	for _, unfinished := range l.saved.Parcels {
 		_, _ = l.append(unfinished.Discard(), waiter{}) // never rejected
 	}
@@ -122,6 +127,9 @@ func (l *Leader) Poll() {
 		for _, link := range l.servers {
 			link.Put(msg.DownTime, 0, nil)
 		}
+	}
+	if l.versionsDue {
+		l.reviewVersions()
 	}
 	l.pollHealth()
 	l.pollLingering()
@@ -190,7 +198,7 @@ func (l *Leader) tellView() {
 		}
 	}
 	l.adopt(l.told)
-	l.recheck, l.reconfigDue, l.admissionDue = true, 0, 0
+	l.recheck, l.versionsDue, l.reconfigDue, l.admissionDue = true, true, 0, 0
 }
 
 // Noticed follows a change in what a peer announces.
@@ -198,7 +206,7 @@ func (l *Leader) Noticed(p *peers.Peer) {
 	if !p.Present() {
 		l.Drop(p, "stopped")
 	}
-	l.reconfigDue = 0
+	l.versionsDue, l.reconfigDue = true, 0
 	if l.speculative != nil {
 		l.reviewClock()
 	}

@@ -1,6 +1,8 @@
 package leader
 
 import (
+	"fmt"
+
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/preview"
@@ -30,9 +32,7 @@ func (link *streamServer) take(kind, number uint64, payload []byte) bool {
 		link.caller = caller
 		return ok
 	case msg.UpSubmit:
-		command, ok := msg.Decode[record.Command](payload)
-		link.takeSubmit(number, command)
-		return ok
+		link.takeSubmit(number, payload)
 	case msg.UpAsk:
 		question, ok := msg.Decode[query.Question](payload)
 		if l.denies(link.caller) {
@@ -147,8 +147,11 @@ func errorOf(rejection *record.Rejection) *service.Error {
 	return &service.Error{Code: codes[rejection.Kind], Reason: rejection.Reason}
 }
 
-func (link *streamServer) takeSubmit(operation uint64, command record.Command) {
-	switch {
+func (link *streamServer) takeSubmit(operation uint64, text []byte) {
+	var command record.Command
+	switch err := wire.StrictJSON(text, &command); {
+	case err != nil:
+		link.reply(operation, msg.Reply{Err: &service.Error{Code: service.Rejected, Reason: fmt.Sprintf("the leader cannot read this request, and may run an older release of Bodyline: %v", err)}})
 	case command.LeaderOnly() || command.Watch != nil || command.Reserve != nil || command.Unreserve != nil || command.Expire != nil || command.Overflow != nil || command.Overrules:
 		link.reply(operation, msg.Reply{Err: &service.Error{Code: service.Rejected, Reason: "only the leader makes such a record"}})
 	default:

@@ -111,7 +111,8 @@ func (link *streamServer) hangUp() {
 func (l *Leader) openServer(p *peers.Peer, id uint64, held time.Duration) {
 	m := l.member
 	member := m.View().MemberByKey(p.Key)
-	if member == nil {
+	// One that has gone back while a raise is being saved must not work under what follows that.
+	if member == nil || l.peers.Newest(p.Key) < l.speculative.View.Version {
 		return
 	}
 	link := &streamServer{

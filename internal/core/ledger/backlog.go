@@ -2,10 +2,13 @@ package ledger
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/former"
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -28,6 +31,9 @@ type stock struct {
 	// The disk holds the waiting values up to Stored, and none up to Cleared.
 	Stored  uint64 `json:"s,omitempty"`
 	Cleared uint64 `json:"c,omitempty"`
+	// FormerThrough is the last value from before format 4. Those have the older encoding, and an outbox may lack
+	// some of them, because until format 3 each replica expired values by itself.
+	FormerThrough uint64 `json:"f,omitempty"`
 	// Narrower lists the types that values which may still be read were written in, oldest first.
 	Narrower []narrower `json:"n,omitempty"`
 	// Heard is how a checkpoint stores Ledger.heard.
@@ -110,21 +116,28 @@ func (l *Ledger) ReadAsWritten(stream int, seq uint64, maxBytes int, into []reco
 	if kept > s.Stored || len(s.recent.list) > 0 && s.recent.list[0].First <= kept {
 		return s.recent.read(seq, maxBytes, into)
 	}
-	before := len(into)
+	before, next := len(into), kept
 	l.scanChunks(stream, kept, func(chunk record.Chunk) bool {
-		chunk = chunk.From(kept)
-		into = append(into, chunk)
+		if chunk = chunk.From(kept); chunk.Count == 0 {
+			return true
+		}
+		l.checkHole(stream, next, chunk.First-1)
+		into, next = append(into, chunk), chunk.Last()+1
 		maxBytes -= len(chunk.Values)
 		return maxBytes > 0
 	})
-	if len(into) == before && l.Graph.IsOutbox(stream) {
-		// Before format 3, each replica expired values by itself.
+	if len(into) == before {
+		l.checkHole(stream, kept, s.Stored)
 		return s.recent.read(seq, maxBytes, into)
 	}
-	if len(into) == before {
-		l.fail(fmt.Errorf("%w: value %d of a stream is missing", disk.ErrDamaged, kept))
-	}
 	return into
+}
+
+// checkHole fails the Ledger if the disk lacks the values from first to last, and they cannot have expired.
+func (l *Ledger) checkHole(stream int, first, last uint64) {
+	if first <= last && (last > l.stocks[stream].FormerThrough || !l.Graph.IsOutbox(stream)) {
+		l.fail(fmt.Errorf("%w: value %d of a stream is missing", disk.ErrDamaged, first))
+	}
 }
 
 // OnDisk reports whether reading a stream from seq may take the disk.
@@ -132,27 +145,38 @@ func (l *Ledger) OnDisk(stream int, seq uint64) bool {
 	return stream < len(l.stocks) && seq <= l.stocks[stream].Stored
 }
 
-func (l *Ledger) scanStream(stream int, seq uint64, visit func(stored []byte) bool) {
+func (l *Ledger) scanStream(stream int, seq uint64, visit func(last uint64, stored []byte) bool) {
 	f := folder{chunkKeys, l.Flows[stream].ID}
-	l.fail(l.state.Scan(l.path(f, numberKey(seq)), l.end(f), func(_, stored []byte) bool { return visit(stored) }))
+	prefix := len(l.path(f, nil))
+	l.fail(l.state.Scan(l.path(f, numberKey(seq)), l.end(f), func(key, stored []byte) bool {
+		return visit(binary.BigEndian.Uint64(key[prefix:]), stored)
+	}))
 }
 
 // scanChunks visits copies of what storeChunk wrote, from the chunk that holds seq on.
 func (l *Ledger) scanChunks(stream int, seq uint64, visit func(record.Chunk) bool) {
 	var chunk record.Chunk
 	missing := 0
-	l.scanStream(stream, seq, func(stored []byte) bool {
-		r := wire.NewReader(stored)
+	l.scanStream(stream, seq, func(last uint64, stored []byte) bool {
+		r, isFormer := wire.NewReader(stored), last <= l.stocks[stream].FormerThrough
 		if missing == 0 {
 			r.Int()
-			chunk, missing = record.ReadChunkFields(&r), r.Small()
-			chunk.Values, chunk.Origins = make([]byte, 0, min(missing, record.MaxParcelBytes)), bytes.Clone(chunk.Origins)
+			if isFormer {
+				chunk = former.ReadChunkFields(&r)
+			} else {
+				chunk = record.ReadChunkFields(&r)
+			}
+			missing = r.Small()
+			chunk.Values, chunk.Origins = make([]byte, 0, min(missing, former.MaxParcelBytes)), bytes.Clone(chunk.Origins)
 		}
 		if missing -= len(r.Rest()); missing < 0 || r.Err() != nil {
 			missing = -1
 			return false
 		}
 		chunk.Values = append(chunk.Values, r.Rest()...)
+		if missing == 0 && isFormer {
+			return !slices.ContainsFunc(former.SplitRetries(chunk), func(piece record.Chunk) bool { return !visit(piece) })
+		}
 		return missing > 0 || visit(chunk)
 	})
 	if missing != 0 {
@@ -181,7 +205,7 @@ func (l *Ledger) plainBytesAfter(stream int, floor uint64) (total int64) {
 	}
 	if s.measuredAt != floor+1 {
 		s.measuredAt, s.measured = floor+1, s.Added-int64(s.recent.bytes)
-		l.scanStream(stream, floor+1, func(stored []byte) bool {
+		l.scanStream(stream, floor+1, func(_ uint64, stored []byte) bool {
 			r := wire.NewReader(stored)
 			s.measured = r.Int()
 			return false
@@ -215,10 +239,7 @@ func (s *stock) noteAttempt(chunk record.Chunk) {
 	if s.Attempts == nil {
 		s.Attempts = map[uint64]record.Attempt{}
 	}
-	for _, origin := range chunk.Runs() {
-		s.Attempts[chunk.First] = origin.FirstAttempt(record.Attempt{Epoch: chunk.Epoch, Seq: chunk.First})
-		return
-	}
+	s.Attempts[chunk.First] = chunk.FirstAttempt(chunk.First)
 }
 
 func (l savedShelf) ForgetDoubt(stream int, seq uint64) {
@@ -270,7 +291,7 @@ func (l savedShelf) Requeue(stream int, seq uint64, chunk record.Chunk) {
 		chunk.Values = wire.AppendBytes(nil, "")
 	}
 	if first, known := l.stocks[stream].Attempts[seq]; known {
-		chunk.Origins = record.AppendRun(nil, 1, &record.Origin{Time: chunk.Time, Now: chunk.Time, Seq: record.RetrySeq, Tie: first.Epoch, Depth: first.Seq})
+		chunk.Retry = &first
 	}
 	l.AddChunk(stream, chunk, nil)
 }

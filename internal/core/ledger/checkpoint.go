@@ -9,14 +9,13 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/former"
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
-
-// FormatVersion numbers the layout of checkpoints and of the records in the log.
-const FormatVersion = 3
 
 const (
 	// Neighbouring chunks are stored as one, up to this size and this spread in time.
@@ -30,7 +29,8 @@ const (
 
 // storedMetadata is the record that makes a checkpoint whole.
 type storedMetadata struct {
-	Format   int             `json:"format"`
+	// Format follows the Body's version, so that a host can go back for as long as that has not risen.
+	Format   version.Number  `json:"format"`
 	Index    uint64          `json:"index"`
 	Term     uint64          `json:"term"`
 	Metadata *judge.Metadata `json:"books"`
@@ -46,8 +46,8 @@ func Open(state disk.Reader, area byte) (*Ledger, error) {
 		return nil, l.err
 	}
 	err := json.Unmarshal(text, &stored)
-	if stored.Format > FormatVersion {
-		return nil, fmt.Errorf("the data has format %d, and this version reads up to %d", stored.Format, FormatVersion)
+	if stored.Format > version.Newest {
+		return nil, version.TooNew{Needed: stored.Format, Newest: version.Newest}
 	}
 	if err == nil && !l.View.Program.IsZero() {
 		l.Graph, err = graph.Decode(l.Source())
@@ -67,6 +67,9 @@ func Open(state disk.Reader, area byte) (*Ledger, error) {
 	l.Index, l.Term, l.heard = stored.Index, stored.Term, make([][]byte, len(l.stocks))
 	for stream := range l.stocks {
 		l.heard[stream], l.stocks[stream].Heard = l.stocks[stream].Heard, nil
+		if stored.Format <= former.LastFormat {
+			l.stocks[stream].FormerThrough = l.Flows[stream].Head
+		}
 	}
 	l.loadUses()
 	l.measureDoubts()
@@ -132,7 +135,7 @@ func (l *Ledger) BeginCheckpoint() *Checkpoint {
 		s, floor := &l.stocks[stream], l.Gone(stream)
 		change := streamChange{folder: folder{chunkKeys, l.Flows[stream].ID}, cleared: s.Cleared, floor: min(floor, s.Stored), offset: s.Added}
 		change.hasOrigins = l.Graph.HasOrigins(stream)
-		stocks[stream] = stock{Added: s.Added, Stored: s.Stored, Cleared: max(s.Cleared, change.floor), Narrower: s.Narrower, Heard: l.heard[stream], Lost: s.Lost, Doubted: s.Doubted, Attempts: s.Attempts}
+		stocks[stream] = stock{Added: s.Added, FormerThrough: s.FormerThrough, Stored: s.Stored, Cleared: max(s.Cleared, change.floor), Narrower: s.Narrower, Heard: l.heard[stream], Lost: s.Lost, Doubted: s.Doubted, Attempts: s.Attempts}
 		for _, chunk := range s.recent.from(max(floor, s.Stored) + 1) {
 			change.add = append(change.add, chunk)
 			change.offset -= int64(chunk.Size())
@@ -142,7 +145,7 @@ func (l *Ledger) BeginCheckpoint() *Checkpoint {
 			c.streams = append(c.streams, change)
 		}
 	}
-	c.metadata = wire.MustJSON(storedMetadata{Format: FormatVersion, Index: l.Index, Term: l.Term, Metadata: &l.Metadata, Stocks: stocks})
+	c.metadata = wire.MustJSON(storedMetadata{Format: max(version.Oldest, l.View.Version), Index: l.Index, Term: l.Term, Metadata: &l.Metadata, Stocks: stocks})
 	return c
 }
 
@@ -206,7 +209,7 @@ func (c *Checkpoint) appendChunks(changes []disk.Change, s streamChange) []disk.
 func joinable(list []record.Chunk) (n int) {
 	for size := 0; n < len(list) && size < storedChunkBytes; n++ {
 		next := &list[n]
-		if next.Size() >= storedChunkBytes || next.Named() ||
+		if next.Size() >= storedChunkBytes || next.Named() || next.Retry != nil ||
 			n > 0 && (next.Epoch != list[0].Epoch || next.First != list[n-1].Last()+1 || next.Time-list[0].Time > storedChunkSpan) {
 			break
 		}

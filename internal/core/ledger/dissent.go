@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"encoding/json"
-
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -12,7 +10,7 @@ import (
 // A leader proposes only what it has accepted, so a replica that rejects a committed record has another
 // state than that leader had. To show a difference that changes no verdict yet, some records carry a sum of the state.
 
-// Dissent is the first committed record that a Ledger has rejected under CurrentRules.
+// Dissent is the first committed record that a Ledger has rejected under MendedRules.
 type Dissent struct {
 	// Index is that of its entry, or 0 if there is none.
 	Index  uint64 `json:"index"`
@@ -25,10 +23,7 @@ func (l *Ledger) dissent(rec []byte, rejection *record.Rejection) {
 	if l.rejected++; l.rejected == 1 {
 		l.firstRejection = rejection.Reason
 	}
-	var command record.Command
-	if r := wire.NewReader(rec); r.Uint() == record.KindCommand {
-		_ = json.Unmarshal(r.Bytes(), &command) // a malformed one brings no rules
-	}
+	command, _, _, _ := judge.ReadCommand(rec) // any other record brings no rules
 	if l.Dissent.Index == 0 && (l.View.Mended() || command.Rules != 0) {
 		l.Dissent = Dissent{Index: l.Index, Reason: rejection.Reason, Overruled: command.Overrules}
 	}
@@ -65,7 +60,7 @@ type Tally struct {
 
 // Tally reads the stored layouts, so it is no call for every round.
 func (l *Ledger) Tally() Tally {
-	t := Tally{Index: l.Index, Sum: l.SumFor(&record.Command{Rules: view.CurrentRules}), Height: l.View.Height, Sends: l.Uses}
+	t := Tally{Index: l.Index, Sum: l.SumFor(&record.Command{Rules: view.MendedRules}), Height: l.View.Height, Sends: l.Uses}
 	for i := range l.Flows {
 		t.Made, t.Acked = t.Made+l.Flows[i].Head, t.Acked+l.Flows[i].Acked
 	}

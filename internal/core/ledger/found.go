@@ -8,6 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
@@ -36,7 +37,7 @@ func (l *Ledger) Refound(found record.Found, now int64) error {
 	}
 	found.Ancestor, found.AncestorHead, found.Held = old.Body, old.Head, l.Graph.TouchesWorld()
 	// Epochs go on rising, for receivers that refuse a lower one.
-	l.View = &view.View{Rules: old.Rules, Program: old.Program, Settings: old.Settings, Labels: old.Labels, Inherited: old.Plan.Epoch, Plan: view.Plan{Epoch: old.Plan.Epoch}}
+	l.View = &view.View{Rules: old.Rules, Version: old.Version, Program: old.Program, Settings: old.Settings, Labels: old.Labels, Inherited: old.Plan.Epoch, Plan: view.Plan{Epoch: old.Plan.Epoch}}
 	l.View.Recovery = old.RecoveryAfter(l.Time, now)
 	l.View.Clock.Corrections, l.View.Clock.Outages = old.Clock.Corrections, old.Clock.Outages
 	if err := l.found(found, now); err != nil {
@@ -70,7 +71,7 @@ func (l *Ledger) doubtQueuedActions() {
 
 func (l *Ledger) found(found record.Found, now int64) error {
 	l.Index, l.Term, l.Time = 1, 1, max(now, l.Time)
-	if _, rejection := l.Judge(l.Term, l.Encode(record.Command{Found: &found, Rules: view.CurrentRules})); rejection != nil {
+	if _, rejection := l.Judge(l.Term, l.Encode(record.Command{Found: &found, Rules: view.MendedRules, Raise: max(version.Oldest, found.Founder.Newest, l.View.Version)})); rejection != nil {
 		return rejection
 	}
 	return nil

@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/invariant"
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -52,7 +53,7 @@ func (l *Ledger) Apply(index, term uint64, data []byte, each func(record.Result,
 		l.proposed = nil
 	}
 	l.Index, l.Term = index, term
-	if len(data) == 0 {
+	if len(data) == 0 || l.View.Version > version.Newest {
 		return
 	}
 	unpacked, err := l.unpackOwn(data)
@@ -71,6 +72,11 @@ func (l *Ledger) Apply(index, term uint64, data []byte, each func(record.Result,
 	for record := range records {
 		before := l.View
 		result, rejection := l.Judge(term, record)
+		if l.View.Version > version.Newest {
+			// This build would reject what follows, and a replica that dissents is replaced.
+			l.fail(version.TooNew{Needed: l.View.Version, Newest: version.Newest})
+			return
+		}
 		if l.View != before && len(before.Holders.Outgoing) == 0 && len(l.View.Holders.Outgoing) > 0 {
 			l.View.JointAt = view.Place{Index: index, Term: term} // nobody has seen the new View yet
 		}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hearthnet/bodyline/internal/core/former"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -18,9 +19,9 @@ func (r *rig) accept(rejection *record.Rejection) {
 }
 
 // piece applies one as format 1 wrote it.
-func (r *rig) piece(p record.Piece) *record.Rejection {
+func (r *rig) piece(p former.Piece) *record.Rejection {
 	q := p.Quote
-	head := wire.AppendUints(nil, record.KindPiece, uint64(r.host.Member), 7, uint64(p.Size), uint64(p.Offset), q.Epoch, uint64(q.Stream), q.Seq)
+	head := wire.AppendUints(nil, former.KindPiece, uint64(r.host.Member), 7, uint64(p.Size), uint64(p.Offset), q.Epoch, uint64(q.Stream), q.Seq)
 	_, rejection := r.record(append(head, p.Data...))
 	return rejection
 }
@@ -30,14 +31,14 @@ func (r *rig) ship(rec []byte, between func()) {
 	r.Helper()
 	offset := 0
 	for data := range slices.Chunk(rec, 4) {
-		r.accept(r.piece(record.Piece{Size: len(rec), Offset: offset, Data: data}))
+		r.accept(r.piece(former.Piece{Size: len(rec), Offset: offset, Data: data}))
 		offset += len(data)
 		between()
 	}
 }
 
 func (r *rig) unwrap() *record.Rejection {
-	_, rejection := r.record(wire.AppendUints(nil, record.KindUnwrap, uint64(r.host.Member)))
+	_, rejection := r.record(wire.AppendUints(nil, former.KindUnwrap, uint64(r.host.Member)))
 	return rejection
 }
 
@@ -78,25 +79,25 @@ func TestAPieceQuotesOnlyAValueThatStillWaits(t *testing.T) {
 	r.accept(r.step(r.through("first")))
 	r.restart() // so that the value is read from the disk
 	epoch, inbox, outbox := r.View.Plan.Epoch, r.Graph.Nodes[in].Inbox, r.Graph.Nodes[lamp].Outbox
-	for _, q := range []record.Quote{{Epoch: epoch, Stream: inbox, Seq: 1}, {Epoch: epoch, Stream: inbox, Seq: 3}, {Epoch: epoch - 1, Stream: inbox, Seq: 2}, {Epoch: epoch, Stream: outbox, Seq: 1}, {Epoch: epoch, Stream: 99, Seq: 1}} {
-		if r.piece(record.Piece{Size: 100, Quote: q}) == nil {
+	for _, q := range []former.Quote{{Epoch: epoch, Stream: inbox, Seq: 1}, {Epoch: epoch, Stream: inbox, Seq: 3}, {Epoch: epoch - 1, Stream: inbox, Seq: 2}, {Epoch: epoch, Stream: outbox, Seq: 1}, {Epoch: epoch, Stream: 99, Seq: 1}} {
+		if r.piece(former.Piece{Size: 100, Quote: q}) == nil {
 			t.Errorf("%+v was accepted", q)
 		}
 	}
 	rec := r.longRecord(r.through("second"))
 	before, after, _ := bytes.Cut(rec, []byte("second"))
-	r.accept(r.piece(record.Piece{Size: len(rec), Data: before}))
-	r.accept(r.piece(record.Piece{Size: len(rec), Offset: len(before), Quote: record.Quote{Epoch: epoch, Stream: inbox, Seq: 2}}))
-	r.accept(r.piece(record.Piece{Size: len(rec), Offset: len(rec) - len(after), Data: after}))
+	r.accept(r.piece(former.Piece{Size: len(rec), Data: before}))
+	r.accept(r.piece(former.Piece{Size: len(rec), Offset: len(before), Quote: former.Quote{Epoch: epoch, Stream: inbox, Seq: 2}}))
+	r.accept(r.piece(former.Piece{Size: len(rec), Offset: len(rec) - len(after), Data: after}))
 	r.accept(r.unwrap())
 	want(t, r.values(outbox), "first", "second")
 }
 
 func TestAPieceThatDoesNotFitChangesNothing(t *testing.T) {
 	r := newRig(t)
-	two := []byte{record.KindUnwrap, byte(r.host.Member)}
-	r.accept(r.piece(record.Piece{Size: 4, Data: two}))
-	for _, p := range []record.Piece{{Size: 4, Offset: 1, Data: two}, {Size: 5, Offset: 2, Data: two}, {Size: 1, Data: two}, {Size: record.MaxParcelBytes + 1}} {
+	two := []byte{former.KindUnwrap, byte(r.host.Member)}
+	r.accept(r.piece(former.Piece{Size: 4, Data: two}))
+	for _, p := range []former.Piece{{Size: 4, Offset: 1, Data: two}, {Size: 5, Offset: 2, Data: two}, {Size: 1, Data: two}, {Size: former.MaxParcelBytes + 1}} {
 		if r.piece(p) == nil || len(r.Parcels[0].Data) != 2 {
 			t.Errorf("%+v was accepted", p)
 		}
@@ -104,7 +105,7 @@ func TestAPieceThatDoesNotFitChangesNothing(t *testing.T) {
 	if r.unwrap() == nil {
 		t.Error("half a parcel was unwrapped")
 	}
-	if r.accept(r.piece(record.Piece{Size: 2, Data: two})); r.unwrap() == nil {
+	if r.accept(r.piece(former.Piece{Size: 2, Data: two})); r.unwrap() == nil {
 		t.Error("a parcel unwrapped itself")
 	}
 }
@@ -136,7 +137,7 @@ func TestALargeValueIsStoredInPartsAndDeletedWhole(t *testing.T) {
 func TestACheckpointHoldsNoCopyOfAnUnfinishedParcel(t *testing.T) {
 	r := newRig(t)
 	const arrived = 4 << 20
-	r.accept(r.piece(record.Piece{Size: 2 * arrived, Data: make([]byte, arrived)}))
+	r.accept(r.piece(former.Piece{Size: 2 * arrived, Data: make([]byte, arrived)}))
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	r.BeginCheckpoint()

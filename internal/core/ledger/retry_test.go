@@ -20,10 +20,8 @@ func TestARetriedValueKeepsThePlaceOfItsFirstAttempt(t *testing.T) {
 		r.must(record.Command{Settle: &record.Settle{Component: "lamp", First: seq, Last: seq, Verdict: record.Retry}})
 		r.restart()
 		chunk := r.Read(outbox, seq+1, 1, nil)[0]
-		for _, origin := range chunk.Runs() {
-			if got := origin.FirstAttempt(record.Attempt{Epoch: chunk.Epoch, Seq: seq + 1}); got != first {
-				t.Fatalf("as value %d it has the token of %+v, not %+v", seq+1, got, first)
-			}
+		if got := chunk.FirstAttempt(seq + 1); got != first {
+			t.Fatalf("as value %d it has the token of %+v, not %+v", seq+1, got, first)
 		}
 	}
 }

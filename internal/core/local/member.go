@@ -18,6 +18,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/unpack"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
@@ -45,6 +46,8 @@ type Member struct {
 	Informed []ident.Key
 	// Outdone is set once another holder is known to have the right state, so that this one must not lead.
 	Outdone bool
+	// Needs is the Body's version if that is too new for this member, which then takes no part. Otherwise it is 0.
+	Needs version.Number
 	// Each of these is final. A member is Halting from when it must restart until that is on disk.
 	Removed, Forked, Halting, Stopped bool
 
@@ -82,7 +85,14 @@ func (m *Member) Saved() *ledger.Ledger {
 }
 
 // Active reports whether the member takes part in the Body.
-func (m *Member) Active() bool { return !m.Removed && !m.Forked && !m.Halting && !m.Stopped }
+func (m *Member) Active() bool {
+	return !m.Removed && !m.Forked && !m.Halting && !m.Stopped && m.Needs == 0
+}
+
+// Versions returns those at which this member can work.
+func (m *Member) Versions() version.Range {
+	return version.Range{Oldest: version.Oldest, Newest: m.Tuning.Newest}
+}
 
 // Stalled reports whether the replica has waited too long for its disk to count.
 func (m *Member) Stalled() bool { return m.Replica.Stalled(m.Now) >= timing.StallTime }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/version"
 )
 
 // Tuning holds sizes that only tests change, so that short runs reach the paths that large
@@ -28,6 +29,8 @@ type Tuning struct {
 	FlightBytes int
 	// DiskScale is how many bytes of a disk's free room each stored byte counts for.
 	DiskScale int
+	// Newest is the highest version that the member says it can work at, so that a simulation can mix releases.
+	Newest version.Number
 }
 
 // WithDefaults fills in the zero fields.
@@ -41,6 +44,7 @@ func (t Tuning) WithDefaults() Tuning {
 		UnsavedBytes:    cmp.Or(t.UnsavedBytes, 8<<20),
 		PieceBytes:      cmp.Or(t.PieceBytes, blob.PieceBytes),
 		FlightBytes:     cmp.Or(t.FlightBytes, 8<<20),
+		Newest:          cmp.Or(t.Newest, version.Newest),
 		DiskScale:       cmp.Or(t.DiskScale, 1),
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/lag"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
@@ -32,6 +33,8 @@ const (
 
 // Presence is what a member announces whenever it changes.
 type Presence struct {
+	// Versions are those at which the member can work.
+	Versions version.Range `json:"versions"`
 	// ReplicaID is set if the member's replica is sound. It takes Raft messages once Started, and
 	// counts toward a majority while Ready.
 	ReplicaID uint64 `json:"seat,omitempty"`
@@ -167,6 +170,8 @@ type Greeting struct {
 	Height uint64     `json:"height"`
 	Head   ident.Hash `json:"head"`
 	View   uint64     `json:"view"`
+	// Version is the Body's, as far as the sender knows.
+	Version version.Number `json:"version,omitempty"`
 	// Applied is how far that data goes.
 	Applied view.Place `json:"applied,omitzero"`
 	// Diverges says that the receiver's history is not the sender's.

@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
@@ -125,4 +126,15 @@ func (s *Set) LastGreeted() (latest time.Duration) {
 		}
 	}
 	return latest
+}
+
+// Newest returns the highest version at which a member can work, or 0 if that member is not in touch.
+func (s *Set) Newest(key ident.Key) version.Number {
+	if key == s.member.Key {
+		return s.member.Tuning.Newest
+	}
+	if p := s.ByKey(key); p != nil {
+		return p.Greeting.Versions.Newest
+	}
+	return 0
 }

@@ -19,6 +19,9 @@ type Chunk struct {
 	// Origins holds runs, of which the first passed values are gone. It may go on past the chunk's end.
 	Origins []byte
 	passed  int
+	// Retry is set if the chunk is one value that the owner has put back in an effect's outbox. It gives the
+	// place that the value first had, so that its token stays the same.
+	Retry *Attempt
 }
 
 // Size is what a chunk counts for in a backlog.
@@ -43,18 +46,36 @@ func (c Chunk) From(seq uint64) Chunk {
 	return c
 }
 
+// FirstAttempt returns the place that one of the chunk's values first had in an effect's outbox.
+func (c Chunk) FirstAttempt(seq uint64) Attempt {
+	if c.Retry != nil {
+		return *c.Retry
+	}
+	return Attempt{Epoch: c.Epoch, Seq: seq}
+}
+
 // Named reports whether the chunk's values are in a blob.
 func (c Chunk) Named() bool {
 	_, ok := blob.First(c.Values)
 	return ok
 }
 
+// A chunk's header starts with its optional fields. Each has one of these tags, and then its content.
+const (
+	endOfChunkFields  = 0
+	chunkOriginsField = 1
+	chunkRetryField   = 2
+)
+
 // AppendHeader encodes all that comes before the chunk's Values.
 func (c Chunk) AppendHeader(dst []byte) []byte {
-	if len(c.Origins) > 0 { // after a zero, which is no value's number
-		dst = wire.AppendBytes(wire.AppendUints(dst, 0, uint64(c.passed)), c.Origins)
+	if len(c.Origins) > 0 {
+		dst = wire.AppendBytes(wire.AppendUints(dst, chunkOriginsField, uint64(c.passed)), c.Origins)
 	}
-	return wire.AppendUints(dst, c.First, uint64(c.Count), c.Epoch, uint64(c.Member), uint64(c.Time), uint64(len(c.Values)))
+	if c.Retry != nil {
+		dst = wire.AppendUints(dst, chunkRetryField, c.Retry.Epoch, c.Retry.Seq)
+	}
+	return wire.AppendUints(dst, endOfChunkFields, c.First, uint64(c.Count), c.Epoch, uint64(c.Member), uint64(c.Time), uint64(len(c.Values)))
 }
 
 // ReadChunk decodes a header and the Values after it.
@@ -64,11 +85,26 @@ func ReadChunk(r *wire.Reader) Chunk {
 	return chunk
 }
 
-// ReadChunkFields decodes all that comes before the length of the Values.
+// ReadChunkFields decodes a header up to the length of the Values. It fails the reader at a tag that it does not know.
 func ReadChunkFields(r *wire.Reader) (c Chunk) {
-	if c.First = r.Uint(); c.First == 0 {
-		c.passed, c.Origins, c.First = r.Small(), r.Bytes(), r.Uint()
+	for tag := r.Uint(); tag != endOfChunkFields; tag = r.Uint() {
+		switch tag {
+		case chunkOriginsField:
+			c.ReadOrigins(r)
+		case chunkRetryField:
+			c.Retry = &Attempt{Epoch: r.Uint(), Seq: r.Uint()}
+		default:
+			r.Fail()
+		}
 	}
-	c.Count, c.Epoch, c.Member, c.Time = r.Small(), r.Uint(), view.MemberID(r.Uint()), int64(r.Uint())
+	c.ReadRequired(r)
 	return c
+}
+
+// ReadOrigins decodes the content of that field.
+func (c *Chunk) ReadOrigins(r *wire.Reader) { c.passed, c.Origins = r.Small(), r.Bytes() }
+
+// ReadRequired decodes the fields that every header has, up to the length of the Values.
+func (c *Chunk) ReadRequired(r *wire.Reader) {
+	c.First, c.Count, c.Epoch, c.Member, c.Time = r.Uint(), r.Small(), r.Uint(), view.MemberID(r.Uint()), int64(r.Uint())
 }

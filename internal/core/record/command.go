@@ -3,6 +3,7 @@ package record
 import (
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
@@ -24,7 +25,9 @@ type Command struct {
 	Plan            *view.Plan       `json:"plan,omitempty"`
 	Reconfiguration *Reconfiguration `json:"reseat,omitempty"`
 	Remove          *view.MemberID   `json:"remove,omitempty"`
-	// Rules brings the Body under CurrentRules. It comes alone, or with Found.
+	// Raise takes the Body to a version. It comes alone, or with Found.
+	Raise version.Number `json:"raise,omitempty"`
+	// Rules brings the Body under view.MendedRules. It too comes alone, or with Found.
 	Rules int `json:"rules,omitempty"`
 	// Overrules comes with Rules if the holders differed, and the leader's state was found to be the right one.
 	Overrules bool `json:"overrules,omitempty"`
@@ -86,7 +89,7 @@ type Reconfiguration struct {
 	Confirms bool `json:"confirms,omitempty"`
 }
 
-// Join adds a member. Only Name, Key, Offers, Addrs and Declines of Member are read.
+// Join adds a member. Only Name, Key, Offers, Addrs, Declines and Newest of Member are read.
 type Join struct {
 	// Secret is the hash of the secret that the joiner showed.
 	Secret ident.Hash  `json:"secret"`
@@ -102,6 +105,9 @@ type Update struct {
 	Withholds *bool     `json:"withholds,omitempty"`
 	// DiskShare is set only under the mended rules.
 	DiskShare *int64 `json:"disk_share,omitempty"`
+	// Newest comes from the leader, which has heard it from the member. It ends any Forgone.
+	Newest  version.Number `json:"newest,omitempty"`
+	Forgone version.Number `json:"forgone,omitempty"`
 }
 
 // Retire starts a member's removal. The member leaves the View once its replica is handed over.
@@ -164,7 +170,7 @@ func (c *Command) Continues() bool {
 
 // LeaderOnly reports whether a command is one that no member may ask for.
 func (c *Command) LeaderOnly() bool {
-	return c.Found != nil || c.Plan != nil || c.Reconfiguration != nil || c.Remove != nil || c.Rules != 0
+	return c.Found != nil || c.Plan != nil || c.Reconfiguration != nil || c.Remove != nil || c.Rules != 0 || c.Raise != 0
 }
 
 // Expiry lets go of the values of one Flow, up to Through.

@@ -134,3 +134,9 @@ type Doubt struct {
 	// Named is a blob.Ref in its place, until the gateway has fetched that.
 	Named []byte `json:"named,omitempty"`
 }
+
+// Attempt is the place in an effect's outbox from which a value's token is made.
+type Attempt struct {
+	Epoch uint64 `json:"epoch"`
+	Seq   uint64 `json:"seq"`
+}

@@ -35,23 +35,6 @@ const (
 	TimerSeq = -1
 )
 
-// RetrySeq marks a value that was put back in an effect's outbox. Tie and Depth then give its FirstAttempt.
-const RetrySeq = -3
-
-// Attempt is the place in an effect's outbox from which a value's token is made.
-type Attempt struct {
-	Epoch uint64 `json:"epoch"`
-	Seq   uint64 `json:"seq"`
-}
-
-// FirstAttempt returns the place that a value first had, if it now has this one.
-func (o *Origin) FirstAttempt(now Attempt) Attempt {
-	if o.Seq == RetrySeq {
-		return Attempt{Epoch: o.Tie, Seq: o.Depth}
-	}
-	return now
-}
-
 // Born is the time from which a value's age counts.
 func (o *Origin) Born() int64 { return o.Time + o.Fresh }
 

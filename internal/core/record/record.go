@@ -1,13 +1,10 @@
 package record
 
-// The kinds of record.
+// A record starts with its kind. The numbers that are missing here belong to package former.
 const (
-	KindSend     = iota + 1
-	KindLongStep // only in logs of format 1
-	KindCommand
-	KindPiece
-	KindUnwrap
-	KindSendAfter
-	KindStep
-	KindAcks
+	KindSend      = 1
+	KindSendAfter = 6
+	KindAcks      = 8
+	KindCommand   = 9
+	KindStep      = 10
 )

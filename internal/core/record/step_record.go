@@ -91,51 +91,73 @@ func (s *Step) Append(dst []byte) []byte {
 		}
 	}
 	dst = wire.AppendBytes(wire.AppendUints(s.appendParts(dst), uint64(s.Failed)), s.Failures)
-	return s.appendTimes(dst)
+	return s.appendOptional(dst)
 }
 
-// Origins and clocks come last, since format 2 had none. Each follows the position of its emission or part, and which that is.
-// Positions past the emissions are those of parts with folded keys, and positions past the parts those that are Owed.
-func (s *Step) appendTimes(dst []byte) []byte {
+// A step ends with its optional fields. Each has one of these tags, the position of its emission or part,
+// and its content. A tag keeps its number and meaning for good.
+const (
+	originsField    = 1 // Emission.Origins
+	timesField      = 2 // Part.Clock, Due and Last
+	foldedKeysField = 3 // Part.StateWrites, folded
+	owedField       = 4 // Part.Owed
+)
+
+func (s *Step) appendOptional(dst []byte) []byte {
 	for i := range s.Emissions {
 		if origins := s.Emissions[i].Origins; len(origins) > 0 {
-			dst = wire.AppendBytes(wire.AppendUints(dst, uint64(2*i)), origins)
+			dst = wire.AppendBytes(wire.AppendUints(dst, originsField, uint64(i)), origins)
 		}
 	}
 	for i := range s.Parts {
-		if p := &s.Parts[i]; p.HasTimes() {
-			dst = wire.AppendInt(wire.AppendInt(wire.AppendUints(dst, uint64(2*i+1)), p.Clock), p.Due)
-			dst = p.Last.Append(dst)
+		p := &s.Parts[i]
+		if p.HasTimes() {
+			dst = p.Last.Append(wire.AppendInt(wire.AppendInt(wire.AppendUints(dst, timesField, uint64(i)), p.Clock), p.Due))
 		}
-		if folded := s.Parts[i].folded; folded != nil {
-			dst = wire.AppendBytes(wire.AppendUints(dst, uint64(2*(len(s.Emissions)+i))), folded)
+		if p.folded != nil {
+			dst = wire.AppendBytes(wire.AppendUints(dst, foldedKeysField, uint64(i)), p.folded)
 		}
-		if s.Parts[i].Owed {
-			dst = wire.AppendUints(dst, uint64(2*(len(s.Parts)+i)+1))
+		if p.Owed {
+			dst = wire.AppendUints(dst, owedField, uint64(i))
 		}
 	}
 	return dst
 }
 
-func (s *Step) readTimes(r *wire.Reader) {
+// readOptional fails the reader at a tag that it does not know.
+func (s *Step) readOptional(r *wire.Reader) {
 	for r.More() {
-		switch at := r.Small(); {
-		case at%2 == 0 && at/2 < len(s.Emissions):
-			s.Emissions[at/2].Origins = r.Bytes()
-		case at%2 == 0 && at/2 < len(s.Emissions)+len(s.Parts):
-			p := &s.Parts[at/2-len(s.Emissions)]
-			p.StateWrites, p.Unfolded = unfoldKeys(r.Bytes()), true
-		case at%2 == 1 && at/2 < len(s.Parts):
-			s.Parts[at/2].Clock, s.Parts[at/2].Due, s.Parts[at/2].Last = r.Int(), r.Int(), ReadTurn(r)
-		case at%2 == 1 && at/2 < 2*len(s.Parts):
-			s.Parts[at/2-len(s.Parts)].Owed = true
+		switch tag, at := r.Uint(), r.Small(); {
+		case tag == originsField && at < len(s.Emissions):
+			s.Emissions[at].Origins = r.Bytes()
+		case tag == timesField && at < len(s.Parts):
+			s.Parts[at].ReadTimes(r)
+		case tag == foldedKeysField && at < len(s.Parts):
+			s.Parts[at].ReadFoldedKeys(r)
+		case tag == owedField && at < len(s.Parts):
+			s.Parts[at].Owed = true
 		default:
-			return
+			r.Fail()
 		}
 	}
 }
 
+// ReadTimes decodes the part's Clock, Due and Last.
+func (p *Part) ReadTimes(r *wire.Reader) { p.Clock, p.Due, p.Last = r.Int(), r.Int(), ReadTurn(r) }
+
+// ReadFoldedKeys decodes StateWrites that Step.Pack has folded.
+func (p *Part) ReadFoldedKeys(r *wire.Reader) {
+	p.StateWrites, p.Unfolded = unfoldKeys(r.Bytes()), true
+}
+
+// ReadFields decodes all that follows the kind of a step's record.
 func (s *Step) ReadFields(r *wire.Reader) {
+	s.ReadRequired(r)
+	s.readOptional(r)
+}
+
+// ReadRequired decodes the fields that every step has.
+func (s *Step) ReadRequired(r *wire.Reader) {
 	s.Reset()
 	s.Epoch, s.Host, s.Version, s.Shipped = r.Uint(), view.Host{Member: view.MemberID(r.Uint()), Boot: r.Uint()}, r.Uint(), r.Bool()
 	var take, pass, emission counted
@@ -157,7 +179,6 @@ func (s *Step) ReadFields(r *wire.Reader) {
 	}
 	s.readParts(r)
 	s.Failed, s.Failures = r.Small(), r.Bytes()
-	s.readTimes(r)
 }
 
 func (s *Step) appendParts(dst []byte) []byte {

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -137,6 +136,9 @@ const (
 	Damaged          // what it has stored makes no sense, though its disk finds no fault
 )
 
+// metaFormat numbers the layout of a meta.
+const metaFormat = 4
+
 // meta is written with every change to the log, so none of its parts can get ahead of another.
 // In particular the commit index is saved with the entries that it arrived with: without it a
 // restarted replica could fall two configurations behind and win an election that it must not.
@@ -154,7 +156,7 @@ type meta struct {
 }
 
 func (m *meta) append(dst []byte, witnesses *Witnesses) []byte {
-	dst = wire.AppendUints(dst, ledger.FormatVersion, m.replicaID, m.term, m.vote, m.commit, uint64(m.area), uint64(m.standing))
+	dst = wire.AppendUints(dst, metaFormat, m.replicaID, m.term, m.vote, m.commit, uint64(m.area), uint64(m.standing))
 	dst = wire.AppendBool(dst, m.hasState)
 	dst = wire.AppendUints(dst, m.lineage.Copied, m.lineage.Behind, m.chain.Before, uint64(len(m.chain.Boots)))
 	for _, boot := range m.chain.Boots {
@@ -173,8 +175,8 @@ func readMeta(stored []byte, witnesses *Witnesses) (meta, error) {
 	}
 	r := wire.NewReader(stored)
 	format := r.Uint()
-	if format > ledger.FormatVersion {
-		return meta{}, fmt.Errorf("the log has format %d, and this version reads up to %d", format, ledger.FormatVersion)
+	if format > metaFormat {
+		return meta{}, fmt.Errorf("the log has format %d, and this version reads up to %d", format, metaFormat)
 	}
 	m := meta{
 		replicaID: r.Uint(), term: r.Uint(), vote: r.Uint(), commit: r.Uint(), area: byte(r.Uint()), standing: Standing(r.Uint()),

@@ -79,7 +79,7 @@ func TestTheRepeatsOfAProbeThatHasBeenAnsweredGoWithoutTheirEntries(t *testing.T
 }
 
 func TestALeaderKeepsTellingItsCommitUntilTheUpgradeIsDone(t *testing.T) {
-	for rules, beats := range map[int]bool{0: true, view.CurrentRules: false} {
+	for rules, beats := range map[int]bool{0: true, view.MendedRules: false} {
 		link := &scales{}
 		r := &Replica{Config: Config{Owner: link}}
 		r.log.reset(Position{})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/version"
 )
 
 // View is what the continuity chain adds up to at one height. Every member has one, whether
@@ -18,7 +19,9 @@ type View struct {
 	Held bool `json:"held,omitempty"`
 	// Recovery is set for as long, also if the program has nothing to hold yet. Format 2 did not set it.
 	Recovery *Recovery `json:"recovery,omitempty"`
-	// Rules is CurrentRules once the chain has said so, and 0 before. See Mended.
+	// Version says what members may write. It is 0 until a host with format 4 has led the Body.
+	Version version.Number `json:"version,omitempty"`
+	// Rules is MendedRules once the chain has said so, and 0 before. See Mended.
 	Rules int `json:"rules,omitempty"`
 	// Height counts the chain's records, and Head is the hash of the last.
 	Height uint64     `json:"height"`
@@ -69,6 +72,10 @@ type Member struct {
 	DiskShare int64 `json:"disk_share,omitempty"`
 	// Withholds marks one whose host's operator has not offered storage, whatever Offers says.
 	Withholds bool `json:"withholds,omitempty"`
+	// Newest is the highest version that its host could work at when a leader last heard from it, or 0 if none has.
+	Newest version.Number `json:"newest,omitempty"`
+	// Forgone is the version up to which the owner lets the Body rise while this member is away.
+	Forgone version.Number `json:"forgone,omitempty"`
 	// Inviter made the invite by which the member joined.
 	Inviter Issuer `json:"inviter,omitzero"`
 	// Retiring marks a member that is removed as soon as its replica has been handed over.
@@ -283,13 +290,13 @@ func (v *View) EndOf(invite Invite) int64 {
 	return v.Clock.Corrected(invite.Expires, invite.Epoch)
 }
 
-// CurrentRules numbers the way in which this version judges records.
-const CurrentRules = 3
+// MendedRules is the one value that View.Rules takes. Later versions add records and fields, and change no verdict.
+const MendedRules = 3
 
-// Mended reports whether records are judged by CurrentRules. Those before the record that says so were written
+// Mended reports whether records are judged by MendedRules. Those before the record that says so were written
 // in format 1 or 2, and are judged as format 2 judged them, faults included: a replica that replays them
 // must come to the same state as one that had them in its checkpoint.
-func (v *View) Mended() bool { return v.Rules >= CurrentRules }
+func (v *View) Mended() bool { return v.Rules >= MendedRules }
 
 // Place names a point in a Body's history. Two histories can have the same term at the same
 // index, but not under the same leader.

@@ -1,6 +1,9 @@
 package wire
 
-import "encoding/json"
+import (
+	"bytes"
+	"encoding/json"
+)
 
 // MustJSON encodes our own plain structs, which cannot fail.
 func MustJSON(v any) []byte {
@@ -9,4 +12,15 @@ func MustJSON(v any) []byte {
 		panic(err)
 	}
 	return text
+}
+
+// StrictJSON decodes one value, and fails on a field that v does not have, which would otherwise be dropped unseen.
+func StrictJSON(text []byte, v any) error {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(v)
+	if err == nil && decoder.InputOffset() != int64(len(text)) {
+		return ErrMalformed
+	}
+	return err
 }

@@ -159,6 +159,9 @@ func (r *Reader) Err() error {
 	return nil
 }
 
+// Fail marks the input as malformed, for a caller that has read something it cannot accept.
+func (r *Reader) Fail() { r.fail() }
+
 func (r *Reader) fail() uint64 {
 	r.rest, r.bad = nil, true
 	return 0

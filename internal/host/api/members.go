@@ -84,12 +84,9 @@ func (s *Server) admitted(r *Request) (*protocol.Welcome, error) {
 	if len(bodies) != 1 || !invited(bodies[0].View()) {
 		return nil, protocol.Errorf(protocol.Denied, "the invite is used, expired or not from this Body; make another with `bodyline invite`")
 	}
-	if application.Protocol != transport.Protocol {
-		return nil, protocol.ErrOtherVersion
-	}
 	b := bodies[0]
 	joined := func(v *view.View) bool { return v.MemberByKey(key) != nil }
-	member := view.Member{Name: application.Name, Key: key, Offers: application.Offers, Addrs: application.Addrs, Declines: application.Declines}
+	member := view.Member{Name: application.Name, Key: key, Offers: application.Offers, Addrs: application.Addrs, Declines: application.Declines, Newest: application.Version}
 	if err := access.Save(r.Context(), b, record.Command{Join: &record.Join{Secret: secret, Member: member}}, joined); err != nil {
 		return nil, err
 	}

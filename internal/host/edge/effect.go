@@ -175,7 +175,7 @@ func (f *effect) delivered(chunk record.Chunk) {
 	}
 	for value := range wire.Each(chunk.Values) {
 		origin := origins[seq-chunk.First]
-		t := task{seq: seq, epoch: chunk.Epoch, first: origin.FirstAttempt(record.Attempt{Epoch: chunk.Epoch, Seq: seq}), handed: origin.Born(), value: value}
+		t := task{seq: seq, epoch: chunk.Epoch, first: chunk.FirstAttempt(seq), handed: origin.Born(), value: value}
 		if seq == chunk.Last() {
 			t.release = func() {
 				if f.outbox == outbox {

@@ -16,8 +16,8 @@ func TestOnlyRenamesAndRecoveriesSinceTheUpgradeAreUndone(t *testing.T) {
 		return record.Command{Deploy: &record.Deploy{Edit: &shape.Edit{Exact: true, Was: was}}}
 	}
 	for want, commands := range map[[2]string][]record.Command{
-		{"present", "c"}:         {{Found: &record.Found{Ancestor: ancestor}}, {Deploy: &record.Deploy{}}, {Rules: view.CurrentRules}},
-		{ancestor.String(), "b"}: {{Found: &record.Found{Ancestor: ancestor}, Rules: view.CurrentRules}, rename(map[string]string{"c": "b", "b": "a"})},
+		{"present", "c"}:         {{Found: &record.Found{Ancestor: ancestor}}, {Deploy: &record.Deploy{}}, {Rules: view.MendedRules}},
+		{ancestor.String(), "b"}: {{Found: &record.Found{Ancestor: ancestor}, Rules: view.MendedRules}, rename(map[string]string{"c": "b", "b": "a"})},
 		{"present", "a"}:         {rename(map[string]string{"b": "a"}), rename(nil), rename(map[string]string{"c": "b"})},
 	} {
 		var history []record.Link

@@ -99,7 +99,7 @@ func (t *Transport) serve(conn net.Conn, config *tls.Config, strangers *lobby.Lo
 		}
 		return nil
 	}
-	if state.NegotiatedProtocol != Protocol {
+	if !isPeerProtocol(state.NegotiatedProtocol) {
 		return t.clients.offer(ctx, secure)
 	}
 	strangers.Leave(conn) // The handshake has shown a key that is wanted.

@@ -173,12 +173,12 @@ func (t *Transport) noteFailure(p *peer, addr string, reached bool, err error) {
 	}
 }
 
-// ErrOtherVersion means that the host at an address does not speak Protocol.
+// ErrOtherVersion means that the host at an address speaks none of the Protocols.
 var ErrOtherVersion = errors.New("it runs another version of Bodyline")
 
 // dial tries for a session. It also reports whether the host with this key was there.
 func (t *Transport) dial(ctx context.Context, key ident.Key, addr string) (reached bool, err error) {
-	socket, secure, err := t.connect(ctx, key, addr, Protocol)
+	socket, secure, err := t.connect(ctx, key, addr, Protocols...)
 	if err != nil {
 		return false, err
 	}
@@ -187,7 +187,7 @@ func (t *Transport) dial(ctx context.Context, key ident.Key, addr string) (reach
 }
 
 // connect returns once the other side has proved its key, which is before it has judged ours.
-func (t *Transport) connect(ctx context.Context, key ident.Key, addr, protocol string) (*socket, *tls.Conn, error) {
+func (t *Transport) connect(ctx context.Context, key ident.Key, addr string, protocols ...string) (*socket, *tls.Conn, error) {
 	leave, err := t.outbound.enter(ctx)
 	if err != nil {
 		return nil, nil, err
@@ -198,7 +198,7 @@ func (t *Transport) connect(ctx context.Context, key ident.Key, addr, protocol s
 		return nil, nil, err
 	}
 	config := ClientConfig(&t.config.Certificate, func(found ident.Key) bool { return found == key })
-	config.NextProtos = []string{protocol}
+	config.NextProtos = protocols
 	socket, err := newSocket(conn)
 	secure := tls.Client(socket, config)
 	if err == nil {

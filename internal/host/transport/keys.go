@@ -12,13 +12,18 @@ import (
 	"fmt"
 	"math/big"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 )
 
-// Protocol is the ALPN name of the peer protocol, and so the version of the wire format.
-const Protocol = "bodyline/6"
+// Protocols are the ALPN names of the peer protocols that this build speaks, newest first. Two hosts use the
+// first that both have, so a release that adds one keeps the one before. A protocol covers only how sessions are framed.
+// What a Body sends within a session goes by that Body's own version.
+var Protocols = []string{"bodyline/7"}
+
+func isPeerProtocol(name string) bool { return slices.Contains(Protocols, name) }
 
 // NewPrivateKey makes a host's key, in PEM form. It is ECDSA P-256 because browsers,
 // which share the peers' port, accept no Ed25519 certificate.
@@ -116,9 +121,9 @@ func serverConfig(certificate tls.Certificate, wanted func(ident.Key) bool) *tls
 		SessionTicketsDisabled:      true,
 		Certificates:                []tls.Certificate{certificate},
 		ClientAuth:                  tls.RequestClientCert,
-		NextProtos:                  []string{Protocol, proofProtocol, inquiryProtocol, "http/1.1"},
+		NextProtos:                  slices.Concat(Protocols, []string{proofProtocol, inquiryProtocol, "http/1.1"}),
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if key, ok := KeyOf(&state); state.NegotiatedProtocol == Protocol && (!ok || !wanted(key)) {
+			if key, ok := KeyOf(&state); isPeerProtocol(state.NegotiatedProtocol) && (!ok || !wanted(key)) {
 				return fmt.Errorf("key %s shares no Body with this host", key.Short())
 			}
 			return nil

@@ -3,6 +3,7 @@ package judge
 import (
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/former"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -22,11 +23,11 @@ type Parcel struct {
 
 // Discard makes the record that drops an unfinished parcel.
 func (p Parcel) Discard() []byte {
-	return wire.AppendUints(nil, record.KindPiece, uint64(p.Member), 0, 0, 0, 0, 0, 0)
+	return wire.AppendUints(nil, former.KindPiece, uint64(p.Member), 0, 0, 0, 0, 0, 0)
 }
 
 // add takes the next piece, and reports whether it fits. If not, nothing changes.
-func (p *Parcel) add(piece record.Piece) bool {
+func (p *Parcel) add(piece former.Piece) bool {
 	switch {
 	case piece.Offset+len(piece.Data) > piece.Size:
 		return false
@@ -54,7 +55,7 @@ func (b *Metadata) discardParcel(member view.MemberID) {
 }
 
 func (b *Metadata) applyPiece(term uint64, r *wire.Reader) *record.Rejection {
-	piece, ok := record.ReadPiece(r)
+	piece, ok := former.ReadPiece(r)
 	if !ok {
 		return record.ErrMalformed
 	}
@@ -81,7 +82,7 @@ func (b *Metadata) applyPiece(term uint64, r *wire.Reader) *record.Rejection {
 
 // lookUp returns a quoted value, or nil. Only one that a component has yet to consume is sure to
 // be kept by every replica, and only within an epoch does its number mean what the runner saw.
-func (b *Metadata) lookUp(term uint64, q record.Quote) []byte {
+func (b *Metadata) lookUp(term uint64, q former.Quote) []byte {
 	if q.Epoch != b.View.Plan.Epoch || !b.Live(term) || q.Stream >= len(b.Flows) || b.Graph.IsOutbox(q.Stream) ||
 		q.Seq <= b.Consumed(q.Stream) || q.Seq > b.Flows[q.Stream].Head {
 		return nil
@@ -92,7 +93,7 @@ func (b *Metadata) lookUp(term uint64, q record.Quote) []byte {
 func (b *Metadata) applyUnwrap(term uint64, member view.MemberID) *record.Rejection {
 	parcel := b.parcel(member)
 	rec := parcel.Data
-	if len(rec) == 0 || len(rec) < parcel.Size || !record.IsSend(uint64(rec[0])) && rec[0] != record.KindLongStep {
+	if len(rec) == 0 || len(rec) < parcel.Size || !record.IsSend(uint64(rec[0])) && rec[0] != former.KindLongStep {
 		return record.ErrMalformed
 	}
 	_, rejection := b.Judge(term, rec)

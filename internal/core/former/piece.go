@@ -1,4 +1,4 @@
-package record
+package former
 
 import (
 	"github.com/hearthnet/bodyline/internal/core/shape"

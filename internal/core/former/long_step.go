@@ -1,4 +1,4 @@
-package judge
+package former
 
 import (
 	"github.com/hearthnet/bodyline/internal/core/graph"
@@ -10,10 +10,10 @@ import (
 // A step of format 1 has a part, with a version, for every component that it touches, and all its
 // lists are in order. Nothing makes one now, but its logs are still read.
 
-// longStep is what such a record has beyond a Step.
-type longStep struct {
+// LongStep is what such a record has beyond a Step.
+type LongStep struct {
 	*record.Step
-	versions []uint64 // by part
+	Versions []uint64 // by part
 	writes   []longWrite
 }
 
@@ -23,11 +23,12 @@ type longWrite struct {
 	key, value []byte
 }
 
-func (s *longStep) read(r *wire.Reader) {
+// ReadFields decodes all that follows the kind of a KindLongStep.
+func (s *LongStep) ReadFields(r *wire.Reader) {
 	s.Epoch, s.Host = r.Uint(), view.Host{Member: view.MemberID(r.Uint()), Boot: r.Uint()}
 	for range r.Count() {
 		c := r.Small()
-		s.versions = append(s.versions, r.Uint())
+		s.Versions = append(s.Versions, r.Uint())
 		s.Parts = append(s.Parts, record.Part{Component: c, Bytes: r.Int(), Timers: r.Int()})
 	}
 	for range r.Count() {
@@ -42,42 +43,8 @@ func (s *longStep) read(r *wire.Reader) {
 	s.Failed, s.Failures = r.Small(), r.Bytes()
 }
 
-func (b *Metadata) applyLongStep(term uint64, empty *record.Step, r *wire.Reader) *record.Rejection {
-	s := longStep{Step: empty}
-	if s.read(r); r.Err() != nil {
-		return record.ErrMalformed
-	}
-	if rejection := b.fence(term, s.Step); rejection != nil {
-		return rejection
-	}
-	if rejection := b.judgeParts(&s); rejection != nil {
-		return rejection
-	}
-	if !s.fitParts(b.Graph) || !s.IsWellFormed() {
-		return record.ErrMalformed
-	}
-	return b.settleStep(s.Step)
-}
-
-func (b *Metadata) judgeParts(s *longStep) *record.Rejection {
-	previous := graph.None
-	for i, part := range s.Parts {
-		if part.Component <= previous || part.Component >= len(b.Accounts) {
-			return record.ErrMalformed
-		}
-		previous = part.Component
-		if host, placed := b.View.Plan.HostOf(part.Component); !placed || host != s.Host {
-			return record.Reject(record.Invalid, "%s is not placed on the step's host", b.Graph.Components[part.Component].Name)
-		}
-		if s.versions[i] != b.Accounts[part.Component].Version {
-			return record.Reject(record.Invalid, "the step builds on another version of %s", b.Graph.Components[part.Component].Name)
-		}
-	}
-	return nil
-}
-
-// fitParts reports whether the step touches only the components of its parts, and gives those their writes.
-func (s *longStep) fitParts(g *graph.Graph) bool {
+// FitParts reports whether the step touches only the components of its parts, and gives those their writes.
+func (s *LongStep) FitParts(g *graph.Graph) bool {
 	var rest []record.Part
 	inPart := func(c int) bool {
 		for len(rest) > 0 && rest[0].Component < c {

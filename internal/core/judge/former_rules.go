@@ -5,10 +5,10 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
-// adoptRules follows the record that brings CurrentRules. What format 3 adds to the state is zero until here,
+// adoptRules follows the record that brings MendedRules. What format 3 adds to the state is zero until here,
 // and is filled only from what all replicas share.
 func (b *Metadata) adoptRules(next *view.View) {
-	next.Rules = view.CurrentRules
+	next.Rules = view.MendedRules
 	b.FixOrigins()
 	// A checkpoint of format 1 lacks the count, so each replica has counted from its own checkpoint.
 	b.Steps, b.HostVersions = 0, nil

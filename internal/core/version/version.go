@@ -1,0 +1,38 @@
+// Package version numbers what a Body's members may write.
+//
+// A Body has one version, which a record raises once its members can all read the next. A version gates
+// what is written, and never how a record is judged: new behaviour takes a new record or field, and an
+// existing record keeps its meaning. docs/architecture.md says how to add one.
+package version
+
+import "fmt"
+
+// Number is a version of the records, messages and programs of a Body. It is 0 for a Body from before format 4.
+type Number int
+
+// This build can work in a Body of any version from Oldest to Newest. It reads all earlier data too,
+// and raises such a Body to Oldest as soon as it leads.
+const (
+	Oldest Number = 4
+	Newest Number = 4
+)
+
+// Range is the versions at which a member can work.
+type Range struct {
+	Oldest Number `json:"oldest"`
+	Newest Number `json:"newest"`
+}
+
+// Overlaps reports whether two members have a version in common.
+func (r Range) Overlaps(other Range) bool {
+	return max(r.Oldest, other.Oldest) <= min(r.Newest, other.Newest)
+}
+
+// TooNew is the error of a host that has met a Body, or its data, at a version that it cannot read.
+// It says nothing against that data, which must be left as it is.
+type TooNew struct{ Needed, Newest Number }
+
+func (e TooNew) Error() string {
+	return fmt.Sprintf("the Body is at version %d, and this release of Bodyline goes up to version %d; install one that runs Bodies of version %d, as `bodyline version` shows",
+		e.Needed, e.Newest, e.Needed)
+}
