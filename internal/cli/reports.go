@@ -87,6 +87,11 @@ func showStatus(p *page, s *protocol.Status) {
 	case s.Advice != "":
 		p.line("Survives\tno loss: %s", s.Advice)
 	}
+	if u := s.Upgrade; u != nil && len(u.WaitsFor) > 0 {
+		p.line("Version\t%d; to reach %d, %s", s.Version, u.To, u.Advice)
+	} else if s.Version != 0 {
+		p.line("Version\t%d", s.Version)
+	}
 	if s.Disk != "" {
 		p.line("Disk\t%s", s.Disk)
 	}
@@ -103,7 +108,7 @@ func showStatus(p *page, s *protocol.Status) {
 	for _, host := range s.Placement {
 		runs[host]++
 	}
-	p.line("\nMEMBER\tSTATE\tROLE\tRUNS\tOFFERS")
+	p.line("\nMEMBER\tSTATE\tROLE\tRUNS\tVERSION\tOFFERS")
 	for _, m := range s.Members {
 		state := "down"
 		if m.Up {
@@ -127,7 +132,11 @@ func showStatus(p *page, s *protocol.Status) {
 		if !m.Up && !s.Majority {
 			runs[m.Name] = 0 // the plan still names it, because nobody can make another
 		}
-		p.line("%s\t%s\t%s\t%d\t%s", m.Name, state, m.Role, runs[m.Name], list(m.Offers))
+		newest := "unknown"
+		if m.Version != 0 {
+			newest = fmt.Sprint(m.Version)
+		}
+		p.line("%s\t%s\t%s\t%d\t%s\t%s", m.Name, state, m.Role, runs[m.Name], newest, list(m.Offers))
 	}
 	for _, m := range s.Members {
 		if m.Problem != "" || !m.Up && !s.Majority && len(m.Addrs) > 0 {

@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"context"
 	"runtime"
 
 	"github.com/spf13/cobra"
 
+	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/host/transport"
@@ -35,5 +37,20 @@ func (a *app) version() *cobra.Command {
 			return a.say(b, "bodyline %s for %s, built with %s; it speaks %s, and runs Bodies up to version %d",
 				b.Version, b.Platform, b.Go, b.Protocol, b.BodyVersions.Newest)
 		},
+	}
+}
+
+func (a *app) forgo() *cobra.Command {
+	return &cobra.Command{
+		Use: "forgo MEMBER", Short: "Finish an upgrade without a member that is away", Args: takes(1, 1),
+		Long: "A Body takes a new version once all its members can run it. This stops it waiting for one that is away.\n" +
+			"That member keeps its data, but takes no part until it is upgraded too. Once the Body has the\n" +
+			"new version, no host can go back to the older release.",
+		RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) error {
+			if err := c.Forgo(ctx, args[0]); err != nil {
+				return err
+			}
+			return a.say(protocol.Forgo{Name: args[0]}, "The upgrade no longer waits for %s.", args[0])
+		}),
 	}
 }

@@ -128,6 +128,11 @@ func (c *Client) Backup(ctx context.Context, w io.Writer) error {
 	})
 }
 
+// Forgo lets the Body's upgrade go on without a member that is away. That member then takes no part until it is upgraded too.
+func (c *Client) Forgo(ctx context.Context, member string) error {
+	return c.request(ctx, anyMember, http.MethodPost, "/v1/forgo", protocol.Forgo{Name: member}, nil)
+}
+
 // Vouch tells the client's own host that its folder was only moved, and that no rebooted
 // host in its reach was restored or cloned from an image.
 func (c *Client) Vouch(ctx context.Context) error {

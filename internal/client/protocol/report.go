@@ -6,6 +6,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/version"
 )
 
 // Status is what one host knows of one Body.
@@ -41,10 +42,21 @@ type Status struct {
 	// Disk says why this host's copy of the log is not in use. If Vouchable, vouching restores it.
 	Disk      string `json:"disk,omitempty"`
 	Vouchable bool   `json:"vouchable,omitempty"`
+	// Version is the Body's. Upgrade is set while a member can run a later one, which the Body has yet to take.
+	Version version.Number `json:"version"`
+	Upgrade *Rollout       `json:"upgrade,omitempty"`
 	// Copy is set while this host is receiving the Body's state.
 	Copy *Progress `json:"copy,omitempty"`
 	// Fetching is the size of the saved large values that this host should hold, and has yet to get.
 	Fetching int64 `json:"fetching_bytes,omitempty"`
+}
+
+// Rollout says what a Body waits for before it goes to a new version.
+type Rollout struct {
+	To version.Number `json:"to"`
+	// WaitsFor names the members that are not known to run that version, and Advice says what to do about them.
+	WaitsFor []string `json:"waits_for"`
+	Advice   string   `json:"advice,omitempty"`
 }
 
 // Progress says how many bytes of about Total are done.
@@ -60,6 +72,8 @@ type MemberStatus struct {
 	Offers []string `json:"offers"`
 	Addrs  []string `json:"addrs"`
 	Up     bool     `json:"up"`
+	// Version is the highest that the member can run, as last heard, or 0 if it has not been heard since format 3.
+	Version version.Number `json:"version"`
 	// Role is "holder", "standby" or "member".
 	Role     string `json:"role"`
 	Retiring bool   `json:"retiring,omitempty"`

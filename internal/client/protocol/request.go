@@ -145,3 +145,8 @@ type Recovery struct {
 	Enrolment
 	Backup string `json:"backup"`
 }
+
+// Forgo names a member that is away, so that the Body's upgrade does not wait for it.
+type Forgo struct {
+	Name string `json:"name"`
+}

@@ -15,6 +15,7 @@ const (
 	NoMajority TroubleKind = "no-majority" // this host cannot get work saved
 	BadDisk    TroubleKind = "disk"        // this host's copy of the log is out of use
 	Held       TroubleKind = "held"        // the Body was recovered, and awaits its release
+	Outdated   TroubleKind = "outdated"    // a member's release is too old for the Body
 	NotRunning TroubleKind = "refused"     // no live member can run some components
 )
 

@@ -8,6 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/service"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/coretest"
@@ -41,7 +42,7 @@ func FuzzReceive(f *testing.F) {
 		}
 		m.PeerUp(leader, 0)
 		m.PeerUp(stranger, 0)
-		m.Receive(leader, message(msg.KindGreeting, wire.MustJSON(msg.Greeting{Presence: msg.Presence{Leading: term, Open: true}, Number: 1, Heard: m.Self().Boot})))
+		m.Receive(leader, message(msg.KindGreeting, wire.MustJSON(msg.Greeting{Presence: msg.Presence{Versions: version.Range{Oldest: version.Oldest, Newest: version.Newest}, Leading: term, Open: true}, Number: 1, Heard: m.Self().Boot})))
 		m.Follow(Follow{}, func(record.Chunk) {}, func(*service.Error) {})
 		m.Poll()
 		if m.streamClient.leaderStream == nil {

@@ -21,6 +21,8 @@ import (
 type Progress struct {
 	// Newest has the highest version of each member, as it is now or was last heard. It is 0 for one that was never heard.
 	Newest map[view.MemberID]version.Number
+	// InTouch lists the members whose Newest is as it is now.
+	InTouch []view.MemberID
 	// Target is the highest version that any member has, or the Body's if that is higher.
 	Target version.Number
 	// Allowed is the highest version that the Body may have now.
@@ -41,6 +43,7 @@ func Assess(v *view.View, running func(ident.Key) version.Number) Progress {
 		allows := running(member.Key)
 		switch {
 		case allows != 0:
+			p.InTouch = append(p.InTouch, member.ID)
 		case v.Needed().Votes(member.ReplicaID):
 			allows = member.Forgone
 		default:

@@ -130,6 +130,7 @@ func (s *Server) route() {
 	s.Handle("POST /v1/settle", protocol.Owner, changing(settle))
 	s.Handle("POST /v1/dismiss", protocol.Owner, changing(dismiss))
 	s.Handle("POST /v1/settings", protocol.Owner, changing(set))
+	s.Handle("POST /v1/forgo", protocol.Owner, forgo)
 	s.Handle("POST /v1/vouch", protocol.Owner, vouch)
 	s.Handle("GET /v1/backup", protocol.Owner, writeBackup)
 

@@ -16,7 +16,7 @@ import (
 )
 
 // Format is the version of everything in the identity folder.
-const Format = 3
+const Format = 4
 
 // Identity is what anyone who can read a host's folder can know of it.
 type Identity struct {

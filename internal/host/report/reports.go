@@ -78,6 +78,8 @@ func (names memberNames) summarize(link record.Link) (kind, summary string) {
 		return "found", "recovered from Body " + c.Found.Ancestor.Short() + " by " + admitted(c.Found.Founder)
 	case c.Found != nil:
 		return "found", "by " + admitted(c.Found.Founder)
+	case c.Raise != 0:
+		return "version", fmt.Sprintf("the Body is at version %d", c.Raise)
 	case c.Plan != nil:
 		return "plan", fmt.Sprintf("epoch %d, led by %s: %s", c.Plan.Epoch, names.of(c.Plan.Leader), c.Plan.Cause)
 	case c.Reconfiguration != nil && c.Reconfiguration.ReplicaID != 0:
@@ -104,6 +106,10 @@ func (names memberNames) summarize(link record.Link) (kind, summary string) {
 		return "update", "the operator of " + c.Update.Name + " does not allow storage"
 	case c.Update != nil && c.Update.Withholds != nil:
 		return "update", "the operator of " + c.Update.Name + " allows storage"
+	case c.Update != nil && c.Update.Newest != 0:
+		return "update", fmt.Sprintf("%s can run version %d", c.Update.Name, c.Update.Newest)
+	case c.Update != nil && c.Update.Forgone != 0:
+		return "update", fmt.Sprintf("version %d need not wait for %s", c.Update.Forgone, c.Update.Name)
 	case c.Update != nil:
 		return "update", c.Update.Name + " has new addresses"
 	case c.Retire != nil:

@@ -33,7 +33,7 @@ func Describe(s body.Status, links dials, program *body.Program) *protocol.Statu
 		Body: v.Body.String(), Host: access.NameOf(v, s.Self.Member), Epoch: v.Plan.Epoch,
 		Majority: s.Majority, Reason: s.Reason, Leader: access.NameOf(v, s.Leader),
 		Holders: view.Names(roster.Holders), Outgoing: view.Names(roster.Outgoing), Standbys: []string{}, Placement: map[string]string{}, Refused: map[string]string{},
-		Paused: paused(s.Troubles), Disk: s.Disk, Vouchable: s.Vouchable,
+		Paused: paused(s.Troubles), Disk: s.Disk, Vouchable: s.Vouchable, Version: max(v.Version, s.Needs), Upgrade: describeRollout(s),
 	}
 	if !v.Ancestor.IsZero() {
 		report.Ancestor = v.Ancestor.String()
@@ -46,7 +46,7 @@ func Describe(s body.Status, links dials, program *body.Program) *protocol.Statu
 		member := protocol.MemberStatus{
 			Name: m.Name, Key: m.Key.String(), Offers: append([]string{}, m.Offers...), Addrs: append([]string{}, m.Addrs...),
 			Up: slices.Contains(s.Up, m.ID), Role: "member", Retiring: m.Retiring, Declines: m.Declines, Disk: string(s.Disks[m.ID]),
-			Via: s.Via[m.ID],
+			Via: s.Via[m.ID], Version: s.Rollout.Newest[m.ID],
 		}
 		if slices.ContainsFunc(roster.All(), func(h view.Holder) bool { return h.Member == m.ID }) {
 			if member.Role = "holder"; !v.Needed().Votes(m.ReplicaID) {

@@ -29,7 +29,8 @@ func troubles(s body.Status, links dials, program *body.Program) []protocol.Trou
 	for _, summary := range twice {
 		list = append(list, protocol.Trouble{Kind: protocol.Copied, Count: 1, Summary: summary, Advice: stopTheCopy})
 	}
-	if !s.Majority {
+	list = append(list, outdated(s)...)
+	if !s.Majority && s.Needs == 0 {
 		reason := strings.TrimPrefix(s.Reason, "no majority of holders is reachable: ")
 		lack := protocol.Trouble{Kind: protocol.NoMajority, Count: 1, Summary: "no majority: " + reason}
 		if len(s.Up) > 0 && !s.Vouchable {
