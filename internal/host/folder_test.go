@@ -66,7 +66,7 @@ func TestTheIdentityIsPrivate(t *testing.T) {
 
 func TestADamagedIdentityIsNamedAndLeftAlone(t *testing.T) {
 	for _, damage := range []struct{ file, content, want string }{
-		{settingsFile, `{"format": 4}`, "has format 4"},
+		{settingsFile, `{"format": 5}`, "has format 5"},
 		{settingsFile, `{"format": 1, "listen": "kitchen"}`, `cannot listen on "kitchen"`},
 		{settingsFile, `{`, "is damaged"},
 		{keyFile, "junk", "is damaged"},

@@ -11,6 +11,8 @@
 // a script aimed at one moment. Stories named harsh-* play chaos in a world with distance, narrow links,
 // slow processors, neighbours, stalls, full disks, phones or relays. pending.go lists those that still fail.
 //
+// In half of the runs of chaos and churn, each start of a host may be an upgrade or a step back (releases.go).
+//
 // Disks can have a size, fail reads, have bad sectors, and keep pages that a failed sync never wrote.
 //
 // Beyond history's rules it checks that every log has the same bytes at each place, that timers fire once

@@ -15,6 +15,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host/edge"
@@ -63,6 +64,7 @@ type machine struct {
 	// cloned is set while another machine has the same key.
 	cloned bool
 
+	release
 	tenancy
 	// loop and diskBytes, which is 0 for a disk without limit, are the whole computer's.
 	loop      *loop
@@ -124,7 +126,8 @@ func (m *machine) start() {
 	p := &process{machine: m, startedAt: m.now, diskless: m.cannotOpen(), proofs: map[*machine]proving{}, channels: map[ident.Key]*end{}}
 	p.task.Owner = p
 	config := body.Config{Key: m.key, View: m.view, Load: m.load, Tuning: m.tuning}
-	config.Tuning.DiskScale = diskScale
+	m.drawRelease()
+	config.Tuning.DiskScale, config.Tuning.Newest, config.Needs = diskScale, m.installed, m.needs
 	if p.diskless {
 		config.NoStorage = errFull.Error()
 	} else {
@@ -294,6 +297,7 @@ func (p *process) Changed() {
 	p.Post(func() {
 		p.edges.Changed()
 		p.observe(p)
+		p.checkVersion()
 		view := p.member.View()
 		p.After(p.about(5*ms), func() {
 			if view.Height > p.view.Height {
@@ -307,7 +311,9 @@ func (p *process) Changed() {
 func (p *process) Restart(err error) {
 	p.trace(p.name, "asks to restart:", err)
 	damaged := errors.Is(err, disk.ErrDamaged) && p.drive.damaged
-	if !damaged && !errors.Is(err, errFull) && !errors.Is(err, errReadFailed) && !errors.Is(err, errSyncFailed) && (err != nil || !p.suspect) {
+	if tooNew, is := errors.AsType[version.TooNew](err); is && p.installed < tooNew.Needed {
+		p.needs = tooNew.Needed
+	} else if !damaged && !errors.Is(err, errFull) && !errors.Is(err, errReadFailed) && !errors.Is(err, errSyncFailed) && (err != nil || !p.suspect) {
 		p.fail("%s restarted: %v", p.name, err)
 	}
 	p.dead = true

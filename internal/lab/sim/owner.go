@@ -76,7 +76,10 @@ func (w *world) drawOffers(hosts, storers int) [][]string {
 func (w *world) newMachine(offers []string) *machine {
 	name := fmt.Sprint("host", len(w.machines)+1)
 	m := &machine{world: w, number: len(w.machines), name: name, offers: offers, place: w.drawPlace(offers), drive: w.newDrive()}
-	m.clock.origin = dawn
+	m.clock.origin, m.release = dawn, release{installed: thisRelease, allows: thisRelease}
+	if w.mixed { // the version may rise before it has joined
+		m.install(nextRelease)
+	}
 	if m.identify(); w.main != nil {
 		m.moveIn()
 	}
@@ -87,12 +90,14 @@ func (w *world) newMachine(offers []string) *machine {
 }
 
 func (m *machine) member() view.Member {
-	return view.Member{Name: m.name, Key: m.key, Offers: m.offers, Addrs: m.addrs()}
+	return view.Member{Name: m.name, Key: m.key, Offers: m.offers, Addrs: m.addrs(), Newest: m.installed}
 }
 
 func (w *world) build(offers [][]string) {
 	founder := w.newMachine(offers[0])
-	view, err := body.Found(*founder.drive.storage(), w.tuning, founder.member(), w.random.Uint64(), dawn, nil)
+	tuning := w.tuning
+	tuning.Newest = founder.installed
+	view, err := body.Found(*founder.drive.storage(), tuning, founder.member(), w.random.Uint64(), dawn, nil)
 	w.must(err)
 	founder.view, founder.sound, w.newest = view, []uint64{0}, view
 	founder.start()

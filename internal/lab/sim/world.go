@@ -96,6 +96,8 @@ type world struct {
 	reviewedAt   time.Duration
 	recoveringOn []string
 	anyOutcasts  bool
+	// mixed has each start of a host draw its release.
+	mixed bool
 	// lax has the Body use the lax roll call.
 	lax bool
 	// outsidePromises is set by the stories that fork a Body, and which then do their own checking.
