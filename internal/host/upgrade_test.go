@@ -32,7 +32,7 @@ func TestAnUpgradedFolderShutsOlderVersionsOut(t *testing.T) {
 			t.Errorf("beside a running older host, a command gave %v and left format %d", err, format())
 		}
 		must(t, older.Close())
-		if must(t, upgrade(options)); format() != 3 {
+		if must(t, upgrade(options)); format() != 4 {
 			text, _ := os.ReadFile(path)
 			t.Errorf("%s left %s", name, text)
 		}

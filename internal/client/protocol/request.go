@@ -61,7 +61,7 @@ type Application struct {
 	Declines bool `json:"declines,omitempty"`
 }
 
-// ErrOtherVersion is what a joiner makes of an inviter that cannot read its Application.
+// ErrOtherVersion means that a joiner and its inviter have no version in common.
 var ErrOtherVersion = Errorf(service.Rejected, "the joiner and the inviter run different versions of Bodyline; install one version on both")
 
 // Welcome is the inviter's answer: the Body as it is with the joiner in it, and the joiner's

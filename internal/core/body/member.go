@@ -88,7 +88,7 @@ func New(config Config, env Env) (*Member, error) {
 		m.local.Replica, err = replica.Open(replica.Config{
 			Owner: owner{m}, Storage: *config.Storage, Boot: m.local.Self.Boot, Witnesses: &m.check.Witnesses,
 			CheckpointBytes: config.Tuning.CheckpointBytes, KeptLogBytes: config.Tuning.KeptLogBytes, ChunkBytes: config.Tuning.ChunkBytes,
-			AppendBytes: appendPieces * config.Tuning.PieceBytes, DiskScale: config.Tuning.DiskScale,
+			AppendBytes: appendPieces * config.Tuning.PieceBytes, DiskScale: config.Tuning.DiskScale, Newest: config.Tuning.Newest,
 		})
 		if err != nil {
 			return nil, err

@@ -39,15 +39,21 @@ type storedMetadata struct {
 
 // Open loads the checkpoint in one area of state.
 func Open(state disk.Reader, area byte) (*Ledger, error) {
+	return OpenUpTo(version.Newest, state, area)
+}
+
+// OpenUpTo is Open for a member that can work at no version above newest. The Ledger fails with version.TooNew if it meets one.
+func OpenUpTo(newest version.Number, state disk.Reader, area byte) (*Ledger, error) {
 	l := newLedger(state, area)
+	l.newest = newest
 	stored := storedMetadata{Metadata: &l.Metadata}
 	text := l.get(folder{kind: metadataKeys}, nil)
 	if l.err != nil {
 		return nil, l.err
 	}
 	err := json.Unmarshal(text, &stored)
-	if stored.Format > version.Newest {
-		return nil, version.TooNew{Needed: stored.Format, Newest: version.Newest}
+	if stored.Format > newest {
+		return nil, version.TooNew{Needed: stored.Format, Newest: newest}
 	}
 	if err == nil && !l.View.Program.IsZero() {
 		l.Graph, err = graph.Decode(l.Source())
@@ -77,7 +83,7 @@ func Open(state disk.Reader, area byte) (*Ledger, error) {
 }
 
 func newLedger(state disk.Reader, area byte) *Ledger {
-	l := &Ledger{keys: keys{state: state, area: area}, stocks: make([]stock, 1), heard: make([][]byte, 1)}
+	l := &Ledger{newest: version.Newest, keys: keys{state: state, area: area}, stocks: make([]stock, 1), heard: make([][]byte, 1)}
 	l.uses, l.blobs = map[folder]map[string]blob.ID{}, map[blob.ID]*usedBlob{}
 	l.Metadata = judge.New(savedShelf{l})
 	return l

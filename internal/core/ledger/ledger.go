@@ -26,6 +26,8 @@ type Ledger struct {
 	KeepFrom uint64
 	// Dissent is set once a committed record has shown that this state is not the leader's. No checkpoint has it.
 	Dissent Dissent
+	// newest is the highest version whose records it may apply.
+	newest version.Number
 	// rejected counts such records since Open, under any rules.
 	rejected       int
 	firstRejection string
@@ -53,7 +55,7 @@ func (l *Ledger) Apply(index, term uint64, data []byte, each func(record.Result,
 		l.proposed = nil
 	}
 	l.Index, l.Term = index, term
-	if len(data) == 0 || l.View.Version > version.Newest {
+	if len(data) == 0 || l.View.Version > l.newest {
 		return
 	}
 	unpacked, err := l.unpackOwn(data)
@@ -72,9 +74,9 @@ func (l *Ledger) Apply(index, term uint64, data []byte, each func(record.Result,
 	for record := range records {
 		before := l.View
 		result, rejection := l.Judge(term, record)
-		if l.View.Version > version.Newest {
+		if l.View.Version > l.newest {
 			// This build would reject what follows, and a replica that dissents is replaced.
-			l.fail(version.TooNew{Needed: l.View.Version, Newest: version.Newest})
+			l.fail(version.TooNew{Needed: l.View.Version, Newest: l.newest})
 			return
 		}
 		if l.View != before && len(before.Holders.Outgoing) == 0 && len(l.View.Holders.Outgoing) > 0 {

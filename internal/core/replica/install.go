@@ -122,7 +122,7 @@ func (r *Replica) storeChunk(current *incoming, p chunk, answer func(bool, ...by
 			changes = append(changes, p.stale.deletion(area))
 		}
 		if err = state.Write(appendPage(changes, area, p.pairs)); err == nil && p.last {
-			copied, err = ledger.Open(state, area)
+			copied, err = ledger.OpenUpTo(r.Newest, state, area)
 		}
 		return err
 	}, func() {

@@ -19,6 +19,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/version"
 )
 
 // Owner is the member that a Replica belongs to. All calls are on its loop, except Post.
@@ -45,8 +46,9 @@ type Config struct {
 	CheckpointBytes, KeptLogBytes, ChunkBytes int
 	// AppendBytes of entries at most share a message.
 	AppendBytes int
-	// DiskScale is that of local.Tuning.
+	// DiskScale and Newest are those of local.Tuning.
 	DiskScale int
+	Newest    version.Number
 }
 
 // witnessDelay is how long a peer's mark may go unsaved when there is nothing else to write.
@@ -88,6 +90,7 @@ type Replica struct {
 
 // Open loads a replica and records this boot. It takes no part in Raft until Start.
 func Open(config Config) (*Replica, error) {
+	config.Newest = cmp.Or(config.Newest, version.Newest)
 	r := &Replica{Config: config, log: log{disk: config.Storage.Log}}
 	stored, extents, err := r.Storage.Log.Load()
 	if err == nil {
@@ -118,7 +121,7 @@ func Open(config Config) (*Replica, error) {
 
 func (r *Replica) load(extents []disk.Extent) (err error) {
 	if r.meta.hasState {
-		if r.ledger, err = ledger.Open(r.Storage.State, r.meta.area); err != nil {
+		if r.ledger, err = ledger.OpenUpTo(r.Newest, r.Storage.State, r.meta.area); err != nil {
 			return err
 		}
 		r.checkpoint = Position{r.ledger.Index, r.ledger.Term}

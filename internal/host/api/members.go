@@ -15,6 +15,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/host/allow"
@@ -83,6 +84,9 @@ func (s *Server) admitted(r *Request) (*protocol.Welcome, error) {
 	bodies := s.gate.Candidates(r.URL.Query().Get("body"))
 	if len(bodies) != 1 || !invited(bodies[0].View()) {
 		return nil, protocol.Errorf(protocol.Denied, "the invite is used, expired or not from this Body; make another with `bodyline invite`")
+	}
+	if application.Version < version.Oldest {
+		return nil, protocol.ErrOtherVersion
 	}
 	b := bodies[0]
 	joined := func(v *view.View) bool { return v.MemberByKey(key) != nil }

@@ -126,7 +126,7 @@ func (w *world) clone(m *machine, how likeness) heal {
 	if !w.mayHarm(m) {
 		return w.kill(m)
 	}
-	twin := &machine{world: w, number: len(w.machines), name: m.name, key: m.key, private: m.private, admission: m.admission, offers: m.offers, place: m.place, drive: w.newDrive(), clock: clock{origin: dawn}}
+	twin := &machine{world: w, number: len(w.machines), name: m.name, key: m.key, private: m.private, admission: m.admission, offers: m.offers, place: m.place, release: m.release, drive: w.newDrive(), clock: clock{origin: dawn}}
 	twin.backup = pick(&w.timeline, m.backup, backup{m.drive.image(), m.view})
 	if how != imageElsewhere {
 		twin.mimics = m

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -44,9 +45,10 @@ func (p *process) checkVersion() {
 	if v.Version > p.installed && p.member.Status().Needs == 0 {
 		p.fail("%s runs version %d, but takes part in a Body of version %d", p.name, p.installed, v.Version)
 	}
-	for _, m := range p.machines {
-		if v.MemberByKey(m.key) != nil && v.Version > m.allows {
-			p.fail("the Body rose to version %d, which %s never had", v.Version, m.name)
+	for _, member := range v.Members {
+		// A clone shares its original's key, and speaks for the same member.
+		if !slices.ContainsFunc(p.machines, func(m *machine) bool { return m.key == member.Key && m.allows >= v.Version }) {
+			p.fail("the Body rose to version %d, which %s never had", v.Version, member.Name)
 		}
 	}
 }

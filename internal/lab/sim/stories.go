@@ -76,7 +76,7 @@ var stories = slices.Concat([]story{
 	{"flapping-replica", 0, 3, func(w *world) { w.flapUnderBacklog(w.otherStorer) }},
 	{"intruders", 4, 3, (*world).intruders},
 
-	{"rolling-upgrade", 0, 0, (*world).rollingUpgrade},
+	{"rolling-upgrade", 0, 3, (*world).rollingUpgrade},
 	{"live-edits", 0, 0, (*world).liveEdits},
 	{"slow-values", 0, 3, (*world).slowValues},
 
