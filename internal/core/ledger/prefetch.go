@@ -5,7 +5,7 @@ import (
 )
 
 func (l *Ledger) prefetch(entryBytes int) {
-	if l.Metadata.Prefetch(entryBytes) {
+	if l.Prefetch(entryBytes) {
 		prefetch.Slice(l.heard)
 		prefetch.Slice(l.tail.newest)
 	}

@@ -1,10 +1,13 @@
 package replica
 
 import (
+	"cmp"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -122,7 +125,7 @@ func (r *Replica) storeChunk(current *incoming, p chunk, answer func(bool, ...by
 			changes = append(changes, p.stale.deletion(area))
 		}
 		if err = state.Write(appendPage(changes, area, p.pairs)); err == nil && p.last {
-			copied, err = ledger.OpenUpTo(r.Newest, state, area)
+			copied, err = ledger.OpenUpTo(cmp.Or(r.Newest, version.Newest), state, area)
 		}
 		return err
 	}, func() {

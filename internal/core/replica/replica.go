@@ -90,7 +90,6 @@ type Replica struct {
 
 // Open loads a replica and records this boot. It takes no part in Raft until Start.
 func Open(config Config) (*Replica, error) {
-	config.Newest = cmp.Or(config.Newest, version.Newest)
 	r := &Replica{Config: config, log: log{disk: config.Storage.Log}}
 	stored, extents, err := r.Storage.Log.Load()
 	if err == nil {
@@ -121,7 +120,7 @@ func Open(config Config) (*Replica, error) {
 
 func (r *Replica) load(extents []disk.Extent) (err error) {
 	if r.meta.hasState {
-		if r.ledger, err = ledger.OpenUpTo(r.Newest, r.Storage.State, r.meta.area); err != nil {
+		if r.ledger, err = ledger.OpenUpTo(cmp.Or(r.Newest, version.Newest), r.Storage.State, r.meta.area); err != nil {
 			return err
 		}
 		r.checkpoint = Position{r.ledger.Index, r.ledger.Term}
