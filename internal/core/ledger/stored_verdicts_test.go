@@ -162,6 +162,9 @@ func observe(l *Ledger) observation {
 		for seq := l.Gone(stream) + 1; seq <= l.Flows[stream].Head; seq++ {
 			for _, chunk := range l.Read(stream, seq, 1<<30, nil) {
 				values, seq = append(values, chunk.Values...), chunk.Last()
+				if first := chunk.Retry; first != nil && chunk.Origins == nil { // format 3 said the same in an origin
+					chunk.Origins = record.AppendRun(nil, 1, &record.Origin{Time: chunk.Time, Now: chunk.Time, Seq: -3, Tie: first.Epoch, Depth: first.Seq})
+				}
 				chunks = fmt.Appendln(chunks, chunk.First, chunk.Count, chunk.Epoch, chunk.Member, chunk.Time, chunk.Origins)
 			}
 		}
