@@ -1,8 +1,8 @@
 // Package zone has the rules of the world's time zones.
 //
 // They are built in, and a host's own files are never read: those differ from host to host, and a program
-// must mean the same on all. zoneinfo.zip is release 2025c of the IANA database, which is in the public
-// domain. To renew it, copy lib/time/zoneinfo.zip from a later Go.
+// must mean the same on all. zoneinfo.zip is the IANA database, which is in the public domain.
+// release.txt names its release and the day on which scripts/zones last renewed it.
 package zone
 
 import (
