@@ -12,7 +12,11 @@ A restart of all goes by the calendars, and counted the difference as time off.
 
 **What lost.** Counting such a nudge as a jump. A jump says that a calendar has been set, which changes how a later outage is counted, and makes a lone calendar insist for another 10 minutes.
 
-**Cost.** A plan for each gain of 100 ms, so at most 20 before the time takes a step. Up to 0.2 s and a message's delay can still go unrecorded; no threshold removes that, since calendars are compared over the network.
+**Cost.** A plan for each gain of 100 ms, so at most 20 before the time takes a step.
 If the calendars are put back again, a wait across the restart is that much late.
+
+**A second fix.** Up to 0.2 s and a message's delay could still go unrecorded, and a timer was then that much early. No threshold removes that, since calendars are compared over the network.
+A margin does: each restart of all now counts as 0.6 s shorter (`timing.OutageMargin`), and never as less than nothing. The plan carries the margin, so old logs keep their meaning.
+A wait across such a restart is up to 0.6 s late, and an action can outlive its `expiry` by as much. A greeting that takes over 0.4 s can still hide more than the margin.
 
 **Test.** `TestARestartOfAllDoesNotCountASmallStepOfTheCalendars` and `TestASmallStepOfTheCalendarsIsSaved`, which failed before, and `TestAPauseIsNoNudgeAndNudgesAddUpToAJump`.

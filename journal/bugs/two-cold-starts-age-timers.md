@@ -23,7 +23,11 @@ which is the default on the boards that restore their time. At first it was enou
 
 **A third fix.** A process can read whether its system calls are filtered, and one whose calls are not now asks the kernel, which covers every time service, and one that starts late.
 That no service has answered counts only on a machine that may restore its time: a board, or one with the file of `fake-hwclock` or `systemd-timesyncd`. A virtual machine often has none, and the right date.
-Under a filter and without that mark the two histories still look alike, and `TestALongRunOnStaleCalendarsAgesNothing` shows that as open. Asking from a child process would have that killed and logged at every start.
+
+**A fourth fix.** Under a filter and without that mark, the two histories still looked alike, and the Body assumed the one in which values age. Now a child process tries the call, once at each start.
+If it lives, the host asks the kernel too. If it is killed, a board counts as waiting for its time service, which errs late. We had shunned the child because its death is logged; it leaves no core file, and a log line is cheaper than a lost value.
+Counting every filtered board as waiting would need no child, but would make timers late in containers whose time is right. A board is now also known by `/proc/device-tree`, since Docker hides `/sys/firmware`.
+This was tested under real filters and with made-up file trees, but not in Docker or on Android.
 
 **Cost.** A timer that is set in a run of under ten minutes, or in one without its time service, is late by the next outage, if that ends with calendars that are behind.
 A board whose date is only ever set by a command counts as without one, and an invite does not outlast its short outages.
@@ -32,3 +36,4 @@ With the file of a time service that had not started, so did `bd767aa`, and the 
 
 **Test.** `TestOnlyAnOutageAgesWhatCameBeforeIt` and `TestARunWithoutTheTimeServiceIsNotAgedByTheOutageBeforeIt`, which failed with the old rules put back.
 `TestABoardKnowsWhetherAnyTimeServiceHasAnswered`, `TestTheKernelTellsOfAnyTimeService` and `TestAFilterDoesNotKillAHostForAskingTheKernel` each fail without their part of the third fix.
+`TestAHostAsksTheKernelThroughAFilterThatAllowsIt` and two more cases of the first failed before the fourth. They replace a marked test that gave the ledger the plans of a host that could not tell, which no host on a board writes any more.

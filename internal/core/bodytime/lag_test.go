@@ -33,7 +33,7 @@ func TestARestartOfAllDoesNotMakeUpForASetback(t *testing.T) {
 			b.boot(outage, true)
 			off += outage
 		}
-		if age := time.Duration(b.log.Time - b.log.View.Clock.Corrected(at, epoch)).Round(time.Millisecond); age != off {
+		if age := time.Duration(b.log.Time - b.log.View.Clock.Corrected(at, epoch)).Round(time.Millisecond); age != max(0, off-timing.OutageMargin) {
 			t.Errorf("%s: in %v, a stamp has aged by %v", name, off, age)
 		}
 	}

@@ -135,7 +135,7 @@ func (c *Clock) Retiming(speculative *ledger.Speculative) (r view.Retiming) {
 		r.Mixed = kept.Offline() && (c.confirms(steady+kept.Skew) || c.anyJumped())
 	}
 	if r.Fresh && speculative.View.Plan.Epoch > 0 {
-		r.Began = c.began
+		r.Began, r.Margin = c.began, int64(timing.OutageMargin)
 	}
 	unset := r.Fresh && c.unset || !r.Fresh && kept.Unset
 	target, found := c.calendar(speculative, unset)
@@ -143,7 +143,7 @@ func (c *Clock) Retiming(speculative *ledger.Speculative) (r view.Retiming) {
 	case !found:
 		r.Unset = unset
 	case off > timing.ClockTolerance || off < -timing.MaxEase || unset && off > 0:
-		r.By = int64(off)
+		r.By, r.Joins = int64(off), true
 	case off < -timing.ClockTolerance:
 		r.Ease, r.From = int64(-off), steady
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/local"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
@@ -19,19 +20,21 @@ type datedEnv struct {
 func (e datedEnv) Wall() time.Time { return time.Unix(0, int64(e.calendar)) }
 
 func TestARestartOfAllDoesNotCountASmallStepOfTheCalendars(t *testing.T) {
-	b := &boards{log: ledger.NewSpeculative(&ledger.Ledger{Metadata: judge.Metadata{View: &view.View{Members: make([]view.Member, 2)}}}, 1)}
-	b.boot(time.Duration(earliestWall)+time.Hour, true)
-	b.run(time.Hour)
-	stepped := b.calendar + 1500*time.Millisecond
-	b.member.Env = datedEnv{b.member.Env, stepped}
-	if b.WatchWall() {
-		b.sync(0)
-	}
-	at, epoch := b.log.Time, b.log.View.Plan.Epoch
-	b.calendar = stepped
-	b.boot(0, true)
-	if age := time.Duration(b.log.Time - b.log.View.Clock.Corrected(at, epoch)).Round(time.Millisecond); age != 0 {
-		t.Errorf("in no time, a stamp has aged by %v", age)
+	for _, step := range []time.Duration{1500 * time.Millisecond, timing.ClockNudge, time.Millisecond} {
+		b := &boards{log: ledger.NewSpeculative(&ledger.Ledger{Metadata: judge.Metadata{View: &view.View{Members: make([]view.Member, 2)}}}, 1)}
+		b.boot(time.Duration(earliestWall)+time.Hour, true)
+		b.run(time.Hour)
+		stepped := b.calendar + step
+		b.member.Env = datedEnv{b.member.Env, stepped}
+		if b.WatchWall() {
+			b.sync(0)
+		}
+		at, epoch := b.log.Time, b.log.View.Plan.Epoch
+		b.calendar = stepped
+		b.boot(0, true)
+		if age := time.Duration(b.log.Time - b.log.View.Clock.Corrected(at, epoch)).Round(time.Millisecond); age != 0 {
+			t.Errorf("in no time after a step of %v, a stamp has aged by %v", step, age)
+		}
 	}
 }
 

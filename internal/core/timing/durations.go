@@ -139,6 +139,9 @@ const (
 	ClockTolerance = 2 * time.Second
 	// A calendar that moves by over ClockNudge is announced, and a lag that grows by so much is worth a plan.
 	ClockNudge = 100 * time.Millisecond
+	// OutageMargin is the most that the calendars can gain on the Body's time without a plan recording it: a nudge that
+	// is too small to announce, a lag that is too small to plan for, and the delay of the greeting that tells of them.
+	OutageMargin = 2*ClockNudge + QuickTrip
 	// A time that is ahead by up to MaxEase runs slow for a while. It does not step back, which could
 	// bring a date round twice.
 	MaxEase = time.Minute

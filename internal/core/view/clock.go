@@ -1,13 +1,16 @@
 package view
 
 import (
+	"math"
 	"slices"
 	"time"
 )
 
 const (
 	// keptCorrections is far more steps than the Body's time takes in the life of one timer.
-	keptCorrections = 64
+	keptCorrections = 256
+	// keptWithoutJoining is how many a step keeps if it lacks Joins.
+	keptWithoutJoining = 64
 	// easePace is how many seconds it takes to ease the time back by one.
 	easePace = 20
 )
@@ -71,6 +74,11 @@ type Retiming struct {
 	By   int64 `json:"by,omitempty"`
 	Ease int64 `json:"ease,omitempty"`
 	From int64 `json:"from,omitempty"`
+	// Joins comes with By. It makes room among the Corrections by joining the oldest two. A step from
+	// before format 4 lacks it, and forgets the oldest.
+	Joins bool `json:"joins,omitempty"`
+	// Margin comes with Gap. The outage counts for this much less, since the calendars may have gained that much unrecorded.
+	Margin int64 `json:"margin,omitempty"`
 }
 
 // Moves reports whether r, which may be nil, changes any reading of the time.
@@ -109,17 +117,49 @@ func (c Clock) After(plan *Plan) Clock {
 		correction.First = c.Since
 	}
 	c.Skew += r.By
-	c.Corrections = append(slices.Clone(c.Corrections[max(0, len(c.Corrections)+1-keptCorrections):]), correction)
+	c.Corrections = append(c.earlierCorrections(r.Joins), correction)
 	return c
+}
+
+// earlierCorrections returns a copy of the Corrections that has room for one more.
+func (c *Clock) earlierCorrections(join bool) []Correction {
+	all := c.Corrections
+	switch {
+	case !join:
+		return slices.Clone(all[max(0, len(all)+1-keptWithoutJoining):])
+	case len(all) < keptCorrections:
+		return slices.Clone(all)
+	}
+	return append([]Correction{all[0].joined(all[1])}, all[2:]...)
+}
+
+// joined returns one correction that moves each time at least as far forward as this one and the next do together.
+// That can make a timer late, but never early.
+func (c Correction) joined(next Correction) Correction {
+	both := Correction{First: min(c.First, next.First), Before: next.Before, By: math.MinInt64}
+	for _, epoch := range []uint64{c.First, c.Before, next.First} { // their sum changes only at these
+		both.By = max(both.By, moved(c.at(epoch), next.at(epoch)))
+	}
+	return both
+}
+
+// at is how far it moves a time that was noted in an epoch.
+func (c Correction) at(epoch uint64) int64 {
+	if c.First <= epoch && epoch < c.Before {
+		return c.By
+	}
+	return 0
 }
 
 // Corrected moves a time that was noted in an epoch by the steps since, so that a wait until it, or
 // an age from it, keeps its length.
 func (c *Clock) Corrected(at int64, epoch uint64) int64 {
-	for _, correction := range c.Corrections {
-		if correction.First <= epoch && epoch < correction.Before {
-			at = moved(at, correction.By)
-		}
+	since := len(c.Corrections) // most times are from after the last step
+	for since > 0 && epoch < c.Corrections[since-1].Before {
+		since--
+	}
+	for _, correction := range c.Corrections[since:] {
+		at = moved(at, correction.at(epoch))
 	}
 	if n := len(c.Outages); n == 0 || c.Outages[n-1].Before <= epoch {
 		return at

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"math/rand/v2"
 	"testing"
 )
 
@@ -40,5 +41,39 @@ func TestAnEasedTimeNeitherStepsBackNorHurries(t *testing.T) {
 	}
 	if last != 2000-60 {
 		t.Errorf("the time ended at %d", last)
+	}
+}
+
+func TestATimerThatOutlivesManyStepsIsNeverEarly(t *testing.T) {
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		clock := Clock{}.After(&Plan{Epoch: 1, Retiming: &Retiming{Fresh: true, Gap: 1}})
+		const last = 2 * keptCorrections
+		var steps [last + 1]int64
+		for epoch := uint64(2); epoch <= last; epoch++ {
+			steps[epoch] = 2*random.Int64N(1000) - 999
+			clock = clock.After(&Plan{Epoch: epoch, Retiming: &Retiming{By: steps[epoch], Joins: true}})
+		}
+		var since int64
+		for epoch := uint64(last); epoch > 0; epoch-- {
+			got := clock.Corrected(0, epoch)
+			if exact := last-epoch < keptCorrections; got < since || exact && got != since {
+				t.Fatalf("seed %d: the %d steps since a timer was set add up to %d, and moved it by %d", seed, last-epoch, since, got)
+			}
+			since += steps[epoch]
+		}
+		if len(clock.Corrections) > keptCorrections {
+			t.Fatalf("it keeps %d corrections", len(clock.Corrections))
+		}
+	}
+}
+
+func TestAStepOfFormat3ForgetsTheOldestCorrection(t *testing.T) {
+	var clock Clock
+	for epoch := range uint64(100) {
+		clock = clock.After(&Plan{Epoch: epoch + 2, Retiming: &Retiming{By: 1}})
+	}
+	if got := clock.Corrected(0, 1); got != 64 {
+		t.Errorf("an old log now moves a time by %d steps, not 64", got)
 	}
 }

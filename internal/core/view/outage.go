@@ -24,7 +24,7 @@ type Outage struct {
 	// for a moment. Stepped then sums the steps, which count as Repaid if they go forward.
 	Soon    bool  `json:"soon,omitempty"`
 	Stepped int64 `json:"stepped,omitempty"`
-	// Lag is the Clock's as it began. So much of the jumps only caught up with the calendars.
+	// Lag is the Clock's as it began, and a margin. So much of the jumps may only have caught up with the calendars.
 	Lag int64 `json:"lag,omitempty"`
 }
 
@@ -55,7 +55,7 @@ func (c *Clock) outagesAfter(plan *Plan) []Outage {
 	r, outages := plan.Retiming, slices.Clone(c.Outages)
 	if r.Gap != 0 {
 		// A founding time that no calendar has confirmed is no mark to be behind.
-		begun := Outage{Before: plan.Epoch, Unset: c.Unset || plan.Epoch == 1 && r.Unset, Soon: r.Soon, Lag: c.Lag}
+		begun := Outage{Before: plan.Epoch, Unset: c.Unset || plan.Epoch == 1 && r.Unset, Soon: r.Soon, Lag: c.Lag + r.Margin}
 		if r.Mixed {
 			begun.Stepped = r.Gap
 		}

@@ -4,8 +4,6 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
-
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // timeline plays plans on a Clock. No steady time passes, so a stamp ages only by outages.
@@ -135,20 +133,5 @@ func TestOldOutagesAreJoined(t *testing.T) {
 	}
 	if len(l.Outages) != keptOutages || l.age(first) != 100*time.Hour {
 		t.Errorf("%d outages are kept, and count for %v", len(l.Outages), l.age(first))
-	}
-}
-
-// Where no time service is known, the same plans follow from a short first outage and a long second one, for which the age is right.
-func TestALongRunOnStaleCalendarsAgesNothing(t *testing.T) {
-	if known.Bug(t, "has aged by 48h") {
-		return
-	}
-	var l timeline
-	l.start(0)
-	l.start(0) // after two days, with the time of the shutdown
-	noted := l.stamp()
-	l.start(0)
-	if l.step(48 * time.Hour); l.age(noted) != 0 {
-		t.Errorf("what was saved after the long outage has aged by %v", l.age(noted))
 	}
 }

@@ -13,9 +13,9 @@ import (
 )
 
 func TestTheKernelTellsOfAnyTimeService(t *testing.T) {
-	mayAsk, ask := unfiltered, adjtimex
-	defer func() { unfiltered, adjtimex = mayAsk, ask }()
-	unfiltered = func() bool { return true }
+	allowed, ask := mayAskKernel, adjtimex
+	defer func() { mayAskKernel, adjtimex = allowed, ask }()
+	mayAskKernel = func() bool { return true }
 	for name, c := range map[string]struct {
 		state unix.Timex
 		want  msg.Calendar
@@ -36,6 +36,19 @@ func TestTheKernelTellsOfAnyTimeService(t *testing.T) {
 }
 
 func TestAFilterDoesNotKillAHostForAskingTheKernel(t *testing.T) {
+	if killedFor(t, unix.SYS_ADJTIMEX) && kernelCalendar() != "" {
+		t.Error("the kernel has answered through the filter")
+	}
+}
+
+func TestAHostAsksTheKernelThroughAFilterThatAllowsIt(t *testing.T) {
+	if killedFor(t, unix.SYS_REBOOT) && kernelCalendar() == "" {
+		t.Error("the kernel was not asked")
+	}
+}
+
+// killedFor runs the test again in a process that is killed for one system call, and reports whether this is that process.
+func killedFor(t *testing.T, call uint32) bool {
 	const filtered = "BODYLINE_TEST_FILTERED"
 	if os.Getenv(filtered) == "" { // a filter cannot be taken off, so it gets a process of its own
 		child := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
@@ -43,11 +56,11 @@ func TestAFilterDoesNotKillAHostForAskingTheKernel(t *testing.T) {
 		if output, err := child.CombinedOutput(); err != nil {
 			t.Errorf("%v\n%s", err, output)
 		}
-		return
+		return false
 	}
 	rules := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS},
-		{Code: unix.BPF_JMP | unix.BPF_JEQ, K: unix.SYS_ADJTIMEX, Jf: 1},
+		{Code: unix.BPF_JMP | unix.BPF_JEQ, K: call, Jf: 1},
 		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_KILL_PROCESS},
 		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW},
 	}
@@ -59,7 +72,5 @@ func TestAFilterDoesNotKillAHostForAskingTheKernel(t *testing.T) {
 	if _, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_TSYNC, uintptr(unsafe.Pointer(&filter))); errno != 0 {
 		t.Skip("there are no filters:", errno)
 	}
-	if got := kernelCalendar(); got != "" {
-		t.Errorf("under a filter, the kernel said %q", got)
-	}
+	return true
 }

@@ -15,7 +15,9 @@ func TestABoardKnowsWhetherAnyTimeServiceHasAnswered(t *testing.T) {
 	}{
 		"a board that waits":          {"sys/firmware/devicetree/base/model", unsynced, unsynced},
 		"a board that has been set":   {"sys/firmware/devicetree/base/model", synced, synced},
-		"a board that may not ask":    {"sys/firmware/devicetree/base/model", unknown, unknown},
+		"a board that may not ask":    {"sys/firmware/devicetree/base/model", unknown, unsynced},
+		"a container on a board":      {"proc/device-tree", unsynced, unsynced},
+		"a PC that may not ask":       {"etc/hostname", unknown, unknown},
 		"fake-hwclock":                {"etc/fake-hwclock.data", unsynced, unsynced},
 		"timesyncd has yet to start":  {"var/lib/systemd/timesync/clock", unsynced, unsynced},
 		"timesyncd waits":             {"run/systemd/timesync/other", unknown, unsynced},
