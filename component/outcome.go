@@ -5,13 +5,15 @@ import (
 	"time"
 )
 
-// An error from Effect.Act that is neither of these means that the action may have happened. It
+// An error from Effect.Act that is none of these means that the action may have happened. It
 // is tried again if the effect is repeatable, and is otherwise kept as in doubt.
 var (
 	// ErrNotDone matches errors from NotDone.
 	ErrNotDone = errors.New("the action did not happen")
 	// ErrFailed matches errors from Failed.
 	ErrFailed = errors.New("the action failed for good")
+	// ErrInDoubt matches errors from InDoubt.
+	ErrInDoubt = errors.New("the action may have happened")
 )
 
 // NotDone marks an error from Effect.Act after which the action has certainly not happened, such
@@ -22,8 +24,13 @@ func NotDone(err error) error { return outcomeError{err, ErrNotDone} }
 // error stream.
 func Failed(err error) error { return outcomeError{err, ErrFailed} }
 
+// InDoubt marks an error from Effect.Act after which the action may have happened, and trying
+// again would tell no more. The value is kept as in doubt, even if the effect is repeatable.
+func InDoubt(err error) error { return outcomeError{err, ErrInDoubt} }
+
 // RetryAfter wraps an error from Effect.Act with the device's wish for no actions during Wait. It holds
 // wherever the effect runs next, until the effect is edited, and for LongestRetryAfter at most.
+// From Prober.Probe, it sets the pause before the next probe, which otherwise doubles from 250 ms to 10 s.
 type RetryAfter struct {
 	Err  error
 	Wait time.Duration

@@ -78,6 +78,9 @@ type effect struct {
 	restUntil time.Duration
 	rest      record.Rest
 
+	// unseen has the time of the last report of each possible loss.
+	unseen map[string]time.Duration
+
 	hasClaimed bool
 	stage      stage
 	// hung is set if an action has outlasted both its tenure and its timeout, and released once none is left.
@@ -98,7 +101,7 @@ type task struct {
 }
 
 func newEffect(t tenure) *effect {
-	f := &effect{tenure: t, next: 1, window: 1, early: map[uint64]outcome{}}
+	f := &effect{tenure: t, next: 1, window: 1, early: map[uint64]outcome{}, unseen: map[string]time.Duration{}}
 	if t.Wait {
 		f.resting.pause(t.edges, cmp.Or(t.Lease, timing.FirstLease), f)
 	}
@@ -341,6 +344,7 @@ func (f *effect) act() {
 		view: f.edges.view, tried: f.tried,
 		restUntil: f.restUntil, began: now, bodyTime: f.edges.Member.Time(), bodyClock: f.edges.Member.View().Clock,
 	}
+	r.acting.site = f.site
 	r.renewed.Store(int64(f.lease.expires))
 	f.round, f.waiting = r, f.waiting[count:]
 	f.cancel = f.edges.Devices.Go(r.perform, f.acted)
@@ -352,6 +356,7 @@ func (f *effect) acted() {
 	if f.edges.stopped {
 		return
 	}
+	f.reportUnseen(r)
 	count := len(r.outcomes)
 	for _, t := range r.tasks[:count] {
 		t.finish()

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -195,7 +196,12 @@ func (e *Edges) probed(o *offer, err error) {
 			o.reason = clipped(err)
 		}
 		o.rival = clipped(err)
-		e.probeAfter(o, o.probing.next(probeRetry))
+		wait := o.probing.next(probeRetry)
+		if pause, ok := errors.AsType[component.RetryAfter](err); ok {
+			wait, o.probing = min(max(pause.Wait, probeRetry.first), probeRetry.longest), backoff{}
+		}
+		o.retrying = backoff{} // The probe has found the fault, and will find its end.
+		e.probeAfter(o, wait)
 	}
 	e.advance()
 	e.publish()

@@ -32,7 +32,8 @@ func clipped(cause error) string {
 // only reads tasks and current, and sets renewed and halt.
 type round struct {
 	tenure
-	tasks []task
+	tasks  []task
+	acting actingSite
 	// No action begins once clock reads expires, or halt is set.
 	clock   func() time.Duration
 	expires time.Duration
@@ -189,7 +190,7 @@ func (r *round) attempt(ctx context.Context, t task) (a attempted) {
 	var results []component.Value
 	returned := false
 	err = shielded(func() (err error) {
-		results, err = r.instance.Effect.Act(ctx, r.site, action)
+		results, err = r.instance.Effect.Act(ctx, &r.acting, action)
 		returned = true
 		return err
 	})
@@ -200,7 +201,7 @@ func (r *round) attempt(ctx context.Context, t task) (a attempted) {
 		a = over(r.succeeded(t, results))
 	case refused, !returned && r.shape.Repeatable:
 		a = over(r.givenUp(t, err))
-	case notDone, r.shape.Repeatable:
+	case notDone, r.shape.Repeatable && !errors.Is(err, component.ErrInDoubt):
 		a.obstacle = err
 	default:
 		a = over(r.doubted(t, err))

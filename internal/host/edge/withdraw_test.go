@@ -62,3 +62,27 @@ func TestReadingsThatTheDeviceRepeatsAreNotLost(t *testing.T) {
 	m.run(time.Second)
 	equal(t, "reports", m.losses, []record.LossReport{{Tenure: 1, Last: 2 + 2}})
 }
+
+// awaited is a source whose server is away until back is set.
+type awaited struct {
+	component.Source
+	back bool
+}
+
+func (a *awaited) Probe(component.Site) error {
+	if a.back {
+		return nil
+	}
+	return component.RetryAfter{Err: errors.New("connection refused"), Wait: probeRetry.first}
+}
+
+func TestAProbeCanKeepItsPausesShort(t *testing.T) {
+	server := &awaited{}
+	w := newWorld(t, shape.Component{Edge: shape.Source}, component.Instance{Source: server})
+	w.place()
+	w.run(time.Minute)
+	server.back = true
+	if w.run(2 * probeRetry.first); len(w.unable) != 2 || len(w.unable[1]) > 0 {
+		t.Fatalf("withdrawals: %v", w.unable)
+	}
+}

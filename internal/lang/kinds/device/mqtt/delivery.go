@@ -139,8 +139,11 @@ func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) er
 func noteConnection(ctx component.Context, notice device.Message) {
 	ctx.Store("connected at", value.Int(load(ctx, "count")))
 	if filters := fingerprint("", notice); load(ctx, "filters") != filters || notice.Payload == "" {
-		ctx.Store("filters", value.Int(filters))
-		noteBreak(ctx)
+		queued := update(ctx, "filters", filters) != fingerprint("", device.Message{})
+		// A topic that the filters match both before and after an edit has missed nothing by it.
+		if noteBreak(ctx); queued && notice.Payload != "" {
+			ctx.Store("edit break", value.Int(load(ctx, "breaks")))
+		}
 	}
 }
 

@@ -76,25 +76,40 @@ func (m broker) connect(ctx context.Context, site component.Site, options mqttcl
 	}
 	options.Dial = func(ctx context.Context) (net.Conn, error) { return device.Reach(ctx, site, m.url) }
 	if client, err = mqttclient.Connect(ctx, options); err == nil {
+		m.contact(site).made()
 		return client, nil
 	}
 	failure := s.Clean(fmt.Errorf("%s: %w", m.url, err))
-	if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" {
-		return nil, absent{failure}
+	retry := absentRetry(err)
+	if retry == 0 || ctx.Err() != nil {
+		return nil, failure
 	}
-	return nil, failure
+	m.contact(site).lost()
+	return nil, absent{failure, retry}
 }
 
 // absent is the error of a connection that never reached the broker.
-type absent struct{ error }
+type absent struct {
+	error
+	retry time.Duration
+}
 
-// absentRetry is how often a host looks for a broker that is away. Devices return to it at once, and a busy home fills its queue in seconds.
-const absentRetry = 250 * time.Millisecond
+// absentRetry returns how soon to look again for a broker that is away, or 0 if err is of another kind.
+// Devices return to a broker at once, and a busy home fills its queue in seconds.
+func absentRetry(err error) time.Duration {
+	if _, unnamed := errors.AsType[*net.DNSError](err); unnamed || errors.Is(err, mqttclient.ErrHungUp) {
+		return time.Second // Each attempt makes work for some server.
+	}
+	if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" {
+		return 250 * time.Millisecond
+	}
+	return 0
+}
 
-// soonAgain keeps the pauses between probes short while the broker is away, when they cost it nothing.
+// soonAgain keeps the pauses between probes short while the broker is away.
 func soonAgain(err error) error {
-	if _, away := errors.AsType[absent](err); away {
-		return component.RetryAfter{Err: err, Wait: absentRetry}
+	if away, ok := errors.AsType[absent](err); ok {
+		return component.RetryAfter{Err: err, Wait: away.retry}
 	}
 	return err
 }

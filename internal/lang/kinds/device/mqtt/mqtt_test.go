@@ -385,3 +385,26 @@ func TestAWaitingPublicationIsCarriedOutByOneProgram(t *testing.T) {
 	must(t, r.CarryOut())
 	rig.Equal(t, []string{rig.Receive(t, published)}, "new on")
 }
+
+func TestAPublicationThatMayHaveReachedNobodyIsAPossibleLoss(t *testing.T) {
+	t.Parallel()
+	for cause, attribute := range map[string]string{"qos = 0": "qos = 0", "no subscriber": "", "3.1.1": "unconfirmed = true", "return": ""} {
+		t.Run(cause, func(t *testing.T) {
+			broker := testbroker.Start(t)
+			url := broker.URL
+			if cause == "3.1.1" {
+				url = broker.Old()
+			}
+			r := rig.New(t, `mqtt_out "it" { ; from = in ; broker = %q ; topic = "a" ; %s ; }`, url, attribute)
+			if cause == "return" {
+				broker.Stop()
+				rig.Mentions(t, r.Probe(), "refused")
+				broker.Restart()
+				broker.Subscribe("#") // A logger is back before the device.
+			}
+			if must(t, r.Act("on")); !r.HasMissed(cause) {
+				t.Fatal("nothing was reported")
+			}
+		})
+	}
+}

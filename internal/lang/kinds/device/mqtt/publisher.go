@@ -25,6 +25,8 @@ type publisher struct {
 	unconfirmed bool
 	// unread has the connections that await flush, even if they have ended.
 	unread pool
+	// suspects has a *suspects for each site.
+	suspects sync.Map
 }
 
 // publication is one message to publish.
@@ -97,30 +99,86 @@ func (p *publisher) Perform(ctx context.Context, site component.Site, action com
 		return nil, err
 	}
 	account := p.account(site)
-	client := p.unread.takeAny(account)
+	client := p.unread.take(account)
 	unread := client != nil
-	if client == nil {
-		client = idle.take(account)
-	}
-	if client == nil {
-		if client, err = p.dial(ctx, site); err != nil {
+	if !unread {
+		if client, err = p.connection(ctx, site, account); err != nil {
 			return nil, component.NotDone(err)
+		}
+	}
+	suspects := p.suspectsAt(site)
+	alone, unheard := suspects.begin(action.Seq) && !unread, false
+	if alone {
+		if err := client.Ping(ctx); err != nil { // which has ended the connection
+			return nil, component.NotDone(fmt.Errorf("%s: %w", p.url, client.Err()))
 		}
 	}
 	if err = action.Lease(); err == nil { // Connecting can outlast it.
 		err = p.request(client, action.Lease, func() error {
-			return client.Publish(ctx, mqttclient.Message{Topic: order.Topic, Payload: []byte(order.Payload), QoS: p.qos, Retain: p.retain})
+			err := client.Publish(ctx, mqttclient.Message{Topic: order.Topic, Payload: []byte(order.Payload), QoS: p.qos, Retain: p.retain})
+			if unheard = errors.Is(err, mqttclient.ErrUnheard); unheard {
+				return nil
+			}
+			if err == nil && alone && p.qos == 0 {
+				return client.Ping(ctx)
+			}
+			return err
 		})
 	}
+	if alone {
+		err = suspects.judge(action.Seq, err)
+	} else if client.Err() != nil {
+		suspects.suspectAll()
+		if !errors.Is(err, component.ErrFailed) {
+			p.contact(site).lost()
+		}
+	}
 	switch {
-	case unread || err == nil && p.qos == 0:
+	case unread || err == nil && p.qos == 0 && !alone:
 		p.unread.put(account, client)
 	case err == nil:
 		idle.put(account, client)
 	default:
 		client.Close()
 	}
-	return nil, err
+	if err != nil {
+		return nil, err
+	}
+	return nil, p.taken(site, action, order.Topic, client.Old, unheard)
+}
+
+// connection returns one that has been kept, or else a new one.
+func (p *publisher) connection(ctx context.Context, site component.Site, account account) (*mqttclient.Client, error) {
+	contact := p.contact(site)
+	for client := idle.take(account); client != nil; client = idle.take(account) {
+		if client.Err() == nil {
+			contact.made()
+			return client, nil
+		}
+		contact.lost()
+	}
+	return p.dial(ctx, site)
+}
+
+func (p *publisher) suspectsAt(site component.Site) *suspects {
+	known, found := p.suspects.Load(device.Place(site))
+	if !found {
+		known, _ = p.suspects.LoadOrStore(device.Place(site), &suspects{hangUps: map[uint64]int{}})
+	}
+	return known.(*suspects)
+}
+
+// taken returns the outcome of a publication to which the broker has not objected.
+func (p *publisher) taken(site component.Site, action component.Action, topic string, old, unheard bool) error {
+	if p.qos == 0 {
+		mayBeLost(site, mayLoseAtQoS0)
+	} else if old {
+		mayBeLost(site, mayLoseIn311)
+	}
+	if p.retain {
+		return nil
+	}
+	return p.contact(site).judge(site, action, topic, unheard)
 }
 
 // Flush waits until the broker has read what was published at QoS 0, so that no successor overtakes it.
@@ -128,7 +186,7 @@ func (p *publisher) Flush(ctx context.Context, site component.Site, lease func()
 	account, failures := p.account(site), make(chan error)
 	count := 0
 	for ; ; count++ {
-		client := p.unread.takeAny(account)
+		client := p.unread.take(account)
 		if client == nil {
 			break
 		}
@@ -143,6 +201,9 @@ func (p *publisher) Flush(ctx context.Context, site component.Site, lease func()
 	var err error
 	for range count {
 		err = cmp.Or(err, <-failures)
+	}
+	if err != nil {
+		p.suspectsAt(site).suspectAll()
 	}
 	return err
 }
@@ -208,16 +269,8 @@ func (p *pool) put(a account, client *mqttclient.Client) {
 	p.clients[a] = append(p.clients[a], client)
 }
 
-// take returns a connection that has not ended, or nil.
+// take returns a connection, which may have ended, or nil.
 func (p *pool) take(a account) *mqttclient.Client {
-	for {
-		if client := p.takeAny(a); client == nil || client.Err() == nil {
-			return client
-		}
-	}
-}
-
-func (p *pool) takeAny(a account) *mqttclient.Client {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	kept := p.clients[a]

@@ -93,7 +93,10 @@ func wasBrought(ctx component.Context, key string, m device.Message, heard bool)
 	// Format 2 kept neither payloads nor breaks, and the upgrade from it is the first break.
 	upgraded := breaks == 1 && load(ctx, "payloads "+key) == 0
 	familiar := notePayload(ctx, "payloads "+key, fingerprint("", m), replay)
-	if replay && heard && m.Packet != nil && (upgraded || familiar && breaks != 0 && load(ctx, since) == breaks) {
+	heardAt := load(ctx, since)
+	unbroken := heardAt != 0 && (heardAt == breaks || heardAt == breaks-1 && load(ctx, "edit break") == breaks)
+	if replay && heard && m.Packet != nil && (upgraded || familiar && unbroken) {
+		update(ctx, since, breaks)
 		return true
 	}
 	if load(ctx, "waited") != 0 { // it may be from before the break

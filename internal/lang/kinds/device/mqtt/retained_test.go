@@ -186,12 +186,13 @@ func TestARetainedMessageThatWasOvertakenDuringAMoveDoesNotCountAgain(t *testing
 
 func TestAStaleRetainedMessageDoesNotCountAgainAfterAnEditOfTheTopics(t *testing.T) {
 	t.Parallel()
-	broker := testbroker.Start(t)
-	s := listen(t, broker, broker.URL, "")
-	broker.Publish("a", "1", false)
-	s.SaveUntil("1")
-	s.Stop()
-	rig.Equal(t, replay(s.Edited(intInput, broker.URL, `"a", "b"`).Start()).Emitted, "0", "1")
+	inBothVersions(t, func(t *testing.T, broker *testbroker.Broker, url string) {
+		s := listen(t, broker, url, "")
+		broker.Publish("a", "1", false)
+		s.SaveUntil("1")
+		s.Stop()
+		rig.Equal(t, replay(s.Edited(intInput, url, `"a", "b"`).Start()).Emitted, "0", "1")
+	})
 }
 
 func TestAnEarlierRetainedMessageThatCameAgainBehindAnACLCounts(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/eclipse/paho.golang/packets"
 
+	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/lab"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt/mqttclient"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
@@ -449,4 +450,14 @@ func TestABrokerThatNamesClientsByTheirLoginIsRefused(t *testing.T) {
 	testbroker.Start(t, fmt.Sprintf("listener %d 127.0.0.1", netip.MustParseAddrPort(addr).Port()), "use_username_as_clientid true")
 	r := rig.New(t, `mqtt_in "it" { ; broker = "mqtt://%s" ; topic = "a" ; username = "me" ; }`, addr)
 	rig.Mentions(t, r.Probe(), "use_username_as_clientid")
+}
+
+func TestAnInputLooksOftenForABrokerThatIsAway(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t)
+	broker.Stop()
+	err := rig.New(t, intInput, broker.URL, `"a"`).Probe()
+	if pause, ok := errors.AsType[component.RetryAfter](err); !ok || pause.Wait > 250*time.Millisecond {
+		t.Fatalf("got %#v", err)
+	}
 }

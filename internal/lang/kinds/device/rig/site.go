@@ -27,6 +27,8 @@ func (r *Rig) MayHaveMissed(_ context.Context, cause string) error {
 	return nil
 }
 
+func (r *Rig) MayBeLost(cause string) { missed.Store([2]any{r.T, cause}, true) }
+
 // HasMissed reports whether a possible loss has been reported with these words.
 func (r *Rig) HasMissed(words string) (found bool) {
 	for key := range missed.Range {

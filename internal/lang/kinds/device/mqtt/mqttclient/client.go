@@ -101,13 +101,13 @@ type Client struct {
 func Connect(ctx context.Context, o Options) (*Client, error) {
 	c, err := connect(ctx, o, version5)
 	// Some old brokers only hang up, and so does any that is restarting. It counts once the broker is seen to be up.
-	if errors.Is(err, errHungUp) {
+	if errors.Is(err, ErrHungUp) {
 		if err := awake(ctx, o); err != nil {
 			return nil, err
 		}
 		c, err = connect(ctx, o, version5)
 	}
-	if !errors.Is(err, errVersion) && !errors.Is(err, errHungUp) {
+	if !errors.Is(err, errVersion) && !errors.Is(err, ErrHungUp) {
 		return c, err
 	}
 	c, err = connect(ctx, o, version311)
@@ -119,7 +119,8 @@ func Connect(ctx context.Context, o Options) (*Client, error) {
 
 var (
 	errVersion = errors.New("the broker did not accept this version of MQTT")
-	errHungUp  = errors.New("the broker hung up without an answer")
+	// ErrHungUp is also what a proxy shows while the broker behind it is away.
+	ErrHungUp = errors.New("the broker hung up without an answer")
 )
 
 // awake returns nil if a broker answers in version 3.1.1, though it be with a refusal. It touches no session.
@@ -174,7 +175,7 @@ func (c *Client) greet() (*packets.Connack, error) {
 		return nil, err
 	}
 	var answer *packets.ControlPacket
-	failure := errHungUp
+	failure := ErrHungUp
 	_, err := c.reader.Peek(1)
 	if err == nil {
 		failure = errVersion // an old broker answers in its own form

@@ -39,6 +39,8 @@ func (r Refusal) Error() string {
 var (
 	ErrRejected = errors.New("the broker rejected the message")
 	ErrNotNow   = errors.New("the broker cannot take the message now")
+	// ErrUnheard means that the broker took the message, and had nobody to pass it to.
+	ErrUnheard = errors.New("the broker has no subscriber for the message")
 )
 
 // ErrDropped ends a Lossy connection on which the broker has skipped an answer.
@@ -69,6 +71,8 @@ func (c *Client) Publish(ctx context.Context, m Message) error {
 		taken, err = ask[*packets.Puback](ctx, c, frame)
 	}
 	switch {
+	case err == nil && taken.ReasonCode == packets.PubackNoMatchingSubscribers:
+		return ErrUnheard
 	case err != nil || taken.ReasonCode < refused:
 		return rejection(err)
 	case taken.ReasonCode == packets.PubackQuotaExceeded:
