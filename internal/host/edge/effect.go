@@ -40,6 +40,7 @@ type effect struct {
 	// next is the first value that has not been delivered here.
 	next    uint64
 	waiting []task
+	polls   polls
 
 	claiming lane
 	// asked is the furthest that the ledger may believe claimed. The lease covers values up to granted.
@@ -96,6 +97,9 @@ type task struct {
 	first      record.Attempt
 	handed     int64
 	value      []byte
+	// poll is nil unless the value is a poll, and skip is set if it was superseded when its round began.
+	poll *newestPoll
+	skip bool
 	// release is set on the last value of a chunk, and makes room for another.
 	release func()
 }
@@ -186,6 +190,7 @@ func (f *effect) delivered(chunk record.Chunk) {
 				}
 			}
 		}
+		t.poll = f.notePoll(t)
 		f.waiting = append(f.waiting, t)
 		seq++
 	}
@@ -312,7 +317,7 @@ func (f *effect) ambition() uint64 {
 // With a save for each, values could expire faster than they were reported, and no fresh one would ever have its turn.
 func (f *effect) willAct(t task) bool {
 	v := f.edges.view
-	if f.ancestorMayHaveDone(v, t) {
+	if t.isSuperseded() || f.ancestorMayHaveDone(v, t) {
 		return false
 	}
 	return f.expiry() == 0 || f.edges.Member.Time().Add(2*f.lease.saving).Sub(t.handedAt(&v.Clock)) <= f.expiry()
@@ -334,6 +339,7 @@ func (f *effect) act() {
 		most = min(most, (f.window+1)/2)
 	}
 	for count < most && f.waiting[count].seq <= f.granted {
+		f.waiting[count].skip = f.waiting[count].isSuperseded()
 		count++
 	}
 	if count == 0 {

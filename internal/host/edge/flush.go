@@ -31,6 +31,9 @@ func (r *round) flush(ctx context.Context) {
 		return
 	}
 	for i, t := range r.tasks {
+		if t.skip {
+			continue
+		}
 		if i < len(r.outcomes) && seemsDone(t.seq, r.outcomes[i]) {
 			r.outcomes[i] = r.doubted(t, err)
 		} else if o, early := r.early[t.seq]; early && seemsDone(t.seq, o) {

@@ -164,6 +164,9 @@ func (r *round) performTogether(ctx context.Context, group []task) bool {
 // attempt acts on one value. It may run beside others.
 func (r *round) attempt(ctx context.Context, t task) (a attempted) {
 	over := func(o outcome) attempted { return attempted{outcome: o, over: true} }
+	if t.skip {
+		return over(outcome{seq: t.seq})
+	}
 	v, err := r.instance.Outbox.Decode(t.value)
 	if err != nil {
 		return over(r.failed(t, err))

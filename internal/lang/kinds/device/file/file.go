@@ -71,6 +71,9 @@ func (w entryWriter) Perform(ctx context.Context, site component.Site, action co
 	return w.fileWriter.Perform(ctx, site, action, order.Line)
 }
 
+// KeepsRecord says that no line may be passed over for a later one.
+func (*fileWriter) KeepsRecord() {}
+
 func (w *fileWriter) Probe(site component.Site) error {
 	path, err := site.Path(w.name)
 	if err != nil {

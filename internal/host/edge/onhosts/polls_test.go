@@ -1,0 +1,54 @@
+package onhosts
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"testing"
+)
+
+func TestOfPollsThatHavePiledUpOnlyTheLastIsMade(t *testing.T) {
+	t.Parallel()
+	awake := make(chan struct{})
+	wake := sync.OnceFunc(func() { close(awake) })
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-awake }))
+	defer server.Close()
+	defer wake()
+	h := up(t, 1, `
+input "in" { type = int }
+interval "tick" { every = "100ms" }
+output "ticks" { from = tick }
+
+gate "wanted" {
+  from  = tick
+  by    = in
+  start = 1
+  when  = latest > 0
+}
+map "press" {
+  from = in
+  to   = now
+}
+
+group "asks" {
+  param "from" {}
+  request "ask" {
+    from    = param.from
+    url     = %q
+    timeout = "1h"
+    emit    = request
+  }
+  output "out" { from = ask }
+}
+asks "polls" { from = wanted }
+asks "commands" { from = [tick, press] }`, server.URL)
+	const asleep = 40
+	ticks := h.recv("ticks", asleep)
+	wake()
+	equal(t, h.recv("commands.out", asleep), ticks...)
+	// The first was under way. After it, only those of the last half second may be left.
+	if polls := h.recv("polls.out", 2); slices.Contains(ticks[:asleep/2], polls[1]) {
+		t.Fatalf("the poll of %s was made after the tick of %s", polls[1], ticks[asleep-1])
+	}
+}
