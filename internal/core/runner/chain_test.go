@@ -113,16 +113,20 @@ func TestChainsMatchOrdinaryCalls(t *testing.T) {
 
 func TestAChainAllocatesNothingForAValue(t *testing.T) {
 	for _, shape := range []workload.Shape{workload.Merges, workload.Reference} {
-		bodies, waves := manyAlone(t, shape, 1, 1000)
-		for _, wave := range waves {
-			bodies[0].run(t, wave)
-		}
-		if each := testing.AllocsPerRun(10, func() { bodies[0].run(t, waves[0]) }); each > 20 && !testkit.Raced {
-			t.Errorf("%s: a wave of 1,000 values took %v allocations", shape, each)
-		}
-		if slices.ContainsFunc(bodies[0].runner.units, func(u *unit) bool { return u.chain == nil || u.chain.code == nil }) {
-			t.Errorf("%s: some components are in no chain that has run", shape)
-		}
+		requireChains(t, shape)
+	}
+}
+
+func requireChains(t *testing.T, shape workload.Shape) {
+	bodies, waves := manyAlone(t, shape, 1, 1000)
+	for _, wave := range waves {
+		bodies[0].run(t, wave)
+	}
+	if each := testing.AllocsPerRun(10, func() { bodies[0].run(t, waves[0]) }); each > 20 && !testkit.Raced {
+		t.Errorf("%s: a wave of 1,000 values took %v allocations", shape, each)
+	}
+	if slices.ContainsFunc(bodies[0].runner.units, func(u *unit) bool { return u.chain == nil || u.chain.code == nil }) {
+		t.Errorf("%s: some components are in no chain that has run", shape)
 	}
 }
 
