@@ -1,6 +1,8 @@
 package main
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -46,16 +48,28 @@ func TestTheLastAcknowledgementOutlastsALostMajority(t *testing.T) {
 
 func TestACutOffMemberDeniesNothingThatMayBeNew(t *testing.T) {
 	t.Parallel()
-	pi, laptop := withLaptop(t)
-	old := issue(t, laptop.dir, "watch")
-	laptop.host.stop()
-	pi.deploy(passOn(2) + `output "added" { from = in }`)
-	fresh := old
-	fresh.token = issue(t, pi.dir, "use").token
-	pi.kill()
-	laptop.run()
-	old.expect("GET /v1/watch/added", "", 503, "no majority of holders")
-	fresh.expect("GET /v1/status", "", 503, "ask another member")
+	for name, end := range map[string]struct {
+		stop   func(*device)
+		answer string
+	}{
+		"stopped": {func(d *device) { d.host.stop() }, "no majority of holders"},
+		// A kill may come before the laptop has noted that its own token is saved, which changes the reason.
+		"killed": {(*device).kill, "unavailable"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			pi, laptop := withLaptop(t)
+			old := issue(t, laptop.dir, "watch")
+			end.stop(laptop)
+			pi.deploy(passOn(2) + `output "added" { from = in }`)
+			fresh := old
+			fresh.token = issue(t, pi.dir, "use").token
+			pi.kill()
+			laptop.run()
+			old.expect("GET /v1/watch/added", "", 503, end.answer)
+			fresh.expect("GET /v1/status", "", 503, "ask another member")
+		})
+	}
 }
 
 func TestAMemberThatHasJustBeenCutOffDeniesNoNewToken(t *testing.T) {
@@ -64,12 +78,20 @@ func TestAMemberThatHasJustBeenCutOffDeniesNoNewToken(t *testing.T) {
 	laptop.join(pi, "display").awaitUp("pi")
 	fresh := issue(t, laptop.dir, "watch")
 	laptop.impose("deaf", []string{"*"})
+	laptop.awaitConditions()
 	fresh.token = issue(t, pi.dir, "use").token
-	// On a busy machine the token may outrun the cut.
-	response := fresh.open("GET /v1/status", "")
-	if response.Body.Close(); response.StatusCode != 503 && response.StatusCode != 200 {
-		t.Errorf("a good token gets %s", response.Status)
-	}
+	fresh.expect("GET /v1/status", "", 503, "ask another member")
+}
+
+// awaitConditions waits until all that was imposed is in force. A host applies one reading of its conditions after
+// another, so it has applied the whole of the one that began a profile once it has ended that profile.
+func (d *device) awaitConditions() {
+	profile := filepath.Join(d.t.TempDir(), "profile")
+	written := func(path string) func() bool { return func() bool { _, err := os.Stat(path); return err == nil } }
+	d.impose("cpu_profile", profile)
+	eventually(d.t, "the profile begins", written(profile))
+	d.impose("cpu_profile", "")
+	eventually(d.t, "the profile ends", written(profile+".heap"))
 }
 
 func TestACutOffMemberDeniesNoTokenOfANewMember(t *testing.T) {
