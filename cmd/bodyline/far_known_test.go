@@ -18,7 +18,7 @@ func TestASingleSendFromAfarPassesACutLinkInFiveSeconds(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it waits out many long round trips")
 	}
-	if t.Parallel(); known.Rare(t, late) {
+	if t.Parallel(); known.Bug(t, late) {
 		return
 	}
 	a := labDevice(t, "a", 0).found("storage")

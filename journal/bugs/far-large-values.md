@@ -28,7 +28,7 @@
 Before that fix, so were 11 of `far-flapping` and 7 of `harsh-far`. None of 600 of `far-hosts-100` is, so it has its large values back. The others are played both ways.
 So are these three, which were surveyed with large values on 60 seeds:
 
-- `far-senders` saves too few values a second in 33. That used to end the run, and now counts as lateness. All 33 then kept every other promise. The worst of the first 12 seeds saved 18% of its load.
+- `far-senders` saves too few values a second in 33. That used to end the run, and is now a miss with a bound of its own. All 33 then kept every other promise. The worst of the first 12 seeds saved 18% of its load.
 - `all-hosts-slow` [elects a new leader needlessly](needless-hand-over.md) in one.
 - `flapping-disk` used up the simulator's five million events in 4. Its name had given it the 8-byte pieces of the stories of flapping links, with which passing runs take 1.5 to 4.8 million. It now has the usual pieces.
   With the 8-byte ones and a higher limit, all 60 seeds pass and none is late, in at most 6.7 million events.

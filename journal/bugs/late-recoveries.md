@@ -34,18 +34,42 @@ Misses of earlier builds were played again at `a857317` or just before it, once 
 Now the run holds its next fault until the outputs flow, and goes on to its end. It is stuck if they deliver nothing for a minute, or if the Body does not settle even without load.
 That at once showed [a link filled with repeats](probe-repeats-fill-link.md) and [a copy that never gained](copy-never-finishes.md).
 
-A test excuses a run only if lateness is its one failure, its story is listed in `misses_test.go`, the recovery is within that story's bound, and few of the story's first 60 seeds miss too.
-Outside those samples, only the last four stories below are excused. A reviewer took out excuses for `chaos` and six more, which would have covered the seeds that are kept for earlier late recoveries.
+A test excuses a run only if a miss is its one failure, its story is listed in `misses_test.go`, the miss is within that story's bound, and few of the story's first seeds miss too.
+Outside those samples, only `far-plans`, `far-large-values` and `narrow-large-state` are excused. A reviewer (a model) took out excuses for `chaos` and six more, which would have covered the seeds that are kept for earlier late recoveries.
 
-| Story | Late runs | Longest seen | Bound |
+There are three kinds of miss, and each is bounded apart: a late recovery, a Body that settles only once the load stops, and a steady load of which too little is saved.
+All three once counted as lateness, so that an excuse for the first covered the others.
+
+| Story | Late runs, earlier | Longest | At `5e5ee99` | Longest | Bound |
+|---|---|---|---|---|---|
+| `near-flapping` | 1 of 2,000 | 6.9 s | 0 of 60 | | 2 of 60, 8 s |
+| `harsh-far` | 1 of 912 | 6.1 s | 0 of 60 | | 2 of 60, 8 s |
+| `far-flapping` | 10 of 600 | 7.2 s | 2 of 180 | 6.5 s | 5 of 60, 10 s |
+| `far-plans` | 5 of 300 | 12 s | 4 of 180 | 7.8 s | 6 of 60, 20 s |
+| `far-large-values` | 2 of 120 | 71 s | 1 of 180 | 49 s | 5 of 60, 2 min |
+| `narrow-large-state` | 96 of 1,000 | 54 s | 13 of 180 | 17.5 s | 14 of 60, 1 min; 2 may settle only without load |
+
+With large values put back, at `5e5ee99`. No recovery may take over 45 s.
+
+| Story | Late runs | Longest | Bound, of 12 |
 |---|---|---|---|
-| `near-flapping` | 1 of 2,000 | 6.9 s, before the fix | 8 s |
-| `far-flapping` | 10 of 600 | 7.2 s, in a trial of the fix | 10 s |
-| `far-plans` | 5 of 300 | 12 s | 30 s |
-| `far-large-values` | 2 of 120 | 71 s | 2 min |
-| `narrow-large-state` | 96 of 1,000 | 54 s | 2 min |
+| `far-flapping` | 17 of 100 | 10.7 s | 7 |
+| `far-hosts` | 17 of 150 | 9.2 s | 6 |
+| `far-restart` | 10 of 100 | 8.1 s | 6 |
+| `harsh-far`; `far-hub` | 1 of 48 each | 5.6 s | 4; 3 |
+| `far-hosts-300`; `far-link` | 0 of 48 each | | 3; 2 |
+| `far-senders` | 0 of 48, but 27 saved too little, at worst 21% of their load | | 2; 11 may save too little, down to 10% |
+| `all-hosts-slow`, `flapping-disk` | 0 of 48 each | | 0 |
 
-The bound of `harsh-far`, 8 s, rests on the 28 seeds alone.
+The bounds are well above the means, because every change to the core draws a new sample.
+
+**The allowances are capped.** Each grows with a backlog or a copy, and so would have grown with a bug. About 1,800 runs at `5e5ee99`, most of them of the stories that need these, gave:
+
+| Allowance | Most that was granted | Most that was needed | Cap |
+|---|---|---|---|
+| A value's way, behind older values | 4 min | 20.5 s | 30 s |
+| Time that does not count while a majority waits for a copy | Unlimited | 4.6 s | 20 s |
+| Senders slowed without a break, on narrow links | Unlimited | 9.9 s | 2 min, which is twice the bound on a late recovery there |
 
 **Two stuck runs of `narrow-large-state` come from the model.** They are seed 1240 on `bd767aa`, and later 2856, the only one among seeds 1001 to 4000. In both, a clone and its original take each other's sessions
 without end, and the run holds the clone's removal until the outputs flow. A real host refuses the second process. With that refusal in the simulator (`refusesClones`), neither is stuck.
@@ -54,4 +78,13 @@ The harsher network stays, since it tries more ways to fork.
 **`troubled-heir`** had been given the lax roll call, because 13 of 200 seeds were stuck under the strict one. That is [the wait after a reboot](one-old-image.md), here for a holder that is being replaced.
 The story again plays both rules. Where the promises allow the wait, every member must name that holder, and a `vouch` must end it. None of 600 seeds fails.
 
-**Test.** `TestKnownMisses`, `TestRecoveriesThatWereSeenLate` and `TestALeadersDiskStallsAmongBlobs` are the expected failures, and `TestKnownMissesStayRare` bounds the first. `TestALateRecoveryHidesNothing` checks the simulator.
+**Test.** `TestKnownMisses` has an expected failure for each cause, and `TestCrowdedHosts` for the backlog. They used to name seeds and pass either way, and 10 of 25 such cases showed nothing.
+Each now plays seeds until the miss shows, and fails if none does. Three causes were too rare for that, and have harder stories:
+
+| Story | Shows in |
+|---|---|
+| A leader is lost at 500 ms while another holder's links flap | 3 of 40 seeds |
+| Twenty cold starts at 500 ms | 1 of 30 |
+| A leader's disk stalls in a flood of blobs, on slow hosts | 3 of 20 |
+
+`TestKnownMissesStayRare` and `TestFarStoriesWithLargeValues` hold the bounds. `TestALateRecoveryHidesNothing` checks the simulator.

@@ -4,8 +4,10 @@
 
 **How it shows.** Every host is equally short of processor time, yet the leader gives up the lead. The next plan came 0.3 s later.
 
-**Cause.** Not traced. The leader resigned, with a sound disk, and nobody had taken it for lost.
+**Cause.** A member measures its lag only while it hears 16 KiB in 2 s, and otherwise announces that it is prompt. Under a load near that mark, the leader hears enough and a follower does not.
+The leader then finds itself slow beside a prompt holder, and hands over. Large values are not needed.
 
 **Fix.** Not attempted.
 
-**Test.** `TestHostsThatAreAllSlowKeepTheirLeaderUnderLargeValues`, marked as a rare bug.
+**Test.** `TestHostsThatAreAllSlowKeepTheirLeaderUnderAnyLoad` raises the load through that mark in small steps, which shows it in 4 of 25 seeds. It plays seeds until one does, as an expected failure.
+`TestFarStoriesWithLargeValues` allows it in 3 of 12 seeds of `all-hosts-slow`.

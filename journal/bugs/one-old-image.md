@@ -12,4 +12,4 @@
 
 **Cost.** A holder that reboots while another of three is away waits until that one returns, or for `vouch`. Short faults hardly show it: a client was refused for such a wait in 0 of 400 `chaos` runs and 2 of 400 `churn` runs, under either rule. In `reboot-while-asleep` it is every run, for as long as the sleep lasts.
 
-**Test.** `TestTheOwnerChoosesWhomARebootWaitsFor` and the transcript `restarts.txt`, which failed before, and the model's strict worlds. `TestAMajorityServesAfterAPowerCutWithoutTheThird` shows the price, as an expected failure. Odd seeds of every story keep the lax rule, under which fewer waits are excused.
+**Test.** `TestTheOwnerChoosesWhomARebootWaitsFor` and the transcript `restarts.txt`, which failed before, and the model's strict worlds. `TestAMajorityServesAfterAPowerCutWithoutTheThird` and `TestAMajorityServesAfterARebootWhileTheThirdSleeps` show the price, as expected failures. Odd seeds of every story keep the lax rule, under which fewer waits are excused.

@@ -35,7 +35,8 @@ func Bug(t *testing.T, failure string) (done bool) {
 	case !strings.Contains(output, failure):
 		t.Errorf("the test fails, but not with %q:\n%s", failure, output)
 	default:
-		t.Logf("known bug: %s", failure)
+		line, _, _ := strings.Cut(output[strings.Index(output, failure):], "\n")
+		t.Logf("known bug: %s", line)
 	}
 	return true
 }

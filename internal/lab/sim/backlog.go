@@ -71,6 +71,18 @@ const mostOutstanding = 64
 
 // outruns reports whether a sender must slow to a value a second. Values of 4 KiB, or each a blob, are
 // more than a narrow link can carry, and a client that kept offering them would queue its own without end.
-func (s *sender) outruns() bool {
-	return s.slowestUplink > 0 && (s.largeState || s.allBlobs()) && s.now-s.producedAt < time.Second && s.checker.Outstanding() > mostOutstanding
+func (s *sender) outruns() bool { return s.now-s.producedAt < time.Second && s.linksAreFull() }
+
+func (w *world) linksAreFull() bool {
+	return w.slowestUplink > 0 && (w.largeState || w.allBlobs()) && w.checker.Outstanding() > mostOutstanding
+}
+
+// requireRelief fails if senders stay slowed, without a break, in a Body that is left alone and must work.
+func (w *world) requireRelief() {
+	if w.recovery == nil || !w.linksAreFull() {
+		w.relievedAt = w.now
+	}
+	if w.now > max(w.relievedAt, w.reviewedAt)+longestSlowing {
+		w.fail("stuck: senders have been slowed to a value a second for %v, and the backlog is still there", longestSlowing)
+	}
 }

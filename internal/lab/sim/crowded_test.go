@@ -2,42 +2,39 @@ package sim
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // crowdedLoad is several times what slow hosts can save.
 const crowdedLoad = 40_000
 
-// These show what is left of journal/bugs/crowded-hosts.md. A story is played until a seed misses.
+func crowded(neighbours, slowness int) func(*world) {
+	return func(w *world) { w.slowDown(); w.crowd, w.slowness = neighbours, slowness }
+}
+
+// This test and the next show what is left of journal/bugs/crowded-hosts.md.
 func TestCrowdedHosts(t *testing.T) {
+	storm := func(w *world) { w.outlast(w.powerCut(w.leader())) }
+	showMisses(t, map[string]trigger{
+		"loss-after-a-return": {scripted(3, crowded(7, 150), (*world).loseAfterAReturn), 80, Miss{Late: 45 * time.Second}},
+		"overload":            {scripted(3, crowded(11, 200), (*world).loseUnderOverload), 60, Miss{Late: 45 * time.Second}},
+		"storm":               {scripted(3, crowded(11, 500), storm), 12, Miss{Late: 30 * time.Second}},
+	})
+}
+
+func TestAReturnOfCrowdedHostsSlowsNoOtherBody(t *testing.T) {
 	unlessShort(t)
-	for name, crowded := range map[string]struct {
-		hosts, neighbours, slowness int
-		play                        func(*world)
-	}{
-		"loss-after-a-return": {3, 7, 150, (*world).loseAfterAReturn},
-		"overload":            {3, 11, 200, (*world).loseUnderOverload},
-		"storm":               {3, 11, 500, func(w *world) { w.outlast(w.powerCut(w.leader())) }},
-		"mass-return":         {5, 11, 150, (*world).returnBesideAQuietBody},
-	} {
-		t.Run(name, func(t *testing.T) {
-			if t.Parallel(); known.Rare(t, knownMiss) {
-				return
-			}
-			config := Config{adjust: func(w *world) { w.slowDown(); w.crowd, w.slowness = crowded.neighbours, crowded.slowness }}
-			for config.Seed = range uint64(4) {
-				result := runStory(config, func(*world) story { return story{name, crowded.hosts, crowded.hosts, crowded.play} })
-				if result.Late > 0 || strings.HasPrefix(result.Failure, slowedDown) {
-					t.Fatal(knownMiss + result.Failure)
-				} else if result.Failure != "" {
-					t.Fatalf("seed %d: %s", config.Seed, result.Failure)
-				}
-			}
-		})
+	if t.Parallel(); known.Bug(t, slowedDown) {
+		return
+	}
+	for seed := range uint64(40) {
+		if result := scripted(5, crowded(11, 150), (*world).returnBesideAQuietBody)(seed); result.Failure != "" {
+			t.Fatalf("seed %d: %s", seed, result.Failure)
+		}
 	}
 }
 
@@ -90,7 +87,9 @@ func (w *world) returnBesideAQuietBody() {
 	for _, b := range w.bodies() {
 		b.finish() // so that this hides no other failure
 	}
-	if slowest > time.Second {
+	if slowest > history.RecoveryLimit {
+		w.fail("an untouched Body stalled for %v", slowest)
+	} else if slowest > time.Second {
 		w.fail("%s %v", slowedDown, slowest)
 	}
 }

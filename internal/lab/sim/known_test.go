@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
@@ -39,47 +41,45 @@ func restoreEarlyImage(t *testing.T, hosts int) {
 	}
 }
 
-// Any change to the core gives these seeds new meanings, so each may stop showing its miss. See journal/bugs/late-recoveries.md.
-func TestRecoveriesThatWereSeenLate(t *testing.T) {
-	unlessShort(t)
-	for story, seed := range map[string]uint64{"harsh-far": 68, "far-restart": 310, "strained-hosts": 295} {
-		t.Run(story, func(t *testing.T) {
-			if t.Parallel(); known.Rare(t, knownMiss) {
-				return
-			}
-			if result := Run(Config{Seed: seed, Story: story}); result.Late > 0 {
-				t.Error(knownMiss + result.Failure)
-			} else if result.Failure != "" {
-				t.Error(result.Failure)
-			}
-		})
-	}
-}
-
-// A stall brings two plans, each of which throws away the blobs under way. Seed 47 was late.
-func TestALeadersDiskStallsAmongBlobs(t *testing.T) {
-	unlessShort(t)
-	if t.Parallel(); known.Rare(t, knownMiss) {
+// This is the story reboot-while-asleep on the default settings. See journal/bugs/one-old-image.md.
+func TestAMajorityServesAfterARebootWhileTheThirdSleeps(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "the running majority serves nothing") {
 		return
 	}
-	stall := story{"stall-among-blobs", 3, 3, func(w *world) { w.badWiFi(); w.flood(); w.outlast(w.stallDisk(w.leader())) }}
-	config := Config{adjust: func(w *world) { w.heavy, w.latency, w.slowness = true, 5*ms, 10 }}
-	for config.Seed = 47; config.Seed < 60; config.Seed++ {
-		if result := runStory(config, func(*world) story { return stall }); result.Late > 0 {
-			t.Fatal(knownMiss + result.Failure)
-		} else if result.Failure != "" {
-			t.Fatalf("seed %d: %s", config.Seed, result.Failure)
+	// The simulator's promises excuse this wait, so the members themselves are asked.
+	play := scripted(3, nil, func(w *world) {
+		w.rebootWhileAsleep(func(awake []*machine) {
+			w.wait(history.RecoveryLimit)
+			if status := awake[0].process.member.Status(); !status.Majority {
+				w.fail("the running majority serves nothing: %s", status.Reason)
+			}
+			w.requireRecovery()
+		})
+	})
+	for seed := range uint64(20) {
+		if result := play(seed); result.Failure != "" {
+			t.Fatalf("seed %d: %s", seed, result.Failure)
 		}
 	}
 }
 
-// journal/bugs/needless-hand-over.md. Any change to the core gives the seed a new meaning.
-func TestHostsThatAreAllSlowKeepTheirLeaderUnderLargeValues(t *testing.T) {
+// A member that hears only a trickle does not measure its lag, and passes for prompt. The load rises in small
+// steps, so that at one of them only the leader hears more. See journal/bugs/needless-hand-over.md.
+func TestHostsThatAreAllSlowKeepTheirLeaderUnderAnyLoad(t *testing.T) {
 	unlessShort(t)
-	if t.Parallel(); known.Rare(t, "a needless plan") {
+	if t.Parallel(); known.Bug(t, "a needless plan") {
 		return
 	}
-	if result := Run(Config{Seed: 16, Story: "all-hosts-slow", adjust: func(w *world) { w.light = false }}); result.Failure != "" {
-		t.Error(result.Failure)
+	play := scripted(3, (*world).widenWindows, func(w *world) {
+		for rate := 20; rate < 150; rate += rate / 4 {
+			end := w.surge(rate)
+			w.requireNoPlanWhileSlow(3*timing.SlowSpell, w.machines...)
+			all(end, w.unload)()
+		}
+	})
+	for seed := range uint64(100) {
+		if result := play(seed); result.Failure != "" {
+			t.Fatalf("seed %d: %s", seed, result.Failure)
+		}
 	}
 }

@@ -1,18 +1,44 @@
 package sim
 
 import (
+	"fmt"
 	"time"
-
-	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
-// lateness keeps a Body's late recoveries apart from its other failures, which they must not hide.
-type lateness struct {
-	firstMiss   string
-	longestMiss time.Duration
+// The allowances grow with a backlog or a copy, and so would grow with a bug that makes those longer. These cap them.
+// journal/bugs/late-recoveries.md has the most that each was seen to need.
+const (
+	longestWay      = 30 * time.Second
+	longestCopyWait = 20 * time.Second
+	longestSlowing  = 2 * time.Minute
+)
+
+// Miss measures the ways in which a run was too slow. Tests bound each apart, so that an excuse for one covers no other.
+type Miss struct {
+	// Late is the longest of the recoveries that broke their limit.
+	Late time.Duration
+	// Unsettled is the longest that a Body took to settle, where it did so only once the load had stopped.
+	Unsettled time.Duration
+	// Unsaved is the percentage of a steady load that was not saved, where that was more than its story allows.
+	Unsaved int
 }
 
-// awaitUnderLoad stops the senders if something takes too long. It is then late if that helps, and otherwise stuck.
+// worst gives the larger of each measure.
+func (m Miss) worst(other Miss) Miss {
+	return Miss{max(m.Late, other.Late), max(m.Unsettled, other.Unsettled), max(m.Unsaved, other.Unsaved)}
+}
+
+// lateness keeps a Body's misses apart from its other failures, which they must not hide.
+type lateness struct {
+	firstMiss string
+	missed    Miss
+	// copyAwaited is how much longer the present recovery has been given for copies of the state.
+	copyAwaited time.Duration
+	// relievedAt is when the senders last went at their own pace.
+	relievedAt time.Duration
+}
+
+// awaitUnderLoad stops the senders if something takes too long. It is then a miss if that helps, and otherwise stuck.
 func (w *world) awaitUnderLoad(what string, done func() bool) {
 	began := w.now
 	for !done() {
@@ -21,8 +47,8 @@ func (w *world) awaitUnderLoad(what string, done func() bool) {
 			w.draining = true
 			w.review()
 			w.await(what, settleLimit, done)
-			w.noteLateness(history.Violation{Rule: history.SlowRecovery, Detail: "the load had to stop for " + what})
-			w.draining, w.longestMiss = draining, max(w.longestMiss, w.now-began)
+			w.noteMiss(fmt.Sprintf("unsettled: the load had to stop for %s, which took %v", what, (w.now-began).Round(ms)), Miss{Unsettled: w.now - began})
+			w.draining = draining
 			w.review()
 			return
 		}
@@ -30,10 +56,10 @@ func (w *world) awaitUnderLoad(what string, done func() bool) {
 	}
 }
 
-func (w *world) noteLateness(violation history.Violation) {
-	if w.firstMiss == "" {
-		w.firstMiss = violation.String()
-		w.trace("LATE", w.firstMiss)
+func (w *world) noteMiss(text string, miss Miss) {
+	if w.missed = w.missed.worst(miss); w.firstMiss == "" {
+		w.firstMiss = text
+		w.trace("LATE", text)
 	}
 }
 
@@ -62,9 +88,10 @@ func (w *world) reportLateness() {
 		return
 	}
 	for _, b := range w.bodies() {
-		if b.firstMiss != "" {
-			w.result.Late = max(w.result.Late, b.longestMiss, history.RecoveryLimit)
-			b.fail("%s; the longest took %v", b.firstMiss, max(b.longestMiss, history.RecoveryLimit).Round(ms))
+		if w.result.Miss = w.result.worst(b.missed); b.missed.Late > 0 {
+			b.fail("%s; the longest recovery took %v", b.firstMiss, b.missed.Late.Round(ms))
+		} else if b.firstMiss != "" {
+			b.fail("%s", b.firstMiss)
 		}
 	}
 }

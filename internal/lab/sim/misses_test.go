@@ -8,73 +8,143 @@ import (
 	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
-const (
-	knownMiss = "a known miss of promise 4: "
-	// sample is how many seeds show whether a miss is rare.
-	sample = 60
-)
+const knownMiss = "a known miss of promise 4: "
 
-// miss bounds the late recoveries of a story: how long one takes, and how many seeds of the sample have any.
-type miss struct {
-	longest time.Duration
-	most    int
-	// excused is set if it is so common that the story's seeds in TestStories may show it. No other test excuses any.
+// Any change to the core gives the seeds new meanings, so no test here names one. A miss is bounded by its share of a
+// sample of seeds, and is shown by playing seeds until one has it. The numbers are chosen so that, at the rates in
+// journal/bugs/late-recoveries.md, chance alone fails such a test in about one build of a thousand, or fewer.
+
+// bound limits the misses of a story. The run must still keep every other promise to its end.
+type bound struct {
+	// worst limits each kind in any one run, and allows none where it is zero.
+	worst Miss
+	// These limit how many seeds of a sample have each kind.
+	late, unsettled, unsaved int
+	// needless limits how many end with a needless plan; see journal/bugs/needless-hand-over.md.
+	needless int
+	// excused is set if a miss is so common that the story's seeds in TestStories may show it.
 	excused bool
 }
 
-// misses has the stories that recover late in a few seeds. Any change gives the seeds new meanings, so none can be named.
-// The run must still keep every other promise to its end. journal/bugs/late-recoveries.md has the measured rates and times.
-var misses = map[string]miss{
-	"far-flapping":       {10 * time.Second, 7, true},
-	"near-flapping":      {8 * time.Second, 3, false},
-	"harsh-far":          {8 * time.Second, 2, false},
-	"far-plans":          {30 * time.Second, 10, true},
-	"far-large-values":   {2 * time.Minute, 8, true},
-	"narrow-large-state": {2 * time.Minute, 18, true},
+// covers reports whether a run has missed within the bound, and has failed in no other way.
+func (b bound) covers(result Result) bool {
+	return result.Miss != Miss{} && b.worst.worst(result.Miss) == b.worst
 }
 
-func isKnownMiss(result Result) bool {
-	return result.Late > 0 && result.Late <= misses[result.Story].longest
-}
-
-// requireRare keeps the excuse from covering a miss that has become common.
-func requireRare(t *testing.T, story string) {
-	var missed []uint64
-	for seed := range uint64(sample) {
-		if result := Run(Config{Seed: seed, Story: story}); isKnownMiss(result) {
-			missed = append(missed, seed)
-		} else {
-			requirePass(t, result, seed)
+// requireRare plays a sample of seeds, so that an excuse cannot cover a miss that has become common.
+func (b bound) requireRare(t *testing.T, config Config, sample uint64) {
+	var late, unsettled, unsaved, needless int
+	for config.Seed = range sample {
+		result := Run(config)
+		if strings.HasPrefix(result.Failure, "a needless plan") {
+			needless++
+		} else if result.Failure != "" && !b.covers(result) {
+			t.Errorf("seed %d of %s: %s", config.Seed, config.Story, result.Failure)
 		}
+		late, unsettled, unsaved = late+int(min(result.Late, 1)), unsettled+int(min(result.Unsettled, 1)), unsaved+min(result.Unsaved, 1)
 	}
-	if most := misses[story].most; len(missed) > most {
-		t.Errorf("seeds %v of %s miss, which is more than %d of %d", missed, story, most, sample)
+	if late > b.late || unsettled > b.unsettled || unsaved > b.unsaved || needless > b.needless {
+		t.Errorf("of %d seeds, %d recover late, %d settle only without load, %d save too little and %d plan needlessly; the bound is %+v",
+			sample, late, unsettled, unsaved, needless, b)
 	}
 }
 
-func forMisses(t *testing.T, test func(t *testing.T, story string)) {
+// misses has the stories that miss in a few seeds, with their bounds for a sample of 60.
+var misses = map[string]bound{
+	"far-flapping":       {worst: Miss{Late: 10 * time.Second}, late: 5},
+	"near-flapping":      {worst: Miss{Late: 8 * time.Second}, late: 2},
+	"harsh-far":          {worst: Miss{Late: 8 * time.Second}, late: 2},
+	"far-plans":          {worst: Miss{Late: 20 * time.Second}, late: 6, excused: true},
+	"far-large-values":   {worst: Miss{Late: 2 * time.Minute}, late: 5, excused: true},
+	"narrow-large-state": {worst: Miss{Late: time.Minute, Unsettled: 2 * time.Minute}, late: 14, unsettled: 2, excused: true},
+}
+
+func TestKnownMissesStayRare(t *testing.T) {
 	unlessShort(t)
-	for story := range misses {
+	for story, bound := range misses {
 		t.Run(story, func(t *testing.T) {
 			t.Parallel()
-			test(t, story)
+			bound.requireRare(t, Config{Story: story}, 60)
 		})
 	}
 }
 
-func TestKnownMissesStayRare(t *testing.T) { forMisses(t, requireRare) }
+// trigger is a way to bring a known miss about.
+type trigger struct {
+	play func(seed uint64) Result
+	// seeds is how many may be played before one must have shown it.
+	seeds uint64
+	worst Miss
+}
+
+func named(story string, adjust func(*world)) func(uint64) Result {
+	return func(seed uint64) Result { return Run(Config{Seed: seed, Story: story, adjust: adjust}) }
+}
+
+// scripted plays a story that no seed draws, on hosts that all offer storage.
+func scripted(hosts int, adjust, play func(*world)) func(uint64) Result {
+	return func(seed uint64) Result {
+		return runStory(Config{Seed: seed, adjust: adjust}, func(*world) story { return story{"scripted", hosts, hosts, play} })
+	}
+}
+
+// showMisses has a marked test for each trigger. It fails if the miss is gone, or has grown beyond its bound.
+func showMisses(t *testing.T, triggers map[string]trigger) {
+	unlessShort(t)
+	for name, trigger := range triggers {
+		t.Run(name, func(t *testing.T) {
+			if t.Parallel(); known.Bug(t, knownMiss) {
+				return
+			}
+			for seed := range trigger.seeds {
+				if result := trigger.play(seed); (bound{worst: trigger.worst}).covers(result) {
+					t.Fatalf("%sseed %d: %s", knownMiss, seed, result.Failure)
+				} else if result.Failure != "" {
+					t.Fatalf("seed %d: %s", seed, result.Failure)
+				}
+			}
+		})
+	}
+}
+
+func withLargeValues(w *world) { w.light = false }
+
+// farAndLarge is the worst that large values may do to a recovery at a distance.
+var farAndLarge = Miss{Late: 45 * time.Second}
 
 func TestKnownMisses(t *testing.T) {
-	forMisses(t, func(t *testing.T, story string) {
-		if known.Rare(t, knownMiss) {
-			return
-		}
-		for seed := range uint64(sample) {
-			if result := Run(Config{Seed: seed, Story: story}); isKnownMiss(result) {
-				t.Fatal(knownMiss + result.Failure)
-			}
-		}
+	amongBlobs := func(w *world) { w.heavy, w.latency, w.slowness = true, 5*ms, 150 }
+	showMisses(t, map[string]trigger{
+		"flapping links":               {named("far-flapping", nil), 1000, misses["far-flapping"].worst},
+		"narrow links":                 {named("narrow-large-state", nil), 300, misses["narrow-large-state"].worst},
+		"large values at a distance":   {named("far-hosts", withLargeValues), 200, farAndLarge},
+		"large values from a distance": {named("far-senders", withLargeValues), 30, Miss{Unsaved: 90}},
+		"several faults at a distance": {scripted(5, (*world).widenWindows, (*world).farLossBesideFlapping), 300, Miss{Late: 15 * time.Second}},
+		"cold starts at a distance":    {scripted(3, (*world).widenWindows, (*world).farRestarts), 600, Miss{Late: 10 * time.Second}},
+		"a stalled disk among blobs":   {scripted(3, amongBlobs, (*world).stallInAFlood), 200, Miss{Late: 15 * time.Second}},
 	})
+}
+
+// farLossBesideFlapping loses a distant leader while the links of a possible successor flap.
+func (w *world) farLossBesideFlapping() {
+	w.awaitFiveHolders()
+	w.spreadOut(longestRoundTrip)
+	w.wait(3 * time.Second)
+	successor := w.follower()
+	w.outlast(all(w.powerCut(w.leader()), w.flap(successor)))
+}
+
+func (w *world) farRestarts() {
+	for range 20 {
+		w.farRestart()
+	}
+}
+
+// stallInAFlood brings two plans, each of which throws away the blobs under way.
+func (w *world) stallInAFlood() {
+	w.badWiFi()
+	w.flood()
+	w.outlast(w.stallDisk(w.leader()))
 }
 
 // Each story holds up every link for longer than the limit, which no promise excuses.
@@ -102,26 +172,36 @@ func TestALateRecoveryHidesNothing(t *testing.T) {
 // The runs that are late hide nothing, since all must pass in every other way first.
 func TestFarStoriesWithLargeValues(t *testing.T) {
 	unlessShort(t)
-	for _, story := range []string{
-		"far-hosts-300", "far-hosts", "far-hub", "far-link", "far-restart", "far-flapping", "harsh-far",
-		"far-senders", "all-hosts-slow", "flapping-disk",
+	for story, bound := range map[string]bound{
+		"far-hosts-300":  {worst: farAndLarge, late: 3},
+		"far-hosts":      {worst: farAndLarge, late: 6},
+		"far-hub":        {worst: farAndLarge, late: 3},
+		"far-link":       {worst: farAndLarge, late: 2},
+		"far-restart":    {worst: farAndLarge, late: 6},
+		"far-flapping":   {worst: farAndLarge, late: 7},
+		"harsh-far":      {worst: farAndLarge, late: 4},
+		"far-senders":    {worst: Miss{Late: farAndLarge.Late, Unsaved: 90}, late: 2, unsaved: 11},
+		"all-hosts-slow": {needless: 3},
+		"flapping-disk":  {},
 	} {
 		t.Run(story, func(t *testing.T) {
-			if t.Parallel(); known.Rare(t, knownMiss) {
-				return
-			}
-			var late []string
-			for seed := range uint64(12) {
-				result := Run(Config{Seed: seed, Story: story, adjust: func(w *world) { w.light = false }})
-				if result.Late > 0 && result.Late <= misses["far-large-values"].longest {
-					late = append(late, result.Failure)
-				} else if result.Failure != "" {
-					t.Fatalf("seed %d: %s", seed, result.Failure)
-				}
-			}
-			if len(late) > 0 {
-				t.Error(knownMiss, late)
-			}
+			t.Parallel()
+			bound.requireRare(t, Config{Story: story, adjust: withLargeValues}, 12)
 		})
+	}
+}
+
+func TestABoundOnOneKindOfMissCoversNoOther(t *testing.T) {
+	b := bound{worst: Miss{Late: time.Minute}}
+	for miss, want := range map[Miss]bool{
+		{Late: time.Minute}:                         true,
+		{Late: time.Minute + 1}:                     false,
+		{Late: time.Second, Unsettled: time.Second}: false,
+		{Unsaved: 11}:                               false,
+		{}:                                          false,
+	} {
+		if got := b.covers(Result{Failure: "something", Miss: miss}); got != want {
+			t.Errorf("%+v: got %v", miss, got)
+		}
 	}
 }

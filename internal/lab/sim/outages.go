@@ -44,7 +44,7 @@ func (w *world) timeRecovery() {
 		}
 		run.result.Recoveries = append(run.result.Recoveries, Outage{lasted, began, w.main != nil})
 		if missed, _ := w.recovery.Missed(); missed {
-			w.longestMiss = max(w.longestMiss, lasted)
+			w.missed.Late = max(w.missed.Late, lasted)
 		}
 	}
 }

@@ -113,7 +113,7 @@ func (m *machine) leave() {
 func (w *world) review() {
 	w.timeRecovery()
 	w.checker.Heal()
-	w.refusedBefore, w.reviewedAt = w.refusedNow, w.now
+	w.refusedBefore, w.reviewedAt, w.copyAwaited = w.refusedNow, w.now, 0
 	outcasts := w.outcasts()
 	if w.anyOutcasts = len(outcasts) > 0; w.anyOutcasts {
 		w.checker.Cut(w.now, outcasts...)
@@ -170,7 +170,7 @@ func (w *world) fit() []*machine {
 }
 
 // awaitCopies starts the time for recovery again while a majority needs a long copy of the state,
-// provided that the copy has advanced since the last survey.
+// provided that the copy has advanced since the last survey, and for at most longestCopyWait in all.
 func (w *world) awaitCopies() {
 	fit := w.fit()
 	copying := filter(fit, func(m *machine) bool {
@@ -179,8 +179,16 @@ func (w *world) awaitCopies() {
 		return before > 0 && m.process.copied > before
 	})
 	if len(copying) > 0 && !w.canDecide(without(fit, copying...)) {
+		awaited := w.copyAwaited
+		if w.recovery != nil {
+			awaited += w.now - w.reviewedAt
+		}
+		if awaited > longestCopyWait {
+			return
+		}
 		w.trace("the Body", "is waiting for a copy to", copying[0].name)
 		w.review()
+		w.copyAwaited = awaited
 	}
 }
 

@@ -83,6 +83,7 @@ func (s *sender) produce() {
 	if s.pipeline == nil {
 		return
 	}
+	s.requireRelief()
 	for range pick(&s.timeline, 1, 1, 1, 2, 5) {
 		if !s.draining && !s.outruns() {
 			s.add()

@@ -41,7 +41,7 @@ func TestStories(t *testing.T) {
 					if seed > 0 {
 						unlessShort(t)
 					}
-					if result := Run(Config{Seed: seed, Story: story}); misses[story].excused && isKnownMiss(result) {
+					if result := Run(Config{Seed: seed, Story: story}); misses[story].excused && misses[story].covers(result) {
 						t.Log(knownMiss + result.Failure)
 					} else {
 						requirePass(t, result, seed)

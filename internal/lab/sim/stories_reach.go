@@ -74,8 +74,8 @@ func (w *world) farSenders() {
 	end()
 	if saved := w.checker.Summary().Saved - before; saved == 0 {
 		w.fail("stuck: no value was saved in %v", span)
-	} else if saved < int64(perSecond)*int64(span/time.Second)*9/10 {
-		w.noteLateness(history.Violation{Rule: history.SlowRecovery, Detail: fmt.Sprintf("%d values were saved in %v, of %d a second", saved, span, perSecond)})
+	} else if offered := int64(perSecond) * int64(span/time.Second); saved < offered*9/10 {
+		w.noteMiss(fmt.Sprintf("slow-senders: %d values of %d were saved in %v", saved, offered, span), Miss{Unsaved: int(100 - 100*saved/offered)})
 	}
 	w.excused, w.clientTrip = false, 0
 	w.wait(time.Second)

@@ -14,7 +14,7 @@ import (
 var rebootStories = []story{
 	{"dark-in-swap", 3, 3, func(w *world) { w.darkInSwap(false) }},
 	{"dark-in-busy-swap", 3, 3, func(w *world) { w.darkInSwap(true) }},
-	{"reboot-while-asleep", 0, 3, (*world).rebootWhileAsleep},
+	{"reboot-while-asleep", 0, 3, (*world).laxRebootWhileAsleep},
 	{"restart-in-the-dark", 0, 3, func(w *world) { w.oneStaysOff(w.kill, false) }},
 	{"one-stays-dark", 0, 3, func(w *world) { w.oneStaysOff(w.blackOut, true) }},
 	{"trusted-reboots", 0, 3, func(w *world) { w.choose(view.Settings{TrustReboots: true}); w.oneStaysOff(w.blackOut, false) }},
@@ -40,9 +40,13 @@ func (w *world) requireRecovery() {
 	w.recover()
 }
 
-// rebootWhileAsleep reboots one or both of the other holders while the third sleeps or cannot write.
-func (w *world) rebootWhileAsleep() {
+func (w *world) laxRebootWhileAsleep() {
 	w.choose(view.Settings{LaxRollCall: true})
+	w.rebootWhileAsleep(func([]*machine) { w.requireRecovery() })
+}
+
+// rebootWhileAsleep reboots one or both of the other holders while the third sleeps or cannot write.
+func (w *world) rebootWhileAsleep(afterEach func(awake []*machine)) {
 	holders := shuffled(&w.timeline, w.holders())
 	wake := pick(&w.timeline, func(m *machine) heal { return w.pause(m, false) }, w.blackOut, w.stallDisk, w.fillDisk)(holders[0])
 	w.wait(history.RecoveryLimit)
@@ -51,7 +55,7 @@ func (w *world) rebootWhileAsleep() {
 		on := w.powerCut(holders[1 : 2+w.random.IntN(2)]...)
 		w.linger()
 		on()
-		w.requireRecovery()
+		afterEach(holders[1:])
 	}
 	wake()
 }

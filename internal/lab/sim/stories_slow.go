@@ -87,6 +87,10 @@ func (w *world) leaveSlowHost(choose func() *machine) {
 // stayPut requires that slowness costs no plan where a move would gain nothing.
 func (w *world) stayPut(length time.Duration, slow ...*machine) {
 	defer w.keepBusy()()
+	w.requireNoPlanWhileSlow(length, slow...)
+}
+
+func (w *world) requireNoPlanWhileSlow(length time.Duration, slow ...*machine) {
 	epoch := w.newest.Plan.Epoch
 	var mends []heal
 	for _, m := range slow {

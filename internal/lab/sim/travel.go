@@ -28,7 +28,7 @@ func (w *world) allowForTravel() {
 }
 
 // way is what the links alone cost a value: to the leader, to each further host on its route and back, a commit,
-// and to the reader, behind the older values.
+// and to the reader, behind the older values. It is at most longestWay.
 // It is 0 unless each component runs now, in an epoch no older than least.
 func (w *world) way(route *workload.Route, older int, least uint64) (total time.Duration) {
 	var leader, last *machine
@@ -55,7 +55,7 @@ func (w *world) way(route *workload.Route, older int, least uint64) (total time.
 	}
 	drain := w.drainTime(route, hosts, older)
 	w.trace("the Body", "needs", total+farthest, "for the way, and", drain, "for", older, "older values")
-	return total + farthest + drain
+	return min(total+farthest+drain, longestWay)
 }
 
 // runs finds the machine that runs a component in an epoch no older than least, for a leader that can save.

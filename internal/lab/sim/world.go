@@ -33,10 +33,10 @@ type Config struct {
 type Result struct {
 	Story string
 	// Failure is the first broken promise or expectation, and is empty if there was none.
-	// A run goes on after a late recovery, which is its Failure only if it has no other.
+	// A run goes on after a miss that costs only time, which is its Failure only if it has no other.
 	Failure string
-	// Late is how long the longest of those took, if nothing else failed.
-	Late time.Duration
+	// Miss measures those, and is zero if anything else failed.
+	Miss
 	history.Summary
 	// Faults counts those that were brought on, by name.
 	Faults map[string]int
@@ -198,7 +198,7 @@ func (w *world) check() {
 	if w.checker != nil && !w.outsidePromises {
 		for _, violation := range w.checker.Summary().First {
 			if violation.Rule == history.SlowRecovery {
-				w.noteLateness(violation)
+				w.noteMiss(violation.String(), Miss{Late: history.RecoveryLimit})
 			} else {
 				w.fail("%v", violation)
 			}
