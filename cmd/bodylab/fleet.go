@@ -219,10 +219,13 @@ func fleetMergeCommand() *cobra.Command {
 }
 
 func fleetHostCommand() *cobra.Command {
-	return &cobra.Command{
+	var consents bool
+	cmd := &cobra.Command{
 		Use: "host DIR ADDRESS", Short: "Be one process of a fleet", Args: cobra.ExactArgs(2), Hidden: true,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return fleet.Serve(cmd.Context(), args[0], args[1], cmd.OutOrStdout())
+			return fleet.Serve(cmd.Context(), args[0], args[1], consents, cmd.OutOrStdout())
 		},
 	}
+	cmd.Flags().BoolVar(&consents, "consent", false, "let every Body use the host as a stand-in")
+	return cmd
 }

@@ -63,8 +63,9 @@ func (h *household) countPlans(plans []datedPlan) {
 	}
 }
 
-// lateRecovery is a loss after which outputs did not flow in time, although the members in live were up.
+// lateRecovery is a loss or a return after which outputs did not flow in time, although the members in live were up.
 type lateRecovery struct {
+	kind        figure
 	since, took time.Duration
 	live        []string
 }
@@ -73,13 +74,12 @@ type lateRecovery struct {
 // Without a chain, all are reported.
 func (h *household) judgeRecoveries(plans []datedPlan) {
 	for _, late := range h.late {
-		kind := recoveryTime.in(h.run.actAt(late.since).scenario)
 		if lackedMajority(plans, late) {
-			h.run.digest.count(kind+holdersHadChanged, 1)
+			h.run.digest.count(late.kind+holdersHadChanged, 1)
 			continue
 		}
-		h.run.digest.sampleTime(kind, late.took)
-		h.checker.Report(history.SlowRecovery, "%v after the loss at %v, its outputs had yet to flow", late.took.Round(time.Millisecond), late.since)
+		h.run.digest.sampleTime(late.kind, late.took)
+		h.checker.Report(history.SlowRecovery, "%s: %v after the change at %v, its outputs had yet to flow", late.kind, late.took.Round(time.Millisecond), late.since)
 	}
 }
 

@@ -1,10 +1,12 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/host"
@@ -45,10 +47,11 @@ func (p *process) announce(at time.Duration) {
 }
 
 // effect is done once a process's losses of one moment of the schedule are all in force.
-// Recoveries count from at, when it began to inflict them.
+// Recoveries count from at, when it began to inflict them, or after a return from back, when its host served again.
 type effect struct {
 	done chan struct{}
 	at   time.Duration
+	back atomic.Int64
 }
 
 func newEffects(outages []outage) map[time.Duration]*effect {
@@ -84,6 +87,17 @@ func (h *household) awaitEffect(ctx context.Context, at time.Duration) (time.Dur
 		}
 	}
 	return struck, h.run.await(ctx, at+skew)
+}
+
+// backAt is when the last of the hosts that return at a change began to serve, or now if one has yet to.
+func (h *household) backAt(at time.Duration) time.Duration {
+	back := at
+	for _, p := range h.run.processes {
+		if slices.ContainsFunc(h.outages, func(o outage) bool { return o.site == p.site && o.to == at }) {
+			back = max(back, cmp.Or(time.Duration(p.effects[at].back.Load()), h.run.now()))
+		}
+	}
+	return back
 }
 
 // begin ends the cut of any earlier change, since this one may bring a majority back.

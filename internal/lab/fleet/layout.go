@@ -66,8 +66,10 @@ type site struct {
 	machine, slot int
 	offers        []string
 	slow          bool
-	homes         []*home
-	outages       []outage
+	// wary keeps the default, by which only the host's first Body may use it as a stand-in.
+	wary    bool
+	homes   []*home
+	outages []outage
 }
 
 // home is the plan for one Body.
@@ -123,6 +125,9 @@ func (l *layout) placeSites(random *rand.Rand) {
 		for i := 0; offering(sites, "storage") < 3; i++ {
 			sites[i].offers = []string{"storage"}
 		}
+		for _, s := range sites {
+			s.wary = !s.stores() && s.number%2 == 0
+		}
 		for _, offer := range []string{"display", "sensor"} {
 			for _, s := range shuffled(random, sites)[:len(sites)*2/5] {
 				s.offers = append(s.offers, offer)
@@ -135,14 +140,15 @@ func (l *layout) placeSites(random *rand.Rand) {
 const sparseEvery = 10
 
 // drawMembers draws 3 to 8 sites, 5 on average, until they can run a program. Three or more offer
-// storage, unless the Body is to be sparse and the neighbourhood allows that.
+// storage, unless the Body is to be sparse and the neighbourhood allows that. Three are always willing to hold.
 func drawMembers(random *rand.Rand, sites []*site, sparse bool) []*site {
 	sizes := []int{3, 3, 3, 4, 4, 4, 5, 5, 5, 6, 6, 7, 7, 8}
 	size := min(sizes[random.IntN(len(sizes))], len(sites))
 	for attempt := 1; ; attempt++ {
 		members := shuffled(random, sites)[:size]
 		storing := offering(members, "storage")
-		if storing > 0 && (storing < 3) == (sparse && attempt < 500) && offering(members, "display") > 0 && offering(members, "sensor") > 0 {
+		willing := count(members, func(s *site) bool { return !s.wary })
+		if storing > 0 && willing >= 3 && (storing < 3) == (sparse && attempt < 500) && offering(members, "display") > 0 && offering(members, "sensor") > 0 {
 			return slices.Clone(members)
 		}
 		if attempt%1000 == 0 {

@@ -60,7 +60,7 @@ func (p *process) start(ctx context.Context) (heap int64, err error) {
 		return 0, err
 	}
 	defer log.Close()
-	cmd := exec.Command(p.run.Command[0], slices.Concat(p.run.Command[1:], []string{p.dir, p.run.addr(p.site)})...)
+	cmd := exec.Command(p.run.Command[0], slices.Concat(p.run.Command[1:], []string{p.dir, p.run.addr(p.site), fmt.Sprint("--consent=", !p.wary)})...)
 	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", p.run.Threads))
 	if path := p.profile("heap"); path != "" {
 		cmd.Env = append(cmd.Env, heapProfileVariable+"="+path)
@@ -251,6 +251,7 @@ func (p *process) suffer(ctx context.Context) error {
 				}
 			}
 		}
+		p.effects[at].back.Store(int64(p.run.now()))
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -18,6 +19,8 @@ type rebootWait struct {
 	// savedAt is when a value was last reported saved.
 	savedAt      atomic.Int64
 	began, ended time.Duration
+	// justified is the latest change after which the Body was seen to wait for a member that the schedule has away.
+	justified atomic.Int64
 }
 
 // mindReboot asks the live members of a Body that saves nothing why that is, until its next change. No others would know.
@@ -42,11 +45,38 @@ func (h *household) mindReboot(ctx context.Context, since, next time.Duration, a
 		}
 		if _, whom, waits := strings.Cut(status.Reason, "rebooted, so the Body waits for "); waits {
 			h.beginWait(since)
+			if h.namesAbsent(status.Reason, h.names(live, since), since) {
+				h.wait.justified.Store(int64(since))
+			}
 			if h.namesReplaced(whom) && slices.ContainsFunc(live, func(s *site) bool { return h.vouch(ctx, s) == nil }) {
 				h.run.digest.count(vouches, 1)
 			}
 		}
 	}
+}
+
+var awaited = regexp.MustCompile(`so the Body waits for (.*?) to rule out`)
+
+// namesAbsent reports whether a reason waits for a member, or one that has been replaced, that is not among the live.
+func (h *home) namesAbsent(reason string, live []string, at time.Duration) bool {
+	var names []string
+	for _, match := range awaited.FindAllStringSubmatch(reason, -1) {
+		names = append(names, strings.Fields(match[1])...)
+	}
+	for _, s := range h.members {
+		for generation := range s.generation(at) + 1 {
+			if name := h.name(s, generation); h.mayHold(s) && slices.Contains(names, name) && !slices.Contains(live, name) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// mayWaitAfter reports whether the limit on recovery is lifted from a change until the next.
+// So the change that brings the awaited member back is held to it again.
+func (h *household) mayWaitAfter(at time.Duration) bool {
+	return time.Duration(h.wait.justified.Load()) == at
 }
 
 func (h *household) namesReplaced(text string) bool {

@@ -29,7 +29,7 @@ const heapProfileVariable = "BODYLAB_HEAP_PROFILE"
 // Serve is one process of a fleet: the product's host, until ctx ends. When it is serving, and
 // then at each SIGUSR2, it writes a line with the bytes of heap and stack that it has in use.
 // At each SIGUSR1 it applies its conditions, and then leaves a copy to show that they are in force.
-func Serve(ctx context.Context, dir, listen string, census io.Writer) error {
+func Serve(ctx context.Context, dir, listen string, consents bool, census io.Writer) error {
 	registry, err := harmlessKinds()
 	if err != nil {
 		return err
@@ -50,7 +50,9 @@ func Serve(ctx context.Context, dir, listen string, census io.Writer) error {
 	if err != nil {
 		return err
 	}
-	go consent(ctx, n.Host)
+	if consents {
+		go consent(ctx, n.Host)
+	}
 	for err = writeCensus(census); err == nil; {
 		select {
 		case <-asked:

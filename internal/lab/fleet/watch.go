@@ -67,9 +67,9 @@ func (h *household) watch(ctx context.Context) {
 			if minority := h.without(at, live); i == 0 && len(minority) > 0 && h.run.actAt(at).scenario == Split {
 				h.cut(at, minority...)
 			}
-			h.time(ctx, recoveryTime, struck, next, live)
+			h.time(ctx, recoveryTime, at, struck, next, live)
 		case regains:
-			h.time(ctx, map[bool]figure{false: returnTime, true: resumeTime}[lacked], at, next, live)
+			h.time(ctx, map[bool]figure{false: returnTime, true: resumeTime}[lacked], at, at, next, live)
 		}
 		lacked = outlook == loses || outlook == lacks
 	}
@@ -139,9 +139,9 @@ func (h *household) without(at time.Duration, live []string) (others []string) {
 }
 
 // time measures from a change until every output that live can run has delivered something new.
-// It gives up at the next change.
-func (h *household) time(ctx context.Context, kind figure, since, next time.Duration, live []string) {
-	digest, began, limited := h.run.digest, h.run.now(), kind == recoveryTime
+// It gives up at the next change. The change is scheduled for at, and took effect at since.
+func (h *household) time(ctx context.Context, kind figure, at, since, next time.Duration, live []string) {
+	digest, began, loss := h.run.digest, h.run.now(), kind == recoveryTime
 	kind = kind.in(h.run.actAt(since).scenario)
 	recovery := h.checker.Measure(began, live)
 	flowing := func() bool { _, done := recovery.Took(); return done }
@@ -159,11 +159,15 @@ func (h *household) time(ctx context.Context, kind figure, since, next time.Dura
 	if took += began - since; !done {
 		took = h.run.now() - since
 	}
-	switch late := took > history.RecoveryLimit; {
+	var starting time.Duration
+	if !loss {
+		starting = h.backAt(at) - since
+	}
+	switch {
+	case took-starting > history.RecoveryLimit && !h.mayWaitAfter(at):
+		h.late = append(h.late, lateRecovery{kind: kind, since: since, took: took, live: live})
 	case h.waitedSince(since): // that is timed apart
-	case late && limited:
-		h.late = append(h.late, lateRecovery{since, took, live})
-	case done || late:
+	case done || took > history.RecoveryLimit:
 		digest.sampleTime(kind, took)
 	default:
 		digest.count(kind+overtaken, 1)
