@@ -165,3 +165,6 @@ func (w *world) reportLosses(answer body.Answer) {
 		w.checker.EffectInDoubt(doubt.Component, doubt.Seq, doubt.NotDone)
 	}
 }
+
+// ClaimsAhead has a third of the runs claim many actions at once, so that both ways of claiming meet every fault.
+func (a actuator) ClaimsAhead() bool { return a.workload.Seed%3 == 0 }
