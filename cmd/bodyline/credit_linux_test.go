@@ -251,6 +251,17 @@ func TestModulesCountAgainstABodysMemory(t *testing.T) {
 	d.await("both modules to run", func(s bodyline.Status) bool { return s.Settled && len(s.Refused) == 0 })
 }
 
+func TestAValueThatNeedsMoreThanABodysMemoryWaitsForMore(t *testing.T) {
+	t.Parallel()
+	d := newDevice(t, "one").found("storage")
+	d.do("allow", "memory", "8MiB")
+	d.deploy("input \"in\" { type = int }\nmap \"big\" {\nfrom = in\nto = length(range(value))\n}\noutput \"out\" { from = big }")
+	d.send("in", "1000000")
+	d.awaitRefusal("big", "needs more than the 8 MiB")
+	d.do("allow", "memory", "100MiB")
+	expect(t, 0, "1000000", "", "recv", "out", "--count", "1", "--dir", d.dir)
+}
+
 // idleModule exports a memory, and a process that does nothing.
 var idleModule = []byte("\x00asm\x01\x00\x00\x00\x01\x04\x01\x60\x00\x00\x03\x02\x01\x00\x05\x03\x01\x00\x01" +
 	"\x07\x14\x02\x06memory\x02\x00\x07process\x00\x00\x0a\x04\x01\x02\x00\x0b")

@@ -62,7 +62,7 @@ func (a *app) onResources(ctx context.Context, f func(p host.Resources, offers [
 const allowHelp = `What a Body may use on this host is for this host's folder to say, and no token can change it.
   network RULE...     any, public, a name, an address or a range, each with or without :PORT
   command -- WORD...  commands that start with these words, or any; they also need ` + "`offer --add exec`" + `
-  memory|disk SIZE    the Body's share; 0 for no bound of its own
+  memory|disk SIZE    the Body's share; 0 for the default
   unconfined          its commands may do all that this host's user can, as those of its first Body may
 See also offer, folder and secret. A host's first Body needs none of this until a second joins or
 something is denied; it then keeps what it has used.`

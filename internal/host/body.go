@@ -146,7 +146,7 @@ func (b *Body) publish(view *view.View, program *body.Program, running *MemberRu
 	if running != nil && b.keeps(old.view) != b.keeps(view) {
 		running.post(running.declare)
 	}
-	if b.Allowance().MemoryBytes > 0 {
+	if b.memoryAllowance() > 0 && (hasModules(program) || hasModules(old.program)) {
 		b.host.budget.review()
 	}
 }

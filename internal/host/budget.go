@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"maps"
 	"runtime/debug"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -22,6 +25,10 @@ const (
 	budgetShare  = 8
 	mostBudget   = 512 << 20
 	arrearsShare = 8
+	// A later Body's modules and calls may take 1/laterShare by default.
+	laterShare = 4
+	// leastCallBytes keeps ordinary calls going when modules have taken all of an allowance.
+	leastCallBytes = 8 << 20
 	// A Body is busy if it has had busyBytes of events in a surveyEvery. The host looks at its disk
 	// after each lookBytes of any Body's, so that no burst outruns what it knows.
 	busyBytes  = 256 << 10
@@ -32,6 +39,8 @@ const (
 // budget is the memory that a host shares among its Bodies.
 type budget struct {
 	bytes int64
+	// later is the allowance of a later Body, unless the operator has set one.
+	later int64
 	// look asks for a survey.
 	look chan struct{}
 	// arrears is the part in which all Bodies catch up on large values.
@@ -43,7 +52,8 @@ type budget struct {
 }
 
 func (b *budget) open() {
-	b.bytes = min(min(hardware.Memory(), debug.SetMemoryLimit(-1))/budgetShare, mostBudget)
+	machine := min(hardware.Memory(), debug.SetMemoryLimit(-1))
+	b.bytes, b.later = min(machine/budgetShare, mostBudget), machine/laterShare
 	b.look = make(chan struct{}, 1)
 	b.arrears = semaphore.NewWeighted(max(b.bytes/arrearsShare, 2*shape.MaxValueBytes))
 }
@@ -131,9 +141,27 @@ func (b *budget) review() {
 	}
 }
 
+// memoryAllowance is the most that the Body may use, or 0 if it has no bound of its own.
+func (b *Body) memoryAllowance() int64 {
+	a := b.Allowance()
+	if a.MemoryBytes > 0 || a.Open || a.IsUnconfined() {
+		return a.MemoryBytes
+	}
+	return b.host.budget.later
+}
+
+// callBytes is what the allowance leaves for one call beside the modules, or 0 if there is no bound.
+func (b *Body) callBytes() int64 {
+	allowance := b.memoryAllowance()
+	if allowance == 0 {
+		return 0
+	}
+	return max(allowance-b.portion().reserved, leastCallBytes)
+}
+
 // reshare works out the Body's share again, and reports whether that has changed.
 func (b *Body) reshare() bool {
-	old, state, allowance := b.portion(), b.state.Load(), b.Allowance().MemoryBytes
+	old, state, allowance := b.portion(), b.state.Load(), b.memoryAllowance()
 	var next portion
 	if state != old.of || allowance != old.allowance {
 		next.reserved, next.unable = fitModules(state, b.host.Key(), allowance)
@@ -142,10 +170,14 @@ func (b *Body) reshare() bool {
 	}
 	next.of, next.allowance, next.memory = state, allowance, credit.Share(b.host.budget.bytes, b.host.budget.busy, allowance, next.reserved)
 	b.granted.Store(&next)
-	return next.memory != old.memory || !maps.Equal(next.unable, old.unable)
+	return next.memory != old.memory || next.reserved != old.reserved || !maps.Equal(next.unable, old.unable)
 }
 
 func (b *Body) portion() portion { return *cmp.Or(b.granted.Load(), &portion{}) }
+
+func hasModules(program *body.Program) bool {
+	return program != nil && slices.ContainsFunc(program.Instances, func(i component.Instance) bool { return i.MemoryBytes > 0 })
+}
 
 // fitModules returns the memory of the modules that are placed here, and says which do not fit the allowance beside those.
 func fitModules(state *bodyState, self ident.Key, allowance int64) (reserved int64, unable map[string]string) {

@@ -88,7 +88,7 @@ func (l *MemberRun) declare() {
 		Addrs: h.identity.settings.orLastKnown(found.addrs, l.member.View().MemberByKey(h.Key())), Extra: h.options.Registry.Offers(), Capacity: h.options.Capacity,
 		Unable: unable, Leaving: l.leaving, Declines: l.body.declines(), Full: found.noRoom != "", Withdrawn: l.forbidden(),
 		DiskShare: l.body.Allowance().DiskBytes, DiskRoom: found.diskRoom, DiskFree: found.diskFree, Spent: credit.Spent(found.diskFree),
-		Memory: portion.memory, Starved: found.starved, Calendar: hardware.Calendar(), Withholds: !l.body.Allowance().Offers(view.Storage),
+		Memory: portion.memory, CallBytes: l.body.callBytes(), Starved: found.starved, Calendar: hardware.Calendar(), Withholds: !l.body.Allowance().Offers(view.Storage),
 	}
 	switch {
 	case l.mount == nil:

@@ -1,10 +1,8 @@
-# A Body's share of memory does not bound its calls
-
-**Open.**
+# A Body's share of memory did not bound its calls
 
 **Found by** the developers (models), who listed it in [the entry on credit](../credit.md).
 
-**How it shows.** `allow memory` bounds buffers and modules. An expression may still build about 24 bytes for each step that it is allowed, which is
+**How it showed.** `allow memory` bounded buffers and modules. An expression could still build about 24 bytes for each step that it is allowed, which is
 48 MB for a small value and more for a large one.
 
 **Cause.** All Bodies share one Go heap, and the limits on work are the same on every host, so that a value fails everywhere or nowhere.
@@ -20,12 +18,17 @@ A limit that follows the host's share was built, and taken out again. It gave ea
 | `range` of a million | 69 MiB | 69 MiB, and failed |
 | Arithmetic on 50,000 numbers | 3.5 MiB | 3.5 MiB, and failed |
 
-Counting bytes in each function would spare the last row. It would still count garbage, and leave the choice below.
-
 The results of [many calls together](many-large-results-kill-host.md) are now bounded, and so is [what a module emits](wasm-outruns-its-limits.md).
 
-**Why one call stays unbounded.** A value within the stated limits has a million items, which take 24 MB before any expression runs, and a share may be smaller. Its host can then do one of three things.
-It can fail the value, which another host would have passed. It can leave the value waiting, which stops the path for good if no host has more. Or it can exceed the share for the length of the call.
-The first is a wrong answer and the second a hang, so it does the third.
+**The choice.** A host that meets a call which is too large can fail the value, which another host would have passed, or leave it waiting in silence, or exceed its share. It did the third, since the others are a wrong answer and a hang.
+That overlooked placement. To make a call's worst case a need, as `memory_mib` is, was argued and not built: the worst case is 50 million steps of 24 bytes, so any program that makes a list would need 1.2 GB.
 
-**Test.** `TestACallStaysWithinTheBodysMemory`, marked as expected to fail.
+**Fix.** The need is found as the call runs. Loops, `range`, records and decoding count bytes before they take them, and other functions count their results. A call that passes the share is dropped with no effect.
+Its host then says that it cannot run the component, so the next plan moves that, or refuses it with the true reason. A larger share or another program gets a new try. Arithmetic costs no bytes, so the last row above now passes.
+A later Body's share is a quarter of the machine by default.
+
+**What is left.** The count is an estimate, and includes garbage. A function that counts only its result can pass the share by that one result before it is stopped. The bound is for each call, and a few run at once.
+
+**Cost.** Without a share, one comparison for each function call. `BenchmarkInput/reference` took 392 to 464 ns before and 309 to 429 after, in three runs each on a busy machine. It was not timed with a share.
+
+**Tests.** `TestACallStaysWithinTheBodysMemory`, `TestAValueThatHasNoRoomToBeReadWaits`, and on a real host `TestAValueThatNeedsMoreThanABodysMemoryWaitsForMore`.

@@ -34,6 +34,9 @@ func (m *Member) hello() msg.Hello {
 	if m.local.Replica != nil && m.local.Replica.Standing() == replica.Sound {
 		h.ReplicaID = m.local.Replica.ReplicaID()
 	}
+	for name, reason := range m.worker.Unable() {
+		add(&c.Unable, name, reason)
+	}
 	if program := m.Program(); program != nil {
 		for i, instance := range program.Instances {
 			if instance.Err != nil {

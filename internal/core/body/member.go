@@ -158,6 +158,10 @@ func (m *Member) exchange() {
 			m.local.Env.Log("ending the epoch", "reason", err.Error())
 			m.hangUp()
 		}
+		if m.worker.ReviewRoom() {
+			m.streamClient.stale = true
+			m.local.WakeAt(m.local.Now)
+		}
 		m.streamClient.flushIfLocal()
 		m.peers.Drain(m.healthy, m.receive)
 		if m.leader == nil || !m.healthy() {

@@ -164,6 +164,8 @@ type Condition struct {
 	Spent    bool  `json:"spent,omitempty"`
 	// Memory is the Body's share of the host's.
 	Memory credit.Memory `json:"-"`
+	// CallBytes bounds the memory that one call of a component may build. Zero means no bound.
+	CallBytes int64 `json:"-"`
 	// Starved says that something other than its own work holds the host up.
 	Starved bool `json:"-"`
 	// Calendar is what it knows of its time service.

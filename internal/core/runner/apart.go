@@ -117,7 +117,7 @@ func (r *Runner) dispatch() {
 
 // planErrand returns nil if the unit has nothing to do.
 func (u *unit) planErrand() *errand {
-	e := &errand{scope: scope{unit: u}, present: u.runner.now, soonest: math.MaxInt64}
+	e := &errand{scope: scope{unit: u}, present: u.runner.now, soonest: math.MaxInt64, callRoom: u.runner.callRoom}
 	if !u.begun {
 		e.begins, e.first, e.count = true, u.firstCall(), 1
 		return e
@@ -246,8 +246,8 @@ func (u *unit) takeResults() bool {
 	if u.heavy = 0; e.lastWeight > lightBytes {
 		u.heavy = e.lastWeight
 	}
-	u.errand, u.needs, u.long = nil, e.needs, !u.instance.Apart && (e.long || len(e.needs) > 0)
-	if !e.abandoned {
+	u.errand, u.needs, u.long = nil, e.needs, !u.instance.Apart && (e.long || e.cramped || len(e.needs) > 0)
+	if u.noteCramped(e); !e.abandoned {
 		e.giveBack()
 	}
 	return true

@@ -112,7 +112,7 @@ func (u *unit) takePrimer() bool {
 // returnPrimer follows an errand. One that was given up may still be using the Primer, and one that failed may have left it half way.
 func (u *unit) returnPrimer(e *errand) {
 	if r := u.runner; r.primes == u {
-		if r.primes = nil; e.abandoned || len(e.results) > 0 && e.results[0].err != nil {
+		if r.primes = nil; e.abandoned || e.cramped || len(e.results) > 0 && e.results[0].err != nil {
 			r.primer = nil
 		}
 		r.unblock()

@@ -35,6 +35,8 @@ type errand struct {
 	count            int
 	// made is the bytes of its results, and taken how many of those the loop has carried out.
 	made, taken int
+	// callRoom is the Runner's, as it was when the errand left.
+	callRoom int64
 	// misled is set if the last of those failed only as it was carried out.
 	misled bool
 
@@ -53,8 +55,8 @@ type errand struct {
 	results []result
 	// needs holds the keys of the calls that it could not finish.
 	needs []string
-	// long is set if the last call would have been too long for the loop.
-	long bool
+	// long is set if the last call would have been too long for the loop, and cramped if it was dropped for want of memory.
+	long, cramped bool
 	// Its results take weight bytes of memory, the last call's lastWeight, and it has granted of the hoard.
 	weight, lastWeight, granted int64
 	// abandoned is set once the loop has stopped waiting. The errand must then leave the unit alone.
@@ -159,6 +161,7 @@ func (e *errand) attempt(n int) bool {
 	e.started, e.running = e.started+1, true
 	e.mu.Unlock()
 	e.firstAct, e.keys = len(e.acts), e.keys[:0]
+	e.evaluator.Made, e.evaluator.Room = quickBytes, e.callRoom-e.callRoom/8 // Go rounds sizes up by as much
 	err := guard(func() error { return e.call(n) })
 	if err != nil {
 		err = errors.New(fmt.Sprint(err)) // even an error's text is the kind's own code
@@ -177,6 +180,10 @@ func (e *errand) attempt(n int) bool {
 		e.needs = append(e.needs, e.keys...)
 		e.lacks = nil
 		return len(e.needs) < lookAhead
+	case e.lacksRoom():
+		e.drop()
+		e.cramped = true
+		return false
 	}
 	if e.long = e.evaluator.Spent > quickSteps; !e.admit(weight) {
 		e.drop()
@@ -196,11 +203,10 @@ func (e *errand) call(n int) error {
 		e.firstAct++ // whatever becomes of the call
 		return e.unit.wakeUp(e, e.alarms[n].name, e.alarms[n].due)
 	}
-	v, err := e.from.Decode(e.values.next().row)
+	v, err := e.decode(e.values.next().row)
 	if err != nil {
 		return unreadable(err)
 	}
-	e.evaluator.Spent += int64(v.CountItems() * quickSteps / quickItems)
 	return e.unit.instance.Processor.Process(e, e.input, v)
 }
 
@@ -304,7 +310,7 @@ func (e *errand) Load(key string) (v component.Value, found bool) {
 	})
 	if encoded != nil {
 		v, _ = e.unit.unpack(encoded, nil, value.MaxItems+value.Wrapping)
-		e.evaluator.Spent += int64(v.CountItems() * quickSteps / quickItems)
+		e.payForDecoding(v)
 	}
 	if unconverted == nil {
 		return v, found

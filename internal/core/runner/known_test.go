@@ -12,19 +12,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/preview"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/lab/known"
-	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
-
-func TestACallStaysWithinTheBodysMemory(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "with buffers of 13 MiB") {
-		return
-	}
-	w := startWorld(t, `input "in" { type = int }; map "it" {; from = in; to = length([for n in range(value) : [n, n]]); }`)
-	w.sendAt(0, 250_000)
-	if bytes := testkit.Allocated(w.rest); bytes > 13<<20 {
-		t.Errorf("one call took %d MiB, with buffers of 13 MiB", bytes>>20)
-	}
-}
 
 // packed returns the steps of a world's log from a position on, as they would travel, and the blobs that they name.
 func (w *world) packed(from int) (largest int, names []blob.ID) {

@@ -96,6 +96,10 @@ type Runner struct {
 	// readFloor is the log index from which a replica has every key that is not cached.
 	readFloor uint64
 
+	// callRoom bounds the memory of a call, and the components in cramped need more.
+	callRoom int64
+	cramped  []int
+
 	round
 	ordering
 	priming

@@ -83,6 +83,8 @@ type turnState struct {
 	fetching, away bool
 	// loading is set until it has all its timers, and listing while it waits for a page of its keys.
 	loading, listing bool
+	// cramped is set while its next call needs more memory than the host allows.
+	cramped bool
 	// checksDue is set until it has held its first timer against savedDue.
 	checksDue bool
 	// signed is set until it has looked for state under a zero with a sign.
@@ -103,7 +105,7 @@ func newUnit(r *Runner, c int) *unit {
 func inGraphOrder(a, b *unit) int { return a.index - b.index }
 
 func (u *unit) mayRun() bool {
-	return !u.fetching && !u.held && u.stops == 0 && !u.away && !u.loading && !u.listing
+	return !u.fetching && !u.held && u.stops == 0 && !u.away && !u.loading && !u.listing && !u.cramped
 }
 
 // turn takes values and due timers: turnSteps' worth, and share bytes for each inlet, of those that are fed.

@@ -33,6 +33,7 @@ type Worker struct {
 	ahead *view.Plan
 	// intake outlasts each runner, since the next works at much the same pace.
 	intake credit.Intake
+	cramp  cramp
 	work
 }
 
@@ -166,6 +167,7 @@ func (w *Worker) Round() (err error) {
 	}
 	w.watches, w.held = nil, nil
 	w.runner.StepCredit, w.runner.CacheBytes = w.stepCredit(), w.member.Condition.Memory.Of(w.member.Tuning.CacheBytes)
+	w.runner.SetCallRoom(w.member.Condition.CallBytes)
 	w.runner.Oversee(w.member.Now)
 	w.run()
 	w.awaitSteps()

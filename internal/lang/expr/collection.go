@@ -160,10 +160,14 @@ func (b *body) source(m *vm.Machine, args []val) val {
 func (b *body) list(m *vm.Machine, args []val) val {
 	source := b.source(m, args)
 	if b.keep == nil {
+		m.Make(int64(source.Len()) * vm.ItemBytes)
 		return m.Arena.List(source.Len(), func(items []val) { b.each(m, source, func(i int) { items[i] = m.Enter(b.result) }) })
 	}
 	var items []val
-	b.each(m, source, func(int) { items = append(items, m.Enter(b.result)) })
+	b.each(m, source, func(int) {
+		m.Make(vm.ItemBytes)
+		items = append(items, m.Enter(b.result))
+	})
 	return value.List(slices.Clip(items)...)
 }
 
@@ -175,6 +179,7 @@ func (b *body) entries(m *vm.Machine, args []val) val {
 			vm.Failf("the key %.40q occurs twice", key)
 		}
 		m.Pay(sortingSteps)
+		m.Make(4 * vm.ItemBytes) // a key and an item, here and in the result
 		entries[key] = m.Enter(b.result)
 	})
 	return value.Map(entries)

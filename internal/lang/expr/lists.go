@@ -58,7 +58,7 @@ var listFunctions = map[string]function{
 		inner := listArgument(node{of: c.args[0].of.Elem(), at: c.at})
 		return calling(inner.of, func(m *vm.Machine, args []val) val { return flatten(m, m.Scan(args[0]).Items()) }, lists)
 	},
-	"range":   forms(one(value.ListOf(tInt), tInt, func(end val) val { return count(value.Int(0), end) }), two(value.ListOf(tInt), tInt, tInt, count)),
+	"range":   forms(called(value.ListOf(tInt), []typ{tInt}, count), called(value.ListOf(tInt), []typ{tInt, tInt}, count)),
 	"anytrue": forms(one(tBool, value.ListOf(tBool), func(list val) val { return value.Bool(slices.ContainsFunc(list.Items(), val.Bool)) })),
 	"alltrue": forms(one(tBool, value.ListOf(tBool), func(list val) val {
 		return value.Bool(!slices.ContainsFunc(list.Items(), value.Bool(false).Equal))
@@ -148,11 +148,16 @@ func distinct(elem typ, items []val) []val {
 	})
 }
 
-func count(start, end val) val {
+func count(m *vm.Machine, args []val) val {
+	start, end := value.Int(0), args[len(args)-1]
+	if len(args) > 1 {
+		start = args[0]
+	}
 	length := max(vm.Subtract(end.Int(), start.Int()), 0)
 	if length > baseSteps/2 {
 		vm.Failf("a range may have %d items at most", baseSteps/2)
 	}
+	m.Make(length * vm.ItemBytes)
 	items := make([]val, length)
 	for i := range items {
 		items[i] = value.Int(start.Int() + int64(i))

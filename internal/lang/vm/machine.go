@@ -32,6 +32,8 @@ type Machine struct {
 	Arena *value.Arena
 	// Spent counts the steps of all its work, which fails once that passes Allowance. Zero allows the most.
 	Spent, Allowance int64
+	// Made is about how many bytes of values that work has built. It stops once that passes Room, unless that is zero.
+	Made, Room int64
 
 	Registers
 	// Trail lists the sites that the program has passed.
@@ -163,6 +165,9 @@ func (m *Machine) build(p *Place) value.Value {
 	if p.form == spread && p.reg > freeFields {
 		m.Pay(int(p.reg - freeFields))
 	}
+	if m.Room > 0 && p.form == spread {
+		m.Make(int64(p.reg) * ItemBytes)
+	}
 	return m.Get(p, m.Arena)
 }
 
@@ -268,6 +273,9 @@ func (m *Machine) call(c *call) value.Value {
 	args := m.args[:len(c.args)]
 	for i := range args {
 		args[i] = m.build(&c.args[i])
+	}
+	if m.Room > 0 {
+		return m.callWithin(c.function, args)
 	}
 	return c.function(m, args)
 }
