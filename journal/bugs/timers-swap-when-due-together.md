@@ -10,8 +10,25 @@
 **Why the first stays.** Say that A is due at 10 s and starts a wait B of 10 s, that C is due at 21 s, and that A's host returns at 15 s. B before C means that B fires by 21 s, after 6 s of its 10, or that C
 is held until 25 s. The first shuts early a valve that A has only just opened. The second lets any host that is away delay timers that do not depend on it. Both break promises, and the same holds for a lateness of a millisecond.
 
+**The attempt that failed.** There is a third way: B runs its full length but keeps its *place*, C fires on time, and only the meeting of the two waits, as it does for any slow path. That was built, for one host, in three changes:
+
+```go
+return due - max(s.now-s.origin.Born(), 0)                   // orderOf: the place leaves out how late the call is
+h.Lower(from.originOf(from.pending[0], &from.last))          // look: a timer holds its place before it is due
+min(u.pending[0].earliest(), u.pending[0].order) > r.now     // dueTimer: also against its own component's values
+```
+
+| Case | Today | With the first two | With all three |
+|---|---|---|---|
+| A, B and C as above | Swapped | In order | In order |
+| A timer opens a valve 8 hours late, for an hour. A minute later the owner shuts it. | Shut at once | Shut after 59 minutes | The same |
+| A script ticks each minute, and was once 8 hours late. A day later it gets a value. | Taken at once | Taken at once, ahead of the timer's place | Taken after 479 minutes |
+
+A place in the past holds up every value since, though all hosts are running, and a chain of timers never makes the time up. To hold up only what timers emit would put C behind values that came after it, which is a worse swap; that was only argued.
+So the change was taken out. What happens today is a true history, in which A fired at 15 s: `bodyline test` gives it too, if the case has the Body `down` until then.
+
 **Fix for the second.** A deploy [waits, or asks](deploy-joins-backlog.md), if it moves a component with an overdue timer to or past the position of one whose timers may have left values on another path to the same meeting.
 
 **What lost,** on paper. Putting timers that fire after a deploy last swaps them whenever the first one's host slept instead. An order by name would survive deploys, but changes what `bodyline test` gives for programs that exist.
 
-**Tests.** `TestADeployThatShiftsAnOverdueTimerWaitsForIt`, which fails without the fix. `TestAWaitThatALateTimerStartsKeepsItsPlace` is marked as expected to fail.
+**Tests.** `TestADeployThatShiftsAnOverdueTimerWaitsForIt`, which fails without the fix. `TestAWaitThatALateTimerStartsKeepsItsPlace` is marked as expected to fail. `TestAWaitThatALateTimerStartsHoldsUpNoValue` and `TestAScriptThatTicksForgetsThatItWasLate` are the other two rows.

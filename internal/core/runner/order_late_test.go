@@ -51,3 +51,25 @@ func TestNoKindOfLateTickMakesABacklogSeeThePresent(t *testing.T) {
 		}
 	}
 }
+
+// The valve opens late, and stays open for its full hour. The owner must not have to wait for the end of that to shut it.
+func TestAWaitThatALateTimerStartsHoldsUpNoValue(t *testing.T) {
+	o := newOwner(t, `input "in" { type = int }; route "r" {; from = in; ports = { shut = value == 0 };}; delay "open" {; from = r.other; for = "1m";};
+		delay "hour" {; from = open; for = "1h";}; map "shut" {; from = hour; to = 0;}; output "valve" { from = [open, shut, r.shut] }`)
+	o.tell("in", "1")
+	o.now += int64(8 * time.Hour)
+	o.live(o.now + int64(time.Minute))
+	o.tell("in", "0")
+	o.shows("valve", "1 0")
+}
+
+func TestAScriptThatTicksForgetsThatItWasLate(t *testing.T) {
+	o := newOwner(t, `input "in" { type = int }; script "it" {; from = in; start = { at = null }; next = { at = coalesce(state.at, now + "1m") };
+		deadline = state.at; timeout = { at = now + "1m" }; send = value == null ? [] : [1];}; output "out" { from = it }`)
+	o.tell("in", "1")
+	o.now += int64(8 * time.Hour)
+	o.live(o.now + int64(24*time.Hour))
+	o.tell("in", "1")
+	o.live(o.now + int64(time.Second))
+	o.shows("out", "1 1")
+}
