@@ -18,6 +18,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/coop"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/ident"
 )
 
 var coopBodies = flag.Int("coop-bodies", 12, "how many Bodies TestCoop looks after; it logs each command's time")
@@ -154,4 +155,19 @@ func TestCoop(t *testing.T) {
 	if out := run(1, "1 unreached", "deploy", sums, "--select", "name=home-0002"); count(out, coop.Unreached) != 1 {
 		t.Errorf("a Body with no host gave %s", out)
 	}
+}
+
+func TestAddingAHostGivesTheTrueCauseOfAFailure(t *testing.T) {
+	t.Parallel()
+	pi, operator := newDevice(t, "pi").found("storage"), filepath.Join(t.TempDir(), "operator")
+	host := issue(t, pi.dir, "watch").host
+	succeed(t, "coop", "--operator", operator, "init")
+	add := func(key, saying string) {
+		t.Helper()
+		expect(t, 1, saying, "", "coop", "--operator", operator, "add", host.Addrs[0], key)
+	}
+	add(host.Key.String(), "has no Body that admits this operator")
+	add(ident.Key{1}.String(), "key")
+	pi.host.stop()
+	add(host.Key.String(), "connection refused")
 }

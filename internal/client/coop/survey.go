@@ -3,6 +3,7 @@ package coop
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -88,7 +89,10 @@ func (o *Operator) Add(ctx context.Context, key ident.Key, addr string) ([]Body,
 		return nil, err
 	}
 	if _, answered := s.versions[key]; !answered {
-		return nil, fmt.Errorf("no host at %s has that key and a Body that admits this operator", addr)
+		if refusal, ok := errors.AsType[*protocol.Error](s.failures[key]); ok && refusal.Code == protocol.Denied {
+			return nil, fmt.Errorf("the host at %s has no Body that admits this operator", addr)
+		}
+		return nil, fmt.Errorf("cannot ask the host at %s: %w", addr, s.failures[key])
 	}
 	for _, id := range s.disbelieved[key] {
 		if !s.bodies[id].Reached {
@@ -109,6 +113,8 @@ type survey struct {
 	versions    map[ident.Key]string
 	consents    map[membership]*protocol.Consent
 	disbelieved map[ident.Key][]string
+	// failures says why each host that gave no census did not.
+	failures map[ident.Key]error
 }
 
 type membership struct {
@@ -123,7 +129,7 @@ func (o *Operator) survey(ctx context.Context, also protocol.Contact) (*survey, 
 	}
 	s := &survey{
 		before: before, asked: map[ident.Key][]string{}, bodies: map[string]Body{}, versions: map[ident.Key]string{},
-		consents: map[membership]*protocol.Consent{}, disbelieved: map[ident.Key][]string{},
+		consents: map[membership]*protocol.Consent{}, disbelieved: map[ident.Key][]string{}, failures: map[ident.Key]error{},
 	}
 	hosts := maps.Clone(before.Hosts)
 	if len(also.Addrs) > 0 {
@@ -155,11 +161,12 @@ func (s *survey) ask(ctx context.Context, o *Operator, host protocol.Contact) er
 	c := client.WithKey(&o.certificate, "", host)
 	defer c.Close()
 	census, err := c.Census(ctx)
-	if err != nil {
-		return err
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if err != nil {
+		s.failures[host.Key] = err
+		return err
+	}
 	s.versions[host.Key] = census.Version
 	for _, summary := range census.Bodies {
 		// Only a member speaks for a Body, or one Body's host could pass for another's.
