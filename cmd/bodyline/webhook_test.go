@@ -84,3 +84,67 @@ func TestAMemberWithoutAMajorityDoesNotJudgeAWebhookByItsOldProgram(t *testing.T
 		t.Errorf("a value that a deploy may have made good was answered %d: %s", status, content)
 	}
 }
+
+func TestTheOwnerHearsOfARefusedWebhook(t *testing.T) {
+	t.Parallel()
+	pi := newDevice(t, "pi").found("storage")
+	pi.deploy("input \"in\" { type = { wet = bool } }\noutput \"out\" { from = in }")
+	hook := hookAt(pi)
+	for _, refused := range []struct {
+		route, content string
+		status         int
+		cause, value   string
+	}{
+		{"POST /v1/hook/in", `{"wet":true,"rssi":-61}`, 400, "rssi", `{"wet":true,"rssi":-61}`},
+		{"POST /v1/hook/in", "wet=1", 400, "JSON", `"wet=1"`},
+		{"GET /v1/hook/in?temp=5.1&token=" + hook.token, "", 400, "unknown parameter", `"temp=5.1"`},
+		{"GET /v1/hook/inn?value=7", "", 403, "token issue inn", `7`},
+	} {
+		hook.expect(refused.route, refused.content, refused.status, refused.cause)
+		expect(t, 1, refused.cause, "", "health", "--dir", pi.dir)
+		if failure := pi.do("recv", "errors", "--count", "1"); !strings.Contains(failure, `"value":`+refused.value) || strings.Contains(failure, hook.token) {
+			t.Errorf("after %s, the error stream has %s", refused.route, failure)
+		}
+		pi.do("dismiss", "in")
+	}
+}
+
+func TestRefusedWebhooksCannotFillABody(t *testing.T) {
+	t.Parallel()
+	pi := newDevice(t, "pi").found("storage")
+	pi.deploy(passOn(1))
+	device := hookAt(pi).dial()
+	for range 110 {
+		device.ask("GET /v1/hook/in?text=wet", "").answer()
+	}
+	expect(t, 0, "in failed on 110 values", "", "why", "in", "--dir", pi.dir)
+	expect(t, 1, "has had only 100 values", "", "recv", "errors", "--after", "101", "--dir", pi.dir)
+}
+
+func TestAWebhookThatIsSentAgainWithItsKeyEntersOnce(t *testing.T) {
+	t.Parallel()
+	pi, laptop := withLaptop(t)
+	first, second := hookAt(pi), issue(t, laptop.dir, "use")
+	second.token = first.token
+	post := func(at caller, key, value string) (status int, content string) {
+		w := at.dial()
+		_, err := fmt.Fprintf(w, "POST /v1/hook/in?value=%s&token=%s HTTP/1.1\r\nHost: body\r\nIdempotency-Key: %s\r\n\r\n", value, at.token, key)
+		must(t, err)
+		return w.answer()
+	}
+	for _, key := range []string{"a", "b", "a"} {
+		for _, at := range []caller{first, second} {
+			if status, content := post(at, key, "7"); status != 200 {
+				t.Errorf("key %s was answered %d: %s", key, status, content)
+			}
+		}
+	}
+	if status, content := post(first, "a", "8"); status != 400 {
+		t.Errorf("another value under a used key was answered %d: %s", status, content)
+	}
+	if status, content := post(first, "c", "1.5"); status != 400 {
+		t.Errorf("a bad value under a new key was answered %d: %s", status, content)
+	}
+	pi.send("in", "9")
+	values(t, pi.dir, "out", "7", "7", "9")
+}

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"log/slog"
 	"strconv"
 	"strings"
 	"sync"
@@ -51,3 +52,6 @@ func (b *Body) admitLog(ctx context.Context, line string) (string, error) {
 		}
 	}
 }
+
+// Logger writes to the host's log, and names the Body in each line.
+func (b *Body) Logger() *slog.Logger { return b.logger }

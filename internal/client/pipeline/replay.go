@@ -17,6 +17,9 @@ const maxFlaws, maxInferred = 4096, 1 << 16
 // ErrHalfPair is the flaw of a value that earlier releases saved, with U+FFFD in its place.
 var ErrHalfPair = errors.New("the text has half of a surrogate pair, which is no character")
 
+// OtherValues is part of the reason when a named sender's values certainly differ from those of its earlier run.
+const OtherValues = "the values are not those that"
+
 // replay answers for the values that earlier runs of a named sender have sent, and checks that this
 // run gives the same ones.
 //
@@ -154,7 +157,7 @@ func (p *Pipeline) replayed(encoded []byte, flaw error) {
 		p.ReleaseUnchecked()
 	case differs:
 		p.digest, p.eras = nil, nil
-		p.differs = fmt.Sprintf("up to number %d, the values are not those that %q has sent before; new values need a new name", n, p.options.Name)
+		p.differs = fmt.Sprintf("up to number %d, "+OtherValues+" %q has sent before; new values need a new name", n, p.options.Name)
 		p.end(refused(p.differs))
 	case marked:
 		p.inferred, p.signs = n < p.earlier.Forgotten, 0

@@ -122,8 +122,6 @@ type Flow struct {
 	Dropped uint64 `json:"x,omitempty"`
 	// Reused is the first number that a reader may know for another value. It is 0 once a reader has resumed.
 	Reused uint64 `json:"u,omitempty"`
-	// Shared has the numbers that another output has had under its name. A watcher may come back with one at any time.
-	Shared record.Range `json:"b,omitzero"`
 	// Leased is set from a tenure that ended with claims until a successor has confirmed an action.
 	Leased bool `json:"l,omitempty"`
 	// Lease is that of the last claim. A successor claims nothing until the one before has run out.
@@ -226,6 +224,9 @@ func (b *Metadata) applyFlowCommand(c *record.Command) (record.Result, *record.R
 		return b.ack(c.Ack)
 	case c.Counted != nil:
 		return record.Result{}, b.countLoss(c.Counted, true)
+	case c.Refused != nil:
+		b.noteRefusal(c.Refused)
+		return record.Result{}, nil
 	case c.Watch != nil:
 		return record.Result{}, b.watch(c.Watch)
 	case c.Reserve != nil:

@@ -185,7 +185,7 @@ func (link *streamServer) submit(by *service.Caller, operation uint64, command r
 	result, rejection := l.command(command, func(result record.Result) {
 		l.noteChange(&command, -1)
 		l.recheck = l.recheck || command.OpenReader != nil
-		if command.Dismiss != nil || command.Settle != nil {
+		if command.Dismiss != nil || command.Settle != nil || command.Refused != nil {
 			l.tellTroubles() // ahead of the reply, so that the caller's next look is up to date
 		}
 		link.reply(operation, msg.Reply{Result: result})

@@ -59,6 +59,8 @@ type Command struct {
 	Ack         *Ack        `json:"ack,omitempty"`
 	Counted     *LossReport `json:"counted,omitempty"`
 	Watch       *Watch      `json:"watch,omitempty"`
+	// Refused tells the owner of a device's value that a host has turned away.
+	Refused *Failure `json:"refused,omitempty"`
 	// Unreserve ends the reservations with these numbers. Only the leader makes it, or a Reserve.
 	Reserve   *Reserve `json:"reserve,omitempty"`
 	Unreserve []uint64 `json:"unreserve,omitempty"`

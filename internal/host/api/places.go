@@ -1,6 +1,8 @@
 package api
 
 import (
+	"sync/atomic"
+
 	"golang.org/x/sync/semaphore"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
@@ -17,10 +19,12 @@ const (
 // Webhooks have places of their own, since streams may keep theirs for ever.
 type places struct {
 	streams, hooks, reports *semaphore.Weighted
+	// refusalLogged is when a refused webhook was last logged, by access.Clock.
+	refusalLogged atomic.Int64
 }
 
 func newPlaces() *places {
-	return &places{semaphore.NewWeighted(maxStreams), semaphore.NewWeighted(maxStreams), semaphore.NewWeighted(maxReports)}
+	return &places{streams: semaphore.NewWeighted(maxStreams), hooks: semaphore.NewWeighted(maxStreams), reports: semaphore.NewWeighted(maxReports)}
 }
 
 func (s *Server) placesOf(id ident.Body) *places {

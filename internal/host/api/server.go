@@ -144,15 +144,20 @@ func (s *Server) route() {
 // Handle adds a route about one Body, for callers who have at least the given role in it. Its query
 // may have body and the parameters named.
 func (s *Server) Handle(pattern string, role protocol.Role, handler Handler, parameters ...string) {
-	s.Mux.HandleFunc(pattern, s.guard(role, handler, parameters...))
+	parameters = append(parameters, "body")
+	s.Mux.HandleFunc(pattern, s.guard(role, func(r *Request) (any, error) {
+		if err := checkQuery(r.URL.RawQuery, parameters); err != nil {
+			return nil, err
+		}
+		return handler(r)
+	}))
 }
 
-func (s *Server) guard(role protocol.Role, handler Handler, parameters ...string) http.HandlerFunc {
-	parameters = append(parameters, "body")
+func (s *Server) guard(role protocol.Role, handler Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		grant, err := s.Authenticate(r)
 		if err == nil {
-			err = cmp.Or(grant.Allow(role), checkQuery(r.URL.RawQuery, parameters))
+			err = grant.Allow(role)
 		}
 		var result any
 		if err == nil {

@@ -4,10 +4,11 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -16,7 +17,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/pipeline"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/host/stream"
@@ -48,29 +49,60 @@ func (s *Server) hook(w http.ResponseWriter, r *http.Request) {
 	// The request's own context ends when a device closes its half of the connection.
 	r = r.WithContext(context.WithoutCancel(r.Context()))
 	s.guard(protocol.Hook, func(r *Request) (any, error) {
-		switch input := r.PathValue("input"); {
-		case !hooks(r.Grant, input):
-			return nil, protocol.Errorf(protocol.Forbidden,
-				"this webhook takes only the token from `bodyline token issue %s --role hook`; revoke this one if it travelled unencrypted", input)
-		case r.Method != http.MethodGet && r.Method != http.MethodPost && r.Method != http.MethodPut:
-			return nil, protocol.Errorf(body.Rejected, "a webhook takes GET, POST or PUT")
-		}
-		value, err := hookValue(r, r.URL.Query())
-		if err != nil {
-			return nil, err
-		}
-		r.Grant.Role = protocol.Use // for this one value
-		saved, err := s.sendOne(r, value.Bytes())
-		if err != nil && access.AsFailure(err).Unsure { // A device reads nothing but the status.
+		owned := hookInput(r.Grant)
+		var content bytes.Buffer
+		r.Request.Body = io.NopCloser(io.TeeReader(r.Request.Body, &content))
+		saved, err := s.takeHook(r, owned)
+		switch {
+		case err == nil:
+		case access.AsFailure(err).Unsure: // A device reads nothing but the status.
 			fail(w, http.StatusGatewayTimeout, access.AsFailure(err))
 			return nil, nil
+		case owned != "" && r.Method != http.MethodHead && r.Method != http.MethodOptions: // Those two only probe.
+			reportRefusal(r, owned, access.AsFailure(err), content.Bytes())
 		}
 		return saved, err
-	}, "token", "value", "text")(w, r)
+	})(w, r)
 }
 
-func hooks(g access.Grant, input string) bool {
-	return g.Role == protocol.Hook && slices.ContainsFunc(g.Body.View().Tokens, func(t view.Token) bool { return t.Secret == g.Token && t.Name == input })
+// hookInput returns the input that a webhook's token was issued for, or "" for any other credential.
+func hookInput(g access.Grant) string {
+	for _, token := range g.Body.View().Tokens {
+		if g.Role == protocol.Hook && token.Secret == g.Token {
+			return token.Name
+		}
+	}
+	return ""
+}
+
+// takeHook checks a request whose token is for the input owned, and sends its value.
+func (s *Server) takeHook(r *Request, owned string) (any, error) {
+	if err := checkQuery(r.URL.RawQuery, []string{"token", "value", "text", "body"}); err != nil {
+		return nil, err
+	}
+	switch input := r.PathValue("input"); {
+	case input != owned:
+		return nil, protocol.Errorf(protocol.Forbidden,
+			"this webhook takes only the token from `bodyline token issue %s --role hook`; revoke this one if it travelled unencrypted", input)
+	case r.Method != http.MethodGet && r.Method != http.MethodPost && r.Method != http.MethodPut:
+		return nil, protocol.Errorf(body.Rejected, "a webhook takes GET, POST or PUT")
+	}
+	value, err := hookValue(r, r.URL.Query())
+	if err != nil {
+		return nil, err
+	}
+	r.Grant.Role = protocol.Use // for this one value
+	return s.sendOne(r, value.Bytes())
+}
+
+// hookSender names the sender after the request's Idempotency-Key, so that a repeat finds its value saved.
+// Without that header, the sender has no name.
+func hookSender(r *Request) client.SenderOptions {
+	key := r.Header.Get("Idempotency-Key")
+	if key == "" {
+		return client.SenderOptions{}
+	}
+	return client.SenderOptions{Name: fmt.Sprintf("~hook-%.32s", ident.Sum([]byte(r.PathValue("input")+" "+key)))}
 }
 
 // hookValue returns a request's value as one line of JSON.
@@ -112,10 +144,12 @@ func (s *Server) sendOne(r *Request, line []byte) (client.Outcome, error) {
 	c, ctx, done := stream.LocalClient(s.open, r.Context(), r.Grant, r.intake)
 	defer done()
 	var last lastOutcome
-	err := c.SendLines(ctx, r.PathValue("input"), client.SenderOptions{}, bytes.NewReader(line), &last)
+	err := c.SendLines(ctx, r.PathValue("input"), hookSender(r), bytes.NewReader(line), &last)
 	switch o := last.Outcome; {
 	case o.Outcome == client.Saved:
 		return o, nil
+	case o.Outcome == client.Unknown && strings.Contains(o.Reason, pipeline.OtherValues):
+		return o, protocol.Errorf(body.Rejected, "another value has been saved under this Idempotency-Key")
 	case o.Outcome == client.Unknown:
 		return o, &protocol.Error{Code: body.Unavailable, Reason: o.Reason, Unsure: true}
 	case ctx.Err() != nil:

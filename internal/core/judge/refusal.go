@@ -1,0 +1,25 @@
+package judge
+
+import (
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// KeptRefusals of one input go into the error stream until the owner dismisses them. Later ones are only
+// counted, so that a device which keeps sending bad values cannot fill the Body.
+const KeptRefusals = 100
+
+// noteRefusal reports a value that never entered. Its input need not exist, since that may be the cause.
+func (b *Metadata) noteRefusal(refusal *record.Failure) {
+	var earlier uint64
+	for _, t := range b.Failing {
+		if t.Kind == record.Failed && (t.Component == refusal.Component || t.Component == "") {
+			earlier += t.Count
+		}
+	}
+	if earlier < KeptRefusals {
+		b.AppendValues(graph.ErrorStream, wire.AppendBytes(nil, wire.MustJSON(refusal)))
+	}
+	b.Failing = b.Failing.Add(record.Trouble{Kind: record.Failed, Component: refusal.Component, Count: 1, Cause: record.Clip(refusal.Cause), Since: b.Time})
+}
