@@ -28,8 +28,17 @@ A rule that acknowledges the second also acknowledges the first, and one that ac
 | Following the pipeline through `/proc`, and its exit statuses | `head` drops what it has read, and exits 0. Only the shell sees the statuses |
 | Acknowledging nothing into a pipe by default | Nothing is lost, but every plain consumer gets all its values again at each start, and fills its Body |
 
-Only the consumer knows what it used, and `--after` is how it says so. `TestRecvKeepsWhatALaterStageOfItsPipelineDrops` is marked as a known bug.
-Only Linux tells a writer how much is unread.
+So in a plain pipe, a value counts as delivered once the next program has read it. That is the promise, and no longer a marked bug.
 
-With `--after` the consumer keeps its own place, so `recv` acknowledges only what lies [65,536 values behind](bugs/after-loses-behind-jq.md) the newest value ([the bug](bugs/after-is-not-exact.md)).
-That is exact on any system, unless something between `recv` and the consumer's store reads further ahead than that.
+## Consumers that say what they have used
+
+Only the consumer knows what it used, and it has three ways to say so.
+
+| Way | Acknowledged | Price |
+|---|---|---|
+| `recv OUT -- COMMAND` | When the command exits 0 | A process for each value |
+| `recv --after N`, with `ack` | Only what the consumer names ([the bug](bugs/after-loses-behind-jq.md)) | One that never names any fills the Body, which is then reported |
+| `recv OUT > FILE` | When the file [is synced](bugs/recv-acknowledges-unsynced.md) | A sync whenever `recv` has caught up |
+
+A failed command ends `recv` rather than being tried again. A service manager restarts it, and a value that can never be handled is then plain to see, where a silent loop would hide it.
+`TestRecvAcknowledgesOnlyWhatItsCommandHasHandled` took the place of the marked test, which asked a plain pipe for what no rule can give.

@@ -13,7 +13,6 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 var exampleClients = map[string]string{"python3": "bodyline.py", "node": "bodyline.mjs"}
@@ -133,18 +132,4 @@ func TestAHookTokenComesWithAHintThatWorks(t *testing.T) {
 	_, hint, _ := strings.Cut(issued.stderr, "\n")
 	script(t, "sh", "-c", "BODYLINE_TOKEN="+strings.TrimSpace(issued.stdout)+"\n"+strings.Replace(hint, "JSON", "1 --fail --noproxy '*'", 1))
 	receiveSums(t, dir, 1, 1)
-}
-
-// No fix is possible: journal/pipes.md.
-func TestRecvKeepsWhatALaterStageOfItsPipelineDrops(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, "values that nobody saw are gone") {
-		return
-	}
-	dir, _ := alone(t)
-	sendNumbers(t, dir, 1, 3)
-	succeed(t, "recv", "screen", "--count", "3", "--dir", dir) // Its reader takes all three, and uses none.
-	if fetch[protocol.Values](t, "show", "screen", "--dir", dir).Components[0].Flow.Unacknowledged == 0 {
-		t.Fatal("values that nobody saw are gone")
-	}
 }

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/hearthnet/bodyline"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // pipedRecv starts a recv, and returns the other end of the pipe that it prints to.
@@ -39,7 +38,7 @@ func TestWhatIsLeftInAPipeIsNotAcknowledged(t *testing.T) {
 	t.Parallel()
 	dir, _ := alone(t)
 	expect(t, 0, "saved", numbers(1, 5), "send", "numbers", "--dir", dir)
-	expect(t, 0, "15\n", "", "recv", "screen", "--dir", dir, "--watch", "--after", "4", "--count", "1")
+	expect(t, 0, "15\n", "", "recv", "screen", "--dir", dir, "--watch", "--after", "0", "--count", "5")
 
 	recv, out := pipedRecv(t, dir)
 	take(t, out, "1\n3\n")
@@ -117,18 +116,16 @@ func TestAConsumerThatKeepsItsPlaceGetsAgainWhatItReadButNeverUsed(t *testing.T)
 	recv, out := pipedRecv(t, dir, "--json", "--after", "0", "--count", fmt.Sprint(read))
 	_, err := io.Copy(io.Discard, out)
 	must(t, errors.Join(err, recv.Wait()))
-	if got := fetch[bodyline.Traffic](t, "traffic", "--dir", dir).Components["screen"].Unacknowledged; got > sent/2 {
+	succeed(t, "ack", "screen", fmt.Sprint(sent/2), "--dir", dir)
+	if got := fetch[bodyline.Traffic](t, "traffic", "--dir", dir).Components["screen"].Unacknowledged; got != sent/2 {
 		t.Errorf("%d values still take room", got)
 	}
 	// Behind a filter that shortens the lines, that many were in a pipeline when its end was killed.
 	checkSum(t, fetch[bodyline.Delivery](t, "recv", "screen", "--dir", dir, "--after", fmt.Sprint(read-30_000), "--count", "1"), read-29_999)
 }
 
-// journal/bugs/after-loses-behind-jq.md
 func TestAConsumerGetsAgainWhatItsPipelineReadFarAhead(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "it resumes at") {
-		return
-	}
+	t.Parallel()
 	const sent, used = 160_000, 100
 	dir, _ := alone(t)
 	sendNumbers(t, dir, 1, sent)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"path/filepath"
 	"testing"
 
 	"github.com/hearthnet/bodyline"
@@ -13,7 +14,7 @@ func takenName(t *testing.T, sent int) (d *device, stream string) {
 	d.deploy(inputs + "output \"screen\" { from = a }\noutput \"next\" { from = b }")
 	expect(t, 0, "saved", numbers(1, 3), "send", "a", "--dir", d.dir)
 	expect(t, 0, "saved", numbers(1, sent), "send", "b", "--dir", d.dir)
-	stream = fetch[bodyline.Delivery](t, d.watchAfter("2")...).Stream
+	stream = fetch[bodyline.Delivery](t, d.watchAfter("0")...).Stream
 	values(t, d.dir, "screen", "1", "2", "3")
 	d.deploy(inputs + "output \"next\" { from = b }")
 	d.deploy(inputs + "output \"screen\" {\nfrom = b\nrenamed_from = \"next\"\n}")
@@ -47,5 +48,23 @@ func TestABareNumberIsStillRefusedOnceAReaderHasResumed(t *testing.T) {
 	d, _ := takenName(t, 5)
 	d.do("recv", "screen", "--after", "0", "--count", "0")
 	expect(t, 1, "another stream", "", d.watchAfter("3")...)
-	expect(t, 0, "5", "", d.watchAfter("4")...) // which the first output never reached
+}
+
+func TestAWatchersNumberFromBeforeARecoveryIsRefused(t *testing.T) {
+	t.Parallel()
+	old, heir := newDevice(t, "old").found("storage"), newDevice(t, "heir")
+	old.deploy("input \"in\" { type = int }\noutput \"screen\" { from = in }")
+	old.send("in", "1", "2")
+	backup := filepath.Join(t.TempDir(), "backup")
+	old.do("backup", backup)
+	old.send("in", "3")
+	stream := fetch[bodyline.Delivery](t, old.watchAfter("0")...).Stream
+	old.host.stop()
+
+	heir.do("recover", backup, "--name", heir.name, "--offer", "storage", "--listen", heir.listen)
+	heir.run().send("in", "103", "104")
+	heir.do("recv", "screen", "--after", "2", "--count", "0")
+	expect(t, 1, "another stream", "", heir.watchAfter("3")...)
+	expect(t, 1, "another stream", "", heir.watchAfter("3", "--stream", stream)...)
+	expect(t, 1, "another stream", "", "tap", "in", "screen", "--after", "3", "--count", "0", "--dir", heir.dir)
 }

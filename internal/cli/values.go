@@ -5,7 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
+	"os/exec"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -103,10 +106,23 @@ type opener func(context.Context, *client.Client, []string, client.ReceiverOptio
 func (a *app) recv() *cobra.Command {
 	var watch bool
 	cmd := &cobra.Command{
-		Use: "recv OUTPUT", Short: "Print an output's values and acknowledge them", Args: takes(1, 1),
-		Long: "Recv prints an output's values and acknowledges each once it is written, or read from a pipe. A second recv\n" +
-			"takes over from the first. With --after, the last 65,536 values stay unacknowledged, so that they can be asked for\n" +
-			"again. The output named errors holds the values that made a component fail.",
+		Use: "recv OUTPUT [-- COMMAND [ARG...]]", Short: "Print an output's values, or give each to a command, and acknowledge them",
+		Long: "Recv prints an output's values. It acknowledges each once it is synced to a file, read from a pipe or written\n" +
+			"to anything else. A second recv takes over from the first. The output named errors holds the values that failed.\n\n" +
+			"With a COMMAND, recv runs that for each value, with the line on its standard input and the number in\n" +
+			"$BODYLINE_SEQ. Exit status 0 acknowledges the value. Any other ends recv, and the value stays.\n\n" +
+			"With --after and no COMMAND, printing acknowledges nothing. Values stay in the Body until a later --after\n" +
+			"or `bodyline ack` names them.",
+		Args: func(cmd *cobra.Command, args []string) error {
+			if cmd.ArgsLenAtDash() != 1 {
+				return takes(1, 1)(cmd, args)
+			}
+			if err := takes(2, math.MaxInt)(cmd, args); err != nil {
+				return err
+			}
+			_, err := exec.LookPath(args[1]) // A slip in the name must not take over from a working reader.
+			return err
+		},
 		ValidArgsFunction: a.completeComponents("output"),
 	}
 	cmd.Flags().BoolVar(&watch, "watch", false, "only watch new values: acknowledge nothing, and leave the reader in place")
@@ -145,20 +161,11 @@ func (a *app) following(cmd *cobra.Command, numbered bool, open opener) *cobra.C
 			return err
 		}
 		if count > 0 || !cmd.Flags().Changed("count") {
-			out, pipe := deliveries{bufio.NewWriterSize(os.Stdout, 64<<10), a.json, numbered}, (*pipe)(nil)
-			if receiver.Reader() != 0 {
-				pipe = pipeOf(ctx, os.Stdout)
-			}
-			if pipe != nil {
-				out.Reset(pipe)
-			}
-			switch {
-			case receiver.Reader() != 0 && options.After != nil:
-				err = receiver.Drain(ctx, count, false, &trailing{deliveries: out, pipe: pipe, ack: receiver.Ack})
-			case pipe != nil:
-				err = receiver.Drain(ctx, count, false, &piped{deliveries: out, pipe: pipe, ack: receiver.Ack})
-			default:
-				err = receiver.Drain(ctx, count, true, out)
+			out := deliveries{bufio.NewWriterSize(os.Stdout, 64<<10), a.json, numbered}
+			if command := commandIn(cmd, args); command != nil {
+				err = receiver.Drain(ctx, count, false, handled{deliveries: out, ctx: ctx, command: command, ack: receiver.Ack})
+			} else {
+				err = printAll(ctx, receiver, count, options.After != nil, out)
 			}
 		}
 		if errors.Is(err, context.Canceled) && count == 0 {
@@ -172,4 +179,45 @@ func (a *app) following(cmd *cobra.Command, numbered bool, open opener) *cobra.C
 		return err
 	})
 	return cmd
+}
+
+// commandIn returns the COMMAND among the arguments of recv, if there is one.
+func commandIn(cmd *cobra.Command, args []string) []string {
+	if cmd.Name() != "recv" || len(args) == 1 {
+		return nil
+	}
+	return args[1:]
+}
+
+// printAll prints deliveries. What it acknowledges depends on what standard output is, unless the consumer keeps its own place.
+func printAll(ctx context.Context, receiver *client.Receiver, count uint64, keepsPlace bool, out deliveries) error {
+	if receiver.Reader() == 0 {
+		return receiver.Drain(ctx, count, false, out)
+	}
+	if pipe := pipeOf(ctx, os.Stdout); pipe != nil {
+		out.Reset(pipe)
+		if keepsPlace {
+			return receiver.Drain(ctx, count, false, unacknowledged{out, pipe})
+		}
+		return receiver.Drain(ctx, count, false, &piped{deliveries: out, pipe: pipe, ack: receiver.Ack})
+	}
+	if !keepsPlace && isRegular(os.Stdout) {
+		return receiver.Drain(ctx, count, false, &filed{deliveries: out, file: os.Stdout, ack: receiver.Ack})
+	}
+	return receiver.Drain(ctx, count, !keepsPlace, out)
+}
+
+func (a *app) ack() *cobra.Command {
+	return &cobra.Command{
+		Use: "ack OUTPUT SEQ", Short: "Let go of an output's values up to a number", Args: takes(2, 2),
+		Long:              "Ack is for a consumer behind `recv --after`, to say how far it has come. The recv goes on.",
+		ValidArgsFunction: a.completeComponents("output"),
+		RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) error {
+			seq, err := strconv.ParseUint(args[1], 10, 63)
+			if err != nil {
+				return usagef("SEQ is the seq that `recv --json` printed with a value, not %q", args[1])
+			}
+			return c.Acknowledge(ctx, args[0], seq)
+		}),
+	}
 }

@@ -37,7 +37,7 @@ type ReceiverOptions struct {
 	// acknowledges everything up to it.
 	After *uint64
 	// Stream, for a watcher or a tap, is that of the Delivery that After is from. Opening fails if
-	// another has its name now. Without it, a number that is known to be ambiguous is refused.
+	// another has its name now. It is needed with any After but 0.
 	Stream string
 	// Watch shows an output's values without becoming its reader, or acknowledging any.
 	Watch bool
@@ -109,6 +109,12 @@ func (c *Client) Receiver(ctx context.Context, output string, options ReceiverOp
 	return c.receiver(ctx, call, output, options)
 }
 
+// Acknowledge lets go of an output's values up to seq on behalf of its present reader, which goes on.
+func (c *Client) Acknowledge(ctx context.Context, output string, seq uint64) error {
+	_, err := c.call(ctx, protocol.Call{Ack: &protocol.Ack{Output: output, Seq: seq}})
+	return err
+}
+
 // Tap watches the connection between two components. It acknowledges nothing and holds nothing
 // back. Each value saved after Tap returns is either delivered, or counted in a Delivery's Missed.
 func (c *Client) Tap(ctx context.Context, from, to string, options ReceiverOptions) (*Receiver, error) {
@@ -144,7 +150,7 @@ func (c *Client) receiver(ctx context.Context, call protocol.Call, connection st
 	}
 	if r.body = c.body; r.follow.Reader == 0 {
 		r.stream = fmt.Sprintf("%.8s-%d", r.body, r.follow.Stream)
-		if err := r.checkPlace(options, reply.Reused, reply.ReusedUntil); err != nil {
+		if err := r.checkPlace(options); err != nil {
 			return nil, err
 		}
 	}
@@ -154,12 +160,12 @@ func (c *Client) receiver(ctx context.Context, call protocol.Call, connection st
 }
 
 // checkPlace keeps a watcher from passing over values by a number that it has from another stream.
-func (r *Receiver) checkPlace(options ReceiverOptions, reused, until uint64) error {
+func (r *Receiver) checkPlace(options ReceiverOptions) error {
 	switch {
 	case options.Stream != "" && options.Stream != r.stream:
 		return protocol.Errorf(service.Closed, "%s is another stream than %q since a deploy or a recovery; start again without a number", r.connection, options.Stream)
-	case options.Stream == "" && options.After != nil && reused != 0 && reused <= *options.After && *options.After <= until:
-		return protocol.Errorf(service.Rejected, "number %d of %s may be from another stream, before a recovery or a rename; give the stream that came with it, which is %s now",
+	case options.Stream == "" && options.After != nil && *options.After != 0:
+		return protocol.Errorf(service.Rejected, "number %d of %s could be from another stream, before a recovery or a rename; give the stream that came with it (the present one is %s)",
 			*options.After, r.connection, r.stream)
 	}
 	return nil

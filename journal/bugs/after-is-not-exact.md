@@ -6,7 +6,7 @@
 
 **Cause.** `recv` acknowledged a value once it had left the pipe, with or without `--after`. So `--after` cured repeats, and not losses.
 
-**Fix.** With `--after`, `recv` acknowledges only what lies [far behind](after-loses-behind-jq.md) the newest value. The next `--after` acknowledges the rest.
+**Fix.** With `--after`, `recv` at first acknowledged only what lay far behind the newest value. It now acknowledges [only what the consumer names](after-loses-behind-jq.md).
 
 **What failed.** Acknowledging a value when the next has been read is exact only for a consumer that reads the pipe itself, and `| jq | while read` is the usual form. Acknowledging nothing is always exact, but a consumer that runs for months would fill the Body. The first version no longer waited for the pipe to empty, and so never noticed that its consumer had died.
 

@@ -6,7 +6,7 @@
 
 **Cause.** `recv` trailed by 512 KiB of its own output. A filter that shortens the lines fits many more of them into the next pipe.
 
-**Fix.** It also trails by 65,536 values, which is several pipes of bare numbers, up to 256 MiB.
+**A first fix.** It also trailed by 65,536 values, which is several pipes of bare numbers, up to 256 MiB.
 
 **What failed.** Acknowledging nothing is exact behind any pipeline, but a consumer that runs for months would fill its Body.
 
@@ -16,6 +16,9 @@ To keep the first from filling the Body it must acknowledge at some point, and i
 Ending `recv` at that distance, for the next `--after` to acknowledge, would lose nothing. But take a filter that has read that many lines and printed none. It has either dropped them all, or holds the first in its buffer, and `recv` sees the same.
 In the first case the consumer's number never moves, so every run gets the same values and the Body fills, until its sensors lose readings. Every sound consumer would also stop each 65,536 values. It was not built.
 
-**Cost.** Up to that much stays in the Body, and a plain `recv` gets it again. A filter that drops most lines can still read further ahead, which shows as `missed`.
+**Fix.** With `--after`, `recv` acknowledges nothing that it prints. The objection above is met by `bodyline ack OUTPUT SEQ`, which acknowledges for the present reader without ending it, and by `recv OUTPUT -- COMMAND`.
+`ack` needs no new record: the host asks the leader who the reader is. It refuses a number that `--after` would doubt.
 
-**Test.** `TestAConsumerThatKeepsItsPlaceGetsAgainWhatItReadButNeverUsed`, which now goes back 30,000 values. `TestAConsumerGetsAgainWhatItsPipelineReadFarAhead` is an expected failure.
+**Cost.** A consumer that runs for months must now call `ack`, or its Body reaches its limit and refuses new values. That is reported, and the loss was not.
+
+**Test.** `TestAConsumerGetsAgainWhatItsPipelineReadFarAhead`, which was an expected failure, and `TestAckLetsValuesGoAndLeavesTheReaderInPlace`.

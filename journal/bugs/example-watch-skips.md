@@ -1,4 +1,4 @@
-# A watcher that resumed by number skipped values once another output had the name (open after a recovery)
+# A watcher that resumed by number skipped values once another output had the name
 
 **Found by** an independent tester (a model), on the fixes to clients.
 
@@ -10,10 +10,13 @@
 A bare number is refused past the stream's end, and wherever a reader's would be doubted, after a recovery or a rename to a used name.
 
 **A second fix.** That doubt ended when the output's reader resumed, and a bare number from the old stream then passed. It is the same request as an honest watcher's, but only for the numbers
-that both outputs have had under the name. The deploy now notes those (`Flow.Shared`), and they stay refused without `stream`. Later ones pass.
+that both outputs have had under the name. The deploy noted those, and they stayed refused without `stream`.
 
-**What is left.** A recovery cannot know how far the old Body counted, so that doubt still ends with the reader's. A connection that is tapped has no such record. Both need `stream`.
+**What that left.** A recovery cannot know how far the old Body counted, so that doubt still ends with the reader's. A connection that is tapped has no such record. Both need `stream`.
 
-**Cost.** About 25 bytes in each watched line. After a recovery or such a rename, a watcher that gives no `stream` is refused, and told the present one.
+**The last fix.** A watcher's or tap's number is always refused without its `stream`, unless it is 0, which skips nothing. The note in the deploy is gone. No verdict or sum had read it, so old logs are judged as before.
 
-**Test.** `TestAWatcherCannotResumeWithAnotherOutputsNumber`, which failed before, and `TestAWatcherCannotResumePastAnOutputsEnd`. `TestABareNumberIsStillRefusedOnceAReaderHasResumed` failed before the second fix. `TestAWatchersNumberFromBeforeARecoveryStaysInDoubt` is an expected failure.
+**Cost.** About 25 bytes in each watched line. A script that resumes a watcher by a bare number must now keep `stream` too.
+
+**Test.** `TestAWatcherCannotResumeWithAnotherOutputsNumber` failed before the first fix, `TestABareNumberIsStillRefusedOnceAReaderHasResumed` before the second, and `TestAWatchersNumberFromBeforeARecoveryIsRefused` before the last.
+That one runs on real hosts, and replaces a marked test that read the deleted note.

@@ -82,6 +82,7 @@ type Call struct {
 // Ack confirms an output's values up to Seq.
 type Ack struct {
 	Output string `json:"output"`
+	// Reader is 0 for whichever reader the output has.
 	Reader uint64 `json:"reader,string"`
 	Seq    uint64 `json:"seq"`
 }
@@ -99,9 +100,6 @@ type Reply struct {
 	// Type is the text of an input's type.
 	Type   string          `json:"type,omitempty"`
 	Follow *service.Follow `json:"follow,omitempty"`
-	// Reused, unless 0, is the first number that a watcher may know for a value of another stream, and ReusedUntil the last.
-	Reused      uint64 `json:"reused,omitempty"`
-	ReusedUntil uint64 `json:"reused_until,omitempty"`
 	// Refused answers KindAcks with the positions of those that had no effect.
 	Refused []int `json:"refused,omitempty"`
 }

@@ -1,9 +1,7 @@
 package judge
 
 import (
-	"cmp"
 	"maps"
-	"math"
 
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -62,9 +60,7 @@ func (b *Metadata) renumber(k *Carry, flows []Flow) {
 				flow.Reused = flow.Head + 1
 			}
 		case flow.ID != last.Flow && flow.Acked < last.Head: // waiting values cannot change their numbers
-			if flow.Reused = flow.Acked + 1; k.recalls() {
-				flow.Shared = record.Range{First: cmp.Or(flow.Shared.First, flow.Reused), Last: max(flow.Shared.Last, last.Head)}
-			}
+			flow.Reused = flow.Acked + 1
 		}
 		if flows[outbox].Head >= last.Head {
 			delete(past, name)
@@ -95,14 +91,6 @@ func (b *Metadata) DistrustNumbers() {
 			flow.Reused = flow.Head + 1
 		}
 	}
-}
-
-// Doubted returns the numbers that a watcher may know for values of another stream.
-func (f *Flow) Doubted() record.Range {
-	if f.Reused == 0 {
-		return f.Shared
-	}
-	return record.Range{First: min(cmp.Or(f.Shared.First, f.Reused), f.Reused), Last: math.MaxUint64}
 }
 
 // resume acknowledges up to a reader's number, unless that may be of another value than the Body has under it.

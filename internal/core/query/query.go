@@ -59,8 +59,9 @@ type Answer struct {
 	Program []byte `json:"program,omitempty"`
 	// Stream is 0 if there is none of that name.
 	Stream uint64 `json:"stream,omitempty"`
-	// Doubted is that stream's judge.Flow.Doubted.
-	Doubted record.Range `json:"doubted,omitzero"`
+	// Reader and Reused are those of that stream's judge.Flow, if clients may read it.
+	Reader uint64 `json:"reader,omitempty"`
+	Reused uint64 `json:"reused,omitempty"`
 }
 
 const (
@@ -100,7 +101,11 @@ func (q Question) Run(saved *ledger.Ledger) (answer *Answer, err error) {
 	}
 	if q.Stream != nil {
 		if stream := q.Stream.In(saved.Graph); stream != graph.None {
-			answer.Stream, answer.Doubted = saved.Flows[stream].ID, saved.Flows[stream].Doubted()
+			flow := &saved.Flows[stream]
+			answer.Stream = flow.ID
+			if stream == graph.ErrorStream || saved.Graph.Components[saved.Graph.Owner(stream)].Edge == shape.Output {
+				answer.Reader, answer.Reused = flow.Reader, flow.Reused
+			}
 		}
 	}
 	if q.Preview != nil {

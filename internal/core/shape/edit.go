@@ -18,7 +18,7 @@ type Edit struct {
 	Spends bool `json:"spends,omitempty"`
 	// Ahead has the deploy note which values are queued ahead of its present values. They lack that too.
 	Ahead bool `json:"ahead,omitempty"`
-	// Recalls has the deploy note the numbers that two outputs have had under one name, and long former types of inputs. Likewise.
+	// Recalls has the deploy note the former types of inputs that are too long for a sender to hold. Likewise.
 	Recalls bool `json:"recalls,omitempty"`
 	// States is by the component's name in the new program, or in the old one if it is removed.
 	States map[string]StateEdit `json:"states,omitempty"`

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/host"
@@ -123,6 +124,18 @@ func Acknowledge(ctx context.Context, b *host.Body, ack protocol.Ack) error {
 	if _, effect := b.View().Tenures[ack.Output]; effect {
 		return protocol.Errorf(protocol.Forbidden, "only its own host confirms the actions of %s", ack.Output)
 	}
+	if ack.Reader == 0 {
+		answer, err := access.Ask(ctx, b, body.Question{Stream: &graph.StreamName{Component: ack.Output, Outbox: true}, Current: true})
+		switch {
+		case err != nil:
+			return err
+		case answer.Reader == 0:
+			return protocol.Errorf(body.Rejected, "no output named %q has had a reader", ack.Output)
+		case answer.Reused != 0 && ack.Seq >= answer.Reused:
+			return protocol.Errorf(body.Rejected, "number %d of %s may have meant another value before a recovery or a rename; resume with `recv --after` first", ack.Seq, ack.Output)
+		}
+		ack.Reader = answer.Reader
+	}
 	_, err := access.Submit(ctx, b, record.Command{Ack: &record.Ack{Component: ack.Output, Reader: ack.Reader, Seq: ack.Seq}})
 	return err
 }
@@ -167,7 +180,7 @@ func fromNow(ctx context.Context, b *host.Body, follow body.Follow) (protocol.Re
 		return protocol.Reply{}, err
 	}
 	follow.Next = next
-	return protocol.Reply{Follow: &follow, Reused: answer.Doubted.First, ReusedUntil: answer.Doubted.Last}, nil
+	return protocol.Reply{Follow: &follow}, nil
 }
 
 func followConnection(ctx context.Context, b *host.Body, tap protocol.Tap) (protocol.Reply, error) {

@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"syscall"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/client"
+)
+
+// syncBytes of a backlog at most are written to a file between two syncs.
+const syncBytes = 4 << 20
+
+// filed prints to a regular file, and acknowledges a value only once it would outlive a power cut there.
+type filed struct {
+	deliveries
+	file *os.File
+	ack  func(seq uint64)
+
+	last     uint64
+	unsynced int
+}
+
+func isRegular(file *os.File) bool {
+	info, err := file.Stat()
+	return err == nil && info.Mode().IsRegular()
+}
+
+func (f *filed) Print(d client.Delivery) error {
+	n, err := f.Write(f.line(f.AvailableBuffer(), d))
+	f.last, f.unsynced = d.Seq, f.unsynced+n
+	if err == nil && f.unsynced >= syncBytes {
+		return f.Flush()
+	}
+	return err
+}
+
+func (f *filed) Flush() error {
+	if err := f.Writer.Flush(); err != nil {
+		return err
+	}
+	if err := f.file.Sync(); err != nil {
+		return fmt.Errorf("%w; the next recv will get again the values that may not be on the disk", err)
+	}
+	f.ack(f.last)
+	f.unsynced = 0
+	return nil
+}
+
+// unacknowledged prints to a pipe whose consumer keeps its own place. It waits for the pipe to be
+// read only to notice a consumer that has ended.
+type unacknowledged struct {
+	deliveries
+	pipe *pipe
+}
+
+func (u unacknowledged) Flush() error {
+	if err := u.Writer.Flush(); err != nil {
+		return err
+	}
+	return u.pipe.awaitRead()
+}
+
+// stopPatience is how long a command has to end once recv is told to stop.
+const stopPatience = 5 * time.Second
+
+// handled runs a command for each value, and acknowledges the value if the command exits 0.
+type handled struct {
+	deliveries
+	ctx     context.Context
+	command []string
+	ack     func(seq uint64)
+}
+
+func (h handled) Print(d client.Delivery) error {
+	cmd := exec.CommandContext(h.ctx, h.command[0], h.command[1:]...)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = bytes.NewReader(h.line(nil, d)), os.Stdout, os.Stderr
+	cmd.Env = append(os.Environ(), fmt.Sprint("BODYLINE_SEQ=", d.Seq))
+	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, stopPatience
+	err := cmd.Run()
+	switch {
+	case cmd.ProcessState != nil && cmd.ProcessState.Success(): // even if recv was stopped meanwhile
+		h.ack(d.Seq)
+		return nil
+	case h.ctx.Err() != nil:
+		return h.ctx.Err()
+	}
+	return fmt.Errorf("%s failed on value %d, which the next recv will get again: %w", h.command[0], d.Seq, err)
+}
