@@ -220,12 +220,13 @@ func (b *Metadata) rename(k *Carry) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(b.Senders)) {
 		if sender := b.Senders[id]; renamed[sender.Input] && names[sender.Input] == "" {
-			if k.Edit != nil && k.Edit.Spends && b.poolOf(sender.Name) == lastingPool { // a rollback may bring its input back
+			if k.Edit != nil && k.Edit.Spends && b.poolOf(sender.Name) == LastingPool { // a rollback may bring its input back
 				b.SpentNames = append(b.SpentNames, NameHash(sender.Input, sender.Name)...)
 			}
 			delete(b.Senders, id)
 		}
 	}
+	b.renameRegisters(names, renamed)
 	for _, sender := range b.Senders {
 		sender.Input = cmp.Or(names[sender.Input], sender.Input)
 	}

@@ -43,8 +43,13 @@ type Metadata struct {
 	// FormerBranches has, by edge, those that are not the deployed program's. It is replaced, never modified.
 	FormerBranches map[int]graph.Branches `json:"former_branches,omitempty"`
 
+	// Senders has those that are not on the Shelf. Shelved counts the others by Pool, and Tombstones the lasting names that are forgotten.
 	Senders    map[uint64]*KnownSender `json:"senders"`
-	SpentNames SpentNames              `json:"spent_names,omitempty"`
+	Shelved    [poolCount]int          `json:"shelved,omitzero"`
+	Tombstones int                     `json:"tombstones,omitempty"`
+	// Registers is replaced, never modified.
+	Registers  []Register `json:"registers,omitempty"`
+	SpentNames SpentNames `json:"spent_names,omitempty"`
 	// SpentBriefly has the latest brief names that were evicted, oldest first. It is replaced, never modified.
 	SpentBriefly SpentNames `json:"spent_briefly,omitempty"`
 	// SpentUnder has, by input, the earlier names under which it may have spent some. It and Numberings are replaced, never modified.
@@ -53,7 +58,7 @@ type Metadata struct {
 	Numberings map[string]numbering `json:"numberings,omitempty"`
 	// FormerTypes has, by tag, the types of senders' Eras that do not hold their own. It too is replaced.
 	FormerTypes map[uint32]string `json:"former_types,omitempty"`
-	// Uses counts sends and opens, to tell which sender was used least recently.
+	// Uses counts the records about senders, to tell which was used least recently. It rises before each change to those on the Shelf.
 	Uses uint64 `json:"uses"`
 	// Nonces holds those of the latest continuity records.
 	Nonces []uint64       `json:"nonces,omitempty"`
@@ -214,6 +219,12 @@ func (b *Metadata) applyFlowCommand(c *record.Command) (record.Result, *record.R
 	case c.CloseSender != nil:
 		b.closeSender(*c.CloseSender)
 		return record.Result{}, nil
+	case c.ShelveSenders != nil:
+		b.shelve(c.ShelveSenders)
+		return record.Result{}, nil
+	case c.ForgetSenders != nil:
+		b.forget(c.ForgetSenders)
+		return record.Result{}, nil
 	case c.OpenReader != nil:
 		return b.openReader(c.OpenReader)
 	case c.Bookmark != nil:
@@ -302,7 +313,7 @@ func (b *Metadata) Clone(shelf Shelf) Metadata {
 	}
 	c.Senders = make(map[uint64]*KnownSender, len(b.Senders))
 	for id, sender := range b.Senders {
-		c.Senders[id] = &KnownSender{*sender.Clone(), sender.found}
+		c.Senders[id] = &KnownSender{Sender: *sender.Clone(), found: sender.found}
 	}
 	return c
 }

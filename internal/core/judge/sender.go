@@ -1,12 +1,10 @@
 package judge
 
 import (
-	"encoding/binary"
 	"math"
 	"math/bits"
 
 	"github.com/hearthnet/bodyline/internal/core/graph"
-	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -14,9 +12,8 @@ import (
 
 // Bounds on duplicate tracking. None of it expires by time.
 const (
-	MaxAnonymousSenders = 4096
-	maxSkippedRanges    = 4096
-	maxSenderNameBytes  = 200
+	maxSkippedRanges   = 4096
+	maxSenderNameBytes = 200
 )
 
 // applySend appends the values past the sender's cursor, so a retry through any host adds nothing.
@@ -25,7 +22,7 @@ func (b *Metadata) applySend(kind uint64, r *wire.Reader) *record.Rejection {
 	if r.Err() != nil || send.Count == 0 || send.First <= send.After || send.First > math.MaxInt64 {
 		return record.ErrMalformed
 	}
-	sender := b.Senders[send.Sender]
+	sender := b.Sender(send.Sender)
 	if sender == nil {
 		return record.Reject(record.Superseded, "the sender was closed, evicted or opened again elsewhere")
 	}
@@ -43,6 +40,7 @@ func (b *Metadata) applySend(kind uint64, r *wire.Reader) *record.Rejection {
 	if !ok {
 		return record.Reject(record.Invalid, "a value is malformed, or larger than the limit of %d MiB", shape.MaxValueBytes>>20)
 	}
+	b.unshelve(sender)
 	if send.First > sender.Cursor+1 {
 		sender.skipTo(send.First - 1)
 	}
@@ -80,6 +78,8 @@ type KnownSender struct {
 	record.Sender
 	// found is what inputOf last returned.
 	found input
+	// shelved is set in the copy that Metadata.Sender makes of one on the Shelf.
+	shelved *shelvedSender
 }
 
 // input is all that a send needs to know of a graph.
@@ -123,77 +123,6 @@ func (s *KnownSender) skipTo(last uint64) {
 	}
 	s.Skipped = append(s.Skipped, record.Range{First: s.Cursor + 1, Last: last})
 	s.Cursor = last
-}
-
-func (b *Metadata) openSender(open *record.OpenSender) (record.Result, *record.Rejection) {
-	c, ok := b.Graph.Index(open.Input)
-	if !ok || b.Graph.Components[c].Edge != shape.Input {
-		return record.Result{}, record.Reject(record.Invalid, "the program has no input named %q", open.Input)
-	}
-	if len(open.Name) > maxSenderNameBytes {
-		return record.Result{}, record.Reject(record.Invalid, "a sender's name has at most %d bytes", maxSenderNameBytes)
-	}
-	sender, oldest, alike := b.findSender(open)
-	switch {
-	case sender != nil && sender.Nonce == open.Nonce:
-		return record.Result{Sender: b.told(sender)}, nil
-	case sender != nil:
-		// A new id fences the earlier run's values that are still on their way.
-		delete(b.Senders, sender.ID)
-	case open.Name != "":
-		if rejection := b.admitName(open, alike, oldest); rejection != nil {
-			return record.Result{}, rejection
-		}
-		sender = &KnownSender{Sender: record.Sender{Input: open.Input, Name: open.Name}}
-	default:
-		if alike >= MaxAnonymousSenders {
-			delete(b.Senders, oldest.ID)
-		}
-		sender = &KnownSender{Sender: record.Sender{Input: open.Input}}
-	}
-	if open.Name != "" && sender.Cursor == 0 {
-		sender.Digest = &record.Digest{TypeTag: graph.TypeTag(b.Graph.Components[c].Inbox)}
-	}
-	sender.ID, sender.Nonce = b.secretID(open.Nonce), open.Nonce
-	b.Senders[sender.ID] = sender
-	b.use(sender)
-	return record.Result{Sender: b.told(sender)}, nil
-}
-
-// secretID returns an unused id that only the opener is told. Whoever knows an id can move its
-// cursor, and the true sender's values would then be taken for repeats and reported saved.
-func (b *Metadata) secretID(nonce uint64) uint64 {
-	for {
-		hash := ident.Sum(wire.AppendUints(nil, b.newID(), nonce))
-		if id := binary.LittleEndian.Uint64(hash[:])%record.ClientBit | record.ClientBit; b.Senders[id] == nil {
-			return id
-		}
-	}
-}
-
-// findSender returns the sender that open refers to, if it exists. Of those in its
-// pool, it also returns the count, and the first to be evicted.
-func (b *Metadata) findSender(open *record.OpenSender) (match, oldest *KnownSender, alike int) {
-	for _, s := range b.Senders {
-		if s.Source || b.poolOf(s.Name) != b.poolOf(open.Name) {
-			continue
-		}
-		alike++
-		if oldest == nil || b.goesBefore(s, oldest) {
-			oldest = s
-		}
-		if s.Input == open.Input && s.Name == open.Name && (s.Name != "" || s.Nonce == open.Nonce) {
-			match = s
-		}
-	}
-	return match, oldest, alike
-}
-
-// closeSender forgets an anonymous sender. A named one stays, because its name may come back.
-func (b *Metadata) closeSender(id uint64) {
-	if s := b.Senders[id]; s != nil && s.Name == "" && !s.Source {
-		delete(b.Senders, id)
-	}
 }
 
 // markDigest notes that every value up to cursor has been added or skipped.

@@ -13,6 +13,9 @@ type Shelf interface {
 	Value(stream int, seq uint64) []byte
 	// Write stores what a step has changed in the state and timers of an account.
 	Write(account uint64, part *record.Part)
+	// SenderValue and PutSenderValue keep the keys of sender_shelf.go. An empty value is none.
+	SenderValue(key []byte) []byte
+	PutSenderValue(key, value []byte)
 	// AddLink stores the newest record of the chain.
 	AddLink(link record.Link)
 	// KeepDoubt copies a value out of an outbox, ForgetDoubt drops that copy, and Requeue appends it as chunk.

@@ -63,7 +63,7 @@ func (link *streamServer) awaitSend(by *service.Caller, send record.Send, record
 		order: send.Sender, last: send.Last(), blobs: blobs, enter: func() { link.appendSend(by, send, record, operation) },
 		// Its values may come by another leader stream meanwhile.
 		moot: func() bool {
-			sender := link.leader.speculative.Senders[send.Sender]
+			sender := link.leader.speculative.Sender(send.Sender)
 			return sender == nil || send.Last() <= sender.Cursor
 		},
 	})

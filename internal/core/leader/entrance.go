@@ -60,7 +60,7 @@ func (l *Leader) keep(w waitingSend) {
 
 // enter puts a send in the log or refuses it. It reports false if the send must wait.
 func (l *Leader) enter(w *waitingSend) bool {
-	sender := l.speculative.Senders[w.send.Sender]
+	sender := l.speculative.Sender(w.send.Sender)
 	if input, adds := l.inputOf(sender, w.send); adds {
 		refusal := l.obstacle(sender, w.send, input, w.again)
 		if refusal == nil {
@@ -159,7 +159,7 @@ func (l *Leader) obstacle(sender *judge.KnownSender, send record.Send, input int
 // overload says why sends are waiting, or is empty.
 func (l *Leader) overload() string {
 	for _, w := range l.waiting {
-		if input, adds := l.inputOf(l.speculative.Senders[w.send.Sender], w.send); adds && !w.link.closed {
+		if input, adds := l.inputOf(l.speculative.Sender(w.send.Sender), w.send); adds && !w.link.closed {
 			return l.shortage(w.send, input)
 		}
 	}

@@ -152,7 +152,8 @@ func (link *streamServer) takeSubmit(operation uint64, text []byte) {
 	switch err := wire.StrictJSON(text, &command); {
 	case err != nil:
 		link.reply(operation, msg.Reply{Err: &service.Error{Code: service.Rejected, Reason: fmt.Sprintf("the leader cannot read this request, and may run an older release of Bodyline: %v", err)}})
-	case command.LeaderOnly() || command.Watch != nil || command.Reserve != nil || command.Unreserve != nil || command.Expire != nil || command.Overflow != nil || command.Overrules:
+	case command.LeaderOnly() || command.Watch != nil || command.Reserve != nil || command.Unreserve != nil || command.Expire != nil || command.Overflow != nil || command.Overrules ||
+		command.ShelveSenders != nil || command.ForgetSenders != nil:
 		link.reply(operation, msg.Reply{Err: &service.Error{Code: service.Rejected, Reason: "only the leader makes such a record"}})
 	default:
 		by := link.caller
@@ -175,6 +176,9 @@ func (link *streamServer) submit(by *service.Caller, operation uint64, command r
 			link.refuse(operation, result, rejection)
 			return
 		}
+	}
+	if command.OpenSender != nil {
+		command.OpenSender.Shelved = true
 	}
 	if command.Retire != nil {
 		if rejection := l.checkRetire(command.Retire.Name); rejection != nil {
@@ -211,7 +215,7 @@ func (link *streamServer) appendSend(by *service.Caller, send record.Send, rec [
 	}
 	w := waiter{link: link, operation: operation, sends: 1}
 	// Only values that come again can have been passed over.
-	if sender := l.speculative.Senders[send.Sender]; sender != nil && send.First <= sender.Cursor {
+	if sender := l.speculative.Sender(send.Sender); sender != nil && send.First <= sender.Cursor {
 		if lost := sender.LostAmong(send.First, send.Last()); len(lost) > 0 || send.First <= sender.Forgotten {
 			receipt := &service.Receipt{Lost: lost, Forgotten: sender.Forgotten}
 			w = waiter{link: link, then: func(record.Result) {

@@ -18,6 +18,8 @@ type upkeep struct {
 	expiredAt, auditedAt time.Duration
 	// The members' records have had so many bytes since each.
 	sinceExpiry, sinceAudit int
+	// forgetting is set while a record that forgets senders is unsaved.
+	forgetting bool
 }
 
 func (u *upkeep) count(w *waiter) {
@@ -27,6 +29,7 @@ func (u *upkeep) count(w *waiter) {
 }
 
 func (l *Leader) pollUpkeep() {
+	l.pollSenders()
 	now := l.member.Now
 	if l.sinceExpiry >= expiryBytes || l.sinceExpiry > 0 && now-l.expiredAt >= timing.ExpiryInterval {
 		l.expireAll()

@@ -22,6 +22,7 @@ const (
 	chunkKeys    = 'c' // by flow, then last sequence number
 	doubtKeys    = 'd' // by flow, then sequence number
 	parcelKeys   = 'u' // by unfinished parcel, then offset
+	senderKeys   = 'r' // as the judge names them
 	layoutKeys   = 'l' // by account
 	handoverKeys = 'o'
 	useKeys      = 'n' // by the folder and key that name a blob

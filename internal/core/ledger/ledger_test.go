@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -152,12 +151,12 @@ func TestASendersIDCannotBeGuessedFromAnother(t *testing.T) {
 func TestAnEvictedSenderDoesNotStartOver(t *testing.T) {
 	r := newRig(t)
 	oldest := r.open("", 1)
-	for nonce := range uint64(judge.MaxAnonymousSenders) {
+	for nonce := range uint64(4096) {
 		if _, rejection := r.speculative.Apply(r.speculative.Encode(record.Command{OpenSender: &record.OpenSender{Input: "in", Nonce: nonce + 2}})); rejection != nil {
 			t.Fatal(rejection)
 		}
 	}
-	if _, rejection := r.speculative.Apply(sendRecord(oldest, 1, "a")); rejection == nil || len(r.speculative.Senders) > judge.MaxAnonymousSenders+1 {
+	if _, rejection := r.speculative.Apply(sendRecord(oldest, 1, "a")); rejection == nil || len(r.speculative.Senders) > 4096+1 {
 		t.Fatalf("%v with %d senders", rejection, len(r.speculative.Senders))
 	}
 }

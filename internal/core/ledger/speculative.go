@@ -27,6 +27,7 @@ type Speculative struct {
 	tidied  uint64
 	unsaved tail
 	bulky   []bulkyChunk
+	senders map[string]unsavedValue
 	// entryBytes have been applied at entryTime.
 	entryTime  int64
 	entryBytes int
@@ -84,6 +85,7 @@ func (t *Speculative) Tidy() {
 	invariant.Check(t.View.Height >= t.saved.View.Height, "the tip is not behind the saved history")
 	t.tidied = t.saved.Index
 	t.Graph = t.saved.Graph // one copy is enough
+	t.tidySenders()
 	t.bulky = slices.DeleteFunc(t.bulky, func(c bulkyChunk) bool {
 		saved := &t.saved.Flows[c.stream]
 		return saved.ID == t.Flows[c.stream].ID && c.last <= saved.Head

@@ -29,6 +29,8 @@ type Tuning struct {
 	FlightBytes int
 	// DiskScale is how many bytes of a disk's free room each stored byte counts for.
 	DiskScale int
+	// Senders is how many of those that were used last stay in memory.
+	Senders int
 	// Newest is the highest version that the member says it can work at, so that a simulation can mix releases.
 	Newest version.Number
 }
@@ -44,6 +46,7 @@ func (t Tuning) WithDefaults() Tuning {
 		UnsavedBytes:    cmp.Or(t.UnsavedBytes, 8<<20),
 		PieceBytes:      cmp.Or(t.PieceBytes, blob.PieceBytes),
 		FlightBytes:     cmp.Or(t.FlightBytes, 8<<20),
+		Senders:         cmp.Or(t.Senders, 256),
 		Newest:          cmp.Or(t.Newest, version.Newest),
 		DiskScale:       cmp.Or(t.DiskScale, 1),
 	}

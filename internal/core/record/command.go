@@ -64,6 +64,9 @@ type Command struct {
 	// Unreserve ends the reservations with these numbers. Only the leader makes it, or a Reserve.
 	Reserve   *Reserve `json:"reserve,omitempty"`
 	Unreserve []uint64 `json:"unreserve,omitempty"`
+	// ShelveSenders moves the senders with these ids to stored keys, and ForgetSenders drops some of those. Only the leader makes them.
+	ShelveSenders []uint64 `json:"shelve_senders,omitempty"`
+	ForgetSenders []uint64 `json:"forget_senders,omitempty"`
 	// Expire and Overflow are the leader's too.
 	Expire   []Expiry  `json:"expire,omitempty"`
 	Overflow *Overflow `json:"overflow,omitempty"`

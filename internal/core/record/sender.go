@@ -5,12 +5,14 @@ import (
 )
 
 // OpenSender asks for a sender id. Opening a Name again gives a new id that carries on from the
-// same cursor, and shuts out the old id. A sender without a name is evicted when there are too many.
+// same cursor, and shuts out the old id.
 type OpenSender struct {
 	Input string `json:"input"`
 	Name  string `json:"name,omitempty"`
 	// Nonce is random, and the same when the command is repeated.
 	Nonce uint64 `json:"nonce"`
+	// Shelved has the sender looked for among the stored keys too, and no other evicted. The leader always sets it.
+	Shelved bool `json:"shelved,omitempty"`
 }
 
 // Sender is the log's record of one sender. Its values are numbered from 1.

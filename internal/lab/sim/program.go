@@ -24,6 +24,7 @@ func (w *world) drawHabits() {
 		patient:     w.oneIn(8),
 		// Zero is the product's own size. The others make a short run trim, copy, evict and block.
 		tuning: body.Tuning{
+			Senders:         1,
 			CheckpointBytes: pick(t, 0, 2<<10, 8<<10, 32<<10),
 			KeptLogBytes:    pick(t, 0, 1, 1, 8<<10),
 			ChunkBytes:      pick(t, 0, 512, 4<<10),

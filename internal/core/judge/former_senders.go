@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -12,14 +11,15 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
+// Until format 4 every sender was in the Metadata, and opening one too many evicted another. An OpenSender
+// without Shelved is still judged that way, and the names that it spent stay refused.
+
 const (
-	MaxNamedSenders = 10_000
-	MaxSpentNames   = 1_000_000
-	NameHashBytes   = 8
-	// A brief name serves the retries of one call, so it need not be known for good.
-	briefMark       = "~"
-	MaxBriefSenders = 4096
-	MaxSpentBriefly = 1 << 16
+	maxAnonymousSenders = 4096
+	MaxNamedSenders     = 10_000
+	NameHashBytes       = 8
+	MaxBriefSenders     = 4096
+	MaxSpentBriefly     = 1 << 16
 )
 
 // SpentNames holds a hash of each name whose sender was evicted. Such a name is refused from then
@@ -41,25 +41,6 @@ func (s SpentNames) has(input, name string) bool {
 	return false
 }
 
-// pool is the senders that evict each other.
-type pool uint8
-
-const (
-	anonymousPool pool = iota
-	lastingPool
-	briefPool
-)
-
-func (b *Metadata) poolOf(name string) pool {
-	switch {
-	case name == "":
-		return anonymousPool
-	case strings.HasPrefix(name, briefMark) && b.View.Mended():
-		return briefPool
-	}
-	return lastingPool
-}
-
 // admitBrief makes room for a sender with a brief name. Its hash leaves out the input, which a deploy may rename.
 func (b *Metadata) admitBrief(name string, count int, oldest *KnownSender) *record.Rejection {
 	if b.SpentBriefly.has("", name) {
@@ -73,18 +54,12 @@ func (b *Metadata) admitBrief(name string, count int, oldest *KnownSender) *reco
 	return nil
 }
 
-func errSpent(name string, others int) *record.Rejection {
-	return record.Reject(record.Invalid, "the name %q has been used before, but %d others since, or another input has had its input's name, so the Body no longer knows how far it came; "+
-		"new values need a new name", name, others)
-}
-
 // admitName makes room for a new named sender, when there are count and oldest is the first to go.
 func (b *Metadata) admitName(open *record.OpenSender, count int, oldest *KnownSender) *record.Rejection {
-	spent := func(input string) bool { return b.SpentNames.has(input, open.Name) }
-	if spent(open.Input) || slices.ContainsFunc(b.SpentUnder[open.Input], spent) {
+	if b.wasSpent(open) {
 		return errSpent(open.Name, MaxNamedSenders)
 	}
-	if b.poolOf(open.Name) == briefPool {
+	if b.poolOf(open.Name) == BriefPool {
 		return b.admitBrief(open.Name, count, oldest)
 	}
 	if count < MaxNamedSenders {
@@ -127,4 +102,41 @@ func (b *Metadata) goesBefore(s, other *KnownSender) bool {
 		return b.feeds(other)
 	}
 	return s.Used < other.Used
+}
+
+// wasSpent reports whether a name is among the SpentNames.
+func (b *Metadata) wasSpent(open *record.OpenSender) bool {
+	spent := func(input string) bool { return b.SpentNames.has(input, open.Name) }
+	return spent(open.Input) || slices.ContainsFunc(b.SpentUnder[open.Input], spent)
+}
+
+// findOrEvict returns the sender that open refers to. If there is none, it makes room for one.
+func (b *Metadata) findOrEvict(open *record.OpenSender) (*KnownSender, *record.Rejection) {
+	sender, oldest, alike := b.findSender(open)
+	switch {
+	case sender != nil:
+	case open.Name != "":
+		return nil, b.admitName(open, alike, oldest)
+	case alike >= maxAnonymousSenders:
+		delete(b.Senders, oldest.ID)
+	}
+	return sender, nil
+}
+
+// findSender returns the sender that open refers to, if it exists. Of those in its
+// pool, it also returns the count, and the first to be evicted.
+func (b *Metadata) findSender(open *record.OpenSender) (match, oldest *KnownSender, alike int) {
+	for _, s := range b.Senders {
+		if s.Source || b.poolOf(s.Name) != b.poolOf(open.Name) {
+			continue
+		}
+		alike++
+		if oldest == nil || b.goesBefore(s, oldest) {
+			oldest = s
+		}
+		if s.Input == open.Input && s.Name == open.Name && (s.Name != "" || s.Nonce == open.Nonce) {
+			match = s
+		}
+	}
+	return match, oldest, alike
 }
