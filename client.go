@@ -78,6 +78,8 @@ type (
 	Losses = protocol.Losses
 	// Loss is readings that a source took but the Body never saved.
 	Loss = protocol.Loss
+	// LossSum counts a source's older reports of losses.
+	LossSum = protocol.LossSum
 	// Unseen is a reason for which readings may not have reached a source.
 	Unseen = protocol.Unseen
 	// Doubt is a value that an effect claimed and never confirmed.

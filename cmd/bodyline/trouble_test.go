@@ -96,6 +96,9 @@ func TestFailedValuesShowUntilTheyAreDismissed(t *testing.T) {
 		expect(t, 0, "saved", strings.Repeat("0\n", 10_005), "send", "numbers", "--dir", dir)
 	}
 	k.showsEverywhere(record.Failed, 100_050, "checked failed on 100,050 values, most recently")
+	expect(t, 0, "Nothing is lost", "", "losses", "--dir", dir)
+	expect(t, 1, "an age such as 24h", "", "set", "errors-keep", "0", "--dir", dir)
+	expect(t, 0, "100000", "", "set", "errors-keep", "100000", "--dir", dir)
 	k.showsEverywhere(record.Dropped, 50, "dropped 50 failed values")
 	expect(t, 0, "50 failed values", "", "losses", "--dir", dir)
 	b.open(link(t, dir))

@@ -25,9 +25,10 @@ func (a *app) set() *cobra.Command {
 		Use: "set [SETTING VALUE]", Short: "Show or change the Body's settings", Args: takes(0, 2),
 		Long: "The settings are:\n" +
 			"  limit SIZE                   bounds state and backlog together, such as 8GiB\n" +
+			"  errors-keep all|COUNT|AGE    lets the error stream drop unread values past so many, or older than an age such as 24h\n" +
 			"  strict-roll-call true|false  true by default; if false, a rebooted holder does not wait for holders that were away before\n" +
 			"  trust-reboots true|false     makes it wait for none; only if no disk image is ever restored or cloned",
-		ValidArgsFunction: completeChoices("limit", "strict-roll-call", "trust-reboots"),
+		ValidArgsFunction: completeChoices("limit", "errors-keep", "strict-roll-call", "trust-reboots"),
 		RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) error {
 			fetch := c.Settings
 			if len(args) > 0 {
@@ -41,8 +42,8 @@ func (a *app) set() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.say(settings, "limit\t%s\nstrict-roll-call\t%v\ntrust-reboots\t%v",
-				size(settings.LimitBytes), settings.StrictRollCall, settings.TrustReboots)
+			return a.say(settings, "limit\t%s\nstrict-roll-call\t%v\ntrust-reboots\t%v\nerrors-keep\t%s",
+				size(settings.LimitBytes), settings.StrictRollCall, settings.TrustReboots, settings.ErrorsKeep)
 		}),
 	}
 }
@@ -57,12 +58,14 @@ func parseSetting(args []string) (change protocol.SettingsChange, err error) {
 			return change, usagef("the limit must be a size such as 8GiB, not %q", args[1])
 		}
 		change.LimitBytes = new(int64(bytes))
+	case args[0] == "errors-keep":
+		change.ErrorsKeep = &args[1]
 	case args[0] == "strict-roll-call":
 		change.StrictRollCall, err = parseSwitch(args)
 	case args[0] == "trust-reboots":
 		change.TrustReboots, err = parseSwitch(args)
 	default:
-		return change, usagef("the settings are limit, strict-roll-call and trust-reboots, not %q", args[0])
+		return change, usagef("the settings are limit, errors-keep, strict-roll-call and trust-reboots, not %q", args[0])
 	}
 	return change, err
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -48,7 +49,7 @@ func (a *app) dismiss() *cobra.Command {
 func (a *app) losses() *cobra.Command {
 	var all bool
 	cmd := report(a, "losses", "Show what was lost or is in doubt", (*client.Client).Losses, func(p *page, losses *protocol.Losses) {
-		if len(losses.Losses)+len(losses.Unseen)+len(losses.Doubts) == 0 && losses.DroppedFailures == 0 {
+		if len(losses.Losses)+len(losses.Unseen)+len(losses.Summed)+len(losses.Doubts) == 0 && losses.DroppedFailures == 0 {
 			p.line("Nothing is lost or in doubt.")
 		}
 		showDoubts(p, losses.Doubts)
@@ -61,12 +62,13 @@ func (a *app) losses() *cobra.Command {
 			}
 		}
 		if losses.DroppedFailures > 0 {
-			p.line("lost\terrors\t%d failed values\tdropped unread from the full error stream", losses.DroppedFailures)
+			p.line("lost\terrors\t%d failed values\tdropped unread from the error stream", losses.DroppedFailures)
 		}
 		for _, u := range losses.Unseen {
 			p.line("possible\t%s\t%s\t%s", u.Component, u.Time.Local().Format(time.DateTime), u.Cause)
 		}
 		showPossible(p, possible, all)
+		showSummed(p, losses.Summed)
 	})
 	cmd.Flags().BoolVar(&all, "all", false, "list each source that may have lost readings")
 	return cmd
@@ -102,5 +104,16 @@ func showPossible(p *page, possible []protocol.Loss, all bool) {
 		last := possible[len(possible)-1]
 		p.line("A source stopped without counting its last readings %s, most recently on %s, %s. None is known to be lost; --all lists them.",
 			counted(len(possible), "time", "times"), last.Host, last.Time.Local().Format(time.DateTime))
+	}
+}
+
+func showSummed(p *page, sums []protocol.LossSum) {
+	for _, sum := range sums {
+		source, since := cmp.Or(sum.Component, "other sources"), sum.Since.Local().Format(time.DateTime)
+		if sum.Readings > 0 {
+			p.line("lost\t%s\t%s\tin older reports, since %s", source, counted(int(sum.Readings), "more reading", "more readings"), since)
+		} else {
+			p.line("possible\t%s\t%s\tsince %s", source, counted(int(sum.Possible), "older report", "older reports"), since)
+		}
 	}
 }

@@ -8,6 +8,6 @@
 
 **Fix.** It holds at most an eighth of the limit in force, which falls as the disks fill. A falling limit stops its growth, and drops nothing by itself. The newest failure always stays.
 
-**Cost.** Under a limit of less than 512 MiB, old failures are dropped sooner. They are counted as `dropped`.
+**Cost.** Under a limit of less than 512 MiB, old failures are dropped sooner. They are counted as `dropped`. A full stream now [pauses what fills it](errors-drops-values.md) instead.
 
 **Test.** `TestFailingValuesDoNotFillADisk`.

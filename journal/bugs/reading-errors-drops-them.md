@@ -17,4 +17,4 @@ In three runs of 5,000 to 35,000 failures, the reader then got exactly those tha
 
 **Cost.** The stream can pass its bound by the failures of one step. While it is full and values fail, the log has up to four more small records a second.
 
-**Tests.** `TestFailuresThatAreGoneDoNotCountAgainstTheRest`, `TestWhatIsKeptOnlyForATapIsNoBacklog` and `TestFailuresPastTheBoundAreCountedAsDroppedWithoutMoreTraffic`, which fail without the fix.
+**Test.** `TestWhatIsKeptOnlyForATapIsNoBacklog`, which fails without the fix. The trimming by size has since [been removed](errors-drops-values.md), with its two tests.

@@ -147,6 +147,8 @@ type Losses struct {
 	// Unseen holds the latest report of each reason for which a source may have missed readings.
 	Unseen []Unseen `json:"unseen,omitempty"`
 	Doubts []Doubt  `json:"doubts"`
+	// Summed counts older reports, for which the lists had no room.
+	Summed []LossSum `json:"summed,omitempty"`
 	// DroppedFailures counts the failed values that the error stream let go unread.
 	DroppedFailures uint64 `json:"dropped_failures,omitempty"`
 }
@@ -162,6 +164,15 @@ type Loss struct {
 	First  uint64    `json:"first"`
 	Last   uint64    `json:"last,omitempty"`
 	Exact  bool      `json:"exact"`
+}
+
+// LossSum stands for some of a source's older reports. Without a Component, it is of all sources that have none of their own.
+type LossSum struct {
+	Component string `json:"component,omitempty"`
+	// Either Readings counts those that are known to be lost, or Possible counts the reports of possible losses.
+	Readings uint64    `json:"readings,omitempty"`
+	Possible uint64    `json:"possible,omitempty"`
+	Since    time.Time `json:"since"`
 }
 
 // Unseen says that readings may not have reached a source, and that nothing can tell.

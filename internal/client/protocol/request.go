@@ -125,13 +125,16 @@ type Settings struct {
 	LimitBytes     int64 `json:"limit_bytes"`
 	StrictRollCall bool  `json:"strict_roll_call"`
 	TrustReboots   bool  `json:"trust_reboots"`
+	// ErrorsKeep says which unread values the error stream keeps: "all", a number such as "1000", or an age such as "24h".
+	ErrorsKeep string `json:"errors_keep"`
 }
 
 // SettingsChange changes the settings that it sets.
 type SettingsChange struct {
-	LimitBytes     *int64 `json:"limit_bytes,omitempty"`
-	StrictRollCall *bool  `json:"strict_roll_call,omitempty"`
-	TrustReboots   *bool  `json:"trust_reboots,omitempty"`
+	LimitBytes     *int64  `json:"limit_bytes,omitempty"`
+	StrictRollCall *bool   `json:"strict_roll_call,omitempty"`
+	TrustReboots   *bool   `json:"trust_reboots,omitempty"`
+	ErrorsKeep     *string `json:"errors_keep,omitempty"`
 }
 
 // Secret is a value that a host keeps for its sources and effects.

@@ -252,10 +252,13 @@ func (b *Metadata) moveTroubles(names map[string]string) {
 	for i := range b.Losses {
 		b.Losses[i].Component = cmp.Or(names[b.Losses[i].Component], b.Losses[i].Component)
 	}
-	var failing record.Troubles
-	for _, t := range b.Failing {
+	b.Failing, b.SummedLosses, b.Unread = renamed(b.Failing, names), renamed(b.SummedLosses, names), UnreadFailures{}
+}
+
+func renamed(troubles record.Troubles, names map[string]string) (list record.Troubles) {
+	for _, t := range troubles {
 		t.Component = cmp.Or(names[t.Component], t.Component)
-		failing = failing.Add(t)
+		list = list.Add(t)
 	}
-	b.Failing = failing
+	return list
 }

@@ -9,6 +9,14 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
+// UnreadFailures says whose failures fill the error stream, so that the leader can pause those components and no others.
+type UnreadFailures struct {
+	// Bytes has, by component, the size of the failures that follow value After. None of those had been read at the last one.
+	// The count begins afresh once any is, and at a deploy, which may have mended the component.
+	After uint64           `json:"after,omitempty"`
+	Bytes map[string]int64 `json:"bytes,omitempty"`
+}
+
 // AppendFailures adds to the error stream, and counts each failure against its component.
 func (b *Metadata) AppendFailures(failures []byte) { b.appendFailures(failures, nil) }
 
@@ -18,15 +26,20 @@ func (b *Metadata) appendFailures(failures []byte, explains map[int]uint64) (cau
 	if len(explains) > 0 {
 		causes = map[uint64]string{}
 	}
+	if b.KeepsReports && len(failures) > 0 && (len(b.Unread.Bytes) == 0 || b.Gone(graph.ErrorStream) > b.Unread.After) {
+		b.Unread = UnreadFailures{After: b.Flows[graph.ErrorStream].Head}
+	}
 	b.AppendValues(graph.ErrorStream, failures)
 	position := 0
 	for text := range wire.Each(failures) {
+		size := len(text)
 		if ref, ok := blob.Read(text); ok {
-			text = ref.Head
+			text, size = ref.Head, size+ref.Bytes()
 		}
 		component, cause, _ := record.Blame(text)
 		if c, known := b.Graph.Index(component); known {
 			b.Accounts[c].Failed++
+			b.countUnread(component, size)
 		}
 		if seq, doubted := explains[position]; doubted {
 			causes[seq] = fmt.Sprintf("%.200s", cause) // there may be thousands, and the error stream has the rest
@@ -36,6 +49,16 @@ func (b *Metadata) appendFailures(failures []byte, explains map[int]uint64) (cau
 		position++
 	}
 	return causes
+}
+
+func (b *Metadata) countUnread(component string, size int) {
+	if !b.KeepsReports {
+		return
+	}
+	if b.Unread.Bytes == nil {
+		b.Unread.Bytes = map[string]int64{}
+	}
+	b.Unread.Bytes[component] += int64(size)
 }
 
 // DroppedFailures counts the values that the error stream has let go, and that the owner has

@@ -1,20 +1,62 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
-// MaxLosses bounds the loss reports that are kept, and separately those that are held.
+// MaxLosses bounds the loss reports that are listed, beyond one for each component.
 const MaxLosses = 1000
 
-// AddLoss lets the oldest report go if there are too many.
+// AddLoss lists a report, and makes room if there are too many.
 func (b *Metadata) AddLoss(loss record.Loss) {
 	b.Losses = append(b.Losses, loss)
-	if len(b.Losses) <= MaxLosses {
-		return
+	switch most := MaxLosses + len(b.Graph.Components); {
+	case !b.KeepsReports && len(b.Losses) > MaxLosses:
+		b.dropOldestLoss()
+	case len(b.Losses) > most:
+		b.shedLosses(len(b.Losses) - most + MaxLosses/4) // many at once, since one plan may end thousands of tenures
 	}
+}
+
+// shedLosses takes so many reports off the list, and adds what they still had to tell to SummedLosses.
+// Those that can tell nothing more go first, and then the oldest of the host that has most of their sort.
+// So one host's restarts never push out the report that another has yet to make exact.
+func (b *Metadata) shedLosses(count int) {
+	type group struct {
+		host    string
+		certain bool
+	}
+	newer, dispensable, order := map[group]int{}, make([]int, len(b.Losses)), make([]int, len(b.Losses))
+	for i, loss := range slices.Backward(b.Losses) {
+		order[i], dispensable[i] = i, len(b.Losses)
+		if g := (group{loss.Host, loss.Certain()}); !loss.Over() {
+			dispensable[i] = newer[g]
+			newer[g]++
+		}
+	}
+	slices.SortFunc(order, func(i, j int) int { return cmp.Or(dispensable[j]-dispensable[i], i-j) })
+	for _, i := range order[:count] {
+		switch loss := &b.Losses[i]; {
+		case loss.Over() || loss.Dismissed:
+		case loss.Certain():
+			b.SummedLosses = b.SummedLosses.Add(loss.Trouble())
+		default:
+			b.SummedLosses = b.SummedLosses.Add(record.Trouble{Kind: record.PossiblyLost, Component: loss.Component, Count: 1, Since: loss.Time})
+		}
+	}
+	kept := make([]record.Loss, 0, len(b.Losses))
+	slices.Sort(order[count:])
+	for _, i := range order[count:] {
+		kept = append(kept, b.Losses[i])
+	}
+	b.Losses = kept
+}
+
+// dropOldestLoss is how the list is bounded until the record KeepReports.
+func (b *Metadata) dropOldestLoss() {
 	held := 0
 	for i := range b.Losses {
 		if b.Losses[i].Held {

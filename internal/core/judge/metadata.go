@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -69,7 +70,12 @@ type Metadata struct {
 	Stalls          []record.Trouble `json:"stalls,omitempty"`
 	Failing         record.Troubles  `json:"failing,omitempty"`
 	DismissedErrors uint64           `json:"dismissed_errors,omitempty"`
-	troubleEdits    uint64
+	// KeepsReports is set from the record KeepReports on. Only then do SummedLosses and Unread have anything.
+	KeepsReports bool `json:"keeps_reports,omitempty"`
+	// SummedLosses counts what the reports that did not fit in Losses had to tell.
+	SummedLosses record.Troubles `json:"summed_losses,omitempty"`
+	Unread       UnreadFailures  `json:"unread,omitzero"`
+	troubleEdits uint64
 
 	Overflow record.Overflow `json:"overflow,omitzero"`
 
@@ -251,6 +257,9 @@ func (b *Metadata) applyFlowCommand(c *record.Command) (record.Result, *record.R
 	case c.Overflow != nil:
 		b.Overflow = *c.Overflow
 		return record.Result{}, nil
+	case c.KeepReports != nil:
+		b.keepReports()
+		return record.Result{}, nil
 	case c.Barrier != nil:
 		return record.Result{}, nil
 	}
@@ -305,6 +314,7 @@ func (b *Metadata) Clone(shelf Shelf) Metadata {
 	c.shelf, c.HostVersions = shelf, slices.Clone(b.HostVersions)
 	c.Accounts, c.Flows, c.Cursors = slices.Clone(b.Accounts), slices.Clone(b.Flows), slices.Clone(b.Cursors)
 	c.Losses, c.Doubts = slices.Clone(b.Losses), slices.Clone(b.Doubts)
+	c.SummedLosses, c.Unread.Bytes = slices.Clone(b.SummedLosses), maps.Clone(b.Unread.Bytes)
 	c.Stalls, c.Failing = slices.Clone(b.Stalls), slices.Clone(b.Failing)
 	c.Reserved, c.reserved = slices.Clone(b.Reserved), nil
 	c.Parcels, c.SpentNames = slices.Clone(b.Parcels), slices.Clip(b.SpentNames)

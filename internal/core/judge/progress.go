@@ -4,17 +4,17 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/graph"
 )
 
-// The error stream keeps only its newest values, because it must never hold up the program.
+// KeptErrors is how many values the error stream keeps until the record KeepReports.
 const KeptErrors = 100_000
 
 // Gone returns the last value of a stream that need not be kept.
 func (b *Metadata) Gone(stream int) uint64 {
 	floor, head := max(b.Consumed(stream), b.Flows[stream].Dropped), b.Flows[stream].Head
-	keep := uint64(KeptErrors)
-	if stream != graph.ErrorStream {
-		if !b.Graph.IsOutbox(stream) || b.isEffect(stream) {
-			return floor
-		}
+	var keep uint64
+	switch {
+	case stream == graph.ErrorStream && !b.KeepsReports:
+		keep = KeptErrors
+	case stream != graph.ErrorStream && b.Expires(stream):
 		keep = b.Graph.Components[b.Graph.Streams[stream].Owner].KeepCount
 	}
 	if keep > 0 && head > keep {

@@ -14,6 +14,14 @@ func (b *Metadata) TroubleVersion() uint64 {
 	return b.troubleEdits + b.View.Height + errors.Head + errors.Acked
 }
 
+// keepReports follows the record of that name. The failures that were dropped before it stay dropped.
+func (b *Metadata) keepReports() {
+	if errors, gone := &b.Flows[graph.ErrorStream], b.Gone(graph.ErrorStream); gone > errors.Acked {
+		errors.Dropped = gone
+	}
+	b.KeepsReports = true
+}
+
 // dismiss returns what it cleared, so that nothing which came after the owner's last look goes unseen.
 func (b *Metadata) dismiss(dismiss *record.Dismiss) (cleared record.Troubles) {
 	meant := func(component string) bool { return cmp.Or(dismiss.Component, component) == component }
@@ -24,6 +32,12 @@ func (b *Metadata) dismiss(dismiss *record.Dismiss) (cleared record.Troubles) {
 			}
 		}
 	}
+	b.SummedLosses = slices.DeleteFunc(b.SummedLosses, func(t record.Trouble) bool {
+		if meant(t.Component) && t.Kind == record.Lost {
+			cleared = cleared.Add(t)
+		}
+		return meant(t.Component)
+	})
 	b.Failing = slices.DeleteFunc(b.Failing, func(t record.Trouble) bool {
 		if meant(t.Component) {
 			cleared = append(cleared, t)

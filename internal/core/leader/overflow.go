@@ -190,7 +190,7 @@ func (l *Leader) reviewStates(stored, slack int64) (swollen, byItself []int) {
 	return swollen, byItself
 }
 
-// withholds reports whether a claim would let an effect that is paused bring in more answers.
+// withholds reports whether a claim would let an effect that is paused bring in more answers, or more failures if those are its reason.
 func (l *Leader) withholds(claim *record.Claim) bool {
 	if claim == nil || l.paused[claim.Component] == "" {
 		return false
@@ -200,7 +200,7 @@ func (l *Leader) withholds(claim *record.Claim) bool {
 		return false
 	}
 	node := l.speculative.Graph.Nodes[c]
-	return node.Inbox != graph.None && node.Outbox != graph.None && claim.Seq > l.speculative.Flows[node.Outbox].Claimed
+	return (node.Inbox != graph.None || slices.Contains(l.flooding, c)) && node.Outbox != graph.None && claim.Seq > l.speculative.Flows[node.Outbox].Claimed
 }
 
 // hold tells the runners which components must wait.

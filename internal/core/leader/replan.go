@@ -152,6 +152,9 @@ func (l *Leader) openEpoch(change *record.Reconfiguration, holders view.Holders,
 			link.plannedRank = link.rank(l.speculative.View.Member(link.host.Member))
 		}
 	}
+	if !l.speculative.KeepsReports {
+		l.decide(record.Command{KeepReports: &struct{}{}}, nil)
+	}
 	l.decide(record.Command{Plan: plan, Reconfiguration: change}, func(record.Result) {
 		l.member.Env.Log("new plan", "epoch", plan.Epoch, "cause", plan.Cause)
 		l.start(plan, links)

@@ -3,6 +3,7 @@ package leader
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -21,9 +22,6 @@ const blameShare = 8
 // passingBytes may be stored in the disks' reserve, so that a Body whose values only pass through goes on.
 const passingBytes = 1 << 20
 
-// The error stream is apart from the limit, and holds up to 1/errorShare as much.
-const errorShare, leastErrorBytes = 8, 64 << 10
-
 // storage keeps the Body's state and backlog within its limit.
 type storage struct {
 	// blocked gives the reason for each input or source, by name, that feeds a full backlog.
@@ -36,9 +34,10 @@ type storage struct {
 	squeezed bool
 	level    int64
 	// paused gives the reason for each component, by name, that waits for room.
-	paused     map[string]string
-	overflow   overflow
-	errorBytes int64
+	paused   map[string]string
+	overflow overflow
+	// flooding lists the components that wait for room in the error stream.
+	flooding []int
 }
 
 // limit is the most that a Body may store. If that is for want of room, on is whose disk lacks it.
@@ -139,12 +138,6 @@ func (l *Leader) tooLarge(send record.Send) bool {
 	return size > max(l.limit.bytes-l.stored, passingBytes)
 }
 
-// boundErrors lets the error stream grow to a share of the limit. A limit that falls stops its growth, and drops nothing by itself.
-func (l *Leader) boundErrors() {
-	backlog := l.saved.Backlog(graph.ErrorStream)
-	l.errorBytes = max(l.storageLimit().bytes/errorShare, min(cmp.Or(l.errorBytes, backlog), backlog), leastErrorBytes)
-}
-
 func (l *Leader) noteLevel(stored int64) {
 	if !l.squeezed || stored < l.level {
 		l.level = stored
@@ -159,11 +152,11 @@ func (l *Leader) pollStorage() {
 	if l.storageLimit() == l.limit && l.appliedBytes < l.headroom && (l.admissionDue == timing.Never || !l.member.Due(l.admissionDue)) {
 		return
 	}
-	l.boundErrors()
 	l.expire(graph.ErrorStream)
 	l.saved.Tidy()
-	// The error stream has a bound of its own, and must never hold up the program.
-	stored := l.saved.StoredBytes() - l.saved.Backlog(graph.ErrorStream)
+	// The error stream has a bound of its own, so that one component's failures refuse nobody else's input.
+	failures := l.saved.Backlog(graph.ErrorStream)
+	stored := l.saved.StoredBytes() - failures
 	l.noteLevel(stored)
 	l.limit = l.storageLimit()
 	limit := l.limit.bytes
@@ -171,10 +164,14 @@ func (l *Leader) pollStorage() {
 	l.stored, l.headroom = stored, min(max(limit-stored, limit/64, 1), 64<<20)
 	if stored >= limit {
 		l.block(limit, stored)
+	}
+	if l.reviewErrors(failures); len(l.flooding) > 0 || stored >= limit {
 		l.admissionDue = l.member.Now + timing.QueueTime
 		l.member.WakeAt(l.admissionDue)
 	}
-	l.hold(l.overfull(limit, stored))
+	reasons := l.floodReasons()
+	maps.Copy(reasons, l.overfull(limit, stored))
+	l.hold(reasons)
 }
 
 // block refuses the inputs that feed the components holding most of a full Body. Other branches

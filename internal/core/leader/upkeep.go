@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
@@ -74,9 +73,6 @@ func (l *Leader) savedTime() int64 { return l.saved.View.Clock.At(l.clock.Steady
 // expire has the log drop what a saved stream no longer keeps, and returns the last such value.
 func (l *Leader) expire(stream int) uint64 {
 	gone := l.saved.Outlived(stream, l.savedTime())
-	if stream == graph.ErrorStream && l.errorBytes > 0 {
-		gone = max(gone, l.saved.ErrorsBeyond(l.errorBytes))
-	}
 	id := l.saved.Flows[stream].ID
 	if gone > l.saved.Gone(stream) && slices.ContainsFunc(l.speculative.Flows, func(f judge.Flow) bool { return f.ID == id && f.Dropped < gone }) {
 		l.decide(record.Command{Expire: []record.Expiry{{Flow: id, Through: gone}}}, nil)

@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// keptErrorBytes bounds the bulk of the error stream.
-	keptErrorBytes = 64 << 20
 	// watchedBytes of a watched stream stay in memory, so that a tap can follow a change of leader.
 	watchedBytes = 1 << 20
 	// tidyBytes of log are applied between looks for values to let go of.

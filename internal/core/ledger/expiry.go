@@ -3,9 +3,9 @@ package ledger
 import (
 	"sync"
 
-	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // OutlivedInQueues returns what the outputs that have no host would not keep at the time now, of the values that wait for them.
@@ -38,26 +38,14 @@ func (l *Ledger) Outlived(stream int, now int64) uint64 {
 	if gone >= l.Flows[stream].Head || !l.Expires(stream) {
 		return gone
 	}
-	if stream == graph.ErrorStream {
-		return l.ErrorsBeyond(keptErrorBytes)
+	keep := l.View.Settings.ErrorsKeep
+	if stream != graph.ErrorStream { // Gone has applied an output's count already
+		keep = view.Keep{For: l.Graph.Components[l.Graph.Streams[stream].Owner].KeepFor}
 	}
-	keepFor := int64(l.Graph.Components[l.Graph.Streams[stream].Owner].KeepFor)
-	return l.skipWhile(stream, gone, func(chunk record.Chunk) bool { return keepFor > 0 && l.olderThan(chunk, now-keepFor) })
-}
-
-// ErrorsBeyond returns the last failure that must go for the error stream to hold no more than so many bytes.
-// The newest stays, and so do those that share a chunk with one that fits.
-func (l *Ledger) ErrorsBeyond(bytes int64) uint64 {
-	excess, measured := l.namedBacklog(graph.ErrorStream)-bytes, false
-	return l.skipWhile(graph.ErrorStream, l.Gone(graph.ErrorStream), func(chunk record.Chunk) (drop bool) {
-		if !measured { // some of the first chunk may be gone already
-			measured, excess = true, excess+int64(len(chunk.Values))+l.plainBytesAfter(graph.ErrorStream, chunk.Last())
-		}
-		ref, _ := blob.First(chunk.Values)
-		size := int64(len(chunk.Values) + ref.Bytes())
-		drop, excess = excess > size-size/int64(chunk.Count) && chunk.Last() < l.Flows[graph.ErrorStream].Head, excess-size
-		return drop
-	})
+	if head := l.Flows[stream].Head; keep.Count > 0 {
+		gone = max(gone, head-min(head, keep.Count))
+	}
+	return l.skipWhile(stream, gone, func(chunk record.Chunk) bool { return keep.For > 0 && l.olderThan(chunk, now-int64(keep.For)) })
 }
 
 func (l *Ledger) olderThan(chunk record.Chunk, moment int64) bool {

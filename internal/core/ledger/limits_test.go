@@ -1,10 +1,10 @@
 package ledger
 
 import (
-	"bytes"
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/judge"
@@ -56,14 +56,20 @@ func TestTheSpeculativeStateKeepsValuesOfAStreamThatWasMadeAnew(t *testing.T) {
 	}
 }
 
-func TestABurstOfErrorsKeepsTheNewest(t *testing.T) {
+func TestErrorsGoOnlyByTheOwnersKeep(t *testing.T) {
 	r := newRig(t)
-	failure := pack(strings.Repeat("x", keptErrorBytes/8))
-	for range 10 {
-		r.AppendValues(graph.ErrorStream, failure)
+	r.failIn("count", "old", judge.KeptErrors+2)
+	r.must(record.Command{KeepReports: &struct{}{}})
+	for range 8 {
+		r.failIn("count", strings.Repeat("x", 9<<20), 1)
 	}
-	if first := r.Outlived(graph.ErrorStream, 0) + 1; first != 4 {
-		t.Errorf("of 10 errors, of which 7 fit, the first that is kept is %d", first)
+	r.restart()
+	const head, later = judge.KeptErrors + 10, time.Hour
+	for keep, gone := range map[view.Keep]uint64{{}: 2, {Count: 2 * head}: 2, {Count: 3}: head - 3, {For: 2 * later}: 2, {For: later / 2}: head} {
+		r.must(record.Command{Settings: &view.Settings{ErrorsKeep: keep}})
+		if got := r.Outlived(graph.ErrorStream, r.Time+int64(later)); got != gone {
+			t.Errorf("with a keep of %v, the failures up to %d go, want %d", keep, got, gone)
+		}
 	}
 }
 
@@ -139,38 +145,6 @@ func TestBriefNamesNeverRunOutAndEvictNoOthers(t *testing.T) {
 	r.restart()
 	if evicted, lasting := open("~0"), open("0"); evicted == nil || lasting != nil {
 		t.Fatalf("the evicted name got the verdict %v, and the oldest lasting one %v", evicted, lasting)
-	}
-}
-
-func TestFailuresThatAreGoneDoNotCountAgainstTheRest(t *testing.T) {
-	failure := pack(strings.Repeat("x", 10_000))
-	for _, onDisk := range []bool{false, true} {
-		r := newRig(t)
-		fail := func(count int) { r.AppendValues(graph.ErrorStream, bytes.Repeat(failure, count)) }
-		trim := func() uint64 {
-			_, rejection := r.Judge(r.term, r.Encode(record.Command{Expire: []record.Expiry{{Through: r.ErrorsBeyond(int64(30 * len(failure)))}}}))
-			r.accept(rejection)
-			return r.Gone(graph.ErrorStream)
-		}
-		for range 5 {
-			fail(10)
-		}
-		if onDisk {
-			checkpoint := r.BeginCheckpoint()
-			if err := checkpoint.Write(r.disk); err != nil {
-				t.Fatal(err)
-			}
-			r.EndCheckpoint(checkpoint)
-		}
-		want(t, []uint64{trim(), trim()}, 20, 20)
-
-		r.Flows[graph.ErrorStream].Acked = 29
-		fail(9)
-		want(t, []uint64{trim()}, 29)
-
-		// Nine that fit do not go with the one that was saved with them.
-		fail(2)
-		want(t, []uint64{trim()}, 30)
 	}
 }
 

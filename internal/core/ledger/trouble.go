@@ -17,6 +17,11 @@ func (l *Ledger) Troubles() (list record.Troubles) {
 			list = list.Add(loss.Trouble())
 		}
 	}
+	for _, sum := range l.SummedLosses {
+		if sum.Kind == record.Lost {
+			list = list.Add(sum)
+		}
+	}
 	list = append(list, l.Failing...)
 	if dropped := l.DroppedFailures(); dropped > 0 {
 		list = append(list, record.Trouble{Kind: record.Dropped, Count: dropped})

@@ -8,6 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // troubles gives each as kind, component, count and cause.
@@ -94,11 +95,10 @@ func TestFailedValuesAreCountedUntilDismissed(t *testing.T) {
 	want(t, r.troubles()[record.MaxTroubles:], "failed  69 gone")
 }
 
-func TestFailuresDroppedForTheirBulkAreCountedAfterARestart(t *testing.T) {
+func TestDroppedFailuresAreCountedAfterARestart(t *testing.T) {
 	r := newRig(t)
-	for range 10 {
-		r.failIn("count", strings.Repeat("x", 9<<20), 1)
-	}
+	r.must(record.Command{Settings: &view.Settings{ErrorsKeep: view.Keep{Count: 7}}})
+	r.failIn("count", "bad", 10)
 	r.must(record.Command{Expire: []record.Expiry{{Through: r.Outlived(graph.ErrorStream, 0)}}})
 	want(t, []uint64{r.DroppedFailures()}, 3)
 	r.restart()

@@ -48,8 +48,10 @@ type Answer struct {
 	Lineage  *shape.Lineage           `json:"lineage,omitempty"`
 	Glances  map[string]ledger.Glance `json:"glances,omitempty"`
 	LookedAt ident.Hash               `json:"looked_at,omitzero"`
-	// Troubles comes with Losses.
-	Troubles record.Troubles `json:"troubles,omitempty"`
+	// These come with Losses. Troubles sums up all but the first few Stalls.
+	SummedLosses record.Troubles  `json:"summed_losses,omitempty"`
+	Stalls       []record.Trouble `json:"stalls,omitempty"`
+	Troubles     record.Troubles  `json:"troubles,omitempty"`
 	// Traffic is by component name. StoredBytes is state and backlog together.
 	Traffic     map[string]ledger.Traffic `json:"traffic,omitempty"`
 	StoredBytes int64                     `json:"stored_bytes,omitempty"`
@@ -79,7 +81,7 @@ func (q Question) Run(saved *ledger.Ledger) (answer *Answer, err error) {
 	}
 	if q.Losses {
 		answer.Losses, answer.Doubts = slices.Clone(saved.Losses), saved.DoubtsWithValues(doubtBytes)
-		answer.Troubles = saved.Troubles()
+		answer.SummedLosses, answer.Stalls, answer.Troubles = slices.Clone(saved.SummedLosses), slices.Clone(saved.Stalls), saved.Troubles()
 	}
 	if q.Pending {
 		answer.Pending = saved.Pending()

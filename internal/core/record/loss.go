@@ -29,6 +29,12 @@ type LossReport struct {
 // Certain reports whether readings are known to be lost.
 func (l *Loss) Certain() bool { return l.Exact && l.Last >= l.First }
 
+// Over reports whether the report has nothing to tell the owner, and never will have.
+func (l *Loss) Over() bool {
+	return l.Exact && !l.Certain() || l.Dismissed && (l.Exact || l.Unseen != "")
+}
+
+// Trouble is that of a certain loss.
 func (l *Loss) Trouble() Trouble {
 	return Trouble{Kind: Lost, Component: l.Component, Count: l.Last - l.First + 1, Cause: "taken on " + l.Host, Since: l.Time}
 }

@@ -19,6 +19,9 @@ const (
 	Dropped   TroubleKind = "dropped"   // the error stream let failed values go unread
 )
 
+// PossiblyLost counts reports of possible losses that are no longer listed one by one. It needs no attention.
+const PossiblyLost TroubleKind = "possibly-lost"
+
 // The kinds that only the leader knows.
 const (
 	AtLimit    TroubleKind = "full"       // inputs refuse values, for want of room

@@ -119,6 +119,8 @@ type Token struct {
 type Settings struct {
 	// LimitBytes bounds state and backlog together. Zero means DefaultLimitBytes.
 	LimitBytes int64 `json:"limit_bytes,omitempty"`
+	// ErrorsKeep lets the error stream drop unread values.
+	ErrorsKeep Keep `json:"errors_keep,omitzero"`
 	// A rebooted holder waits for all others. With LaxRollCall it does not for those that are recorded as away,
 	// and with TrustReboots for none. Format 2 was lax unless it said otherwise; its Bodies are now strict too.
 	LaxRollCall  bool `json:"lax_roll_call,omitempty"`

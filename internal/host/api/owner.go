@@ -30,6 +30,12 @@ func set(r *Request) (any, error) {
 			return nil, protocol.Errorf(body.Rejected, "the limit must be at least 1 MiB")
 		}
 	}
+	if change.ErrorsKeep != nil {
+		var err error
+		if next.ErrorsKeep, err = view.ParseKeep(*change.ErrorsKeep); err != nil {
+			return nil, protocol.Errorf(body.Rejected, "errors-keep: %v", err)
+		}
+	}
 	if change.StrictRollCall != nil {
 		next.LaxRollCall = !*change.StrictRollCall
 	}

@@ -26,7 +26,7 @@ func settle(r *Request) (any, error) {
 	}
 	switch {
 	case slices.ContainsFunc(answer.Doubts, func(d record.Doubt) bool { return meant(d.Component, d.Seq) }):
-	case !slices.ContainsFunc(answer.Troubles, func(t record.Trouble) bool { return t.Kind == record.Stuck && meant(t.Component, t.Seq) }):
+	case !slices.ContainsFunc(answer.Stalls, func(t record.Trouble) bool { return meant(t.Component, t.Seq) }):
 		return nil, protocol.Errorf(body.Rejected, "%s has no such value in doubt or stuck; `bodyline losses` and `bodyline status` list them", settlement.Component)
 	case settlement.Verdict != record.Drop && settlement.Verdict != record.Done:
 		return nil, protocol.Errorf(body.Rejected, "%s is still trying that value; say drop to give it up", settlement.Component)

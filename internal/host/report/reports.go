@@ -22,7 +22,10 @@ import (
 
 // Settings reports a Body's settings.
 func Settings(s view.Settings) protocol.Settings {
-	return protocol.Settings{LimitBytes: cmp.Or(s.LimitBytes, view.DefaultLimitBytes), StrictRollCall: !s.LaxRollCall && !s.TrustReboots, TrustReboots: s.TrustReboots}
+	return protocol.Settings{
+		LimitBytes: cmp.Or(s.LimitBytes, view.DefaultLimitBytes), ErrorsKeep: s.ErrorsKeep.String(),
+		StrictRollCall: !s.LaxRollCall && !s.TrustReboots, TrustReboots: s.TrustReboots,
+	}
 }
 
 // History reports a Body's continuity chain, after verifying it.
@@ -126,7 +129,7 @@ func (names memberNames) summarize(link record.Link) (kind, summary string) {
 		return "label", string(wire.MustJSON(c.Label))
 	case c.Settings != nil:
 		s := Settings(*c.Settings)
-		return "settings", fmt.Sprintf("limit %d MiB, strict-roll-call %v, trust-reboots %v", s.LimitBytes>>20, s.StrictRollCall, s.TrustReboots)
+		return "settings", fmt.Sprintf("limit %d MiB, strict-roll-call %v, trust-reboots %v, errors-keep %s", s.LimitBytes>>20, s.StrictRollCall, s.TrustReboots, s.ErrorsKeep)
 	case c.Deploy != nil:
 		return "deploy", "program " + c.Deploy.Hash.Short()
 	case c.Lost != nil:
@@ -161,6 +164,15 @@ func Losses(ctx context.Context, b *host.Body) (*protocol.Losses, error) {
 		*list = append(*list, protocol.Loss{
 			Component: l.Component, Host: l.Host, Tenure: l.Tenure, Epoch: l.Epoch, Time: time.Unix(0, l.Time).UTC(), First: l.First, Last: l.Last, Exact: l.Exact,
 		})
+	}
+	for _, t := range answer.SummedLosses {
+		sum := protocol.LossSum{Component: t.Component, Since: time.Unix(0, t.Since).UTC()}
+		if t.Kind == record.Lost {
+			sum.Readings = t.Count
+		} else {
+			sum.Possible = t.Count
+		}
+		report.Summed = append(report.Summed, sum)
 	}
 	for _, t := range answer.Troubles {
 		if t.Kind == record.Dropped {

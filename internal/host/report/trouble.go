@@ -119,7 +119,7 @@ func inWords(t record.Trouble) (summary, advice string) {
 	case record.Failed:
 		return fmt.Sprintf("%s failed on %s, most recently: %s", who, some("value"), cause), "`bodyline recv errors` has them; " + dismiss
 	case record.Dropped:
-		return fmt.Sprintf("the error stream was full, and dropped %s unread", some("failed value")), dismiss
+		return fmt.Sprintf("the error stream has dropped %s unread", some("failed value")), dismiss
 	case record.AtLimit:
 		if t.Count > 1 && t.Component != "" {
 			who += fmt.Sprintf(" and %d more", t.Count-1)

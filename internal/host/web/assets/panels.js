@@ -25,6 +25,7 @@ const headlines = {
   overloaded: () => "The Body is overloaded, and refuses some new values",
   paused: (n) => `${counted(n, "component is", "components are")} paused`,
   doubt: (n) => `${counted(n, "action is", "actions are")} in doubt`,
+  overtaken: (n) => `${counted(n, "action")} may have come late`,
   lost: (n) => `${counted(n, "reading was", "readings were")} lost`,
   failed: (n) => `${counted(n, "value has", "values have")} failed`,
   disk: () => "This host's disk is not in use",
