@@ -17,6 +17,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/host/backup"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
 // farmArchives has a folder for each format since 3. Each archive in it has the folders of a Body's holders and a backup,
@@ -246,7 +247,7 @@ func (f *farm) checkPayloads(d *device) {
 // editWhatWaits deploys edits that must know which block took a waiting payload, and from which value an action was made.
 func (f *farm) editWhatWaits(d *device) {
 	edited := strings.NewReplacer("old-", "new-", "value + 1000", "value + 2000").Replace(d.do("program"))
-	d.deploy(regexp.MustCompile(`mqtt://[^"]*`).ReplaceAllString(edited, "mqtt://"+vacantAddr(f.t)))
+	d.deploy(regexp.MustCompile(`mqtt://[^"]*`).ReplaceAllString(edited, testbroker.Start(f.t).URL))
 	d.do("offer", "--add", "cellar,porch,edited")
 	values(f.t, d.dir, "doors", `"open"`)
 	f.awaitFailure(d, "gauge", "3131")
