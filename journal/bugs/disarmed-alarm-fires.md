@@ -32,7 +32,7 @@ The leader uses the same function three more times:
 
 ## Cost
 
-With every component running, each answer and each review of flow control takes one more pass over the graph. While one is stopped, the gates and meetings after it ask the leader before each batch. Neither was timed.
+With every component running, each answer and each review of flow control looks once through the plan's placements. While one is stopped, the gates and meetings after it ask the leader before each batch. Neither was timed.
 What waits takes room on disk, within the Body's limit.
 
 **Tests.** `TestRunsGiveWhatTheTestCommandDoes` now also draws plans that leave components out, and pauses. Those in `runner/stalls_test.go` show each rule.

@@ -7,6 +7,7 @@
 package stall
 
 import (
+	"bytes"
 	"math"
 	"math/big"
 	"slices"
@@ -50,6 +51,9 @@ func (s Stops) holdsUp(c int) bool {
 
 // Downstream marks the components that a stopped one may hold up. It returns nil if there are none.
 func (s Stops) Downstream() (marked []bool) {
+	if len(s.Paused) == 0 && bytes.IndexByte(s.Plan.Placement, 0) < 0 {
+		return nil
+	}
 	for c := range s.Graph.Nodes {
 		for from := range s.Graph.Before(c) {
 			if marked != nil && marked[from] || s.holdsUp(from) {

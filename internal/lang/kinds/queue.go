@@ -33,6 +33,7 @@ type queue struct {
 
 // queueType is the state type of a component with queues. It holds either a queue's counts, or a
 // run of values and their stamps, of two numbers each, under the number of the last of them.
+// The counts are first, next, bytes and packed. If needed, gathered follows as 0 or 1, and then the two numbers of spilled.
 func queueType(of *component.Type) *component.Type {
 	return component.RecordOf(
 		component.Field{Name: "numbers", Type: component.ListOf(component.IntType)},
