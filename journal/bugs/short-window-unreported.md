@@ -1,11 +1,11 @@
-# A full window emitted short lists, unreported
+# A full sliding window emitted short lists, unreported
 
 **Found by** an independent tester (a model), on real hosts.
 
 **How it showed.** 1,300 values of 4 KB went into a sliding window of 2,000. Its lists stopped growing at 1,048, so any sum over them was wrong, and `errors` was empty.
-A window that does not slide closed early in silence too, and so did either kind with only a `for`, at 100,000 values.
+One with only a `for` would do the same at 100,000 values.
 
-**Cause.** A window is emitted as one value, and so holds at most 4 MiB. It made room by dropping or emitting, and told nobody.
+**Cause.** A window is emitted as one value, and so holds at most 4 MiB. It made room by dropping the oldest, and told nobody.
 
 **Options,** all argued.
 
@@ -16,9 +16,11 @@ A window that does not slide closed early in silence too, and so did either kind
 | **Slide, but emit nothing and report it** | Kept |
 
 **Fix.** A sliding window saves the time of the newest value that it had no room for. Until that value would have left by count or by age, each call reports in place of emitting. So every list that it emits is whole.
-A window that does not slide still emits early, since that loses nothing, and reports each time.
 
-**Cost.** Two more numbers in the state of a window that is full. A program that relied on the limit to cut batches now sees reports, until it sets a `count` that fits.
+**What failed.** A window that does not slide was at first made to report too, when it closes early. That filled `errors` for a tester's program which relies on the limit to cut its batches, as the manual allows.
+Such a window leaves out no value, so the report was taken out again.
+
+**Cost.** Two more numbers in the state of a window that is full.
 A window that was already full under an older version did not note that, so its first lists can still be short, unless the next value overfills it again.
 
-**Tests.** `TestNoWindowEmitsAShortListUnreported` and `TestAWindowOfTimeReportsThatItHasTooManyValues`. `TestAWindowThatADeployHasWidenedStaysWithinTheLimit` expected short lists and no report, and now expects the opposite.
+**Tests.** `TestASlidingWindowEmitsNoShortList`. `TestAWindowThatADeployHasWidenedStaysWithinTheLimit` expected short lists and no report, and now expects the opposite.

@@ -7,7 +7,7 @@
 **Cause.** The queue had saved its total weight, which widening does not change. So it closed too late, the list had too many items, and the call was
 undone each time.
 
-**Fix.** A window weighs its values as it reads them, emits as many as fit, and keeps the rest. A sliding one keeps the newest that fit. Both [report that](short-window-unreported.md). State that
+**Fix.** A window weighs its values as it reads them, emits as many as fit, and keeps the rest. A sliding one keeps the newest that fit, and [reports that](short-window-unreported.md). State that
 grows past the limits of a value goes to `errors` in its old type, and a queue passes over an item that is missing, where it used to emit null. A
 value that fills a window alone leaves in its own call, so one that no list can hold fails alone.
 

@@ -146,7 +146,7 @@ func TestAWindowStaysWithinTheLimitOfItems(t *testing.T) {
 		for range 5 {
 			_ = window.Process(ctx, 0, flags)
 		}
-		if ctx.last.Len() != 3 || ctx.reports == 0 {
+		if ctx.last.Len() != 3 || (ctx.reports > 0) != (sliding == "true") {
 			t.Errorf("sliding %s: the window has %d values, of which 3 fit, and made %d reports", sliding, ctx.last.Len(), ctx.reports)
 		}
 	}

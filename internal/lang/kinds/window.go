@@ -8,7 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/component"
 )
 
-// A window is emitted as one value, so it cannot outgrow these. It reports each list that they make too short.
+// A window is emitted as one value, so it cannot outgrow these. One that gathers closes early, and one that slides reports that it is full.
 const (
 	maxWindowItems = 100_000
 	maxWindowBytes = 4 << 20
@@ -17,9 +17,6 @@ const (
 	// One call emits at most maxLists, after a deploy has lowered the count.
 	maxLists = 10_000
 )
-
-// windowLimit spells out those limits.
-var windowLimit = fmt.Sprintf("a window holds at most %d values or about %d MiB", maxWindowItems, maxWindowBytes>>20)
 
 // window gathers values into lists, by number, by age or by both.
 type window struct {
@@ -66,38 +63,27 @@ func (holding) MoveKey(ctx component.Context, from, to string) bool {
 
 func (w window) gather(ctx component.Context, key string, v component.Value) error {
 	q := openQueue(ctx, key)
-	if q.length() > 0 && q.bytes+weight(v) > maxWindowBytes || !w.counted && q.length() >= w.count {
-		w.closeEarly(&q)
+	if q.length() > 0 && q.bytes+weight(v) > maxWindowBytes {
+		w.drain(&q, q.length())
 	}
 	if _, set := ctx.Timer(key); w.span > 0 && (q.length() == 0 || !set) {
 		ctx.SetTimer(key, ctx.Now().Add(w.span))
 	}
 	// A value that fills the window alone leaves at once. If no list can hold it, its own call then fails.
-	if q.push(ctx.Now(), v); q.bytes > maxWindowBytes {
-		w.closeEarly(&q)
-	} else if w.counted && q.length() >= w.count {
-		w.drain(&q, q.length()-q.length()%w.count)
+	if q.push(ctx.Now(), v); q.length() >= w.count || q.bytes > maxWindowBytes {
+		due := q.length()
+		if q.bytes <= maxWindowBytes {
+			due -= due % w.count
+		}
+		if w.drain(&q, due); q.length() == 0 {
+			ctx.CancelTimer(key)
+		}
 	} else if len(key) > longKey {
 		q.pack()
-	}
-	if q.length() == 0 {
-		ctx.CancelTimer(key)
 	}
 	q.gathered = true
 	q.save()
 	return nil
-}
-
-// closeEarly empties a window that has no more room.
-func (w window) closeEarly(q *queue) {
-	short := !w.counted || q.length()%w.count != 0
-	if whole := w.drain(q, q.length()); whole && short {
-		reportSplit(q.ctx)
-	}
-}
-
-func reportSplit(ctx component.Context) {
-	ctx.Report(windowLimit + ", so it emitted a list before that was complete; no value is lost")
 }
 
 func (w window) close(ctx component.Context, key string) error {
@@ -111,8 +97,8 @@ func (w window) close(ctx component.Context, key string) error {
 }
 
 // drain emits so many of a queue's values, as one list unless a deploy has lowered the count.
-// It leaves some of them only after a deploy, or if their keys are too many. If that splits a list, it reports so, and returns false.
-func (w window) drain(q *queue, due int64) (whole bool) {
+// It leaves some of them only after a deploy, or if their keys are too many.
+func (w window) drain(q *queue, due int64) {
 	items, end := make([]component.Value, 0, due), q.first+min(due, maxLists*w.count)
 	for bytes, deleted := int64(0), 0; q.first < end && deleted < maxDeletedBytes; q.dropBefore(q.first + 1) {
 		if q.first >= q.packed {
@@ -132,10 +118,6 @@ func (w window) drain(q *queue, due int64) (whole bool) {
 	for list := range slices.Chunk(items, int(w.count)) {
 		q.ctx.Emit(0, component.List(list...))
 	}
-	if whole = q.first == end || int64(len(items))%w.count == 0; !whole {
-		reportSplit(q.ctx)
-	}
-	return whole
 }
 
 func (w window) slide(ctx component.Context, key string, v component.Value) error {
@@ -151,7 +133,8 @@ func (w window) slide(ctx component.Context, key string, v component.Value) erro
 		q.spilled = nil
 		ctx.Emit(0, list)
 	} else { // To fail the call would undo the slide, and a window that is full would then never take a value again.
-		ctx.Report(windowLimit + ", so it emitted no list for this value, which still counts in later ones")
+		ctx.Report(fmt.Sprintf("a window holds at most %d values or about %d MiB, so it emitted no list for this value, which still counts in later ones",
+			maxWindowItems, maxWindowBytes>>20))
 	}
 	q.pack()
 	q.save()
