@@ -8,9 +8,10 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/hearthnet/bodyline"
-	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
 // slowValve holds its first action until it is released, or its caller hangs up.
@@ -80,10 +81,15 @@ func TestAStoreThatFailsBehindARelayLeavesNoActionBesideTheNext(t *testing.T) {
 	valve := openSlowValve(t, pi)
 	spare.do("offer", "--add", "net")
 	pi.impose("disk_full", true)
-	eventually(t, "the next action begins", func() bool { return spare.savesPad() && valve.begun.Load() > 1 })
-	if !valve.cut.Load() {
+	eventually(t, "the Body saves without that disk", spare.savesPad)
+	spare.await("the failed disk", pi.hasBadDisk)
+	// The first action goes on if its member is back in time, and is cut short otherwise. A successor would begin after one lease.
+	time.Sleep(3 * timing.FirstLease)
+	if valve.begun.Load() > 1 && !valve.cut.Load() {
 		t.Fatal("the next action has overtaken the first")
 	}
+	close(valve.release)
+	eventually(t, "the next action begins", func() bool { return valve.begun.Load() > 1 })
 }
 
 func TestAnActionOutlastsAStoreThatFailsAndComesBack(t *testing.T) {
@@ -91,9 +97,6 @@ func TestAnActionOutlastsAStoreThatFailsAndComesBack(t *testing.T) {
 	for name, others := range map[string][]string{"alone": nil, "one of three": {"a", "b"}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if known.Bug(t, "the action was cut short") {
-				return
-			}
 			pi := labDevice(t, "pi", 0).found("storage,net")
 			var rest []*device
 			for _, name := range others {

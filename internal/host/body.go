@@ -40,6 +40,7 @@ type Body struct {
 	needs version.Number
 	usage
 	logged logRation
+	estate estate
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -154,6 +155,7 @@ func (b *Body) publish(view *view.View, program *body.Program, running *MemberRu
 // supervise keeps a Member running until the Body is forgotten or the host stops.
 func (b *Body) supervise() {
 	defer close(b.retired)
+	defer b.estate.abandon()
 	var retry backoff
 	for b.ctx.Err() == nil {
 		var m *mount

@@ -133,7 +133,7 @@ func (l *MemberRun) ending() bool { return l.cause.Load() != nil }
 func (l *MemberRun) contain() {
 	if problem := recover(); problem != nil {
 		l.body.logger.Error("the member failed and will restart", "panic", problem, "stack", string(debug.Stack()))
-		l.end(fmt.Errorf("panic: %v", problem))
+		l.end(fmt.Errorf("%w: %v", errPanic, problem))
 	}
 }
 
@@ -171,13 +171,14 @@ func (l *MemberRun) begin() {
 	h, env, member := l.body.host, (*env)(l), l.member
 	l.leaving = h.leaving.Load()
 	l.edges = edge.New(edge.Config{
-		Member: member, Env: env, Devices: &edge.Goroutines{Post: env.Post},
+		Member: member, Env: env, Devices: &edge.Goroutines{Post: env.Post}, Lasting: &edge.Goroutines{Post: l.body.estate.post},
 		Resources: l.body.Resources(), AdmitLog: l.body.admitLog, Extra: h.options.Registry.Offers(),
 		Unable: func(reasons map[string]string) {
 			l.unable = reasons
 			l.declare()
 		},
 	})
+	l.body.estate.passTo(l)
 	if l.leaving {
 		l.edges.Drain(func() {})
 	}
@@ -267,8 +268,12 @@ func (l *MemberRun) relist() {
 
 // finish is a MemberRun's last act on the loop.
 func (l *MemberRun) finish() {
-	if l.edges != nil {
+	switch {
+	case l.edges == nil:
+	case l.body.ctx.Err() != nil || errors.Is(*l.cause.Load(), errPanic):
 		l.contained(l.edges.Stop)
+	default:
+		l.contained(func() { l.body.estate.takeFrom(l) })
 	}
 	if l.member != nil {
 		l.contained(l.member.Stop)
@@ -285,4 +290,7 @@ func (l *MemberRun) contained(f func()) {
 	f()
 }
 
-var errRestart = errors.New("the member asked to restart")
+var (
+	errRestart = errors.New("the member asked to restart")
+	errPanic   = errors.New("panic")
+)

@@ -10,7 +10,7 @@ Also, if a store fails while its host is stopping, the next action elsewhere beg
 **Fix.** The fix for remounts is undone, and with it the farewell, the wait for it and `awaitsPlan`. An action stops with its member, whatever messages are lost.
 Sending the farewell more surely would only have made the overlap rarer.
 
-**Cost.** [The older bug](remount-kills-action.md) is back. It does what a crash does, and is reported as a doubt, while this one left a device in the wrong state.
+**Cost.** [The older bug](remount-kills-action.md) was back, until a fix that needs no farewell. It does what a crash does, and is reported as a doubt, while this one left a device in the wrong state.
 The protocol is 6, since a host that still counted on its farewell would be overtaken.
 
 **Test.** `TestAStoreThatFailsBehindARelayLeavesNoActionBesideTheNext`, which failed before.

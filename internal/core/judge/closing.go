@@ -86,6 +86,11 @@ func (f *Flow) noteTried(seq uint64) {
 func (b *Metadata) loseClaims(outbox int, by record.Closing) {
 	flow := &b.Flows[outbox]
 	flow.Leased = flow.Leased || flow.Claimed > flow.Acked
+	if flow.Resumable && flow.Claimed > flow.Acked {
+		flow.amend(func(d *record.Duty) {
+			d.Lapsed = record.Lapsed{Tenure: by.Tenure, Confirmed: flow.Acked, Claimed: flow.Claimed, Repeatable: by.Repeatable}
+		})
+	}
 	b.lapse(outbox, by, flow.Claimed)
 }
 

@@ -137,8 +137,9 @@ type Flow struct {
 	Leased bool `json:"l,omitempty"`
 	// Lease is that of the last claim. A successor claims nothing until the one before has run out.
 	Lease time.Duration `json:"s,omitempty"`
-	// NotesTries is set if the last claim had a Tried.
+	// NotesTries is set if the last claim had a Tried. Resumable is that claim's too.
 	NotesTries bool `json:"notes_tries,omitempty"`
+	Resumable  bool `json:"resumable,omitempty"`
 	// Doubtful is the last action that the Body's ancestor may have done.
 	Doubtful uint64       `json:"d,omitempty"`
 	Duty     *record.Duty `json:"e,omitempty"`

@@ -77,6 +77,8 @@ func (b *Metadata) claim(claim *record.Claim) (record.Result, *record.Rejection)
 	if flow.NotesTries = claim.Tried != nil; flow.NotesTries {
 		flow.noteTried(*claim.Tried)
 	}
+	flow.Resumable = claim.Resumable
+	flow.forgetLapsed()
 	b.noteObstacle(stream, claim.Component, claim.Obstacle)
 	b.noteRest(stream, claim.Rest)
 	return record.Result{Cursor: flow.Acked, Duty: flow.Duty}, nil
@@ -86,6 +88,9 @@ func (b *Metadata) ack(ack *record.Ack) (record.Result, *record.Rejection) {
 	if ack.Late != nil && ack.Reader != 0 {
 		b.settleLate(ack)
 		return record.Result{}, nil
+	}
+	if ack.Resume != nil && ack.Reader != 0 {
+		return record.Result{}, b.resumeTenure(ack.Reader, ack.Resume)
 	}
 	stream, rejection := b.heldBy(ack.Component, ack.Reader)
 	if rejection != nil {
@@ -110,21 +115,19 @@ func (b *Metadata) ack(ack *record.Ack) (record.Result, *record.Rejection) {
 
 // takeOutcomes records what an effect's actions led to.
 func (b *Metadata) takeOutcomes(outbox int, ack *record.Ack) *record.Rejection {
-	flow, inbox := &b.Flows[outbox], b.Graph.Nodes[b.Graph.Streams[outbox].Owner].Inbox
+	flow := &b.Flows[outbox]
 	by, closing := record.Closing{Tenure: ack.Reader, Host: b.View.Tenures[ack.Component].Host}, flow.closing()
 	if closing.Tenure == ack.Reader {
 		by = closing
 	}
 	switch {
+	case flow.confirmsDoubts(ack):
+		return b.confirmDoubts(outbox, ack)
 	case ack.Seq > flow.Acked:
-		if ack.Inbox != 0 && (inbox == graph.None || ack.Inbox != graph.TypeTag(b.Graph.Streams[inbox].Type)) {
-			return record.Reject(record.Invalid, "a deploy has changed the type of its answers")
+		causes, rejection := b.appendOutcomes(outbox, ack)
+		if rejection != nil {
+			return rejection
 		}
-		results, failures := ack.Outcomes()
-		if inbox != graph.None {
-			b.AppendValues(inbox, results)
-		}
-		causes := b.appendFailures(failures, ack.Explains)
 		for ; flow.Acked < ack.Seq; flow.Acked++ {
 			if slices.Contains(ack.Unsure, flow.Acked+1) {
 				b.doubt(outbox, by, flow.Acked+1, causes[flow.Acked+1])
@@ -137,9 +140,23 @@ func (b *Metadata) takeOutcomes(outbox int, ack *record.Ack) *record.Rejection {
 		b.keepEarly(outbox, ack)
 	case ack.Close != nil && by == closing:
 		b.lapse(outbox, by, ack.Close.Begun)
+		flow.forgetLapsed()
 	}
 	b.noteRest(outbox, ack.Rest)
 	return nil
+}
+
+// appendOutcomes puts an Ack's results in the effect's inbox, and its failures in the error stream. It returns the causes of its doubts.
+func (b *Metadata) appendOutcomes(outbox int, ack *record.Ack) (map[uint64]string, *record.Rejection) {
+	inbox := b.Graph.Nodes[b.Graph.Streams[outbox].Owner].Inbox
+	if ack.Inbox != 0 && (inbox == graph.None || ack.Inbox != graph.TypeTag(b.Graph.Streams[inbox].Type)) {
+		return nil, record.Reject(record.Invalid, "a deploy has changed the type of its answers")
+	}
+	results, failures := ack.Outcomes()
+	if inbox != graph.None {
+		b.AppendValues(inbox, results)
+	}
+	return b.appendFailures(failures, ack.Explains), nil
 }
 
 func (b *Metadata) doubt(outbox int, by record.Closing, seq uint64, cause string) {

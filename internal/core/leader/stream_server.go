@@ -143,7 +143,7 @@ func (l *Leader) Drop(p *peers.Peer, cause string) {
 	l.servers = slices.DeleteFunc(l.servers, func(other *streamServer) bool { return other == link })
 	link.closed = true
 	l.closeFeeds(link)
-	if link.planned {
+	if link.planned || l.speculative.HasClaims(link.host) { // a member can resume a tenure before any plan has it
 		l.replanForLoss(link.name() + " " + cause)
 	}
 }

@@ -16,6 +16,23 @@ type Duty struct {
 	Rest  Rest      `json:"rest,omitzero"`
 	// Tried is the last value on which an attempt of a repeatable effect may have taken effect.
 	Tried uint64 `json:"tried,omitempty"`
+	// Lapsed is the last tenure to have claimed, if its host was lost with claims and it may still be resumed.
+	Lapsed Lapsed `json:"lapsed,omitzero"`
+}
+
+// Lapsed is a tenure whose host was lost. It has confirmed the values up to Confirmed, and had claimed those up to Claimed.
+type Lapsed struct {
+	Tenure     uint64 `json:"tenure"`
+	Confirmed  uint64 `json:"confirmed,omitempty"`
+	Claimed    uint64 `json:"claimed"`
+	Repeatable bool   `json:"repeatable,omitempty"`
+}
+
+// Resume says that only the member of a tenure's host has restarted, as Host, and that the tenure's actions went on.
+// Unless a successor has claimed since, the tenure is closing from then on. If Host is lost too, a successor waits for Lease.
+type Resume struct {
+	Host  view.Host     `json:"host"`
+	Lease time.Duration `json:"lease"`
 }
 
 // Closing is an ended tenure whose claims still stand.
@@ -91,6 +108,8 @@ type Claim struct {
 	// Tried is set by a repeatable effect. It is the last value on which an attempt has ended without a sure outcome, or 0.
 	// If the host is lost, all that it has claimed counts as tried too.
 	Tried *uint64 `json:"tried,omitempty"`
+	// Resumable is set if the host may send a Resume for this claim.
+	Resumable bool `json:"resumable,omitempty"`
 }
 
 // Ack confirms an outbox's values up to Seq. Reader is the output's reader or the effect's tenure.
@@ -113,9 +132,10 @@ type Ack struct {
 	Inbox uint32 `json:"inbox,omitempty"`
 	Rest  Rest   `json:"rest,omitzero"`
 	// An ended tenure may send one of these in place of a Seq.
-	Early []Outcome `json:"early,omitempty"`
-	Close *Close    `json:"close,omitempty"`
-	Late  *Late     `json:"late,omitempty"`
+	Early  []Outcome `json:"early,omitempty"`
+	Close  *Close    `json:"close,omitempty"`
+	Late   *Late     `json:"late,omitempty"`
+	Resume *Resume   `json:"resume,omitempty"`
 }
 
 // Doubt is a value that an effect claimed and never confirmed.

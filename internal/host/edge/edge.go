@@ -81,6 +81,8 @@ type Config struct {
 	Env       Env
 	Devices   Devices
 	Resources Resources
+	// Lasting, unless nil, runs the actions in place of Devices, and calls back on the loop of whichever Member runs by then. Bequeath needs it.
+	Lasting Devices
 	// AdmitLog, unless nil, waits for the turn of a line for the host's log, and returns as much of it as may be written.
 	AdmitLog func(ctx context.Context, line string) (string, error)
 	// Extra is body.Condition.Extra.

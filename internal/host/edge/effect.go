@@ -86,6 +86,8 @@ type effect struct {
 	stage      stage
 	// hung is set if an action has outlasted both its tenure and its timeout, and released once none is left.
 	hung, released bool
+	// resumption is set if the tenure began under an earlier Member.
+	resumption *resumption
 	// passed lists the early outcomes that have joined the others, for a late report.
 	passed []uint64
 }
@@ -235,6 +237,8 @@ func (f *effect) claim() {
 	if f.shape.Repeatable {
 		claim.Tried = new(f.tried)
 	}
+	claim.Resumable = f.edges.Lasting != nil
+	f.lease.sent(claim.Lease)
 	overran := f.overran
 	f.edges.Member.Submit(record.Command{Claim: claim}, func(result record.Result, err *body.Error) {
 		if err != nil {
@@ -353,7 +357,7 @@ func (f *effect) act() {
 	r.acting.site = f.site
 	r.renewed.Store(int64(f.lease.expires))
 	f.round, f.waiting = r, f.waiting[count:]
-	f.cancel = f.edges.Devices.Go(r.perform, f.acted)
+	f.cancel = cmp.Or(f.edges.Lasting, f.edges.Devices).Go(r.perform, f.acted)
 }
 
 func (f *effect) acted() {

@@ -14,6 +14,8 @@ type lease struct {
 	// saving is a moving average of how long a claim takes to save, and last how long the latest took.
 	saving, last time.Duration
 	timed        bool
+	// recorded is the least that the ledger may have as the length of the last claim's lease.
+	recorded time.Duration
 }
 
 // needed is long enough for a claim and its renewal to be saved, one after the other.
@@ -30,10 +32,13 @@ func (l *lease) ask(now, acting time.Duration) time.Duration {
 	return max(l.needed(), min(2*acting, timing.FirstLease), l.expires-now)
 }
 
+// sent notes a claim that may be saved without an answer.
+func (l *lease) sent(length time.Duration) { l.recorded = min(l.recorded, length) }
+
 // grant takes the news that a claim is saved. One that waited out an outage says little about the link.
 func (l *lease) grant(sent, now, length time.Duration) {
 	l.expires, l.renewAt, l.last = sent+length, sent+length/2, min(now-sent, max(length, timing.FirstLease))
-	if !l.timed {
+	if l.recorded = length; !l.timed {
 		l.saving, l.timed = l.last, true
 	}
 	l.saving += (l.last - l.saving) / 4

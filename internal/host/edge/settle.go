@@ -32,6 +32,8 @@ const (
 	confirming stage = iota
 	late
 	accounted
+	// resuming comes before confirming if the tenure's Member has restarted.
+	resuming
 )
 
 // tell sends an Ack, and then calls saved. A tenure has one under way at a time.
@@ -43,6 +45,9 @@ func (f *effect) tell(ack record.Ack, saved func()) {
 		case err == nil:
 			f.acking.succeeded()
 			saved()
+		case err.Code == body.Closed && f.stage == resuming:
+			f.resumption.cutShort()
+			fallthrough
 		case err.Code == body.Closed && f.stage == confirming:
 			f.acking.succeeded()
 			f.end()
@@ -105,19 +110,31 @@ func (f *effect) conclude() {
 		f.released, f.waiting = true, nil
 		f.closeDevice(f.instance.Effect)
 	}
+	if f.stage == resuming {
+		f.limitResumption()
+	}
 	switch {
 	case f.acking.busy || f.stage == accounted:
 	case !f.hasClaimed, f.stage == late && f.round == nil && len(f.outcomes) == 0 && f.asked <= f.done && f.overran == 0:
 		f.stage = accounted
+	case f.stage == resuming:
+		f.resume()
 	case f.stage == late:
 		f.settleLate()
 	case len(f.outcomes) > 0:
 		f.acknowledge()
 	case f.round == nil && f.leaveEarly():
 	case f.round == nil:
-		f.tell(record.Ack{Close: &record.Close{Begun: f.ownTries()}}, func() { f.stage = accounted })
+		f.tell(record.Ack{Close: &record.Close{Begun: f.ownTries()}}, f.closed)
 	case f.hung:
 		f.tell(record.Ack{Close: &record.Close{Begun: max(f.round.begun(), f.furthest)}}, func() { f.stage = late })
+	}
+}
+
+// closed follows the last word of a tenure whose actions have all ended, so that none can have been overtaken.
+func (f *effect) closed() {
+	if f.stage, f.overran = accounted, 0; f.resumption != nil {
+		f.stage = late // the restart has put in doubt what the tenure would have given back
 	}
 }
 

@@ -133,11 +133,12 @@ func (w *world) After(d time.Duration, f func()) {
 }
 
 func (w *world) Go(work func(context.Context), then func()) func() {
+	ctx, cancel := context.WithCancel(context.Background())
 	w.After(0, func() {
-		work(context.Background())
+		work(ctx)
 		w.After(0, then)
 	})
-	return func() {}
+	return cancel
 }
 
 func (w *world) Read(_ *component.Instance, _ component.Site, feed Feed) func() {
@@ -219,6 +220,9 @@ func (w *world) ack(ack record.Ack) *body.Error {
 	if ack.Late != nil {
 		w.lates = append(w.lates, ack)
 		return nil
+	}
+	if ack.Resume != nil {
+		return w.resume(ack.Reader)
 	}
 	if err := w.fence(ack.Reader); err != nil && ack.Reader != w.closing {
 		return err

@@ -63,6 +63,7 @@ type machine struct {
 	declines bool
 	// cloned is set while another machine has the same key.
 	cloned bool
+	estate estate
 
 	release
 	tenancy
@@ -145,10 +146,11 @@ func (m *machine) start() {
 		return
 	}
 	m.sound = append(m.sound, p.member.Self().Boot)
-	p.edges = edge.New(edge.Config{Member: p.member, Env: p, Devices: devices{p}, Unable: func(reasons map[string]string) {
+	p.edges = edge.New(edge.Config{Member: p.member, Env: p, Devices: devices{p}, Lasting: lasting{devices{p}}, Unable: func(reasons map[string]string) {
 		p.condition.Unable = reasons
 		p.member.SetCondition(p.condition)
 	}})
+	p.inherit()
 	p.paused = m.asleep > 0
 	p.do(func() { p.member.SetCondition(p.condition) })
 	p.Changed()
@@ -164,7 +166,7 @@ func (m *machine) stop(powerCut bool) {
 		}
 		p.dead, m.process = true, nil
 	}
-	m.marker = max(m.marker, m.drive.syncs)
+	m.marker, m.estate = max(m.marker, m.drive.syncs), estate{}
 	if m.drive.crash(); powerCut {
 		m.marker, m.watched = 0, false
 		m.drive.crashBlobs()
@@ -321,7 +323,9 @@ func (p *process) Restart(err error) {
 		if p.process != p {
 			return
 		}
-		if p.stop(false); damaged {
+		left := p.bequeath()
+		p.stop(false)
+		if p.estate = left; damaged {
 			p.drive.erase()
 		}
 		p.after(p.about(20*ms), p.start)
