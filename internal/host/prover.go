@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // Admit signs for a member whose join is saved, so that it can prove it to those who were away.
@@ -21,20 +22,19 @@ func (b *Body) Admit(member *view.Member) (admission.Chain, error) {
 // Admission is this host's own proof of its join.
 func (b *Body) Admission() admission.Chain { return b.admission }
 
-// prover is a Host as a transport.Prover. Its proof is its admission, and its news is its View.
+// prover is a Host as a transport.Prover. Its proof is an admission.Claim, its news is its View, and its notices are body.Notice.
 type prover Host
 
-// Proof is only for members that joined before this one. The others were told of it as they joined.
 func (p *prover) Proof(id ident.Body, peer ident.Key) []byte {
 	b := (*Host)(p).Body(id)
 	if b == nil {
 		return nil
 	}
-	view := b.View()
-	if self, other := view.MemberByKey(p.identity.key), view.MemberByKey(peer); self == nil || other == nil || other.ID > self.ID {
+	self := b.View().MemberByKey(p.identity.key)
+	if self == nil {
 		return nil
 	}
-	return b.admission
+	return admission.Claim{ID: self.ID, Chain: b.admission}.Encode()
 }
 
 func (p *prover) News(id ident.Body, peer ident.Key) ([]byte, error) {
@@ -50,16 +50,38 @@ func (p *prover) Led(ctx context.Context, id ident.Body) (led bool) {
 	return b != nil && b.Call(ctx, func(m *body.Member) { led = m.Led() }) == nil && led
 }
 
-func (p *prover) Judge(ctx context.Context, id ident.Body, caller ident.Key, proof []byte) (func([]byte) error, error) {
+func (p *prover) Judge(ctx context.Context, id ident.Body, caller ident.Key, proof []byte) ([]byte, func([]byte) error, error) {
 	b := (*Host)(p).Body(id)
 	if b == nil {
-		return nil, errNotJoined(id)
+		return nil, nil, errNotJoined(id)
 	}
 	judged := b.View()
-	if err := admission.Chain(proof).Verify(judged, caller); err != nil {
-		return nil, err
+	finding, err := admission.DecodeClaim(proof).Judge(judged, caller)
+	if err != nil {
+		return nil, nil, err
 	}
-	return func(news []byte) error { return b.learn(ctx, judged, caller, news) }, nil
+	var notice body.Notice
+	switch err := b.Call(ctx, func(m *body.Member) { notice = m.Answer(caller, finding, judged) }); {
+	case err != nil:
+		return nil, nil, err
+	case notice != body.Notice{}:
+		return wire.MustJSON(notice), nil, nil
+	case finding != admission.Joined:
+		return nil, nil, admission.ErrNoNews
+	}
+	return nil, func(news []byte) error { return b.learn(ctx, judged, caller, news) }, nil
+}
+
+func (p *prover) Notify(ctx context.Context, id ident.Body, peer ident.Key, encoded []byte) error {
+	b := (*Host)(p).Body(id)
+	if b == nil {
+		return errNotJoined(id)
+	}
+	var notice body.Notice
+	if err := json.Unmarshal(encoded, &notice); err != nil {
+		return err
+	}
+	return b.Call(ctx, func(m *body.Member) { m.Notify(peer, notice) })
 }
 
 // learn gives the Member the View of a caller that has proved to have joined since judged.

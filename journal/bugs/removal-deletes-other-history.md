@@ -7,7 +7,7 @@ And a lone holder deleted its own as soon as another history said that it was re
 
 **Cause.** The start looked only at the list of members. Nobody compares histories with a former member, which is just sent the view.
 
-**Fix.** A start deletes a copy only if it met no other history, and no majority can need it. Nobody can remove a lone holder without it, so one that is told so stops with two histories.
+**Fix.** A start deletes a copy only if it met no other history, and no majority can need it. Nobody can remove a lone holder without it, so one that is told so stops as an old image.
 `recover` works on a removed host that has kept its copy.
 
 **What is left.** A history that several old images have made together is still deleted on those that the owner removed in the other.

@@ -1,4 +1,4 @@
-# A removed member can deceive a sleeper (open)
+# A removed member can deceive a sleeper (cannot be fixed)
 
 **Found by** the project's own reasoning, before any tester.
 
@@ -16,4 +16,4 @@ Whatever the sleeper passes on to the real Body is [judged again by the leader](
 
 **Cost.** None.
 
-**Test.** `TestASleeperShunsWhomARemovedMemberSignsFor` is an expected failure.
+**Test.** `TestASleeperTrustsARemovedMemberOnlyUntilItHearsAnother` pins both ends: the sleeper is deceived while it is alone, and no longer once an honest member has spoken. It replaces a marked test that asked for the impossible.

@@ -12,6 +12,7 @@ type TroubleKind = record.TroubleKind
 // The kinds that each member works out for itself. The ledger names the others.
 const (
 	Copied     TroubleKind = "copy"        // two running hosts have one member's key
+	OldImage   TroubleKind = "old-image"   // a member ran apart from an old disk image, and has stopped
 	NoMajority TroubleKind = "no-majority" // this host cannot get work saved
 	BadDisk    TroubleKind = "disk"        // this host's copy of the log is out of use
 	Held       TroubleKind = "held"        // the Body was recovered, and awaits its release

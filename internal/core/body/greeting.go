@@ -66,7 +66,7 @@ func (m *Member) hear(p *peers.Peer, boot uint64, g msg.Greeting) {
 }
 
 func (m *Member) presence() msg.Presence {
-	now := msg.Presence{Versions: m.local.Versions(), Absent: !m.local.Active(), Forked: m.local.Forked, Disk: m.disk(), Lag: m.local.Lag.Announced(m.local.Now)}
+	now := msg.Presence{Versions: m.local.Versions(), Absent: !m.local.Active(), Forked: m.local.Forked, Stray: m.local.Stray, Disk: m.disk(), Lag: m.local.Lag.Announced(m.local.Now)}
 	now.Reach = m.router.Reach()
 	m.clock.Announce(&now)
 	m.accord.Announce(&now)
@@ -108,7 +108,7 @@ func (m *Member) greet(p *peers.Peer, now msg.Presence) {
 	m.greetings++
 	g := msg.Greeting{
 		Presence: now, Number: m.greetings, Challenge: m.peers.Challenge(p), Heard: p.Heard, Wall: m.local.Env.Wall().UnixNano(),
-		Witnesses: m.check.Witnesses.Seen, Height: view.Height, Head: view.Head, View: view.Height, Version: view.Version, Diverges: p.Diverges,
+		Witnesses: m.check.Witnesses.Seen, Height: view.Height, Head: view.Head, View: view.Height, Version: view.Version, Lone: m.check.Lone(), Diverges: p.Diverges,
 	}
 	p.Answered = m.check.Answer(p)
 	g.RollAnswer = p.Answered

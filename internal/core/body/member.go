@@ -93,7 +93,8 @@ func New(config Config, env Env) (*Member, error) {
 		if err != nil {
 			return nil, err
 		}
-		m.local.Forked = m.local.Replica.Standing() == replica.Forked
+		standing := m.local.Replica.Standing()
+		m.local.Forked, m.local.Stray = standing.MetAnother(), msg.Stray{Strayed: standing == replica.Strayed, LastSent: m.local.Replica.LastSent()}
 		if saved := m.local.Saved(); saved != nil && saved.View.Body != view.Body {
 			return nil, fmt.Errorf("the stored data belongs to Body %s, not %s", saved.View.Body.Short(), view.Body.Short())
 		}

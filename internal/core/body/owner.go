@@ -52,7 +52,8 @@ func (o owner) Applied(term uint64, result record.Result, rejection *record.Reje
 	}
 }
 
-func (o owner) Fork() { o.fork() }
+func (o owner) Fork()  { o.fork() }
+func (o owner) Stray() { o.stray() }
 
 func (o owner) RetireReplica(reason string) { o.retireReplica(reason) }
 

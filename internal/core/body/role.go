@@ -87,19 +87,6 @@ func (m *Member) handBack() {
 	}
 }
 
-// fork stops a member that has met another history of its Body. Both are left as they are.
-func (m *Member) fork() {
-	if m.local.Forked {
-		return
-	}
-	m.local.Env.Log("stopping: this Body has two histories")
-	m.local.Forked = true
-	if m.local.Replica != nil && m.local.Replica.ReplicaID() != 0 {
-		m.local.Replica.Condemn(replica.Forked, nil)
-		m.followRole()
-	}
-}
-
 // Vouch gives the owner's word that this member's folder was only moved, and that no rebooted member
 // in reach has started from an old image. Those replicas then count again. The word on a move is on disk before done.
 func (m *Member) Vouch(done func(error)) {

@@ -57,6 +57,8 @@ type Status struct {
 	Idle bool
 	// Removed and Forked are final: the member was removed, or met another history of its Body.
 	Removed, Forked bool
+	// Strays has, by name, the members that have stopped because they ran alone from an old disk image. It may have this one.
+	Strays map[string]msg.Stray
 	// Split says that the holders' states differ, and that only the owner can choose among them.
 	Split bool
 }
@@ -67,7 +69,7 @@ func (m *Member) Status() Status {
 	s := Status{View: v, Self: m.local.Self, Removed: m.local.Removed, Forked: m.local.Forked, Disk: m.config.NoStorage}
 	s.Disks, s.Via = map[view.MemberID]msg.Disk{}, map[view.MemberID]string{}
 	s.Rollout, s.Needs = rollout.Assess(v, m.peers.Newest), m.local.Needs
-	s.Reaches = m.peers.Links(v)
+	s.Reaches, s.Strays = m.peers.Links(v), m.strays()
 	for _, member := range v.Members {
 		p := m.peers.ByKey(member.Key)
 		if member.ID == m.local.Self.Member || p != nil && p.Present() {
@@ -183,6 +185,8 @@ func (m *Member) whyNoLeader() string {
 		return "this member was removed from the Body"
 	case m.local.Needs != 0:
 		return version.TooNew{Needed: m.local.Needs, Newest: m.local.Tuning.Newest}.Error()
+	case m.local.Stray.Strayed:
+		return "this host's history comes from an old disk image, so it has stopped and keeps its data as it was"
 	case m.local.Forked:
 		return "this Body has two histories, so this host has stopped and keeps its data as it was"
 	case differ != "":

@@ -35,7 +35,7 @@ func (m *Member) adopt(v *view.View) {
 	}
 	// Nobody can have removed a lone holder without it, so this is an image, and what it has saved is nowhere else.
 	if r := m.local.Replica; r != nil && v.MemberByKey(m.local.Key) == nil && r.Alone() {
-		m.fork()
+		m.stray()
 		return
 	}
 	if slices.ContainsFunc(known.Plan.Hosts, func(host view.Host) bool { return !slices.Contains(v.Plan.Hosts, host) }) {

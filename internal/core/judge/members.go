@@ -16,7 +16,6 @@ import (
 
 // Bounds that keep a View small.
 const (
-	maxFormer    = 32
 	maxInvites   = 64
 	maxTokens    = 256
 	maxListed    = 256
@@ -156,7 +155,7 @@ func applyRemove(v *view.View, id view.MemberID) *record.Rejection {
 	if member == nil || !member.Retiring || v.Holders.Votes(member.ReplicaID) {
 		return record.Reject(record.Invalid, "the member is not ready to be removed")
 	}
-	v.Former = append(slices.Clone(v.Former[max(0, len(v.Former)+1-maxFormer):]), member.Key)
+	v.Former = append(slices.Clone(v.Former[max(0, len(v.Former)+1-view.MaxFormer):]), member.Key)
 	rememberName(v, member)
 	v.Members = slices.DeleteFunc(v.Members, func(m view.Member) bool { return m.ID == id })
 	return nil

@@ -50,6 +50,8 @@ type Member struct {
 	Needs version.Number
 	// Each of these is final. A member is Halting from when it must restart until that is on disk.
 	Removed, Forked, Halting, Stopped bool
+	// Stray says more of a member that is Forked.
+	Stray msg.Stray
 
 	view    atomic.Pointer[view.View]
 	program atomic.Pointer[Program]

@@ -66,12 +66,20 @@ type Presence struct {
 	Absent bool `json:"absent,omitempty"`
 	// Forked says that the member has stopped because the Body has two histories.
 	Forked bool `json:"forked,omitempty"`
+	Stray
 	// WallJumps makes a jump of the calendar clock a change.
 	WallJumps int `json:"wall_jumps,omitempty"`
 	// Calendar is its Condition's.
 	Calendar Calendar `json:"calendar,omitempty"`
 	// TimeTerm names the steady time that the member keeps, if any.
 	TimeTerm uint64 `json:"time_term,omitempty"`
+}
+
+// Stray is set for a member that is Forked, and whose history was made by an old disk image that ran alone.
+type Stray struct {
+	Strayed bool `json:"strayed,omitempty"`
+	// LastSent is the Body's time at which that history last took a value, or 0.
+	LastSent int64 `json:"last_sent,omitempty"`
 }
 
 // Reach lists the members that one has sessions with. It is zero while all of them are direct, since
@@ -174,6 +182,8 @@ type Greeting struct {
 	Version version.Number `json:"version,omitempty"`
 	// Applied is how far that data goes.
 	Applied view.Place `json:"applied,omitzero"`
+	// Lone is the replica that alone can add to that data, or 0.
+	Lone uint64 `json:"lone,omitempty"`
 	// Diverges says that the receiver's history is not the sender's.
 	Diverges bool `json:"diverges,omitempty"`
 }

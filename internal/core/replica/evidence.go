@@ -134,7 +134,11 @@ const (
 	Behind           // it has lost something that it had synced
 	Forked           // it met another history of its Body
 	Damaged          // what it has stored makes no sense, though its disk finds no fault
+	Strayed          // it is an old image that made a history alone, and then met the true one
 )
+
+// MetAnother reports whether the replica has met another history. It is then kept for good, since it may be all that is left of its own.
+func (s Standing) MetAnother() bool { return s == Forked || s == Strayed }
 
 // metaFormat numbers the layout of a meta.
 const metaFormat = 4
@@ -153,6 +157,8 @@ type meta struct {
 	// reboot is the last disk.Storage.Reboot after which the replica was shown to lack nothing.
 	reboot uint64
 	chain  Chain
+	// lastSent is that of the ledger, and is stored only for a replica that has Strayed.
+	lastSent int64
 }
 
 func (m *meta) append(dst []byte, witnesses *Witnesses) []byte {
@@ -166,7 +172,10 @@ func (m *meta) append(dst []byte, witnesses *Witnesses) []byte {
 	for _, seen := range witnesses.Seen {
 		dst = wire.AppendUints(dst, seen.ReplicaID, seen.Boot, seen.Count)
 	}
-	return wire.AppendUints(dst, m.reboot)
+	if dst = wire.AppendUints(dst, m.reboot); m.standing == Strayed {
+		dst = wire.AppendInt(dst, m.lastSent)
+	}
+	return dst
 }
 
 func readMeta(stored []byte, witnesses *Witnesses) (meta, error) {
@@ -190,6 +199,9 @@ func readMeta(stored []byte, witnesses *Witnesses) (meta, error) {
 	}
 	if format > 1 {
 		m.reboot = r.Uint()
+	}
+	if m.standing == Strayed {
+		m.lastSent = r.Int()
 	}
 	if r.Err() != nil {
 		return meta{}, fmt.Errorf("%w: the log's metadata is unreadable", disk.ErrDamaged)

@@ -48,7 +48,7 @@ func Superseded(log disk.Log, view *view.View) bool {
 	}
 	m, err := readMeta(stored, &Witnesses{})
 	id := m.replicaID
-	return err == nil && m.standing != Forked && id <= view.Height && !view.Holders.Votes(id) && !view.Needed().Votes(id) &&
+	return err == nil && !m.standing.MetAnother() && id <= view.Height && !view.Holders.Votes(id) && !view.Needed().Votes(id) &&
 		(id == 0 || view.MemberByReplica(id) == nil)
 }
 

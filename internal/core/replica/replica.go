@@ -226,6 +226,9 @@ func (r *Replica) Checkpointed() uint64 { return r.checkpoint.Index }
 
 // Condemn takes the replica out of Raft for good, and calls then once that is on disk.
 func (r *Replica) Condemn(standing Standing, then func()) {
+	if standing == Strayed && r.ledger != nil {
+		r.meta.lastSent = r.ledger.LastSent()
+	}
 	r.halt()
 	r.meta.standing = standing
 	if errors.Is(r.err, ErrContradicted) || errors.Is(r.err, ErrForked) {
@@ -233,6 +236,9 @@ func (r *Replica) Condemn(standing Standing, then func()) {
 	}
 	r.write(disk.Batch{}, then)
 }
+
+// LastSent is the Body's time at which a replica that has Strayed last took a value, or 0.
+func (r *Replica) LastSent() int64 { return r.meta.lastSent }
 
 // Vouch accepts copied files as this replica's own, from the next start on.
 func (r *Replica) Vouch(then func()) {

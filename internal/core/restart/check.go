@@ -3,6 +3,7 @@ package restart
 import (
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
@@ -13,6 +14,8 @@ import (
 type Owner interface {
 	// Fork stops the member, which has met another history of its Body.
 	Fork()
+	// Stray does the same for a member whose history is that of an old image. The other history goes on.
+	Stray()
 	// RetireReplica gives up a replica that has gone back in time.
 	RetireReplica(reason string)
 	// TookReplicaID says that the replica has started again from nothing.
@@ -22,6 +25,8 @@ type Owner interface {
 // Check is one member's part in judging disks, its own and its peers'.
 type Check struct {
 	Witnesses replica.Witnesses
+	// Strays has the peers that have said that they stopped as old images.
+	Strays map[ident.Key]msg.Stray
 
 	member *local.Member
 	peers  *peers.Set
@@ -34,19 +39,22 @@ type Check struct {
 
 // New returns a Check that has heard from nobody.
 func New(m *local.Member, set *peers.Set, owner Owner) *Check {
-	return &Check{member: m, peers: set, owner: owner, roll: newRollCall()}
+	return &Check{Strays: map[ident.Key]msg.Stray{}, member: m, peers: set, owner: owner, roll: newRollCall()}
 }
 
 // Examine checks a peer's greeting against this member's history and disk, and the other way
 // round. It reports whether the peer must be told what was found.
 func (c *Check) Examine(p *peers.Peer) (tell bool) {
 	g := &p.Greeting
-	if !g.Absent && !c.member.Forked && c.contradicts(g) || g.Diverges || g.Forked {
-		tell, p.Diverges = !p.Diverges, true
-		c.owner.Fork()
+	if c.compareHistories(p) {
+		tell, p.Diverges, p.ReplicaID = !p.Diverges, true, 0
 		return tell
 	}
-	if r := c.member.Replica; r != nil && r.ReplicaID() != 0 && r.Standing() <= replica.Copied && !r.Covers(g.Witnesses) {
+	switch r := c.member.Replica; {
+	case r == nil || r.ReplicaID() == 0 || r.Standing() > replica.Copied || r.Covers(g.Witnesses):
+	case c.RanAlone(): // what it has saved is nowhere else, so it must not be refilled
+		c.owner.Stray()
+	default:
 		c.owner.RetireReplica("another member has seen this disk further on, or under another boot")
 	}
 	p.ReplicaID = 0
@@ -105,19 +113,6 @@ func (c *Check) Answer(p *peers.Peer) (answer msg.RollAnswer) {
 func (c *Check) OwesAnswer(p *peers.Peer) bool {
 	answer := c.Answer(p)
 	return answer.Kept && answer != p.Answered
-}
-
-// contradicts reports whether a greeting comes from another history than this member's.
-func (c *Check) contradicts(g *msg.Greeting) bool {
-	view, saved := c.member.View(), c.member.Saved()
-	if view.Height == g.Height && view.Head != g.Head {
-		return true
-	}
-	if saved == nil {
-		return false
-	}
-	hash, kept := saved.HashAt(g.Height)
-	return kept && hash != g.Head || g.Applied.Term != 0 && saved.Contradicts(g.Applied)
 }
 
 // mayHold reports whether a peer can have a replica id, allowing for this member's view being old.

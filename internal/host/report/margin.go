@@ -59,6 +59,8 @@ func margin(s body.Status) (survives int, advice string) {
 		return 0, ""
 	case s.Needs != 0:
 		return 0, installAdvice(s.Needs, "this host")
+	case s.Forked && s.Strays[s.View.NameOf(s.Self.Member)].Strayed:
+		return 0, salvageStray(s.View.NameOf(s.Self.Member))
 	case s.Forked:
 		return 0, "choose the history to keep; stop a holder that has it, run `bodyline recover` there, and join the others from new folders"
 	case s.Split:

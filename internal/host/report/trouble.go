@@ -3,6 +3,8 @@ package report
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -29,7 +31,7 @@ func troubles(s body.Status, links dials, program *body.Program) []protocol.Trou
 	for _, summary := range twice {
 		list = append(list, protocol.Trouble{Kind: protocol.Copied, Count: 1, Summary: summary, Advice: stopTheCopy})
 	}
-	list = append(list, outdated(s)...)
+	list = append(append(list, strays(s)...), outdated(s)...)
 	if !s.Majority && s.Needs == 0 {
 		reason := strings.TrimPrefix(s.Reason, "no majority of holders is reachable: ")
 		lack := protocol.Trouble{Kind: protocol.NoMajority, Count: 1, Summary: "no majority: " + reason}
@@ -45,6 +47,23 @@ func troubles(s body.Status, links dials, program *body.Program) []protocol.Trou
 		list = append(list, protocol.Trouble{Kind: protocol.Held, Count: 1, Summary: protocol.HeldSummary, Advice: protocol.HeldAdvice})
 	}
 	return append(append(list, notRunning(&s.View.Plan, program)...), ExplainAll(s.Troubles)...)
+}
+
+// strays reports the members that ran alone from an old disk image, since they may have called values saved that the Body lacks.
+func strays(s body.Status) (list []protocol.Trouble) {
+	for _, name := range slices.Sorted(maps.Keys(s.Strays)) {
+		summary := name + " ran apart from the Body after an old disk image was restored, and has stopped; what it saved meanwhile is not in the Body"
+		if at := s.Strays[name].LastSent; at != 0 {
+			summary += " (it took its last value at " + time.Unix(0, at).UTC().Format(time.RFC3339) + ")"
+		}
+		list = append(list, protocol.Trouble{Kind: protocol.OldImage, Count: 1, Summary: summary, Advice: salvageStray(name)})
+	}
+	return list
+}
+
+func salvageStray(name string) string {
+	return fmt.Sprintf("to read what %s saved, stop it and run `bodyline recover` there, which makes a separate Body of it; "+
+		"to bring it back, run `bodyline remove %[1]s` on another member, and join it from a new folder", name)
 }
 
 // paused gives the reason for each component that waits for room.

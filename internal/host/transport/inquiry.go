@@ -108,5 +108,7 @@ func (t *Transport) oblige(conn *tls.Conn, caller ident.Key) error {
 	if len(proof) == 0 {
 		return errNoNews
 	}
-	return t.plead(conn, body, caller, proof)
+	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
+	defer cancel()
+	return t.plead(ctx, conn, body, caller, proof)
 }

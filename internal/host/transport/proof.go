@@ -14,12 +14,12 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// A peer that is running but does not let this host into a Body may not have heard that it joined.
+// A peer that is running but does not let this host into a Body may not have heard that it joined, or may have forgotten that it left.
 // So this host knocks, on a connection of its own:
 //
 //	caller: the Body's id, a proof     peer: yes     caller: news     peer: yes
 //
-// The peer says no by hanging up. A knock opens no channel. It only gives the peer's Body a reason
+// The peer says no by hanging up. In place of its first yes it can send a notice, which ends the knock. A knock opens no channel. It only gives the peer's Body a reason
 // to call SetPeers.
 
 // proofProtocol is the ALPN name of a knock.
@@ -30,14 +30,16 @@ const maxProofBytes = 16 << 10
 
 // Prover makes and judges proofs of membership. Its methods are called from any goroutine, and may block.
 type Prover interface {
-	// Proof shows that this host belongs to a Body. It is empty if the peer has no need of one.
+	// Proof shows that this host belongs to a Body. It is empty if this host no longer believes so.
 	Proof(body ident.Body, peer ident.Key) []byte
 	// News is what a peer that accepts the proof is told.
 	News(body ident.Body, peer ident.Key) ([]byte, error)
 	// Led reports whether a Body is in touch with its leader, and so needs no news from strangers.
 	Led(ctx context.Context, body ident.Body) bool
-	// Judge checks a caller's proof and, if it holds, returns the function that takes its news.
-	Judge(ctx context.Context, body ident.Body, caller ident.Key, proof []byte) (take func(news []byte) error, err error)
+	// Judge checks a caller's proof. Unless it fails, it returns either a notice for the caller, or the function that takes its news.
+	Judge(ctx context.Context, body ident.Body, caller ident.Key, proof []byte) (notice []byte, take func(news []byte) error, err error)
+	// Notify takes the notice with which a peer has answered this host's proof.
+	Notify(ctx context.Context, body ident.Body, peer ident.Key, notice []byte) error
 }
 
 // proveSoon makes sure that a peer is shown a proof for as long as it shuts a Body out.
@@ -112,7 +114,7 @@ func (t *Transport) prove(p *peer, e *Endpoint) (err error) {
 		var conn *tls.Conn
 		if socket, conn, err = t.connect(ctx, p.key, addr, proofProtocol); err == nil {
 			defer t.visit(ctx, p.key, socket)()
-			return t.plead(conn, e.body, p.key, proof)
+			return t.plead(ctx, conn, e.body, p.key, proof)
 		}
 	}
 	return err
@@ -129,64 +131,97 @@ func (t *Transport) visit(ctx context.Context, key ident.Key, socket *socket) (l
 }
 
 // plead is the caller's side of a knock.
-func (t *Transport) plead(conn io.ReadWriter, body ident.Body, peer ident.Key, proof []byte) error {
-	if err := ask(conn, slices.Concat(body[:], proof)); err != nil {
-		return err
-	}
-	news, err := t.config.Prover.News(body, peer)
+func (t *Transport) plead(ctx context.Context, conn io.ReadWriter, body ident.Body, peer ident.Key, proof []byte) error {
+	reply, err := ask(conn, slices.Concat(body[:], proof))
 	if err != nil {
 		return err
 	}
-	return ask(conn, news)
+	if reply == replyNotice {
+		notice, err := readSized(conn, maxProofBytes)
+		if err != nil {
+			return err
+		}
+		return t.config.Prover.Notify(ctx, body, peer, notice)
+	}
+	news, err := t.config.Prover.News(body, peer)
+	if err == nil {
+		_, err = ask(conn, news)
+	}
+	return err
 }
 
 // answer is the peer's side of a knock.
 func answer(ctx context.Context, prover Prover, conn io.ReadWriter, caller ident.Key) error {
 	var body ident.Body
-	var take func([]byte) error
-	err := consider(conn, len(body)+maxProofBytes, func(request []byte) (err error) {
-		if len(request) < len(body) {
-			return wire.ErrMalformed
-		}
-		proof := request[copy(body[:], request):]
-		take, err = prover.Judge(ctx, body, caller, proof)
-		return err
-	})
+	request, err := readSized(conn, len(body)+maxProofBytes)
 	if err != nil {
+		return err
+	} else if len(request) < len(body) {
+		return wire.ErrMalformed
+	}
+	proof := request[copy(body[:], request):]
+	notice, take, err := prover.Judge(ctx, body, caller, proof)
+	if err != nil {
+		return err
+	}
+	if notice != nil {
+		_, err = conn.Write(appendSized([]byte{replyNotice}, notice))
+		return err
+	}
+	if _, err = conn.Write([]byte{replyYes}); err != nil {
 		return err
 	}
 	return consider(conn, MaxMessageBytes, take)
 }
 
+// The first byte of a reply.
+const (
+	replyYes = iota + 1
+	replyNotice
+)
+
 var errNo = errors.New("it declined")
 
-// ask sends a request after its length, and waits for the byte that means yes.
-func ask(conn io.ReadWriter, request []byte) error {
-	if _, err := conn.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(request))), request...)); err != nil {
-		return err
+// ask sends a request, and returns the first byte of the reply.
+func ask(conn io.ReadWriter, request []byte) (byte, error) {
+	if _, err := conn.Write(appendSized(nil, request)); err != nil {
+		return 0, err
 	}
-	if _, err := io.ReadFull(conn, make([]byte, 1)); err != nil {
-		return errors.Join(errNo, err)
+	var reply [1]byte
+	if _, err := io.ReadFull(conn, reply[:]); err != nil {
+		return 0, errors.Join(errNo, err)
 	}
-	return nil
+	return reply[0], nil
 }
 
 // consider reads what ask sent, and says yes if accept does.
 func consider(conn io.ReadWriter, limit int, accept func(request []byte) error) error {
-	var size uint32
-	if err := binary.Read(conn, binary.BigEndian, &size); err != nil {
-		return err
-	}
-	if size > uint32(limit) {
-		return fmt.Errorf("%w: a knock of %d bytes, where the limit is %d", wire.ErrMalformed, size, limit)
-	}
-	request := make([]byte, size)
-	if _, err := io.ReadFull(conn, request); err != nil {
+	request, err := readSized(conn, limit)
+	if err != nil {
 		return err
 	}
 	if err := accept(request); err != nil {
 		return err
 	}
-	_, err := conn.Write([]byte{1})
+	_, err = conn.Write([]byte{replyYes})
 	return err
+}
+
+// appendSized appends a message after its length.
+func appendSized(dst, message []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(dst, uint32(len(message))), message...)
+}
+
+// readSized reads what appendSized wrote.
+func readSized(conn io.Reader, limit int) ([]byte, error) {
+	var size uint32
+	if err := binary.Read(conn, binary.BigEndian, &size); err != nil {
+		return nil, err
+	}
+	if size > uint32(limit) {
+		return nil, fmt.Errorf("%w: a knock of %d bytes, where the limit is %d", wire.ErrMalformed, size, limit)
+	}
+	message := make([]byte, size)
+	_, err := io.ReadFull(conn, message)
+	return message, err
 }

@@ -20,11 +20,13 @@ func (*password) News(ident.Body, ident.Key) ([]byte, error) { return []byte("ne
 
 func (*password) Led(context.Context, ident.Body) bool { return false }
 
-func (p *password) Judge(_ context.Context, body ident.Body, caller ident.Key, proof []byte) (func([]byte) error, error) {
+func (*password) Notify(context.Context, ident.Body, ident.Key, []byte) error { return nil }
+
+func (p *password) Judge(_ context.Context, body ident.Body, caller ident.Key, proof []byte) ([]byte, func([]byte) error, error) {
 	if !bytes.Equal(proof, p.Proof(body, caller)) {
-		return nil, errors.New("wrong")
+		return nil, nil, errors.New("wrong")
 	}
-	return func(news []byte) error {
+	return nil, func(news []byte) error {
 		p.heard = news
 		return nil
 	}, nil
@@ -40,7 +42,7 @@ func FuzzAnswer(f *testing.F) {
 	for _, proof := range []string{"friend", "foe", strings.Repeat("x", maxProofBytes+1)} {
 		var sent bytes.Buffer
 		caller := &Transport{config: Config{Prover: &password{}}}
-		if err := caller.plead(duplex{strings.NewReader("yy"), &sent}, ident.Body{1}, ident.Key{}, []byte(proof)); err != nil {
+		if err := caller.plead(f.Context(), duplex{strings.NewReader("yy"), &sent}, ident.Body{1}, ident.Key{}, []byte(proof)); err != nil {
 			f.Fatal(err)
 		}
 		f.Add(sent.Bytes())

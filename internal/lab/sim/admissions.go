@@ -6,6 +6,8 @@ import (
 	"crypto/x509"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/admission"
+	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 )
 
@@ -25,7 +27,7 @@ type proving struct {
 }
 
 // tendProof stands for the transport's knocks, with its longest pauses and the real admissions.
-// A host knocks only at members that joined before it, and the first time only after a dial.
+// A host knocks for the first time only after a dial.
 func (w *world) tendProof(caller, peer *machine) {
 	p := caller.process
 	if p.endTo(peer.key) != nil || !peer.running() || peer.process.wants(caller.key) {
@@ -34,7 +36,7 @@ func (w *world) tendProof(caller, peer *machine) {
 	}
 	view := p.member.View()
 	self, other := view.MemberByKey(caller.key), view.MemberByKey(peer.key)
-	if self == nil || other == nil || other.ID > self.ID {
+	if self == nil || other == nil {
 		return
 	}
 	k, begun := p.proofs[peer]
@@ -56,8 +58,17 @@ func (w *world) prove(caller, peer *process) {
 	}
 	peer.After(3*(w.delay(there)+w.delay(back)), func() {
 		judged := peer.member.View()
-		if err := caller.admission.Verify(judged, caller.key); err != nil || !passes() {
+		self := caller.member.View().MemberByKey(caller.key)
+		if self == nil {
+			return
+		}
+		finding, err := admission.Claim{ID: self.ID, Chain: caller.admission}.Judge(judged, caller.key)
+		if err != nil || !passes() {
 			w.trace(peer.name, "does not answer the knock of", caller.name, err)
+			return
+		}
+		if notice := peer.member.Answer(caller.key, finding, judged); notice != (body.Notice{}) || finding != admission.Joined {
+			caller.After(w.delay(back), func() { caller.member.Notify(peer.key, notice) })
 			return
 		}
 		peer.After(w.delay(there)+w.delay(back), func() {

@@ -2,44 +2,11 @@ package sim
 
 import (
 	"testing"
-	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/timing"
-	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/known"
 )
-
-func TestAnImageFromWhenTheBodyHadOneHolderForksNothing(t *testing.T) {
-	t.Parallel()
-	restoreEarlyImage(t, 2)
-}
-
-func TestAnImageFromWhenTheBodyHadOneMemberForksNothing(t *testing.T) {
-	if t.Parallel(); !known.Bug(t, "fork:") {
-		restoreEarlyImage(t, 1)
-	}
-}
-
-// restoreEarlyImage takes it while the Body has so many hosts, and starts it out of reach once there are three.
-func restoreEarlyImage(t *testing.T, hosts int) {
-	early := story{"early-image", hosts, hosts, func(w *world) {
-		founder := w.leader()
-		w.takeBackups()
-		if hosts == 1 {
-			w.join([]string{view.Storage}, func() {})
-			w.wait(2 * time.Second)
-		}
-		w.join([]string{view.Storage}, func() {})
-		w.await("three holders", settleLimit, func() bool { return w.settled() && len(w.newest.Holders.Voters) == 3 })
-		mend := w.split(founder)
-		w.reimage(founder)()
-		w.endure(3*time.Second, mend)
-	}}
-	if result := runStory(Config{Seed: 2}, func(*world) story { return early }); result.Failure != "" {
-		t.Error(result.Failure)
-	}
-}
 
 // This is the story reboot-while-asleep on the default settings. See journal/bugs/one-old-image.md.
 func TestAMajorityServesAfterARebootWhileTheThirdSleeps(t *testing.T) {
