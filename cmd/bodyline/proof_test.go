@@ -43,7 +43,7 @@ func (p papers) prove(t *testing.T, at papers, proof []byte) bool {
 	must(t, err)
 	defer conn.Close()
 	must(t, conn.SetDeadline(time.Now().Add(patience)))
-	request := slices.Concat(at.Views[0].Body[:], proof)
+	request := slices.Concat(at.Views[0].Body[:], admission.Claim{ID: 1000, Chain: proof}.Encode())
 	if _, err = conn.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(request))), request...)); err == nil {
 		_, err = conn.Read(make([]byte, 1))
 	}

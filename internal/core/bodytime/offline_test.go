@@ -8,6 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
@@ -82,14 +83,15 @@ func TestARunWithoutTheTimeServiceIsNotAgedByTheOutageBeforeIt(t *testing.T) {
 		stamp := func() func() time.Duration {
 			at, epoch := b.log.Time, b.log.View.Plan.Epoch
 			return func() time.Duration {
-				return time.Duration(b.log.Time - b.log.View.Clock.Corrected(at, epoch)).Round(2 * time.Second) // which hides the margin of an outage
+				return time.Duration(b.log.Time - b.log.View.Clock.Corrected(at, epoch)).Round(time.Millisecond)
 			}
 		}
 		older := stamp()
 		c.first(b)
 		b.run(time.Hour)
 		younger := stamp()
-		if c.second(b); older() != c.older+time.Hour || younger() != c.younger {
+		fits := func(age, want time.Duration) bool { return want-timing.OutageMargin <= age && age <= want }
+		if c.second(b); !fits(older(), c.older+time.Hour) || !fits(younger(), c.younger) {
 			t.Errorf("%s: the ages are %v and %v, not %v and %v", name, older(), younger(), c.older+time.Hour, c.younger)
 		}
 	}

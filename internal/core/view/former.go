@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
 // MaxFormer is how many removed members a View lists by key.
@@ -18,7 +17,7 @@ func (v *View) MayHaveForgotten(id MemberID) bool {
 }
 
 // NeverHad reports whether it is certain that no member has had this key. Former loses an entry when
-// that host joins again, so it may have overflowed even if it is some way short of full.
+// that host joins again, so it may have overflowed even if it is short of full by as many members as a Body can have.
 func (v *View) NeverHad(key ident.Key) bool {
-	return v.MemberByKey(key) == nil && !slices.Contains(v.Former, key) && len(v.Former) < MaxFormer-shape.MaxMembers
+	return v.MemberByKey(key) == nil && !slices.Contains(v.Former, key) && len(v.Former) < MaxFormer/2
 }
