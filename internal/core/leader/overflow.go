@@ -27,9 +27,15 @@ type overflow struct {
 	marks    record.Overflow
 	loops    []graph.Loop
 	loggedAt time.Duration
+	holding
+}
+
+// holding is what the runners were last told.
+type holding struct {
 	// held lists the components that must wait. progress rises whenever one of them takes a step all the same.
 	held     []int
 	progress uint64
+	overfull bool
 }
 
 // grown returns the bytes that a loop has added by itself since its mark. Values that came from outside or
@@ -79,7 +85,7 @@ func (l *Leader) overfull(limit, stored int64) map[int]string {
 	g := l.saved.Graph
 	defer l.logMarks()
 	if stored < limit+limit/8 {
-		l.overflow = overflow{}
+		l.overflow = overflow{holding: l.overflow.holding}
 		return nil
 	}
 	l.takeMarks(stored)
@@ -210,8 +216,9 @@ func (l *Leader) hold(reasons map[int]string) {
 		paused[l.saved.Graph.Components[c].Name] = reason
 		progress += l.saved.Taken(c) + l.saved.Accounts[c].Version
 	}
-	moved := progress != l.overflow.progress
-	l.paused, l.overflow.held, l.overflow.progress = paused, held, progress
+	overfull := !l.overflow.marks.Program.IsZero()
+	moved := progress != l.overflow.progress || overfull != l.overflow.overfull
+	l.paused, l.overflow.holding = paused, holding{held, progress, overfull}
 	for _, link := range l.servers {
 		link.tellHeld(moved)
 	}

@@ -12,7 +12,7 @@ import (
 // stops returns what would not run if these components were paused. Between a deploy and its plan, that is not known.
 func (l *Leader) stops(paused []int) (stops stall.Stops, known bool) {
 	g, plan := l.speculative.Graph, &l.speculative.View.Plan
-	return stall.Stops{Graph: g, Plan: plan, Paused: paused}, plan.Program == g.Hash && l.saved.Graph.Hash == g.Hash
+	return stall.Stops{Graph: g, Plan: plan, Paused: paused, Overfull: l.overflow.overfull}, plan.Program == g.Hash && l.saved.Graph.Hash == g.Hash
 }
 
 // stalls returns what would have to wait for components that do not run, if these were paused.

@@ -60,7 +60,7 @@ func (link *streamServer) answerRunner(question []byte) bool {
 	if l.running == 0 {
 		return false
 	}
-	source := runner.Source{Saved: l.saved, Speculative: l.speculative, Host: link.host, Held: link.held, Now: l.clock.BodyTime(l.speculative)}
+	source := runner.Source{Saved: l.saved, Speculative: l.speculative, Host: link.host, Held: link.held, Overfull: l.overflow.overfull, Now: l.clock.BodyTime(l.speculative)}
 	answer, ok := source.Answer(question)
 	if ok {
 		link.Put(msg.DownInquired, link.epoch, answer)

@@ -138,7 +138,7 @@ func (w *world) propose(record []byte, saved func()) record.Result {
 func (w *world) takenByPaused() (taken uint64) {
 	for e, edge := range w.speculative.Graph.Edges {
 		if slices.Contains(w.paused, edge.Reader) {
-			taken += w.speculative.Cursors[e]
+			taken += w.speculative.Cursors[e] + w.speculative.Accounts[edge.Reader].Version
 		}
 	}
 	return taken

@@ -149,9 +149,6 @@ func TestRunsGiveWhatTheTestCommandDoes(t *testing.T) {
 				if way.linger {
 					blocks = slices.DeleteFunc(blocks, func(b string) bool { return strings.Contains(b, "now") || strings.Contains(b, "during") })
 				}
-				if way.paused > 0 { // timers do not wait for those
-					blocks = untimedBlocks
-				}
 				var off time.Duration
 				stepTo := func(next time.Duration) {
 					w.restart()

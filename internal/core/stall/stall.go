@@ -23,8 +23,10 @@ import (
 type Stops struct {
 	Graph *graph.Graph
 	Plan  *view.Plan
-	// Paused lists, in order, the components that wait for the Body to have room.
+	// Paused lists, in order, the components that wait for room, in the Body or in its error stream.
 	Paused []int
+	// Overfull is set while the Body itself lacks room.
+	Overfull bool
 }
 
 // Has reports whether a component does not run.
@@ -82,8 +84,8 @@ type Waits struct{ Values, Timers map[int]Wait }
 type stuck struct {
 	origin record.Origin
 	cause  int
-	// It stems from one of the sources of the component behind. That is None while it is in an input's inbox,
-	// where it is on no path yet, and all later values of its source are behind it.
+	// It stems from one of the sources of the component behind. That is None in the inbox of an input that has no host,
+	// which must not silence the watchdog of the device that it stands for.
 	behind int
 	// edge is the one by which it will reach the component in hand.
 	edge int
@@ -173,7 +175,11 @@ func (f *search) stuckAt(c int, edges []int) (found []stuck) {
 	}
 	if node := f.Graph.Nodes[c]; node.Inbox != graph.None {
 		if origin, waits := f.log.Waiting(node.In + node.Ins - 1); waits {
-			found = append(found, stuck{origin: origin, cause: c, behind: graph.None})
+			behind := graph.None
+			if f.isPlaced(c) {
+				behind = c
+			}
+			found = append(found, stuck{origin: origin, cause: c, behind: behind})
 		}
 	}
 	if origin, known := BeforeTimers(f.log, c); known {
@@ -219,10 +225,10 @@ func (f *search) shareASource(a, b int) bool {
 }
 
 // holdTimers has a component's timers wait for the earliest of what is stuck, which may move or cancel them. They go on if
-// the component has other sources to serve. They never wait for one that is paused, since they may be what makes room.
+// the component has other sources to serve.
 func (f *search) holdTimers(c int, all []stuck) {
 	first := slices.IndexFunc(all, func(s stuck) bool {
-		return !f.isPlaced(s.cause) && s.behind != graph.None && f.sources[s.behind].Cmp(&f.sources[c]) == 0
+		return f.holdsUpTimers(s) && s.behind != graph.None && f.sources[s.behind].Cmp(&f.sources[c]) == 0
 	})
 	if first >= 0 {
 		timer, known := BeforeTimers(f.log, c)
@@ -230,11 +236,14 @@ func (f *search) holdTimers(c int, all []stuck) {
 	}
 }
 
+// holdsUpTimers is false for a component that is paused in an overfull Body, since timers may be what makes room.
+func (f *search) holdsUpTimers(s stuck) bool { return !f.Overfull || !f.isPlaced(s.cause) }
+
 // passOn notes what a component's readers may have to wait for. Of those that would hold up the same, the earliest is enough.
 func (f *search) passOn(c int, all []stuck) {
 	type likeness struct {
 		behind int
-		paused bool
+		timers bool
 	}
 	seen, compares := map[likeness]bool{}, f.Graph.Components[c].Compares()
 	slices.SortStableFunc(all, earliestFirst)
@@ -242,7 +251,7 @@ func (f *search) passOn(c int, all []stuck) {
 		if compares { // all of its sources now wait
 			s.behind = c
 		}
-		if like := (likeness{s.behind, f.isPlaced(s.cause)}); !seen[like] {
+		if like := (likeness{s.behind, f.holdsUpTimers(s)}); !seen[like] {
 			seen[like], f.owed[c] = true, append(f.owed[c], s)
 		}
 	}
