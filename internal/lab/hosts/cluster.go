@@ -17,9 +17,9 @@ import (
 )
 
 // Build compiles the bodyline command of the module in the working directory into dir.
-func Build(ctx context.Context, dir string) (string, error) {
+func Build(ctx context.Context, dir string, flags ...string) (string, error) {
 	binary := filepath.Join(dir, "bodyline")
-	out, err := exec.CommandContext(ctx, "go", "build", "-o", binary, "github.com/hearthnet/bodyline/cmd/bodyline").CombinedOutput()
+	out, err := exec.CommandContext(ctx, "go", slices.Concat([]string{"build", "-o", binary}, flags, []string{"github.com/hearthnet/bodyline/cmd/bodyline"})...).CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("building bodyline (run in its repository, or give --binary): %w: %s", err, bytes.TrimSpace(out))
 	}

@@ -259,6 +259,9 @@ func (h *Host) Reboot() error {
 	return os.RemoveAll(h.usual.MarkerDir)
 }
 
+// Install replaces the binary of a host that is not running.
+func (h *Host) Install(binary string) { h.binary = binary }
+
 // Data is the part of the host's folder that holds the log and the state.
 func (h *Host) Data() string { return filepath.Join(h.Dir, "data") }
 

@@ -1,24 +1,22 @@
 package sim
 
 import (
-	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/lab/history"
+	"github.com/hearthnet/bodyline/internal/lab/overlay"
 )
 
 var mutantSeeds = flag.Int("mutants", 0, "build each broken variant of the core, and run this many seeds on it")
 
 // edit replaces the one occurrence of old in a file under internal/core.
-type edit struct{ file, old, new string }
+type edit overlay.Edit
 
 var (
 	noEpochCheck   = edit{"judge/step.go", "s.Epoch != b.View.Plan.Epoch || !b.Live(term)", "false"}
@@ -65,30 +63,16 @@ var mutants = []struct {
 	{"needs ignored", "", []edit{{"planner/place.go", "p.able[c] &= offering[need]", "_ = need"}}},
 }
 
-// overlay writes the edited files, and returns the file that tells the go command to use them.
-func overlay(t *testing.T, edits []edit) string {
-	dir, replace := t.TempDir(), map[string]string{}
+// mutate returns the file that has the go command build the core with these edits.
+func mutate(t *testing.T, edits []edit) string {
+	var all []overlay.Edit
 	for _, e := range edits {
-		source, err := filepath.Abs(filepath.Join("../../core", e.file))
-		if err != nil {
-			t.Fatal(err)
-		}
-		if replace[source] == "" {
-			replace[source] = filepath.Join(dir, fmt.Sprint(len(replace), ".go"))
-			writeFile(t, replace[source], readFile(t, source))
-		}
-		text := readFile(t, replace[source])
-		if n := strings.Count(text, e.old); n != 1 {
-			t.Fatalf("%s has %q %d times; bring the mutant up to date", e.file, e.old, n)
-		}
-		writeFile(t, replace[source], strings.Replace(text, e.old, e.new, 1))
+		all = append(all, overlay.Edit(e))
 	}
-	text, err := json.Marshal(map[string]any{"Replace": replace})
+	path, err := overlay.Write(t.TempDir(), "../../core", all)
 	if err != nil {
 		t.Fatal(err)
 	}
-	path := filepath.Join(dir, "overlay.json")
-	writeFile(t, path, string(text))
 	return path
 }
 
@@ -117,7 +101,7 @@ var failedSeed = regexp.MustCompile(`(?m)^seed \d+ \(.*?\): ([a-z-]+): .*`)
 func TestMutants(t *testing.T) {
 	for _, mutant := range mutants {
 		t.Run(mutant.name, func(t *testing.T) {
-			path := overlay(t, mutant.edits)
+			path := mutate(t, mutant.edits)
 			if *mutantSeeds == 0 {
 				t.Skip("its edits still apply; build and run it with -mutants 400")
 			}

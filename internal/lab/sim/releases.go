@@ -9,7 +9,7 @@ import (
 )
 
 // A machine runs one of two releases. In an ordinary build the next one adds no record, so the runs test when and
-// how the version rises. The rehearsal in cmd/bodyline also plays them on a build whose next version adds some.
+// how the version rises. Package rehearsal also plays them on a build whose next version adds some.
 const thisRelease, nextRelease = version.Oldest, version.Oldest + 1
 
 // release is what is installed on a machine.
