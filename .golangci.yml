@@ -45,6 +45,7 @@ linters:
             - github.com/hearthnet/bodyline/internal/core/blob
             - github.com/hearthnet/bodyline/internal/core/ident
             - github.com/hearthnet/bodyline/internal/core/invariant
+            - github.com/hearthnet/bodyline/internal/core/version
             - github.com/hearthnet/bodyline/internal/core/prefetch
             - github.com/hearthnet/bodyline/internal/core/shape
             - github.com/hearthnet/bodyline/internal/core/wire
@@ -55,6 +56,7 @@ linters:
             - $gostd
             - github.com/hearthnet/bodyline/internal/core/ident
             - github.com/hearthnet/bodyline/internal/core/invariant
+            - github.com/hearthnet/bodyline/internal/core/version
             - github.com/hearthnet/bodyline/internal/core/timing
         record:
           list-mode: strict
@@ -66,6 +68,7 @@ linters:
             - github.com/hearthnet/bodyline/internal/core/graph
             - github.com/hearthnet/bodyline/internal/core/ident
             - github.com/hearthnet/bodyline/internal/core/invariant
+            - github.com/hearthnet/bodyline/internal/core/version
             - github.com/hearthnet/bodyline/internal/core/shape
             - github.com/hearthnet/bodyline/internal/core/timing
             - github.com/hearthnet/bodyline/internal/core/view
@@ -79,9 +82,11 @@ linters:
             - $gostd
             - github.com/hearthnet/bodyline/internal/core/blob
             - github.com/hearthnet/bodyline/internal/core/graph
+            - github.com/hearthnet/bodyline/internal/core/former
             - github.com/hearthnet/bodyline/internal/core/handover
             - github.com/hearthnet/bodyline/internal/core/ident
             - github.com/hearthnet/bodyline/internal/core/invariant
+            - github.com/hearthnet/bodyline/internal/core/version
             - github.com/hearthnet/bodyline/internal/core/prefetch
             - github.com/hearthnet/bodyline/internal/core/record
             - github.com/hearthnet/bodyline/internal/core/shape
@@ -89,7 +94,7 @@ linters:
             - github.com/hearthnet/bodyline/internal/core/view
             - github.com/hearthnet/bodyline/internal/core/wire
         foundations:
-          files: ["**/internal/core/ledger/*.go", "**/internal/core/preview/*.go", "**/internal/core/replica/*.go", "**/internal/core/runner/*.go", "**/internal/core/planner/*.go", "**/internal/core/timing/*.go", "**/internal/core/reconfig/*.go", "**/internal/core/wire/*.go", "**/internal/core/disk/*.go", "**/internal/core/shape/*.go", "**/internal/core/ident/*.go", "!$test"]
+          files: ["**/internal/core/ledger/*.go", "**/internal/core/preview/*.go", "**/internal/core/former/*.go", "**/internal/core/rollout/*.go", "**/internal/core/replica/*.go", "**/internal/core/runner/*.go", "**/internal/core/planner/*.go", "**/internal/core/timing/*.go", "**/internal/core/reconfig/*.go", "**/internal/core/wire/*.go", "**/internal/core/disk/*.go", "**/internal/core/shape/*.go", "**/internal/core/ident/*.go", "!$test"]
           deny:
             - { pkg: github.com/hearthnet/bodyline/internal/core/local, desc: this is below the parts of a member }
             - { pkg: github.com/hearthnet/bodyline/internal/core/peers, desc: this is below the parts of a member }

@@ -45,3 +45,19 @@ The code uses the field's words. Older entries here use the ones that they repla
 
 `Books` did not become "state", because that already means a component's state all through `ledger`. *Tenure* and *roll call* stay, since programs
 and settings name them. Stored names, such as JSON keys, did not change. The rename changed no digest in 150 seeds.
+
+## Splitting the ledger
+
+`ledger` had grown to 9,850 lines, which 33 packages imported. Commit `50ceabcf` made `graph` (534 lines), `view` (795), `record` (1,882), `judge` (3,286), `ledger` (3,214)
+and `preview` (552). The simulator's digests of seeds 1 to 2,000 were again unchanged.
+
+The move was made by a throwaway tool on `go/types`, from a list that gave each declaration its package. It reported every reference that pointed upward before anything moved,
+which is what made one commit possible while other work went on.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| `Shelf` speaks of accounts, links and deploys | Exporting the old interface, which passed folders of keys | The judge would have fixed the layout of the store. |
+| The methods that edit a `View` are functions of `judge` | Keeping them on `View` | They are verdicts, and need `record`. `view` is now only read. |
+| `Ledger` and `Speculative` implement `Shelf` through small wrappers | Exported methods | Nobody but the judge should add a chunk. |
+
+The price is that about 30 of the judge's helpers are now exported for `ledger` and `preview`.

@@ -63,3 +63,37 @@ The manual advises a name for each file, so a script that sends one a minute met
 | **Evict the least recently used, and keep 8 bytes of its name's hash** | Chosen. New names work, and an evicted one is refused before anything is sent. |
 
 A million hashes add 8 MB to the books, and that is the limit now. The price is that a rarely used name can be evicted by 10,000 newer ones.
+
+## Senders as stored keys (format 4)
+
+**The Metadata holds the few hundred senders that were used last. The rest are stored keys, and come back by themselves when they send.**
+
+Every sender used to be in the Metadata, which each checkpoint writes as JSON on the loop. That forced small bounds, and the bounds were enforced by
+evicting the least recently used sender whether or not it was alive. With 8,000 live senders, each reopening evicted the next, and a `send` to another
+input waited 6.3 s in our run (17 to 27 s on a busier machine, with up to a fifth of the values refused).
+
+| Option | Why not |
+|---|---|
+| Refuse the 4,097th sender | The log cannot tell a live sender from one whose client crashed, so a few thousand crashes would lock everyone out. |
+| Raise the bound | The checkpoint grows with it: 12.7 ms and 1.4 MB at 10,000. |
+| Store only named senders, when they close | A client that crashes never closes, and it leaves the unnamed ones to evict each other. |
+| Store every sender, with no cache | Each send would decode and encode one: 22.7 µs against 4.1. |
+| **A cache that a record trims** | Chosen. |
+
+The leader writes `ShelveSenders` when the Metadata has 512, and `ForgetSenders` when a pool on the shelf passes its bound. So both policies are outside the
+judge, and can change without a version. An old log has neither record, and no shelved sender, so its sends get the verdicts that they got. Only `OpenSender`
+needed a new field, because its old form evicts.
+
+A deploy used to walk all senders to rename their inputs and note changes of type. Shelved ones are keyed by a *register*, which the deploy renames in their place,
+and they catch up on types when they return. One step is enough for that, since a shelved sender has sent nothing in between.
+
+| `BenchmarkManyNamedSenders`, 10,000 senders, one run | In the Metadata | Shelved |
+|---|---|---|
+| Beginning a checkpoint, on the loop | 12.7 ms | 0.018 ms |
+| Its metadata | 1,408,898 bytes | 1,165 |
+| One send, if the sender is shelved again after each | 4.1 µs | 22.7 µs |
+
+With 8,000 live senders, all 120,600 values were saved, and the other input waited under 0.05 s.
+
+The test runs two Bodies through the same random opens, sends, renames and changes of type, shelves at random in one, and compares all that clients are told. It found one
+difference, which is harmless: a type that changes and changes back leaves no era in a shelved sender. The simulator keeps one sender in memory, so nearly every simulated send takes this path.

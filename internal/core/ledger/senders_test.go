@@ -186,3 +186,19 @@ func BenchmarkManyNamedSenders(b *testing.B) {
 		})
 	}
 }
+
+func TestThousandsOfLiveSendersDoNotEvictEachOther(t *testing.T) {
+	tip := newRig(t).speculative
+	var ids []uint64
+	for nonce := range uint64(8000) {
+		result, _ := tip.Apply(tip.Encode(record.Command{OpenSender: &record.OpenSender{Input: "in", Nonce: nonce, Shelved: true}}))
+		if ids = append(ids, result.Sender.ID); len(ids)%256 == 0 {
+			_, _ = tip.Apply(tip.Encode(record.Command{ShelveSenders: ids[len(ids)-256:]}))
+		}
+	}
+	for i, id := range ids {
+		if _, rejection := tip.Apply(sendRecord(id, 1, "a")); rejection != nil {
+			t.Fatalf("sender %d: %v", i, rejection)
+		}
+	}
+}

@@ -25,7 +25,7 @@ func Changes(l *ledger.Ledger, program *shape.Program) ([]record.Change, error) 
 		return nil, record.ErrOvertaken
 	}
 	k, budget := l.CarryTo(g, edit), int64(previewBytes)
-	changes := l.Metadata.Changes(k, func(c int, of string) string {
+	changes := l.Changes(k, func(c int, of string) string {
 		if budget -= l.Accounts[c].Bytes; budget < 0 {
 			return fmt.Sprintf("%d KiB of saved state", l.Accounts[c].Bytes>>10+1)
 		}

@@ -1,0 +1,55 @@
+package ledger
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/version"
+	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+func TestALedgerStopsAtAVersionThatItCannotRead(t *testing.T) {
+	r := newRig(t)
+	entry := wire.AppendBytes(record.BeginEntry(nil, 1, 0), r.Encode(record.Command{Raise: version.Newest + 1}))
+	r.Apply(r.Index+1, r.term, wire.AppendBytes(entry, []byte{99}), func(record.Result, *record.Rejection) {})
+	tooNew := version.TooNew{Needed: version.Newest + 1, Newest: version.Newest}
+	if !errors.Is(r.Err(), tooNew) || r.Dissent.Index != 0 {
+		t.Fatalf("it failed with %v, and dissents by %+v", r.Err(), r.Dissent)
+	}
+	if err := r.BeginCheckpoint().Write(r.disk); err != nil { // as a newer build would
+		t.Fatal(err)
+	}
+	if _, err := Open(r.disk, 0); !errors.Is(err, tooNew) || errors.Is(err, disk.ErrDamaged) {
+		t.Errorf("opening the newer checkpoint gave %v", err)
+	}
+}
+
+func TestUnknownRulesAndLowerVersionsAreRejected(t *testing.T) {
+	r := newRig(t)
+	for _, c := range []record.Command{{Rules: view.MendedRules + 1}, {Raise: version.Oldest - 1}} {
+		if _, rejection := r.command(c); rejection == nil {
+			t.Errorf("%s was accepted", wire.MustJSON(c))
+		}
+	}
+}
+
+func TestAHoleInAnOutputsBacklogIsDamageAndNotExpiry(t *testing.T) {
+	for missing := range uint64(3) {
+		r := newRig(t)
+		for range 3 {
+			r.AppendValues(graph.ErrorStream, pack("a"))
+			r.restart()
+		}
+		delete(r.disk, string(r.path(folder{chunkKeys, r.Flows[graph.ErrorStream].ID}, numberKey(missing+1))))
+		for seq := range uint64(3) {
+			r.Read(graph.ErrorStream, seq+1, 1<<20, nil)
+		}
+		if !errors.Is(r.Err(), disk.ErrDamaged) {
+			t.Errorf("without value %d, reading gave %v", missing+1, r.Err())
+		}
+	}
+}

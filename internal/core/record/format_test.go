@@ -1,0 +1,140 @@
+package record
+
+import (
+	"bytes"
+	"cmp"
+	"encoding"
+	"encoding/hex"
+	"flag"
+	"fmt"
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/version"
+	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+var extend = flag.Bool("extend", false, "add new fields to testdata/fields.txt")
+
+// listFields gives a line for each field that a value of type t can hold in JSON, under its path.
+func listFields(t reflect.Type, path string, since version.Number, add func(string)) {
+	switch {
+	case t.Implements(reflect.TypeFor[encoding.TextMarshaler]()):
+		add(fmt.Sprint(path, " text ", since))
+	case t.Kind() == reflect.Pointer:
+		listFields(t.Elem(), path, since, add)
+	case t.Kind() == reflect.Slice || t.Kind() == reflect.Array:
+		listFields(t.Elem(), path+"[]", since, add)
+	case t.Kind() == reflect.Map:
+		listFields(t.Elem(), path+"{}", since, add)
+	case t.Kind() == reflect.Struct && t.NumField() > 0:
+		for field := range t.Fields() {
+			switch name, _, _ := strings.Cut(field.Tag.Get("json"), ","); {
+			case field.Anonymous && name == "":
+				listFields(field.Type, path, max(since, version.Since(field)), add)
+			case field.IsExported() && name != "-":
+				listFields(field.Type, path+"."+cmp.Or(name, field.Name), max(since, version.Since(field)), add)
+			}
+		}
+	default:
+		add(fmt.Sprint(path, " ", t.Kind(), " ", since))
+	}
+}
+
+// testdata/fields.txt has the name, type and first version of each field of a command or a program.
+func TestNoStoredFieldChangesAndEachNewOneNamesItsVersion(t *testing.T) {
+	const file = "testdata/fields.txt"
+	text, err := os.ReadFile(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	stored := strings.FieldsFunc(string(text), func(r rune) bool { return r == '\n' })
+	var present []string
+	add := func(line string) { present = append(present, line) }
+	listFields(reflect.TypeFor[Command](), "command", version.Oldest, add)
+	listFields(reflect.TypeFor[shape.Program](), "program", version.Oldest, add)
+	for _, line := range stored {
+		if !slices.Contains(present, line) {
+			t.Errorf("stored logs may hold %q, which has changed or gone", line)
+		}
+	}
+	for _, line := range present {
+		switch {
+		case slices.Contains(stored, line):
+		case !strings.HasSuffix(line, fmt.Sprint(" ", version.Newest)):
+			t.Errorf(`the new field %q needs the tag since:"%d"`, line, version.Newest)
+		case !*extend:
+			t.Errorf("%q is new: if version %d is released, begin the next; then run this test with -extend", line, version.Newest)
+		}
+	}
+	if slices.Sort(present); *extend && !t.Failed() {
+		if err := os.WriteFile(file, []byte(strings.Join(present, "\n")+"\n"), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func fullStep() *Step {
+	origins := AppendRun(nil, 1, &Origin{Time: 1, Now: 2, Fresh: 3, Seq: 4, Tie: 5, Depth: 6, Path: "p"})
+	return &Step{
+		Epoch: 1, Host: view.Host{Member: 2, Boot: 3}, Version: 4, Shipped: true,
+		Takes: []Take{{5, 6}}, Passes: []Pass{{7, 8}}, Failed: 1, Failures: []byte{1, 'f'},
+		Emissions: []Emission{{Stream: 9, Count: 2, Written: 1, Values: []byte{1, 'v'}, Origins: origins}},
+		Parts: []Part{
+			{Component: 1, Bytes: -2, Timers: 1, StateWrites: []byte{1, 'k', 0}, TimerWrites: []byte{1, 't', 0}, Clock: 3, Due: 4, Last: Turn{5, 6, 7}},
+			{Component: 2, Owed: true, folded: foldKeys([]byte{1, 'k', 1, 's'})},
+		},
+	}
+}
+
+func TestNoBinaryEncodingChanges(t *testing.T) {
+	for name, c := range map[string]struct {
+		encoded []byte
+		want    string
+	}{
+		"entry":      {BeginEntry(nil, 300, 2), "00ac0202"},
+		"send":       {Send{Sender: 1, TypeTag: 2, First: 4, Count: 1, Values: []byte{0}}.Append(nil), "010102040100"},
+		"send after": {Send{Sender: 1, TypeTag: 2, First: 4, After: 3, Count: 1, Values: []byte{0}}.Append(nil), "06030102040100"},
+		"acks":       {Acks(nil).Add("o", 1, 2).Record(), "08016f0102"},
+		"step":       {fullStep().Append(nil), "0a0102030401012a06013a08014e0201020176020e030203016b00030174000801020166010009010202060805060170020006080a0c070301060000016b01730401"},
+		"chunk":      {Chunk{First: 1, Count: 1, Epoch: 2, Member: 3, Time: 4, Values: []byte{0}, Origins: []byte{9}, Retry: &Attempt{5, 6}}.AppendHeader(nil), "0100010902050600010102030401"},
+	} {
+		if got := hex.EncodeToString(c.encoded); got != c.want {
+			t.Errorf("a %s is now written as %s, and stored logs have %s", name, got, c.want)
+		}
+	}
+}
+
+func TestAnUnknownFieldIsNeverPassedOver(t *testing.T) {
+	if new(Step).Read(append(fullStep().Append(nil), 99, 0)) {
+		t.Error("a step was read without its last field")
+	}
+	r := wire.NewReader(append([]byte{99}, Chunk{First: 1}.AppendHeader(nil)...))
+	if ReadChunk(&r); r.Err() == nil {
+		t.Error("a chunk was read without its first field")
+	}
+	for _, text := range []string{`{"cheer":{}}`, `{"plan":{"motto":"x"}}`, `{}{}`} {
+		if wire.StrictJSON([]byte(text), new(Command)) == nil {
+			t.Errorf("%s was read as a command", text)
+		}
+	}
+}
+
+func FuzzChunk(f *testing.F) {
+	f.Add(append(Chunk{First: 1, Count: 1, Values: []byte{0}, Origins: []byte{9}, Retry: &Attempt{5, 6}}.AppendHeader(nil), 0))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		r := wire.NewReader(data)
+		if chunk := ReadChunk(&r); r.Err() == nil {
+			written := append(chunk.AppendHeader(nil), chunk.Values...)
+			r = wire.NewReader(written)
+			if again := ReadChunk(&r); r.Err() != nil || !bytes.Equal(append(again.AppendHeader(nil), again.Values...), written) {
+				t.Errorf("%+v came back as %+v", chunk, again)
+			}
+		}
+	})
+}

@@ -1,0 +1,62 @@
+# Versions and rolling upgrades
+
+**A Body has a version, which gates what is written and never how a record is judged. The leader raises it when every member can run the next.**
+
+## The problem
+
+Each release had one exact protocol name, so all hosts were replaced at once, and a laptop that slept through that woke shut out. A folder was raised to the new
+format at its first start, so there was no way back. Unknown fields of a command vanished as the leader decoded and encoded it. And `Mended()` compared the Body's
+rules with the build's, so raising that constant would have judged every format 3 log by the faults of format 2.
+
+## One judge
+
+| Option | Why not |
+|---|---|
+| Freeze a copy of the judge for each format | About 8,500 frozen lines, to remove 1,100 live ones. |
+| Convert a folder as it opens | No holder knows which of its last entries are committed. |
+| Branch on the version in the judge, as `Mended()` does | Each version doubles the paths, and nothing shows which branch an old log takes. |
+| **New behaviour takes a new field** | Chosen. A record says in full what it means. |
+
+Strict decoding is itself new behaviour: format 2 wrote fields that have since gone. So strict commands and tagged steps are new kinds of record, and
+package `former` reads the old kinds as leniently as ever.
+
+## Who keeps writers honest
+
+The first plan was only a rule, that each writer tests `View.Version`. One forgotten test would then put a record in the log that an older holder rejects, and
+a holder that rejects a committed record is replaced. So each new field names its version in a tag, and the leader's own judge rejects a record that sets one too
+soon. The walk is by reflection, and is skipped when the Body is at the build's newest version, which is nearly always.
+
+## When to raise
+
+| Option | Why not |
+|---|---|
+| When all members are in touch with the new release | Two phones may never be awake together. |
+| When each has once been seen with it | A holder that is stopped so as to go back would be shut out by the upgrade of the last other host, and the Body would lose its spare. |
+| Only on the owner's command | 12,000 homes would stay at the old version. |
+| **Holders in touch, and the others by their last word** | Chosen. The owner can forgo any member that is away, but none that is running. |
+
+No rule closes the last gap: a host can go back while the raise is being saved. It then meets the raise, and stops like any host that is too old.
+
+## A host that is too old
+
+It can learn that from a greeting, a view, its own log, a checkpoint or a snapshot. All five end the member with `version.TooNew`, and the host makes another that
+is given no storage. That was simpler to trust than teaching the replica, the blob store and custody each to stand still. It does not save the newer view, since
+it would drop the fields that it does not know. It goes on greeting, so that the others can say why it takes no part.
+
+## Testing a release that does not exist
+
+| Option | Why not |
+|---|---|
+| A dummy record in the product, behind a flag | The "old" binary would know the field, so strict decoding would never be tried. |
+| Build tags | Empty hooks in the judge and the leader, for good. |
+| **Edits through `go build -overlay`, as for the mutants** | Chosen. They double as the worked example. |
+
+One wrong guess: the simulator was first to pretend at the level of the member, and leave the ledger's limit a constant. A "new" member's ledger then stopped at the raise.
+Passing the limit down was a few lines, and means that the simulator runs the same stop as a real old build.
+
+600 seeds of `rolling-upgrade`, and 1,500 mixed seeds, passed. In six upgrades of the reference Body at 5,000 inputs a second, on four cores of a busy machine, the slowest
+value took 16, 17, 19, 21, 39 and 42 ms.
+
+## Not done
+
+New kinds of message between members have no tag that the leader checks. A member that meets one ends its leader stream, which costs a plan and no answer.
