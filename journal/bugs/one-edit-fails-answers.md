@@ -9,6 +9,6 @@ So did an edit of `zone` alone, if `url_path` had `date(now)`.
 
 **Fix.** Stamps have their own trace, `expr.Env.Gist`, with only the part of a constant that a path selects. The zone counts only for the way of reading. Stored fingerprints are as they were.
 
-**Cost.** None. [A table that is indexed by a value](shared-table-fails-answers.md) still counts whole.
+**Cost.** None. [A table that is indexed by a value](shared-table-fails-answers.md) took another fix.
 
 **Test.** `TestOneEditOfAConstantOrTheZoneKeepsAnAnswerUnderWay`, which failed before.

@@ -106,28 +106,45 @@ func valueOf(request *[]byte, to *component.Type) (v component.Value, err error)
 	return v, fmt.Errorf("the value that asked for it, %.200s, is no %.200s", from.AppendJSON(nil, v), to)
 }
 
-// ageMark starts an answer's Request that has its action's age before its cause. The types of answers could not gain a field either.
-var ageMark = []byte("\xff\xfeage\x03")
+// sent is what an answer keeps of its action, beside the cause.
+type sent struct {
+	// handed is when the action's value began to age.
+	handed component.Stamp
+	// address fingerprints where the action went and what it said. It is nil in an answer of format 3.
+	address *uint32
+}
 
-// withAge makes an answer's Request from that of its order.
-func withAge(request *[]byte, action component.Action) *[]byte {
-	data := wire.AppendUints(wire.AppendInt(bytes.Clone(ageMark), action.Handed.UnixNano()), action.Epoch)
+// sentMark starts an answer's Request that has a sent before its cause. Format 3 wrote ageMark, and no address.
+// The types of answers could not gain a field either.
+var sentMark, ageMark = []byte("\xff\xfeage\x04"), []byte("\xff\xfeage\x03")
+
+// wrap makes an answer's Request from that of its order.
+func (s sent) wrap(request *[]byte) *[]byte {
+	data := wire.AppendUints(wire.AppendInt(bytes.Clone(sentMark), s.handed.Nanos), uint64(s.handed.Epoch), uint64(*s.address))
 	return new(append(data, OrZero(request)...))
 }
 
-// keepAge makes what an answer leads to as old as its action, for their expiry. It returns the order's Request.
-func keepAge(ctx component.Context, request *[]byte) *[]byte {
-	data, found := bytes.CutPrefix(OrZero(request), ageMark)
+// unwrapSent undoes wrap. An answer from before format 3 has no sent.
+func unwrapSent(request *[]byte) (*sent, *[]byte) {
+	data, addressed := bytes.CutPrefix(OrZero(request), sentMark)
+	data, aged := bytes.CutPrefix(data, ageMark)
 	r := wire.NewReader(data)
-	since := component.Stamp{Nanos: r.Int(), Epoch: int64(r.Uint())}
-	if !found || r.Err() != nil {
-		return request
+	s := &sent{handed: component.Stamp{Nanos: r.Int(), Epoch: int64(r.Uint())}}
+	if addressed {
+		s.address = new(uint32(r.Uint()))
 	}
-	if ages, ok := wrapped.As[interface{ Backdate(time.Duration) }](ctx); ok {
-		ages.Backdate(max(ctx.Now().Sub(ctx.When(since)), 0))
+	switch {
+	case !addressed && !aged || r.Err() != nil:
+		return nil, request
+	case len(r.Rest()) == 0:
+		return s, nil
 	}
-	if len(r.Rest()) == 0 {
-		return nil
+	return s, new(r.Rest())
+}
+
+// keepAge makes what an answer leads to as old as its action, for their expiry.
+func (s *sent) keepAge(ctx component.Context) {
+	if ages, ok := wrapped.As[interface{ Backdate(time.Duration) }](ctx); ok && s != nil {
+		ages.Backdate(max(ctx.Now().Sub(ctx.When(s.handed)), 0))
 	}
-	return new(r.Rest())
 }

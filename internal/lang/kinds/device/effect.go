@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"time"
 
@@ -65,10 +66,12 @@ func (e *Effect[O]) Declare(b component.Builder) component.Processor {
 func (e *Effect[O]) Process(ctx component.Context, input int, v component.Value) error {
 	if input == component.Inbox {
 		answer, taken := e.Answers.Reader.Open(v)
-		if err := e.Answers.Reader.Check(answer, taken); err != nil {
+		var action *sent
+		action, answer.Request = unwrapSent(answer.Request)
+		if err := e.Answers.Reader.Check(answer, taken); err != nil && !e.wouldSend(action, answer.Request) {
 			return fmt.Errorf("the action was done, but %w", err)
 		}
-		answer.Request = keepAge(ctx, answer.Request)
+		action.keepAge(ctx)
 		return e.Answers.read(ctx, answer)
 	}
 	order, err := e.Prepare(ctx.Now(), v)
@@ -95,6 +98,10 @@ func (e *Effect[O]) Act(ctx context.Context, site component.Site, action compone
 		request = *order.Cause()
 	}
 	order, err := e.renew(order, request)
+	var address uint32
+	if err == nil && e.Answers != nil {
+		address, err = e.addressOf(order)
+	}
 	if err != nil {
 		return nil, component.Failed(err)
 	}
@@ -102,8 +109,37 @@ func (e *Effect[O]) Act(ctx context.Context, site component.Site, action compone
 	if err != nil || e.Answers == nil {
 		return nil, err
 	}
-	answer.Request = withAge(request, action)
+	handed := component.Stamp{Nanos: action.Handed.UnixNano(), Epoch: int64(action.Epoch)}
+	answer.Request = sent{handed: handed, address: &address}.wrap(request)
 	return []component.Value{e.Answers.Reader.Stamped(*answer)}, nil
+}
+
+// addressOf fingerprints where an order goes, and what it says.
+func (e *Effect[O]) addressOf(order O) (uint32, error) {
+	if order, ok := any(&order).(caused); ok {
+		*order.Cause() = nil
+	}
+	v, err := e.orders.Encode(order)
+	if err != nil {
+		return 0, err
+	}
+	return crc32.Update(e.Answers.destination, crc32.IEEETable, e.orders.Type().Append(nil, v)), nil
+}
+
+// wouldSend reports whether this block makes the very same action from a cause. The answer is then as good as its own,
+// whatever else an edit has changed.
+func (e *Effect[O]) wouldSend(action *sent, request *[]byte) bool {
+	c, found := readCause(request)
+	v, err := valueOf(request, e.From)
+	if !found || err != nil || action == nil || action.address == nil {
+		return false
+	}
+	order, err := e.Prepare(c.now, v)
+	if err != nil {
+		return false
+	}
+	address, err := e.addressOf(order)
+	return err == nil && address == *action.address
 }
 
 // renew makes an order again from its cause, since the block may have been edited while it waited.
@@ -160,6 +196,7 @@ type Answers struct {
 	Reader      *Reader
 	from        *component.Type
 	usesRequest bool
+	destination uint32
 }
 
 func NewAnswers(b component.Builder, from *component.Type) *Answers {
@@ -169,6 +206,11 @@ func NewAnswers(b component.Builder, from *component.Type) *Answers {
 		a.usesRequest = len(fields) > 0
 	}
 	return a
+}
+
+// ComeFrom says where the answers come from: from what the recipe's expressions give, sent to the place that the constants name.
+func (a *Answers) ComeFrom(recipe Recipe, constants ...any) {
+	a.destination, a.Reader.Address = FrameOf(constants...), FrameOf(append(constants, recipe.Gist.Sum(nil))...)
 }
 
 func (a *Answers) read(ctx component.Context, m Message) (err error) {

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
 )
 
@@ -62,10 +61,14 @@ func TestOneEditOfAConstantOrTheZoneKeepsAnAnswerUnderWay(t *testing.T) {
 }
 
 func TestAnotherEntryInASharedTableKeepsAnAnswerUnderWay(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "is from before an edit") {
-		return
-	}
+	t.Parallel()
 	const block = `const { ids = tomap({ hall = "1"%s }) } ; exec "it" { ; from = in ; command = ["echo"] ; args = [const.ids[value]] ; emit = const.ids[request] ; }`
+	v := rig.Taken(t, fmt.Sprintf(block, ""))
 	r := rig.New(t, block, `, attic = "2"`)
-	must(t, r.Processor.Process(r, component.Inbox, rig.Taken(t, fmt.Sprintf(block, ""))))
+	must(t, r.Processor.Process(r, component.Inbox, v))
+	rig.Equal(t, r.Emitted, `"1"`)
+	for _, edit := range [][2]string{{`"1"`, `"3"`}, {"echo", "printf"}} {
+		r := rig.New(t, strings.Replace(block, edit[0], edit[1], 1), `, attic = "2"`)
+		rig.Mentions(t, r.Processor.Process(r, component.Inbox, v), "is from before an edit")
+	}
 }

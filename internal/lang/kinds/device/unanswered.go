@@ -40,7 +40,8 @@ func (e *Effect[O]) ShowResult(result component.Value) (*component.Type, compone
 	default:
 		add("payload", value.StringType, value.String(m.Payload))
 	}
-	if asked, err := valueOf(keepAge(nil, m.Request), e.Answers.from); err == nil {
+	_, request := unwrapSent(m.Request)
+	if asked, err := valueOf(request, e.Answers.from); err == nil {
 		add("request", e.Answers.from, asked)
 	}
 	return value.RecordOf(fields...), value.Record(values...)

@@ -146,7 +146,7 @@ func (e *endpoint) declare(b component.Builder, from *component.Type, title devi
 	_, _ = fmt.Fprint(e.recipe, e.body.contentType) // without a body, the method decides what is sent
 	frame := device.FrameOf(e.url, e.urlSecret, e.method, e.body.contentType)
 	if answers != nil {
-		answers.Reader.Address = device.FrameOf(e.url, e.urlSecret, e.method, e.headers, e.secretHeaders, e.body.contentType, e.recipe.Gist.Sum(nil))
+		answers.ComeFrom(e.recipe, e.url, e.urlSecret, e.method, e.headers, e.secretHeaders, e.body.contentType)
 	}
 	return (&device.Effect[call]{Actor: e, Limit: e.timeout, AtOnce: device.Parallel(b), Answers: answers, From: from, Frame: frame, Recipe: e.recipe.Sum(nil), Prepare: func(now time.Time, v component.Value) (c call, err error) {
 		if c.Path, err = path(now, v); err != nil {

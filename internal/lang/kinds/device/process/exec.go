@@ -42,7 +42,7 @@ func BuildExec(b component.Builder) component.Processor {
 		c.stdin = device.ContentOf(device.ValueOr(b, "stdin", from))
 	}
 	answers := device.NewAnswers(b, from)
-	answers.Reader.Address = device.FrameOf(c.Argv, c.SecretEnv, recipe.Gist.Sum(nil))
+	answers.ComeFrom(recipe, c.Argv, c.SecretEnv)
 	return (&device.Effect[Invocation]{Actor: c, Limit: c.timeout, Answers: answers, From: from, Frame: c.stdin.Frame(recipe, c.Argv), Prepare: func(now time.Time, v component.Value) (order Invocation, err error) {
 		if order.Args, err = args(now, v); err != nil {
 			return order, err
