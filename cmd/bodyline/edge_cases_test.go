@@ -37,6 +37,16 @@ func TestSettlingTheOnlyDoubtLeavesNoTrouble(t *testing.T) {
 	pi.do("health")
 }
 
+func TestAnUnreadableAnswerIsReportedWithTheValueThatAskedForIt(t *testing.T) {
+	t.Parallel()
+	a := newDevice(t, "a").found("storage,exec")
+	a.deploy("input \"in\" { type = string }\nexec \"it\" {\nfrom = in\ncommand = [\"printf\", \"many\"]\ntype = int\n}\noutput \"out\" { from = it }")
+	a.send("in", `"the porch"`)
+	if entry := a.do("recv", "errors", "--count", "1"); !strings.Contains(entry, `"value":{"payload":"many","request":"the porch"}`) {
+		t.Errorf("the entry does not show the answer and its value: %s", entry)
+	}
+}
+
 func TestAFailedActionIsReportedWithItsValue(t *testing.T) {
 	t.Parallel()
 	a := newDevice(t, "a").found("storage,exec")

@@ -16,4 +16,4 @@
 
 **The same for orders.** The entry for a failed action, and a doubt in `losses`, had the saved order, such as an `exec`'s `args` and `stdin`, with the value encoded within `request`.
 The kind now decodes that field too. The order's other fields stay, since they say what was to be sent. `TestAFailedActionIsReportedWithItsValue` failed before.
-The entry for an unreadable payload has the saved record too. That breaks no promise, since the payload is there as text, under `payload`, so it has no marked test.
+An answer that cannot be read is shown as a late one is. A source's unreadable payload still has the saved record, with the payload as text under `payload`.

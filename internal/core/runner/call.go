@@ -6,6 +6,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/lang/shown"
 	"github.com/hearthnet/bodyline/internal/lang/vm"
 )
 
@@ -141,7 +142,11 @@ func (u *unit) failure(cause string) record.Failure {
 
 func (c *call) fail(cause string, t *component.Type, v *item) {
 	failure := c.unit.failure(cause)
-	if t != nil {
+	switch instance := c.unit.instance; t {
+	case nil:
+	case instance.Inbox:
+		failure.Attach(shown.Result(instance, v.encoded(t)))
+	default:
 		failure.Attach(t, v.encoded(t))
 	}
 	c.report(failure)

@@ -15,6 +15,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/lang/shown"
 )
 
 // resultOverhead is about what a result takes in a request, beyond its own bytes.
@@ -292,7 +293,7 @@ func (r *round) succeeded(t task, results []component.Value) outcome {
 
 func (r *round) failed(t task, cause error) outcome {
 	failure := &record.Failure{Component: r.shape.Name, Cause: clipped(cause)}
-	failure.Attach(ShowAction(r.instance, t.value))
+	failure.Attach(shown.Action(&r.instance, t.value))
 	return outcome{seq: t.seq, failure: failure}
 }
 

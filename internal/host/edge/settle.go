@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lang/shown"
 )
 
 // This file tells the ledger what became of each claimed value.
@@ -246,9 +247,9 @@ func (f *effect) settleLate() {
 
 func (f *effect) unanswered(o outcome, why string) outcome {
 	typ := f.instance.Inbox
-	if effect, ok := f.instance.Effect.(shower); ok && len(o.results) == 1 {
+	if len(o.results) == 1 {
 		var data []byte
-		typ, data = show(effect.ShowResult, typ, o.results[0])
+		typ, data = shown.Result(&f.instance, o.results[0])
 		o.results = [][]byte{data}
 	}
 	return o.unanswered(f.shape.Name, typ, why)

@@ -16,7 +16,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/access"
-	"github.com/hearthnet/bodyline/internal/host/edge"
+	"github.com/hearthnet/bodyline/internal/lang/shown"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -207,7 +207,7 @@ func doubtful(program *body.Program, doubt record.Doubt) json.RawMessage {
 	if instance.Outbox == nil {
 		return nil
 	}
-	typ, data := edge.ShowAction(instance, doubt.Value)
+	typ, data := shown.Action(&instance, doubt.Value)
 	text, _ := typ.ToJSON(nil, data)
 	return text
 }

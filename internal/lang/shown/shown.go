@@ -1,4 +1,6 @@
-package edge
+// Package shown turns an effect's saved actions and results into what its owner should see in a report.
+// All values are in binary form.
+package shown
 
 import "github.com/hearthnet/bodyline/component"
 
@@ -8,12 +10,20 @@ type shower interface {
 	ShowResult(result component.Value) (*component.Type, component.Value)
 }
 
-// ShowAction turns a value of an effect's outbox into what its owner should see. Both are in binary form.
-func ShowAction(instance component.Instance, data []byte) (*component.Type, []byte) {
+// Action shows a value of a component's outbox.
+func Action(instance *component.Instance, data []byte) (*component.Type, []byte) {
 	if effect, ok := instance.Effect.(shower); ok {
 		return show(effect.ShowAction, instance.Outbox, data)
 	}
 	return instance.Outbox, data
+}
+
+// Result shows a value of a component's inbox.
+func Result(instance *component.Instance, data []byte) (*component.Type, []byte) {
+	if effect, ok := instance.Effect.(shower); ok {
+		return show(effect.ShowResult, instance.Inbox, data)
+	}
+	return instance.Inbox, data
 }
 
 // show leaves a value as it is saved if the shown one would be past the limits, as it is around the deepest or largest value.
