@@ -50,6 +50,7 @@ type run struct {
 	random  *rand.Rand
 	vigil   vigil
 	edges   *edges
+	dial    *dial
 	report  *Report
 
 	unwatch  map[string]func()
@@ -139,12 +140,12 @@ func (r *run) found(ctx context.Context, program *workload.Program) (err error) 
 		return fmt.Errorf("issuing a token: %w", err)
 	}
 	r.observer, r.vigil.checker = newObserver(ctx, program, checker, token.Token), checker
-	r.edges = newEdges(r.observer)
+	r.edges, r.dial = newEdges(r.observer), newDial(r.observer)
 	return nil
 }
 
 func (r *run) begin() error {
-	if err := r.body.Deploy(r.ctx, r.program.Source()+r.edges.source()); err != nil {
+	if err := r.body.Deploy(r.ctx, r.program.Source()+r.edges.source()+dialSource); err != nil {
 		return err
 	}
 	status, err := r.body.Settle(r.ctx)
@@ -160,6 +161,9 @@ func (r *run) begin() error {
 		return err
 	}
 	r.edges.begin()
+	if err := r.dial.begin(); err != nil {
+		return err
+	}
 	r.vigil.expect(lab.Now(), names(r.body.Members()))
 	r.every(r.ctx, 20*time.Millisecond, r.vigil.tick)
 	r.every(r.ctx, sampleEvery, func() { r.report.sample(r.body.Members()) })
@@ -176,10 +180,18 @@ func contactOf(m *hosts.Member, status *bodyline.Status) contact {
 	return c
 }
 
-func (r *run) watchMember(m *hosts.Member, status *bodyline.Status) (err error) {
-	if r.unwatch[m.Name], err = r.watch(contactOf(m, status), m.Witness); err != nil {
+func (r *run) watchMember(m *hosts.Member, status *bodyline.Status) error {
+	pinned, err := r.connect(contactOf(m, status), true)
+	if err != nil {
+		return err
+	}
+	unwatch, err := r.watch(contactOf(m, status), m.Witness)
+	if err != nil {
 		return fmt.Errorf("watching %s: %w", m.Name, err)
 	}
+	ctx, stop := context.WithCancel(r.ctx)
+	r.dial.ask(ctx, m.Name, pinned)
+	r.unwatch[m.Name] = func() { unwatch(); stop() }
 	return nil
 }
 

@@ -32,6 +32,7 @@ const (
 	EffectTwice  Rule = "effect-twice"  // an effect that is not repeatable was repeated
 	EffectLost   Rule = "effect-lost"   // an effect was neither done nor reported in doubt
 	ReadingLost  Rule = "reading-lost"  // a source's reading neither arrived nor was reported lost
+	StaleRead    Rule = "stale-read"    // a read showed an older value than one that was confirmed before it began
 	Intruder     Rule = "intruder"      // someone outside the Body was listened to
 	Crash        Rule = "crash"         // a host ended by itself
 	Stuck        Rule = "stuck"         // a healed Body did not become whole, or did not do as it was asked
@@ -60,6 +61,8 @@ type Summary struct {
 	Plans    int64 `json:"plans"`
 	Readings int64 `json:"readings"`
 	Effects  int64 `json:"effects"`
+	// Reads counts the present values that hosts showed.
+	Reads int64 `json:"reads"`
 
 	Violations int64 `json:"violations"`
 	// ByRule counts them all, of which First lists some.
@@ -184,6 +187,7 @@ func (s *Summary) Add(other Summary) {
 	s.Plans += other.Plans
 	s.Readings += other.Readings
 	s.Effects += other.Effects
+	s.Reads += other.Reads
 	s.Violations += other.Violations
 	for rule, n := range other.ByRule {
 		s.count(rule, n)

@@ -19,5 +19,6 @@
 //	slow-recovery                    with a majority, each output that can run delivers within 5 s
 //	effect-twice, effect-lost        an effect acts once or is in doubt, unless it is repeatable
 //	reading-lost                     a reading arrives, or is reported lost
+//	stale-read                       a read shows nothing older than what was confirmed before it began
 //	intruder, crash, stuck           no outsider gets in, no host ends by itself, a healed Body becomes whole
 package history

@@ -1,0 +1,80 @@
+package chaos
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/lab/history"
+)
+
+// dial adds a variable to the program, and an output that follows it. One client keeps setting the variable to the
+// next number, while every host is asked for the present value of both.
+type dial struct {
+	*observer
+	variable, output *history.Register
+}
+
+const (
+	dialName, dialledName = "dial", "dialled"
+	dialSource            = "\nvariable \"" + dialName + "\" { start = 0 }\n\noutput \"" + dialledName + "\" { from = " + dialName + " }\n"
+	// A deposed leader may take itself for the leader for only a fifth of a second, so both are more frequent than that.
+	turnEvery, readEvery = 20 * time.Millisecond, 80 * time.Millisecond
+	// readLimit is short, so that a paused host wakes to a read that began after the others had moved on.
+	readLimit = time.Second
+)
+
+func newDial(o *observer) *dial {
+	return &dial{o, o.checker.Register(dialName), o.checker.Register(dialledName)}
+}
+
+// begin starts the writer. A value is confirmed once the output has delivered it.
+func (d *dial) begin() error {
+	sender, err := d.entrance().Sender(d.ctx, dialName, bodyline.SenderOptions{RefuseWhenFull: true, OnOutcome: func(out bodyline.Outcome) {
+		switch history.Outcome(out.Outcome) {
+		case history.Refused, history.Lost:
+			d.variable.Never(out.N)
+			d.output.Never(out.N)
+		}
+	}})
+	if err != nil {
+		return fmt.Errorf("opening %s: %w", dialName, err)
+	}
+	var n uint64
+	d.every(d.ctx, turnEvery, func() {
+		n++
+		d.variable.Writing(n)
+		d.output.Writing(n)
+		sender.SendJSON(strconv.AppendUint(nil, n, 10))
+	})
+	d.read(&reader{output: dialledName}, func(delivery bodyline.Delivery) {
+		d.parse(dialledName, delivery.Value, func(n uint64) { d.variable.Confirmed(n); d.output.Confirmed(n) })
+	})
+	return nil
+}
+
+// ask reads both values through a client that reaches only one host, until ctx ends.
+func (d *dial) ask(ctx context.Context, host string, pinned *bodyline.Client) {
+	for name, register := range map[string]*history.Register{dialName: d.variable, dialledName: d.output} {
+		d.every(ctx, readEvery, func() {
+			ctx, cancel := context.WithTimeout(ctx, readLimit)
+			defer cancel()
+			showed := register.Read(host)
+			if values, err := pinned.Values(ctx, name); err == nil { // an error is never a wrong answer
+				d.parse(name, values.Components[0].Value, showed)
+			}
+		})
+	}
+}
+
+// parse takes no value for the first, since an output has none until that has reached it.
+func (d *dial) parse(name string, value []byte, use func(uint64)) {
+	if n, err := strconv.ParseUint(cmp.Or(string(value), "0"), 10, 64); err != nil {
+		d.checker.Report(history.WrongResult, "%s has %q in place of a number", name, value)
+	} else {
+		use(n)
+	}
+}
