@@ -27,6 +27,9 @@ func VarExpr(i int, t *Type) *Expr { return expr.Variable(i, t) }
 type Builder interface {
 	// Name is the component's name.
 	Name() string
+	// Language is the version that the Body had when the program was deployed, or 0 if that was before version 4.
+	// A deployed component must be built with the same types for good, so a kind changes them only for a later language.
+	Language() int
 	// Zone is the program's time zone. It is UTC unless HasZone.
 	Zone() *time.Location
 	HasZone() bool

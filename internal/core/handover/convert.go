@@ -10,6 +10,7 @@ import (
 	"github.com/hashicorp/hcl/v2/hclsyntax"
 
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/lang/expr"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 	"github.com/hearthnet/bodyline/internal/lang/zone"
@@ -23,11 +24,13 @@ type Layout struct {
 	// Time is that of the deploy, which Migrate sees as now, in Zone or else UTC.
 	Time int64  `json:"time,omitempty"`
 	Zone string `json:"zone,omitempty"`
+	// Language is that of Migrate, which runs whenever such data is read, however many releases later.
+	Language version.Number `json:"language,omitempty"`
 }
 
 // LayoutOf returns the layout that a deploy at a time leaves behind.
 func LayoutOf(edit shape.StateEdit, at int64) Layout {
-	return Layout{Type: edit.Type, Migrate: edit.Migrate, Time: at, Zone: edit.Zone}
+	return Layout{Type: edit.Type, Migrate: edit.Migrate, Time: at, Zone: edit.Zone, Language: edit.Language}
 }
 
 // Wider reports whether every value of one type is, or converts without loss to, one of the other.
@@ -70,7 +73,9 @@ func (l Layout) compile(to *value.Type) (step, error) {
 		return step{}, err
 	}
 	expr.KeepSpelling(parsed, source)
-	compiled, mistake := expr.Compile(parsed, to, expr.Env{Label: "migrate", Source: source, Zone: in, Vars: []expr.Var{{Name: "state", Type: from}}})
+	compiled, mistake := expr.Compile(parsed, to, expr.Env{
+		Label: "migrate", Source: source, Language: l.Language, Migrates: true, Zone: in, Vars: []expr.Var{{Name: "state", Type: from}},
+	})
 	if mistake != nil {
 		return step{}, fmt.Errorf("%s", mistake.Message)
 	}

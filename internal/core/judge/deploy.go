@@ -102,6 +102,9 @@ func (b *Metadata) deploy(next *view.View, deploy *record.Deploy, program []byte
 	if err != nil || g.Hash != deploy.Hash {
 		return nil, record.Reject(record.Invalid, "the program cannot be deployed: %v", cmp.Or[error](err, record.ErrMalformed))
 	}
+	if rejection := b.requireVersion(g.Language); rejection != nil {
+		return nil, rejection
+	}
 	if g.Hash == next.Program {
 		return nil, nil
 	}

@@ -53,3 +53,13 @@ func TestAHoleInAnOutputsBacklogIsDamageAndNotExpiry(t *testing.T) {
 		}
 	}
 }
+
+func TestAProgramInALanguageAboveTheBodysVersionIsRejected(t *testing.T) {
+	r, p := newRig(t), program()
+	p.Language = r.View.Version + 1
+	if _, rejection := r.command(record.Command{Deploy: &record.Deploy{Program: p}}); rejection == nil {
+		t.Fatal("it was deployed")
+	}
+	p.Language--
+	r.must(record.Command{Deploy: &record.Deploy{Program: p}})
+}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/version"
 )
 
 // Edit is what only a host that has built both programs can tell about a deploy.
@@ -31,8 +32,9 @@ type StateEdit struct {
 	// Converted keeps the state though its layout changes: by the expression Migrate, or else by widening.
 	Converted bool   `json:"converted,omitempty"`
 	Migrate   string `json:"migrate,omitempty"`
-	// Zone is the program's, for Migrate.
-	Zone string `json:"zone,omitempty"`
+	// Zone and Language are the program's, for Migrate.
+	Zone     string         `json:"zone,omitempty"`
+	Language version.Number `json:"language,omitempty"`
 	// Dropped discards the state though its layout may be the same. If it is Void, it only repeated
 	// a connection that is gone, and nobody is asked.
 	Dropped bool `json:"dropped,omitempty"`

@@ -8,6 +8,8 @@ package shape
 import (
 	"slices"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/version"
 )
 
 // Limits of one Body.
@@ -26,6 +28,9 @@ type Program struct {
 	Name     string `json:"name,omitempty"`
 	Filename string `json:"filename,omitempty"`
 	Source   string `json:"source"`
+	// Language is the Body's version when the program was checked. Every host builds the program by that
+	// version's rules and with its types, whatever its own release. It is 0 in a program from before format 4.
+	Language version.Number `json:"language,omitempty"`
 	// AsWritten keeps the code points of quoted text. In a program of format 1, that text means its normal form C.
 	AsWritten bool `json:"as_written,omitempty"`
 	// Files travel with the program, such as WebAssembly modules.

@@ -17,6 +17,9 @@ const (
 	Newest Number = 4
 )
 
+// FirstLanguage is the first version whose programs name their language. Earlier programs have the language 0.
+const FirstLanguage = 4
+
 // Range is the versions at which a member can work.
 type Range struct {
 	Oldest Number `json:"oldest"`

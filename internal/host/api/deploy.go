@@ -17,6 +17,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/host/stream"
@@ -28,28 +29,29 @@ const maxDeployBytes = 48 << 20
 // previewed is the program of the last dry run, which the deploy that follows need not check again.
 type previewed struct {
 	request protocol.DeployRequest
+	dialect program.Dialect
 	checked *shape.Program
 }
 
-func (p *previewed) is(request protocol.DeployRequest, asWritten bool) bool {
-	return p != nil && p.checked.AsWritten == asWritten && p.request.Filename == request.Filename &&
+func (p *previewed) is(request protocol.DeployRequest, dialect program.Dialect) bool {
+	return p != nil && p.dialect == dialect && p.request.Filename == request.Filename &&
 		p.request.Source == request.Source && maps.EqualFunc(p.request.Files, request.Files, bytes.Equal)
 }
 
-func (s *Server) compile(ctx context.Context, request protocol.DeployRequest, asWritten bool) (*shape.Program, error) {
-	if last := s.previewed.Swap(nil); last.is(request, asWritten) {
+func (s *Server) compile(ctx context.Context, request protocol.DeployRequest, dialect program.Dialect) (*shape.Program, error) {
+	if last := s.previewed.Swap(nil); last.is(request, dialect) {
 		return last.checked, nil
 	}
 	if err := s.intakes.Programs.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer s.intakes.Programs.Release(1)
-	checked, err := program.Recompile(cmp.Or(request.Filename, "program.hcl"), []byte(request.Source), s.registry, program.Among(request.Files), asWritten)
+	checked, err := dialect.Compile(cmp.Or(request.Filename, "program.hcl"), []byte(request.Source), s.registry, program.Among(request.Files))
 	if err != nil {
 		return nil, protocol.Errorf(protocol.Invalid, "%v", err)
 	}
 	if request.DryRun {
-		s.previewed.Store(&previewed{request, checked})
+		s.previewed.Store(&previewed{request, dialect, checked})
 	}
 	return checked, nil
 }
@@ -97,7 +99,9 @@ func (s *Server) deployText(r *Request, request protocol.DeployRequest, asWritte
 	if err := checkShare(r.Body.View(), request); err != nil {
 		return nil, err
 	}
-	checked, err := s.compile(r.Context(), request, asWritten)
+	// Every member must be able to build the program, so its language is the Body's version, and not this build's.
+	dialect := program.Dialect{Language: max(r.Body.View().Version, version.Oldest), AsWritten: asWritten}
+	checked, err := s.compile(r.Context(), request, dialect)
 	if err != nil {
 		return nil, err
 	}

@@ -31,6 +31,7 @@ type call struct {
 	at   hcl.Range
 	args []node
 	zone *time.Location
+	env  *Env
 }
 
 // function checks a call and compiles it.
@@ -66,7 +67,7 @@ func (c *checker) apply(name string, at hcl.Range, args ...node) node {
 	if c.trace("call", name, len(args)); timeFunctions[name] != nil {
 		traceTo(c.Trace, c.Zone)
 	}
-	return functions[name](call{name: name, at: at, args: args, zone: c.Zone})
+	return functions[name](call{name: name, at: at, args: args, zone: c.Zone, env: &c.Env})
 }
 
 // arity insists on a number of arguments, and shows the usage otherwise.

@@ -14,6 +14,7 @@ import (
 	"github.com/hashicorp/hcl/v2/hclsyntax"
 	"github.com/zclconf/go-cty/cty"
 
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 	"github.com/hearthnet/bodyline/internal/lang/vm"
 )
@@ -28,6 +29,10 @@ type Env struct {
 	Source []byte
 	Zone   *time.Location
 	Vars   []Var
+	// Language is that of the program that the expression is from.
+	Language version.Number
+	// Migrates is set if the expression converts saved state, which would be unreadable if it began to fail.
+	Migrates bool
 	// Timeless forbids the variable now.
 	Timeless bool
 	// Constant, if set, looks up const.NAME and param.NAME. It may panic with a *Mistake.

@@ -12,6 +12,7 @@ import (
 	"github.com/hashicorp/hcl/v2/hclsyntax"
 	"pgregory.net/rapid"
 
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -29,7 +30,7 @@ func compile(text string, vars ...Var) (*Expr, error) {
 	if diagnostics.HasErrors() {
 		return nil, diagnostics
 	}
-	e, mistake := Compile(parsed, nil, Env{Source: []byte(text), Zone: berlin, Vars: vars})
+	e, mistake := Compile(parsed, nil, Env{Source: []byte(text), Language: version.Newest, Zone: berlin, Vars: vars})
 	if mistake != nil {
 		return nil, mistake
 	}

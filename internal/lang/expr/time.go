@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/lang/payload"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 	"github.com/hearthnet/bodyline/internal/lang/vm"
@@ -51,25 +52,38 @@ const layoutSteps = 100
 // withLayout returns a function of a layout and one more argument. A constant layout is checked along with the program.
 func withLayout(result, param typ, use func(layout payload.Layout, arg val, now time.Time) val) function {
 	return func(c call) node {
-		zone := c.zone
+		newLayout := layoutReader(c)
 		layoutOf := func(m *vm.Machine, text val) payload.Layout {
 			if err := m.Spend(layoutSteps * int64(text.Len())); err != nil {
 				vm.Fail(err)
 			}
-			return must(payload.NewLayout(text.Text(), zone))
+			return must(newLayout(text.Text()))
 		}
 		if len(c.args) == 2 && c.args[0].constant && c.args[0].of == tString {
 			written := c.args[0]
 			written.budget.Spend(written.at, layoutSteps*written.known().Len())
-			layout, err := payload.NewLayout(written.known().Text(), zone)
-			if err != nil {
+			if layout, err := newLayout(written.known().Text()); err == nil {
+				layoutOf = func(*vm.Machine, val) payload.Layout { return layout }
+			} else if c.env.Language >= version.FirstLanguage { // An older program runs on, and each use of the layout fails.
 				reject(written.at, "%v", err)
 			}
-			layoutOf = func(*vm.Machine, val) payload.Layout { return layout }
 		}
 		return c.choose(called(result, []typ{tString, param}, func(m *vm.Machine, args []val) val {
 			return use(layoutOf(m, args[0]), args[1], time.Unix(0, m.Now))
 		}))
+	}
+}
+
+// layoutReader returns the function that reads a call's layouts. Before version 4 none was checked. A bad one of that time keeps
+// its meaning where more than one value would fail with it: in a constant, and in the conversion of saved state.
+func layoutReader(c call) func(string) (payload.Layout, error) {
+	zone, lenient := c.zone, c.env.Language < version.FirstLanguage && (c.env.Migrates || len(c.args) == 2 && c.args[0].constant && c.args[1].constant)
+	return func(text string) (payload.Layout, error) {
+		layout, err := payload.NewLayout(text, zone)
+		if err != nil && lenient {
+			return payload.UncheckedLayout(text, zone), nil
+		}
+		return layout, err
 	}
 }
 

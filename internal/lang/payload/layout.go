@@ -56,6 +56,9 @@ func NewLayout(text string, zone *time.Location) (Layout, error) {
 	return Layout{text, zone}, nil
 }
 
+// UncheckedLayout takes any text for a layout, as programs did before version 4.
+func UncheckedLayout(text string, zone *time.Location) Layout { return Layout{text, zone} }
+
 // isPlain reports whether Go prints a layout as it stands.
 func isPlain(layout string) bool {
 	unlikeReference := time.Date(2011, time.November, 22, 10, 33, 44, 555555555, time.UTC)

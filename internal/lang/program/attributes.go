@@ -19,6 +19,8 @@ import (
 
 func (b *builder) Name() string { return b.d.Name }
 
+func (b *builder) Language() int { return int(b.language) }
+
 func (b *builder) Zone() *time.Location {
 	b.note(b.zone)
 	return cmp.Or(b.zone, time.UTC)

@@ -39,7 +39,7 @@ func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back b
 	if edit.Was = since.Heirs; from.Since == nil {
 		edit.Was = handover.Renames(from.Components, next.Components, back)
 	}
-	o := &outline{source: []byte(next.Source), kinds: kinds, readFile: Among(next.Files), files: map[string][]byte{}, formerNames: edit.Was}
+	o := &outline{source: []byte(next.Source), language: next.Language, kinds: kinds, readFile: Among(next.Files), files: map[string][]byte{}, formerNames: edit.Was}
 	// Most edits change no state's type, and so need no second reading of the text.
 	declared := sync.OnceValue(func() map[string]*declaration {
 		declared, err := o.restore(next)
@@ -241,11 +241,14 @@ func (e editor) convert(edit shape.StateEdit, migrates bool) shape.StateEdit {
 	default:
 		edit.Note = fmt.Sprintf("its state widens from %.200s to %.200s", saved, to)
 	}
+	if edit.Migrate != "" {
+		edit.Language = e.language
+	}
 	err := handover.LayoutOf(edit, 0).Check(to)
 	if edit.Converted = err == nil; err != nil && migrates {
 		reject(fresh.block.Body.Attributes["migrate"].Expr.Range(), "%v (the saved state is %.200s)", err, saved)
 	} else if err != nil {
-		edit.Migrate, edit.Note = "", fmt.Sprintf("its state was %.200s and is now %.200s; say how to convert it with migrate", saved, to)
+		edit.Migrate, edit.Language, edit.Note = "", 0, fmt.Sprintf("its state was %.200s and is now %.200s; say how to convert it with migrate", saved, to)
 	}
 	return edit
 }

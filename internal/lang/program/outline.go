@@ -9,6 +9,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/lang/expr"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 	"github.com/hearthnet/bodyline/internal/lang/zone"
@@ -22,6 +23,7 @@ const (
 // outline is a program with its groups expanded and its names known, before any kind has run.
 type outline struct {
 	source   []byte
+	language version.Number
 	kinds    *component.Registry
 	readFile func(string) ([]byte, error)
 	// fingerprints is off when loading, where nobody reads shape.Component.Config.

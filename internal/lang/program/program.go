@@ -15,19 +15,26 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/lang/expr"
 )
 
-// Compile checks a program. If it is bad, the error is a Mistakes. readFile, which may be nil,
+// Compile checks a program in the newest language. If it is bad, the error is a Mistakes. readFile, which may be nil,
 // is given the slash-separated names of files that the program mentions, relative to its folder.
 func Compile(filename string, src []byte, kinds *component.Registry, readFile func(string) ([]byte, error)) (*shape.Program, error) {
-	return Recompile(filename, src, kinds, readFile, true)
+	return Dialect{Language: version.Newest, AsWritten: true}.Compile(filename, src, kinds, readFile)
 }
 
-// Recompile checks a program that was stored with this shape.Program.AsWritten, and keeps its meaning.
-func Recompile(filename string, src []byte, kinds *component.Registry, readFile func(string) ([]byte, error), asWritten bool) (*shape.Program, error) {
+// Dialect says how a program's text is read. Its fields are those of shape.Program.
+type Dialect struct {
+	Language  version.Number
+	AsWritten bool
+}
+
+// Compile checks a program in this dialect.
+func (d Dialect) Compile(filename string, src []byte, kinds *component.Registry, readFile func(string) ([]byte, error)) (*shape.Program, error) {
 	body, src, err := Parse(filename, src)
-	if err == nil && !asWritten {
+	if err == nil && !d.AsWritten {
 		body, err = parseClean(filename, src, false)
 	}
 	if err != nil {
@@ -36,14 +43,14 @@ func Recompile(filename string, src []byte, kinds *component.Registry, readFile 
 	if readFile == nil {
 		readFile = Among(nil)
 	}
-	o := &outline{source: src, kinds: kinds, readFile: readFile, files: map[string][]byte{}, fingerprints: true}
+	o := &outline{source: src, language: d.Language, kinds: kinds, readFile: readFile, files: map[string][]byte{}, fingerprints: true}
 	if o.read(body); len(o.mistakes) == 0 {
 		o.check(filename)
 	}
 	if err := o.mistakes.tidy(); err != nil {
 		return nil, err
 	}
-	p := &shape.Program{Name: o.name, Filename: filename, Source: string(src), AsWritten: asWritten, Components: o.shapes()}
+	p := &shape.Program{Name: o.name, Filename: filename, Source: string(src), Language: d.Language, AsWritten: d.AsWritten, Components: o.shapes()}
 	if len(o.files) > 0 {
 		p.Files = o.files
 	}
@@ -129,7 +136,7 @@ func Load(p *shape.Program, kinds *component.Registry) []component.Instance {
 
 func load(p *shape.Program, kinds *component.Registry, anyZone bool) []component.Instance {
 	instances := make([]component.Instance, len(p.Components))
-	o := &outline{source: []byte(p.Source), kinds: kinds, readFile: Among(p.Files), files: map[string][]byte{}, anyZone: anyZone}
+	o := &outline{source: []byte(p.Source), language: p.Language, kinds: kinds, readFile: Among(p.Files), files: map[string][]byte{}, anyZone: anyZone}
 	declared, err := o.restore(p)
 	if o.unknownZone != "" {
 		err = zoneError{err, o.unknownZone, load(p, kinds, true)}

@@ -99,7 +99,7 @@ func dotted(e hclsyntax.Expression) []string {
 }
 
 func (o *outline) compile(t term, want *value.Type, env expr.Env) *expr.Expr {
-	env.Source, env.Zone, env.Budget = o.source, cmp.Or(o.zone, time.UTC), &o.budget
+	env.Source, env.Language, env.Zone, env.Budget = o.source, o.language, cmp.Or(o.zone, time.UTC), &o.budget
 	env.Constant = func(at hcl.Range, family, name string) (value.Value, *value.Type) {
 		bound := o.lookup(t.scope, at, family, name)
 		if bound.computing {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/lang/expr"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 	"github.com/hearthnet/bodyline/internal/lang/value"
@@ -167,7 +168,7 @@ func (s *script) oneCase(block *hclsyntax.Block) *trialCase {
 }
 
 func (s *script) compile(e hcl.Expression, want *value.Type) *expr.Expr {
-	compiled, mistake := expr.Compile(e, want, expr.Env{Source: s.source, Zone: time.UTC, Timeless: true, Budget: &s.budget})
+	compiled, mistake := expr.Compile(e, want, expr.Env{Source: s.source, Language: version.Newest, Zone: time.UTC, Timeless: true, Budget: &s.budget})
 	if mistake != nil {
 		panic(mistake)
 	}

@@ -28,8 +28,9 @@ func ValueOr(b component.Builder, attribute string, from *component.Type) *compo
 }
 
 // ContentOf sends an expression's bytes and text as they are, and anything else as JSON.
-func ContentOf(e *component.Expr) Content {
-	if e.Type().Required().Kind() != value.KindBytes {
+// A program from before version 4 goes on sending bytes in Base64, which its receivers expect.
+func ContentOf(b component.Builder, e *component.Expr) Content {
+	if e.Type().Required().Kind() != value.KindBytes || IsFormer(b) {
 		return Content{Render: Render(e)}
 	}
 	return Content{Binary: true, Render: func(now time.Time, v component.Value) (string, error) {

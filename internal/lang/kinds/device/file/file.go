@@ -44,7 +44,7 @@ func Build(b component.Builder) component.Processor {
 	w.sheet = slices.Contains([]string{".csv", ".tsv"}, strings.ToLower(filepath.Ext(w.name)))
 	w.line.Render = device.AsJSON(from)
 	if !w.stamped {
-		w.line = device.ContentOf(device.ValueOr(b, "line", from))
+		w.line = device.ContentOf(b, device.ValueOr(b, "line", from))
 	}
 	if device.WasDeployedWith[string](b) {
 		return (&device.Effect[string]{Actor: w, Prepare: w.line.Render, Repeatable: w.replace}).Declare(b)

@@ -60,6 +60,9 @@ func (e *endpoint) newBody(b component.Builder, from *component.Type) body {
 		return body{Content: device.Content{Render: device.Blank}}
 	}
 	stated, charset := statedType(e.headers)
+	if device.IsFormer(b) {
+		stated = jsonText // Such a program sends JSON, whatever its headers say.
+	}
 	source := device.ValueOr(b, "body", from)
 	kind := source.Type().Required().Kind()
 	hasFields := kind == value.KindRecord || kind == value.KindMap
@@ -72,16 +75,16 @@ func (e *endpoint) newBody(b component.Builder, from *component.Type) body {
 		if stated == plainForm || stated == multipartForm || strings.HasSuffix(stated, "xml") {
 			b.Fail("headers", "%s cannot be sent as %s; write the body as text", source.Type(), stated)
 		}
-		return body{Content: device.ContentOf(source), contentType: jsonText}
+		return body{Content: device.ContentOf(b, source), contentType: jsonText}
 	case !b.Has("body") && (kind != value.KindBytes || strings.HasSuffix(stated, "json")):
 		return body{Content: device.Content{Render: device.AsJSON(from)}, contentType: jsonText}
 	}
-	return e.bareBody(source)
+	return e.bareBody(b, source)
 }
 
 // bareBody sends bytes or text as they are.
-func (e *endpoint) bareBody(source *component.Expr) body {
-	content := device.ContentOf(source)
+func (e *endpoint) bareBody(b component.Builder, source *component.Expr) body {
+	content := device.ContentOf(b, source)
 	if content.Binary {
 		return body{Content: content, contentType: anyBytes}
 	}

@@ -1,6 +1,7 @@
 package http_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"mime"
@@ -9,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
 )
 
@@ -69,4 +72,18 @@ func TestAWrongCharsetDoesNotGarbleUTF8(t *testing.T) {
 		must(t, r.Act(""))
 		rig.Equal(t, r.Emitted, `["`+c.want+`"]`)
 	}
+}
+
+func TestAProgramFromBeforeVersion4SendsWhatItDid(t *testing.T) {
+	t.Parallel()
+	url, requests := rig.Record(t)
+	for _, stated := range []string{"text/xml", "application/x-www-form-urlencoded", "multipart/form-data"} {
+		for body, want := range map[string]string{"{ a = value }": `{"a":"on"}`, "[value]": `["on"]`} {
+			_ = rig.Former(t, posting, url, stated, body).Expect("on", "done")
+			rig.Equal(t, rig.Receive(t, requests), "POST /", want)
+		}
+	}
+	r := rig.Former(t, `input "raw" { type = bytes } ; http "it" { ; from = raw ; url = %q ; body = value ; }`, url)
+	testkit.Must(t, errors.Join(r.Processor.Process(r, 0, component.Bytes([]byte{1, 2})), r.CarryOut()))
+	rig.Equal(t, rig.Receive(t, requests), "POST /", "AQI=")
 }

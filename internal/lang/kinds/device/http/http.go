@@ -87,7 +87,7 @@ func BuildRequest(b component.Builder) component.Processor {
 
 func BuildNotify(b component.Builder) component.Processor {
 	from, e := b.From(), newEndpoint(b, http.MethodPost)
-	e.body = e.bareBody(device.ValueOr(b, "message", from))
+	e.body = e.bareBody(b, device.ValueOr(b, "message", from))
 	return e.declare(b, from, device.TextOrBlank(b, "title", from), nil)
 }
 

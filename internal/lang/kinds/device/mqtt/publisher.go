@@ -52,7 +52,7 @@ func BuildOut(b component.Builder) component.Processor {
 	device.OneOf(b, "topic")
 	recipe := device.RecipeOf(b)
 	topic := device.Text(b, "topic", from)
-	p.payload = device.ContentOf(device.ValueOr(b, "payload", from))
+	p.payload = device.ContentOf(b, device.ValueOr(b, "payload", from))
 	prepare := func(now time.Time, v component.Value) (order barePublication, err error) {
 		if order.Topic, err = topic(now, v); err != nil {
 			return order, err

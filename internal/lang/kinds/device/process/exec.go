@@ -39,7 +39,7 @@ func BuildExec(b component.Builder) component.Processor {
 	options, recipe := component.Optional[[]string](b, "options", nil), device.RecipeOf(b)
 	args := device.Words(b, "args", from)
 	if c.stdin.Render = device.Blank; b.Has("stdin") {
-		c.stdin = device.ContentOf(device.ValueOr(b, "stdin", from))
+		c.stdin = device.ContentOf(b, device.ValueOr(b, "stdin", from))
 	}
 	answers := device.NewAnswers(b, from)
 	answers.ComeFrom(recipe, c.Argv, c.SecretEnv)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
 	"github.com/hearthnet/bodyline/internal/lang/program"
@@ -45,14 +46,27 @@ type Rig struct {
 	Stepped time.Duration
 }
 
-func Compile(block string) (*shape.Program, error) {
-	return program.Compile("test.hcl", []byte("input \"in\" { type = string }\n"+strings.ReplaceAll(block, " ; ", "\n")), kinds.Builtin(), nil)
+func Compile(block string) (*shape.Program, error) { return compile(version.Newest, block) }
+
+func compile(language version.Number, block string) (*shape.Program, error) {
+	return program.Dialect{Language: language, AsWritten: true}.Compile("test.hcl", []byte("input \"in\" { type = string }\n"+strings.ReplaceAll(block, " ; ", "\n")), kinds.Builtin(), nil)
 }
 
 // New takes a block in which " ; " stands for a line break.
 func New(t *testing.T, block string, args ...any) *Rig {
 	t.Helper()
-	p, err := Compile(fmt.Sprintf(block, args...))
+	return build(t, version.Newest, fmt.Sprintf(block, args...))
+}
+
+// Former is New for a block that was deployed before version 4.
+func Former(t *testing.T, block string, args ...any) *Rig {
+	t.Helper()
+	return build(t, 0, fmt.Sprintf(block, args...))
+}
+
+func build(t *testing.T, language version.Number, block string) *Rig {
+	t.Helper()
+	p, err := compile(language, block)
 	if err != nil {
 		t.Fatal(err)
 	}
