@@ -48,6 +48,11 @@ type connection struct {
 	// atArrival, if set, is called before the next numbered message.
 	atArrival func()
 	gauge     gauge
+	// runs has one for each QoS.
+	runs [2]run
+	// skips is set once the broker has skipped the numbers of copies. afterSkip is the next number if it has just done so.
+	skips     bool
+	afterSkip int
 	numbering
 	replays
 	// unconfirmed has the numbers of the messages whose acknowledgements the broker is not yet known to have read.
@@ -97,8 +102,9 @@ func (c *connection) begin() error {
 // setOptions says what the retain flag means from here on.
 func (c *connection) setOptions(o options) {
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.session.Options, c.flagged = o, o != plain; c.flagged {
+	c.session.Options, c.flagged = o, o != plain
+	c.mu.Unlock()
+	if o != plain {
 		c.tell(flagsAsPublished)
 	} else {
 		c.tell(flagsOnReplays)
@@ -179,10 +185,17 @@ func (c *connection) receive(received mqttclient.Received, ack func()) {
 	case <-c.ctx.Done():
 		return
 	}
-	m, taken := c.admit(received)
-	if !taken {
+	admitted, taken := c.admit(received)
+	if admitted.first != nil {
+		admitted.first()
+	}
+	if !taken || c.ctx.Err() != nil {
 		return
 	}
+	if admitted.overlaps != nil {
+		c.offer(admitted.overlaps.Value(), nil)
+	}
+	m := admitted.message
 	if received.QoS == 0 {
 		c.offer(c.reader.Stamped(m), nil)
 		return
@@ -203,8 +216,15 @@ func (c *connection) receive(received mqttclient.Received, ack func()) {
 	})
 }
 
+// admission is a message as it is to be saved, and what must go before it. Offers can block, so they are made without mu.
+type admission struct {
+	first    func()
+	overlaps *device.Message
+	message  device.Message
+}
+
 // admit returns what is to be saved of a message, if anything.
-func (c *connection) admit(received mqttclient.Received) (m device.Message, taken bool) {
+func (c *connection) admit(received mqttclient.Received) (a admission, taken bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.gauge.add(time.Now(), received.Message) {
@@ -214,37 +234,27 @@ func (c *connection) admit(received mqttclient.Received) (m device.Message, take
 		c.heard = c.heard || received.Topic != versionTopic
 		c.quiet.Reset(lull)
 	}
-	m = device.NewMessage(received.Payload)
+	m := device.NewMessage(received.Payload)
 	m.Topic, m.Retained, m.Duplicate = &received.Topic, &received.Retain, &received.Duplicate
+	overlaps, spared := c.sortCopies(received, m)
 	if received.QoS > 0 {
-		spared := spared(received, c.held)
 		if c.numbered && !c.follows(received, spared) {
-			return m, false
+			return a, false
 		}
 		m.Packet = new(spared<<packetBits | int(received.PacketID))
 		c.arrivals++
-		if then := c.atArrival; then != nil {
-			c.atArrival = nil
-			then()
-		}
+		a.first, c.atArrival = c.atArrival, nil
 	}
 	switch wanted := matches(c.filters, received.Topic); {
 	case !wanted && received.Topic == versionTopic:
 		m = device.Message{Request: device.Notice(versionMessage).Request, Packet: m.Packet, Duplicate: m.Duplicate}
-	case isCopy(received, c.held) || !c.sortRetained(&m):
+	case !c.sortRetained(&m):
 		m = aside(copiedMessage, m)
 	case !wanted:
-		// If this one was queued after the new filters were added, then so are all that follow.
-		if received.QoS > 0 && slices.ContainsFunc(without(c.held, c.filters), func(dropped string) bool {
-			return slices.Contains(received.Subscriptions, subscriptionID(dropped)|leavingBit)
-		}) {
-			c.held = c.filters
-		}
 		m = aside(strayMessage, m)
-	default:
-		return m, true
 	}
-	return m, received.QoS > 0
+	a.overlaps, a.message = overlaps, m
+	return a, m.Request == nil || received.QoS > 0
 }
 
 func (c *connection) acknowledge(number uint16, ack func()) {

@@ -45,9 +45,12 @@ const (
 	// These are for a broker whose drops are not numbered.
 	acksConfirmed = "acknowledgements confirmed"
 	queueEmptied  = "queue emptied"
+	// These tell copies for overlapping filters from equal messages.
+	nextOverlaps = "next overlaps"
+	runsEnded    = "runs ended"
 	// A stray message has a topic that an edit has dropped. The new program was not written for it.
 	strayMessage = "stray message"
-	// A copied message is one that the broker sends more than once, for several subscriptions.
+	// A copied message is a retained one that the broker has already sent, for another subscription.
 	copiedMessage = "copied message"
 	// An overtaken message is a retained one whose topic has had a newer message.
 	overtakenMessage = "overtaken message"
@@ -99,6 +102,10 @@ func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) er
 		ctx.Store("flagged", value.Int(1))
 	case flagsOnReplays:
 		ctx.Delete("flagged")
+	case nextOverlaps:
+		noteOverlap(ctx, m)
+	case runsEnded:
+		endRuns(ctx)
 	case overtakenMessage:
 		s.noteOvertaken(ctx, m)
 	case acksConfirmed:
@@ -112,7 +119,11 @@ func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) er
 		ctx.Delete("waited")
 		ctx.Delete("last")
 	}
-	if m.Packet != nil && !s.isNew(ctx, m) {
+	var subscription int64
+	if cameOnSession(m) {
+		subscription = takeSubscription(ctx)
+	}
+	if m.Packet != nil && !s.isNew(ctx, m) || subscription != 0 && isCopy(ctx, m, subscription) {
 		return nil
 	}
 	if string(device.OrZero(m.Request)) == strayMessage && m.Packet != nil && m.Topic != nil && !isReplay(ctx, m) {
@@ -137,6 +148,7 @@ func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) er
 
 // noteConnection begins a run. Its notice lists the filters for which the broker queues messages.
 func noteConnection(ctx component.Context, notice device.Message) {
+	takeSubscription(ctx) // Its message was not saved.
 	ctx.Store("connected at", value.Int(load(ctx, "count")))
 	if filters := fingerprint("", notice); load(ctx, "filters") != filters || notice.Payload == "" {
 		queued := update(ctx, "filters", filters) != fingerprint("", device.Message{})
@@ -157,6 +169,7 @@ func beginSession(ctx component.Context) {
 // stepBack follows a broker that gives out some numbers again. Only the receipts of what it has repeated
 // still match, since its copy has those messages until it next saves.
 func stepBack(ctx component.Context) {
+	endRuns(ctx)
 	noteBreak(ctx)
 	ctx.Store("session", value.Int(load(ctx, "session")+1))
 	ctx.Store("steps back", value.Int(load(ctx, "steps back")+1))

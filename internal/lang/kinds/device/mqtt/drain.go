@@ -18,7 +18,7 @@ const (
 )
 
 // drain returns once all that the broker now has for the session has been offered.
-// It calls then at that place among the messages, with mu held.
+// It calls then at that place among the messages.
 func (c *connection) drain(then func()) error {
 	if !c.numbered {
 		c.awaitPause()
@@ -48,8 +48,9 @@ func (c *connection) isIdle(then func()) (bool, error) {
 	c.mu.Unlock()
 	err := c.client.PingThen(c.ctx, func() {
 		c.mu.Lock()
-		defer c.mu.Unlock()
-		if idle = c.arrivals == acked && !c.isStalled(); idle {
+		idle = c.arrivals == acked && !c.isStalled()
+		c.mu.Unlock()
+		if idle {
 			then()
 		}
 	})
@@ -62,20 +63,27 @@ func (c *connection) hasRoom(then func()) (bool, error) {
 	c.withhold(true)
 	defer c.withhold(false)
 	c.pause(trialWait)
+	done := make(chan struct{})
 	err := c.client.PingThen(c.ctx, func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.atArrival = then
+		c.atArrival = func() {
+			then()
+			close(done)
+		}
 	})
 	if err == nil { // Traffic that keeps isIdle from passing has a message within one save.
 		c.pause(trialWait)
 		err = c.save(device.Notice(caughtUp))
 	}
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	arrived := c.atArrival == nil
+	arrived := err == nil && c.atArrival == nil
 	c.atArrival = nil
-	return err == nil && arrived, err
+	c.mu.Unlock()
+	if arrived {
+		<-done
+	}
+	return arrived, err
 }
 
 func (c *connection) withhold(on bool) {

@@ -35,38 +35,16 @@ func widest(filters []string) []string {
 	})
 }
 
-// leavingBit is added to the identifier of a subscription that an edit has dropped, for as long as it must stay.
-const leavingBit = 1
-
-// subscriptionID returns the identifier under which a filter is subscribed. It is even, and never 0.
+// subscriptionID returns the identifier under which a filter is subscribed.
 func subscriptionID(filter string) int {
-	return max(int(crc32.ChecksumIEEE([]byte(filter))&mqttclient.MaxSubscriptionID)&^leavingBit, 2)
+	return max(int(crc32.ChecksumIEEE([]byte(filter))&mqttclient.MaxSubscriptionID), 1)
 }
 
-// isCopy reports whether a broker sent a message only for a further filter that it matches. The message
-// that counts is the one for the first such filter, so this needs no memory of other messages.
-func isCopy(m mqttclient.Received, filters []string) bool {
-	if len(m.Subscriptions) == 0 {
-		return false
-	}
+func countMatches(filters []string, topic string) (count int) {
 	for _, filter := range filters {
-		// The message of a shared subscription may have gone to another client.
-		if mqttclient.Overlap(filter, m.Topic) && (!mqttclient.Shared(filter) || isStandIn(filter)) {
-			own := subscriptionID(filter)
-			return !slices.ContainsFunc(m.Subscriptions, func(id int) bool { return id&^leavingBit == own })
+		if mqttclient.Overlap(filter, topic) {
+			count++
 		}
 	}
-	return false
-}
-
-// spared counts the copies of a message that Mosquitto may have numbered and not sent, as it does in MQTT 3.1.1.
-func spared(m mqttclient.Received, filters []string) (copies int) {
-	if len(filters) > 1 && !m.Retain && len(m.Subscriptions) == 0 {
-		for _, filter := range filters {
-			if mqttclient.Overlap(filter, m.Topic) {
-				copies++
-			}
-		}
-	}
-	return max(copies-1, 0)
+	return count
 }

@@ -155,16 +155,23 @@ func (f *fetch) flush() (total int, err error) {
 	if waiting := f.waiting; len(waiting) > 0 && f.err == nil {
 		f.err = c.drain(func() {
 			for _, m := range waiting {
-				switch replaced, overtaken := c.spoken[*m.Topic]; {
-				case replaced || !c.isFirstReplay(m):
-				case overtaken:
-					c.offer(c.reader.Stamped(aside(overtakenMessage, m)), nil)
-				default:
-					c.offer(c.reader.Stamped(m), nil)
-				}
+				c.offerFetched(m)
 			}
 		})
 	}
 	f.waiting, f.bytes = nil, 0
 	return f.total, f.err
+}
+
+func (c *connection) offerFetched(m device.Message) {
+	c.mu.Lock()
+	replaced, overtaken := c.spoken[*m.Topic]
+	wanted := !replaced && c.isFirstReplay(m)
+	c.mu.Unlock()
+	if overtaken {
+		m = aside(overtakenMessage, m)
+	}
+	if wanted {
+		c.offer(c.reader.Stamped(m), nil)
+	}
 }

@@ -2,6 +2,7 @@ package mqtt_test
 
 import (
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -261,4 +262,37 @@ func TestARetainedMessageDoesNotOvertakeTheQueueAfterAnEditOfTheTopics(t *testin
 	if behind := len(rig.Numbers(0, 501)) - len(s.Emitted); behind > 0 {
 		t.Fatalf("it has overtaken %d messages", behind)
 	}
+}
+
+func TestAnUpgradedSessionKnowsWhichMessagesWereRetained(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t)
+	s := listen(t, broker, broker.Old(), "")
+	s.Stop()
+	s = s.Edited(intInput, broker.URL, `"a"`).Start()
+	saveUntilMarked(s, `"Options":"live"`)
+	broker.RetainAtQoS0("a", "1")
+	broker.Publish("a", "2", false)
+	s.SaveUntil("2")
+	rig.Equal(t, replay(s).Emitted, rig.Numbers(0, 2)...)
+}
+
+func TestSteadyTrafficDoesNotHoldUpARetainedMessage(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t)
+	slow := relay(t, broker, func(to io.Writer, from io.Reader) {
+		for data := make([]byte, 1<<16); ; time.Sleep(20 * time.Millisecond) {
+			n, err := from.Read(data)
+			if _, _ = to.Write(data[:n]); err != nil {
+				return
+			}
+		}
+	})
+	defer publishSteadily(broker, "b", "1", true)()
+	broker.Publish("a", "0", true)
+	s := rig.New(t, intInput, slow, `"a", "b"`).Start()
+	s.Eventually("the retained message", func() bool {
+		s.Save(len(s.Readings))
+		return slices.Contains(s.Emitted, "0")
+	})
 }

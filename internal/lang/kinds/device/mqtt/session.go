@@ -24,6 +24,8 @@ type session struct {
 	Former []string `json:",omitempty"`
 	// Options says how its subscriptions treat retained messages.
 	Options options `json:",omitempty"`
+	// Turns counts the unfinished attempts to make them live.
+	Turns int `json:",omitempty"`
 	// Replaying is set while it may hold retained messages that a plain subscription has brought.
 	Replaying bool `json:",omitempty"`
 }

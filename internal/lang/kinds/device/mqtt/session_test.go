@@ -461,3 +461,18 @@ func TestAnInputLooksOftenForABrokerThatIsAway(t *testing.T) {
 		t.Fatalf("got %#v", err)
 	}
 }
+
+func TestACrashOfTheBrokerIsReportedWithoutACount(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t, "persistence true", "persistence_location "+t.TempDir()+"/")
+	s := listen(t, broker, broker.URL, "")
+	broker.Save()
+	broker.Burst("a", 1, 100)
+	s.SaveUntil("100")
+	s.Stop()
+	broker.Restart()
+	broker.Publish("a", "101", false)
+	s.Start().SaveUntil("101")
+	rig.Equal(t, s.Emitted[101:], "error: "+broker.URL+" has gone back to an older copy of this input's session, as after a crash: "+
+		"if it held newer messages for the input then, those are lost", "101")
+}

@@ -3,7 +3,6 @@ package mqtt
 import (
 	"errors"
 	"slices"
-	"strings"
 
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt/mqttclient"
@@ -44,21 +43,26 @@ func (c *connection) change(wanted []string) error {
 	if err := c.remember(slices.Concat(c.session.Filters, added)); err != nil {
 		return err
 	}
-	if err := c.add(first); err != nil {
-		return err
-	}
 	if err := c.client.Unsubscribe(c.ctx, c.session.Former...); err != nil {
 		return err
 	}
+	if err := c.add(first); err != nil {
+		return err
+	}
 	if c.client.Identifies() && slices.ContainsFunc(dropped, func(filter string) bool { return matches(wanted, filter) }) {
-		if err := c.handOver(dropped, wanted); err != nil {
+		if err := c.separate(); err != nil {
 			return err
 		}
 	}
 	if err := c.client.Unsubscribe(c.ctx, dropped...); err != nil {
 		return err
 	}
-	if err := c.drain(func() { c.held, c.emptied = wanted, true }); err != nil {
+	err := c.drain(func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.held, c.emptied = wanted, true
+	})
+	if err != nil {
 		return err
 	}
 	return c.remember(wanted)
@@ -84,26 +88,16 @@ func (c *connection) subscription(id int) mqttclient.Subscription {
 	return mqttclient.Subscription{QoS: c.qos, ID: id, Live: c.session.Options != plain}
 }
 
-// handOver makes the wanted filters' messages the ones that count, in place of those of the dropped filters
-// that overlap them. It must wait for the messages that were queued when only the dropped ones stood.
-func (c *connection) handOver(dropped, wanted []string) error {
-	for _, filter := range dropped {
-		// A queue that never empties ends the wait with this identifier. A lost connection shows below.
-		_ = c.client.Subscribe(c.ctx, c.subscription(subscriptionID(filter)|leavingBit), filter)
-	}
-	if err := c.drain(func() { c.held = wanted }); err != nil && !c.holdsOnly(wanted) {
+// separate ends the present run of copies while both the old and the new filters stand. Otherwise the first
+// message that only a new filter brings could pass for a copy of the last that only an old one brought.
+func (c *connection) separate() error {
+	err := c.drain(func() { c.tell(runsEnded) })
+	if errors.Is(err, mqttclient.ErrDropped) { // The queue may never empty until the old filters go.
+		c.tell(runsEnded)
+	} else if err != nil {
 		return err
 	}
-	if err := c.save(device.Notice(caughtUp)); err != nil {
-		return err
-	}
-	return c.remember(wanted)
-}
-
-func (c *connection) holdsOnly(filters []string) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return slices.Equal(c.held, filters)
+	return c.save(device.Notice(caughtUp))
 }
 
 // replay renews plain subscriptions, which brings their retained messages, and waits for those.
@@ -130,11 +124,15 @@ func (c *connection) replay() error {
 // standInPrefix starts the name of a group of subscribers that has only one input in it.
 const standInPrefix = "$share/stand-in-"
 
-func isStandIn(filter string) bool { return strings.HasPrefix(filter, standInPrefix) }
+// maxTurns is how often stand-ins are tried.
+const maxTurns = 3
 
 // turnLive replaces plain subscriptions by live ones. Mosquitto 2.0 keeps a subscription's options when it
 // is renewed, so each must be ended first. Meanwhile a shared subscription stands in for it.
 func (c *connection) turnLive() error {
+	// A broker may have hung up on the last attempt at a shared subscription.
+	covered := c.client.Shares() && c.client.Identifies() && c.session.Turns < maxTurns
+	c.session.Turns++
 	c.setOptions(turning)
 	var standIns []string
 	for _, filter := range c.filters {
@@ -143,7 +141,6 @@ func (c *connection) turnLive() error {
 		}
 		standIns = append(standIns, filter)
 	}
-	covered := c.client.Shares() && c.client.Identifies()
 	if covered {
 		err := c.change(standIns)
 		if _, refused := errors.AsType[mqttclient.Refusal](err); err != nil && !refused {
@@ -164,6 +161,6 @@ func (c *connection) turnLive() error {
 	if err := c.change(c.filters); err != nil {
 		return err
 	}
-	c.session.Options = live
+	c.session.Options, c.session.Turns = live, 0
 	return c.remember(c.filters)
 }
