@@ -71,18 +71,7 @@ rate_limit "calm" {
 output "lamp" { from = calm }`
 	b, dir, _ := pageOf(t, program)
 	send := func(input, values string) { expect(t, 0, "saved", values, "send", input, "--dir", dir) }
-	blames := func(want string) {
-		t.Helper()
-		eventually(t, want, func() bool {
-			var reasons []string
-			for _, s := range fetch[protocol.Values](t, "why", "lamp", "--dir", dir).Components {
-				if s.Why != "" && s.Why != "no value has reached it" {
-					reasons = append(reasons, s.Name+": "+s.Why)
-				}
-			}
-			return strings.Join(reasons, "\n") == want
-		})
-	}
+	blames := func(want string) { t.Helper(); explains(t, dir, "lamp", want) }
 	send("daylight", "true")
 	send("lux", "10")
 	send("motion", "1")
@@ -232,5 +221,8 @@ http "broken" {
 	b.sees("[data-name=visits] .now", "for each key")
 	b.sees("[data-name=bell] .now", "nothing left to do")
 	b.sees("[data-name=broken] .now", "404")
+	if taken := fetch[protocol.Values](t, "show", "bell", "--dir", dir).Components[0].Value; string(taken) != `"hall"` {
+		t.Errorf("show gives an effect's value as %s", taken)
+	}
 	b.look("cards")
 }

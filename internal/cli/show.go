@@ -44,6 +44,9 @@ func showOverview(p *page, components []protocol.Standing, now time.Time) {
 }
 
 func briefValue(s protocol.Standing) string {
+	if s.Remark != "" {
+		return "(" + s.Remark + ")"
+	}
 	text := cmp.Or(string(s.Value), string(s.State))
 	if text == "" && s.Flow.StateBytes > 0 {
 		return "(by key)"
@@ -72,6 +75,9 @@ func showStanding(p *page, s protocol.Standing, now time.Time) {
 	p.line("%s\t%s", s.Kind, s.Name)
 	if s.Value != nil {
 		p.line("value\t%s", s.Value)
+	}
+	if !s.ReadAt.IsZero() {
+		p.line("read\t%s, %v ago", s.ReadAt.Local().Format(time.DateTime), max(0, now.Sub(s.ReadAt)).Round(time.Second))
 	}
 	if s.State != nil && string(s.State) != string(s.Value) {
 		p.line("state\t%s", s.State)

@@ -16,8 +16,14 @@ type Values struct {
 type Standing struct {
 	Name string `json:"name"`
 	Kind string `json:"kind"`
-	// Value is what it stands at: a variable's value, a fold's result, the last value of an input or output.
+	// Value is what it stands at: a variable's value, a fold's result, the last value of an input or output,
+	// a source's last reading, or the value that an effect last took.
 	Value json.RawMessage `json:"value,omitempty"`
+	// ReadAt is when a source's Value was saved. Stopped is set for a source that runs on no host, so that Value may be old.
+	ReadAt  time.Time `json:"read_at,omitzero"`
+	Stopped bool      `json:"stopped,omitempty"`
+	// Remark says in words where it stands, if neither Value nor State would tell a person.
+	Remark string `json:"remark,omitempty"`
 	// State is what it remembers. Keys has that by key, for the first keys if MoreKeys.
 	State    json.RawMessage            `json:"state,omitempty"`
 	Keys     map[string]json.RawMessage `json:"keys,omitempty"`

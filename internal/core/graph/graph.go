@@ -253,3 +253,12 @@ func (g *Graph) TypesRead(c int) (types []string) {
 	}
 	return types
 }
+
+// HasReadings reports whether a stream is the main port of a source.
+func (g *Graph) HasReadings(stream int) bool {
+	if stream == ErrorStream {
+		return false
+	}
+	c := g.Owner(stream)
+	return stream == g.Nodes[c].Out && g.Nodes[c].Inbox != None && g.Components[c].Edge == shape.Source && len(g.Components[c].Ports) > 0
+}

@@ -52,6 +52,10 @@ func (l *Ledger) endEntry() {
 }
 
 func (l savedShelf) AddChunk(stream int, chunk record.Chunk, last []byte) {
+	reading := l.Graph.HasReadings(stream)
+	if reading {
+		l.stocks[stream].Reading = Reading{chunk.Last(), l.Time, l.View.Plan.Epoch}
+	}
 	if ref, ok := blob.First(chunk.Values); ok {
 		l.nameInStream(stream, chunk.Last(), ref)
 		l.heard[stream] = nil
@@ -61,7 +65,7 @@ func (l savedShelf) AddChunk(stream int, chunk record.Chunk, last []byte) {
 				l.hear(stream, wire.AppendBytes(nil, value))
 			}
 		}
-	} else if g.IsInbox(stream) || stream != graph.ErrorStream && g.IsOutbox(stream) {
+	} else if g.IsInbox(stream) || stream != graph.ErrorStream && g.IsOutbox(stream) || reading {
 		if last == nil {
 			last = wire.Skip(chunk.Values, chunk.Count-1)
 		}

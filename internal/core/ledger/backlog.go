@@ -36,6 +36,8 @@ type stock struct {
 	Narrower []narrower `json:"n,omitempty"`
 	// Heard is how a checkpoint stores Ledger.heard.
 	Heard []byte `json:"h,omitempty"`
+	// Reading goes with Heard, for a source's main port.
+	Reading Reading `json:"reading,omitzero"`
 	// Lost holds the last value of each Ref whose blob was given up.
 	Lost []uint64 `json:"l,omitempty"`
 	// Doubted has the size of each value in doubt, and doubtedBytes their sum.

@@ -27,6 +27,11 @@ type Glance struct {
 	// Heard and Handed are the last values of its inbox and outbox, unless those were large.
 	Heard  []byte `json:"heard,omitempty"`
 	Handed []byte `json:"handed,omitempty"`
+	// Read is the last value that a source emitted, if that is kept, and Reading says when.
+	Read    []byte  `json:"read,omitempty"`
+	Reading Reading `json:"reading,omitzero"`
+	// Emitted counts the values of each port, if there are several.
+	Emitted []uint64 `json:"emitted,omitempty"`
 	// State has an empty Value where that is too large to show. More says that keys were left out.
 	State   []Pair            `json:"state,omitempty"`
 	More    bool              `json:"more,omitempty"`
@@ -61,6 +66,13 @@ func (l *Ledger) glance(c int, look Look, room *int) (g Glance) {
 	}
 	if node.Outbox != graph.None {
 		g.Handed = l.heard[node.Outbox]
+	}
+	ports := len(l.Graph.Components[c].Ports)
+	if ports > 0 && l.Graph.HasReadings(node.Out) && l.stocks[node.Out].Reading.Seq == l.Flows[node.Out].Head {
+		g.Read, g.Reading = l.heard[node.Out], l.stocks[node.Out].Reading
+	}
+	for port := 0; ports > 1 && port < ports; port++ {
+		g.Emitted = append(g.Emitted, l.Flows[node.Out+port].Head)
 	}
 	g.Held = uint64(max(0, l.Unpassed(c)-account.Unmet))
 	switch {

@@ -148,16 +148,13 @@ func (l *Ledger) bareSource() []byte {
 	return l.Source()
 }
 
-// maxHeardBytes bounds the last value that is kept of each inbox and outbox, since every checkpoint repeats them.
-const maxHeardBytes = 1 << 10
-
 // Heard returns the last value of an inbox or outbox, or nothing if that was large.
 func (l *Ledger) Heard(stream int) []byte { return l.heard[stream] }
 
 // hear keeps the last value of a chunk, for a component that is added later, and for the owner to see.
 func (l *Ledger) hear(stream int, packed []byte) {
 	r := wire.NewReader(packed)
-	if last := r.Bytes(); len(last) <= maxHeardBytes {
+	if last := r.Bytes(); len(last) <= MaxHeardBytes {
 		l.heard[stream] = append(l.heard[stream][:0], last...)
 	} else {
 		l.heard[stream] = nil

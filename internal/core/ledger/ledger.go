@@ -37,7 +37,7 @@ type Ledger struct {
 	arrivals *arrivals
 	tail     tail
 	stocks   []stock // by stream
-	// heard has the last value of each inbox and outbox, unless that was large.
+	// heard has the last value of each inbox, outbox and source's main port, unless that was large.
 	heard    [][]byte
 	touched  touched
 	holding  touched // the streams with values in memory

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/value"
@@ -129,6 +130,9 @@ func (r *Runner) addEmission(w *window) {
 		return
 	}
 	written := w.unconsumed()
+	if n := len(w.made); n > 0 && w.writer.instance.Source != nil && w.made[n-1].size <= ledger.MaxHeardBytes && r.graph.HasReadings(w.stream) {
+		written = max(written, 1) // for the owner to see
+	}
 	origins := r.originsOf(w.stream, w.runs, w.last()+1-uint64(written), w.last())
 	r.step.Emissions = append(r.step.Emissions,
 		record.Emission{Stream: w.stream, Count: w.fresh, Written: written, Values: r.rowsAfter(w, w.last()-uint64(written)), Origins: origins})

@@ -3,7 +3,6 @@ package report
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -19,22 +18,78 @@ import (
 
 // Why reports on a component and everything upstream of it.
 func Why(ctx context.Context, b *host.Body, name string) (*protocol.Values, error) {
-	report, _, program, err := valuesOf(ctx, b, ledger.Look{})
-	if err != nil {
-		return nil, err
+	report, _, err := valuesOf(ctx, b, ledger.Look{}, name)
+	return report, err
+}
+
+// ways is the part of a program that a report is about: all that leads to one component, or else the whole.
+type ways struct {
+	// goal names that component, and is empty for the whole.
+	goal string
+	// components has those of the part, and read has the ports that they read.
+	components []bool
+	read       map[port]bool
+}
+
+type port struct{ component, number int }
+
+func waysTo(program *body.Program, goal string) ways {
+	w := ways{goal, make([]bool, len(program.Components)), map[port]bool{}}
+	last, found := program.Index(goal)
+	if found {
+		program.Upstream(last, func(up int) bool {
+			first := !w.components[up]
+			w.components[up] = true
+			return first
+		})
 	}
-	c := slices.IndexFunc(report.Components, func(s protocol.Standing) bool { return s.Name == name })
-	if c < 0 {
-		return nil, protocol.Errorf(body.Rejected, "the program has no component named %q", name)
+	for c := range program.Components {
+		w.components[c] = w.components[c] || goal == ""
+		for _, link := range program.Components[c].From {
+			if w.components[c] || found && link.Component == last {
+				w.read[port{link.Component, link.Port}] = true
+			}
+		}
 	}
-	leads := map[string]bool{}
-	program.Upstream(c, func(up int) bool {
-		first := !leads[program.Components[up].Name]
-		leads[program.Components[up].Name] = true
-		return first
-	})
-	report.Components = slices.DeleteFunc(report.Components, func(s protocol.Standing) bool { return !leads[s.Name] })
-	return report, nil
+	return w
+}
+
+// turnings says which values a component has sent off these ways by one of several ports.
+// It also returns how many it has held back, which leaves out those that went on by a side port.
+func (w ways) turnings(c int, spec *shape.Component, glance ledger.Glance) (reasons []string, held uint64) {
+	bySide := false
+	for number := 1; number < len(glance.Emitted); number++ {
+		bySide = bySide || w.read[port{c, number}]
+	}
+	end := "nothing reads"
+	if w.goal != "" && w.goal != spec.Name {
+		end = "does not lead to " + w.goal
+	}
+	for number, count := range glance.Emitted {
+		values, name := english.Plural(int(count), "value", ""), spec.Ports[number].Name
+		switch {
+		case count == 0 || w.read[port{c, number}]:
+		case name == "" && bySide:
+			reasons = append(reasons, fmt.Sprintf("it sent %s to its main port, which %s", values, end))
+		case name != "" && holdsBack[spec.Kind] == "": // which says it better
+			reasons = append(reasons, fmt.Sprintf("it sent %s to its port `%s`, which %s", values, name, end))
+		}
+	}
+	if bySide {
+		return reasons, 0
+	}
+	return reasons, glance.Held
+}
+
+// silence says why a source has emitted nothing.
+func silence(spec *shape.Component, glance ledger.Glance, flow protocol.Flow) string {
+	switch {
+	case glance.Heard != nil || flow.In > 0:
+		return "nothing that has come to it gave a reading"
+	case spec.HasNotices():
+		return "no message has come"
+	}
+	return "it has read nothing yet"
 }
 
 // hindrancesOf gives, by component, what the Body as a whole knows to be in its way.
@@ -61,6 +116,7 @@ var holdsBack = map[string]string{
 	"debounce":   "a newer one came within its `for`",
 	"delay":      "their time has not come",
 	"rate_limit": "they were over its `count`",
+	"during":     "they came outside its hours",
 	"gate":       "it was shut to them when they came",
 }
 
@@ -83,6 +139,7 @@ func whyValuesStop(s protocol.Standing, spec *shape.Component, held uint64, shut
 	add := func(format string, args ...any) { reasons = append(reasons, fmt.Sprintf(format, args...)) }
 	values := func(n uint64) string { return english.Plural(int(n), "value", "") }
 	switch {
+	case spec.Edge == shape.Source: // silence speaks for it
 	case flow.In+flow.Out+flow.Waiting == 0:
 		add("no value has reached it")
 	case shut && s.State == nil:

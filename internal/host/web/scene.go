@@ -179,7 +179,7 @@ func count(program *body.Program, traffic *protocol.Traffic) *counts {
 	n := len(program.Components)
 	c := &counts{Handled: make([]uint64, n), Failed: make([]uint64, n), Waiting: make([]uint64, n), Unacknowledged: make([]uint64, n), StoredBytes: traffic.StoredBytes}
 	for i := range n {
-		flow := traffic.Components[program.Components[i].Name]
+		flow := report.WithoutNotices(&program.Components[i], traffic.Components[program.Components[i].Name])
 		// A clock consumes nothing, and a filter may emit nothing.
 		taken := max(flow.In, flow.Out)
 		if program.Components[i].Edge == shape.Effect {

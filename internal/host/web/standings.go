@@ -24,8 +24,11 @@ type standing struct {
 	// Remark stands in where there is no one value to show.
 	Remark string `json:"remark,omitempty"`
 	// Due is when its next timer is, in Unix milliseconds.
-	Due int64  `json:"due,omitempty"`
-	Why string `json:"why,omitempty"`
+	Due int64 `json:"due,omitempty"`
+	// ReadAt is when a source gave that value, likewise. Stopped is set while the source does not run.
+	ReadAt  int64  `json:"read_at,omitempty"`
+	Stopped bool   `json:"stopped,omitempty"`
+	Why     string `json:"why,omitempty"`
 }
 
 // standings is nil without a majority, so that no old value passes for the present one.
@@ -40,17 +43,22 @@ func standings(ctx context.Context, b *host.Body, program *body.Program) (map[st
 		edges[program.Components[i].Name] = program.Components[i].Edge
 	}
 	for _, c := range values.Components {
-		s := standing{Why: c.Why}
+		s := standing{Why: c.Why, Stopped: c.Stopped}
+		if !c.ReadAt.IsZero() {
+			s.ReadAt = c.ReadAt.UnixMilli()
+		}
 		switch raw := cmp.Or(string(c.Value), string(c.State)); {
 		case edges[c.Name] == shape.Effect:
 			s.Remark = progress(c) // Its values are its own orders and answers, which mean nothing to a person.
+		case c.Remark != "":
+			s.Remark = c.Remark
 		case c.Kind == "gate" && c.State != nil:
 			s.Text = new("by: " + plain(c.State)) // A bare true could pass for a value that went through.
 		case raw != "":
 			s.Text = new(spelled(json.RawMessage(raw)))
 		case c.Flow.StateBytes > 0:
 			s.Remark = "has state for each key; see bodyline show " + c.Name
-		case (edges[c.Name] == shape.Input || edges[c.Name] == shape.Source) && c.Flow.In > 0:
+		case edges[c.Name] == shape.Input && c.Flow.In > 0:
 			s.Remark = "too large to show"
 		}
 		if len(c.Timers) > 0 {

@@ -30,13 +30,16 @@ export function showHome(layout, values, allowed) {
 const told = (standing) => standing && ("text" in standing || standing.remark || standing.due);
 
 function card(name, form) {
-  const [now, timer, outcome] = [el("p.now"), el("p.quiet"), el("output")];
+  const [now, age, timer, outcome] = [el("p.now"), el("p"), el("p.quiet"), el("output")];
   const controls = form ? controlsFor(name, form, (value, event) => deliver(name, value, event.timeStamp, outcome)) : null;
-  const element = el("div.card.thing", el("h3", name), now, timer, controls?.element, outcome);
+  const element = el("div.card.thing", el("h3", name), now, age, timer, controls?.element, outcome);
   element.dataset.name = name;
-  const update = ({ text, remark, due, unknown }) => {
+  const update = ({ text, remark, due, unknown, read_at: readAt, stopped }) => {
     setText(now, unknown ? "not known just now" : (text ?? remark ?? (due ? "" : "no value yet")));
-    now.classList.toggle("quiet", text === undefined);
+    now.classList.toggle("quiet", text === undefined || Boolean(stopped));
+    const read = readAt ? `Read at ${when(readAt)}` : "";
+    setText(age, stopped ? `${readAt ? `${read}. May be out of date: it` : "It"} is not running.` : read);
+    age.className = stopped ? "old" : "quiet";
     setText(timer, due ? `Timer at ${when(due)}` : "");
     controls?.update?.(text);
   };

@@ -130,8 +130,15 @@ function refuse(event) {
   event.stopPropagation();
   if (newest && event.timeStamp - newest.at < longestDouble) repeated(newest, newest.at);
 }
+// A browser counts quick clicks that are close together as a double click, even if they hit different buttons.
+let clicked = null;
+function refuseDouble(event) {
+  const button = event.target.closest("button");
+  if (button && button === clicked && event.detail >= 2) refuse(event);
+  if (event.detail) clicked = button; // A key's click counts toward no double click.
+}
 for (const part of [byId("home"), byId("send")]) {
-  part.addEventListener("click", (event) => event.detail >= 2 && event.target.closest("button") && refuse(event), true);
+  part.addEventListener("click", refuseDouble, true);
   part.addEventListener("keydown", (event) => event.repeat && event.key === "Enter" && refuse(event), true);
 }
 

@@ -1,0 +1,153 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
+)
+
+func TestAQuickTapOnTheNextButtonIsNoDoubleClick(t *testing.T) {
+	t.Parallel()
+	b, dir, _ := pageOf(t, "input \"armed\" { type = bool }\noutput \"out\" { from = armed }")
+	// The mouse counts on from one button to the next, as it does when the clicks are a few pixels apart.
+	for i, button := range []int{0, 1, 1} {
+		box := decode[struct{ X, Y float64 }](t, b.eval(fmt.Sprintf("JSON.stringify(document.querySelectorAll('[data-name=armed] button')[%d].getBoundingClientRect())", button)))[0]
+		b.do(chromedp.MouseClickXY(box.X+5, box.Y+10, chromedp.ClickCount(i+1)))
+	}
+	b.sees("[data-name=armed] output", "Saved false to armed")
+	b.sees("[data-name=armed] output", "only once")
+	values(t, dir, "out", "true", "false")
+}
+
+// explains waits until why, asked about goal, gives just these reasons for values that have stopped.
+func explains(t *testing.T, dir, goal string, want ...string) {
+	t.Helper()
+	eventually(t, strings.Join(want, "\n"), func() bool {
+		var reasons []string
+		for _, s := range fetch[protocol.Values](t, "why", goal, "--dir", dir).Components {
+			if s.Why != "" && s.Why != "no value has reached it" {
+				reasons = append(reasons, s.Name+": "+s.Why)
+			}
+		}
+		return strings.Join(reasons, "\n") == strings.Join(want, "\n")
+	})
+}
+
+func TestWhyNamesValuesThatLeftByAnotherPort(t *testing.T) {
+	t.Parallel()
+	in := func(d time.Duration) string { return time.Now().UTC().Add(d).Format("15:04") }
+	b, dir, _ := pageOf(t, fmt.Sprintf(`
+zone = "UTC"
+input "level" { type = int }
+during "night" {
+  from  = level
+  start = %q
+  end   = %q
+}
+output "glow" { from = night }
+changed "news" { from = level }
+route "sorter" {
+  from  = news
+  ports = { dim = value < 10, bright = value > 90 }
+}
+output "lamp" { from = sorter.dim }
+output "blind" { from = sorter.bright }
+rate_limit "calm" {
+  from   = level
+  every  = "1h"
+  excess = "latest"
+}
+output "excess" { from = calm.dropped }`, in(3*time.Hour), in(5*time.Hour)))
+	expect(t, 0, "saved", "5\n5\n50\n95", "send", "level", "--dir", dir)
+	explains(t, dir, "glow", "night: it did not pass 4 values, because they came outside its hours")
+	explains(t, dir, "lamp", "news: it did not pass 1 value, because they equalled the one before",
+		"sorter: it sent 1 value to its port `bright`, which does not lead to lamp; it sent 1 value to its port `other`, which does not lead to lamp")
+	explains(t, dir, "excess", "calm: it sent 1 value to its main port, which does not lead to excess")
+	b.sees("[data-name=calm] .now", "passed 1 value in this period; 95 waits")
+	b.click(".chip[title=night]")
+	b.sees("#detail", "outside its hours")
+	b.click(".chip[title=sorter]")
+	b.sees("#detail", "Values stopit sent 1 value to its port `other`, which nothing reads")
+	b.look("ports")
+}
+
+func TestASourceShowsItsReadingAndNotItsBookkeeping(t *testing.T) {
+	t.Parallel()
+	b, broker := newBrowser(t), testbroker.Start(t)
+	pi := newDevice(t, "pi").found("storage,network")
+	pi.deploy(fmt.Sprintf(`
+mqtt_in "occupied" {
+  broker       = %q
+  topic        = "kitchen"
+  path         = ["occupancy"]
+  type         = bool
+  skip_missing = true
+}
+output "lamp" { from = occupied }`, broker.URL))
+	b.open(link(t, pi.dir))
+	eventually(t, "the session is noted", func() bool { return pi.traffic().Components["occupied"].StateBytes > 0 })
+	explains(t, pi.dir, "lamp", "occupied: no message has come")
+	b.sees("[data-name=occupied] .now", "no reading yet")
+	b.click(".chip[title=occupied]")
+	b.sees("#detail", "no message has come")
+	b.sees("#detail", "Handled0")
+
+	broker.Publish("kitchen", `{"battery":97}`, true)
+	explains(t, pi.dir, "lamp", "occupied: nothing that has come to it gave a reading")
+	broker.Publish("kitchen", `{"occupancy":true}`, false)
+	broker.Publish("kitchen", `{"battery":96}`, false)
+	broker.Publish("kitchen", `{"occupancy":"perhaps"}`, false)
+	eventually(t, "the last message has failed", func() bool { return pi.traffic().Components["occupied"].Failed == 1 })
+	b.sees("#detail", "Handled1")
+	b.await("document.querySelector('[data-name=occupied] .now').textContent == 'true'")
+	if s := fetch[protocol.Values](t, "show", "occupied", "--dir", pi.dir).Components[0]; string(s.Value) != "true" || s.Keys != nil || s.Flow.In != 2 {
+		t.Errorf("show gives the value %s and the keys %s, after %d messages", s.Value, s.Keys, s.Flow.In)
+	}
+}
+
+func TestAReadingHasItsTimeAndIsMarkedWhileItsSensorDoesNotRun(t *testing.T) {
+	t.Parallel()
+	b := newBrowser(t)
+	pi := newDevice(t, "pi").found("storage")
+	cellar := newDevice(t, "cellar").join(pi, "sensor,files")
+	file := write(t, "temp", "61500\n")
+	cellar.do("folder", "add", filepath.Dir(file))
+	program := fmt.Sprintf(`
+sensor "boiler" {
+  file    = %q
+  every   = "1h"
+  payload = float
+  emit    = value / 1000
+}
+filter "hot" {
+  from = boiler
+  when = value > 90
+}
+output "alarm" { from = hot }`, file)
+	began := time.Now()
+	pi.deploy(program)
+	b.open(link(t, pi.dir))
+	b.await("document.querySelector('[data-name=boiler] .now')?.textContent == '61.5' && !document.querySelector('.old')")
+	b.sees("[data-name=boiler]", "Read at")
+	cellar.host.stop()
+	b.sees("[data-name=boiler] .old", "May be out of date")
+	b.look("old-reading")
+
+	// The reading and its time outlast an edit and a restart.
+	stopped := time.Now()
+	pi.deploy("input \"added\" { type = int }\n" + program)
+	pi.host.stop()
+	pi.run().await("a majority", func(s bodyline.Status) bool { return s.Majority })
+	s := fetch[protocol.Values](t, "show", "boiler", "--dir", pi.dir).Components[0]
+	if string(s.Value) != "61.5" || !s.Stopped || s.ReadAt.Before(began.Add(-2*time.Second)) || s.ReadAt.After(stopped.Add(2*time.Second)) {
+		t.Errorf("of a reading between %v and %v, show gives %s at %v, stopped: %v", began, stopped, s.Value, s.ReadAt, s.Stopped)
+	}
+}
