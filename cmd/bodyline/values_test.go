@@ -63,3 +63,19 @@ output "alarm" { from = breach }`)
 		t.Errorf("of a gate that passes values, why says:\n%s", why)
 	}
 }
+
+func TestAVariableShowsASavedValueThatItHasYetToTake(t *testing.T) {
+	t.Parallel()
+	pi := newDevice(t, "pi").found("storage,display")
+	pi.deploy("variable \"mode\" {\nstart = 0\nneeds = [\"display\"]\n}\noutput \"out\" { from = mode }")
+	values(t, pi.dir, "out", "0")
+	panel := labDevice(t, "panel", 0).join(pi, "display")
+	pi.do("offer", "--drop", "display")
+	pi.await("the variable on the panel", func(s bodyline.Status) bool { return s.Placement["mode"] == "panel" })
+	user := issue(t, pi.dir, "use")
+	panel.impose("link", "200ms")
+	for _, value := range []string{"1", "2", "3"} {
+		user.expect("POST /v1/send/mode", value, 200, "saved")
+		user.expect("GET /v1/values/mode", "", 200, `"value":`+value)
+	}
+}

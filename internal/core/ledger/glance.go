@@ -27,6 +27,8 @@ type Glance struct {
 	// Heard and Handed are the last values of its inbox and outbox, unless those were large.
 	Heard  []byte `json:"heard,omitempty"`
 	Handed []byte `json:"handed,omitempty"`
+	// Untaken is set if it has yet to take the last value of its inbox.
+	Untaken bool `json:"untaken,omitempty"`
 	// Read is the last value that a source emitted, if that is kept, and Reading says when.
 	Read    []byte  `json:"read,omitempty"`
 	Reading Reading `json:"reading,omitzero"`
@@ -62,7 +64,7 @@ func (l *Ledger) Glances(look Look) map[string]Glance {
 func (l *Ledger) glance(c int, look Look, room *int) (g Glance) {
 	node, account := l.Graph.Nodes[c], l.Accounts[c]
 	if node.Inbox != graph.None {
-		g.Heard = l.heard[node.Inbox]
+		g.Heard, g.Untaken = l.heard[node.Inbox], l.Consumed(node.Inbox) < l.Flows[node.Inbox].Head
 	}
 	if node.Outbox != graph.None {
 		g.Handed = l.heard[node.Outbox]

@@ -38,10 +38,15 @@ func standingOf(program *body.Program, c int, glance ledger.Glance, clock view.C
 	if spec.HasNotices() { // Its state is its record of the session.
 		glance.State, s.MoreKeys = nil, false
 	}
+	// A variable stands at a value from when that is saved, even if its host has yet to take it.
+	set := spec.Edge == shape.Input && glance.Untaken
+	if set && instance.Present != nil && s.Value == nil {
+		s.Value = tooLarge
+	}
 	for _, pair := range glance.State {
 		state, present := readState(instance, glance.Layouts, pair.Value)
 		if len(pair.Key) == 0 {
-			if s.State = state; instance.Present != nil {
+			if s.State = state; instance.Present != nil && !set {
 				s.Value = present
 			}
 			continue
