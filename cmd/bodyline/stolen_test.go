@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // as gives the flags with which a token is used at a device.
@@ -68,19 +67,40 @@ func TestTheTokensOfARetiredDeviceCanBeKept(t *testing.T) {
 	succeed(t, pi.as(bell, "status")...)
 }
 
-// journal/bugs/members-outlive-their-inviter.md
-func TestAMemberEndsWithTheDeviceThatLetItIn(t *testing.T) {
+func TestTheOwnerMustDecideOnEachMemberThatAStolenDeviceLetIn(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "the thief's other device is still a member") {
-		return
-	}
 	pi := newDevice(t, "pi").found("storage")
-	laptop := newDevice(t, "laptop").join(pi, "")
+	laptop := newDevice(t, "laptop").join(pi, "", "--hold=false")
 	laptop.awaitUp("pi")
-	newDevice(t, "stranger").enrol(laptop.invite(), "")
+	newDevice(t, "phone").enrol(laptop.invite(), "")
+	newDevice(t, "tablet").enrol(laptop.invite(), "")
+	stranger := newDevice(t, "stranger").join(laptop, "", "--hold=false")
+	stranger.awaitUp("pi")
+	newDevice(t, "friend").enrol(stranger.invite(), "")
 	laptop.kill()
-	pi.do("remove", "laptop", "--shrink")
-	if members := fetch[bodyline.Status](t, "status", "--dir", pi.dir).Members; len(members) > 1 {
-		t.Errorf("the thief's other device is still a member: %+v", members)
+
+	expect(t, 1, `no member is named "fone"`, "", "remove", "laptop", "--keep", "fone", "--dir", pi.dir)
+	expect(t, 0, "a thief's: tablet, stranger, friend.", "", "remove", "laptop", "--keep", "phone", "--shrink", "--dir", pi.dir)
+	stranger.await("the question", func(s bodyline.Status) bool { return len(s.Troubles) > 0 && len(s.Members) == 5 })
+	expect(t, 1, "cannot confirm", "", "keep", "stranger", "--dir", stranger.dir)
+	newDevice(t, "latecomer").enrol(stranger.invite(), "")
+	pi.kill()
+	pi.run().await("a majority", hasMajority)
+	pi.do("keep", "tablet")
+	expect(t, 1, "let in stranger, friend and latecomer,", "", "health", "--dir", pi.dir)
+
+	for _, name := range []string{"stranger", "friend", "latecomer"} {
+		pi.do("remove", name, "--shrink")
 	}
+	pi.await("no trouble", func(s bodyline.Status) bool { return len(s.Troubles) == 0 && len(s.Members) == 3 })
+}
+
+func TestMembersFromBeforeTheOneThatAsksAreNotInQuestion(t *testing.T) {
+	t.Parallel()
+	old := newDevice(t, "old").found("storage")
+	newDevice(t, "earlier").enrol(old.invite(), "")
+	heir := newDevice(t, "heir").join(old, "storage")
+	newDevice(t, "later").enrol(old.invite(), "")
+	heir.awaitUp("old")
+	expect(t, 0, "a thief's: later.", "", "remove", "old", "--shrink", "--dir", heir.dir)
 }

@@ -29,6 +29,9 @@ func (a *app) sayEnded(verb, sentence, name string, ended *protocol.Ended) error
 		if len(ended.Admitted) > 0 {
 			p.line("These members joined by its invites, and stay: %s. Remove any that you do not know.", list(ended.Admitted))
 		}
+		if len(ended.Unconfirmed) > 0 {
+			p.line("These may be a thief's: %s. The Body is unhealthy until you `bodyline keep` or `bodyline remove` each.", list(ended.Unconfirmed))
+		}
 	})
 }
 

@@ -40,44 +40,39 @@ func (a *app) invite() *cobra.Command {
 
 func (a *app) remove() *cobra.Command {
 	var shrink, keep bool
+	var known []string
 	cmd := &cobra.Command{
 		Use: "remove NAME", Short: "Retire a member, and end the tokens and invites that it issued", Args: takes(1, 1),
 		ValidArgsFunction: a.completeMembers(),
 		RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) error {
-			before, err := c.Status(ctx)
-			if err != nil {
-				return err
-			}
-			ended, err := c.Retire(ctx, protocol.Removal{Name: args[0], Shrink: shrink, KeepTokens: keep})
+			ended, err := c.Retire(ctx, protocol.Removal{Name: args[0], Shrink: shrink, KeepTokens: keep, Keep: tidy(known)})
 			if err != nil {
 				if strings.Contains(err.Error(), "accept the shrink") {
 					return fmt.Errorf("%w with --shrink", err)
 				}
 				return err
 			}
-			if err := a.sayEnded("removed", "Removed", args[0], ended); err != nil || before.Host == args[0] {
-				return err
-			}
-			// The caller's own access may have ended with the member.
-			if after, err := c.Status(ctx); err == nil {
-				return checkHeirs(before, after)
-			}
-			return nil
+			return a.sayEnded("removed", "Removed", args[0], ended)
 		}),
 	}
 	keepTokensFlag(cmd, &keep)
+	cmd.Flags().StringSliceVar(&known, "keep", nil, "the `members` that it let in and that you know; any others stay unconfirmed")
 	cmd.Flags().BoolVar(&shrink, "shrink", false, "accept that fewer than three holders remain, so that the Body survives no loss")
 	return cmd
 }
 
-// checkHeirs fails if a removal ended with a new holder lost, which must not pass for a handover.
-func checkHeirs(before, after *protocol.Status) error {
-	for _, m := range after.Members {
-		if !m.Up && slices.Contains(after.Holders, m.Name) && !slices.Contains(before.Holders, m.Name) {
-			return fmt.Errorf("the new holder %s is away, and may lack the state; bring it back, or add a member", m.Name)
-		}
+func (a *app) keep() *cobra.Command {
+	return &cobra.Command{
+		Use: "keep NAME,...", Short: "Confirm members that a removed device had let in", Args: takes(1, 1),
+		ValidArgsFunction: a.completeMembers(),
+		RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) error {
+			names := tidy(strings.Split(args[0], ","))
+			if err := c.Keep(ctx, names...); err != nil {
+				return err
+			}
+			return a.say(map[string]any{"kept": names}, "Kept %s.", list(names))
+		}),
 	}
-	return nil
 }
 
 func (a *app) offer() *cobra.Command {

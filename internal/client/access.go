@@ -17,6 +17,11 @@ func (c *Client) Retire(ctx context.Context, removal protocol.Removal) (*protoco
 	return fetch[protocol.Ended](ctx, c, http.MethodPost, "/v1/remove", removal)
 }
 
+// Keep confirms members that a removed device had let in.
+func (c *Client) Keep(ctx context.Context, names ...string) error {
+	return c.post(ctx, "/v1/keep", protocol.Keeping{Names: names})
+}
+
 // Revoke is RevokeToken, with a report of the tokens and invites that end with the token.
 func (c *Client) Revoke(ctx context.Context, revocation protocol.Revocation) (*protocol.Ended, error) {
 	return fetch[protocol.Ended](ctx, c, http.MethodPost, "/v1/tokens/revoke", revocation)

@@ -1,8 +1,8 @@
-# Members that a stolen device let in stay (open)
+# Members that a stolen device let in stayed unquestioned
 
 **Found by** the project's own reasoning, before any tester.
 
-**How it showed.** `remove` ends a device's tokens and invites. Members that have already joined through them stay, and are only named.
+**How it showed.** `remove` ends a device's tokens and invites. Members that have already joined through them stayed, and were named once, in its output.
 
 **Cause.** The log cannot tell the members that a device's owner invited from those that its thief did. Both use the same key and leave the same records, so any rule that removes the thief's also removes the owner's.
 
@@ -10,18 +10,23 @@
 and so is the command, `remove laptop`. Whatever the Body does, it does in both: it keeps the thief's phone, or evicts the owner's, whose host then deletes its copy. Only the owner knows which run it is, so `remove` lists the candidates.
 Even that list rests on records that the stolen member wrote, and members are trusted. That is why the manual says to check all members.
 
-**Fix.** None was kept. Removing them with their inviter was built and tried on a founder with three invitees: the Body lost every member but one, and `remove` failed on that one. Asking for the time of the theft would be a new option, and no safer than the list that `remove` prints.
+**Fix.** The Body asks its owner, and saves the question. A removal without `--keep-tokens` marks as *unconfirmed* each member that the device let in, directly, through its tokens or through another such member, and any that those let in later.
+That is a trouble, which fails `health` until each is kept or removed. `--keep` answers in the same call, and `keep` later. An unconfirmed member cannot confirm any, unless no other is left.
+If the device also let in the member that asks, it was its owner's until then, so earlier invitees are not in question. That spares most who retire a founder from its heir.
 
-Three narrower rules were weighed later, and not built:
+**What lost.** Removing them with their inviter was built and tried on a founder with three invitees: the Body lost every member but one, and `remove` failed on that one. Asking for the time of the theft would be a new option, and no safer than the list that `remove` prints.
+
+Other rules were weighed later, and not built:
 
 | Option | Why it lost |
 |---|---|
 | Removing only invitees that do not hold | A thief's device offers `storage` and may stay, while retiring a founder evicts its owner's phones and sensors |
 | Removing only invitees that are away | The thief leaves one running, and the owner's sleeping laptop goes |
 | Refusing `remove` until each invitee is kept or removed | The stolen device stays a member meanwhile, and scripts that retire a founder fail |
+| Taking an unconfirmed member's rights away | If the confirmed ones are then lost, the owner is locked out, and any way back in is the thief's too. A member that holds could not be bound by it anyway. |
 
 Two relatives need no change. A token of format 1 names no issuer, but ends at any `remove`, and when any owner's token of that format is revoked, which covers all who could have issued it. Devices on one input share its webhook token, which is good only for that input; a device that must be revoked alone gets an input of its own.
 
-**Cost.** None.
+**Cost.** A thief's member keeps its rights until the owner removes it. Retiring an honest inviter without `--keep-tokens` can leave the Body unhealthy until a `keep`.
 
-**Test.** `TestRemovingAStolenDeviceEndsAllThatItIssued` checks that the survivors are named. `TestAMemberEndsWithTheDeviceThatLetItIn` is an expected failure.
+**Test.** `TestTheOwnerMustDecideOnEachMemberThatAStolenDeviceLetIn` and `TestMembersFromBeforeTheOneThatAsksAreNotInQuestion`. They replace a marked test that required the invitee to go unasked.

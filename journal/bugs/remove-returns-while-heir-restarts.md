@@ -11,9 +11,9 @@ If the heir stays away, the removal ends, and the command says so and exits 1.
 
 **What lost.** Waiting for ever would let a dead heir keep a stolen device in the Body.
 
-**Cost.** A removal can take 10 s longer. The command asks for the status before and after. The API, and a command whose own access ended, report only the removal.
+**Cost.** A removal can take 10 s longer.
 
 **Test.** `TestAnHeirThatRestartsDuringItsCopyIsAwaitedUntilItIsLost` and `TestANewLeaderAwaitsAnHeirThatTheLastFoundUnfit`, which failed before, and `TestARemovalFailsOnlyForANewHolderThatIsAway`.
 
-**Still open.** The check for a lost heir is the command's own. Through the API or the Go client, a removal whose heir has been away for 10 s is a plain success, though the Body may survive no loss.
-`status` shows it. `TestTheAPISaysThatARemovalHasLostItsHeir` is marked.
+**A second fix.** The check for a lost heir was at first the command's own, so through the API or the Go client such a removal was a plain success. It is now part of the API's answer, which fails with the heir's name.
+That also covers a command whose own access ended, and saves the command two requests. The failure does not list the tokens that ended. `TestTheAPISaysThatARemovalHasLostItsHeir` failed before.

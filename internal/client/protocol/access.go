@@ -12,6 +12,8 @@ type Ended struct {
 	Invites []string `json:"invites"`
 	// Admitted names the members that joined by its invites. They stay.
 	Admitted []string `json:"admitted"`
+	// Unconfirmed names the members that the owner must now keep or remove.
+	Unconfirmed []string `json:"unconfirmed,omitempty"`
 }
 
 // What is said of a Body between its recovery and its release.

@@ -95,7 +95,14 @@ type Removal struct {
 	Name   string `json:"name"`
 	Shrink bool   `json:"shrink,omitempty"`
 	// KeepTokens passes the tokens and invites that the member issued to whoever asks. Otherwise they end.
-	KeepTokens bool `json:"keep_tokens,omitempty"`
+	// It also says that the member was not stolen. Otherwise those that it let in become unconfirmed, unless Keep names them.
+	KeepTokens bool     `json:"keep_tokens,omitempty"`
+	Keep       []string `json:"keep,omitempty"`
+}
+
+// Keeping is the owner's word that these unconfirmed members are the owner's own.
+type Keeping struct {
+	Names []string `json:"names"`
 }
 
 // Offer changes a member's offers: Offers, unless nil, replaces them, and then Add and Drop edit them.

@@ -11,13 +11,14 @@ type TroubleKind = record.TroubleKind
 
 // The kinds that each member works out for itself. The ledger names the others.
 const (
-	Copied     TroubleKind = "copy"        // two running hosts have one member's key
-	OldImage   TroubleKind = "old-image"   // a member ran apart from an old disk image, and has stopped
-	NoMajority TroubleKind = "no-majority" // this host cannot get work saved
-	BadDisk    TroubleKind = "disk"        // this host's copy of the log is out of use
-	Held       TroubleKind = "held"        // the Body was recovered, and awaits its release
-	Outdated   TroubleKind = "outdated"    // a member's release is too old for the Body
-	NotRunning TroubleKind = "refused"     // no live member can run some components
+	Copied            TroubleKind = "copy"        // two running hosts have one member's key
+	OldImage          TroubleKind = "old-image"   // a member ran apart from an old disk image, and has stopped
+	UnconfirmedMember TroubleKind = "unconfirmed" // a removed device let members in, and the owner has not said whose they are
+	NoMajority        TroubleKind = "no-majority" // this host cannot get work saved
+	BadDisk           TroubleKind = "disk"        // this host's copy of the log is out of use
+	Held              TroubleKind = "held"        // the Body was recovered, and awaits its release
+	Outdated          TroubleKind = "outdated"    // a member's release is too old for the Body
+	NotRunning        TroubleKind = "refused"     // no live member can run some components
 )
 
 // Trouble is one thing about a Body that its owner should see. Status, health, the metrics and

@@ -99,7 +99,8 @@ func applyJoin(v *view.View, join *record.Join, now int64) *record.Rejection {
 	if rejection := admit(v, join.Member); rejection != nil {
 		return rejection
 	}
-	v.Members[len(v.Members)-1].Inviter = v.Invites[i].Issuer
+	joiner, inviter := &v.Members[len(v.Members)-1], v.Invites[i].Issuer
+	joiner.Inviter, joiner.Unconfirmed = inviter, v.Unconfirmed(inviter)
 	v.Invites = slices.Delete(slices.Clone(v.Invites), i, i+1)
 	return nil
 }
@@ -144,6 +145,9 @@ func applyRetire(v *view.View, retire *record.Retire) *record.Rejection {
 		return rejection
 	}
 	member.Retiring, member.Hasty = true, !retire.KeepThree
+	if retire.Question != nil {
+		questionInvitees(v, member.ID, retire.Question)
+	}
 	if retire.Ending == nil {
 		return nil
 	}

@@ -115,6 +115,8 @@ type Update struct {
 	// Newest comes from the leader, which has heard it from the member. It ends any Forgone.
 	Newest  version.Number `json:"newest,omitempty"`
 	Forgone version.Number `json:"forgone,omitempty"`
+	// Keep says that the owner knows the member, which is then no longer Unconfirmed.
+	Keep bool `json:"keep,omitempty"`
 }
 
 // Retire starts a member's removal. The member leaves the View once its replica is handed over.
@@ -124,6 +126,15 @@ type Retire struct {
 	KeepThree bool `json:"keep_three,omitempty"`
 	// Ending says what becomes of all that the member issued.
 	Ending *view.Ending `json:"ending,omitempty"`
+	// Question, if set, makes the members that it let in Unconfirmed.
+	Question *Question `json:"question,omitempty"`
+}
+
+// Question says which of a removed member's invitees the owner need not be asked about.
+type Question struct {
+	// Asker is the member whose own key asked for the removal, or 0.
+	Asker view.MemberID `json:"asker,omitempty"`
+	Keep  []string      `json:"keep,omitempty"`
 }
 
 // OpenReader makes Reader, which is random and not zero, the one reader of an output.

@@ -45,6 +45,13 @@ func (v *View) Line(root Issuer, unnamed bool) []Issuer {
 	return line
 }
 
+// Unconfirmed reports whether an issuer is an unconfirmed member, or a token that descends from one.
+func (v *View) Unconfirmed(issuer Issuer) bool {
+	return slices.ContainsFunc(v.Members, func(m Member) bool {
+		return m.Unconfirmed && slices.Contains(v.Line(Issuer{Member: m.ID}, false), issuer)
+	})
+}
+
 // Sparing returns a copy of the View, with tokens of its own, in which the ending cannot reach its Spare.
 func (v *View) Sparing(root Issuer, ending *Ending) *View {
 	next, spare := *v, Issuer{Token: ending.Spare}

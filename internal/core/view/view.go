@@ -78,6 +78,8 @@ type Member struct {
 	Forgone version.Number `json:"forgone,omitempty"`
 	// Inviter made the invite by which the member joined.
 	Inviter Issuer `json:"inviter,omitzero"`
+	// Unconfirmed marks a member that was let in by a device which has since been removed as if stolen, until the owner keeps it.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// Retiring marks a member that is removed as soon as its replica has been handed over.
 	Retiring bool `json:"retiring,omitempty"`
 	// Hasty lets a retiring holder go even if no member is there to take its place.

@@ -7,19 +7,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dustin/go-humanize/english"
-
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
-	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/host/allow"
-	"github.com/hearthnet/bodyline/internal/host/report"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
@@ -99,101 +94,6 @@ func (s *Server) admitted(r *Request) (*protocol.Welcome, error) {
 		return &protocol.Welcome{View: *v, Admission: admission}, err
 	}
 	return nil, &protocol.Error{Code: body.Unavailable, Unsure: true, Reason: "the inviter has fallen behind; join again with the same code"}
-}
-
-func remove(r *Request) (any, error) {
-	var removal protocol.Removal
-	if err := r.Decode(&removal); err != nil {
-		return nil, err
-	}
-	v := r.Body.View()
-	member := v.MemberByName(removal.Name)
-	if member == nil {
-		return nil, protocol.Errorf(body.Rejected, "no member is named %q", removal.Name)
-	}
-	ending := view.Ending{Unnamed: true, Keep: removal.KeepTokens, Heir: r.Grant.Issuer(), Spare: r.Grant.Key}
-	retire := record.Retire{Name: removal.Name, KeepThree: !removal.Shrink, Ending: &ending}
-	if _, err := access.Submit(r.Context(), r.Body, record.Command{Retire: &retire}); err != nil {
-		return nil, err
-	}
-	return ended(v, view.Issuer{Member: member.ID}, ending), awaitRemoval(r, member, removal.Shrink)
-}
-
-// awaitRemoval also asks the member, because a host that is removed may get no further View.
-func awaitRemoval(r *Request, member *view.Member, shrink bool) error {
-	name := member.Name
-	gone := func() bool {
-		// The last View of a removed host lists no members at all.
-		view := r.Body.View()
-		return view.Member(member.ID) == nil && (len(view.Members) > 0 || slices.Contains(view.Former, member.Key))
-	}
-	for wantedAt, wholeAt := time.Now(), time.Now(); r.Context().Err() == nil; {
-		ctx, cancel := context.WithTimeout(r.Context(), 200*time.Millisecond)
-		err := access.Until(ctx, r.Body, gone)
-		cancel()
-		if err == nil {
-			return nil
-		}
-		status, err := access.MemberStatus(r.Context(), r.Body)
-		if err != nil {
-			continue
-		}
-		if status.Removed && status.Self.Member == member.ID {
-			return nil
-		} else if status.Removed {
-			break
-		}
-		if !keptForMissing(status, member.ID) {
-			wholeAt = time.Now()
-		} else if time.Since(wholeAt) > timing.SwapAfter/2 {
-			return &protocol.Error{Code: body.Unavailable, Unsure: true, Reason: name + " is retiring, but stays while it runs and a large value is missing; see `bodyline status`"}
-		}
-		switch small, away := wantingHeirs(status, name); {
-		case shrink || len(small)+len(away) == 0:
-			wantedAt = time.Now()
-		case len(away) == 0:
-			return protocol.Errorf(body.Rejected, "%s is retiring, but no member has room to take its place; %s, "+acceptShrink, name, report.MakeRoom(small))
-		case time.Since(wantedAt) > timing.SwapAfter:
-			remedy := "bring back " + english.WordSeries(away, "or")
-			if len(small) > 0 {
-				remedy += ", " + report.MakeRoom(small)
-			}
-			return &protocol.Error{Code: body.Unavailable, Unsure: true, Reason: name + " is retiring, but no running member can take its place; " + remedy + ", " + acceptShrink}
-		}
-	}
-	return &protocol.Error{Code: body.Unavailable, Unsure: true, Reason: name + " is retiring, and leaves once its place is handed over"}
-}
-
-// keptForMissing reports whether a member is a running holder, whose copy of a missing large value may yet be read.
-func keptForMissing(s body.Status, id view.MemberID) bool {
-	member := s.View.Member(id)
-	return member != nil && s.View.Holders.Votes(member.ReplicaID) && slices.Contains(s.Up, id) && report.MissesValue(s)
-}
-
-const acceptShrink = "or remove it again and accept the shrink"
-
-// wantingHeirs names the members that lack the room, and those that are away, if a holder cannot leave without one of them.
-func wantingHeirs(s body.Status, name string) (small, away []string) {
-	leaver, holders := s.View.MemberByName(name), s.View.Holders
-	if leaver == nil || !holders.Votes(leaver.ReplicaID) {
-		return nil, nil
-	}
-	for _, m := range s.View.Members {
-		switch {
-		case !m.MayHold():
-		case s.Disks[m.ID] == msg.DiskTooSmall:
-			small = append(small, m.Name)
-		case !slices.Contains(s.Up, m.ID) && !holders.Votes(m.ReplicaID):
-			away = append(away, m.Name)
-		}
-	}
-	switch spare := s.View.Eligible() - min(len(holders.Voters), 3); {
-	case len(small) > spare:
-		return small, nil
-	case len(small)+len(away) > spare:
-		return small, away
-	}
-	return nil, nil
 }
 
 func offer(r *Request) (any, error) {

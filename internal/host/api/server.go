@@ -123,6 +123,7 @@ func (s *Server) route() {
 	s.Handle("POST /v1/invites/revoke", protocol.Owner, changing(revokeInvite))
 	s.Handle("POST /v1/release", protocol.Owner, changing(release))
 	s.Handle("POST /v1/remove", protocol.Owner, changing(remove))
+	s.Handle("POST /v1/keep", protocol.Owner, changing(keep))
 	s.Handle("POST /v1/offer", protocol.Owner, changing(offer))
 	s.Handle("GET /v1/tokens", protocol.Owner, tokens)
 	s.Handle("POST /v1/tokens", protocol.Owner, changing(issueToken))

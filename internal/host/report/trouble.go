@@ -43,10 +43,27 @@ func troubles(s body.Status, links dials, program *body.Program) []protocol.Trou
 	if s.Disk != "" {
 		list = append(list, protocol.Trouble{Kind: protocol.BadDisk, Count: 1, Summary: "this host's disk: " + s.Disk})
 	}
+	if names := Unconfirmed(s.View); len(names) > 0 {
+		list = append(list, protocol.Trouble{
+			Kind: protocol.UnconfirmedMember, Count: uint64(len(names)),
+			Summary: "a device that was removed had let in " + english.WordSeries(names, "and") + ", which may be a thief's",
+			Advice:  "run `bodyline keep NAME` for each that you know, and `bodyline remove NAME` for any other",
+		})
+	}
 	if s.View.Held {
 		list = append(list, protocol.Trouble{Kind: protocol.Held, Count: 1, Summary: protocol.HeldSummary, Advice: protocol.HeldAdvice})
 	}
 	return append(append(list, notRunning(&s.View.Plan, program)...), ExplainAll(s.Troubles)...)
+}
+
+// Unconfirmed names the members that the owner has yet to keep or remove.
+func Unconfirmed(v *view.View) (names []string) {
+	for _, m := range v.Members {
+		if m.Unconfirmed && !m.Retiring {
+			names = append(names, m.Name)
+		}
+	}
+	return names
 }
 
 // strays reports the members that ran alone from an old disk image, since they may have called values saved that the Body lacks.

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // journal/bugs/remove-returns-while-heir-restarts.md
@@ -15,9 +14,7 @@ func TestTheAPISaysThatARemovalHasLostItsHeir(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it waits 10 s for the heir")
 	}
-	if t.Parallel(); known.Bug(t, "the removal passes for a handover") {
-		return
-	}
+	t.Parallel()
 	a := withBacklog(t, 20)
 	newDevice(t, "b").join(a, "storage")
 	c := newDevice(t, "c").join(a, "storage")
