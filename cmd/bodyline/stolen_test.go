@@ -84,10 +84,11 @@ func TestTheOwnerMustDecideOnEachMemberThatAStolenDeviceLetIn(t *testing.T) {
 	stranger.await("the question", func(s bodyline.Status) bool { return len(s.Troubles) > 0 && len(s.Members) == 5 })
 	expect(t, 1, "cannot confirm", "", "keep", "stranger", "--dir", stranger.dir)
 	newDevice(t, "latecomer").enrol(stranger.invite(), "")
+	pi.do("keep", "tablet")
 	pi.kill()
 	pi.run().await("a majority", hasMajority)
-	pi.do("keep", "tablet")
-	expect(t, 1, "let in stranger, friend and latecomer,", "", "health", "--dir", pi.dir)
+	expect(t, 0, "let in stranger, friend and latecomer,", "", "status", "--dir", pi.dir)
+	expect(t, 1, "need attention", "", "health", "--dir", pi.dir)
 
 	for _, name := range []string{"stranger", "friend", "latecomer"} {
 		pi.do("remove", name, "--shrink")

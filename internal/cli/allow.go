@@ -165,6 +165,9 @@ func denyUse(allowed *allow.Allowance, what string, values, offers []string) err
 func showAllowance(p *page, allowed allow.Allowance) {
 	p.line("Capabilities\t%s", list(allowed.Capabilities))
 	p.line("Network\t%s", list(allowed.Network))
+	if len(allowed.Members) > 0 && !allowed.DialsAnywhere() {
+		p.line("Members at\t%s", list(allowed.Members))
+	}
 	if len(allowed.Commands) == 0 {
 		p.line("Command\tnone")
 	}

@@ -96,6 +96,9 @@ func (a *app) enrol(e *enrolling, verb string, running func(*client.Client) (*pr
 	if identity, err := client.Inspect(dir); err == nil && len(identity.Views) > 1 {
 		next += fmt.Sprintf("\nThis host now belongs to %d Bodies; pick this one with --body %.12s. Each may use only what `bodyline allow` lists for it.", len(identity.Views), membership.Body)
 	}
+	if len(membership.Dials) > 0 {
+		next += "\nThis host will look for its members at " + list(membership.Dials) + ", at public addresses, and where one has called from."
+	}
 	if membership.Held {
 		next += "\nIt is held: " + protocol.HeldSummary + "; " + protocol.HeldAdvice + "."
 	}

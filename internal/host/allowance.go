@@ -70,6 +70,7 @@ func (id *identity) furnish(memberships []membership) error {
 			}
 		}
 	}
+	id.noteOldMembers(memberships)
 	if id.rank(memberships); len(memberships) != 1 {
 		return nil
 	}
@@ -153,6 +154,7 @@ func (h *Host) enrol(m membership, terms Terms) (*Body, error) {
 	err := p.Allow(func(a *allow.Allowance) error {
 		a.Open, a.Capabilities = first && len(all) == 0 && (isNew || a.Open), terms.Offers
 		a.Unconfined = new(first && isNew || a.Open || a.IsUnconfined())
+		a.NoteMembers(othersAddrs(m.View, h.Key())...)
 		a.Guest = h.Guest(terms.Rank) && (a.Guest || isNew && len(m.View.Members) > 1)
 		return nil
 	})
@@ -237,6 +239,16 @@ func (b *Body) Rank() allow.Rank {
 // Review follows a change to the Body's resources: what is no longer allowed stops, and what was
 // refused is tried again.
 func (b *Body) Review() {
+	b.readAllowance()
+	if l := b.memberRun.Load(); l != nil {
+		l.Do(func(*body.Member) {
+			l.declare()
+			l.edges.Reprobe()
+		})
+	}
+}
+
+func (b *Body) readAllowance() {
 	b.reviewing.Lock()
 	defer b.reviewing.Unlock()
 	a, err := b.Resources().Allowance()
@@ -244,12 +256,6 @@ func (b *Body) Review() {
 		b.logger.Error("the Body may use nothing here until its allowance can be read", "error", err)
 	}
 	b.allowance.Store(&a)
-	if l := b.memberRun.Load(); l != nil {
-		l.Do(func(*body.Member) {
-			l.declare()
-			l.edges.Reprobe()
-		})
-	}
 }
 
 // forbidden gives a reason for each offer that the Body has recorded for this member and the

@@ -81,6 +81,7 @@ func (r *receiver) Up(c *transport.Channel) {
 	r.worker.post((*MemberRun)(r), schedule.Event{Barrier: true, Call: func() {
 		r.channels[c.Peer()] = c
 		r.member.PeerUp(c.Peer(), c.Nonce())
+		(*MemberRun)(r).noteMember(c)
 	}})
 }
 

@@ -233,6 +233,7 @@ func (l *MemberRun) catchUp() {
 		l.endpoint.SetPeers(peers)
 		for key, c := range l.channels {
 			l.member.PeerUp(key, c.Nonce())
+			l.noteMember(c)
 		}
 	}
 	if offers, declines := offersOf(view, h.Key()), l.body.declines(); !slices.Equal(offers, l.offers) || declines != l.declines {

@@ -1,12 +1,12 @@
-# Members' addresses bypass a Body's network rules (open)
+# Members' addresses bypassed a Body's network rules
 
 **Found by** the project's own reasoning, before any tester.
 
 **How it showed.** A later Body's owner lets in a member with any address, and the shared host dials it. With no majority, `status` then told that owner how the dial went, which maps the operator's network.
 
-**Cause.** Peers are dialled without a rule. A host cannot tell a member's true address from a false one before it has sent a packet there.
+**Cause.** Peers were dialled without a rule. A host cannot tell a member's true address from a false one before it has sent a packet there.
 
-**Fix.** Partly. For a Body whose allowance is not open, only the host's own key is told why a dial failed, unless the peer runs another version. The tenant chooses none of the bytes of the TLS greeting.
+**A first fix.** For a Body whose allowance is not open, only the host's own key is told why a dial failed, unless the peer runs another version. The tenant chooses none of the bytes of the TLS greeting.
 
 Filtering peers' addresses by the network rules was built. It stopped the dial, but a Body of three shared hosts with default allowances never formed (30 s, against 0.3 s without it). It was dropped: every operator would have to allow each member's every address in advance, and a move would cost the majority.
 
@@ -22,6 +22,12 @@ Three narrower rules were weighed too, and not built:
 | Dialling only where a member has connected from | Two shared hosts each wait for the other, at first and whenever both have moved |
 | Leaving out loopback | The rest of the operator's network stays in reach, and members behind a tunnel are cut off |
 
-**Cost.** A later Body's tokens, page and other members no longer see that host's dial errors.
+**The fix.** The third attempt joins two rules that each failed alone. A private address may be dialled if a member had it when the operator joined the Body, which `join` prints, or if a member has since called from it.
+Of any two members, the later therefore may dial the earlier, and the earlier may once they have met. Both lists are saved in the allowance, as addresses with ports, and serve no program.
+A folder of an older version starts with its members' present addresses. What is left of the laptop's case, a member that only dials out and a private one that joins after it, is mended by local discovery, or else reported at once as `barred`, and not first when the server dies.
 
-**Test.** `TestOnlyItsOperatorLearnsWhyAHostCouldNotDialForALaterBody`, which failed before. `TestAConfinedBodyCannotHaveItsHostDialAnAddress` is an expected failure.
+**Cost.** One small synced write on a shared host for each address at which it first meets a later Body's member. Two shared hosts that both move need discovery, `locate` or a rule, and so does a public name that leads to a private address.
+A member that has joined but never run is `barred` on shared hosts until it does. The operator sees the list only after the join, so false members that are planted before it can still be greeted.
+A later Body's tokens, page and other members do not see that host's dial errors.
+
+**Test.** `TestOnlyItsOperatorLearnsWhyAHostCouldNotDialForALaterBody` and `TestALaterBodyCannotHaveItsHostDialAnAddress`, which failed before, `TestSharedHostsFindEachOtherAfterEitherHasMoved` and `TestAMembersAddressAllowsNothingElse`.

@@ -88,6 +88,8 @@ type Membership struct {
 	Offers   []string `json:"offers"`
 	// Held is set from a recovery until the release.
 	Held bool `json:"held,omitempty"`
+	// Dials comes with the join of a later Body. It lists the addresses, beyond public ones, at which the host will look for its members.
+	Dials []string `json:"dials,omitempty"`
 }
 
 // Removal retires a member. Shrink accepts that fewer than three holders remain.

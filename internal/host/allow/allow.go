@@ -33,6 +33,9 @@ type Allowance struct {
 	Commands [][]string `json:"commands"`
 	// Network holds rules as CheckRule takes them.
 	Network []string `json:"network"`
+	// Members holds the addresses that the Body's members had when the host joined, and those that members have since
+	// called from. They may be dialled to look for a member, and for nothing else. Older versions left it out.
+	Members []string `json:"member_addrs,omitzero"`
 	// MemoryBytes and DiskBytes are the Body's shares of the host. Zero means no bound of its own.
 	MemoryBytes int64 `json:"memory_bytes,omitempty"`
 	DiskBytes   int64 `json:"disk_bytes,omitempty"`

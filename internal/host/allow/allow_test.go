@@ -77,3 +77,21 @@ func TestPublicLeavesOutTheMachinesOwnNetworks(t *testing.T) {
 		}
 	}
 }
+
+func TestAMembersAddressAllowsNothingElse(t *testing.T) {
+	var a Allowance
+	a.NoteMembers("192.168.1.5:7", "pi.local:7", "any:22", "any", "10.0.0.0/8:22", "10.0.0.1", "tenant.example.com:22")
+	for target, want := range map[[2]string]bool{
+		{"", "192.168.1.5:7"}:                 true,
+		{"pi.local", "192.168.1.6:7"}:         true,
+		{"", "203.0.113.9:7"}:                 true,
+		{"", "192.168.1.5:22"}:                false,
+		{"", "10.0.0.1:22"}:                   false,
+		{"tenant.example.com", "10.0.0.1:22"}: false,
+	} {
+		addr := netip.MustParseAddrPort(target[1])
+		if a.Dials(target[0], addr, nil) != want || a.Reaches(target[0], addr, nil) {
+			t.Errorf("%v: a member's dial should be allowed: %v, and a program's never", target, want)
+		}
+	}
+}

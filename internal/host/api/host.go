@@ -102,8 +102,12 @@ func Join(ctx context.Context, h *host.Host, enrolment protocol.Enrolment) (*pro
 		return nil, err
 	}
 	b, err := h.Add(&welcome.View, welcome.Admission, host.Terms{Offers: enrolment.Offers, Rank: enrolment.Rank})
-	if err == nil {
-		err = b.CatchUp(ctx, &welcome.View, invite.Inviter, welcome.Admission)
+	if err != nil {
+		return nil, err
 	}
-	return Membership(&welcome.View, h.Key()), err
+	membership := Membership(&welcome.View, h.Key())
+	if a := b.Allowance(); !a.DialsAnywhere() {
+		membership.Dials = a.Members
+	}
+	return membership, b.CatchUp(ctx, &welcome.View, invite.Inviter, welcome.Admission)
 }

@@ -2,7 +2,12 @@ package transport
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"net"
+	"net/netip"
+	"slices"
+	"syscall"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
@@ -21,11 +26,35 @@ func (t *Transport) eager(key ident.Key) bool {
 	return p != nil && now()-p.lostAt < timing.ShrinkAfter
 }
 
+var errBarred = errors.New("this host's operator has not allowed the address")
+
+// dialCheck is a net.Dialer's Control. It sees the address that a name has resolved to.
+type dialCheck = func(network, resolved string, _ syscall.RawConn) error
+
+// checkDial lets a dial of a peer go ahead if any of its Bodies may make it. A suggested address
+// comes from the operator or the local network, and not from a Body.
+func (t *Transport) checkDial(p *peer, addr string) dialCheck {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.config.MayDial == nil || slices.Contains(p.suggested, addr) {
+		return nil
+	}
+	endpoints := slices.Collect(maps.Keys(p.wanted))
+	return func(_, resolved string, _ syscall.RawConn) error {
+		name, _, _ := net.SplitHostPort(addr)
+		at, err := netip.ParseAddrPort(resolved)
+		if err == nil && !slices.ContainsFunc(endpoints, func(e *Endpoint) bool { return t.config.MayDial(e.body, name, at) }) {
+			return errBarred
+		}
+		return err
+	}
+}
+
 // dialTCP connects. The kernel repeats a lost SYN only after a second, so if eager it opens a further socket
 // at each beat. The first answer counts.
-func dialTCP(ctx context.Context, addr string, eager bool) (net.Conn, error) {
+func dialTCP(ctx context.Context, addr string, check dialCheck, eager bool) (net.Conn, error) {
 	return firstAnswer(ctx, eager, func(ctx context.Context) (net.Conn, error) {
-		return mdns.Dial(ctx, &net.Dialer{KeepAlive: -1}, addr)
+		return mdns.Dial(ctx, &net.Dialer{KeepAlive: -1, Control: check}, addr)
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
@@ -137,21 +138,27 @@ func (t *Transport) dialAll(p *peer) bool {
 	defer cancel()
 	addrs := t.targets(p, cancel)
 	var attempts sync.WaitGroup
+	var barred atomic.Int64
 	for i, addr := range addrs {
 		attempts.Go(func() {
 			select {
 			case <-ctx.Done():
 			case <-time.After(time.Duration(i) * stagger):
-				if reached, err := t.dial(ctx, p.key, addr); err != nil {
+				if reached, err := t.dial(ctx, p, addr); err != nil {
 					t.noteFailure(p, addr, reached, err)
 					if stranger, met := errors.AsType[wrongKey](err); met {
 						t.inquire(ctx, p, addr, stranger.key)
+					} else if errors.Is(err, errBarred) {
+						barred.Add(1)
 					}
 				}
 			}
 		})
 	}
 	attempts.Wait()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p.barred = p.session == nil && len(addrs) > 0 && barred.Load() == int64(len(addrs))
 	return len(addrs) > 0
 }
 
@@ -176,9 +183,9 @@ func (t *Transport) noteFailure(p *peer, addr string, reached bool, err error) {
 // ErrOtherVersion means that the host at an address speaks none of the Protocols.
 var ErrOtherVersion = errors.New("it runs another version of Bodyline")
 
-// dial tries for a session. It also reports whether the host with this key was there.
-func (t *Transport) dial(ctx context.Context, key ident.Key, addr string) (reached bool, err error) {
-	socket, secure, err := t.connect(ctx, key, addr, Protocols...)
+// dial tries for a session. It also reports whether the peer was there.
+func (t *Transport) dial(ctx context.Context, p *peer, addr string) (reached bool, err error) {
+	socket, secure, err := t.connect(ctx, p, p.key, addr, Protocols...)
 	if err != nil {
 		return false, err
 	}
@@ -186,14 +193,14 @@ func (t *Transport) dial(ctx context.Context, key ident.Key, addr string) (reach
 	return true, t.establish(ctx, socket, secure)
 }
 
-// connect returns once the other side has proved its key, which is before it has judged ours.
-func (t *Transport) connect(ctx context.Context, key ident.Key, addr string, protocols ...string) (*socket, *tls.Conn, error) {
+// connect goes to an address of p's. It returns once the other side has proved that it has key, which is before it has judged ours.
+func (t *Transport) connect(ctx context.Context, p *peer, key ident.Key, addr string, protocols ...string) (*socket, *tls.Conn, error) {
 	leave, err := t.outbound.enter(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer leave()
-	conn, err := dialTCP(ctx, addr, t.eager(key))
+	conn, err := dialTCP(ctx, addr, t.checkDial(p, addr), t.eager(key))
 	if err != nil {
 		return nil, nil, err
 	}

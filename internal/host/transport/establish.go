@@ -138,7 +138,7 @@ func (t *Transport) install(key ident.Key, process uint64, socket *socket, conn 
 	for e := range p.wanted {
 		s.list(e, !e.hidden)
 	}
-	p.session, p.problem, p.refusedAt = s, "", ""
+	p.session, p.problem, p.refusedAt, p.barred = s, "", "", false
 	t.introduce(p, slices.Collect(maps.Keys(p.wanted)), true)
 	p.wake()
 	p.hangUp()

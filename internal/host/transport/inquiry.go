@@ -28,7 +28,7 @@ func inquiryName(body ident.Body, stranger ident.Key) ident.Hash {
 // inquire follows a dial of a peer at which another key answered.
 func (t *Transport) inquire(ctx context.Context, p *peer, addr string, stranger ident.Key) {
 	for _, body := range t.adrift(ctx, p, stranger) {
-		socket, conn, err := t.connect(ctx, stranger, addr, inquiryProtocol)
+		socket, conn, err := t.connect(ctx, p, stranger, addr, inquiryProtocol)
 		if err == nil {
 			leave, name := t.visit(ctx, stranger, socket), inquiryName(body, stranger)
 			if _, err = conn.Write(name[:]); err == nil {
@@ -66,7 +66,7 @@ func (t *Transport) search(ctx context.Context, p *peer, addr string) {
 func (t *Transport) visitStranger(ctx context.Context, p *peer, addr string) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	socket, _, err := t.connect(ctx, p.key, addr, inquiryProtocol)
+	socket, _, err := t.connect(ctx, p, p.key, addr, inquiryProtocol)
 	if stranger, met := errors.AsType[wrongKey](err); met {
 		t.inquire(ctx, p, addr, stranger.key)
 	} else if err == nil {

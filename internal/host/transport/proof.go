@@ -112,7 +112,7 @@ func (t *Transport) prove(p *peer, e *Endpoint) (err error) {
 	for _, addr := range addrs {
 		var socket *socket
 		var conn *tls.Conn
-		if socket, conn, err = t.connect(ctx, p.key, addr, proofProtocol); err == nil {
+		if socket, conn, err = t.connect(ctx, p, p.key, addr, proofProtocol); err == nil {
 			defer t.visit(ctx, p.key, socket)()
 			return t.plead(ctx, conn, e.body, p.key, proof)
 		}

@@ -3,6 +3,7 @@ package transport
 import (
 	"crypto/tls"
 	"errors"
+	"net"
 	"sync"
 	"time"
 
@@ -71,6 +72,12 @@ type Channel struct {
 	partial [wire.Lanes][]byte
 	// vouched is set with down.
 	vouched bool
+}
+
+// IP is the address of the channel's other end.
+func (c *Channel) IP() string {
+	ip, _, _ := net.SplitHostPort(c.session.socket.RemoteAddr().String())
+	return ip
 }
 
 // Peer returns the key of the host at the other end.

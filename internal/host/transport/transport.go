@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -39,6 +40,8 @@ type Config struct {
 	Wrap func(peer ident.Key, wire Wire) Wire
 	// Prover, if set, lets this host show and take proofs of membership.
 	Prover Prover
+	// MayDial, if set, judges an address that a Body has for a peer, and the name that it was found under.
+	MayDial func(body ident.Body, name string, addr netip.AddrPort) bool
 }
 
 // Handler hears what happens to one Endpoint's channels. Its methods are called from any
@@ -104,6 +107,8 @@ type peer struct {
 	unwantedAt time.Duration
 	// problem is why the last attempt to connect failed.
 	problem string
+	// barred is set if the last round of dials was allowed none of its addresses.
+	barred bool
 }
 
 // shares reports whether some Body has both this peer and another.
@@ -216,6 +221,8 @@ type Link struct {
 	Datagrams bool
 	// Problem is why the last attempt to connect failed, if the link is down.
 	Problem string
+	// Barred says that the link is down, and that MayDial has refused every address of the peer.
+	Barred bool
 }
 
 // Links describes every wanted peer, in no particular order.
@@ -224,7 +231,7 @@ func (t *Transport) Links() []Link {
 	defer t.mu.Unlock()
 	var links []Link
 	for _, p := range t.peers {
-		link := Link{Key: p.key, Seen: p.seen, Problem: p.problem}
+		link := Link{Key: p.key, Seen: p.seen, Problem: p.problem, Barred: p.barred}
 		if p.session != nil {
 			link.Up, link.Tolerance = true, p.session.tolerance()
 			link.Datagrams = p.session.reaches()

@@ -1,0 +1,31 @@
+package allow
+
+import (
+	"net/netip"
+	"slices"
+	"strings"
+)
+
+// DialsAnywhere reports whether the Body is the operator's own, so that its members may be looked for at any address.
+func (a *Allowance) DialsAnywhere() bool {
+	return a.Open || a.IsUnconfined() || slices.Contains(a.Network, Any)
+}
+
+// Dials reports whether the host may look for one of the Body's members at addr, which it has found under name.
+func (a *Allowance) Dials(name string, addr netip.AddrPort, near Near) bool {
+	places := Allowance{Network: slices.Concat([]string{Public}, a.Network, a.Members)}
+	return a.DialsAnywhere() || places.Reaches(name, addr, near)
+}
+
+// NoteMembers adds addresses to Members. Past a bound, the oldest go.
+func (a *Allowance) NoteMembers(addrs ...string) {
+	noted := append([]string{}, a.Members...)
+	for _, addr := range addrs {
+		// A Body chooses its members' addresses, and must not pass a wider rule for one.
+		place, port, ok := splitRule(addr)
+		if ok && port != 0 && place != Any && !strings.Contains(place, "/") && CheckRule(addr) == nil {
+			noted = With(noted, addr)
+		}
+	}
+	a.Members = noted[max(0, len(noted)-maxNoted):]
+}
