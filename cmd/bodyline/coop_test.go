@@ -131,6 +131,15 @@ func TestCoop(t *testing.T) {
 	if tokens := succeed(t, "token", "list", "--dir", dirs[1], "--body", "home-0000"); strings.Contains(tokens, "thief") || !strings.Contains(tokens, "operator") {
 		t.Errorf("the tokens left are %s", tokens)
 	}
+	invitees := map[string]bool{}
+	for _, b := range decode[coop.Body](t, run(1, "unconfirmed", "list")) {
+		for _, m := range b.Members {
+			invitees[m.Name] = true
+		}
+	}
+	for name := range invitees {
+		run(0, "home-", "keep", name)
+	}
 	succeed(t, "token", "issue", "finder", "--dir", dirs[1], "--body", "home-0000")
 	must(t, hosts[1].cmd.Process.Signal(syscall.SIGKILL))
 	run(0, "home-0000", "replace", "h1", "fresh", "--dir", spare)

@@ -66,3 +66,12 @@ func (c *coopApp) revoke() *cobra.Command {
 	cmd.Flags().BoolVar(&removal.Shrink, "shrink", false, "also where fewer than three holders would remain")
 	return cmd
 }
+
+func (c *coopApp) keep() *cobra.Command {
+	return &cobra.Command{
+		Use: "keep MEMBER", Short: "Confirm, in all its Bodies, a host that a revoked one had let in", Args: takes(1, 1),
+		RunE: c.operating(func(ctx context.Context, o *coop.Operator, job coop.Job, args []string) error {
+			return o.Keep(ctx, job, args[0])
+		}),
+	}
+}

@@ -65,6 +65,7 @@ func (o *Operator) Swap(ctx context.Context, s Swap) error {
 		defer c.Close()
 		// A Body of two takes three holders while it has the heir too, and goes back to what it was.
 		removal.Name, removal.Shrink = member.Name, removal.Shrink || s.Heir != nil && slices.Contains(small, b.Body)
+		removal.KeepAll = s.Heir != nil // a host that is replaced has broken, so those that it let in are not in question
 		_, err = c.Retire(ctx, removal)
 		return remark, err
 	})
@@ -78,6 +79,26 @@ func (o *Operator) Swap(ctx context.Context, s Swap) error {
 		delete(known.Leaving, job)
 		delete(known.Small, job)
 	})
+}
+
+// Keep confirms a host, given by its name or key, in each selected Body that has it.
+func (o *Operator) Keep(ctx context.Context, job Job, name string) error {
+	_, bodies, err := o.begin(ctx, job, protocol.Contact{})
+	if err != nil {
+		return err
+	}
+	key, err := findHost(bodies, name, ident.Key{})
+	if err != nil {
+		return err
+	}
+	bodies = slices.DeleteFunc(bodies, func(b Body) bool { return b.current() && b.member(key) == nil })
+	t := job.count(len(bodies))
+	t.each(ctx, bodies, func(ctx context.Context, b Body) (string, error) {
+		c := o.connect(b, ident.Key{})
+		defer c.Close()
+		return "", c.Keep(ctx, b.member(key).Name)
+	})
+	return t.verdict()
 }
 
 // small reports whether a Body has too few copies to survive a loss. An older version reports none.

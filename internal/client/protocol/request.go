@@ -100,6 +100,8 @@ type Removal struct {
 	// It also says that the member was not stolen. Otherwise those that it let in become unconfirmed, unless Keep names them.
 	KeepTokens bool     `json:"keep_tokens,omitempty"`
 	Keep       []string `json:"keep,omitempty"`
+	// KeepAll stands for naming every member in Keep.
+	KeepAll bool `json:"keep_all,omitempty"`
 }
 
 // Keeping is the owner's word that these unconfirmed members are the owner's own.

@@ -110,6 +110,9 @@ func applyUpdate(v *view.View, update *record.Update) *record.Rejection {
 	if member == nil {
 		return record.Reject(record.Invalid, "no member is named %q", update.Name)
 	}
+	if update.Keep {
+		member.Unconfirmed = false
+	}
 	if update.Addrs != nil {
 		member.Addrs = (*update.Addrs)[:min(len(*update.Addrs), maxListed)]
 	}

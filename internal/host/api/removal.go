@@ -33,7 +33,7 @@ func remove(r *Request) (any, error) {
 	if err := checkMembers(v, removal.Keep); err != nil {
 		return nil, err
 	}
-	if asker := r.Grant.Issuer().Member; !removal.KeepTokens && asker != member.ID {
+	if asker := r.Grant.Issuer().Member; !removal.KeepTokens && !removal.KeepAll && asker != member.ID {
 		retire.Question = &record.Question{Asker: asker, Keep: removal.Keep}
 	}
 	if _, err := access.Submit(r.Context(), r.Body, record.Command{Retire: &retire}); err != nil {
