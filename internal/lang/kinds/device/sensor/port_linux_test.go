@@ -126,3 +126,31 @@ func TestTwoSensorsOnOnePortEachGetEveryLine(t *testing.T) {
 	other := watts.Edited(`sensor "it" { ; file = "port" ; baud = 300 ; }`)
 	rig.Mentions(t, rig.Receive(t, other.Start().Ended), "another sensor")
 }
+
+// A port that was quiet when it was opened costs each sensor exactly one line, and each reports it.
+func TestTwoSensorsOnAQuietPortEachReportOnlyTheFirstLine(t *testing.T) {
+	t.Parallel()
+	watts := rig.New(t, `sensor "it" { ; file = "port" ; emit = int(split(" ", value)[0]) ; }`)
+	volts := watts.Edited(`sensor "it" { ; file = "port" ; emit = int(split(" ", value)[1]) ; }`)
+	// A host that is held up hears the first line within its first second, and rightly drops it. The pause is then repeated.
+	watts.Eventually("both report the first line", func() bool {
+		port := plug(watts)
+		runs := []*rig.Run{watts.Start(), volts.Start()}
+		awaitRaw(t, port)
+		time.Sleep(3 * time.Second)
+		for n := range 100 {
+			port.Send(fmt.Sprintf("%d ", n))
+			port.Send(fmt.Sprintf("%d\r\n", 100+n))
+		}
+		reports := 0
+		for i, s := range runs {
+			s.Emitted = nil
+			if s.SaveUntil(fmt.Sprint(100*i + 99)); s.Emitted[0] == "error" {
+				reports, s.Emitted = reports+1, s.Emitted[1:]
+			}
+			rig.Equal(t, s.Emitted, rig.Numbers(100*i+1, 100*i+99)...)
+			s.Stop()
+		}
+		return reports == len(runs)
+	})
+}
