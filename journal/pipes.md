@@ -36,9 +36,12 @@ Only the consumer knows what it used, and it has three ways to say so.
 
 | Way | Acknowledged | Price |
 |---|---|---|
-| `recv OUT -- COMMAND` | When the command exits 0 | A process for each value |
+| `recv OUT -- COMMAND` | When the command exits 0 | A process and a commit for each value |
 | `recv --after N`, with `ack` | Only what the consumer names ([the bug](bugs/after-loses-behind-jq.md)) | One that never names any fills the Body, which is then reported |
 | `recv OUT > FILE` | When the file [is synced](bugs/recv-acknowledges-unsynced.md) | A sync whenever `recv` has caught up |
+
+The command form first batched its acknowledgements, as printing does. A tester (a model) then saw seven finished commands run again after a takeover.
+Each is now saved before the next command starts; `TestARecvThatIsKilledRepeatsOnlyTheCommandUnderWay` failed before.
 
 A failed command ends `recv` rather than being tried again. A service manager restarts it, and a value that can never be handled is then plain to see, where a silent loop would hide it.
 `TestRecvAcknowledgesOnlyWhatItsCommandHasHandled` took the place of the marked test, which asked a plain pipe for what no rule can give.

@@ -85,3 +85,12 @@ func TestAReadersNumberSkipsNothingOfAnOutputThatWasRemovedAndBroughtBack(t *tes
 	}
 	values(t, pi.dir, "out", "101", "102", "103") // Printing them after a number has acknowledged none.
 }
+
+func TestARecvThatIsKilledRepeatsOnlyTheCommandUnderWay(t *testing.T) {
+	t.Parallel()
+	pi := newDevice(t, "pi").found("storage")
+	pi.deploy(passOn(1))
+	pi.send("in", "1", "2", "3", "4")
+	attempt(t, "", "recv", "out", "--dir", pi.dir, "--", "sh", "-c", `[ $BODYLINE_SEQ != 3 ] || kill -9 $PPID`)
+	values(t, pi.dir, "out", "3", "4")
+}

@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -10,6 +11,8 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/service"
 )
 
 // syncBytes of a backlog at most are written to a file between two syncs.
@@ -71,9 +74,9 @@ const stopPatience = 5 * time.Second
 // handled runs a command for each value, and acknowledges the value if the command exits 0.
 type handled struct {
 	deliveries
-	ctx     context.Context
-	command []string
-	ack     func(seq uint64)
+	ctx      context.Context
+	command  []string
+	receiver *client.Receiver
 }
 
 func (h handled) Print(d client.Delivery) error {
@@ -84,10 +87,22 @@ func (h handled) Print(d client.Delivery) error {
 	err := cmd.Run()
 	switch {
 	case cmd.ProcessState != nil && cmd.ProcessState.Success(): // even if recv was stopped meanwhile
-		h.ack(d.Seq)
-		return nil
+		return h.acknowledge(d.Seq)
 	case h.ctx.Err() != nil:
 		return h.ctx.Err()
 	}
 	return fmt.Errorf("%s failed on value %d, which the next recv will get again: %w", h.command[0], d.Seq, err)
+}
+
+// acknowledge waits until the acknowledgement is saved, however long a majority is away,
+// so that only the command under way can ever run again.
+func (h handled) acknowledge(seq uint64) error {
+	h.receiver.Ack(seq)
+	for h.ctx.Err() == nil {
+		err := h.receiver.SaveAck(h.ctx)
+		if failure, ok := errors.AsType[*protocol.Error](err); h.ctx.Err() == nil && (!ok || failure.Code != service.Unavailable) {
+			return err
+		}
+	}
+	return h.ctx.Err() // Closing the receiver saves it.
 }

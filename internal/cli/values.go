@@ -163,7 +163,7 @@ func (a *app) following(cmd *cobra.Command, numbered bool, open opener) *cobra.C
 		if count > 0 || !cmd.Flags().Changed("count") {
 			out := deliveries{bufio.NewWriterSize(os.Stdout, 64<<10), a.json, numbered}
 			if command := commandIn(cmd, args); command != nil {
-				err = receiver.Drain(ctx, count, false, handled{deliveries: out, ctx: ctx, command: command, ack: receiver.Ack})
+				err = receiver.Drain(ctx, count, false, handled{deliveries: out, ctx: ctx, command: command, receiver: receiver})
 			} else {
 				err = printAll(ctx, receiver, count, options.After != nil, out)
 			}

@@ -52,7 +52,7 @@ func (a *acks) send(l *link) {
 	l.out.Bytes(protocol.KindAcks, l.await(func(reply protocol.Reply) {
 		for i, o := range offered {
 			if o.receiver.acking = false; reply.Err == nil && !slices.Contains(reply.Refused, i) {
-				o.receiver.ackSaved = o.seq
+				o.receiver.ackSaved = max(o.receiver.ackSaved, o.seq)
 			}
 		}
 	}), a.record)

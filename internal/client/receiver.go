@@ -364,6 +364,12 @@ func (r *Receiver) Close(ctx context.Context) error {
 	r.end(ErrClosed)
 	c.mu.Unlock()
 	r.announce() // Waits for a Handle that is running, and so for its acknowledgement.
+	return r.SaveAck(ctx)
+}
+
+// SaveAck waits until the last Ack is saved, for DefaultTimeout at most if there is no majority.
+func (r *Receiver) SaveAck(ctx context.Context) error {
+	c := r.client
 	c.mu.Lock()
 	ack, owed := protocol.Ack{Output: r.follow.Component, Reader: r.follow.Reader, Seq: r.acked}, r.acked > r.ackSaved
 	c.mu.Unlock()
@@ -373,6 +379,9 @@ func (r *Receiver) Close(ctx context.Context) error {
 	if err := c.insist(ctx, protocol.Call{Ack: &ack}); err != nil {
 		return fmt.Errorf("acknowledging %s up to %d: %w", r.connection, ack.Seq, err)
 	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	r.ackSaved = max(r.ackSaved, ack.Seq)
 	return nil
 }
 

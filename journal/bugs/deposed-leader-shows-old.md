@@ -16,7 +16,8 @@ That holds for every question, so a new report cannot forget it. `show`, `why`, 
 | A lease, renewed by liveness beats | Not built. The answer would depend on clocks, and a paused leader's lease looks fresh when it wakes. |
 | **A round of heartbeats** | Chosen. It writes nothing, and works with a full or stalled disk. |
 
-**Cost.** One round trip to the nearest majority for each question, and one number in each Raft heartbeat. A lone holder pays nothing. Values in flight are not touched.
+**Cost.** One round trip to the nearest majority for each question, and one number in each Raft heartbeat. A lone holder pays nothing.
+`GET /v1/values` at the leader of three hosts on loopback takes 0.68 ms, against 0.37 ms with the last release (medians of 1,000, twice).
 
 **What else it showed.** The extra messages moved seed 7 of the simulator's churn onto a case that seed 44 already had: a restarted leader's dial to a distant keeper of the time took 1.5 s,
 and the leader waits 1 s, as the manual says. The checker now excuses just that case.
