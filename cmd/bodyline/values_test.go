@@ -79,3 +79,24 @@ func TestAVariableShowsASavedValueThatItHasYetToTake(t *testing.T) {
 		user.expect("GET /v1/values/mode", "", 200, `"value":`+value)
 	}
 }
+
+func TestAReportFromAHostsOwnCopySaysThatItMayBeOld(t *testing.T) {
+	t.Parallel()
+	hosts, leader := threeLabHolders(t, 0, 0, 0)
+	marks := func(want bool) {
+		t.Helper()
+		for _, report := range []string{"losses", "traffic", "history"} {
+			got := attempt(t, "", report, "--json", "--dir", leader.dir)
+			if got.status != 0 || strings.Contains(got.stdout, `"stale":true`) != want || strings.Contains(got.stderr, "out of date") != want {
+				t.Errorf("%s should be marked: %v; it gave %+v", report, want, got)
+			}
+		}
+	}
+	marks(false)
+	for _, host := range hosts {
+		if host != leader {
+			host.kill()
+		}
+	}
+	marks(true)
+}

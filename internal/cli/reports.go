@@ -24,6 +24,9 @@ func report[T any](a *app, use, short string, fetch func(*client.Client, context
 			if err != nil {
 				return err
 			}
+			if own, ok := any(result).(interface{ IsStale() bool }); ok && own.IsStale() {
+				fmt.Fprintln(stderr, "bodyline: this host reaches no majority, so this is from its own copy, and may be out of date")
+			}
 			return a.print(result, func(p *page) { show(p, result) })
 		}),
 	}

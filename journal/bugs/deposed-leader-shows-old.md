@@ -9,6 +9,7 @@ A member without a leader also fell back on its own state, and only a later look
 
 **Fix.** The leader answers a question only once a majority has answered a heartbeat that was sent after the question came (`replica.ConfirmLead`, which is Raft's ReadIndex).
 That holds for every question, so a new report cannot forget it. `show`, `why`, the page's values, `settle` and `release` never take a member's own answer.
+`losses`, `traffic` and `history` still do, since they help with a recovery, but now say so (`TestAReportFromAHostsOwnCopySaysThatItMayBeOld`).
 
 | Option | Verdict |
 |---|---|

@@ -123,6 +123,7 @@ type Placed struct {
 
 // History is the continuity chain: the first record and the most recent ones.
 type History struct {
+	Staleness
 	Body string `json:"body"`
 	// Verified is set once the hashes have been checked.
 	Verified bool     `json:"verified"`
@@ -141,6 +142,7 @@ type Record struct {
 
 // Losses lists readings that were never saved, and actions that may or may not have happened.
 type Losses struct {
+	Staleness
 	Losses []Loss `json:"losses"`
 	// Cleared holds the reports whose host has since said that no reading was lost.
 	Cleared []Loss `json:"cleared,omitempty"`
@@ -197,6 +199,7 @@ type Doubt struct {
 
 // Traffic counts what has passed through each component, by name.
 type Traffic struct {
+	Staleness
 	StoredBytes int64           `json:"stored_bytes"`
 	Components  map[string]Flow `json:"components"`
 }
@@ -248,3 +251,12 @@ func (h *History) Verify() error {
 	h.Verified = err == nil
 	return err
 }
+
+// Staleness is part of the reports that a host gives even without a majority.
+type Staleness struct {
+	// Stale is set if the host reached no leader, and answered from its own copy.
+	Stale bool `json:"stale,omitempty"`
+}
+
+// IsStale returns Stale.
+func (s Staleness) IsStale() bool { return s.Stale }

@@ -34,7 +34,7 @@ func History(ctx context.Context, b *host.Body) (*protocol.History, error) {
 	if err != nil {
 		return nil, err
 	}
-	history := &protocol.History{Body: b.ID().String()}
+	history := &protocol.History{Staleness: protocol.Staleness{Stale: answer.Own}, Body: b.ID().String()}
 	names := memberNames{}
 	for _, member := range b.View().Members {
 		names[member.ID] = member.Name
@@ -150,7 +150,7 @@ func Losses(ctx context.Context, b *host.Body) (*protocol.Losses, error) {
 	if err != nil {
 		return nil, err
 	}
-	report := &protocol.Losses{Losses: []protocol.Loss{}, Doubts: []protocol.Doubt{}}
+	report := &protocol.Losses{Staleness: protocol.Staleness{Stale: answer.Own}, Losses: []protocol.Loss{}, Doubts: []protocol.Doubt{}}
 	for _, l := range answer.Losses {
 		if l.Dismissed {
 			continue
@@ -224,7 +224,7 @@ func Traffic(ctx context.Context, b *host.Body) (*protocol.Traffic, error) {
 }
 
 func trafficIn(answer body.Answer) *protocol.Traffic {
-	report := &protocol.Traffic{StoredBytes: answer.StoredBytes, Components: map[string]protocol.Flow{}}
+	report := &protocol.Traffic{Staleness: protocol.Staleness{Stale: answer.Own}, StoredBytes: answer.StoredBytes, Components: map[string]protocol.Flow{}}
 	for name, traffic := range answer.Traffic {
 		report.Components[name] = protocol.Flow(traffic)
 	}
