@@ -32,13 +32,13 @@ No version of MQTT tells a subscriber what was dropped. But Mosquitto numbers a 
 gap in packet numbers is the count. Other brokers take the lowest free number, or number a message as they send it.
 
 The first rule trusted gaps after 64 numbers in a row. It was wrong both ways: it missed Mosquitto's early drops, and said nothing of a broker that
-counts in a row and drops before it counts. Now the input asks for `$SYS/broker/version`, as a guest, and trusts the numbers of Mosquitto alone. Only Mosquitto was run.
+counts in a row and drops before it counts. Now the input asks for `$SYS/broker/version`, as a guest, and trusts the numbers of Mosquitto alone. Other brokers have [their own rule for repeats](bugs/mqtt-other-brokers.md).
 
 - **A drop at the end of a burst** shows only in the next message, which may be days away. At each connection, and after each quiet second that follows messages, the input
   subscribes to that topic for a moment, and its retained message supplies the number. Publishing to itself would do too, but needs a right to write, and reaches everyone on `#`.
 - **A failed call undoes its state,** so an unreadable payload would have made its own number look skipped. It is reported without failing.
-- **Overlapping filters.** Mosquitto sends a version 5 client one copy for each matching filter, so such an input keeps
-  to 3.1.1. There it spares the copies but skips their numbers, one for each further filter that the message before matched. Ignoring every small gap hid single drops.
+- **A gap is not always a loss.** Mosquitto also drops packets that it will send again, so the input [connects again first](bugs/mqtt-burst-comes-late.md).
+- **Overlapping filters.** Mosquitto numbers one copy for each matching filter, and [may or may not send them all](bugs/mqtt-overlap-twice.md). Each message says how many numbers may be skipped after it. Ignoring every small gap hid single drops.
 - Not chosen: warning whenever about 1,000 come at once (a guess at one setting, and no count), and reading
   `$SYS/broker/publish/messages/dropped` (it sums all clients, so another's trouble would raise the alarm).
 
@@ -70,7 +70,7 @@ The Source must know before it connects whether a session by its name is its own
 | The Processor drops a stale session's backlog | Nothing marks where the backlog ends. |
 
 The bookmark lies in the component's account, so it survives moves and edits and goes when the component does. Without one, the input
-takes a random name. It first [lets the queue empty](bugs/retained-overtakes-queue.md). On an edit it then saves the union of old and new filters, subscribes, unsubscribes, and at the next lull saves the new,
+takes a random name. On an edit it saves the union of old and new filters, subscribes, unsubscribes, and saves the new once the queue has emptied,
 so that after a crash at any point the bookmark covers what the broker has. It costs one more commit when a source starts.
 
 ## Repeats
@@ -88,7 +88,7 @@ A flag in the bookmark, set while connecting, was the other option: two more com
 
 The first rule counted a retained message only on a topic never heard before. It protected a topic with a retained A and then a live,
 unretained B, where the next move brings A again. But it missed every change of a state topic during a gap, and those are far more
-common. Now A counts once in that case, [unless it has QoS 1](bugs/stale-retained.md); `retained = "first"` keeps the old rule. Comparing with the last *replayed* message in place of
+common. Now the broker [says which messages were retained](mqtt-live-subscriptions.md), which settles both cases; `retained = "first"` keeps the old rule. Comparing with the last *replayed* message in place of
 the last heard fails for a door: closed (replayed), open (live), closed (in the gap).
 
 ## The client

@@ -10,6 +10,6 @@
 
 **What lost.** Subscribing early only to the added filters. One that overlaps a filter of the session still brings retained messages, and some brokers would send two copies until the old one goes.
 
-**Cost.** After such an edit, a retained message with QoS 0 can overtake the queue again. `TestARetainedMessageDoesNotOvertakeTheQueueAfterAnEditOfTheTopics` is marked to fail.
+**Cost.** After such an edit, a retained message with QoS 0 could overtake the queue again, until [a later fix](retained-overtakes-queue.md).
 
 **Test.** `TestSteadyTrafficDoesNotHoldUpAnAddedTopic`, which failed before.

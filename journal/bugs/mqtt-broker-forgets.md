@@ -12,4 +12,4 @@
 
 **Cost.** A clean restart is reported too, since it looks the same. The report takes up to 10 s. A forward step of the Body's time can raise it falsely.
 
-**Test.** `TestARestartThatKeepsTheSessionIsReported`, which failed before.
+**Test.** `TestARestartThatKeepsTheSessionIsReported`, which failed before. `TestABrokerThatForgetsItsQueueInACrashIsReported` does the same with a real host and broker.

@@ -1,4 +1,4 @@
-# A broker that forces client identifiers defeats `mqtt_in` (open)
+# A broker that forces client identifiers defeated `mqtt_in`
 
 **Found by** an independent tester (a model).
 
@@ -7,7 +7,7 @@
 **Cause.** Hosts also connect as guests, with random identifiers and no session: to probe the broker, to read its version and uptime, and for `mqtt_out`.
 Such a broker gives them all the input's identifier, so each evicts the input and ends its session.
 
-**Fix.** None. Give Bodyline a listener without that setting. These were weighed, and not built:
+**Weighed at first, and not built:**
 
 | Option | Why not |
 |---|---|
@@ -15,4 +15,8 @@ Such a broker gives them all the input's identifier, so each evicts the input an
 | Guests that keep the session | They would still evict the input, and be sent its messages. |
 | Refuse such a broker, known by the identifier that it assigns to a guest without one | Some brokers refuse an empty identifier, and it would save no message. |
 
-**Test.** `TestASessionLastsAtABrokerThatNamesClientsByTheirLogin`, marked to fail.
+**Fix.** The input's probe opens two guests. If the second evicts the first, the input is not placed, and `status` names the setting. This asks the broker for nothing unusual.
+
+**Cost.** One more connection for each probe.
+
+**Test.** `TestABrokerThatNamesClientsByTheirLoginIsRefused`.

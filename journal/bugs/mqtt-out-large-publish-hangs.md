@@ -16,3 +16,6 @@
 
 **Still open.** The long wait remains on macOS, and where the path dies beyond a proxy. The proxy acknowledges the bytes, so the client sees what a slow path would show.
 `TestALargePublicationGivesUpOnAPathThatDiesBeyondAProxy` is marked: on a virtual clock, 2 MiB waits for over eight minutes.
+
+Three more ways were weighed, and not built. A ping cannot pass the message, which is one packet. A second connection shows that the broker is up, but not whether the first is slow or dead.
+A subscription to the broker's uptime would show life in the other direction, but only at Mosquitto with `$SYS` readable. Giving up wrongly would turn a slow success into a doubt, while the wait costs only time.

@@ -1,13 +1,13 @@
-# Overlapping topics bring a message twice from some brokers (open)
+# Overlapping topics brought a message twice from some brokers
 
 **Found by** an independent tester (a model), on clients and connectors.
 
-**How it shows.** With `topics = ["tele/+/POWER", "tele/meter/#"]`, at Mosquitto with `allow_duplicate_messages true`, 1 to 5 each came twice, and nothing was reported. MQTT lets any broker do that.
+**How it showed.** With `topics = ["tele/+/POWER", "tele/meter/#"]`, at Mosquitto with `allow_duplicate_messages true`, 1 to 5 each came twice, and nothing was reported. MQTT lets any broker do that.
 By the code, the same holds for a moment at an edit whose old and new topics overlap.
 
-**Cause.** An input whose filters overlap speaks 3.1.1, and relies on the broker to send one copy.
+**Cause.** An input whose filters overlap spoke 3.1.1, and relied on the broker to send one copy. Mosquitto 2.1 sends them all by default.
 
-**Fix.** None. Use topics that do not overlap, or one wider topic and a `filter`. These were weighed, and not built:
+**Weighed at first, and not built:**
 
 | Option | Why not |
 |---|---|
@@ -15,4 +15,13 @@ By the code, the same holds for a moment at an edit whose old and new topics ove
 | Subscribe to one filter that covers both | It brings other devices' messages, which can fill the broker's queue, and an ACL may refuse it. |
 | Subscription identifiers of version 5 | The likeliest way. Existing sessions and their queues have none, and the input must know which filters stood when each message was queued. |
 
-**Test.** `TestOverlappingFiltersBringAMessageOnceFromABrokerThatCopiesIt`, marked to fail.
+**Fix.** A filter that another covers is not subscribed. The rest get subscription identifiers. A run of equal messages is one message, until an identifier comes again or every matching filter has had its copy.
+The run is saved state, so a move between two copies changes nothing. An edit that drops an overlapping filter ends the run while both still stand. A broker without identifiers is refused if filters overlap in part.
+
+**What failed.** The first version needed no state: it kept only the copy for the oldest matching filter. An independent tester (a model) found that it lost five of five messages after a restart of Mosquitto 2.0.11,
+which queues a single copy for a restored session, with either identifier. The same tester found doubles at the upgrade, when old subscriptions have no identifier yet.
+There a twin that skips no packet number is now a copy, at a broker that is known as Mosquitto or has been seen to skip numbers.
+
+**Cost.** A message that matches two filters is saved twice, each time after a short notice. Others cost nothing more.
+
+**Tests.** `TestOverlappingFiltersBringAMessageOnceFromABrokerThatCopiesIt`, which failed before, and those in `copies_test.go`.

@@ -1,4 +1,4 @@
-# Some MQTT losses cannot be counted or seen (open)
+# Some MQTT losses cannot be counted or seen
 
 **Found by** the project's own reasoning, before any tester.
 
@@ -15,4 +15,4 @@ Only a message of its own on the topic would tell them apart, and that would rea
 
 **Cost.** None.
 
-**Test.** `TestAMessageThatAnACLHidesIsReported` is an expected failure.
+**Test.** `TestATopicThatAnACLHidesDoesNotDisturbTheOthers` and `TestWhatCannotBeSeenIsAPossibleLoss`. A marked test that demanded a report is gone, since by the proof above none can pass it.

@@ -13,4 +13,6 @@ version 5, for its window.
 
 **Cost.** One more connection at such an edit.
 
+**Since then** the input stays in version 5, and [drops the copies itself](mqtt-overlap-twice.md).
+
 **Test.** `TestChangingOverlappingFiltersLosesAndRepeatsNothing`, which failed before.

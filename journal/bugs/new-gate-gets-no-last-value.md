@@ -14,7 +14,8 @@ A dropped topic is saved within the notice, since the ledger's rule is part of t
 **Cost.** If another broker has the same topic in another format, and has yet to send on it, a new gate gets the old broker's message as the new block reads it.
 A `sensor` whose address and reading have both changed since its last line still gives no last value, but says so.
 
-**Tests.** `TestALastMessageFillsAGateAfterEditsOfTheBrokerAndOfEmit` and `TestAMessageOfADroppedTopicIsNotTheLastValue`, which failed before.
+**Tests.** `TestALastMessageFillsAGateUnlessBothItsAddressAndItsReadingHaveChanged` and `TestAMessageOfADroppedTopicIsNotTheLastValue`, which failed before.
 
-**Still open.** That cost is a wrong answer, as an independent tester (a model) showed on real hosts, and on `914c486` too. One deploy moved an input to a broker that reports Fahrenheit, with an `emit` to suit, and the next added a gate.
-The old broker's 20 °C opened it as frost, unreported. A stamp cannot tell another broker from a new address of the same one. `TestANewGateDoesNotReadAnOldBrokersMessageWithTheNewEmit` is marked.
+**Undone in part.** That cost was a wrong answer, as an independent tester (a model) showed on real hosts, and on `914c486` too. One deploy moved an input to a broker that reports Fahrenheit, with an `emit` to suit, and the next added a gate.
+The old broker's 20 °C opened it as frost, unreported. A stamp cannot tell another broker from a new address of the same one.
+So the exception for the broker's address is gone. Such a last value is refused and reported, as a sensor's is. `TestANewGateDoesNotReadAnOldBrokersMessageWithTheNewEmit` failed before.

@@ -1,4 +1,4 @@
-# A stale retained message counted again (open for QoS 0)
+# A stale retained message counted again
 
 **Found by** the project's own reasoning, before any tester.
 
@@ -6,7 +6,7 @@
 
 **Cause.** A retained message is compared with the last one heard, and a subscriber is not told whether a live message was retained.
 
-**Fix.** A retained message comes with the QoS that it was published with. If that is 1, the session has already brought it, so it does not count on a topic that has been heard since the last *break*.
+**First fix.** A retained message comes with the QoS that it was published with. If that is 1, the session has already brought it, so it does not count on a topic that has been heard since the last *break*.
 A break is whatever may have cost the session a message: a gap in its numbers, a lost or older session, an edit of the topics, [a time at `qos = 0`](retained-lost-after-qos-edit.md), or a broker that is not known as Mosquitto.
 After one, and for QoS 0, A may have been published again unheard, and still counts. `retained = "first"` avoids that.
 
@@ -20,5 +20,10 @@ Format 2 kept only a topic's last payload, and no record of gaps. Its state is t
 
 **Cost.** Two more keys of state for each topic. A retained message [that an ACL hid](retained-lost-behind-acl.md) can be taken for a stale one.
 
-**Test.** `TestAStaleRetainedMessageDoesNotCountAgain`, which failed before, and `TestARetainedMessageThatTheSessionMissedCounts`. `TestAStaleRetainedMessageWithQoS0DoesNotCountAgain`,
-`TestARetainedMessageThatWasOvertakenDuringAMoveDoesNotCountAgain`, `TestAStaleRetainedMessageDoesNotCountAgainAfterTheUpgrade` and `TestAStaleRetainedMessageDoesNotCountAgainAfterAnEditOfTheTopics` are expected failures.
+**Second fix.** In MQTT 5 the broker [says which messages were retained](../mqtt-live-subscriptions.md), so A is known whatever its QoS, and through any break but a lost session.
+The first fix remains for 3.1.1, and now holds at any broker. An edit is no break for a topic that stays, and neither is the upgrade from `e2db8f3`.
+
+**What cannot be mended.** In 3.1.1 at QoS 0, "A retained, B unretained" gives the same bytes as a door that goes A, B, and A again during the move. The door is far more common, so A counts.
+
+**Tests.** `TestAStaleRetainedMessageDoesNotCountAgain`, its variants `AfterTheUpgrade` and `AfterAnEditOfTheTopics`, `TestAStaleRetainedMessageWithQoS0DoesNotCountAgain` and
+`TestARetainedMessageThatWasOvertakenDuringAMoveDoesNotCountAgain`, which failed before, and `TestARetainedMessageThatTheSessionMissedCounts`.
