@@ -6,15 +6,16 @@
 
 **Cause.** Ticks waited like commands.
 
-**Fix.** If every path to an effect begins at an interval, an action is passed over once an equal one waits that is at least half a second younger. Those that are passed over share a claim.
+**Fix.** If an effect is repeatable or its answers are read, and one plain path leads to it from an interval, an action is passed over once an equal one waits that is at least half a second younger. Those that are passed over share a claim.
 That is the interval's own rule for ticks that it has missed. Nothing new is stored, since the ledger sees an action without an answer.
 
 | Option | Why it lost |
 |---|---|
 | A default `expiry` of one period | Each tick would go to `errors`, and a Body that is slower than the period would make no poll at all. |
+| Pass over equal actions of any effect that only intervals feed | This was the first fix. A tester (a model) sent TOGGLE at each tick and again 2 s later. With the relay away for 5 s, one toggle was dropped unreported, and the pump stayed on. Equal bytes do not make a command a poll. |
 | Pass over any equal `request` | Two presses of a button that toggles a lamp are equal too. |
 | Pass over every older tick, equal or not | A tick may be the request's argument, as in fetching each hour's prices, and a `script` may turn it into a request to each of several devices. |
 
 **Cost.** An `http` without a `body` sends the tick's time, so its actions differ and still all go out.
 
-**Test.** `TestOfPollsThatHavePiledUpOnlyTheLastIsMade`, which failed before, and `TestOnlyAnActionThatAsksTheSameCanStandForAnother`.
+**Test.** `TestOfPollsThatHavePiledUpOnlyTheLastIsMade` and `TestEqualCommandsThatHavePiledUpAreAllCarriedOut`, which failed before, and `TestOnlyAnActionThatAsksTheSameCanStandForAnother`.

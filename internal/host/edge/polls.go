@@ -10,8 +10,9 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
-// A poll is an action that stems from the tick of an interval. It asks only for the present, so of equal polls that
-// have piled up only the last is carried out, just as an interval emits only the last of the ticks that it has missed.
+// A poll is an action that each tick of an interval leads to, and that is made for its answer or is safe to repeat. It asks only for
+// the present, so of equal polls that have piled up only the last is carried out, just as an interval emits only the last tick that it has missed.
+// Any other action is a command, such as a toggle or a dose, and counts even if it equals the next.
 
 const (
 	// pileUp is how much later than a poll its equal must be to supersede it. Quick ticks that arrive together are no backlog.
@@ -28,9 +29,9 @@ type poller interface {
 
 // polls keeps track of the polls that wait in one tenure.
 type polls struct {
-	// ticked says whether the effect gets only what stems from intervals, in this program.
+	// polling says whether the effect's actions are polls, in this program.
 	program *local.Program
-	ticked  bool
+	polling bool
 	newest  map[string]*newestPoll
 }
 
@@ -44,10 +45,11 @@ type newestPoll struct {
 func (f *effect) notePoll(t task) *newestPoll {
 	p := &f.polls
 	if program := f.site.program(); program != p.program {
-		p.program, p.ticked = program, stemsFromTicks(program.Components, f.shape.Name)
+		repeatable, read := f.shape.Repeatable, !f.site.Unread()
+		p.program, p.polling = program, (repeatable || read) && followsTicks(program.Components, f.shape.Name, repeatable && read)
 	}
 	device, compares := f.instance.Effect.(poller)
-	if !p.ticked || !compares || len(t.value) > largestPoll {
+	if !p.polling || !compares || len(t.value) > largestPoll {
 		return nil
 	}
 	action, err := f.instance.Outbox.Decode(t.value)
@@ -73,27 +75,30 @@ func (f *effect) notePoll(t task) *newestPoll {
 // isSuperseded may be called only on the loop. A round goes by the task's field skip.
 func (t task) isSuperseded() bool { return t.poll != nil && t.poll.handed-t.handed >= int64(pileUp) }
 
-// stemsFromTicks reports whether every path to a component begins at an interval, and passes through no device or custom kind.
-// What opens a gate is no such path.
-func stemsFromTicks(all []shape.Component, name string) bool {
+// followsTicks reports whether a component has one path to it, from an interval, on which nothing counts ticks or waits.
+// To pass over its action is then like missing a tick. What opens a gate is no such path.
+// A script may make several actions of a tick, which may work only together. So it may be on the path only if the component merely asks.
+func followsTicks(all []shape.Component, name string, merelyAsks bool) bool {
 	own := slices.IndexFunc(all, func(c shape.Component) bool { return c.Name == name })
 	if own < 0 {
 		return false
 	}
-	seen, ticks := map[int]bool{}, false
-	for queue := []int{own}; len(queue) > 0; queue = queue[1:] {
-		reader := &all[queue[0]]
+	reader := &all[own]
+	for range all { // no path without a loop is longer
+		var sources []*shape.Component
 		for input, link := range reader.From {
-			switch source := &all[link.Component]; {
-			case reader.Kind == "gate" && reader.Slot(input) != "", seen[link.Component]:
-			case source.Kind == "interval":
-				ticks = true
-			case source.Edge != shape.Inner || len(source.From) == 0 || source.KindNeed() != "":
-				return false
-			default:
-				seen[link.Component], queue = true, append(queue, link.Component)
+			if reader.Kind != "gate" || reader.Slot(input) == "" {
+				sources = append(sources, &all[link.Component])
 			}
 		}
+		if len(sources) != 1 {
+			return false
+		}
+		switch reader = sources[0]; {
+		case reader.Kind == "map", reader.Kind == "filter", reader.Kind == "gate", reader.Kind == "route", reader.Kind == "script" && merelyAsks:
+		default:
+			return reader.Kind == "interval"
+		}
 	}
-	return ticks
+	return false
 }
