@@ -5,11 +5,12 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt/mqttclient"
+	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
 )
 
 // matches reports whether any of the filters matches a topic, or overlaps another filter.
 func matches(filters []string, topic string) bool {
-	return slices.ContainsFunc(filters, func(filter string) bool { return mqttclient.Overlap(filter, topic) })
+	return slices.ContainsFunc(filters, func(filter string) bool { return mqtttopic.Overlap(filter, topic) })
 }
 
 func without(filters, others []string) []string {
@@ -30,7 +31,7 @@ func overlap(filters []string) bool {
 func widest(filters []string) []string {
 	return slices.DeleteFunc(slices.Clone(filters), func(narrow string) bool {
 		return slices.ContainsFunc(filters, func(wide string) bool {
-			return wide != narrow && !mqttclient.Shared(wide) && mqttclient.Covers(wide, narrow)
+			return wide != narrow && !mqtttopic.Shared(wide) && mqtttopic.Covers(wide, narrow)
 		})
 	})
 }
@@ -42,7 +43,7 @@ func subscriptionID(filter string) int {
 
 func countMatches(filters []string, topic string) (count int) {
 	for _, filter := range filters {
-		if mqttclient.Overlap(filter, topic) {
+		if mqtttopic.Overlap(filter, topic) {
 			count++
 		}
 	}

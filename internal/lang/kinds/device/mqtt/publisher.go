@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt/mqttclient"
+	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
 )
 
 // A connection is dead once its path has been cut for deadCut, however long its message might take.
@@ -57,7 +58,7 @@ func BuildOut(b component.Builder) component.Processor {
 		if order.Topic, err = topic(now, v); err != nil {
 			return order, err
 		}
-		if !mqttclient.ValidTopic(order.Topic) {
+		if !mqtttopic.ValidTopic(order.Topic) {
 			return order, fmt.Errorf("cannot publish to %.80q: a topic has 1 to 200 levels, and no +, #, control character or non-character", order.Topic)
 		}
 		order.Payload, err = p.payload.Render(now, v)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt/mqttclient"
+	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
 )
 
 // This file brings an input the messages that its broker has retained, which are called replays here. In MQTT 5
@@ -75,7 +76,7 @@ type fetch struct {
 
 // fetchRetained offers the replays of a session with live subscriptions, unless this run has done so.
 func (c *connection) fetchRetained() error {
-	filters := slices.DeleteFunc(slices.Clone(c.filters), mqttclient.Shared) // A guest would take the group's messages.
+	filters := slices.DeleteFunc(slices.Clone(c.filters), mqtttopic.Shared) // A guest would take the group's messages.
 	if !c.hasReplayed && c.retained != "ignore" && len(filters) > 0 {
 		if err := (&fetch{session: c}).run(filters); err != nil {
 			return err

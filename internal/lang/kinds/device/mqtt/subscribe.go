@@ -6,6 +6,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt/mqttclient"
+	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
 )
 
 // This file gives a session the input's subscriptions. The bookmark is saved before each step that
@@ -136,7 +137,7 @@ func (c *connection) turnLive() error {
 	c.setOptions(turning)
 	var standIns []string
 	for _, filter := range c.filters {
-		if !mqttclient.Shared(filter) { // A shared one brings no retained messages anyway.
+		if !mqtttopic.Shared(filter) { // A shared one brings no retained messages anyway.
 			filter = standInPrefix + c.session.clientID() + "/" + filter
 		}
 		standIns = append(standIns, filter)

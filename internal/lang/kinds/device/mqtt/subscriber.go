@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt/mqttclient"
+	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -44,7 +45,7 @@ func BuildIn(b component.Builder) component.Processor {
 		b.Fail(attribute, "name at least one topic")
 	}
 	for _, filter := range s.filters {
-		if !mqttclient.ValidFilter(filter) {
+		if !mqtttopic.ValidFilter(filter) {
 			b.Fail(attribute, "%q is not a topic filter: + stands for one whole level, and # for all that remain", filter)
 		}
 	}

@@ -1,4 +1,4 @@
-package mqttclient
+package mqtttopic
 
 import (
 	"slices"

@@ -1,4 +1,5 @@
-package mqttclient
+// Package mqtttopic checks and compares MQTT topics and filters, for the client and for the broker.
+package mqtttopic
 
 import (
 	"strings"
@@ -34,7 +35,7 @@ func ValidFilter(filter string) bool {
 
 // Overlap reports whether some topic matches both a and b, each a filter or a topic.
 func Overlap(a, b string) bool {
-	if a, b = unshared(a), unshared(b); strings.HasPrefix(a, "$") != strings.HasPrefix(b, "$") {
+	if a, b = Unshared(a), Unshared(b); strings.HasPrefix(a, "$") != strings.HasPrefix(b, "$") {
 		return false // a wildcard does not stand for a first level such as $SYS
 	}
 	for {
@@ -57,7 +58,7 @@ func Covers(a, b string) bool {
 	if !Overlap(a, b) {
 		return false
 	}
-	wide, narrow := strings.Split(unshared(a), "/"), strings.Split(unshared(b), "/")
+	wide, narrow := strings.Split(Unshared(a), "/"), strings.Split(Unshared(b), "/")
 	for i, level := range narrow {
 		switch {
 		case i < len(wide) && wide[i] == "#":
@@ -70,10 +71,10 @@ func Covers(a, b string) bool {
 }
 
 // Shared reports whether a filter names a group of clients, of which only one gets each message.
-func Shared(filter string) bool { return unshared(filter) != filter }
+func Shared(filter string) bool { return Unshared(filter) != filter }
 
-// unshared takes off the prefix of a shared subscription, which its messages do not have.
-func unshared(filter string) string {
+// Unshared takes off the prefix of a shared subscription, which its messages do not have.
+func Unshared(filter string) string {
 	if rest, ok := strings.CutPrefix(filter, "$share/"); ok {
 		_, filter, _ = strings.Cut(rest, "/")
 	}
