@@ -122,7 +122,7 @@ func (a *app) root() *cobra.Command {
 	group("Programs", a.check(), a.format(), a.test(), a.deploy(), a.program(), a.rollback())
 	group("Values", a.send(), a.recv(), a.ack(), a.tap(), a.show(), a.why())
 	group("Reports", a.webPage(), a.status(), a.plan(), a.history(), a.losses(), a.traffic(), a.health(), a.metrics())
-	group("Ownership", a.tokens(), a.set(), a.label(), a.secret(), a.folder(), a.allow(), a.deny())
+	group("Ownership", a.tokens(), a.mqtt(), a.set(), a.label(), a.secret(), a.folder(), a.allow(), a.deny())
 	group("Many Bodies", a.coop())
 	group("Repair", a.settle(), a.dismiss(), a.vouch(), a.forgo(), a.locate(), a.backup(), a.recover(), a.release())
 	root.AddCommand(a.version())

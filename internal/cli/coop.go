@@ -207,7 +207,7 @@ func (c *coopApp) export() *cobra.Command {
 			mux.Handle("GET /metrics", o.Exporter(job.Selection))
 			server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
 			context.AfterFunc(ctx, func() { server.Close() })
-			if err := c.say(serving{listener.Addr().String(), os.Getpid()}, "Serving http://%s/metrics", listener.Addr()); err != nil {
+			if err := c.say(serving{Listen: listener.Addr().String(), PID: os.Getpid()}, "Serving http://%s/metrics", listener.Addr()); err != nil {
 				return err
 			}
 			if err := server.Serve(listener); ctx.Err() == nil {

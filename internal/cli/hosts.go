@@ -178,12 +178,15 @@ func (a *app) join() *cobra.Command {
 type serving struct {
 	Listen string `json:"listen"`
 	PID    int    `json:"pid"`
+	// MQTT has the address for each --mqtt.
+	MQTT []string `json:"mqtt,omitempty"`
 }
 
 func (a *app) run() *cobra.Command {
 	var options host.Options
 	var tethered, sleeps bool
 	var webhooks string
+	var mqtt []string
 	cmd := &cobra.Command{
 		Use: "run", Short: "Run the host; Ctrl-C or SIGTERM hands its work over first", Args: takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -214,10 +217,15 @@ func (a *app) run() *cobra.Command {
 					return errors.Join(err, n.Close())
 				}
 			}
+			for i, place := range mqtt {
+				if mqtt[i], err = n.ServeMQTT(place); err != nil {
+					return errors.Join(fmt.Errorf("--mqtt %s: %w", place, err), n.Close())
+				}
+			}
 			if sleeps {
 				go watchSleep(ctx, n.Host)
 			}
-			err = a.say(serving{n.Local(), os.Getpid()}, "Serving %s on %s as process %d.", counted(len(n.Bodies()), "Body", "Bodies"), n.Local(), os.Getpid())
+			err = a.say(serving{n.Local(), os.Getpid(), mqtt}, "Serving %s on %s as process %d.", counted(len(n.Bodies()), "Body", "Bodies"), n.Local(), os.Getpid())
 			if err == nil {
 				<-ctx.Done()
 			}
@@ -229,6 +237,7 @@ func (a *app) run() *cobra.Command {
 	cmd.Flags().IntVar(&options.Workers, "workers", 0, "how many `loops` run the Bodies (default: by the number of cores)")
 	cmd.Flags().BoolVar(&options.MDNS, "mdns", true, "find members whose addresses have changed by multicast DNS; never on loopback")
 	cmd.Flags().StringVar(&webhooks, "webhooks", "", "also take values by plain, unencrypted HTTP at this `host:port`, from devices without TLS")
+	cmd.Flags().StringArrayVar(&mqtt, "mqtt", nil, "serve the Body's MQTT broker, unencrypted, at this `host:port`; with several Bodies, give BODY=host:port for each")
 	cmd.Flags().BoolVar(&sleeps, "watch-sleep", false, "hand over before the machine sleeps, as systemd-logind tells it")
 	cmd.Flags().BoolVar(&tethered, "tethered", false, "stop when standard input ends")
 	return cmd

@@ -26,9 +26,10 @@ func (a *app) set() *cobra.Command {
 		Long: "The settings are:\n" +
 			"  limit SIZE                   bounds state and backlog together, such as 8GiB\n" +
 			"  errors-keep all|COUNT|AGE    lets the error stream drop unread values past so many, or older than an age such as 24h\n" +
+			"  mqtt-anonymous true|false    lets anyone who can reach the MQTT broker use every topic without a password\n" +
 			"  strict-roll-call true|false  true by default; if false, a rebooted holder does not wait for holders that were away before\n" +
 			"  trust-reboots true|false     makes it wait for none; only if no disk image is ever restored or cloned",
-		ValidArgsFunction: completeChoices("limit", "errors-keep", "strict-roll-call", "trust-reboots"),
+		ValidArgsFunction: completeChoices("limit", "errors-keep", "mqtt-anonymous", "strict-roll-call", "trust-reboots"),
 		RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) error {
 			fetch := c.Settings
 			if len(args) > 0 {
@@ -42,8 +43,8 @@ func (a *app) set() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.say(settings, "limit\t%s\nstrict-roll-call\t%v\ntrust-reboots\t%v\nerrors-keep\t%s",
-				size(settings.LimitBytes), settings.StrictRollCall, settings.TrustReboots, settings.ErrorsKeep)
+			return a.say(settings, "limit\t%s\nstrict-roll-call\t%v\ntrust-reboots\t%v\nerrors-keep\t%s\nmqtt-anonymous\t%v",
+				size(settings.LimitBytes), settings.StrictRollCall, settings.TrustReboots, settings.ErrorsKeep, settings.MQTTAnonymous)
 		}),
 	}
 }
@@ -60,12 +61,14 @@ func parseSetting(args []string) (change protocol.SettingsChange, err error) {
 		change.LimitBytes = new(int64(bytes))
 	case args[0] == "errors-keep":
 		change.ErrorsKeep = &args[1]
+	case args[0] == "mqtt-anonymous":
+		change.MQTTAnonymous, err = parseSwitch(args)
 	case args[0] == "strict-roll-call":
 		change.StrictRollCall, err = parseSwitch(args)
 	case args[0] == "trust-reboots":
 		change.TrustReboots, err = parseSwitch(args)
 	default:
-		return change, usagef("the settings are limit, errors-keep, strict-roll-call and trust-reboots, not %q", args[0])
+		return change, usagef("the settings are limit, errors-keep, mqtt-anonymous, strict-roll-call and trust-reboots, not %q", args[0])
 	}
 	return change, err
 }

@@ -138,6 +138,8 @@ type Settings struct {
 	TrustReboots   bool  `json:"trust_reboots"`
 	// ErrorsKeep says which unread values the error stream keeps: "all", a number such as "1000", or an age such as "24h".
 	ErrorsKeep string `json:"errors_keep"`
+	// MQTTAnonymous lets clients use the MQTT broker without a user.
+	MQTTAnonymous bool `json:"mqtt_anonymous,omitempty"`
 }
 
 // SettingsChange changes the settings that it sets.
@@ -146,6 +148,7 @@ type SettingsChange struct {
 	StrictRollCall *bool   `json:"strict_roll_call,omitempty"`
 	TrustReboots   *bool   `json:"trust_reboots,omitempty"`
 	ErrorsKeep     *string `json:"errors_keep,omitempty"`
+	MQTTAnonymous  *bool   `json:"mqtt_anonymous,omitempty"`
 }
 
 // Secret is a value that a host keeps for its sources and effects.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/accord"
 	"github.com/hearthnet/bodyline/internal/core/bodytime"
+	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/custody"
 	"github.com/hearthnet/bodyline/internal/core/election"
 	"github.com/hearthnet/bodyline/internal/core/gateway"
@@ -41,6 +42,8 @@ type Member struct {
 	gateway  *gateway.Gateway
 	worker   *worker.Worker
 	custody  *custody.Custody
+	// brokerLink is nil until this host has had an MQTT client.
+	brokerLink *brokerlink.Link
 	// leader is nil unless this member leads.
 	leader *leader.Leader
 
@@ -155,6 +158,7 @@ func (m *Member) Poll() (next time.Duration) {
 func (m *Member) exchange() {
 	for range localHops {
 		m.gateway.Poll()
+		m.pollBrokerLink()
 		if err := m.worker.Round(); err != nil {
 			m.local.Env.Log("ending the epoch", "reason", err.Error())
 			m.hangUp()
@@ -187,7 +191,7 @@ func (m *Member) flush() {
 	if m.leader != nil {
 		m.leader.Flush()
 	}
-	if m.peers.Looped() || m.gateway.HasWork() || m.streamClient.stale && m.streamClient.leaderStream != nil {
+	if m.peers.Looped() || m.gateway.HasWork() || m.hasBrokerWave() || m.streamClient.stale && m.streamClient.leaderStream != nil {
 		m.local.WakeAt(m.local.Now)
 	}
 	m.worker.Wake()

@@ -104,6 +104,9 @@ func (m *Member) hangUp() {
 			m.clock.Led()
 		}
 		m.gateway.StreamLost(m.streamClient.welcomed)
+		if m.brokerLink != nil {
+			m.brokerLink.StreamLost()
+		}
 		m.streamClient = streamClient{streams: m.streamClient.streams}
 		m.worker.Stop()
 	}
@@ -177,6 +180,8 @@ func (m *Member) takeItem(kind, number uint64, payload []byte) bool {
 		if chunk := record.ReadChunk(&in); in.Err() == nil {
 			m.gateway.Deliver(number, chunk)
 		}
+	case msg.DownBroker:
+		return m.takeBatch(number, payload)
 	case msg.DownGone:
 		m.gateway.Gone(number, in.Uint())
 	case msg.DownEnded:

@@ -160,6 +160,8 @@ func (b *Metadata) Judge(term uint64, rec []byte) (record.Result, *record.Reject
 		return record.Result{}, b.applyStepRecord(term, kind, &r)
 	case record.KindAcks:
 		return b.applyAcks(r.Rest())
+	case record.KindBrokerStep:
+		return record.Result{}, b.applyBrokerStep(&r)
 	case former.KindPiece:
 		return record.Result{}, b.applyPiece(term, &r)
 	case former.KindUnwrap:
@@ -244,6 +246,12 @@ func (b *Metadata) applyFlowCommand(c *record.Command) (record.Result, *record.R
 		return record.Result{}, b.countLoss(c.Counted, true)
 	case c.Refused != nil:
 		b.noteRefusal(c.Refused)
+		return record.Result{}, nil
+	case c.BrokerUser != nil:
+		b.shelf.PutBrokerUser(c.BrokerUser.Name, c.BrokerUser)
+		return record.Result{}, nil
+	case c.RemoveBrokerUser != nil:
+		b.shelf.PutBrokerUser(*c.RemoveBrokerUser, nil)
 		return record.Result{}, nil
 	case c.Watch != nil:
 		return record.Result{}, b.watch(c.Watch)

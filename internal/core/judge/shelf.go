@@ -16,6 +16,9 @@ type Shelf interface {
 	// SenderValue and PutSenderValue keep the keys of sender_shelf.go. An empty value is none.
 	SenderValue(key []byte) []byte
 	PutSenderValue(key, value []byte)
+	// WriteBroker stores what the MQTT broker has changed. PutBrokerUser stores one of its users, or removes it if that is nil.
+	WriteBroker(step *record.BrokerStep)
+	PutBrokerUser(name string, user *record.BrokerUser)
 	// AddLink stores the newest record of the chain.
 	AddLink(link record.Link)
 	// KeepDoubt copies a value out of an outbox, ForgetDoubt drops that copy, and Requeue appends it as chunk.

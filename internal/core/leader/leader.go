@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/bodytime"
+	"github.com/hearthnet/bodyline/internal/core/broker"
 	"github.com/hearthnet/bodyline/internal/core/election"
 	"github.com/hearthnet/bodyline/internal/core/lag"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
@@ -51,6 +52,9 @@ type Leader struct {
 	versionsDue bool
 	// slowSpell is how long the member has been outpaced.
 	slowSpell lag.Spell
+	// broker is nil until the Body uses MQTT.
+	broker       *broker.Broker
+	brokerFailed bool
 
 	proposer
 	changes
@@ -136,6 +140,7 @@ func (l *Leader) Poll() {
 	l.pollUpkeep()
 	l.pollStorage()
 	l.pollEntrance()
+	l.pollBroker()
 	l.pollRanks()
 	l.pollSlow()
 	l.pollAway()

@@ -49,6 +49,8 @@ func (link *streamServer) take(kind, number uint64, payload []byte) bool {
 		} else {
 			l.linger(link, number, payload)
 		}
+	case msg.UpBroker:
+		return l.runningBroker().Take(link, number, payload)
 	case msg.UpFollow:
 		request, ok := msg.Decode[msg.FollowRequest](payload)
 		l.follow(link, number, request)
@@ -189,6 +191,7 @@ func (link *streamServer) submit(by *service.Caller, operation uint64, command r
 	result, rejection := l.command(command, func(result record.Result) {
 		l.noteChange(&command, -1)
 		l.recheck = l.recheck || command.OpenReader != nil
+		l.noteBrokerUser(&command)
 		if command.Dismiss != nil || command.Settle != nil || command.Refused != nil {
 			l.tellTroubles() // ahead of the reply, so that the caller's next look is up to date
 		}

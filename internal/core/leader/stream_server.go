@@ -143,6 +143,9 @@ func (l *Leader) Drop(p *peers.Peer, cause string) {
 	l.servers = slices.DeleteFunc(l.servers, func(other *streamServer) bool { return other == link })
 	link.closed = true
 	l.closeFeeds(link)
+	if l.broker != nil {
+		l.broker.StreamLost(link, l.member.Env.Now())
+	}
 	if link.planned || l.speculative.HasClaims(link.host) { // a member can resume a tenure before any plan has it
 		l.replanForLoss(link.name() + " " + cause)
 	}

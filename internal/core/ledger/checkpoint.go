@@ -35,6 +35,7 @@ type storedMetadata struct {
 	Term     uint64          `json:"term"`
 	Metadata *judge.Metadata `json:"books"`
 	Stocks   []stock         `json:"stocks"`
+	Broker   brokerBytes     `json:"broker,omitzero"`
 }
 
 // Open loads the checkpoint in one area of state.
@@ -69,7 +70,7 @@ func OpenUpTo(newest version.Number, state disk.Reader, area byte) (*Ledger, err
 		return nil, fmt.Errorf("%w: the checkpoint does not match its program", disk.ErrDamaged)
 	}
 	// The copies are without the room that decoding left to grow in.
-	l.Metadata, l.stocks = l.Clone(savedShelf{l}), slices.Clone(stored.Stocks)
+	l.Metadata, l.stocks, l.broker = l.Clone(savedShelf{l}), slices.Clone(stored.Stocks), stored.Broker
 	l.Index, l.Term, l.heard = stored.Index, stored.Term, make([][]byte, len(l.stocks))
 	for stream := range l.stocks {
 		l.heard[stream], l.stocks[stream].Heard = l.stocks[stream].Heard, nil
@@ -151,7 +152,7 @@ func (l *Ledger) BeginCheckpoint() *Checkpoint {
 			c.streams = append(c.streams, change)
 		}
 	}
-	c.metadata = wire.MustJSON(storedMetadata{Format: max(version.Oldest, l.View.Version), Index: l.Index, Term: l.Term, Metadata: &l.Metadata, Stocks: stocks})
+	c.metadata = wire.MustJSON(storedMetadata{Format: max(version.Oldest, l.View.Version), Index: l.Index, Term: l.Term, Metadata: &l.Metadata, Stocks: stocks, Broker: l.broker})
 	return c
 }
 

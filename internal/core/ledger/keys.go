@@ -23,6 +23,7 @@ const (
 	doubtKeys    = 'd' // by flow, then sequence number
 	parcelKeys   = 'u' // by unfinished parcel, then offset
 	senderKeys   = 'r' // as the judge names them
+	brokerKeys   = 'q' // by table, then as the MQTT broker names them
 	layoutKeys   = 'l' // by account
 	handoverKeys = 'o'
 	useKeys      = 'n' // by the folder and key that name a blob

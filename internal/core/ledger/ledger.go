@@ -44,6 +44,7 @@ type Ledger struct {
 	proposed []proposal
 	untidy   int
 	dropped  []folder
+	broker   brokerBytes
 	stowed   map[uint64]int // by parcel: how much of it the checkpoints hold
 }
 
@@ -176,6 +177,7 @@ func (l *Ledger) Traffic() map[string]Traffic {
 
 // StoredBytes is about the size of all state and backlog, and of what is in doubt or reserved.
 func (l *Ledger) StoredBytes() (total int64) {
+	total = l.broker.State + l.broker.Users
 	for c := range l.Accounts {
 		total += l.Accounts[c].Bytes
 	}

@@ -37,6 +37,7 @@ const (
 	UpTime    // asks for the time
 	UpInquire // epoch; a question of the runner's own
 	UpCaller  // the Caller of the operations that follow, or null
+	UpBroker  // an MQTT listener; a brokerlink.Wave
 )
 
 // What the leader sends down.
@@ -67,6 +68,7 @@ const (
 
 	DownTimeAnswer // answers upTime or a new leader stream: the term that started the steady time; its reading, its setbacks, how long the question was held
 	DownInquired   // epoch; answers UpInquire
+	DownBroker     // an MQTT listener; a brokerlink.Batch
 )
 
 // Hello is what a leader needs to know to plan for a member.

@@ -6,6 +6,7 @@ package query
 import (
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/broker"
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
@@ -32,6 +33,10 @@ type Question struct {
 	Lineage ident.Hash `json:"lineage,omitzero"`
 	// Stream asks for the identity of a stream.
 	Stream *graph.StreamName `json:"stream,omitempty"`
+	// BrokerUser asks for one user of the MQTT broker, BrokerUsers for all, and BrokerClients for its sessions.
+	BrokerUser    *string `json:"broker_user,omitempty"`
+	BrokerUsers   bool    `json:"broker_users,omitempty"`
+	BrokerClients bool    `json:"broker_clients,omitempty"`
 }
 
 // Answer is a report on saved state.
@@ -64,6 +69,10 @@ type Answer struct {
 	// Reader and Reused are those of that stream's judge.Flow, if clients may read it.
 	Reader uint64 `json:"reader,omitempty"`
 	Reused uint64 `json:"reused,omitempty"`
+	// BrokerAnonymous comes with BrokerUsers, and is the setting as of the same moment.
+	BrokerUsers     []record.BrokerUser `json:"broker_users,omitempty"`
+	BrokerAnonymous bool                `json:"broker_anonymous,omitempty"`
+	BrokerClients   []broker.Client     `json:"broker_clients,omitempty"`
 }
 
 const (
@@ -110,8 +119,26 @@ func (q Question) Run(saved *ledger.Ledger) (answer *Answer, err error) {
 			}
 		}
 	}
+	if err := q.askBroker(saved, answer); err != nil {
+		return answer, err
+	}
 	if q.Preview != nil {
 		answer.Changes, err = preview.Changes(saved, q.Preview)
 	}
 	return answer, err
+}
+
+func (q Question) askBroker(saved *ledger.Ledger, answer *Answer) (err error) {
+	answer.BrokerAnonymous = (q.BrokerUsers || q.BrokerUser != nil) && saved.View.Settings.MQTTAnonymous
+	if q.BrokerUsers {
+		answer.BrokerUsers = saved.BrokerUsers()
+	} else if q.BrokerUser != nil {
+		if user := saved.BrokerUser(*q.BrokerUser); user != nil {
+			answer.BrokerUsers = []record.BrokerUser{*user}
+		}
+	}
+	if q.BrokerClients {
+		answer.BrokerClients, err = broker.Clients(saved)
+	}
+	return err
 }

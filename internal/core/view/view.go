@@ -127,6 +127,8 @@ type Settings struct {
 	// and with TrustReboots for none. Format 2 was lax unless it said otherwise; its Bodies are now strict too.
 	LaxRollCall  bool `json:"lax_roll_call,omitempty"`
 	TrustReboots bool `json:"trust_reboots,omitempty"`
+	// MQTTAnonymous lets clients use the MQTT broker without a user.
+	MQTTAnonymous bool `json:"mqtt_anonymous,omitempty"`
 }
 
 // DefaultLimitBytes is the default bound on a Body's state and backlog.

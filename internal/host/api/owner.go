@@ -39,6 +39,9 @@ func set(r *Request) (any, error) {
 	if change.StrictRollCall != nil {
 		next.LaxRollCall = !*change.StrictRollCall
 	}
+	if change.MQTTAnonymous != nil {
+		next.MQTTAnonymous = *change.MQTTAnonymous
+	}
 	if change.TrustReboots != nil {
 		next.TrustReboots = *change.TrustReboots
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/api"
+	"github.com/hearthnet/bodyline/internal/host/listener"
 	"github.com/hearthnet/bodyline/internal/host/metrics"
 	"github.com/hearthnet/bodyline/internal/host/web"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
@@ -25,8 +26,9 @@ func Registry(custom ...component.Kind) (*component.Registry, error) {
 // Node is a running host.
 type Node struct {
 	*host.Host
-	api    *api.Server
-	served chan error
+	api       *api.Server
+	served    chan error
+	listeners map[*host.Body]*listener.Listener
 }
 
 // Start opens a host's folder, runs its Bodies and serves its API.
@@ -35,7 +37,7 @@ func Start(options host.Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{Host: h, api: api.New(h, options.Registry), served: make(chan error, 1)}
+	n := &Node{Host: h, api: api.New(h, options.Registry), served: make(chan error, 1), listeners: map[*host.Body]*listener.Listener{}}
 	web.Mount(n.api)
 	metrics.Mount(n.api, h)
 	h.Start()
@@ -51,6 +53,9 @@ func (n *Node) ServeWebhooks(addr string) error { return n.api.ServeWebhooks(add
 
 // Close hands over and stops. Clients are served until the hand-over is done.
 func (n *Node) Close() error {
+	for _, l := range n.listeners { // Devices take longer to move than work does, so they go first.
+		l.Close()
+	}
 	err := n.Host.Close()
 	n.api.Close()
 	return errors.Join(err, <-n.served)

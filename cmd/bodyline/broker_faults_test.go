@@ -1,0 +1,225 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/eclipse/paho.golang/autopaho"
+	"github.com/eclipse/paho.golang/packets"
+	"github.com/eclipse/paho.golang/paho"
+	"github.com/eclipse/paho.golang/paho/session"
+	"golang.org/x/sync/errgroup"
+)
+
+func TestADeviceThatVanishesWithItsHostGetsItsWillOnce(t *testing.T) {
+	t.Parallel()
+	hosts := openBrokerHosts(t, 3)
+	lost := awaitWhole(t, hosts)
+	other := hosts[(slices.Index(hosts, lost)+1)%3]
+	device := func(h *brokerHost, name string) *wireClient {
+		return connectWire(t, h.addr, &packets.Connect{ClientID: name, WillTopic: "state/" + name, WillMessage: []byte("offline"), WillQOS: 1})
+	}
+	watcher := connectWire(t, other.addr, &packets.Connect{})
+	watcher.subscribe("state/+", 1)
+	vanished, moved := device(lost, "vanished"), device(lost, "moved")
+
+	lost.signal(syscall.SIGSTOP)
+	defer lost.signal(syscall.SIGCONT)
+	back := device(other, "moved")
+	back.publish("state/moved", "online", false)
+	watcher.expect("state/moved", "online")
+	moved.send(&packets.Publish{Topic: "state/moved", Payload: []byte("stale"), QoS: 1, PacketID: 1})
+	watcher.expect("state/vanished", "offline")
+
+	// The host that was paused acknowledges nothing, and publishes neither the stale message nor a will.
+	lost.signal(syscall.SIGCONT)
+	moved.expectClosed()
+	vanished.expectClosed()
+	device(lost, "new").publish("state/new", "online", false)
+	watcher.expect("state/new", "online")
+	back.expectNoMore()
+}
+
+func TestClientsWaitForAMajorityAndNoneIsRefused(t *testing.T) {
+	t.Parallel()
+	hosts := openBrokerHosts(t, 3)
+	leader := awaitWhole(t, hosts)
+	others := slices.DeleteFunc(slices.Clone(hosts), func(h *brokerHost) bool { return h == leader })
+	publisher, subscriber := connectWire(t, leader.addr, &packets.Connect{}), connectWire(t, leader.addr, &packets.Connect{})
+	subscriber.subscribe("door", 0)
+	for _, h := range others {
+		h.kill()
+	}
+	publisher.send(&packets.Publish{Topic: "door", Payload: []byte("open"), QoS: 1, PacketID: 1})
+	newcomer := dialWire(t, leader.addr, &packets.Connect{})
+	for _, c := range []*wireClient{publisher, subscriber, newcomer} {
+		c.expectSilence(500 * time.Millisecond)
+	}
+	others[0].serve(t)
+	if acked, admitted := nextPacket[*packets.Puback](publisher), nextPacket[*packets.Connack](newcomer); acked.ReasonCode != 0 || admitted.ReasonCode != 0 {
+		t.Fatalf("got %v and %v", acked, admitted)
+	}
+	subscriber.expect("door", "open")
+	subscriber.expectNoMore()
+}
+
+// mqttRecord is what Paho's clients have sent and got. Each publisher has its own topic, on which it counts from 1.
+type mqttRecord struct {
+	mu    sync.Mutex
+	acked map[string]int
+	// got has, for each subscriber and topic, the numbers in order of arrival.
+	got map[[2]string][]int
+}
+
+// connectPaho starts a client that keeps its session, and tries each host in turn from the one given.
+func connectPaho(t *testing.T, hosts []*brokerHost, first int, id string, received func(*paho.Publish)) *autopaho.ConnectionManager {
+	t.Helper()
+	config := autopaho.ClientConfig{
+		KeepAlive: 1, SessionExpiryInterval: 3600, ConnectTimeout: time.Second, ReconnectBackoff: autopaho.NewConstantBackoff(20 * time.Millisecond),
+		ClientConfig: paho.ClientConfig{ClientID: id, PacketTimeout: patience, OnPublishReceived: []func(paho.PublishReceived) (bool, error){
+			func(p paho.PublishReceived) (bool, error) { received(p.Packet); return true, nil },
+		}},
+	}
+	for i := range hosts {
+		config.ServerUrls = append(config.ServerUrls, &url.URL{Scheme: "mqtt", Host: hosts[(first+i)%len(hosts)].name})
+	}
+	config.AttemptConnection = func(_ context.Context, _ autopaho.ClientConfig, server *url.URL) (net.Conn, error) {
+		addr := hosts[slices.IndexFunc(hosts, func(h *brokerHost) bool { return h.name == server.Host })].live.Load()
+		if addr == nil {
+			return nil, syscall.ECONNREFUSED
+		}
+		conn, err := net.Dial("tcp", *addr)
+		return packets.NewThreadSafeConn(conn), err
+	}
+	client, err := autopaho.NewConnection(t.Context(), config)
+	must(t, err)
+	must(t, client.AwaitConnection(t.Context()))
+	return client
+}
+
+// count publishes one number after another until stop is closed.
+func (r *mqttRecord) count(ctx context.Context, client *autopaho.ConnectionManager, topic string, qos byte, stop <-chan struct{}) error {
+	for n := 1; ; {
+		select {
+		case <-stop:
+			return nil
+		case <-time.After(time.Millisecond):
+		}
+		_, err := client.Publish(ctx, &paho.Publish{Topic: topic, QoS: qos, Payload: []byte(strconv.Itoa(n))})
+		if errors.Is(err, autopaho.ConnectionDownError) || errors.Is(err, session.ErrNoConnection) { // Paho has not taken it.
+			continue
+		} else if err != nil {
+			return fmt.Errorf("%s, number %d: %w", topic, n, err)
+		}
+		r.mu.Lock()
+		r.acked[topic] = n
+		r.mu.Unlock()
+		n++
+	}
+}
+
+// check returns the first broken promise. At QoS 1 a number may come again, but none may be skipped.
+func (r *mqttRecord) check(subscribers int) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for topic, acked := range r.acked {
+		for i := range subscribers {
+			highest := 0
+			for _, n := range r.got[[2]string{fmt.Sprint("subscriber", i), topic}] {
+				if n > highest+1 || n <= highest && strings.HasPrefix(topic, "qos2") {
+					return fmt.Errorf("subscriber %d got %d after %d on %s", i, n, highest, topic)
+				}
+				highest = max(highest, n)
+			}
+			if highest != acked {
+				return fmt.Errorf("subscriber %d got %d of %d acknowledged messages on %s", i, highest, acked, topic)
+			}
+		}
+	}
+	return nil
+}
+
+// awaitProgress waits until so many publishers have each had some more messages acknowledged.
+func (r *mqttRecord) awaitProgress(t *testing.T, publishers int) {
+	t.Helper()
+	r.mu.Lock()
+	before := maps.Clone(r.acked)
+	r.mu.Unlock()
+	retryUntilNil(t, func() error {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		ahead := maps.Clone(r.acked)
+		if maps.DeleteFunc(ahead, func(topic string, n int) bool { return n < before[topic]+20 }); len(ahead) < publishers {
+			return fmt.Errorf("the publishers went only from %v to %v", before, r.acked)
+		}
+		return nil
+	})
+}
+
+func retryUntilNil(t *testing.T, try func() error) {
+	t.Helper()
+	err := try()
+	for deadline := time.Now().Add(patience); err != nil && time.Now().Before(deadline); err = try() {
+		time.Sleep(20 * time.Millisecond)
+	}
+	must(t, err)
+}
+
+func TestMQTTTrafficKeepsItsPromisesThroughKillsAndPauses(t *testing.T) {
+	t.Parallel()
+	hosts := openBrokerHosts(t, 3)
+	r, stop := &mqttRecord{acked: map[string]int{}, got: map[[2]string][]int{}}, make(chan struct{})
+	for i := range hosts {
+		id := fmt.Sprint("subscriber", i)
+		_, err := connectPaho(t, hosts, i, id, func(p *paho.Publish) {
+			n, _ := strconv.Atoi(string(p.Payload))
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.got[[2]string{id, p.Topic}] = append(r.got[[2]string{id, p.Topic}], n)
+		}).Subscribe(t.Context(), &paho.Subscribe{Subscriptions: []paho.SubscribeOptions{{Topic: "+/#", QoS: 2}}})
+		must(t, err)
+	}
+	const publishers = 6
+	var publishing errgroup.Group
+	for i := range publishers {
+		qos := byte(1 + i%2)
+		topic := fmt.Sprintf("qos%d/%d", qos, i)
+		client := connectPaho(t, hosts, i, topic, nil)
+		publishing.Go(func() error { return r.count(t.Context(), client, topic, qos, stop) })
+	}
+	r.awaitProgress(t, publishers)
+	for _, h := range hosts {
+		h.signal(syscall.SIGSTOP)
+		r.awaitProgress(t, publishers)
+		h.signal(syscall.SIGCONT)
+		awaitWhole(t, hosts)
+	}
+	for _, lost := range [][]*brokerHost{hosts[:1], hosts[1:2], hosts[2:], hosts} {
+		for _, h := range lost {
+			h.kill()
+		}
+		if len(lost) == 1 {
+			r.awaitProgress(t, publishers)
+		}
+		for _, h := range lost {
+			h.serve(t)
+		}
+		awaitWhole(t, hosts)
+		r.awaitProgress(t, publishers)
+	}
+	close(stop)
+	must(t, publishing.Wait())
+	retryUntilNil(t, func() error { return r.check(len(hosts)) })
+	t.Log("acknowledged:", r.acked)
+}

@@ -1,0 +1,194 @@
+// Package broker holds the rules of the Body's MQTT broker: sessions, subscriptions, queues, retained
+// messages and wills. It is a keyed component without I/O, which runs beside the leader and lasts for one term.
+//
+// It takes listeners' events, and answers with steps: the keys that have changed. What listeners are to send is among those
+// keys, and goes to them only once the step is saved. So a client hears nothing that a majority does not have,
+// and the next leader's broker carries on from exactly what was saved. See journal/broker.md.
+//
+// The caller puts every step in the log, in order, and calls each one's function once it is saved.
+package broker
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// Facts are what a step needs to know of the Body.
+type Facts struct {
+	// Now is the host's steady clock, and Time the Body's.
+	Now  time.Duration
+	Time int64
+	View *view.View
+	// Limit is the most that the Body may store, and Full is set if it stores that much.
+	Limit int64
+	Full  bool
+}
+
+// Broker is the broker of one term.
+type Broker struct {
+	store store
+	facts Facts
+	// lastID is the last number given to a session or a message.
+	lastID uint64
+
+	listeners []*listener
+	sessions  map[sessionName]*session
+	routes    node
+	// routeBytes is about the memory that routes takes.
+	routeBytes int
+	// users caches those that sessions belong to.
+	users map[string]*record.BrokerUser
+
+	// ready holds the sessions that have something to do, and changed those that the step must store.
+	ready, changed []*session
+	reports        []string
+	// timersDue is when the first session's timer is, and stepDue when what has changed must go to the log.
+	timersDue, stepDue time.Duration
+	// unhurried counts the step's events that no client waits for.
+	unhurried int
+	// matched is where route gathers a message's receivers.
+	matched []*session
+}
+
+// New reads the sessions and subscriptions from a ledger that has applied all earlier terms.
+func New(saved Saved, facts Facts) *Broker {
+	b := &Broker{
+		store: store{saved: saved}, facts: facts, timersDue: timing.Never, stepDue: timing.Never,
+		sessions: map[sessionName]*session{}, users: map[string]*record.BrokerUser{},
+	}
+	totals := wire.NewReader(b.store.get(totalsTable, ""))
+	b.lastID, b.store.bytes = totals.Uint(), totals.Int()
+	b.loadListeners()
+	b.loadSessions()
+	return b
+}
+
+// Err reports that something stored could not be read. No later step may enter the log.
+func (b *Broker) Err() error { return b.store.failure() }
+
+// Due is when Step should next be called, unless a wave comes sooner.
+func (b *Broker) Due() time.Duration {
+	due := min(b.timersDue, b.stepDue)
+	for _, l := range b.listeners {
+		due = min(due, l.due())
+	}
+	if len(b.ready) > 0 {
+		return 0
+	}
+	return due
+}
+
+// Step does a bounded amount of work. If something must be saved now, it returns the step's record, and
+// a function to call once that is saved.
+func (b *Broker) Step(facts Facts) (rec []byte, saved func()) {
+	b.facts = facts
+	b.forgetAbsentListeners()
+	b.fireTimers()
+	b.store.effort = 0
+	b.takeEvents()
+	b.store.effort = 0
+	for len(b.ready) > 0 && !b.tired() {
+		s := b.ready[0]
+		b.ready[0], b.ready, s.isReady = nil, b.ready[1:], false
+		b.tend(s)
+	}
+	if facts.Now < b.stepDue {
+		return nil, nil
+	}
+	return b.cut()
+}
+
+// tired reports whether this part of the step has done its share of work.
+func (b *Broker) tired() bool { return b.store.effort >= stepEffort }
+
+// hurry has the step go to the log at the end of this turn.
+func (b *Broker) hurry() { b.stepDue = 0 }
+
+// linger lets an event that nobody waits for share the commit of a later one.
+func (b *Broker) linger() {
+	b.stepDue = min(b.stepDue, b.facts.Now+lingerTime)
+	if b.unhurried++; b.unhurried >= lingerEvents {
+		b.hurry()
+	}
+}
+
+func (b *Broker) cut() (rec []byte, saved func()) {
+	for _, s := range b.changed {
+		b.storeSession(s)
+	}
+	news := make([]news, len(b.listeners))
+	for i, l := range b.listeners {
+		news[i] = b.storeListener(l)
+	}
+	b.store.put(totalsTable, "", wire.AppendInt(wire.AppendUints(nil, b.lastID), b.store.bytes))
+	writes, keys := b.store.cut()
+	step := record.BrokerStep{Stored: b.store.bytes, Writes: writes, Reports: b.reports}
+	b.changed, b.reports, b.stepDue, b.unhurried = nil, nil, timing.Never, 0
+	defer wire.GiveBack(writes)
+	return step.Record(), func() {
+		for _, n := range news {
+			b.tell(n)
+		}
+		b.store.settle(keys)
+	}
+}
+
+func (b *Broker) newID() uint64 {
+	b.lastID++
+	return b.lastID
+}
+
+// handle takes one event. Only a session's present connection speaks for it, which fences every earlier one.
+func (b *Broker) handle(l *listener, e brokerlink.Event) {
+	b.store.effort += brokerlink.Weight(len(e.Body))
+	if e.Kind == brokerlink.Complete || e.Kind == brokerlink.Written {
+		b.linger()
+	} else {
+		b.hurry()
+	}
+	s := l.sessions[e.Conn]
+	switch {
+	case s == nil && e.Kind == brokerlink.Connect:
+		b.connect(l, e)
+	case s == nil:
+	case !b.admits(&s.Hello):
+		b.expel(s, brokerlink.NotAuthorized)
+	case !b.handleFor(s, e):
+		b.expel(s, brokerlink.Malformed)
+	}
+}
+
+// handleFor reports whether the event made sense.
+func (b *Broker) handleFor(s *session, e brokerlink.Event) bool {
+	switch e.Kind {
+	case brokerlink.Close:
+		return b.farewell(s, e)
+	case brokerlink.Subscribe:
+		return b.eachFilter(s, e, brokerlink.SubAck, b.subscribe)
+	case brokerlink.Unsubscribe:
+		return b.eachFilter(s, e, brokerlink.UnsubAck, b.unsubscribe)
+	case brokerlink.Publish:
+		return b.takePublish(s, e)
+	case brokerlink.Release:
+		b.takeRelease(s, e.Packet)
+	case brokerlink.Receive:
+		b.takeReceipt(s, e.Packet)
+	case brokerlink.Skip:
+		b.drop(s, "for it, because the client accepts no packet that large")
+		b.complete(s, e.Packet)
+	case brokerlink.Complete:
+		b.complete(s, e.Packet)
+	case brokerlink.Written:
+		r := wire.NewReader(e.Body)
+		s.unwritten = max(0, s.unwritten-r.Small()) // an earlier term may have sent them
+		b.wakeIfOwed(s)
+	default:
+		return false
+	}
+	return true
+}

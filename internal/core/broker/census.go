@@ -1,0 +1,33 @@
+package broker
+
+import (
+	"github.com/hearthnet/bodyline/internal/core/view"
+)
+
+// Client describes one saved session.
+type Client struct {
+	ID   string `json:"id"`
+	User string `json:"user,omitempty"`
+	// Connected says whether it has a connection. Member and Address are those of the latest, which began or ended at Since.
+	Connected bool          `json:"connected,omitempty"`
+	Member    view.MemberID `json:"member"`
+	Address   string        `json:"address,omitempty"`
+	Since     view.Noted    `json:"since"`
+	Waiting   int           `json:"waiting,omitempty"`
+	InFlight  int           `json:"in_flight,omitempty"`
+	Dropped   uint64        `json:"dropped,omitempty"`
+}
+
+// Clients lists the saved sessions, oldest first. It needs no running Broker.
+func Clients(saved Saved) (clients []Client, err error) {
+	st := &store{saved: saved}
+	for _, s := range readSessions(st) {
+		if s.countStages(); !s.Ended {
+			clients = append(clients, Client{
+				ID: s.Client, User: s.User, Connected: s.connected(), Member: s.Member, Address: s.Address, Since: s.Since,
+				Waiting: s.waiting.count, InFlight: s.outstanding + s.owed, Dropped: s.dropped,
+			})
+		}
+	}
+	return clients, st.failure()
+}

@@ -1,0 +1,96 @@
+package broker
+
+import (
+	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// copiedBytes is the largest message that is copied to each queue. A larger one is stored once, and its uses are counted.
+const copiedBytes = 512
+
+// item is one entry of a queue, or a retained message.
+type item struct {
+	// id numbers the message, and size is that of its encoding.
+	id   uint64
+	size int
+	// message is that encoding. A large one is here only while it is first routed.
+	message []byte
+
+	qos    byte
+	retain bool
+	// shared is set if the session was chosen from a group, so that nobody else has the message.
+	shared      bool
+	identifiers []byte
+	// expires is zero for a message that does not.
+	expires view.Noted
+
+	// replay, if set, is a filter. The item then has no message, and stands for the retained ones that match and are older than id.
+	replay string
+}
+
+func (it *item) isLarge() bool { return it.size > copiedBytes }
+
+func (it *item) weight() int { return brokerlink.Weight(it.size + len(it.replay)) }
+
+func (it *item) append(dst []byte) []byte {
+	dst = wire.AppendUints(dst, it.id, uint64(it.size), uint64(it.qos), it.expires.Epoch)
+	dst = wire.AppendBool(wire.AppendBool(wire.AppendInt(dst, it.expires.At), it.retain), it.shared)
+	dst = wire.AppendBytes(wire.AppendBytes(dst, it.identifiers), it.replay)
+	if it.isLarge() {
+		return dst
+	}
+	return wire.AppendBytes(dst, it.message)
+}
+
+func (s *store) readItem(data []byte) (it item, rest []byte) {
+	r := wire.NewReader(data)
+	it.id, it.size, it.qos, it.expires.Epoch = r.Uint(), r.Small(), byte(r.Uint()), r.Uint()
+	it.expires.At, it.retain, it.shared = r.Int(), r.Bool(), r.Bool()
+	it.identifiers, it.replay = r.Bytes(), wire.View(r.Bytes())
+	if !it.isLarge() {
+		it.message = r.Bytes()
+	}
+	s.check(r.Err())
+	return it, r.Rest()
+}
+
+// messageOf returns an item's encoded message.
+func (s *store) messageOf(it *item) []byte {
+	if it.message != nil {
+		return it.message
+	}
+	return s.get(largeTable, numberKey(it.id))
+}
+
+func (s *store) uses(key string) uint64 {
+	r := wire.NewReader(s.get(usesTable, key))
+	return r.Uint()
+}
+
+// hold counts one more use of an item's message, if that is large. The first stores it.
+func (s *store) hold(it *item) {
+	if !it.isLarge() {
+		return
+	}
+	key := numberKey(it.id)
+	uses := s.uses(key)
+	if uses == 0 {
+		s.insert(largeTable, key, it.message)
+	}
+	s.put(usesTable, key, wire.AppendUints(nil, uses+1))
+}
+
+// release undoes one hold. The last deletes the message.
+func (s *store) release(it *item) {
+	if !it.isLarge() {
+		return
+	}
+	key := numberKey(it.id)
+	if uses := s.uses(key); uses > 1 {
+		s.put(usesTable, key, wire.AppendUints(nil, uses-1))
+		return
+	}
+	s.put(usesTable, key, nil)
+	s.remove(largeTable, key, it.size)
+}

@@ -1,0 +1,41 @@
+package broker
+
+import "time"
+
+// The limits that docs/broker.md states.
+const (
+	maxSessions = 20_000
+	// The subscriptions of one session, and of all, may take so much memory. See routeBytes.
+	maxSessionRouteBytes = 8 << 20
+	maxRouteBytes        = 64 << 20
+	// A session may have so many deliveries unacknowledged, and gets no more once they weigh so much.
+	maxInFlight      = 1024
+	maxInFlightBytes = 1 << 20
+	// The broker may fill 1/brokerShare of the Body's limit, and one session's queue 1/queueShare.
+	brokerShare = 2
+	queueShare  = 16
+	// passingBytes may wait for a connected client even in a full broker, so that absent clients cannot stop the others.
+	passingBytes = 256 << 10
+	// ListenerGrace is how long a listener may be out of reach before its connections count as lost.
+	ListenerGrace = 5 * time.Second
+	// reportGap is the least time between two reports about one session.
+	reportGap = 5 * time.Second
+)
+
+// The bounds on one step, which keep the leader's loop free for other work.
+const (
+	// stepEffort is about the bytes that a step reads and writes for events, and again for sessions that are behind.
+	stepEffort = 256 << 10
+	// keyEffort is what reading or writing a key costs beyond its bytes.
+	keyEffort = 128
+	// A batch takes no more deliveries once its large messages come to batchLargeBytes.
+	batchLargeBytes = 8 << 20
+	// Acknowledgements wait for another event's commit for lingerTime, or until there are lingerEvents.
+	lingerTime   = 50 * time.Millisecond
+	lingerEvents = 256
+	// timerGap is the least time between two searches for timers that are due.
+	timerGap = 100 * time.Millisecond
+)
+
+// full reports whether the broker must not store more.
+func (b *Broker) full() bool { return b.facts.Full || b.store.bytes >= b.facts.Limit/brokerShare }

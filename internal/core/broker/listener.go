@@ -1,0 +1,256 @@
+package broker
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// Stream is the leader stream on which a listener is in reach.
+type Stream interface {
+	// PutBatch sends an encoded brokerlink.Batch, which it must copy.
+	PutBatch(listener uint64, batch []byte)
+	Member() view.MemberID
+}
+
+// listener is the broker's end of one brokerlink.Link.
+type listener struct {
+	id uint64
+	// taken counts the events that have had their effect. The stored batches are those after confirmed, up to batches.
+	taken, confirmed, batches uint64
+	changed                   bool
+	// sessions has each that is connected here, by the number of its connection.
+	sessions map[uint64]*session
+
+	// stream is nil while the listener is out of reach, as it has been since lostAt.
+	stream Stream
+	lostAt time.Duration
+	// inbox holds the events that wait. The first repeats of them have already been taken, from an earlier stream.
+	inbox   [][]byte
+	repeats uint64
+	// told is the last batch that the listener has or has been sent.
+	told uint64
+
+	// The step's orders name these large messages.
+	orders     []byte
+	large      []item
+	largeBytes int
+}
+
+func (b *Broker) loadListeners() {
+	for _, pair := range b.store.allSaved(listenerTable) {
+		l, r := b.addListener(binary.BigEndian.Uint64(pair.Key)), wire.NewReader(pair.Value)
+		l.taken, l.confirmed, l.batches = r.Uint(), r.Uint(), r.Uint()
+		b.store.check(r.Err())
+	}
+}
+
+func (b *Broker) addListener(id uint64) *listener {
+	l := &listener{id: id, sessions: map[uint64]*session{}, lostAt: b.facts.Now}
+	b.listeners = append(b.listeners, l)
+	return l
+}
+
+func (b *Broker) listener(id uint64) *listener {
+	for _, l := range b.listeners {
+		if l.id == id {
+			return l
+		}
+	}
+	return nil
+}
+
+// Take accepts an encoded brokerlink.Wave, which must not change afterwards, and reports whether it made sense.
+func (b *Broker) Take(from Stream, id uint64, data []byte) bool {
+	wave, ok := brokerlink.ReadWave(data)
+	l := b.listener(id)
+	switch {
+	case !ok:
+		return false
+	case l == nil && wave.Known:
+		// This need not wait for a commit, since a listener may close its connections at any time.
+		from.PutBatch(id, brokerlink.Batch{Forgotten: true}.Append(nil))
+		return true
+	case l == nil:
+		l = b.addListener(id)
+	}
+	if wave.After > l.taken || wave.Received < l.confirmed || wave.Received > l.batches {
+		return false // The listener has met a later leader.
+	}
+	if l.stream != from {
+		l.stream, l.inbox, l.repeats, l.told, l.changed = from, nil, l.taken-wave.After, wave.Received, true
+		b.wakeSessionsOf(l)
+		b.hurry()
+	}
+	for l.confirmed < wave.Received {
+		b.deleteBatch(l)
+	}
+	if len(wave.Events) > 0 {
+		l.inbox = append(l.inbox, wave.Events)
+	}
+	return true
+}
+
+// StreamLost says that a leader stream has ended. Its listener will send again whatever was not saved.
+func (b *Broker) StreamLost(stream Stream, now time.Duration) {
+	for _, l := range b.listeners {
+		if l.stream == stream {
+			l.stream, l.inbox, l.lostAt = nil, nil, now
+		}
+	}
+}
+
+func (l *listener) due() time.Duration {
+	switch {
+	case len(l.inbox) > 0:
+		return 0
+	case l.stream == nil:
+		return l.lostAt + ListenerGrace
+	}
+	return timing.Never
+}
+
+// takeEvents has the listeners take turns, so that a flood at one does not hold up another's clients.
+func (b *Broker) takeEvents() {
+	for took := true; took && !b.tired(); {
+		took = false
+		for _, l := range b.listeners {
+			if len(l.inbox) > 0 && !b.tired() {
+				b.takeEvent(l)
+				took = true
+			}
+		}
+	}
+	if b.tired() { // another goes first in the next step
+		b.listeners = append(b.listeners[1:], b.listeners[0])
+	}
+}
+
+func (b *Broker) takeEvent(l *listener) {
+	r := wire.NewReader(l.inbox[0])
+	event := brokerlink.ReadEvent(&r)
+	if l.inbox[0] = r.Rest(); !r.More() {
+		l.inbox[0], l.inbox = nil, l.inbox[1:]
+	}
+	if l.repeats > 0 {
+		l.repeats--
+		return
+	}
+	l.taken, l.changed = l.taken+1, true
+	b.handle(l, event)
+}
+
+// forgetAbsentListeners leaves their sessions to tend, which ends their connections.
+func (b *Broker) forgetAbsentListeners() {
+	b.listeners = slices.DeleteFunc(b.listeners, func(l *listener) bool {
+		if l.stream != nil || b.facts.Now < l.due() {
+			return false
+		}
+		for l.confirmed < l.batches {
+			b.deleteBatch(l)
+		}
+		b.store.put(listenerTable, numberKey(l.id), nil)
+		b.wakeSessionsOf(l)
+		for _, s := range l.sessions {
+			s.listener = nil
+		}
+		b.hurry()
+		return true
+	})
+}
+
+func (b *Broker) wakeSessionsOf(l *listener) {
+	for _, conn := range slices.Sorted(maps.Keys(l.sessions)) {
+		b.wake(l.sessions[conn])
+	}
+}
+
+// order adds to the batch that a listener gets once this step is saved.
+func (b *Broker) order(l *listener, o *brokerlink.Order) {
+	before := len(l.orders)
+	l.orders, l.changed = o.Append(l.orders), true
+	b.store.effort += len(l.orders) - before
+	b.hurry()
+}
+
+// attach has a listener's batch keep a large message, for as long as the batch may have to be sent.
+func (b *Broker) attach(l *listener, it *item) {
+	if !slices.ContainsFunc(l.large, func(other item) bool { return other.id == it.id }) {
+		b.store.hold(it)
+		l.large, l.largeBytes = append(l.large, item{id: it.id, size: it.size}), l.largeBytes+it.size
+	}
+}
+
+// news is what a listener may be told on a stream once a step is saved.
+type news struct {
+	listener       *listener
+	stream         Stream
+	taken, batches uint64
+}
+
+func (b *Broker) storeListener(l *listener) news {
+	if !l.changed {
+		return news{}
+	}
+	if len(l.orders) > 0 {
+		batch := wire.AppendBytes(make([]byte, 0, len(l.orders)+8), l.orders)
+		for _, it := range l.large {
+			batch = wire.AppendUints(batch, it.id, uint64(it.size))
+		}
+		l.batches++
+		b.store.put(batchTable, pairKey(l.id, l.batches), batch)
+	}
+	b.store.put(listenerTable, numberKey(l.id), wire.AppendUints(nil, l.taken, l.confirmed, l.batches))
+	l.orders, l.large, l.largeBytes, l.changed = nil, nil, 0, false
+	return news{l, l.stream, l.taken, l.batches}
+}
+
+func (b *Broker) readBatch(l *listener, number uint64) (orders []byte, large []item) {
+	r := wire.NewReader(b.store.get(batchTable, pairKey(l.id, number)))
+	for orders = r.Bytes(); r.More(); {
+		large = append(large, item{id: r.Uint(), size: r.Small()})
+	}
+	b.store.check(r.Err())
+	return orders, large
+}
+
+// deleteBatch drops the oldest that is stored.
+func (b *Broker) deleteBatch(l *listener) {
+	l.confirmed, l.changed = l.confirmed+1, true
+	_, large := b.readBatch(l, l.confirmed)
+	for i := range large {
+		b.store.release(&large[i])
+	}
+	b.store.put(batchTable, pairKey(l.id, l.confirmed), nil)
+}
+
+// tell sends a listener the saved batches that it lacks, or else only the count of its saved events.
+func (b *Broker) tell(n news) {
+	l := n.listener
+	if n.stream == nil || n.stream != l.stream {
+		return
+	}
+	for first := true; first || l.told < n.batches; first = false {
+		batch := brokerlink.Batch{Taken: n.taken}
+		if l.told < n.batches {
+			l.told++
+			orders, large := b.readBatch(l, l.told)
+			batch.Number, batch.Orders = l.told, orders
+			for i := range large {
+				batch.Large = append(batch.Large, brokerlink.Large{ID: large[i].id, Message: b.store.messageOf(&large[i])})
+			}
+		}
+		if b.Err() != nil {
+			return
+		}
+		data := batch.Append(wire.Borrow())
+		l.stream.PutBatch(l.id, data)
+		wire.GiveBack(data)
+	}
+}

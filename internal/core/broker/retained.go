@@ -1,0 +1,79 @@
+package broker
+
+import (
+	"strings"
+
+	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
+)
+
+// retain replaces a topic's retained message, or deletes it if the payload is empty. It reports false, and changes
+// nothing, if a full broker would have to grow.
+func (b *Broker) retain(message *brokerlink.Message, it *item) bool {
+	var old item
+	stored := b.store.get(retainedTable, message.Topic)
+	if len(stored) > 0 {
+		old, _ = b.store.readItem(stored)
+	}
+	if len(message.Payload) > 0 && b.full() && (len(stored) == 0 || it.size > max(old.size, copiedBytes)) {
+		return false
+	}
+	if len(stored) > 0 {
+		b.forgetRetained(message.Topic, stored, &old)
+	}
+	if len(message.Payload) > 0 {
+		b.store.hold(it)
+		b.store.insert(retainedTable, message.Topic, it.append(nil))
+	}
+	return true
+}
+
+func (b *Broker) forgetRetained(topic string, stored []byte, it *item) {
+	b.store.release(it)
+	b.store.remove(retainedTable, topic, len(stored))
+}
+
+// replay sends some of the retained messages that the first item of a session's queue stands for, and reports whether that was all.
+func (b *Broker) replay(s *session, marker *item) (finished bool) {
+	wildcard := strings.IndexAny(marker.replay, "+#")
+	switch {
+	case s.subscriptions[marker.replay] == nil:
+	case wildcard < 0:
+		b.sendRetained(s, marker, marker.replay, b.store.get(retainedTable, marker.replay))
+	case !b.replayPage(s, marker, strings.TrimSuffix(marker.replay[:wildcard], "/")):
+		return false
+	}
+	s.replayFrom = ""
+	return true
+}
+
+// replayPage goes through the next page of the topics that start with prefix.
+func (b *Broker) replayPage(s *session, marker *item, prefix string) (finished bool) {
+	pairs, next, more := b.store.scan(retainedTable, max(prefix, s.replayFrom))
+	for _, pair := range pairs {
+		switch topic := string(pair.Key); {
+		case !strings.HasPrefix(topic, prefix):
+			return true
+		case !s.hasRoom(marker.qos):
+			s.replayFrom = topic
+			return false
+		case mqtttopic.Overlap(marker.replay, topic):
+			b.sendRetained(s, marker, topic, pair.Value)
+		}
+	}
+	s.replayFrom = next
+	return !more
+}
+
+// sendRetained passes over a message that is newer than the subscription, since that follows in the session's queue.
+func (b *Broker) sendRetained(s *session, marker *item, topic string, stored []byte) {
+	if len(stored) == 0 {
+		return
+	}
+	if it, _ := b.store.readItem(stored); b.expired(&it) {
+		b.forgetRetained(topic, stored, &it)
+	} else if it.id < marker.id && b.mayRead(s, topic) {
+		it.qos, it.retain, it.identifiers = min(it.qos, marker.qos), true, marker.identifiers
+		b.send(s, &it)
+	}
+}

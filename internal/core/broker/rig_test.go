@@ -1,0 +1,236 @@
+package broker
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// tables stands for a ledger.
+type tables [tableCount]map[string][]byte
+
+func (s *tables) BrokerUser(string) *record.BrokerUser { return nil }
+func (s *tables) Err() error                           { return nil }
+
+func (s *tables) BrokerValue(table record.BrokerTable, key []byte) []byte {
+	return bytes.Clone(s[table][string(key)])
+}
+
+func (s *tables) BrokerPage(table record.BrokerTable, from []byte, n, _ int) (pairs []ledger.Pair, more bool) {
+	for _, key := range slices.Sorted(maps.Keys(s[table])) {
+		if key >= string(from) && len(pairs) < n {
+			pairs = append(pairs, ledger.Pair{Key: []byte(key), Value: bytes.Clone(s[table][key])})
+		}
+	}
+	return pairs, len(pairs) == n
+}
+
+// rig runs a Broker and its Links, with a log and streams that a test moves on by hand.
+type rig struct {
+	t       *testing.T
+	saved   tables
+	stored  int64
+	reports []string
+	facts   Facts
+	broker  *Broker
+	unsaved []unsavedStep
+	hosts   []*host
+}
+
+type unsavedStep struct {
+	record []byte
+	saved  func()
+}
+
+// host is a listener.
+type host struct {
+	rig      *rig
+	link     *brokerlink.Link
+	stream   *stream
+	conns    map[uint64]*conn
+	lastConn uint64
+}
+
+type stream struct{ up, down [][]byte }
+
+func (s *stream) PutBatch(_ uint64, batch []byte) { s.down = append(s.down, bytes.Clone(batch)) }
+func (s *stream) Member() view.MemberID           { return 1 }
+
+// conn holds the orders that a client has yet to read.
+type conn struct {
+	host   *host
+	number uint64
+	orders []brokerlink.Order
+	closed bool
+}
+
+func newRig(t *testing.T) *rig {
+	r := &rig{t: t, facts: Facts{Now: time.Hour, Time: 1e18, Limit: 1 << 30, View: &view.View{Settings: view.Settings{MQTTAnonymous: true}}}}
+	for i := range r.saved {
+		r.saved[i] = map[string][]byte{}
+	}
+	for id := range uint64(3) {
+		h := &host{rig: r, stream: &stream{}, conns: map[uint64]*conn{}}
+		h.link, r.hosts = brokerlink.New(id+1, h), append(r.hosts, h)
+	}
+	r.broker = New(&r.saved, r.facts)
+	return r
+}
+
+func (h *host) Saved(brokerlink.Event) {}
+func (h *host) Linked(bool)            {}
+func (h *host) Forgotten()             { h.restart() }
+
+func (h *host) Obey(order brokerlink.Order) {
+	if c := h.conns[order.Conn]; c != nil {
+		c.orders = append(c.orders, order)
+	}
+}
+
+// cut loses all that is on the host's stream.
+func (h *host) cut() {
+	h.rig.broker.StreamLost(h.stream, h.rig.facts.Now)
+	h.link.StreamLost()
+	h.stream = &stream{}
+}
+
+func (h *host) restart() {
+	h.cut()
+	for _, c := range h.conns {
+		c.closed = true
+	}
+	h.link, h.conns = brokerlink.New(h.link.ID()+uint64(len(h.rig.hosts)), h), map[uint64]*conn{}
+}
+
+// sendUp and takeDown each move one message along the stream, and report whether there was one.
+func (h *host) sendUp() bool {
+	if h.link.HasWave() {
+		h.stream.up = append(h.stream.up, h.link.AppendWave(nil))
+	}
+	return h.rig.pass(&h.stream.up, func(wave []byte) bool { return h.rig.broker.Take(h.stream, h.link.ID(), wave) })
+}
+
+func (h *host) takeDown() bool { return h.rig.pass(&h.stream.down, h.link.Take) }
+
+func (r *rig) pass(lane *[][]byte, take func([]byte) bool) bool {
+	if len(*lane) == 0 {
+		return false
+	}
+	first := (*lane)[0]
+	if *lane = (*lane)[1:]; !take(first) {
+		r.t.Fatal("one end of a link could not follow the other")
+	}
+	return true
+}
+
+func (r *rig) step() bool {
+	if r.broker.Due() > r.facts.Now {
+		return false
+	}
+	if rec, saved := r.broker.Step(r.facts); r.broker.Err() != nil {
+		r.t.Fatal(r.broker.Err())
+	} else if rec != nil {
+		r.unsaved = append(r.unsaved, unsavedStep{rec, saved})
+	}
+	return true
+}
+
+func (r *rig) commit() bool {
+	if len(r.unsaved) == 0 {
+		return false
+	}
+	first := r.unsaved[0]
+	reader := wire.NewReader(first.record[1:])
+	step, ok := record.ReadBrokerStep(&reader)
+	if !ok {
+		r.t.Fatal("a step is malformed")
+	}
+	step.EachWrite(func(table record.BrokerTable, key, value []byte) {
+		if r.saved[table][string(key)] = value; len(value) == 0 {
+			delete(r.saved[table], string(key))
+		}
+	})
+	r.unsaved, r.stored, r.reports = r.unsaved[1:], step.Stored, append(r.reports, step.Reports...)
+	first.saved()
+	return true
+}
+
+// elect loses the unsaved steps and every stream, and starts another Broker from what is saved.
+func (r *rig) elect() {
+	for _, h := range r.hosts {
+		h.cut()
+	}
+	r.broker, r.unsaved = New(&r.saved, r.facts), nil
+}
+
+func (r *rig) tick(span time.Duration) {
+	r.facts.Now, r.facts.Time = r.facts.Now+span, r.facts.Time+int64(span)
+}
+
+// settle runs until nothing is left to do at this moment.
+func (r *rig) settle() {
+	for busy, rounds := true, 0; busy; rounds++ {
+		busy = r.step()
+		busy = r.commit() || busy
+		for _, h := range r.hosts {
+			busy = h.sendUp() || h.takeDown() || busy
+		}
+		if rounds > 100_000 {
+			r.t.Fatal("the broker never rests")
+		}
+	}
+}
+
+func (r *rig) wait(span time.Duration) {
+	r.settle()
+	r.tick(span)
+	r.settle()
+}
+
+// checkEmpty shows that a broker without sessions and retained messages has let go of everything.
+func (r *rig) checkEmpty() {
+	r.t.Helper()
+	r.wait(time.Minute)
+	r.elect() // The first wave on a stream confirms every batch.
+	r.settle()
+	for table := batchTable; table < tableCount; table++ {
+		if len(r.saved[table]) > 0 {
+			r.t.Errorf("table %d still has %d keys", table, len(r.saved[table]))
+		}
+	}
+	if r.stored != 0 {
+		r.t.Errorf("an empty broker counts %d bytes", r.stored)
+	}
+}
+
+func (h *host) connect(hello brokerlink.Hello) *conn {
+	h.lastConn++
+	c := &conn{host: h, number: h.lastConn}
+	h.conns[c.number] = c
+	c.send(brokerlink.Connect, 0, wire.MustJSON(hello))
+	return c
+}
+
+func (c *conn) send(kind brokerlink.EventKind, packet uint16, body []byte) {
+	if !c.closed {
+		c.host.link.Send(brokerlink.Event{Kind: kind, Conn: c.number, Packet: packet, Body: body}.Append(nil))
+	}
+}
+
+func (c *conn) close() {
+	c.send(brokerlink.Close, 0, wire.MustJSON(brokerlink.Farewell{}))
+	c.closed = true
+}
+
+func (c *conn) subscribe(filters ...brokerlink.Filter) *conn {
+	c.send(brokerlink.Subscribe, 1, wire.MustJSON(filters))
+	return c
+}

@@ -1,0 +1,125 @@
+package broker
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
+)
+
+// subscription is one filter of one session.
+type subscription struct {
+	brokerlink.Filter
+	session *session
+}
+
+// group holds the subscriptions that share one filter. Each message goes to one of them.
+type group struct {
+	text    string
+	members []*subscription
+	// turn is where the search for the next receiver starts.
+	turn int
+}
+
+// node is one level in the tree of all filters. The tree is only in memory, and each leader builds it from the stored subscriptions.
+type node struct {
+	children      map[string]*node
+	subscriptions []*subscription
+	groups        []*group
+}
+
+// routeBytes is about the most memory that a subscription takes, which is mainly a node for each level.
+func routeBytes(filter string) int { return len(filter) + 128*(2+strings.Count(filter, "/")) }
+
+func levelsOf(filter string) []string { return strings.Split(mqtttopic.Unshared(filter), "/") }
+
+func (n *node) add(sub *subscription) {
+	for _, level := range levelsOf(sub.Text) {
+		if n.children == nil {
+			n.children = map[string]*node{}
+		}
+		if n.children[level] == nil {
+			n.children[level] = &node{}
+		}
+		n = n.children[level]
+	}
+	switch at := n.groupOf(sub); {
+	case at >= 0:
+		n.groups[at].members = append(n.groups[at].members, sub)
+	case mqtttopic.Shared(sub.Text):
+		n.groups = append(n.groups, &group{text: sub.Text, members: []*subscription{sub}})
+	default:
+		n.subscriptions = append(n.subscriptions, sub)
+	}
+}
+
+func (n *node) groupOf(sub *subscription) int {
+	return slices.IndexFunc(n.groups, func(g *group) bool { return g.text == sub.Text })
+}
+
+// remove takes a subscription from the node so many levels down, and reports whether this one is then empty.
+func (n *node) remove(sub *subscription, levels []string) (empty bool) {
+	is := func(other *subscription) bool { return other == sub }
+	if len(levels) > 0 {
+		if n.children[levels[0]].remove(sub, levels[1:]) {
+			delete(n.children, levels[0])
+		}
+	} else if at := n.groupOf(sub); at < 0 {
+		n.subscriptions = slices.DeleteFunc(n.subscriptions, is)
+	} else if g := n.groups[at]; len(g.members) > 1 {
+		g.members = slices.DeleteFunc(g.members, is)
+	} else {
+		n.groups = slices.Delete(n.groups, at, at+1)
+	}
+	return len(n.children)+len(n.subscriptions)+len(n.groups) == 0
+}
+
+// match visits the nodes whose filters match a topic. A wildcard does not stand for a first level that starts with $.
+func (n *node) match(topic string, visit func(*node)) {
+	n.matchLevels(topic, !strings.HasPrefix(topic, "$"), visit)
+}
+
+func (n *node) matchLevels(topic string, wild bool, visit func(*node)) {
+	level, rest, more := strings.Cut(topic, "/")
+	next := [2]*node{n.children[level]}
+	if wild {
+		next[1] = n.children["+"]
+		n.visitRest(visit)
+	}
+	for _, child := range next {
+		switch {
+		case child == nil:
+		case more:
+			child.matchLevels(rest, true, visit)
+		default:
+			visit(child)
+			child.visitRest(visit)
+		}
+	}
+}
+
+func (n *node) visitRest(visit func(*node)) {
+	if rest := n.children["#"]; rest != nil {
+		visit(rest)
+	}
+}
+
+// choose gives the members turns. It prefers one that is in reach, and among those the one that has least waiting.
+func (g *group) choose(eligible func(*session) bool) (best *subscription) {
+	start := g.turn
+	for i := range g.members {
+		at := (start + i) % len(g.members)
+		if sub := g.members[at]; eligible(sub.session) && (best == nil || sooner(sub.session, best.session)) {
+			best, g.turn = sub, at+1
+		}
+	}
+	return best
+}
+
+func sooner(s, than *session) bool {
+	if s.inReach() != than.inReach() {
+		return s.inReach()
+	}
+	return s.waiting.count < than.waiting.count
+}

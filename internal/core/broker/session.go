@@ -1,0 +1,185 @@
+package broker
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// sessionName includes the user, so that nobody can read or erase another user's session by taking its client id.
+type sessionName struct{ user, client string }
+
+// terms is the part of a session that seldom changes.
+type terms struct {
+	// Hello is that of the latest connection. Its Will is cleared once that is published or withdrawn.
+	brokerlink.Hello
+	// Fence numbers the one connection that speaks for the session, and is zero while there is none.
+	Fence fence `json:"fence,omitzero"`
+	// Member has or last had the connection, which began or ended at Since.
+	Member view.MemberID `json:"member"`
+	Since  view.Noted    `json:"since"`
+	// Stranded is set if the last connection was lost with its host.
+	Stranded bool `json:"stranded,omitempty"`
+	// Ended marks a session that no client can resume, and whose queues are being deleted.
+	Ended bool `json:"ended,omitempty"`
+}
+
+// fence is the number of a connection, which no other in the Body ever has.
+type fence struct {
+	Listener uint64 `json:"listener"`
+	Conn     uint64 `json:"conn"`
+}
+
+// progress is the part of a session that changes with its messages.
+type progress struct {
+	waiting, flight queue
+	// replayFrom is the topic at which the first item that waits goes on, if it stands for retained messages.
+	replayFrom string
+	// stages has one for each item in flight. landed counts the items before those, and so gives their packet identifiers.
+	stages []stage
+	landed uint64
+	// unreleased holds, in order, the identifiers of the client's QoS 2 messages that it has not released.
+	unreleased []uint16
+	// dropped counts messages. The last unreported of them, the latest for this cause, are in no report yet.
+	dropped, unreported uint64
+	cause               string
+}
+
+type session struct {
+	id uint64
+	terms
+	progress
+	subscriptions map[string]*subscription
+	routeBytes    int
+
+	// listener has the connection. It is nil if there is none, or if the broker has forgotten that listener.
+	listener *listener
+	// unwritten weighs the deliveries that the socket has not taken.
+	unwritten int
+	// outstanding counts the items in flight that this connection has been sent, and owed those that it has not.
+	outstanding, owed int
+
+	// due is when the session's first timer is, and quietUntil when its next report may be made.
+	due, quietUntil time.Duration
+	// match is what route has found for this session, if its id is that of the message in hand.
+	match item
+
+	isReady, isChanged, termsChanged, deleted bool
+}
+
+func (s *session) name() sessionName { return sessionName{s.User, s.Client} }
+
+func (s *session) connected() bool { return s.Fence != fence{} }
+
+// inReach reports whether the session is connected to a listener that the broker hears.
+func (s *session) inReach() bool { return s.listener != nil && s.listener.stream != nil }
+
+func newSession(st *store, id uint64) *session {
+	s := &session{id: id, due: timing.Never, subscriptions: map[string]*subscription{}}
+	s.waiting, s.flight = queue{store: st, table: waitingTable, owner: id}, queue{store: st, table: flightTable, owner: id}
+	return s
+}
+
+// readSessions returns the saved sessions in order of id, without their subscriptions.
+func readSessions(st *store) []*session {
+	allTerms, allProgress := st.allSaved(sessionTable), st.allSaved(progressTable)
+	if len(allTerms) != len(allProgress) {
+		st.check(wire.ErrMalformed)
+		return nil
+	}
+	sessions := make([]*session, len(allTerms))
+	for i, pair := range allTerms {
+		sessions[i] = newSession(st, binary.BigEndian.Uint64(pair.Key))
+		st.decodeJSON(pair.Value, &sessions[i].terms)
+		st.check(sessions[i].decode(allProgress[i].Value))
+	}
+	return sessions
+}
+
+func (b *Broker) loadSessions() {
+	byID := map[uint64]*session{}
+	for _, s := range readSessions(&b.store) {
+		if byID[s.id] = s; !s.Ended {
+			b.sessions[s.name()] = s
+		}
+		if s.listener = b.listener(s.Fence.Listener); s.listener != nil {
+			s.listener.sessions[s.Fence.Conn] = s
+		}
+		s.countStages()
+		b.wake(s)
+	}
+	for _, pair := range b.store.allSaved(subscriptionTable) {
+		var filter brokerlink.Filter
+		b.store.decodeJSON(pair.Value, &filter)
+		if s := byID[binary.BigEndian.Uint64(pair.Key)]; s != nil {
+			b.addRoute(s, filter)
+		}
+	}
+}
+
+// wake has a session tended in this step or, if that runs out of effort, in one soon after.
+func (b *Broker) wake(s *session) {
+	if !s.isReady {
+		s.isReady, b.ready = true, append(b.ready, s)
+	}
+}
+
+// touch has the step store a session's progress.
+func (b *Broker) touch(s *session) {
+	if !s.isChanged {
+		s.isChanged, b.changed = true, append(b.changed, s)
+		b.stepDue = min(b.stepDue, b.facts.Now+lingerTime)
+	}
+}
+
+// touchTerms has the step store the whole session.
+func (b *Broker) touchTerms(s *session) {
+	s.termsChanged = true
+	b.touch(s)
+	b.hurry()
+}
+
+func (b *Broker) storeSession(s *session) {
+	var terms, progress []byte
+	if !s.deleted {
+		progress = s.encode()
+	}
+	b.store.put(progressTable, numberKey(s.id), progress)
+	if s.termsChanged {
+		if !s.deleted {
+			terms = wire.MustJSON(&s.terms)
+		}
+		b.store.replace(sessionTable, numberKey(s.id), terms)
+	}
+	s.isChanged, s.termsChanged = false, false
+}
+
+func (p *progress) encode() []byte {
+	data := p.flight.appendPlace(p.waiting.appendPlace(make([]byte, 0, 48+len(p.stages))))
+	data = wire.AppendBytes(wire.AppendUints(data, p.landed, p.dropped, p.unreported), p.replayFrom)
+	data = wire.AppendUints(wire.AppendBytes(wire.AppendBytes(data, p.cause), p.stages), uint64(len(p.unreleased)))
+	for _, packet := range p.unreleased {
+		data = wire.AppendUints(data, uint64(packet))
+	}
+	return data
+}
+
+func (p *progress) decode(data []byte) error {
+	r := wire.NewReader(data)
+	p.waiting.readPlace(&r)
+	p.flight.readPlace(&r)
+	p.landed, p.dropped, p.unreported, p.replayFrom = r.Uint(), r.Uint(), r.Uint(), string(r.Bytes())
+	p.cause, p.stages = string(r.Bytes()), slices.Clone(r.Bytes())
+	for range r.Count() {
+		p.unreleased = append(p.unreleased, uint16(r.Uint()))
+	}
+	if len(p.stages) != p.flight.count {
+		r.Fail()
+	}
+	return r.Err()
+}

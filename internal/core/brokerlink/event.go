@@ -1,0 +1,118 @@
+package brokerlink
+
+import (
+	"math"
+
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// EventKind says what has happened on a connection.
+type EventKind byte
+
+// The kinds of Event, each with what its Body holds.
+const (
+	Connect     EventKind = iota + 1 // a Hello in JSON
+	Close                            // a Farewell in JSON
+	Subscribe                        // a list of Filters in JSON
+	Unsubscribe                      // the same, with only their Text
+	Publish                          // a Message
+	Release                          // the client's PUBREL
+	Receive                          // the client's PUBREC
+	Complete                         // the client's PUBACK or PUBCOMP, or a PUBREC that declines the message
+	Skip                             // a delivery was too large for the client; Packet is 0 at QoS 0
+	Written                          // a varint: the Weight of deliveries that the socket has taken
+)
+
+// Event is one thing that a listener tells the broker.
+type Event struct {
+	Kind EventKind
+	// Conn numbers the connection among its listener's, and is never used again.
+	Conn uint64
+	// Packet is MQTT's packet identifier.
+	Packet uint16
+	Body   []byte
+}
+
+// Append encodes the event.
+func (e Event) Append(dst []byte) []byte {
+	return wire.AppendBytes(wire.AppendUints(dst, uint64(e.Kind), e.Conn, uint64(e.Packet)), e.Body)
+}
+
+// ReadEvent reads what Append wrote.
+func ReadEvent(r *wire.Reader) Event {
+	return Event{Kind: EventKind(r.Uint()), Conn: r.Uint(), Packet: uint16(r.Uint()), Body: r.Bytes()}
+}
+
+// Forever is the Expiry of a session that never expires, as MQTT 5 defines it.
+const Forever = math.MaxUint32
+
+// Hello is what the broker needs of a CONNECT. Times are in seconds.
+type Hello struct {
+	Client string `json:"client"`
+	// User is empty for an anonymous client. Salt says which of the user's passwords the listener has checked.
+	User  string `json:"user,omitempty"`
+	Salt  []byte `json:"salt,omitempty"`
+	Clean bool   `json:"clean,omitempty"`
+	// Expiry is how long the session outlives the connection.
+	Expiry uint32 `json:"expiry,omitempty"`
+	// ReceiveMaximum bounds the unacknowledged deliveries, unless it is 0.
+	ReceiveMaximum uint16 `json:"receive_maximum,omitempty"`
+	// Will is an encoded Message.
+	Will      []byte `json:"will,omitempty"`
+	WillDelay uint32 `json:"will_delay,omitempty"`
+	// Address is the client's end of the connection.
+	Address string `json:"address,omitempty"`
+}
+
+// Farewell says how a connection ended.
+type Farewell struct {
+	// Orderly withdraws the will.
+	Orderly bool `json:"orderly,omitempty"`
+	// Expiry, if set, replaces that of the Hello.
+	Expiry *uint32 `json:"expiry,omitempty"`
+	// TooLarge says that the listener ended the connection at a packet that it would not read.
+	TooLarge bool `json:"too_large,omitempty"`
+}
+
+// Filter is one subscription, with the options of MQTT 5.
+type Filter struct {
+	Text              string `json:"text"`
+	QoS               byte   `json:"qos,omitempty"`
+	Identifier        uint64 `json:"identifier,omitempty"`
+	NoLocal           bool   `json:"no_local,omitempty"`
+	RetainAsPublished bool   `json:"retain_as_published,omitempty"`
+	RetainHandling    byte   `json:"retain_handling,omitempty"`
+}
+
+// The values of RetainHandling.
+const (
+	RetainedAlways = iota
+	RetainedIfNew
+	RetainedNever
+)
+
+// Message is what a client has published.
+type Message struct {
+	Topic  string
+	QoS    byte
+	Retain bool
+	// Lifetime is in seconds, or 0 if the message does not expire.
+	Lifetime uint32
+	// Properties are those that subscribers get unchanged, as MQTT 5 encodes them.
+	Properties []byte
+	Payload    []byte
+}
+
+// Encode returns the form in which a message travels and is stored.
+func (m Message) Encode() []byte {
+	data := wire.AppendBytes(make([]byte, 0, len(m.Topic)+len(m.Properties)+len(m.Payload)+16), m.Topic)
+	data = wire.AppendUints(wire.AppendBool(data, m.Retain), uint64(m.QoS), uint64(m.Lifetime))
+	return append(wire.AppendBytes(data, m.Properties), m.Payload...)
+}
+
+// DecodeMessage reads what Encode wrote, and shares its memory.
+func DecodeMessage(data []byte) (m Message, ok bool) {
+	r := wire.NewReader(data)
+	m = Message{Topic: wire.View(r.Bytes()), Retain: r.Bool(), QoS: byte(r.Uint()), Lifetime: uint32(r.Uint()), Properties: r.Bytes(), Payload: r.Rest()}
+	return m, r.Err() == nil && m.QoS <= 2
+}

@@ -1,0 +1,113 @@
+// Package brokerlink joins a host's MQTT listener to the broker, which runs beside whichever member leads.
+//
+// Events go up and orders come down, each once and in order, across any number of elections. Both are
+// numbered, and the broker saves those numbers together with their effects. So whatever was unconfirmed when a
+// leader stream ended can be sent again on the next. See journal/broker.md.
+package brokerlink
+
+import (
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// Listener is the host's side of a Link. Its methods run on the member's loop, and must not block.
+type Listener interface {
+	// Obey takes the next order, whose memory it may keep.
+	Obey(Order)
+	// Saved says that a majority has saved the effects of the next event.
+	Saved(Event)
+	// Linked says whether a broker that has a majority is in reach.
+	Linked(bool)
+	// Forgotten says that the broker has ended all of the listener's connections. The Link is then over.
+	Forgotten()
+}
+
+// Link is a member's end of the channel. It is used on the member's loop.
+type Link struct {
+	id       uint64
+	listener Listener
+
+	known, forgotten bool
+	// greeted is set once a wave has gone up this leader stream, and linked once the broker has answered on it.
+	greeted, linked bool
+
+	// unsaved holds the events after the first taken. Its first sent bytes have gone up this leader stream.
+	unsaved []byte
+	taken   uint64
+	sent    int
+
+	// received numbers the last batch, and unconfirmed weighs those that no wave has confirmed yet.
+	received    uint64
+	unconfirmed int
+}
+
+// confirmBytes of batches are worth a wave of their own, so that the broker can delete them.
+const confirmBytes = 16 << 10
+
+// New starts a Link. No other listener of the Body may ever have had the id.
+func New(id uint64, listener Listener) *Link { return &Link{id: id, listener: listener} }
+
+// ID is what the broker knows the listener by.
+func (l *Link) ID() uint64 { return l.id }
+
+// Send queues encoded events. The caller bounds how many are not yet Saved.
+func (l *Link) Send(events []byte) { l.unsaved = append(l.unsaved, events...) }
+
+// HasWave reports whether there is something to put on the leader stream.
+func (l *Link) HasWave() bool {
+	return !l.forgotten && (!l.greeted || l.known && l.sent < len(l.unsaved) || l.unconfirmed >= confirmBytes)
+}
+
+// AppendWave encodes the next wave, which the caller must put on the leader stream.
+func (l *Link) AppendWave(dst []byte) []byte {
+	wave := Wave{Known: l.known, Received: l.received, After: l.taken}
+	// Events wait until the broker knows the listener. Otherwise a broker that had taken them, and then
+	// forgotten the listener, would take them again as those of a new one.
+	if l.known {
+		wave.Events, l.sent = l.unsaved[l.sent:], len(l.unsaved)
+	}
+	l.greeted, l.unconfirmed = true, 0
+	return wave.Append(dst)
+}
+
+// StreamLost has everything that is unsaved go again on the next leader stream.
+func (l *Link) StreamLost() {
+	l.greeted, l.sent = false, 0
+	l.setLinked(false)
+}
+
+func (l *Link) setLinked(linked bool) {
+	if l.linked != linked {
+		l.linked = linked
+		l.listener.Linked(linked)
+	}
+}
+
+// Take handles an encoded Batch, and reports whether it made sense. If not, the leader stream must end.
+func (l *Link) Take(data []byte) bool {
+	batch, ok := readBatch(data)
+	switch {
+	case !ok || l.forgotten:
+		return ok
+	case batch.Forgotten:
+		l.forgotten, l.unsaved = true, nil
+		l.listener.Forgotten()
+		return true
+	case len(batch.Orders) > 0 && batch.Number != l.received+1:
+		return false
+	case len(batch.Orders) > 0:
+		l.received, l.unconfirmed = batch.Number, l.unconfirmed+Weight(len(data))
+	}
+	l.known = true
+	l.setLinked(true)
+	for order := range batch.each() {
+		l.listener.Obey(order)
+	}
+	r := wire.NewReader(l.unsaved[:l.sent])
+	for ; l.taken < batch.Taken && r.More(); l.taken++ {
+		l.listener.Saved(ReadEvent(&r))
+	}
+	if l.unsaved, l.sent = l.unsaved[l.sent-len(r.Rest()):], len(r.Rest()); len(l.unsaved) == 0 {
+		l.unsaved = nil
+	}
+	return l.taken == batch.Taken
+}

@@ -1,0 +1,91 @@
+package brokerlink
+
+import (
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// OrderKind names the packet that a listener is to send. Orders are stored, so the numbers must not change.
+type OrderKind byte
+
+// The kinds of Order.
+const (
+	ConnAck OrderKind = iota + 1
+	Deliver
+	PubAck
+	PubRec
+	PubRel
+	PubComp
+	SubAck
+	UnsubAck
+	Disconnect
+)
+
+// The reason codes of MQTT 5 that the broker gives. A listener translates them for older clients.
+const (
+	Success         = 0x00
+	NoSubscription  = 0x11
+	FirstFailure    = 0x80
+	Malformed       = 0x81
+	NotAuthorized   = 0x87
+	TakenOver       = 0x8e
+	InvalidFilter   = 0x8f
+	InvalidTopic    = 0x90
+	UnknownPacketID = 0x92
+	QuotaExceeded   = 0x97
+)
+
+// Order is one packet that the broker has a listener send.
+type Order struct {
+	Kind   OrderKind
+	Conn   uint64
+	Packet uint16
+	// Codes has a reason for each filter, or else at most one. None means success.
+	Codes []byte
+	// Again marks a ConnAck that resumes a session, and a delivery that may have been sent before.
+	Again bool
+
+	// Only a delivery has the rest. Its first three fields replace those of the Message.
+	QoS      byte
+	Retain   bool
+	Lifetime uint32
+	// Identifiers holds those of the subscriptions that match, as varints.
+	Identifiers []byte
+	// Message is encoded. It is empty if Large is set, which then names one of the Batch's.
+	Message []byte
+	Large   uint64
+}
+
+// Code is the one reason of an order that has no filters.
+func (o *Order) Code() byte {
+	if len(o.Codes) == 0 {
+		return Success
+	}
+	return o.Codes[0]
+}
+
+// Append encodes the order.
+func (o *Order) Append(dst []byte) []byte {
+	dst = wire.AppendBool(wire.AppendBytes(wire.AppendUints(dst, uint64(o.Kind), o.Conn, uint64(o.Packet)), o.Codes), o.Again)
+	if o.Kind != Deliver {
+		return dst
+	}
+	dst = wire.AppendUints(wire.AppendBool(dst, o.Retain), uint64(o.QoS), uint64(o.Lifetime), o.Large)
+	return wire.AppendBytes(wire.AppendBytes(dst, o.Identifiers), o.Message)
+}
+
+// ReadOrder reads what Append wrote.
+func ReadOrder(r *wire.Reader) Order {
+	o := Order{Kind: OrderKind(r.Uint()), Conn: r.Uint(), Packet: uint16(r.Uint()), Codes: r.Bytes(), Again: r.Bool()}
+	if o.Kind == Deliver {
+		o.Retain, o.QoS, o.Lifetime, o.Large = r.Bool(), byte(r.Uint()), uint32(r.Uint()), r.Uint()
+		o.Identifiers, o.Message = r.Bytes(), r.Bytes()
+	}
+	return o
+}
+
+// WindowBytes is the Weight of deliveries that may be on their way to one socket. A listener reports
+// what the socket has taken once that comes to a quarter of this.
+const WindowBytes = 128 << 10
+
+// Weight is what an encoded message or event of this size counts for in a window.
+func Weight(size int) int { return size + 64 }

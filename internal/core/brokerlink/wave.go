@@ -1,0 +1,86 @@
+package brokerlink
+
+import (
+	"iter"
+
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// Wave is what a listener sends up to the broker.
+type Wave struct {
+	// Known is set once a broker has answered this listener. One that has no record of it has then forgotten it.
+	Known bool
+	// Received is the Number of the last Batch that has come.
+	Received uint64
+	// After counts the events that the listener knows to be saved. On each leader stream, Events start from there and then go on in order.
+	After  uint64
+	Events []byte
+}
+
+// Append encodes the wave.
+func (w Wave) Append(dst []byte) []byte {
+	return append(wire.AppendUints(wire.AppendBool(dst, w.Known), w.Received, w.After), w.Events...)
+}
+
+// ReadWave reads what Append wrote.
+func ReadWave(data []byte) (w Wave, ok bool) {
+	r := wire.NewReader(data)
+	w = Wave{Known: r.Bool(), Received: r.Uint(), After: r.Uint(), Events: r.Rest()}
+	return w, r.Err() == nil
+}
+
+// Batch is what the broker sends down to a listener, once a majority has saved it.
+type Batch struct {
+	// Forgotten says that the broker has ended all of the listener's connections. Nothing else is then set.
+	Forgotten bool
+	// Taken counts the listener's events whose effects are saved.
+	Taken uint64
+	// Number counts the batches that have Orders, up to this one.
+	Number uint64
+	Orders []byte
+	// Large has the large messages that the Orders name, once each.
+	Large []Large
+}
+
+// Large is an encoded message that several orders can share.
+type Large struct {
+	ID      uint64
+	Message []byte
+}
+
+// Append encodes the batch.
+func (b Batch) Append(dst []byte) []byte {
+	dst = wire.AppendBytes(wire.AppendUints(wire.AppendBool(dst, b.Forgotten), b.Taken, b.Number), b.Orders)
+	for _, large := range b.Large {
+		dst = wire.AppendBytes(wire.AppendUints(dst, large.ID), large.Message)
+	}
+	return dst
+}
+
+func readBatch(data []byte) (b Batch, ok bool) {
+	r := wire.NewReader(data)
+	b = Batch{Forgotten: r.Bool(), Taken: r.Uint(), Number: r.Uint(), Orders: r.Bytes()}
+	for r.More() {
+		b.Large = append(b.Large, Large{ID: r.Uint(), Message: r.Bytes()})
+	}
+	return b, r.Err() == nil
+}
+
+// each yields the orders, each delivery with its Message.
+func (b Batch) each() iter.Seq[Order] {
+	return func(yield func(Order) bool) {
+		messages := make(map[uint64][]byte, len(b.Large))
+		for _, large := range b.Large {
+			messages[large.ID] = large.Message
+		}
+		for r := wire.NewReader(b.Orders); r.More(); {
+			order := ReadOrder(&r)
+			if order.Large != 0 {
+				order.Message = messages[order.Large]
+			}
+			if r.Err() != nil || !yield(order) {
+				return
+			}
+		}
+	}
+}

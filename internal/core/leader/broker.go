@@ -1,0 +1,76 @@
+package leader
+
+import (
+	"github.com/hearthnet/bodyline/internal/core/broker"
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
+)
+
+// runningBroker starts the MQTT broker at its first use, so that a Body without one pays nothing for it.
+func (l *Leader) runningBroker() *broker.Broker {
+	if l.broker == nil {
+		l.broker = broker.New(l.saved, l.brokerFacts())
+	}
+	return l.broker
+}
+
+func (l *Leader) brokerFacts() broker.Facts {
+	return broker.Facts{
+		Now: l.member.Now, Time: l.clock.BodyTime(l.speculative), View: l.speculative.View,
+		Limit: l.limit.bytes, Full: l.stored >= l.limit.bytes,
+	}
+}
+
+// pollBroker lets the broker take one step, unless the holders' disks are behind.
+func (l *Leader) pollBroker() {
+	if l.broker == nil && !l.saved.HasBrokerState() || l.brokerFailed {
+		return
+	}
+	m, b := l.member, l.runningBroker()
+	if !m.Due(b.Due()) {
+		return
+	}
+	if l.unsavedBytes >= m.Condition.Memory.Of(m.Tuning.UnsavedBytes) || m.Replica.Congested() {
+		m.WakeAt(m.Now + timing.RideTime) // The room may come later in this round, when nothing else would ask for another.
+		return
+	}
+	rec, saved := b.Step(l.brokerFacts())
+	if err := b.Err(); err != nil {
+		// The replica deals with a failing disk. Anything else is the broker's own fault, and must not stop the program.
+		m.Env.Log("the MQTT broker has stopped", "reason", err.Error())
+		l.brokerFailed = true
+		return
+	}
+	if m.WakeAt(b.Due()); rec == nil {
+		return
+	}
+	if _, rejection := l.append(rec, waiter{then: func(record.Result) { saved() }}); rejection != nil {
+		l.fail(rejection.Reason)
+	}
+	l.awaited = true
+}
+
+// noteBrokerUser follows a command that is saved.
+func (l *Leader) noteBrokerUser(command *record.Command) {
+	switch {
+	case l.broker == nil:
+		return
+	case command.BrokerUser != nil:
+		l.broker.UserChanged(command.BrokerUser.Name)
+	case command.RemoveBrokerUser != nil:
+		l.broker.UserChanged(*command.RemoveBrokerUser)
+	case command.Settings != nil:
+		l.broker.UserChanged(broker.Anonymous)
+	}
+	l.member.WakeAt(l.broker.Due())
+}
+
+// PutBatch implements broker.Stream.
+func (link *streamServer) PutBatch(listener uint64, batch []byte) {
+	link.Put(msg.DownBroker, listener, batch)
+}
+
+// Member implements broker.Stream.
+func (link *streamServer) Member() view.MemberID { return link.host.Member }

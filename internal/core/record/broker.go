@@ -1,0 +1,71 @@
+package record
+
+import (
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// BrokerTable numbers one folder of the MQTT broker's keys. Package broker gives the others their meaning.
+type BrokerTable byte
+
+// BrokerUsers holds a BrokerUser for each name. Commands write it, and the broker only reads it.
+const BrokerUsers BrokerTable = 0
+
+// BrokerUser may connect to the Body's MQTT broker.
+type BrokerUser struct {
+	Name string `json:"name"`
+	// Hash comes from the password by PBKDF2 with SHA-512.
+	Hash       []byte `json:"hash"`
+	Salt       []byte `json:"salt"`
+	Iterations int    `json:"iterations"`
+	// Read and Write hold topic filters. A user who has neither may use every topic.
+	Read  []string `json:"read,omitempty"`
+	Write []string `json:"write,omitempty"`
+}
+
+// BrokerStep is what the broker has changed in one turn. Only the leader makes one, so no epoch needs to fence it.
+type BrokerStep struct {
+	// Stored is the size of the broker's state after the step.
+	Stored int64
+	// Writes holds what AppendBrokerWrite has made.
+	Writes []byte
+	// Reports tell the owner of messages that were dropped or refused.
+	Reports []string
+}
+
+// BrokerName stands for the broker in reports. No component can have it.
+const BrokerName = "the MQTT broker"
+
+// AppendBrokerWrite sets a key, or deletes it if the value is empty.
+func AppendBrokerWrite(writes []byte, table BrokerTable, key string, value []byte) []byte {
+	return wire.AppendBytes(wire.AppendBytes(wire.AppendUints(writes, uint64(table)), key), value)
+}
+
+// EachWrite visits the writes in order, and reports whether all are well formed.
+func (s *BrokerStep) EachWrite(visit func(table BrokerTable, key, value []byte)) bool {
+	r := wire.NewReader(s.Writes)
+	for r.More() {
+		if table, key, value := r.Uint(), r.Bytes(), r.Bytes(); r.Err() == nil {
+			visit(BrokerTable(table), key, value)
+		}
+	}
+	return r.Err() == nil
+}
+
+// Record encodes the step for the log.
+func (s *BrokerStep) Record() []byte {
+	rec := wire.AppendInt(append(make([]byte, 0, len(s.Writes)+32), KindBrokerStep), s.Stored)
+	rec = wire.AppendUints(wire.AppendBytes(rec, s.Writes), uint64(len(s.Reports)))
+	for _, report := range s.Reports {
+		rec = wire.AppendBytes(rec, report)
+	}
+	return rec
+}
+
+// ReadBrokerStep reads what follows the record's kind, and reports whether it is well formed.
+func ReadBrokerStep(r *wire.Reader) (s BrokerStep, ok bool) {
+	s.Stored, s.Writes = r.Int(), r.Bytes()
+	for range r.Count() {
+		s.Reports = append(s.Reports, string(r.Bytes()))
+	}
+	return s, r.Err() == nil && !r.More() && s.EachWrite(func(BrokerTable, []byte, []byte) {})
+}

@@ -1,0 +1,107 @@
+package listener
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"net"
+	"os"
+	"time"
+
+	"github.com/mochi-mqtt/server/v2/packets"
+
+	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+const (
+	// partingPatience is how long a client has to take the last packets of its connection.
+	partingPatience = time.Second
+	// secondLook is how long a socket is read again after its keep-alive has run out.
+	secondLook = 100 * time.Millisecond
+	// maxUnanswered bounds the replies that a client has asked for and not taken. Past that, it is not read.
+	maxUnanswered = 4096
+)
+
+// conn is one client's connection. One goroutine reads it, and another writes it.
+type conn struct {
+	socket net.Conn
+	in     *bufio.Reader
+
+	// These come from the CONNECT. assigned is the client id, if the client left that to the broker.
+	version  byte
+	assigned string
+	// largest is the client's limit on a packet, and silence is how long it may send nothing. Each is 0 if there is none.
+	largest uint32
+	silence time.Duration
+	// transient is set if the session ends with the connection.
+	transient bool
+
+	aliases [maxAliases]string
+	// The reader puts a token in these for each reply and each ping that the writer owes.
+	unanswered, pings chan struct{}
+}
+
+func newConn(socket net.Conn) *conn {
+	c := &conn{socket: socket, unanswered: make(chan struct{}, maxUnanswered), pings: make(chan struct{}, maxUnanswered)}
+	c.in = bufio.NewReaderSize(c, 2<<10)
+	return c
+}
+
+// Read reads the socket within the client's keep-alive.
+func (c *conn) Read(p []byte) (n int, err error) {
+	if c.silence == 0 {
+		return c.socket.Read(p)
+	}
+	// After a pause of this host the deadline has passed, although the client's packets are waiting.
+	for _, patience := range [...]time.Duration{c.silence, secondLook} {
+		_ = c.socket.SetReadDeadline(time.Now().Add(patience))
+		if n, err = c.socket.Read(p); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return n, err
+		}
+	}
+	return n, packets.ErrKeepAliveTimeout
+}
+
+// part bounds the wait for the last writes, so that a client that reads nothing cannot keep its connection.
+func (c *conn) part() { _ = c.socket.SetWriteDeadline(time.Now().Add(partingPatience)) }
+
+// run serves an admitted client until its connection ends. It reports true if the hub ended before the broker had answered.
+func (c *conn) run(h *hub, hello *brokerlink.Hello) (again bool) {
+	ch := h.open(c.part)
+	defer ch.close()
+	if ch.send(brokerlink.Connect, 0, wire.MustJSON(hello)) != nil {
+		return true
+	}
+	// Nothing more is read until the connection is saved, and so has fenced the client's earlier ones.
+	var first []brokerlink.Order
+	for len(first) == 0 {
+		select {
+		case <-ch.stirred:
+			first = ch.takeOrders(nil)
+		case <-h.ctx.Done():
+			return true
+		}
+	}
+	defer context.AfterFunc(h.ctx, func() { c.socket.Close() })()
+
+	ctx, end := context.WithCancelCause(h.ctx)
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		err := c.write(ctx, ch, first)
+		// After a failed write, the client's last packets may still be there to read.
+		if end(err); errors.Is(err, errEnded) {
+			c.socket.Close()
+		}
+	}()
+	farewell, err := c.read(ctx, ch.send)
+	if errors.Is(err, packets.ErrPacketTooLarge) {
+		farewell.TooLarge = true
+	}
+	_ = ch.send(brokerlink.Close, 0, wire.MustJSON(farewell)) // If the hub has ended, the broker forgets it whole.
+	c.part()
+	end(err)
+	<-written
+	return false
+}

@@ -1,0 +1,135 @@
+package listener
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"net"
+	"time"
+	"unicode/utf8"
+
+	"github.com/mochi-mqtt/server/v2/packets"
+
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/host/access"
+	"github.com/hearthnet/bodyline/internal/host/nonblock"
+	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
+)
+
+const (
+	// connectPatience is how long a stranger has for its CONNECT.
+	connectPatience = 10 * time.Second
+	maxClientBytes  = 1024
+)
+
+// greet reads a client's CONNECT, and checks who it is.
+func (l *Listener) greet(c *conn) (*brokerlink.Hello, error) {
+	var pk packets.Packet
+	_ = c.socket.SetReadDeadline(time.Now().Add(connectPatience))
+	hello, err := c.readHello(&pk)
+	if err != nil {
+		return nil, err
+	}
+	_ = c.socket.SetReadDeadline(time.Time{})
+	hello.Address = c.socket.RemoteAddr().String()
+	answer, err := l.lookUp(c, string(pk.Connect.Username))
+	switch {
+	case err != nil:
+		return nil, err
+	case len(answer.BrokerUsers) == 1 && l.passwords.match(&answer.BrokerUsers[0], pk.Connect.Password):
+		hello.User, hello.Salt = answer.BrokerUsers[0].Name, answer.BrokerUsers[0].Salt
+	// Some firmware always sends a name, so an unknown one counts as none.
+	case len(answer.BrokerUsers) == 1 || !answer.BrokerAnonymous:
+		return nil, packets.ErrNotAuthorized
+	}
+	if !l.guests.Seat(c.socket, l.body.ID(), seatOf(hello.User)) {
+		return nil, packets.ErrServerBusy
+	}
+	return hello, nil
+}
+
+func (c *conn) readHello(pk *packets.Packet) (*brokerlink.Hello, error) {
+	err := readPacket(c.in, 0, maxConnectBytes, pk)
+	if pk.FixedHeader.Type != packets.Connect {
+		return nil, net.ErrClosed // This is no MQTT client, so it gets no answer.
+	}
+	if c.version = pk.ProtocolVersion; err != nil {
+		return nil, err
+	}
+	if err := checkConnect(pk); err != nil {
+		return nil, err
+	}
+	p, properties := &pk.Connect, &pk.Properties
+	hello := &brokerlink.Hello{Client: p.ClientIdentifier, Clean: p.Clean, Expiry: properties.SessionExpiryInterval, ReceiveMaximum: properties.ReceiveMaximum}
+	if c.version < version5 && !p.Clean {
+		hello.Expiry = brokerlink.Forever
+	}
+	if hello.Client == "" {
+		c.assigned = "auto-" + rand.Text()
+		hello.Client = c.assigned
+	}
+	if p.WillFlag {
+		hello.Will, hello.WillDelay = encodeMessage(p.WillTopic, p.WillPayload, p.WillQos, p.WillRetain, &p.WillProperties), p.WillProperties.WillDelayInterval
+	}
+	c.silence, c.largest, c.transient = time.Duration(p.Keepalive)*time.Second*3/2, properties.MaximumPacketSize, hello.Expiry == 0
+	return hello, nil
+}
+
+// checkConnect stands in for the library's check, which refuses an empty will and an empty password. MQTT allows both.
+func checkConnect(pk *packets.Packet) error {
+	p := &pk.Connect
+	switch name, version := string(p.ProtocolName), pk.ProtocolVersion; {
+	case (name != "MQIsdp" || version != 3) && (name != "MQTT" || version != 4 && version != version5):
+		return packets.ErrUnsupportedProtocolVersion
+	case pk.ReservedBit != 0 || p.WillQos > 2 || !p.WillFlag && (p.WillRetain || p.WillQos > 0):
+		return packets.ErrMalformedFlags
+	case p.WillFlag && !mqtttopic.ValidTopic(p.WillTopic):
+		return packets.ErrTopicNameInvalid
+	case len(p.ClientIdentifier) > maxClientBytes || p.ClientIdentifier == "" && !p.Clean && version < version5:
+		return packets.ErrClientIdentifierNotValid
+	case pk.Properties.AuthenticationMethod != "":
+		return packets.ErrBadAuthenticationMethod
+	}
+	return nil
+}
+
+// lookUp asks the leader about a user. While there is none, it waits for as long as the client does: a refusal would
+// cost some firmware ten seconds.
+func (l *Listener) lookUp(c *conn, user string) (body.Answer, error) {
+	if !utf8.ValidString(user) {
+		return body.Answer{}, packets.ErrMalformedUsername
+	}
+	for {
+		answer, err := access.OnLoop(l.ctx, l.body, func(m *body.Member, done func(body.Answer, *body.Error)) {
+			m.Ask(body.Question{Current: true, BrokerUser: &user}, done)
+		})
+		if err == nil {
+			return answer, nil
+		}
+		if gone, _ := nonblock.HungUp(c.socket); gone || l.ctx.Err() != nil {
+			return answer, net.ErrClosed
+		}
+		time.Sleep(retryPause)
+	}
+}
+
+// abandoned reports whether a client has given up on its CONNECT, which must then not take over from a later one.
+// A script may hang up after sending its messages without waiting for an answer, and that does not count.
+func (c *conn) abandoned(hello *brokerlink.Hello) bool {
+	if gone, _ := nonblock.HungUp(c.socket); !gone {
+		return false
+	}
+	next, err := c.in.Peek(1)
+	return err != nil || !hello.Clean || next[0]>>4 != packets.Publish
+}
+
+// refuse tells a client why it cannot connect, if that is its own fault.
+func (c *conn) refuse(err error) {
+	if code, ok := errors.AsType[packets.Code](err); ok {
+		var out bytes.Buffer
+		_ = c.encodeConnAck(&out, code.Code, false) // Its error says that the connection ends.
+		c.part()
+		_, _ = c.socket.Write(out.Bytes())
+	}
+}

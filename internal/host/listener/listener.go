@@ -1,0 +1,101 @@
+// Package listener speaks MQTT 3.1.1 and 5 to devices, on behalf of one Body's broker.
+//
+// It saves nothing, and knows nothing of sessions. It checks passwords and keep-alives, turns packets
+// into events for the broker, and turns the broker's orders into packets. An order comes only once a majority has
+// saved its cause, so nothing here can acknowledge too early. See journal/broker.md.
+package listener
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/lobby"
+)
+
+// retryPause spaces the attempts at something that has failed for now.
+const retryPause = 50 * time.Millisecond
+
+// Listener serves one Body's MQTT clients on one host.
+type Listener struct {
+	body      *host.Body
+	strangers *lobby.Lobby
+	guests    *lobby.Hall
+	passwords passwords
+
+	ctx     context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+
+	mu  sync.Mutex
+	hub *hub
+}
+
+// New makes a Body's Listener, of which a host must have only one. Its connections take places in the host's lobby and hall.
+func New(b *host.Body, strangers *lobby.Lobby, guests *lobby.Hall) *Listener {
+	l := &Listener{body: b, strangers: strangers, guests: guests}
+	l.ctx, l.stop = context.WithCancel(context.Background())
+	return l
+}
+
+// Serve starts to accept clients from a socket, and closes that at Close.
+func (l *Listener) Serve(socket net.Listener) {
+	context.AfterFunc(l.ctx, func() { socket.Close() })
+	l.running.Go(func() {
+		for {
+			conn, err := socket.Accept()
+			switch {
+			case errors.Is(err, net.ErrClosed):
+				return
+			case err != nil: // such as a want of descriptors
+				time.Sleep(retryPause)
+			default:
+				l.strangers.Enter(conn)
+				l.running.Go(func() { l.serve(conn) })
+			}
+		}
+	})
+}
+
+// Close ends all connections without telling the broker, which then gives their clients time to move to another host.
+func (l *Listener) Close() {
+	l.stop()
+	l.running.Wait()
+}
+
+func (l *Listener) serve(socket net.Conn) {
+	defer l.guests.Leave(socket)
+	defer socket.Close()
+	defer context.AfterFunc(l.ctx, func() { socket.Close() })()
+	c := newConn(socket)
+	hello, err := l.greet(c)
+	if l.strangers.Leave(socket); err != nil {
+		c.refuse(err)
+		return
+	}
+	// A hub can turn out to be over, as after a pause of this host. The client then waits for the next.
+	for again := true; again && !c.abandoned(hello); {
+		h, err := l.currentHub()
+		again = err == nil && c.run(h, hello)
+	}
+}
+
+// currentHub waits for the Body's member to run. A host that no client has reached has no hub, and so costs the Body nothing.
+func (l *Listener) currentHub() (*hub, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.hub == nil || l.hub.ctx.Err() != nil {
+		if l.hub != nil {
+			time.Sleep(retryPause) // The member that has ended may still be the current one.
+		}
+		run, err := l.body.Await(l.ctx)
+		if err = errors.Join(err, l.ctx.Err()); err != nil {
+			return nil, err
+		}
+		l.hub = newHub(l.ctx, run)
+	}
+	return l.hub, nil
+}

@@ -1,0 +1,130 @@
+package listener
+
+import (
+	"context"
+	"strings"
+
+	"github.com/mochi-mqtt/server/v2/packets"
+
+	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
+)
+
+// maxAliases is how many topic aliases a client may use.
+const maxAliases = 16
+
+// sender passes one of a connection's events to the broker.
+type sender func(kind brokerlink.EventKind, packet uint16, content []byte) error
+
+// read turns a client's packets into events, until the connection ends.
+func (c *conn) read(ctx context.Context, send sender) (brokerlink.Farewell, error) {
+	var pk packets.Packet
+	for {
+		err := readPacket(c.in, c.version, maxPacketBytes, &pk)
+		if err == nil && pk.FixedHeader.Type == packets.Disconnect {
+			return c.farewell(&pk)
+		}
+		if err == nil && asksForReply(&pk) {
+			select {
+			case c.unanswered <- struct{}{}:
+			case <-ctx.Done(): // The writer has failed, so little is left to read.
+			}
+		}
+		if err == nil {
+			err = c.take(&pk, send)
+		}
+		if err != nil {
+			return brokerlink.Farewell{}, err
+		}
+	}
+}
+
+func asksForReply(pk *packets.Packet) bool {
+	switch pk.FixedHeader.Type {
+	case packets.Publish:
+		return pk.FixedHeader.Qos > 0
+	case packets.Pubrec:
+		return pk.ReasonCode < brokerlink.FirstFailure
+	case packets.Pubrel, packets.Subscribe, packets.Unsubscribe:
+		return true
+	}
+	return false
+}
+
+func (c *conn) take(pk *packets.Packet, send sender) error {
+	switch pk.FixedHeader.Type {
+	case packets.Publish:
+		return c.takePublish(pk, send)
+	case packets.Pubrec:
+		if pk.ReasonCode < brokerlink.FirstFailure {
+			return send(brokerlink.Receive, pk.PacketID, nil)
+		}
+		return send(brokerlink.Complete, pk.PacketID, nil)
+	case packets.Puback, packets.Pubcomp:
+		return send(brokerlink.Complete, pk.PacketID, nil)
+	case packets.Pubrel:
+		return send(brokerlink.Release, pk.PacketID, nil)
+	case packets.Subscribe:
+		return takeFilters(brokerlink.Subscribe, pk, send)
+	case packets.Unsubscribe:
+		return takeFilters(brokerlink.Unsubscribe, pk, send)
+	case packets.Pingreq:
+		select {
+		case c.pings <- struct{}{}:
+		default: // The client has enough answers coming.
+		}
+		return nil
+	}
+	return packets.ErrProtocolViolationSecondConnect
+}
+
+func (c *conn) takePublish(pk *packets.Packet, send sender) error {
+	if err := failure(pk.PublishValidate(maxAliases)); err != nil {
+		return err
+	}
+	if topic := pk.Properties.ResponseTopic; topic != "" && !mqtttopic.ValidTopic(topic) {
+		return packets.ErrProtocolViolationInvalidTopic
+	}
+	switch alias := pk.Properties.TopicAlias; {
+	case alias == 0:
+	case pk.TopicName != "":
+		c.aliases[alias-1] = strings.Clone(pk.TopicName) // It shares the memory of the whole packet.
+	case c.aliases[alias-1] == "":
+		return packets.ErrProtocolViolationNoTopic
+	default:
+		pk.TopicName = c.aliases[alias-1]
+	}
+	return send(brokerlink.Publish, pk.PacketID, encodeMessage(pk.TopicName, pk.Payload, pk.FixedHeader.Qos, pk.FixedHeader.Retain, &pk.Properties))
+}
+
+// maxFilters is the most that one packet may list, which bounds the broker's work for one event.
+const maxFilters = 4096
+
+func takeFilters(kind brokerlink.EventKind, pk *packets.Packet, send sender) error {
+	if pk.PacketID == 0 || len(pk.Filters) == 0 {
+		return packets.ErrProtocolViolation
+	}
+	if len(pk.Filters) > maxFilters {
+		return packets.ErrPacketTooLarge
+	}
+	filters := make([]brokerlink.Filter, len(pk.Filters))
+	for i, f := range pk.Filters {
+		filters[i] = brokerlink.Filter{
+			Text: f.Filter, QoS: f.Qos, Identifier: uint64(f.Identifier),
+			NoLocal: f.NoLocal, RetainAsPublished: f.RetainAsPublished, RetainHandling: f.RetainHandling,
+		}
+	}
+	return send(kind, pk.PacketID, wire.MustJSON(filters))
+}
+
+func (c *conn) farewell(pk *packets.Packet) (brokerlink.Farewell, error) {
+	farewell := brokerlink.Farewell{Orderly: pk.ReasonCode == brokerlink.Success}
+	if p := &pk.Properties; p.SessionExpiryIntervalFlag {
+		if c.transient && p.SessionExpiryInterval > 0 {
+			return brokerlink.Farewell{}, packets.ErrProtocolViolationZeroNonZeroExpiry
+		}
+		farewell.Expiry = &p.SessionExpiryInterval
+	}
+	return farewell, nil
+}
