@@ -27,6 +27,7 @@ Values that will have expired share a claim, as do those that a recovery puts in
 | `mqtt_out` with `parallel = 32` | | 11,342 |
 
 An effect whose values come one at a time is as fast as before. At a distance, a commit of 200 ms allows five actions a second.
+With round trips of 500 ms it is about one a second, and two simulated runs no longer worked off their backlog in the 60 s allowed. The simulator now adds two round trips for each action that waits there.
 
 **What lost.**
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"time"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/body"
@@ -141,6 +142,15 @@ func (w *world) watchDevices() {
 		}
 		d.rung[r] = true
 	})
+}
+
+// savesOwed is the time that distance adds to the valve's backlog. Unless it claims ahead, each action
+// waits for a save: a round trip to the leader, and one from there to a majority.
+func (w *world) savesOwed(answer body.Answer) time.Duration {
+	if (actuator{world: w}).ClaimsAhead() {
+		return 0
+	}
+	return time.Duration(answer.Traffic["valve"].Unacknowledged) * 2 * w.farthest
 }
 
 // devicesIdle reports whether every reading has had all its consequences.

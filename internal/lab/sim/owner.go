@@ -248,11 +248,12 @@ func (w *world) finish() {
 		return !slices.ContainsFunc(w.members(), func(m *machine) bool { return m.running() && len(m.process.member.Status().Unfit) > 0 })
 	})
 	var answer body.Answer
+	var saves time.Duration
 	for quiet, deadline := 0, w.now+settleLimit; quiet < 2; quiet++ {
 		if answer = w.ask(body.Question{History: true, Losses: true, Traffic: true}); !w.devicesIdle(answer) {
 			quiet = -1
 		}
-		if w.now > deadline {
+		if saves = max(saves, w.savesOwed(answer)); w.now > deadline+saves {
 			w.fail("stuck: %d readings arrived and %d timers fired; traffic is %+v", len(w.devices.metered), len(w.devices.rung), answer.Traffic)
 		}
 		w.wait(500 * ms)
