@@ -81,7 +81,7 @@ func strays(s body.Status) (list []protocol.Trouble) {
 
 func salvageStray(name string) string {
 	return fmt.Sprintf("to read what %s saved, stop it and run `bodyline recover` there, which makes a separate Body of it; "+
-		"to bring it back, run `bodyline remove %[1]s` on another member, and join it from a new folder", name)
+		"to bring it back, run `bodyline remove %[1]s --keep-tokens` on another member, and join it from a new folder", name)
 }
 
 // paused gives the reason for each component that waits for room.
