@@ -3,9 +3,9 @@ package leader
 import (
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/briefing"
 	"github.com/hearthnet/bodyline/internal/core/invariant"
 	"github.com/hearthnet/bodyline/internal/core/msg"
-	"github.com/hearthnet/bodyline/internal/core/runner"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
@@ -30,7 +30,7 @@ func (l *Leader) start(plan *view.Plan, links []*streamServer) {
 	if l.saved.View.Plan.Epoch != plan.Epoch {
 		began = l.speculative.Time
 	}
-	var down runner.Span
+	var down briefing.Span
 	down.From, down.Until = l.speculative.Down()
 	for i, link := range links {
 		if link.closed || !slices.Contains(plan.Placement, byte(i+1)) {
@@ -40,7 +40,7 @@ func (l *Leader) start(plan *view.Plan, links []*streamServer) {
 		if l.saved.View.Plan.Epoch != plan.Epoch {
 			link.PutJSON(msg.DownPlan, plan.Epoch, plan)
 		}
-		link.putStart(runner.AppendStart(nil, l.saved, plan, link.host, !link.hasReplica(), began, down))
+		link.putStart(briefing.AppendStart(nil, l.saved, plan, link.host, !link.hasReplica(), began, down))
 		link.tellHeld(false)
 		link.putFirstValues(plan)
 	}
@@ -60,7 +60,7 @@ func (link *streamServer) answerRunner(question []byte) bool {
 	if l.running == 0 {
 		return false
 	}
-	source := runner.Source{Saved: l.saved, Speculative: l.speculative, Host: link.host, Held: link.held, Overfull: l.overflow.overfull, Now: l.clock.BodyTime(l.speculative)}
+	source := briefing.Source{Saved: l.saved, Speculative: l.speculative, Host: link.host, Held: link.held, Overfull: l.overflow.overfull, Now: l.clock.BodyTime(l.speculative)}
 	answer, ok := source.Answer(question)
 	if ok {
 		link.Put(msg.DownInquired, link.epoch, answer)

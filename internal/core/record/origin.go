@@ -190,3 +190,6 @@ func (c Chunk) AppendOrigins(origins []byte) []byte {
 	}
 	return origins
 }
+
+// Through returns the last origin at a time.
+func Through(at int64) Origin { return Origin{Time: at, Seq: math.MaxInt64} }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/briefing"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
@@ -97,7 +98,7 @@ func TestATimerDoesNotReplayTheTimeForWhichTheBodyWasDown(t *testing.T) {
 	w.sendAt(0, 1)
 	w.rest()
 	w.sendAt(time.Hour, 2)
-	w.down = Span{trialStart, w.now}
+	w.down = briefing.Span{From: trialStart, Until: w.now}
 	w.replan(1)
 	w.rest()
 	w.expect("out", "1 0 2")
@@ -163,7 +164,7 @@ func TestTimersComeInPagesWhileOtherPathsRun(t *testing.T) {
 		s.pump()
 		w.now++
 		s.Round(w.now)
-		if pass(&s.down, len(s.down)); len(s.units[1].timers)-loaded > pageBytes/pagedTimerBytes+1 {
+		if pass(&s.down, len(s.down)); len(s.units[1].timers)-loaded > briefing.TimersInPage {
 			t.Fatalf("%d timers came in one turn", len(s.units[1].timers)-loaded)
 		}
 	}

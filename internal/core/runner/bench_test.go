@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/briefing"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
@@ -113,7 +114,7 @@ func startAlone(w *world, instances []component.Instance) *alone {
 	a, config := &alone{feeds: map[int]uint64{}}, w.sites[0].Config
 	config.Link, config.Instances = a, instances
 	var err error
-	a.runner, err = New(config, AppendStart(nil, w.saved, &w.saved.View.Plan, config.Host, false, 0, Span{}))
+	a.runner, err = New(config, briefing.AppendStart(nil, w.saved, &w.saved.View.Plan, config.Host, false, 0, briefing.Span{}))
 	w.must(err)
 	return a
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/briefing"
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
@@ -55,7 +56,7 @@ func nothingElse(r *Runner, question []byte) {
 		View: &view.View{Plan: *r.Plan}, Graph: r.graph, Accounts: make([]judge.Account, len(r.units)),
 		Flows: make([]judge.Flow, len(r.graph.Streams)), Cursors: make([]uint64, len(r.graph.Edges)),
 	}}
-	answer, _ := Source{Speculative: idle, Host: r.Host, Now: math.MaxInt64}.Answer(question)
+	answer, _ := briefing.Source{Speculative: idle, Host: r.Host, Now: math.MaxInt64}.Answer(question)
 	r.Answered(answer)
 }
 
@@ -101,7 +102,7 @@ func startFar(t *testing.T, source string, cacheBytes int) *farHost {
 	h.Runner, err = New(Config{
 		Link: h, Graph: graph, Instances: program.Load(compiled, registry), Plan: &plan, Host: host,
 		CacheBytes: cacheBytes, WindowBytes: 1 << 30, UnsavedBytes: 1 << 20, LargeBytes: 1 << 30,
-	}, AppendStart(nil, saved, &saved.View.Plan, host, false, 0, Span{}))
+	}, briefing.AppendStart(nil, saved, &saved.View.Plan, host, false, 0, briefing.Span{}))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -28,7 +28,7 @@ func (u *unit) yields(behind bool) bool {
 }
 
 // deploy is after all that entered the Body before the unit's deploy, and before the rest.
-func (u *unit) deploy() record.Origin { return through(u.deployed - 1) }
+func (u *unit) deploy() record.Origin { return record.Through(u.deployed - 1) }
 
 // isBehind reports whether the inlet's next value goes before the present ones.
 func (in *inlet) isBehind() bool {

@@ -4,8 +4,8 @@ import (
 	"strings"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/briefing"
 	"github.com/hearthnet/bodyline/internal/core/handover"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -13,9 +13,6 @@ import (
 // When a deploy gives a window a `for`, or a script a `deadline`, each key that it has needs a timer. Before its first call,
 // the unit gets its keys from the leader in pages, and makes a call for each page. Its steps say meanwhile that the
 // deploy is still owed, so a new plan starts the pages again. It takes no value until the last, so its keys stand still.
-
-// A page has at most keysInPage keys, whose states have about pageBytes together.
-const keysInPage = 4096
 
 // untimed is how far a unit has got through its keys.
 type untimed struct {
@@ -31,21 +28,8 @@ func (u *unit) askForKeys() bool {
 		return false
 	}
 	u.listing = true
-	u.runner.Link.Ask(wire.AppendBytes(wire.AppendUints(nil, aboutKeys, uint64(u.index)), u.untimed.from))
+	u.runner.Link.Ask(wire.AppendBytes(wire.AppendUints(nil, briefing.AboutKeys, uint64(u.index)), u.untimed.from))
 	return true
-}
-
-// appendKeys answers askForKeys.
-func appendKeys(dst []byte, saved *ledger.Ledger, wanted *wire.Reader) (answer []byte, ok bool) {
-	c, from := wanted.Small(), wanted.Bytes()
-	if wanted.Err() != nil || c >= len(saved.Accounts) {
-		return nil, false
-	}
-	dst = wire.AppendUints(dst, uint64(c))
-	for _, pair := range saved.StateFrom(c, from, keysInPage, pageBytes) {
-		dst = wire.AppendBytes(dst, pair.Key)
-	}
-	return dst, true
 }
 
 // readKeys takes a page. The first that has no key with the prefix is the end.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/briefing"
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/handover"
@@ -70,7 +71,7 @@ type world struct {
 	config Config
 	now    int64
 	clock  time.Duration
-	down   Span
+	down   briefing.Span
 	// trips counts the trips that runners have made to the leader for keys.
 	trips int
 	// far takes away their replicas, and has the leader give all the keys that they ask for.
@@ -240,9 +241,9 @@ func (w *world) correct(hosts int, by time.Duration) {
 		s := &site{world: w, stores: w.random.IntN(2) == 0 && !w.far, supplies: map[uint64]*supply{}}
 		config := w.config
 		config.Link, config.Graph, config.Plan, config.Host, config.Clock = s, w.saved.Graph, plan, host, w.saved.View.Clock
-		start := AppendStart(nil, w.saved, &w.saved.View.Plan, host, w.random.IntN(3) == 0 && !w.far, w.now, w.down)
+		start := briefing.AppendStart(nil, w.saved, &w.saved.View.Plan, host, w.random.IntN(3) == 0 && !w.far, w.now, w.down)
 		config.Earlier = map[int]handover.Built{}
-		for picture, encoded := range EarlierPrograms(start) {
+		for picture, encoded := range briefing.EarlierPrograms(start) {
 			config.Earlier[picture] = w.built(encoded)
 		}
 		var err error
@@ -417,7 +418,7 @@ func (s *site) Fetch(c int, keys []string) {
 func (s *site) Ask(question []byte) {
 	s.up = append(s.up, func() {
 		w := s.world
-		answer, ok := Source{Saved: w.saved, Speculative: w.speculative, Host: s.Host, Held: w.paused, Now: w.now}.Answer(question)
+		answer, ok := briefing.Source{Saved: w.saved, Speculative: w.speculative, Host: s.Host, Held: w.paused, Now: w.now}.Answer(question)
 		s.down = append(s.down, func() {
 			if !ok || !s.Answered(answer) {
 				w.Fatal("a question or its answer makes no sense")

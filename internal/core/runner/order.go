@@ -2,10 +2,10 @@ package runner
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/briefing"
 	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
@@ -17,9 +17,6 @@ const staleAfter = time.Second
 
 // componentTies is a power of two above the number of components.
 const componentTies = 1 << 14
-
-// Span is a stretch of the Body's time.
-type Span struct{ From, Until int64 }
 
 // standing is a unit's place in the order.
 type standing struct {
@@ -55,7 +52,7 @@ type standing struct {
 type ordering struct {
 	// now is the time of the present round, planned that of the plan, and down is before the leader's term.
 	now, planned int64
-	down         Span
+	down         briefing.Span
 	// seen is the latest time at which a value is known to have been saved.
 	seen int64
 	// fine is that of each component, here or elsewhere.
@@ -310,6 +307,3 @@ func (r *Runner) unblock() {
 	}
 	r.blocked = r.blocked[:0]
 }
-
-// through returns the last origin at a time.
-func through(at int64) record.Origin { return record.Origin{Time: at, Seq: math.MaxInt64} }

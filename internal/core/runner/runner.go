@@ -34,7 +34,7 @@ type Link interface {
 	Read(c int, key string, floor uint64) (stored []byte, ok bool)
 	// Fetch asks the leader for keys, which come back through Runner.Fetched.
 	Fetch(c int, keys []string)
-	// Ask has the leader give a question to Source.Answer. The answer comes back through Runner.Answered.
+	// Ask has the leader give a question to briefing.Source.Answer. The answer comes back through Runner.Answered.
 	Ask(question []byte)
 	// Now reads a steady clock. It may be called from Apart's work.
 	Now() time.Duration
@@ -47,7 +47,7 @@ type Config struct {
 	Link      Link
 	Graph     *graph.Graph
 	Instances []component.Instance
-	// Earlier has the start's EarlierPrograms.
+	// Earlier has the start's briefing.EarlierPrograms.
 	Earlier map[int]handover.Built
 	Plan    *view.Plan
 	Clock   view.Clock
@@ -119,7 +119,7 @@ type Runner struct {
 	Intake, Taken int
 }
 
-// New starts a Runner from what AppendStart wrote.
+// New starts a Runner from what briefing.AppendStart wrote.
 func New(config Config, start []byte) (*Runner, error) {
 	n := len(config.Graph.Nodes)
 	r := &Runner{

@@ -3,7 +3,6 @@ package runner
 import (
 	"slices"
 
-	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/stall"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -57,22 +56,6 @@ func (in *inlet) isParked() bool { return in.until != nil && !in.queued && in.av
 // isTimerParked reports whether the unit's first timer waits for a component that does not run.
 func (u *unit) isTimerParked() bool {
 	return u.timersUntil != nil && len(u.pending) > 0 && new(u.originOf(u.pending[0], &u.last)).Compare(u.timersUntil) > 0
-}
-
-// appendWaits encodes how far a component's timers may go, and then each of its edges.
-func appendWaits(dst []byte, waits stall.Waits, c int, node graph.Node) []byte {
-	add := func(wait stall.Wait, found bool) {
-		if dst = wire.AppendBool(dst, found); found {
-			dst = wait.After.Append(dst)
-		}
-	}
-	wait, found := waits.Timers[c]
-	add(wait, found)
-	for edge := node.In; edge < node.In+node.Ins; edge++ {
-		wait, found = waits.Values[edge]
-		add(wait, found)
-	}
-	return dst
 }
 
 func (u *unit) readWaits(in *wire.Reader) {

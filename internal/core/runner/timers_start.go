@@ -1,45 +1,14 @@
 package runner
 
 import (
-	"cmp"
 	"slices"
 
-	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/briefing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // A Runner gets its timers in pages, so that no turn of either loop grows with their number. Only a
 // component that lacks some waits. It takes no step meanwhile, so its saved timers stand still.
-
-const (
-	// A page takes some milliseconds to read. The first comes with the start, and is smaller.
-	pageBytes, firstPageBytes = 512 << 10, 128 << 10
-	// Each timer counts for pagedTimerBytes, besides its name.
-	pagedTimerBytes = 32
-)
-
-// appendTimers answers a list of components, each with the name to go on from. Those with few timers go first.
-func appendTimers(dst []byte, saved *ledger.Ledger, wanted *wire.Reader, room int) (answer []byte, ok bool) {
-	type place struct {
-		c    int
-		from []byte
-	}
-	var places []place
-	for wanted.More() {
-		if places = append(places, place{wanted.Small(), wanted.Bytes()}); places[len(places)-1].c >= len(saved.Accounts) {
-			return nil, false
-		}
-	}
-	slices.SortStableFunc(places, func(a, b place) int { return cmp.Compare(saved.Accounts[a.c].Timers, saved.Accounts[b.c].Timers) })
-	for ; len(places) > 0 && room > 0; places = places[1:] {
-		timers, more := saved.TimersFrom(places[0].c, places[0].from, 1+room/pagedTimerBytes, room)
-		dst = appendPairs(wire.AppendBool(wire.AppendUints(dst, uint64(places[0].c)), more), timers)
-		for _, t := range timers {
-			room -= pagedTimerBytes + len(t.Key)
-		}
-	}
-	return dst, wanted.Err() == nil
-}
 
 // paging is how a Runner follows its pages. The leader's own gets an answer within the turn, so it asks for one
 // page at a time of the clock, which stands still during a turn.
@@ -77,7 +46,7 @@ func (r *Runner) askForPage() {
 		return
 	}
 	r.wantsPage, r.pagedAt = false, r.now
-	question := wire.AppendUints(nil, aboutTimers)
+	question := wire.AppendUints(nil, briefing.AboutTimers)
 	for _, u := range r.units {
 		if u == nil || !u.loading {
 			continue

@@ -5,11 +5,11 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
+	"github.com/hearthnet/bodyline/internal/core/briefing"
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
-	"github.com/hearthnet/bodyline/internal/core/runner"
 	"github.com/hearthnet/bodyline/internal/core/unpack"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -50,7 +50,7 @@ func (b *bulk) close() {
 
 // completeStart holds the start back until the present values that a deploy has left in it are here.
 func (w *Worker) completeStart() {
-	stored, rewrite := runner.Presents(w.start)
+	stored, rewrite := briefing.Presents(w.start)
 	w.start, w.reads = nil, map[int]func(){}
 	ended := false
 	cancel := w.member.Unpack.Resolve(stored, true, func() { w.buildEarlier(rewrite(), &ended) })
@@ -59,7 +59,7 @@ func (w *Worker) completeStart() {
 
 // buildEarlier releases the start once the programs that its present values stem from are built.
 func (w *Worker) buildEarlier(start []byte, ended *bool) {
-	programs, earlier := runner.EarlierPrograms(start), map[int]handover.Built{}
+	programs, earlier := briefing.EarlierPrograms(start), map[int]handover.Built{}
 	if len(programs) == 0 {
 		w.start = start
 		return

@@ -1,0 +1,142 @@
+package briefing
+
+import (
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/stall"
+	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// A question begins with its kind, and its answer repeats that.
+const (
+	AboutValues = iota
+	AboutTimers
+	AboutKeys
+)
+
+// Source is what a leader has to answer a runner's questions with.
+type Source struct {
+	Saved       *ledger.Ledger
+	Speculative *ledger.Speculative
+	Host        view.Host
+	// Held lists the components that take no values, in order.
+	Held []int
+	// Overfull is set while the Body is so far past its limit that components are held for that.
+	Overfull bool
+	// Now is the Body's time.
+	Now int64
+}
+
+// Answer reports whether the question made sense.
+func (s Source) Answer(question []byte) (answer []byte, ok bool) {
+	in, log := wire.NewReader(question), s.Speculative
+	about := in.Uint()
+	switch answer = wire.AppendUints(nil, about); about {
+	case AboutTimers:
+		return appendTimers(answer, s.Saved, &in, pageBytes)
+	case AboutKeys:
+		return appendKeys(answer, s.Saved, &in)
+	}
+	var heads []uint64
+	for e, edge := range log.Graph.Edges {
+		if head := log.Flows[edge.Stream].Head; head > log.Cursors[e] && s.isHere(edge.Reader) {
+			heads = append(heads, uint64(edge.Stream), head)
+		}
+	}
+	answer = wire.AppendUints(wire.AppendUints(answer, uint64(len(heads)/2)), heads...)
+	answer = wire.AppendInt(answer, log.LastSent())
+	stops := stall.Stops{Graph: log.Graph, Plan: &log.View.Plan, Paused: s.Held, Overfull: s.Overfull}
+	upstream := survey{s, stops, stops.Find(log), map[int]record.Origin{}}
+	for in.More() {
+		c := in.Small()
+		if c >= len(log.Graph.Nodes) {
+			return nil, false
+		}
+		told, seen := upstream.elsewhere(c)
+		answer = wire.AppendInt(told.Append(wire.AppendUints(answer, uint64(c))), seen)
+		answer = appendWaits(answer, upstream.waits, c, log.Graph.Nodes[c])
+	}
+	return answer, in.Err() == nil
+}
+
+func (s Source) isHere(c int) bool {
+	host, _ := s.Speculative.View.Plan.HostOf(c)
+	return host == s.Host
+}
+
+// survey is what one answer is worked out from.
+type survey struct {
+	Source
+	stops stall.Stops
+	waits stall.Waits
+	// waiting remembers the origin of the first value on an edge, since each look may take the disk.
+	waiting map[int]record.Origin
+}
+
+// elsewhere returns the earliest origin that is on its way to a component where its host cannot see it, and the
+// time of the latest that it met. It leaves out what cannot go on for now, which the waits allow for.
+func (s survey) elsewhere(c int) (earliest record.Origin, seen int64) {
+	type place struct {
+		c int
+		// beyond is set from another host on, or from a component that does not run. While there are waits it is set for all
+		// that are upstream, since a value that is still on its way may yet be parked, and hold up more.
+		beyond bool
+	}
+	log, earliest := s.Speculative, record.Through(s.Now)
+	visited := map[place]bool{}
+	for queue := []place{{c: c}}; len(queue) > 0; queue = queue[1:] {
+		at, node, stopped := queue[0], log.Graph.Nodes[queue[0].c], s.stops.Has(queue[0].c)
+		if origin, known := stall.BeforeTimers(log, at.c); known && at.beyond && !stopped && !s.waits.Timers[at.c].Begun {
+			earliest.Lower(origin)
+		}
+		for edge := node.In; edge < node.In+node.Ins; edge++ {
+			stream := log.Graph.Edges[edge].Stream
+			queued := log.Cursors[edge] < log.Flows[stream].Head
+			if log.Graph.ClosesLoop(edge) || s.waits.Values[edge].Begun || stopped && queued {
+				continue
+			}
+			if wait, found := s.waits.Values[edge]; found && queued { // some of those may be parked too
+				earliest.Lower(wait.After)
+			}
+			if origin, waits := s.waitingOn(edge, at.beyond); waits {
+				seen = max(seen, origin.Now)
+				earliest.Lower(origin)
+			}
+			from := log.Graph.Streams[stream].Owner
+			if next := (place{from, at.beyond || !s.isHere(from) || s.stops.Has(from) || len(s.waits.Values) > 0}); from != at.c && !visited[next] {
+				visited[next], queue = true, append(queue, next)
+			}
+		}
+	}
+	return earliest, seen
+}
+
+func (s survey) waitingOn(edge int, matters bool) (origin record.Origin, waits bool) {
+	if !matters {
+		return origin, false
+	}
+	if origin, waits = s.waiting[edge]; !waits {
+		if origin, waits = s.Speculative.Waiting(edge); waits {
+			s.waiting[edge] = origin
+		}
+	}
+	return origin, waits
+}
+
+// appendWaits encodes how far a component's timers may go, and then each of its edges.
+func appendWaits(dst []byte, waits stall.Waits, c int, node graph.Node) []byte {
+	add := func(wait stall.Wait, found bool) {
+		if dst = wire.AppendBool(dst, found); found {
+			dst = wait.After.Append(dst)
+		}
+	}
+	wait, found := waits.Timers[c]
+	add(wait, found)
+	for edge := node.In; edge < node.In+node.Ins; edge++ {
+		wait, found = waits.Values[edge]
+		add(wait, found)
+	}
+	return dst
+}

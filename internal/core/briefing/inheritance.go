@@ -1,0 +1,80 @@
+package briefing
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/handover"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// Inheritance is what earlier programs have left for one host's components.
+type Inheritance struct {
+	Plan    handover.Plan             `json:"plan,omitempty"`
+	Layouts map[int][]handover.Layout `json:"layouts,omitempty"`
+	// Behind marks those that are due present values while other values wait for them, or further up.
+	Behind map[int]bool `json:"behind,omitempty"`
+}
+
+func appendInheritance(dst []byte, saved *ledger.Ledger, placed *view.Plan, host view.Host) []byte {
+	left, plan := Inheritance{Layouts: map[int][]handover.Layout{}}, saved.Handover()
+	var due []int
+	for c := range saved.Graph.Nodes {
+		if on, _ := placed.HostOf(c); on != host {
+			continue
+		}
+		if plan.Due(c, saved.Accounts[c].Version) {
+			due = append(due, c)
+		}
+		if earlier := saved.Layouts(c); earlier != nil {
+			left.Layouts[c] = earlier
+		}
+	}
+	if len(due) > 0 {
+		left.Plan, left.Behind = plan.For(due), map[int]bool{}
+		behind := saved.Behind()
+		for _, c := range due {
+			left.Behind[c] = behind[c]
+		}
+	} else if len(left.Layouts) == 0 {
+		return wire.AppendBytes(dst, "")
+	}
+	return wire.AppendBytes(dst, wire.MustJSON(left))
+}
+
+// Presents returns the stored forms of the present values in a start, and a function that makes the start anew with them as they then are.
+func Presents(start []byte) (stored []*[]byte, rewrite func() []byte) {
+	in := wire.NewReader(start)
+	index := in.Uint()
+	left, _ := ReadInheritance(&in) // runner.New reports it
+	for _, c := range slices.Sorted(maps.Keys(left.Plan)) {
+		for i := range left.Plan[c].States {
+			stored = append(stored, &left.Plan[c].States[i])
+		}
+	}
+	return stored, func() []byte {
+		if len(stored) == 0 {
+			return start
+		}
+		return append(wire.AppendBytes(wire.AppendUints(nil, index), wire.MustJSON(left)), in.Rest()...)
+	}
+}
+
+// EarlierPrograms returns the encoded programs that runner.Config.Earlier must have for a start, once its Presents are whole.
+func EarlierPrograms(start []byte) map[int][]byte {
+	in := wire.NewReader(start)
+	in.Uint()
+	left, _ := ReadInheritance(&in) // runner.New reports it
+	return left.Plan.Programs()
+}
+
+// ReadInheritance reads what follows the log index at the head of a start.
+func ReadInheritance(in *wire.Reader) (left Inheritance, err error) {
+	if text := in.Bytes(); len(text) > 0 {
+		err = json.Unmarshal(text, &left)
+	}
+	return left, err
+}
