@@ -21,5 +21,6 @@ A source that has emitted nothing says whether anything has come. A card has the
 **What failed.** The notices were first taken out of `traffic` too. But that count is how a script sees that an input has opened its session, as the tests of old folders do. So only `why`, `show` and the page leave them out.
 
 **Cost.** One reading in each step of a source, and one in each checkpoint. After an upgrade, a source may say "its last reading is not kept" until its next.
+`BenchmarkSource` shows no cost beyond its noise, in four alternating runs on three cores of a shared machine. A command's reading took 2.4 to 3.7 µs, against 2.6 to 3.2 without; an MQTT message took 147 to 215 µs, against 158 to 199.
 
 **Test.** `TestASourceShowsItsReadingAndNotItsBookkeeping`, `TestAReadingHasItsTimeAndIsMarkedWhileItsSensorDoesNotRun` and `TestCardsTellApartWhatHasNoPlainValue`, which failed before.
