@@ -31,6 +31,9 @@ type Kind struct {
 	// Unbounded marks a standard kind whose calls may take long. They are made apart from the host's
 	// loop, as those of all other kinds are.
 	Unbounded bool
+	// Slow marks a standard kind that runs the owner's own code. Like a custom kind, it does not hold back its senders:
+	// its values wait on disk.
+	Slow bool
 	// Replays marks a kind whose Now is when a value entered the Body, or a timer fell due, however long
 	// that has waited since. A backlog then gives it the answers that it would have had at the time.
 	Replays bool

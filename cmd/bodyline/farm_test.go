@@ -138,6 +138,23 @@ func TestAnOldFolderIsRecoveredWithItsTail(t *testing.T) {
 	})
 }
 
+// The deploy widens all that waits. The rollback then goes to a program that the old version stored.
+func TestAnOldProgramIsDeployedAgainWithNoChangeAndRolledBack(t *testing.T) {
+	eachFarm(t, "overwritten", func(t *testing.T, f *farm) {
+		f.runApart()
+		introduce(f.holders...)
+		f.compareHolders()
+		a := f.holders[0]
+		for _, args := range [][]string{{"deploy", write(t, "same.hcl", a.do("program"))}, {"rollback"}} {
+			done := fetch[protocol.Deployment](t, append(args, "--dir", a.dir)...)
+			if !done.Deployed || len(done.Changes) > 0 {
+				t.Errorf("%s gave %+v", args[0], done)
+			}
+		}
+		f.carryOn(1)
+	})
+}
+
 // carryOn checks all that the old version left, and that the holders agree under each one's lead.
 func (f *farm) carryOn(visitsOfCy int) {
 	a, sent := f.holders[0], 25

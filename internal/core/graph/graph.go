@@ -68,6 +68,7 @@ func decodeGraph(hash ident.Hash, data []byte) (*Graph, error) {
 		return nil, fmt.Errorf("a program has at most %d components", shape.MaxComponents)
 	}
 	g.Source, g.Files = "", nil
+	g.Complete()
 	g.Components = slices.Clone(g.Components) // without the room that decoding left to grow in
 	g.Nodes = make([]Node, len(g.Components))
 	g.byName = make(map[string]int, len(g.Components))

@@ -56,7 +56,7 @@ func (g *Graph) loopThrough(first int, found []bool) (loop Loop) {
 		if !within[c] {
 			continue
 		}
-		if found[c] = true; g.readsAhead(c) || g.Components[c].Kind == "delay" {
+		if found[c] = true; g.readsAhead(c) || g.Components[c].Delays {
 			loop.Delays = append(loop.Delays, c)
 		}
 		for edge := g.Nodes[c].In; edge < g.Nodes[c].In+g.Nodes[c].Ins; edge++ {

@@ -138,6 +138,7 @@ func KeepsState(before, after *shape.Component, edit *shape.Edit) bool {
 
 // Edited reports whether a component differs from the one that it continues.
 func Edited(before, after *shape.Component, edit *shape.Edit) bool {
+	retyped := (before.Inbox != after.Inbox || before.Outbox != after.Outbox) && !edit.Of(after.Name).Grown
 	return before.Kind != after.Kind || before.Config != after.Config && !edit.Of(after.Name).Same || before.State != after.State ||
-		before.Inbox != after.Inbox || before.Outbox != after.Outbox || before.Edge != after.Edge
+		retyped || before.Edge != after.Edge
 }

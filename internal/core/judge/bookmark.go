@@ -25,7 +25,7 @@ func (b *Metadata) bookmark(mark *record.Bookmark) (record.Result, *record.Rejec
 		return record.Result{}, nil
 	}
 	if mark.Text == nil {
-		return record.Result{Bookmark: b.Accounts[c].Bookmark}, nil
+		return record.Result{Bookmark: b.Accounts[c].Bookmark, Formerly: b.Accounts[c].Formerly}, nil
 	}
 	if len(*mark.Text) > MaxBookmarkBytes {
 		return record.Result{}, record.Reject(record.Invalid, "the bookmark has %d bytes, and the limit is %d", len(*mark.Text), MaxBookmarkBytes)

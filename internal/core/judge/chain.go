@@ -79,6 +79,9 @@ func (b *Metadata) extendChain(term uint64, c *record.Command, rec, program []by
 		b.adoptRules(&next)
 	}
 	next.Version = max(next.Version, c.Raise)
+	if c.Legacy != nil {
+		b.noteLegacy(c.Legacy)
+	}
 	if c.Overrules {
 		b.reportRepair()
 	}

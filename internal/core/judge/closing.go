@@ -39,6 +39,31 @@ func (b *Metadata) FixOrigins() {
 	}
 }
 
+// expectNarrowAnswers lets the actions that are under way at a change of language answer in the type that they began with.
+func (b *Metadata) expectNarrowAnswers(k *Carry, flows []Flow) {
+	for c, node := range k.Graph.Nodes {
+		if node.Inbox == graph.None || node.Outbox == graph.None || k.Streams[node.Inbox] == graph.None {
+			continue
+		}
+		if flow := &flows[node.Outbox]; flow.Claimed > flow.Acked && k.Edit.Of(k.Graph.Components[c].Name).Grown {
+			flow.amend(func(d *record.Duty) { d.NarrowAnswers = b.StageBefore(k, node.Inbox) })
+		}
+	}
+}
+
+// widenAnswers returns the results of an Ack, whose type has this tag, in the present type of the effect's inbox.
+func (b *Metadata) widenAnswers(outbox, inbox int, tag uint32, results []byte) ([]byte, *record.Rejection) {
+	if tag == 0 || inbox != graph.None && tag == graph.TypeTag(b.Graph.Streams[inbox].Type) {
+		return results, nil
+	}
+	if narrow := b.Flows[outbox].DutyOrZero().NarrowAnswers; inbox != graph.None && tag == graph.TypeTag(narrow.Type) {
+		if widened, err := record.Widen(results, narrow, record.Stage{Type: b.Graph.Streams[inbox].Type}); err == nil {
+			return widened, nil
+		}
+	}
+	return nil, record.Reject(record.Invalid, "a deploy has changed the type of its answers")
+}
+
 // closingOutbox returns the outbox in which a tenure is closing, under whatever name, or None.
 func (b *Metadata) closingOutbox(tenure uint64) int {
 	if tenure == 0 {

@@ -56,7 +56,7 @@ func (k *Carry) matchComponent(from *graph.Graph, old, c int) {
 		}
 		k.Numbering[stream] = oldStream
 		was, is := from.Streams[oldStream].Type, k.Graph.Streams[stream].Type
-		gainsCause := stream == k.Graph.Nodes[c].Outbox && was == "string" && after.HandsLines()
+		gainsCause := stream == k.Graph.Nodes[c].Outbox && was == "string" && after.LineField != ""
 		if alike && (was == is || k.Edit != nil && (gainsCause || handover.Wider(was, is))) {
 			k.Streams[stream] = oldStream
 		}
@@ -90,6 +90,15 @@ func Heirs(positions []int, count int) []int {
 		}
 	}
 	return next
+}
+
+// StageBefore returns the stage from which a deploy widens the values of a stream that it keeps.
+func (b *Metadata) StageBefore(k *Carry, stream int) record.Stage {
+	stage := record.Stage{Type: b.Graph.Streams[k.Streams[stream]].Type}
+	if k.Graph.IsInbox(stream) {
+		stage.Fill = k.Edit.Of(k.Graph.Components[k.Graph.Owner(stream)].Name).Fill
+	}
+	return stage
 }
 
 // EditOf returns a program's Edit. One that comes without converts no state.
@@ -181,6 +190,7 @@ func (b *Metadata) reshape(k *Carry, program []byte) {
 		}
 	}
 	b.renumber(k, flows)
+	b.expectNarrowAnswers(k, flows)
 	cursors := make([]uint64, len(k.Edges))
 	for edge, old := range k.Edges {
 		cursors[edge] = flows[k.Graph.Edges[edge].Stream].Head

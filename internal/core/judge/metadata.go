@@ -115,6 +115,8 @@ type Account struct {
 	Added view.Noted `json:"a,omitzero"`
 	// Bookmark is what a source keeps from one tenure to the next.
 	Bookmark string `json:"k,omitempty"`
+	// Formerly is from record.Legacy.
+	Formerly *record.SourceName `json:"formerly,omitempty"`
 }
 
 // Flow is one stream's progress. Its values are numbered from 1.

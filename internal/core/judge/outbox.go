@@ -149,12 +149,16 @@ func (b *Metadata) takeOutcomes(outbox int, ack *record.Ack) *record.Rejection {
 // appendOutcomes puts an Ack's results in the effect's inbox, and its failures in the error stream. It returns the causes of its doubts.
 func (b *Metadata) appendOutcomes(outbox int, ack *record.Ack) (map[uint64]string, *record.Rejection) {
 	inbox := b.Graph.Nodes[b.Graph.Streams[outbox].Owner].Inbox
-	if ack.Inbox != 0 && (inbox == graph.None || ack.Inbox != graph.TypeTag(b.Graph.Streams[inbox].Type)) {
-		return nil, record.Reject(record.Invalid, "a deploy has changed the type of its answers")
-	}
 	results, failures := ack.Outcomes()
+	results, rejection := b.widenAnswers(outbox, inbox, ack.Inbox, results)
+	if rejection != nil {
+		return nil, rejection
+	}
 	if inbox != graph.None {
 		b.AppendValues(inbox, results)
+	}
+	if flow := &b.Flows[outbox]; flow.Duty != nil && min(flow.Acked, ack.Seq-1) < flow.Duty.Uncaused {
+		b.markUncausedAnswers(outbox, inbox)
 	}
 	return b.appendFailures(failures, ack.Explains), nil
 }
@@ -193,6 +197,9 @@ func (b *Metadata) settle(settle *record.Settle) *record.Rejection {
 		default:
 			if settle.Verdict == record.Retry {
 				b.shelf.Requeue(stream, doubt.Seq, b.nextChunk(stream, 1, nil))
+				if doubt.Seq <= b.Flows[stream].DutyOrZero().Uncaused {
+					b.markUncaused(stream)
+				}
 			}
 			b.shelf.ForgetDoubt(stream, doubt.Seq)
 		}

@@ -101,14 +101,16 @@ func (b *Metadata) EndTenure(next *view.View, c int) {
 	}
 }
 
-// relieveRetyped ends the tenures of effects that a deploy keeps, but gives values of another type. A tenure
+// relieveRetyped ends the tenures of devices that a deploy keeps, but gives values of another type. A tenure
 // keeps the instance that it began with, and that renders each value by the type that it was built for.
 func (b *Metadata) relieveRetyped(next *view.View, k *Carry) {
 	for c, old := range k.Components {
-		if old == graph.None || k.Graph.Components[c].Edge != shape.Effect || !b.View.Mended() {
+		if old == graph.None {
 			continue
 		}
-		if _, held := next.Tenures[b.Graph.Components[old].Name]; held && !slices.Equal(b.Graph.TypesRead(old), k.Graph.TypesRead(c)) {
+		after := &k.Graph.Components[c]
+		retyped := after.Edge == shape.Effect && b.View.Mended() && !slices.Equal(b.Graph.TypesRead(old), k.Graph.TypesRead(c))
+		if _, held := next.Tenures[b.Graph.Components[old].Name]; held && (retyped || k.Edit.Of(after.Name).Grown) {
 			b.relieve(next, old)
 		}
 	}

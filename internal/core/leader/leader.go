@@ -109,7 +109,7 @@ func (l *Leader) Open(overrules bool) {
 	if !l.speculative.View.Mended() {
 		l.decide(record.Command{Rules: view.MendedRules, Overrules: overrules}, nil)
 	}
-	l.raise(version.Oldest)
+	l.raise(version.Oldest, l.saved.Legacy())
 	l.versionsDue = true
 	for _, unfinished := range l.saved.Parcels {
 		_, _ = l.append(unfinished.Discard(), waiter{}) // never rejected

@@ -131,6 +131,5 @@ func (l *Leader) setsPace(c int) bool {
 // takesItsTime reports whether a component runs the owner's own code. That may be slow by design, so
 // its values wait on disk, within the Body's limit, and the other paths from the same input go on.
 func takesItsTime(c *shape.Component) bool {
-	return c.Edge == shape.Inner && (c.Kind == "script" || c.Kind == "wasm" ||
-		slices.ContainsFunc(c.Needs, func(need string) bool { return strings.HasPrefix(need, "kind:") }))
+	return c.Edge == shape.Inner && (c.Slow || slices.ContainsFunc(c.Needs, func(need string) bool { return strings.HasPrefix(need, "kind:") }))
 }

@@ -15,13 +15,13 @@ func (l *Leader) reviewVersions() {
 		}
 	}
 	if v := l.speculative.View; l.member.Tuning.Newest > v.Version {
-		l.raise(rollout.Assess(v, l.peers.Newest).Allowed)
+		l.raise(rollout.Assess(v, l.peers.Newest).Allowed, nil)
 	}
 }
 
-func (l *Leader) raise(to version.Number) {
+func (l *Leader) raise(to version.Number, legacy *record.Legacy) {
 	if to > l.speculative.View.Version {
 		l.member.Env.Log("raising the Body's version", "version", to)
-		l.decide(record.Command{Raise: to}, nil)
+		l.decide(record.Command{Raise: to, Legacy: legacy}, nil)
 	}
 }

@@ -9,7 +9,9 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
 // A Ledger's values pass through up to four places, and most end in the first or second:
@@ -59,13 +61,13 @@ func (l savedShelf) AddChunk(stream int, chunk record.Chunk, last []byte) {
 	if ref, ok := blob.First(chunk.Values); ok {
 		l.nameInStream(stream, chunk.Last(), ref)
 		l.heard[stream] = nil
-	} else if g := l.Graph; g.IsInbox(stream) && g.Components[g.Owner(stream)].HasNotices() && l.View.Mended() {
+	} else if isNotice := l.noticeTest(stream); isNotice != nil {
 		for value := range wire.Each(chunk.Values) {
-			if !shape.IsNotice(value) {
+			if !isNotice(value) {
 				l.hear(stream, wire.AppendBytes(nil, value))
 			}
 		}
-	} else if g.IsInbox(stream) || stream != graph.ErrorStream && g.IsOutbox(stream) || reading {
+	} else if g := l.Graph; g.IsInbox(stream) || stream != graph.ErrorStream && g.IsOutbox(stream) || reading {
 		if last == nil {
 			last = wire.Skip(chunk.Values, chunk.Count-1)
 		}
@@ -76,6 +78,33 @@ func (l savedShelf) AddChunk(stream int, chunk record.Chunk, last []byte) {
 		return
 	}
 	l.arrivals.list = append(l.arrivals.list, tailChunk{Chunk: chunk, stream: stream})
+}
+
+// inboxTypes holds the parsed type of each inbox with notices, by its text. Only standard kinds have those, so they are few.
+var inboxTypes sync.Map
+
+// noticeTest returns the function that tells a stream's notices from its readings, or nil if it takes none.
+func (l *Ledger) noticeTest(stream int) func(value []byte) bool {
+	g := l.Graph
+	if !g.IsInbox(stream) {
+		return nil
+	}
+	source := &g.Components[g.Owner(stream)]
+	switch {
+	case !source.Notices || !l.View.Mended():
+		return nil
+	case g.Language < version.FirstLanguage:
+		return shape.IsFormerNotice
+	}
+	of, known := inboxTypes.Load(source.Inbox)
+	if !known {
+		parsed, err := value.ParseType(source.Inbox)
+		if err != nil {
+			return nil // No host can run such a source.
+		}
+		of, _ = inboxTypes.LoadOrStore(source.Inbox, parsed)
+	}
+	return func(data []byte) bool { return of.(*value.Type).HasField(data, shape.NoticeField) }
 }
 
 // keepArrivals moves those that someone may still read to the tail. Nothing else that a Ledger keeps

@@ -42,7 +42,7 @@ func TestTheBareLinesThatWaitInAFileAreKept(t *testing.T) {
 	if r.send(r.open("", 1), 1, "\x01a") != nil || r.step(r.through("\x01a")) != nil {
 		t.Fatal("rejected")
 	}
-	p.Components[lamp].Outbox = shape.LineOrder
+	p.Components[lamp].Outbox = "{line = string, request = optional(bytes)}"
 	r.must(record.Command{Deploy: &record.Deploy{Program: p}})
 	r.restart()
 	want(t, r.values(r.Graph.Outbox("lamp")), "\x01a\x00")

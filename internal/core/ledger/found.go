@@ -15,13 +15,13 @@ import (
 // New founds a Body in an empty area of state. Nothing is stored until a checkpoint.
 func New(state disk.Reader, area byte, found record.Found, now int64) (*Ledger, error) {
 	l := newLedger(state, area)
-	return l, l.found(found, now)
+	return l, l.found(found, nil, now)
 }
 
 // Refound turns the ledger into the start of a new Body that keeps the old one's program, labels, state
 // and waiting values, and none of its members, tokens or history.
 func (l *Ledger) Refound(found record.Found, now int64) error {
-	old := *l.View
+	old, legacy := *l.View, l.Legacy()
 	old.Tenures = maps.Clone(old.Tenures)
 	for _, name := range slices.Sorted(maps.Keys(old.Tenures)) {
 		c, _ := l.Graph.Index(name)
@@ -40,7 +40,7 @@ func (l *Ledger) Refound(found record.Found, now int64) error {
 	l.View = &view.View{Rules: old.Rules, Version: old.Version, Program: old.Program, Settings: old.Settings, Labels: old.Labels, Inherited: old.Plan.Epoch, Plan: view.Plan{Epoch: old.Plan.Epoch}}
 	l.View.Recovery = old.RecoveryAfter(l.Time, now)
 	l.View.Clock.Corrections, l.View.Clock.Outages = old.Clock.Corrections, old.Clock.Outages
-	if err := l.found(found, now); err != nil {
+	if err := l.found(found, legacy, now); err != nil {
 		return err
 	}
 	return l.err
@@ -69,9 +69,10 @@ func (l *Ledger) doubtQueuedActions() {
 	}
 }
 
-func (l *Ledger) found(found record.Found, now int64) error {
+func (l *Ledger) found(found record.Found, legacy *record.Legacy, now int64) error {
 	l.Index, l.Term, l.Time = 1, 1, max(now, l.Time)
-	if _, rejection := l.Judge(l.Term, l.Encode(record.Command{Found: &found, Rules: view.MendedRules, Raise: max(version.Oldest, found.Founder.Newest, l.View.Version)})); rejection != nil {
+	command := record.Command{Found: &found, Rules: view.MendedRules, Raise: max(version.Oldest, found.Founder.Newest, l.View.Version), Legacy: legacy}
+	if _, rejection := l.Judge(l.Term, l.Encode(command)); rejection != nil {
 		return rejection
 	}
 	return nil

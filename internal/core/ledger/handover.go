@@ -64,7 +64,7 @@ func (l *Ledger) handOver(k *judge.Carry) {
 	l.keepPresents(plan)
 	for stream, old := range k.Streams {
 		if old != graph.None && l.Graph.Streams[old].Type != k.Graph.Streams[stream].Type {
-			l.retype(old, k.Graph.Streams[stream].Type)
+			l.retype(old, l.StageBefore(k, stream), k.Graph.Streams[stream].Type)
 		}
 	}
 }
@@ -122,7 +122,7 @@ func (l *Ledger) planHandover(k *judge.Carry) handover.Plan {
 			}
 		} else if node.Inbox != graph.None && k.Streams[node.Inbox] != graph.None {
 			inbox := k.Streams[node.Inbox]
-			part.Heard = l.widened(l.heard[inbox], l.Graph.Streams[inbox].Type, k.Graph.Streams[node.Inbox].Type)
+			part.Heard = l.widened(l.heard[inbox], l.StageBefore(k, node.Inbox), k.Graph.Streams[node.Inbox].Type)
 		}
 	}
 	if k.Edit.Ahead {

@@ -7,6 +7,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/judge"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -55,7 +56,7 @@ func (l *Ledger) widenerTo(stream int, to string) func([]byte) []byte {
 	if l.Graph.Streams[stream].Type == to {
 		return func(data []byte) []byte { return data }
 	}
-	widen := l.widener([]narrower{{Type: l.Graph.Streams[stream].Type}}, to)
+	widen := l.widener([]narrower{{Stage: record.Stage{Type: l.Graph.Streams[stream].Type}}}, to)
 	return func(data []byte) []byte { return widen(nil, 0, data) }
 }
 

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"slices"
 
@@ -17,13 +16,13 @@ import (
 
 // narrower is the type that a stream's values have, up to one of them.
 type narrower struct {
-	Type    string `json:"type"`
+	record.Stage
 	Through uint64 `json:"through"`
 }
 
 // retype follows a deploy that gives a stream the wider type to.
-func (l *Ledger) retype(stream int, to string) {
-	s, from := &l.stocks[stream], l.Graph.Streams[stream].Type
+func (l *Ledger) retype(stream int, from record.Stage, to string) {
+	s := &l.stocks[stream]
 	needed := l.Gone(stream) + 1
 	for _, doubt := range l.Doubts {
 		if l.Graph.Outbox(doubt.Component) == stream {
@@ -38,20 +37,16 @@ func (l *Ledger) retype(stream int, to string) {
 }
 
 // widened converts one value, which may be missing.
-func (l *Ledger) widened(data []byte, from, to string) []byte {
-	if len(data) == 0 || from == to {
+func (l *Ledger) widened(data []byte, from record.Stage, to string) []byte {
+	if len(data) == 0 || from.Type == to {
 		return data
 	}
-	return l.widener([]narrower{{Type: from}}, to)(nil, 0, data)
+	return l.widener([]narrower{{Stage: from}}, to)(nil, 0, data)
 }
 
 // widener returns a function that appends the value numbered seq, in the type to.
 func (l *Ledger) widener(earlier []narrower, to string) func(dst []byte, seq uint64, data []byte) []byte {
-	types := make([]string, len(earlier), len(earlier)+1)
-	for i, n := range earlier {
-		types[i] = n.Type
-	}
-	steps, unusable := record.ParseWidening(append(types, to))
+	steps, unusable := record.ParseWidening(stagesOf(earlier, to)...)
 	if unusable != nil {
 		l.fail(fmt.Errorf("%w: %w", disk.ErrDamaged, unusable))
 	}
@@ -85,7 +80,7 @@ func (l *Ledger) widen(stream int, chunks []record.Chunk, maxBytes int) []record
 		chunk, written := &chunks[i], chunks[i].Values
 		if ref, ok := blob.First(written); ok {
 			if from := layoutOf(earlier, chunk.First); from < len(earlier) {
-				chunk.Values = widenRef(ref, earlier[from:], l.Graph.Streams[stream].Type)
+				chunk.Values = record.WidenRef(ref, stagesOf(earlier[from:], l.Graph.Streams[stream].Type)...)
 			}
 			continue
 		}
@@ -101,15 +96,10 @@ func (l *Ledger) widen(stream int, chunks []record.Chunk, maxBytes int) []record
 	return chunks
 }
 
-// widenRef notes, in a Ref among values, the types that they have to pass through once they are fetched.
-func widenRef(ref blob.Ref, earlier []narrower, to string) []byte {
-	var types []string
-	if json.Unmarshal(ref.Note, &types) == nil {
-		types = types[:len(types)-1]
-	}
+// stagesOf lists the stages from some earlier types to the type to.
+func stagesOf(earlier []narrower, to string) (stages []record.Stage) {
 	for _, n := range earlier {
-		types = append(types, n.Type)
+		stages = append(stages, n.Stage)
 	}
-	ref.Note = wire.MustJSON(append(types, to))
-	return ref.AppendField(nil)
+	return append(stages, record.Stage{Type: to})
 }

@@ -35,7 +35,7 @@ func CheckPreview(t *ledger.Speculative, program *shape.Program, changes []recor
 
 // carryToCheck spares the loop the work for a deploy that can upset nothing. Nobody can have made an Edit from a program that is not saved.
 func carryToCheck(t *ledger.Speculative, deploy *record.Deploy) *judge.Carry {
-	if deploy.Program == nil || t.Graph.Hash != t.Saved().Graph.Hash || !slices.Contains(t.Behind(), true) && !deploy.Program.TellsByKind() && !anyPredatesCauses(&t.Metadata) {
+	if deploy.Program == nil || t.Graph.Hash != t.Saved().Graph.Hash || !slices.Contains(t.Behind(), true) && !deploy.Program.TellsByKind() && !anyHoldsUncaused(&t.Metadata) {
 		return nil
 	}
 	return carryFor(&t.Metadata, deploy)
@@ -114,7 +114,7 @@ func CheckWidening(t *ledger.Speculative, deploy *record.Deploy) error {
 			continue
 		}
 		written, largest := t.LargestWaiting(old)
-		if types, err := record.ParseWidening([]string{written, g.Streams[stream].Type}); largest > 0 && err == nil && types[1].MostWidened(types[0], largest) > record.MaxEncodedBytes {
+		if types, err := record.ParseWidening(record.Stage{Type: written}, record.Stage{Type: g.Streams[stream].Type}); largest > 0 && err == nil && types[1].MostWidened(types[0].Type, largest) > record.MaxEncodedBytes {
 			return fmt.Errorf("values that wait at %s might pass %d MiB in their new type, and be lost; deploy once they have been read or settled",
 				t.Graph.Components[t.Graph.Streams[old].Owner].Name, record.MaxEncodedBytes>>20)
 		}

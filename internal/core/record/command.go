@@ -26,7 +26,8 @@ type Command struct {
 	Reconfiguration *Reconfiguration `json:"reseat,omitempty"`
 	Remove          *view.MemberID   `json:"remove,omitempty"`
 	// Raise takes the Body to a version. It comes alone, or with Found.
-	Raise version.Number `json:"raise,omitempty"`
+	Raise  version.Number `json:"raise,omitempty"`
+	Legacy *Legacy        `json:"legacy,omitempty"`
 	// Rules brings the Body under view.MendedRules. It too comes alone, or with Found.
 	Rules int `json:"rules,omitempty"`
 	// Overrules comes with Rules if the holders differed, and the leader's state was found to be the right one.
@@ -165,8 +166,9 @@ type Result struct {
 	Duty *Duty `json:"duty,omitempty"`
 	// Refused answers a record of Acks with the positions of those that had no effect.
 	Refused []int `json:"refused,omitempty"`
-	// Bookmark answers a Bookmark that has no Text.
-	Bookmark string `json:"bookmark,omitempty"`
+	// Bookmark and Formerly answer a Bookmark that has no Text.
+	Bookmark string      `json:"bookmark,omitempty"`
+	Formerly *SourceName `json:"formerly,omitempty"`
 	// Changes answers Deploy, also when it is refused.
 	Changes []Change `json:"changes,omitempty"`
 	// Dismissed answers Dismiss.
@@ -191,7 +193,7 @@ func (c *Command) Continues() bool {
 
 // LeaderOnly reports whether a command is one that no member may ask for.
 func (c *Command) LeaderOnly() bool {
-	return c.Found != nil || c.Plan != nil || c.Reconfiguration != nil || c.Remove != nil || c.Rules != 0 || c.Raise != 0
+	return c.Found != nil || c.Plan != nil || c.Reconfiguration != nil || c.Remove != nil || c.Rules != 0 || c.Raise != 0 || c.Legacy != nil
 }
 
 // Expiry lets go of the values of one Flow, up to Through.

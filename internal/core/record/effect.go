@@ -11,6 +11,11 @@ type Duty struct {
 	// Origin is the effect's name when the rules changed, if it is that old. Its tokens are made from that.
 	Origin  string  `json:"origin,omitempty"`
 	Closing Closing `json:"closing,omitzero"`
+	// The actions up to Uncaused, and the answers up to UncausedAnswers, may be from format 2, which kept no causes.
+	Uncaused        uint64 `json:"uncaused,omitempty"`
+	UncausedAnswers uint64 `json:"uncaused_answers,omitempty"`
+	// NarrowAnswers is the type of the answers to actions that were under way when a deploy changed the program's language.
+	NarrowAnswers Stage `json:"narrow_answers,omitzero"`
 	// Early has the outcomes of actions that passed one which was given back.
 	Early []Outcome `json:"early,omitempty"`
 	Rest  Rest      `json:"rest,omitzero"`

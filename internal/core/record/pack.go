@@ -1,7 +1,6 @@
 package record
 
 import (
-	"encoding/json"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
@@ -138,18 +137,13 @@ func Expand(ref blob.Ref, data []byte) []byte {
 		return make([]byte, ref.Count())
 	}
 	values := ref.Expand(data)
-	var types []string
-	if json.Unmarshal(ref.Note, &types) != nil {
+	stages := stagesOf(ref)
+	if len(stages) == 0 {
 		return values
 	}
-	steps, err := ParseWidening(types)
+	steps, err := ParseWidening(stages...)
 	if err != nil {
 		return make([]byte, ref.Count())
 	}
-	var widened, one []byte
-	for data := range wire.Each(values) {
-		one = steps.Append(one[:0], data)
-		widened = wire.AppendBytes(widened, one)
-	}
-	return widened
+	return steps.appendEach(nil, values)
 }

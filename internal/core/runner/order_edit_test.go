@@ -4,9 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/record"
-	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 func TestAnEditDoesNotLetAGateJudgeByWhatCameLater(t *testing.T) {
@@ -70,19 +68,18 @@ func TestAnActionAgesFromItsOwnOriginUnlessAClockSpokeOfThePresent(t *testing.T)
 
 func TestAGateGetsTheLastMessageOfAnMQTTInThoughNoticesFollowedIt(t *testing.T) {
 	const inputs = `input "door" { type = string }; mqtt_in "armed" {; broker = "mqtt://hub.example"; topic = "a"; type = bool;};`
-	o := newOwner(t, inputs)
-	armed, _ := o.saved.Graph.Index("armed")
-	send := record.Send{Sender: o.saved.View.Tenures["armed"].ID, TypeTag: graph.TypeTag(o.saved.Graph.Components[armed].Inbox), First: 1, Count: 2}
-	for _, text := range []string{`{"payload":"true","topic":"a"}`, `{"payload":"","request":"Y2F1Z2h0IHVw"}`} {
-		data, err := o.config.Instances[armed].Inbox.FromJSON(nil, []byte(text))
-		o.must(err)
-		send.Values = wire.AppendBytes(send.Values, data)
+	for notice, former := range map[string]bool{`{"payload":"","request":"Y2F1Z2h0IHVw"}`: true, `{"payload":"false","topic":"b","notice":"stray message"}`: false} {
+		o := newOwner(t, `input "door" { type = string }`)
+		if former {
+			o.putFormer(inputs, true)
+		} else {
+			o.put(inputs)
+		}
+		o.hear("armed", `{"payload":"true","topic":"a"}`, notice)
+		o.put(inputs + `gate "g" {; from = door; by = armed;}; output "alarm" { from = g }`)
+		o.tell("door", `"burglar"`)
+		o.shows("alarm", `"burglar"`)
 	}
-	o.propose(send.Append(nil), nil)
-	o.runUntil(o.now)
-	o.put(inputs + `gate "g" {; from = door; by = armed;}; output "alarm" { from = g }`)
-	o.tell("door", `"burglar"`)
-	o.shows("alarm", `"burglar"`)
 }
 
 // putAndPart deploys while a component sleeps, and lets that take one step before another plan.

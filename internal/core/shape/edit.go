@@ -43,6 +43,10 @@ type StateEdit struct {
 	Recast bool `json:"recast,omitempty"`
 	// Same is set if the component's Config differs only in the names of its sources.
 	Same bool `json:"same,omitempty"`
+	// Grown is set if the types of a device's inbox or outbox change along with the language, which is no edit.
+	Grown bool `json:"grown,omitempty"`
+	// Fill comes with Grown. It is a JSON object with what the values in the inbox get for their new fields, in place of null.
+	Fill string `json:"fill,omitempty"`
 	// Hears is set for an edited source that still hears all that it did, so that its last value stands.
 	Hears bool `json:"hears,omitempty"`
 	// Holding is set if the deploy changes it.

@@ -97,7 +97,18 @@ type Component struct {
 	Begins bool `json:"begins,omitempty"`
 	// Timely is set if what it emits for a value may depend on the time.
 	Timely bool `json:"timely,omitempty"`
+	// Slow is set if it runs code that came with the program, which may be slow by design.
+	Slow bool `json:"slow,omitempty"`
+	// Delays is set if all that it does is to hold each value for a time.
+	Delays bool `json:"delays,omitempty"`
+	// Notices is set if its inbox also takes the source's words to itself. Those have a NoticeField, and never become its last value.
+	Notices bool `json:"notices,omitempty"`
+	// LineField is set if each record in its outbox stands for one line of text, and names the field with that.
+	LineField string `json:"line_field,omitempty"`
 }
+
+// NoticeField is the optional field that marks a record as a notice. See Component.Notices.
+const NoticeField = "notice"
 
 // Link names the port that a component reads.
 type Link struct {
@@ -125,25 +136,4 @@ func (c *Component) TellsByKind() bool { return c.Presents && !c.StateIsPresent 
 // TellsByKind reports whether any component does.
 func (p *Program) TellsByKind() bool {
 	return slices.ContainsFunc(p.Components, func(c Component) bool { return c.TellsByKind() })
-}
-
-// HasNotices reports whether the component's inbox also takes its own notices, which are no device's last value.
-// It goes by the kind, since programs of format 2 have such inboxes too.
-func (c *Component) HasNotices() bool { return c.Kind == "mqtt_in" }
-
-// IsNotice reports whether a value in such an inbox lacks its last field, the topic, which never ends in a zero byte.
-func IsNotice(value []byte) bool { return len(value) == 0 || value[len(value)-1] == 0 }
-
-// LineOrder is the type in the outbox of a file. It was once the bare line.
-const LineOrder = "{line = string, request = optional(bytes)}"
-
-// HandsLines reports whether the component's outbox has LineOrder.
-func (c *Component) HandsLines() bool { return c.Kind == "file" && c.Outbox == LineOrder }
-
-// CauseMark comes before the value that an action was made from, in the action and in its answer.
-const CauseMark = "\xff\xfecause\x03"
-
-// NeedsCauses reports whether an edit of the component can change the meaning of an action without a CauseMark.
-func (c *Component) NeedsCauses() bool {
-	return c.Edge == Effect && slices.Contains([]string{"http", "request", "notify", "exec"}, c.Kind)
 }

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -25,7 +26,15 @@ func (g *Goroutines) withBookmarks(site component.Site, feed Feed) component.Sit
 }
 
 func (b bookmarks) Bookmark(ctx context.Context) (string, error) {
-	return b.ask(ctx, record.Bookmark{})
+	result, err := b.ask(ctx, record.Bookmark{})
+	return result.Bookmark, err
+}
+
+// BeforeUpgrade returns the Body and the name that the source had in format 2.
+func (b bookmarks) BeforeUpgrade(ctx context.Context) (founder, name string, err error) {
+	result, err := b.ask(ctx, record.Bookmark{})
+	first := cmp.Or(result.Formerly, &record.SourceName{Body: b.Body(), Name: b.Component()})
+	return first.Body, first.Name, err
 }
 
 func (b bookmarks) SetBookmark(ctx context.Context, text string) error {
@@ -38,7 +47,7 @@ func (b bookmarks) MayHaveMissed(ctx context.Context, cause string) error {
 	return err
 }
 
-func (b bookmarks) ask(ctx context.Context, mark record.Bookmark) (string, error) {
+func (b bookmarks) ask(ctx context.Context, mark record.Bookmark) (record.Result, error) {
 	s, answered := b.source, make(chan struct{})
 	mark.Component, mark.Tenure = s.shape.Name, s.ID
 	var result record.Result
@@ -65,11 +74,11 @@ func (b bookmarks) ask(ctx context.Context, mark record.Bookmark) (string, error
 	b.post(submit)
 	select {
 	case <-ctx.Done():
-		return "", ctx.Err()
+		return record.Result{}, ctx.Err()
 	case <-answered:
 	}
 	if refusal != nil {
-		return "", errors.New(refusal.Reason)
+		return record.Result{}, errors.New(refusal.Reason)
 	}
-	return result.Bookmark, nil
+	return result, nil
 }

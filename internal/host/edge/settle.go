@@ -9,6 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/shown"
@@ -204,12 +205,25 @@ func (f *effect) inherit(duty *record.Duty) {
 	for _, e := range duty.Early {
 		o := outcome{seq: e.Seq, unsure: e.Unsure, results: e.Results, failure: e.Failure, kept: true}
 		if earlier, err := component.ParseType(e.Inbox); err == nil && e.Inbox != f.shape.Inbox {
-			o = o.unanswered(f.shape.Name, earlier, "has a type that a deploy has changed")
+			o = f.retyped(o, earlier)
 		}
 		if e.Seq > f.done {
 			f.early[e.Seq] = o
 		}
 	}
+}
+
+// retyped converts results of an earlier type, if the effect's present one is only wider.
+func (f *effect) retyped(o outcome, earlier *component.Type) outcome {
+	steps, err := record.ParseWidening(record.Stage{Type: earlier.String()}, record.Stage{Type: f.shape.Inbox})
+	if err != nil || !handover.Wider(earlier.String(), f.shape.Inbox) {
+		return o.unanswered(f.shape.Name, earlier, "has a type that a deploy has changed")
+	}
+	o.results = slices.Clone(o.results)
+	for i, data := range o.results {
+		o.results[i] = steps.Append(nil, data)
+	}
+	return o
 }
 
 // settleLate decides the doubts that the tenure has left. Later answers may be out by now, so its own go to the error stream.

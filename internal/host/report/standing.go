@@ -35,7 +35,7 @@ func standingOf(program *body.Program, c int, glance ledger.Glance, clock view.C
 	case instance.Inbox != nil && glance.Heard != nil:
 		s.Value, _ = instance.Inbox.ToJSON(nil, glance.Heard)
 	}
-	if spec.HasNotices() { // Its state is its record of the session.
+	if spec.Notices { // Its state is its record of the session.
 		glance.State, s.MoreKeys = nil, false
 	}
 	// A variable stands at a value from when that is saved, even if its host has yet to take it.

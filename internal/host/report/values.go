@@ -75,7 +75,7 @@ func valuesOf(ctx context.Context, b *host.Body, look ledger.Look, goal string) 
 
 // WithoutNotices counts as a component's input only what it has emitted or failed on, if it also sends itself notices.
 func WithoutNotices(spec *shape.Component, flow protocol.Flow) protocol.Flow {
-	if spec.HasNotices() {
+	if spec.Notices {
 		flow.In = min(flow.In, flow.Out+flow.Failed)
 	}
 	return flow

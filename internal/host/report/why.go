@@ -86,7 +86,7 @@ func silence(spec *shape.Component, glance ledger.Glance, flow protocol.Flow) st
 	switch {
 	case glance.Heard != nil || flow.In > 0:
 		return "nothing that has come to it gave a reading"
-	case spec.HasNotices():
+	case spec.Notices:
 		return "no message has come"
 	}
 	return "it has read nothing yet"

@@ -33,7 +33,7 @@ var pure = []component.Kind{
 	{Name: "gate", Build: buildGate},
 	{Name: "variable", Build: buildVariable},
 	{Name: "combine", Build: buildCombine},
-	{Name: "script", Build: buildScript},
+	{Name: "script", Build: buildScript, Slow: true},
 	{Name: "held", Build: buildHeld},
 	{Name: "debounce", Build: buildDebounce},
 	{Name: "watchdog", Build: buildWatchdog},
@@ -43,7 +43,7 @@ var pure = []component.Kind{
 	{Name: "interval", Build: buildInterval},
 	{Name: "schedule", Build: buildSchedule},
 	{Name: "during", Build: buildDuring},
-	{Name: "wasm", Build: wasm.Build, Unbounded: true},
+	{Name: "wasm", Build: wasm.Build, Unbounded: true, Slow: true},
 }
 
 // devices are the kinds that touch the world.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
 )
 
 // A window is emitted as one value, so it cannot outgrow these. One that gathers closes early, and one that slides reports that it is full.
@@ -39,7 +40,11 @@ func buildWindow(b component.Builder) component.Processor {
 	if component.Optional(b, "sliding", false) {
 		return holding{byKeyTimed(b, of, w.slide, w.forget), w.span}
 	}
-	return holding{byKeyTimed(b, of, w.gather, w.close), w.span}
+	gathering := holding{byKeyTimed(b, of, w.gather, w.close), w.span}
+	if device.IsFormer(b) {
+		return formerGathering{gathering}
+	}
+	return gathering
 }
 
 // holding has a timer for each key's queue, unless its span is zero.

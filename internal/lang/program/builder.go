@@ -37,6 +37,8 @@ type builder struct {
 	tracers  []func(attribute string) (trace, gist io.Writer)
 	keyed    bool
 	stated   stated
+	// firstInbox and firstOutbox are from FirstTypes.
+	firstInbox, firstOutbox string
 }
 
 // build runs a declaration's kind, and fills in its shape and instance.
@@ -48,6 +50,7 @@ func (o *outline) build(d *declaration) {
 	o.holdEntries(d.block.TypeRange, len(d.block.Body.Attributes))
 	flat(d.block)
 	b := &builder{outline: o, d: d, kind: kind}
+	d.Slow, d.Delays = kind.Slow, kind.Standard && kind.Feedback
 	if o.fingerprints {
 		b.config = sha256.New()
 	}
@@ -92,7 +95,7 @@ func (b *builder) finish(processor component.Processor) {
 	}
 	b.describePresence(processor)
 	if b.config != nil {
-		b.note(b.d.Kind, b.d.Needs, b.d.Ports, b.d.Inbox, b.d.Outbox, b.d.State)
+		b.note(b.d.Kind, b.d.Needs, b.d.Ports, cmp.Or(b.firstInbox, b.d.Inbox), cmp.Or(b.firstOutbox, b.d.Outbox), b.d.State)
 		b.d.Config = digest(b.config)
 	}
 	b.instance.Processor, b.instance.Unchecked = b.stated.around(processor), !b.kind.Standard
@@ -267,5 +270,12 @@ func (b *builder) Effect(effect component.Effect, spec component.EffectSpec) {
 
 // DeployedActions lets a standard effect keep the type of actions that its program was deployed with. It is empty in a check.
 func (b *builder) DeployedActions() string { return b.d.deployedOutbox }
+
+// FirstTypes lets a standard device name the types that its inbox and outbox had in the first language, or "".
+// Its fingerprint is made from those, so that a new language alone does not count as an edit.
+func (b *builder) FirstTypes(inbox, outbox string) { b.firstInbox, b.firstOutbox = inbox, outbox }
+
+// Shape lets a standard device tell the core about its values.
+func (b *builder) Shape() *shape.Component { return &b.d.Component }
 
 func (b *builder) Retain(count uint64, age time.Duration) { b.d.KeepCount, b.d.KeepFor = count, age }

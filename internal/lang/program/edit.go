@@ -74,8 +74,11 @@ func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back b
 		}
 		_, e.recast = slices.BinarySearch(since.Recast, e.before.Name)
 		o.attempt(func() {
-			state := e.state()
+			state := e.withLegacy(e.state())
 			state.Holding, state.Hears = e.holding(), e.hears()
+			if state.Grown = e.grown(); state.Grown {
+				state.Fill = legacyFill(e.running)
+			}
 			readsRenamed := slices.ContainsFunc(after.From, func(l shape.Link) bool { return edit.Was[next.Components[l.Component].Name] != "" })
 			if state.Same = readsRenamed && e.built().Config == e.before.Config; state != (shape.StateEdit{}) {
 				edit.States[after.Name] = state
@@ -215,6 +218,12 @@ func (e editor) hears() bool {
 	}
 	edited, tells := e.built().instance.Source.(hearer)
 	return tells && edited.HearsAllOf(e.running.Source)
+}
+
+// grown reports whether a standard device has other types than before. Those depend on the language alone.
+func (e editor) grown() bool {
+	device := (e.after.Edge == shape.Source || e.after.Edge == shape.Effect) && e.after.KindNeed() == ""
+	return device && e.before.Kind == e.after.Kind && (e.before.Inbox != e.after.Inbox || e.before.Outbox != e.after.Outbox)
 }
 
 // rewired reports whether any slot holds what another connection gave.

@@ -18,7 +18,7 @@ func TestAnMQTTOutOfFormat2KeepsItsOrdersUntilADeployWidensThem(t *testing.T) {
 	if !handover.Wider(former, p.Components[1].Outbox) {
 		t.Errorf("a deploy would discard waiting orders, to make them %s", p.Components[1].Outbox)
 	}
-	p.Components[1].Outbox = former
+	p.Language, p.Components[1].Outbox = 0, former
 	if loaded := program.Load(p, kinds.Builtin())[1]; loaded.Err != nil || loaded.Outbox.String() != former {
 		t.Errorf("its orders are %v: %v", loaded.Outbox, loaded.Err)
 	}

@@ -87,8 +87,9 @@ func (c *call) Emit(port int, v component.Value) {
 
 func (c *call) Hand(v component.Value) {
 	of := c.instances[c.component].Outbox
-	if c.program.Components[c.component].HandsLines() {
-		of, v = value.StringType, v.Index(0)
+	if name := c.program.Components[c.component].LineField; name != "" {
+		line, _ := of.FieldIndex(name)
+		of, v = value.StringType, v.Index(line)
 	}
 	c.put(outbox, of, v)
 }

@@ -84,7 +84,7 @@ func (s *script) index() {
 		for p, port := range described.Ports {
 			s.streams[strings.TrimSuffix(described.Name+"."+port.Name, ".")] = target{stream{Component: c, Port: p}, port.Type}
 		}
-		if described.HandsLines() {
+		if described.LineField != "" {
 			described.Outbox = "string"
 		}
 		if described.Outbox != "" {

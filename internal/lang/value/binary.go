@@ -149,6 +149,18 @@ func (t *Type) Validate(data []byte) error {
 	return r.finish()
 }
 
+// HasField reports whether an optional field is present in the binary form of a record, without allocating.
+func (t *Type) HasField(data []byte, name string) bool {
+	r := reader{rest: data}
+	for _, field := range t.fields {
+		if field.Name == name {
+			return r.below(2) == 1
+		}
+		r.skip(field.Type)
+	}
+	return false
+}
+
 // skip passes over one value, and returns it if it is a string.
 func (r *reader) skip(t *Type) (text []byte) {
 	switch t.kind {

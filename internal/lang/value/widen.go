@@ -3,6 +3,7 @@ package value
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 )
 
 // ErrTooWide is returned for a value that widening would take past a limit.
@@ -49,7 +50,8 @@ func (w *widener) value(from, to *Type) {
 	case from.kind == KindRecord:
 		w.record(from.fields[:w.in.statedCount(from)], to)
 	case from.kind == KindString && to.kind == KindRecord: // only a file's waiting lines do this
-		w.record([]Field{{Name: to.fields[0].Name, Type: from}}, to)
+		line := max(0, slices.IndexFunc(to.fields, func(f Field) bool { return f.Type.kind == KindString }))
+		w.record([]Field{{Name: to.fields[line].Name, Type: from}}, to)
 	default:
 		w.out = to.Append(w.out, w.in.value(from))
 	}

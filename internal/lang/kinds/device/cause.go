@@ -1,7 +1,6 @@
 package device
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -11,26 +10,39 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/core/shape"
-	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/expr"
 	"github.com/hearthnet/bodyline/internal/lang/wrapped"
 )
 
-// cause is the value from which an order was made. It travels with the order and its answer, in their
-// Request, and names its own type, so that whichever program runs by then can make the order anew and
-// read the answer. The types of orders are part of each deployed program, and could not gain a field.
-type cause struct {
-	now time.Time
-	// frame is that of the effect that made the order.
-	frame uint32
-	// typ is empty if the value is left out. data then has the recipe that made the order.
-	typ  string
-	data []byte
+// Cause is the value from which an order was made. It travels with the order and its answer, and names its own
+// type, so that whichever program runs by then can make the order anew and read the answer.
+type Cause struct {
+	// Now is when the order was made, in nanoseconds, and Frame is that of the effect that made it.
+	Now, Frame int64
+	// Value has this Type. If it was too large to keep, there is only the Recipe that made the order.
+	Type          *string
+	Value, Recipe *[]byte
 }
 
-// causeMark starts a Request that holds a cause. Format 2 kept the bare value there.
-var causeMark = []byte(shape.CauseMark)
+// Provenance holds the cause of an order or answer. A kind's orders embed it under an unexported
+// alias, so that its fields count as their own.
+type Provenance struct {
+	Cause *Cause
+	// Request is set only in what a program from before version 4 saved. See former.go.
+	Request *[]byte
+}
+
+type provenance = Provenance
+
+func (p *Provenance) origin() *Provenance { return p }
+
+// originOf returns the Provenance of an order, or nil if orders of its type have none.
+func originOf[O any](order *O) *Provenance {
+	if caused, ok := any(order).(interface{ origin() *Provenance }); ok {
+		return caused.origin()
+	}
+	return nil
+}
 
 // carriedBytes bounds a value that is carried although no expression needs it, so that a large order still fits.
 const carriedBytes = 1 << 20
@@ -38,7 +50,9 @@ const carriedBytes = 1 << 20
 var errNoCause = errors.New("the value that asked for it was not kept")
 
 // FrameOf fingerprints the constants that an effect joins to its orders.
-func FrameOf(constants ...any) uint32 { return crc32.ChecksumIEEE(fmt.Appendf(nil, "%q", constants)) }
+func FrameOf(constants ...any) int64 {
+	return int64(crc32.ChecksumIEEE(fmt.Appendf(nil, "%q", constants)))
+}
 
 // exprTracer is a Builder that describes each expression that it goes on to compile.
 type exprTracer interface {
@@ -64,32 +78,17 @@ func RecipeOf(b component.Builder) Recipe {
 	return r
 }
 
-func (c cause) request() *[]byte {
-	data := wire.AppendUints(wire.AppendInt(bytes.Clone(causeMark), c.now.UnixNano()), uint64(c.frame))
-	return new(append(wire.AppendBytes(data, c.typ), c.data...))
-}
-
-func readCause(request *[]byte) (c cause, found bool) {
-	data, found := bytes.CutPrefix(OrZero(request), causeMark)
-	r := wire.NewReader(data)
-	c = cause{now: time.Unix(0, r.Int()), frame: uint32(r.Uint()), typ: string(r.Bytes()), data: r.Rest()}
-	return c, found && r.Err() == nil
-}
-
-// valueOf returns the value in a Request, as one of type to.
-func valueOf(request *[]byte, to *component.Type) (v component.Value, err error) {
-	c, found := readCause(request)
+// value returns the value, as one of type to. The cause may be nil.
+func (c *Cause) value(to *component.Type) (v component.Value, err error) {
 	switch {
-	case request == nil || found && c.typ == "":
+	case c == nil || c.Value == nil:
 		return v, errNoCause
-	case !found:
-		return to.Decode(*request)
-	case c.typ == to.String():
-		return to.Decode(c.data)
+	case c.isBare() || OrZero(c.Type) == to.String():
+		return to.Decode(*c.Value)
 	}
-	from, err := component.ParseType(c.typ)
+	from, err := component.ParseType(OrZero(c.Type))
 	if err == nil {
-		v, err = from.Decode(c.data)
+		v, err = from.Decode(*c.Value)
 	}
 	if err != nil {
 		return v, err
@@ -106,45 +105,17 @@ func valueOf(request *[]byte, to *component.Type) (v component.Value, err error)
 	return v, fmt.Errorf("the value that asked for it, %.200s, is no %.200s", from.AppendJSON(nil, v), to)
 }
 
-// sent is what an answer keeps of its action, beside the cause.
-type sent struct {
-	// handed is when the action's value began to age.
-	handed component.Stamp
-	// address fingerprints where the action went and what it said. It is nil in an answer of format 3.
-	address *uint32
-}
-
-// sentMark starts an answer's Request that has a sent before its cause. Format 3 wrote ageMark, and no address.
-// The types of answers could not gain a field either.
-var sentMark, ageMark = []byte("\xff\xfeage\x04"), []byte("\xff\xfeage\x03")
-
-// wrap makes an answer's Request from that of its order.
-func (s sent) wrap(request *[]byte) *[]byte {
-	data := wire.AppendUints(wire.AppendInt(bytes.Clone(sentMark), s.handed.Nanos), uint64(s.handed.Epoch), uint64(*s.address))
-	return new(append(data, OrZero(request)...))
-}
-
-// unwrapSent undoes wrap. An answer from before format 3 has no sent.
-func unwrapSent(request *[]byte) (*sent, *[]byte) {
-	data, addressed := bytes.CutPrefix(OrZero(request), sentMark)
-	data, aged := bytes.CutPrefix(data, ageMark)
-	r := wire.NewReader(data)
-	s := &sent{handed: component.Stamp{Nanos: r.Int(), Epoch: int64(r.Uint())}}
-	if addressed {
-		s.address = new(uint32(r.Uint()))
-	}
-	switch {
-	case !addressed && !aged || r.Err() != nil:
-		return nil, request
-	case len(r.Rest()) == 0:
-		return s, nil
-	}
-	return s, new(r.Rest())
+// Sent is what an answer keeps of its action, beside the cause.
+type Sent struct {
+	// Handed is when the action's value began to age.
+	Handed component.Stamp
+	// Address fingerprints where the action went and what it said. An answer of format 3 has none.
+	Address *int64
 }
 
 // keepAge makes what an answer leads to as old as its action, for their expiry.
-func (s *sent) keepAge(ctx component.Context) {
+func (s *Sent) keepAge(ctx component.Context) {
 	if ages, ok := wrapped.As[interface{ Backdate(time.Duration) }](ctx); ok && s != nil {
-		ages.Backdate(max(ctx.Now().Sub(ctx.When(s.handed)), 0))
+		ages.Backdate(max(ctx.Now().Sub(ctx.When(s.Handed)), 0))
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
 	"github.com/hearthnet/bodyline/internal/lang/program"
@@ -62,7 +61,7 @@ func TestAWaitingLineIsWrittenByOneProgram(t *testing.T) {
 	r := rig.Waits(t, "on", `file "it" { ; from = in ; path = "old" ; line = "old ${value}" ; }`, `file "it" { ; from = in ; path = "new" ; line = "new ${value}" ; }`)
 	must(t, r.CarryOut())
 	rig.Equal(t, r.Lines("new"), "new on")
-	rig.Equal(t, []string{r.Shape.Outbox}, shape.LineOrder)
+	rig.Equal(t, []string{r.Shape.LineField}, "line")
 }
 
 func TestAProgramThatWasDeployedWithBareLinesWritesThem(t *testing.T) {
@@ -70,7 +69,7 @@ func TestAProgramThatWasDeployedWithBareLinesWritesThem(t *testing.T) {
 	r := rig.New(t, block)
 	p, err := rig.Compile(block)
 	must(t, err)
-	p.Components[1].Outbox = "string"
+	p.Language, p.Components[1].Outbox = 0, "string"
 	r.Instance = program.Load(p, kinds.Builtin())[1]
 	must(t, r.Err)
 	must(t, r.Act("on"))

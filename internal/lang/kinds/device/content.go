@@ -55,7 +55,7 @@ func (c Content) Unwrap(text string) (string, error) {
 }
 
 // Frame is FrameOf for an effect with this content. It also marks the recipe, so that no edit makes Unwrap misread a waiting order.
-func (c Content) Frame(recipe Recipe, constants ...any) uint32 {
+func (c Content) Frame(recipe Recipe, constants ...any) int64 {
 	if c.Binary {
 		constants = append(constants, "bytes")
 		_, _ = fmt.Fprint(recipe, "bytes") // a hash never fails

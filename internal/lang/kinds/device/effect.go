@@ -18,9 +18,6 @@ type Actor[O any] interface {
 	component.Prober
 }
 
-// caused is an order that carries its cause.
-type caused interface{ Cause() **[]byte }
-
 // Effect joins an actor to the Processor that writes its orders and reads its answers.
 type Effect[O any] struct {
 	Actor[O]
@@ -28,7 +25,7 @@ type Effect[O any] struct {
 	Prepare func(now time.Time, v component.Value) (O, error)
 	// From is the type of those values, and Frame stands for the constants that Perform joins to an order.
 	From  *component.Type
-	Frame uint32
+	Frame int64
 	// Recipe stands for the expressions in Prepare. It is nil if Prepare also depends on the frame.
 	Recipe []byte
 	// Answers is nil if the component emits nothing.
@@ -39,26 +36,26 @@ type Effect[O any] struct {
 	Limit time.Duration
 	// AtOnce is how many actions may be under way at once, if that is over 1.
 	AtOnce int
+	// LineField is that of shape.Component.
+	LineField string
 
-	orders      component.Codec[O]
-	expiry      time.Duration
-	claimsAhead bool
-}
-
-// WasDeployedWith reports whether the block is being loaded from a program whose orders have type O.
-func WasDeployedWith[O any](b component.Builder) bool {
-	loaded, ok := b.(interface{ DeployedActions() string })
-	return ok && loaded.DeployedActions() == Codec[O]().Type().String()
+	// orders is the form of its outbox, and said that of an order without its provenance.
+	orders, said form[O]
+	expiry       time.Duration
+	claimsAhead  bool
 }
 
 // Declare reads the attributes that every effect has, and makes the block this effect.
 func (e *Effect[O]) Declare(b component.Builder) component.Processor {
-	e.orders, e.expiry = Codec[O](), Span(b, "expiry", 0)
+	e.orders, e.said, e.expiry = orderForm[O](b), formWithout[O]("cause", "request"), Span(b, "expiry", 0)
 	e.claimsAhead = component.Optional(b, "claim_ahead", false)
-	spec := component.EffectSpec{Actions: e.orders.Type(), Repeatable: component.Optional(b, "repeatable", e.Repeatable)}
+	spec := component.EffectSpec{Actions: e.orders.saved, Repeatable: component.Optional(b, "repeatable", e.Repeatable)}
+	firstInbox := ""
 	if e.Answers != nil {
-		spec.Results = Messages.Type()
+		spec.Results, firstInbox = e.Answers.Reader.messages.saved, formerMessages.saved.String()
 	}
+	b.(describer).FirstTypes(firstInbox, formerOrders[O]().saved.String())
+	b.(describer).Shape().LineField = e.LineField
 	b.Effect(e, spec)
 	return e
 }
@@ -66,39 +63,50 @@ func (e *Effect[O]) Declare(b component.Builder) component.Processor {
 func (e *Effect[O]) Process(ctx component.Context, input int, v component.Value) error {
 	if input == component.Inbox {
 		answer, taken := e.Answers.Reader.Open(v)
-		var action *sent
-		action, answer.Request = unwrapSent(answer.Request)
-		if err := e.Answers.Reader.Check(answer, taken); err != nil && !e.wouldSend(action, answer.Request) {
+		if err := e.Answers.Reader.Check(answer, taken); err != nil && !e.wouldSend(answer.Sent, answer.Cause) {
 			return fmt.Errorf("the action was done, but %w", err)
 		}
-		action.keepAge(ctx)
+		answer.Sent.keepAge(ctx)
 		return e.Answers.read(ctx, answer)
 	}
 	order, err := e.Prepare(ctx.Now(), v)
 	if err != nil {
 		return err
 	}
-	if order, ok := any(&order).(caused); ok {
-		c := cause{now: ctx.Now(), frame: e.Frame, typ: e.From.String(), data: e.From.Append(nil, v)}
-		if len(c.data) > carriedBytes && (e.Answers == nil || !e.Answers.usesRequest) {
-			c.typ, c.data = "", e.Recipe
+	if origin := originOf(&order); origin != nil {
+		if origin.Cause = e.causeOf(ctx.Now(), v); e.orders.isFormer() {
+			*origin = origin.folded()
 		}
-		*order.Cause() = c.request()
 	}
-	if v, err = e.orders.Encode(order); err == nil {
+	if v, err = e.orders.encode(order); err == nil {
 		ctx.Hand(v)
 	}
 	return err
 }
 
-func (e *Effect[O]) Act(ctx context.Context, site component.Site, action component.Action) ([]component.Value, error) {
-	order := e.orders.Decode(action.Value)
-	var request *[]byte
-	if order, ok := any(&order).(caused); ok {
-		request = *order.Cause()
+func (e *Effect[O]) causeOf(now time.Time, v component.Value) *Cause {
+	c := &Cause{Now: now.UnixNano(), Frame: e.Frame}
+	if data := e.From.Append(nil, v); len(data) <= carriedBytes || e.Answers != nil && e.Answers.usesRequest {
+		c.Type, c.Value = new(e.From.String()), &data
+	} else {
+		c.Recipe = &e.Recipe
 	}
-	order, err := e.renew(order, request)
-	var address uint32
+	return c
+}
+
+// open splits an action into its order and its cause, which is nil if it has none.
+func (e *Effect[O]) open(action component.Value) (order O, cause *Cause) {
+	order = e.orders.decode(action)
+	if origin := originOf(&order); origin != nil {
+		cause, *origin = origin.unfolded().Cause, Provenance{}
+	}
+	return order, cause
+}
+
+func (e *Effect[O]) Act(ctx context.Context, site component.Site, action component.Action) ([]component.Value, error) {
+	order, cause := e.open(action.Value)
+	order, err := e.renew(order, cause)
+	var address int64
 	if err == nil && e.Answers != nil {
 		address, err = e.addressOf(order)
 	}
@@ -110,49 +118,44 @@ func (e *Effect[O]) Act(ctx context.Context, site component.Site, action compone
 		return nil, err
 	}
 	handed := component.Stamp{Nanos: action.Handed.UnixNano(), Epoch: int64(action.Epoch)}
-	answer.Request = sent{handed: handed, address: &address}.wrap(request)
+	answer.Cause, answer.Sent = cause, &Sent{Handed: handed, Address: &address}
 	return []component.Value{e.Answers.Reader.Stamped(*answer)}, nil
 }
 
-// addressOf fingerprints where an order goes, and what it says.
-func (e *Effect[O]) addressOf(order O) (uint32, error) {
-	if order, ok := any(&order).(caused); ok {
-		*order.Cause() = nil
-	}
-	v, err := e.orders.Encode(order)
+// addressOf fingerprints where an order goes, and what it says. That is the same in every language.
+func (e *Effect[O]) addressOf(order O) (int64, error) {
+	said, err := e.said.encode(order)
 	if err != nil {
 		return 0, err
 	}
-	return crc32.Update(e.Answers.destination, crc32.IEEETable, e.orders.Type().Append(nil, v)), nil
+	return int64(crc32.Update(uint32(e.Answers.destination), crc32.IEEETable, e.said.saved.Append(nil, said))), nil
 }
 
 // wouldSend reports whether this block makes the very same action from a cause. The answer is then as good as its own,
 // whatever else an edit has changed.
-func (e *Effect[O]) wouldSend(action *sent, request *[]byte) bool {
-	c, found := readCause(request)
-	v, err := valueOf(request, e.From)
-	if !found || err != nil || action == nil || action.address == nil {
+func (e *Effect[O]) wouldSend(action *Sent, cause *Cause) bool {
+	v, err := cause.value(e.From)
+	if err != nil || cause.isBare() || action == nil || action.Address == nil {
 		return false
 	}
-	order, err := e.Prepare(c.now, v)
+	order, err := e.Prepare(time.Unix(0, cause.Now), v)
 	if err != nil {
 		return false
 	}
 	address, err := e.addressOf(order)
-	return err == nil && address == *action.address
+	return err == nil && address == *action.Address
 }
 
 // renew makes an order again from its cause, since the block may have been edited while it waited.
-func (e *Effect[O]) renew(order O, request *[]byte) (O, error) {
-	c, found := readCause(request)
-	if !found {
+func (e *Effect[O]) renew(order O, cause *Cause) (O, error) {
+	if cause == nil || cause.isBare() {
 		return order, nil
 	}
-	switch v, err := valueOf(request, e.From); {
+	switch v, err := cause.value(e.From); {
 	case err == nil:
-		return e.Prepare(c.now, v)
-	case c.typ == "" && e.Recipe != nil && bytes.Equal(c.data, e.Recipe): // it would come out the same
-	case c.frame != e.Frame:
+		return e.Prepare(time.Unix(0, cause.Now), v)
+	case e.Recipe != nil && bytes.Equal(OrZero(cause.Recipe), e.Recipe): // it would come out the same
+	case cause.Frame != e.Frame:
 		return order, fmt.Errorf("an edit has changed what the action does, and %w", err)
 	}
 	return order, nil
@@ -196,11 +199,12 @@ type Answers struct {
 	Reader      *Reader
 	from        *component.Type
 	usesRequest bool
-	destination uint32
+	destination int64
 }
 
 func NewAnswers(b component.Builder, from *component.Type) *Answers {
 	a := &Answers{Reader: NewReader(b, component.Var{Name: "request", Type: from}), from: from}
+	a.Reader.answers = true
 	if b.Has("emit") {
 		fields, _ := b.Reads("emit", "request")
 		a.usesRequest = len(fields) > 0
@@ -216,7 +220,7 @@ func (a *Answers) ComeFrom(recipe Recipe, constants ...any) {
 func (a *Answers) read(ctx component.Context, m Message) (err error) {
 	var request component.Value
 	if a.usesRequest {
-		if request, err = valueOf(m.Request, a.from); err != nil {
+		if request, err = m.Cause.value(a.from); err != nil {
 			return fmt.Errorf("the action was done, but emit cannot use its answer: %w", err)
 		}
 	}

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"time"
 	"unicode/utf8"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/lang/payload"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
@@ -26,9 +26,17 @@ type Message struct {
 	Retained  *bool
 	Packet    *int
 	Duplicate *bool
-	// Request has the age and the cause of the order that this answers. In
-	// mqtt_in it makes the message a notice. As saved, it may start with a stamp.
-	Request *[]byte
+	// Spared counts the packet numbers after this one that the broker may have spent on copies that it did not send.
+	Spared *int
+	// Failure says why a sensor has no reading.
+	Failure *string
+	// Notice makes the message a source's word to its own Processor, and says which.
+	Notice *string
+	// Stamp is that of the block that took the message.
+	Stamp *Stamp
+	// Sent and the provenance are those of the action that this answers.
+	Sent *Sent
+	provenance
 }
 
 var Messages = Codec[Message]()
@@ -51,14 +59,6 @@ func (m Message) Data() []byte {
 	return []byte(m.Payload)
 }
 
-func (m Message) Value() component.Value {
-	if m.Topic != nil {
-		m.Topic = new(strings.ToValidUTF8(*m.Topic, "\ufffd"))
-	}
-	v, _ := Messages.Encode(m) // only text that is not UTF-8 could fail
-	return v
-}
-
 // OrZero reads an optional field.
 func OrZero[T any](field *T) (v T) {
 	if field != nil {
@@ -69,7 +69,7 @@ func OrZero[T any](field *T) (v T) {
 
 // Reader reads messages as a block's attributes say, and emits them on its main port.
 type Reader struct {
-	// stamp gets its address from the kind.
+	// Stamp gets its address from the kind.
 	Stamp
 	Typ         *component.Type
 	Path        []string
@@ -78,12 +78,15 @@ type Reader struct {
 	// emit is nil if the payload is emitted as it is.
 	emit *component.Expr
 	port int
+	// messages is the form of its inbox. former is set if that is from before version 4, and answers if it is an effect's.
+	messages        form[Message]
+	former, answers bool
 }
 
 // NewReader reads a block's attributes. Its emit expression may use value, and then vars.
 func NewReader(b component.Builder, vars ...component.Var) *Reader {
 	r := &Reader{
-		Typ: value.StringType, zone: b.Zone(),
+		Typ: value.StringType, zone: b.Zone(), messages: messageForm(b), former: IsFormer(b),
 		Path:        component.Optional[[]string](b, "path", nil),
 		skipMissing: component.Optional(b, "skip_missing", false),
 	}
@@ -126,4 +129,21 @@ func (r *Reader) Read(ctx component.Context, m Message, vars ...component.Value)
 	return nil
 }
 
-func Notice(what string) Message { return Message{Request: new([]byte(what))} }
+// Notice returns a source's word to its own Processor.
+func Notice(what string) Message { return Message{Notice: &what} }
+
+// DeclareSource makes the block a source of the messages that r reads.
+func (r *Reader) DeclareSource(b component.Builder, source component.Source) {
+	b.Source(source, r.messages.saved)
+	b.(describer).FirstTypes(formerMessages.saved.String(), "")
+}
+
+// DeclareNotices keeps the source's notices from becoming its last value.
+func DeclareNotices(b component.Builder) { b.(describer).Shape().Notices = true }
+
+// describer is the Builder that standard kinds get.
+type describer interface {
+	Shape() *shape.Component
+	FirstTypes(inbox, outbox string)
+	DeployedActions() string
+}

@@ -8,21 +8,18 @@ import (
 // PollKey is the same for two orders if they send the same, and their answers would be read alike.
 // It is empty for a file or a log, which is a record of all that came.
 func (e *Effect[O]) PollKey(action component.Value) string {
-	order := e.orders.Decode(action)
-	carrier, ok := any(&order).(caused)
-	if _, records := e.Actor.(recorder); !ok || records {
+	order, cause := e.open(action)
+	if _, records := e.Actor.(recorder); originOf(&order) == nil || records {
 		return ""
 	}
-	request := *carrier.Cause()
-	*carrier.Cause() = nil
-	sent, err := e.orders.Encode(order)
+	sent, err := e.said.encode(order)
 	if err != nil {
 		return ""
 	}
-	key := e.orders.Type().Append(nil, sent)
+	key := e.said.saved.Append(nil, sent)
 	// A tick only dates its answer. Any other value may choose what is read from it.
 	if e.Answers != nil && e.Answers.usesRequest && e.From.Kind() != value.KindTime {
-		v, err := valueOf(request, e.From)
+		v, err := cause.value(e.From)
 		if err != nil {
 			return ""
 		}

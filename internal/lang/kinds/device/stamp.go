@@ -1,42 +1,35 @@
 package device
 
 import (
-	"bytes"
+	"cmp"
 	"fmt"
+	"strings"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // Stamp fingerprints the block that took a message, since an edited one may come to read it.
 type Stamp struct {
-	// Address is where the block gets its messages, and reading how it reads them.
-	Address, Reading uint32
+	// Address is where the block gets its messages, and Reading how it reads them.
+	Address, Reading int64
 }
-
-// stampMark starts a Request that has a stamp before the rest. The types of inboxes could not gain a field.
-var stampMark = []byte("\xff\xfeby\x03")
 
 // Stamped returns a message as it is saved.
-func (s Stamp) Stamped(m Message) component.Value {
-	data := wire.AppendUints(bytes.Clone(stampMark), uint64(s.Address), uint64(s.Reading))
-	m.Request = new(append(data, OrZero(m.Request)...))
-	return m.Value()
+func (r *Reader) Stamped(m Message) component.Value {
+	if m.Stamp = &r.Stamp; m.Topic != nil {
+		m.Topic = new(strings.ToValidUTF8(*m.Topic, "\ufffd"))
+	}
+	if r.former {
+		m = m.folded()
+	}
+	v, _ := r.messages.encode(m) // only text that is not UTF-8 could fail
+	return v
 }
 
-// Open undoes stamped. A message without a stamp counts as the block's own.
-func (s Stamp) Open(v component.Value) (Message, Stamp) {
-	m := Messages.Decode(v)
-	data, found := bytes.CutPrefix(OrZero(m.Request), stampMark)
-	if !found {
-		return m, s
-	}
-	r := wire.NewReader(data)
-	taken := Stamp{Address: uint32(r.Uint()), Reading: uint32(r.Uint())}
-	if m.Request = nil; len(r.Rest()) > 0 {
-		m.Request = new(r.Rest())
-	}
-	return m, taken
+// Open undoes Stamped. A message without a stamp counts as the block's own.
+func (r *Reader) Open(v component.Value) (Message, Stamp) {
+	m := r.messages.decode(v).unfolded(r.answers)
+	return m, *cmp.Or(m.Stamp, &r.Stamp)
 }
 
 // Check refuses a message from another address that was to be read in another way: neither program gives that value.

@@ -9,18 +9,18 @@ import (
 
 // ShowAction returns an order as reports should have it: its request is the value that asked for it, or is left out if that was not kept.
 func (e *Effect[O]) ShowAction(action component.Value) (*component.Type, component.Value) {
-	saved, order := e.orders.Type(), e.orders.Decode(action)
-	withCause, ok := any(&order).(caused)
-	if !ok {
-		return saved, action
+	order, cause := e.open(action)
+	said, err := e.said.encode(order)
+	if err != nil || e.orders.isBare() {
+		return e.orders.saved, action
 	}
-	at, _ := saved.FieldIndex("request")
-	fields, values := slices.Clone(saved.Fields()), slices.Clone(action.Items())
-	asked, err := valueOf(*withCause.Cause(), e.From)
-	if fields[at].Type, values[at] = e.From, asked; err != nil {
-		fields, values = slices.Delete(fields, at, at+1), slices.Delete(values, at, at+1)
+	asked, err := cause.value(e.From)
+	if err != nil {
+		return e.said.saved, said
 	}
-	return value.RecordOf(fields...), value.Record(values...)
+	shown := value.RecordOf(append(slices.Clone(e.said.saved.Fields()), value.Field{Name: "request", Type: e.From})...)
+	at, _ := shown.FieldIndex("request")
+	return shown, value.Record(slices.Insert(slices.Clone(said.Items()), at, asked)...)
 }
 
 // ShowResult returns an answer that cannot be emitted, as the error stream should have it: what the
@@ -40,8 +40,7 @@ func (e *Effect[O]) ShowResult(result component.Value) (*component.Type, compone
 	default:
 		add("payload", value.StringType, value.String(m.Payload))
 	}
-	_, request := unwrapSent(m.Request)
-	if asked, err := valueOf(request, e.Answers.from); err == nil {
+	if asked, err := m.Cause.value(e.Answers.from); err == nil {
 		add("request", e.Answers.from, asked)
 	}
 	return value.RecordOf(fields...), value.Record(values...)

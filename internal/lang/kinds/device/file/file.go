@@ -46,10 +46,7 @@ func Build(b component.Builder) component.Processor {
 	if !w.stamped {
 		w.line = device.ContentOf(b, device.ValueOr(b, "line", from))
 	}
-	if device.WasDeployedWith[string](b) {
-		return (&device.Effect[string]{Actor: w, Prepare: w.line.Render, Repeatable: w.replace}).Declare(b)
-	}
-	e := &device.Effect[entry]{Actor: entryWriter{w}, Repeatable: w.replace, From: from, Frame: w.line.Frame(recipe, w.name, fmt.Sprint(w.replace)), Recipe: recipe.Sum(nil)}
+	e := &device.Effect[entry]{Actor: w, LineField: "line", Repeatable: w.replace, From: from, Frame: w.line.Frame(recipe, w.name, fmt.Sprint(w.replace)), Recipe: recipe.Sum(nil)}
 	e.Prepare = func(now time.Time, v component.Value) (entry, error) {
 		text, err := w.line.Render(now, v)
 		return entry{Line: text}, err
@@ -57,19 +54,13 @@ func Build(b component.Builder) component.Processor {
 	return e.Declare(b)
 }
 
-// entry has the type shape.LineOrder. An older program's order is the bare line, which its next deploy widens.
+// entry is one line to write.
 type entry struct {
-	Line    string
-	Request *[]byte
+	Line string
+	provenance
 }
 
-func (e *entry) Cause() **[]byte { return &e.Request }
-
-type entryWriter struct{ *fileWriter }
-
-func (w entryWriter) Perform(ctx context.Context, site component.Site, action component.Action, order entry) (*device.Message, error) {
-	return w.fileWriter.Perform(ctx, site, action, order.Line)
-}
+type provenance = device.Provenance
 
 // KeepsRecord says that no line may be passed over for a later one.
 func (*fileWriter) KeepsRecord() {}
@@ -118,8 +109,8 @@ func (w *fileWriter) finish(action component.Action, line string) (string, error
 	return line + "\n", nil
 }
 
-func (w *fileWriter) Perform(_ context.Context, site component.Site, action component.Action, line string) (*device.Message, error) {
-	line, err := w.finish(action, line)
+func (w *fileWriter) Perform(_ context.Context, site component.Site, action component.Action, order entry) (*device.Message, error) {
+	line, err := w.finish(action, order.Line)
 	if err != nil {
 		return nil, err
 	}

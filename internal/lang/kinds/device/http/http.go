@@ -61,14 +61,14 @@ func (e *endpoint) caller(site component.Site) *http.Transport {
 
 // call is one request.
 type call struct {
-	Path    []string
-	Query   map[string]string
-	Title   string
-	Body    string
-	Request *[]byte
+	Path  []string
+	Query map[string]string
+	Title string
+	Body  string
+	provenance
 }
 
-func (c *call) Cause() **[]byte { return &c.Request }
+type provenance = device.Provenance
 
 func Build(b component.Builder) component.Processor {
 	from, e := b.From(), newEndpoint(b, http.MethodPost)

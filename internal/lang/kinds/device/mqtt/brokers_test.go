@@ -57,8 +57,8 @@ func withEachQuirk(t *testing.T, test func(t *testing.T, b *otherBroker, s *rig.
 func saveUntilTold(s *rig.Run, notice string) {
 	for told := false; !told; {
 		next := rig.Receive(s.T, s.Readings)
-		m, _ := device.Stamp{}.Open(next.Value)
-		told = string(device.OrZero(m.Request)) == notice
+		m := device.Messages.Decode(next.Value)
+		told = device.OrZero(m.Notice) == notice
 		s.Keep(next)
 	}
 }

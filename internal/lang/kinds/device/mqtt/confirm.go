@@ -83,7 +83,7 @@ func connectUnnumbered(ctx component.Context) {
 
 // isNewUnnumbered is isNew for such a broker. A repeat gets a new receipt too, since it is owed a new acknowledgement.
 func isNewUnnumbered(ctx component.Context, m device.Message) bool {
-	receipt, duplicate := load(ctx, receiptKey(*m.Packet&packetNumbers)), device.OrZero(m.Duplicate)
+	receipt, duplicate := load(ctx, receiptKey(*m.Packet)), device.OrZero(m.Duplicate)
 	repeat := fits(receipt, printOf(ctx, m)) && mayBeOwed(ctx, receipt, duplicate)
 	if duplicate && load(ctx, "flags repeats") == 0 {
 		ctx.Store("flags repeats", value.Int(1))

@@ -193,7 +193,7 @@ func (c *connection) receive(received mqttclient.Received, ack func()) {
 		return
 	}
 	if admitted.overlaps != nil {
-		c.offer(admitted.overlaps.Value(), nil)
+		c.offer(c.reader.Stamped(*admitted.overlaps), nil)
 	}
 	m := admitted.message
 	if received.QoS == 0 {
@@ -241,20 +241,22 @@ func (c *connection) admit(received mqttclient.Received) (a admission, taken boo
 		if c.numbered && !c.follows(received, spared) {
 			return a, false
 		}
-		m.Packet = new(spared<<packetBits | int(received.PacketID))
+		if m.Packet = new(int(received.PacketID)); spared > 0 {
+			m.Spared = new(spared)
+		}
 		c.arrivals++
 		a.first, c.atArrival = c.atArrival, nil
 	}
 	switch wanted := matches(c.filters, received.Topic); {
 	case !wanted && received.Topic == versionTopic:
-		m = device.Message{Request: device.Notice(versionMessage).Request, Packet: m.Packet, Duplicate: m.Duplicate}
+		m = device.Message{Notice: new(versionMessage), Packet: m.Packet, Spared: m.Spared, Duplicate: m.Duplicate}
 	case !c.sortRetained(&m):
 		m = aside(copiedMessage, m)
 	case !wanted:
 		m = aside(strayMessage, m)
 	}
 	a.overlaps, a.message = overlaps, m
-	return a, m.Request == nil || received.QoS > 0
+	return a, m.Notice == nil || received.QoS > 0
 }
 
 func (c *connection) acknowledge(number uint16, ack func()) {

@@ -18,6 +18,8 @@ import (
 type overlapped struct {
 	// Subscription is the identifier that it came with, and Copies the most times that it can come.
 	Subscription, Copies int
+	// Unsure is set if the broker has no identifiers, so that what seems a copy may be a new and equal message.
+	Unsure bool `json:",omitempty"`
 }
 
 // run is the latest message that matched several filters, as its connection saw it.
@@ -45,7 +47,7 @@ func (c *connection) sortCopies(received mqttclient.Received, m device.Message) 
 	if copies < 2 {
 		return nil, 0
 	}
-	if !c.client.Identifies() {
+	if !c.client.Identifies() && !c.overlapping {
 		return nil, copies - 1
 	}
 	last, now := &c.runs[received.QoS], run{print: fingerprint(received.Topic, m), packet: int(received.PacketID)}
@@ -55,10 +57,10 @@ func (c *connection) sortCopies(received mqttclient.Received, m device.Message) 
 	if *last = now; received.QoS > 0 {
 		c.afterSkip = now.packet + copies
 	}
-	about := overlapped{Subscription: unidentified, Copies: countMatches(c.held, received.Topic)}
+	about := overlapped{Subscription: unidentified, Copies: countMatches(c.held, received.Topic), Unsure: !c.client.Identifies()}
 	if len(ids) == 1 {
 		about.Subscription = ids[0]
-	} else if c.numbered || c.skips { // An equal message that skips no number is a copy, so its place serves as an identifier.
+	} else if c.numbered || c.skips || about.Unsure { // An equal message that skips no number is a copy, so its place serves as an identifier.
 		about.Subscription += now.place
 	}
 	text, _ := json.Marshal(about) // it has only numbers
@@ -74,6 +76,11 @@ func noteOverlap(ctx component.Context, notice device.Message) {
 	if json.Unmarshal(notice.Data(), &about) == nil {
 		ctx.Store("next subscription", value.Int(int64(about.Subscription)))
 		update(ctx, "next copies", int64(about.Copies))
+		if about.Unsure {
+			update(ctx, "next unsure", 1)
+		} else {
+			update(ctx, "next unsure", 0)
+		}
 	}
 }
 
@@ -98,6 +105,9 @@ func isCopy(ctx component.Context, m device.Message, subscription int64) bool {
 	}
 	update(ctx, member(place), subscription)
 	update(ctx, key+" length", place+1)
+	if place > 0 && load(ctx, "next unsure") != 0 {
+		ctx.Report(fmt.Sprintf("the message %.1000q on %q may be a copy of the one before, which MQTT 3.1.1 cannot tell; use topics that do not overlap", m.Data(), device.OrZero(m.Topic)))
+	}
 	return place > 0
 }
 

@@ -137,3 +137,17 @@ func TestAnOldBrokerIsRefusedOnlyIfTopicsOverlapInPart(t *testing.T) {
 	s.SaveUntil("2")
 	rig.Equal(t, s.Emitted, rig.Numbers(0, 2)...)
 }
+
+func TestAnOlderProgramGoesOnAtAnOldBrokerAndReportsWhatMayBeCopies(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t, "allow_duplicate_messages true")
+	broker.Publish("a", "0", true)
+	r := rig.Former(t, intInput, broker.Old(), `"a", "b/+", "+/c"`)
+	must(t, r.Probe())
+	s := r.Start()
+	s.SaveUntil("0")
+	broker.Publish("b/c", "1", false)
+	broker.Publish("a", "2", false)
+	s.SaveUntil("2")
+	rig.Equal(t, s.Emitted, "0", "1", `error: the message "1" on "b/c" may be a copy of the one before, which MQTT 3.1.1 cannot tell; use topics that do not overlap`, "2")
+}

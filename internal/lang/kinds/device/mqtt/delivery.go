@@ -16,9 +16,7 @@ import (
 // notices those that never came.
 
 const (
-	// Packets are numbered from 1 to packetNumbers, and then from 1 again. Above those bits, a
-	// message's Packet has how many numbers the broker may have spent on copies that it spared.
-	packetBits    = 16
+	// Packets are numbered from 1 to packetNumbers, and then from 1 again.
 	packetNumbers = math.MaxUint16
 	// A repeat is of one of the last recentPackets messages, or rewoundPackets if the broker has gone back.
 	recentPackets, rewoundPackets = 2 * window, 8 * window
@@ -63,24 +61,18 @@ const (
 )
 
 func noticeOf(what, detail string) device.Message {
-	return device.Message{Request: new([]byte(what)), Payload: strings.ToValidUTF8(detail, "")}
+	return device.Message{Notice: &what, Payload: strings.ToValidUTF8(detail, "")}
 }
 
-// aside makes a notice of a message that is not to be read. Its topic moves to the notice's name, since
-// whatever has a Topic becomes the input's last value.
+// aside makes a notice of a message that is not to be read.
 func aside(why string, m device.Message) device.Message {
-	m.Request, m.Topic = device.Notice(why+*m.Topic).Request, nil
+	m.Notice = &why
 	return m
 }
 
 func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) error {
 	m, taken := s.reader.Open(v)
-	for _, why := range [...]string{strayMessage, copiedMessage, overtakenMessage} {
-		if topic, found := strings.CutPrefix(string(device.OrZero(m.Request)), why); found && topic != "" {
-			m.Request, m.Topic = device.Notice(why).Request, &topic
-		}
-	}
-	switch string(device.OrZero(m.Request)) {
+	switch device.OrZero(m.Notice) {
 	case sessionLost:
 		s.loseSession(ctx, "no longer has this input's session, as after a restart")
 	case sessionBegun:
@@ -126,10 +118,10 @@ func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) er
 	if m.Packet != nil && !s.isNew(ctx, m) || subscription != 0 && isCopy(ctx, m, subscription) {
 		return nil
 	}
-	if string(device.OrZero(m.Request)) == strayMessage && m.Packet != nil && m.Topic != nil && !isReplay(ctx, m) {
+	if device.OrZero(m.Notice) == strayMessage && m.Packet != nil && m.Topic != nil && !isReplay(ctx, m) {
 		ctx.Report(fmt.Sprintf("the message %.1000q came on %q, which the edited input no longer reads", m.Data(), *m.Topic))
 	}
-	if m.Request != nil {
+	if m.Notice != nil {
 		return nil
 	}
 	if taken.Reading != s.reader.Reading && !matches(s.filters, device.OrZero(m.Topic)) {
@@ -206,7 +198,7 @@ func receiptKey(packet int) string { return "packet " + strconv.Itoa(packet) }
 
 // printOf returns the fingerprint that a numbered message has in its receipt.
 func printOf(ctx component.Context, m device.Message) int64 {
-	return fingerprint(fmt.Sprintf("%d %d %q", load(ctx, "session"), *m.Packet&packetNumbers, device.OrZero(m.Topic)), m)
+	return fingerprint(fmt.Sprintf("%d %d %q", load(ctx, "session"), *m.Packet, device.OrZero(m.Topic)), m)
 }
 
 func fits(receipt, print int64) bool { return (receipt^print)&^(waitedBit|arrivals) == 0 }
@@ -214,7 +206,7 @@ func fits(receipt, print int64) bool { return (receipt^print)&^(waitedBit|arriva
 func keepReceipt(ctx component.Context, m device.Message, waited int64) {
 	count := load(ctx, "count") + 1
 	ctx.Store("count", value.Int(count))
-	ctx.Store(receiptKey(*m.Packet&packetNumbers), value.Int(printOf(ctx, m)&^(waitedBit|arrivals)|waited|count&arrivals))
+	ctx.Store(receiptKey(*m.Packet), value.Int(printOf(ctx, m)&^(waitedBit|arrivals)|waited|count&arrivals))
 }
 
 // isFirst reports whether no new message has come on this connection. Only then can a broker turn out to have crashed.
@@ -228,12 +220,11 @@ func (s *subscriber) isNew(ctx component.Context, m device.Message) bool {
 	if _, confirms := ctx.Load("settled"); confirms {
 		return isNewUnnumbered(ctx, m)
 	}
-	packet, version := *m.Packet&packetNumbers, string(device.OrZero(m.Request)) == versionMessage
+	packet, version := *m.Packet, device.OrZero(m.Notice) == versionMessage
 	receipt, count, waited, whole := load(ctx, receiptKey(packet)), load(ctx, "count"), load(ctx, "waited"), printOf(ctx, m)
 	// The twin of a lap ago would follow on from the last number.
-	before := int(load(ctx, "last"))
-	last := before & packetNumbers
-	leaps, follows := last != 0 && gapAfter(last, packet) > recentPackets, last != 0 && gapAfter(last, packet) <= before>>packetBits
+	last, spared := lastPacket(ctx)
+	leaps, follows := last != 0 && gapAfter(last, packet) > recentPackets, last != 0 && gapAfter(last, packet) <= spared
 	// A queue that a crash has brought back may be any number of laps old, and then starts at any number.
 	strays, lapped := last != 0 && waited != 0 && (!follows || load(ctx, "rewound") != 0), "lapped "+strconv.Itoa(packet)
 	if strays && (!fits(receipt, whole) || receipt&waitedBit == 0) && fits(load(ctx, lapped), whole) && (count-load(ctx, lapped))&arrivals < lappedPackets {
@@ -260,7 +251,7 @@ func (s *subscriber) isNew(ctx component.Context, m device.Message) bool {
 		return false
 	case device.OrZero(m.Duplicate) && strays && !follows && (!version || packet != 1) && mayBeOfAnEarlierLap(ctx):
 		// Receipts do not last so long, so a repeat and a new message look the same. It must not count twice.
-		if s.rewind(ctx); m.Request == nil {
+		if s.rewind(ctx); m.Notice == nil {
 			ctx.Report(fmt.Sprintf("the message %.1000q on %q is not delivered, since it may have been delivered before the broker went back", m.Data(), device.OrZero(m.Topic)))
 		}
 		return false
@@ -310,8 +301,8 @@ const wentBack = "has gone back to an older copy of this input's session"
 // checkNumber reports what the broker numbered before m and never sent. The state under "last" has the Packet
 // before, and that under "asked" counts the input's own messages that are on their way, or among those dropped.
 func (s *subscriber) checkNumber(ctx component.Context, m device.Message) {
-	saved, packet, version := int(load(ctx, "last")), *m.Packet&packetNumbers, string(device.OrZero(m.Request)) == versionMessage
-	last, spared := saved&packetNumbers, saved>>packetBits
+	packet, version := *m.Packet, device.OrZero(m.Notice) == versionMessage
+	last, spared := lastPacket(ctx)
 	gap := gapAfter(last, packet)
 	back := gap >= packetNumbers-recentPackets
 	asked := int(load(ctx, "asked"))
@@ -348,5 +339,12 @@ func (s *subscriber) checkNumber(ctx component.Context, m device.Message) {
 		ctx.Delete("asked")
 		noteBreak(ctx)
 	}
-	ctx.Store("last", value.Int(int64(*m.Packet)))
+	ctx.Store("last", value.Int(int64(packet)))
+	update(ctx, "spared", int64(device.OrZero(m.Spared)))
+}
+
+// lastPacket returns the Packet and Spared of the message before, or a packet of 0 if there is none.
+func lastPacket(ctx component.Context) (packet, spared int) {
+	packet, spared = device.SplitPacket(int(load(ctx, "last")))
+	return packet, spared + int(load(ctx, "spared"))
 }

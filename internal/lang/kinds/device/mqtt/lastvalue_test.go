@@ -68,7 +68,7 @@ func TestAMessageOfADroppedTopicIsNotTheLastValue(t *testing.T) {
 	s = s.Edited(intInput, broker.URL, `"b"`).Start()
 	for !slices.Contains(s.Emitted, `error: the message "7" came on "a", which the edited input no longer reads`) {
 		next := rig.Receive(t, s.Readings)
-		if s.Keep(next); !shape.IsNotice(s.Inbox.Append(nil, next.Value)) {
+		if s.Keep(next); !s.Inbox.HasField(s.Inbox.Append(nil, next.Value), shape.NoticeField) {
 			t.Fatalf("%s would replace the last value", s.Inbox.AppendJSON(nil, next.Value))
 		}
 	}

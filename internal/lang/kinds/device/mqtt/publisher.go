@@ -33,19 +33,10 @@ type publisher struct {
 // publication is one message to publish.
 type publication struct {
 	Topic, Payload string
-	Request        *[]byte
+	provenance
 }
 
-func (p *publication) Cause() **[]byte { return &p.Request }
-
-// barePublication is the order of a program that was deployed before format 3. The next deploy widens it.
-type barePublication struct{ Topic, Payload string }
-
-type barePublisher struct{ *publisher }
-
-func (p barePublisher) Perform(ctx context.Context, site component.Site, action component.Action, order barePublication) (*device.Message, error) {
-	return p.publisher.Perform(ctx, site, action, publication{Topic: order.Topic, Payload: order.Payload})
-}
+type provenance = device.Provenance
 
 func BuildOut(b component.Builder) component.Processor {
 	from, p := b.From(), &publisher{broker: newBroker(b), retain: component.Optional(b, "retain", false)}
@@ -54,7 +45,7 @@ func BuildOut(b component.Builder) component.Processor {
 	recipe := device.RecipeOf(b)
 	topic := device.Text(b, "topic", from)
 	p.payload = device.ContentOf(b, device.ValueOr(b, "payload", from))
-	prepare := func(now time.Time, v component.Value) (order barePublication, err error) {
+	prepare := func(now time.Time, v component.Value) (order publication, err error) {
 		if order.Topic, err = topic(now, v); err != nil {
 			return order, err
 		}
@@ -65,16 +56,10 @@ func BuildOut(b component.Builder) component.Processor {
 		return order, err
 	}
 	// The broker itself repeats a retained message, to each device that subscribes, so it must be safe to repeat.
-	repeatable := p.retain
-	if device.WasDeployedWith[barePublication](b) {
-		return (&device.Effect[barePublication]{Actor: barePublisher{p}, Repeatable: repeatable, AtOnce: device.Parallel(b), Prepare: prepare}).Declare(b)
-	}
-	e := &device.Effect[publication]{Actor: p, Repeatable: repeatable, AtOnce: device.Parallel(b), From: from, Frame: p.payload.Frame(recipe, p.url.String(), fmt.Sprint(p.retain)), Recipe: recipe.Sum(nil)}
-	e.Prepare = func(now time.Time, v component.Value) (publication, error) {
-		order, err := prepare(now, v)
-		return publication{Topic: order.Topic, Payload: order.Payload}, err
-	}
-	return e.Declare(b)
+	return (&device.Effect[publication]{
+		Actor: p, Prepare: prepare, Repeatable: p.retain, AtOnce: device.Parallel(b),
+		From: from, Frame: p.payload.Frame(recipe, p.url.String(), fmt.Sprint(p.retain)), Recipe: recipe.Sum(nil),
+	}).Declare(b)
 }
 
 // dial connects, and refuses a broker on which a denied publish would count as done.

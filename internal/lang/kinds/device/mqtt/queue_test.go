@@ -5,13 +5,11 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
@@ -155,15 +153,5 @@ func TestASavedMessageIsNotReadByAProgramForAnotherTopic(t *testing.T) {
 		r := rig.New(t, `mqtt_in "it" { ; broker = %q ; topics = [%s] ; payload = int ; %s ; }`, c.broker, c.topics, c.emit)
 		must(t, r.Processor.Process(r, component.Inbox, v))
 		rig.Equal(t, r.Emitted, c.want)
-	}
-}
-
-func TestAPayloadOfAnEarlierReleaseIsNotReadByAProgramForAnotherTopic(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "degrees were read as millidegrees") {
-		return
-	}
-	r := rig.New(t, `mqtt_in "it" { ; broker = "mqtt://hub.example" ; topic = "milli" ; payload = float ; emit = value / 1000 ; }`)
-	if r.Hear(`{"payload":"21.5","topic":%q}`, "degrees"); slices.Contains(r.Emitted, "0.0215") {
-		t.Error("degrees were read as millidegrees")
 	}
 }

@@ -29,7 +29,7 @@ func saveUntilReplay(s *rig.Run) *rig.Run {
 		s.Keep(next)
 		// With live subscriptions, a replay is what a guest has fetched, which has no duplicate flag.
 		_, live := s.State["flagged"]
-		if m, _ := (device.Stamp{}).Open(next.Value); *m.Retained && (!live || m.Duplicate == nil) {
+		if m := device.Messages.Decode(next.Value); *m.Retained && (!live || m.Duplicate == nil) {
 			return s
 		}
 	}

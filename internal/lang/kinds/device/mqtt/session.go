@@ -100,10 +100,10 @@ func (l *listening) tellOfBroker() error {
 	}
 	filters := strings.Join(l.filters, "\x00")
 	if l.numbered {
-		l.offer(noticeOf(dropsNumbered, filters).Value(), nil)
+		l.offer(l.reader.Stamped(noticeOf(dropsNumbered, filters)), nil)
 		return nil
 	}
-	l.offer(noticeOf(dropsUnnumbered, filters).Value(), nil)
+	l.offer(l.reader.Stamped(noticeOf(dropsUnnumbered, filters)), nil)
 	return l.marks.MayHaveMissed(l.ctx, mayMissAny)
 }
 

@@ -31,6 +31,8 @@ type subscriber struct {
 	filters []string
 	// overlapping is set if a topic can match two of the filters.
 	overlapping bool
+	// former is set in a program from before version 4, which may overlap its topics at any broker.
+	former bool
 	// retained says which retained messages count: "changed", "first", "ignore" or "always".
 	retained string
 	reader   *device.Reader
@@ -50,13 +52,17 @@ func BuildIn(b component.Builder) component.Processor {
 		}
 	}
 	s.filters = widest(s.filters)
-	s.overlapping = overlap(s.filters)
-	b.Source(s, device.Messages.Type())
+	s.overlapping, s.former = overlap(s.filters), device.IsFormer(b)
 	b.State(value.IntType)
 	s.reader = device.NewReader(b, component.Var{Name: "topic", Type: value.StringType})
 	s.reader.Address = device.FrameOf(s.url.String())
+	s.reader.DeclareSource(b, s)
+	device.DeclareNotices(b)
 	return s
 }
+
+// LegacyFill is that of its Reader.
+func (s *subscriber) LegacyFill() string { return s.reader.LegacyFill() }
 
 // HearsAllOf reports whether an edit has left the input its broker and its topics.
 func (s *subscriber) HearsAllOf(before component.Source) bool {
@@ -72,7 +78,7 @@ func (s *subscriber) Probe(site component.Site) error {
 		return soonAgain(err)
 	}
 	defer first.Close()
-	if s.overlapping && !first.Identifies() {
+	if s.overlapping && !s.former && !first.Identifies() {
 		return fmt.Errorf("%s lacks the subscription identifiers of MQTT 5, so a message that matches two of the topics could count twice; use topics that do not overlap", s.url)
 	}
 	second, err := s.connect(ctx, site, guest())
@@ -132,14 +138,14 @@ func (s *subscriber) Run(ctx context.Context, site component.Site, offer func(co
 	}
 }
 
-func (l *listening) tell(news string) { l.offer(device.Notice(news).Value(), nil) }
+func (l *listening) tell(news string) { l.offer(l.reader.Stamped(device.Notice(news)), nil) }
 
 var errUnsaved = errors.New("the state of the session was not saved")
 
 // save returns once a notice, and so all before it, has been saved.
 func (l *listening) save(news device.Message) error {
 	settled := make(chan bool, 1)
-	l.offer(news.Value(), func(saved bool) { settled <- saved })
+	l.offer(l.reader.Stamped(news), func(saved bool) { settled <- saved })
 	select {
 	case saved := <-settled:
 		if !saved {
@@ -154,5 +160,5 @@ func (l *listening) save(news device.Message) error {
 // Repeats reports whether a reading is none of a device's, or one that the broker keeps until it is saved.
 func (s *subscriber) Repeats(v component.Value) bool {
 	m, _ := s.reader.Open(v)
-	return m.Packet != nil || m.Request != nil || device.OrZero(m.Retained) && !cameOnSession(m)
+	return m.Packet != nil || m.Notice != nil || device.OrZero(m.Retained) && !cameOnSession(m)
 }

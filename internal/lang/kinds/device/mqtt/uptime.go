@@ -81,7 +81,7 @@ func (l *listening) tellUptime(m *mqttclient.Message, after time.Time) bool {
 		return false
 	}
 	age := max(time.Since(after), time.Since(after.Round(0))) // only the calendar counts a machine's sleep
-	l.offer(noticeOf(uptimeAge, strconv.FormatInt(age.Milliseconds(), 10)).Value(), nil)
+	l.offer(l.reader.Stamped(noticeOf(uptimeAge, strconv.FormatInt(age.Milliseconds(), 10))), nil)
 	return age <= timelyUptime
 }
 

@@ -16,12 +16,12 @@ import (
 
 // Invocation is one run of a command.
 type Invocation struct {
-	Args    []string
-	Stdin   string
-	Request *[]byte
+	Args  []string
+	Stdin string
+	provenance
 }
 
-func (i *Invocation) Cause() **[]byte { return &i.Request }
+type provenance = device.Provenance
 
 func (c *Command) Perform(ctx context.Context, site component.Site, action component.Action, order Invocation) (_ *device.Message, err error) {
 	if order.Stdin, err = c.stdin.Unwrap(order.Stdin); err != nil {

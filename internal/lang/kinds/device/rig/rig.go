@@ -30,6 +30,7 @@ type Rig struct {
 	component.Context
 	component.Instance
 	T             *testing.T
+	Program       *shape.Program
 	Shape         shape.Component
 	ComponentName string
 	// BodyName is set for one that was recovered from the test's own.
@@ -72,7 +73,7 @@ func build(t *testing.T, language version.Number, block string) *Rig {
 	}
 	c := slices.IndexFunc(p.Components, func(c shape.Component) bool { return c.Name == "it" })
 	r := &Rig{
-		Instance: program.Load(p, kinds.Builtin())[c], T: t, Shape: p.Components[c], Folder: t.TempDir(),
+		Instance: program.Load(p, kinds.Builtin())[c], T: t, Program: p, Shape: p.Components[c], Folder: t.TempDir(),
 		Secrets: map[string]string{"key": "Bearer hunter2hunter2"}, State: map[string]component.Value{},
 	}
 	if r.Err != nil {

@@ -111,7 +111,7 @@ func (s *Run) Next() Reading {
 	s.T.Helper()
 	for {
 		next := s.receive()
-		if m, _ := (device.Stamp{}).Open(next.Value); m.Request == nil {
+		if m := device.Messages.Decode(next.Value); m.Notice == nil {
 			return next
 		}
 		s.Keep(next)

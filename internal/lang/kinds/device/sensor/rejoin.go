@@ -61,7 +61,7 @@ func (r *rejoining) keepBookmark(ctx context.Context, marks component.Bookmarks)
 }
 
 func (r *rejoining) take(m device.Message) {
-	switch what := string(device.OrZero(m.Request)); {
+	switch what := device.OrZero(m.Notice); {
 	case what == linesComeInParts:
 		select {
 		case r.warned <- struct{}{}:

@@ -28,7 +28,7 @@ type instrument interface {
 func Build(b component.Builder) component.Processor {
 	b.Needs(device.NeedSensor)
 	s := &sensor{every: device.Span(b, "every", 0)}
-	var address uint32
+	var address int64
 	switch device.OneOf(b, "file", "command", "simulate") {
 	case "simulate":
 		return buildSimulation(b)
@@ -40,14 +40,13 @@ func Build(b component.Builder) component.Processor {
 		f := newDeviceFile(b, s.every > 0)
 		s.instrument, address = f, device.FrameOf(f.name)
 	}
-	b.Source(s, device.Messages.Type())
 	r := device.NewReader(b)
-	r.Address = address
-	s.Stamp = r.Stamp
+	r.Address, s.reader = address, r
+	r.DeclareSource(b, s)
 	return component.ProcessFunc(func(ctx component.Context, _ int, v component.Value) error {
 		m, taken := r.Open(v)
-		if m.Oversize != nil && !*m.Oversize {
-			return errors.New(m.Payload)
+		if m.Failure != nil {
+			return errors.New(*m.Failure)
 		}
 		if err := r.Check(m, taken); err != nil {
 			return err
@@ -56,32 +55,33 @@ func Build(b component.Builder) component.Processor {
 	})
 }
 
-// failedReading has the cause as its text, and is the only message whose Oversize is false rather
-// than absent. A field of its own would change the type of every deployed device's inbox.
 func failedReading(cause error) device.Message {
-	return device.Message{Oversize: new(false), Payload: "cannot take a reading: " + strings.ToValidUTF8(cause.Error(), "\ufffd")}
+	return device.Message{Failure: new("cannot take a reading: " + strings.ToValidUTF8(cause.Error(), "\ufffd"))}
 }
 
 // sensor samples an instrument at intervals or, if every is zero, follows its lines.
 type sensor struct {
 	instrument
-	device.Stamp
-	every time.Duration
+	reader *device.Reader
+	every  time.Duration
 	// failures counts across runs, so that a sensor that is still dead is given up again at once.
 	failures atomic.Int32
 }
 
+// LegacyFill is that of its Reader.
+func (s *sensor) LegacyFill() string { return s.reader.LegacyFill() }
+
 // HearsAllOf reports whether an edit has left the sensor its instrument.
 func (s *sensor) HearsAllOf(before component.Source) bool {
 	old, is := before.(*sensor)
-	return is && old.Address == s.Address
+	return is && old.reader.Address == s.reader.Address
 }
 
 func (s *sensor) Run(ctx context.Context, site component.Site, offer func(component.Value, func(bool))) error {
 	if s.every == 0 {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		return s.stream(ctx, site, rejoin(ctx, site, func(m device.Message) { offer(s.Stamped(m), nil) }).take)
+		return s.stream(ctx, site, rejoin(ctx, site, func(m device.Message) { offer(s.reader.Stamped(m), nil) }).take)
 	}
 	worked := false
 	return device.Repeat(ctx, s.every, func() error {
@@ -89,12 +89,12 @@ func (s *sensor) Run(ctx context.Context, site component.Site, offer func(compon
 		if err == nil {
 			worked = true
 			s.failures.Store(0)
-			offer(s.Stamped(*m), nil)
+			offer(s.reader.Stamped(*m), nil)
 			return nil
 		} else if ctx.Err() != nil {
 			return nil
 		}
-		offer(failedReading(err).Value(), nil)
+		offer(s.reader.Stamped(failedReading(err)), nil)
 		switch {
 		case s.failures.Add(1) < deadAfter:
 			return nil

@@ -2,10 +2,11 @@ package runner
 
 import (
 	"fmt"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
@@ -60,12 +61,26 @@ func TestStateUnderASignedZeroGoesToZero(t *testing.T) {
 	}
 }
 
-// journal/bugs/upgrade-orphans-keys.md
-func TestASignedZeroWithinALongerKeyFindsItsState(t *testing.T) {
-	if known.Bug(t, "out has 1 1") {
-		return
+func TestTheUpgradeReportsTheSignedZerosThatCannotBeMoved(t *testing.T) {
+	for _, c := range []struct {
+		block string
+		keys  []string
+		want  string
+	}{
+		{counting, []string{"hall -0.0", "hall 1.0", "sensor-0"}, `"hall -0.0"`},
+		{counting, []string{"-0", "0"}, `"-0"`},
+		{counting, []string{"-0"}, ""},
+		{`window "it" {; count = 3`, []string{"-0", "hall -0", "hall -0"}, `":hall -0"`},
+	} {
+		o := newOwner(t, `input "in" { type = string }`)
+		o.putFormer(fmt.Sprintf(`input "in" { type = string }; %s; from = in; key = value;}`, c.block), false)
+		for _, key := range c.keys {
+			o.tell("in", strconv.Quote(key))
+		}
+		o.saved.View.Version = 0
+		reports := o.saved.Legacy().Reports
+		if len(reports) != min(len(c.want), 1) || len(reports) == 1 && !strings.Contains(reports[0].Cause, c.want) {
+			t.Errorf("%q: the reports are %+v", c.keys, reports)
+		}
 	}
-	o := firstRelease(t, counting, `"hall ${fixed(value.t, 1)}"`, "hall -0.0")
-	o.tell("in", zero)
-	o.shows("out", "1 2")
 }
