@@ -1,4 +1,4 @@
-# A payload that an earlier release saved can be read by a program for another address (open)
+# A payload that an earlier release saved could be read by a program for another address
 
 **Found by** a developer (a model), from the code, while fixing [the same for new payloads](payload-read-by-new-program.md).
 
@@ -6,6 +6,11 @@
 
 **Cause.** It has no stamp, so nothing tells which block took it.
 
-**Why it is open.** To refuse all such payloads would lose those that wait at any upgrade. Let the source give one more reading before such an edit.
+**Fix.** The first deploy after the upgrade to version 4 widens every device's inbox, and still has the old block. It fills the new field `stamp` with that block's, in all that waits and in the last message.
+A stamp that format 3 folded into a message takes precedence.
 
-**Test.** `TestAPayloadOfAnEarlierReleaseIsNotReadByAProgramForAnotherTopic`, which is marked to fail.
+**What lost.** To refuse all such payloads would lose those that wait at any upgrade. The leader cannot note the stamp at the raise, since only a host that has built the block knows it.
+
+**Cost.** Such a value is decoded and encoded once more as it is read. If format 3 had already edited the block, the payload gets the edited block's stamp.
+
+**Test.** `TestAPayloadOfAnEarlierReleaseIsNotReadByAProgramForAnotherTopic`.

@@ -1,4 +1,4 @@
-# An upgraded `mqtt_in` lost its session at a rename or recovery (open for both in a row)
+# An upgraded `mqtt_in` lost its session at a rename or recovery
 
 **Found by** an independent tester (a model), on the operator's tools.
 
@@ -6,13 +6,14 @@
 
 **Cause.** Format 2 named the session after the Body and the component, and its bookmark has neither. The input filled in the present ones.
 
-**Fix.** For such a bookmark the host reads the Body's history, and takes back the renames and the recovery that format 3 has recorded.
+**First fix.** For such a bookmark the host searched the Body's history at each connection, and took back the renames and the recovery that it found.
+The history keeps 1,000 records and begins at a recovery, so a rename or recovery that another recovery followed still lost the session.
+
+**Fix.** The record that raises a Body to version 4 notes each source's first Body and name in its account, and so does the recovery of an older Body. The account follows
+renames and recoveries, as the bookmark does. The history is read only that once, for what format 3 did.
 
 **What lost.** Noting the name at the rules record would change how stored records are replayed. Trying each likely name at the broker could take another input's session, or a stale one.
-A recovery could carry the name only by a new stored field, or by rewriting a bookmark, which the ledger does not read.
 
-**Cost.** One question to the leader, until the input has first connected. The history keeps 1,000 records and begins at a recovery, so a session is still lost, with that report,
-if the input has not connected between a rename and the 1,000th record after it, or between a rename or recovery and a later recovery.
+**Cost.** Two short strings for each source that had a bookmark. A name that format 3 had already lost cannot be found again, and that loss of the session is reported.
 
-**Test.** `TestASessionOfFormat2OutlivesARenameAndARecovery`, which failed before, and `TestOnlyRenamesAndRecoveriesSinceTheUpgradeAreUndone`.
-`TestASourcesFirstNameOutlivesARenameAndThenARecovery` is marked to fail.
+**Test.** `TestASourcesFirstNameOutlivesRenamesAndRecoveries`, `TestOnlyRenamesAndRecoveriesOfFormat3AreUndone` and `TestASessionOfFormat2OutlivesARenameAndARecovery`.

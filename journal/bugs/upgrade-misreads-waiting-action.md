@@ -7,13 +7,14 @@ The answer for "hall" was emitted for "attic", and the server got `/api/lamps/la
 
 **Cause.** An action of format 2 has the bare bytes of its value or none, so it can be neither converted nor made anew.
 
-**Fix.** A deploy that edits or retypes an `http`, `request`, `notify` or `exec` with such actions or answers [waits for them, and then asks](deploy-joins-backlog.md) (`ledger/uncaused.go`). It is no part of a verdict.
+**Fix.** A deploy that edits or retypes an `http`, `request`, `notify` or `exec` with such actions or answers [waits for them, and then asks](deploy-joins-backlog.md) (`preview/former_actions.go`). It is no part of a verdict.
 
 **What lost.** To send them to `errors` after any edit would lose those that an owner rescues by correcting the address. To carry them out rightly needs the old program, and nothing says which that was.
 
-**Cost.** The deploy asks also where the edit is harmless, and for a blob in an effect that is older than the upgrade, since it cannot look inside. An owner who confirms gets the old behaviour.
+**Cost.** The deploy asks also where the edit is harmless. An owner who confirms gets the old behaviour.
 
 **Test.** `TestADeployAsksBeforeItEditsAnEffectWithActionsOfFormat2`, which failed before.
 
-**Still open.** The check looks at all doubts but only the first 1 MiB that waits. It misses an old doubt that was retried behind more than that, so the deploy does not ask.
-`TestADeployAsksAboutAnActionOfFormat2BehindABacklog` passes with 40 KB ahead of it, and is marked with 1.25 MiB.
+**Second fault.** The check searched all doubts, but only the first 1 MiB that waited, for the mark of a cause. It missed an old doubt that was retried behind more than that.
+The raise to version 4 now notes the last action and answer of each effect that is older than format 3, and a retry or an answer moves that number on. Nothing is searched.
+The price is that an edit of such an effect also asks about actions of format 3 that have waited since the raise. The test is `TestADeployAsksAboutAnActionOfFormat2BehindABacklog`.

@@ -1,4 +1,4 @@
-# Keys from -0.0 started afresh after the upgrade from format 1 (open within longer keys)
+# Keys from -0.0 started afresh after the upgrade from format 1
 
 **Found by** an independent tester (a model), following up leads on edits and time.
 
@@ -18,8 +18,10 @@ That is an ordinary step, so the ledger is unchanged, and Bodies that were upgra
 | Refuse the upgrade | Leaves no way forward but discarding every key. |
 
 **What is left.** Two states cannot be merged, so if 0 has one, the signed key stays beside it. So does a signed zero within a longer key, where it may be the user's own text, or in a kind written in Go. No state is deleted.
+The raise to version 4 reports such keys once, in `errors`, if the program is still that of format 1. It names up to 20 for each component, and counts the rest. The report points to `bodyline show`
+for the state, since the leader does not know its type. For that the leader reads all the state of such a Body once, on its loop. Other Bodies are not searched: most never had format 1, and their keys
+can only be the owner's own text.
 
 **Cost.** Such a component takes one more step in an epoch, unless its start shows that it has no such key.
 
-**Test.** `TestStateUnderASignedZeroGoesToZero`, which failed before. `TestASignedZeroWithinALongerKeyFindsItsState` is marked as a known bug.
-It replaces a marked test that wanted 21.25 to count under `21.2`, against the manual.
+**Test.** `TestStateUnderASignedZeroGoesToZero`, which failed before. `TestTheUpgradeReportsTheSignedZerosThatCannotBeMoved` covers the report.

@@ -1,4 +1,4 @@
-# A `window` that comes to slide drops what it gathered before the upgrade (open)
+# A `window` that comes to slide dropped what it gathered before the upgrade
 
 **Found by** an independent tester (a model), on recent fixes.
 
@@ -7,8 +7,10 @@
 **Cause.** The [mark of a queue that is yet to be emitted](window-edit-drops-gathered.md) is set only when this version adds a value to it.
 
 **What lost.** Taking an unmarked queue for gathered. Earlier versions stored both sorts alike, so each sliding window would repeat its values after the upgrade.
-The deploy could mark the queues by a migration, which was not tried.
+Noting at the raise which windows gather needs the compiler, which the leader does not have.
 
-**To avoid it,** let the window close once after the upgrade, and then make it slide.
+**Fix.** The first deploy after the upgrade to version 4 still has the old program. It gives each window that gathers a migration that marks its queues, whether or not it edits that window.
 
-**Test.** `TestAWindowThatComesToSlideEmitsWhatItGatheredBeforeTheUpgrade`, which is marked to fail.
+**Cost.** State that was saved before that deploy passes through a small expression when it is read. If the same deploy converts the window's state with the owner's own `migrate`, that runs instead.
+
+**Test.** `TestAWindowThatComesToSlideEmitsWhatItGatheredBeforeTheUpgrade`.
