@@ -93,8 +93,17 @@ linters:
             - github.com/hearthnet/bodyline/internal/core/timing
             - github.com/hearthnet/bodyline/internal/core/view
             - github.com/hearthnet/bodyline/internal/core/wire
+        holders:
+          list-mode: strict
+          files: ["**/internal/core/holders/*.go", "!$test"]
+          allow:
+            - $gostd
+            - github.com/hearthnet/bodyline/internal/core/msg
+            - github.com/hearthnet/bodyline/internal/core/record
+            - github.com/hearthnet/bodyline/internal/core/timing
+            - github.com/hearthnet/bodyline/internal/core/view
         foundations:
-          files: ["**/internal/core/ledger/*.go", "**/internal/core/preview/*.go", "**/internal/core/former/*.go", "**/internal/core/rollout/*.go", "**/internal/core/replica/*.go", "**/internal/core/runner/*.go", "**/internal/core/briefing/*.go", "**/internal/core/planner/*.go", "**/internal/core/timing/*.go", "**/internal/core/reconfig/*.go", "**/internal/core/wire/*.go", "**/internal/core/disk/*.go", "**/internal/core/shape/*.go", "**/internal/core/ident/*.go", "!$test"]
+          files: ["**/internal/core/ledger/*.go", "**/internal/core/preview/*.go", "**/internal/core/former/*.go", "**/internal/core/rollout/*.go", "**/internal/core/replica/*.go", "**/internal/core/runner/*.go", "**/internal/core/briefing/*.go", "**/internal/core/planner/*.go", "**/internal/core/timing/*.go", "**/internal/core/wire/*.go", "**/internal/core/disk/*.go", "**/internal/core/shape/*.go", "**/internal/core/ident/*.go", "!$test"]
           deny:
             - { pkg: github.com/hearthnet/bodyline/internal/core/local, desc: this is below the parts of a member }
             - { pkg: github.com/hearthnet/bodyline/internal/core/peers, desc: this is below the parts of a member }

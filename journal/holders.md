@@ -32,7 +32,7 @@ A new stand-in costs a copy of the state, and two plans.
   score ran from its loss, by which a laptop that woke for a few seconds in the night was steady at once.
 - Stand-ins never count toward five. Two of them beside three returning members would otherwise have grown the set.
 
-The choice is a pure function, and `internal/core/reconfig/testdata` has its transcripts.
+The choice is a pure function, and `internal/core/holders/testdata` has its transcripts.
 
 ## Who is fit
 

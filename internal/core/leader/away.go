@@ -29,7 +29,7 @@ func (l *Leader) atWork(replicaID uint64) bool {
 // stallsBriefly reports whether a holder's disk has only just come to count as stalled. A disk that comes
 // and goes would otherwise cost two plans each time.
 func (l *Leader) stallsBriefly(p *peers.Peer) bool {
-	since, absent := l.absent[p.ReplicaID]
+	since, absent := l.steward.Absent(p.ReplicaID)
 	return p.Greeting.Started && !slices.Contains(l.speculative.View.Plan.Away, p.ReplicaID) && (!absent || !l.member.Due(since+timing.StallTime))
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/timing"
-	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // A record that names blobs waits here until a majority of holders has synced them. The leader only
@@ -30,12 +29,10 @@ type pending struct {
 // stepOrder is that of a runner's large steps.
 const stepOrder = 1<<64 - 1
 
-// reserver ends reservations, and holds up a change of holders for the blobs.
+// reserver ends reservations.
 type reserver struct {
 	// unclaimed says since when no record has waited for each reservation.
 	unclaimed map[uint64]time.Duration
-	// jointFrom is where the saved log stood when the present joint state was first seen there.
-	jointFrom struct{ height, index uint64 }
 }
 
 // await calls a record's enter once it may go in the log.
@@ -110,7 +107,7 @@ func (l *Leader) secure(from *streamServer, blobs []blob.ID) bool {
 		if number := l.speculative.Reservation(id); number == 0 {
 			saved, missing = false, append(missing, id)
 		} else {
-			saved = saved && l.majority(l.speculative.View.Holders, func(h msg.Holdings) bool { return h.Has(number) })
+			saved = saved && l.majorityHas(number)
 		}
 	}
 	if len(missing) > 0 {
@@ -119,10 +116,12 @@ func (l *Leader) secure(from *streamServer, blobs []blob.ID) bool {
 	return saved
 }
 
-// majority counts answers by replica, so that one from a disk which has been replaced counts for nothing.
-func (l *Leader) majority(holders view.Holders, agrees func(msg.Holdings) bool) bool {
-	return holders.Majority(func(replicaID uint64) bool {
-		return slices.ContainsFunc(l.servers, func(link *streamServer) bool { return link.holdings.ReplicaID == replicaID && agrees(link.holdings) })
+// majorityHas counts answers by replica, so that one from a disk which has been replaced counts for nothing.
+func (l *Leader) majorityHas(reservation uint64) bool {
+	return l.speculative.View.Holders.Majority(func(replicaID uint64) bool {
+		return slices.ContainsFunc(l.servers, func(link *streamServer) bool {
+			return link.holdings.ReplicaID == replicaID && link.holdings.Has(reservation)
+		})
 	})
 }
 
@@ -156,53 +155,9 @@ func (l *Leader) unreserve(entered []blob.ID) {
 	}
 }
 
-// blobsHandedOver reports whether a majority of the new holders has every blob that was saved without
-// them. Those that came into use in the joint state needed such a majority anyway.
-// One that is missing holds up only a change that deletes a copy.
-func (l *Leader) blobsHandedOver(holders view.Holders) bool {
-	if l.jointFrom.index == 0 {
-		l.jointFrom.height, l.jointFrom.index = l.saved.View.Height, l.saved.Index
-	}
-	from := l.jointFrom
-	done := !l.saved.UsesBlobs() || l.majority(view.Holders{Voters: holders.Voters}, func(h msg.Holdings) bool {
-		return h.Height >= from.height && (h.LacksSince == 0 || h.LacksSince > from.index || h.Missing.Only && !l.deletesCopy(holders))
-	})
-	if done {
-		l.jointFrom.index = 0
-	}
-	return done
-}
-
-// deletesCopy reports whether a change ends the replica of a holder whose blobs may yet be read.
-// The owner has given up those of one that is retiring and gone, which may have been stolen.
-func (l *Leader) deletesCopy(change view.Holders) bool {
-	return slices.ContainsFunc(change.Outgoing, func(replicaID uint64) bool {
-		member := l.speculative.View.MemberByReplica(replicaID)
-		if member == nil || member.Stores() || slices.Contains(change.Voters, replicaID) {
-			return false
-		}
-		since, away := l.absent[replicaID]
-		return !member.Retiring || !away || l.serverOf(member) != nil || !l.outlasted(since, timing.SwapAfter)
-	})
-}
-
-// couldHandOver reports whether a change of holders could end, since none can be taken back.
-// Before a copy is deleted, one of the new holders must have every blob. A lone heir must have read them, and its state.
-func (l *Leader) couldHandOver(change view.Holders) bool {
-	view := l.speculative.View
-	return !l.saved.UsesBlobs() && !view.AwaitsHeir() || !l.deletesCopy(change) || slices.ContainsFunc(change.Voters, func(replicaID uint64) bool {
-		member := view.MemberByReplica(replicaID)
-		if member == nil || l.serverOf(member) == nil || !l.canSave(replicaID) {
-			return false
-		}
-		h := l.serverOf(member).holdings
-		return (h.LacksSince == 0 || h.LacksSince > max(l.mark, l.ready[replicaID].met)) && (h.Height != 0 || !view.AwaitsHeir())
-	})
-}
-
 func (link *streamServer) takeHoldings(h msg.Holdings) {
-	if link.holdings = h; link.leader.jointFrom.index != 0 {
-		link.leader.reconfigDue = 0
+	if link.holdings = h; link.leader.steward.AwaitsBlobs() {
+		link.leader.steward.Due = 0
 	}
 }
 

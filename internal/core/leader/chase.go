@@ -1,10 +1,8 @@
 package leader
 
 import (
-	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/reconfig"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
@@ -36,41 +34,6 @@ type intake struct {
 
 // vainSpells is how often the pace is halved again.
 const vainSpells = 3
-
-// noteChasers takes a review's ratings, and keeps the replicas that would hold if they had the log.
-func (l *Leader) noteChasers(replicas []reconfig.Replica) {
-	view, chasers := l.speculative.View, map[uint64]intake{}
-	var hoped []uint64
-	for _, r := range replicas {
-		if s := l.ready[r.ID]; s == nil || s.hasLog {
-			continue
-		}
-		if r.Fitness == reconfig.Behind && hoped == nil {
-			hoped = reconfig.ChooseVoters(caughtUp(replicas), l.storers(view), l.eligible, l.member.Replica.ReplicaID())
-		}
-		if slices.Contains(view.Holders.Voters, r.ID) || slices.Contains(hoped, r.ID) {
-			if began, known := l.chasers[r.ID]; known {
-				chasers[r.ID] = began
-			} else {
-				chasers[r.ID] = intake{copied: -1} // it counts from the next spell
-			}
-		}
-	}
-	if len(l.chasers) == 0 || len(chasers) == 0 {
-		l.chase = chase{spellAt: l.member.Now, countedAt: l.member.Now, index: l.saved.Index, retryAt: l.retryAt}
-	}
-	l.chasers = chasers
-}
-
-func caughtUp(replicas []reconfig.Replica) []reconfig.Replica {
-	replicas = slices.Clone(replicas)
-	for i := range replicas {
-		if replicas[i].Fitness == reconfig.Behind {
-			replicas[i].Fitness, replicas[i].Lags = reconfig.Standby, false
-		}
-	}
-	return replicas
-}
 
 // outruns reports whether the log has had its share for now.
 func (l *Leader) outruns() bool {
@@ -118,4 +81,20 @@ func (l *Leader) endSpell() {
 		l.pace, l.vain, l.retryAt = 0, 0, m.Now+timing.ChaseRetry
 	}
 	l.spellAt, l.grown, l.strained = m.Now, 0, false
+}
+
+// noteChasers takes the replicas that would hold if they had the log, whose saved part ends at index.
+func (c *chase) noteChasers(replicas []uint64, index uint64, now time.Duration) {
+	chasers := map[uint64]intake{}
+	for _, id := range replicas {
+		if began, known := c.chasers[id]; known {
+			chasers[id] = began
+		} else {
+			chasers[id] = intake{copied: -1} // it counts from the next spell
+		}
+	}
+	if len(c.chasers) == 0 || len(chasers) == 0 {
+		*c = chase{spellAt: now, countedAt: now, index: index, retryAt: c.retryAt}
+	}
+	c.chasers = chasers
 }

@@ -30,7 +30,7 @@ func (l *Leader) watchClosers() {
 		if !l.speculative.HasClaims(host) {
 			continue
 		}
-		l.reconfigDue = min(l.reconfigDue, l.member.Now+timing.KeepInterval)
+		l.steward.Due = min(l.steward.Due, l.member.Now+timing.KeepInterval)
 		if !slices.ContainsFunc(l.servers, func(link *streamServer) bool { return link.host == host }) {
 			l.Replan(l.speculative.View.NameOf(host.Member)+wasLost, 0)
 		}

@@ -76,7 +76,7 @@ type Leader struct {
 // New starts a term that Raft has just won.
 func New(m *local.Member, set *peers.Set, clock *bodytime.Clock, e *election.Election, adopt func(*view.View), term uint64) *Leader {
 	l := &Leader{member: m, peers: set, clock: clock, election: e, adopt: adopt, term: term, saved: m.Saved(), electedAt: m.Now, proposer: proposer{progressAt: m.Now}}
-	l.inheritDoubts()
+	l.steward.InheritDoubts(m.View(), m.Replica.ReplicaID(), set.Unfit, set.KnowsUnfit)
 	return l
 }
 
@@ -203,7 +203,7 @@ func (l *Leader) tellView() {
 		}
 	}
 	l.adopt(l.told)
-	l.recheck, l.versionsDue, l.reconfigDue, l.admissionDue = true, true, 0, 0
+	l.recheck, l.versionsDue, l.steward.Due, l.admissionDue = true, true, 0, 0
 }
 
 // Noticed follows a change in what a peer announces.
@@ -211,7 +211,7 @@ func (l *Leader) Noticed(p *peers.Peer) {
 	if !p.Present() {
 		l.Drop(p, "stopped")
 	}
-	l.versionsDue, l.reconfigDue = true, 0
+	l.versionsDue, l.steward.Due = true, 0
 	if l.speculative != nil {
 		l.reviewClock()
 	}

@@ -5,132 +5,104 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/holders"
 	"github.com/hearthnet/bodyline/internal/core/msg"
-	"github.com/hearthnet/bodyline/internal/core/reconfig"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
-// reconfigurer makes the holders follow the members, one change at a time.
+// reconfigurer carries out the changes that package holders chooses, one at a time.
 type reconfigurer struct {
-	reconfigDue   time.Duration
+	steward holders.Steward
+	// facts is kept between reviews only for the memory of its slices.
+	facts         holders.Facts
 	reconfiguring bool
 	reviewedIndex uint64
 	reviewedAt    time.Duration
 	// trailed is set while much log is kept for a replica that is catching up.
 	trailed bool
-	fitness
-	// standIns are the members without storage that should have replicas.
-	standIns []view.MemberID
-	tooSmall msg.IDSet
-	// eligible counts the members that are worth waiting for, rather than make do with one holder.
-	eligible int
-	// shrinkAt is when an accepted shrink stops waiting for members that are not there, or 0.
-	shrinkAt time.Duration
 }
+
+// Unfit lists the replicas that could not stand in for another.
+func (l *Leader) Unfit() msg.IDSet { return l.steward.Unfit() }
+
+// TooSmall lists the members that would be given a replica, if their hosts had room for the Body.
+func (l *Leader) TooSmall() msg.IDSet { return l.steward.TooSmall() }
 
 func (l *Leader) pollReconfig() {
 	m := l.member
 	// While the log grows, or a replica catches up, all need to hear how much of it to keep.
 	moved := (l.saved.Index != l.reviewedIndex || l.trailed) && m.Now-l.reviewedAt >= timing.KeepInterval
-	if l.reconfiguring || !moved && (l.reconfigDue == timing.Never || !m.Due(l.reconfigDue)) {
+	if l.reconfiguring || !moved && (l.steward.Due == timing.Never || !m.Due(l.steward.Due)) {
 		return
 	}
-	l.reconfigDue = timing.Never
 	l.recordShares()
-	replicas := l.review()
+	f := l.holderFacts()
+	l.steward.Review(f)
+	l.noteNeededLog(f)
 	l.releaseLog()
-	v := l.speculative.View
-	l.noteChasers(replicas)
+	f.Now = m.Now // An append may have moved it on.
+	l.noteChasers(l.steward.Chasers(f), f.SavedIndex, f.Now)
 	l.watchClosers()
-	m.SoonAlone = l.losesLastStandby(v)
-	if holders := v.Holders; len(holders.Outgoing) > 0 {
-		// A leader that is on its way out hands over first.
-		if slices.Contains(holders.Voters, m.Replica.ReplicaID()) && l.blobsHandedOver(holders) {
-			l.reconfigure(&record.Reconfiguration{Holders: view.Holders{Voters: holders.Voters, Learners: holders.Learners}})
-		}
-	} else if len(v.Parting) > 0 {
-		l.confirmSwap()
-	} else if !l.enrolNewcomer(v) && !l.swapHolders(v, replicas) && !l.dropLearner(v) && !l.awaitsArrival(v) {
-		l.removeRetired(v)
+	m.SoonAlone = l.steward.LosesLastStandby(f.View)
+	switch change, settled := l.steward.Next(f); {
+	case settled:
+		l.removeRetired(f.View)
+	case change == nil:
+	case change.Confirms:
+		l.confirmSwap(change)
+	case len(change.Holders.Outgoing) == 0 || l.mayOpenEpoch():
+		l.reconfigure(change)
 	}
-	if l.reconfigDue != timing.Never {
-		m.WakeAt(l.reconfigDue)
+	if l.steward.Due != timing.Never {
+		m.WakeAt(l.steward.Due)
 	}
 }
 
-// enrolNewcomer gives a new replica id to a member that has a disk but no sound replica.
-func (l *Leader) enrolNewcomer(v *view.View) bool {
-	for _, link := range l.servers {
-		member := v.Member(link.host.Member)
-		if !l.wants(member) || !link.hasDisk() ||
-			member.ReplicaID != 0 && (member.ReplicaID == link.hello.ReplicaID || member.ReplicaBoot == link.host.Boot) {
-			continue
-		}
-		id := v.Height + 1
-		holders := view.Holders{Voters: v.Holders.Voters, Learners: append(slices.Clone(v.Holders.Learners), id)}
-		l.reconfigure(&record.Reconfiguration{Holders: holders, For: link.host, ReplicaID: id})
-		return true
+// holderFacts returns facts that are valid until the next call.
+func (l *Leader) holderFacts() *holders.Facts {
+	m, v, f := l.member, l.speculative.View, &l.facts
+	*f = holders.Facts{
+		Now: m.Now, OpenedAt: l.openedAt, Time: l.clock.BodyTime(l.speculative), View: v, Own: m.Replica.ReplicaID(),
+		SavedIndex: l.saved.Index, SavedHeight: l.saved.View.Height,
+		Stored: l.saved.StoredBytes(), Limit: l.storageLimit().bytes, UsesBlobs: l.saved.UsesBlobs(),
+		Trip: l.peers.LongestTrip(v.Holders), SavedTrip: l.peers.LongestTrip(l.saved.View.Holders),
+		Ready: f.Ready[:0], Progress: f.Progress[:0], Hosts: f.Hosts[:0],
 	}
-	return false
-}
-
-func (l *Leader) swapHolders(v *view.View, replicas []reconfig.Replica) bool {
-	voters := reconfig.ChooseVoters(replicas, l.storers(v), l.eligible, l.member.Replica.ReplicaID())
-	next := view.Holders{Voters: voters, Outgoing: v.Holders.Voters}
-	if slices.Equal(voters, v.Holders.Voters) || !v.Holders.Majority(l.canSave) {
-		return false
-	}
-	if !l.couldHandOver(next) {
-		l.reconfigDue = min(l.reconfigDue, l.member.Now+timing.ReconfigInterval)
-		return false
-	}
-	for _, id := range slices.Concat(v.Holders.Voters, v.Holders.Learners) {
-		if l.wants(v.MemberByReplica(id)) && !slices.Contains(voters, id) {
-			next.Learners = append(next.Learners, id)
-		}
-	}
-	if l.mayOpenEpoch() {
-		l.reconfigure(&record.Reconfiguration{Holders: next})
-	}
-	return true
-}
-
-func (l *Leader) dropLearner(v *view.View) bool {
-	learners := v.Holders.Learners
-	i := slices.IndexFunc(learners, func(id uint64) bool { return !l.wants(v.MemberByReplica(id)) })
-	if l.member.SoonAlone && !l.provenAlone(v) {
-		l.reconfigDue = min(l.reconfigDue, l.member.Now+timing.ReconfigInterval)
-		return false
-	}
-	if i >= 0 {
-		l.reconfigure(&record.Reconfiguration{Holders: view.Holders{Voters: v.Holders.Voters, Learners: slices.Concat(learners[:i], learners[i+1:])}})
-	}
-	return i >= 0
-}
-
-// losesLastStandby reports whether a lone holder has standbys in touch, and all of them are to go.
-func (l *Leader) losesLastStandby(view *view.View) (loses bool) {
-	if len(view.Holders.Voters) != 1 || len(view.Holders.Outgoing) > 0 {
-		return false
-	}
-	for _, id := range view.Holders.Learners {
-		if member := view.MemberByReplica(id); member != nil && l.ready[id] != nil {
-			if l.wants(member) && l.ready[id].arrived {
-				return false
+	for _, replicas := range [...][]uint64{v.Holders.Voters, v.Holders.Outgoing, v.Holders.Learners} {
+		for _, id := range replicas {
+			if l.peers.Ready(id) {
+				f.Ready = append(f.Ready, id)
 			}
-			loses = loses || !l.wants(member)
 		}
 	}
-	return loses
+	m.Replica.Progress(func(id, match uint64, flowing bool) {
+		p := l.peers.WithReplica(id)
+		f.Progress = append(f.Progress, holders.Progress{ID: id, Match: match, Flowing: flowing, Installing: p != nil && p.Greeting.Installing})
+	})
+	for _, link := range l.servers {
+		f.Hosts = append(f.Hosts, holders.Host{
+			Host: link.host, Greeted: link.greeted, Hello: link.hello, Holdings: link.holdings,
+			SettledAt: link.Peer.SettledAt(), Flaps: link.Peer.Flapping(m.Now),
+		})
+	}
+	return f
 }
 
-// provenAlone reports whether a lone holder has read its copy, and mended what blobs it can.
-func (l *Leader) provenAlone(view *view.View) bool {
-	return l.majority(view.Holders, func(h msg.Holdings) bool {
-		return h.Height != 0 && (h.LacksSince == 0 || h.LacksSince > max(l.mark, 1) || h.Missing.Only)
-	})
+// noteNeededLog finds how much of the log the slowest of the wanted replicas still needs.
+func (l *Leader) noteNeededLog(f *holders.Facts) {
+	l.keepFrom, l.trailed, l.reviewedIndex, l.reviewedAt = f.SavedIndex, false, f.SavedIndex, f.Now
+	for _, p := range f.Progress {
+		switch {
+		case !l.steward.Wants(f.View.MemberByReplica(p.ID)):
+		case slices.Contains(f.Ready, p.ID):
+			l.keepFrom = min(l.keepFrom, p.Match)
+			l.trailed = l.trailed || l.member.Replica.LogBytes(p.Match, f.SavedIndex) >= spareLogBytes
+		default:
+			l.keepFrom = min(l.keepFrom, max(p.Match, l.member.Replica.WorthReplaying()))
+		}
+	}
 }
 
 func (l *Leader) removeRetired(view *view.View) {
@@ -172,11 +144,11 @@ func (l *Leader) reconfigure(reconfigure *record.Reconfiguration) {
 }
 
 // confirmSwap follows the end of a joint state, once that is applied, with the epoch of the new holders alone.
-func (l *Leader) confirmSwap() {
-	if holders := l.speculative.View.Holders; l.mayOpenEpoch() {
+func (l *Leader) confirmSwap(change *record.Reconfiguration) {
+	if l.mayOpenEpoch() {
 		l.reconfiguring = true
 		l.Replan("the holders are now "+names(l.speculative.View.Roster().Holders), 0)
-		l.openEpoch(&record.Reconfiguration{Holders: holders, Confirms: true}, holders, l.reconfigured)
+		l.openEpoch(change, change.Holders, l.reconfigured)
 	}
 }
 
@@ -184,7 +156,7 @@ func (l *Leader) confirmSwap() {
 func (l *Leader) mayOpenEpoch() bool {
 	may := l.mayPlan() && l.rest() == 0
 	if !may {
-		l.reconfigDue = min(l.reconfigDue, l.member.Now+timing.ReconfigInterval)
+		l.steward.Due = min(l.steward.Due, l.member.Now+timing.ReconfigInterval)
 	}
 	return may
 }
@@ -192,6 +164,6 @@ func (l *Leader) mayOpenEpoch() bool {
 func names(holders []view.Holder) string { return strings.Join(view.Names(holders), ", ") }
 
 func (l *Leader) reconfigured() {
-	l.reconfiguring, l.reconfigDue = false, 0
+	l.reconfiguring, l.steward.Due = false, 0
 	l.member.WakeAt(l.member.Now)
 }

@@ -135,7 +135,7 @@ func (l *Leader) openServer(p *peers.Peer, id uint64, held time.Duration) {
 func (l *Leader) Drop(p *peers.Peer, cause string) {
 	defer l.reviewAway(p)
 	l.dropEarly(p)
-	l.reconfigDue = 0
+	l.steward.Due = 0
 	link := l.streamServer(p)
 	if link == nil {
 		return

@@ -54,11 +54,11 @@ var mutants = []struct {
 		{"restart/check.go", "r.SavedTerm() >= p.Greeting.NewTerm", "true"},
 	}},
 	{"a blob counts as saved before it is on any disk", heirsStory, []edit{{"leader/blobs.go",
-		"saved = saved && l.majority(", "saved = saved || l.majority("}}},
+		"saved = saved && l.majorityHas(", "saved = saved || l.majorityHas("}}},
 	{"pages whose sync failed are believed", rotStory, []edit{{"blob/keep.go", "(e.inherited || !e.loaded)", "!e.loaded"}}},
 	{"holders leave without their blobs", heirsStory, []edit{
-		{"leader/blobs.go", "done := !l.saved.UsesBlobs() ||", "done := true ||"},
-		{"leader/fitness.go", " && l.hasBlobs(replicaID, mark)", ""},
+		{"holders/handover.go", "done := !r.UsesBlobs ||", "done := true ||"},
+		{"holders/fitness.go", " && r.hasBlobs(p, mark)", ""},
 	}},
 	{"needs ignored", "", []edit{{"planner/place.go", "p.able[c] &= offering[need]", "_ = need"}}},
 }

@@ -1,8 +1,4 @@
-// Package reconfig chooses the next set of holders, as a pure function of how fit each replica is.
-//
-// A set has one, three or five replicas, and two members that are alike never trade places. No change lowers the
-// losses that the Body survives, unless the owner or a host has asked for it. The caller judges fitness, and makes one change at a time.
-package reconfig
+package holders
 
 import (
 	"cmp"

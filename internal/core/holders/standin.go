@@ -1,0 +1,75 @@
+package holders
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
+)
+
+// A host that leaves a Body room to double, and ampleBytes more, is as good as any.
+const ampleBytes = 256 << 20
+
+// Wants reports whether a member, which may be nil, should have a replica.
+func (s *Steward) Wants(member *view.Member) bool {
+	return member != nil && (member.Stores() && !s.tooSmall.Has(uint64(member.ID)) || slices.Contains(s.standIns, member.ID))
+}
+
+// TooSmall lists the members that would be given a replica, if their hosts had room for the Body.
+func (s *Steward) TooSmall() msg.IDSet { return s.tooSmall }
+
+// chooseStandIns decides which members without storage should have replicas, and when to think again.
+func (r review) chooseStandIns() {
+	v, now := r.View, r.Now
+	holders := v.Roster().Holders
+	var able []Member
+	var small []*view.Member
+	for i := range v.Members {
+		member := &v.Members[i]
+		// A holder whose disk was wiped keeps its place while it is refilled.
+		host, votes := r.hostOf(member), slices.ContainsFunc(holders, func(h view.Holder) bool { return h.Member == member.ID })
+		patience := timing.SwapAfter
+		if votes {
+			patience = timing.ShrinkAfter
+		}
+		since, away := r.absent[member.ReplicaID]
+		kept := member.ReplicaID != 0 && (!away || !r.outlasted(since, patience))
+		here := host != nil && host.hasDisk() && !host.Hello.Condition.Leaving
+		if !member.MayHold() || r.full(member) || !kept && !here {
+			continue
+		}
+		// With a replica it would get no copy, and yet hold the Body to its bound.
+		if member.ReplicaID == 0 && !votes && !host.allows(r.Stored) {
+			small = append(small, member)
+			continue
+		}
+		candidate := Member{
+			ID: member.ID, Stores: member.Stores(), DialOnly: len(member.Addrs) == 0, HasReplica: member.ReplicaID != 0, Votes: votes, Away: !here,
+			Tight: member.ReplicaID == 0 && here && !host.allows(min(r.Limit, 2*r.Stored+ampleBytes)),
+		}
+		if here {
+			candidate.Settled, candidate.Flaps = r.passed(host.SettledAt), host.Flaps
+		}
+		able = append(able, candidate)
+	}
+	r.eligible, r.tooSmall = v.Eligible(), ""
+	for _, member := range small {
+		if member.Stores() || len(able) < 3 {
+			r.tooSmall = r.tooSmall.With(uint64(member.ID))
+		}
+	}
+	hasty := slices.ContainsFunc(v.Members, func(m view.Member) bool { return m.Hasty && v.Holders.Votes(m.ReplicaID) })
+	// A member that has only just joined, or has yet to find a new leader, is worth a short wait.
+	if !hasty {
+		r.shrinkAt = 0
+	} else if r.shrinkAt = cmp.Or(r.shrinkAt, now+timing.SwapAfter); r.passed(r.shrinkAt) {
+		r.eligible = len(able)
+	}
+	// The member that was to take a retiring holder's place may have declined or left since.
+	if slices.ContainsFunc(v.Members, func(m view.Member) bool { return m.Retiring && !m.Hasty && v.Holders.Votes(m.ReplicaID) }) && len(v.Holders.Voters) >= 3 {
+		r.eligible = max(r.eligible, 3)
+	}
+	r.standIns = StandIns(able, len(v.Holders.Voters), r.eligible)
+}
