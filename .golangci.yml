@@ -102,6 +102,21 @@ linters:
             - github.com/hearthnet/bodyline/internal/core/record
             - github.com/hearthnet/bodyline/internal/core/timing
             - github.com/hearthnet/bodyline/internal/core/view
+        limits:
+          list-mode: strict
+          files: ["**/internal/core/limits/*.go", "!$test"]
+          allow:
+            - $gostd
+            - github.com/hearthnet/bodyline/internal/core/blob
+            - github.com/hearthnet/bodyline/internal/core/credit
+            - github.com/hearthnet/bodyline/internal/core/graph
+            - github.com/hearthnet/bodyline/internal/core/judge
+            - github.com/hearthnet/bodyline/internal/core/ledger
+            - github.com/hearthnet/bodyline/internal/core/record
+            - github.com/hearthnet/bodyline/internal/core/shape
+            - github.com/hearthnet/bodyline/internal/core/stall
+            - github.com/hearthnet/bodyline/internal/core/timing
+            - github.com/hearthnet/bodyline/internal/core/view
         foundations:
           files: ["**/internal/core/ledger/*.go", "**/internal/core/preview/*.go", "**/internal/core/former/*.go", "**/internal/core/rollout/*.go", "**/internal/core/replica/*.go", "**/internal/core/runner/*.go", "**/internal/core/briefing/*.go", "**/internal/core/planner/*.go", "**/internal/core/timing/*.go", "**/internal/core/wire/*.go", "**/internal/core/disk/*.go", "**/internal/core/shape/*.go", "**/internal/core/ident/*.go", "!$test"]
           deny:

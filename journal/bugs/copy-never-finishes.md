@@ -7,7 +7,7 @@
 **Cause.** A copy and a replay yield to the load, and the load took all that the leader's link carried. The holder read the log about as fast as it grew.
 Not yielding would not help: it already had its share of the link, which is what the others needed to keep up.
 
-**Fix.** The load yields too (`leader/chase.go`). If a replica that holds, or would, takes less than one and a half times what the log grows by, and commits are queueing, the log is held to half its pace.
+**Fix.** The load yields too (`limits/chase.go`). If a replica that holds, or would, takes less than one and a half times what the log grows by, and commits are queueing, the log is held to half its pace.
 That is halved up to three more times while the replica does not gain. Then it counts as slow by itself, and is left alone for 30 s. Small values still pass.
 
 | Runs that never settled | Before | One halving | Up to four |

@@ -66,9 +66,9 @@ func (l *Leader) enter(w *waitingSend) bool {
 		if refusal == nil {
 			switch shortage := l.shortage(w.send, input); {
 			case shortage == "":
-				l.admit(input, w.send.Count)
+				l.paths.Admit(&l.speculative.Metadata, input, w.send.Count)
 				l.company.Note(w.send.Sender, credit.Weight(w.send.Count, len(w.send.Values)), l.member.Now)
-				l.spared -= w.send.Count
+				l.pace.Admit(w.send.Count)
 				// The log would reject a gap too, but only after a large value had travelled.
 				if gap := w.send.Gap(max(sender.Cursor, w.link.lastPending(w.send.Sender))); gap != nil {
 					refusal = errorOf(gap)
@@ -118,17 +118,17 @@ func (l *Leader) inputOf(sender *judge.KnownSender, send record.Send) (c int, ad
 func (l *Leader) shortage(send record.Send, input int) string {
 	// What is unsaved is not measured yet, so it must not be enough to take the Body far past its limit.
 	most := unsavedWindows * l.member.Condition.Memory.Of(l.member.Tuning.UnsavedBytes)
-	room := min(most, int(l.room()/2))
+	room := min(most, int(l.storage.Room()/2))
 	if credit.Light(credit.Weight(send.Count, len(send.Values))) {
 		room = 2 * most
 	}
-	switch slow := l.slowed(input, send.Count); {
+	switch slow, lagging := l.paths.Slowed(&l.speculative.Metadata, input, send.Count), l.pace.Slowed(send.Count, len(send.Values)); {
 	case slow != "":
 		return slow
 	case l.unsavedBytes >= room || l.member.Replica.Congested():
 		return "the holders' disks are not keeping up"
-	case l.lagging != "" && (send.Count > l.spared || len(send.Values) > credit.LeastGrant):
-		return l.lagging
+	case lagging != "":
+		return lagging
 	case l.waitingOf[send.Sender] > 0:
 		return "earlier values of this sender are waiting"
 	}
@@ -143,10 +143,10 @@ func (l *Leader) obstacle(sender *judge.KnownSender, send record.Send, input int
 	switch {
 	case l.health != "" && !again:
 		return busy(l.health)
-	case l.blocked[sender.Input] != "":
-		return busy(l.blocked[sender.Input])
-	case l.tooLarge(send):
-		return busy(l.limit.reached())
+	case l.storage.Blocked[sender.Input] != "":
+		return busy(l.storage.Blocked[sender.Input])
+	case l.storage.TooLarge(send):
+		return busy(l.storage.Reason())
 	case sender.Source || again || !l.speculative.Live(l.term) || l.speculative.Graph.Hash != l.saved.Graph.Hash:
 		return nil
 	}

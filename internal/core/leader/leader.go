@@ -1,5 +1,6 @@
 // Package leader is what a member does while it leads: it serves every member's leader stream, its own included,
-// puts records in the log, feeds values out of it, and decides plans and holders.
+// puts records in the log, feeds values out of it, and makes plans. Packages holders and limits decide who keeps
+// the log and how much may enter it; the leader gives them their facts, and carries out what they decide.
 //
 // It judges each record against the speculative state of its log, and passes the values on at once. Log order is
 // causal order, so a step cannot be saved without its inputs. Nothing else is said about a record,
@@ -62,10 +63,7 @@ type Leader struct {
 	lingerer
 	feeds
 	entrance
-	paths
-	laggards
-	chase
-	storage
+	limiter
 	upkeep
 	troubleList
 	replanner

@@ -195,7 +195,8 @@ func (l *Leader) Applied(result record.Result, rejection *record.Rejection) {
 	}
 	w := l.waiters[0]
 	l.waiters[0], l.waiters, l.applied = waiter{}, l.waiters[1:], 0
-	l.progressAt, l.unsavedBytes, l.appliedBytes = l.member.Now, l.unsavedBytes-w.size, l.appliedBytes+int64(w.size)
+	l.progressAt, l.unsavedBytes = l.member.Now, l.unsavedBytes-w.size
+	l.storage.Applied(w.size)
 	l.count(&w)
 	if len(l.waiters) == 0 && !l.broken {
 		invariant.Check(l.unsavedBytes == 0, "no room is taken while nothing is unsaved")

@@ -43,7 +43,7 @@ func (l *Leader) pollReconfig() {
 	l.noteNeededLog(f)
 	l.releaseLog()
 	f.Now = m.Now // An append may have moved it on.
-	l.noteChasers(l.steward.Chasers(f), f.SavedIndex, f.Now)
+	l.pace.NoteChasers(l.steward.Chasers(f), f.SavedIndex, f.Now)
 	l.watchClosers()
 	m.SoonAlone = l.steward.LosesLastStandby(f.View)
 	switch change, settled := l.steward.Next(f); {
@@ -66,7 +66,7 @@ func (l *Leader) holderFacts() *holders.Facts {
 	*f = holders.Facts{
 		Now: m.Now, OpenedAt: l.openedAt, Time: l.clock.BodyTime(l.speculative), View: v, Own: m.Replica.ReplicaID(),
 		SavedIndex: l.saved.Index, SavedHeight: l.saved.View.Height,
-		Stored: l.saved.StoredBytes(), Limit: l.storageLimit().bytes, UsesBlobs: l.saved.UsesBlobs(),
+		Stored: l.saved.StoredBytes(), Limit: l.storage.LimitNow(l.saved.View), UsesBlobs: l.saved.UsesBlobs(),
 		Trip: l.peers.LongestTrip(v.Holders), SavedTrip: l.peers.LongestTrip(l.saved.View.Holders),
 		Ready: f.Ready[:0], Progress: f.Progress[:0], Hosts: f.Hosts[:0],
 	}

@@ -60,6 +60,7 @@ func (l *Leader) welcome(link *streamServer, h msg.Hello) {
 	}
 	before, greeted := link.abilities(member), link.greeted
 	link.hello, link.greeted, l.steward.Due = h, true, 0
+	l.noteDisks()
 	switch {
 	case !greeted && l.speculative.View.Plan.Term != l.term && slices.Contains(l.speculative.View.Plan.Hosts, link.host):
 		// It has only followed the lead, and the term's first plan is on its way.

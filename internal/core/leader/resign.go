@@ -63,7 +63,7 @@ func (l *Leader) hasSuccessor(suitable func(*peers.Peer) bool) (found bool) {
 // pass only small packets. A link that is merely slow stays up, and is waited for. So is a copy
 // that a loss has made necessary, since the next leader could only carry it on, unless a link breaks again.
 func (l *Leader) wedged() bool {
-	m, since := l.member, max(l.progressAt, l.laggedAt)
+	m, since := l.member, max(l.progressAt, l.pace.LaggedAt)
 	for _, p := range l.peers.All {
 		if p.ReplicaID != 0 && p.LostAt <= l.progressAt { // a holder that was not there before is given its own time
 			since = max(since, p.GreetedAt)

@@ -169,8 +169,8 @@ func (link *streamServer) submit(by *service.Caller, operation uint64, command r
 		link.turnDown(operation, objection)
 		return
 	}
-	if l.withholds(command.Claim) {
-		link.turnDown(operation, &service.Error{Code: service.Busy, Reason: l.paused[command.Claim.Component]})
+	if l.storage.Withholds(&l.speculative.Metadata, command.Claim) {
+		link.turnDown(operation, &service.Error{Code: service.Busy, Reason: l.storage.Paused[command.Claim.Component]})
 		return
 	}
 	if by != nil && command.Deploy != nil {

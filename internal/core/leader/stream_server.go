@@ -121,6 +121,7 @@ func (l *Leader) openServer(p *peers.Peer, id uint64, held time.Duration) {
 		follows: map[uint64]*feed{}, runnerFeeds: map[uint64]*feed{},
 	}
 	l.servers = append(l.servers, link)
+	l.noteDisks()
 	if p != l.peers.Me {
 		link.PutJSON(msg.DownView, 0, l.told)
 	}
@@ -142,6 +143,7 @@ func (l *Leader) Drop(p *peers.Peer, cause string) {
 	}
 	l.servers = slices.DeleteFunc(l.servers, func(other *streamServer) bool { return other == link })
 	link.closed = true
+	l.noteDisks()
 	l.closeFeeds(link)
 	if l.broker != nil {
 		l.broker.StreamLost(link, l.member.Env.Now())
@@ -158,7 +160,7 @@ func (link *streamServer) flush() {
 		link.Put(msg.DownPath, uint64(path.Commit), wire.AppendBool(nil, path.Alone))
 	}
 	if link.untold > 0 && (link.Pending() || link.awaitedSteps > 0 || link.untold >= link.member.Tuning.CacheBytes/16) {
-		link.PutUints(msg.DownStepsSaved, link.epoch, link.savedSteps, link.leader.saved.Index, uint64(link.leader.room()))
+		link.PutUints(msg.DownStepsSaved, link.epoch, link.savedSteps, link.leader.saved.Index, uint64(link.leader.storage.Room()))
 		if link.untold = 0; link.savedSteps >= link.awaitedSteps {
 			link.awaitedSteps = 0
 		}

@@ -2,6 +2,7 @@ package leader
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -40,7 +41,7 @@ func (l *Leader) pollTroubles() {
 }
 
 func (l *Leader) refuses() bool {
-	return len(l.blocked)+len(l.paused) > 0 || l.overloadedSince != 0 || l.missingBlobs() > 0
+	return len(l.storage.Blocked)+len(l.storage.Paused) > 0 || l.overloadedSince != 0 || l.missingBlobs() > 0
 }
 
 // missingBlobs counts the leader's own, since it is in touch with a majority.
@@ -55,7 +56,7 @@ func (l *Leader) missingBlobs() uint64 {
 
 func (l *Leader) tellTroubles() {
 	l.troublesOf, l.refusing, l.troublesDue = l.saved.TroubleVersion(), l.refuses(), l.member.Now+timing.TroubleInterval
-	if l.stallsOf = 0; l.mayStall() {
+	if l.stallsOf = 0; l.storage.MayStall(l.saved.Graph, l.speculative) {
 		l.stallsOf = l.saved.Index
 	}
 	list := slices.Concat(l.refusals(), l.waitingTroubles(), l.saved.Troubles())
@@ -73,11 +74,11 @@ func (l *Leader) refusals() (list record.Troubles) {
 	first := map[string]string{}
 	for c := range l.saved.Graph.Components {
 		component := &l.saved.Graph.Components[c]
-		if reason := l.blocked[component.Name]; reason != "" && (component.Edge == shape.Input || component.Edge == shape.Source) {
+		if reason := l.storage.Blocked[component.Name]; reason != "" && (component.Edge == shape.Input || component.Edge == shape.Source) {
 			first[reason] = cmp.Or(first[reason], component.Name)
 			list = list.Add(record.Trouble{Kind: record.AtLimit, Component: first[reason], Count: 1, Cause: reason})
 		}
-		if reason := l.paused[component.Name]; reason != "" {
+		if reason := l.storage.Paused[component.Name]; reason != "" {
 			list = list.Add(record.Trouble{Kind: record.Paused, Component: component.Name, Count: 1, Cause: reason})
 		}
 	}
@@ -91,4 +92,23 @@ func (l *Leader) refusals() (list record.Troubles) {
 		return list
 	}
 	return append(list, record.Trouble{Kind: record.Overloaded, Count: 1, Cause: l.overloadCause, Since: l.overloadedSince})
+}
+
+// waitingTroubles lists the components that run, but have values or timers that wait for one that does not.
+func (l *Leader) waitingTroubles() (list record.Troubles) {
+	g, waits, awaited := l.speculative.Graph, l.storage.Waits(l.saved.Graph, l.speculative), map[int]int{}
+	for _, edge := range slices.Sorted(maps.Keys(waits.Values)) {
+		if wait := waits.Values[edge]; wait.Begun {
+			awaited[g.Edges[edge].Reader] = wait.For
+		}
+	}
+	for c, wait := range waits.Timers {
+		if wait.Begun {
+			awaited[c] = wait.For
+		}
+	}
+	for _, c := range slices.Sorted(maps.Keys(awaited)) {
+		list = list.Add(record.Trouble{Kind: record.Waiting, Component: g.Components[c].Name, Count: 1, Cause: g.Components[awaited[c]].Name})
+	}
+	return list
 }

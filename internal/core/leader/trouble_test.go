@@ -6,6 +6,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/coretest"
 )
 
@@ -20,7 +21,11 @@ func TestOverloadIsListedFromItsStartAndOnlyWhileValuesWait(t *testing.T) {
 	if l.pollPaths(); len(look()) > 0 {
 		t.Errorf("a path that nobody waits for is listed: %+v", l.troubles)
 	}
-	clear(l.rooms)
+	// The input gets a host, which then takes none of a flood.
+	log := l.speculative
+	log.View.Plan = view.Plan{Program: log.Graph.Hash, Hosts: []view.Host{{Member: 1}}, Placement: []byte{1}}
+	log.Flows[log.Graph.Nodes[0].Inbox].Head += 1 << 20
+	l.pollPaths()
 	for sender := range l.speculative.Senders {
 		l.keep(waitingSend{link: own, send: record.Send{Sender: sender, First: 1, Count: 100}})
 	}

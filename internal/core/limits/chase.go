@@ -1,4 +1,4 @@
-package leader
+package limits
 
 import (
 	"time"
@@ -36,55 +36,54 @@ type intake struct {
 const vainSpells = 3
 
 // outruns reports whether the log has had its share for now.
-func (l *Leader) outruns() bool {
-	if len(l.chasers) == 0 {
+func (c *chase) outruns(f Replication, logBytes LogBytes) bool {
+	if len(c.chasers) == 0 {
 		return false
 	}
-	m := l.member
-	grown := m.Replica.LogBytes(l.index, l.saved.Index)
-	earned := l.pace * (m.Now - l.countedAt).Milliseconds() / timing.ChaseSpell.Milliseconds()
-	l.grown, l.index, l.countedAt = l.grown+grown, l.saved.Index, m.Now
-	l.allowance = min(max(l.allowance+earned-grown, -l.pace/4), l.pace/4)
-	l.strained = l.strained || len(l.waiters) > 0 && m.Now-l.progressAt > 2*l.quickest+timing.QueueTime/4
-	if m.Now >= l.spellAt+timing.ChaseSpell {
-		l.endSpell()
+	grown := logBytes(c.index, f.Saved)
+	earned := c.pace * (f.Now - c.countedAt).Milliseconds() / timing.ChaseSpell.Milliseconds()
+	c.grown, c.index, c.countedAt = c.grown+grown, f.Saved, f.Now
+	c.allowance = min(max(c.allowance+earned-grown, -c.pace/4), c.pace/4)
+	c.strained = c.strained || f.Awaited > 2*f.Quickest+timing.QueueTime/4
+	if f.Now >= c.spellAt+timing.ChaseSpell {
+		c.endSpell(f, logBytes)
 	}
-	return l.allowance < 0
+	return c.allowance < 0
 }
 
-func (l *Leader) endSpell() {
-	m, slowest := l.member, int64(0)
-	m.Replica.Progress(func(replicaID, match uint64, _ bool) {
-		began, chases := l.chasers[replicaID]
+func (c *chase) endSpell(f Replication, logBytes LogBytes) {
+	slowest := int64(0)
+	for _, r := range f.Replicas {
+		began, chases := c.chasers[r.ID]
 		if !chases {
-			return
+			continue
 		}
-		now := intake{match, m.Replica.CopiedTo(replicaID)}
-		taken := max(now.copied-began.copied, 0) + m.Replica.LogBytes(began.match, match)
-		if l.chasers[replicaID] = now; began.copied >= 0 && taken > 0 && (slowest == 0 || taken < slowest) {
+		now := intake{r.Match, r.Copied}
+		taken := max(now.copied-began.copied, 0) + logBytes(began.match, r.Match)
+		if c.chasers[r.ID] = now; began.copied >= 0 && taken > 0 && (slowest == 0 || taken < slowest) {
 			slowest = taken
 		}
-	})
+	}
 	switch {
 	case slowest == 0: // one that is stuck sets no pace
-		l.pace, l.vain = 0, 0
-	case l.pace == 0:
+		c.pace, c.vain = 0, 0
+	case c.pace == 0:
 		// One that just keeps pace needs only the first halving, and a steady queue does not show as strain.
-		if (l.strained || 4*slowest >= 3*l.grown) && 2*slowest < 3*l.grown && m.Now >= l.retryAt {
-			l.pace = l.grown / 2
+		if (c.strained || 4*slowest >= 3*c.grown) && 2*slowest < 3*c.grown && f.Now >= c.retryAt {
+			c.pace = c.grown / 2
 		}
-	case 2*slowest >= 3*l.grown:
-		l.pace, l.vain = max(l.pace, slowest/3), 0
-	case l.vain < vainSpells:
-		l.pace, l.vain = l.pace/2+1, l.vain+1
+	case 2*slowest >= 3*c.grown:
+		c.pace, c.vain = max(c.pace, slowest/3), 0
+	case c.vain < vainSpells:
+		c.pace, c.vain = c.pace/2+1, c.vain+1
 	default:
-		l.pace, l.vain, l.retryAt = 0, 0, m.Now+timing.ChaseRetry
+		c.pace, c.vain, c.retryAt = 0, 0, f.Now+timing.ChaseRetry
 	}
-	l.spellAt, l.grown, l.strained = m.Now, 0, false
+	c.spellAt, c.grown, c.strained = f.Now, 0, false
 }
 
-// noteChasers takes the replicas that would hold if they had the log, whose saved part ends at index.
-func (c *chase) noteChasers(replicas []uint64, index uint64, now time.Duration) {
+// NoteChasers takes the replicas that would hold if they had the log, whose saved part ends at index.
+func (c *chase) NoteChasers(replicas []uint64, index uint64, now time.Duration) {
 	chasers := map[uint64]intake{}
 	for _, id := range replicas {
 		if began, known := c.chasers[id]; known {

@@ -1,0 +1,69 @@
+package limits
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/local"
+	"github.com/hearthnet/bodyline/internal/core/replica"
+)
+
+func TestAHolderSetsThePaceBeforeItsLogIsTrimmed(t *testing.T) {
+	const horizon, step = 600 * time.Millisecond, 50 * time.Millisecond
+	var kept, returned holderPace
+	kept.review(0, 1, false, step, horizon)
+	if kept.review(0, 900, true, 2*step, horizon); !kept.far {
+		t.Error("a holder that a flood has left far behind sets no pace until it is late")
+	}
+	if kept.review(0, 900, true, step+stuckHorizons*horizon, horizon); kept.far {
+		t.Error("one that is stuck sets the pace")
+	}
+	returned.target = 900
+	if returned.review(10, 900, true, step, horizon); returned.far {
+		t.Error("one that has never kept up sets the pace")
+	}
+	if tuning := (local.Tuning{}).WithDefaults(); tuning.KeptLogBytes < replica.LagBytes+2*tuning.FlightBytes {
+		t.Errorf("%d bytes of log leave no room for what is under way by then", tuning.KeptLogBytes)
+	}
+}
+
+func kibPerEntry(after, upTo uint64) int64 { return int64(upTo-after) << 10 }
+
+func TestAHolderFarBehindSlowsAFloodButNotATrickle(t *testing.T) {
+	var pace Pace
+	f := Replication{FarBytes: 1 << 20, Replicas: []Replica{{ID: 2, Follows: true, Name: "shed"}}}
+	for _, f.Saved = range []uint64{0, 2000} {
+		f.Now = pace.Due()
+		pace.Review(f, kibPerEntry)
+	}
+	if flood, few := pace.Slowed(1000, 1000), pace.Slowed(trickle, 100); flood != "shed is not keeping up with the log" || few != "" {
+		t.Errorf("a flood is slowed for %q, and a trickle for %q", flood, few)
+	}
+	if pace.Admit(trickle); pace.Slowed(1, 1) == "" {
+		t.Error("the trickle has no end")
+	}
+	f.Now, f.Replicas[0].Follows = pace.Due(), false
+	if pace.Review(f, kibPerEntry); pace.Lagging() {
+		t.Error("a holder that has gone away sets the pace")
+	}
+}
+
+func TestTheLoadYieldsToAChaserUnlessThatIsStuck(t *testing.T) {
+	const load = 100 // entries in each review
+	for _, speed := range []uint64{load, 0} {
+		var pace Pace
+		f, slowed := Replication{Saved: 10_000, Replicas: []Replica{{ID: 2}}}, false
+		pace.NoteChasers([]uint64{2}, f.Saved, 0)
+		for chaser := &f.Replicas[0]; f.Now < time.Minute && chaser.Match < f.Saved; {
+			if !pace.Lagging() {
+				f.Saved += load
+			}
+			f.Now, chaser.Match = pace.Due(), chaser.Match+speed
+			pace.Review(f, kibPerEntry)
+			slowed = slowed || pace.Lagging()
+		}
+		if caughtUp, moves := f.Replicas[0].Match == f.Saved, speed > 0; caughtUp != moves || slowed != moves {
+			t.Errorf("at speed %d, caught up is %v and slowed is %v", speed, caughtUp, slowed)
+		}
+	}
+}

@@ -1,0 +1,96 @@
+package limits
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/view"
+)
+
+// passingBytes may be stored in the disks' reserve, so that a Body whose values only pass through goes on.
+const passingBytes = 1 << 20
+
+// Disk is what a member in touch has said of its disk.
+type Disk struct {
+	// Host and Stream name the leader stream that it said this on.
+	Host   view.Host
+	Stream uint64
+	// ReplicaID is that of the sound replica on the disk, or 0.
+	ReplicaID uint64
+	// Share is what the host allows the Body to store, and Room what it has room for. Zero means no bound.
+	Share, Room int64
+	// Full says that the disk is too full for new work, and Spent that no value at all may be added.
+	Full, Spent bool
+}
+
+// limit is the most that a Body may store.
+type limit struct {
+	bytes int64
+	// by names the member that sets it, unless the owner does.
+	by string
+	// If that member lacks room, host and stream are those of its Disk.
+	host   view.Host
+	stream uint64
+}
+
+func (b limit) lacksRoom() bool { return b.host != view.Host{} }
+
+// reached begins the reason for a refusal, and passed that for a pause.
+func (b limit) reached() string {
+	return b.explain("the Body is at its limit of %d MiB of state and backlog")
+}
+
+func (b limit) passed() string { return b.explain("the Body is over its limit of %d MiB") }
+
+func (b limit) explain(format string) string {
+	if b.lacksRoom() {
+		return "the disk of " + b.by + " has no room for more of this Body's state and backlog"
+	}
+	if b.by != "" {
+		return fmt.Sprintf(format+" (`bodyline allow disk` on %s)", b.bytes>>20, b.by)
+	}
+	return fmt.Sprintf(format, b.bytes>>20)
+}
+
+// leastLimit is the least of the owner's limit and of what each host that keeps the log allows,
+// or has room for. A disk that something else has filled is a fault, which a majority can do without.
+// One that is nearly so keeps the Body from growing, but not from passing values through.
+func (s *Storage) leastLimit(v *view.View) limit {
+	least := limit{bytes: cmp.Or(v.Settings.LimitBytes, view.DefaultLimitBytes)}
+	if member := v.LeastShare(); member != nil && member.DiskShare < least.bytes {
+		least = limit{bytes: member.DiskShare, by: member.Name}
+	}
+	for _, d := range s.Disks {
+		member := v.Member(d.Host.Member)
+		if member == nil || member.ReplicaID == 0 {
+			continue
+		}
+		room := d.Room
+		if room > 0 && room < s.level+passingBytes && s.majorityHasOver(v, room) {
+			room = s.level + passingBytes
+		}
+		switch {
+		case d.Spent && v.Holders.Votes(d.ReplicaID) && !s.majorityCan(v, func(d Disk) bool { return !d.Spent }):
+			return limit{by: member.Name, host: d.Host, stream: d.Stream}
+		case d.Full && v.Holders.Votes(d.ReplicaID) && !s.majorityHasOver(v, 0):
+			least = limit{bytes: min(least.bytes, passingBytes), by: member.Name, host: d.Host, stream: d.Stream}
+		case room > 0 && room < least.bytes && (d.Share == 0 || room < d.Share):
+			least = limit{bytes: room, by: member.Name, host: d.Host, stream: d.Stream}
+		case d.Share > 0 && d.Share < least.bytes:
+			least = limit{bytes: d.Share, by: member.Name}
+		}
+	}
+	return least
+}
+
+// majorityHasOver reports whether a majority of holders has room for more than so many bytes.
+func (s *Storage) majorityHasOver(v *view.View, bytes int64) bool {
+	return s.majorityCan(v, func(d Disk) bool { return !d.Full && (d.Room == 0 || d.Room > bytes) })
+}
+
+func (s *Storage) majorityCan(v *view.View, can func(Disk) bool) bool {
+	return v.Holders.Majority(func(replicaID uint64) bool {
+		return slices.ContainsFunc(s.Disks, func(d Disk) bool { return d.ReplicaID == replicaID && can(d) })
+	})
+}

@@ -1,0 +1,108 @@
+package limits
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/judge"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/stall"
+)
+
+// Pauses says which components wait for room, in the Body or in its error stream.
+type Pauses struct {
+	// Held lists them in order, and Paused gives the reason for each by name. A later decision replaces both, and changes neither.
+	Held   []int
+	Paused map[string]string
+	// Overfull is set while the Body is well past its limit.
+	Overfull bool
+	// progress rises whenever one of them takes a step all the same.
+	progress uint64
+	// flooding lists those that wait for room in the error stream.
+	flooding []int
+}
+
+// hold pauses these components. It reports whether what waits for them may have changed.
+func (r review) hold(reasons map[int]string) (moved bool) {
+	paused, progress := map[string]string{}, uint64(0)
+	for c, reason := range reasons {
+		paused[r.saved.Graph.Components[c].Name] = reason
+		progress += r.saved.Taken(c) + r.saved.Accounts[c].Version
+	}
+	overfull := !r.overflow.marks.Program.IsZero()
+	moved = progress != r.progress || overfull != r.Overfull
+	r.Held, r.Paused, r.Overfull, r.progress = slices.Sorted(maps.Keys(reasons)), paused, overfull, progress
+	return moved
+}
+
+// Withholds reports whether a claim would let an effect that is paused bring in more answers, or more failures if those are its reason.
+func (p *Pauses) Withholds(speculative *judge.Metadata, claim *record.Claim) bool {
+	if claim == nil || p.Paused[claim.Component] == "" {
+		return false
+	}
+	c, found := speculative.Graph.Index(claim.Component)
+	if !found {
+		return false
+	}
+	node := speculative.Graph.Nodes[c]
+	return (node.Inbox != graph.None || slices.Contains(p.flooding, c)) && node.Outbox != graph.None && claim.Seq > speculative.Flows[node.Outbox].Claimed
+}
+
+// stops returns what would not run if these components were paused. Between a deploy and its plan, that is not known.
+func (p *Pauses) stops(saved *graph.Graph, speculative *ledger.Speculative, paused []int) (stops stall.Stops, known bool) {
+	g, plan := speculative.Graph, &speculative.View.Plan
+	return stall.Stops{Graph: g, Plan: plan, Paused: paused, Overfull: p.Overfull}, plan.Program == g.Hash && saved.Hash == g.Hash
+}
+
+// stalls returns what would have to wait for components that do not run, if these were paused.
+func (p *Pauses) stalls(saved *graph.Graph, speculative *ledger.Speculative, paused []int) stall.Waits {
+	if stops, known := p.stops(saved, speculative, paused); known {
+		return stops.Find(speculative)
+	}
+	return stall.Waits{}
+}
+
+// MayStall reports whether a component that does not run has others after it.
+func (p *Pauses) MayStall(saved *graph.Graph, speculative *ledger.Speculative) bool {
+	stops, known := p.stops(saved, speculative, p.Held)
+	return known && stops.Downstream() != nil
+}
+
+// Waits returns what has to wait for the components that do not run. It takes the saved program.
+func (p *Pauses) Waits(saved *graph.Graph, speculative *ledger.Speculative) stall.Waits {
+	return p.stalls(saved, speculative, p.Held)
+}
+
+// spareAwaited takes components out of paused if backlogs wait for them, and they feed nothing else that fills the Body. Otherwise
+// neither could ever go on. The backlogs are streams, and the components in firm stay paused whatever waits for them.
+func (r review) spareAwaited(paused, firm map[int]string, backlogs []int) {
+	g := r.saved.Graph
+	for count := 0; count != len(paused); {
+		count = len(paused)
+		waits, feeds := r.stalls(g, r.speculative, slices.Sorted(maps.Keys(paused))), map[int]bool{}
+		var awaited []int
+		for _, stream := range backlogs {
+			readers := g.Streams[stream].Readers
+			if len(readers) == 0 {
+				continue
+			}
+			slowest := slices.MinFunc(readers, func(a, b int) int { return cmp.Compare(r.saved.Cursors[a], r.saved.Cursors[b]) })
+			if wait := waits.Values[slowest]; wait.Begun && paused[wait.For] != "" {
+				awaited = append(awaited, wait.For)
+			} else if paused[g.Edges[slowest].Reader] == "" {
+				g.Upstream(g.Streams[stream].Owner, func(c int) (first bool) {
+					first, feeds[c] = !feeds[c], true
+					return first
+				})
+			}
+		}
+		for _, c := range awaited {
+			if !feeds[c] && firm[c] == "" {
+				delete(paused, c)
+			}
+		}
+	}
+}

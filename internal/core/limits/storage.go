@@ -1,0 +1,163 @@
+// Package limits decides when a Body must take less: which inputs are refused or slowed, and which components are paused.
+//
+// Storage bounds the state, the backlog and the error stream. Paths holds each input to the pace of the components that it
+// feeds, and Pace holds all inputs to that of the holders. Each takes facts and gives decisions. The package has no clock,
+// stream or replica, appends nothing, and changes no ledger that it is shown. It keeps these invariants:
+//
+//   - A limit only refuses, slows or pauses. It never drops a value, and it always gives the reason.
+//   - A full Body can empty itself: the last reader of a backlog is not paused for it, and runners always have some Room.
+//   - A slow component slows only the inputs that feed it.
+//   - A holder that is away or stuck sets no pace, and neither does a component that is paused or has no host.
+//
+// The caller asks the cheap questions for every send, and gathers facts only when a review is due.
+package limits
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/blob"
+	"github.com/hearthnet/bodyline/internal/core/credit"
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
+)
+
+// A component is to blame for a full Body if it holds 1/blameShare of the most that any does.
+const blameShare = 8
+
+// Storage keeps the Body's state and backlog within its limit, for one term. Its zero value is ready to use.
+type Storage struct {
+	// Disks has each member in touch, in the order in which they came. The caller keeps it up to date.
+	Disks []Disk
+	// Blocked gives the reason for each component, by name, that feeds a full backlog. Inputs and sources among them are refused.
+	Blocked map[string]string
+	Pauses
+
+	// The Body is measured again once appliedBytes could have used up its headroom, or its limit changes.
+	appliedBytes, headroom int64
+	limit                  limit
+	// stored leaves out the error stream, which has failures.
+	stored, failures int64
+	// While the Body is squeezed, some disk has no room for what it stores, and level is the least that it has stored since.
+	squeezed bool
+	level    int64
+	overflow overflow
+}
+
+// review is a Storage together with the ledgers that one decision reads.
+type review struct {
+	*Storage
+	saved       *ledger.Ledger
+	speculative *ledger.Speculative
+}
+
+// Verdict is what the caller must do after Decide.
+type Verdict struct {
+	// Marks is to be put in the log, unless it is nil, so that later leaders measure growth from the same point.
+	Marks *record.Overflow
+	// Recheck asks for another measurement soon, since readers make room without adding much to the log.
+	Recheck bool
+	// Retell says that runners must hear of the Pauses even if the same components are held.
+	Retell bool
+}
+
+// Applied counts the bytes of a record that has been saved.
+func (s *Storage) Applied(bytes int) { s.appliedBytes += int64(bytes) }
+
+// Outdated reports whether the Body must be measured again.
+func (s *Storage) Outdated(saved *view.View) bool {
+	return s.leastLimit(saved) != s.limit || s.appliedBytes >= s.headroom
+}
+
+// Measure notes how much the Body stores, and how much it may.
+func (s *Storage) Measure(saved *ledger.Ledger) {
+	// The error stream has a bound of its own, so that one component's failures refuse nobody else's input.
+	s.failures = saved.Backlog(graph.ErrorStream)
+	s.stored, s.appliedBytes = saved.StoredBytes()-s.failures, 0
+	s.noteLevel(s.stored)
+	s.limit = s.leastLimit(saved.View)
+	s.headroom = min(max(s.limit.bytes-s.stored, s.limit.bytes/64, 1), 64<<20)
+}
+
+// Decide follows Measure, and sets Blocked and the Pauses.
+func (s *Storage) Decide(saved *ledger.Ledger, speculative *ledger.Speculative, now time.Duration) Verdict {
+	r := review{s, saved, speculative}
+	s.Blocked = nil
+	if s.Full() {
+		r.block(s.limit.bytes, s.stored)
+	}
+	r.reviewErrors(s.failures)
+	reasons := r.floodReasons()
+	maps.Copy(reasons, r.overfull(s.limit.bytes, s.stored))
+	return Verdict{Marks: r.marksToLog(now), Recheck: len(s.flooding) > 0 || s.Full(), Retell: r.hold(reasons)}
+}
+
+// Limit is the most that the Body could store at the last measurement.
+func (s *Storage) Limit() int64 { return s.limit.bytes }
+
+// LimitNow works the Limit out afresh, without measuring the Body.
+func (s *Storage) LimitNow(saved *view.View) int64 { return s.leastLimit(saved).bytes }
+
+// Reason says what sets the Limit, in the words of a refusal.
+func (s *Storage) Reason() string { return s.limit.reached() }
+
+// Full reports whether the Body had reached its Limit at the last measurement.
+func (s *Storage) Full() bool { return s.stored >= s.limit.bytes }
+
+// Room is about how much runners may emit before some would be paused. It is never none, since
+// the others are what empties a full Body.
+func (s *Storage) Room() int64 {
+	return min(max(s.limit.bytes+s.limit.bytes/8-s.stored-s.appliedBytes, credit.Initial), 1<<30)
+}
+
+// TooLarge reports whether a send would take the Body far past what its disks have room for.
+func (s *Storage) TooLarge(send record.Send) bool {
+	if !s.limit.lacksRoom() {
+		return false
+	}
+	var size int64
+	for _, id := range blob.AppendIDs(nil, send.Values) {
+		size += int64(id.Size)
+	}
+	return size > max(s.limit.bytes-s.stored, passingBytes)
+}
+
+func (s *Storage) noteLevel(stored int64) {
+	if !s.squeezed || stored < s.level {
+		s.level = stored
+	}
+	s.squeezed = slices.ContainsFunc(s.Disks, func(d Disk) bool {
+		return d.ReplicaID != 0 && d.Room > 0 && d.Room <= stored
+	})
+}
+
+// block refuses the inputs that feed the components holding most of a full Body. Other branches
+// go on, unless they take it a quarter past its limit.
+func (r review) block(limit, stored int64) {
+	graph := r.saved.Graph
+	held, largest := make([]int64, len(graph.Nodes)), make([]int, len(graph.Nodes))
+	for c := range held {
+		held[c], largest[c] = r.saved.Holding(c), c
+	}
+	// An input's reason names the largest that it feeds.
+	slices.SortStableFunc(largest, func(a, b int) int { return cmp.Compare(held[b], held[a]) })
+	r.Blocked = map[string]string{}
+	for _, c := range largest {
+		bytes := held[c]
+		if bytes < held[largest[0]]/blameShare && stored < limit+limit/4 {
+			continue
+		}
+		reason := fmt.Sprintf("%s, %d MiB of it at %s", r.limit.reached(), bytes>>20, graph.Components[c].Name)
+		graph.Upstream(c, func(up int) bool {
+			name := graph.Components[up].Name
+			first := r.Blocked[name] == ""
+			r.Blocked[name] = cmp.Or(r.Blocked[name], reason)
+			return first
+		})
+	}
+}
