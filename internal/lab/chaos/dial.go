@@ -31,10 +31,12 @@ func newDial(o *observer) *dial {
 	return &dial{o, o.checker.Register(dialName), o.checker.Register(dialledName)}
 }
 
-// begin starts the writer. A value is confirmed once the output has delivered it.
+// begin starts the writer. A value is confirmed for the variable once it is saved, and for the output once it is delivered.
 func (d *dial) begin() error {
 	sender, err := d.entrance().Sender(d.ctx, dialName, bodyline.SenderOptions{RefuseWhenFull: true, OnOutcome: func(out bodyline.Outcome) {
 		switch history.Outcome(out.Outcome) {
+		case history.Saved:
+			d.variable.Confirmed(out.N)
 		case history.Refused, history.Lost:
 			d.variable.Never(out.N)
 			d.output.Never(out.N)
