@@ -7,6 +7,7 @@
 //	}
 //
 // The test then runs in a process of its own, since a testing.T cannot take a failure back.
+// It must force its trigger, so that it fails every time: there is no mark that passes either way.
 package known
 
 import (
@@ -37,20 +38,6 @@ func Bug(t *testing.T, failure string) (done bool) {
 	default:
 		line, _, _ := strings.Cut(output[strings.Index(output, failure):], "\n")
 		t.Logf("known bug: %s", line)
-	}
-	return true
-}
-
-// Rare is Bug for one that shows only now and then. It fails only if the test does so in another way.
-func Rare(t *testing.T, failure string) (done bool) {
-	t.Helper()
-	if os.Getenv(showing) == t.Name() {
-		return false
-	}
-	if output, failed := runApart(t); failed && !strings.Contains(output, failure) {
-		t.Errorf("the test fails, but not with %q:\n%s", failure, output)
-	} else {
-		t.Logf("known bug: %s (showed: %t)", failure, failed)
 	}
 	return true
 }
