@@ -20,6 +20,8 @@ import (
 	"github.com/eclipse/paho.golang/paho"
 	"github.com/eclipse/paho.golang/paho/session"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/hearthnet/bodyline"
 )
 
 func TestADeviceThatVanishesWithItsHostGetsItsWillOnce(t *testing.T) {
@@ -179,6 +181,7 @@ func retryUntilNil(t *testing.T, try func() error) {
 func TestMQTTTrafficKeepsItsPromisesThroughKillsAndPauses(t *testing.T) {
 	t.Parallel()
 	hosts := openBrokerHosts(t, 3)
+	succeed(t, "deploy", ownBroker, "--dir", hosts[0].dir)
 	r, stop := &mqttRecord{acked: map[string]int{}, got: map[[2]string][]int{}}, make(chan struct{})
 	for i := range hosts {
 		id := fmt.Sprint("subscriber", i)
@@ -220,6 +223,15 @@ func TestMQTTTrafficKeepsItsPromisesThroughKillsAndPauses(t *testing.T) {
 	}
 	close(stop)
 	must(t, publishing.Wait())
+	r.mu.Lock()
+	for topic, acked := range maps.Clone(r.acked) { // The program's counts must be as exact as the numbers.
+		if strings.HasPrefix(topic, "qos2") {
+			r.acked[topic+"/count"] = acked
+		}
+	}
+	r.mu.Unlock()
 	retryUntilNil(t, func() error { return r.check(len(hosts)) })
-	t.Log("acknowledged:", r.acked)
+	if losses := fetch[bodyline.Losses](t, "losses", "--dir", hosts[0].dir); len(losses.Losses)+len(losses.Doubts) > 0 {
+		t.Fatalf("the program has %+v", losses)
+	}
 }

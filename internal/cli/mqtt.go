@@ -94,11 +94,13 @@ func (a *app) listMQTTClients(ctx context.Context, c *client.Client, _ []string)
 		}
 		p.line("CLIENT\tUSER\tSTATE\tSINCE\tWAITING\tIN FLIGHT\tDROPPED")
 		for _, s := range report.Clients {
-			state := "away"
-			if s.Connected {
+			state, since := "away", s.Since.Local().Format(time.DateTime)
+			if s.Component {
+				state, since = "in the program", "-"
+			} else if s.Connected {
 				state = "on " + cmp.Or(s.Host, "a former member") + " from " + s.Address
 			}
-			p.line("%s\t%s\t%s\t%s\t%d\t%d\t%d", s.ID, cmp.Or(s.User, "-"), state, s.Since.Local().Format(time.DateTime), s.Waiting, s.InFlight, s.Dropped)
+			p.line("%s\t%s\t%s\t%s\t%d\t%d\t%d", s.ID, cmp.Or(s.User, "-"), state, since, s.Waiting, s.InFlight, s.Dropped)
 		}
 	})
 }

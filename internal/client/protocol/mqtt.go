@@ -24,10 +24,12 @@ type MQTTClient struct {
 	ID        string `json:"id"`
 	User      string `json:"user,omitempty"`
 	Connected bool   `json:"connected"`
+	// Component is set if ID names an mqtt_in or mqtt_out of the program, which has no connection.
+	Component bool `json:"component,omitempty"`
 	// Host and Address are those of the latest connection, which began or ended at Since.
 	Host    string    `json:"host,omitempty"`
 	Address string    `json:"address,omitempty"`
-	Since   time.Time `json:"since"`
+	Since   time.Time `json:"since,omitzero"`
 	// Waiting messages have not been sent yet, and those InFlight have not been acknowledged.
 	Waiting  int    `json:"waiting"`
 	InFlight int    `json:"in_flight"`

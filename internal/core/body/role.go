@@ -43,7 +43,12 @@ func (m *Member) pollElection() {
 	m.advance()
 }
 
-func (m *Member) lead(l *leader.Leader) { m.leader, m.local.Leads = l, l != nil }
+func (m *Member) lead(l *leader.Leader) {
+	if m.leader != nil {
+		m.leader.End()
+	}
+	m.leader, m.local.Leads = l, l != nil
+}
 
 // followRole makes the leader part exist exactly while Raft leads.
 func (m *Member) followRole() {

@@ -5,7 +5,7 @@
 // keys, and goes to them only once the step is saved. So a client hears nothing that a majority does not have,
 // and the next leader's broker carries on from exactly what was saved. See journal/broker.md.
 //
-// The caller puts every step in the log, in order, and calls each one's function once it is saved.
+// The caller puts every step in the log, in order, and says when each is saved.
 package broker
 
 import (
@@ -44,6 +44,14 @@ type Broker struct {
 	// users caches those that sessions belong to.
 	users map[string]*record.BrokerUser
 
+	program Program
+	// ports has the sessions of the components that use the broker, as of the view followed.
+	ports    []*session
+	followed *view.View
+	// feeds holds what the step gives to inputs, which comes to fedBytes.
+	feeds    []record.BrokerFeed
+	fedBytes int
+
 	// ready holds the sessions that have something to do, and changed those that the step must store.
 	ready, changed []*session
 	reports        []string
@@ -56,9 +64,9 @@ type Broker struct {
 }
 
 // New reads the sessions and subscriptions from a ledger that has applied all earlier terms.
-func New(saved Saved, facts Facts) *Broker {
+func New(saved Saved, program Program, facts Facts) *Broker {
 	b := &Broker{
-		store: store{saved: saved}, facts: facts, timersDue: timing.Never, stepDue: timing.Never,
+		store: store{saved: saved}, program: program, facts: facts, timersDue: timing.Never, stepDue: timing.Never,
 		sessions: map[sessionName]*session{}, users: map[string]*record.BrokerUser{},
 	}
 	totals := wire.NewReader(b.store.get(totalsTable, ""))
@@ -77,20 +85,31 @@ func (b *Broker) Due() time.Duration {
 	for _, l := range b.listeners {
 		due = min(due, l.due())
 	}
-	if len(b.ready) > 0 {
+	if len(b.ready) > 0 || b.portsHaveWork() {
 		return 0
 	}
 	return due
 }
 
-// Step does a bounded amount of work. If something must be saved now, it returns the step's record, and
-// a function to call once that is saved.
-func (b *Broker) Step(facts Facts) (rec []byte, saved func()) {
+// Proposal is a step that is ready for the log.
+type Proposal struct {
+	Record []byte
+	// Saved must be called once the record is.
+	Saved func()
+	// AwaitsProgram is set if the step gives the program work, whose results may be worth the same commit.
+	AwaitsProgram bool
+}
+
+// Step does a bounded amount of work. It returns nil unless something must be saved now.
+func (b *Broker) Step(facts Facts) *Proposal {
 	b.facts = facts
+	b.followProgram()
 	b.forgetAbsentListeners()
 	b.fireTimers()
 	b.store.effort = 0
 	b.takeEvents()
+	b.store.effort = 0
+	b.tendPorts()
 	b.store.effort = 0
 	for len(b.ready) > 0 && !b.tired() {
 		s := b.ready[0]
@@ -98,7 +117,7 @@ func (b *Broker) Step(facts Facts) (rec []byte, saved func()) {
 		b.tend(s)
 	}
 	if facts.Now < b.stepDue {
-		return nil, nil
+		return nil
 	}
 	return b.cut()
 }
@@ -117,7 +136,7 @@ func (b *Broker) linger() {
 	}
 }
 
-func (b *Broker) cut() (rec []byte, saved func()) {
+func (b *Broker) cut() *Proposal {
 	for _, s := range b.changed {
 		b.storeSession(s)
 	}
@@ -130,12 +149,13 @@ func (b *Broker) cut() (rec []byte, saved func()) {
 	step := record.BrokerStep{Stored: b.store.bytes, Writes: writes, Reports: b.reports}
 	b.changed, b.reports, b.stepDue, b.unhurried = nil, nil, timing.Never, 0
 	defer wire.GiveBack(writes)
-	return step.Record(), func() {
+	b.cutPorts(&step)
+	return &Proposal{Record: step.Record(), AwaitsProgram: len(step.Feeds) > 0 && len(step.Takes) == 0, Saved: func() {
 		for _, n := range news {
 			b.tell(n)
 		}
 		b.store.settle(keys)
-	}
+	}}
 }
 
 func (b *Broker) newID() uint64 {

@@ -237,8 +237,8 @@ func TestALargeMessageIsLoggedOnceForAllItsReceivers(t *testing.T) {
 	const size = 1 << 20
 	r.client(hello{Client: "camera"}).publish(message{Topic: "camera", QoS: 1, Retain: true}, strings.Repeat("x", size))
 	r.hosts[0].sendUp()
-	if r.step(); len(r.unsaved[0].record) > size+size/10 || r.broker.Due() == 0 {
-		t.Fatalf("the step has %d bytes, and another is due at %v", len(r.unsaved[0].record), r.broker.Due())
+	if r.step(); len(r.unsaved[0].Record) > size+size/10 || r.broker.Due() == 0 {
+		t.Fatalf("the step has %d bytes, and another is due at %v", len(r.unsaved[0].Record), r.broker.Due())
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 type Client struct {
 	ID   string `json:"id"`
 	User string `json:"user,omitempty"`
+	// Component is set if ID names a component of the program.
+	Component bool `json:"component,omitempty"`
 	// Connected says whether it has a connection. Member and Address are those of the latest, which began or ended at Since.
 	Connected bool          `json:"connected,omitempty"`
 	Member    view.MemberID `json:"member"`
@@ -24,7 +26,7 @@ func Clients(saved Saved) (clients []Client, err error) {
 	for _, s := range readSessions(st) {
 		if s.countStages(); !s.Ended {
 			clients = append(clients, Client{
-				ID: s.Client, User: s.User, Connected: s.connected(), Member: s.Member, Address: s.Address, Since: s.Since,
+				ID: s.Client, User: s.User, Component: s.Port != nil, Connected: s.connected(), Member: s.Member, Address: s.Address, Since: s.Since,
 				Waiting: s.waiting.count, InFlight: s.outstanding + s.owed, Dropped: s.dropped,
 			})
 		}

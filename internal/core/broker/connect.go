@@ -35,7 +35,7 @@ func (b *Broker) judgeHello(hello *brokerlink.Hello) (code byte) {
 	switch {
 	case !b.admits(hello):
 		return brokerlink.NotAuthorized
-	case len(b.sessions) >= maxSessions && b.sessions[sessionName{hello.User, hello.Client}] == nil:
+	case len(b.sessions) >= maxSessions && b.sessions[nameOf(hello)] == nil:
 		return brokerlink.QuotaExceeded
 	}
 	return brokerlink.Success
@@ -43,7 +43,7 @@ func (b *Broker) judgeHello(hello *brokerlink.Hello) (code byte) {
 
 // takeOver ends a client's earlier connection, and returns its session if that is to be resumed.
 func (b *Broker) takeOver(hello *brokerlink.Hello) *session {
-	s := b.sessions[sessionName{hello.User, hello.Client}]
+	s := b.sessions[nameOf(hello)]
 	if s == nil {
 		return nil
 	}
@@ -137,7 +137,7 @@ func (b *Broker) end(s *session) {
 }
 
 // discard deletes some more of an ended session. A client that ends its own session has asked for that. But one that
-// was lost with its host has not, and a message for a group was meant for someone, so those are reported.
+// was lost with its host has not, nor has a component, and a message for a group was meant for someone, so those are reported.
 func (b *Broker) discard(s *session) {
 	b.touchTerms(s)
 	for s.flight.count+s.waiting.count > 0 {
@@ -149,7 +149,7 @@ func (b *Broker) discard(s *session) {
 		if s.flight.count > 0 {
 			from, arrived, s.stages = &s.flight, s.stages[0]&^owed != sent, s.stages[1:]
 		}
-		if it, _ := from.front(); !arrived && it.replay == "" && (s.Stranded || it.shared) {
+		if it, _ := from.front(); !arrived && it.replay == "" && (s.Stranded || s.Port != nil || it.shared) {
 			b.drop(s, "for it, because its session ended before it had confirmed them")
 		}
 		from.pop()

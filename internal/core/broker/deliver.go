@@ -62,16 +62,19 @@ func (s *session) oweAll() {
 	}
 }
 
-// canWrite reports whether the connection can take another packet.
-func (s *session) canWrite() bool {
+// canWrite reports whether the connection or inbox can take more.
+func (b *Broker) canWrite(s *session) bool {
+	if s.Port != nil {
+		return b.fedBytes < stepFedBytes && b.program.Takes(s.Port.component)
+	}
 	return s.inReach() && s.unwritten < brokerlink.WindowBytes && s.listener.largeBytes < batchLargeBytes
 }
 
 func (s *session) hasQuota() bool { return s.outstanding < int(cmp.Or(s.ReceiveMaximum, maxInFlight)) }
 
 // hasRoom reports whether a new delivery may go out.
-func (s *session) hasRoom(qos byte) bool {
-	return s.canWrite() && s.owed == 0 && (qos == 0 || s.hasQuota() && len(s.stages) < maxInFlight && s.flight.weight < maxInFlightBytes)
+func (b *Broker) hasRoom(s *session, qos byte) bool {
+	return b.canWrite(s) && s.owed == 0 && (qos == 0 || s.hasQuota() && len(s.stages) < maxInFlight && s.flight.weight < maxInFlightBytes)
 }
 
 func (b *Broker) wakeIfOwed(s *session) {
@@ -82,14 +85,14 @@ func (b *Broker) wakeIfOwed(s *session) {
 
 // catchUp sends a connected session what it has room for.
 func (b *Broker) catchUp(s *session) {
-	if s.owed > 0 && s.canWrite() {
+	if s.owed > 0 && b.canWrite(s) {
 		b.resend(s)
 	}
-	for s.waiting.count > 0 && s.canWrite() && !b.tired() && b.advance(s) {
+	for s.waiting.count > 0 && b.canWrite(s) && !b.tired() && b.advance(s) {
 		b.touch(s)
 	}
 	// Whatever else stops it ends with an event of its own.
-	if b.tired() || s.listener.largeBytes >= batchLargeBytes {
+	if b.tired() || s.listener != nil && s.listener.largeBytes >= batchLargeBytes {
 		b.hurry()
 		b.wakeIfOwed(s)
 	}
@@ -100,7 +103,7 @@ func (b *Broker) advance(s *session) bool {
 	it, _ := s.waiting.front()
 	switch {
 	case b.expired(&it):
-	case !s.hasRoom(it.qos):
+	case !b.hasRoom(s, it.qos):
 		return false
 	case it.replay != "":
 		if !b.replay(s, &it) {
@@ -115,6 +118,10 @@ func (b *Broker) advance(s *session) bool {
 
 // send delivers a message for the first time.
 func (b *Broker) send(s *session, it *item) {
+	if s.Port != nil {
+		b.feed(s.Port, it)
+		return
+	}
 	var packet uint16
 	if it.qos > 0 {
 		packet = s.packetAt(len(s.stages))
@@ -134,7 +141,7 @@ func (b *Broker) resend(s *session) {
 			s.setStage(i, released)
 			b.reply(s, brokerlink.PubRel, s.packetAt(i))
 		case sent | owed:
-			if !s.canWrite() || !s.hasQuota() {
+			if !b.canWrite(s) || !s.hasQuota() {
 				continue
 			}
 			if b.mayStillRead(s, &it) {

@@ -30,6 +30,8 @@ const (
 	keyEffort = 128
 	// A batch takes no more deliveries once its large messages come to batchLargeBytes.
 	batchLargeBytes = 8 << 20
+	// A step gives inputs no more once it has given them stepFedBytes.
+	stepFedBytes = 4 << 20
 	// Acknowledgements wait for another event's commit for lingerTime, or until there are lingerEvents.
 	lingerTime   = 50 * time.Millisecond
 	lingerEvents = 256

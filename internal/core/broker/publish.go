@@ -112,7 +112,7 @@ func (it *item) widen(sub *subscription, message *brokerlink.Message) {
 func (b *Broker) offer(s *session, it *item) {
 	switch {
 	case it.qos == 0 && !s.connected(): // MQTT keeps these only for a client that is there.
-	case s.waiting.count == 0 && s.hasRoom(it.qos) && b.admits(&s.Hello):
+	case s.waiting.count == 0 && b.hasRoom(s, it.qos) && (s.Port != nil || b.admits(&s.Hello)):
 		b.send(s, it)
 	default:
 		b.enqueue(s, it)

@@ -43,7 +43,9 @@ func (b *Broker) replay(s *session, marker *item) (finished bool) {
 	case !b.replayPage(s, marker, strings.TrimSuffix(marker.replay[:wildcard], "/")):
 		return false
 	}
-	s.replayFrom = ""
+	if s.replayFrom = ""; s.Port != nil && s.subscriptions[marker.replay] != nil {
+		b.noteHeard(s, heard{Filter: marker.replay})
+	}
 	return true
 }
 
@@ -54,7 +56,7 @@ func (b *Broker) replayPage(s *session, marker *item, prefix string) (finished b
 		switch topic := string(pair.Key); {
 		case !strings.HasPrefix(topic, prefix):
 			return true
-		case !s.hasRoom(marker.qos):
+		case !b.hasRoom(s, marker.qos):
 			s.replayFrom = topic
 			return false
 		case mqtttopic.Overlap(marker.replay, topic):
@@ -72,7 +74,7 @@ func (b *Broker) sendRetained(s *session, marker *item, topic string, stored []b
 	}
 	if it, _ := b.store.readItem(stored); b.expired(&it) {
 		b.forgetRetained(topic, stored, &it)
-	} else if it.id < marker.id && b.mayRead(s, topic) {
+	} else if it.id < marker.id && b.mayRead(s, topic) && !s.hasHeard(topic, it.id) {
 		it.qos, it.retain, it.identifiers = min(it.qos, marker.qos), true, marker.identifiers
 		b.send(s, &it)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -41,14 +42,17 @@ type rig struct {
 	reports []string
 	facts   Facts
 	broker  *Broker
-	unsaved []unsavedStep
+	unsaved []*Proposal
 	hosts   []*host
 }
 
-type unsavedStep struct {
-	record []byte
-	saved  func()
+// noProgram is that of a Body which has none.
+type noProgram struct {
+	Program
+	meta *judge.Metadata
 }
+
+func (p noProgram) Metadata() *judge.Metadata { return p.meta }
 
 // host is a listener.
 type host struct {
@@ -81,7 +85,7 @@ func newRig(t *testing.T) *rig {
 		h := &host{rig: r, stream: &stream{}, conns: map[uint64]*conn{}}
 		h.link, r.hosts = brokerlink.New(id+1, h), append(r.hosts, h)
 	}
-	r.broker = New(&r.saved, r.facts)
+	r.broker = New(&r.saved, noProgram{meta: new(judge.New(nil))}, r.facts)
 	return r
 }
 
@@ -135,10 +139,10 @@ func (r *rig) step() bool {
 	if r.broker.Due() > r.facts.Now {
 		return false
 	}
-	if rec, saved := r.broker.Step(r.facts); r.broker.Err() != nil {
+	if proposal := r.broker.Step(r.facts); r.broker.Err() != nil {
 		r.t.Fatal(r.broker.Err())
-	} else if rec != nil {
-		r.unsaved = append(r.unsaved, unsavedStep{rec, saved})
+	} else if proposal != nil {
+		r.unsaved = append(r.unsaved, proposal)
 	}
 	return true
 }
@@ -148,7 +152,7 @@ func (r *rig) commit() bool {
 		return false
 	}
 	first := r.unsaved[0]
-	reader := wire.NewReader(first.record[1:])
+	reader := wire.NewReader(first.Record[1:])
 	step, ok := record.ReadBrokerStep(&reader)
 	if !ok {
 		r.t.Fatal("a step is malformed")
@@ -159,7 +163,7 @@ func (r *rig) commit() bool {
 		}
 	})
 	r.unsaved, r.stored, r.reports = r.unsaved[1:], step.Stored, append(r.reports, step.Reports...)
-	first.saved()
+	first.Saved()
 	return true
 }
 
@@ -168,7 +172,7 @@ func (r *rig) elect() {
 	for _, h := range r.hosts {
 		h.cut()
 	}
-	r.broker, r.unsaved = New(&r.saved, r.facts), nil
+	r.broker, r.unsaved = New(&r.saved, noProgram{meta: new(judge.New(nil))}, r.facts), nil
 }
 
 func (r *rig) tick(span time.Duration) {

@@ -12,7 +12,11 @@ import (
 )
 
 // sessionName includes the user, so that nobody can read or erase another user's session by taking its client id.
-type sessionName struct{ user, client string }
+// That of a component has only its port's flow.
+type sessionName struct {
+	user, client string
+	flow         uint64
+}
 
 // terms is the part of a session that seldom changes.
 type terms struct {
@@ -23,6 +27,8 @@ type terms struct {
 	// Member has or last had the connection, which began or ended at Since.
 	Member view.MemberID `json:"member"`
 	Since  view.Noted    `json:"since"`
+	// Port is set if the session is a component's. Client is then its name.
+	Port *port `json:"port,omitempty"`
 	// Stranded is set if the last connection was lost with its host.
 	Stranded bool `json:"stranded,omitempty"`
 	// Ended marks a session that no client can resume, and whose queues are being deleted.
@@ -72,12 +78,23 @@ type session struct {
 	isReady, isChanged, termsChanged, deleted bool
 }
 
-func (s *session) name() sessionName { return sessionName{s.User, s.Client} }
+func (s *session) name() sessionName {
+	if s.Port != nil {
+		return sessionName{flow: s.Port.Flow}
+	}
+	return nameOf(&s.Hello)
+}
 
-func (s *session) connected() bool { return s.Fence != fence{} }
+func nameOf(hello *brokerlink.Hello) sessionName {
+	return sessionName{user: hello.User, client: hello.Client}
+}
 
-// inReach reports whether the session is connected to a listener that the broker hears.
-func (s *session) inReach() bool { return s.listener != nil && s.listener.stream != nil }
+func (s *session) connected() bool { return s.Port != nil || s.Fence != fence{} }
+
+// inReach reports whether the session is a component's, or is connected to a listener that the broker hears.
+func (s *session) inReach() bool {
+	return s.Port != nil || s.listener != nil && s.listener.stream != nil
+}
 
 func newSession(st *store, id uint64) *session {
 	s := &session{id: id, due: timing.Never, subscriptions: map[string]*subscription{}}
@@ -106,6 +123,9 @@ func (b *Broker) loadSessions() {
 	for _, s := range readSessions(&b.store) {
 		if byID[s.id] = s; !s.Ended {
 			b.sessions[s.name()] = s
+		}
+		if s.Port != nil && !s.Ended {
+			b.ports = append(b.ports, s)
 		}
 		if s.listener = b.listener(s.Fence.Listener); s.listener != nil {
 			s.listener.sessions[s.Fence.Conn] = s

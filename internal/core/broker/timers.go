@@ -20,6 +20,8 @@ func (b *Broker) tend(s *session) {
 	s.due = timing.Never
 	switch {
 	case s.Ended:
+	case s.Port != nil:
+		b.catchUp(s)
 	case !s.connected():
 		b.ageAbsent(s)
 	case s.listener == nil:
@@ -29,7 +31,7 @@ func (b *Broker) tend(s *session) {
 	default:
 		b.catchUp(s)
 	}
-	if !s.Ended && !b.knows(s.User) {
+	if !s.Ended && b.userOf(s) == nil {
 		b.end(s)
 	}
 	switch {
@@ -115,15 +117,22 @@ func (b *Broker) report(s *session) {
 	if s.unreported == 0 {
 		return
 	}
-	who, what := fmt.Sprintf("client %.100q", s.Client), "1 message"
-	if s.User != "" {
-		who += fmt.Sprintf(" of user %q", s.User)
-	}
+	what := "1 message"
 	if s.unreported > 1 {
 		what = fmt.Sprintf("%d messages", s.unreported)
 	}
-	b.reports = append(b.reports, fmt.Sprintf("%s: dropped %s %s", who, what, s.cause))
+	b.reports = append(b.reports, fmt.Sprintf("%s: dropped %s %s", s.describe(), what, s.cause))
 	s.unreported, s.cause, s.quietUntil = 0, "", b.facts.Now+reportGap
 	b.touch(s)
 	b.hurry()
+}
+
+func (s *session) describe() string {
+	switch {
+	case s.Port != nil:
+		return "component " + s.Client
+	case s.User != Anonymous:
+		return fmt.Sprintf("client %.100q of user %q", s.Client, s.User)
+	}
+	return fmt.Sprintf("client %.100q", s.Client)
 }

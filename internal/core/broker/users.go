@@ -18,14 +18,14 @@ func (b *Broker) UserChanged(name string) {
 	b.wakeEach(func(s *session) bool { return s.User == name })
 }
 
-// anonymous stands for clients without a user, who may use every topic.
-var anonymous = &record.BrokerUser{}
+// anybody stands for the program, and for clients without a user. They may use every topic.
+var anybody = &record.BrokerUser{}
 
 // user returns nil if nobody may connect under that name.
 func (b *Broker) user(name string) *record.BrokerUser {
 	if name == Anonymous {
 		if b.facts.View.Settings.MQTTAnonymous {
-			return anonymous
+			return anybody
 		}
 		return nil
 	}
@@ -37,7 +37,12 @@ func (b *Broker) user(name string) *record.BrokerUser {
 	return user
 }
 
-func (b *Broker) knows(name string) bool { return b.user(name) != nil }
+func (b *Broker) userOf(s *session) *record.BrokerUser {
+	if s.Port != nil {
+		return anybody
+	}
+	return b.user(s.User)
+}
 
 // admits reports whether the credential that a listener has checked is still good.
 func (b *Broker) admits(hello *brokerlink.Hello) bool {
@@ -51,18 +56,18 @@ func unlimited(user *record.BrokerUser) bool {
 
 // mayRead reports whether a session may get a topic, or any of those that a filter matches.
 func (b *Broker) mayRead(s *session, topics string) bool {
-	user := b.user(s.User)
+	user := b.userOf(s)
 	return unlimited(user) || user != nil && overlapsAny(user.Read, topics)
 }
 
 func (b *Broker) mayWrite(s *session, topic string) bool {
-	user := b.user(s.User)
+	user := b.userOf(s)
 	return unlimited(user) || user != nil && overlapsAny(user.Write, topic)
 }
 
 // mayStillRead checks a stored item again, since its user's topics may have changed while it waited.
 func (b *Broker) mayStillRead(s *session, it *item) bool {
-	if unlimited(b.user(s.User)) {
+	if unlimited(b.userOf(s)) {
 		return true
 	}
 	message, _ := brokerlink.DecodeMessage(b.store.messageOf(it))

@@ -25,7 +25,9 @@ type Graph struct {
 	Nodes   []Node
 	Streams []Stream
 	Edges   []Edge
-	byName  map[string]int
+	// UsesBroker is set if any component uses the Body's MQTT broker.
+	UsesBroker bool
+	byName     map[string]int
 	// ports repeats what a step needs of Streams, and readers all their Readers, in few lines of cache.
 	ports   []port
 	readers []int32
@@ -147,6 +149,9 @@ func (g *Graph) addStreams(c int, types map[string]string) error {
 	if takes && node.Inbox == None || gives != (node.Outbox != None) {
 		return fmt.Errorf("%q lacks the inbox or outbox that its kind implies", component.Name)
 	}
+	if g.UsesBroker = g.UsesBroker || component.Broker != nil; !component.FitsBroker() {
+		return fmt.Errorf("%q lacks the types of the MQTT broker that it uses", component.Name)
+	}
 	return nil
 }
 
@@ -262,4 +267,9 @@ func (g *Graph) HasReadings(stream int) bool {
 	}
 	c := g.Owner(stream)
 	return stream == g.Nodes[c].Out && g.Nodes[c].Inbox != None && g.Components[c].Edge == shape.Source && len(g.Components[c].Ports) > 0
+}
+
+// IsBrokers reports whether there is such a stream, and its component uses the Body's MQTT broker.
+func (g *Graph) IsBrokers(stream int) bool {
+	return stream != ErrorStream && stream < len(g.Streams) && g.Components[g.Owner(stream)].Broker != nil
 }

@@ -2,19 +2,43 @@ package judge
 
 import (
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // applyBrokerStep stores the MQTT broker's keys without reading them, so that no version has to fix MQTT's rules.
 func (b *Metadata) applyBrokerStep(r *wire.Reader) *record.Rejection {
 	step, ok := record.ReadBrokerStep(r)
-	if !ok {
+	if !ok || !b.fitsProgram(&step) {
 		return record.ErrMalformed
 	}
 	b.shelf.WriteBroker(&step)
+	for _, feed := range step.Feeds {
+		b.AppendValues(feed.Inbox, feed.Values)
+	}
+	for _, take := range step.Takes {
+		flow := &b.Flows[take.Outbox]
+		flow.Acked = max(flow.Acked, take.Through)
+		flow.Claimed = flow.Acked
+	}
 	for _, report := range step.Reports {
 		b.noteRefusal(&record.Failure{Component: record.BrokerName, Cause: report})
 		b.troubleEdits++
 	}
 	return nil
+}
+
+// fitsProgram reports whether a step touches only the streams of components that use the broker.
+func (b *Metadata) fitsProgram(step *record.BrokerStep) bool {
+	for _, feed := range step.Feeds {
+		if !b.Graph.IsBrokers(feed.Inbox) || !b.Graph.IsInbox(feed.Inbox) || !wire.Holds(feed.Values, feed.Count, shape.MaxValueBytes) {
+			return false
+		}
+	}
+	for _, take := range step.Takes {
+		if !b.Graph.IsBrokers(take.Outbox) || !b.Graph.IsOutbox(take.Outbox) || take.Through > b.Flows[take.Outbox].Head {
+			return false
+		}
+	}
+	return true
 }

@@ -21,6 +21,7 @@ func (b *Metadata) followPlan(next *view.View) {
 			continue
 		}
 		host, placed := next.Plan.HostOf(c)
+		placed = placed && component.Broker == nil // The broker serves it within the log, so no host has a tenure.
 		tenure, held := next.Tenures[component.Name]
 		// A tenure that has waited for a closing one begins afresh if that is lost, to wait out its lease.
 		if lost := b.loseClosing(next, c); held && placed && tenure.Host == host && !lost {

@@ -2,16 +2,18 @@ package leader
 
 import (
 	"github.com/hearthnet/bodyline/internal/core/broker"
+	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/unpack"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // runningBroker starts the MQTT broker at its first use, so that a Body without one pays nothing for it.
 func (l *Leader) runningBroker() *broker.Broker {
 	if l.broker == nil {
-		l.broker = broker.New(l.saved, l.brokerFacts())
+		l.broker = broker.New(l.saved, brokerProgram{l}, l.brokerFacts())
 	}
 	return l.broker
 }
@@ -25,7 +27,7 @@ func (l *Leader) brokerFacts() broker.Facts {
 
 // pollBroker lets the broker take one step, unless the holders' disks are behind.
 func (l *Leader) pollBroker() {
-	if l.broker == nil && !l.saved.HasBrokerState() || l.brokerFailed {
+	if l.broker == nil && !l.saved.HasBrokerState() && !l.speculative.Graph.UsesBroker || l.brokerFailed {
 		return
 	}
 	m, b := l.member, l.runningBroker()
@@ -36,21 +38,51 @@ func (l *Leader) pollBroker() {
 		m.WakeAt(m.Now + timing.RideTime) // The room may come later in this round, when nothing else would ask for another.
 		return
 	}
-	rec, saved := b.Step(l.brokerFacts())
+	step := b.Step(l.brokerFacts())
 	if err := b.Err(); err != nil {
 		// The replica deals with a failing disk. Anything else is the broker's own fault, and must not stop the program.
 		m.Env.Log("the MQTT broker has stopped", "reason", err.Error())
 		l.brokerFailed = true
 		return
 	}
-	if m.WakeAt(b.Due()); rec == nil {
+	if m.WakeAt(b.Due()); step == nil {
 		return
 	}
-	if _, rejection := l.append(rec, waiter{then: func(record.Result) { saved() }}); rejection != nil {
+	if _, rejection := l.append(step.Record, waiter{then: func(record.Result) { step.Saved() }}); rejection != nil {
 		l.fail(rejection.Reason)
 	}
-	l.awaited = true
+	if step.AwaitsProgram { // The entry stays open for the runners' steps, as it does after a send.
+		l.flowing, l.flowedAt = true, m.Now
+	} else {
+		l.awaited = true
+	}
 }
+
+// End lets go of what the leader holds of its member's.
+func (l *Leader) End() {
+	if l.broker != nil {
+		l.broker.Close()
+	}
+}
+
+// brokerProgram implements broker.Program.
+type brokerProgram struct{ *Leader }
+
+func (l brokerProgram) Metadata() *judge.Metadata { return &l.speculative.Metadata }
+
+func (l brokerProgram) Takes(c int) bool {
+	return l.storage.Blocked[l.speculative.Graph.Components[c].Name] == ""
+}
+
+func (l brokerProgram) Readable(outbox int) bool {
+	return l.speculative.Graph.Hash == l.saved.Graph.Hash && l.speculative.Flows[outbox].ID == l.saved.Flows[outbox].ID
+}
+
+func (l brokerProgram) Read(outbox int, seq uint64, maxBytes int) []record.Chunk {
+	return l.speculative.Read(outbox, seq, maxBytes, nil)
+}
+
+func (l brokerProgram) NewQueue(r unpack.Reader) *unpack.Queue { return l.member.Unpack.NewQueue(r) }
 
 // noteBrokerUser follows a command that is saved.
 func (l *Leader) noteBrokerUser(command *record.Command) {

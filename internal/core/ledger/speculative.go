@@ -105,7 +105,7 @@ func (t *Speculative) Saved() *Ledger { return t.saved }
 type unsavedShelf struct{ *Speculative }
 
 func (t unsavedShelf) AddChunk(stream int, chunk record.Chunk, _ []byte) {
-	if t.noteBulk(stream, &chunk); t.Graph.IsOutbox(stream) {
+	if t.noteBulk(stream, &chunk); t.Graph.IsOutbox(stream) && !t.Graph.IsBrokers(stream) { // The broker works ahead of the commit too.
 		t.Handed = true
 		return
 	}

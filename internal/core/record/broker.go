@@ -30,6 +30,20 @@ type BrokerStep struct {
 	Writes []byte
 	// Reports tell the owner of messages that were dropped or refused.
 	Reports []string
+	Feeds   []BrokerFeed
+	Takes   []BrokerTake
+}
+
+// BrokerFeed adds values to the inbox of a component that uses the broker.
+type BrokerFeed struct {
+	Inbox, Count int
+	Values       []byte
+}
+
+// BrokerTake confirms that the broker has published an outbox's values, up to Through.
+type BrokerTake struct {
+	Outbox  int
+	Through uint64
 }
 
 // BrokerName stands for the broker in reports. No component can have it.
@@ -58,6 +72,14 @@ func (s *BrokerStep) Record() []byte {
 	for _, report := range s.Reports {
 		rec = wire.AppendBytes(rec, report)
 	}
+	rec = wire.AppendUints(rec, uint64(len(s.Feeds)))
+	for _, feed := range s.Feeds {
+		rec = wire.AppendBytes(wire.AppendUints(rec, uint64(feed.Inbox), uint64(feed.Count)), feed.Values)
+	}
+	rec = wire.AppendUints(rec, uint64(len(s.Takes)))
+	for _, take := range s.Takes {
+		rec = wire.AppendUints(rec, uint64(take.Outbox), take.Through)
+	}
 	return rec
 }
 
@@ -66,6 +88,12 @@ func ReadBrokerStep(r *wire.Reader) (s BrokerStep, ok bool) {
 	s.Stored, s.Writes = r.Int(), r.Bytes()
 	for range r.Count() {
 		s.Reports = append(s.Reports, string(r.Bytes()))
+	}
+	for range r.Count() {
+		s.Feeds = append(s.Feeds, BrokerFeed{Inbox: r.Small(), Count: r.Small(), Values: r.Bytes()})
+	}
+	for range r.Count() {
+		s.Takes = append(s.Takes, BrokerTake{Outbox: r.Small(), Through: r.Uint()})
 	}
 	return s, r.Err() == nil && !r.More() && s.EachWrite(func(BrokerTable, []byte, []byte) {})
 }

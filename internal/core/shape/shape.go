@@ -64,6 +64,8 @@ type Component struct {
 	Edge   Edge   `json:"edge,omitempty"`
 	Inbox  string `json:"inbox,omitempty"`
 	Outbox string `json:"outbox,omitempty"`
+	// Broker is set for a source or effect that the Body's own MQTT broker serves, in place of a host.
+	Broker *BrokerUse `json:"broker,omitempty"`
 	// Repeatable marks an effect that is safe to perform twice.
 	Repeatable bool `json:"repeatable,omitempty"`
 	// KeepCount and KeepFor, when set, bound what an outbox retains unacknowledged.

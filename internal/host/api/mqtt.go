@@ -33,7 +33,9 @@ func mqttClients(r *Request) (any, error) {
 	for _, c := range answer.BrokerClients {
 		client := protocol.MQTTClient{
 			ID: c.ID, User: c.User, Connected: c.Connected, Address: c.Address, Waiting: c.Waiting, InFlight: c.InFlight, Dropped: c.Dropped,
-			Since: time.Unix(0, v.Clock.Corrected(c.Since.At, c.Since.Epoch)).UTC(),
+		}
+		if client.Component = c.Component; !c.Component {
+			client.Since = time.Unix(0, v.Clock.Corrected(c.Since.At, c.Since.Epoch)).UTC()
 		}
 		if member := v.Member(c.Member); member != nil && c.Since.Epoch > v.Inherited {
 			client.Host = member.Name

@@ -55,7 +55,7 @@ func (e *Edges) reviewOffers() {
 	e.offers = make(map[string]*offer, len(previous))
 	for c, placed := range e.program.Components {
 		instance := &e.program.Instances[c]
-		if placed.Edge != shape.Source && placed.Edge != shape.Effect || instance.Err != nil || slices.ContainsFunc(placed.Needs, lacks) {
+		if placed.Edge != shape.Source && placed.Edge != shape.Effect || placed.Broker != nil || instance.Err != nil || slices.ContainsFunc(placed.Needs, lacks) {
 			continue
 		}
 		if o := previous[placed.Name]; o != nil && o.config == placed.Config {

@@ -268,6 +268,15 @@ func (b *builder) Effect(effect component.Effect, spec component.EffectSpec) {
 	b.instance.Effect, b.d.Repeatable = effect, spec.Repeatable
 }
 
+// UseBroker makes the block a source, if it has an inbox, or else an effect, which the Body's MQTT broker serves.
+func (b *builder) UseBroker(use shape.BrokerUse, inbox, outbox *value.Type) {
+	if b.d.Broker = &use; inbox != nil {
+		b.edge(shape.Source, inbox, nil)
+	} else {
+		b.edge(shape.Effect, nil, outbox)
+	}
+}
+
 // DeployedActions lets a standard effect keep the type of actions that its program was deployed with. It is empty in a check.
 func (b *builder) DeployedActions() string { return b.d.deployedOutbox }
 

@@ -212,6 +212,9 @@ func (e editor) onlyNamesZone() bool {
 
 // hears reports whether an edited source says that it still hears all that it did.
 func (e editor) hears() bool {
+	if was, is := e.before.Broker, e.after.Broker; was != nil && is != nil && e.after.Edge == shape.Source && e.before.Config != e.after.Config {
+		return !slices.ContainsFunc(was.Filters, func(filter string) bool { return !slices.Contains(is.Filters, filter) })
+	}
 	type hearer interface{ HearsAllOf(component.Source) bool }
 	if _, tells := e.running.Source.(hearer); !tells || e.before.Kind != e.after.Kind || e.before.Config == e.after.Config {
 		return false

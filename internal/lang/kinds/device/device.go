@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -24,7 +25,7 @@ const (
 
 const (
 	// MaxPayload bounds one message, line, response or command's output.
-	MaxPayload     = 1 << 20
+	MaxPayload     = shape.MaxPayloadBytes
 	DefaultTimeout = 10 * time.Second
 	dialTimeout    = 3 * time.Second
 )

@@ -39,6 +39,9 @@ type publication struct {
 type provenance = device.Provenance
 
 func BuildOut(b component.Builder) component.Processor {
+	if !b.Has("broker") {
+		return buildOwnOut(b)
+	}
 	from, p := b.From(), &publisher{broker: newBroker(b), retain: component.Optional(b, "retain", false)}
 	p.unconfirmed = component.Optional(b, "unconfirmed", false) || p.qos == 0
 	device.OneOf(b, "topic")
@@ -46,11 +49,8 @@ func BuildOut(b component.Builder) component.Processor {
 	topic := device.Text(b, "topic", from)
 	p.payload = device.ContentOf(b, device.ValueOr(b, "payload", from))
 	prepare := func(now time.Time, v component.Value) (order publication, err error) {
-		if order.Topic, err = topic(now, v); err != nil {
+		if order.Topic, err = renderTopic(topic, now, v); err != nil {
 			return order, err
-		}
-		if !mqtttopic.ValidTopic(order.Topic) {
-			return order, fmt.Errorf("cannot publish to %.80q: a topic has 1 to 200 levels, and no +, #, control character or non-character", order.Topic)
 		}
 		order.Payload, err = p.payload.Render(now, v)
 		return order, err
@@ -60,6 +60,14 @@ func BuildOut(b component.Builder) component.Processor {
 		Actor: p, Prepare: prepare, Repeatable: p.retain, AtOnce: device.Parallel(b),
 		From: from, Frame: p.payload.Frame(recipe, p.url.String(), fmt.Sprint(p.retain)), Recipe: recipe.Sum(nil),
 	}).Declare(b)
+}
+
+func renderTopic(render device.Renderer, now time.Time, v component.Value) (string, error) {
+	topic, err := render(now, v)
+	if err == nil && !mqtttopic.ValidTopic(topic) {
+		return "", fmt.Errorf("cannot publish to %.80q: a topic has 1 to 200 levels, and no +, #, control character or non-character", topic)
+	}
+	return topic, err
 }
 
 // dial connects, and refuses a broker on which a denied publish would count as done.

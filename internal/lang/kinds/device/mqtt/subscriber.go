@@ -39,19 +39,11 @@ type subscriber struct {
 }
 
 func BuildIn(b component.Builder) component.Processor {
+	if !b.Has("broker") {
+		return buildOwnIn(b)
+	}
 	s := &subscriber{broker: newBroker(b), retained: device.Choice(b, "retained", "changed", "changed", "first", "ignore", "always")}
-	attribute := device.OneOf(b, "topic", "topics")
-	if attribute == "topic" {
-		s.filters = []string{component.Required[string](b, attribute)}
-	} else if s.filters = device.Union(component.Required[[]string](b, attribute)); len(s.filters) == 0 {
-		b.Fail(attribute, "name at least one topic")
-	}
-	for _, filter := range s.filters {
-		if !mqtttopic.ValidFilter(filter) {
-			b.Fail(attribute, "%q is not a topic filter: + stands for one whole level, and # for all that remain", filter)
-		}
-	}
-	s.filters = widest(s.filters)
+	s.filters = filtersOf(b)
 	s.overlapping, s.former = overlap(s.filters), device.IsFormer(b)
 	b.State(value.IntType)
 	s.reader = device.NewReader(b, component.Var{Name: "topic", Type: value.StringType})
@@ -63,6 +55,22 @@ func BuildIn(b component.Builder) component.Processor {
 
 // LegacyFill is that of its Reader.
 func (s *subscriber) LegacyFill() string { return s.reader.LegacyFill() }
+
+// filtersOf reads an input's topics, and leaves out those that others cover.
+func filtersOf(b component.Builder) (filters []string) {
+	attribute := device.OneOf(b, "topic", "topics")
+	if attribute == "topic" {
+		filters = []string{component.Required[string](b, attribute)}
+	} else if filters = device.Union(component.Required[[]string](b, attribute)); len(filters) == 0 {
+		b.Fail(attribute, "name at least one topic")
+	}
+	for _, filter := range filters {
+		if !mqtttopic.ValidFilter(filter) {
+			b.Fail(attribute, "%q is not a topic filter: + stands for one whole level, and # for all that remain", filter)
+		}
+	}
+	return widest(filters)
+}
 
 // HearsAllOf reports whether an edit has left the input its broker and its topics.
 func (s *subscriber) HearsAllOf(before component.Source) bool {

@@ -1,0 +1,94 @@
+package broker
+
+import (
+	"maps"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
+)
+
+// heard is a filter whose retained messages an input has been offered. With it, no edit makes one count twice.
+type heard struct {
+	Filter string `json:"filter"`
+	// Until is the id at which the input gave the filter up, or 0 if it has not.
+	Until uint64 `json:"until,omitempty"`
+}
+
+// keptFormerFilters is how many filters that an input has given up are remembered.
+const keptFormerFilters = 256
+
+// listen makes these the filters of an input.
+func (b *Broker) listen(s *session, filters []string, retained bool) {
+	for _, text := range slices.Sorted(maps.Keys(s.subscriptions)) {
+		if slices.Contains(filters, text) {
+			continue
+		}
+		b.unsubscribe(s, brokerlink.Filter{Text: text})
+		if slices.Contains(s.Port.Heard, heard{Filter: text}) {
+			b.noteHeard(s, heard{text, b.newID()})
+		}
+	}
+	for _, text := range filters {
+		switch {
+		case s.subscriptions[text] != nil:
+		case b.subscribe(s, brokerlink.Filter{Text: text, RetainHandling: retainHandling(retained)}) >= brokerlink.FirstFailure:
+			b.reports = append(b.reports, s.describe()+": hears nothing on "+text+", because the broker has too many subscriptions")
+			b.hurry()
+		case !retained:
+			b.noteHeard(s, heard{Filter: text})
+		}
+	}
+}
+
+func retainHandling(retained bool) byte {
+	if retained {
+		return brokerlink.RetainedAlways
+	}
+	return brokerlink.RetainedNever
+}
+
+func (b *Broker) noteHeard(s *session, h heard) {
+	list := append(slices.DeleteFunc(s.Port.Heard, func(old heard) bool { return old.Filter == h.Filter }), h)
+	if oldest := slices.IndexFunc(list, func(old heard) bool { return old.Until != 0 }); oldest >= 0 && len(list) > len(s.subscriptions)+keptFormerFilters {
+		list = slices.Delete(list, oldest, oldest+1)
+	}
+	s.Port.Heard = list
+	b.touchTerms(s)
+}
+
+// hasHeard reports whether a session is an input's, and has already been offered a retained message.
+func (s *session) hasHeard(topic string, id uint64) bool {
+	return s.Port != nil && slices.ContainsFunc(s.Port.Heard, func(h heard) bool {
+		return (h.Until == 0 || id < h.Until) && mqtttopic.Overlap(h.Filter, topic)
+	})
+}
+
+// feed adds a message to an input's inbox, as a value of the type shape.BrokerInbox. The step keeps the
+// order in which messages came, also between inputs.
+func (b *Broker) feed(p *port, it *item) {
+	message, _ := brokerlink.DecodeMessage(b.store.messageOf(it))
+	const null, present = 0, 1 // how an optional field starts
+	value := wire.Borrow()
+	switch {
+	case len(message.Payload) > shape.MaxPayloadBytes:
+		value = wire.AppendBytes(wire.AppendBool(append(value, null, present), true), "")
+	case utf8.Valid(message.Payload):
+		value = wire.AppendBytes(append(value, null, null), message.Payload)
+	default:
+		value = wire.AppendBytes(append(wire.AppendBytes(append(value, present), message.Payload), null), "")
+	}
+	value = wire.AppendBytes(append(value, present), message.Topic)
+	if len(b.feeds) == 0 || b.feeds[len(b.feeds)-1].Inbox != p.stream {
+		b.feeds = append(b.feeds, record.BrokerFeed{Inbox: p.stream})
+	}
+	last := &b.feeds[len(b.feeds)-1]
+	last.Values, last.Count = wire.AppendBytes(last.Values, value), last.Count+1
+	b.fedBytes, b.store.effort = b.fedBytes+len(value), b.store.effort+len(value)
+	wire.GiveBack(value)
+	b.hurry()
+}

@@ -1,0 +1,76 @@
+package broker
+
+import (
+	"bytes"
+
+	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/unpack"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// outboxReadBytes of an outbox are read at a time.
+const outboxReadBytes = 64 << 10
+
+// hasUnread reports whether an output has published all that it has read, and may read more.
+func (b *Broker) hasUnread(p *port) bool {
+	meta := b.program.Metadata()
+	flow := &meta.Flows[p.stream]
+	published := max(flow.Acked, p.took)
+	return meta.Graph.IsOutbox(p.stream) && p.read <= published && published < flow.Head && !meta.View.Held && b.program.Readable(p.stream)
+}
+
+// publishOutbox publishes an output's values. The same step takes them from its outbox, so each is published exactly once.
+func (b *Broker) publishOutbox(s *session) {
+	p := s.Port
+	for !b.tired() {
+		if b.hasUnread(p) {
+			b.readOutbox(p)
+		}
+		if len(p.chunks) == 0 {
+			return
+		}
+		chunk := &p.chunks[0]
+		r := wire.NewReader(chunk.Values)
+		b.publishValue(s, chunk.First, r.Bytes())
+		p.fetching.Done(len(chunk.Values) - len(r.Rest()))
+		if p.took, chunk.First, chunk.Values = chunk.First, chunk.First+1, r.Rest(); !r.More() {
+			p.chunks[0], p.chunks = record.Chunk{}, p.chunks[1:]
+		}
+		b.hurry()
+	}
+}
+
+func (b *Broker) readOutbox(p *port) {
+	if p.fetching == nil {
+		p.fetching = b.program.NewQueue(unpack.Reader{
+			Credit:  func(int) {},
+			Deliver: func(chunk record.Chunk) { p.chunks = append(p.chunks, chunk) },
+		})
+	}
+	for _, chunk := range b.program.Read(p.stream, max(b.program.Metadata().Flows[p.stream].Acked, p.took)+1, outboxReadBytes) {
+		p.read, chunk.Values = chunk.Last(), bytes.Clone(chunk.Values) // The ledger may reuse their memory.
+		p.fetching.Add(chunk)
+	}
+}
+
+// publishValue publishes a value of the type shape.BrokerOutbox.
+func (b *Broker) publishValue(s *session, seq uint64, value []byte) {
+	b.store.effort += brokerlink.Weight(len(value))
+	var message brokerlink.Message
+	r := wire.NewReader(value)
+	if r.Bool() {
+		message.Payload, _ = r.Bytes(), r.Bytes()
+	} else {
+		message.Payload = r.Bytes()
+	}
+	message.QoS, message.Retain, message.Topic = byte(r.Int()), r.Bool(), string(r.Bytes())
+	switch {
+	case r.Err() != nil || message.QoS > 2:
+		b.drop(s, "from it, because the saved value was lost or cannot be read")
+	case seq <= b.program.Metadata().Flows[s.Port.stream].Doubtful: // These were too many for the release to put in doubt.
+		b.drop(s, "from it, because the Body that this one was recovered from may have published them")
+	default:
+		b.publish(s, &message, message.Encode())
+	}
+}

@@ -1,0 +1,127 @@
+package broker
+
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/judge"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/unpack"
+)
+
+// Program is the deployed program as the leader has it, with the records that are not saved yet. A step follows those in
+// the log, so it may rest on them. That is how one commit covers a device's message, the program's work and the reply.
+type Program interface {
+	Metadata() *judge.Metadata
+	// Takes reports whether a component's inbox may have more values now.
+	Takes(c int) bool
+	// Readable reports whether Read can be used on an outbox, which it cannot while a deploy is being saved.
+	Readable(outbox int) bool
+	Read(outbox int, seq uint64, maxBytes int) []record.Chunk
+	// NewQueue returns one that fetches large values.
+	NewQueue(unpack.Reader) *unpack.Queue
+}
+
+// port joins a session to an mqtt_in or an mqtt_out, in place of a connection. The component so gets the
+// subscriptions, retained messages, queue, limits and reports that any client has.
+type port struct {
+	// Flow is the id of the inbox or outbox, which outlasts edits and renames.
+	Flow uint64 `json:"flow"`
+	// Heard says which retained messages an input has had its chance of.
+	Heard []heard `json:"heard,omitempty"`
+
+	component, stream int
+	// An output has read its values up to read. They wait in fetching while they are large, and then in chunks.
+	// This step has published those up to took, unless that is 0.
+	read, took uint64
+	fetching   *unpack.Queue
+	chunks     []record.Chunk
+}
+
+// followProgram gives each component that uses the broker a session, and ends the sessions of those that are gone.
+func (b *Broker) followProgram() {
+	meta := b.program.Metadata()
+	if meta.View == b.followed {
+		return
+	}
+	before := b.ports
+	b.followed, b.ports = meta.View, nil
+	for _, s := range before {
+		s.Port.component = graph.None
+	}
+	for c := range meta.Graph.Components {
+		spec, node := &meta.Graph.Components[c], &meta.Graph.Nodes[c]
+		if spec.Broker == nil {
+			continue
+		}
+		stream := max(node.Inbox, node.Outbox) // It has only one of them.
+		s := b.portSession(meta.Flows[stream].ID)
+		if s.Port.component, s.Port.stream = c, stream; s.Client != spec.Name {
+			s.Client = spec.Name
+			b.touchTerms(s)
+		}
+		if meta.View.Held { // The sources of a recovered Body read nothing until it is released.
+			b.listen(s, nil, false)
+		} else {
+			b.listen(s, spec.Broker.Filters, spec.Broker.Retained)
+		}
+		b.ports = append(b.ports, s)
+	}
+	for _, s := range before {
+		if s.Port.component == graph.None {
+			s.Port.close()
+			b.end(s)
+		}
+	}
+}
+
+func (b *Broker) portSession(flow uint64) *session {
+	s := b.sessions[sessionName{flow: flow}]
+	if s == nil {
+		s = newSession(&b.store, b.newID())
+		s.Port = &port{Flow: flow}
+		b.sessions[s.name()] = s
+	}
+	return s
+}
+
+// portsHaveWork reports whether the program has changed, has published something, or has room for what waits.
+func (b *Broker) portsHaveWork() bool {
+	return b.program.Metadata().View != b.followed || slices.ContainsFunc(b.ports, func(s *session) bool {
+		return len(s.Port.chunks) > 0 || b.hasUnread(s.Port) || s.waiting.count > 0 && b.program.Takes(s.Port.component)
+	})
+}
+
+// tendPorts publishes what the outputs hold, and wakes the inputs that are behind.
+func (b *Broker) tendPorts() {
+	for i, s := range b.ports {
+		b.wakeIfOwed(s)
+		if b.publishOutbox(s); b.tired() { // The others go first in the next step.
+			b.ports = slices.Concat(b.ports[i+1:], b.ports[:i+1])
+			return
+		}
+	}
+}
+
+// cutPorts moves what the step has done to inboxes and outboxes into its record.
+func (b *Broker) cutPorts(step *record.BrokerStep) {
+	step.Feeds, b.feeds, b.fedBytes = b.feeds, nil, 0
+	for _, s := range b.ports {
+		if p := s.Port; p.took > 0 {
+			step.Takes, p.took = append(step.Takes, record.BrokerTake{Outbox: p.stream, Through: p.took}), 0
+		}
+	}
+}
+
+func (p *port) close() {
+	if p.fetching != nil {
+		p.fetching.Close()
+	}
+}
+
+// Close ends the broker's fetches of large values, at the end of its term.
+func (b *Broker) Close() {
+	for _, s := range b.ports {
+		s.Port.close()
+	}
+}

@@ -1,0 +1,113 @@
+package mqtt
+
+import (
+	"fmt"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+// A block without a broker attribute uses the Body's own. That fills the inbox and empties the outbox within the
+// log, so these components have no half that touches the world, and no state.
+
+// brokerBuilder is a Builder that can join a block to the Body's broker.
+type brokerBuilder interface {
+	UseBroker(use shape.BrokerUse, inbox, outbox *component.Type)
+}
+
+// ownMessage is shape.BrokerInbox, and ownPublication is shape.BrokerOutbox.
+type (
+	ownMessage struct {
+		Topic    *string
+		Payload  string
+		Binary   *[]byte
+		Oversize *bool
+	}
+	ownPublication struct {
+		Topic, Payload string
+		Binary         *[]byte
+		QoS            int `json:"qos"`
+		Retain         bool
+	}
+)
+
+var ownMessages, ownPublications = device.Codec[ownMessage](), device.Codec[ownPublication]()
+
+// refuseOutsideAttributes explains those that mean something only for another broker.
+func refuseOutsideAttributes(b component.Builder, attributes ...string) {
+	for _, attribute := range append(attributes, "username", "password_secret") {
+		if b.Has(attribute) {
+			b.Fail(attribute, "%s applies only to an outside broker; set broker, or leave %[1]s out to use the Body's own", attribute)
+		}
+	}
+}
+
+type ownInput struct {
+	filters []string
+	reader  *device.Reader
+}
+
+func buildOwnIn(b component.Builder) component.Processor {
+	refuseOutsideAttributes(b, "qos")
+	use := shape.BrokerUse{Filters: filtersOf(b), Retained: device.Choice(b, "retained", "changed", "changed", "ignore") != "ignore"}
+	b.(brokerBuilder).UseBroker(use, ownMessages.Type(), nil)
+	return ownInput{use.Filters, device.NewReader(b, component.Var{Name: "topic", Type: value.StringType})}
+}
+
+func (in ownInput) Process(ctx component.Context, _ int, v component.Value) error {
+	m := ownMessages.Decode(v)
+	message := device.Message{Payload: m.Payload, Binary: m.Binary, Oversize: m.Oversize}
+	if m.Topic != nil && !matches(in.filters, *m.Topic) { // It has waited since before an edit, and may mean something else.
+		return fmt.Errorf("the message came on %q, which the input does not read", *m.Topic)
+	}
+	return in.reader.Read(ctx, message, value.String(device.OrZero(m.Topic)))
+}
+
+type ownOutput struct {
+	topic   device.Renderer
+	payload device.Content
+	qos     int
+	retain  bool
+}
+
+// maxOwnPayload leaves room for the longest topic in a packet of the broker's.
+const maxOwnPayload = 4<<20 - 128<<10
+
+func buildOwnOut(b component.Builder) component.Processor {
+	refuseOutsideAttributes(b, "unconfirmed", "repeatable", "parallel", "claim_ahead", "expiry")
+	from := b.From()
+	device.OneOf(b, "topic")
+	out := ownOutput{
+		topic: device.Text(b, "topic", from), payload: device.ContentOf(b, device.ValueOr(b, "payload", from)),
+		qos: component.Optional(b, "qos", 1), retain: component.Optional(b, "retain", false),
+	}
+	if out.qos < 0 || out.qos > 2 {
+		b.Fail("qos", "qos is 0, 1 or 2")
+	}
+	b.(brokerBuilder).UseBroker(shape.BrokerUse{}, nil, ownPublications.Type())
+	return out
+}
+
+func (out ownOutput) Process(ctx component.Context, _ int, v component.Value) (err error) {
+	p := ownPublication{QoS: out.qos, Retain: out.retain}
+	if p.Topic, err = renderTopic(out.topic, ctx.Now(), v); err != nil {
+		return err
+	}
+	if p.Payload, err = out.payload.Render(ctx.Now(), v); err == nil {
+		p.Payload, err = out.payload.Unwrap(p.Payload)
+	}
+	switch {
+	case err != nil:
+		return err
+	case len(p.Payload) > maxOwnPayload:
+		return fmt.Errorf("the payload has %d bytes, and the Body's broker takes at most %d", len(p.Payload), maxOwnPayload)
+	case out.payload.Binary:
+		p.Binary, p.Payload = new([]byte(p.Payload)), ""
+	}
+	if v, err = ownPublications.Encode(p); err == nil {
+		ctx.Hand(v)
+	}
+	return err
+}
