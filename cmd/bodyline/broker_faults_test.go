@@ -76,6 +76,48 @@ func TestClientsWaitForAMajorityAndNoneIsRefused(t *testing.T) {
 	subscriber.expectNoMore()
 }
 
+// Clients take the answer to a ping as proof that the broker has all that they sent before it.
+func TestAPingIsAnsweredOnlyAfterWhatCameBeforeIt(t *testing.T) {
+	t.Parallel()
+	c := connectWire(t, openBrokerHosts(t, 1)[0].addr, &packets.Connect{})
+	c.subscribe("echo", 0)
+	for range 20 {
+		_, err := c.conn.Write([]byte("\x30\x09\x00\x04echo\x00hi" + "\xc0\x00"))
+		must(t, err)
+		c.expect("echo", "hi")
+		nextPacket[*packets.Pingresp](c)
+		c.send(&packets.Pingreq{})
+		nextPacket[*packets.Pingresp](c)
+	}
+}
+
+func TestARecoveryRepeatsNothingUnaskedAndSwallowsNoNewMessage(t *testing.T) {
+	t.Parallel()
+	h := openBrokerHosts(t, 1)[0]
+	lock := connectWire(t, h.addr, lasting("lock"))
+	lock.subscribe("door", 1)
+	lock.send(&packets.Disconnect{})
+	lock.expectClosed()
+	command := func(addr, text string) {
+		phone := connectWire(t, addr, lasting("phone"))
+		phone.send(&packets.Publish{Topic: "door", Payload: []byte(text), QoS: 2, PacketID: 7})
+		nextPacket[*packets.Pubrec](phone)
+	}
+	command(h.addr, "unlock")
+	heir := h.recovered(t)
+	command(heir.addr, "lock")
+
+	lock = dialWire(t, heir.addr, lasting("lock"))
+	if nextPacket[*packets.Connack](lock).SessionPresent {
+		t.Fatal("the client was told that the broker has all of its session")
+	}
+	lock.expectNoMore()
+	expect(t, 0, "may have delivered", "", "recv", "errors", "--count", "1", "--dir", heir.dir)
+	succeed(t, "release", "--yes", "--dir", heir.dir)
+	lock.expect("door", "unlock")
+	lock.expect("door", "lock")
+}
+
 // mqttRecord is what Paho's clients have sent and got. Each publisher has its own topic, on which it counts from 1.
 type mqttRecord struct {
 	mu    sync.Mutex

@@ -40,6 +40,16 @@ func (h *brokerHost) kill() {
 	h.wait()
 }
 
+// recovered founds and starts a new Body from a backup of the host's.
+func (h *brokerHost) recovered(t *testing.T) *brokerHost {
+	t.Helper()
+	file, heir := filepath.Join(t.TempDir(), "backup"), &brokerHost{dir: filepath.Join(t.TempDir(), "heir")}
+	succeed(t, "backup", file, "--dir", h.dir)
+	succeed(t, "recover", file, "--dir", heir.dir, "--listen", "127.0.0.1:0")
+	heir.serve(t)
+	return heir
+}
+
 // brokerHosts founds a Body of so many hosts. It has no program, and nobody may connect yet.
 func brokerHosts(t *testing.T, count int) (hosts []*brokerHost) {
 	t.Helper()

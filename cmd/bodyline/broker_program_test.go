@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -104,11 +103,7 @@ func TestARecoveredProgramLeavesItsBrokerAloneUntilItIsReleased(t *testing.T) {
 		  topic = "lamp"
 		}`))
 	connectWire(t, h.addr, &packets.Connect{}).publish("switch/old", "heard before", true)
-	file := filepath.Join(t.TempDir(), "backup")
-	succeed(t, "backup", file, "--dir", h.dir)
-	heir := &brokerHost{dir: filepath.Join(t.TempDir(), "heir")}
-	succeed(t, "recover", file, "--dir", heir.dir, "--listen", "127.0.0.1:0")
-	heir.serve(t)
+	heir := h.recovered(t)
 
 	lamp, device := connectWire(t, heir.addr, &packets.Connect{}), connectWire(t, heir.addr, &packets.Connect{})
 	lamp.subscribe("lamp", 1)

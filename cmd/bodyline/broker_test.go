@@ -107,11 +107,8 @@ func TestTheBrokersStateSurvivesDeploysAPowerCutAndARecovery(t *testing.T) {
 
 	h.kill()
 	h.serve(t)
-	file := filepath.Join(t.TempDir(), "backup")
-	succeed(t, "backup", file, "--dir", h.dir)
-	heir := &brokerHost{dir: filepath.Join(t.TempDir(), "heir")}
-	succeed(t, "recover", file, "--dir", heir.dir, "--listen", "127.0.0.1:0")
-	heir.serve(t)
+	heir := h.recovered(t)
+	succeed(t, "release", "--yes", "--dir", heir.dir)
 
 	for _, addr := range []string{h.addr, heir.addr} {
 		sleeper = connectWire(t, addr, lasting("sleeper"))

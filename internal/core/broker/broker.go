@@ -102,6 +102,9 @@ type Proposal struct {
 
 // Step does a bounded amount of work. It returns nil unless something must be saved now.
 func (b *Broker) Step(facts Facts) *Proposal {
+	if b.facts.View.Held && !facts.View.Held {
+		b.wakeEach(func(s *session) bool { return s.Held })
+	}
 	b.facts = facts
 	b.followProgram()
 	b.forgetAbsentListeners()
@@ -203,6 +206,9 @@ func (b *Broker) handleFor(s *session, e brokerlink.Event) bool {
 		b.complete(s, e.Packet)
 	case brokerlink.Complete:
 		b.complete(s, e.Packet)
+	case brokerlink.Ping:
+		b.catchUp(s) // Some clients take the answer for the end of what had waited.
+		b.reply(s, brokerlink.PingResp, 0)
 	case brokerlink.Written:
 		r := wire.NewReader(e.Body)
 		s.unwritten = max(0, s.unwritten-r.Small()) // an earlier term may have sent them

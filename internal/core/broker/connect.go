@@ -19,11 +19,12 @@ func (b *Broker) connect(l *listener, e brokerlink.Event) {
 		return
 	}
 	s := b.takeOver(&hello)
-	resumed := s != nil
-	if !resumed {
+	resumed := s != nil && !s.Outdated
+	if s == nil {
 		s = newSession(&b.store, b.newID())
 	}
-	s.terms = terms{Hello: hello, Fence: fence{l.id, e.Conn}, Member: l.stream.Member(), Since: b.now()}
+	kept := heritage{Inherited: b.facts.View.Inherited, Held: s.Held && b.facts.View.Held}
+	s.terms = terms{heritage: kept, Hello: hello, Fence: fence{l.id, e.Conn}, Member: l.stream.Member(), Since: b.now()}
 	s.listener, s.unwritten, l.sessions[e.Conn], b.sessions[s.name()] = l, 0, s, s
 	s.oweAll()
 	b.order(l, &brokerlink.Order{Kind: brokerlink.ConnAck, Conn: e.Conn, Again: resumed})

@@ -67,6 +67,9 @@ func (b *Broker) canWrite(s *session) bool {
 	if s.Port != nil {
 		return b.fedBytes < stepFedBytes && b.program.Takes(s.Port.component)
 	}
+	if s.Held && b.facts.View.Held {
+		return false
+	}
 	return s.inReach() && s.unwritten < brokerlink.WindowBytes && s.listener.largeBytes < batchLargeBytes
 }
 

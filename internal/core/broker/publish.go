@@ -16,6 +16,8 @@ func (b *Broker) takePublish(s *session, e brokerlink.Event) bool {
 		b.publish(s, &message, e.Body)
 	case message.QoS == 1:
 		b.reply(s, brokerlink.PubAck, e.Packet, b.publish(s, &message, e.Body))
+	case s.Bounded && len(s.unreleased) >= brokerlink.MaxUnreleased && !slices.Contains(s.unreleased, e.Packet):
+		b.expel(s, brokerlink.TooManyUnreleased)
 	default:
 		b.reply(s, brokerlink.PubRec, e.Packet, b.publishOnce(s, &message, e))
 	}

@@ -29,6 +29,7 @@ type terms struct {
 	Since  view.Noted    `json:"since"`
 	// Port is set if the session is a component's. Client is then its name.
 	Port *port `json:"port,omitempty"`
+	heritage
 	// Stranded is set if the last connection was lost with its host.
 	Stranded bool `json:"stranded,omitempty"`
 	// Ended marks a session that no client can resume, and whose queues are being deleted.
@@ -131,6 +132,7 @@ func (b *Broker) loadSessions() {
 			s.listener.sessions[s.Fence.Conn] = s
 		}
 		s.countStages()
+		b.inherit(s)
 		b.wake(s)
 	}
 	for _, pair := range b.store.allSaved(subscriptionTable) {

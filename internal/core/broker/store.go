@@ -17,17 +17,17 @@ import (
 
 // The broker's tables. Their numbers, keys and values are a stored format.
 const (
-	totalsTable       record.BrokerTable = iota + 1 // one key: the last id, and the bytes stored
-	listenerTable                                   // by listener: how far its events and batches have come
-	batchTable                                      // by listener and number: orders that are not confirmed
-	sessionTable                                    // by session: its terms, in JSON
-	progressTable                                   // by session: its queues and packet identifiers
-	subscriptionTable                               // by session and filter: a brokerlink.Filter, in JSON
-	waitingTable                                    // by session and number: a page of items that wait
-	flightTable                                     // by session and number: a page of items that are not acknowledged
-	retainedTable                                   // by topic: an item
-	largeTable                                      // by message: one that is too large to copy
-	usesTable                                       // by message: how many items and batches name it
+	waitingTable                         = record.BrokerWaiting  // by session and number: a page of items that wait
+	flightTable                          = record.BrokerInFlight // by session and number: a page of items that are not acknowledged
+	totalsTable       record.BrokerTable = iota + 1              // one key: the last id, and the bytes stored
+	listenerTable                                                // by listener: how far its events and batches have come
+	batchTable                                                   // by listener and number: orders that are not confirmed
+	sessionTable                                                 // by session: its terms, in JSON
+	progressTable                                                // by session: its queues and packet identifiers
+	subscriptionTable                                            // by session and filter: a brokerlink.Filter, in JSON
+	retainedTable                                                // by topic: an item
+	largeTable                                                   // by message: one that is too large to copy
+	usesTable                                                    // by message: how many items and batches name it
 	tableCount
 )
 

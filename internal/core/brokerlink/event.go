@@ -21,6 +21,7 @@ const (
 	Complete                         // the client's PUBACK or PUBCOMP, or a PUBREC that declines the message
 	Skip                             // a delivery was too large for the client; Packet is 0 at QoS 0
 	Written                          // a varint: the Weight of deliveries that the socket has taken
+	Ping                             // a PINGREQ that follows events which are not saved yet
 )
 
 // Event is one thing that a listener tells the broker.
@@ -46,6 +47,9 @@ func ReadEvent(r *wire.Reader) Event {
 // Forever is the Expiry of a session that never expires, as MQTT 5 defines it.
 const Forever = math.MaxUint32
 
+// MaxUnreleased is the broker's Receive Maximum. It enforces that only at QoS 2, where each message leaves something to remember.
+const MaxUnreleased = 1024
+
 // Hello is what the broker needs of a CONNECT. Times are in seconds.
 type Hello struct {
 	Client string `json:"client"`
@@ -57,6 +61,8 @@ type Hello struct {
 	Expiry uint32 `json:"expiry,omitempty"`
 	// ReceiveMaximum bounds the unacknowledged deliveries, unless it is 0.
 	ReceiveMaximum uint16 `json:"receive_maximum,omitempty"`
+	// Bounded is set if the client is told of MaxUnreleased, and so can be held to it.
+	Bounded bool `json:"bounded,omitempty"`
 	// Will is an encoded Message.
 	Will      []byte `json:"will,omitempty"`
 	WillDelay uint32 `json:"will_delay,omitempty"`

@@ -18,20 +18,22 @@ const (
 	SubAck
 	UnsubAck
 	Disconnect
+	PingResp
 )
 
 // The reason codes of MQTT 5 that the broker gives. A listener translates them for older clients.
 const (
-	Success         = 0x00
-	NoSubscription  = 0x11
-	FirstFailure    = 0x80
-	Malformed       = 0x81
-	NotAuthorized   = 0x87
-	TakenOver       = 0x8e
-	InvalidFilter   = 0x8f
-	InvalidTopic    = 0x90
-	UnknownPacketID = 0x92
-	QuotaExceeded   = 0x97
+	Success           = 0x00
+	NoSubscription    = 0x11
+	FirstFailure      = 0x80
+	Malformed         = 0x81
+	NotAuthorized     = 0x87
+	TakenOver         = 0x8e
+	InvalidFilter     = 0x8f
+	InvalidTopic      = 0x90
+	UnknownPacketID   = 0x92
+	TooManyUnreleased = 0x93
+	QuotaExceeded     = 0x97
 )
 
 // Order is one packet that the broker has a listener send.

@@ -38,6 +38,11 @@ func (unsavedShelf) PutBrokerUser(string, *record.BrokerUser) {}
 // HasBrokerState reports whether the broker has stored anything, and so may have timers.
 func (l *Ledger) HasBrokerState() bool { return l.broker.State > 0 }
 
+// hasBrokerQueues reports whether any message is queued for a client of the broker.
+func (l *Ledger) hasBrokerQueues() bool {
+	return len(l.first(brokerFolder(record.BrokerWaiting), 1))+len(l.first(brokerFolder(record.BrokerInFlight), 1)) > 0
+}
+
 // BrokerValue returns a copy of one of the broker's values, or nil.
 func (l *Ledger) BrokerValue(table record.BrokerTable, key []byte) []byte {
 	return l.get(brokerFolder(table), key)

@@ -35,7 +35,7 @@ func (l *Ledger) Refound(found record.Found, now int64) error {
 	for _, term := range l.all(folder{kind: termKeys}) {
 		l.put(folder{kind: termKeys}, term.Key, nil)
 	}
-	found.Ancestor, found.AncestorHead, found.Held = old.Body, old.Head, l.Graph.TouchesWorld()
+	found.Ancestor, found.AncestorHead, found.Held = old.Body, old.Head, l.Graph.TouchesWorld() || l.hasBrokerQueues()
 	// Epochs go on rising, for receivers that refuse a lower one.
 	l.View = &view.View{Rules: old.Rules, Version: old.Version, Program: old.Program, Settings: old.Settings, Labels: old.Labels, Inherited: old.Plan.Epoch, Plan: view.Plan{Epoch: old.Plan.Epoch}}
 	l.View.Recovery = old.RecoveryAfter(l.Time, now)

@@ -10,6 +10,9 @@ type BrokerTable byte
 // BrokerUsers holds a BrokerUser for each name. Commands write it, and the broker only reads it.
 const BrokerUsers BrokerTable = 0
 
+// BrokerWaiting and BrokerInFlight hold the messages that are queued for clients. A recovery must know whether there are any.
+const BrokerWaiting, BrokerInFlight BrokerTable = 1, 2
+
 // BrokerUser may connect to the Body's MQTT broker.
 type BrokerUser struct {
 	Name string `json:"name"`

@@ -66,6 +66,9 @@ type backlog struct {
 }
 
 func backlogOf(ctx context.Context, b *host.Body, now time.Time) (found backlog, err error) {
+	if b.View().Program.IsZero() { // It is held only for its broker's queues.
+		return found, nil
+	}
 	program, err := access.Deployed(ctx, b)
 	if err != nil {
 		return found, err

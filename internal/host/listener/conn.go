@@ -38,12 +38,12 @@ type conn struct {
 	transient bool
 
 	aliases [maxAliases]string
-	// The reader puts a token in these for each reply and each ping that the writer owes.
-	unanswered, pings chan struct{}
+	// unanswered has a token for each reply that the writer owes.
+	unanswered chan struct{}
 }
 
 func newConn(socket net.Conn) *conn {
-	c := &conn{socket: socket, unanswered: make(chan struct{}, maxUnanswered), pings: make(chan struct{}, maxUnanswered)}
+	c := &conn{socket: socket, unanswered: make(chan struct{}, maxUnanswered)}
 	c.in = bufio.NewReaderSize(c, 2<<10)
 	return c
 }

@@ -84,6 +84,10 @@ func cost(e brokerlink.Event, whole int64) int64 {
 // send passes an event to the broker, once there is credit for it. It fails only if the hub has ended.
 func (ch *channel) send(kind brokerlink.EventKind, packet uint16, content []byte) error {
 	h, e := ch.hub, brokerlink.Event{Kind: kind, Conn: ch.number, Packet: packet, Body: content}
+	if kind == brokerlink.Ping && ch.isSettled() { // Keep-alives must not cost a commit each.
+		h.Obey(brokerlink.Order{Kind: brokerlink.PingResp, Conn: ch.number})
+		return nil
+	}
 	if err := ch.credit.Acquire(h.ctx, cost(e, connCredit)); err != nil {
 		return err
 	}
@@ -101,6 +105,15 @@ func (ch *channel) send(kind brokerlink.EventKind, packet uint16, content []byte
 		h.run.Do(h.flush)
 	}
 	return nil
+}
+
+// isSettled reports whether the broker is in reach, and has saved and answered all of the connection's events.
+func (ch *channel) isSettled() bool {
+	if !ch.hub.linked.Load() || !ch.credit.TryAcquire(connCredit) {
+		return false
+	}
+	ch.credit.Release(connCredit)
+	return true
 }
 
 func (h *hub) flush(*body.Member) {
@@ -156,16 +169,7 @@ func (h *hub) Saved(e brokerlink.Event) {
 }
 
 // Linked implements brokerlink.Listener.
-func (h *hub) Linked(linked bool) {
-	if h.linked.Store(linked); !linked {
-		return
-	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	for _, ch := range h.channels { // each may owe the answer to a ping
-		ch.stir()
-	}
-}
+func (h *hub) Linked(linked bool) { h.linked.Store(linked) }
 
 // Forgotten implements brokerlink.Listener.
 func (h *hub) Forgotten() { h.end() }

@@ -46,7 +46,7 @@ func asksForReply(pk *packets.Packet) bool {
 		return pk.FixedHeader.Qos > 0
 	case packets.Pubrec:
 		return pk.ReasonCode < brokerlink.FirstFailure
-	case packets.Pubrel, packets.Subscribe, packets.Unsubscribe:
+	case packets.Pubrel, packets.Subscribe, packets.Unsubscribe, packets.Pingreq:
 		return true
 	}
 	return false
@@ -70,11 +70,7 @@ func (c *conn) take(pk *packets.Packet, send sender) error {
 	case packets.Unsubscribe:
 		return takeFilters(brokerlink.Unsubscribe, pk, send)
 	case packets.Pingreq:
-		select {
-		case c.pings <- struct{}{}:
-		default: // The client has enough answers coming.
-		}
-		return nil
+		return send(brokerlink.Ping, 0, nil)
 	}
 	return packets.ErrProtocolViolationSecondConnect
 }

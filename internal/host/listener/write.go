@@ -25,15 +25,8 @@ func (c *conn) write(ctx context.Context, ch *channel, orders []brokerlink.Order
 		if err := w.obeyAll(orders); err != nil {
 			return err
 		}
-		// A host that is cut off answers no ping, so that its clients look for another.
-		pings := c.pings
-		if !ch.hub.linked.Load() {
-			pings = nil
-		}
 		select {
 		case <-ch.stirred:
-		case <-pings:
-			w.pong = true
 		case <-ctx.Done():
 			if code, ok := errors.AsType[packets.Code](context.Cause(ctx)); ok {
 				return w.obeyAll([]brokerlink.Order{{Kind: brokerlink.Disconnect, Codes: []byte{code.Code}}})
@@ -49,22 +42,18 @@ type writer struct {
 	*conn
 	send sender
 	out  bytes.Buffer
-	pong bool
 	// unreported weighs the deliveries that the broker does not yet know to be written.
 	unreported int
 }
 
 func (w *writer) obeyAll(orders []brokerlink.Order) (err error) {
 	w.out = *bytes.NewBuffer(wire.Borrow())
-	if w.pong {
-		(&packets.FixedHeader{Type: packets.Pingresp}).Encode(&w.out)
-	}
 	for i := 0; i < len(orders) && err == nil; i++ {
 		err = w.obey(&orders[i])
 	}
 	err = errors.Join(err, w.flush(nil))
 	wire.GiveBack(w.out.Bytes())
-	w.out, w.pong = bytes.Buffer{}, false
+	w.out = bytes.Buffer{}
 	if err == nil && w.unreported >= brokerlink.WindowBytes/4 {
 		err, w.unreported = w.send(brokerlink.Written, 0, wire.AppendUints(nil, uint64(w.unreported))), 0
 	}
@@ -106,7 +95,7 @@ func (c *conn) packet(kind byte, o *brokerlink.Order) packets.Packet {
 
 var replyTypes = map[brokerlink.OrderKind]byte{
 	brokerlink.PubAck: packets.Puback, brokerlink.PubRec: packets.Pubrec, brokerlink.PubRel: packets.Pubrel,
-	brokerlink.PubComp: packets.Pubcomp, brokerlink.SubAck: packets.Suback, brokerlink.UnsubAck: packets.Unsuback,
+	brokerlink.PubComp: packets.Pubcomp, brokerlink.SubAck: packets.Suback, brokerlink.UnsubAck: packets.Unsuback, brokerlink.PingResp: packets.Pingresp,
 }
 
 func (w *writer) reply(o *brokerlink.Order) error {
@@ -122,6 +111,8 @@ func (w *writer) reply(o *brokerlink.Order) error {
 		return pk.SubackEncode(&w.out)
 	case packets.Unsuback:
 		return pk.UnsubackEncode(&w.out)
+	case packets.Pingresp:
+		return pk.PingrespEncode(&w.out)
 	case packets.Pubrel:
 		pk.FixedHeader.Qos = 1
 	case packets.Puback, packets.Pubrec:
@@ -192,7 +183,7 @@ func (c *conn) encodeConnAck(out *bytes.Buffer, code byte, resumed bool) error {
 	pk := packets.Packet{FixedHeader: packets.FixedHeader{Type: packets.Connack}, ProtocolVersion: c.version, ReasonCode: code}
 	if code == brokerlink.Success {
 		pk.SessionPresent = resumed && c.version > 3 // MQTT 3.1 has no such flag.
-		pk.Properties = packets.Properties{AssignedClientID: c.assigned, TopicAliasMaximum: maxAliases, MaximumPacketSize: maxPacketBytes}
+		pk.Properties = packets.Properties{AssignedClientID: c.assigned, TopicAliasMaximum: maxAliases, MaximumPacketSize: maxPacketBytes, ReceiveMaximum: brokerlink.MaxUnreleased}
 		return pk.ConnackEncode(out)
 	}
 	if c.version != version5 {

@@ -155,7 +155,7 @@ func inWords(t record.Trouble) (summary, advice string) {
 		return fmt.Sprintf("%s lost %s, %s", who, some("reading"), cause), "`bodyline losses` says which; " + dismiss
 	case record.Failed:
 		if t.Component == record.BrokerName {
-			return fmt.Sprintf("%s has made %s of dropped messages, most recently about %s", who, some("report"), cause), "`bodyline mqtt clients` shows what waits, and `bodyline recv errors` has the reports; " + dismiss
+			return fmt.Sprintf("%s has made %s, most recently about %s", who, some("report"), cause), "`bodyline mqtt clients` shows what waits, and `bodyline recv errors` has the reports; " + dismiss
 		}
 		return fmt.Sprintf("%s failed on %s, most recently: %s", who, some("value"), cause), "`bodyline recv errors` has them; " + dismiss
 	case record.Dropped:

@@ -1,0 +1,33 @@
+package broker
+
+import "fmt"
+
+// heritage is what a recovery from a backup leaves in a session. The old Body went on after the backup, so
+// the client's side of the session may be newer than the broker's.
+type heritage struct {
+	// Inherited is that of the View of the Body which the session belongs to.
+	Inherited uint64 `json:"inherited,omitempty"`
+	// Outdated has the next connection told that no session is present. The client then forgets its packet identifiers, and subscribes again.
+	Outdated bool `json:"outdated,omitempty"`
+	// Held keeps back the session's queue for as long as the Body is held, since the old Body may have delivered it.
+	Held bool `json:"held,omitempty"`
+}
+
+// inherit takes over a client's session if it comes from an ancestor's backup.
+func (b *Broker) inherit(s *session) {
+	if s.Inherited == b.facts.View.Inherited || s.Port != nil || s.Ended {
+		return
+	}
+	for i, st := range s.stages {
+		if st&^owed == released { // The client has it.
+			s.setStage(i, done)
+		}
+	}
+	s.land()
+	queued := s.waiting.count + s.outstanding + s.owed
+	s.heritage, s.unreleased = heritage{Inherited: b.facts.View.Inherited, Outdated: true, Held: queued > 0}, nil
+	if b.touchTerms(s); s.Held {
+		b.reports = append(b.reports, fmt.Sprintf("%s: its queue of %d is from the backup, and the old Body may have delivered it; "+
+			"it is sent after `bodyline release`, unless a clean session with that id erases it first", s.describe(), queued))
+	}
+}
