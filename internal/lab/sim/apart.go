@@ -7,7 +7,6 @@ import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
-	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
 // Apart implements body.Env. The work is a coroutine, so that a call can take simulated time.
@@ -68,7 +67,7 @@ dawdler "slow" { from = seconds }
 // slowValues has one component take seconds over its values, and too long over one. That one fails, and
 // nothing else notices.
 func (w *world) slowValues() {
-	slow, err := program.Compile("sim.hcl", []byte(w.first.Source+slowBranch), w.kinds, nil)
+	slow, err := dialect.Compile("sim.hcl", []byte(w.first.Source+slowBranch), w.kinds, nil)
 	w.must(err)
 	before := w.newest.Program
 	w.command(record.Command{Deploy: &record.Deploy{Program: slow}}, func(record.Result) {})

@@ -7,6 +7,7 @@ import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
@@ -99,7 +100,7 @@ func (w *world) compile(revision int) *shape.Program {
 	if revision > 0 {
 		source += w.remarks
 	}
-	compiled, err := program.Compile("sim.hcl", []byte(source), w.kinds, nil)
+	compiled, err := dialect.Compile("sim.hcl", []byte(source), w.kinds, nil)
 	w.must(err)
 	return compiled
 }
@@ -120,3 +121,6 @@ func (w *world) instance(name string) component.Instance {
 	}
 	panic("sim: the program has no component " + name)
 }
+
+// dialect is that of simulated programs. A Body of any version takes it, so they can be deployed during an upgrade.
+var dialect = program.Dialect{Language: version.Oldest, AsWritten: true}

@@ -110,7 +110,7 @@ func (e *editor) deployNext() {
 	}
 	e.renames, e.migrations = e.renames+e.random.IntN(2), e.migrations+e.random.IntN(2)
 	source := e.first.Source + e.source(e.workload.Components[e.workload.Inputs[0]].Name)
-	next, err := program.Compile("sim.hcl", []byte(source), e.kinds, nil)
+	next, err := dialect.Compile("sim.hcl", []byte(source), e.kinds, nil)
 	if err == nil {
 		next.Edit, err = program.Deployed{Components: e.deployed.Components, Instances: e.load(e.deployed)}.Edit(next, e.kinds, false)
 	}
