@@ -13,6 +13,8 @@ Even that list rests on records that the stolen member wrote, and members are tr
 **Fix.** The Body asks its owner, and saves the question. A removal without `--keep-tokens` marks as *unconfirmed* each member that the device let in, directly, through its tokens or through another such member, and any that those let in later.
 That is a trouble, which fails `health` until each is kept or removed. `--keep` answers in the same call, and `keep` later. An unconfirmed member cannot confirm any, unless no other is left.
 If the device also let in the member that asks, it was its owner's until then, so earlier invitees are not in question. That spares most who retire a founder from its heir.
+We first followed invites down from the device. A tester (a model) removed the member in between, or revoked the token, and the Body was called healthy with the thief's guest in it. So each later member is now in question
+unless its invite is known to have come from elsewhere (`TestAMemberIsInQuestionUnlessItsInviteLeadsElsewhere`). That sometimes asks needlessly, but also covers members that joined under older versions.
 `coop revoke` asks too, and `coop keep` answers for many Bodies. `coop replace` is for a broken host, and keeps all.
 
 **What lost.** Removing them with their inviter was built and tried on a founder with three invitees: the Body lost every member but one, and `remove` failed on that one. Asking for the time of the theft would be a new option, and no safer than the list that `remove` prints.

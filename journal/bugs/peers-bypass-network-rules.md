@@ -27,6 +27,8 @@ Of any two members, the later therefore may dial the earlier, and the earlier ma
 A folder of an older version starts with its members' present addresses. What is left of the laptop's case, a member that only dials out and a private one that joins after it, is mended by local discovery, or else reported at once as `barred`, and not first when the server dies.
 
 **Cost.** One small synced write on a shared host for each address at which it first meets a later Body's member. Two shared hosts that both move need discovery, `locate` or a rule, and so does a public name that leads to a private address.
+Without local discovery, a shared host that only dials out needs a rule for each private member that joins after it. Until then the Body may survive no loss, as a tester (a model) showed: `health` fails on that host, and the others' `status` says who meets only through a third.
+Taking a third member's word for the address would end that, but the tenant can give its own machine any private address.
 A member that has joined but never run is `barred` on shared hosts until it does. The operator sees the list only after the join, so false members that are planted before it can still be greeted.
 A later Body's tokens, page and other members do not see that host's dial errors.
 

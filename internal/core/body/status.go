@@ -231,6 +231,8 @@ func (m *Member) missingHolders() (missing []string) {
 		case member.ID == m.local.Self.Member:
 		case p != nil && p.Greeted && p.Greeting.Versions.Newest < view.Version:
 			trouble = fmt.Sprintf("needs a release of Bodyline with version %d", view.Version)
+		case m.check.Strays[member.Key].Strayed:
+			trouble = "has stopped as an old disk image"
 		case p == nil || !p.Present():
 			trouble = "is out of reach"
 		case p.ReplicaID != replicaID:

@@ -66,6 +66,6 @@ func relayAdvice(holders []*view.Member, hub *view.Member) string {
 	if !dialable {
 		return "only one holder can be dialled; let another listen, or offer storage on a member that does in its place"
 	}
-	return fmt.Sprintf("%s meet only through %s; mend the network between them, or give one an address that the others reach with --advertise",
+	return fmt.Sprintf("%s meet only through %s; see `bodyline status` on each, mend the network between them, or give one an address that the others reach with --advertise",
 		english.WordSeries(others, "and"), hub.Name)
 }

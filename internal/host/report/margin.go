@@ -60,7 +60,9 @@ func margin(s body.Status) (survives int, advice string) {
 	case s.Needs != 0:
 		return 0, installAdvice(s.Needs, "this host")
 	case s.Forked && s.Strays[s.View.NameOf(s.Self.Member)].Strayed:
-		return 0, salvageStray(s.View.NameOf(s.Self.Member))
+		return 0, salvageStray(s.View, s.View.NameOf(s.Self.Member))
+	case len(roster.Holders) == 1 && s.Strays[roster.Holders[0].Name].Strayed:
+		return 0, salvageStray(s.View, roster.Holders[0].Name)
 	case s.Forked:
 		return 0, "choose the history to keep; stop a holder that has it, run `bodyline recover` there, and join the others from new folders"
 	case s.Split:

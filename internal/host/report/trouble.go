@@ -47,7 +47,7 @@ func troubles(s body.Status, links dials, program *body.Program) []protocol.Trou
 	if names := Unconfirmed(s.View); len(names) > 0 {
 		list = append(list, protocol.Trouble{
 			Kind: protocol.UnconfirmedMember, Count: uint64(len(names)),
-			Summary: "a device that was removed had let in " + english.WordSeries(names, "and") + ", which may be a thief's",
+			Summary: "a device that was removed may have let in " + english.WordSeries(names, "and") + ", perhaps for a thief",
 			Advice:  "run `bodyline keep NAME` for each that you know, and `bodyline remove NAME` for any other",
 		})
 	}
@@ -74,12 +74,16 @@ func strays(s body.Status) (list []protocol.Trouble) {
 		if at := s.Strays[name].LastSent; at != 0 {
 			summary += " (it took its last value at " + time.Unix(0, at).UTC().Format(time.RFC3339) + ")"
 		}
-		list = append(list, protocol.Trouble{Kind: protocol.OldImage, Count: 1, Summary: summary, Advice: salvageStray(name)})
+		list = append(list, protocol.Trouble{Kind: protocol.OldImage, Count: 1, Summary: summary, Advice: salvageStray(s.View, name)})
 	}
 	return list
 }
 
-func salvageStray(name string) string {
+func salvageStray(v *view.View, name string) string {
+	if slices.Equal(view.Names(v.Roster().Holders), []string{name}) && len(v.Members) > 1 {
+		return fmt.Sprintf("%s was the only holder, as far as this host knows; unless the Body goes on elsewhere, stop its standby and run `bodyline recover` there; "+
+			"the same on %[1]s makes a separate Body of what that saved", name)
+	}
 	return fmt.Sprintf("to read what %s saved, stop it and run `bodyline recover` there, which makes a separate Body of it; "+
 		"to bring it back, run `bodyline remove %[1]s --keep-tokens` on another member, and join it from a new folder", name)
 }
