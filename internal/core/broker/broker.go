@@ -24,9 +24,8 @@ type Facts struct {
 	Now  time.Duration
 	Time int64
 	View *view.View
-	// Limit is the most that the Body may store, and Full is set if it stores that much.
-	Limit int64
-	Full  bool
+	// Full is set while the Body stores all that its limit allows, or that its disks have room for.
+	Full bool
 }
 
 // Broker is the broker of one term.

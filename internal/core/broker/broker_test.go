@@ -196,10 +196,11 @@ func TestAFullBrokerStillPassesMessagesAndCountsEveryDrop(t *testing.T) {
 	r := newRig(t)
 	r.client(hello{Client: "away", Expiry: 60}, filter{Text: "news", QoS: 1}).close()
 	here := r.client(hello{Client: "here", ReceiveMaximum: 1}, filter{Text: "news", QoS: 1})
-	source := r.client(hello{Client: "source"})
+	source := r.client(hello{Client: "source", Version5: true})
 	source.publish(message{Topic: "old", Retain: true}, "1")
+	source.publish(message{Topic: "bulk", Retain: true}, strings.Repeat("x", 1<<19))
 	r.settle()
-	r.facts.Full, here.orders = true, nil
+	r.facts.View.Settings.LimitBytes, here.orders = 1<<20, nil
 	for range 3 {
 		source.publish(message{Topic: "news", QoS: 1}, "x")
 		r.settle()
@@ -216,6 +217,23 @@ func TestAFullBrokerStillPassesMessagesAndCountsEveryDrop(t *testing.T) {
 	r.expectReports(`client "away": dropped 1 message for it, because the broker has no room to queue more`,
 		`client "source": dropped 1 message from it, the last to "new", because the broker has no room to retain more`,
 		`client "away": dropped 2 messages for it, because the broker has no room to queue more`)
+}
+
+func TestAFullBodyRefusesWhatItCannotQueueAndDropsNothingAcknowledged(t *testing.T) {
+	r := newRig(t)
+	away := hello{Client: "away", Expiry: 60}
+	r.client(away, filter{Text: "news", QoS: 1}).close()
+	source := r.client(hello{Client: "source"}, filter{Text: "other"})
+	r.facts.Full = true
+	source.publish(message{Topic: "news", QoS: 1}, "fits"+strings.Repeat(" ", passingBytes))
+	source.publish(message{Topic: "other", QoS: 1}, "before")
+	source.publish(message{Topic: "news", QoS: 1}, "too much")
+	source.publish(message{Topic: "other", QoS: 1}, "after")
+	if r.settle(); source.orders[len(source.orders)-1].Kind != brokerlink.Disconnect {
+		t.Fatal("a client that cannot be told of a refusal kept its connection")
+	}
+	source.expect("other=before q0", "refused 97")
+	r.client(away).expect("news=fits q1")
 }
 
 func TestPacketIdentifiersGoRound(t *testing.T) {

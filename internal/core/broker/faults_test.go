@@ -1,54 +1,24 @@
 package broker
 
 import (
-	"bytes"
 	"fmt"
 	"math/rand/v2"
-	"slices"
-	"strconv"
 	"testing"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/lab/mqttmodel"
 )
 
-// device follows MQTT's rules for a client with a lasting session. It publishes numbers on its own topic, and checks everyone's.
+// device is a model client on a rig's connection.
 type device struct {
-	t    *testing.T
-	name string
-	qos  byte
+	*mqttmodel.Device
 	conn *conn
-	// ready is set once conn has had its CONNACK, and known once any has.
-	ready, known bool
-
-	published int
-	// unacknowledged holds its own packet identifiers, which are the numbers, and receipted those that have had a PUBREC.
-	unacknowledged []uint16
-	receipted      map[uint16]bool
-	// held has the broker's QoS 2 identifiers until their PUBREL, and highest the last number on each topic.
-	held    map[uint16]bool
-	highest map[string]int
 }
 
 func (d *device) reconnect(h *host, receiveMaximum uint16) {
-	d.conn, d.ready = h.connect(brokerlink.Hello{Client: d.name, Expiry: brokerlink.Forever, ReceiveMaximum: receiveMaximum}), false
-}
-
-func (d *device) publish() {
-	if d.ready {
-		d.published++
-		d.unacknowledged = append(d.unacknowledged, uint16(d.published))
-		d.transmit(uint16(d.published))
-	}
-}
-
-func (d *device) transmit(n uint16) {
-	if d.receipted[n] {
-		d.conn.send(brokerlink.Release, n, nil)
-		return
-	}
-	payload := fmt.Appendf(nil, "%*d", int(n%3)*copiedBytes/2, n) // every third is large
-	d.conn.send(brokerlink.Publish, n, brokerlink.Message{Topic: d.name, QoS: d.qos, Payload: payload}.Encode())
+	d.conn = h.open()
+	d.Connect(d.conn.send, receiveMaximum)
 }
 
 // read handles one packet, and reports whether there was one.
@@ -57,72 +27,36 @@ func (d *device) read() bool {
 		return false
 	}
 	o := d.conn.orders[0]
-	d.conn.orders = d.conn.orders[1:]
-	switch o.Kind {
-	case brokerlink.ConnAck:
-		if o.Again != d.known {
-			d.t.Fatalf("%s has lost its session", d.name)
-		}
-		d.ready, d.known = true, true
-		for _, n := range d.unacknowledged {
-			d.transmit(n)
-		}
-	case brokerlink.PubRec:
-		d.receipted[o.Packet] = true
-		d.transmit(o.Packet)
-	case brokerlink.PubAck, brokerlink.PubComp:
-		d.unacknowledged = slices.DeleteFunc(d.unacknowledged, func(n uint16) bool { return n == o.Packet })
-	case brokerlink.PubRel:
-		delete(d.held, o.Packet)
-		d.conn.send(brokerlink.Complete, o.Packet, nil)
-	case brokerlink.Deliver:
-		d.receive(o)
-	case brokerlink.Disconnect:
+	if d.conn.orders = d.conn.orders[1:]; o.Kind == brokerlink.Disconnect {
 		d.conn.close()
+	} else if err := d.Take(o); err != nil {
+		d.conn.host.rig.t.Fatal(err)
 	}
 	return true
 }
 
-func (d *device) receive(o brokerlink.Order) {
-	d.conn.written(o)
-	if o.QoS == 1 {
-		d.conn.send(brokerlink.Complete, o.Packet, nil)
-	} else if d.conn.send(brokerlink.Receive, o.Packet, nil); d.held[o.Packet] {
-		return
-	}
-	d.held[o.Packet] = o.QoS == 2
-	m, _ := brokerlink.DecodeMessage(o.Message)
-	n, err := strconv.Atoi(string(bytes.TrimSpace(m.Payload)))
-	if highest := d.highest[m.Topic]; err != nil || n > highest+1 || o.QoS == 2 && n <= highest {
-		d.t.Fatalf("%s got %d after %d from %s, at QoS %d", d.name, n, highest, m.Topic, o.QoS)
-	}
-	d.highest[m.Topic] = max(d.highest[m.Topic], n)
-}
-
 func TestNothingAcknowledgedIsLostReorderedOrDoubledUnderFaults(t *testing.T) {
-	for seed := range uint64(200) {
+	seeds := map[bool]uint64{true: 20, false: 200}[testing.Short()]
+	for seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			r, random := newRig(t), rand.New(rand.NewPCG(seed, 0))
-			devices := make([]*device, 4)
-			for i := range devices {
-				d := &device{t: t, name: fmt.Sprint("device", i), qos: byte(1 + i%2), receipted: map[uint16]bool{}, held: map[uint16]bool{}, highest: map[string]int{}}
+			var models []*mqttmodel.Device
+			var devices []*device
+			for i := range 4 {
+				d := &device{Device: mqttmodel.New(fmt.Sprint("device", i), byte(1+i%2))}
 				d.reconnect(r.hosts[i%3], 0)
-				d.conn.subscribe(brokerlink.Filter{Text: "#", QoS: 2})
-				r.settle()
-				d.read()
-				devices[i] = d
+				models, devices = append(models, d.Device), append(devices, d)
 			}
+			heal(r, devices)
 			for range 4000 {
 				stir(r, devices[random.IntN(len(devices))], r.hosts[random.IntN(3)], random)
 			}
 			heal(r, devices)
+			if err := mqttmodel.Unfinished(models); err != nil {
+				t.Fatal(err)
+			}
 			for _, d := range devices {
-				for _, from := range devices {
-					if d.highest[from.name] != from.published || len(from.unacknowledged) > 0 {
-						t.Fatalf("%s got %d of %d from %s, which still waits for %v", d.name, d.highest[from.name], from.published, from.name, from.unacknowledged)
-					}
-				}
-				r.hosts[0].connect(brokerlink.Hello{Client: d.name, Clean: true}).close()
+				r.hosts[0].connect(brokerlink.Hello{Client: d.Name, Clean: true}).close()
 			}
 			if r.checkEmpty(); len(r.reports) > 0 {
 				t.Fatal(r.reports)
@@ -149,7 +83,7 @@ func stir(r *rig, d *device, h *host, random *rand.Rand) {
 	case n < 120 && d.conn.closed:
 		d.reconnect(h, 0)
 	case n < 120:
-		d.publish()
+		d.Publish()
 	case n < 250:
 		r.tick(time.Millisecond)
 		r.step()

@@ -1,6 +1,11 @@
 package broker
 
-import "time"
+import (
+	"cmp"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/view"
+)
 
 // The limits that docs/broker.md states.
 const (
@@ -14,7 +19,7 @@ const (
 	// The broker may fill 1/brokerShare of the Body's limit, and one session's queue 1/queueShare.
 	brokerShare = 2
 	queueShare  = 16
-	// passingBytes may wait for a connected client even in a full broker, so that absent clients cannot stop the others.
+	// passingBytes may wait for a client even when room is short, so that those who keep up are not stopped.
 	passingBytes = 256 << 10
 	// ListenerGrace is how long a listener may be out of reach before its connections count as lost.
 	ListenerGrace = 5 * time.Second
@@ -39,5 +44,19 @@ const (
 	timerGap = 100 * time.Millisecond
 )
 
-// full reports whether the broker must not store more.
-func (b *Broker) full() bool { return b.facts.Full || b.store.bytes >= b.facts.Limit/brokerShare }
+// limit is what the owner and the hosts allow the Body to store. It leaves out the room on their disks, since
+// acknowledged messages are dropped by this limit, and a passing fault must not do that.
+func (b *Broker) limit() int64 {
+	v := b.facts.View
+	limit := cmp.Or(v.Settings.LimitBytes, view.DefaultLimitBytes)
+	if member := v.LeastShare(); member != nil {
+		return min(limit, member.DiskShare)
+	}
+	return limit
+}
+
+// overShare reports whether the broker stores all that it may.
+func (b *Broker) overShare() bool { return b.store.bytes >= b.limit()/brokerShare }
+
+// behind reports whether more waits for a session than is only passing through.
+func (s *session) behind() bool { return s.waiting.weight >= passingBytes }

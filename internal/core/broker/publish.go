@@ -15,13 +15,23 @@ func (b *Broker) takePublish(s *session, e brokerlink.Event) bool {
 	case message.QoS == 0:
 		b.publish(s, &message, e.Body)
 	case message.QoS == 1:
-		b.reply(s, brokerlink.PubAck, e.Packet, b.publish(s, &message, e.Body))
-	case s.Bounded && len(s.unreleased) >= brokerlink.MaxUnreleased && !slices.Contains(s.unreleased, e.Packet):
+		b.acknowledge(s, brokerlink.PubAck, e.Packet, b.publish(s, &message, e.Body))
+	case s.Version5 && len(s.unreleased) >= brokerlink.MaxUnreleased && !slices.Contains(s.unreleased, e.Packet):
 		b.expel(s, brokerlink.TooManyUnreleased)
 	default:
-		b.reply(s, brokerlink.PubRec, e.Packet, b.publishOnce(s, &message, e))
+		b.acknowledge(s, brokerlink.PubRec, e.Packet, b.publishOnce(s, &message, e))
 	}
 	return ok
+}
+
+// acknowledge answers a PUBLISH. Before version 5 the answer cannot refuse, and it must mean that the message is saved.
+// So the connection ends instead, which also keeps the client's later messages from passing this one.
+func (b *Broker) acknowledge(s *session, kind brokerlink.OrderKind, packet uint16, code byte) {
+	if code >= brokerlink.FirstFailure && !s.Version5 {
+		b.expel(s, code)
+	} else {
+		b.reply(s, kind, packet, code)
+	}
 }
 
 // publishOnce saves a QoS 2 message's identifier in the step that routes it, so that a repeat is known on any host.
@@ -63,11 +73,23 @@ func (b *Broker) publish(from *session, message *brokerlink.Message, encoded []b
 		return refuse(brokerlink.InvalidTopic, "that is not a valid topic")
 	case !b.mayWrite(from, message.Topic):
 		return refuse(brokerlink.NotAuthorized, "its user may not publish there")
+	case b.facts.Full && message.QoS > 0 && from.listener != nil && b.wouldPileUp(message.Topic):
+		return refuse(brokerlink.QuotaExceeded, "the Body is full and a subscriber is behind")
 	case message.Retain && !b.retain(message, &it):
 		return refuse(brokerlink.QuotaExceeded, "the broker has no room to retain more")
 	}
 	b.route(from, message, &it)
 	return brokerlink.Success
+}
+
+// wouldPileUp reports whether a message would join a long queue. A full Body refuses that, as its inputs do, rather than acknowledge and drop it.
+func (b *Broker) wouldPileUp(topic string) (would bool) {
+	behind := func(sub *subscription) bool { return sub.session.behind() && (sub.QoS > 0 || sub.session.Port != nil) }
+	b.routes.match(topic, func(n *node) {
+		would = would || slices.ContainsFunc(n.subscriptions, behind) ||
+			slices.ContainsFunc(n.groups, func(g *group) bool { return slices.ContainsFunc(g.members, behind) })
+	})
+	return would
 }
 
 // route gives each session that subscribes one copy, at the highest QoS of its filters, and each group one more.
@@ -124,10 +146,15 @@ func (b *Broker) offer(s *session, it *item) {
 // enqueue has an item wait, if there is room. A subscription's marker is small, and gets further room, so that a
 // client that returns to a full queue still gets its retained messages.
 func (b *Broker) enqueue(s *session, it *item) {
+	room := b.limit() / queueShare
+	if it.replay != "" {
+		room *= 2
+	}
+	short := b.overShare() && (!s.connected() || s.behind()) || b.facts.Full && it.qos == 0 && s.behind()
 	switch {
-	case s.waiting.weight >= b.facts.Limit/queueShare && (it.replay == "" || s.waiting.weight >= 2*b.facts.Limit/queueShare):
+	case s.waiting.weight >= room:
 		b.drop(s, "for it, because its queue is full")
-	case b.full() && it.replay == "" && (!s.connected() || s.waiting.weight >= passingBytes):
+	case short && it.replay == "":
 		b.drop(s, "for it, because the broker has no room to queue more")
 	default:
 		s.waiting.push(it)

@@ -77,7 +77,7 @@ type conn struct {
 }
 
 func newRig(t *testing.T) *rig {
-	r := &rig{t: t, facts: Facts{Now: time.Hour, Time: 1e18, Limit: 1 << 30, View: &view.View{Settings: view.Settings{MQTTAnonymous: true}}}}
+	r := &rig{t: t, facts: Facts{Now: time.Hour, Time: 1e18, View: &view.View{Settings: view.Settings{MQTTAnonymous: true}}}}
 	for i := range r.saved {
 		r.saved[i] = map[string][]byte{}
 	}
@@ -215,10 +215,15 @@ func (r *rig) checkEmpty() {
 	}
 }
 
-func (h *host) connect(hello brokerlink.Hello) *conn {
+func (h *host) open() *conn {
 	h.lastConn++
 	c := &conn{host: h, number: h.lastConn}
 	h.conns[c.number] = c
+	return c
+}
+
+func (h *host) connect(hello brokerlink.Hello) *conn {
+	c := h.open()
 	c.send(brokerlink.Connect, 0, wire.MustJSON(hello))
 	return c
 }

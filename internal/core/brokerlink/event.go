@@ -61,8 +61,8 @@ type Hello struct {
 	Expiry uint32 `json:"expiry,omitempty"`
 	// ReceiveMaximum bounds the unacknowledged deliveries, unless it is 0.
 	ReceiveMaximum uint16 `json:"receive_maximum,omitempty"`
-	// Bounded is set if the client is told of MaxUnreleased, and so can be held to it.
-	Bounded bool `json:"bounded,omitempty"`
+	// Version5 is set if the client can be given a reason for a refusal, and is told of MaxUnreleased.
+	Version5 bool `json:"version5,omitempty"`
 	// Will is an encoded Message.
 	Will      []byte `json:"will,omitempty"`
 	WillDelay uint32 `json:"will_delay,omitempty"`

@@ -21,7 +21,7 @@ func (l *Leader) runningBroker() *broker.Broker {
 func (l *Leader) brokerFacts() broker.Facts {
 	return broker.Facts{
 		Now: l.member.Now, Time: l.clock.BodyTime(l.speculative), View: l.speculative.View,
-		Limit: l.storage.Limit(), Full: l.storage.Full(),
+		Full: l.storage.Full(),
 	}
 }
 

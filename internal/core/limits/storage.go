@@ -97,9 +97,6 @@ func (s *Storage) Decide(saved *ledger.Ledger, speculative *ledger.Speculative, 
 	return Verdict{Marks: r.marksToLog(now), Recheck: len(s.flooding) > 0 || s.Full(), Retell: r.hold(reasons)}
 }
 
-// Limit is the most that the Body could store at the last measurement.
-func (s *Storage) Limit() int64 { return s.limit.bytes }
-
 // LimitNow works the Limit out afresh, without measuring the Body.
 func (s *Storage) LimitNow(saved *view.View) int64 { return s.leastLimit(saved).bytes }
 

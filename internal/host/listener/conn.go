@@ -66,6 +66,15 @@ func (c *conn) Read(p []byte) (n int, err error) {
 // part bounds the wait for the last writes, so that a client that reads nothing cannot keep its connection.
 func (c *conn) part() { _ = c.socket.SetWriteDeadline(time.Now().Add(partingPatience)) }
 
+// hangUp ends the connection once the client has had time to read the last packets. Closing a socket that has
+// unread input would reset it, and could destroy them.
+func (c *conn) hangUp() {
+	if half, ok := c.socket.(interface{ CloseWrite() error }); ok {
+		_ = half.CloseWrite() // The socket may be closed already.
+	}
+	time.AfterFunc(partingPatience, func() { c.socket.Close() })
+}
+
 // run serves an admitted client until its connection ends. It reports true if the hub ended before the broker had answered.
 func (c *conn) run(h *hub, hello *brokerlink.Hello) (again bool) {
 	ch := h.open(c.part)
@@ -92,7 +101,7 @@ func (c *conn) run(h *hub, hello *brokerlink.Hello) (again bool) {
 		err := c.write(ctx, ch, first)
 		// After a failed write, the client's last packets may still be there to read.
 		if end(err); errors.Is(err, errEnded) {
-			c.socket.Close()
+			c.hangUp()
 		}
 	}()
 	farewell, err := c.read(ctx, ch.send)

@@ -62,7 +62,7 @@ func (c *conn) readHello(pk *packets.Packet) (*brokerlink.Hello, error) {
 	}
 	p, properties := &pk.Connect, &pk.Properties
 	hello := &brokerlink.Hello{Client: p.ClientIdentifier, Clean: p.Clean, Expiry: properties.SessionExpiryInterval, ReceiveMaximum: properties.ReceiveMaximum}
-	if hello.Bounded = c.version == version5; c.version < version5 && !p.Clean {
+	if hello.Version5 = c.version == version5; c.version < version5 && !p.Clean {
 		hello.Expiry = brokerlink.Forever
 	}
 	if hello.Client == "" {

@@ -115,11 +115,6 @@ func (w *writer) reply(o *brokerlink.Order) error {
 		return pk.PingrespEncode(&w.out)
 	case packets.Pubrel:
 		pk.FixedHeader.Qos = 1
-	case packets.Puback, packets.Pubrec:
-		// Before version 5 these cannot refuse, and an acknowledgement must mean that the message is saved.
-		if w.version < version5 && o.Code() >= brokerlink.FirstFailure {
-			return errEnded
-		}
 	}
 	return pk.PubackEncode(&w.out) // All four acknowledgements have one layout.
 }
