@@ -61,3 +61,32 @@ which is what made one commit possible while other work went on.
 | `Ledger` and `Speculative` implement `Shelf` through small wrappers | Exported methods | Nobody but the judge should add a chunk. |
 
 The price is that about 30 of the judge's helpers are now exported for `ledger` and `preview`.
+
+## Splitting the leader
+
+`Leader` had 198 methods, and each could reach every field, stream and peer. A test of the choice of holders needed a running replica. `runner` had passed the 5,500 lines that a package of the core may have.
+
+| Package | Lines before | Lines after | Holds |
+|---|---|---|---|
+| `leader` | 4,657 | 3,476 | Proposing, feeds, plans and resigning. `Leader` has 146 methods. |
+| `holders`, which takes in `reconfig` | 183 | 842 | Fitness, absences, stand-ins and the next change of holders |
+| `limits` | | 956 | The bounds on storage and errors, pauses, and the pace of paths and holders |
+| `runner` | 5,616 | 5,282 | One member's components |
+| `briefing` | | 369 | What the leader tells a runner: its start, and the answers to its questions |
+
+`holders` and `limits` take facts and return decisions, which the leader appends or sends. `depguard` lists all that either may import.
+
+The simulator's digests of seeds 1 to 2,000 were unchanged by commits `63055d2b`, `ff536d19` and `52beef2a`. Other work landed between those, so the comparison applied only these three to the tree before the first.
+The same two trees ran `bodylab bench --seed 1 --losses 0 --cores 2 --duration 10s` six times each, interleaved, on a busy machine. The servers' CPU for each input had a median of 96 µs before (87 to 139) and 93 µs after (82 to 106).
+That shows no change, but could hide one of several percent. A test checks that gathering the facts allocates nothing.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| `holders.Facts` is copied into reused slices, only when a review is due | An interface that the leader implements | An interface would hold the leader under another name, and tests would need a fake one. |
+| `limits.Disk` is gathered when a hello or a leader stream changes it | Gathering it in each poll | The limit is checked in every poll. The price is three places that must call `noteDisks`. |
+| `limits.Storage` reads the ledgers that it is shown | Copying their sizes into facts | A copy grows with the program, and most of it matters only when the Body is full. A test makes a ledger in memory, without a replica. |
+| `limits.Pace` is given a function for the size of a stretch of the log | Sizes among the facts | Only the chase knows which stretches it needs. |
+| The leader still decides how much log to keep, and when a change may open an epoch | Moving those to `holders` | They depend on the replica's log and on the plans. |
+| `runner` imports `briefing`, and reads the start itself | A package with both ends of the encoding | The runner builds its units as it reads, so that would need a second form of every start. |
+
+These alternatives were weighed, not built.
