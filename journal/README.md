@@ -12,6 +12,8 @@ today's are in [performance](../docs/performance.md).
 | [Running ahead](running-ahead.md) | Only what leaves the Body waits for a commit. |
 | [Holders](holders.md) | Any member with a disk can hold. |
 | [Disk rules](disk-rules.md) | A disk is stale, current or rebooted, and no timer decides which. |
+| [A new term after a reboot](new-term.md) | A roll call that lacks a holder takes a second round. |
+| [Versions](versions.md) | A version gates what is written, never a verdict. |
 | [Holders that differ](accord.md) | A replica that rejects a record stops, and a majority says who is right. |
 | [Admissions](admissions.md) | A newcomer proves its join by signatures. |
 | [Time](time.md) | A step of the time is part of a plan. |
@@ -73,6 +75,10 @@ today's are in [performance](../docs/performance.md).
 | [The sun](sun.md) | A period's order is decided once. |
 | [Effects](effects.md) | Claim, act and confirm. |
 | [MQTT](mqtt.md) | One session, and an account of every message. |
+| [An input's session](mqtt-live-subscriptions.md) | It carries only new messages, and a guest fetches the retained ones. |
+| [The broker](broker.md) | Listeners save nothing, and its state is a component's. |
+| [Languages](languages.md) | A program names its version, so that device types can grow. |
+| [A command's warden](command-warden.md) | The host's own program ends all that a command starts. |
 | [Whole readings](whole-readings.md) | A line counts only with both its ends. |
 
 | Checking | Decision |
@@ -83,4 +89,5 @@ today's are in [performance](../docs/performance.md).
 | [The tail of recoveries](tails.md) | Shorten the slow runs, not the failing seeds. |
 | [The fleet](fleet.md) | One schedule, worked out on every machine. |
 | [The audit](audit.md) | A checker written from the manual alone, on separate machines. |
+| [Stored verdicts](stored-verdicts.md) | Folders, logs and verdicts are kept from each release. |
 | [Steady tests](steady-tests.md) | Real hosts do not share the cores with searches. |

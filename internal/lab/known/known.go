@@ -1,4 +1,4 @@
-// Package known marks the tests that show an open bug, each of which has a line in the README's known issues.
+// Package known marks the tests that show an open bug, each of which has a row in docs/known-issues.md.
 //
 // Such a test begins with
 //
@@ -32,7 +32,7 @@ func Bug(t *testing.T, failure string) (done bool) {
 	}
 	switch output, failed := runApart(t); {
 	case !failed:
-		t.Errorf("the known bug no longer shows: remove its mark and its line in the README\n%s", output)
+		t.Errorf("the known bug no longer shows: remove its mark and its row in docs/known-issues.md\n%s", output)
 	case !strings.Contains(output, failure):
 		t.Errorf("the test fails, but not with %q:\n%s", failure, output)
 	default:
