@@ -72,6 +72,7 @@ func (l *listening) newConnection() *connection {
 func (c *connection) attach() (err error) {
 	c.client, err = c.connect(c.ctx, c.site, mqttclient.Options{
 		ID: c.session.clientID(), Session: sessionLife, Window: window, Lossy: c.numbered, Receive: c.receive, MaxPayload: device.MaxPayload,
+		ExpectsVersion5: c.needsIdentifiers(),
 	})
 	return err
 }
@@ -227,9 +228,7 @@ type admission struct {
 func (c *connection) admit(received mqttclient.Received) (a admission, taken bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.gauge.add(time.Now(), received.Message) {
-		go func() { _ = c.marks.MayHaveMissed(c.ctx, mayMissBehind) }() // it fails only if the run is over
-	}
+	c.watchForBursts(&c.gauge, received.Message)
 	if received.QoS > 0 || c.gauge.bytes >= burstBytes {
 		c.heard = c.heard || received.Topic != versionTopic
 		c.quiet.Reset(lull)

@@ -72,6 +72,7 @@ type fetch struct {
 	// bytes is the size of those, and total that of all so far.
 	bytes, total int
 	err          error
+	gauge        gauge
 }
 
 // fetchRetained offers the replays of a session with live subscriptions, unless this run has done so.
@@ -140,6 +141,9 @@ func (f *fetch) receive(received mqttclient.Received, ack func()) {
 	m.Topic, m.Retained = &received.Topic, new(true)
 	size := len(received.Topic) + len(received.Payload)
 	f.mu.Lock()
+	if received.QoS == 0 { // The broker sends the others again if it drops them.
+		f.session.watchForBursts(&f.gauge, received.Message)
+	}
 	f.waiting, f.bytes, f.total = append(f.waiting, m), f.bytes+size, f.total+size
 	full := f.bytes > fetchBytes
 	f.mu.Unlock()

@@ -78,6 +78,9 @@ func (s *subscriber) HearsAllOf(before component.Source) bool {
 	return is && old.reader.Address == s.reader.Address && slices.Equal(device.Union(old.filters, s.filters), s.filters)
 }
 
+// needsIdentifiers reports whether the input runs only at a broker with the subscription identifiers of MQTT 5.
+func (s *subscriber) needsIdentifiers() bool { return s.overlapping && !s.former }
+
 // Probe refuses a broker at which the input would lose or double messages.
 func (s *subscriber) Probe(site component.Site) error {
 	ctx := context.Background()
@@ -86,7 +89,7 @@ func (s *subscriber) Probe(site component.Site) error {
 		return soonAgain(err)
 	}
 	defer first.Close()
-	if s.overlapping && !s.former && !first.Identifies() {
+	if s.needsIdentifiers() && !first.Identifies() {
 		return fmt.Errorf("%s lacks the subscription identifiers of MQTT 5, so a message that matches two of the topics could count twice; use topics that do not overlap", s.url)
 	}
 	second, err := s.connect(ctx, site, guest())

@@ -61,6 +61,13 @@ type gauge struct {
 	bytes           int
 }
 
+// watchForBursts counts a message on its connection's gauge, and reports a burst as a possible loss.
+func (l *listening) watchForBursts(g *gauge, m *mqttclient.Message) {
+	if g.add(time.Now(), m) {
+		go func() { _ = l.marks.MayHaveMissed(l.ctx, mayMissBehind) }() // It fails only if the run is over.
+	}
+}
+
 // add counts a message, and reports whether it completes a burst that is news. Any message takes
 // room in the connection, and one without a number counts a KiB more.
 func (g *gauge) add(now time.Time, m *mqttclient.Message) bool {

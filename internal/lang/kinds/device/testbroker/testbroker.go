@@ -174,6 +174,16 @@ func (b *Broker) BurstOf(size int, topic string, first, last int) {
 
 // Old returns a URL at which the broker refuses every version but 3.1.1, as an old one does.
 func (b *Broker) Old() string {
+	return b.Behind(func(hello []byte) ([]byte, bool) {
+		return []byte{0x20, 2, 0, 1}, bytes.Contains(hello, []byte("MQTT\x04"))
+	})
+}
+
+// Doorman judges a client by its first packet. One that is not admitted gets the refusal, and is hung up on.
+type Doorman func(hello []byte) (refusal []byte, admitted bool)
+
+// Behind returns another address of the broker, at which a Doorman stands.
+func (b *Broker) Behind(doorman Doorman) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		b.t.Fatal(err)
@@ -185,18 +195,18 @@ func (b *Broker) Old() string {
 			if err != nil {
 				return
 			}
-			go b.relayOld(client)
+			go b.relay(client, doorman)
 		}
 	}()
 	return "mqtt://" + listener.Addr().String()
 }
 
-func (b *Broker) relayOld(client net.Conn) {
+func (b *Broker) relay(client net.Conn, doorman Doorman) {
 	defer client.Close()
 	hello := make([]byte, 1024)
 	size, _ := client.Read(hello)
-	if !bytes.Contains(hello[:size], []byte("MQTT\x04")) {
-		_, _ = client.Write([]byte{0x20, 2, 0, 1})
+	if refusal, admitted := doorman(hello[:size]); !admitted {
+		_, _ = client.Write(refusal)
 		return
 	}
 	server, err := net.Dial("tcp", strings.TrimPrefix(b.URL, "mqtt://"))

@@ -54,6 +54,8 @@ type Options struct {
 	// Lossy is for a broker that answers in order, but drops packets when the connection is full.
 	// The client then finds out if an answer was dropped, and ends with ErrDropped.
 	Lossy bool
+	// ExpectsVersion5 is set if the broker is known to have had version 5. Only a refusal then leads to 3.1.1, and a hang-up never does.
+	ExpectsVersion5 bool
 	// Receive is called with each message in turn, and calls ack when the broker may forget it.
 	// A payload past MaxPayload is cut, but stays longer than that.
 	Receive    func(m Received, ack func())
@@ -102,10 +104,14 @@ func Connect(ctx context.Context, o Options) (*Client, error) {
 	c, err := connect(ctx, o, version5)
 	// Some old brokers only hang up, and so does any that is restarting. It counts once the broker is seen to be up.
 	if errors.Is(err, ErrHungUp) {
-		if err := awake(ctx, o); err != nil {
+		if err := answers(ctx, o, version311); err != nil {
 			return nil, err
 		}
 		c, err = connect(ctx, o, version5)
+	}
+	// A broken link looks the same, so the broker must also hang up on a guest.
+	if errors.Is(err, ErrHungUp) && (o.ExpectsVersion5 || !errors.Is(answers(ctx, o, version5), ErrHungUp)) {
+		return nil, err
 	}
 	if !errors.Is(err, errVersion) && !errors.Is(err, ErrHungUp) {
 		return c, err
@@ -123,9 +129,9 @@ var (
 	ErrHungUp = errors.New("the broker hung up without an answer")
 )
 
-// awake returns nil if a broker answers in version 3.1.1, though it be with a refusal. It touches no session.
-func awake(ctx context.Context, o Options) error {
-	c, err := connect(ctx, Options{Dial: o.Dial, ID: "bodyline" + rand.Text()[:15], Username: o.Username, Password: o.Password}, version311)
+// answers returns nil if a broker answers a greeting in this version, even with a refusal. It touches no session.
+func answers(ctx context.Context, o Options, d dialect) error {
+	c, err := connect(ctx, Options{Dial: o.Dial, ID: "bodyline" + rand.Text()[:15], Username: o.Username, Password: o.Password}, d)
 	if err == nil {
 		c.Close()
 	} else if _, refused := errors.AsType[Refusal](err); !refused && !errors.Is(err, errVersion) {
