@@ -8,6 +8,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
+	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
 // None and DefaultPort are for Options.Listen and Options.Advertise.
@@ -35,7 +36,7 @@ func (s settings) with(options Options) settings {
 }
 
 // bind listens, and sets Bound. Where the port is the host's to choose, it keeps the one it had.
-func (s *settings) bind() (listener net.Listener, err error) {
+func (s *settings) bind() (listener *transport.Port, err error) {
 	name, port, _ := net.SplitHostPort(s.Listen)
 	kept := s.Bound.Port()
 	switch s.Listen {
@@ -45,10 +46,10 @@ func (s *settings) bind() (listener net.Listener, err error) {
 		port, kept = "0", cmp.Or(kept, DefaultPort)
 	}
 	if port == "0" {
-		listener, _ = net.Listen("tcp", hostdir.WithPort(name, kept)) // if it is taken, any other will do
+		listener, _ = transport.Listen(hostdir.WithPort(name, kept)) // if it is taken, any other will do
 	}
 	if listener == nil {
-		if listener, err = net.Listen("tcp", net.JoinHostPort(name, port)); err != nil {
+		if listener, err = transport.Listen(net.JoinHostPort(name, port)); err != nil {
 			return nil, err
 		}
 	}

@@ -143,7 +143,7 @@ func Open(options Options) (_ *Host, err error) {
 }
 
 // load reads the identity and binds the port that it and the options name.
-func (h *Host) load() (listener net.Listener, memberships []membership, err error) {
+func (h *Host) load() (listener *transport.Port, memberships []membership, err error) {
 	if h.identity, err = openIdentity(h.options.Dir); err != nil {
 		return nil, nil, err
 	}
@@ -168,7 +168,7 @@ func (h *Host) load() (listener net.Listener, memberships []membership, err erro
 	return listener, memberships, nil
 }
 
-func (h *Host) assemble(listener net.Listener) {
+func (h *Host) assemble(listener *transport.Port) {
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.abort = sync.OnceValue(h.stop)
 	h.loop = loop.New()

@@ -65,11 +65,7 @@ type switchboard struct {
 }
 
 func (t *Transport) listenForDatagrams() {
-	at, ok := t.config.Listener.Addr().(*net.TCPAddr)
-	if !ok {
-		return
-	}
-	port, err := nonblock.ListenDatagrams(*at)
+	port, err := t.config.Listener.datagrams, t.config.Listener.problem
 	if err != nil {
 		t.config.Logger.Warn("heartbeats will share the stream, so a lost host takes longer to notice", "error", err)
 		return

@@ -3,7 +3,6 @@ package transport_test
 import (
 	"crypto/tls"
 	"log/slog"
-	"net"
 	"testing"
 	"time"
 
@@ -57,7 +56,7 @@ func startWith(t testing.TB, private []byte, adjust func(*transport.Config)) *no
 	n := &node{private: private}
 	n.certificate, n.key, err = transport.Certificate(private)
 	must(t, err)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := transport.Listen("127.0.0.1:0")
 	must(t, err)
 	n.addr = listener.Addr().String()
 	turns := loop.New()

@@ -31,8 +31,8 @@ type Config struct {
 	// Certificate and Key come from the function Certificate.
 	Certificate tls.Certificate
 	Key         ident.Key
-	// Listener accepts TCP connections. The Transport closes it.
-	Listener net.Listener
+	// Listener takes connections and datagrams. The Transport closes it.
+	Listener *Port
 	Logger   *slog.Logger
 	// Loop reads the sockets and times the beats. It must outlast the Transport.
 	Loop *loop.Loop
@@ -154,9 +154,6 @@ func (t *Transport) Close() {
 	t.cancel()
 	t.mu.Unlock()
 	_ = t.config.Listener.Close() // nothing is lost if it fails
-	if t.board.port != nil {
-		t.board.port.Close()
-	}
 	for _, s := range t.sessions(nil) {
 		s.end(errClosed)
 	}
