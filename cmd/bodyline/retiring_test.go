@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/hearthnet/bodyline"
 )
@@ -278,4 +279,23 @@ func TestARetiringHolderSaysWhoCanInviteItsHeir(t *testing.T) {
 	heir := newDevice(t, "heir").join(board, "storage")
 	heir.await("the removal's end", func(s bodyline.Status) bool { return s.Leader == "heir" && !someoneRetires(s) })
 	heir.do("remove", "absent")
+}
+
+// A member that has just started uses a tunnel until its own dial gets through. A short cut stands in for that slow dial.
+func TestARemovalWaitsForALinkThatIsAboutToComeUp(t *testing.T) {
+	t.Parallel()
+	server := newDevice(t, "server").found("storage")
+	newDevice(t, "laptop").join(server, "display")
+	pi := labDevice(t, "pi", 0).join(server, "sensor")
+	pi.awaitUp("server", "laptop")
+	pi.impose("cut", []string{"server"})
+	server.await("a tunnel to the pi", func(s bodyline.Status) bool {
+		return slices.ContainsFunc(s.Members, func(m bodyline.MemberStatus) bool { return m.Up && m.Via == "laptop" })
+	})
+	removal := start(t, "remove", "laptop", "--shrink", "--dir", server.dir)
+	time.Sleep(500 * time.Millisecond)
+	pi.impose("cut", nil)
+	if status := removal.wait(); status != 0 {
+		t.Errorf("remove ended with status %d", status)
+	}
 }

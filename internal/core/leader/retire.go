@@ -24,11 +24,18 @@ func (l *Leader) checkRetire(name string) *record.Rejection {
 			running = append(running, member)
 		}
 	}
-	// Nobody has a session with one that is away, so only addresses say whom it would meet.
-	if !slices.Contains(running, hub) || !joins(l.peers.Links(v), hub, running) && !joins(nil, hub, staying) {
+	var kind record.RejectionKind
+	switch {
+	case !slices.Contains(running, hub):
+		return nil
+	case joins(nil, hub, staying): // Nobody has a session with one that is away, so only addresses say whom it would meet.
+		kind = record.Invalid
+	case joins(l.peers.Links(v), hub, running): // A tunnel may only be ahead of a dial, so the caller should ask again.
+		kind = record.Full
+	default:
 		return nil
 	}
-	return &record.Rejection{Kind: record.Invalid, Reason: "without " + name + " the other members could not reach each other; " +
+	return &record.Rejection{Kind: kind, Reason: "without " + name + " the other members could not reach each other; " +
 		"first give one an address that they all reach, with --listen or --advertise, or add such a member"}
 }
 

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -36,7 +37,7 @@ func remove(r *Request) (any, error) {
 	if asker := r.Grant.Issuer().Member; !removal.KeepTokens && !removal.KeepAll && asker != member.ID {
 		retire.Question = &record.Question{Asker: asker, Keep: removal.Keep}
 	}
-	if _, err := access.Submit(r.Context(), r.Body, record.Command{Retire: &retire}); err != nil {
+	if err := submitRetire(r, retire); err != nil {
 		return nil, err
 	}
 	last, err := awaitRemoval(r, member, removal.Shrink)
@@ -50,6 +51,27 @@ func remove(r *Request) (any, error) {
 	result := ended(v, view.Issuer{Member: member.ID}, ending)
 	result.Unconfirmed = report.Unconfirmed(r.Body.View())
 	return result, nil
+}
+
+// linkPatience is how long a removal waits for the other members to dial each other. It outlasts the longest pause between dials.
+const linkPatience = 5 * time.Second
+
+// submitRetire repeats the command while the leader is busy, which says that the others have yet to meet without the member.
+func submitRetire(r *Request, retire record.Retire) error {
+	ctx, cancel := context.WithTimeout(r.Context(), linkPatience)
+	defer cancel()
+	for {
+		_, err := access.Submit(r.Context(), r.Body, record.Command{Retire: &retire})
+		refusal, _ := errors.AsType[*body.Error](err)
+		if refusal == nil || refusal.Code != body.Busy {
+			return err
+		}
+		select {
+		case <-time.After(100 * time.Millisecond):
+		case <-ctx.Done():
+			return &protocol.Error{Code: body.Rejected, Reason: refusal.Reason, Unsure: refusal.Unsure}
+		}
+	}
 }
 
 // lostHeir names a member that has become a holder since an earlier view and is away, so that a removal must not pass for a handover.
