@@ -112,8 +112,10 @@ func TestARecoveredProgramLeavesItsBrokerAloneUntilItIsReleased(t *testing.T) {
 	expect(t, 0, "saved", "\"pressed\"\n", "send", "button", "--dir", heir.dir)
 	lamp.expectNoMore()
 	expect(t, 0, "1 action in doubt", "", "release", "--yes", "--dir", heir.dir)
+	lamp.expect("lamp", "passing")
 	lamp.expect("lamp", "retained")
 	succeed(t, "settle", "lamp", fmt.Sprint(fetch[bodyline.Losses](t, "losses", "--dir", heir.dir).Doubts[0].Seq), "retry", "--dir", heir.dir)
 	lamp.expect("lamp", "pressed")
+	expect(t, 0, "retained", "", "show", "switch", "--dir", heir.dir)
 	lamp.expectNoMore()
 }

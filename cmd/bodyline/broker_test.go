@@ -120,6 +120,20 @@ func TestTheBrokersStateSurvivesDeploysAPowerCutAndARecovery(t *testing.T) {
 	}
 }
 
+func TestConnectionsThatRaceForOneIdAreAllAnswered(t *testing.T) {
+	t.Parallel()
+	h := openBrokerHosts(t, 1)[0]
+	var twins []*wireClient
+	for range 20 {
+		twins = append(twins, dialWire(t, h.addr, lasting("twin")))
+	}
+	for _, twin := range twins {
+		if code := nextPacket[*packets.Connack](twin).ReasonCode; code != 0 {
+			t.Fatalf("one was refused with %#x", code)
+		}
+	}
+}
+
 func TestVersion5PropertiesReachTheSubscriber(t *testing.T) {
 	t.Parallel()
 	h := openBrokerHosts(t, 1)[0]

@@ -12,3 +12,6 @@ A client before version 5 cannot be told, so the broker ends its connection in t
 **Cost.** In a full Body, one absent subscriber stops QoS 1 and 2 on its topics for everyone.
 
 **Tests.** `TestAFullBodyRefusesWhatItCannotQueueAndDropsNothingAcknowledged`, and `TestMQTTTrafficKeepsItsPromises` in the simulator.
+
+**A second case.** When an unread output had filled the Body, a retained message on a new topic reached nobody, although the broker stored almost nothing. The broker may now retain 1 MiB more in each term,
+and after that still passes on a message whose publisher cannot be refused. `TestAFullBodyStillRetainsALittleAndPassesOnTheRest` covers both.

@@ -17,3 +17,6 @@ A Body whose broker has queues is recovered as held. Each queue is reported, and
 **Cost.** While the Body is held, newer messages for such a client wait behind the old ones.
 
 **Test.** `TestARecoveryRepeatsNothingUnaskedAndSwallowsNoNewMessage`.
+
+**A second case.** A held Body's inputs had no subscriptions, so a device's message was acknowledged and never reached the program. They now keep them, and only the feed waits for the release
+(`TestARecoveredProgramLeavesItsBrokerAloneUntilItIsReleased`).

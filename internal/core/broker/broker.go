@@ -24,6 +24,8 @@ type Facts struct {
 	Now  time.Duration
 	Time int64
 	View *view.View
+	// Index is where the saved log ends.
+	Index uint64
 	// Full is set while the Body stores all that its limit allows, or that its disks have room for.
 	Full bool
 }
@@ -32,6 +34,8 @@ type Facts struct {
 type Broker struct {
 	store store
 	facts Facts
+	// level is what the broker stored when the Body last had room, or when the term began.
+	level int64
 	// lastID is the last number given to a session or a message.
 	lastID uint64
 
@@ -70,6 +74,7 @@ func New(saved Saved, program Program, facts Facts) *Broker {
 	}
 	totals := wire.NewReader(b.store.get(totalsTable, ""))
 	b.lastID, b.store.bytes = totals.Uint(), totals.Int()
+	b.level = b.store.bytes
 	b.loadListeners()
 	b.loadSessions()
 	return b
@@ -104,7 +109,9 @@ func (b *Broker) Step(facts Facts) *Proposal {
 	if b.facts.View.Held && !facts.View.Held {
 		b.wakeEach(func(s *session) bool { return s.Held })
 	}
-	b.facts = facts
+	if b.facts = facts; !facts.Full {
+		b.level = b.store.bytes
+	}
 	b.followProgram()
 	b.forgetAbsentListeners()
 	b.fireTimers()

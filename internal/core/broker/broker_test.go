@@ -236,6 +236,33 @@ func TestAFullBodyRefusesWhatItCannotQueueAndDropsNothingAcknowledged(t *testing
 	r.client(away).expect("news=fits q1")
 }
 
+func TestAConnectThatWasOvertakenEvictsNobody(t *testing.T) {
+	r := newRig(t)
+	r.settle()
+	lamp := hello{Client: "lamp", Clean: true, Asked: r.facts.Index}
+	live := r.client(lamp, filter{Text: "command"})
+	late := r.hosts[1].connect(lamp)
+	if r.settle(); late.orders[0].Kind != brokerlink.Overtaken {
+		t.Fatalf("the late CONNECT got %+v", late.orders)
+	}
+	live.publish(message{Topic: "command"}, "on")
+	live.expect("command=on q0")
+	lamp.Asked = r.facts.Index
+	r.hosts[1].connect(lamp)
+	live.expect("refused 8e")
+}
+
+func TestAFullBodyStillRetainsALittleAndPassesOnTheRest(t *testing.T) {
+	r := newRig(t)
+	c := r.client(hello{Client: "sensor"}, filter{Text: "leak/+"})
+	r.facts.Full = true
+	c.publish(message{Topic: "leak/cellar", QoS: 1, Retain: true}, "wet")
+	c.publish(message{Topic: "bulk", Retain: true}, strings.Repeat("x", spareBytes))
+	c.publish(message{Topic: "leak/attic", Retain: true}, "wet")
+	c.subscribe(filter{Text: "leak/+"}).expect("leak/cellar=wet q0", "leak/attic=wet q0", "leak/cellar=wet q0 retained")
+	r.expectReports(`client "sensor": dropped 1 message from it, the last to "leak/attic", because the broker has no room to retain more; only present subscribers got it`)
+}
+
 func TestPacketIdentifiersGoRound(t *testing.T) {
 	r := newRig(t)
 	c := r.client(hello{Client: "echo"}, filter{Text: "n", QoS: 1})

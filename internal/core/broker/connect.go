@@ -18,13 +18,17 @@ func (b *Broker) connect(l *listener, e brokerlink.Event) {
 		b.order(l, &brokerlink.Order{Kind: brokerlink.ConnAck, Conn: e.Conn, Codes: []byte{code}})
 		return
 	}
+	if s := b.sessions[nameOf(&hello)]; s != nil && hello.Asked < s.SavedFrom {
+		b.order(l, &brokerlink.Order{Kind: brokerlink.Overtaken, Conn: e.Conn})
+		return
+	}
 	s := b.takeOver(&hello)
 	resumed := s != nil && !s.Outdated
 	if s == nil {
 		s = newSession(&b.store, b.newID())
 	}
 	kept := heritage{Inherited: b.facts.View.Inherited, Held: s.Held && b.facts.View.Held}
-	s.terms = terms{heritage: kept, Hello: hello, Fence: fence{l.id, e.Conn}, Member: l.stream.Member(), Since: b.now()}
+	s.terms = terms{heritage: kept, Hello: hello, Fence: fence{l.id, e.Conn}, Member: l.stream.Member(), Since: b.now(), SavedFrom: b.facts.Index + 1}
 	s.listener, s.unwritten, l.sessions[e.Conn], b.sessions[s.name()] = l, 0, s, s
 	s.oweAll()
 	b.order(l, &brokerlink.Order{Kind: brokerlink.ConnAck, Conn: e.Conn, Again: resumed})

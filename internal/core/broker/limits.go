@@ -21,6 +21,8 @@ const (
 	queueShare  = 16
 	// passingBytes may wait for a client even when room is short, so that those who keep up are not stopped.
 	passingBytes = 256 << 10
+	// spareBytes may still be retained in a full Body, so that a backlog elsewhere does not silence a new sensor.
+	spareBytes = 1 << 20
 	// ListenerGrace is how long a listener may be out of reach before its connections count as lost.
 	ListenerGrace = 5 * time.Second
 	// reportGap is the least time between two reports about one session.
@@ -57,6 +59,11 @@ func (b *Broker) limit() int64 {
 
 // overShare reports whether the broker stores all that it may.
 func (b *Broker) overShare() bool { return b.store.bytes >= b.limit()/brokerShare }
+
+// mayRetainMore reports whether the retained messages may grow.
+func (b *Broker) mayRetainMore() bool {
+	return !b.overShare() && (!b.facts.Full || b.store.bytes < b.level+spareBytes)
+}
 
 // behind reports whether more waits for a session than is only passing through.
 func (s *session) behind() bool { return s.waiting.weight >= passingBytes }

@@ -60,11 +60,7 @@ func (b *Broker) followProgram() {
 			s.Client = spec.Name
 			b.touchTerms(s)
 		}
-		if meta.View.Held { // The sources of a recovered Body read nothing until it is released.
-			b.listen(s, nil, false)
-		} else {
-			b.listen(s, spec.Broker.Filters, spec.Broker.Retained)
-		}
+		b.listen(s, spec.Broker.Filters, spec.Broker.Retained)
 		b.ports = append(b.ports, s)
 	}
 	for _, s := range before {
@@ -79,7 +75,7 @@ func (b *Broker) portSession(flow uint64) *session {
 	s := b.sessions[sessionName{flow: flow}]
 	if s == nil {
 		s = newSession(&b.store, b.newID())
-		s.Port = &port{Flow: flow}
+		s.Port, s.Inherited = &port{Flow: flow}, b.facts.View.Inherited
 		b.sessions[s.name()] = s
 	}
 	return s

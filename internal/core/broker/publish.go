@@ -68,15 +68,19 @@ func (b *Broker) publish(from *session, message *brokerlink.Message, encoded []b
 	if message.Lifetime > 0 {
 		it.expires = after(b.now(), message.Lifetime)
 	}
+	answerable := message.QoS > 0 && from.listener != nil // Only such a publisher hears of a refusal, and can try again.
 	switch {
 	case !mqtttopic.ValidTopic(message.Topic) || mqtttopic.Shared(message.Topic):
 		return refuse(brokerlink.InvalidTopic, "that is not a valid topic")
 	case !b.mayWrite(from, message.Topic):
 		return refuse(brokerlink.NotAuthorized, "its user may not publish there")
-	case b.facts.Full && message.QoS > 0 && from.listener != nil && b.wouldPileUp(message.Topic):
+	case b.facts.Full && answerable && b.wouldPileUp(message.Topic):
 		return refuse(brokerlink.QuotaExceeded, "the Body is full and a subscriber is behind")
-	case message.Retain && !b.retain(message, &it):
+	case !message.Retain || b.retain(message, &it):
+	case answerable:
 		return refuse(brokerlink.QuotaExceeded, "the broker has no room to retain more")
+	default:
+		refuse(0, "the broker has no room to retain more; only present subscribers got it")
 	}
 	b.route(from, message, &it)
 	return brokerlink.Success

@@ -13,9 +13,9 @@ type heritage struct {
 	Held bool `json:"held,omitempty"`
 }
 
-// inherit takes over a client's session if it comes from an ancestor's backup.
+// inherit takes over a session if it comes from an ancestor's backup.
 func (b *Broker) inherit(s *session) {
-	if s.Inherited == b.facts.View.Inherited || s.Port != nil || s.Ended {
+	if s.Inherited == b.facts.View.Inherited || s.Ended {
 		return
 	}
 	for i, st := range s.stages {
@@ -24,10 +24,11 @@ func (b *Broker) inherit(s *session) {
 		}
 	}
 	s.land()
+	s.SavedFrom = 0 // The new Body has a new log.
 	queued := s.waiting.count + s.outstanding + s.owed
 	s.heritage, s.unreleased = heritage{Inherited: b.facts.View.Inherited, Outdated: true, Held: queued > 0}, nil
 	if b.touchTerms(s); s.Held {
 		b.reports = append(b.reports, fmt.Sprintf("%s: its queue of %d is from the backup, and the old Body may have delivered it; "+
-			"it is sent after `bodyline release`, unless a clean session with that id erases it first", s.describe(), queued))
+			"it is sent after `bodyline release`", s.describe(), queued))
 	}
 }

@@ -15,7 +15,7 @@ func (b *Broker) retain(message *brokerlink.Message, it *item) bool {
 	if len(stored) > 0 {
 		old, _ = b.store.readItem(stored)
 	}
-	if len(message.Payload) > 0 && (b.facts.Full || b.overShare()) && (len(stored) == 0 || it.size > max(old.size, copiedBytes)) {
+	if len(message.Payload) > 0 && !b.mayRetainMore() && (len(stored) == 0 || it.size > max(old.size, copiedBytes)) {
 		return false
 	}
 	if len(stored) > 0 {

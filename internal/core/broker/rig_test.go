@@ -2,7 +2,9 @@ package broker
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -163,6 +165,7 @@ func (r *rig) commit() bool {
 		}
 	})
 	r.unsaved, r.stored, r.reports = r.unsaved[1:], step.Stored, append(r.reports, step.Reports...)
+	r.facts.Index++
 	first.Saved()
 	return true
 }
@@ -224,6 +227,7 @@ func (h *host) open() *conn {
 
 func (h *host) connect(hello brokerlink.Hello) *conn {
 	c := h.open()
+	hello.Asked = cmp.Or(hello.Asked, math.MaxInt64)
 	c.send(brokerlink.Connect, 0, wire.MustJSON(hello))
 	return c
 }

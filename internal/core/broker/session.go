@@ -24,6 +24,8 @@ type terms struct {
 	brokerlink.Hello
 	// Fence numbers the one connection that speaks for the session, and is zero while there is none.
 	Fence fence `json:"fence,omitzero"`
+	// SavedFrom is the least log index at which the latest connection can have been saved.
+	SavedFrom uint64 `json:"saved_from,omitempty"`
 	// Member has or last had the connection, which began or ended at Since.
 	Member view.MemberID `json:"member"`
 	Since  view.Noted    `json:"since"`

@@ -66,6 +66,8 @@ type Hello struct {
 	// Will is an encoded Message.
 	Will      []byte `json:"will,omitempty"`
 	WillDelay uint32 `json:"will_delay,omitempty"`
+	// Asked is where the saved log ended when the listener had the CONNECT, and the client was still waiting.
+	Asked uint64 `json:"asked,omitempty"`
 	// Address is the client's end of the connection.
 	Address string `json:"address,omitempty"`
 }

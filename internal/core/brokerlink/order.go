@@ -19,6 +19,9 @@ const (
 	UnsubAck
 	Disconnect
 	PingResp
+	// Overtaken answers a Connect that another of the same client has passed on its way. The listener
+	// asks again if the client still waits.
+	Overtaken
 )
 
 // The reason codes of MQTT 5 that the broker gives. A listener translates them for older clients.

@@ -21,7 +21,7 @@ func (l *Leader) runningBroker() *broker.Broker {
 func (l *Leader) brokerFacts() broker.Facts {
 	return broker.Facts{
 		Now: l.member.Now, Time: l.clock.BodyTime(l.speculative), View: l.speculative.View,
-		Full: l.storage.Full(),
+		Index: l.saved.Index, Full: l.storage.Full(),
 	}
 }
 
@@ -71,7 +71,7 @@ type brokerProgram struct{ *Leader }
 func (l brokerProgram) Metadata() *judge.Metadata { return &l.speculative.Metadata }
 
 func (l brokerProgram) Takes(c int) bool {
-	return l.storage.Blocked[l.speculative.Graph.Components[c].Name] == ""
+	return !l.speculative.View.Held && l.storage.Blocked[l.speculative.Graph.Components[c].Name] == ""
 }
 
 func (l brokerProgram) Readable(outbox int) bool {

@@ -130,7 +130,7 @@ func (r *Runner) addEmission(w *window) {
 		return
 	}
 	written := w.unconsumed()
-	if n := len(w.made); n > 0 && w.writer.instance.Source != nil && w.made[n-1].size <= ledger.MaxHeardBytes && r.graph.HasReadings(w.stream) {
+	if n := len(w.made); n > 0 && w.writer.instance.Inbox != nil && w.made[n-1].size <= ledger.MaxHeardBytes && r.graph.HasReadings(w.stream) {
 		written = max(written, 1) // for the owner to see
 	}
 	origins := r.originsOf(w.stream, w.runs, w.last()+1-uint64(written), w.last())

@@ -75,7 +75,7 @@ func (c *conn) hangUp() {
 	time.AfterFunc(partingPatience, func() { c.socket.Close() })
 }
 
-// run serves an admitted client until its connection ends. It reports true if the hub ended before the broker had answered.
+// run serves an admitted client until its connection ends. It reports true if the broker must be asked again.
 func (c *conn) run(h *hub, hello *brokerlink.Hello) (again bool) {
 	ch := h.open(c.part)
 	defer ch.close()
@@ -91,6 +91,9 @@ func (c *conn) run(h *hub, hello *brokerlink.Hello) (again bool) {
 		case <-h.ctx.Done():
 			return true
 		}
+	}
+	if first[0].Kind == brokerlink.Overtaken {
+		return true
 	}
 	defer context.AfterFunc(h.ctx, func() { c.socket.Close() })()
 

@@ -34,7 +34,7 @@ func (l *Listener) greet(c *conn) (*brokerlink.Hello, error) {
 	_ = c.socket.SetReadDeadline(time.Time{})
 	hello.Address = c.socket.RemoteAddr().String()
 	answer, err := l.lookUp(c, string(pk.Connect.Username))
-	switch {
+	switch hello.Asked = answer.Index; {
 	case err != nil:
 		return nil, err
 	case len(answer.BrokerUsers) == 1 && l.passwords.match(&answer.BrokerUsers[0], pk.Connect.Password):

@@ -76,10 +76,16 @@ func (l *Listener) serve(socket net.Conn) {
 		c.refuse(err)
 		return
 	}
-	// A hub can turn out to be over, as after a pause of this host. The client then waits for the next.
-	for again := true; again && !c.abandoned(hello); {
-		h, err := l.currentHub()
-		again = err == nil && c.run(h, hello)
+	// The hub may turn out to be over, or another CONNECT of this client may pass this one. Neither is a reason to refuse it.
+	for !c.abandoned(hello) {
+		if h, err := l.currentHub(); err != nil || !c.run(h, hello) {
+			return
+		}
+		answer, err := l.lookUp(c, hello.User)
+		if err != nil {
+			return
+		}
+		hello.Asked = answer.Index
 	}
 }
 

@@ -5,6 +5,7 @@ package mqttmodel
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 
@@ -39,9 +40,10 @@ func New(name string, qos byte) *Device {
 }
 
 // Connect starts a connection. The caller gives Take no more orders of an earlier one.
+// It never counts as overtaken, so a late one can evict a later one, as it could if its host had not seen the client hang up.
 func (d *Device) Connect(send Send, receiveMaximum uint16) {
 	d.send, d.ready = send, false
-	send(brokerlink.Connect, 0, wire.MustJSON(brokerlink.Hello{Client: d.Name, Expiry: brokerlink.Forever, ReceiveMaximum: receiveMaximum}))
+	send(brokerlink.Connect, 0, wire.MustJSON(brokerlink.Hello{Client: d.Name, Asked: math.MaxInt64, Expiry: brokerlink.Forever, ReceiveMaximum: receiveMaximum}))
 }
 
 // Subscribed reports whether the device is owed all that is published from now on.
