@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -26,6 +27,17 @@ const (
 )
 
 var harmlessDevices = []string{"/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"}
+
+// machineGauges returns the folders in /sys that give the machine's temperatures, fans, batteries and network counters.
+// The rest of /sys is withheld, since it has attached devices that may be offered to another Body.
+func machineGauges() (folders []string) {
+	for _, class := range []string{"/sys/class/thermal", "/sys/class/hwmon", "/sys/class/power_supply", "/sys/class/net"} {
+		// Each entry is a link that leads out of its folder, and so needs a right of its own.
+		entries, _ := filepath.Glob(class + "/*") // The pattern is well formed.
+		folders = append(append(folders, class), entries...)
+	}
+	return folders
+}
 
 // architecture is how seccomp names this processor. It is 0 for others, some of which have a second way to make a socket.
 var architecture = map[string]uint32{
@@ -60,7 +72,7 @@ func (c *Confinement) ruleset() (*os.File, error) {
 		return nil, errno
 	}
 	rules := os.NewFile(fd, "landlock")
-	for rights, paths := range map[uint64][]string{readRights: c.Read, allRights: slices.Concat(c.Write, harmlessDevices)} {
+	for rights, paths := range map[uint64][]string{readRights: slices.Concat(c.Read, machineGauges()), allRights: slices.Concat(c.Write, harmlessDevices)} {
 		for _, path := range paths {
 			if err := grant(fd, path, rights); err != nil {
 				return nil, errors.Join(fmt.Errorf("%s: %w", path, err), rules.Close())

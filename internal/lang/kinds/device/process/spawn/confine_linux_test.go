@@ -72,6 +72,26 @@ func TestAConfinedCommandUsesOnlyWhatIsListed(t *testing.T) {
 	}
 }
 
+func TestAConfinedCommandReadsTheMachinesGaugesAndNoOtherDevice(t *testing.T) {
+	if _, err := os.Stat("/sys/class/net/lo"); err != nil {
+		t.Skip("this system has no /sys")
+	}
+	if cannotConfineHere(t) {
+		return
+	}
+	for text, allowed := range map[string]bool{
+		`ls /sys/class/net && cat /sys/class/net/lo/statistics/rx_bytes`:                                                     true,
+		`for d in /sys/class/thermal/* /sys/class/hwmon/* /sys/class/power_supply/*; do [ ! -e $d ] || ls $d/ || exit; done`: true,
+		`cat /sys/class/mem/null/dev`: false,
+		`ls /sys/fs`:                  false,
+	} {
+		c, out := script(text)
+		if succeeds(t, c, &Confinement{Read: SystemFolders}) != allowed || !succeeds(t, c, nil) {
+			t.Errorf("%s: want it to work unconfined, and confined: %t. It printed %s", text, allowed, out)
+		}
+	}
+}
+
 func TestAConfinedCommandGetsTheNetworkOnlyIfAllowedAndNoUnixSocket(t *testing.T) {
 	if cannotConfineHere(t) {
 		return
