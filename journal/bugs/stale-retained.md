@@ -27,3 +27,7 @@ The first fix remains for 3.1.1, and now holds at any broker. An edit is no brea
 
 **Tests.** `TestAStaleRetainedMessageDoesNotCountAgain`, its variants `AfterTheUpgrade` and `AfterAnEditOfTheTopics`, `TestAStaleRetainedMessageWithQoS0DoesNotCountAgain` and
 `TestARetainedMessageThatWasOvertakenDuringAMoveDoesNotCountAgain`, which failed before, and `TestARetainedMessageThatTheSessionMissedCounts`.
+
+**Messages queued during the upgrade from `e2db8f3`** brought the fault back, as an independent tester (a model) found: a retained D and an unretained E gave D, E, D.
+The input recognised the upgrade by having no payloads on record for the topic, and the first queued message put one there. It now asks whether the topic has been heard since the upgrade's
+break, and queued messages are from before that. `TestAStaleRetainedMessageDoesNotFollowWhatWasQueuedDuringTheUpgrade` failed before.

@@ -90,10 +90,10 @@ func (s *subscriber) replayed(ctx component.Context, m device.Message) bool {
 // must also have a payload that came.
 func wasBrought(ctx component.Context, key string, m device.Message, heard bool) bool {
 	replay, breaks, since := device.OrZero(m.Retained), load(ctx, "breaks"), "since "+key
-	// Format 2 kept neither payloads nor breaks, and the upgrade from it is the first break.
-	upgraded := breaks == 1 && load(ctx, "payloads "+key) == 0
-	familiar := notePayload(ctx, "payloads "+key, fingerprint("", m), replay)
 	heardAt := load(ctx, since)
+	// Format 2 kept neither payloads nor breaks. The upgrade from it is the first break, and what was queued meanwhile came before that.
+	upgraded := breaks == 1 && heardAt == 0
+	familiar := notePayload(ctx, "payloads "+key, fingerprint("", m), replay)
 	unbroken := heardAt != 0 && (heardAt == breaks || heardAt == breaks-1 && load(ctx, "edit break") == breaks)
 	if replay && heard && m.Packet != nil && (upgraded || familiar && unbroken) {
 		update(ctx, since, breaks)

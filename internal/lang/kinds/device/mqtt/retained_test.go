@@ -208,18 +208,36 @@ func TestAHiddenRepeatOfTheRetainedMessageChangesNothing(t *testing.T) {
 }
 
 // journal/bugs/stale-retained.md
-func TestAStaleRetainedMessageDoesNotCountAgainAfterTheUpgrade(t *testing.T) {
-	t.Parallel()
-	broker := testbroker.Start(t)
+// leftByFormat2 returns a stopped input that has had a retained 0 and an unretained 1.
+func leftByFormat2(t *testing.T, broker *testbroker.Broker) *rig.Rig {
 	s := listen(t, broker, broker.Old(), "") // which makes plain subscriptions, as format 2 did
 	broker.Publish("a", "1", false)
 	s.SaveUntil("1")
 	s.Stop()
-	keptByFormat2 := []string{"session", "numbered", "last", "packet", "topic"}
+	// Format 2 had no count, but these receipts are today's. Without it they would not recognise a repeat.
+	keptByFormat2 := []string{"session", "numbered", "last", "packet", "count", "topic"}
 	maps.DeleteFunc(s.State, func(key string, _ component.Value) bool {
 		return !slices.Contains(keptByFormat2, strings.Fields(key)[0])
 	})
-	rig.Equal(t, replay(s.Edited(intInput, broker.URL, `"a"`).Start()).Emitted, "0", "1")
+	return s.Edited(intInput, broker.URL, `"a"`)
+}
+
+func TestAStaleRetainedMessageDoesNotCountAgainAfterTheUpgrade(t *testing.T) {
+	t.Parallel()
+	rig.Equal(t, replay(leftByFormat2(t, testbroker.Start(t)).Start()).Emitted, "0", "1")
+}
+
+func TestAStaleRetainedMessageDoesNotFollowWhatWasQueuedDuringTheUpgrade(t *testing.T) {
+	t.Parallel()
+	for _, retained := range []bool{true, false} {
+		t.Run(fmt.Sprint("retained ", retained), func(t *testing.T) {
+			broker := testbroker.Start(t)
+			s := leftByFormat2(t, broker)
+			broker.Publish("a", "2", retained)
+			broker.Publish("a", "3", false)
+			rig.Equal(t, replay(s.Start()).Emitted, "0", "1", "2", "3")
+		})
+	}
 }
 
 // journal/bugs/retained-overtakes-queue.md. A broker that is not known as Mosquitto shows it soonest.
