@@ -73,6 +73,7 @@ func (l savedShelf) AddChunk(stream int, chunk record.Chunk, last []byte) {
 		}
 		l.hear(stream, last)
 	}
+	l.countFormerMessage(stream)
 	if l.touched.add(stream); l.arrivals == nil {
 		l.tail.add(stream, chunk)
 		return

@@ -36,6 +36,8 @@ type stock struct {
 	Narrower []narrower `json:"n,omitempty"`
 	// Heard is how a checkpoint stores Ledger.heard.
 	Heard []byte `json:"h,omitempty"`
+	// Counted is the last message that a source with Notices has counted, unless that was large. It belongs to the inbox.
+	Counted []byte `json:"counted,omitempty"`
 	// Reading goes with Heard, for a source's main port.
 	Reading Reading `json:"reading,omitzero"`
 	// Lost holds the last value of each Ref whose blob was given up.

@@ -76,6 +76,7 @@ func OpenUpTo(newest version.Number, state disk.Reader, area byte) (*Ledger, err
 		l.heard[stream], l.stocks[stream].Heard = l.stocks[stream].Heard, nil
 		if stored.Format <= former.LastFormat {
 			l.stocks[stream].FormerThrough = l.Flows[stream].Head
+			l.countFormerMessage(stream)
 		}
 	}
 	l.loadUses()
@@ -142,7 +143,7 @@ func (l *Ledger) BeginCheckpoint() *Checkpoint {
 		s, floor := &l.stocks[stream], l.Gone(stream)
 		change := streamChange{folder: folder{chunkKeys, l.Flows[stream].ID}, cleared: s.Cleared, floor: min(floor, s.Stored), offset: s.Added}
 		change.hasOrigins = l.Graph.HasOrigins(stream)
-		stocks[stream] = stock{Added: s.Added, FormerThrough: s.FormerThrough, Stored: s.Stored, Cleared: max(s.Cleared, change.floor), Narrower: s.Narrower, Heard: l.heard[stream], Lost: s.Lost, Doubted: s.Doubted, Attempts: s.Attempts}
+		stocks[stream] = stock{Added: s.Added, FormerThrough: s.FormerThrough, Stored: s.Stored, Cleared: max(s.Cleared, change.floor), Narrower: s.Narrower, Heard: l.heard[stream], Counted: s.Counted, Lost: s.Lost, Doubted: s.Doubted, Attempts: s.Attempts}
 		for _, chunk := range s.recent.from(max(floor, s.Stored) + 1) {
 			change.add = append(change.add, chunk)
 			change.offset -= int64(chunk.Size())

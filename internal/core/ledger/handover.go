@@ -122,7 +122,7 @@ func (l *Ledger) planHandover(k *judge.Carry) handover.Plan {
 			}
 		} else if node.Inbox != graph.None && k.Streams[node.Inbox] != graph.None {
 			inbox := k.Streams[node.Inbox]
-			part.Heard = l.widened(l.heard[inbox], l.StageBefore(k, node.Inbox), k.Graph.Streams[node.Inbox].Type)
+			part.Heard = l.widened(l.LastValue(inbox, k.Edit), l.StageBefore(k, node.Inbox), k.Graph.Streams[node.Inbox].Type)
 		}
 	}
 	if k.Edit.Ahead {
@@ -147,9 +147,6 @@ func (l *Ledger) bareSource() []byte {
 	}
 	return l.Source()
 }
-
-// Heard returns the last value of an inbox or outbox, or nothing if that was large.
-func (l *Ledger) Heard(stream int) []byte { return l.heard[stream] }
 
 // hear keeps the last value of a chunk, for a component that is added later, and for the owner to see.
 func (l *Ledger) hear(stream int, packed []byte) {

@@ -33,6 +33,9 @@ type savedShelf struct{ *Ledger }
 func (l savedShelf) Write(account uint64, part *record.Part) {
 	l.write(folder{stateKeys, account}, part.StateWrites, part.Named)
 	l.write(folder{timerKeys, account}, part.TimerWrites, false)
+	if part.Counts {
+		l.keepCounted(part)
+	}
 }
 
 func (l savedShelf) AddLink(link record.Link) {

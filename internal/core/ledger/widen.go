@@ -33,7 +33,7 @@ func (l *Ledger) retype(stream int, from record.Stage, to string) {
 		needed = min(needed, s.recent.list[0].First) // a tap may yet read them
 	}
 	s.Narrower = slices.DeleteFunc(append(slices.Clone(s.Narrower), narrower{from, l.Flows[stream].Head}), func(n narrower) bool { return n.Through < needed })
-	l.heard[stream] = l.widened(l.heard[stream], from, to)
+	l.heard[stream], s.Counted = l.widened(l.heard[stream], from, to), l.widened(s.Counted, from, to)
 }
 
 // widened converts one value, which may be missing.

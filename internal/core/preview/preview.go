@@ -120,7 +120,7 @@ func describeSilences(l *ledger.Ledger, k *judge.Carry) map[int][]string {
 			if l.Accounts[old].Bytes > 0 && !component.Presents && component.Edge == shape.Inner {
 				silent[c] = []string{component.Name}
 			}
-			if inbox := l.Graph.Nodes[old].Inbox; inbox != graph.None && !component.Presents && component.Edge != shape.Effect && l.Flows[inbox].Head > 0 && len(l.Heard(inbox)) == 0 ||
+			if inbox := l.Graph.Nodes[old].Inbox; inbox != graph.None && !component.Presents && component.Edge != shape.Effect && l.Flows[inbox].Head > 0 && len(l.LastValue(inbox, k.Edit)) == 0 ||
 				component.Edge == shape.Source && !component.Presents && handover.Differs(&l.Graph.Components[old], component, k.Edit) {
 				unheard[c] = []string{component.Name}
 			}

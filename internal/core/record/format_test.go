@@ -97,12 +97,13 @@ func TestNoBinaryEncodingChanges(t *testing.T) {
 		encoded []byte
 		want    string
 	}{
-		"entry":      {BeginEntry(nil, 300, 2), "00ac0202"},
-		"send":       {Send{Sender: 1, TypeTag: 2, First: 4, Count: 1, Values: []byte{0}}.Append(nil), "010102040100"},
-		"send after": {Send{Sender: 1, TypeTag: 2, First: 4, After: 3, Count: 1, Values: []byte{0}}.Append(nil), "06030102040100"},
-		"acks":       {Acks(nil).Add("o", 1, 2).Record(), "08016f0102"},
-		"step":       {fullStep().Append(nil), "0a0102030401012a06013a08014e0201020176020e030203016b00030174000801020166010009010202060805060170020006080a0c070301060000016b01730401"},
-		"chunk":      {Chunk{First: 1, Count: 1, Epoch: 2, Member: 3, Time: 4, Values: []byte{0}, Origins: []byte{9}, Retry: &Attempt{5, 6}}.AppendHeader(nil), "0100010902050600010102030401"},
+		"entry":         {BeginEntry(nil, 300, 2), "00ac0202"},
+		"send":          {Send{Sender: 1, TypeTag: 2, First: 4, Count: 1, Values: []byte{0}}.Append(nil), "010102040100"},
+		"send after":    {Send{Sender: 1, TypeTag: 2, First: 4, After: 3, Count: 1, Values: []byte{0}}.Append(nil), "06030102040100"},
+		"acks":          {Acks(nil).Add("o", 1, 2).Record(), "08016f0102"},
+		"step":          {fullStep().Append(nil), "0a0102030401012a06013a08014e0201020176020e030203016b00030174000801020166010009010202060805060170020006080a0c070301060000016b01730401"},
+		"source's step": {(&Step{Parts: []Part{{Counts: true, Counted: []byte{'m'}}}}).Append(nil), "0a0000000000000000010000000500016d"},
+		"chunk":         {Chunk{First: 1, Count: 1, Epoch: 2, Member: 3, Time: 4, Values: []byte{0}, Origins: []byte{9}, Retry: &Attempt{5, 6}}.AppendHeader(nil), "0100010902050600010102030401"},
 	} {
 		if got := hex.EncodeToString(c.encoded); got != c.want {
 			t.Errorf("a %s is now written as %s, and stored logs have %s", name, got, c.want)

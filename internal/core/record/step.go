@@ -52,6 +52,9 @@ type Part struct {
 	Last Turn
 	// Owed is set if it has yet to be given its present values, and so keeps its Version.
 	Owed bool
+	// Counts is set if a source has taken a message that is now its last value. Counted is that message, or empty if it is too large to keep.
+	Counts  bool
+	Counted []byte
 	// folded, unless nil, is what Pack made of StateWrites, which are then empty.
 	folded []byte
 	// Unfolded is set if StateWrites were read from that.

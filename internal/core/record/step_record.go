@@ -65,7 +65,7 @@ func (s *Step) Size() int {
 		size += len(s.Emissions[i].Values) + len(s.Emissions[i].Origins)
 	}
 	for i := range s.Parts {
-		size += len(s.Parts[i].StateWrites) + len(s.Parts[i].TimerWrites)
+		size += len(s.Parts[i].StateWrites) + len(s.Parts[i].TimerWrites) + len(s.Parts[i].Counted)
 	}
 	return size
 }
@@ -101,6 +101,7 @@ const (
 	timesField      = 2 // Part.Clock, Due and Last
 	foldedKeysField = 3 // Part.StateWrites, folded
 	owedField       = 4 // Part.Owed
+	countedField    = 5 // Part.Counts and Counted
 )
 
 func (s *Step) appendOptional(dst []byte) []byte {
@@ -120,6 +121,9 @@ func (s *Step) appendOptional(dst []byte) []byte {
 		if p.Owed {
 			dst = wire.AppendUints(dst, owedField, uint64(i))
 		}
+		if p.Counts {
+			dst = wire.AppendBytes(wire.AppendUints(dst, countedField, uint64(i)), p.Counted)
+		}
 	}
 	return dst
 }
@@ -136,6 +140,8 @@ func (s *Step) readOptional(r *wire.Reader) {
 			s.Parts[at].ReadFoldedKeys(r)
 		case tag == owedField && at < len(s.Parts):
 			s.Parts[at].Owed = true
+		case tag == countedField && at < len(s.Parts):
+			s.Parts[at].Counts, s.Parts[at].Counted = true, r.Bytes()
 		default:
 			r.Fail()
 		}

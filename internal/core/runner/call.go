@@ -23,6 +23,8 @@ type call struct {
 	cells   []cellUndo
 	timers  []timerUndo
 	reports []string
+	// counts is set if the call's value is to be its source's last.
+	counts bool
 	// lost holds the states that it could not convert.
 	lost []*record.Failure
 	// found is the last cell that the call looked up. Most calls load one key and then store it.
@@ -56,7 +58,7 @@ func (c *call) open(u *unit, origin *record.Origin) *call {
 	c.unit, c.found, c.missed, c.long = u, noCell, false, false
 	c.begin(origin, c.runner.now)
 	c.emitted, c.cells, c.timers, c.reports = c.emitted[:0], c.cells[:0], c.timers[:0], c.reports[:0]
-	c.lost = nil
+	c.lost, c.counts = nil, false
 	c.former.Words, c.former.Values = c.former.Words[:0], slices.Delete(c.former.Values, 0, len(c.former.Values))
 	return c
 }
@@ -105,6 +107,9 @@ func (c *call) close(err error, t *component.Type, v *item) bool {
 	}
 	for _, undo := range c.timers {
 		c.unit.changeTimer(undo.timer)
+	}
+	if c.counts {
+		c.unit.keepCounted(v.encoded(t))
 	}
 	for _, lost := range c.lost {
 		c.report(*lost)

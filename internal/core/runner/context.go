@@ -108,6 +108,9 @@ func (c *call) setTimer(t *timer, to setting) {
 
 func (c *call) Timer(name string) (time.Time, bool) { return c.unit.timerDue(name) }
 
+// CountMessage makes the value that a source is processing its last one, which a deploy hands to new readers.
+func (c *call) CountMessage() { c.counts = true }
+
 func (c *call) Report(cause string) {
 	c.spend(reportBytes)
 	c.reports = append(c.reports, cause)

@@ -494,6 +494,38 @@ func TestPresentValuesStayOwedThroughAnEditOnTheirWay(t *testing.T) {
 	o.shows("out", "5 6")
 }
 
+// journal/bugs/stale-retained-fills-gate.md
+func TestASourceHandsOverTheLastMessageThatCounted(t *testing.T) {
+	const (
+		source   = `input "in" { type = int };mqtt_in "room" {; broker = "mqtt://hub"; topic = "a"; payload = int; emit = value * %d;};`
+		reader   = `combine "both" { from = { room = room, n = in } };output "out" { from = both }`
+		retained = `{"topic":"a","payload":"1","retained":true}`
+		passing  = `{"topic":"a","payload":"2"}`
+	)
+	for name, c := range map[string]struct {
+		messages []string
+		want     string
+	}{
+		"a stale replay":   {[]string{retained, `{"notice":"flags are as published","payload":""}`, passing, retained}, `{"n":7,"room":20}`},
+		"a changed replay": {[]string{passing, retained}, `{"n":7,"room":10}`},
+		"a large message":  {[]string{retained, fmt.Sprintf(`{"topic":"a","payload":"%2000d"}`, 3)}, ""},
+	} {
+		for _, apart := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", apart ", apart), func(t *testing.T) {
+				o := newOwner(t, fmt.Sprintf(source, 1))
+				room, _ := o.saved.Graph.Index("room")
+				o.config.Instances[room].Apart = apart
+				o.restart()
+				o.hear("room", c.messages...)
+				o.put(fmt.Sprintf(source, 10))
+				o.put(fmt.Sprintf(source, 10) + reader)
+				o.tell("in", "7")
+				o.shows("out", c.want)
+			})
+		}
+	}
+}
+
 func TestAPreviewSaysThatASourceWithAnotherAddressGivesNoLastValue(t *testing.T) {
 	const armed, gate = `input "door" { type = int };mqtt_in "armed" {; broker = "mqtt://hub"; type = bool; topics = [%s];};`, `gate "g" {; from = door; by = armed;}`
 	o := newOwner(t, fmt.Sprintf(armed, `"a"`))

@@ -109,6 +109,7 @@ const (
 	backdates
 	fired
 	reports
+	counts
 	// loses reports a state that cannot be converted.
 	loses
 )
@@ -232,6 +233,8 @@ func (o result) replay(c *call) error {
 				c.BackdateTimer(a.name, time.Duration(a.number))
 			case reports:
 				c.reports = append(c.reports, a.name)
+			case counts:
+				c.CountMessage()
 			case loses:
 				c.lost = append(c.lost, a.lost)
 			}
@@ -375,6 +378,8 @@ func (e *errand) Timer(name string) (due time.Time, set bool) {
 	}
 	return due, set
 }
+
+func (e *errand) CountMessage() { e.do(act{verb: counts}) }
 
 func (e *errand) Report(cause string) {
 	e.spend(reportBytes)

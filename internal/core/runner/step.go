@@ -45,6 +45,15 @@ type changes struct {
 	dirtyTimers     []*timer
 	failed          int
 	failures        []byte
+	// counts and lastMessage become record.Part's Counts and Counted.
+	counts      bool
+	lastMessage []byte
+}
+
+func (u *unit) keepCounted(message []byte) {
+	if u.counts, u.lastMessage = true, u.lastMessage[:0]; len(message) <= ledger.MaxHeardBytes {
+		u.lastMessage = append(u.lastMessage, message...)
+	}
 }
 
 func (u *unit) changeCell(id int32) {
@@ -101,6 +110,9 @@ func (r *Runner) compose(units []*unit) *record.Step {
 		}
 		if len(u.pending) > 0 {
 			part.Due = u.pending[0].order
+		}
+		if u.counts {
+			part.Counts, part.Counted, u.counts = true, u.lastMessage, false
 		}
 		r.addCells(u, &part)
 		r.addTimers(u, &part)

@@ -21,6 +21,8 @@ type Edit struct {
 	Ahead bool `json:"ahead,omitempty"`
 	// Recalls has the deploy note the former types of inputs that are too long for a sender to hold. Likewise.
 	Recalls bool `json:"recalls,omitempty"`
+	// Counted has the deploy hand over the last message that a source with Notices counted. Before format 4, it was the last one saved.
+	Counted bool `json:"counted,omitempty"`
 	// States is by the component's name in the new program, or in the old one if it is removed.
 	States map[string]StateEdit `json:"states,omitempty"`
 }

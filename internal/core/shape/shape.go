@@ -104,6 +104,7 @@ type Component struct {
 	// Delays is set if all that it does is to hold each value for a time.
 	Delays bool `json:"delays,omitempty"`
 	// Notices is set if its inbox also takes the source's words to itself. Those have a NoticeField, and never become its last value.
+	// Its steps say which of the other messages do, in record.Part.Counted.
 	Notices bool `json:"notices,omitempty"`
 	// LineField is set if each record in its outbox stands for one line of text, and names the field with that.
 	LineField string `json:"line_field,omitempty"`

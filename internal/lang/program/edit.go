@@ -35,7 +35,7 @@ func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back b
 			return nil, err
 		}
 	}
-	edit, since := &shape.Edit{Exact: true, Spends: true, Ahead: true, Recalls: true, States: map[string]shape.StateEdit{}}, cmp.Or(from.Since, new(shape.Lineage))
+	edit, since := &shape.Edit{Exact: true, Spends: true, Ahead: true, Recalls: true, Counted: true, States: map[string]shape.StateEdit{}}, cmp.Or(from.Since, new(shape.Lineage))
 	if edit.Was = since.Heirs; from.Since == nil {
 		edit.Was = handover.Renames(from.Components, next.Components, back)
 	}

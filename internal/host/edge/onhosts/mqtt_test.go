@@ -136,3 +136,46 @@ mqtt_out "lamp" {
 	}
 	h.awaitRefusal("lamp", "only MQTT 3.1.1")
 }
+
+// journal/bugs/stale-retained-fills-gate.md
+func TestANewGateDoesNotStartFromAStaleRetainedMessage(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t)
+	const source = `
+input "in" { type = int }
+mqtt_in "room" {
+  broker  = %q
+  topic   = "room"
+  payload = int
+  emit    = %s
+}
+output "out" { from = room }
+`
+	const gate = `
+map "warm" {
+  from = room
+  to   = value == 210
+}
+gate "when_warm" {
+  from = in
+  by   = warm
+}
+combine "both" { from = { room = room, n = in } }
+output "passed" { from = when_warm }
+output "seen" { from = both }
+`
+	h := up(t, 1, source, broker.URL, "value")
+	h.listen(broker, "room", "0", "0")
+	broker.Publish("room", "21", false)
+	equal(t, h.recv("out", 1), "21")
+	h.outage(func() {})
+	// Nothing shows when the retained 0 has been passed over. If that takes longer, the test only proves less.
+	time.Sleep(3 * time.Second)
+
+	path := filepath.Join(h.dir, "program.hcl")
+	must(t, os.WriteFile(path, fmt.Appendf(nil, source+gate, broker.URL, "value * 10"), 0o600))
+	h.on("", "", "deploy", path, "--yes")
+	h.send(1, 1)
+	equal(t, h.recv("seen", 1), `{"n":1,"room":210}`)
+	equal(t, h.recv("passed", 1), "1")
+}

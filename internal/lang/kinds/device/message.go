@@ -12,6 +12,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/lang/payload"
 	"github.com/hearthnet/bodyline/internal/lang/value"
+	"github.com/hearthnet/bodyline/internal/lang/wrapped"
 )
 
 // Message is what a device sent, saved as it came. It is read afterwards, by the Processor, so
@@ -138,8 +139,15 @@ func (r *Reader) DeclareSource(b component.Builder, source component.Source) {
 	b.(describer).FirstTypes(formerMessages.saved.String(), "")
 }
 
-// DeclareNotices keeps the source's notices from becoming its last value.
+// DeclareNotices says that not all that the source saves is a reading. Its last value is the last for which it called CountMessage.
 func DeclareNotices(b component.Builder) { b.(describer).Shape().Notices = true }
+
+// CountMessage makes the message that is being processed the source's last value.
+func CountMessage(ctx component.Context) {
+	if counter, is := wrapped.As[interface{ CountMessage() }](ctx); is {
+		counter.CountMessage()
+	}
+}
 
 // describer is the Builder that standard kinds get.
 type describer interface {

@@ -128,7 +128,10 @@ func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) er
 		taken.Address = ^s.reader.Address // a dropped topic is another address on the same broker
 	}
 	err := s.reader.Check(m, taken)
-	if err == nil && !s.replayed(ctx, m) {
+	if err == nil && s.replayed(ctx, m) {
+		return nil
+	}
+	if device.CountMessage(ctx); err == nil {
 		err = s.reader.Read(ctx, m, value.String(device.OrZero(m.Topic)))
 	}
 	// Failing would undo the record of this message, and its number would then look skipped.
