@@ -22,7 +22,7 @@ The leader uses the same function three more times:
 
 - It reports the `waiting` trouble.
 - It exempts parked connections from flow control, which would otherwise refuse sends and blame the gate's host for being slow.
-- It does not pause a component that a backlog waits for, unless that also feeds something else that fills the Body. Otherwise a full Body would pause all that is upstream of the backlog, and neither could ever move.
+- It [breaks circles](full-body-deadlocks.md) in which a paused component and a backlog wait for each other.
 
 ## What failed
 

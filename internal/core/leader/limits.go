@@ -57,8 +57,8 @@ func (l *Leader) pollStorage() {
 	}
 	verdict := l.storage.Decide(l.saved, l.speculative, l.member.Now)
 	l.admissionDue = timing.Never
-	if verdict.Recheck {
-		l.admissionDue = l.member.Now + timing.QueueTime
+	if verdict.Recheck > 0 {
+		l.admissionDue = l.member.Now + verdict.Recheck
 		l.member.WakeAt(l.admissionDue)
 	}
 	if verdict.Marks != nil {

@@ -189,6 +189,31 @@ func (l *Ledger) scanChunks(stream int, seq uint64, visit func(record.Chunk) boo
 // Backlog is about how many bytes of a stream are waiting.
 func (l *Ledger) Backlog(stream int) int64 { return l.plainBacklog(stream) + l.namedBacklog(stream) }
 
+// BytesAfter is the size of a stream's values after seq. Backlog counts the whole of a chunk that is partly
+// consumed. This does not, and may read the disk for that.
+func (l *Ledger) BytesAfter(stream int, seq uint64) int64 {
+	if seq >= l.Flows[stream].Head {
+		return 0
+	}
+	found := l.ReadAsWritten(stream, seq+1, 1, nil)
+	if len(found) == 0 {
+		return 0
+	}
+	first := found[0]
+	total := int64(len(first.Values)) + l.plainBytesAfter(stream, first.Last())
+	if ref, ok := blob.First(first.Values); ok {
+		total += int64(ref.Size) * int64(ref.Count()) / int64(ref.Skip+ref.Count())
+	}
+	total += l.namedBacklog(stream)
+	for _, ref := range l.stocks[stream].named {
+		if ref.last > first.Last() {
+			break
+		}
+		total -= int64(ref.bytes)
+	}
+	return total
+}
+
 func (l *Ledger) plainBacklog(stream int) int64 { return l.plainBytesAfter(stream, l.Gone(stream)) }
 
 // plainBytesAfter is the size of the chunks that hold later values than floor, without their blobs.

@@ -252,6 +252,22 @@ func TestBacklogMovesToDiskAndIsFreed(t *testing.T) {
 	}
 }
 
+func TestBytesAfterCountsOnlyTheRestOfAChunk(t *testing.T) {
+	r := newRig(t)
+	sender, inbox := r.open("", 1), r.Graph.Nodes[in].Inbox
+	sent := []string{"one", "two", "three", "four", "five"}
+	r.accept(r.send(sender, 1, sent[:3]...))
+	r.accept(r.send(sender, 4, sent[3:]...))
+	for _, where := range []string{"in memory", "on disk"} {
+		for seq := range len(sent) + 1 {
+			if got, size := r.BytesAfter(inbox, uint64(seq)), len(pack(sent[seq:]...)); got != int64(size) {
+				t.Errorf("%s, %d bytes follow value %d, not %d", where, got, seq, size)
+			}
+		}
+		r.restart()
+	}
+}
+
 func TestTheChainVerifies(t *testing.T) {
 	r := newRig(t)
 	for range keptLinks + 5 {

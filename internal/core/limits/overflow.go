@@ -26,6 +26,9 @@ type overflow struct {
 	marks    record.Overflow
 	loops    []graph.Loop
 	loggedAt time.Duration
+	// piled is the size of all piles at the last decision, and recheck the wait until the next.
+	piled   int64
+	recheck time.Duration
 }
 
 // grown returns the bytes that a loop has added by itself since its mark. Values that came from outside or
@@ -49,9 +52,9 @@ func (r review) takeMarks(stored int64) {
 		return
 	}
 	o.marks = record.Overflow{Program: g.Hash, Peak: stored, States: map[int]record.StateMark{}}
-	for c, account := range r.saved.Accounts {
-		if account.Bytes > 0 {
-			o.marks.States[c] = record.StateMark{Bytes: account.Bytes, Fed: account.Bytes, Taken: r.saved.Taken(c)}
+	for c := range g.Nodes {
+		if bytes := r.kept(c); bytes > 0 {
+			o.marks.States[c] = record.StateMark{Bytes: bytes, Fed: bytes, Taken: r.saved.Taken(c)}
 		}
 	}
 	for _, loop := range o.loops {
@@ -80,7 +83,7 @@ func (r review) overfull(limit, stored int64) map[int]string {
 	}
 	r.takeMarks(stored)
 	feeds := r.limit.passed() + ", and this feeds what fills it"
-	reasons := r.emitters(limit, stored, feeds)
+	piles, reasons := r.piles(limit, stored), map[int]string{}
 	for c, node := range g.Nodes {
 		if node.Ins == 0 && r.Blocked[g.Components[c].Name] != "" {
 			reasons[c] = feeds
@@ -96,84 +99,72 @@ func (r review) overfull(limit, stored int64) map[int]string {
 			}
 		}
 	}
+	r.overflow.pace(piles)
+	for c := range r.feeders(piles, slices.AppendSeq(slices.Clone(r.flooding), maps.Keys(reasons))) {
+		reasons[c] = feeds
+	}
 	return reasons
 }
 
-// emitters gives a reason to whatever feeds a backlog, or a state that is still growing. The reader of
-// the last such backlog on a path is never among them, so it can always shrink. A loop has no last
-// reader, and only what has timers is ever paused there.
-func (r review) emitters(limit, stored int64, reason string) map[int]string {
-	g, reasons, seen := r.saved.Graph, map[int]string{}, map[int]bool{}
-	slack := limit / loopShare
+// piles lists the backlogs, and the states that are making the Body grow.
+func (r review) piles(limit, stored int64) (piles []pile) {
+	g, slack := r.saved.Graph, limit/loopShare
 	if stored >= limit+limit/4 {
 		slack /= int64(len(g.Nodes) + 1) // many small backlogs add up
 	}
-	pause := func(c int) bool {
-		if seen[c] {
-			return false
-		}
-		if seen[c] = true; !slices.ContainsFunc(r.overflow.loops, func(loop graph.Loop) bool { return loop.Within[c] }) {
-			reasons[c] = reason
-		}
-		return true
-	}
-	pauseSources := func(c int) {
-		for _, from := range g.Components[c].From {
-			g.Upstream(from.Component, pause)
-		}
-	}
-	var backlogs []int
 	for c, node := range g.Nodes {
-		backlog, largest := int64(0), node.Out
-		for stream := node.Out; stream < node.Out+node.Outs; stream++ {
-			if stream != node.Outbox {
-				backlog += r.saved.Backlog(stream)
-				if r.saved.Backlog(stream) > r.saved.Backlog(largest) {
-					largest = stream
-				}
+		for input, from := range g.Components[c].From {
+			edge := node.In + input
+			stream := g.Edges[edge].Stream
+			if r.saved.Backlog(stream) <= slack { // which is quicker to tell
+				continue
+			}
+			if bytes := r.saved.BytesAfter(stream, r.saved.Cursors[edge]); bytes > slack {
+				piles = append(piles, pile{writer: from.Component, taker: c, edge: edge, bytes: bytes})
 			}
 		}
-		if backlog > slack {
-			backlogs = append(backlogs, largest)
-		} else if node.Outbox != graph.None && r.saved.Backlog(node.Outbox)+r.saved.Doubted(c) > slack {
-			pauseSources(c) // its own reader or device is what empties it
+	}
+	swollen, byItself, growth := r.reviewStates(stored, slack)
+	// A state that grows as a larger backlog is worked off is what empties the Body. Nor is it to blame if backlogs grow meanwhile.
+	if min(growth, stored-r.overflow.marks.Peak) <= limit/growthShare {
+		return piles
+	}
+	for _, c := range swollen {
+		for _, from := range g.Components[c].From {
+			piles = append(piles, pile{writer: from.Component, taker: c, edge: graph.None, bytes: r.kept(c)})
 		}
 	}
-	swollen, byItself := r.reviewStates(stored, slack)
-	// A state that grows as a larger backlog is worked off is what empties the Body.
-	if stored > r.overflow.marks.Peak+limit/growthShare {
-		for _, c := range swollen {
-			pauseSources(c)
-		}
-		for _, c := range byItself {
-			pause(c)
-		}
+	for _, c := range byItself {
+		piles = append(piles, pile{writer: c, taker: graph.None, edge: graph.None, bytes: r.kept(c)})
 	}
-	firm := maps.Clone(reasons)
-	clear(seen)
-	for _, stream := range backlogs {
-		g.Upstream(g.Streams[stream].Owner, pause)
+	return piles
+}
+
+// kept is the size of a component's state. That includes its outbox and its doubts, which no other component can empty either.
+func (r review) kept(c int) int64 {
+	bytes := r.saved.Accounts[c].Bytes + r.saved.Doubted(c)
+	if outbox := r.saved.Graph.Nodes[c].Outbox; outbox != graph.None {
+		bytes += r.saved.BytesAfter(outbox, r.saved.Gone(outbox))
 	}
-	r.spareAwaited(reasons, firm, backlogs)
-	return reasons
+	return bytes
 }
 
 // reviewStates lists the states that have grown since the Body became overfull, and those that have with no value
-// coming in. The others go on, since their own timers may be what empties them.
-func (r review) reviewStates(stored, slack int64) (swollen, byItself []int) {
+// coming in. The others go on, since their own timers may be what empties them. The growth is that of all the swollen ones.
+func (r review) reviewStates(stored, slack int64) (swollen, byItself []int, growth int64) {
 	marks := &r.overflow.marks
 	states := map[int]record.StateMark{}
 	maps.Copy(states, marks.States)
-	for c, account := range r.saved.Accounts {
-		mark := states[c]
-		if taken := r.saved.Taken(c); account.Bytes > 0 && taken != mark.Taken {
-			mark.Fed, mark.Taken = account.Bytes, taken
+	for c := range r.saved.Accounts {
+		mark, bytes := states[c], r.kept(c)
+		if taken := r.saved.Taken(c); bytes > 0 && taken != mark.Taken {
+			mark.Fed, mark.Taken = bytes, taken
 			states[c] = mark
 		}
-		if account.Bytes > mark.Bytes+slack {
-			swollen = append(swollen, c)
+		if bytes > mark.Bytes+slack {
+			swollen, growth = append(swollen, c), growth+bytes-mark.Bytes
 		}
-		if account.Bytes > mark.Fed+r.limit.bytes/loopShare {
+		if bytes > mark.Fed+r.limit.bytes/loopShare {
 			byItself = append(byItself, c)
 		}
 	}
@@ -183,5 +174,5 @@ func (r review) reviewStates(stored, slack int64) (swollen, byItself []int) {
 	if len(swollen) == 0 {
 		marks.Peak = max(marks.Peak, stored)
 	}
-	return swollen, byItself
+	return swollen, byItself, growth
 }

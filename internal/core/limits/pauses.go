@@ -1,7 +1,6 @@
 package limits
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -74,35 +73,4 @@ func (p *Pauses) MayStall(saved *graph.Graph, speculative *ledger.Speculative) b
 // Waits returns what has to wait for the components that do not run. It takes the saved program.
 func (p *Pauses) Waits(saved *graph.Graph, speculative *ledger.Speculative) stall.Waits {
 	return p.stalls(saved, speculative, p.Held)
-}
-
-// spareAwaited takes components out of paused if backlogs wait for them, and they feed nothing else that fills the Body. Otherwise
-// neither could ever go on. The backlogs are streams, and the components in firm stay paused whatever waits for them.
-func (r review) spareAwaited(paused, firm map[int]string, backlogs []int) {
-	g := r.saved.Graph
-	for count := 0; count != len(paused); {
-		count = len(paused)
-		waits, feeds := r.stalls(g, r.speculative, slices.Sorted(maps.Keys(paused))), map[int]bool{}
-		var awaited []int
-		for _, stream := range backlogs {
-			readers := g.Streams[stream].Readers
-			if len(readers) == 0 {
-				continue
-			}
-			slowest := slices.MinFunc(readers, func(a, b int) int { return cmp.Compare(r.saved.Cursors[a], r.saved.Cursors[b]) })
-			if wait := waits.Values[slowest]; wait.Begun && paused[wait.For] != "" {
-				awaited = append(awaited, wait.For)
-			} else if paused[g.Edges[slowest].Reader] == "" {
-				g.Upstream(g.Streams[stream].Owner, func(c int) (first bool) {
-					first, feeds[c] = !feeds[c], true
-					return first
-				})
-			}
-		}
-		for _, c := range awaited {
-			if !feeds[c] && firm[c] == "" {
-				delete(paused, c)
-			}
-		}
-	}
 }

@@ -5,7 +5,7 @@
 // stream or replica, appends nothing, and changes no ledger that it is shown. It keeps these invariants:
 //
 //   - A limit only refuses, slows or pauses. It never drops a value, and it always gives the reason.
-//   - A full Body can empty itself: the last reader of a backlog is not paused for it, and runners always have some Room.
+//   - A full Body can empty itself: no pauses wait only for each other, and runners always have some Room.
 //   - A slow component slows only the inputs that feed it.
 //   - A holder that is away or stuck sets no pace, and neither does a component that is paused or has no host.
 //
@@ -24,6 +24,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
@@ -60,8 +61,8 @@ type review struct {
 type Verdict struct {
 	// Marks is to be put in the log, unless it is nil, so that later leaders measure growth from the same point.
 	Marks *record.Overflow
-	// Recheck asks for another measurement soon, since readers make room without adding much to the log.
-	Recheck bool
+	// Recheck, unless it is 0, asks for another measurement after so long, since readers make room without adding much to the log.
+	Recheck time.Duration
 	// Retell says that runners must hear of the Pauses even if the same components are held.
 	Retell bool
 }
@@ -94,7 +95,11 @@ func (s *Storage) Decide(saved *ledger.Ledger, speculative *ledger.Speculative, 
 	r.reviewErrors(s.failures)
 	reasons := r.floodReasons()
 	maps.Copy(reasons, r.overfull(s.limit.bytes, s.stored))
-	return Verdict{Marks: r.marksToLog(now), Recheck: len(s.flooding) > 0 || s.Full(), Retell: r.hold(reasons)}
+	verdict := Verdict{Marks: r.marksToLog(now), Retell: r.hold(reasons)}
+	if len(s.flooding) > 0 || s.Full() {
+		verdict.Recheck = cmp.Or(s.overflow.recheck, timing.QueueTime)
+	}
+	return verdict
 }
 
 // LimitNow works the Limit out afresh, without measuring the Body.

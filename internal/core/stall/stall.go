@@ -32,10 +32,11 @@ type Stops struct {
 // Has reports whether a component does not run.
 func (s Stops) Has(c int) bool {
 	_, paused := slices.BinarySearch(s.Paused, c)
-	return paused || !s.isPlaced(c)
+	return paused || !s.IsPlaced(c)
 }
 
-func (s Stops) isPlaced(c int) bool {
+// IsPlaced reports whether a component has a host.
+func (s Stops) IsPlaced(c int) bool {
 	_, placed := s.Plan.HostOf(c)
 	return placed
 }
@@ -176,7 +177,7 @@ func (f *search) stuckAt(c int, edges []int) (found []stuck) {
 	if node := f.Graph.Nodes[c]; node.Inbox != graph.None {
 		if origin, waits := f.log.Waiting(node.In + node.Ins - 1); waits {
 			behind := graph.None
-			if f.isPlaced(c) {
+			if f.IsPlaced(c) {
 				behind = c
 			}
 			found = append(found, stuck{origin: origin, cause: c, behind: behind})
@@ -237,7 +238,7 @@ func (f *search) holdTimers(c int, all []stuck) {
 }
 
 // holdsUpTimers is false for a component that is paused in an overfull Body, since timers may be what makes room.
-func (f *search) holdsUpTimers(s stuck) bool { return !f.Overfull || !f.isPlaced(s.cause) }
+func (f *search) holdsUpTimers(s stuck) bool { return !f.Overfull || !f.IsPlaced(s.cause) }
 
 // passOn notes what a component's readers may have to wait for. Of those that would hold up the same, the earliest is enough.
 func (f *search) passOn(c int, all []stuck) {

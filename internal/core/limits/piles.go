@@ -1,0 +1,103 @@
+package limits
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/stall"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// pile is something that must not grow while the Body is overfull: one reader's backlog, or a swollen state.
+type pile struct {
+	// The writer adds to it, and it can shrink only while the taker runs. A state that grows by itself has no taker.
+	writer, taker int
+	// edge is where a backlog waits. It is None for a state.
+	edge  int
+	bytes int64
+}
+
+// leastRecheck is the wait between measurements while piles change.
+const leastRecheck = timing.QueueTime / 32
+
+// pace sets how soon the piles are measured again. Each pause outlasts its reason by up to that long, so it
+// is short while they change, and doubles while they do not.
+func (o *overflow) pace(piles []pile) {
+	var piled int64
+	for _, p := range piles {
+		piled += p.bytes
+	}
+	if piled != o.piled {
+		o.piled, o.recheck = piled, 0
+	}
+	o.recheck = min(max(2*o.recheck, leastRecheck), timing.QueueTime)
+}
+
+// feeders returns the components to pause for the piles. Those in stopped are paused already, for reasons of their own.
+//
+// All that is upstream of a pile waits for it to shrink. The pile in turn waits for its taker, if that is paused, or
+// for a paused component that has earlier values. Where these waits go round in a circle, the component with the earliest
+// awaited value runs, and so on until no circle is left. Every pause that remains then leads, wait by wait, to a pile
+// that is being worked off, or that lacks something which no such pause withholds: a host, a reader or a higher limit.
+// So pauses never deadlock. A component is spared only while none of the piles that it feeds could shrink
+// otherwise, so they grow by no more than order requires. See journal/bugs/full-body-deadlocks.md.
+func (r review) feeders(piles []pile, stopped []int) map[int]bool {
+	paused := map[int]bool{}
+	for _, p := range piles {
+		r.markUpstream(p.writer, paused)
+	}
+	// A loop has no last reader, and is paused only if it grows.
+	maps.DeleteFunc(paused, func(c int, _ bool) bool {
+		return slices.ContainsFunc(r.overflow.loops, func(loop graph.Loop) bool { return loop.Within[c] })
+	})
+	for {
+		c, found := r.deadlocked(piles, paused, stopped)
+		if !found {
+			return paused
+		}
+		delete(paused, c)
+	}
+}
+
+// deadlocked looks for pauses that wait only for each other, and returns the one among them that has the earliest awaited value.
+// Takers lead only downstream, so each circle has an awaited value in it.
+func (r review) deadlocked(piles []pile, paused map[int]bool, stopped []int) (c int, found bool) {
+	all := slices.AppendSeq(slices.Clone(stopped), maps.Keys(paused))
+	slices.Sort(all)
+	stops, known := r.stops(r.saved.Graph, r.speculative, all)
+	if !known {
+		return 0, false
+	}
+	// grounded marks the components whose pauses wait for something other than these pauses.
+	waits, grounded := stops.Find(r.speculative), map[int]bool{}
+	inQuestion := func(c int) bool {
+		return paused[c] && !grounded[c] && stops.IsPlaced(c) && !slices.Contains(stopped, c)
+	}
+	stuck := slices.Clone(piles)
+	for count := 0; count != len(stuck); {
+		count = len(stuck)
+		stuck = slices.DeleteFunc(stuck, func(p pile) bool {
+			if wait := waits.Values[p.edge]; inQuestion(p.taker) || wait.Begun && inQuestion(wait.For) {
+				return false
+			}
+			r.markUpstream(p.writer, grounded)
+			return true
+		})
+	}
+	var earliest stall.Wait
+	for _, p := range stuck {
+		if wait := waits.Values[p.edge]; wait.Begun && (!earliest.Begun || wait.After.Compare(&earliest.After) < 0) {
+			earliest = wait
+		}
+	}
+	return earliest.For, earliest.Begun
+}
+
+// markUpstream marks a component and all whose values can reach it.
+func (r review) markUpstream(c int, marked map[int]bool) {
+	r.saved.Graph.Upstream(c, func(up int) (first bool) {
+		first, marked[up] = !marked[up], true
+		return first
+	})
+}
