@@ -16,6 +16,9 @@ That is the interval's own rule for ticks that it has missed. Nothing new is sto
 | Pass over any equal `request` | Two presses of a button that toggles a lamp are equal too. |
 | Pass over every older tick, equal or not | A tick may be the request's argument, as in fetching each hour's prices, and a `script` may turn it into a request to each of several devices. |
 
+**A dose whose confirmation is read** looks the same as a poll, and was at first passed over in silence. An effect that is not repeatable now lists that in `losses`, at most once a minute.
+It is no error, or every night of an inverter would fail `health`.
+
 **Cost.** An `http` without a `body` sends the tick's time, so its actions differ and still all go out.
 
 **Test.** `TestOfPollsThatHavePiledUpOnlyTheLastIsMade` and `TestEqualCommandsThatHavePiledUpAreAllCarriedOut`, which failed before, and `TestOnlyAnActionThatAsksTheSameCanStandForAnother`.

@@ -21,6 +21,9 @@ const (
 	largestPoll = 64 << 10
 )
 
+// passedOver is reported for an effect that is not repeatable, since what looks like a poll may be a dose whose confirmation is read.
+const passedOver = "equal actions from an interval piled up, and the older ones were not carried out; if each must be, put a delay before it"
+
 // poller is an effect whose actions can be compared.
 type poller interface {
 	// PollKey is the same for two actions if the later one can stand for both. It is empty for one that must be carried out.

@@ -63,6 +63,12 @@ asks "commands" { from = [tick, press] }`, server.URL)
 	if polls := h.recv("polls.out", 2); slices.Contains(ticks[:asleep/2], polls[1]) {
 		t.Fatalf("the poll of %s was made after the tick of %s", polls[1], ticks[asleep-1])
 	}
+	// The request is not repeatable, so it may be a dose.
+	h.eventually("a possible loss", func() bool { return len(ask[bodyline.Losses](h, "losses").Unseen) > 0 })
+	if unseen := ask[bodyline.Losses](h, "losses").Unseen; len(unseen) != 1 || unseen[0].Component != "polls.ask" {
+		t.Fatalf("the possible losses are %v", unseen)
+	}
+	h.on("", "", "health")
 }
 
 func TestEqualCommandsThatHavePiledUpAreAllCarriedOut(t *testing.T) {
