@@ -14,9 +14,11 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
+type block struct{ kind, setting string }
+
 // drawMeetings returns a program whose paths part and meet at random. Each component needs "x", "y" or "z", and
-// is followed by a fold whose state depends on the order of all that it emitted.
-func drawMeetings(r *rand.Rand) string {
+// is followed by a fold whose state depends on the order of all that it emitted. Some are drawn from timed.
+func drawMeetings(r *rand.Rand, timed []block) string {
 	source, names := `input "in" { type = { n = int, load = string } }`+"\n", []string{"in"}
 	for c := range 3 + r.IntN(6) {
 		name, picked := fmt.Sprint("c", c), r.Perm(len(names))
@@ -32,6 +34,10 @@ func drawMeetings(r *rand.Rand) string {
 			kind, settings = "filter", "from = "+a+"\nwhen = value.n % 3 != 0"
 		case 2, 3:
 			kind, settings = "gate", "from = "+a+"\nby = "+b+"\nwhen = latest.n % 4 != 0\nemit = { n = (value.n * 5 + latest.n) % 1009, load = value.load }"
+		}
+		if len(timed) > 0 && r.IntN(3) == 0 {
+			drawn := timed[r.IntN(len(timed))]
+			kind, settings = drawn.kind, "from = "+a+"\n"+drawn.setting
 		}
 		source += fmt.Sprintf("%s %q {\n%s\nneeds = [\"%c\"]\n}\n", kind, name, settings, "xyz"[r.IntN(3)])
 		source += fmt.Sprintf("fold \"sum_%s\" {\nfrom = %[1]s\nstart = 0\nnext = (state * 31 + value.n + 1) %% 1000003\n}\n", name)
@@ -69,34 +75,60 @@ func (s *solo) outcome() map[string]string {
 	return all
 }
 
-func TestAnOverfullBodyDrainsInOrder(t *testing.T) {
+// drainEach fills a Body for each seed, while components lose their hosts at different points of the stream, and then gives
+// all a host. It passes that Body to check, with one that had room and hosts throughout.
+func drainEach(t *testing.T, seeds uint64, timed []block, check func(t *testing.T, full, roomy *solo)) {
 	const batches, batch = 5, 150
-	for seed := range uint64(40) {
+	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r := rand.New(rand.NewPCG(seed, 0))
-			source := drawMeetings(r)
+			source := drawMeetings(r, timed)
 			roomy, full := newSolo(t, source), newSolo(t, source)
 			roomy.limit(1 << 30)
-			roomy.offer("x", "y", "z")
 			full.limit(1 << 30)
 			offers := []string{"x", "y", "z"}
-			for n := range int64(batches) { // Components lose their host at different points of the stream.
+			for n := range int64(batches) {
 				if gone := r.IntN(3); gone < len(offers) {
 					offers = slices.Delete(offers, gone, gone+1)
 				}
 				full.offer(slices.Clone(offers)...)
 				full.sendLoads(n*batch, (n+1)*batch)
+				roomy.offer("x", "y", "z")
 				roomy.sendLoads(n*batch, (n+1)*batch)
 			}
 			full.limit(max(full.stored()/2, smallLimit/2))
 			full.offer("x", "y", "z")
 			full.run(time.Minute)
-			if got, want := full.outcome(), roomy.outcome(); !maps.Equal(got, want) {
-				t.Errorf("%s\ngave %v\nnot  %v\nwith %+v", source, got, want, full.member.Status().Troubles)
+			roomy.run(time.Minute)
+			if check(t, full, roomy); t.Failed() {
+				t.Logf("%s\nhas the troubles %+v", source, full.member.Status().Troubles)
 			}
 		})
 	}
+}
+
+func sameOutcome(t *testing.T, full, roomy *solo) {
+	if got, want := full.outcome(), roomy.outcome(); !maps.Equal(got, want) {
+		t.Errorf("the full Body gave\n%v, not\n%v", got, want)
+	}
+}
+
+func TestAnOverfullBodyDrainsInOrder(t *testing.T) { drainEach(t, 40, nil, sameOutcome) }
+
+func TestTimersKeepTheirPlaceWhileAnOverfullBodyDrains(t *testing.T) {
+	drainEach(t, 20, []block{{"debounce", `for = "500ms"`}}, sameOutcome)
+}
+
+// A delay that swells may let timers pass paused values, so the outcome can differ.
+func TestAnOverfullBodyDrainsThroughDelays(t *testing.T) {
+	drainEach(t, 20, []block{{"delay", `for = "1500ms"`}, {"delay", `spacing = "1ms"`}}, func(t *testing.T, full, _ *solo) {
+		for name, traffic := range full.member.local.Saved().Traffic() {
+			if traffic.Waiting > 0 || traffic.Timers > 0 {
+				t.Errorf("%s is left with %+v", name, traffic)
+			}
+		}
+	})
 }
 
 // The gate waits for "bulk", which would turn the backlog into twenty times as much.

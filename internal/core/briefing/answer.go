@@ -23,8 +23,8 @@ type Source struct {
 	Host        view.Host
 	// Held lists the components that take no values, in order.
 	Held []int
-	// Overfull is set while the Body is so far past its limit that components are held for that.
-	Overfull bool
+	// Lasting lists those of them that no timer waits for.
+	Lasting []int
 	// Now is the Body's time.
 	Now int64
 }
@@ -47,7 +47,7 @@ func (s Source) Answer(question []byte) (answer []byte, ok bool) {
 	}
 	answer = wire.AppendUints(wire.AppendUints(answer, uint64(len(heads)/2)), heads...)
 	answer = wire.AppendInt(answer, log.LastSent())
-	stops := stall.Stops{Graph: log.Graph, Plan: &log.View.Plan, Paused: s.Held, Overfull: s.Overfull}
+	stops := stall.Stops{Graph: log.Graph, Plan: &log.View.Plan, Paused: s.Held, Lasting: s.Lasting}
 	upstream := survey{s, stops, stops.Find(log), map[int]record.Origin{}}
 	for in.More() {
 		c := in.Small()

@@ -60,7 +60,7 @@ func (link *streamServer) answerRunner(question []byte) bool {
 	if l.running == 0 {
 		return false
 	}
-	source := briefing.Source{Saved: l.saved, Speculative: l.speculative, Host: link.host, Held: link.held, Overfull: l.storage.Overfull, Now: l.clock.BodyTime(l.speculative)}
+	source := briefing.Source{Saved: l.saved, Speculative: l.speculative, Host: link.host, Held: link.held, Lasting: l.storage.Lasting, Now: l.clock.BodyTime(l.speculative)}
 	answer, ok := source.Answer(question)
 	if ok {
 		link.Put(msg.DownInquired, link.epoch, answer)

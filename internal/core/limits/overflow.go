@@ -75,11 +75,11 @@ func (r review) marksToLog(now time.Duration) *record.Overflow {
 // overfull gives the reason for each component that must wait. They stop later than inputs
 // do, because a tick may be what empties a state. A loop stops only while it stays larger than it
 // was, so one that is working its values off can bring the Body back under its limit.
-func (r review) overfull(limit, stored int64) map[int]string {
+func (r review) overfull(limit, stored int64) (reasons map[int]string, lasting []int) {
 	g := r.saved.Graph
 	if stored < limit+limit/8 {
 		r.overflow = overflow{}
-		return nil
+		return nil, nil
 	}
 	r.takeMarks(stored)
 	feeds := r.limit.passed() + ", and this feeds what fills it"
@@ -100,10 +100,12 @@ func (r review) overfull(limit, stored int64) map[int]string {
 		}
 	}
 	r.overflow.pace(piles)
-	for c := range r.feeders(piles, slices.AppendSeq(slices.Clone(r.flooding), maps.Keys(reasons))) {
+	stopped := slices.AppendSeq(slices.Clone(r.flooding), maps.Keys(reasons))
+	feeders := r.feeders(piles, stopped)
+	for c := range feeders {
 		reasons[c] = feeds
 	}
-	return reasons
+	return reasons, r.lasting(piles, feeders, stopped)
 }
 
 // piles lists the backlogs, and the states that are making the Body grow.
@@ -124,14 +126,29 @@ func (r review) piles(limit, stored int64) (piles []pile) {
 			}
 		}
 	}
-	swollen, byItself, growth := r.reviewStates(stored, slack)
-	// A state that grows as a larger backlog is worked off is what empties the Body. Nor is it to blame if backlogs grow meanwhile.
-	if min(growth, stored-r.overflow.marks.Peak) <= limit/growthShare {
-		return piles
+	return append(piles, r.statePiles(limit, stored, slack)...)
+}
+
+// statePiles lists the states that are making the Body grow. One that grows as a larger backlog is worked off is what empties it.
+func (r review) statePiles(limit, stored, slack int64) (piles []pile) {
+	swollen, byItself := r.reviewStates(stored, slack)
+	var total, timed int64
+	for c, growth := range swollen {
+		if total += growth; r.saved.Accounts[c].Timers > 0 {
+			timed += growth
+		}
 	}
-	for _, c := range swollen {
-		for _, from := range g.Components[c].From {
-			piles = append(piles, pile{writer: from.Component, taker: c, edge: graph.None, bytes: r.kept(c)})
+	allowed, grown := limit/growthShare, min(total, stored-r.overflow.marks.Peak)
+	if grown <= allowed {
+		return nil
+	}
+	for _, c := range slices.Sorted(maps.Keys(swollen)) {
+		// To blame a state for another's growth could pause the timers that would undo that.
+		if swollen[c] <= allowed/int64(len(swollen)) || r.saved.Accounts[c].Timers == 0 && grown-timed <= allowed {
+			continue
+		}
+		for _, from := range r.saved.Graph.Components[c].From {
+			piles = append(piles, pile{writer: from.Component, taker: c, edge: graph.None, bytes: swollen[c]})
 		}
 	}
 	for _, c := range byItself {
@@ -149,9 +166,10 @@ func (r review) kept(c int) int64 {
 	return bytes
 }
 
-// reviewStates lists the states that have grown since the Body became overfull, and those that have with no value
-// coming in. The others go on, since their own timers may be what empties them. The growth is that of all the swollen ones.
-func (r review) reviewStates(stored, slack int64) (swollen, byItself []int, growth int64) {
+// reviewStates gives the growth of the states that have grown since the Body became overfull, and lists those that have with no value
+// coming in. The others go on, since their own timers may be what empties them.
+func (r review) reviewStates(stored, slack int64) (swollen map[int]int64, byItself []int) {
+	swollen = map[int]int64{}
 	marks := &r.overflow.marks
 	states := map[int]record.StateMark{}
 	maps.Copy(states, marks.States)
@@ -162,7 +180,7 @@ func (r review) reviewStates(stored, slack int64) (swollen, byItself []int, grow
 			states[c] = mark
 		}
 		if bytes > mark.Bytes+slack {
-			swollen, growth = append(swollen, c), growth+bytes-mark.Bytes
+			swollen[c] = bytes - mark.Bytes
 		}
 		if bytes > mark.Fed+r.limit.bytes/loopShare {
 			byItself = append(byItself, c)
@@ -174,5 +192,5 @@ func (r review) reviewStates(stored, slack int64) (swollen, byItself []int, grow
 	if len(swollen) == 0 {
 		marks.Peak = max(marks.Peak, stored)
 	}
-	return swollen, byItself, growth
+	return swollen, byItself
 }

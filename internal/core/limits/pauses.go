@@ -16,8 +16,8 @@ type Pauses struct {
 	// Held lists them in order, and Paused gives the reason for each by name. A later decision replaces both, and changes neither.
 	Held   []int
 	Paused map[string]string
-	// Overfull is set while the Body is well past its limit.
-	Overfull bool
+	// Lasting lists those that stay paused, in a Body well past its limit, even once it has worked off what it can.
+	Lasting []int
 	// progress rises whenever one of them takes a step all the same.
 	progress uint64
 	// flooding lists those that wait for room in the error stream.
@@ -25,15 +25,14 @@ type Pauses struct {
 }
 
 // hold pauses these components. It reports whether what waits for them may have changed.
-func (r review) hold(reasons map[int]string) (moved bool) {
+func (r review) hold(reasons map[int]string, lasting []int) (moved bool) {
 	paused, progress := map[string]string{}, uint64(0)
 	for c, reason := range reasons {
 		paused[r.saved.Graph.Components[c].Name] = reason
 		progress += r.saved.Taken(c) + r.saved.Accounts[c].Version
 	}
-	overfull := !r.overflow.marks.Program.IsZero()
-	moved = progress != r.progress || overfull != r.Overfull
-	r.Held, r.Paused, r.Overfull, r.progress = slices.Sorted(maps.Keys(reasons)), paused, overfull, progress
+	moved = progress != r.progress || !slices.Equal(lasting, r.Lasting)
+	r.Held, r.Paused, r.Lasting, r.progress = slices.Sorted(maps.Keys(reasons)), paused, lasting, progress
 	return moved
 }
 
@@ -53,7 +52,7 @@ func (p *Pauses) Withholds(speculative *judge.Metadata, claim *record.Claim) boo
 // stops returns what would not run if these components were paused. Between a deploy and its plan, that is not known.
 func (p *Pauses) stops(saved *graph.Graph, speculative *ledger.Speculative, paused []int) (stops stall.Stops, known bool) {
 	g, plan := speculative.Graph, &speculative.View.Plan
-	return stall.Stops{Graph: g, Plan: plan, Paused: paused, Overfull: p.Overfull}, plan.Program == g.Hash && saved.Hash == g.Hash
+	return stall.Stops{Graph: g, Plan: plan, Paused: paused, Lasting: p.Lasting}, plan.Program == g.Hash && saved.Hash == g.Hash
 }
 
 // stalls returns what would have to wait for components that do not run, if these were paused.

@@ -63,9 +63,7 @@ func (r review) feeders(piles []pile, stopped []int) map[int]bool {
 // deadlocked looks for pauses that wait only for each other, and returns the one among them that has the earliest awaited value.
 // Takers lead only downstream, so each circle has an awaited value in it.
 func (r review) deadlocked(piles []pile, paused map[int]bool, stopped []int) (c int, found bool) {
-	all := slices.AppendSeq(slices.Clone(stopped), maps.Keys(paused))
-	slices.Sort(all)
-	stops, known := r.stops(r.saved.Graph, r.speculative, all)
+	stops, known := r.stops(r.saved.Graph, r.speculative, union(paused, stopped))
 	if !known {
 		return 0, false
 	}
@@ -74,17 +72,7 @@ func (r review) deadlocked(piles []pile, paused map[int]bool, stopped []int) (c 
 	inQuestion := func(c int) bool {
 		return paused[c] && !grounded[c] && stops.IsPlaced(c) && !slices.Contains(stopped, c)
 	}
-	stuck := slices.Clone(piles)
-	for count := 0; count != len(stuck); {
-		count = len(stuck)
-		stuck = slices.DeleteFunc(stuck, func(p pile) bool {
-			if wait := waits.Values[p.edge]; inQuestion(p.taker) || wait.Begun && inQuestion(wait.For) {
-				return false
-			}
-			r.markUpstream(p.writer, grounded)
-			return true
-		})
-	}
+	stuck := r.spread(piles, grounded, func(p pile) bool { return !p.awaits(waits, inQuestion) })
 	var earliest stall.Wait
 	for _, p := range stuck {
 		if wait := waits.Values[p.edge]; wait.Begun && (!earliest.Begun || wait.After.Compare(&earliest.After) < 0) {
@@ -92,6 +80,47 @@ func (r review) deadlocked(piles []pile, paused map[int]bool, stopped []int) (c 
 		}
 	}
 	return earliest.For, earliest.Begun
+}
+
+// lasting returns, in order, the paused components that wait for more than backlogs which are being worked off.
+func (r review) lasting(piles []pile, paused map[int]bool, stopped []int) []int {
+	all, marked := union(paused, stopped), map[int]bool{}
+	stops, known := r.stops(r.saved.Graph, r.speculative, all)
+	if !known {
+		return all
+	}
+	waits := stops.Find(r.speculative)
+	lasts := func(c int) bool { return paused[c] && marked[c] || !stops.IsPlaced(c) || slices.Contains(stopped, c) }
+	r.spread(piles, marked, func(p pile) bool { return p.edge == graph.None || p.awaits(waits, lasts) })
+	return slices.DeleteFunc(all, func(c int) bool { return !lasts(c) })
+}
+
+func union(paused map[int]bool, stopped []int) []int {
+	all := slices.AppendSeq(slices.Clone(stopped), maps.Keys(paused))
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
+// awaits reports whether the pile's taker is such a component, or waits for earlier values from one.
+func (p pile) awaits(waits stall.Waits, such func(c int) bool) bool {
+	wait := waits.Values[p.edge]
+	return p.taker != graph.None && such(p.taker) || wait.Begun && such(wait.For)
+}
+
+// spread marks what feeds each pile that counts, until the marks make no more count. It returns the other piles.
+func (r review) spread(piles []pile, marked map[int]bool, counts func(pile) bool) (rest []pile) {
+	rest = slices.Clone(piles)
+	for before := 0; before != len(rest); {
+		before = len(rest)
+		rest = slices.DeleteFunc(rest, func(p pile) bool {
+			if !counts(p) {
+				return false
+			}
+			r.markUpstream(p.writer, marked)
+			return true
+		})
+	}
+	return rest
 }
 
 // markUpstream marks a component and all whose values can reach it.

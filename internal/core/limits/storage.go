@@ -94,8 +94,9 @@ func (s *Storage) Decide(saved *ledger.Ledger, speculative *ledger.Speculative, 
 	}
 	r.reviewErrors(s.failures)
 	reasons := r.floodReasons()
-	maps.Copy(reasons, r.overfull(s.limit.bytes, s.stored))
-	verdict := Verdict{Marks: r.marksToLog(now), Retell: r.hold(reasons)}
+	forRoom, lasting := r.overfull(s.limit.bytes, s.stored)
+	maps.Copy(reasons, forRoom)
+	verdict := Verdict{Marks: r.marksToLog(now), Retell: r.hold(reasons, lasting)}
 	if len(s.flooding) > 0 || s.Full() {
 		verdict.Recheck = cmp.Or(s.overflow.recheck, timing.QueueTime)
 	}

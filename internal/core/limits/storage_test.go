@@ -49,7 +49,7 @@ func TestAGrowingBodyRefusesInputsAndThenMarksItsSize(t *testing.T) {
 		}
 		s.Measure(saved)
 		verdict := s.Decide(saved, speculative, 0)
-		if (s.Blocked["in"] != "") != c.blocked || (verdict.Recheck > 0) != c.blocked || s.Overfull != c.overfull || (verdict.Marks != nil) != c.logs || s.Room() <= 0 {
+		if (s.Blocked["in"] != "") != c.blocked || (verdict.Recheck > 0) != c.blocked || s.overflow.marks.Program.IsZero() == c.overfull || (verdict.Marks != nil) != c.logs || s.Room() <= 0 {
 			t.Errorf("%+v: the verdict is %+v, from %+v", c, verdict, s)
 		}
 		if verdict.Marks != nil {

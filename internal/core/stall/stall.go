@@ -25,8 +25,8 @@ type Stops struct {
 	Plan  *view.Plan
 	// Paused lists, in order, the components that wait for room, in the Body or in its error stream.
 	Paused []int
-	// Overfull is set while the Body itself lacks room.
-	Overfull bool
+	// Lasting lists, in order, those of them that the Body's working off its backlogs will not set going.
+	Lasting []int
 }
 
 // Has reports whether a component does not run.
@@ -237,8 +237,11 @@ func (f *search) holdTimers(c int, all []stuck) {
 	}
 }
 
-// holdsUpTimers is false for a component that is paused in an overfull Body, since timers may be what makes room.
-func (f *search) holdsUpTimers(s stuck) bool { return !f.Overfull || !f.IsPlaced(s.cause) }
+// holdsUpTimers is false for a component whose pause is lasting, since timers may be what makes room.
+func (f *search) holdsUpTimers(s stuck) bool {
+	_, lasting := slices.BinarySearch(f.Lasting, s.cause)
+	return !lasting || !f.IsPlaced(s.cause)
+}
 
 // passOn notes what a component's readers may have to wait for. Of those that would hold up the same, the earliest is enough.
 func (f *search) passOn(c int, all []stuck) {
