@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,6 +24,8 @@ const (
 	// markerLimit is how many markers may gather before those of vanished stores are removed.
 	// They are not removed sooner, as a store is also absent while its disk is being rolled back.
 	markerLimit = 4096
+	// markerPatience is how long a start waits for a marker that is locked.
+	markerPatience = 2 * time.Second
 )
 
 // marker holds a store's counts of completed syncs in a mapped file outside its folder,
@@ -71,9 +74,20 @@ func openMarker(dir, folder string, store uint64) (*marker, error) {
 		return nil, fmt.Errorf("map %s: %w", file.Name(), err)
 	}
 	sweepMarkers(dir, markerLimit)
-	shared := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil // the mapping keeps the lock
+	shared := !lockMarker(file) // the mapping keeps the lock
 	counts := (*[3]atomic.Uint64)(unsafe.Pointer(&memory[0]))
 	return &marker{dir: dir, folder: folder, memory: memory, log: &counts[0], state: &counts[1], boot: &counts[2], shared: shared}, nil
+}
+
+// lockMarker reports false if another store keeps the lock. It waits first, because the kernel
+// may free the mappings of a killed process only after its parent has seen it end.
+func lockMarker(file *os.File) bool {
+	for began := time.Now(); ; time.Sleep(5 * time.Millisecond) {
+		err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+		if !errors.Is(err, unix.EWOULDBLOCK) || time.Since(began) > markerPatience {
+			return err == nil
+		}
+	}
 }
 
 // makePrivateDir refuses a folder that another user could have prepared.
