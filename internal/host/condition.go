@@ -19,17 +19,13 @@ const surveyEvery = 2 * time.Second
 // surroundings is the part of a body.Condition that is the same for all of a host's members.
 type surroundings struct {
 	addrs []string
-	// noRoom says why the store can take no new work, or is empty. Otherwise diskRoom is what each Body may store.
-	noRoom             string
-	diskRoom, diskFree int64
-	starved            bool
-	calendar           msg.Calendar
+	space
+	starved  bool
+	calendar msg.Calendar
 }
 
 func (h *Host) survey() *surroundings {
-	found := &surroundings{addrs: h.identity.settings.advertised(interfaceAddrs), calendar: hardware.Calendar()}
-	found.noRoom, found.diskRoom, found.diskFree = h.storage.noRoom(), h.storage.diskRoom(), h.storage.diskFree()
-	return found
+	return &surroundings{addrs: h.identity.settings.advertised(interfaceAddrs), space: h.storage.space(), calendar: hardware.Calendar()}
 }
 
 // watchSurroundings looks at everything now and then, and at the disk whenever a loop asks.
@@ -44,7 +40,7 @@ func (h *Host) watchSurroundings() {
 		case <-h.ctx.Done():
 			return
 		case <-h.budget.look:
-			found.noRoom, found.diskRoom, found.diskFree = h.storage.noRoom(), h.storage.diskRoom(), h.storage.diskFree()
+			found.space = h.storage.space()
 		case <-tick.C:
 			h.storage.tend()
 			found = h.survey()
@@ -53,7 +49,7 @@ func (h *Host) watchSurroundings() {
 		lives := h.lives()
 		// The reason may name a number of free bytes, whose every change is not worth a replan.
 		changed := !slices.Equal(old.addrs, found.addrs) || (old.noRoom == "") != (found.noRoom == "") || old.diskRoom != found.diskRoom ||
-			old.diskFree != found.diskFree || old.starved != found.starved || old.calendar != found.calendar
+			old.diskFree != found.diskFree || old.of != found.of || old.starved != found.starved || old.calendar != found.calendar
 		if changed {
 			h.surroundings.Store(found)
 		}
@@ -80,7 +76,10 @@ func (h *Host) lives() []*MemberRun {
 // declare tells the Member what its host can do at present.
 func (l *MemberRun) declare() {
 	h := l.body.host
-	found := h.surroundings.Load()
+	found := *h.surroundings.Load()
+	if l.mount != nil && found.of != l.mount { // The store has failed or returned since the survey.
+		found.space = l.mount.first
+	}
 	portion, unable := l.body.portion(), map[string]string{}
 	maps.Copy(unable, portion.unable)
 	maps.Copy(unable, l.unable)
@@ -94,7 +93,6 @@ func (l *MemberRun) declare() {
 	case l.mount == nil:
 		condition.Full = false
 	case l.mount.store == nil:
-		condition.Full = h.storage.noRoom() != "" // the survey may be from before the store failed
 		condition.Withdrawn[view.Storage] = l.mount.reason
 	case found.noRoom != "":
 		condition.Withdrawn[view.Storage] = found.noRoom

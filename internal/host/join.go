@@ -120,7 +120,7 @@ func (h *Host) Salvage(id ident.Body) (*replica.Whole, error) {
 }
 
 // HasRoom reports whether so many more bytes leave the open store enough to work with.
-func (h *Host) HasRoom(bytes int64) bool { return credit.Fits(bytes, h.storage.diskFree()) }
+func (h *Host) HasRoom(bytes int64) bool { return credit.Fits(bytes, h.storage.space().diskFree) }
 
 // Further returns where the logs ended of the survivors that this host has seen ahead of itself.
 func (b *Body) Further() map[string]replica.Position { return maps.Clone(*b.further.Load()) }

@@ -40,7 +40,9 @@ type mount struct {
 	store *store.Store
 	// reason says why store is nil.
 	reason string
-	gone   chan struct{}
+	// first is the room on the disk as the mount began.
+	first space
+	gone  chan struct{}
 }
 
 func newStorage(dir string, options store.Options, tidy func(*store.Store)) *storage {
@@ -125,7 +127,7 @@ func (s *storage) fail(err error) {
 }
 
 func (s *storage) replace(m *mount) {
-	m.gone = make(chan struct{})
+	m.first, m.gone = s.measure(m), make(chan struct{})
 	if old := s.current.Swap(m); old != nil {
 		close(old.gone)
 	} else {
@@ -148,39 +150,36 @@ func (s *storage) tend() {
 	}
 }
 
-// noRoom says why the disk is too full for new work, or for the store to open, or is empty.
-func (s *storage) noRoom() string {
-	var err error
-	switch m := s.peek(); {
-	case m == nil:
-	case m.store == nil:
-		err = *s.problem.Load()
-	default:
-		err = m.store.Room()
-	}
-	if errors.Is(err, store.ErrNoRoom) {
-		return err.Error()
-	}
-	return ""
+// space is one reading of the room on the disk, taken during the mount of.
+type space struct {
+	of *mount
+	// noRoom says why the disk is too full for new work, or for the store to open, or is empty.
+	noRoom string
+	// diskRoom is what each Body may store, and diskFree about how many bytes are free. Each is 0 if it is unknown.
+	diskRoom, diskFree int64
 }
 
 // diskCushion is left above the store's reserve for what logs gather between checkpoints.
 const diskCushion = 40 << 20
 
-// diskRoom is what each Body may store, or 0 if that is unknown or nothing.
-func (s *storage) diskRoom() int64 {
-	if m := s.peek(); m != nil && m.store != nil {
-		return credit.DiskLimit(m.store.Spare(), diskCushion)
-	}
-	return 0
-}
+func (s *storage) space() space { return s.measure(s.peek()) }
 
-// diskFree is about how many bytes the disk has free, or 0 if that is unknown.
-func (s *storage) diskFree() int64 {
-	if m := s.peek(); m != nil && m.store != nil {
-		return credit.DiskFree(m.store.Spare() + credit.Headroom)
+func (s *storage) measure(m *mount) space {
+	found := space{of: m}
+	var err error
+	switch {
+	case m == nil:
+	case m.store == nil:
+		err = *s.problem.Load()
+	default:
+		err = m.store.Room()
+		spare := m.store.Spare()
+		found.diskRoom, found.diskFree = credit.DiskLimit(spare, diskCushion), credit.DiskFree(spare+credit.Headroom)
 	}
-	return 0
+	if errors.Is(err, store.ErrNoRoom) {
+		found.noRoom = err.Error()
+	}
+	return found
 }
 
 func (s *storage) trouble() string {
@@ -190,7 +189,7 @@ func (s *storage) trouble() string {
 	case m.store == nil:
 		return (*s.problem.Load()).Error()
 	default:
-		return s.noRoom()
+		return s.measure(m).noRoom
 	}
 }
 

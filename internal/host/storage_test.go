@@ -8,6 +8,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/msg"
 )
 
 func TestAStoreThatDropsOutIsAwaited(t *testing.T) {
@@ -75,4 +76,27 @@ func TestAStoreIsGivenUpForAReadErrorOnlyIfNoBodyNeedsIt(t *testing.T) {
 	if must(t, err); givesUp(neededPatience) {
 		t.Error("a lone holder's is given up")
 	}
+}
+
+// journal/bugs/freed-disk-still-refuses.md
+func TestAStoreThatReturnsIsNotJudgedByAnOlderSurvey(t *testing.T) {
+	t.Parallel()
+	hosts := runHosts(t, 1)
+	h, b := hosts[0], form(t, hosts)[0]
+	must(t, h.SetConditions(Conditions{DiskFull: true}))
+	eventually(t, "its store has failed", func() bool {
+		opened := h.storage.peek().store
+		if opened != nil {
+			_ = opened.Share(0).State.Write([]disk.Change{{End: []byte{}}})
+		}
+		return opened == nil
+	})
+	eventually(t, "a survey finds the disk full", func() bool { return h.surroundings.Load().noRoom != "" })
+	must(t, h.SetConditions(Conditions{}))
+	await(t, b, "a majority", func(s body.Status) bool {
+		if s.Majority && s.Disks[s.Self.Member] == msg.DiskNearlyFull {
+			t.Error("the member of the new store says that its disk is full")
+		}
+		return s.Majority
+	})
 }
