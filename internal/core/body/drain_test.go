@@ -79,6 +79,9 @@ func (s *solo) outcome() map[string]string {
 // all a host. It passes that Body to check, with one that had room and hosts throughout.
 func drainEach(t *testing.T, seeds uint64, timed []block, check func(t *testing.T, full, roomy *solo)) {
 	const batches, batch = 5, 150
+	if testing.Short() {
+		seeds /= 10
+	}
 	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
