@@ -126,13 +126,14 @@ type process struct {
 	stdin io.WriteCloser
 	lines chan string
 	ended chan struct{}
+	// stderr may be read once the process has ended.
+	stderr bytes.Buffer
 }
 
 func start(t *testing.T, args ...string) *process {
 	t.Helper()
 	p := &process{t: t, cmd: command(t, args...), lines: make(chan string, 1<<16), ended: make(chan struct{})}
-	var stderr bytes.Buffer
-	p.cmd.Stderr = &stderr
+	p.cmd.Stderr = &p.stderr
 	stdout, err := p.cmd.StdoutPipe()
 	must(t, err)
 	p.stdin, err = p.cmd.StdinPipe()
@@ -149,7 +150,7 @@ func start(t *testing.T, args ...string) *process {
 	t.Cleanup(func() {
 		p.stop()
 		if t.Failed() {
-			t.Logf("bodyline %s said:\n%s", strings.Join(args, " "), tail(stderr.Bytes()))
+			t.Logf("bodyline %s said:\n%s", strings.Join(args, " "), tail(p.stderr.Bytes()))
 		}
 	})
 	return p
@@ -166,7 +167,9 @@ func (p *process) line() string {
 		}
 		p.t.Fatalf("%s ended", p.cmd.Args[1])
 	case <-time.After(patience):
-		p.t.Fatalf("%s printed nothing", p.cmd.Args[1])
+		_ = p.cmd.Process.Signal(syscall.SIGQUIT) // Go then prints every goroutine's stack.
+		p.wait()
+		p.t.Fatalf("%s printed nothing; its log and stacks:\n%s", p.cmd.Args[1], &p.stderr)
 	}
 	return ""
 }
