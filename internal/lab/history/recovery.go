@@ -37,7 +37,7 @@ type Recovery struct {
 
 // Disturbed records that the Body changed just now, that a majority is left, and that the hosts
 // in live can reach it. Every output with a route that those hosts can run must then flow within
-// RecoveryLimit. It replaces any earlier Recovery.
+// RecoveryLimit, unless that route must wait for one that they cannot. It replaces any earlier Recovery.
 func (c *Checker) Disturbed(now time.Duration, live []string) *Recovery {
 	return c.follow(now, live, true)
 }
@@ -55,10 +55,17 @@ func (c *Checker) follow(now time.Duration, live []string, limited bool) *Recove
 		needs := c.program.Components[s.Component].Needs
 		return !slices.ContainsFunc(live, func(host string) bool { return c.able(host, needs) })
 	}
+	// A lane has a copy of its route, whose first stage belongs to no other.
+	stopped := map[*workload.Stage]bool{}
+	for _, o := range c.outputs {
+		for route := range stoppedRoutes(o.oracle.Routes, unplaceable) {
+			stopped[route.Stages[0]] = true
+		}
+	}
 	for _, s := range c.senders {
 		s.afterLoss = s.sent() + 1
 		for _, l := range s.lanes {
-			if !l.output.stalled && !slices.ContainsFunc(l.route.Stages, unplaceable) {
+			if !l.output.stalled && !stopped[l.route.Stages[0]] {
 				r.waiting[l.output] = 0
 			}
 		}
