@@ -15,6 +15,7 @@ func TestOnlyRoutesThatMustKeepTheirOrderAreExcused(t *testing.T) {
 		"aXmo apmo bmo":        "bmo",
 		"aXmo apmo bpmo":       "",
 		"aXmo apmo bpmo bo co": "co",
+		"aXmo aXpmo bpmo":      "",
 		"Xpmo bpmo":            "bpmo",
 		"apmo aqmo":            "apmo aqmo",
 	} {
@@ -33,7 +34,7 @@ func TestOnlyRoutesThatMustKeepTheirOrderAreExcused(t *testing.T) {
 		stops := stoppedRoutes(routes, func(s *workload.Stage) bool { return s.Component == 'X' })
 		var flowing []string
 		for i, r := range routes {
-			if _, stopped := stops[r]; !stopped {
+			if !stops[r] {
 				flowing = append(flowing, names[i])
 			}
 		}

@@ -1,0 +1,35 @@
+package main
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/lab/history"
+	"github.com/hearthnet/bodyline/internal/lab/known"
+)
+
+// journal/bugs/other-sources-wait-at-a-meeting.md
+func TestAnotherSourceDoesNotWaitOnAConnectionThatItShares(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "the smoke waits for a photo") {
+		return
+	}
+	pi := newDevice(t, "pi").found("storage")
+	laptop := newDevice(t, "laptop").join(pi, "display")
+	pi.deploy(strings.ReplaceAll(`input "smoke" { type = int }; input "photos" { type = int }
+		map "faces" {; from = photos; to = value; needs = ["display"]; }
+		map "cars" {; from = photos; to = value; needs = ["display"]; }
+		map "urgent" {; from = [smoke, faces]; to = value; }
+		fold "all" {; from = [urgent, cars]; start = 0; next = value; }
+		output "out" { from = all }`, ";", "\n"))
+	laptop.host.stop()
+	pi.await("components without a host", func(s bodyline.Status) bool { return len(s.Refused) > 0 })
+	pi.send("photos", "1")
+	pi.send("smoke", "2")
+	for deadline := time.Now().Add(history.RecoveryLimit); pi.traffic().Components["out"].Unacknowledged == 0; time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the smoke waits for a photo")
+		}
+	}
+}
