@@ -68,8 +68,9 @@ type Hello struct {
 	WillDelay uint32 `json:"will_delay,omitempty"`
 	// Asked is where the saved log ended when the listener had the CONNECT, and the client was still waiting.
 	Asked uint64 `json:"asked,omitempty"`
-	// Address is the client's end of the connection.
+	// Address is the client's end of the TCP connection, and Dialled the host's. Whoever takes over the Body's address resets it by these.
 	Address string `json:"address,omitempty"`
+	Dialled string `json:"dialled,omitempty"`
 }
 
 // Farewell says how a connection ended.

@@ -32,7 +32,7 @@ func (l *Listener) greet(c *conn) (*brokerlink.Hello, error) {
 		return nil, err
 	}
 	_ = c.socket.SetReadDeadline(time.Time{})
-	hello.Address = c.socket.RemoteAddr().String()
+	hello.Address, hello.Dialled = c.socket.RemoteAddr().String(), c.socket.LocalAddr().String()
 	answer, err := l.lookUp(c, string(pk.Connect.Username))
 	switch hello.Asked = answer.Index; {
 	case err != nil:
