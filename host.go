@@ -96,8 +96,8 @@ func (h *Host) SetFolders(paths ...string) error {
 }
 
 // Leave hands leadership and work to other members, as before the device sleeps. It returns once
-// they have taken over, or when ctx ends.
-func (h *Host) Leave(ctx context.Context) { h.node.Leave(ctx) }
+// they have taken over, or when ctx ends. The host then counts as a sleeper, and gets only the work that needs it.
+func (h *Host) Leave(ctx context.Context) { h.node.Sleep(ctx) }
 
 // Resume offers to work again after Leave.
 func (h *Host) Resume() { h.node.Resume() }

@@ -85,7 +85,7 @@ func (l *MemberRun) declare() {
 	maps.Copy(unable, l.unable)
 	condition := body.Condition{
 		Addrs: h.identity.settings.orLastKnown(found.addrs, l.member.View().MemberByKey(h.Key())), Extra: h.options.Registry.Offers(), Capacity: h.options.Capacity,
-		Unable: unable, Leaving: l.leaving, Declines: l.body.declines(), Full: found.noRoom != "", Withdrawn: l.forbidden(),
+		Unable: unable, Leaving: l.leaving, Sleeping: l.leaving && h.sleeping.Load(), Battery: h.portable, Declines: l.body.declines(), Full: found.noRoom != "", Withdrawn: l.forbidden(),
 		DiskShare: l.body.Allowance().DiskBytes, DiskRoom: found.diskRoom, DiskFree: found.diskFree, Spent: credit.Spent(found.diskFree),
 		Memory: portion.memory, CallBytes: l.body.callBytes(), Starved: found.starved, Calendar: hardware.Calendar(), Withholds: !l.body.Allowance().Offers(view.Storage),
 	}
@@ -103,7 +103,13 @@ func (l *MemberRun) declare() {
 // drainLimit bounds the wait for sources and effects to finish what they have begun.
 const drainLimit = time.Second
 
-// Leave hands leadership and work to other members, as before sleep. It returns when that is
+// Sleep is Leave for a machine that is about to suspend. Its Bodies then count it as a sleeper.
+func (h *Host) Sleep(ctx context.Context) {
+	h.sleeping.Store(true)
+	h.Leave(ctx)
+}
+
+// Leave hands leadership and work to other members. It returns when that is
 // done, wherever anyone is there to take over, or when ctx ends.
 func (h *Host) Leave(ctx context.Context) {
 	h.leaving.Store(true)
@@ -134,8 +140,9 @@ func (l *MemberRun) leave(ctx context.Context) {
 	}
 }
 
-// Resume undoes Leave.
+// Resume undoes Leave and Sleep.
 func (h *Host) Resume() {
+	h.sleeping.Store(false)
 	h.leaving.Store(false)
 	for _, l := range h.lives() {
 		l.Do(func(*body.Member) {

@@ -26,6 +26,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/host/hardware"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/host/loop"
 	"github.com/hearthnet/bodyline/internal/host/schedule"
@@ -86,6 +87,9 @@ type Host struct {
 
 	surroundings atomic.Pointer[surroundings]
 	leaving      atomic.Bool
+	sleeping     atomic.Bool
+	// portable is set on a laptop or a phone.
+	portable bool
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -123,6 +127,7 @@ func Open(options Options) (_ *Host, err error) {
 	if h.lab, err = newLab(h); err != nil {
 		return nil, err
 	}
+	h.portable = hardware.Portable(h.lab.machineDir())
 	if h.lock, err = lockFolder(options.Dir); err != nil {
 		return nil, err
 	}

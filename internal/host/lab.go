@@ -49,6 +49,14 @@ func newLab(h *Host) (_ *lab, err error) {
 	return l, nil
 }
 
+// machineDir is where the machine's hardware is described. The lab may be nil.
+func (l *lab) machineDir() string {
+	if l == nil || l.current.Load().MachineDir == "" {
+		return "/sys"
+	}
+	return l.current.Load().MachineDir
+}
+
 // attach puts the lab between the host and its network and disk.
 func (l *lab) attach(network *transport.Config, disk *store.Options) {
 	c := l.current.Load()

@@ -69,7 +69,7 @@ func (f *fitness) DateAbsences(away []uint64, last *view.Plan, now time.Duration
 	return since
 }
 
-// storers counts the members with storage that hold, or have not been away for long.
+// storers counts the members with storage that stay on, and that hold or have not been away for long.
 func (r review) storers() (count int) {
 	for i := range r.View.Members {
 		member := &r.View.Members[i]
@@ -77,7 +77,7 @@ func (r review) storers() (count int) {
 		if member.ReplicaID == 0 {
 			since, away = r.unseen[member.ID]
 		}
-		if member.Stores() && r.Wants(member) && (!away || r.View.Holders.Votes(member.ReplicaID) || !r.outlasted(since, timing.SwapAfter)) {
+		if member.Stores() && !r.View.Sleeps(member) && r.Wants(member) && (!away || r.View.Holders.Votes(member.ReplicaID) || !r.outlasted(since, timing.SwapAfter)) {
 			count++
 		}
 	}

@@ -26,6 +26,8 @@ type Facts struct {
 	Trip, SavedTrip time.Duration
 	// Ready lists the replicas of the View that can vote and write just now.
 	Ready []uint64
+	// Starting lists the members whose hosts are connected, and are still opening their disks.
+	Starting []view.MemberID
 	// Progress has each replica that Raft knows, in order of id.
 	Progress []Progress
 	// Hosts has each member with a leader stream, in the order in which they opened those.
@@ -50,6 +52,8 @@ type Host struct {
 	SettledAt time.Duration
 	// Flaps marks one that keeps dropping out.
 	Flaps bool
+	// StaysSince is when it last came back from a long absence, as far as the leader can know.
+	StaysSince time.Duration
 }
 
 // hostOf returns a member's host once its hello has come, or nil.

@@ -67,6 +67,7 @@ func (r review) rateAll() {
 			r.rated = append(r.rated, Replica{
 				ID: p.ID, Fitness: rating, Lags: s != nil && !s.fit,
 				DialOnly: member != nil && len(member.Addrs) == 0, StandIn: member != nil && member.MayHold() && !member.Stores(),
+				Sleeper: r.View.Sleeps(member),
 			})
 		}
 	}
@@ -123,6 +124,8 @@ func (r review) rate(replicaID uint64, member *view.Member, s *standing) (rating
 		return Unwanted, true
 	case s == nil && !r.outlasted(r.absent[replicaID], timing.SwapAfter):
 		return Napping, true
+	case s == nil && slices.Contains(r.Starting, member.ID) && !r.outlasted(r.absent[replicaID], timing.ShrinkAfter):
+		return Napping, true // its replay costs less than a change of holders
 	case s == nil && !r.outlasted(r.absent[replicaID], timing.ShrinkAfter):
 		return Silent, true
 	case s == nil:

@@ -4,7 +4,8 @@
 // clock, stream or replica, and appends nothing. It keeps these invariants:
 //
 //   - The voters are one, three or five, and two members that are alike never trade places.
-//   - No change lowers the losses that the Body survives, unless the owner or a host has asked for it.
+//   - No change lowers the losses that the Body survives, unless the owner or a host has asked for it, or a sleeper gives way.
+//   - A member that stays on goes before a sleeper, and sleepers never make five holders.
 //   - A joint state cannot be taken back, so one begins only if both the old and the new voters can save at once.
 //     It ends only when a majority of the new voters has the blobs.
 //   - Whatever waits for time to pass lowers Steward.Due, so a Body at rest needs no timer.

@@ -29,7 +29,7 @@ func choose(input string) string {
 		is := func(word string) bool { return slices.Contains(words[1:], word) }
 		m := Member{
 			ID: view.MemberID(len(lines)), Stores: is("storage"), DialOnly: is("dial-only"), HasReplica: is("holder"), Votes: is("holder"),
-			Away: is("silent") || is("napping"), Settled: !is("just-back") && !is("flapping"), Flaps: is("flapping"),
+			Away: is("silent") || is("napping"), Settled: !is("just-back") && !is("flapping"), Flaps: is("flapping"), Sleeper: is("sleeper"),
 		}
 		if lines = append(lines, words); !is("gone") && !is("full") {
 			able = append(able, m)
@@ -37,7 +37,7 @@ func choose(input string) string {
 		if m.Votes {
 			voters++
 		}
-		if m.Stores {
+		if m.Stores && !m.Sleeper {
 			storers++
 		}
 	}
@@ -45,7 +45,7 @@ func choose(input string) string {
 	var replicas []Replica
 	for id, words := range lines {
 		is := func(word string) bool { return slices.Contains(words[1:], word) }
-		replicaID := Replica{ID: uint64(id), DialOnly: is("dial-only"), StandIn: !is("storage")}
+		replicaID := Replica{ID: uint64(id), DialOnly: is("dial-only"), StandIn: !is("storage"), Sleeper: is("sleeper")}
 		switch wanted := (is("storage") || slices.Contains(standIns, view.MemberID(id))) && !is("full"); {
 		case !is("holder") && !wanted:
 			continue

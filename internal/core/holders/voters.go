@@ -32,6 +32,8 @@ type Replica struct {
 	DialOnly bool
 	// StandIn marks a member that offers no storage. It never counts toward five holders.
 	StandIn bool
+	// Sleeper marks a member that is away for hours at a time. It does not count toward five either.
+	Sleeper bool
 	// Lags marks a holder that is ready, but could not stand in for another just now.
 	Lags bool
 }
@@ -58,11 +60,11 @@ func ids(set []Replica) (voters []uint64) {
 }
 
 // ChooseVoters picks five, three or one of the replicas, in order of id. Of the members, eligible
-// could be asked to hold, and storers offer storage and either hold or could soon.
+// could be asked to hold, and storers offer storage, stay on, and either hold or could soon.
 func ChooseVoters(replicas []Replica, storers, eligible int, leader uint64) []uint64 {
 	count := func(standIns bool, kinds ...Fitness) (n int) {
 		for _, s := range replicas {
-			if slices.Contains(kinds, s.Fitness) && (standIns || !s.StandIn) {
+			if slices.Contains(kinds, s.Fitness) && (standIns || !s.StandIn && !s.Sleeper) {
 				n++
 			}
 		}
@@ -91,18 +93,20 @@ func ChooseVoters(replicas []Replica, storers, eligible int, leader uint64) []ui
 		}
 		return r.Fitness
 	}
-	// A member that can be dialled goes before one that cannot, if both are fit to hold.
+	// Of the members that are fit to hold, those that can be dialled go first, and sleepers last.
 	tier := func(r Replica) int {
 		switch {
 		case r.ID == leader && r.Fitness == Serving:
 			return 0
-		case rank(r) <= Standby && (!r.DialOnly || !calm && size == len(current)):
+		case rank(r) <= Standby && (!r.DialOnly && !r.Sleeper || !calm && size == len(current)):
 			return 1
+		case rank(r) <= Standby && !r.Sleeper:
+			return 2
 		}
-		return 2
+		return 3
 	}
 	next := slices.SortedFunc(slices.Values(replicas), func(a, b Replica) int {
-		return cmp.Or(tier(a)-tier(b), cmp.Compare(rank(a), rank(b)), cmp.Compare(a.ID, b.ID))
+		return cmp.Or(tier(a)-tier(b), cmp.Compare(rank(a), rank(b)), first(!a.Sleeper, !b.Sleeper), cmp.Compare(a.ID, b.ID))
 	})[:size]
 	// There is no way back from a joint state, so the new set must be able to save at once.
 	if margin(next) < 0 {

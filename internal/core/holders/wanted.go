@@ -18,6 +18,8 @@ type Member struct {
 	Away, Settled bool
 	// Flaps marks one that keeps dropping out.
 	Flaps bool
+	// Sleeper marks one that is away for hours at a time. Its storage does not put it before one that stays on.
+	Sleeper bool
 	// Tight marks one without a replica, whose host would leave the Body little room.
 	Tight bool
 }
@@ -35,8 +37,10 @@ func StandIns(members []Member, voters, eligible int) (chosen []view.MemberID) {
 	members = slices.SortedFunc(slices.Values(members), func(a, b Member) int {
 		return cmp.Or(
 			first(a.Votes || a.Settled, b.Votes || b.Settled),
-			first(a.Stores, b.Stores),
+			first(a.Stores && !a.Sleeper, b.Stores && !b.Sleeper),
 			first(!a.Tight, !b.Tight),
+			first(!a.Sleeper, !b.Sleeper),
+			first(a.Stores, b.Stores),
 			first(!a.DialOnly, !b.DialOnly),
 			first(!a.Flaps, !b.Flaps),
 			first(a.Votes, b.Votes),

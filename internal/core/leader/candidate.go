@@ -44,6 +44,8 @@ func (link *streamServer) rank(member *view.Member) planner.Rank {
 		return planner.Flapping
 	case len(member.Addrs) == 0 && !slices.Contains(member.Offers, view.Storage):
 		return planner.Roaming
+	case link.leader.speculative.View.Sleeps(member):
+		return planner.Sleeper
 	case link.slow():
 		return planner.Slow
 	case link.hello.Shaky || link.Peer.Shakiness(now) > 0:
@@ -63,7 +65,7 @@ func (link *streamServer) justLost() bool {
 func (l *Leader) pollRanks() {
 	view := l.speculative.View
 	for _, link := range l.servers {
-		if link.plannedRank < planner.Roaming || !link.planned || l.planDue != timing.Never {
+		if !lastResort(link) || !link.planned || l.planDue != timing.Never {
 			continue
 		}
 		if link.plannedRank == planner.Flapping && !l.member.Due(link.Peer.CalmAt()) {
@@ -79,7 +81,21 @@ func (l *Leader) pollRanks() {
 	}
 }
 
-func lastResort(link *streamServer) bool { return link.plannedRank >= planner.Roaming }
+func lastResort(link *streamServer) bool { return link.plannedRank >= planner.Sleeper }
+
+// followSleepers moves work off the members that have just come to count as sleepers.
+func (l *Leader) followSleepers(before *view.View) {
+	v := l.speculative.View
+	for _, link := range l.servers {
+		member := v.Member(link.host.Member)
+		if !link.planned || !v.Sleeps(member) || before.Sleeps(before.Member(member.ID)) {
+			continue
+		}
+		if link.plannedRank = link.rank(member); l.planDue == timing.Never && v.Plan.Employs(link.host) && l.outdated() {
+			l.Replan(member.Name+" sleeps", 0)
+		}
+	}
+}
 
 // outdated reports whether the plan is wrong for what the members can run now, or has work on a last resort that could leave it.
 func (l *Leader) outdated() bool {

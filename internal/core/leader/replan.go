@@ -112,6 +112,7 @@ func (l *Leader) reconsider(before *view.View) {
 			l.Replan(member.Name+" changed its offers", 0)
 		}
 	}
+	l.followSleepers(before)
 }
 
 // countsOn reports whether a member is among the plan's hosts.

@@ -174,4 +174,7 @@ type Condition struct {
 	Calendar Calendar `json:"-"`
 	// Leaving says that the host is about to sleep or stop, and wants to hand everything over.
 	Leaving bool `json:"leaving,omitempty"`
+	// Sleeping says that it leaves because its machine suspends, and Battery that it is a laptop or a phone.
+	Sleeping bool `json:"sleeping,omitempty"`
+	Battery  bool `json:"battery,omitempty"`
 }

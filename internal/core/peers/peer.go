@@ -5,6 +5,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
 // Peer is another member, as this one sees it.
@@ -15,6 +16,8 @@ type Peer struct {
 	Boot      uint64
 	Greeted   bool
 	GreetedAt time.Duration
+	// StaysSince is when it was first met, or came back from an absence long enough to be a sleep.
+	StaysSince time.Duration
 	// Spoke is set by each of its messages, for the leader to clear.
 	Spoke bool
 	// Resumed is set if the last contact was with the same boot, so that only the link had failed.
@@ -64,6 +67,9 @@ func (p *Peer) GreetAtOnce() { p.MustGreet, p.ToldLeading = true, false }
 
 // Begin starts a contact with a boot that has answered the challenge.
 func (p *Peer) Begin(boot uint64, now time.Duration) {
+	if p.lastBoot == 0 || now-p.LostAt >= timing.SleeperAfter {
+		p.StaysSince = now
+	}
 	if p.Resumed = boot == p.lastBoot; !p.Resumed {
 		p.lastBoot, p.LastStream = boot, 0
 	}

@@ -33,6 +33,7 @@ const (
 	Steady   Rank = iota
 	JustBack      // it was lost a moment ago, as in a restart
 	Slow          // its host does not keep up
+	Sleeper       // it is away for hours at a time, as a laptop is
 	Roaming       // it only dials out and offers no storage, as a phone does
 	Flapping      // it keeps dropping out
 	ranks

@@ -76,6 +76,9 @@ const (
 	// five become three, or a member without storage stands in, which costs a copy of the state.
 	SwapAfter   = 10 * time.Second
 	ShrinkAfter = 5 * time.Minute
+	// A member that is missed for SleeperAfter is a sleeper, until it has had no such absence for WakefulAfter.
+	SleeperAfter = 5 * time.Minute
+	WakefulAfter = 3 * 24 * time.Hour
 	// A replica is caught up if it has all that was saved CatchUpTime and two round trips ago.
 	CatchUpTime = time.Second
 	// Whether it gains on the log is judged after each ChaseSpell. If slowing the log did not help, that is tried again after ChaseRetry.

@@ -12,10 +12,17 @@ const Never = time.Duration(math.MaxInt64)
 type Round struct {
 	// Now is when the round began, and Next when the following one is due.
 	Now, Next time.Duration
+	// WokeAt is when the first round began, or the first after a gap of SleeperAfter.
+	WokeAt, began time.Duration
 }
 
 // Begin starts a round.
-func (r *Round) Begin(now time.Duration) { r.Now, r.Next = now, now+IdlePoll }
+func (r *Round) Begin(now time.Duration) {
+	if r.began == 0 || now-r.began >= SleeperAfter {
+		r.WokeAt = now
+	}
+	r.Now, r.Next, r.began = now, now+IdlePoll, now
+}
 
 // WakeAt asks for a round at a moment, or before.
 func (r *Round) WakeAt(at time.Duration) { r.Next = min(r.Next, at) }

@@ -72,6 +72,10 @@ type Member struct {
 	DiskShare int64 `json:"disk_share,omitempty"`
 	// Withholds marks one whose host's operator has not offered storage, whatever Offers says.
 	Withholds bool `json:"withholds,omitempty"`
+	// Sleeper marks a member that is expected to be away for hours; ask View.Sleeps. Wakeful marks one that has
+	// ever been cleared of that, so that its battery no longer counts against it.
+	Sleeper bool `json:"sleeper,omitempty"`
+	Wakeful bool `json:"wakeful,omitempty"`
 	// Newest is the highest version that its host could work at when a leader last heard from it, or 0 if none has.
 	Newest version.Number `json:"newest,omitempty"`
 	// Forgone is the version up to which the owner lets the Body rise while this member is away.

@@ -158,7 +158,7 @@ func settled(s body.Status) bool {
 	if !s.Majority || v.Plan.Leader != s.Leader || v.Plan.Program != v.Program || len(v.Needed().Outgoing) > 0 {
 		return false
 	}
-	var able, storers, standIns int
+	var able, storers, standIns, wakeful, sleepers int
 	for _, m := range v.Members {
 		up, votes := slices.Contains(s.Up, m.ID), v.Holders.Votes(m.ReplicaID)
 		planned := slices.ContainsFunc(v.Plan.Hosts, func(h view.Host) bool {
@@ -171,15 +171,21 @@ func settled(s body.Status) bool {
 		if sound {
 			able++
 		}
-		if sound && m.Stores() {
+		switch sleeps := v.Sleeps(&m); {
+		case sound && m.Stores() && !sleeps:
 			storers++
-		} else if votes && !m.Stores() {
+		case votes && (!m.Stores() || sleeps):
 			standIns++
 		}
+		if sound && !v.Sleeps(&m) {
+			wakeful++
+		} else if votes && v.Sleeps(&m) {
+			sleepers++
+		}
 	}
-	// Holders come in ones, threes and fives, and members that offer storage go first.
+	// Holders come in ones, threes and fives, and members that offer storage go first, but sleepers last.
 	voters := v.Holders.Voters
 	lost := slices.ContainsFunc(voters, func(replicaID uint64) bool { return v.MemberByReplica(replicaID) == nil })
 	return !lost && len(voters) >= max(min((storers-1)|1, 5), min((able-1)|1, 3)) && standIns <= max(0, len(voters)-storers) &&
-		(len(voters) == 1 || v.Eligible() >= 3)
+		sleepers <= max(0, len(voters)-wakeful) && (len(voters) == 1 || v.Eligible() >= 3)
 }

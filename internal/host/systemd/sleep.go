@@ -19,7 +19,7 @@ const (
 
 // Sleeper is what must hand over before the machine sleeps.
 type Sleeper interface {
-	Leave(ctx context.Context)
+	Sleep(ctx context.Context)
 	Resume()
 }
 
@@ -59,7 +59,7 @@ func sleepOnce(ctx context.Context, bus *dbus.Conn, signals <-chan *dbus.Signal,
 	}
 	leaving, cancel := context.WithTimeout(ctx, leaveLimit)
 	defer cancel()
-	sleeper.Leave(leaving)
+	sleeper.Sleep(leaving)
 	err = errors.Join(lock.Close(), await(signals, false))
 	if ctx.Err() == nil {
 		sleeper.Resume()
