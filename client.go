@@ -129,6 +129,10 @@ type (
 	Verdict = record.Verdict
 	// Settings are the owner's choices for the whole Body.
 	Settings = protocol.Settings
+	// Relays describes the relays that a Body names, with a RelayStatus for each.
+	Relays = protocol.Relays
+	// RelayStatus says whether a host can be reached through one relay, and at which address.
+	RelayStatus = protocol.RelayStatus
 	// SettingsChange changes the settings that it sets.
 	SettingsChange = protocol.SettingsChange
 )

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,6 +21,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
+	"github.com/hearthnet/bodyline/internal/host/relay"
 )
 
 // coopApp is what the commands on many Bodies share.
@@ -107,6 +109,7 @@ func (c *coopApp) admit() *cobra.Command {
 
 func (c *coopApp) admitTo(ctx context.Context, identity *hostdir.Identity, bodies []string, admission protocol.Admission) error {
 	failures, addr := make([]error, len(bodies)), identity.Local
+	var relayed []string
 	var admitting errgroup.Group
 	admitting.SetLimit(32)
 	for i, prefix := range bodies {
@@ -117,6 +120,7 @@ func (c *coopApp) admitTo(ctx context.Context, identity *hostdir.Identity, bodie
 		if member := view.MemberByKey(identity.Key); member != nil && len(member.Addrs) > 0 {
 			addr = member.Addrs[0]
 		}
+		relayed = append(relayed, relay.Addrs(view, identity.Key)...)
 		admitting.Go(func() error {
 			ctx, cancel := c.bounded(ctx)
 			defer cancel()
@@ -131,13 +135,16 @@ func (c *coopApp) admitTo(ctx context.Context, identity *hostdir.Identity, bodie
 	if err := errors.Join(admitting.Wait(), errors.Join(failures...)); err != nil {
 		return err
 	}
+	if len(relayed) > 0 { // The operator learns the others from the host.
+		addr = strings.Join(relayed, ",")
+	}
 	return c.say(map[string]any{"bodies": len(bodies), "addr": addr, "key": identity.Key},
-		"Admitted to %s. The operator finds this host with:\n  bodyline coop add %s %s", counted(len(bodies), "Body", "Bodies"), addr, identity.Key)
+		"Admitted to %s. The operator finds this host with:\n  bodyline coop add %s %s", counted(len(bodies), "Body", "Bodies"), shellWord(addr), identity.Key)
 }
 
 func (c *coopApp) add() *cobra.Command {
 	return &cobra.Command{
-		Use: "add HOST:PORT KEY", Short: "Find the Bodies of a host, and of the hosts that it shares them with", Args: takes(2, 2),
+		Use: "add ADDRESS KEY", Short: "Find the Bodies of a host, and of the hosts that it shares them with", Args: takes(2, 2),
 		RunE: c.operating(func(ctx context.Context, o *coop.Operator, _ coop.Job, args []string) error {
 			var key ident.Key
 			if err := key.UnmarshalText([]byte(args[1])); err != nil {

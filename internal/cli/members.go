@@ -13,6 +13,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/host/relay"
 )
 
 func (a *app) invite() *cobra.Command {
@@ -128,16 +129,27 @@ func showTokenUse(token *protocol.Token, homeKey string) {
 		return
 	}
 	h := hosts[max(0, slices.IndexFunc(hosts, func(h protocol.Contact) bool { return h.Key.String() == homeKey }))]
+	reach := func(path string) string { return curlWords(h.Addrs[0], path) }
 	if token.Role == protocol.Hook {
 		fmt.Fprintf(stderr, "With the token in $BODYLINE_TOKEN, and a value in place of JSON, try this (--json lists every member):\n"+
 			"  curl -k --pinnedpubkey %s -H \"Authorization: Bearer $BODYLINE_TOKEN\" %s --data-binary JSON\n",
-			h.Pin, shellWord("https://"+h.Addrs[0]+"/v1/hook/"+url.PathEscape(token.Name)))
+			h.Pin, reach("/v1/hook/"+url.PathEscape(token.Name)))
 		return
 	}
+	relayed := slices.DeleteFunc(slices.Clone(h.Addrs[1:]), func(addr string) bool { return !relay.IsAddr(addr) })
 	fmt.Fprintf(stderr, "With the token in $BODYLINE_TOKEN, try either of these (--json lists every member):\n"+
 		"  bodyline status --addr %s --key %s\n"+
 		"  curl -k --pinnedpubkey %s -H \"Authorization: Bearer $BODYLINE_TOKEN\" %s\n",
-		shellWord(h.Addrs[0]), h.Key, h.Pin, shellWord("https://"+h.Addrs[0]+"/v1/status"))
+		shellWord(strings.Join(append(h.Addrs[:1:1], relayed...), ",")), h.Key, h.Pin, reach("/v1/status"))
+}
+
+// curlWords is how curl asks a member for a path.
+func curlWords(addr, path string) string {
+	place, serverName := relay.Route(addr)
+	if serverName == "" {
+		return shellWord("https://" + addr + path)
+	}
+	return "--connect-to " + shellWord("::"+place) + " " + shellWord("https://"+serverName+path)
 }
 
 func (a *app) tokens() *cobra.Command {

@@ -20,49 +20,95 @@ import (
 	"github.com/hearthnet/bodyline/internal/host/systemd"
 )
 
+// daemon is a command that systemd can keep running.
+type daemon struct {
+	systemd.Service
+	command string
+	// args checks the command's flags, and returns all its arguments.
+	args func(dir string, flags []string) ([]string, error)
+	// running reports whether it already is, and addr where it listens once it does.
+	running func() bool
+	addr    func() (string, error)
+}
+
 func (a *app) service() *cobra.Command {
-	withUnit := func(use, short string, f func(ctx context.Context, unit string) error) *cobra.Command {
-		return &cobra.Command{Use: use + " [-- FLAGS OF run]", Short: short, RunE: func(cmd *cobra.Command, args []string) error {
-			unit, err := a.unit(args)
+	return a.serviceFamily("Keep the host running with systemd, from boot and across sleep", daemon{
+		Service: systemd.Host, command: "run",
+		args: func(dir string, flags []string) ([]string, error) {
+			if run := a.run(); run.ParseFlags(flags) != nil || run.Flags().NArg() > 0 {
+				return nil, usagef("after -- come flags of `bodyline run`, such as --capacity 50, not %q", strings.Join(flags, " "))
+			}
+			_, err := client.Inspect(dir)
+			return append([]string{"run", "--dir", dir, "--watch-sleep"}, flags...), err
+		},
+		running: func() bool { return host.Running(a.folderGiven()) },
+		addr: func() (string, error) {
+			identity, err := client.Inspect(a.folderGiven())
+			if err != nil {
+				return "", err
+			}
+			return identity.Local, nil
+		},
+	})
+}
+
+func (a *app) relayService() *cobra.Command {
+	var listen string
+	return a.serviceFamily("Keep the relay running with systemd, from boot", daemon{
+		Service: systemd.Relay, command: "relay",
+		args: func(dir string, flags []string) ([]string, error) {
+			relay := a.relay()
+			if relay.ParseFlags(flags) != nil || relay.Flags().NArg() > 0 {
+				return nil, usagef("after -- come flags of `bodyline relay`, such as --listen :443, not %q", strings.Join(flags, " "))
+			}
+			listen = relay.Flag("listen").Value.String()
+			return append([]string{"relay", "--dir", dir}, flags...), nil
+		},
+		running: func() bool { return answers(context.Background(), listen) == nil },
+		addr:    func() (string, error) { return listen, nil },
+	})
+}
+
+func (a *app) serviceFamily(short string, s daemon) *cobra.Command {
+	withUnit := func(use, short string, f func(ctx context.Context, s daemon, unit string) error) *cobra.Command {
+		return &cobra.Command{Use: use + " [-- FLAGS OF " + s.command + "]", Short: short, RunE: func(cmd *cobra.Command, args []string) error {
+			unit, err := a.unit(s, args)
 			if err != nil {
 				return err
 			}
-			return f(cmd.Context(), unit)
+			return f(cmd.Context(), s, unit)
 		}}
 	}
-	return family("service", "Keep the host running with systemd, from boot and across sleep",
-		withUnit("install", "Start the host now and at every boot, as a service of this user", a.installService),
-		withUnit("print", "Print the unit and change nothing", func(_ context.Context, unit string) error {
+	return family("service", short,
+		withUnit("install", "Start the "+s.Role+" now and at every boot, as a service of this user", a.installService),
+		withUnit("print", "Print the unit and change nothing", func(_ context.Context, _ daemon, unit string) error {
 			return a.say(map[string]string{"unit": unit}, "%s", strings.TrimSpace(unit))
 		}),
 		&cobra.Command{
-			Use: "remove", Short: "Stop the service and remove its unit; the host's folder stays", Args: takes(0, 0),
-			RunE: func(cmd *cobra.Command, _ []string) error { return a.removeService(cmd.Context()) },
+			Use: "remove", Short: "Stop the service and remove its unit; the " + s.Role + "'s folder stays", Args: takes(0, 0),
+			RunE: func(cmd *cobra.Command, _ []string) error { return a.removeService(cmd.Context(), s) },
 		})
 }
 
-// unit makes a unit that runs this binary on this folder, with more flags of `run`.
-func (a *app) unit(flags []string) (string, error) {
-	run := a.run()
-	if err := run.ParseFlags(flags); err != nil || run.Flags().NArg() > 0 {
-		return "", usagef("after -- come flags of `bodyline run`, such as --capacity 50, not %q", strings.Join(flags, " "))
-	}
+// unit makes a unit that runs this binary on this folder, with more flags.
+func (a *app) unit(s daemon, flags []string) (string, error) {
 	dir, err := filepath.Abs(a.folderGiven())
 	if err != nil {
 		return "", err
 	}
-	if _, err := client.Inspect(dir); err != nil {
+	args, err := s.args(dir, flags)
+	if err != nil {
 		return "", err
 	}
 	binary, err := os.Executable()
 	if err != nil {
 		return "", err
 	}
-	return systemd.Unit(binary, append([]string{"run", "--dir", dir, "--watch-sleep"}, flags...)...)
+	return s.Unit(binary, args...)
 }
 
-func (a *app) installService(ctx context.Context, unit string) error {
-	path, err := systemd.Path()
+func (a *app) installService(ctx context.Context, s daemon, unit string) error {
+	path, err := s.Path()
 	if err != nil {
 		return err
 	}
@@ -70,11 +116,11 @@ func (a *app) installService(ctx context.Context, unit string) error {
 	binary, _ := os.Executable()
 	switch {
 	case runtime.GOOS != "linux":
-		return errors.New("this system has no systemd; have its own service manager start `bodyline run`")
+		return fmt.Errorf("this system has no systemd; have its own service manager start `bodyline %s`", s.command)
 	case strings.Contains(binary, "/go-build"):
 		return errors.New("`go run` deletes its binary when it ends; install bodyline first")
-	case absent != nil && host.Running(a.folderGiven()):
-		return errors.New("this host is already running; stop it, and the service will take its place")
+	case absent != nil && s.running():
+		return fmt.Errorf("this %s is already running; stop it, and the service will take its place", s.Role)
 	}
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return err
@@ -84,53 +130,57 @@ func (a *app) installService(ctx context.Context, unit string) error {
 	}
 	// This comes first because it also starts the user's service manager, if there is none.
 	unlingering := systemd.Linger(ctx)
-	for _, args := range [][]string{{"daemon-reload"}, {"enable", systemd.Name}, {"restart", systemd.Name}} {
+	for _, args := range [][]string{{"daemon-reload"}, {"enable", s.Name + ".service"}, {"restart", s.Name + ".service"}} {
 		if err := systemd.Control(ctx, args...); err != nil {
 			return fmt.Errorf("wrote %s, but could not start it: %w", path, err)
 		}
 	}
 	if unlingering != nil {
-		return fmt.Errorf("the host runs, but only while you are logged in; run `sudo loginctl enable-linger %s` (%w)",
+		return fmt.Errorf("the %s runs, but only while you are logged in; run `sudo loginctl enable-linger %s` (%w)", s.Role,
 			shellWord(cmp.Or(os.Getenv("USER"), fmt.Sprint(os.Getuid()))), unlingering)
 	}
-	if err := a.awaitService(ctx); err != nil {
-		return fmt.Errorf("the service is installed, but the host does not answer; see `journalctl --user -u bodyline` (%w)", err)
+	if err := a.awaitService(ctx, s); err != nil {
+		return fmt.Errorf("the service is installed, but the %s does not answer; see `journalctl --user -u %s` (%w)", s.Role, s.Name, err)
 	}
-	return a.say(map[string]string{"installed": path}, "The host runs now and at every boot, from %s.\nIts log: journalctl --user -u bodyline", path)
+	return a.say(map[string]string{"installed": path}, "The %s runs now and at every boot, from %s.\nIts log: journalctl --user -u %s", s.Role, path, s.Name)
 }
 
-// awaitService waits until the host listens, so that the next command finds it.
-func (a *app) awaitService(ctx context.Context) error {
+// awaitService waits until it listens, so that the next command finds it.
+func (a *app) awaitService(ctx context.Context, s daemon) error {
 	ctx, cancel := a.bounded(ctx)
 	defer cancel()
 	return poll(ctx, func() error {
-		identity, err := client.Inspect(a.folderGiven())
+		addr, err := s.addr()
 		if err != nil {
 			return err
 		}
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", identity.Local)
-		if err != nil {
-			return err
-		}
-		return conn.Close()
+		return answers(ctx, addr)
 	})
 }
 
-func (a *app) removeService(ctx context.Context) error {
-	path, err := systemd.Path()
+func answers(ctx context.Context, addr string) error {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return err
+	}
+	return conn.Close()
+}
+
+func (a *app) removeService(ctx context.Context, s daemon) error {
+	path, err := s.Path()
 	if err != nil {
 		return err
 	}
 	if _, err := os.Stat(path); err != nil {
 		return fmt.Errorf("no service is installed: %w", err)
 	}
-	if err := systemd.Control(ctx, "disable", "--now", systemd.Name); err != nil {
+	if err := systemd.Control(ctx, "disable", "--now", s.Name+".service"); err != nil {
 		return err
 	}
 	if err := errors.Join(os.Remove(path), systemd.Control(ctx, "daemon-reload")); err != nil {
 		return err
 	}
-	return a.say(map[string]string{"removed": path}, "Stopped the host, and removed %s.", path)
+	return a.say(map[string]string{"removed": path}, "Stopped the %s, and removed %s.", s.Role, path)
 }
 
 func watchSleep(ctx context.Context, h *host.Host) {

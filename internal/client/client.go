@@ -31,14 +31,14 @@ type Options struct {
 	// Body is a Body's identity, or the start of it. It is needed only if Dir has several.
 	Body string
 
-	// Addr is a member's host:port, and Token a token that the Body issued.
+	// Addr is a member's host:port or its address at a relay, or several with commas between them. Token is one that the Body issued.
 	Addr, Token string
 	// Key is that member's key in hexadecimal. The default is the key of the token's issuer.
 	Key string
 
 	// PreferLeader keeps senders and receivers on the leader's host, which saves a hop each way.
 	PreferLeader bool
-	// Dial opens TCP connections. The default is net.Dialer.
+	// Dial opens TCP connections, to members and to relays. The default is net.Dialer.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
+	"github.com/hearthnet/bodyline/internal/host/relay"
 )
 
 // A Client gets in with a token, or with the key in a host's folder.
@@ -21,7 +22,6 @@ func (c *Client) useToken() error {
 	if c.options.Addr == "" || c.options.Token == "" {
 		return errors.New("an address and a token go together: give both")
 	}
-	c.home.addr = strings.TrimSuffix(strings.TrimPrefix(c.options.Addr, "https://"), "/")
 	if key, monitors := hostdir.ParseMonitorToken(c.options.Token); monitors {
 		if c.options.Key = cmp.Or(c.options.Key, key); c.options.Key == "" {
 			return errors.New("this monitor token does not name its host; give --key, or make another with `bodyline metrics --new-token`")
@@ -33,14 +33,21 @@ func (c *Client) useToken() error {
 		}
 		c.options.Token, c.home.key = bearer.Token(), bearer.Issuer
 	}
-	if _, _, err := net.SplitHostPort(c.home.addr); err != nil {
-		return fmt.Errorf("the host's address must be host:port: %w", err)
+	var addrs []string
+	for addr := range strings.SplitSeq(c.options.Addr, ",") {
+		addr = strings.TrimSuffix(strings.TrimPrefix(strings.TrimSpace(addr), "https://"), "/")
+		place, _ := relay.Route(addr)
+		if _, _, err := net.SplitHostPort(place); err != nil {
+			return fmt.Errorf("the host's address must be host:port: %w", err)
+		}
+		addrs = append(addrs, addr)
 	}
 	if c.options.Key != "" {
 		if err := c.home.key.UnmarshalText([]byte(c.options.Key)); err != nil {
 			return fmt.Errorf("the host's key: %w", err)
 		}
 	}
+	c.home.addr, c.members = addrs[0], []protocol.Contact{{Key: c.home.key, Addrs: addrs}}
 	return nil
 }
 

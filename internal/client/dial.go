@@ -20,6 +20,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/host/mdns"
 	"github.com/hearthnet/bodyline/internal/host/nonblock"
+	"github.com/hearthnet/bodyline/internal/host/relay"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
@@ -60,10 +61,12 @@ func (c *Client) targets() []target {
 	for _, member := range c.members {
 		if member.Key == c.home.key {
 			targets[0].name = member.Name
-			continue
 		}
 		for _, addr := range member.Addrs {
-			targets = append(targets, target{name: member.Name, addr: addr, key: member.Key})
+			// A folder's own host has no other address that would do better than the local one.
+			if member.Key != c.home.key || c.options.Token != "" && addr != c.home.addr {
+				targets = append(targets, target{name: member.Name, addr: addr, key: member.Key})
+			}
 		}
 	}
 	return targets
@@ -75,19 +78,23 @@ func (c *Client) dial(ctx context.Context, t target) (net.Conn, error) {
 	if dial == nil {
 		dial = dialTCP
 	}
-	conn, err := dial(ctx, t.addr)
+	c.yield(ctx, t)
+	place, serverName := relay.Route(t.addr)
+	conn, err := dial(ctx, place)
 	if err != nil {
 		return nil, err
 	}
 	heard(ctx)
-	secured := tls.Client(conn, transport.ClientConfig(c.certificate, func(key ident.Key) bool { return key == t.key }))
+	config := transport.ClientConfig(c.certificate, func(key ident.Key) bool { return key == t.key })
+	config.ServerName = serverName
+	secured := tls.Client(conn, config)
 	if err := secured.HandshakeContext(ctx); err != nil {
 		conn.Close()
 		if errors.Is(err, transport.ErrWrongKey) && t.key == c.home.key && c.options.Token != "" && c.options.Key == "" {
 			return nil, protocol.Errorf(service.Unavailable, "the host at %s did not issue this token, so it must be named by its key: "+
 				"give --key, as `bodyline status --json` lists it for that member", t.addr)
 		}
-		return nil, fmt.Errorf("%s: %w", t.addr, err)
+		return nil, fmt.Errorf("%s: %w", t.addr, transport.Explain(err))
 	}
 	heard(ctx)
 	return abrupt{secured}, nil

@@ -45,7 +45,11 @@ func (c *Client) keep() {
 		c.mu.Unlock()
 		if content {
 			troubled, pause = time.Time{}, minPause
-			c.rest(nil)
+			if l.target.relayed() {
+				c.seekDirect()
+			} else {
+				c.rest(nil)
+			}
 			continue
 		}
 		if troubled.IsZero() {
@@ -167,7 +171,8 @@ func (c *Client) gainsBy(found *link) bool {
 		return true
 	}
 	leads := found.hello.Leader == found.hello.Host && found.hello.Host != c.link.hello.Host
-	return found.hello.Majority && (!c.link.healthy() || c.options.PreferLeader && leads)
+	nearer, farther := c.link.target.relayed() && !found.target.relayed(), found.target.relayed() && !c.link.target.relayed()
+	return found.hello.Majority && (!c.link.healthy() || nearer || c.options.PreferLeader && leads && !farther)
 }
 
 // consider adopts what a search found if it is better, and otherwise decides whether work should

@@ -65,7 +65,7 @@ func (c *Client) request(ctx context.Context, who reach, method, path string, me
 	targets := c.targets()
 	c.mu.Unlock()
 	if who != anyMember {
-		targets = targets[:1]
+		targets = slices.DeleteFunc(targets, func(t target) bool { return !c.isHome(t) })
 	}
 	targets = slices.DeleteFunc(targets, func(t target) bool { return t.addr == "" })
 	var refusal error
@@ -101,11 +101,12 @@ type dialled struct {
 // dialAny connects to the client's own host if that is among the targets and answers in time.
 func (c *Client) dialAny(ctx context.Context, targets []target) (dialled, error) {
 	homeFailed := make(chan struct{})
-	if !slices.ContainsFunc(targets, c.isHome) {
+	first := func(t target) bool { return c.isHome(t) && t.addr == c.home.addr }
+	if !slices.ContainsFunc(targets, first) {
 		close(homeFailed)
 	}
 	attempt := func(ctx context.Context, t target) (dialled, error) {
-		if !c.isHome(t) {
+		if !first(t) {
 			select {
 			case <-homeFailed:
 			case <-time.After(headStart):
@@ -113,7 +114,7 @@ func (c *Client) dialAny(ctx context.Context, targets []target) (dialled, error)
 			}
 		}
 		conn, err := c.dial(ctx, t)
-		if err != nil && c.isHome(t) {
+		if err != nil && first(t) {
 			close(homeFailed)
 		}
 		return dialled{conn, t}, err

@@ -80,7 +80,7 @@ func (c *Client) offer(found *link) (adopted bool) {
 }
 
 // strayed reports whether the host lost a leader that went on leading. The fault was then in its own
-// link, and it is probably back through a relay, which doubles every round trip.
+// link, and it is probably back through a tunnel, which doubles every round trip.
 func (l *link) strayed(leader string) bool {
 	return l.lost == leader && l.hello.Leader == leader && l.hello.Host != leader && leader != ""
 }

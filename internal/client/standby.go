@@ -67,6 +67,9 @@ func (c *Client) standbyTargets() []target {
 		return nil
 	}
 	others := slices.DeleteFunc(c.targets(), func(t target) bool { return t.addr == "" || !l.mayStandBy(t.name) })
+	if l.target.relayed() { // The addresses that are out of reach from here would each take a dialTimeout.
+		others = slices.DeleteFunc(others, func(t target) bool { return !t.relayed() })
+	}
 	if at := slices.IndexFunc(others, func(t target) bool { return t.name == l.hello.Leader }); at > 0 {
 		others[0], others[at] = others[at], others[0]
 	}

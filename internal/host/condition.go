@@ -89,6 +89,7 @@ func (l *MemberRun) declare() {
 		DiskShare: l.body.Allowance().DiskBytes, DiskRoom: found.diskRoom, DiskFree: found.diskFree, Spent: credit.Spent(found.diskFree),
 		Memory: portion.memory, CallBytes: l.body.callBytes(), Starved: found.starved, Calendar: hardware.Calendar(), Withholds: !l.body.Allowance().Offers(view.Storage),
 	}
+	condition.Outside = l.outside
 	switch {
 	case l.mount == nil:
 		condition.Full = false

@@ -178,6 +178,7 @@ func (h *Host) assemble(listener *transport.Port) {
 	h.abort = sync.OnceValue(h.stop)
 	h.loop = loop.New()
 	network := transport.Config{Loop: h.loop, Certificate: h.identity.certificate, Key: h.identity.key, Listener: listener, Logger: h.logger, Prover: (*prover)(h), MayDial: h.mayDial}
+	network.WebCertificate = Certificates(h.options.Dir).find
 	disk := store.Options{Logger: h.logger, Loop: h.loop, MarkerDir: h.options.MarkerDir, Scraps: scraps, Sectors: &store.Sectors{GiveUp: h.givesUpStore}}
 	if h.lab != nil {
 		h.lab.attach(&network, &disk)

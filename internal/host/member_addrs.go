@@ -8,6 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/allow"
+	"github.com/hearthnet/bodyline/internal/host/relay"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
@@ -20,12 +21,15 @@ func (h *Host) mayDial(id ident.Body, name string, addr netip.AddrPort) bool {
 	return b != nil && (b.Allowance().DialsAnywhere() || slices.Contains(b.Allowance().Members, addr.String()) || b.Allowance().Dials(name, addr, ownNetworks()))
 }
 
-// othersAddrs lists where a Body's other members are said to be.
+// othersAddrs lists where a Body's other members are said to be, and its relays.
 func othersAddrs(v *view.View, self ident.Key) (addrs []string) {
 	for _, member := range v.Members {
 		if member.Key != self {
 			addrs = append(addrs, member.Addrs...)
 		}
+	}
+	for _, r := range relay.Of(v) {
+		addrs = append(addrs, r.Addr)
 	}
 	return addrs
 }
@@ -47,7 +51,7 @@ func (id *identity) noteOldMembers(memberships []membership) {
 // noteMember lets the host dial a member where it has just proved its key, also after a restart.
 func (l *MemberRun) noteMember(c *transport.Channel) {
 	b, member := l.body, l.member.View().MemberByKey(c.Peer())
-	if member == nil || b.Allowance().DialsAnywhere() {
+	if member == nil || c.Relayed() || b.Allowance().DialsAnywhere() {
 		return
 	}
 	var fresh []string

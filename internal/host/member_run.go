@@ -16,6 +16,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/edge"
+	"github.com/hearthnet/bodyline/internal/host/relay"
 	"github.com/hearthnet/bodyline/internal/host/schedule"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
@@ -49,8 +50,11 @@ type MemberRun struct {
 	edges    *edge.Edges
 	channels map[ident.Key]*transport.Channel
 	peers    map[ident.Key][]string
+	// followed has the relays that the endpoint was last given.
+	followed view.Settings
 	offers   []string
 	declines bool
+	outside  bool
 	changed  bool
 	unable   map[string]string
 	leaving  bool
@@ -228,6 +232,8 @@ func (l *MemberRun) catchUp() {
 		l.end(errRemount)
 		return
 	}
+	l.followRelays(view)
+	l.reviewOutside()
 	if peers := peersOf(view, l.member.Former(), h.Key()); !reflect.DeepEqual(peers, l.peers) {
 		l.peers = peers
 		l.endpoint.SetPeers(peers)
@@ -252,7 +258,7 @@ func peersOf(view *view.View, former []ident.Key, self ident.Key) map[ident.Key]
 	}
 	removed := view.MemberByKey(self) == nil
 	for _, m := range view.Members {
-		if peers[m.Key] = m.Addrs; removed {
+		if peers[m.Key] = slices.Concat(m.Addrs, relay.Addrs(view, m.Key)); removed {
 			peers[m.Key] = nil
 		}
 	}

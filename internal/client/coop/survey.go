@@ -18,6 +18,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/admission"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/host/relay"
 )
 
 const (
@@ -82,9 +83,9 @@ func (o *Operator) Survey(ctx context.Context, selection Selection) ([]Body, err
 	return s.pick(selection), nil
 }
 
-// Add is a Survey that also starts from this host. It fails unless all the host's Bodies are then known through it.
+// Add is a Survey that also starts from this host, whose addresses have commas between them. It fails unless all the host's Bodies are then known through it.
 func (o *Operator) Add(ctx context.Context, key ident.Key, addr string) ([]Body, error) {
-	s, err := o.survey(ctx, protocol.Contact{Key: key, Addrs: []string{addr}})
+	s, err := o.survey(ctx, protocol.Contact{Key: key, Addrs: strings.Split(addr, ",")})
 	if err != nil {
 		return nil, err
 	}
@@ -108,9 +109,11 @@ type survey struct {
 	before inventory
 	asked  map[ident.Key][]string
 
-	mu          sync.Mutex
-	bodies      map[string]Body
-	versions    map[ident.Key]string
+	mu       sync.Mutex
+	bodies   map[string]Body
+	versions map[ident.Key]string
+	// partial has the hosts that have answered only through relays.
+	partial     map[ident.Key]bool
 	consents    map[membership]*protocol.Consent
 	disbelieved map[ident.Key][]string
 	// failures says why each host that gave no census did not.
@@ -129,7 +132,7 @@ func (o *Operator) survey(ctx context.Context, also protocol.Contact) (*survey, 
 	}
 	s := &survey{
 		before: before, asked: map[ident.Key][]string{}, bodies: map[string]Body{}, versions: map[ident.Key]string{},
-		consents: map[membership]*protocol.Consent{}, disbelieved: map[ident.Key][]string{}, failures: map[ident.Key]error{},
+		partial: map[ident.Key]bool{}, consents: map[membership]*protocol.Consent{}, disbelieved: map[ident.Key][]string{}, failures: map[ident.Key]error{},
 	}
 	hosts := maps.Clone(before.Hosts)
 	if len(also.Addrs) > 0 {
@@ -146,7 +149,7 @@ func (o *Operator) survey(ctx context.Context, also protocol.Contact) (*survey, 
 		hosts = hostsOf(s.bodies)
 		maps.DeleteFunc(hosts, func(key ident.Key, addrs []string) bool {
 			_, answered := s.versions[key]
-			return answered || !slices.ContainsFunc(addrs, func(addr string) bool { return !slices.Contains(s.asked[key], addr) })
+			return answered && !s.partial[key] || !slices.ContainsFunc(addrs, func(addr string) bool { return !slices.Contains(s.asked[key], addr) })
 		})
 	}
 	if err := context.Cause(ctx); err != nil {
@@ -155,7 +158,34 @@ func (o *Operator) survey(ctx context.Context, also protocol.Contact) (*survey, 
 	return s, o.note(s.merge)
 }
 
+// ask gets a host's census. A relay's address opens only one Body, so if that is what answers, each other Body's is asked too.
 func (s *survey) ask(ctx context.Context, o *Operator, host protocol.Contact) error {
+	census, err := s.askAt(ctx, o, host)
+	refusal, _ := errors.AsType[*protocol.Error](err)
+	if err == nil && !census.Partial || err != nil && (refusal == nil || refusal.Code != protocol.Denied) {
+		return err
+	}
+	byLabel := map[string][]string{}
+	for _, addr := range host.Addrs {
+		if _, label := relay.Route(addr); label != "" {
+			byLabel[label] = append(byLabel[label], addr)
+		}
+	}
+	if len(byLabel) < 2 {
+		return err
+	}
+	var asking errgroup.Group
+	asking.SetLimit(hostsAtOnce / 8)
+	for _, addrs := range byLabel {
+		asking.Go(func() error {
+			_, err := s.askAt(ctx, o, protocol.Contact{Key: host.Key, Addrs: addrs})
+			return err
+		})
+	}
+	return asking.Wait()
+}
+
+func (s *survey) askAt(ctx context.Context, o *Operator, host protocol.Contact) (*protocol.Census, error) {
 	ctx, cancel := context.WithTimeout(ctx, hostPatience)
 	defer cancel()
 	c := client.WithKey(&o.certificate, "", host)
@@ -165,9 +195,9 @@ func (s *survey) ask(ctx context.Context, o *Operator, host protocol.Contact) er
 	defer s.mu.Unlock()
 	if err != nil {
 		s.failures[host.Key] = err
-		return err
+		return nil, err
 	}
-	s.versions[host.Key] = census.Version
+	s.versions[host.Key], s.partial[host.Key] = census.Version, census.Partial
 	for _, summary := range census.Bodies {
 		// Only a member speaks for a Body, or one Body's host could pass for another's.
 		b, last := Body{Summary: summary, Reached: true}, Body{Summary: s.before.Bodies[summary.Body]}
@@ -183,7 +213,7 @@ func (s *survey) ask(ctx context.Context, o *Operator, host protocol.Contact) er
 			s.bodies[b.Body] = b
 		}
 	}
-	return nil
+	return census, nil
 }
 
 // has reports whether a host is among the members, or proves that they have let it in since.

@@ -14,6 +14,8 @@ import (
 type Census struct {
 	Version string    `json:"version"`
 	Bodies  []Summary `json:"bodies"`
+	// Partial says that the host was asked through a relay, and so speaks only of the Body that named it.
+	Partial bool `json:"partial,omitempty"`
 }
 
 // Summary is one member's short account of a Body.

@@ -3,12 +3,14 @@ package protocol
 import (
 	"encoding/base64"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/host/relay"
 )
 
 // Error says why a request failed.
@@ -45,11 +47,11 @@ type Contact struct {
 	Addrs []string `json:"addrs,omitempty"`
 }
 
-// Contacts lists the members of a Body.
+// Contacts lists the members of a Body, each with its own addresses and then those at the relays.
 func Contacts(view *view.View) []Contact {
 	contacts := make([]Contact, len(view.Members))
 	for i, m := range view.Members {
-		contacts[i] = Contact{Name: m.Name, Key: m.Key, Pin: "sha256//" + base64.StdEncoding.EncodeToString(m.Key[:]), Addrs: m.Addrs}
+		contacts[i] = Contact{Name: m.Name, Key: m.Key, Pin: "sha256//" + base64.StdEncoding.EncodeToString(m.Key[:]), Addrs: slices.Concat(m.Addrs, relay.Addrs(view, m.Key))}
 	}
 	return contacts
 }

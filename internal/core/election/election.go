@@ -74,7 +74,7 @@ func (e *Election) Priority() msg.Priority {
 		return msg.Unable
 	case !fit || e.Shaky() && e.member.Now-e.peers.Me.LostAt < timing.FreshDoubt:
 		return msg.Unwilling
-	case e.Shaky() || e.member.Replica.Slow() || e.member.Condition.Full || e.reach.outreached || !member.MayHold() || e.member.View().Sleeps(member):
+	case e.Shaky() || e.member.Replica.Slow() || e.member.Condition.Full || e.member.Condition.Outside || e.reach.outreached || !member.MayHold() || e.member.View().Sleeps(member):
 		return msg.Wary
 	case !member.Stores() || len(member.Addrs) == 0:
 		return msg.Modest

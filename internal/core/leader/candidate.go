@@ -42,7 +42,7 @@ func (link *streamServer) rank(member *view.Member) planner.Rank {
 	switch now := link.member.Now; {
 	case link.Peer.Flapping(now):
 		return planner.Flapping
-	case len(member.Addrs) == 0 && !slices.Contains(member.Offers, view.Storage):
+	case link.hello.Condition.Outside, len(member.Addrs) == 0 && !slices.Contains(member.Offers, view.Storage):
 		return planner.Roaming
 	case link.leader.speculative.View.Sleeps(member):
 		return planner.Sleeper

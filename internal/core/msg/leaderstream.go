@@ -172,6 +172,8 @@ type Condition struct {
 	Starved bool `json:"-"`
 	// Calendar is what it knows of its time service.
 	Calendar Calendar `json:"-"`
+	// Outside says that it needs a relay to reach a majority, so that whatever it did would stop with the relay.
+	Outside bool `json:"outside,omitempty"`
 	// Leaving says that the host is about to sleep or stop, and wants to hand everything over.
 	Leaving bool `json:"leaving,omitempty"`
 	// Sleeping says that it leaves because its machine suspends, and Battery that it is a laptop or a phone.

@@ -133,6 +133,9 @@ type Settings struct {
 	TrustReboots bool `json:"trust_reboots,omitempty"`
 	// MQTTAnonymous lets clients use the MQTT broker without a user.
 	MQTTAnonymous bool `json:"mqtt_anonymous,omitempty"`
+	// Relays lists those through which the members can be reached, and RelaySecret shows them that a host is of this home.
+	Relays      string     `json:"relays,omitempty"`
+	RelaySecret ident.Hash `json:"relay_secret,omitzero"`
 }
 
 // DefaultLimitBytes is the default bound on a Body's state and backlog.

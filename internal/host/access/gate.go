@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net"
 	"sync"
 
 	"github.com/hearthnet/bodyline/internal/client"
@@ -11,6 +12,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
 // Gate checks the credentials that are shown to one host.
@@ -33,7 +35,7 @@ func (g *Gate) Admit(ctx context.Context, token *protocol.Bearer, key ident.Key,
 	} else {
 		bearer, c.Token = *token, ident.Sum(token.Secret)
 	}
-	candidates := g.Candidates(prefix)
+	candidates := g.Candidates(ctx, prefix)
 	views, err := c.admittedBy(candidates)
 	if errors.Is(err, ErrDenied) {
 		unsure := g.refresh(ctx, c.mayBeNewIn(candidates, bearer))
@@ -75,13 +77,26 @@ func (c Credential) admittedBy(bodies []*host.Body) (views []*view.View, _ error
 }
 
 // Candidates returns the Bodies that prefix may name. A whole id spares a host with hundreds of Bodies from trying each.
-func (g *Gate) Candidates(prefix string) []*host.Body {
+// Through a relay there is only the Body that named it, whatever the credential.
+func (g *Gate) Candidates(ctx context.Context, prefix string) []*host.Body {
 	var id ident.Body
-	if id.UnmarshalText([]byte(prefix)) != nil {
+	whole := id.UnmarshalText([]byte(prefix)) == nil
+	switch only, relayed := RelayedFor(ctx); {
+	case relayed && whole && id != only:
+		return nil
+	case relayed:
+		id = only
+	case !whole:
 		return g.host.Bodies()
 	}
 	if b := g.host.Body(id); b != nil {
 		return []*host.Body{b}
 	}
 	return nil
+}
+
+// RelayedFor returns the Body through whose relay a request came, if it did.
+func RelayedFor(ctx context.Context) (ident.Body, bool) {
+	conn, _ := ctx.Value(ConnKey{}).(net.Conn)
+	return transport.RelayedFor(conn)
 }

@@ -35,10 +35,10 @@ func (s *Server) Authenticate(r *http.Request) (access.Grant, error) {
 	return grant, nil
 }
 
-// isOwner reports whether a request was made with the host's own key.
+// isOwner reports whether a request was made with the host's own key. That counts for nothing through a relay, which one Body has chosen.
 func (s *Server) isOwner(r *http.Request) bool {
 	key, ok := transport.KeyOf(r.TLS)
-	if !ok || key != s.host.Key() {
+	if !ok || key != s.host.Key() || isRelayed(r) {
 		return false
 	}
 	s.recognise(r)
@@ -48,13 +48,18 @@ func (s *Server) isOwner(r *http.Request) bool {
 // HandleMonitor adds a route that only reads about the host, for its own key or its monitor token.
 func (s *Server) HandleMonitor(pattern string, handler Handler) {
 	s.Mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-		if !s.isOwner(r) && !s.host.IsMonitorToken(bearerOf(r)) {
+		if isRelayed(r) || !s.isOwner(r) && !s.host.IsMonitorToken(bearerOf(r)) {
 			respond(w, nil, protocol.Errorf(protocol.Denied, "this needs the host's own key, or a token from `bodyline metrics --new-token`"))
 			return
 		}
 		result, err := handler(&Request{Request: r, Writer: w})
 		respond(w, result, err)
 	})
+}
+
+func isRelayed(r *http.Request) bool {
+	_, relayed := access.RelayedFor(r.Context())
+	return relayed
 }
 
 func bearerOf(r *http.Request) string {

@@ -79,7 +79,7 @@ func (s *Server) census(r *http.Request, texts *textDigests) (*protocol.Census, 
 	var visible []*Request
 	ctx, cancel := context.WithTimeout(r.Context(), report.SurveyPatience)
 	defer cancel()
-	for _, b := range s.host.Bodies() {
+	for _, b := range s.gate.Candidates(r.Context(), "") {
 		if role := c.RoleIn(b.View()); role != "" {
 			visible = append(visible, &Request{Request: r.WithContext(ctx), Body: b, Grant: access.Grant{Body: b, Role: role, Credential: c}})
 		}
@@ -87,7 +87,7 @@ func (s *Server) census(r *http.Request, texts *textDigests) (*protocol.Census, 
 	if len(visible) == 0 {
 		return nil, access.ErrDenied
 	}
-	census := &protocol.Census{Version: protocol.BuildVersion(), Bodies: make([]protocol.Summary, len(visible))}
+	census := &protocol.Census{Version: protocol.BuildVersion(), Partial: isRelayed(r), Bodies: make([]protocol.Summary, len(visible))}
 	var asking errgroup.Group
 	for i, request := range visible {
 		asking.Go(func() error {

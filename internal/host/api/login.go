@@ -19,6 +19,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/host/nonblock"
+	"github.com/hearthnet/bodyline/internal/host/relay"
 )
 
 // A browser remembers every address that it has opened, so a link must be worthless afterwards.
@@ -73,12 +74,12 @@ func (p *passes) add(added pass) (secret string, err error) {
 }
 
 // find returns a visit, or else uses up a link.
-func (p *passes) find(secret string, visit bool) (pass, bool) {
+func (p *passes) find(ctx context.Context, secret string, visit bool) (pass, bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	hash := ident.Sum([]byte(secret))
 	found, ok := p.open[hash]
-	if !ok || found.visit != visit {
+	if only, relayed := access.RelayedFor(ctx); !ok || found.visit != visit || relayed && only != found.issuer.Body.ID() {
 		return pass{}, false
 	}
 	if !visit {
@@ -106,7 +107,7 @@ func (s *Server) routeLogin() {
 func (s *Server) HandlePage(pattern string, handler Handler) {
 	s.Mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		grant, err := s.Authenticate(r)
-		if visit, ok := s.passes.find(bearerOf(r), true); ok {
+		if visit, ok := s.passes.find(r.Context(), bearerOf(r), true); ok {
 			grant = access.Grant{Body: visit.issuer.Body, Role: protocol.Watch}
 			err = s.seat(r, access.Grant{Body: grant.Body, Credential: access.Credential{Token: ident.Sum([]byte(bearerOf(r))), Here: s.host.Key()}})
 		}
@@ -138,6 +139,11 @@ func (s *Server) link(r *Request) (any, error) {
 	if len(addrs) == 0 {
 		addrs = []string{s.host.Local()}
 	}
+	for _, addr := range relay.Addrs(r.Body.View(), s.host.Key()) {
+		if web := relay.WebHost(addr); web != "" {
+			addrs = append(addrs, web)
+		}
+	}
 	for _, addr := range addrs {
 		// Browsers send a fragment to nobody, not even in Referer.
 		address := url.URL{Scheme: "https", Host: addr, Path: "/", RawQuery: fmt.Sprintf("body=%.12s", r.Body.ID().String()), Fragment: secret}
@@ -147,7 +153,7 @@ func (s *Server) link(r *Request) (any, error) {
 }
 
 func (s *Server) login(r *http.Request) (protocol.Token, error) {
-	link, ok := s.passes.find(bearerOf(r), false)
+	link, ok := s.passes.find(r.Context(), bearerOf(r), false)
 	if !ok {
 		return s.stay(r)
 	}
@@ -161,7 +167,7 @@ func (s *Server) login(r *http.Request) (protocol.Token, error) {
 
 // stay gives a visitor the token that could not be saved when it came.
 func (s *Server) stay(r *http.Request) (protocol.Token, error) {
-	visit, ok := s.passes.find(bearerOf(r), true)
+	visit, ok := s.passes.find(r.Context(), bearerOf(r), true)
 	if !ok {
 		return protocol.Token{}, errLink
 	}

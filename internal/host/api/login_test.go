@@ -19,7 +19,7 @@ func TestAPassAgesByTheClockThatCountsSleep(t *testing.T) {
 	}
 	// It has no issuer, which only a pass with time left is asked for.
 	secret, err := open.add(pass{expires: nonblock.Uptime() - time.Second})
-	if _, good := open.find(secret, false); good || err != nil {
+	if _, good := open.find(t.Context(), secret, false); good || err != nil {
 		t.Errorf("a link that has expired is good: %v, %v", good, err)
 	}
 }

@@ -35,9 +35,9 @@ func (s *Server) invite(r *Request) (any, error) {
 	if ttl > maxInviteTTL {
 		return nil, protocol.Errorf(body.Rejected, "an invite lasts at most 30 days")
 	}
-	invite := protocol.Invite{Body: r.Body.ID(), Inviter: s.host.Key(), Secret: protocol.NewSecret(), Addrs: s.host.Addrs()}
+	invite := protocol.Invite{Body: r.Body.ID(), Inviter: s.host.Key(), Secret: protocol.NewSecret(), Addrs: r.Body.Addrs()}
 	if len(invite.Addrs) == 0 {
-		return nil, protocol.Errorf(body.Unavailable, "this host can only dial out, so nobody could reach it with an invite")
+		return nil, protocol.Errorf(body.Unavailable, "this host can only dial out, so nobody could reach it with an invite; name a relay with `bodyline set relay`, or invite from another member")
 	}
 	rec, err := access.OnLoop(r.Context(), r.Body, func(m *body.Member, done func(view.Invite, *body.Error)) {
 		rec := view.Invite{Secret: ident.Sum(invite.Secret), Expires: m.Time().Add(ttl).UnixNano(), Issuer: r.Grant.Issuer()}
@@ -76,7 +76,7 @@ func (s *Server) admitted(r *Request) (*protocol.Welcome, error) {
 	invited := func(v *view.View) bool {
 		return v.MemberByKey(key) != nil || slices.ContainsFunc(v.Invites, func(i view.Invite) bool { return i.Secret == secret })
 	}
-	bodies := s.gate.Candidates(r.URL.Query().Get("body"))
+	bodies := s.gate.Candidates(r.Context(), r.URL.Query().Get("body"))
 	if len(bodies) != 1 || !invited(bodies[0].View()) {
 		return nil, protocol.Errorf(protocol.Denied, "the invite is used, expired or not from this Body; make another with `bodyline invite`")
 	}

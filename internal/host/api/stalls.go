@@ -10,6 +10,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/host/access"
+	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
 const (
@@ -61,6 +62,7 @@ func (s *Server) seat(r *http.Request, grant access.Grant) error {
 func (s *Server) recognise(r *http.Request) {
 	if conn, ok := r.Context().Value(access.ConnKey{}).(net.Conn); ok {
 		s.strangers.Leave(conn)
+		transport.Vouch(conn)
 		_ = conn.SetWriteDeadline(time.Time{})
 	}
 }

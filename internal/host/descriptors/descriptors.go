@@ -15,6 +15,9 @@ func ForCallers() int { return share(2, 1<<15) }
 // and during a scan it may be up to 100 behind in closing others.
 func ForStore() int { return share(12, 2000) }
 
+// ForRelay is how many connections a relay may keep for its homes. It has one lobby, and nothing else.
+func ForRelay() int { return 3 * share(4, 1<<20) }
+
 // share returns one of so many parts of the process's limit, but at least 1 and no more than most.
 func share(parts, most uint64) int {
 	limit := unix.Rlimit{Cur: 1024}

@@ -19,6 +19,7 @@ type dials interface {
 	// Links costs, so it is asked only when something is amiss.
 	Links() []transport.Link
 	Twins() []transport.Twin
+	lines
 }
 
 const stopTheCopy = "stop the one that is a copy"

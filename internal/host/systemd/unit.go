@@ -1,4 +1,4 @@
-// Package systemd runs a host as a user's service, and tells it when the machine sleeps.
+// Package systemd runs a host or a relay as a user's service, and tells a host when the machine sleeps.
 //
 // A suspend is held back until the Sleeper has left, or logind stops waiting, so Leave must be quick.
 package systemd
@@ -15,13 +15,19 @@ import (
 	"unicode/utf8"
 )
 
-// Name is the unit's name.
-const Name = "bodyline.service"
+// Service is one of the things that a unit can run.
+type Service struct{ Name, Role string }
+
+// The services.
+var (
+	Host  = Service{"bodyline", "host"}
+	Relay = Service{"bodyline-relay", "relay"}
+)
 
 // A host needs no network to start, and dials its peers until there is one. Only the host itself
 // gets SIGTERM, so that the commands it runs for a program can finish during the hand-over.
 const unit = `[Unit]
-Description=Bodyline host
+Description=Bodyline %s
 StartLimitIntervalSec=0
 
 [Service]
@@ -39,7 +45,7 @@ WantedBy=default.target
 var escapes = strings.NewReplacer(`\`, `\\`, `"`, `\"`, `%`, `%%`, `$`, `$$`)
 
 // Unit returns the text of a unit that keeps a command running.
-func Unit(binary string, args ...string) (string, error) {
+func (s Service) Unit(binary string, args ...string) (string, error) {
 	if strings.ContainsAny(binary, `"'\$*?[`) {
 		return "", fmt.Errorf("systemd cannot run %q; move the binary to a plainer path", binary)
 	}
@@ -50,13 +56,13 @@ func Unit(binary string, args ...string) (string, error) {
 		}
 		words = append(words, `"`+escapes.Replace(word)+`"`)
 	}
-	return fmt.Sprintf(unit, strings.Join(words, " ")), nil
+	return fmt.Sprintf(unit, s.Role, strings.Join(words, " ")), nil
 }
 
 // Path returns where the user's unit is kept.
-func Path() (string, error) {
+func (s Service) Path() (string, error) {
 	config, err := os.UserConfigDir()
-	return filepath.Join(config, "systemd", "user", Name), err
+	return filepath.Join(config, "systemd", "user", s.Name+".service"), err
 }
 
 // Control runs systemctl on the user's own services.

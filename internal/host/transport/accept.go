@@ -33,7 +33,7 @@ func (t turnstile) enter(ctx context.Context) (leave func(), err error) {
 }
 
 func (t *Transport) accept() {
-	config := serverConfig(t.config.Certificate, t.wants)
+	config := t.serverConfig(t.wants)
 	strangers := lobby.New()
 	for {
 		conn, err := t.config.Listener.Accept()
@@ -47,7 +47,12 @@ func (t *Transport) accept() {
 		}
 		strangers.Enter(conn)
 		t.tasks.Go(func() {
-			if err := t.serve(conn, config, strangers); err != nil {
+			defer strangers.Leave(conn)
+			socket, err := newSocket(conn)
+			if err == nil {
+				err = t.serve(socket, config, func() { strangers.Leave(conn) })
+			}
+			if err != nil {
 				conn.Close()
 				t.config.Logger.Debug("connection refused", "from", conn.RemoteAddr(), "error", err)
 			}
@@ -55,15 +60,10 @@ func (t *Transport) accept() {
 	}
 }
 
-// serve passes an accepted connection on, as a peer's, a knock or a client's.
-func (t *Transport) serve(conn net.Conn, config *tls.Config, strangers *lobby.Lobby) error {
-	defer strangers.Leave(conn)
+// serve passes an accepted connection on, as a peer's, a knock or a client's. It calls known if that is a peer's.
+func (t *Transport) serve(socket *socket, config *tls.Config, known func()) error {
 	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
 	defer cancel()
-	socket, err := newSocket(conn)
-	if err != nil {
-		return err
-	}
 	// A connection takes a place only once it has spoken, so idle ones keep nobody waiting.
 	shaken := func() {}
 	defer func() { shaken() }()
@@ -77,7 +77,7 @@ func (t *Transport) serve(conn net.Conn, config *tls.Config, strangers *lobby.Lo
 	if err := secure.HandshakeContext(ctx); err != nil {
 		var plain tls.RecordHeaderError
 		if errors.As(err, &plain) && plain.Conn != nil {
-			_, _ = io.WriteString(conn, plainHTTPReply) // only a courtesy
+			_, _ = io.WriteString(socket, plainHTTPReply) // only a courtesy
 		}
 		return err
 	}
@@ -89,23 +89,29 @@ func (t *Transport) serve(conn net.Conn, config *tls.Config, strangers *lobby.Lo
 			return errUnwanted
 		}
 		defer t.visit(ctx, caller, socket)()
-		if protocol == inquiryProtocol {
+		var err error
+		switch {
+		case socket.relayed && protocol == inquiryProtocol: // A Label never leads to a stranger.
+			err = errOtherBody
+		case socket.relayed:
+			err = answer(ctx, doorman{t.config.Prover, socket.call.body}, secure, caller)
+		case protocol == inquiryProtocol:
 			err = t.oblige(secure, caller)
-		} else {
+		default:
 			err = answer(ctx, t.config.Prover, secure, caller)
 		}
 		if err != nil {
-			t.config.Logger.Debug("knock declined", "from", conn.RemoteAddr(), "error", err)
+			t.config.Logger.Debug("knock declined", "from", socket.RemoteAddr(), "error", err)
 		}
 		return nil
 	}
 	if !isPeerProtocol(state.NegotiatedProtocol) {
 		return t.clients.offer(ctx, secure)
 	}
-	strangers.Leave(conn) // The handshake has shown a key that is wanted.
+	known() // The handshake has shown a key that is wanted.
 	if err := t.establish(ctx, socket, secure); err != nil {
 		// establish has closed the connection, through whatever wraps it.
-		t.config.Logger.Debug("peer not admitted", "from", conn.RemoteAddr(), "error", err)
+		t.config.Logger.Debug("peer not admitted", "from", socket.RemoteAddr(), "error", err)
 	}
 	return nil
 }

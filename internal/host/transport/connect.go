@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"errors"
-	"maps"
 	"net"
 	"net/netip"
 	"slices"
@@ -13,6 +12,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/host/mdns"
+	"github.com/hearthnet/bodyline/internal/host/relay"
 )
 
 // connectTimeout is short because the kernel's own retries of a lost SYN slow down quickly.
@@ -26,7 +26,8 @@ func (t *Transport) eager(key ident.Key) bool {
 	return p != nil && now()-p.lostAt < timing.ShrinkAfter
 }
 
-var errBarred = errors.New("this host's operator has not allowed the address")
+// ErrBarred means that MayDial has refused an address.
+var ErrBarred = errors.New("this host's operator has not allowed the address")
 
 // dialCheck is a net.Dialer's Control. It sees the address that a name has resolved to.
 type dialCheck = func(network, resolved string, _ syscall.RawConn) error
@@ -36,15 +37,27 @@ type dialCheck = func(network, resolved string, _ syscall.RawConn) error
 func (t *Transport) checkDial(p *peer, addr string) dialCheck {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.config.MayDial == nil || slices.Contains(p.suggested, addr) {
+	if slices.Contains(p.suggested, addr) {
 		return nil
 	}
-	endpoints := slices.Collect(maps.Keys(p.wanted))
+	var bodies []ident.Body
+	for e := range p.wanted {
+		bodies = append(bodies, e.body)
+	}
+	place, _ := relay.Route(addr)
+	return t.checkFor(bodies, place)
+}
+
+// checkFor lets a dial go ahead if any of these Bodies may make it.
+func (t *Transport) checkFor(bodies []ident.Body, addr string) dialCheck {
+	if t.config.MayDial == nil {
+		return nil
+	}
 	return func(_, resolved string, _ syscall.RawConn) error {
 		name, _, _ := net.SplitHostPort(addr)
 		at, err := netip.ParseAddrPort(resolved)
-		if err == nil && !slices.ContainsFunc(endpoints, func(e *Endpoint) bool { return t.config.MayDial(e.body, name, at) }) {
-			return errBarred
+		if err == nil && !slices.ContainsFunc(bodies, func(body ident.Body) bool { return t.config.MayDial(body, name, at) }) {
+			return ErrBarred
 		}
 		return err
 	}

@@ -105,6 +105,9 @@ func (t *Transport) openBypass(s *session, dialled bool) (closeBypass func()) {
 		return func() {}
 	}
 	s.nonce = uint64(binary.BigEndian.Uint32(b.out.tag[:]))<<32 | uint64(binary.BigEndian.Uint32(b.in.tag[:]))
+	if s.socket.relayed {
+		return func() {}
+	}
 	if b.dialled = dialled; !dialled {
 		b.port, b.in, b.out = t.board.port, b.out, b.in
 		t.board.sessions.LoadOrStore(b.in.tag, s)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/host/relay"
 )
 
 const (
@@ -81,7 +82,7 @@ func (t *Transport) redial(p *peer, failures int) {
 func (t *Transport) hasMet(p *peer) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return p.seen != ""
+	return p.met
 }
 
 // targets returns the addresses to try. If there are none, the dialler's work is over.
@@ -100,14 +101,18 @@ func (t *Transport) targets(p *peer, hangUp context.CancelFunc) []string {
 	return addrs
 }
 
-// addresses lists where the peer may be, likeliest first.
+// addresses lists where the peer may be, likeliest first and relays last.
 func (p *peer) addresses() (unique []string) {
 	for _, addr := range slices.Concat(p.whereSeen(), p.introduced, p.suggested, p.known()) {
 		if !slices.Contains(unique, addr) {
 			unique = append(unique, addr)
 		}
 	}
-	return unique
+	return append(slices.DeleteFunc(slices.Clone(unique), relay.IsAddr), slices.DeleteFunc(unique, isDirect)...)
+}
+
+func isDirect(addr string) bool {
+	return !relay.IsAddr(addr)
 }
 
 // known returns the addresses that the peer's Bodies have for it.
@@ -123,7 +128,7 @@ func (p *peer) known() (known []string) {
 // changed most likely still listens on the same port.
 func (p *peer) whereSeen() (seen []string) {
 	for _, addr := range p.known() {
-		if _, port, err := net.SplitHostPort(addr); err == nil && p.seen != "" {
+		if _, port, err := net.SplitHostPort(addr); err == nil && p.seen != "" && isDirect(addr) {
 			seen = append(seen, net.JoinHostPort(p.seen, port))
 		}
 	}
@@ -131,31 +136,50 @@ func (p *peer) whereSeen() (seen []string) {
 	return slices.Compact(seen)
 }
 
-// dialAll tries the addresses side by side, so that one that swallows packets delays no other.
-// It reports whether there were any to try.
+// sideBySide tries the addresses at once, so that one that swallows packets delays no other. Each direct one has a head start
+// over the next, and all of them over the relays.
+func sideBySide(ctx context.Context, addrs []string, try func(addr string)) {
+	var direct, relayed sync.WaitGroup
+	failed := make(chan struct{})
+	var lag time.Duration
+	for i, addr := range addrs {
+		group, wait, cue := &relayed, lag, failed
+		if isDirect(addr) {
+			group, wait, cue = &direct, time.Duration(i)*stagger, nil
+			lag = wait + RelayLag
+		}
+		group.Go(func() {
+			select {
+			case <-ctx.Done():
+			case <-cue:
+			case <-time.After(wait):
+			}
+			if ctx.Err() == nil {
+				try(addr)
+			}
+		})
+	}
+	direct.Wait()
+	close(failed)
+	relayed.Wait()
+}
+
+// dialAll tries every address, and reports whether there were any.
 func (t *Transport) dialAll(p *peer) bool {
 	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
 	defer cancel()
 	addrs := t.targets(p, cancel)
-	var attempts sync.WaitGroup
 	var barred atomic.Int64
-	for i, addr := range addrs {
-		attempts.Go(func() {
-			select {
-			case <-ctx.Done():
-			case <-time.After(time.Duration(i) * stagger):
-				if reached, err := t.dial(ctx, p, addr); err != nil {
-					t.noteFailure(p, addr, reached, err)
-					if stranger, met := errors.AsType[wrongKey](err); met {
-						t.inquire(ctx, p, addr, stranger.key)
-					} else if errors.Is(err, errBarred) {
-						barred.Add(1)
-					}
-				}
+	sideBySide(ctx, addrs, func(addr string) {
+		if reached, err := t.dial(ctx, p, addr); err != nil {
+			t.noteFailure(p, addr, reached, err)
+			if stranger, met := errors.AsType[wrongKey](err); met && isDirect(addr) {
+				t.inquire(ctx, p, addr, stranger.key)
+			} else if errors.Is(err, ErrBarred) {
+				barred.Add(1)
 			}
-		})
-	}
-	attempts.Wait()
+		}
+	})
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	p.barred = p.session == nil && len(addrs) > 0 && barred.Load() == int64(len(addrs))
@@ -200,23 +224,22 @@ func (t *Transport) connect(ctx context.Context, p *peer, key ident.Key, addr st
 		return nil, nil, err
 	}
 	defer leave()
-	conn, err := dialTCP(ctx, addr, t.checkDial(p, addr), t.eager(key))
+	place, serverName := relay.Route(addr)
+	conn, err := dialTCP(ctx, place, t.checkDial(p, addr), t.eager(key))
 	if err != nil {
 		return nil, nil, err
 	}
 	config := ClientConfig(&t.config.Certificate, func(found ident.Key) bool { return found == key })
-	config.NextProtos = protocols
+	config.NextProtos, config.ServerName = protocols, serverName
 	socket, err := newSocket(conn)
 	secure := tls.Client(socket, config)
 	if err == nil {
+		socket.relayed = relay.IsAddr(addr)
 		err = secure.HandshakeContext(ctx)
 	}
 	if err != nil {
 		conn.Close()
-		if strings.HasSuffix(err.Error(), "no application protocol") { // crypto/tls has no value for a peer's alert
-			err = ErrOtherVersion
-		}
-		return nil, nil, err
+		return nil, nil, Explain(err)
 	}
 	return socket, secure, nil
 }

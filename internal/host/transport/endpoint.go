@@ -14,6 +14,7 @@ type Endpoint struct {
 
 	// Guarded by Transport.mu.
 	peers          map[ident.Key][]string
+	lines          []*line
 	hidden, closed bool
 }
 
@@ -36,7 +37,12 @@ func (e *Endpoint) SetPeers(peers map[ident.Key][]string) {
 func (e *Endpoint) Hide(hidden bool) { e.update(func() { e.hidden = hidden }) }
 
 // Close ends the Endpoint's channels for good.
-func (e *Endpoint) Close() { e.update(func() { e.peers, e.closed = nil, true }) }
+func (e *Endpoint) Close() {
+	e.update(func() {
+		e.peers, e.closed = nil, true
+		e.setRelays(nil, ident.Hash{})
+	})
+}
 
 // update makes a change, then brings peers and rosters into line with it.
 func (e *Endpoint) update(change func()) {
@@ -71,7 +77,7 @@ func (e *Endpoint) want(p *peer, addrs []string, round *Round) {
 	p.wanted[e] = addrs
 	switch {
 	case p.session != nil:
-		p.session.list(e, !e.hidden)
+		p.session.list(e, p.session.carries(e))
 		round.add(p.session)
 		e.transport.proveSoon(p)
 		if wanted && !slices.Equal(known, addrs) { // its port may be new

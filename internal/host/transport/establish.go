@@ -3,6 +3,7 @@ package transport
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -84,6 +85,11 @@ func (t *Transport) admit(ctx context.Context, key ident.Key, process uint64, so
 		if rival == nil {
 			return err
 		}
+		if rival.socket.relayed && !socket.relayed && rival.process == process {
+			rival.end(errNearer)
+			<-rival.ended
+			continue
+		}
 		if alive, err := rival.provesAlive(ctx); err != nil {
 			return err
 		} else if alive && (rival.process == process || !rival.ranBeside()) {
@@ -128,15 +134,16 @@ func (t *Transport) install(key ident.Key, process uint64, socket *socket, conn 
 		return p.session, nil
 	}
 	seen := socket.remoteIP()
-	p.link.Open(now(), seen == p.seen)
-	p.seen = seen
-	s := newSession(t, key, process, socket, conn, p.link)
+	link := p.link
+	link.Open(now(), seen == p.seen && !socket.relayed)
+	p.seen, p.met = cmp.Or(seen, p.seen), true
+	s := newSession(t, key, process, socket, conn, link)
 	s.mu.Lock()
 	closeBypass := t.openBypass(s, socket.dialled)
 	s.opened()
 	s.mu.Unlock()
 	for e := range p.wanted {
-		s.list(e, !e.hidden)
+		s.list(e, s.carries(e))
 	}
 	p.session, p.problem, p.refusedAt, p.barred = s, "", "", false
 	t.introduce(p, slices.Collect(maps.Keys(p.wanted)), true)
@@ -147,6 +154,9 @@ func (t *Transport) install(key ident.Key, process uint64, socket *socket, conn 
 		defer closeBypass()
 		t.run(p, s)
 	})
+	if socket.relayed {
+		t.tasks.Go(func() { t.seekDirect(p, s) })
+	}
 	t.stir()
 	return nil, nil
 }
@@ -169,7 +179,12 @@ func (t *Transport) run(p *peer, s *session) {
 
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	p.session, p.link, p.problem, p.lostAt = nil, link, cause.Error(), now()
+	p.session, p.problem, p.lostAt = nil, cause.Error(), now()
+	if !s.socket.relayed { // What a relay's link was like says nothing of the direct one.
+		if p.link, p.relapses = link, min(p.relapses+1, maxRelapses); now()-s.began > steadyAge {
+			p.relapses = 0
+		}
+	}
 	if p.strays++; now()-s.began > time.Second {
 		p.strays = 0
 	}

@@ -114,12 +114,19 @@ func ClientConfig(certificate *tls.Certificate, trust func(ident.Key) bool) *tls
 	return config
 }
 
-func serverConfig(certificate tls.Certificate, wanted func(ident.Key) bool) *tls.Config {
+func (t *Transport) serverConfig(wanted func(ident.Key) bool) *tls.Config {
 	return &tls.Config{
+		// Hosts and Bodyline's own clients ask for no real name, and so get the certificate of the host's key.
+		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			if t.config.WebCertificate == nil {
+				return nil, nil
+			}
+			return t.config.WebCertificate(hello.ServerName), nil
+		},
 		MinVersion:                  tls.VersionTLS13,
 		DynamicRecordSizingDisabled: true,
 		SessionTicketsDisabled:      true,
-		Certificates:                []tls.Certificate{certificate},
+		Certificates:                []tls.Certificate{t.config.Certificate},
 		ClientAuth:                  tls.RequestClientCert,
 		NextProtos:                  slices.Concat(Protocols, []string{proofProtocol, inquiryProtocol, "http/1.1"}),
 		VerifyConnection: func(state tls.ConnectionState) error {

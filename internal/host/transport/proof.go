@@ -12,6 +12,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/host/relay"
 )
 
 // A peer that is running but does not let this host into a Body may not have heard that it joined, or may have forgotten that it left.
@@ -90,7 +91,7 @@ func (p *peer) shutsOut(e *Endpoint) bool {
 	case len(p.wanted[e])+len(p.suggested) == 0 || e.hidden:
 		return false
 	case p.session != nil:
-		return !p.session.peerLists(e.body)
+		return p.session.carries(e) && !p.session.peerLists(e.body)
 	}
 	return p.refusedAt != ""
 }
@@ -103,6 +104,10 @@ func (t *Transport) prove(p *peer, e *Endpoint) (err error) {
 	if len(proof) > 0 && p.shutsOut(e) {
 		if addrs = p.addresses(); p.refusedAt != "" {
 			addrs = []string{p.refusedAt}
+		}
+		// A relay's address opens one Body, which must be this one.
+		if relay.IsAddr(p.refusedAt) || p.session != nil && p.session.socket.relayed {
+			addrs = slices.DeleteFunc(slices.Clone(p.wanted[e]), isDirect)
 		}
 	}
 	t.mu.Unlock()

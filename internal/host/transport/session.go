@@ -3,7 +3,6 @@ package transport
 import (
 	"crypto/tls"
 	"errors"
-	"net"
 	"sync"
 	"time"
 
@@ -74,11 +73,8 @@ type Channel struct {
 	vouched bool
 }
 
-// IP is the address of the channel's other end.
-func (c *Channel) IP() string {
-	ip, _, _ := net.SplitHostPort(c.session.socket.RemoteAddr().String())
-	return ip
-}
+// IP is the address of the channel's other end, or empty if it is Relayed.
+func (c *Channel) IP() string { return c.session.socket.remoteIP() }
 
 // Peer returns the key of the host at the other end.
 func (c *Channel) Peer() ident.Key { return c.session.peer }

@@ -41,6 +41,9 @@ type socket struct {
 	heard atomic.Int64
 	// dialled is set at the end that did.
 	dialled bool
+	// relayed is set if it crosses a relay, and call too at the end that was called.
+	relayed bool
+	call    *incoming
 	// heldUp is set when the link will not take a whole write.
 	heldUp atomic.Bool
 	// ordinaryBytes counts the messages of wire.Ordinary lanes that were queued since the last pace.
@@ -69,7 +72,19 @@ func (s *socket) Read(p []byte) (int, error) {
 	return n, err
 }
 
+func (s *socket) Close() error {
+	if s.call != nil {
+		s.call.forget()
+		s.call.End()
+	}
+	return s.Wire.Close()
+}
+
+// remoteIP is empty behind a relay.
 func (s *socket) remoteIP() string {
+	if s.relayed {
+		return ""
+	}
 	ip, _, _ := net.SplitHostPort(s.RemoteAddr().String())
 	return ip
 }

@@ -42,6 +42,8 @@ type Config struct {
 	Prover Prover
 	// MayDial, if set, judges an address that a Body has for a peer, and the name that it was found under.
 	MayDial func(body ident.Body, name string, addr netip.AddrPort) bool
+	// WebCertificate, if set, may return one that browsers accept, for a client that asks for a name.
+	WebCertificate func(name string) *tls.Certificate
 }
 
 // Handler hears what happens to one Endpoint's channels. Its methods are called from any
@@ -73,6 +75,7 @@ type Transport struct {
 
 	mu    sync.Mutex
 	peers map[ident.Key]*peer
+	lines map[lineKey]*line
 
 	twinsMu sync.Mutex
 	twins   map[Twin]time.Duration
@@ -86,14 +89,18 @@ type peer struct {
 	// suggested comes from Suggest, and introduced from other peers, newest first.
 	suggested, introduced []string
 	// seen is the IP address that the last session came from or went to.
-	seen    string
+	seen string
+	// met is set once there has been a session, even a relayed one.
+	met     bool
 	session *session
 	// link holds the evidence of earlier sessions.
 	link liveness.Link
 	// lostAt is when the last session ended, or the peer was first wanted.
 	lostAt time.Duration
 	// strays counts sessions in a row that ended young, and slows the next dial.
-	strays   int
+	strays int
+	// relapses counts direct sessions in a row that did not last, and slows the return from a relay.
+	relapses int
 	dialling bool
 	nudge    chan struct{}
 	// hangUp abandons the dials under way.
@@ -129,6 +136,7 @@ func New(config Config) *Transport {
 		inbound:  make(turnstile, 32),
 		outbound: make(turnstile, 8),
 		peers:    map[ident.Key]*peer{},
+		lines:    map[lineKey]*line{},
 		twins:    map[Twin]time.Duration{},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
@@ -216,6 +224,8 @@ type Link struct {
 	Tolerance time.Duration
 	// Datagrams is set while the peer gets this host's.
 	Datagrams bool
+	// Relayed is set while the link crosses a relay.
+	Relayed bool
 	// Problem is why the last attempt to connect failed, if the link is down.
 	Problem string
 	// Barred says that the link is down, and that MayDial has refused every address of the peer.
@@ -231,7 +241,7 @@ func (t *Transport) Links() []Link {
 		link := Link{Key: p.key, Seen: p.seen, Problem: p.problem, Barred: p.barred}
 		if p.session != nil {
 			link.Up, link.Tolerance = true, p.session.tolerance()
-			link.Datagrams = p.session.reaches()
+			link.Datagrams, link.Relayed = p.session.reaches(), p.session.socket.relayed
 		}
 		if len(p.wanted) > 0 {
 			links = append(links, link)

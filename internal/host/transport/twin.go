@@ -59,7 +59,7 @@ func (t *Transport) Twins() (twins []Twin) {
 // spurn tells a clone why it gets no session. It would otherwise take the Body for lost.
 func (t *Transport) spurn(ctx context.Context, original *session, socket *socket, conn *tls.Conn) {
 	t.config.Logger.Warn("refused a clone of a running peer", "peer", original.peer.Short(), "from", socket.RemoteAddr())
-	t.noteTwin(Twin{Key: original.peer, Witness: t.config.Key, First: original.socket.remoteIP(), Second: socket.remoteIP()})
+	t.noteTwin(Twin{Key: original.peer, Witness: t.config.Key, First: cmp.Or(original.socket.remoteIP(), "a relay"), Second: cmp.Or(socket.remoteIP(), "a relay")})
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
 	_, _ = conn.Write([]byte{frameSpurn}) // the socket is corked
 	if _, err := socket.flush(Wire.Write); err == nil {

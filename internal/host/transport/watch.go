@@ -220,6 +220,7 @@ func (s *session) lastHeard() time.Duration {
 func (t *Transport) sweep(at time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.sweepLines(at)
 	for key, p := range t.peers {
 		switch {
 		case len(p.wanted) > 0 || at-p.unwantedAt < linger:

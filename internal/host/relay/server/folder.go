@@ -1,0 +1,99 @@
+package server
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/host/durable"
+	"github.com/hearthnet/bodyline/internal/host/relay"
+	"github.com/hearthnet/bodyline/internal/host/transport"
+)
+
+// Folder holds a relay's key, and a file for each home that it serves. A running relay follows changes to those.
+type Folder string
+
+func (f Folder) homes() string { return filepath.Join(string(f), "homes") }
+
+func (f Folder) key() (tls.Certificate, ident.Key, error) {
+	path := filepath.Join(string(f), "key.pem")
+	private, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if private, err = transport.NewPrivateKey(); err == nil {
+			err = write(path, private)
+		}
+	}
+	if err != nil {
+		return tls.Certificate{}, ident.Key{}, err
+	}
+	certificate, key, err := transport.Certificate(private)
+	if err != nil {
+		err = fmt.Errorf("%s is damaged: %w", path, err)
+	}
+	return certificate, key, err
+}
+
+func write(path string, content []byte) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return durable.Replace(path, ".new-*", func(file *os.File) error {
+		_, err := file.Write(content)
+		return err
+	})
+}
+
+// Admission is a home that the operator has admitted, with the operator's own note on it.
+type Admission struct {
+	Home string `json:"home"`
+	Note string `json:"note,omitempty"`
+}
+
+// Admit lets a home use the relay.
+func (f Folder) Admit(a Admission) error {
+	if !relay.IsName(a.Home) {
+		return fmt.Errorf("%q is no home; give the 24 characters that `bodyline set relay` shows its owner", a.Home)
+	}
+	return write(filepath.Join(f.homes(), a.Home), []byte(a.Note))
+}
+
+// Revoke undoes Admit.
+func (f Folder) Revoke(home string) error {
+	if !relay.IsName(home) || !f.admits(home) {
+		return fmt.Errorf("no admitted home is named %q", home)
+	}
+	return os.Remove(filepath.Join(f.homes(), home))
+}
+
+// Admissions lists the admitted homes.
+func (f Folder) Admissions() ([]Admission, error) {
+	names, err := f.names()
+	list := []Admission{}
+	for _, name := range names {
+		note, _ := os.ReadFile(filepath.Join(f.homes(), name)) // It may just have been revoked.
+		list = append(list, Admission{name, string(note)})
+	}
+	return list, err
+}
+
+func (f Folder) admits(home string) bool {
+	_, err := os.Stat(filepath.Join(f.homes(), home))
+	return err == nil
+}
+
+// names is sorted.
+func (f Folder) names() (names []string, _ error) {
+	entries, err := os.ReadDir(f.homes())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		names = append(names, entry.Name())
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return !relay.IsName(name) }), err
+}
