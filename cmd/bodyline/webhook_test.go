@@ -95,9 +95,9 @@ func TestTheOwnerHearsOfARefusedWebhook(t *testing.T) {
 		status         int
 		cause, value   string
 	}{
-		{"POST /v1/hook/in", `{"wet":true,"rssi":-61}`, 400, "rssi", `{"wet":true,"rssi":-61}`},
-		{"POST /v1/hook/in", "wet=1", 400, "JSON", `"wet=1"`},
-		{"GET /v1/hook/in?temp=5.1&token=" + hook.token, "", 400, "unknown parameter", `"temp=5.1"`},
+		{"POST /v1/hook/in", `{"wet":"very","rssi":-61}`, 400, "want bool", `{"wet":"very","rssi":-61}`},
+		{"POST /v1/hook/in", "wet=2", 400, "want bool", `"wet=2"`},
+		{"GET /v1/hook/in?temp=5.1&token=" + hook.token, "", 400, "no reading", `"temp=5.1"`},
 		{"GET /v1/hook/inn?value=7", "", 403, "token issue inn", `7`},
 	} {
 		hook.expect(refused.route, refused.content, refused.status, refused.cause)
@@ -147,4 +147,21 @@ func TestAWebhookThatIsSentAgainWithItsKeyEntersOnce(t *testing.T) {
 	}
 	pi.send("in", "9")
 	values(t, pi.dir, "out", "7", "7", "9")
+}
+
+func TestWebhooksTakeWhatDevicesSendThroughALostHost(t *testing.T) {
+	t.Parallel()
+	pi := newDevice(t, "pi").found("storage")
+	hosts := []*device{pi, newDevice(t, "nas").join(pi, "storage"), newDevice(t, "box").join(pi, "storage")}
+	pi.await("three holders", func(s bodyline.Status) bool { return s.Settled && s.Survives == 1 })
+	hosts[0].deploy("zone = \"Europe/Berlin\"\ninput \"in\" { type = { temp = float, at = optional(time), note = optional(string) } }\n" +
+		"map \"m\" {\n from = in\n to = \"${value.temp} ${value.at == null ? \"\" : string(value.at)} ${length(coalesce(value.note, \"\"))}\"\n}\noutput \"out\" { from = m }")
+	hook := hookAt(hosts[1])
+	hook.expect("GET /v1/hook/in?temp=21.5&id=shed&token="+hook.token, "", 200, "saved")
+	pi.kill()
+	hosts[1].await("a new plan", func(s bodyline.Status) bool { return s.Settled && s.Survives == 0 })
+	hook.expect("POST /v1/hook/in", "temp=22.5&at=2026-07-14+06:30", 200, "saved")
+	hook.expect("POST /v1/hook/in?temp=23.5", `{"rssi":-61,"note":"`+strings.Repeat("x", 500_000)+`"}`, 200, "saved")
+	hook.expect("POST /v1/hook/in?temp=1", `{"note":"`+strings.Repeat("x", 1<<20)+`"}`, 400, "at most 1 MiB")
+	values(t, hosts[2].dir, "out", `"21.5  0"`, `"22.5 2026-07-14T04:30:00Z 0"`, `"23.5  500000"`)
 }

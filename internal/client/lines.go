@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"strings"
 	"sync"
 	"time"
 
@@ -18,9 +19,27 @@ import (
 // It returns when text has ended and every line has its outcome. If ctx ends first, the lines
 // already read get theirs at once. An out that is a HeldBackPrinter also hears of refusals before their turn.
 func (c *Client) SendLines(ctx context.Context, input string, options SenderOptions, text io.Reader, out Printer[Outcome]) error {
+	return (&feed{client: c, input: input, options: options}).serve(ctx, text, out)
+}
+
+// SendLoose sends one value that can be read only once its type is known. read gives it as JSON of that type, and is asked again if a deploy changes it.
+// misfit is set if the value was refused for not having the type that the Body goes by. The outcome is empty if nothing was sent.
+func SendLoose(ctx context.Context, c *Client, input string, options SenderOptions, read func(*value.Type) ([]byte, error)) (o Outcome, misfit bool, err error) {
+	f, last := &feed{client: c, input: input, options: options, read: read}, lastOutcome{&o}
+	err = f.serve(ctx, strings.NewReader("null"), last)
+	return o, f.flaw != nil && strings.Contains(o.Reason, f.flaw.Error()), err
+}
+
+// lastOutcome keeps what became of a single value.
+type lastOutcome struct{ *Outcome }
+
+func (l lastOutcome) Print(o Outcome) error { *l.Outcome = o; return nil }
+func (lastOutcome) Flush() error            { return nil }
+
+func (f *feed) serve(ctx context.Context, text io.Reader, out Printer[Outcome]) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	f := &feed{client: c, input: input, options: options, labels: numbering{shrunk: newSignal()}, decided: newSignal()}
+	f.labels, f.decided = numbering{shrunk: newSignal()}, newSignal()
 	f.options.OnOutcome, f.options.OnOutcomes = nil, f.decide
 	if _, hears := out.(HeldBackPrinter); hears {
 		f.options.OnHeldBack = f.holdBack
@@ -55,6 +74,9 @@ type feed struct {
 	input   string
 	options SenderOptions
 	sender  *Sender
+	// read, if set, gives the text of each line. flaw is why the last line was no value.
+	read func(*value.Type) ([]byte, error)
+	flaw error
 	// Without a sender, failure says why.
 	failure error
 	tried   time.Time
@@ -134,10 +156,14 @@ func (f *feed) send() {
 		return
 	}
 	f.sender.send(len(f.unsent), true, func(typ *value.Type, dst []byte, i int) ([]byte, error) {
-		if flaw := f.unsent[i].flaw; flaw != nil {
-			return dst, flaw
+		next := &f.unsent[i]
+		if f.read != nil {
+			next.text, next.flaw = f.read(typ)
 		}
-		return fromJSON(typ, dst, f.unsent[i].text)
+		if f.flaw = next.flaw; f.flaw == nil {
+			dst, f.flaw = fromJSON(typ, dst, next.text)
+		}
+		return dst, f.flaw
 	}, func(i int) ([]byte, error) { return f.unsent[i].text, nil })
 	clear(f.unsent)
 	f.unsent = f.unsent[:0]

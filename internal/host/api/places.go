@@ -13,18 +13,23 @@ const (
 	maxStreams = 256
 	// maxReports are drawn up at once for one Body, since each takes a share of a turn of its loop.
 	maxReports = 4
+	// maxLargeHooks of a Body's webhooks may hold more than maxRequestBytes at once.
+	maxLargeHooks = 4
 )
 
 // places bounds the requests of each sort that are served for one Body at once.
 // Webhooks have places of their own, since streams may keep theirs for ever.
 type places struct {
-	streams, hooks, reports *semaphore.Weighted
+	streams, hooks, largeHooks, reports *semaphore.Weighted
 	// refusalLogged is when a refused webhook was last logged, by access.Clock.
 	refusalLogged atomic.Int64
 }
 
 func newPlaces() *places {
-	return &places{streams: semaphore.NewWeighted(maxStreams), hooks: semaphore.NewWeighted(maxStreams), reports: semaphore.NewWeighted(maxReports)}
+	return &places{
+		streams: semaphore.NewWeighted(maxStreams), hooks: semaphore.NewWeighted(maxStreams),
+		largeHooks: semaphore.NewWeighted(maxLargeHooks), reports: semaphore.NewWeighted(maxReports),
+	}
 }
 
 func (s *Server) placesOf(id ident.Body) *places {

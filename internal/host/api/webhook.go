@@ -3,24 +3,26 @@ package api
 import (
 	"bytes"
 	"context"
-	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/pipeline"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/host/stream"
+	"github.com/hearthnet/bodyline/internal/lang/payload"
+	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
 // hookPattern takes GET too, since that is all that many switches and doorbells can send.
@@ -50,16 +52,15 @@ func (s *Server) hook(w http.ResponseWriter, r *http.Request) {
 	r = r.WithContext(context.WithoutCancel(r.Context()))
 	s.guard(protocol.Hook, func(r *Request) (any, error) {
 		owned := hookInput(r.Grant)
-		var content bytes.Buffer
-		r.Request.Body = io.NopCloser(io.TeeReader(r.Request.Body, &content))
-		saved, err := s.takeHook(r, owned)
+		call := payload.Call{Query: ownQuery(r.URL.RawQuery), ContentType: r.Header.Get("Content-Type")}
+		saved, err := s.takeHook(r, owned, &call)
 		switch {
 		case err == nil:
 		case access.AsFailure(err).Unsure: // A device reads nothing but the status.
 			fail(w, http.StatusGatewayTimeout, access.AsFailure(err))
 			return nil, nil
 		case owned != "" && r.Method != http.MethodHead && r.Method != http.MethodOptions: // Those two only probe.
-			reportRefusal(r, owned, access.AsFailure(err), content.Bytes())
+			reportRefusal(r, owned, access.AsFailure(err), call.Content)
 		}
 		return saved, err
 	})(w, r)
@@ -75,11 +76,17 @@ func hookInput(g access.Grant) string {
 	return ""
 }
 
-// takeHook checks a request whose token is for the input owned, and sends its value.
-func (s *Server) takeHook(r *Request, owned string) (any, error) {
-	if err := checkQuery(r.URL.RawQuery, []string{"token", "value", "text", "body"}); err != nil {
-		return nil, err
-	}
+// ownQuery returns a query without the parameters that choose the Body, so that no token becomes part of a value.
+func ownQuery(query string) string {
+	return strings.Join(slices.DeleteFunc(strings.Split(query, "&"), func(pair string) bool {
+		escaped, _, _ := strings.Cut(pair, "=")
+		name, _ := url.QueryUnescape(escaped)
+		return pair == "" || name == "token" || name == "body"
+	}), "&")
+}
+
+// takeHook checks a request whose token is for the input owned, reads its content into call, and sends its value.
+func (s *Server) takeHook(r *Request, owned string, call *payload.Call) (any, error) {
 	switch input := r.PathValue("input"); {
 	case input != owned:
 		return nil, protocol.Errorf(protocol.Forbidden,
@@ -87,13 +94,38 @@ func (s *Server) takeHook(r *Request, owned string) (any, error) {
 	case r.Method != http.MethodGet && r.Method != http.MethodPost && r.Method != http.MethodPut:
 		return nil, protocol.Errorf(body.Rejected, "a webhook takes GET, POST or PUT")
 	}
-	value, err := hookValue(r, r.URL.Query())
-	if err != nil {
+	content, release, err := r.hookContent()
+	defer release()
+	if call.Content = content; err != nil {
 		return nil, err
 	}
 	r.Grant.Role = protocol.Use // for this one value
-	return s.sendOne(r, value.Bytes())
+	return s.sendOne(r, *call)
 }
+
+// hookContent reads a webhook's content. A large one waits for a place, which release gives back.
+func (r *Request) hookContent() (content []byte, release func(), err error) {
+	ctx, cancel := context.WithTimeout(r.Context(), requestTimeout)
+	defer cancel()
+	controller := http.NewResponseController(r.Writer)
+	_ = controller.SetReadDeadline(time.Now().Add(requestTimeout)) // It fails only if the read will.
+	release, limited := func() {}, http.MaxBytesReader(r.Writer, r.Request.Body, shape.MaxPayloadBytes)
+	if content, err = io.ReadAll(io.LimitReader(limited, maxRequestBytes)); len(content) == maxRequestBytes {
+		if r.places.largeHooks.Acquire(ctx, 1) != nil {
+			return content, release, errTooManyHooks
+		}
+		release = func() { r.places.largeHooks.Release(1) }
+		content, err = io.ReadAll(io.MultiReader(bytes.NewReader(content), limited))
+	}
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
+		return content, release, protocol.Errorf(body.Rejected, "a webhook's content may be at most %d MiB", shape.MaxPayloadBytes>>20)
+	} else if err != nil {
+		return content, release, protocol.Errorf(body.Rejected, "the request's content broke off: %v", err)
+	}
+	return content, release, controller.SetReadDeadline(time.Time{})
+}
+
+var errTooManyHooks = &protocol.Error{Code: body.Unavailable, RetryAfter: time.Second, Reason: "too many webhooks are waiting on this host"}
 
 // hookSender names the sender after the request's Idempotency-Key, so that a repeat finds its value saved.
 // Without that header, the sender has no name.
@@ -105,47 +137,19 @@ func hookSender(r *Request) client.SenderOptions {
 	return client.SenderOptions{Name: fmt.Sprintf("~hook-%.32s", ident.Sum([]byte(r.PathValue("input")+" "+key)))}
 }
 
-// hookValue returns a request's value as one line of JSON.
-func hookValue(r *Request, query url.Values) (*bytes.Buffer, error) {
-	var value json.RawMessage
-	switch {
-	case len(query["text"])+len(query["value"]) > 1:
-		return nil, protocol.Errorf(body.Rejected, "give one value, not several")
-	case !utf8.ValidString(query.Get("text")):
-		return nil, protocol.Errorf(body.Rejected, "text= is not UTF-8")
-	case query.Has("text"):
-		value = wire.MustJSON(query.Get("text"))
-	case query.Has("value"):
-		value = []byte(query.Get("value"))
-	default:
-		if err := r.Decode(&value); err != nil {
-			return nil, err
-		}
-	}
-	var line bytes.Buffer
-	if err := json.Compact(&line, value); err != nil {
-		return nil, protocol.Errorf(body.Rejected, "give one value: JSON as the request's content or in value=, or a string in text= (%v)", err)
-	}
-	return &line, nil
-}
-
-// lastOutcome keeps what became of a single value.
-type lastOutcome struct{ client.Outcome }
-
-func (l *lastOutcome) Print(o client.Outcome) error { l.Outcome = o; return nil }
-func (*lastOutcome) Flush() error                   { return nil }
-
 // sendOne fails with Unsure unless the value was saved, or certainly never will be.
-func (s *Server) sendOne(r *Request, line []byte) (client.Outcome, error) {
+func (s *Server) sendOne(r *Request, call payload.Call) (client.Outcome, error) {
 	if !r.places.hooks.TryAcquire(1) {
-		return client.Outcome{}, &protocol.Error{Code: body.Unavailable, RetryAfter: time.Second, Reason: "too many webhooks are waiting on this host"}
+		return client.Outcome{}, errTooManyHooks
 	}
 	defer r.places.hooks.Release(1)
 	c, ctx, done := stream.LocalClient(s.open, r.Context(), r.Grant, r.intake)
 	defer done()
-	var last lastOutcome
-	err := c.SendLines(ctx, r.PathValue("input"), hookSender(r), bytes.NewReader(line), &last)
-	switch o := last.Outcome; {
+	now := time.Now()
+	o, misfit, err := client.SendLoose(ctx, c, r.PathValue("input"), hookSender(r), func(t *value.Type) ([]byte, error) {
+		return call.JSON(t, now.In(zoneOf(r)))
+	})
+	switch {
 	case o.Outcome == client.Saved:
 		return o, nil
 	case o.Outcome == client.Unknown && strings.Contains(o.Reason, pipeline.OtherValues):
@@ -156,25 +160,21 @@ func (s *Server) sendOne(r *Request, line []byte) (client.Outcome, error) {
 		return o, access.WithDoubt(context.Cause(ctx), false)
 	case o.N == 0:
 		return o, access.WithDoubt(err, false)
-	case misfits(r, line, o.Reason) || strings.Contains(o.Reason, pipeline.ErrHalfPair.Error()):
+	case misfit:
 		return o, protocol.Errorf(body.Rejected, "%s: %s", o.Outcome, o.Reason)
 	default: // senders try again only after a 5xx
 		return o, protocol.Errorf(body.Unavailable, "%s: %s", o.Outcome, o.Reason)
 	}
 }
 
-// misfits reports whether a value was refused for not being of its input's type. Any other reason may
-// come from a member whose program is out of date.
-func misfits(r *Request, text []byte, reason string) bool {
-	program := r.Body.Program()
-	if program == nil {
-		return false
-	}
-	for at, c := range program.Components {
-		if inbox := program.Instances[at].Inbox; c.Name == r.PathValue("input") && inbox != nil {
-			_, err := inbox.FromJSON(nil, text)
-			return err != nil && strings.Contains(reason, err.Error())
+// zoneOf returns the zone of the Body's program.
+func zoneOf(r *Request) *time.Location {
+	if program := r.Body.Program(); program != nil {
+		for _, instance := range program.Instances {
+			if instance.Zone != nil {
+				return instance.Zone
+			}
 		}
 	}
-	return false
+	return time.UTC
 }

@@ -29,20 +29,29 @@ var errNotUTF8 = errors.New("it is not UTF-8 text")
 // Read reads data as type t. A path leads to a part of it first, by keys and list positions.
 // Times without an offset are in the location of now. Of two that the clocks show alike, the one nearer to now is meant.
 func Read(t *value.Type, data []byte, now time.Time, path ...string) (value.Value, error) {
-	r, whole := &reading{now: now}, len(path) == 0
+	whole := len(path) == 0
 	if whole && t.Required().Kind() == value.KindBytes {
 		return value.Bytes(data), nil
 	}
-	// Firmware that sends a whole buffer pads it with NULs.
-	text := strings.TrimRightFunc(string(data), func(r rune) bool { return r == 0 || unicode.IsSpace(r) })
-	text = strings.TrimSpace(strings.TrimPrefix(text, "\ufeff"))
+	text := trim(data)
 	if whole && t.Required().Kind() == value.KindString && !strings.HasPrefix(text, `"`) {
-		return r.convert(t, text)
+		return readNode(t, text, now, nil)
 	}
 	node, err := parse(text)
 	if err != nil {
 		return value.Value{}, err
 	}
+	return readNode(t, node, now, path)
+}
+
+// trim drops what surrounds a text. Firmware that sends a whole buffer pads it with NULs.
+func trim(data []byte) string {
+	text := strings.TrimRightFunc(string(data), func(r rune) bool { return r == 0 || unicode.IsSpace(r) })
+	return strings.TrimSpace(strings.TrimPrefix(text, "\ufeff"))
+}
+
+func readNode(t *value.Type, node any, now time.Time, path []string) (value.Value, error) {
+	r := &reading{now: now}
 	v, err := r.descend(t, node, path)
 	if r.found && errors.Is(err, ErrMissing) {
 		err = errors.New(err.Error() + ", though others beside it are there; make its type optional")

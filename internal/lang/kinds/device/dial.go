@@ -10,49 +10,58 @@ import (
 	"net"
 	"net/url"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
 )
 
-var defaultPorts = map[string]string{"http": "80", "https": "443", "mqtt": "1883", "mqtts": "8883"}
+var schemes = map[string]struct {
+	port   string
+	secure bool
+}{"http": {"80", false}, "https": {"443", true}, "mqtt": {"1883", false}, "mqtts": {"8883", true}, "ws": {"80", false}, "wss": {"443", true}}
 
 func AddressOf(u *url.URL) string {
-	return net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), defaultPorts[u.Scheme]))
+	return net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), schemes[u.Scheme].port))
 }
 
-// Reach connects to the server of a URL, and shakes hands if its scheme has TLS.
-func Reach(ctx context.Context, site component.Site, u *url.URL) (net.Conn, error) {
-	if u.Scheme != "https" && u.Scheme != "mqtts" {
-		return site.Dial(ctx, AddressOf(u))
+// Reach connects to the server of a URL, and shakes hands within timeout if its scheme has TLS.
+func (t Trust) Reach(ctx context.Context, site component.Site, u *url.URL, timeout time.Duration) (net.Conn, error) {
+	if err := t.fits(u); err != nil {
+		return nil, err
 	}
-	return DialTLS(ctx, site, AddressOf(u), DefaultTimeout)
-}
-
-func DialTLS(ctx context.Context, site component.Site, address string, timeout time.Duration) (net.Conn, error) {
-	conn, err := site.Dial(ctx, address)
+	own, err := t.clientCertificate(site)
 	if err != nil {
 		return nil, err
 	}
+	conn, err := site.Dial(ctx, AddressOf(u))
+	if err != nil || !schemes[u.Scheme].secure {
+		return conn, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	name, _, _ := net.SplitHostPort(address)
+	name := cmp.Or(t.serverName, u.Hostname())
 	began, asked, welcome := time.Now(), false, new(tickets)
-	secure := tls.Client(conn, &tls.Config{ServerName: name, ClientSessionCache: welcome, GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		asked = true
-		return &tls.Certificate{}, nil
-	}})
+	secure := tls.Client(conn, &tls.Config{
+		ServerName: name, ClientSessionCache: welcome,
+		InsecureSkipVerify: true, // VerifyConnection does it instead.
+		VerifyConnection:   func(state tls.ConnectionState) error { return t.verify(name, state.PeerCertificates) },
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			asked = true
+			return own, nil
+		},
+	})
 	if err = secure.HandshakeContext(ctx); err == nil && asked && secure.ConnectionState().Version >= tls.VersionTLS13 {
 		err = welcome.awaitVerdict(secure, time.Since(began)+verdictTime)
 	}
 	if err != nil {
 		_ = conn.Close()
-		return nil, fmt.Errorf("no TLS with %s: %w", address, err)
+		return nil, fmt.Errorf("no TLS with %s: %w", AddressOf(u), err)
 	}
 	return secure, nil
 }
 
-// verdictTime is how long a server may take, beyond a round trip, to refuse a client that has no certificate.
+// verdictTime is how long a server may take, beyond a round trip, to refuse a client's certificate, or the lack of one.
 const verdictTime = 100 * time.Millisecond
 
 // tickets keeps none. One shows that the server has accepted its client.
@@ -73,18 +82,20 @@ func (t *tickets) awaitVerdict(conn net.Conn, wait time.Duration) error {
 	defer func() { t.awaitedOn = nil }()
 	_ = conn.SetReadDeadline(time.Now().Add(wait)) // the read fails too
 	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
-		return fmt.Errorf("it wants a client certificate: %w", cmp.Or(err, io.ErrUnexpectedEOF))
+		return fmt.Errorf("it wants a client certificate that it trusts, in certificate_secret: %w", cmp.Or(err, io.ErrUnexpectedEOF))
 	}
 	return conn.SetReadDeadline(time.Time{})
 }
 
 // RefusedLate reports whether err is a refusal that came after that wait. Its server has read no request.
 func RefusedLate(err error) bool {
-	const badCertificate, certificateRequired tls.AlertError = 42, 116
 	remote, ok := errors.AsType[*net.OpError](err)
 	// crypto/tls has no value for a peer's alert, but words it like its own.
-	return ok && (remote.Err.Error() == badCertificate.Error() || remote.Err.Error() == certificateRequired.Error())
+	return ok && slices.ContainsFunc(certificateAlerts, func(alert tls.AlertError) bool { return remote.Err.Error() == alert.Error() })
 }
+
+// certificateAlerts say that a certificate is bad, unsupported, revoked, expired, unknown, from an unknown authority, or missing.
+var certificateAlerts = []tls.AlertError{42, 43, 44, 45, 46, 48, 116}
 
 // Place tells apart the sites that one effect serves, which must share no connection.
 func Place(site component.Site) [2]string { return [2]string{site.Body(), site.Host()} }

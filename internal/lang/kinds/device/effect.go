@@ -39,7 +39,7 @@ type Effect[O any] struct {
 	// LineField is that of shape.Component.
 	LineField string
 
-	// orders is the form of its outbox, and said that of an order without its provenance.
+	// orders is the form of its outbox, and said that of an order without its provenance and headers, which may hold a passing token.
 	orders, said form[O]
 	expiry       time.Duration
 	claimsAhead  bool
@@ -47,7 +47,7 @@ type Effect[O any] struct {
 
 // Declare reads the attributes that every effect has, and makes the block this effect.
 func (e *Effect[O]) Declare(b component.Builder) component.Processor {
-	e.orders, e.said, e.expiry = orderForm[O](b), formWithout[O]("cause", "request"), Span(b, "expiry", 0)
+	e.orders, e.said, e.expiry = orderForm[O](b), formWithout[O]("cause", "headers", "request"), Span(b, "expiry", 0)
 	e.claimsAhead = component.Optional(b, "claim_ahead", false)
 	spec := component.EffectSpec{Actions: e.orders.saved, Repeatable: component.Optional(b, "repeatable", e.Repeatable)}
 	firstInbox := ""

@@ -23,7 +23,7 @@ func IsFormer(b component.Builder) bool { return b.Language() < version.FirstLan
 
 var formerMessages = formWithout[Message]("cause", "failure", "notice", "sent", "spared", "stamp")
 
-func formerOrders[O any]() form[O] { return formWithout[O]("cause") }
+func formerOrders[O any]() form[O] { return formWithout[O]("cause", "headers") }
 
 func messageForm(b component.Builder) form[Message] {
 	if IsFormer(b) {
@@ -37,7 +37,7 @@ func orderForm[O any](b component.Builder) form[O] {
 	if !IsFormer(b) {
 		return formWithout[O]()
 	}
-	switch oldest := formWithout[O]("cause", "request"); b.(describer).DeployedActions() {
+	switch oldest := formWithout[O]("cause", "headers", "request"); b.(describer).DeployedActions() {
 	case oldest.saved.String():
 		return oldest
 	case value.StringType.String():

@@ -1,7 +1,6 @@
 package device
 
 import (
-	"crypto/tls"
 	"net"
 	"sync"
 	"time"
@@ -17,8 +16,8 @@ const (
 // path has healed. Until answered is called, closing the connection discards what is unsent, and it is closed if
 // the path is cut and the lease is over, or if it stays cut for longestCut.
 func Recall(conn net.Conn, lease func() error, longestCut time.Duration) (answered func()) {
-	if secure, ok := conn.(*tls.Conn); ok {
-		conn = secure.NetConn()
+	if layer, ok := conn.(interface{ NetConn() net.Conn }); ok { // TLS or WebSocket
+		return Recall(layer.NetConn(), lease, longestCut)
 	}
 	tcp, ok := conn.(*net.TCPConn)
 	if !ok {

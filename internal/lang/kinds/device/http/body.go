@@ -59,7 +59,7 @@ func (e *endpoint) newBody(b component.Builder, from *component.Type) body {
 	if !b.Has("body") && (e.method == http.MethodGet || e.method == http.MethodDelete) {
 		return body{Content: device.Content{Render: device.Blank}}
 	}
-	stated, charset := statedType(e.headers)
+	stated, charset := statedType(e.headers.constant)
 	if device.IsFormer(b) {
 		stated = jsonText // Such a program sends JSON, whatever its headers say.
 	}
@@ -88,7 +88,7 @@ func (e *endpoint) bareBody(b component.Builder, source *component.Expr) body {
 	if content.Binary {
 		return body{Content: content, contentType: anyBytes}
 	}
-	_, charset := statedType(e.headers)
+	_, charset := statedType(e.headers.constant)
 	return body{Content: content, contentType: plainText, charset: charset}
 }
 

@@ -19,8 +19,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/net/http/httpguts"
-
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
 	"github.com/hearthnet/bodyline/internal/lang/value"
@@ -31,32 +29,42 @@ import (
 type endpoint struct {
 	recipe device.Recipe
 	// Either url is set, or urlSecret names a secret that holds it.
-	url, urlSecret         string
-	method                 string
-	body                   body
-	headers, secretHeaders map[string]string
-	timeout                time.Duration
+	url, urlSecret string
+	method         string
+	body           body
+	headers        headers
+	login          login
+	trust          device.Trust
+	timeout        time.Duration
 	// answered is set if the component emits what the server says, and binary if it does so as bytes.
 	answered, binary bool
 	// reads has the names that it looks for in an answer.
 	reads           string
 	keepsConnection bool
-	// callers holds an *http.Transport for each place.
+	// callers holds a *caller for each place.
 	callers sync.Map
 }
 
-func (e *endpoint) caller(site component.Site) *http.Transport {
+// caller is what one place remembers of the server.
+type caller struct {
+	http.Transport
+	challenge atomic.Pointer[challenge]
+}
+
+func (e *endpoint) caller(site component.Site) *caller {
 	kept, ok := e.callers.Load(device.Place(site))
 	if !ok {
-		kept, _ = e.callers.LoadOrStore(device.Place(site), &http.Transport{
+		dialer := func(scheme string) func(context.Context, string, string) (net.Conn, error) {
+			return func(ctx context.Context, _, address string) (net.Conn, error) {
+				return e.trust.Reach(ctx, site, &url.URL{Scheme: scheme, Host: address}, e.timeout)
+			}
+		}
+		kept, _ = e.callers.LoadOrStore(device.Place(site), &caller{Transport: http.Transport{
 			DisableKeepAlives: !e.keepsConnection, MaxIdleConnsPerHost: component.MaxParallel, IdleConnTimeout: time.Minute,
-			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return site.Dial(ctx, address) },
-			DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-				return device.DialTLS(ctx, site, address, e.timeout)
-			},
-		})
+			DialContext: dialer("http"), DialTLSContext: dialer("https"),
+		}})
 	}
-	return kept.(*http.Transport)
+	return kept.(*caller)
 }
 
 // call is one request.
@@ -65,19 +73,23 @@ type call struct {
 	Query map[string]string
 	Title string
 	Body  string
+	// Headers are those that the block computes, if it has any.
+	Headers *map[string]string
 	provenance
 }
 
 type provenance = device.Provenance
 
 func Build(b component.Builder) component.Processor {
-	from, e := b.From(), newEndpoint(b, http.MethodPost)
+	from := b.From()
+	e := newEndpoint(b, from, http.MethodPost)
 	e.body = e.newBody(b, from)
 	return e.declare(b, from, device.Blank, nil)
 }
 
 func BuildRequest(b component.Builder) component.Processor {
-	from, e := b.From(), newEndpoint(b, http.MethodGet)
+	from := b.From()
+	e := newEndpoint(b, from, http.MethodGet)
 	e.body = e.newBody(b, from)
 	answers := device.NewAnswers(b, from)
 	e.answered, e.binary = true, answers.Reader.Typ.Required().Kind() == value.KindBytes
@@ -86,43 +98,37 @@ func BuildRequest(b component.Builder) component.Processor {
 }
 
 func BuildNotify(b component.Builder) component.Processor {
-	from, e := b.From(), newEndpoint(b, http.MethodPost)
+	from := b.From()
+	e := newEndpoint(b, from, http.MethodPost)
 	e.body = e.bareBody(b, device.ValueOr(b, "message", from))
 	return e.declare(b, from, device.TextOrBlank(b, "title", from), nil)
 }
 
-func newEndpoint(b component.Builder, method string) *endpoint {
+func newEndpoint(b component.Builder, from *component.Type, method string) *endpoint {
 	e := &endpoint{
-		recipe:        device.RecipeOf(b),
-		method:        device.Choice(b, "method", method, "GET", "POST", "PUT", "PATCH", "DELETE"),
-		headers:       headers(b, "headers"),
-		secretHeaders: headers(b, "secret_headers"),
-		timeout:       device.Span(b, "timeout", device.DefaultTimeout),
+		recipe:  device.RecipeOf(b),
+		method:  device.Choice(b, "method", method, "GET", "POST", "PUT", "PATCH", "DELETE"),
+		login:   newLogin(b),
+		timeout: device.Span(b, "timeout", device.DefaultTimeout),
 	}
+	e.headers = newHeaders(b, from)
+	var u *url.URL
 	if device.OneOf(b, "url", "url_secret") == "url_secret" {
 		e.urlSecret = component.Required[string](b, "url_secret")
 	} else {
 		e.url = component.Required[string](b, "url")
-		if u, err := parseURL(e.url); err != nil {
+		var err error
+		if u, err = parseURL(e.url); err != nil {
 			b.Fail("url", "%v", err)
 		} else if u.User != nil {
-			b.Fail("url", "a password here would be stored with the program; use secret_headers or url_secret")
+			b.Fail("url", "a password here would be stored with the program; use username and password_secret")
 		}
 	}
+	e.trust = device.NewTrust(b, u, device.TrustAttributes{})
 	// On a kept connection, a server that has hung up cannot be told from one that took the
 	// request first, and net/http would quietly send it again.
 	e.keepsConnection = component.Optional(b, "repeatable", false)
 	return e
-}
-
-func headers(b component.Builder, attribute string) map[string]string {
-	all := component.Optional[map[string]string](b, attribute, nil)
-	for _, name := range slices.Sorted(maps.Keys(all)) {
-		if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(all[name]) {
-			b.Fail(attribute, "%q has a character that a header cannot have", name)
-		}
-	}
-	return all
 }
 
 func parseURL(text string) (*url.URL, error) {
@@ -146,7 +152,7 @@ func (e *endpoint) declare(b component.Builder, from *component.Type, title devi
 	_, _ = fmt.Fprint(e.recipe, e.body.contentType) // without a body, the method decides what is sent
 	frame := device.FrameOf(e.url, e.urlSecret, e.method, e.body.contentType)
 	if answers != nil {
-		answers.ComeFrom(e.recipe, e.url, e.urlSecret, e.method, e.headers, e.secretHeaders, e.body.contentType)
+		answers.ComeFrom(e.recipe, e.url, e.urlSecret, e.method, e.headers.constant, e.headers.secret, e.body.contentType)
 	}
 	return (&device.Effect[call]{Actor: e, Limit: e.timeout, AtOnce: device.Parallel(b), Answers: answers, From: from, Frame: frame, Recipe: e.recipe.Sum(nil), Prepare: func(now time.Time, v component.Value) (c call, err error) {
 		if c.Path, err = path(now, v); err != nil {
@@ -162,6 +168,9 @@ func (e *endpoint) declare(b component.Builder, from *component.Type, title devi
 			}
 		}
 		if c.Title, err = title(now, v); err != nil {
+			return c, err
+		}
+		if c.Headers, err = e.headers.compute(now, v); err != nil {
 			return c, err
 		}
 		c.Body, err = e.body.Render(now, v)
@@ -200,8 +209,8 @@ func (e *endpoint) request(ctx context.Context, s *device.Secrets, c call) (*htt
 	if err != nil {
 		return nil, errors.New("the URL is malformed")
 	}
-	if password, _ := u.User.Password(); u.User != nil {
-		request.SetBasicAuth(u.User.Username(), password)
+	if request.URL.User, err = e.login.user(s, u.User); err != nil {
+		return nil, err
 	}
 	if e.body.contentType != "" {
 		request.Header.Set("Content-Type", e.body.contentType)
@@ -209,18 +218,8 @@ func (e *endpoint) request(ctx context.Context, s *device.Secrets, c call) (*htt
 	if c.Title != "" {
 		request.Header.Set("Title", mime.BEncoding.Encode("utf-8", c.Title))
 	}
-	for name, text := range e.headers {
-		request.Header.Set(name, text)
-	}
-	for _, name := range slices.Sorted(maps.Keys(e.secretHeaders)) {
-		secret, err := s.Get(e.secretHeaders[name])
-		if err != nil {
-			return nil, err
-		}
-		if !httpguts.ValidHeaderFieldValue(secret) {
-			return nil, fmt.Errorf("secret %q has a character that a header cannot have", e.secretHeaders[name])
-		}
-		request.Header.Set(name, secret)
+	if err = e.headers.set(request.Header, s, device.OrZero(c.Headers)); err != nil {
+		return nil, err
 	}
 	e.body.nameBoundary(request.Header, c.Body)
 	request.Host = cmp.Or(request.Header.Get("Host"), request.Host) // net/http sends only this
@@ -234,7 +233,7 @@ func (e *endpoint) Probe(site component.Site) error {
 	if err != nil {
 		return s.Clean(err)
 	}
-	conn, err := device.Reach(context.Background(), site, request.URL)
+	conn, err := e.trust.Reach(context.Background(), site, request.URL, device.DefaultTimeout)
 	if err != nil {
 		return s.Clean(err)
 	}
@@ -248,6 +247,27 @@ func (e *endpoint) Perform(ctx context.Context, site component.Site, action comp
 	}
 	ctx, cancel := context.WithTimeout(ctx, e.timeout)
 	defer cancel()
+	s, caller := &device.Secrets{Site: site, Public: e.reads}, e.caller(site)
+	response, err := e.attempt(ctx, caller, s, action, c)
+	if err == nil && caller.isChallenged(response) { // A server that asks for a password has done nothing.
+		_ = response.Body.Close()
+		response, err = e.attempt(ctx, caller, s, action, c)
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	data, err := e.conclude(response, s, cancel)
+	if wait := retryAfter(response); wait > 0 {
+		return nil, component.RetryAfter{Err: err, Wait: wait}
+	} else if err != nil {
+		return nil, err
+	}
+	return new(s.Message(data)), nil
+}
+
+// attempt sends an action's request once.
+func (e *endpoint) attempt(ctx context.Context, caller *caller, s *device.Secrets, action component.Action, c call) (*http.Response, error) {
 	// Connecting can outlast the lease. GotConn runs on this goroutine, before anything is sent.
 	var connected bool
 	var lapsed error
@@ -264,37 +284,33 @@ func (e *endpoint) Perform(ctx context.Context, site component.Site, action comp
 			(*stop)()
 		}
 	}})
-	s := &device.Secrets{Site: site, Public: e.reads}
 	request, err := e.request(ctx, s, c)
+	if err == nil {
+		err = e.login.sign(request, caller.challenge.Load())
+	}
 	if err != nil {
 		return nil, component.NotDone(s.Clean(err))
 	}
 	request.Header.Set("Idempotency-Key", action.Token)
 	request.Header.Set("Bodyline-Token", action.Token)
-	request.Header.Set("Bodyline-Body", site.Body())
+	request.Header.Set("Bodyline-Body", s.Site.Body())
 	request.Header.Set("Bodyline-Epoch", strconv.FormatUint(action.Epoch, 10))
 	request.Header.Set("Bodyline-Seq", strconv.FormatUint(action.Seq, 10))
+	e.headers.respell(request.Header)
 
 	// The bare transport follows no redirect, which would take the secrets elsewhere.
-	response, err := e.caller(site).RoundTrip(request)
+	response, err := caller.RoundTrip(request)
 	switch {
 	case err != nil && (!connected || device.RefusedLate(err)):
 		return nil, cmp.Or(lapsed, component.NotDone(s.Clean(err)))
 	case err != nil:
 		return nil, s.Clean(fmt.Errorf("no answer to the request: %w", err))
 	}
-	defer response.Body.Close()
-	data, err := e.conclude(response, s, cancel)
-	if wait := retryAfter(response); wait > 0 {
-		return nil, component.RetryAfter{Err: err, Wait: wait}
-	} else if err != nil {
-		return nil, err
-	}
-	return new(s.Message(data)), nil
+	return response, nil
 }
 
 func (e *endpoint) Release(site component.Site) {
 	if kept, ok := e.callers.LoadAndDelete(device.Place(site)); ok {
-		kept.(*http.Transport).CloseIdleConnections()
+		kept.(*caller).CloseIdleConnections()
 	}
 }

@@ -1,22 +1,15 @@
 package http
 
 import (
-	"encoding/json"
 	"fmt"
 	"io"
-	"mime"
 	"net/http"
 	"strconv"
 	"time"
-	"unicode/utf8"
-
-	"golang.org/x/text/encoding/charmap"
-	"golang.org/x/text/encoding/htmlindex"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
+	"github.com/hearthnet/bodyline/internal/lang/payload"
 )
 
 // unwantedWait is how long a body that nobody wants is read, so that its connection can be kept.
@@ -34,7 +27,7 @@ func (e *endpoint) conclude(response *http.Response, s *device.Secrets, hangUp f
 	}
 	data, err := io.ReadAll(io.LimitReader(response.Body, device.MaxPayload+1))
 	if len(data) <= device.MaxPayload && !e.binary {
-		data = inUTF8(data, response.Header.Get("Content-Type"))
+		data = payload.InUTF8(data, response.Header.Get("Content-Type"))
 	}
 	switch {
 	case !done:
@@ -43,23 +36,6 @@ func (e *endpoint) conclude(response *http.Response, s *device.Secrets, hangUp f
 		return nil, component.Failed(s.Clean(fmt.Errorf("the request was carried out, but its answer broke off: %w", err)))
 	}
 	return data, nil
-}
-
-// inUTF8 converts a text from the charset that its Content-Type names.
-//
-// Many servers label everything ASCII or Latin-1. Text that really is Latin-1 is hardly ever valid UTF-8, so what is valid is
-// left alone. That also goes for JSON under any other charset of one byte, since JSON ought to be UTF-8. In a charset of two
-// bytes, short words are often valid UTF-8 by chance, so that label is believed.
-func inUTF8(data []byte, contentType string) []byte {
-	_, parameters, _ := mime.ParseMediaType(contentType)
-	named, err := htmlindex.Get(parameters["charset"])
-	_, oneByte := named.(*charmap.Charmap)
-	western := named == charmap.Windows1252 || named == charmap.ISO8859_15
-	if err != nil || named == unicode.UTF8 || utf8.Valid(data) && (western || oneByte && json.Valid(data)) {
-		return data
-	}
-	data, _, _ = transform.Bytes(unicode.BOMOverride(named.NewDecoder()), data) // A decoder replaces what it cannot read.
-	return data
 }
 
 // refusal says what a status leaves certain. A server error may come after the work is done.

@@ -23,6 +23,7 @@ const clientIDBytes = 23
 type broker struct {
 	url                      *url.URL
 	username, passwordSecret string
+	trust                    device.Trust
 	qos                      byte
 }
 
@@ -31,6 +32,10 @@ type login struct {
 	URL            string  `json:"url"`
 	Username       *string `json:"username"`
 	PasswordSecret *string `json:"password_secret"`
+
+	Pin               *string `json:"pin"`
+	ServerName        *string `json:"server_name"`
+	CertificateSecret *string `json:"certificate_secret"`
 }
 
 func newBroker(b component.Builder) broker {
@@ -41,8 +46,8 @@ func newBroker(b component.Builder) broker {
 		given.URL = component.Required[string](b, "broker")
 	}
 	u, err := url.Parse(given.URL)
-	if err != nil || u.Scheme != "mqtt" && u.Scheme != "mqtts" || u.Hostname() == "" || len(u.Path) > 1 {
-		b.Fail("broker", "a broker looks like mqtt://HOST:1883, or mqtts://HOST:8883 for TLS")
+	if err != nil || u.Hostname() == "" || !isWebSocket(u) && (u.Scheme != "mqtt" && u.Scheme != "mqtts" || len(u.Path) > 1) {
+		b.Fail("broker", "a broker looks like mqtt://HOST:1883, mqtts://HOST:8883 for TLS, or ws://HOST/PATH or wss://HOST/PATH for WebSocket")
 	}
 	if u.User != nil {
 		b.Fail("broker", "a password here would be stored with the program; use username and password_secret")
@@ -55,6 +60,10 @@ func newBroker(b component.Builder) broker {
 		url: &url.URL{Scheme: u.Scheme, Host: device.AddressOf(u)}, qos: byte(qos),
 		username:       component.Optional(b, "username", device.OrZero(given.Username)),
 		passwordSecret: component.Optional(b, "password_secret", device.OrZero(given.PasswordSecret)),
+		trust:          device.NewTrust(b, u, device.TrustAttributes{Pin: given.Pin, ServerName: given.ServerName, CertificateSecret: given.CertificateSecret}),
+	}
+	if isWebSocket(u) {
+		m.url.Path, m.url.RawQuery = u.Path, u.RawQuery
 	}
 	if m.passwordSecret != "" && m.username == "" {
 		b.Fail("password_secret", "a password needs a username")
@@ -74,7 +83,13 @@ func (m broker) connect(ctx context.Context, site component.Site, options mqttcl
 			return nil, err
 		}
 	}
-	options.Dial = func(ctx context.Context) (net.Conn, error) { return device.Reach(ctx, site, m.url) }
+	options.Dial = func(ctx context.Context) (net.Conn, error) {
+		conn, err := m.trust.Reach(ctx, site, m.url, device.DefaultTimeout)
+		if err != nil || !isWebSocket(m.url) {
+			return conn, err
+		}
+		return upgrade(ctx, conn, m.url)
+	}
 	if client, err = mqttclient.Connect(ctx, options); err == nil {
 		m.contact(site).made()
 		return client, nil

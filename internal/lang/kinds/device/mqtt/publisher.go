@@ -232,13 +232,14 @@ func (p *publisher) Release(site component.Site) {
 type account struct {
 	place                         [2]string
 	url, username, passwordSecret string
+	trust                         device.Trust
 	unconfirmed                   bool
 	// output is set at QoS 0, where a broker may not have passed on what it has read, and keeps order only within a connection.
 	output string
 }
 
 func (p *publisher) account(site component.Site) account {
-	a := account{place: device.Place(site), url: p.url.String(), username: p.username, passwordSecret: p.passwordSecret, unconfirmed: p.unconfirmed}
+	a := account{place: device.Place(site), url: p.url.String(), username: p.username, passwordSecret: p.passwordSecret, trust: p.trust, unconfirmed: p.unconfirmed}
 	if p.qos == 0 {
 		a.output = site.Component()
 	}

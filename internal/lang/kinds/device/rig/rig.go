@@ -47,27 +47,33 @@ type Rig struct {
 	Stepped time.Duration
 }
 
-func Compile(block string) (*shape.Program, error) { return compile(version.Newest, block) }
+func Compile(block string) (*shape.Program, error) { return compile(version.Newest, nil, block) }
 
-func compile(language version.Number, block string) (*shape.Program, error) {
-	return program.Dialect{Language: language, AsWritten: true}.Compile("test.hcl", []byte("input \"in\" { type = string }\n"+strings.ReplaceAll(block, " ; ", "\n")), kinds.Builtin(), nil)
+func compile(language version.Number, files map[string][]byte, block string) (*shape.Program, error) {
+	return program.Dialect{Language: language, AsWritten: true}.Compile("test.hcl", []byte("input \"in\" { type = string }\n"+strings.ReplaceAll(block, " ; ", "\n")), kinds.Builtin(), program.Among(files))
 }
 
 // New takes a block in which " ; " stands for a line break.
 func New(t *testing.T, block string, args ...any) *Rig {
 	t.Helper()
-	return build(t, version.Newest, fmt.Sprintf(block, args...))
+	return build(t, version.Newest, nil, fmt.Sprintf(block, args...))
 }
 
 // Former is New for a block that was deployed before version 4.
 func Former(t *testing.T, block string, args ...any) *Rig {
 	t.Helper()
-	return build(t, 0, fmt.Sprintf(block, args...))
+	return build(t, 0, nil, fmt.Sprintf(block, args...))
 }
 
-func build(t *testing.T, language version.Number, block string) *Rig {
+// WithFiles is New for a block that names files.
+func WithFiles(t *testing.T, files map[string][]byte, block string, args ...any) *Rig {
 	t.Helper()
-	p, err := compile(language, block)
+	return build(t, version.Newest, files, fmt.Sprintf(block, args...))
+}
+
+func build(t *testing.T, language version.Number, files map[string][]byte, block string) *Rig {
+	t.Helper()
+	p, err := compile(language, files, block)
 	if err != nil {
 		t.Fatal(err)
 	}

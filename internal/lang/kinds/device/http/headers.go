@@ -1,0 +1,117 @@
+package http
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
+)
+
+// headers are a block's, under their names as it spells them.
+type headers struct {
+	constant map[string]string
+	// secret has the names of secrets.
+	secret   map[string]string
+	computed map[string]*component.Expr
+}
+
+// framing has the headers that net/http reads or writes itself. It finds them only in its own spelling,
+// and a value may not choose them, since they say where a request goes and where it ends.
+var framing = []string{"Accept-Encoding", "Connection", "Content-Length", "Expect", "Host", "Trailer", "Transfer-Encoding", "Upgrade"}
+
+func newHeaders(b component.Builder, from *component.Type) headers {
+	h := headers{secret: component.Optional[map[string]string](b, "secret_headers", nil)}
+	if !varies(b, "headers") {
+		h.constant = component.Optional[map[string]string](b, "headers", nil)
+	} else {
+		h.constant, h.computed = map[string]string{}, map[string]*component.Expr{}
+		for _, name := range b.Entries("headers") {
+			switch entry, usual := "headers."+name, http.CanonicalHeaderKey(name); {
+			case !varies(b, entry):
+				h.constant[name] = component.Required[string](b, entry)
+			case usual == "Content-Type" || slices.Contains(framing, usual):
+				b.Fail(entry, "%s must be a constant", name)
+			default:
+				h.computed[name] = device.ValueOr(b, entry, from)
+			}
+		}
+	}
+	for _, name := range h.names() {
+		attribute, text := "headers", h.constant[name]
+		if secret, is := h.secret[name]; is {
+			attribute, text = "secret_headers", secret
+		}
+		if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(text) {
+			b.Fail(attribute, "%q has a character that a header cannot have", name)
+		}
+	}
+	return h
+}
+
+func varies(b component.Builder, attribute string) bool {
+	ofValue, _ := b.Reads(attribute, "value")
+	ofTime, _ := b.Reads(attribute, "now")
+	return len(ofValue)+len(ofTime) > 0
+}
+
+func (h headers) names() []string {
+	return device.Union(slices.Collect(maps.Keys(h.constant)), slices.Collect(maps.Keys(h.secret)), slices.Collect(maps.Keys(h.computed)))
+}
+
+// compute returns the computed headers that are not null, or nil if the block computes none.
+func (h headers) compute(now time.Time, v component.Value) (*map[string]string, error) {
+	if len(h.computed) == 0 {
+		return nil, nil
+	}
+	texts := map[string]string{}
+	for _, name := range slices.Sorted(maps.Keys(h.computed)) {
+		result, err := h.computed[name].Eval(now, v)
+		if err != nil {
+			return nil, err
+		}
+		if result.IsNull() {
+			continue
+		}
+		if texts[name] = h.computed[name].Type().Format(result); !httpguts.ValidHeaderFieldValue(texts[name]) {
+			return nil, fmt.Errorf("the text for %s has a character that a header cannot have", name)
+		}
+	}
+	return &texts, nil
+}
+
+// set adds the block's headers to a request's.
+func (h headers) set(header http.Header, s *device.Secrets, computed map[string]string) error {
+	for _, texts := range []map[string]string{h.constant, computed} {
+		for name, text := range texts {
+			header.Set(name, text)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(h.secret)) {
+		secret, err := s.Get(h.secret[name])
+		if err != nil {
+			return err
+		}
+		if !httpguts.ValidHeaderFieldValue(secret) {
+			return fmt.Errorf("secret %q has a character that a header cannot have", h.secret[name])
+		}
+		header.Set(name, secret)
+	}
+	return nil
+}
+
+// respell gives headers the block's spelling, which is the only one that some firmware finds. It must be the last change to them.
+func (h headers) respell(header http.Header) {
+	for _, name := range h.names() {
+		usual := http.CanonicalHeaderKey(name)
+		if texts, found := header[usual]; found && usual != name && !slices.Contains(framing, usual) {
+			// An entry without texts is not sent, and keeps net/http from adding a default.
+			header[name], header[usual] = texts, nil
+		}
+	}
+}

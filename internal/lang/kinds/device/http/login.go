@@ -1,0 +1,94 @@
+package http
+
+import (
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+
+	"github.com/icholy/digest"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
+)
+
+// login says how a block gives its name and password.
+type login struct {
+	// Without a username, they are those in the secret URL, if it has any.
+	username, passwordSecret string
+	// digestOnly keeps the password itself from ever being sent.
+	digestOnly bool
+}
+
+func newLogin(b component.Builder) (l login) {
+	if b.Has("username") || b.Has("password_secret") {
+		l.username, l.passwordSecret = component.Required[string](b, "username"), component.Required[string](b, "password_secret")
+		if l.username == "" || strings.Contains(l.username, ":") {
+			b.Fail("username", "a username cannot be empty or have a colon")
+		}
+	}
+	if b.Has("auth") && l.username == "" && !b.Has("url_secret") {
+		b.Fail("auth", "auth needs username and password_secret")
+	}
+	l.digestOnly = device.Choice(b, "auth", "basic", "basic", "digest") == "digest"
+	return l
+}
+
+// user returns the name and password to give, or nil if there are none.
+func (l login) user(s *device.Secrets, inURL *url.Userinfo) (*url.Userinfo, error) {
+	if l.username == "" {
+		return inURL, nil
+	}
+	password, err := s.Get(l.passwordSecret)
+	user := url.UserPassword(l.username, password)
+	s.AddURL(&url.URL{User: user})
+	return user, err
+}
+
+// challenge is a server's last demand for Digest authentication (RFC 7616). It is answered again until the server makes a new one.
+type challenge struct {
+	*digest.Challenge
+	answers atomic.Int64
+}
+
+// sign authorizes a request with the user in its URL. asked is nil if the server has made no challenge.
+func (l login) sign(request *http.Request, asked *challenge) error {
+	user := request.URL.User
+	password, _ := user.Password()
+	switch {
+	case user == nil || request.Header.Get("Authorization") != "":
+	case asked != nil:
+		answer, err := digest.Digest(asked.Challenge, digest.Options{
+			Method: request.Method, URI: request.URL.RequestURI(), GetBody: request.GetBody,
+			Count: int(asked.answers.Add(1)), Username: user.Username(), Password: password,
+		})
+		if err != nil {
+			return err
+		}
+		request.Header.Set("Authorization", answer.String())
+	case !l.digestOnly:
+		request.SetBasicAuth(user.Username(), password)
+	}
+	return nil
+}
+
+// isChallenged reports whether a response asks for a password by Digest, and there is one to give. If so, it keeps the challenge.
+func (c *caller) isChallenged(response *http.Response) bool {
+	if response.StatusCode != http.StatusUnauthorized || response.Request.URL.User == nil {
+		return false
+	}
+	for _, offer := range response.Header.Values("WWW-Authenticate") {
+		asked, err := digest.ParseChallenge(offer)
+		if err != nil {
+			continue
+		}
+		for i, protection := range asked.QOP { // The library keeps the space in "auth-int, auth".
+			asked.QOP[i] = strings.TrimSpace(protection)
+		}
+		if digest.CanDigest(asked) {
+			c.challenge.Store(&challenge{Challenge: asked})
+			return true
+		}
+	}
+	return false
+}
