@@ -102,6 +102,11 @@ func dialWire(t *testing.T, addr string, connect *packets.Connect) *wireClient {
 	t.Helper()
 	conn, err := net.Dial("tcp", addr)
 	must(t, err)
+	return greetWire(t, conn, connect)
+}
+
+func greetWire(t *testing.T, conn net.Conn, connect *packets.Connect) *wireClient {
+	t.Helper()
 	t.Cleanup(func() { conn.Close() })
 	c := &wireClient{t, conn}
 	connect.ProtocolName, connect.ProtocolVersion = "MQTT", 5

@@ -26,6 +26,9 @@ func (a *app) sayEnded(verb, sentence, name string, ended *protocol.Ended) error
 		if len(ended.Invites) > 0 {
 			p.line("These invites ended with it: %s.", list(ended.Invites))
 		}
+		if len(ended.MQTTUsers) > 0 {
+			p.line("These MQTT users ended with it, and their devices are shut out until you add or import them again: %s.", list(ended.MQTTUsers))
+		}
 		if len(ended.Admitted) > 0 {
 			p.line("These members joined by its invites, and stay: %s. Remove any that you do not know.", list(ended.Admitted))
 		}

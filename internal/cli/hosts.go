@@ -186,7 +186,7 @@ func (a *app) run() *cobra.Command {
 	var options host.Options
 	var tethered, sleeps bool
 	var webhooks string
-	var mqtt []string
+	var doors []hostdir.Door
 	cmd := &cobra.Command{
 		Use: "run", Short: "Run the host; Ctrl-C or SIGTERM hands its work over first", Args: takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -217,10 +217,9 @@ func (a *app) run() *cobra.Command {
 					return errors.Join(err, n.Close())
 				}
 			}
-			for i, place := range mqtt {
-				if mqtt[i], err = n.ServeMQTT(place); err != nil {
-					return errors.Join(fmt.Errorf("--mqtt %s: %w", place, err), n.Close())
-				}
+			mqtt, err := n.ServeMQTT(doors)
+			if err != nil {
+				return errors.Join(err, n.Close())
 			}
 			if sleeps {
 				go watchSleep(ctx, n.Host)
@@ -237,7 +236,15 @@ func (a *app) run() *cobra.Command {
 	cmd.Flags().IntVar(&options.Workers, "workers", 0, "how many `loops` run the Bodies (default: by the number of cores)")
 	cmd.Flags().BoolVar(&options.MDNS, "mdns", true, "find members whose addresses have changed by multicast DNS; never on loopback")
 	cmd.Flags().StringVar(&webhooks, "webhooks", "", "also take values by plain, unencrypted HTTP at this `host:port`, from devices without TLS")
-	cmd.Flags().StringArrayVar(&mqtt, "mqtt", nil, "serve the Body's MQTT broker, unencrypted, at this `host:port`; with several Bodies, give BODY=host:port for each")
+	cmd.Flags().Func("mqtt", "serve the Body's MQTT broker at `[BODY=][mqtts://|ws://|wss://]host:port`, or none; can be repeated; remembered", func(text string) error {
+		if text == hostdir.None {
+			doors = []hostdir.Door{}
+			return nil
+		}
+		door, err := hostdir.ParseDoor(text)
+		doors = append(doors, door)
+		return err
+	})
 	cmd.Flags().BoolVar(&sleeps, "watch-sleep", false, "hand over before the machine sleeps, as systemd-logind tells it")
 	cmd.Flags().BoolVar(&tethered, "tethered", false, "stop when standard input ends")
 	return cmd

@@ -3,7 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
-	"slices"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -15,7 +15,7 @@ import (
 
 func (a *app) mqtt() *cobra.Command {
 	return family("mqtt", "Manage the Body's MQTT broker, which `run --mqtt` serves",
-		a.mqttUser(),
+		a.mqttUser(), a.mqttAnonymous(), a.mqttImport(), a.mqttCopy(), a.mqttCertificate(),
 		&cobra.Command{
 			Use: "remove NAME", Short: "Remove a user, and end its sessions", Args: takes(1, 1),
 			RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) error {
@@ -29,40 +29,90 @@ func (a *app) mqtt() *cobra.Command {
 		&cobra.Command{Use: "clients", Short: "List the sessions, and what waits for each", Args: takes(0, 0), RunE: a.briefly(a.listMQTTClients)})
 }
 
-func (a *app) mqttUser() *cobra.Command {
-	var both, read, write []string
-	cmd := &cobra.Command{
-		Use: "user NAME", Short: "Add or replace a user, whose password is read from standard input", Args: takes(1, 1),
-		Long: "Without a flag, the user may use every topic. With any, it may use only the topics given. Each flag can be repeated.",
-		RunE: a.connected(func(ctx context.Context, c *client.Client, args []string) error {
-			password, err := readSecret("the password")
-			if err != nil {
-				return err
+// ruleFlags adds the flags that limit a client's topics, and returns what reads them.
+func ruleFlags(cmd *cobra.Command) (rules func() []protocol.MQTTRule) {
+	cmd.Long = "With none of these flags, every topic is allowed. With --topic, --read or --write, only those given are. --deny overrules them.\n" +
+		"Each flag can be repeated. In a filter, %u stands for the user's name and %c for the client id."
+	deny := cmd.Flags().StringArray("deny", nil, "a topic `filter` that is closed in both directions")
+	both := cmd.Flags().StringArray("topic", nil, "a topic `filter` to read and publish to")
+	read := cmd.Flags().StringArray("read", nil, "a topic `filter` to read")
+	write := cmd.Flags().StringArray("write", nil, "a topic `filter` to publish to")
+	return func() (rules []protocol.MQTTRule) {
+		add := func(access protocol.MQTTAccess, filters ...string) {
+			for _, f := range filters {
+				rules = append(rules, protocol.MQTTRule{Access: access, Topic: f, Pattern: strings.Contains(f, "%u") || strings.Contains(f, "%c")})
 			}
-			if !utf8.ValidString(args[0]) || !utf8.ValidString(password) {
-				return usagef("the name and the password must be UTF-8 text")
-			}
-			ctx, cancel := a.bounded(ctx)
-			defer cancel()
-			user := protocol.MQTTUser{Name: args[0], Password: password, Read: slices.Concat(both, read), Write: slices.Concat(both, write)}
-			if err := c.SetMQTTUser(ctx, user); err != nil {
-				return err
-			}
-			user.Password = ""
-			return a.say(user, "Saved the user %s, who %s.", user.Name, topicsOf(user))
-		}),
+		}
+		add(protocol.MQTTDeny, *deny...)
+		add(protocol.MQTTReadWrite, *both...)
+		add(protocol.MQTTRead, *read...)
+		add(protocol.MQTTWrite, *write...)
+		if len(rules) > 0 && len(rules) == len(*deny) {
+			add(protocol.MQTTReadWrite, "#")
+		}
+		return rules
 	}
-	cmd.Flags().StringArrayVar(&both, "topic", nil, "a topic `filter` that the user may read and publish to")
-	cmd.Flags().StringArrayVar(&read, "read", nil, "a topic `filter` that the user may read")
-	cmd.Flags().StringArrayVar(&write, "write", nil, "a topic `filter` that the user may publish to")
+}
+
+func (a *app) mqttUser() *cobra.Command {
+	cmd := &cobra.Command{Use: "user NAME", Short: "Add or replace a user, whose password is read from standard input", Args: takes(1, 1)}
+	rules := ruleFlags(cmd)
+	cmd.RunE = a.connected(func(ctx context.Context, c *client.Client, args []string) error {
+		password, err := readSecret("the password")
+		if err != nil {
+			return err
+		}
+		if !utf8.ValidString(args[0]) || !utf8.ValidString(password) {
+			return usagef("the name and the password must be UTF-8 text")
+		}
+		ctx, cancel := a.bounded(ctx)
+		defer cancel()
+		user := protocol.MQTTUser{Name: args[0], Password: password, Rules: rules()}
+		if err := c.SetMQTTUsers(ctx, user); err != nil {
+			return err
+		}
+		user.Password = ""
+		return a.say(user, "Saved the user %s, who %s.", user.Name, topicsOf(user.Rules))
+	})
 	return cmd
 }
 
-func topicsOf(user protocol.MQTTUser) string {
-	if len(user.Read)+len(user.Write) == 0 {
-		return "may use every topic"
+func (a *app) mqttAnonymous() *cobra.Command {
+	cmd := &cobra.Command{Use: "anonymous", Short: "Choose the topics of the clients that `set mqtt-anonymous true` lets in", Args: takes(0, 0)}
+	rules := ruleFlags(cmd)
+	cmd.RunE = a.briefly(func(ctx context.Context, c *client.Client, _ []string) error {
+		nobody := protocol.MQTTUser{Rules: rules()}
+		if err := c.SetMQTTUsers(ctx, nobody); err != nil {
+			return err
+		}
+		return a.say(nobody, "While mqtt-anonymous is true, a client without a user %s.", topicsOf(nobody.Rules))
+	})
+	return cmd
+}
+
+func topicsOf(rules []protocol.MQTTRule) string {
+	var read, write, denied []string
+	for _, rule := range rules {
+		if rule.Access == protocol.MQTTRead || rule.Access == protocol.MQTTReadWrite {
+			read = append(read, rule.Topic)
+		}
+		if rule.Access == protocol.MQTTWrite || rule.Access == protocol.MQTTReadWrite {
+			write = append(write, rule.Topic)
+		}
+		if rule.Access == protocol.MQTTDeny {
+			denied = append(denied, rule.Topic)
+		}
 	}
-	return "may read " + list(user.Read) + " and publish to " + list(user.Write)
+	text := "may read " + list(read) + " and publish to " + list(write)
+	switch {
+	case len(rules) == 0:
+		return "may use every topic"
+	case len(denied) == len(rules):
+		return "may use no topic"
+	case len(denied) > 0:
+		return text + ", but not " + list(denied)
+	}
+	return text
 }
 
 func (a *app) listMQTTUsers(ctx context.Context, c *client.Client, _ []string) error {
@@ -72,14 +122,50 @@ func (a *app) listMQTTUsers(ctx context.Context, c *client.Client, _ []string) e
 	}
 	return a.print(report, func(p *page) {
 		for _, user := range report.Users {
-			p.line("%s\t%s", user.Name, topicsOf(user))
+			p.line("%s\tby %s\t%s", user.Name, user.Issuer, topicsOf(user.Rules))
 		}
 		if report.Anonymous {
-			p.line("Anyone may connect without a password, and use every topic.")
+			p.line("Anyone may connect without a password, and %s.", topicsOf(report.AnonymousRules))
 		} else if len(report.Users) == 0 {
 			p.line("Nobody may connect. Add a user with: bodyline mqtt user NAME")
 		}
 	})
+}
+
+func (a *app) mqttCertificate() *cobra.Command {
+	var renew bool
+	cmd := &cobra.Command{
+		Use: "certificate [FILE...]", Short: "Print the certificate that devices should trust, or give the broker your own", Args: takes(0, 3),
+		Long: "The files hold your certificate, its chain and its private key, in PEM. Every host uses them from then on.",
+		RunE: a.briefly(func(ctx context.Context, c *client.Client, paths []string) (err error) {
+			var own string
+			for _, path := range paths {
+				text, err := readMQTTFile(path)
+				if err != nil {
+					return err
+				}
+				own += text + "\n"
+			}
+			var certificate *protocol.MQTTCertificate
+			switch {
+			case renew && own != "":
+				return usagef("give your own certificate or --renew, not both")
+			case renew || own != "":
+				certificate, err = c.SetMQTTCertificate(ctx, own)
+			default:
+				certificate, err = c.MQTTCertificate(ctx)
+			}
+			if err != nil {
+				return err
+			}
+			if own != "" {
+				return a.say(certificate, "Every host now shows this certificate, which expires on %s.", certificate.Expires.Local().Format(time.DateOnly))
+			}
+			return a.say(certificate, "%s", strings.TrimSpace(certificate.PEM))
+		}),
+	}
+	cmd.Flags().BoolVar(&renew, "renew", false, "make a new authority of the Body's own, which every device must then be given")
+	return cmd
 }
 
 func (a *app) listMQTTClients(ctx context.Context, c *client.Client, _ []string) error {

@@ -7,9 +7,34 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
-// SetMQTTUser adds a user to the Body's broker, or replaces one. The connections of a replaced user are closed.
-func (c *Client) SetMQTTUser(ctx context.Context, user protocol.MQTTUser) error {
-	return c.post(ctx, "/v1/mqtt/users", user)
+// SetMQTTUsers adds or replaces users of the Body's broker, all or none. Connections under an earlier password are closed.
+func (c *Client) SetMQTTUsers(ctx context.Context, users ...protocol.MQTTUser) error {
+	return c.post(ctx, "/v1/mqtt/users", users)
+}
+
+// MQTTCertificate returns the certificate that the broker's clients should trust.
+func (c *Client) MQTTCertificate(ctx context.Context) (*protocol.MQTTCertificate, error) {
+	return fetch[protocol.MQTTCertificate](ctx, c, http.MethodGet, "/v1/mqtt/certificate", nil)
+}
+
+// SetMQTTCertificate gives the broker a certificate and its key, in PEM. With none, it makes a new authority of its own.
+func (c *Client) SetMQTTCertificate(ctx context.Context, pem string) (*protocol.MQTTCertificate, error) {
+	return fetch[protocol.MQTTCertificate](ctx, c, http.MethodPost, "/v1/mqtt/certificate", protocol.MQTTCertificate{PEM: pem})
+}
+
+// RetainMQTT publishes retained messages, in order. After an error, some of them may be saved.
+func (c *Client) RetainMQTT(ctx context.Context, messages []protocol.MQTTMessage) error {
+	for len(messages) > 0 {
+		count, size := 0, 0
+		for ; count < len(messages) && size < 256<<10; count++ {
+			size += len(messages[count].Topic) + len(messages[count].Payload) + 32
+		}
+		if err := c.post(ctx, "/v1/mqtt/retained", messages[:count]); err != nil {
+			return err
+		}
+		messages = messages[count:]
+	}
+	return nil
 }
 
 // RemoveMQTTUser removes a user of the broker, and ends its sessions.

@@ -8,8 +8,9 @@ type Revocation struct {
 
 // Ended lists what ended with a member or token.
 type Ended struct {
-	Tokens  []string `json:"tokens"`
-	Invites []string `json:"invites"`
+	Tokens    []string `json:"tokens"`
+	Invites   []string `json:"invites"`
+	MQTTUsers []string `json:"mqtt_users,omitempty"`
 	// Admitted names the members that joined by its invites. They stay.
 	Admitted []string `json:"admitted"`
 	// Unconfirmed names the members that the owner must now keep or remove.

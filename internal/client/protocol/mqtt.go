@@ -2,22 +2,62 @@ package protocol
 
 import "time"
 
-// MQTTUser may connect to the Body's MQTT broker.
+// MQTTUser may connect to the Body's MQTT broker. One without a name sets the rules for anonymous clients.
 type MQTTUser struct {
 	Name string `json:"name"`
-	// Password is only ever sent to the Body.
+	// Password, or else its Hash as Mosquitto writes it, is only ever sent to the Body.
 	Password string `json:"password,omitempty"`
-	// Read and Write hold topic filters. A user who has neither may use every topic.
-	Read  []string `json:"read,omitempty"`
-	Write []string `json:"write,omitempty"`
+	Hash     string `json:"hash,omitempty"`
+	// Rules are tried in order, and what none allows is denied. A user who has none may use every topic.
+	Rules []MQTTRule `json:"rules,omitempty"`
+	// Issuer is as a Token's.
+	Issuer string `json:"issuer,omitempty"`
 }
+
+// MQTTRule gives or denies access to the topics that a filter matches.
+type MQTTRule struct {
+	Access MQTTAccess `json:"access"`
+	Topic  string     `json:"topic"`
+	// Pattern has %u in the filter stand for the user's name, and %c for the client id.
+	Pattern bool `json:"pattern,omitempty"`
+}
+
+// MQTTAccess is what a rule allows.
+type MQTTAccess string
+
+// The kinds of MQTTAccess.
+const (
+	MQTTRead      MQTTAccess = "read"
+	MQTTWrite     MQTTAccess = "write"
+	MQTTReadWrite MQTTAccess = "readwrite"
+	MQTTDeny      MQTTAccess = "deny"
+)
 
 // MQTTUsers lists the broker's users.
 type MQTTUsers struct {
 	Users []MQTTUser `json:"users"`
-	// Anonymous says whether clients may also connect without one.
-	Anonymous bool `json:"anonymous"`
+	// Anonymous says whether clients may also connect without one, under AnonymousRules.
+	Anonymous      bool       `json:"anonymous"`
+	AnonymousRules []MQTTRule `json:"anonymous_rules,omitempty"`
 }
+
+// MQTTCertificate is what the broker shows to clients of TLS.
+type MQTTCertificate struct {
+	// PEM has the private key too, but only on its way to the Body.
+	PEM string `json:"pem,omitempty"`
+	// Authority is set if it is the Body's own, which signs a certificate for each name or address that is dialled.
+	Authority bool      `json:"authority,omitempty"`
+	Expires   time.Time `json:"expires,omitzero"`
+}
+
+// MQTTMessage is one that is to be retained.
+type MQTTMessage struct {
+	Topic   string `json:"topic"`
+	Payload []byte `json:"payload"`
+}
+
+// MaxMQTTPayloadBytes bounds the payload of an MQTTMessage.
+const MaxMQTTPayloadBytes = 4 << 20
 
 // MQTTClient is one session of the broker.
 type MQTTClient struct {

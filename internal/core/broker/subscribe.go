@@ -40,7 +40,7 @@ func (b *Broker) subscribe(s *session, filter brokerlink.Filter) (code byte) {
 	case !validFilter(filter):
 		return brokerlink.InvalidFilter
 	case !b.mayRead(s, filter.Text):
-		return brokerlink.NotAuthorized
+		return b.permit(s, filter.Text, false)
 	case earlier != nil:
 		earlier.Filter = filter
 	case s.routeBytes+size > maxSessionRouteBytes || b.routeBytes+size > maxRouteBytes:

@@ -50,13 +50,15 @@ func (b *Metadata) extendChain(term uint64, c *record.Command, rec, program []by
 	case c.Update != nil:
 		rejection = applyUpdate(&next, c.Update)
 	case c.Retire != nil:
-		rejection = applyRetire(&next, c.Retire)
+		if rejection = applyRetire(&next, c.Retire); rejection == nil && c.Retire.Ending != nil {
+			rejection = b.endIssuer(&next, view.Issuer{Member: next.MemberByName(c.Retire.Name).ID}, c.Retire.Ending)
+		}
 	case c.Grant != nil:
 		rejection = applyGrant(&next, c.Grant)
 	case c.Revoke != nil:
 		next.Tokens = slices.DeleteFunc(slices.Clone(next.Tokens), func(t view.Token) bool { return t.Name == *c.Revoke })
 	case c.End != nil:
-		rejection = endIssuer(&next, view.Issuer{Token: c.End.Secret}, c.End)
+		rejection = b.endIssuer(&next, view.Issuer{Token: c.End.Secret}, c.End)
 	case c.Release != nil:
 		b.release(&next)
 	case c.Label != nil:

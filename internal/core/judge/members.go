@@ -151,10 +151,7 @@ func applyRetire(v *view.View, retire *record.Retire) *record.Rejection {
 	if retire.Question != nil {
 		questionInvitees(v, member.ID, retire.Question)
 	}
-	if retire.Ending == nil {
-		return nil
-	}
-	return endIssuer(v, view.Issuer{Member: member.ID}, retire.Ending)
+	return nil
 }
 
 func applyRemove(v *view.View, id view.MemberID) *record.Rejection {

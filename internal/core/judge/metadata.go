@@ -249,12 +249,8 @@ func (b *Metadata) applyFlowCommand(c *record.Command) (record.Result, *record.R
 	case c.Refused != nil:
 		b.noteRefusal(c.Refused)
 		return record.Result{}, nil
-	case c.BrokerUser != nil:
-		b.shelf.PutBrokerUser(c.BrokerUser.Name, c.BrokerUser)
-		return record.Result{}, nil
-	case c.RemoveBrokerUser != nil:
-		b.shelf.PutBrokerUser(*c.RemoveBrokerUser, nil)
-		return record.Result{}, nil
+	case c.BrokerAccess != nil:
+		return record.Result{}, b.applyBrokerAccess(c.BrokerAccess)
 	case c.Watch != nil:
 		return record.Result{}, b.watch(c.Watch)
 	case c.Reserve != nil:

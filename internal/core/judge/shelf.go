@@ -19,6 +19,11 @@ type Shelf interface {
 	// WriteBroker stores what the MQTT broker has changed. PutBrokerUser stores one of its users, or removes it if that is nil.
 	WriteBroker(step *record.BrokerStep)
 	PutBrokerUser(name string, user *record.BrokerUser)
+	// BrokerUser, BrokerUsers and BrokerCertificate read what is saved.
+	BrokerUser(name string) *record.BrokerUser
+	BrokerUsers() []record.BrokerUser
+	BrokerCertificate() []byte
+	PutBrokerCertificate(pem []byte)
 	// AddLink stores the newest record of the chain.
 	AddLink(link record.Link)
 	// KeepDoubt copies a value out of an outbox, ForgetDoubt drops that copy, and Requeue appends it as chunk.

@@ -86,17 +86,11 @@ func (l brokerProgram) NewQueue(r unpack.Reader) *unpack.Queue { return l.member
 
 // noteBrokerUser follows a command that is saved.
 func (l *Leader) noteBrokerUser(command *record.Command) {
-	switch {
-	case l.broker == nil:
-		return
-	case command.BrokerUser != nil:
-		l.broker.UserChanged(command.BrokerUser.Name)
-	case command.RemoveBrokerUser != nil:
-		l.broker.UserChanged(*command.RemoveBrokerUser)
-	case command.Settings != nil:
-		l.broker.UserChanged(broker.Anonymous)
+	access := command.BrokerAccess
+	if l.broker != nil && (access != nil && len(access.Put)+len(access.Remove) > 0 || command.Settings != nil || command.End != nil || command.Retire != nil) {
+		l.broker.UsersChanged()
+		l.member.WakeAt(l.broker.Due())
 	}
-	l.member.WakeAt(l.broker.Due())
 }
 
 // PutBatch implements broker.Stream.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -31,9 +32,32 @@ func (l savedShelf) PutBrokerUser(name string, user *record.BrokerUser) {
 	l.keys.put(brokerFolder(record.BrokerUsers), []byte(name), text)
 }
 
+const certificateKey = "tls"
+
+func (l savedShelf) PutBrokerCertificate(pem []byte) {
+	l.keys.put(brokerFolder(record.BrokerCertificates), []byte(certificateKey), pem)
+}
+
+// BrokerCertificate returns the certificate of the broker's listeners with its private key, or nil.
+func (l *Ledger) BrokerCertificate() []byte {
+	return l.BrokerValue(record.BrokerCertificates, []byte(certificateKey))
+}
+
+// adoptBrokerUsers gives a recovered Body's users to its founder, since their issuers are gone.
+func (l *Ledger) adoptBrokerUsers() {
+	for _, user := range l.BrokerUsers() {
+		user.Issuer = view.Issuer{Member: l.View.Members[0].ID}
+		savedShelf{l}.PutBrokerUser(user.Name, &user)
+	}
+}
+
 // The broker keeps its own writes until they are saved, and heeds only users that are.
 func (unsavedShelf) WriteBroker(*record.BrokerStep)           {}
 func (unsavedShelf) PutBrokerUser(string, *record.BrokerUser) {}
+func (unsavedShelf) PutBrokerCertificate([]byte)              {}
+func (unsavedShelf) BrokerUser(string) *record.BrokerUser     { return nil }
+func (unsavedShelf) BrokerUsers() []record.BrokerUser         { return nil }
+func (unsavedShelf) BrokerCertificate() []byte                { return nil }
 
 // HasBrokerState reports whether the broker has stored anything, and so may have timers.
 func (l *Ledger) HasBrokerState() bool { return l.broker.State > 0 }

@@ -43,6 +43,7 @@ func (l *Ledger) Refound(found record.Found, now int64) error {
 	if err := l.found(found, legacy, now); err != nil {
 		return err
 	}
+	l.adoptBrokerUsers()
 	return l.err
 }
 

@@ -37,6 +37,8 @@ type Question struct {
 	BrokerUser    *string `json:"broker_user,omitempty"`
 	BrokerUsers   bool    `json:"broker_users,omitempty"`
 	BrokerClients bool    `json:"broker_clients,omitempty"`
+	// BrokerCertificate asks for that of its listeners, with the private key.
+	BrokerCertificate bool `json:"broker_certificate,omitempty"`
 }
 
 // Answer is a report on saved state.
@@ -70,9 +72,10 @@ type Answer struct {
 	Reader uint64 `json:"reader,omitempty"`
 	Reused uint64 `json:"reused,omitempty"`
 	// BrokerAnonymous comes with BrokerUsers, and is the setting as of the same moment.
-	BrokerUsers     []record.BrokerUser `json:"broker_users,omitempty"`
-	BrokerAnonymous bool                `json:"broker_anonymous,omitempty"`
-	BrokerClients   []broker.Client     `json:"broker_clients,omitempty"`
+	BrokerUsers       []record.BrokerUser `json:"broker_users,omitempty"`
+	BrokerAnonymous   bool                `json:"broker_anonymous,omitempty"`
+	BrokerClients     []broker.Client     `json:"broker_clients,omitempty"`
+	BrokerCertificate []byte              `json:"broker_certificate,omitempty"`
 }
 
 const (
@@ -136,6 +139,9 @@ func (q Question) askBroker(saved *ledger.Ledger, answer *Answer) (err error) {
 		if user := saved.BrokerUser(*q.BrokerUser); user != nil {
 			answer.BrokerUsers = []record.BrokerUser{*user}
 		}
+	}
+	if q.BrokerCertificate {
+		answer.BrokerCertificate = saved.BrokerCertificate()
 	}
 	if q.BrokerClients {
 		answer.BrokerClients, err = broker.Clients(saved)

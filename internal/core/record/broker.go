@@ -10,20 +10,11 @@ type BrokerTable byte
 // BrokerUsers holds a BrokerUser for each name. Commands write it, and the broker only reads it.
 const BrokerUsers BrokerTable = 0
 
+// BrokerCertificates has one key, for the certificate that listeners show. A command writes that too.
+const BrokerCertificates BrokerTable = 255
+
 // BrokerWaiting and BrokerInFlight hold the messages that are queued for clients. A recovery must know whether there are any.
 const BrokerWaiting, BrokerInFlight BrokerTable = 1, 2
-
-// BrokerUser may connect to the Body's MQTT broker.
-type BrokerUser struct {
-	Name string `json:"name"`
-	// Hash comes from the password by PBKDF2 with SHA-512.
-	Hash       []byte `json:"hash"`
-	Salt       []byte `json:"salt"`
-	Iterations int    `json:"iterations"`
-	// Read and Write hold topic filters. A user who has neither may use every topic.
-	Read  []string `json:"read,omitempty"`
-	Write []string `json:"write,omitempty"`
-}
 
 // BrokerStep is what the broker has changed in one turn. Only the leader makes one, so no epoch needs to fence it.
 type BrokerStep struct {

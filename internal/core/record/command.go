@@ -62,9 +62,8 @@ type Command struct {
 	Watch       *Watch      `json:"watch,omitempty"`
 	// Refused tells the owner of a device's value that a host has turned away.
 	Refused *Failure `json:"refused,omitempty"`
-	// BrokerUser adds or replaces a user of the MQTT broker. It is outside the chain, which any watcher may read.
-	BrokerUser       *BrokerUser `json:"broker_user,omitempty"`
-	RemoveBrokerUser *string     `json:"remove_broker_user,omitempty"`
+	// BrokerAccess is outside the chain, which any watcher may read.
+	BrokerAccess *BrokerAccess `json:"broker_access,omitempty"`
 	// Unreserve ends the reservations with these numbers. Only the leader makes it, or a Reserve.
 	Reserve   *Reserve `json:"reserve,omitempty"`
 	Unreserve []uint64 `json:"unreserve,omitempty"`

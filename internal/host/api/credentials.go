@@ -83,7 +83,11 @@ func revokeToken(r *Request) (any, error) {
 		Secret: token.Secret, Name: token.Name, Unnamed: token.Issuer == view.Issuer{} && token.Role == string(protocol.Owner),
 		Keep: request.KeepTokens, Heir: r.Grant.Issuer(),
 	}
-	return ended(v, view.Issuer{Token: token.Secret}, ending), revoke(r.Context(), r.Body, ending)
+	answer, err := brokerUsers(r)
+	if err != nil {
+		return nil, err
+	}
+	return ended(v, answer.BrokerUsers, view.Issuer{Token: token.Secret}, ending), revoke(r.Context(), r.Body, ending)
 }
 
 func revokeInvite(r *Request) (any, error) {
@@ -107,7 +111,7 @@ func revoke(ctx context.Context, b *host.Body, ending view.Ending) error {
 }
 
 // ended says what goes with root, and which members it has let in.
-func ended(v *view.View, root view.Issuer, ending view.Ending) protocol.Ended {
+func ended(v *view.View, users []record.BrokerUser, root view.Issuer, ending view.Ending) protocol.Ended {
 	report := protocol.Ended{Tokens: []string{}, Invites: []string{}, Admitted: []string{}}
 	if ending.Keep {
 		return report
@@ -122,6 +126,11 @@ func ended(v *view.View, root view.Issuer, ending view.Ending) protocol.Ended {
 	for _, invite := range v.Invites {
 		if slices.Contains(line, invite.Issuer) {
 			report.Invites = append(report.Invites, invite.Secret.Short())
+		}
+	}
+	for _, user := range users {
+		if user.Name != "" && slices.Contains(line, user.Issuer) {
+			report.MQTTUsers = append(report.MQTTUsers, user.Name)
 		}
 	}
 	for _, member := range v.Members {

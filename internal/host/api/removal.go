@@ -37,6 +37,10 @@ func remove(r *Request) (any, error) {
 	if asker := r.Grant.Issuer().Member; !removal.KeepTokens && !removal.KeepAll && asker != member.ID {
 		retire.Question = &record.Question{Asker: asker, Keep: removal.Keep}
 	}
+	answer, err := brokerUsers(r)
+	if err != nil {
+		return nil, err
+	}
 	if err := submitRetire(r, retire); err != nil {
 		return nil, err
 	}
@@ -48,7 +52,7 @@ func remove(r *Request) (any, error) {
 		reason := fmt.Sprintf("%s was removed, but the new holder %s is away, and may lack the state; bring it back, or add a member", member.Name, heir)
 		return nil, &protocol.Error{Code: body.Unavailable, Unsure: true, Reason: reason}
 	}
-	result := ended(v, view.Issuer{Member: member.ID}, ending)
+	result := ended(v, answer.BrokerUsers, view.Issuer{Member: member.ID}, ending)
 	result.Unconfirmed = report.Unconfirmed(r.Body.View())
 	return result, nil
 }

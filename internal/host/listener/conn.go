@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"time"
@@ -25,8 +26,12 @@ const (
 
 // conn is one client's connection. One goroutine reads it, and another writes it.
 type conn struct {
+	// socket is the TCP connection, which has the deadlines. MQTT's bytes go through in and out, which may add TLS and WebSocket.
 	socket net.Conn
 	in     *bufio.Reader
+	out    io.Writer
+	// foreign is set if the client is a browser's page from outside the home.
+	foreign bool
 
 	// These come from the CONNECT. assigned is the client id, if the client left that to the broker.
 	version  byte
@@ -36,20 +41,26 @@ type conn struct {
 	silence time.Duration
 	// transient is set if the session ends with the connection.
 	transient bool
+	// keepAlive, unless it is 0, is what the client is told to use in place of its own.
+	keepAlive uint16
 
-	aliases [maxAliases]string
+	aliases    [maxAliases]string
+	ownAliases ownAliases
 	// unanswered has a token for each reply that the writer owes.
 	unanswered chan struct{}
 }
 
 func newConn(socket net.Conn) *conn {
-	c := &conn{socket: socket, unanswered: make(chan struct{}, maxUnanswered)}
-	c.in = bufio.NewReaderSize(c, 2<<10)
-	return c
+	return &conn{socket: socket, out: socket, unanswered: make(chan struct{}, maxUnanswered)}
 }
 
-// Read reads the socket within the client's keep-alive.
-func (c *conn) Read(p []byte) (n int, err error) {
+// timely is a client's socket, read within its keep-alive. It lies beneath TLS and WebSocket, which could not read on after a deadline.
+type timely struct {
+	net.Conn
+	*conn
+}
+
+func (c timely) Read(p []byte) (n int, err error) {
 	if c.silence == 0 {
 		return c.socket.Read(p)
 	}
@@ -69,10 +80,12 @@ func (c *conn) part() { _ = c.socket.SetWriteDeadline(time.Now().Add(partingPati
 // hangUp ends the connection once the client has had time to read the last packets. Closing a socket that has
 // unread input would reset it, and could destroy them.
 func (c *conn) hangUp() {
-	if half, ok := c.socket.(interface{ CloseWrite() error }); ok {
-		_ = half.CloseWrite() // The socket may be closed already.
-	}
 	time.AfterFunc(partingPatience, func() { c.socket.Close() })
+	for _, layer := range [...]io.Writer{c.out, c.socket} {
+		if half, ok := layer.(interface{ CloseWrite() error }); ok {
+			_ = half.CloseWrite() // It may be closed already.
+		}
+	}
 }
 
 // run serves an admitted client until its connection ends. It reports true if the broker must be asked again.

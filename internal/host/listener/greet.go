@@ -1,6 +1,7 @@
 package listener
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/rand"
 	"errors"
@@ -11,8 +12,11 @@ import (
 	"github.com/mochi-mqtt/server/v2/packets"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/broker"
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/host/access"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/host/nonblock"
 	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
 )
@@ -21,32 +25,56 @@ const (
 	// connectPatience is how long a stranger has for its CONNECT.
 	connectPatience = 10 * time.Second
 	maxClientBytes  = 1024
+	// longestKeepAlive is asked of clients of version 5 that chose more seconds. One that only listens learns of a lost host no sooner.
+	longestKeepAlive = 60
 )
 
 // greet reads a client's CONNECT, and checks who it is.
-func (l *Listener) greet(c *conn) (*brokerlink.Hello, error) {
+func (l *Listener) greet(c *conn, door hostdir.Door) (*brokerlink.Hello, error) {
 	var pk packets.Packet
-	_ = c.socket.SetReadDeadline(time.Now().Add(connectPatience))
+	_ = c.socket.SetDeadline(time.Now().Add(connectPatience))
+	if err := l.layer(c, door); err != nil {
+		return nil, err
+	}
 	hello, err := c.readHello(&pk)
 	if err != nil {
 		return nil, err
 	}
-	_ = c.socket.SetReadDeadline(time.Time{})
+	_ = c.socket.SetDeadline(time.Time{})
 	hello.Address, hello.Dialled = c.socket.RemoteAddr().String(), c.socket.LocalAddr().String()
 	answer, err := l.lookUp(c, string(pk.Connect.Username))
-	switch hello.Asked = answer.Index; {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case len(answer.BrokerUsers) == 1 && l.passwords.match(&answer.BrokerUsers[0], pk.Connect.Password):
-		hello.User, hello.Salt = answer.BrokerUsers[0].Name, answer.BrokerUsers[0].Salt
-	// Some firmware always sends a name, so an unknown one counts as none.
-	case len(answer.BrokerUsers) == 1 || !answer.BrokerAnonymous:
+	}
+	user := &record.BrokerUser{} // Some firmware always sends a name, so an unknown one counts as none.
+	if len(answer.BrokerUsers) == 1 {
+		user = &answer.BrokerUsers[0]
+	}
+	if user.Name == broker.Anonymous && (!answer.BrokerAnonymous || c.foreign) || user.Name != broker.Anonymous && !l.knows(c, user, pk.Connect.Password) {
 		return nil, packets.ErrNotAuthorized
 	}
+	hello.Asked, hello.User, hello.Salt = answer.Index, user.Name, user.Stamp
 	if !l.guests.Seat(c.socket, l.body.ID(), seatOf(hello.User)) {
 		return nil, packets.ErrServerBusy
 	}
 	return hello, nil
+}
+
+// layer puts what a door speaks between the socket and MQTT.
+func (l *Listener) layer(c *conn, door hostdir.Door) (err error) {
+	var stream net.Conn = timely{c.socket, c}
+	if door.TLS {
+		stream = l.secure(c, stream)
+		c.out = stream
+	}
+	if door.WebSocket {
+		if stream, err = c.upgrade(stream); err != nil {
+			return err
+		}
+		c.out = stream
+	}
+	c.in = bufio.NewReaderSize(stream, 2<<10)
+	return nil
 }
 
 func (c *conn) readHello(pk *packets.Packet) (*brokerlink.Hello, error) {
@@ -73,6 +101,9 @@ func (c *conn) readHello(pk *packets.Packet) (*brokerlink.Hello, error) {
 		hello.Will, hello.WillDelay = encodeMessage(p.WillTopic, p.WillPayload, p.WillQos, p.WillRetain, &p.WillProperties), p.WillProperties.WillDelayInterval
 	}
 	c.silence, c.largest, c.transient = time.Duration(p.Keepalive)*time.Second*3/2, properties.MaximumPacketSize, hello.Expiry == 0
+	if c.ownAliases.most = min(int(properties.TopicAliasMaximum), maxOwnAliases); p.Keepalive > longestKeepAlive {
+		c.keepAlive = longestKeepAlive // Some clients overlook that, so each is still allowed the silence that it chose.
+	}
 	return hello, nil
 }
 
@@ -94,24 +125,27 @@ func checkConnect(pk *packets.Packet) error {
 	return nil
 }
 
-// lookUp asks the leader about a user. While there is none, it waits for as long as the client does: a refusal would
-// cost some firmware ten seconds.
-func (l *Listener) lookUp(c *conn, user string) (body.Answer, error) {
+// lookUp asks the leader about a user.
+func (l *Listener) lookUp(c *conn, user string) (answer body.Answer, _ error) {
 	if !utf8.ValidString(user) {
-		return body.Answer{}, packets.ErrMalformedUsername
+		return answer, packets.ErrMalformedUsername
 	}
-	for {
-		answer, err := access.OnLoop(l.ctx, l.body, func(m *body.Member, done func(body.Answer, *body.Error)) {
-			m.Ask(body.Question{Current: true, BrokerUser: &user}, done)
-		})
-		if err == nil {
-			return answer, nil
-		}
+	err := l.persist(c, func() (err error) {
+		answer, err = access.Ask(l.ctx, l.body, body.Question{Current: true, BrokerUser: &user})
+		return err
+	})
+	return answer, err
+}
+
+// persist repeats what needs a leader for as long as the client waits. A refusal would cost some firmware ten seconds.
+func (l *Listener) persist(c *conn, attempt func() error) error {
+	for attempt() != nil {
 		if gone, _ := nonblock.HungUp(c.socket); gone || l.ctx.Err() != nil {
-			return answer, net.ErrClosed
+			return net.ErrClosed
 		}
 		time.Sleep(retryPause)
 	}
+	return nil
 }
 
 // abandoned reports whether a client has given up on its CONNECT, which must then not take over from a later one.
@@ -130,6 +164,6 @@ func (c *conn) refuse(err error) {
 		var out bytes.Buffer
 		_ = c.encodeConnAck(&out, code.Code, false) // Its error says that the connection ends.
 		c.part()
-		_, _ = c.socket.Write(out.Bytes())
+		_, _ = c.out.Write(out.Bytes())
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/host/lobby"
 )
 
@@ -24,7 +25,9 @@ type Listener struct {
 	body      *host.Body
 	strangers *lobby.Lobby
 	guests    *lobby.Hall
-	passwords passwords
+	// quickened has a quick hash for each slow one that a client has matched.
+	quickened    sync.Map
+	certificates certificates
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -34,15 +37,13 @@ type Listener struct {
 	hub *hub
 }
 
-// New makes a Body's Listener, of which a host must have only one. Its connections take places in the host's lobby and hall.
-func New(b *host.Body, strangers *lobby.Lobby, guests *lobby.Hall) *Listener {
+func newListener(b *host.Body, strangers *lobby.Lobby, guests *lobby.Hall) *Listener {
 	l := &Listener{body: b, strangers: strangers, guests: guests}
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	return l
 }
 
-// Serve starts to accept clients from a socket, and closes that at Close.
-func (l *Listener) Serve(socket net.Listener) {
+func (l *Listener) accept(socket net.Listener, door hostdir.Door) {
 	context.AfterFunc(l.ctx, func() { socket.Close() })
 	l.running.Go(func() {
 		for {
@@ -54,24 +55,18 @@ func (l *Listener) Serve(socket net.Listener) {
 				time.Sleep(retryPause)
 			default:
 				l.strangers.Enter(conn)
-				l.running.Go(func() { l.serve(conn) })
+				l.running.Go(func() { l.serve(conn, door) })
 			}
 		}
 	})
 }
 
-// Close ends all connections without telling the broker, which then gives their clients time to move to another host.
-func (l *Listener) Close() {
-	l.stop()
-	l.running.Wait()
-}
-
-func (l *Listener) serve(socket net.Conn) {
+func (l *Listener) serve(socket net.Conn, door hostdir.Door) {
 	defer l.guests.Leave(socket)
 	defer socket.Close()
 	defer context.AfterFunc(l.ctx, func() { socket.Close() })()
 	c := newConn(socket)
-	hello, err := l.greet(c)
+	hello, err := l.greet(c, door)
 	if l.strangers.Leave(socket); err != nil {
 		c.refuse(err)
 		return

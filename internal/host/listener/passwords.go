@@ -1,58 +1,81 @@
 package listener
 
 import (
-	"crypto/pbkdf2"
-	"crypto/rand"
-	"crypto/sha512"
-	"crypto/subtle"
-	"slices"
+	"net"
 	"sync"
 
+	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/host/nonblock"
+	"github.com/hearthnet/bodyline/internal/host/password"
 )
 
-// iterations is a compromise: after a failover, one small board must check the password of every user in the home at once.
-const iterations = 10_000
-
-// NewUser returns a user whose password is salted and hashed.
-func NewUser(name, password string) (*record.BrokerUser, error) {
-	user := &record.BrokerUser{Name: name, Salt: []byte(rand.Text()), Iterations: iterations}
-	var err error
-	user.Hash, err = hash(user, password)
-	return user, err
-}
-
-func hash(user *record.BrokerUser, password string) ([]byte, error) {
-	return pbkdf2.Key(sha512.New, password, user.Salt, user.Iterations, sha512.Size)
-}
-
-// passwords checks passwords, and remembers a quick digest of each user's, since many devices may share one.
-type passwords struct {
-	proven sync.Map
-	// hashing keeps wrong guesses to one core.
-	hashing sync.Mutex
-}
-
-func (p *passwords) match(user *record.BrokerUser, password []byte) bool {
-	digest := ident.Sum(slices.Concat(user.Hash, password))
-	isProven := func() bool {
-		known, _ := p.proven.Load(user.Name)
-		return known == digest
+// knows reports whether a client has a user's password. An imported hash may be slow. The first client to match
+// one has it replaced by a quick one, so that no failover or power cut has a thousand devices wait for theirs.
+func (l *Listener) knows(c *conn, user *record.BrokerUser, secret []byte) bool {
+	hash, err := password.Parse(user.Hash)
+	if err != nil || !hash.Slow {
+		return err == nil && hash.Matches(secret)
 	}
-	if isProven() {
-		return true
+	// A machine has one place in the queue for hashing, and each user name one place in that machine's queue.
+	// So guesses delay another client by one hash each time round, however many there are.
+	machine, _, _ := net.SplitHostPort(c.socket.RemoteAddr().String())
+	defer hashing.take(turn{machine, user.Name})()
+	if quick, known := l.quickened.Load(user.Hash); known {
+		return quick.(*password.Hash).Matches(secret)
 	}
-	p.hashing.Lock()
-	defer p.hashing.Unlock()
-	if isProven() {
-		return true
-	}
-	if sum, err := hash(user, string(password)); err != nil || subtle.ConstantTimeCompare(sum, user.Hash) != 1 {
+	defer hashing.take(turn{machine: machine})()
+	defer hashing.take(turn{})()
+	if gone, _ := nonblock.HungUp(c.socket); gone && c.in.Buffered() == 0 || !hash.Matches(secret) {
 		return false
 	}
-	p.proven.Store(user.Name, digest)
+	rehash := &record.BrokerUser{Name: user.Name, Stamp: user.Stamp, Hash: password.New(secret)}
+	if quick, err := password.Parse(rehash.Hash); err == nil {
+		l.quickened.Store(user.Hash, quick)
+	}
+	if run := l.body.Current(); run != nil {
+		run.Do(func(m *body.Member) { // If this is lost, the first client at another host does the same.
+			m.SubmitFor(nil, record.Command{BrokerAccess: &record.BrokerAccess{Rehash: rehash}}, func(record.Result, *body.Error) {})
+		})
+	}
 	return true
+}
+
+// hashing keeps the slow hashes of a whole process to one core, and to the memory of one.
+var hashing = queues{byTurn: map[turn]*queue{}}
+
+type turn struct{ machine, user string }
+
+// queues lets those who want the same turn have it one at a time, in the order of their coming.
+type queues struct {
+	mu     sync.Mutex
+	byTurn map[turn]*queue
+}
+
+type queue struct {
+	front  chan struct{}
+	length int
+}
+
+func (qs *queues) take(t turn) (leave func()) {
+	qs.mu.Lock()
+	q := qs.byTurn[t]
+	if q == nil {
+		q = &queue{front: make(chan struct{}, 1)}
+		qs.byTurn[t] = q
+	}
+	q.length++
+	qs.mu.Unlock()
+	q.front <- struct{}{}
+	return func() {
+		<-q.front
+		qs.mu.Lock()
+		defer qs.mu.Unlock()
+		if q.length--; q.length == 0 {
+			delete(qs.byTurn, t)
+		}
+	}
 }
 
 // seatOf is the credential under which a user's connections count in the host's hall.

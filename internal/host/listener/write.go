@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"net"
 
 	"github.com/mochi-mqtt/server/v2/packets"
@@ -17,6 +18,9 @@ var errEnded = errors.New("the broker has ended the connection")
 
 // sharedPayloadBytes is the size from which a payload is written from the memory that all its receivers share.
 const sharedPayloadBytes = 16 << 10
+
+// maxHeadBytes is more than a PUBLISH adds to its message, other than for subscription identifiers.
+const maxHeadBytes = 32
 
 // write turns orders into packets, starting with those given, until ctx ends. If the cause of that is a packets.Code, it tells the client.
 func (c *conn) write(ctx context.Context, ch *channel, orders []brokerlink.Order) error {
@@ -63,7 +67,11 @@ func (w *writer) obeyAll(orders []brokerlink.Order) (err error) {
 // flush writes what has gathered, and then a payload.
 func (w *writer) flush(payload []byte) (err error) {
 	if w.out.Len() > 0 {
-		_, err = (&net.Buffers{w.out.Bytes(), payload}).WriteTo(w.socket)
+		parts := net.Buffers{w.out.Bytes(), payload}
+		if len(payload) == 0 { // WebSocket would make a message of it.
+			parts = parts[:1]
+		}
+		_, err = parts.WriteTo(w.conn.out)
 		w.out.Reset()
 	}
 	return err
@@ -134,6 +142,9 @@ func (w *writer) deliver(o *brokerlink.Order) error {
 	for r := wire.NewReader(o.Identifiers); r.More(); {
 		pk.Properties.SubscriptionIdentifier = append(pk.Properties.SubscriptionIdentifier, r.Small())
 	}
+	if w.largest == 0 || len(o.Message)+2*len(o.Identifiers)+maxHeadBytes < int(min(w.largest, math.MaxInt32)) {
+		w.ownAliases.abbreviate(&pk)
+	}
 	start := w.out.Len()
 	if err := encodeHead(&w.out, &pk, len(message.Payload)); err != nil {
 		return errors.Join(err, errEnded)
@@ -179,6 +190,7 @@ func (c *conn) encodeConnAck(out *bytes.Buffer, code byte, resumed bool) error {
 	if code == brokerlink.Success {
 		pk.SessionPresent = resumed && c.version > 3 // MQTT 3.1 has no such flag.
 		pk.Properties = packets.Properties{AssignedClientID: c.assigned, TopicAliasMaximum: maxAliases, MaximumPacketSize: maxPacketBytes, ReceiveMaximum: brokerlink.MaxUnreleased}
+		pk.Properties.ServerKeepAlive, pk.Properties.ServerKeepAliveFlag = c.keepAlive, c.keepAlive > 0
 		return pk.ConnackEncode(out)
 	}
 	if c.version != version5 {

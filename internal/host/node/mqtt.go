@@ -2,45 +2,97 @@ package node
 
 import (
 	"fmt"
+	"log/slog"
 	"net"
-	"strings"
+	"slices"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
-	"github.com/hearthnet/bodyline/internal/host/listener"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 )
 
-// ServeMQTT serves one Body's broker until Close, and returns the address that it listens on. The place is
-// HOST:PORT or, on a host with several Bodies, BODY=HOST:PORT. A device names no Body, so each needs its own port.
-func (n *Node) ServeMQTT(place string) (string, error) {
-	name, addr, named := strings.Cut(place, "=")
-	if !named {
-		name, addr = "", place
+// doorRetry spaces the attempts at a door whose port is taken, or whose Body the host has yet to join.
+const doorRetry = 100 * time.Millisecond
+
+// ServeMQTT serves brokers at these doors until Close, remembers them, and returns the addresses that it listens on.
+// With nil, it takes those that it remembers. One of those cannot stop the host, and opens as soon as it can.
+func (n *Node) ServeMQTT(doors []hostdir.Door) (addrs []string, _ error) {
+	remembered, err := n.Doors()
+	given := doors != nil
+	if !given {
+		if doors = slices.Clone(remembered); err != nil {
+			return nil, err
+		}
 	}
-	b, err := n.bodyNamed(name)
+	views, _ := n.views()
+	for i := range doors {
+		door := doors[i].Pin(views)
+		addr, err := n.open(door)
+		switch doors[i] = door; {
+		case err == nil:
+			addrs = append(addrs, addr)
+		case given:
+			return nil, fmt.Errorf("--mqtt %s: %w", door.Addr, err)
+		default:
+			slog.Warn("the host cannot serve MQTT for now, and will keep trying", "at", door.Addr, "error", err)
+			go n.retry(func() error { _, err := n.open(door); return err })
+		}
+	}
+	if err != nil || !slices.Equal(doors, remembered) {
+		if err := n.RememberDoors(doors); err != nil { // A full disk must not stop the host.
+			slog.Warn("the host cannot remember where it serves MQTT", "error", err)
+		}
+	}
+	return addrs, nil
+}
+
+// open listens at a door. On a host that has no Body yet, clients wait for the first.
+func (n *Node) open(door hostdir.Door) (string, error) {
+	if _, err := n.bodyNamed(door.Body); err != nil && (door.Body != "" || len(n.Bodies()) > 0) {
+		return "", err
+	}
+	socket, err := net.Listen("tcp", door.Addr)
 	if err != nil {
 		return "", err
 	}
-	socket, err := net.Listen("tcp", addr)
-	if err != nil {
-		return "", err
-	}
-	if n.listeners[b] == nil {
-		strangers, guests := n.api.Rooms()
-		n.listeners[b] = listener.New(b, strangers, guests)
-	}
-	n.listeners[b].Serve(socket)
+	go func() {
+		served := n.retry(func() error {
+			b, err := n.bodyNamed(door.Body)
+			if err == nil {
+				n.listeners.Serve(b, socket, door)
+			}
+			return err
+		})
+		if !served {
+			socket.Close()
+		}
+	}()
 	return socket.Addr().String(), nil
 }
 
-func (n *Node) bodyNamed(name string) (*host.Body, error) {
-	var views []*view.View
-	bodies := map[*view.View]*host.Body{}
+// retry reports whether an attempt succeeded before the host was closed.
+func (n *Node) retry(attempt func() error) bool {
+	for attempt() != nil {
+		if time.Sleep(doorRetry); n.listeners.Closed() {
+			return false
+		}
+	}
+	return true
+}
+
+func (n *Node) views() (views []*view.View, bodies map[*view.View]*host.Body) {
+	bodies = map[*view.View]*host.Body{}
 	for _, b := range n.Bodies() {
 		v := b.View()
 		views, bodies[v] = append(views, v), b
 	}
+	return views, bodies
+}
+
+func (n *Node) bodyNamed(name string) (*host.Body, error) {
+	views, bodies := n.views()
 	if name == "" && len(views) > 1 {
 		return nil, fmt.Errorf("this host belongs to %d Bodies; say whose port this is, as BODY=HOST:PORT", len(views))
 	}

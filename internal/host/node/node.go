@@ -28,7 +28,7 @@ type Node struct {
 	*host.Host
 	api       *api.Server
 	served    chan error
-	listeners map[*host.Body]*listener.Listener
+	listeners *listener.Set
 }
 
 // Start opens a host's folder, runs its Bodies and serves its API.
@@ -37,7 +37,8 @@ func Start(options host.Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{Host: h, api: api.New(h, options.Registry), served: make(chan error, 1), listeners: map[*host.Body]*listener.Listener{}}
+	n := &Node{Host: h, api: api.New(h, options.Registry), served: make(chan error, 1)}
+	n.listeners = n.api.ServeMQTT()
 	web.Mount(n.api)
 	metrics.Mount(n.api, h)
 	h.Start()
@@ -53,9 +54,7 @@ func (n *Node) ServeWebhooks(addr string) error { return n.api.ServeWebhooks(add
 
 // Close hands over and stops. Clients are served until the hand-over is done.
 func (n *Node) Close() error {
-	for _, l := range n.listeners { // Devices take longer to move than work does, so they go first.
-		l.Close()
-	}
+	n.listeners.Close() // Devices take longer to move than work does, so they go first.
 	err := n.Host.Close()
 	n.api.Close()
 	return errors.Join(err, <-n.served)

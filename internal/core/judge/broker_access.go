@@ -1,0 +1,50 @@
+package judge
+
+import (
+	"bytes"
+
+	"github.com/hearthnet/bodyline/internal/core/record"
+)
+
+// A speculative shelf does not keep the broker's users or certificate, so no verdict here may rest on them.
+
+func (b *Metadata) applyBrokerAccess(access *record.BrokerAccess) *record.Rejection {
+	for _, user := range access.Put {
+		if rejection := checkIssuer(b.View, user.Issuer); rejection != nil {
+			return rejection
+		}
+	}
+	for _, user := range access.Put {
+		b.shelf.PutBrokerUser(user.Name, &user)
+	}
+	for _, name := range access.Remove {
+		b.shelf.PutBrokerUser(name, nil)
+	}
+	if rehash := access.Rehash; rehash != nil {
+		if user := b.shelf.BrokerUser(rehash.Name); user != nil && bytes.Equal(user.Stamp, rehash.Stamp) {
+			user.Hash = rehash.Hash
+			b.shelf.PutBrokerUser(user.Name, user)
+		}
+	}
+	if access.Certificate != nil {
+		b.shelf.PutBrokerCertificate(access.Certificate)
+	} else if access.FirstCertificate != nil && len(b.shelf.BrokerCertificate()) == 0 {
+		b.shelf.PutBrokerCertificate(access.FirstCertificate)
+	}
+	return nil
+}
+
+// endBrokerUsers does to the broker's users what an ending has done to tokens. It spares the rules
+// for anonymous clients, since without those they may do more.
+func (b *Metadata) endBrokerUsers(fate fate) {
+	for _, user := range b.shelf.BrokerUsers() {
+		switch heir, lasts := fate(user.Issuer); {
+		case user.Name == "":
+		case !lasts:
+			b.shelf.PutBrokerUser(user.Name, nil)
+		case heir != user.Issuer:
+			user.Issuer = heir
+			b.shelf.PutBrokerUser(user.Name, &user)
+		}
+	}
+}

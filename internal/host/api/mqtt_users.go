@@ -1,0 +1,172 @@
+package api
+
+import (
+	"crypto/tls"
+	"encoding/pem"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/host/access"
+	"github.com/hearthnet/bodyline/internal/host/listener"
+	"github.com/hearthnet/bodyline/internal/host/mosquitto"
+	"github.com/hearthnet/bodyline/internal/host/password"
+)
+
+const maxMQTTUsers, maxMQTTNameBytes, maxMQTTRules = 2000, 256, 1024
+
+// maxMQTTUserBytes bounds all the users together, as they are stored, since one answer lists them.
+const maxMQTTUserBytes = 4 << 20
+
+func brokerUsers(r *Request) (body.Answer, error) {
+	return access.Ask(r.Context(), r.Body, body.Question{Current: true, BrokerUsers: true})
+}
+
+func changeAccess(r *Request, change record.BrokerAccess) (any, error) {
+	_, err := access.Submit(r.Context(), r.Body, record.Command{BrokerAccess: &change})
+	return done, err
+}
+
+var accessOf = map[[2]bool]protocol.MQTTAccess{
+	{true, true}: protocol.MQTTReadWrite, {true, false}: protocol.MQTTRead, {false, true}: protocol.MQTTWrite, {}: protocol.MQTTDeny,
+}
+
+func mqttUsers(r *Request) (any, error) {
+	answer, err := brokerUsers(r)
+	report := protocol.MQTTUsers{Users: []protocol.MQTTUser{}, Anonymous: answer.BrokerAnonymous}
+	for _, user := range answer.BrokerUsers {
+		var rules []protocol.MQTTRule
+		for _, rule := range user.Rules {
+			rules = append(rules, protocol.MQTTRule{Access: accessOf[[2]bool{rule.Read, rule.Write}], Topic: rule.Filter, Pattern: rule.Pattern})
+		}
+		if user.Name == "" {
+			report.AnonymousRules = rules
+		} else {
+			report.Users = append(report.Users, protocol.MQTTUser{Name: user.Name, Rules: rules, Issuer: issuerName(r.Body.View(), user.Issuer)})
+		}
+	}
+	return report, err
+}
+
+// storedUser checks a user, and hashes its password.
+func storedUser(user protocol.MQTTUser, issuer view.Issuer) (record.BrokerUser, error) {
+	stored := record.BrokerUser{Name: user.Name, Hash: user.Hash, Issuer: issuer}
+	switch {
+	case len(user.Name) > maxMQTTNameBytes || strings.ContainsFunc(user.Name, unicode.IsControl):
+		return stored, protocol.Errorf(body.Rejected, "%.100q: a user's name has 1 to %d bytes, and no control characters", user.Name, maxMQTTNameBytes)
+	case len(user.Rules) > maxMQTTRules:
+		return stored, protocol.Errorf(body.Rejected, "%q: a user has at most %d rules", user.Name, maxMQTTRules)
+	case user.Name == "" && user.Password+user.Hash != "":
+		return stored, protocol.Errorf(body.Rejected, "a user needs a name")
+	case user.Name != "" && (user.Password == "") == (user.Hash == ""):
+		return stored, protocol.Errorf(body.Rejected, "%q: a user needs a password, or else its hash", user.Name)
+	case user.Password != "":
+		stored.Hash = password.New([]byte(user.Password))
+	}
+	if user.Name != "" {
+		if _, err := password.Parse(stored.Hash); err != nil {
+			return stored, protocol.Errorf(body.Rejected, "%q: %v", user.Name, err)
+		}
+		stamp := ident.Sum([]byte(stored.Hash)) // so importing a file again closes no connection
+		stored.Stamp = stamp[:12]
+	}
+	for _, rule := range user.Rules {
+		if err := mosquitto.CheckRule(rule); err != nil {
+			return stored, protocol.Errorf(body.Rejected, "%v", err)
+		}
+		both := rule.Access == protocol.MQTTReadWrite
+		stored.Rules = append(stored.Rules, record.BrokerRule{
+			Filter: rule.Topic, Pattern: rule.Pattern, Read: both || rule.Access == protocol.MQTTRead, Write: both || rule.Access == protocol.MQTTWrite,
+		})
+	}
+	return stored, nil
+}
+
+// setMQTTUsers saves all of a list, or none.
+func setMQTTUsers(r *Request) (any, error) {
+	var users []protocol.MQTTUser
+	if err := r.decodeUpTo(maxMQTTUserBytes, &users); err != nil {
+		return nil, err
+	}
+	return r.change(func(r *Request) (any, error) {
+		answer, err := brokerUsers(r)
+		if err != nil {
+			return nil, err
+		}
+		put, all := make([]record.BrokerUser, len(users)), map[string]record.BrokerUser{}
+		for i, user := range users {
+			if put[i], err = storedUser(user, r.Grant.Issuer()); err != nil {
+				return nil, err
+			}
+		}
+		for _, user := range slices.Concat(answer.BrokerUsers, put) {
+			all[user.Name] = user
+		}
+		size := len(wire.MustJSON(all))
+		if delete(all, ""); len(all) > maxMQTTUsers || size > maxMQTTUserBytes {
+			return nil, protocol.Errorf(body.Rejected, "the broker has at most %d users, who take at most %d MiB with their rules", maxMQTTUsers, maxMQTTUserBytes>>20)
+		}
+		return changeAccess(r, record.BrokerAccess{Put: put})
+	})
+}
+
+func removeMQTTUser(r *Request) (any, error) {
+	var request protocol.MQTTUser
+	if err := r.Decode(&request); err != nil {
+		return nil, err
+	}
+	answer, err := access.Ask(r.Context(), r.Body, body.Question{Current: true, BrokerUser: &request.Name})
+	if err != nil {
+		return nil, err
+	}
+	if len(answer.BrokerUsers) == 0 || request.Name == "" {
+		return nil, protocol.Errorf(body.Rejected, "the broker has no user named %q", request.Name)
+	}
+	return changeAccess(r, record.BrokerAccess{Remove: []string{request.Name}})
+}
+
+func mqttCertificate(r *Request) (any, error) {
+	stored, err := listener.Certificate(r.Context(), r.Body)
+	if err != nil {
+		return nil, err
+	}
+	return publicPart(stored)
+}
+
+// publicPart checks a certificate and its key, and leaves the key out.
+func publicPart(stored []byte) (*protocol.MQTTCertificate, error) {
+	pair, err := tls.X509KeyPair(stored, stored)
+	if err != nil {
+		return nil, protocol.Errorf(body.Rejected, "want a certificate and its unencrypted private key, in PEM: %v", err)
+	}
+	public := &protocol.MQTTCertificate{Authority: listener.IsAuthority(pair.Leaf), Expires: pair.Leaf.NotAfter}
+	for _, encoded := range pair.Certificate {
+		public.PEM += string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}))
+	}
+	return public, nil
+}
+
+// setMQTTCertificate makes a new authority if it is given nothing.
+func setMQTTCertificate(r *Request) (_ any, err error) {
+	var request protocol.MQTTCertificate
+	if err := r.Decode(&request); err != nil {
+		return nil, err
+	}
+	stored := []byte(request.PEM)
+	if len(stored) == 0 {
+		if stored, err = listener.NewAuthority(r.Body.ID()); err != nil {
+			return nil, err
+		}
+	}
+	public, err := publicPart(stored)
+	if err == nil {
+		_, err = changeAccess(r, record.BrokerAccess{Certificate: stored})
+	}
+	return public, err
+}

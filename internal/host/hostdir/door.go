@@ -1,0 +1,51 @@
+package hostdir
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+
+	"github.com/hearthnet/bodyline/internal/core/view"
+)
+
+// Door is a port at which a host serves one Body's MQTT broker. A device names no Body, so each needs its own.
+type Door struct {
+	// Body is a name, or the start of an identity. It may be empty on a host that has only one.
+	Body      string `json:"body,omitempty"`
+	Addr      string `json:"addr"`
+	TLS       bool   `json:"tls,omitempty"`
+	WebSocket bool   `json:"websocket,omitempty"`
+}
+
+var schemes = map[string]Door{"mqtt": {}, "mqtts": {TLS: true}, "ws": {WebSocket: true}, "wss": {TLS: true, WebSocket: true}}
+
+// ParseDoor reads [BODY=][SCHEME://]HOST:PORT.
+func ParseDoor(text string) (Door, error) {
+	body, addr, named := strings.Cut(text, "=")
+	if !named {
+		body, addr = "", text
+	}
+	scheme, rest, hasScheme := strings.Cut(addr, "://")
+	if !hasScheme {
+		scheme, rest = "mqtt", addr
+	}
+	door, known := schemes[scheme]
+	if _, port, err := net.SplitHostPort(rest); !known || err != nil || !isPort(port) {
+		return Door{}, fmt.Errorf("give host:port, such as :1883, with mqtts://, ws:// or wss:// before it if you like, or only %q", None)
+	}
+	door.Body, door.Addr = body, rest
+	return door, nil
+}
+
+// Pin names the Body that a door serves, so that none which the host joins later gets its devices. It follows a recovery.
+func (d Door) Pin(views []*view.View) Door {
+	heir := slices.IndexFunc(views, func(v *view.View) bool { return v.Ancestor.String() == d.Body })
+	switch {
+	case d.Body == "" && len(views) == 1:
+		d.Body = views[0].Body.String()
+	case heir >= 0 && !slices.ContainsFunc(views, func(v *view.View) bool { return v.Body.String() == d.Body }):
+		d.Body = views[heir].Body.String()
+	}
+	return d
+}

@@ -1,0 +1,62 @@
+package listener
+
+import (
+	"net"
+	"sync"
+
+	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
+	"github.com/hearthnet/bodyline/internal/host/lobby"
+)
+
+// Set has a host's Listeners, since a Body must have only one there. Their connections take places in the host's lobby and hall.
+type Set struct {
+	Strangers *lobby.Lobby
+	Guests    *lobby.Hall
+
+	mu     sync.Mutex
+	byBody map[*host.Body]*Listener
+	closed bool
+}
+
+// Of returns a Body's Listener.
+func (s *Set) Of(b *host.Body) *Listener {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.byBody == nil {
+		s.byBody = map[*host.Body]*Listener{}
+	}
+	if s.byBody[b] == nil {
+		s.byBody[b] = newListener(b, s.Strangers, s.Guests)
+	}
+	if s.closed {
+		s.byBody[b].stop()
+	}
+	return s.byBody[b]
+}
+
+// Serve starts to accept a Body's clients from a socket, and closes that at Close.
+func (s *Set) Serve(b *host.Body, socket net.Listener, door hostdir.Door) {
+	l := s.Of(b)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	l.accept(socket, door)
+}
+
+// Closed reports whether Close has been called.
+func (s *Set) Closed() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.closed
+}
+
+// Close ends all connections without telling the brokers, which then give their clients time to move to another host.
+func (s *Set) Close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closed = true
+	for _, l := range s.byBody {
+		l.stop()
+		l.running.Wait()
+	}
+}

@@ -1,0 +1,137 @@
+// Package mosquitto reads what a home has in Mosquitto: its users, their rules and its retained messages.
+package mosquitto
+
+import (
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/host/password"
+	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
+)
+
+const blanks = " \t\r\n\v\f"
+
+// lines yields each line that says something, with its number.
+func lines(text string) iter.Seq2[int, string] {
+	return func(yield func(int, string) bool) {
+		number := 0
+		for line := range strings.Lines(strings.TrimPrefix(text, "\ufeff")) {
+			number++
+			if line = strings.Trim(line, blanks); line != "" && line[0] != '#' && !yield(number, line) {
+				return
+			}
+		}
+	}
+}
+
+// ParsePasswords reads a password_file. Its errors start with a line's number, and quote no password.
+func ParsePasswords(text string) (users []protocol.MQTTUser, _ error) {
+	seen := map[string]int{}
+	for number, line := range lines(text) {
+		name, hash, found := strings.Cut(line, ":")
+		name, hash = strings.Trim(name, blanks), strings.Trim(hash, blanks)
+		_, err := password.Parse(hash)
+		switch {
+		case !found || name == "" || !utf8.ValidString(name):
+			return nil, fmt.Errorf("%d: want NAME:HASH, in UTF-8", number)
+		case err != nil:
+			return nil, fmt.Errorf("%d: %w", number, err)
+		case seen[name] != 0:
+			return nil, fmt.Errorf("%d: %.100q is also on line %d", number, name, seen[name])
+		}
+		seen[name], users = number, append(users, protocol.MQTTUser{Name: name, Hash: hash})
+	}
+	return users, nil
+}
+
+// ACL is an acl_file.
+type ACL struct {
+	// byUser has the rules for anonymous clients under no name.
+	byUser   map[string][]protocol.MQTTRule
+	patterns []protocol.MQTTRule
+}
+
+// ParseACL reads an acl_file. Its errors start with a line's number.
+func ParseACL(text string) (*ACL, error) {
+	acl, user := &ACL{byUser: map[string][]protocol.MQTTRule{}}, ""
+	for number, line := range lines(text) {
+		keyword, rest := firstWord(line)
+		rule := protocol.MQTTRule{Access: protocol.MQTTReadWrite, Topic: rest, Pattern: keyword == "pattern"}
+		if access, topic := firstWord(rest); topic != "" {
+			rule.Access, rule.Topic = protocol.MQTTAccess(access), topic
+		}
+		switch {
+		case keyword == "user" && rest != "":
+			user = rest
+		case keyword != "topic" && keyword != "pattern" || rest == "":
+			return nil, fmt.Errorf("%d: want `user NAME`, `topic [ACCESS] FILTER` or `pattern [ACCESS] FILTER`", number)
+		case CheckRule(rule) != nil:
+			return nil, fmt.Errorf("%d: %w", number, CheckRule(rule))
+		case rule.Pattern:
+			acl.patterns = append(acl.patterns, rule)
+		default:
+			acl.byUser[user] = append(acl.byUser[user], rule)
+		}
+	}
+	return acl, nil
+}
+
+func firstWord(text string) (word, rest string) {
+	word, rest, _ = strings.Cut(text, " ")
+	return word, strings.Trim(rest, blanks)
+}
+
+// CheckRule says what is wrong with a rule, if anything.
+func CheckRule(rule protocol.MQTTRule) error {
+	if !slices.Contains([]protocol.MQTTAccess{protocol.MQTTRead, protocol.MQTTWrite, protocol.MQTTReadWrite, protocol.MQTTDeny}, rule.Access) {
+		return fmt.Errorf("the access is read, write, readwrite or deny, not %.100q", rule.Access)
+	}
+	if !mqtttopic.ValidFilter(rule.Topic) || mqtttopic.Shared(rule.Topic) {
+		return fmt.Errorf("%.100q is not a topic filter such as home/+/lamp or home/#", rule.Topic)
+	}
+	return nil
+}
+
+// rules returns a user's, in the order in which Mosquitto tries them: its own before the patterns, and denials first
+// among each. One who has none may use no topic.
+func (acl *ACL) rules(user string) (rules []protocol.MQTTRule) {
+	for _, group := range [][]protocol.MQTTRule{acl.byUser[user], acl.patterns} {
+		for _, denials := range []bool{true, false} {
+			for _, rule := range group {
+				if (rule.Access == protocol.MQTTDeny) == denials {
+					rules = append(rules, rule)
+				}
+			}
+		}
+	}
+	if len(rules) == 0 {
+		return []protocol.MQTTRule{{Access: protocol.MQTTDeny, Topic: "#"}}
+	}
+	return rules
+}
+
+// maxRules bounds those of all users together, since each gets its own copy of the patterns.
+const maxRules = 100_000
+
+// Apply gives users their rules, and adds the nameless one that holds those of anonymous clients.
+// It also names the users that only the ACL has.
+func (acl *ACL) Apply(users []protocol.MQTTUser) (all []protocol.MQTTUser, leftOut []string, _ error) {
+	if (len(users)+1)*len(acl.patterns) > maxRules {
+		return nil, nil, fmt.Errorf("%d patterns for each of %d users are too many", len(acl.patterns), len(users))
+	}
+	unknown := maps.Clone(acl.byUser)
+	for _, user := range append(slices.Clip(users), protocol.MQTTUser{}) {
+		delete(unknown, user.Name)
+		user.Rules = acl.rules(user.Name)
+		all = append(all, user)
+	}
+	return all, slices.Sorted(maps.Keys(unknown)), nil
+}
+
+// NamesAnonymous reports whether any rule is meant for anonymous clients alone.
+func (acl *ACL) NamesAnonymous() bool { return len(acl.byUser[""]) > 0 }

@@ -1,0 +1,121 @@
+// Package password makes and checks the hashes of MQTT passwords, in the forms that Mosquitto's files have.
+// See journal/broker-access.md.
+package password
+
+import (
+	"crypto/pbkdf2"
+	"crypto/rand"
+	"crypto/sha512"
+	"crypto/subtle"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/crypto/argon2"
+)
+
+// quickRounds is the work of a new hash. After a failover, one small board must check a thousand within a second.
+const quickRounds = 128
+
+// The most work that a hash may ask for, since any stranger can have it done.
+const maxRounds, maxArgonPasses, maxArgonKiB = 1_000_000, 16, 64 << 10
+
+var errMalformed = errors.New("the hash is damaged or cut short")
+
+// Hash is a salted hash of a password.
+type Hash struct {
+	sum    []byte
+	derive func(password []byte) []byte
+	// Slow is set if checking it takes longer than checking one from New.
+	Slow bool
+}
+
+// New salts and hashes a password.
+func New(password []byte) string {
+	salt, text := make([]byte, 12), base64.StdEncoding.EncodeToString
+	rand.Read(salt)
+	return fmt.Sprintf("$7$%d$%s$%s", quickRounds, text(salt), text(stretch(password, salt, quickRounds)))
+}
+
+func stretch(password, salt []byte, rounds int) []byte {
+	sum, _ := pbkdf2.Key(sha512.New, string(password), salt, rounds, sha512.Size) // If it fails, the sum matches nothing.
+	return sum
+}
+
+// Matches reports whether this is the hash of a password.
+func (h *Hash) Matches(password []byte) bool {
+	return subtle.ConstantTimeCompare(h.derive(password), h.sum) == 1
+}
+
+// Parse reads a hash: SHA-512 as Mosquitto 1 writes it, PBKDF2 as Mosquitto 2 does, or Argon2id.
+func Parse(text string) (*Hash, error) {
+	switch fields := strings.Split(text, "$"); {
+	case len(fields) < 3 || fields[0] != "":
+		return nil, errors.New("the password is not hashed; `mosquitto_passwd -U` hashes a file of plain ones")
+	case fields[1] == "6":
+		return parseSHA512(fields[2:])
+	case fields[1] == "7":
+		return parsePBKDF2(fields[2:])
+	case fields[1] == "argon2id":
+		return parseArgon(fields[2:])
+	}
+	return nil, errors.New("the hash is of no kind that Mosquitto writes")
+}
+
+// saltAndSum decodes the last two fields of a hash.
+func saltAndSum(fields []string, encoding *base64.Encoding, leastBytes int) (salt, sum []byte, err error) {
+	if len(fields) != 2 {
+		return nil, nil, errMalformed
+	}
+	salt, saltErr := encoding.DecodeString(fields[0])
+	sum, err = encoding.DecodeString(fields[1])
+	if saltErr != nil || err != nil || len(salt) < 8 || len(salt) > 64 || len(sum) < leastBytes || len(sum) > sha512.Size {
+		return nil, nil, errMalformed
+	}
+	return salt, sum, nil
+}
+
+func parseSHA512(fields []string) (*Hash, error) {
+	salt, sum, err := saltAndSum(fields, base64.StdEncoding, sha512.Size)
+	if err != nil {
+		return nil, err
+	}
+	return &Hash{sum: sum, derive: func(password []byte) []byte {
+		sum := sha512.Sum512(slices.Concat(password, salt))
+		return sum[:]
+	}}, nil
+}
+
+func parsePBKDF2(fields []string) (*Hash, error) {
+	salt, sum, err := saltAndSum(fields[1:], base64.StdEncoding, sha512.Size)
+	rounds, _ := strconv.Atoi(fields[0])
+	switch {
+	case err != nil || rounds < 1:
+		return nil, errMalformed
+	case rounds > maxRounds:
+		return nil, fmt.Errorf("the hash has over %d iterations", maxRounds)
+	}
+	return &Hash{sum: sum, Slow: rounds > quickRounds, derive: func(password []byte) []byte { return stretch(password, salt, rounds) }}, nil
+}
+
+func parseArgon(fields []string) (*Hash, error) {
+	if len(fields) < 2 || fields[0] != "v=19" {
+		return nil, errMalformed
+	}
+	var memory, passes uint32
+	var lanes uint8
+	_, scanErr := fmt.Sscanf(fields[1], "m=%d,t=%d,p=%d", &memory, &passes, &lanes)
+	salt, sum, err := saltAndSum(fields[2:], base64.RawStdEncoding, 16)
+	switch {
+	case scanErr != nil || err != nil || passes == 0 || lanes == 0:
+		return nil, errMalformed
+	case memory > maxArgonKiB || passes > maxArgonPasses:
+		return nil, fmt.Errorf("the hash needs over %d MiB or %d passes", maxArgonKiB>>10, maxArgonPasses)
+	}
+	return &Hash{sum: sum, Slow: true, derive: func(password []byte) []byte {
+		return argon2.IDKey(password, salt, passes, memory, lanes, uint32(len(sum)))
+	}}, nil
+}
