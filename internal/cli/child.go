@@ -1,8 +1,8 @@
 package cli
 
 import (
-	"bufio"
 	"context"
+	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
@@ -29,6 +29,8 @@ type child struct {
 	PID    int      `json:"pid"`
 	Dir    string   `json:"dir"`
 	Offers []string `json:"offers"`
+	// MQTT is where it serves the broker, once it is serving.
+	MQTT string `json:"mqtt"`
 
 	process *os.Process
 	serving chan struct{}
@@ -50,7 +52,7 @@ func spawn(dir string, i int) (*child, error) {
 		return nil, err
 	}
 	defer log.Close()
-	cmd := exec.Command(binary, "run", "--dir", c.Dir, "--listen", "127.0.0.1:0", "--tethered", "--json")
+	cmd := exec.Command(binary, "run", "--dir", c.Dir, "--listen", "127.0.0.1:0", "--mqtt", "127.0.0.1:0", "--tethered", "--json")
 	cmd.Stderr = log
 	// A group of its own keeps Ctrl-C for us, and the pipe ends the host even if we are killed.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
@@ -66,7 +68,9 @@ func spawn(dir string, i int) (*child, error) {
 	}
 	c.process, c.PID = cmd.Process, cmd.Process.Pid
 	go func() {
-		if _, err := bufio.NewReader(stdout).ReadString('\n'); err == nil {
+		var line serving
+		if json.NewDecoder(stdout).Decode(&line) == nil {
+			c.MQTT = strings.Join(line.MQTT, ",")
 			close(c.serving)
 		}
 		_ = cmd.Wait() // Its log says why it ended.

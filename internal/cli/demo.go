@@ -2,11 +2,13 @@ package cli
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	_ "embed"
 	"encoding/json"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net"
 	"os"
 	"slices"
 	"sync"
@@ -23,7 +25,7 @@ const demoName = "bodyline-demo"
 
 func (k *cluster) show(ctx context.Context, p *page, status *protocol.Status) {
 	p.line("Body %.12s is running on %d hosts, led by %s.\n", k.Body, len(k.Hosts), status.Leader)
-	p.line("HOST\tPID\tOFFERS\tRUNS")
+	p.line("HOST\tPID\tOFFERS\tMQTT\tRUNS")
 	for _, c := range k.Hosts {
 		var runs []string
 		for _, name := range slices.Sorted(maps.Keys(status.Placement)) {
@@ -31,7 +33,7 @@ func (k *cluster) show(ctx context.Context, p *page, status *protocol.Status) {
 				runs = append(runs, name)
 			}
 		}
-		p.line("%s\t%d\t%s\t%s", c.Name, c.PID, list(c.Offers), brief(runs))
+		p.line("%s\t%d\t%s\t%s\t%s", c.Name, c.PID, list(c.Offers), c.MQTT, brief(runs))
 	}
 	for _, change := range changes(&protocol.Status{Majority: true, Placement: status.Placement, Members: status.Members}, status) {
 		p.line("%s", change)
@@ -42,7 +44,27 @@ func (k *cluster) show(ctx context.Context, p *page, status *protocol.Status) {
 		p.line("  kill -9 %d\t# lose %s, and watch the Body carry on", victim.PID, victim.Name)
 	}
 	p.line("  %s status --dir %s", shellWord(os.Args[0]), shellWord(k.host(status.Host).Dir))
+	k.showBroker(ctx, p, status)
 	p.line("Ctrl-C stops all the hosts; run this again to resume.\n")
+}
+
+// showBroker gives the user "up" a new password, and suggests clients at hosts that the suggested kill spares.
+func (k *cluster) showBroker(ctx context.Context, p *page, status *protocol.Status) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	user := protocol.MQTTUser{Name: "up", Password: cryptorand.Text()[:12]}
+	if err := k.host(status.Host).with(k.Body, func(c *client.Client) error { return c.SetMQTTUsers(ctx, user) }); err != nil {
+		p.line("The MQTT broker has no user: %v", err)
+		return
+	}
+	spared := slices.DeleteFunc(slices.Clone(k.Hosts), func(c *child) bool { return c == k.victim(status) })
+	login := func(c *child) string {
+		ip, port, _ := net.SplitHostPort(c.MQTT)
+		return fmt.Sprintf("-h %s -p %s -u %s -P %s", ip, port, user.Name, user.Password)
+	}
+	p.line("The hosts are also one MQTT broker. With any client, at any of them:")
+	p.line("  mosquitto_sub %s -t '#' -v", login(spared[0]))
+	p.line(`  mosquitto_pub %s -t demo/readings -m '{"room":"attic","tenths":251}'`, login(spared[len(spared)-1]))
 }
 
 func brief(names []string) string {

@@ -10,8 +10,13 @@ input "readings" {
   needs = ["sensor"]
 }
 
+mqtt_in "devices" {
+  topic   = "demo/readings"
+  payload = Reading
+}
+
 filter "sane" {
-  from = readings
+  from = [readings, devices]
   when = value.tenths > -500
 }
 
@@ -32,4 +37,10 @@ map "notices" {
 output "screen" {
   from  = notices
   needs = ["display"]
+}
+
+mqtt_out "announce" {
+  from   = notices
+  topic  = "demo/notices"
+  retain = true
 }

@@ -1,17 +1,16 @@
 package api
 
 import (
-	"time"
-
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/host/listener"
+	"github.com/hearthnet/bodyline/internal/host/report"
 	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
 )
 
 func (s *Server) routeMQTT() {
-	s.Handle("GET /v1/mqtt/clients", protocol.Watch, inTurn(mqttClients))
+	s.Handle("GET /v1/mqtt/clients", protocol.Watch, inTurn(func(r *Request) (any, error) { return report.MQTTClients(r.Context(), r.Body) }))
 	s.Handle("GET /v1/mqtt/users", protocol.Owner, inTurn(mqttUsers))
 	s.Handle("POST /v1/mqtt/users", protocol.Owner, setMQTTUsers)
 	s.Handle("POST /v1/mqtt/users/remove", protocol.Owner, changing(removeMQTTUser))
@@ -41,22 +40,4 @@ func retainMQTT(r *Request, listeners *listener.Set) error {
 		return err
 	}
 	return listeners.Of(r.Body).Retain(r.Context(), messages)
-}
-
-func mqttClients(r *Request) (any, error) {
-	answer, err := access.Ask(r.Context(), r.Body, body.Question{Current: true, BrokerClients: true})
-	v, report := r.Body.View(), protocol.MQTTClients{Clients: []protocol.MQTTClient{}}
-	for _, c := range answer.BrokerClients {
-		client := protocol.MQTTClient{
-			ID: c.ID, User: c.User, Connected: c.Connected, Address: c.Address, Waiting: c.Waiting, InFlight: c.InFlight, Dropped: c.Dropped,
-		}
-		if client.Component = c.Component; !c.Component {
-			client.Since = time.Unix(0, v.Clock.Corrected(c.Since.At, c.Since.Epoch)).UTC()
-		}
-		if member := v.Member(c.Member); member != nil && c.Since.Epoch > v.Inherited {
-			client.Host = member.Name
-		}
-		report.Clients = append(report.Clients, client)
-	}
-	return report, err
 }

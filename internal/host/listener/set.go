@@ -2,6 +2,7 @@ package listener
 
 import (
 	"net"
+	"slices"
 	"sync"
 
 	"github.com/hearthnet/bodyline/internal/host"
@@ -16,6 +17,7 @@ type Set struct {
 
 	mu     sync.Mutex
 	byBody map[*host.Body]*Listener
+	served []*host.Body
 	closed bool
 }
 
@@ -40,7 +42,16 @@ func (s *Set) Serve(b *host.Body, socket net.Listener, door hostdir.Door) {
 	l := s.Of(b)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	l.accept(socket, door)
+	if l.accept(socket, door); !slices.Contains(s.served, b) {
+		s.served = append(s.served, b)
+	}
+}
+
+// Served lists the Bodies that have a socket.
+func (s *Set) Served() []*host.Body {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.served)
 }
 
 // Closed reports whether Close has been called.

@@ -1,7 +1,7 @@
 // Package metrics serves a host's Prometheus metrics.
 //
-// Only a Body that is in trouble has series of its own, so a healthy host has the same few
-// whatever it runs.
+// Only a Body that is in trouble, or whose MQTT broker the host serves, has series of its own. So a healthy host
+// has the same few whatever else it runs.
 package metrics
 
 import (
@@ -14,13 +14,16 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/api"
+	"github.com/hearthnet/bodyline/internal/host/listener"
 	"github.com/hearthnet/bodyline/internal/host/store"
 )
 
 // Mount adds GET /metrics to a host's API.
-func Mount(server *api.Server, h *host.Host) {
+func Mount(server *api.Server, h *host.Host, listeners *listener.Set) {
 	server.HandleMonitor("GET /metrics", func(r *api.Request) (any, error) {
-		promhttp.HandlerFor(collect(server.Survey(), h.StoreStats()), promhttp.HandlerOpts{}).ServeHTTP(r.Writer, r.Request)
+		registry := collect(server.Survey(), h.StoreStats())
+		collectMQTT(r.Context(), registry, listeners.Served())
+		promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(r.Writer, r.Request)
 		return nil, nil
 	})
 }

@@ -40,7 +40,7 @@ func Start(options host.Options) (*Node, error) {
 	n := &Node{Host: h, api: api.New(h, options.Registry), served: make(chan error, 1)}
 	n.listeners = n.api.ServeMQTT()
 	web.Mount(n.api)
-	metrics.Mount(n.api, h)
+	metrics.Mount(n.api, h, n.listeners)
 	h.Start()
 	go func() {
 		n.served <- n.api.Serve()

@@ -81,6 +81,8 @@ type pulse struct {
 	Displays []display `json:"displays"`
 	// Values is by component name.
 	Values map[string]standing `json:"values"`
+	// Devices are the MQTT broker's clients.
+	Devices *report.Devices `json:"devices"`
 	reports
 }
 
@@ -103,6 +105,7 @@ type scene struct {
 	version  string
 	program  *body.Program
 	displays *displays
+	devices  devices
 	reports  reports
 }
 
@@ -150,6 +153,7 @@ func (s *scene) refresh() error {
 			s.displays.sample(traffic)
 		}
 	}
+	next.Devices = s.devices.current(ctx, s.body, status.Majority)
 	s.reports.refresh(ctx, s.body, view.Height)
 	next.Time, next.Pace, next.Displays, next.reports = time.Now().UnixMilli(), pace.Milliseconds(), s.displays.shown(vouched, 3*pace), s.reports
 	s.frame.stale = time.Now().Add(pace)

@@ -3,7 +3,7 @@
 import { byId, setText } from "./dom.js";
 import { showGraph, showTraffic } from "./graph.js";
 import { showHome } from "./home.js";
-import { showAttention, showDisplays, showMembers, showSilence, showTimeline, showVerdict, showWait } from "./panels.js";
+import { showAttention, showDevices, showDisplays, showMembers, showSilence, showTimeline, showVerdict, showWait } from "./panels.js";
 import { showInputs } from "./send.js";
 import { call, SignedOut, signIn, signOut, stay } from "./session.js";
 
@@ -34,6 +34,7 @@ async function poll() {
   showHome(layout, pulse.values, !watching);
   showDisplays(pulse.displays);
   showInputs(layout, !watching);
+  showDevices(pulse.devices);
   showGraph(layout, pulse.status);
   showTraffic(pulse);
   showTimeline(pulse.events ?? []);

@@ -129,6 +129,7 @@ function folding(id, few, showAgain) {
 }
 
 const foldDisplays = folding("all-displays", 6, showDisplays);
+const foldDevices = folding("all-devices", 8, drawDevices);
 const foldEvents = folding("all-events", 8, showTimeline);
 
 export function showDisplays(displays) {
@@ -149,6 +150,31 @@ function tile({ name, values, old }) {
     el(latest.text.length > 12 ? "p.value" : "p.value.short", el("bdi", latest.text)),
     el("ul.quiet", earlier.map((value) => el("li", el("bdi", value.text)))),
   ];
+}
+
+export function showDevices(devices) {
+  byId("devices-part").hidden = !devices?.listed.length;
+  if (!devices) return;
+  const { connected, away, waiting, listed } = devices;
+  const rest = listed.length < connected + away ? `; bodyline mqtt clients lists them all` : "";
+  setText(byId("devices-summary"), `${connected.toLocaleString("en")} connected, ${away.toLocaleString("en")} away, ${counted(waiting, "message")} waiting${rest}`);
+  drawDevices(listed);
+}
+
+function drawDevices(listed) {
+  const shown = foldDevices(listed);
+  redraw(byId("devices"), shown, () => shown.map(device));
+}
+
+function device({ id, user, connected, host, address, since, waiting, in_flight, dropped }) {
+  const where = connected ? `on ${host ?? "a former member"} from ${address}` : "away";
+  const owed = waiting + in_flight;
+  return el(
+    connected ? "li.connected" : "li",
+    el("span.badge", connected ? "connected" : "away"),
+    el("p", el("bdi", id), el("span.quiet", user ? ["as ", el("bdi", user), ", "] : "anonymous, ", `${where} since ${when(since)}`)),
+    el("p.owed", owed && el("span", `${owed.toLocaleString("en")} waiting`), dropped && el("span.bad", `${dropped.toLocaleString("en")} dropped`)),
+  );
 }
 
 export function showTimeline(events) {
