@@ -80,6 +80,26 @@ func upgradeOverlapping(t *testing.T, broker *testbroker.Broker) {
 	}
 }
 
+// The one copy that was queued has no identifier, and the next message has only copies with one.
+func TestAnEqualMessageAfterTheRenewalOfSubscriptionsIsNew(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t, "allow_duplicate_messages false")
+	s := listen(t, broker, broker.Old(), `"b/+", "+/c"`)
+	s.Stop()
+	broker.Publish("b/c", "1", false)
+	upgraded, again := s.Edited(intInput, broker.URL, `"a", "b/+", "+/c"`), sync.OnceFunc(func() { broker.Publish("b/c", "1", false) })
+	upgraded.OnBookmark = func(text string) {
+		if strings.Contains(text, "stand-in") {
+			again()
+		}
+	}
+	s = upgraded.Start()
+	saveUntilMarked(s, `"Options":"live"`)
+	broker.Publish("b/c", "2", false)
+	s.SaveUntil("2")
+	rig.Equal(t, s.Emitted, "0", "1", "1", "2")
+}
+
 // publishSteadily publishes a message on a topic every millisecond, until stop is called. That returns how many there were.
 func publishSteadily(broker *testbroker.Broker, topic, payload string, retain bool) (stop func() int) {
 	var stopping atomic.Bool

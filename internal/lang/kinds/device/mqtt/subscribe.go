@@ -112,7 +112,8 @@ func (c *connection) replay() error {
 			return err
 		}
 	}
-	if err := c.drain(func() {}); err != nil {
+	// The renewal has given the subscriptions identifiers, so the next message could pass for more copies of the last.
+	if err := c.drain(func() { c.tell(runsEnded) }); err != nil {
 		return err
 	}
 	if err := c.save(device.Notice(caughtUp)); err != nil {

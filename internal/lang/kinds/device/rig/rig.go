@@ -45,6 +45,8 @@ type Rig struct {
 	Elapsed time.Duration
 	// Stepped is the sum of the corrections to its time.
 	Stepped time.Duration
+	// OnBookmark, if set, is called by the source with each bookmark that it sets.
+	OnBookmark func(text string)
 }
 
 func Compile(block string) (*shape.Program, error) { return compile(version.Newest, nil, block) }

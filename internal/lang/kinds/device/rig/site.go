@@ -16,6 +16,9 @@ func (r *Rig) Bookmark(context.Context) (string, error) {
 
 func (r *Rig) SetBookmark(_ context.Context, text string) error {
 	bookmarks.Store(r.T, text)
+	if r.OnBookmark != nil {
+		r.OnBookmark(text)
+	}
 	return nil
 }
 
