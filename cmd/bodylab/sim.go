@@ -35,7 +35,7 @@ type simReport struct {
 func simCommand() *cobra.Command {
 	var story string
 	var first, last uint64
-	var trace bool
+	var trace, mqtt bool
 	var slow time.Duration
 	seeds, most := "1-1000", 20
 	check := func() (err error) {
@@ -64,10 +64,10 @@ func simCommand() *cobra.Command {
 			}
 		}
 		if trace {
-			note(first, sim.Run(sim.Config{Seed: first, Story: story, Trace: cmd.OutOrStdout()}))
+			note(first, sim.Run(sim.Config{Seed: first, Story: story, MQTT: mqtt, Trace: cmd.OutOrStdout()}))
 		} else {
 			defer debug.SetGCPercent(debug.SetGCPercent(800)) // runs are all garbage, and small
-			sim.Sweep(ctx, story, first, last, note)
+			sim.Sweep(ctx, sim.Config{Story: story, MQTT: mqtt}, first, last, note)
 		}
 		report.Seconds = time.Since(began).Seconds()
 		if err := printJSON(cmd, report); err != nil || report.Failed == 0 {
@@ -78,6 +78,7 @@ func simCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&seeds, "seeds", seeds, "one seed, or a range FIRST-LAST")
 	flags.StringVar(&story, "story", "", "one of "+strings.Join(sim.Stories(), ", ")+" (default: each seed chooses)")
+	flags.BoolVar(&mqtt, "mqtt", false, "also judge a home's MQTT clients and a program on the Body's broker")
 	flags.BoolVar(&trace, "trace", false, "print what happens in one seed's run")
 	flags.DurationVar(&slow, "slow", 0, "also list the seeds that pass with a longer recovery than this")
 	flags.IntVar(&most, "max-failures", most, "stop after this many failures; 0 never stops")

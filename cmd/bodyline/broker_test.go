@@ -179,7 +179,7 @@ func TestASubscriberThatReadsNothingHoldsUpNobodyAndItsDropsAreReported(t *testi
 	deaf, reader, publisher := connectWire(t, h.addr, lasting("deaf")), connectWire(t, h.addr, lasting("reader")), connectWire(t, h.addr, lasting("publisher"))
 	deaf.subscribe("#", 1)
 	reader.subscribe("#", 1)
-	const count = 100
+	const count = 330 // That is more than the Body can lend it.
 	payload := func(n int) string { return fmt.Sprint(n, strings.Repeat(".", 100<<10)) }
 	for n := range count {
 		publisher.publish("camera", payload(n), false)

@@ -17,6 +17,9 @@ func (m *Member) hasBrokerWave() bool {
 }
 
 func (m *Member) pollBrokerLink() {
+	if m.brokerLink != nil {
+		m.local.WakeAt(m.brokerLink.Poll(m.local.Now))
+	}
 	if m.hasBrokerWave() {
 		wave := m.brokerLink.AppendWave(wire.Borrow())
 		m.streamClient.leaderStream.Put(msg.UpBroker, m.brokerLink.ID(), wave)

@@ -36,12 +36,21 @@ type Broker struct {
 	facts Facts
 	// level is what the broker stored when the Body last had room, or when the term began.
 	level int64
+	// savedBytes is what it stored at the last saved step, and borrowed the sum of its sessions'.
+	savedBytes, borrowed int64
+	// If measured is set, others is what the rest of the Body stores in this step, and room what the whole may.
+	others, room int64
+	measured     bool
+	sweep        sweep
 	// lastID is the last number given to a session or a message.
 	lastID uint64
 
 	listeners []*listener
 	sessions  map[sessionName]*session
-	routes    node
+	// formers has each client's former sessions, oldest first, and wills the latest connection that has each will.
+	formers map[sessionName][]*session
+	wills   map[string]*session
+	routes  node
 	// routeBytes is about the memory that routes takes.
 	routeBytes int
 	// users caches those that sessions belong to.
@@ -54,6 +63,9 @@ type Broker struct {
 	// feeds holds what the step gives to inputs, which comes to fedBytes.
 	feeds    []record.BrokerFeed
 	fedBytes int
+	rests    []rest
+	// movingBacklog is set while the message in hand is one that has waited in the program.
+	movingBacklog bool
 
 	// ready holds the sessions that have something to do, and changed those that the step must store.
 	ready, changed []*session
@@ -71,12 +83,15 @@ func New(saved Saved, program Program, facts Facts) *Broker {
 	b := &Broker{
 		store: store{saved: saved}, program: program, facts: facts, timersDue: timing.Never, stepDue: timing.Never,
 		sessions: map[sessionName]*session{}, users: map[string]*record.BrokerUser{},
+		formers: map[sessionName][]*session{}, wills: map[string]*session{},
 	}
 	totals := wire.NewReader(b.store.get(totalsTable, ""))
 	b.lastID, b.store.bytes = totals.Uint(), totals.Int()
-	b.level = b.store.bytes
+	b.sweep.first = view.Noted{At: totals.Int(), Epoch: totals.Uint()}
+	b.level, b.savedBytes = b.store.bytes, b.store.bytes
 	b.loadListeners()
 	b.loadSessions()
+	b.loadUnsure()
 	return b
 }
 
@@ -85,7 +100,7 @@ func (b *Broker) Err() error { return b.store.failure() }
 
 // Due is when Step should next be called, unless a wave comes sooner.
 func (b *Broker) Due() time.Duration {
-	due := min(b.timersDue, b.stepDue)
+	due := min(b.timersDue, b.stepDue, b.sweepDue())
 	for _, l := range b.listeners {
 		due = min(due, l.due())
 	}
@@ -109,12 +124,14 @@ func (b *Broker) Step(facts Facts) *Proposal {
 	if b.facts.View.Held && !facts.View.Held {
 		b.wakeEach(func(s *session) bool { return s.Held })
 	}
-	if b.facts = facts; !facts.Full {
+	if b.facts, b.measured = facts, false; !facts.Full {
 		b.level = b.store.bytes
 	}
 	b.followProgram()
 	b.forgetAbsentListeners()
 	b.fireTimers()
+	b.endRests()
+	b.sweepRetained()
 	b.store.effort = 0
 	b.takeEvents()
 	b.store.effort = 0
@@ -153,7 +170,9 @@ func (b *Broker) cut() *Proposal {
 	for i, l := range b.listeners {
 		news[i] = b.storeListener(l)
 	}
-	b.store.put(totalsTable, "", wire.AppendInt(wire.AppendUints(nil, b.lastID), b.store.bytes))
+	totals := wire.AppendInt(wire.AppendInt(wire.AppendUints(nil, b.lastID), b.store.bytes), b.sweep.first.At)
+	b.store.put(totalsTable, "", wire.AppendUints(totals, b.sweep.first.Epoch))
+	stored := b.store.bytes
 	writes, keys := b.store.cut()
 	step := record.BrokerStep{Stored: b.store.bytes, Writes: writes, Reports: b.reports}
 	b.changed, b.reports, b.stepDue, b.unhurried = nil, nil, timing.Never, 0
@@ -164,6 +183,7 @@ func (b *Broker) cut() *Proposal {
 			b.tell(n)
 		}
 		b.store.settle(keys)
+		b.savedBytes = stored
 	}}
 }
 
@@ -185,6 +205,8 @@ func (b *Broker) handle(l *listener, e brokerlink.Event) {
 	case s == nil && e.Kind == brokerlink.Connect:
 		b.connect(l, e)
 	case s == nil:
+	case s.Former != nil:
+		b.hearFormer(s, e)
 	case !b.admits(&s.Hello):
 		b.expel(s, brokerlink.NotAuthorized)
 	case !b.handleFor(s, e):
@@ -198,9 +220,10 @@ func (b *Broker) handleFor(s *session, e brokerlink.Event) bool {
 	case brokerlink.Close:
 		return b.farewell(s, e)
 	case brokerlink.Subscribe:
-		return b.eachFilter(s, e, brokerlink.SubAck, b.subscribe)
+		defer b.rouseGroups(s)
+		return b.eachFilter(s, e, brokerlink.SubAck, b.afresh(b.subscribe))
 	case brokerlink.Unsubscribe:
-		return b.eachFilter(s, e, brokerlink.UnsubAck, b.unsubscribe)
+		return b.eachFilter(s, e, brokerlink.UnsubAck, b.afresh(b.unsubscribe))
 	case brokerlink.Publish:
 		return b.takePublish(s, e)
 	case brokerlink.Release:

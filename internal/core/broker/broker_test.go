@@ -174,22 +174,13 @@ func TestAGroupSharesMessagesAmongItsMembersThatAreThere(t *testing.T) {
 	b.expect("job=4 q1", "job=5 q1")
 	post("6")
 	b.close()
+	r.settle()
 	post("7")
-	r.client(hello{Client: "a", Expiry: 60}).expect("job=7 q1")
-	r.expectReports(`client "b": dropped 1 message for it, because its session ended before it had confirmed them`)
-}
-
-func TestWhatWasMeantForADeviceThatVanishedWithItsHostIsReported(t *testing.T) {
-	r := newRig(t)
-	r.hosts[1].connect(hello{Client: "lamp"}).subscribe(filter{Text: "command"})
-	source := r.client(hello{Client: "source"})
-	r.hosts[1].restart()
-	source.publish(message{Topic: "command"}, "on")
-	source.publish(message{Topic: "command"}, "off")
-	r.wait(ListenerGrace)
-	r.expectReports(`client "lamp": dropped 2 messages for it, because its session ended before it had confirmed them`)
-	source.close()
-	r.checkEmpty()
+	a = r.client(hello{Client: "a", Expiry: 60})
+	a.expect("job=6 q1", "job=7 q1")
+	post("8")
+	r.client(hello{Client: "a", Clean: true})
+	r.expectReports(`client "a": dropped 1 message for it, because its session ended before it had confirmed them`)
 }
 
 func TestAFullBrokerStillPassesMessagesAndCountsEveryDrop(t *testing.T) {
@@ -217,23 +208,6 @@ func TestAFullBrokerStillPassesMessagesAndCountsEveryDrop(t *testing.T) {
 	r.expectReports(`client "away": dropped 1 message for it, because the broker has no room to queue more`,
 		`client "source": dropped 1 message from it, the last to "new", because the broker has no room to retain more`,
 		`client "away": dropped 2 messages for it, because the broker has no room to queue more`)
-}
-
-func TestAFullBodyRefusesWhatItCannotQueueAndDropsNothingAcknowledged(t *testing.T) {
-	r := newRig(t)
-	away := hello{Client: "away", Expiry: 60}
-	r.client(away, filter{Text: "news", QoS: 1}).close()
-	source := r.client(hello{Client: "source"}, filter{Text: "other"})
-	r.facts.Full = true
-	source.publish(message{Topic: "news", QoS: 1}, "fits"+strings.Repeat(" ", passingBytes))
-	source.publish(message{Topic: "other", QoS: 1}, "before")
-	source.publish(message{Topic: "news", QoS: 1}, "too much")
-	source.publish(message{Topic: "other", QoS: 1}, "after")
-	if r.settle(); source.orders[len(source.orders)-1].Kind != brokerlink.Disconnect {
-		t.Fatal("a client that cannot be told of a refusal kept its connection")
-	}
-	source.expect("other=before q0", "refused 97")
-	r.client(away).expect("news=fits q1")
 }
 
 func TestAConnectThatWasOvertakenEvictsNobody(t *testing.T) {

@@ -24,7 +24,7 @@ type Client struct {
 func Clients(saved Saved) (clients []Client, err error) {
 	st := &store{saved: saved}
 	for _, s := range readSessions(st) {
-		if s.countStages(); !s.Ended {
+		if s.countStages(); !s.Ended && s.Former == nil {
 			clients = append(clients, Client{
 				ID: s.Client, User: s.User, Component: s.Port != nil, Connected: s.connected(), Member: s.Member, Address: s.Address, Since: s.Since,
 				Waiting: s.waiting.count, InFlight: s.outstanding + s.owed, Dropped: s.dropped,

@@ -9,29 +9,40 @@ import (
 )
 
 func (b *Broker) connect(l *listener, e brokerlink.Event) {
-	var hello brokerlink.Hello
+	next := successor{Fence: fence{l.id, e.Conn}, Member: l.stream.Member()}
 	code := byte(brokerlink.Malformed)
-	if json.Unmarshal(e.Body, &hello) == nil {
-		code = b.judgeHello(&hello)
+	if json.Unmarshal(e.Body, &next.Hello) == nil {
+		code = b.judgeHello(&next.Hello)
 	}
-	if code != brokerlink.Success {
+	switch s := b.sessions[nameOf(&next.Hello)]; {
+	case code != brokerlink.Success:
 		b.order(l, &brokerlink.Order{Kind: brokerlink.ConnAck, Conn: e.Conn, Codes: []byte{code}})
-		return
-	}
-	if s := b.sessions[nameOf(&hello)]; s != nil && hello.Asked < s.SavedFrom {
+	case s != nil && next.Hello.Asked < s.SavedFrom:
 		b.order(l, &brokerlink.Order{Kind: brokerlink.Overtaken, Conn: e.Conn})
+	case s != nil && s.connected():
+		b.takeOver(s, &next)
+	default:
+		b.admit(&next, s != nil)
+	}
+}
+
+// admit gives a connection its session, which has no other. known says whether its client id has just been in use.
+func (b *Broker) admit(next *successor, known bool) {
+	l := b.listener(next.Fence.Listener)
+	if l == nil {
 		return
 	}
-	s := b.takeOver(&hello)
-	resumed := s != nil && !s.Outdated
-	if s == nil {
-		s = newSession(&b.store, b.newID())
+	s, resumed := b.sessionFor(&next.Hello)
+	s.terms = terms{
+		heritage: heritage{Inherited: b.facts.View.Inherited, Held: s.Held && b.facts.View.Held}, renewal: s.renewal,
+		Hello: next.Hello, Fence: next.Fence, Member: next.Member, Since: b.now(), SavedFrom: b.facts.Index + 1, Newcomer: !known,
 	}
-	kept := heritage{Inherited: b.facts.View.Inherited, Held: s.Held && b.facts.View.Held}
-	s.terms = terms{heritage: kept, Hello: hello, Fence: fence{l.id, e.Conn}, Member: l.stream.Member(), Since: b.now(), SavedFrom: b.facts.Index + 1}
-	s.listener, s.unwritten, l.sessions[e.Conn], b.sessions[s.name()] = l, 0, s, s
+	s.listener, l.sessions[next.Fence.Conn], b.sessions[s.name()] = l, s, s
+	s.unwritten, s.unsure, s.movedAt, s.resubscribeBy = 0, 0, b.facts.Now, b.facts.Now+resubscribePatience
 	s.oweAll()
-	b.order(l, &brokerlink.Order{Kind: brokerlink.ConnAck, Conn: e.Conn, Again: resumed})
+	b.noteWill(s)
+	b.rouseGroups(s)
+	b.order(l, &brokerlink.Order{Kind: brokerlink.ConnAck, Conn: next.Fence.Conn, Again: resumed})
 	b.touchTerms(s)
 	b.wake(s)
 }
@@ -46,26 +57,22 @@ func (b *Broker) judgeHello(hello *brokerlink.Hello) (code byte) {
 	return brokerlink.Success
 }
 
-// takeOver ends a client's earlier connection, and returns its session if that is to be resumed.
-func (b *Broker) takeOver(hello *brokerlink.Hello) *session {
-	s := b.sessions[nameOf(hello)]
-	if s == nil {
-		return nil
+// sessionFor returns the session that a new connection gets, and whether its client is to be told that it is the old one.
+func (b *Broker) sessionFor(hello *brokerlink.Hello) (s *session, resumed bool) {
+	if s = b.sessions[nameOf(hello)]; s != nil {
+		b.ageAbsent(s) // A will that is due comes before anything that the new connection publishes.
 	}
-	if s.connected() {
-		if !s.inReach() { // It was the host that failed, and the device is back already.
-			s.Will = nil
-		}
-		b.expel(s, brokerlink.TakenOver)
-	}
-	// A will that is due comes before anything that the new connection publishes.
-	if b.ageAbsent(s); hello.Clean && !s.Ended {
+	switch {
+	case s == nil || s.Ended:
+	case !hello.Clean && !b.hasExpired(s):
+		return s, !s.Outdated
+	case b.awaited(s):
+		s.renewal = b.renew(s)
+		return s, false
+	default:
 		b.end(s)
 	}
-	if s.Ended {
-		return nil
-	}
-	return s
+	return newSession(&b.store, b.newID()), false
 }
 
 func (b *Broker) farewell(s *session, e brokerlink.Event) bool {
@@ -74,7 +81,7 @@ func (b *Broker) farewell(s *session, e brokerlink.Event) bool {
 		return false
 	}
 	if farewell.Orderly {
-		s.Will = nil
+		b.withdrawWill(s)
 	}
 	if farewell.TooLarge {
 		b.drop(s, "from it and closed its connection, because the packet was over the broker's limit")
@@ -82,7 +89,7 @@ func (b *Broker) farewell(s *session, e brokerlink.Event) bool {
 	if farewell.Expiry != nil {
 		s.Expiry = *farewell.Expiry
 	}
-	b.disconnect(s)
+	b.disconnect(s, !farewell.Orderly && b.lostWithHost(s))
 	return true
 }
 
@@ -96,35 +103,74 @@ func (b *Broker) expel(s *session, code byte) {
 	if s.listener != nil {
 		b.reply(s, brokerlink.Disconnect, 0, code)
 	}
-	b.disconnect(s)
+	b.disconnect(s, !s.inReach())
 }
 
-func (b *Broker) disconnect(s *session) {
-	if s.Stranded = !s.inReach(); s.listener != nil {
+// disconnect ends a session's connection, and lets in the one that waits for that.
+func (b *Broker) disconnect(s *session, stranded bool) {
+	next := s.Successor
+	s.Stranded, s.Successor, s.Since, s.LastListener = stranded, nil, b.now(), s.Fence.Listener
+	s.unplug()
+	b.forgetWill(s)
+	b.touchTerms(s)
+	if stranded {
+		b.reportUnsure(s)
+	} else {
+		b.endAllDormant(s)
+	}
+	if b.ageAbsent(s); next != nil {
+		b.admit(next, true)
+	}
+	b.rouseGroups(s)
+}
+
+func (s *session) unplug() {
+	if s.listener != nil {
 		delete(s.listener.sessions, s.Fence.Conn)
 	}
-	s.listener, s.Fence, s.Since = nil, fence{}, b.now()
-	b.touchTerms(s)
-	b.ageAbsent(s)
+	s.listener, s.Fence = nil, fence{}
 }
 
 // ageAbsent publishes the will of a session that has no connection, and ends the session, each once its time has come.
 func (b *Broker) ageAbsent(s *session) {
-	if s.Will != nil && b.hasPassed(s, s.WillDelay) {
+	if s.Will != nil && b.hasPassed(s, min(s.WillDelay, s.Expiry)) {
 		b.publishWill(s)
 	}
-	if !s.Ended && s.Expiry != brokerlink.Forever && b.hasPassed(s, s.Expiry) {
+	if !s.Ended && b.hasExpired(s) && !b.awaited(s) {
 		b.end(s)
 	}
 }
 
+func (b *Broker) hasExpired(s *session) bool {
+	return s.Expiry != brokerlink.Forever && b.hasPassed(s, s.Expiry)
+}
+
 func (b *Broker) publishWill(s *session) {
-	will := s.Will
+	if message, ok := brokerlink.DecodeMessage(s.Will); ok && b.admits(&s.Hello) && !b.isBackElsewhere(s, &message) {
+		b.publish(s, &message, s.Will)
+	}
+	b.withdrawWill(s)
+}
+
+func (b *Broker) withdrawWill(s *session) {
+	b.forgetWill(s)
 	s.Will = nil
 	b.touchTerms(s)
-	if message, ok := brokerlink.DecodeMessage(will); ok && b.admits(&s.Hello) {
-		b.publish(s, &message, will)
+}
+
+// Forget ends a client's session at the owner's word, without its will, and reports whether there was one.
+func (b *Broker) Forget(user, client string) bool {
+	name := sessionName{user: user, client: client}
+	_, found := b.sessions[name]
+	for s := b.sessions[name]; s != nil; s = b.sessions[name] { // A connection may have been waiting for it.
+		if b.withdrawWill(s); s.connected() {
+			b.expel(s, brokerlink.Administrative)
+		} else {
+			s.Stranded, s.renewal = false, renewal{}
+			b.end(s)
+		}
 	}
+	return found
 }
 
 // end frees a session's name and stops its subscriptions. Its queues may be long, so they are left to discard.
@@ -141,24 +187,35 @@ func (b *Broker) end(s *session) {
 	b.wake(s)
 }
 
-// discard deletes some more of an ended session. A client that ends its own session has asked for that. But one that
-// was lost with its host has not, nor has a component, and a message for a group was meant for someone, so those are reported.
+// discard deletes some more of an ended session.
 func (b *Broker) discard(s *session) {
 	b.touchTerms(s)
+	b.noteBorrowed(s, 0)
 	for s.flight.count+s.waiting.count > 0 {
 		if b.tired() {
 			b.wake(s)
 			return
 		}
-		from, arrived := &s.waiting, false
 		if s.flight.count > 0 {
-			from, arrived, s.stages = &s.flight, s.stages[0]&^owed != sent, s.stages[1:]
+			if it, _ := s.flight.front(); s.stages[0]&^owed == sent && (!mayPassOn(&it, s.stages[0]) || !b.passOn(s, &it)) {
+				b.abandon(s, &it)
+			}
+			s.popFlight()
+			continue
 		}
-		if it, _ := from.front(); !arrived && it.replay == "" && (s.Stranded || s.Port != nil || it.shared) {
-			b.drop(s, "for it, because its session ended before it had confirmed them")
+		if it, _ := s.waiting.front(); it.replay == "" && !b.passOn(s, &it) {
+			b.abandon(s, &it)
 		}
-		from.pop()
+		s.waiting.pop()
 	}
 	b.report(s)
 	s.deleted = true
+}
+
+// abandon gives up an item of an ended session. A client that ends its own session has asked for that. But one that
+// was lost with its host has not, nor has a component, and a message for a group was meant for someone, so those are reported.
+func (b *Broker) abandon(s *session, it *item) {
+	if s.Stranded || it.id < s.Kept || s.Port != nil || it.group != "" {
+		b.drop(s, "for it, because its session ended before it had confirmed them")
+	}
 }

@@ -2,72 +2,18 @@ package broker
 
 import (
 	"cmp"
-	"math"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
-// stage says how far an item in flight has come.
-type stage = byte
-
-const (
-	done     stage = iota // acknowledged, but behind one that is not
-	sent                  // its PUBLISH awaits an answer
-	released              // its PUBREL awaits an answer
-	// owed is added to sent or released while the present connection has not had that packet.
-	owed stage = 4
-)
-
-// packetIDs is how many there are. They go round in order, from 1.
-const packetIDs = math.MaxUint16
-
-func (s *session) packetAt(position int) uint16 {
-	return uint16((s.landed+uint64(position))%packetIDs + 1)
-}
-
-// positionOf finds the unacknowledged item that has a packet identifier.
-func (s *session) positionOf(packet uint16) (position int, found bool) {
-	position = (int(packet) - int(s.packetAt(0)) + packetIDs) % packetIDs
-	return position, packet != 0 && position < len(s.stages) && s.stages[position] != done
-}
-
-func (s *session) setStage(position int, to stage) {
-	s.countStage(s.stages[position], -1)
-	s.stages[position] = to
-	s.countStage(to, 1)
-}
-
-func (s *session) countStage(st stage, n int) {
-	if st&owed != 0 {
-		s.owed += n
-	} else if st != done {
-		s.outstanding += n
-	}
-}
-
-func (s *session) countStages() {
-	for _, st := range s.stages {
-		s.countStage(st, 1)
-	}
-}
-
-// oweAll has a new connection get everything in flight again.
-func (s *session) oweAll() {
-	for i, st := range s.stages {
-		if st != done {
-			s.setStage(i, st|owed)
-		}
-	}
-}
-
 // canWrite reports whether the connection or inbox can take more.
 func (b *Broker) canWrite(s *session) bool {
 	if s.Port != nil {
-		return b.fedBytes < stepFedBytes && b.program.Takes(s.Port.component)
+		return b.fedBytes < stepFedBytes && b.takes(s.Port)
 	}
-	if s.Held && b.facts.View.Held {
+	if s.Held && b.facts.View.Held || s.Successor != nil {
 		return false
 	}
 	return s.inReach() && s.unwritten < brokerlink.WindowBytes && s.listener.largeBytes < batchLargeBytes
@@ -77,7 +23,7 @@ func (s *session) hasQuota() bool { return s.outstanding < int(cmp.Or(s.ReceiveM
 
 // hasRoom reports whether a new delivery may go out.
 func (b *Broker) hasRoom(s *session, qos byte) bool {
-	return b.canWrite(s) && s.owed == 0 && (qos == 0 || s.hasQuota() && len(s.stages) < maxInFlight && s.flight.weight < maxInFlightBytes)
+	return b.canWrite(s) && s.owed == 0 && (qos == 0 || s.hasQuota() && !b.flightIsFull(s))
 }
 
 func (b *Broker) wakeIfOwed(s *session) {
@@ -91,7 +37,9 @@ func (b *Broker) catchUp(s *session) {
 	if s.owed > 0 && b.canWrite(s) {
 		b.resend(s)
 	}
+	b.unclog(s)
 	for s.waiting.count > 0 && b.canWrite(s) && !b.tired() && b.advance(s) {
+		s.movedAt = b.facts.Now
 		b.touch(s)
 	}
 	// Whatever else stops it ends with an event of its own.
@@ -105,12 +53,16 @@ func (b *Broker) catchUp(s *session) {
 func (b *Broker) advance(s *session) bool {
 	it, _ := s.waiting.front()
 	switch {
-	case b.expired(&it):
+	case b.lapsed(s, &it), it.replay != "" && it.id < s.Renewed:
 	case !b.hasRoom(s, it.qos):
 		return false
 	case it.replay != "":
 		if !b.replay(s, &it) {
 			return true
+		}
+	case !b.refit(s, &it):
+		if !b.giveUpKept(s, &it) {
+			return false
 		}
 	case b.mayStillRead(s, &it):
 		b.send(s, &it)
@@ -127,9 +79,7 @@ func (b *Broker) send(s *session, it *item) {
 	}
 	var packet uint16
 	if it.qos > 0 {
-		packet = s.packetAt(len(s.stages))
-		s.stages, s.outstanding = append(s.stages, sent), s.outstanding+1
-		s.flight.push(it)
+		packet = s.launch(it)
 		b.touch(s)
 	}
 	b.deliver(s, it, packet, false)
@@ -138,24 +88,36 @@ func (b *Broker) send(s *session, it *item) {
 // resend repeats, in order, what an earlier connection left unacknowledged.
 func (b *Broker) resend(s *session) {
 	b.touch(s)
+	stopped := false
 	for i, it := range s.flight.all() {
 		switch s.stages[i] {
 		case released | owed:
 			s.setStage(i, released)
 			b.reply(s, brokerlink.PubRel, s.packetAt(i))
 		case sent | owed:
-			if !b.canWrite(s) || !s.hasQuota() {
-				continue
-			}
-			if b.mayStillRead(s, &it) {
-				s.setStage(i, sent)
-				b.deliver(s, &it, s.packetAt(i), true)
-			} else {
-				s.setStage(i, done)
-			}
+			stopped = stopped || !b.canWrite(s) || !s.hasQuota() || !b.repeat(s, i, &it)
 		}
 	}
 	s.land()
+}
+
+// repeat deals with an item whose PUBLISH the connection is owed, and reports whether it could.
+func (b *Broker) repeat(s *session, position int, it *item) bool {
+	next := done
+	switch {
+	case it.qos == 1 && !b.refit(s, it):
+		if !b.giveUpKept(s, it) {
+			return false
+		}
+	case !b.mayStillRead(s, it):
+	case it.qos == 0: // The client has subscribed again, for less.
+		b.deliver(s, it, 0, false)
+	default:
+		b.deliver(s, it, s.packetAt(position), true)
+		next = sent
+	}
+	s.setStage(position, next)
+	return true
 }
 
 func (b *Broker) deliver(s *session, it *item, packet uint16, again bool) {
@@ -172,7 +134,9 @@ func (b *Broker) deliver(s *session, it *item, packet uint16, again bool) {
 	} else {
 		order.Message = it.message
 	}
-	s.unwritten += it.weight()
+	if s.unwritten += it.weight(); order.IsFleeting() {
+		s.unsure++
+	}
 	b.order(s.listener, &order)
 }
 
@@ -196,13 +160,5 @@ func (b *Broker) complete(s *session, packet uint16) {
 		s.land()
 		b.touch(s)
 		b.wakeIfOwed(s)
-	}
-}
-
-// land removes the items that are done from the front of those in flight.
-func (s *session) land() {
-	for len(s.stages) > 0 && s.stages[0] == done {
-		s.stages, s.landed = s.stages[1:], s.landed+1
-		s.flight.pop()
 	}
 }

@@ -2,23 +2,45 @@ package broker
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/mqttmodel"
 )
 
-// device is a model client on a rig's connection.
-type device struct {
-	*mqttmodel.Device
-	conn *conn
+func (r *rig) Barred(string) func() bool { return nil }
+
+func (r *rig) Report(rule history.Rule, format string, args ...any) {
+	r.t.Fatal(rule, ": ", fmt.Sprintf(format, args...))
 }
 
-func (d *device) reconnect(h *host, receiveMaximum uint16) {
-	d.conn = h.open()
-	d.Connect(d.conn.send, receiveMaximum)
+// device is a model client on a rig's connection.
+type device struct {
+	mqttmodel.Client
+	conn  *conn
+	ready bool
+	// left has its earlier connections, which their hosts may not know to be over.
+	left []*conn
+}
+
+func (d *device) reconnect(h *host) {
+	if d.conn != nil {
+		d.left = append(d.left, d.conn)
+	}
+	d.conn, d.ready = h.open(), false
+	d.Connect(mqttmodel.Line{Send: d.conn.send})
+}
+
+func (d *device) act() {
+	if d.ready && !d.conn.closed && !d.Act() {
+		d.conn.close()
+	}
 }
 
 // read handles one packet, and reports whether there was one.
@@ -27,10 +49,11 @@ func (d *device) read() bool {
 		return false
 	}
 	o := d.conn.orders[0]
-	if d.conn.orders = d.conn.orders[1:]; o.Kind == brokerlink.Disconnect {
-		d.conn.close()
-	} else if err := d.Take(o); err != nil {
-		d.conn.host.rig.t.Fatal(err)
+	if d.conn.orders = d.conn.orders[1:]; o.Kind == brokerlink.Overtaken {
+		d.conn.closed = true
+	} else {
+		d.ready = true
+		d.Take(o)
 	}
 	return true
 }
@@ -39,30 +62,51 @@ func TestNothingAcknowledgedIsLostReorderedOrDoubledUnderFaults(t *testing.T) {
 	seeds := map[bool]uint64{true: 20, false: 200}[testing.Short()]
 	for seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
 			r, random := newRig(t), rand.New(rand.NewPCG(seed, 0))
-			var models []*mqttmodel.Device
+			home := mqttmodel.NewHome(r, false, 1, 2, 1, 2)
 			var devices []*device
-			for i := range 4 {
-				d := &device{Device: mqttmodel.New(fmt.Sprint("device", i), byte(1+i%2))}
-				d.reconnect(r.hosts[i%3], 0)
-				models, devices = append(models, d.Device), append(devices, d)
+			for i, client := range home.Clients {
+				devices = append(devices, &device{Client: client})
+				devices[i].reconnect(r.hosts[i%3])
 			}
 			heal(r, devices)
-			for range 4000 {
+			for range 6000 {
 				stir(r, devices[random.IntN(len(devices))], r.hosts[random.IntN(3)], random)
 			}
-			heal(r, devices)
-			if err := mqttmodel.Unfinished(models); err != nil {
-				t.Fatal(err)
+			home.Quiet = true
+			for range 30 {
+				r.tick(time.Second)
+				heal(r, devices)
 			}
-			for _, d := range devices {
-				r.hosts[0].connect(brokerlink.Hello{Client: d.Name, Clean: true}).close()
+			for tries := 0; ; tries++ {
+				if _, err := home.Unfinished(); err == nil {
+					break
+				} else if heal(r, devices); tries == 3 {
+					t.Fatal(err)
+				}
 			}
-			if r.checkEmpty(); len(r.reports) > 0 {
-				t.Fatal(r.reports)
+			eraseAll(r)
+			if i := slices.IndexFunc(r.reports, func(report string) bool {
+				return strings.Contains(report, "device") && !strings.Contains(report, "at QoS 0") && !strings.Contains(report, "held them until")
+			}); i >= 0 {
+				t.Fatal(r.reports[i])
 			}
 		})
 	}
+}
+
+func eraseAll(r *rig) {
+	for _, name := range slices.Collect(maps.Keys(r.broker.sessions)) {
+		r.broker.Forget(name.user, name.client)
+	}
+	r.settle()
+	eraser := r.client(hello{Client: "eraser"})
+	for topic := range r.saved[retainedTable] {
+		eraser.publish(message{Topic: topic, Retain: true}, "")
+	}
+	eraser.leave()
+	r.checkEmpty()
 }
 
 // stir makes one random move.
@@ -75,15 +119,15 @@ func stir(r *rig, d *device, h *host, random *rand.Rand) {
 	case n < 15:
 		h.restart()
 	case n < 22: // The old connection is left open, as after a cut.
-		d.reconnect(h, uint16(random.IntN(4)))
+		d.reconnect(h)
 	case n < 25:
 		d.conn.close()
-	case n < 35:
+	case n < 30:
 		r.tick(ListenerGrace)
 	case n < 120 && d.conn.closed:
-		d.reconnect(h, 0)
+		d.reconnect(h)
 	case n < 120:
-		d.Publish()
+		d.act()
 	case n < 250:
 		r.tick(time.Millisecond)
 		r.step()
@@ -102,6 +146,12 @@ func stir(r *rig, d *device, h *host, random *rand.Rand) {
 
 // heal runs without faults until every device is connected and has nothing left to read.
 func heal(r *rig, devices []*device) {
+	for _, d := range devices {
+		for _, c := range d.left {
+			c.close()
+		}
+		d.act()
+	}
 	for busy := true; busy; {
 		r.settle()
 		busy = false
@@ -110,7 +160,7 @@ func heal(r *rig, devices []*device) {
 				busy = true
 			}
 			if d.conn.closed {
-				d.reconnect(r.hosts[0], 0)
+				d.reconnect(r.hosts[0])
 				busy = true
 			}
 		}

@@ -15,6 +15,8 @@ import (
 // heard is a filter whose retained messages an input has been offered. With it, no edit makes one count twice.
 type heard struct {
 	Filter string `json:"filter"`
+	// From is the id at which the input took the filter, if it has so far had only the messages since then.
+	From uint64 `json:"from,omitempty"`
 	// Until is the id at which the input gave the filter up, or 0 if it has not.
 	Until uint64 `json:"until,omitempty"`
 }
@@ -29,9 +31,12 @@ func (b *Broker) listen(s *session, filters []string, retained bool) {
 			continue
 		}
 		b.unsubscribe(s, brokerlink.Filter{Text: text})
-		if slices.Contains(s.Port.Heard, heard{Filter: text}) {
-			b.noteHeard(s, heard{text, b.newID()})
+		for i := range s.Port.Heard {
+			if h := &s.Port.Heard[i]; h.Filter == text && h.Until == 0 {
+				h.Until = b.newID()
+			}
 		}
+		b.touchTerms(s)
 	}
 	for _, text := range filters {
 		switch {
@@ -39,7 +44,9 @@ func (b *Broker) listen(s *session, filters []string, retained bool) {
 		case b.subscribe(s, brokerlink.Filter{Text: text, RetainHandling: retainHandling(retained)}) >= brokerlink.FirstFailure:
 			b.reports = append(b.reports, s.describe()+": hears nothing on "+text+", because the broker has too many subscriptions")
 			b.hurry()
-		case !retained:
+		case retained:
+			b.noteHeard(s, heard{Filter: text, From: b.newID()})
+		default:
 			b.noteHeard(s, heard{Filter: text})
 		}
 	}
@@ -53,7 +60,7 @@ func retainHandling(retained bool) byte {
 }
 
 func (b *Broker) noteHeard(s *session, h heard) {
-	list := append(slices.DeleteFunc(s.Port.Heard, func(old heard) bool { return old.Filter == h.Filter }), h)
+	list := append(slices.DeleteFunc(s.Port.Heard, func(old heard) bool { return old.Filter == h.Filter && h.From == 0 }), h)
 	if oldest := slices.IndexFunc(list, func(old heard) bool { return old.Until != 0 }); oldest >= 0 && len(list) > len(s.subscriptions)+keptFormerFilters {
 		list = slices.Delete(list, oldest, oldest+1)
 	}
@@ -64,7 +71,7 @@ func (b *Broker) noteHeard(s *session, h heard) {
 // hasHeard reports whether a session is an input's, and has already been offered a retained message.
 func (s *session) hasHeard(topic string, id uint64) bool {
 	return s.Port != nil && slices.ContainsFunc(s.Port.Heard, func(h heard) bool {
-		return (h.Until == 0 || id < h.Until) && mqtttopic.Overlap(h.Filter, topic)
+		return id >= h.From && (h.Until == 0 || id < h.Until) && mqtttopic.Overlap(h.Filter, topic)
 	})
 }
 
@@ -89,6 +96,7 @@ func (b *Broker) feed(p *port, it *item) {
 	last := &b.feeds[len(b.feeds)-1]
 	last.Values, last.Count = wire.AppendBytes(last.Values, value), last.Count+1
 	b.fedBytes, b.store.effort = b.fedBytes+len(value), b.store.effort+len(value)
+	p.overdraft += len(value)
 	wire.GiveBack(value)
 	b.hurry()
 }

@@ -19,11 +19,13 @@ type item struct {
 
 	qos    byte
 	retain bool
-	// shared is set if the session was chosen from a group, so that nobody else has the message.
-	shared      bool
+	// group is the shared subscription by which the session was chosen, if nobody else has the message.
+	group       string
 	identifiers []byte
 	// expires is zero for a message that does not.
 	expires view.Noted
+	// commanded is set if that is the expiry of an mqtt_out.
+	commanded bool
 
 	// replay, if set, is a filter. The item then has no message, and stands for the retained ones that match and are older than id.
 	replay string
@@ -35,8 +37,8 @@ func (it *item) weight() int { return brokerlink.Weight(it.size + len(it.replay)
 
 func (it *item) append(dst []byte) []byte {
 	dst = wire.AppendUints(dst, it.id, uint64(it.size), uint64(it.qos), it.expires.Epoch)
-	dst = wire.AppendBool(wire.AppendBool(wire.AppendInt(dst, it.expires.At), it.retain), it.shared)
-	dst = wire.AppendBytes(wire.AppendBytes(dst, it.identifiers), it.replay)
+	dst = wire.AppendBool(wire.AppendBool(wire.AppendInt(dst, it.expires.At), it.retain), it.commanded)
+	dst = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(dst, it.identifiers), it.replay), it.group)
 	if it.isLarge() {
 		return dst
 	}
@@ -46,8 +48,8 @@ func (it *item) append(dst []byte) []byte {
 func (s *store) readItem(data []byte) (it item, rest []byte) {
 	r := wire.NewReader(data)
 	it.id, it.size, it.qos, it.expires.Epoch = r.Uint(), r.Small(), byte(r.Uint()), r.Uint()
-	it.expires.At, it.retain, it.shared = r.Int(), r.Bool(), r.Bool()
-	it.identifiers, it.replay = r.Bytes(), wire.View(r.Bytes())
+	it.expires.At, it.retain, it.commanded = r.Int(), r.Bool(), r.Bool()
+	it.identifiers, it.replay, it.group = r.Bytes(), wire.View(r.Bytes()), wire.View(r.Bytes())
 	if !it.isLarge() {
 		it.message = r.Bytes()
 	}

@@ -1,11 +1,6 @@
 package broker
 
-import (
-	"cmp"
-	"time"
-
-	"github.com/hearthnet/bodyline/internal/core/view"
-)
+import "time"
 
 // The limits that docs/broker.md states.
 const (
@@ -13,9 +8,9 @@ const (
 	// The subscriptions of one session, and of all, may take so much memory. See routeBytes.
 	maxSessionRouteBytes = 8 << 20
 	maxRouteBytes        = 64 << 20
-	// A session may have so many deliveries unacknowledged, and gets no more once they weigh so much.
+	// A session may have so many deliveries unacknowledged, and they may weigh as much as its queue, or else leastFlightBytes.
 	maxInFlight      = 1024
-	maxInFlightBytes = 1 << 20
+	leastFlightBytes = 1 << 20
 	// The broker may fill 1/brokerShare of the Body's limit, and one session's queue 1/queueShare.
 	brokerShare = 2
 	queueShare  = 16
@@ -23,6 +18,23 @@ const (
 	passingBytes = 256 << 10
 	// spareBytes may still be retained in a full Body, so that a backlog elsewhere does not silence a new sensor.
 	spareBytes = 1 << 20
+	// fullQueueBytes at most may still join long queues in a full Body, so that a passing want of room drops nothing.
+	fullQueueBytes = 16 << 20
+	// A subscriber counts as reading for readerPatience after it last took something from its queue.
+	readerPatience = 30 * time.Second
+	// backlogAge is the age from which a program's value counts as part of a backlog.
+	backlogAge = time.Second
+	// floodBytes within a second make a client's messages a flood.
+	floodBytes = 32 << 10
+	// yieldPatience is how long a new connection waits for the last words of its client's earlier one.
+	yieldPatience = time.Second
+	// A session that was lost with its host gathers messages for strandedSeconds. Its client then has
+	// resubscribePatience for its first SUBSCRIBE, and resubscribeGap for each further one.
+	strandedSeconds     = 60
+	resubscribePatience = 30 * time.Second
+	resubscribeGap      = 2 * time.Second
+	// shakyTime is how long after a listener's return a broken connection is put down to its absence.
+	shakyTime = time.Second
 	// ListenerGrace is how long a listener may be out of reach before its connections count as lost.
 	ListenerGrace = 5 * time.Second
 	// reportGap is the least time between two reports about one session.
@@ -42,28 +54,13 @@ const (
 	// Acknowledgements wait for another event's commit for lingerTime, or until there are lingerEvents.
 	lingerTime   = 50 * time.Millisecond
 	lingerEvents = 256
+	// settleTime is how long the news that QoS 0 deliveries have gone out waits for another commit.
+	settleTime = 250 * time.Millisecond
+	// maxSifted is the longest queue that is searched at once for what belongs to a group.
+	maxSifted = 4096
+	// reclaimGap and sweepGap are the times between two looks at borrowed room, and two searches for expired messages.
+	reclaimGap = 250 * time.Millisecond
+	sweepGap   = time.Minute
 	// timerGap is the least time between two searches for timers that are due.
 	timerGap = 100 * time.Millisecond
 )
-
-// limit is what the owner and the hosts allow the Body to store. It leaves out the room on their disks, since
-// acknowledged messages are dropped by this limit, and a passing fault must not do that.
-func (b *Broker) limit() int64 {
-	v := b.facts.View
-	limit := cmp.Or(v.Settings.LimitBytes, view.DefaultLimitBytes)
-	if member := v.LeastShare(); member != nil {
-		return min(limit, member.DiskShare)
-	}
-	return limit
-}
-
-// overShare reports whether the broker stores all that it may.
-func (b *Broker) overShare() bool { return b.store.bytes >= b.limit()/brokerShare }
-
-// mayRetainMore reports whether the retained messages may grow.
-func (b *Broker) mayRetainMore() bool {
-	return !b.overShare() && (!b.facts.Full || b.store.bytes < b.level+spareBytes)
-}
-
-// behind reports whether more waits for a session than is only passing through.
-func (s *session) behind() bool { return s.waiting.weight >= passingBytes }

@@ -31,6 +31,8 @@ type listener struct {
 	// stream is nil while the listener is out of reach, as it has been since lostAt.
 	stream Stream
 	lostAt time.Duration
+	// shakyUntil is when its last absence no longer explains a broken connection.
+	shakyUntil time.Duration
 	// inbox holds the events that wait. The first repeats of them have already been taken, from an earlier stream.
 	inbox   [][]byte
 	repeats uint64
@@ -67,7 +69,7 @@ func (b *Broker) listener(id uint64) *listener {
 }
 
 // Take accepts an encoded brokerlink.Wave, which must not change afterwards, and reports whether it made sense.
-func (b *Broker) Take(from Stream, id uint64, data []byte) bool {
+func (b *Broker) Take(from Stream, id uint64, data []byte, now time.Duration) bool {
 	wave, ok := brokerlink.ReadWave(data)
 	l := b.listener(id)
 	switch {
@@ -80,16 +82,22 @@ func (b *Broker) Take(from Stream, id uint64, data []byte) bool {
 	case l == nil:
 		l = b.addListener(id)
 	}
-	if wave.After > l.taken || wave.Received < l.confirmed || wave.Received > l.batches {
+	if wave.After > l.taken || wave.Received < l.confirmed || wave.Received > l.batches || wave.Settled > wave.Received {
 		return false // The listener has met a later leader.
 	}
 	if l.stream != from {
 		l.stream, l.inbox, l.repeats, l.told, l.changed = from, nil, l.taken-wave.After, wave.Received, true
+		if wave.Known {
+			l.shakyUntil = now + shakyTime
+		}
 		b.wakeSessionsOf(l)
+		b.rouseGroups(slices.Collect(maps.Values(l.sessions))...)
 		b.hurry()
 	}
-	for l.confirmed < wave.Received {
-		b.deleteBatch(l)
+	for l.confirmed < wave.Settled {
+		if l.countUnsure(b.deleteBatch(l), -1) {
+			b.stepDue = min(b.stepDue, now+settleTime)
+		}
 	}
 	if len(wave.Events) > 0 {
 		l.inbox = append(l.inbox, wave.Events)
@@ -102,6 +110,7 @@ func (b *Broker) StreamLost(stream Stream, now time.Duration) {
 	for _, l := range b.listeners {
 		if l.stream == stream {
 			l.stream, l.inbox, l.lostAt = nil, nil, now
+			b.wakeSessionsOf(l) // Their successors need wait no longer.
 		}
 	}
 }
@@ -220,14 +229,34 @@ func (b *Broker) readBatch(l *listener, number uint64) (orders []byte, large []i
 	return orders, large
 }
 
-// deleteBatch drops the oldest that is stored.
-func (b *Broker) deleteBatch(l *listener) {
+// countUnsure adds n to a session's count for each of its fleeting deliveries among some orders, and reports whether there were any.
+func (l *listener) countUnsure(orders []byte, n int) (found bool) {
+	for r := wire.NewReader(orders); r.More(); {
+		if o := brokerlink.ReadOrder(&r); o.IsFleeting() && l.sessions[o.Conn] != nil {
+			l.sessions[o.Conn].unsure, found = l.sessions[o.Conn].unsure+n, true
+		}
+	}
+	return found
+}
+
+func (b *Broker) loadUnsure() {
+	for _, l := range b.listeners {
+		for number := l.confirmed + 1; number <= l.batches; number++ {
+			orders, _ := b.readBatch(l, number)
+			l.countUnsure(orders, 1)
+		}
+	}
+}
+
+// deleteBatch drops the oldest that is stored, and returns its orders.
+func (b *Broker) deleteBatch(l *listener) []byte {
 	l.confirmed, l.changed = l.confirmed+1, true
-	_, large := b.readBatch(l, l.confirmed)
+	orders, large := b.readBatch(l, l.confirmed)
 	for i := range large {
 		b.store.release(&large[i])
 	}
 	b.store.put(batchTable, pairKey(l.id, l.confirmed), nil)
+	return orders
 }
 
 // tell sends a listener the saved batches that it lacks, or else only the count of its saved events.

@@ -2,10 +2,13 @@ package broker
 
 import (
 	"bytes"
+	"fmt"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/unpack"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -32,9 +35,10 @@ func (b *Broker) publishOutbox(s *session) {
 		}
 		chunk := &p.chunks[0]
 		r := wire.NewReader(chunk.Values)
-		b.publishValue(s, chunk.First, r.Bytes())
+		b.publishValue(s, chunk.First, bornOf(chunk), r.Bytes())
+		chunk.PassOrigins(1)
 		p.fetching.Done(len(chunk.Values) - len(r.Rest()))
-		if p.took, chunk.First, chunk.Values = chunk.First, chunk.First+1, r.Rest(); !r.More() {
+		if p.took, chunk.First, chunk.Count, chunk.Values = chunk.First, chunk.First+1, chunk.Count-1, r.Rest(); !r.More() {
 			p.chunks[0], p.chunks = record.Chunk{}, p.chunks[1:]
 		}
 		b.hurry()
@@ -49,13 +53,21 @@ func (b *Broker) readOutbox(p *port) {
 		})
 	}
 	for _, chunk := range b.program.Read(p.stream, max(b.program.Metadata().Flows[p.stream].Acked, p.took)+1, outboxReadBytes) {
-		p.read, chunk.Values = chunk.Last(), bytes.Clone(chunk.Values) // The ledger may reuse their memory.
+		p.read, chunk.Values, chunk.Origins = chunk.Last(), bytes.Clone(chunk.Values), bytes.Clone(chunk.Origins) // The ledger may reuse their memory.
 		p.fetching.Add(chunk)
 	}
 }
 
+// bornOf is the time from which the age of a chunk's first value counts.
+func bornOf(chunk *record.Chunk) view.Noted {
+	for _, origin := range chunk.Runs() {
+		return view.Noted{At: origin.Born(), Epoch: chunk.Epoch}
+	}
+	return view.Noted{At: chunk.Time, Epoch: chunk.Epoch}
+}
+
 // publishValue publishes a value of the type shape.BrokerOutbox.
-func (b *Broker) publishValue(s *session, seq uint64, value []byte) {
+func (b *Broker) publishValue(s *session, seq uint64, born view.Noted, value []byte) {
 	b.store.effort += brokerlink.Weight(len(value))
 	var message brokerlink.Message
 	r := wire.NewReader(value)
@@ -65,12 +77,21 @@ func (b *Broker) publishValue(s *session, seq uint64, value []byte) {
 		message.Payload = r.Bytes()
 	}
 	message.QoS, message.Retain, message.Topic = byte(r.Int()), r.Bool(), string(r.Bytes())
+	p, age := s.Port, -b.until(born)
 	switch {
 	case r.Err() != nil || message.QoS > 2:
 		b.drop(s, "from it, because the saved value was lost or cannot be read")
 	case seq <= b.program.Metadata().Flows[s.Port.stream].Doubtful: // These were too many for the release to put in doubt.
 		b.drop(s, "from it, because the Body that this one was recovered from may have published them")
+	case p.expiry > 0 && age > p.expiry:
+		b.drop(s, fmt.Sprintf("from it, the last %.100q to %.200q, because it expired: it waited %v, and its expiry is %v",
+			message.Payload, message.Topic, age.Round(time.Millisecond), p.expiry))
 	default:
+		if p.deadline = (view.Noted{}); p.expiry > 0 {
+			p.deadline = view.Noted{At: born.At + int64(p.expiry), Epoch: born.Epoch}
+		}
+		b.movingBacklog = age >= backlogAge
 		b.publish(s, &message, message.Encode())
+		b.movingBacklog = false
 	}
 }

@@ -2,11 +2,13 @@ package broker
 
 import (
 	"slices"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/unpack"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // Program is the deployed program as the leader has it, with the records that are not saved yet. A step follows those in
@@ -15,6 +17,10 @@ type Program interface {
 	Metadata() *judge.Metadata
 	// Takes reports whether a component's inbox may have more values now.
 	Takes(c int) bool
+	// Behind reports whether the components that an input feeds have more work than they can soon do.
+	Behind(c int) bool
+	// Storage returns what the whole Body has saved, and what its limit and its disks allow.
+	Storage() (stored, room int64)
 	// Readable reports whether Read can be used on an outbox, which it cannot while a deploy is being saved.
 	Readable(outbox int) bool
 	Read(outbox int, seq uint64, maxBytes int) []record.Chunk
@@ -36,6 +42,11 @@ type port struct {
 	read, took uint64
 	fetching   *unpack.Queue
 	chunks     []record.Chunk
+	// expiry is an output's, or 0, and deadline is what that makes of the value in hand.
+	expiry   time.Duration
+	deadline view.Noted
+	// overdraft is what an input has been given since a full Body stopped it.
+	overdraft int
 }
 
 // followProgram gives each component that uses the broker a session, and ends the sessions of those that are gone.
@@ -56,7 +67,7 @@ func (b *Broker) followProgram() {
 		}
 		stream := max(node.Inbox, node.Outbox) // It has only one of them.
 		s := b.portSession(meta.Flows[stream].ID)
-		if s.Port.component, s.Port.stream = c, stream; s.Client != spec.Name {
+		if s.Port.component, s.Port.stream, s.Port.expiry = c, stream, spec.Broker.Expiry; s.Client != spec.Name {
 			s.Client = spec.Name
 			b.touchTerms(s)
 		}
@@ -84,8 +95,8 @@ func (b *Broker) portSession(flow uint64) *session {
 // portsHaveWork reports whether the program has changed, has published something, or has room for what waits.
 func (b *Broker) portsHaveWork() bool {
 	return b.program.Metadata().View != b.followed || slices.ContainsFunc(b.ports, func(s *session) bool {
-		return len(s.Port.chunks) > 0 || b.hasUnread(s.Port) || s.waiting.count > 0 && b.program.Takes(s.Port.component)
-	})
+		return len(s.Port.chunks) > 0 || b.hasUnread(s.Port) || s.waiting.count > 0 && b.takes(s.Port)
+	}) || slices.ContainsFunc(b.rests, b.isOver)
 }
 
 // tendPorts publishes what the outputs hold, and wakes the inputs that are behind.

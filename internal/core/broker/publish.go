@@ -1,10 +1,14 @@
 package broker
 
 import (
+	"cmp"
 	"fmt"
+	"hash/crc32"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
 )
 
@@ -16,39 +20,62 @@ func (b *Broker) takePublish(s *session, e brokerlink.Event) bool {
 		b.publish(s, &message, e.Body)
 	case message.QoS == 1:
 		b.acknowledge(s, brokerlink.PubAck, e.Packet, b.publish(s, &message, e.Body))
-	case s.Version5 && len(s.unreleased) >= brokerlink.MaxUnreleased && !slices.Contains(s.unreleased, e.Packet):
-		b.expel(s, brokerlink.TooManyUnreleased)
 	default:
-		b.acknowledge(s, brokerlink.PubRec, e.Packet, b.publishOnce(s, &message, e))
+		b.publishOnce(s, &message, e)
 	}
 	return ok
 }
 
 // acknowledge answers a PUBLISH. Before version 5 the answer cannot refuse, and it must mean that the message is saved.
-// So the connection ends instead, which also keeps the client's later messages from passing this one.
+// So the connection ends instead, which also keeps the client's later messages from passing this one. But a message that
+// can never be taken would then come first on every connection, and stop all others. It is acknowledged, and only reported.
 func (b *Broker) acknowledge(s *session, kind brokerlink.OrderKind, packet uint16, code byte) {
-	if code >= brokerlink.FirstFailure && !s.Version5 {
-		b.expel(s, code)
-	} else {
+	switch {
+	case s.Version5:
 		b.reply(s, kind, packet, code)
+	case code == brokerlink.QuotaExceeded:
+		b.expel(s, code)
+	default:
+		b.reply(s, kind, packet)
 	}
+}
+
+// receipt stands for a QoS 2 message that its client has not released. A client that restarts may use
+// its identifier again, so digest tells a new message from a repeat.
+type receipt struct {
+	packet uint16
+	digest uint32
+}
+
+func (s *session) receiptFor(packet uint16) (at int, found bool) {
+	return slices.BinarySearchFunc(s.unreleased, packet, func(r receipt, packet uint16) int { return cmp.Compare(r.packet, packet) })
 }
 
 // publishOnce saves a QoS 2 message's identifier in the step that routes it, so that a repeat is known on any host.
-func (b *Broker) publishOnce(s *session, message *brokerlink.Message, e brokerlink.Event) (code byte) {
-	at, repeated := slices.BinarySearch(s.unreleased, e.Packet)
-	if repeated {
-		return brokerlink.Success
+func (b *Broker) publishOnce(s *session, message *brokerlink.Message, e brokerlink.Event) {
+	r := receipt{e.Packet, crc32.Update(crc32.ChecksumIEEE(wire.AppendBytes(nil, message.Topic)), crc32.IEEETable, message.Payload)}
+	at, used := s.receiptFor(e.Packet)
+	code := byte(brokerlink.Success)
+	switch {
+	case used && s.unreleased[at] == r:
+	case !used && s.Version5 && len(s.unreleased) >= brokerlink.MaxUnreleased:
+		b.expel(s, brokerlink.TooManyUnreleased)
+		return
+	default:
+		if code = b.publish(s, message, e.Body); code != brokerlink.Success {
+			break
+		}
+		if b.touch(s); used {
+			s.unreleased[at] = r
+		} else {
+			s.unreleased = slices.Insert(s.unreleased, at, r)
+		}
 	}
-	if code = b.publish(s, message, e.Body); code == brokerlink.Success {
-		s.unreleased = slices.Insert(s.unreleased, at, e.Packet)
-		b.touch(s)
-	}
-	return code
+	b.acknowledge(s, brokerlink.PubRec, e.Packet, code)
 }
 
 func (b *Broker) takeRelease(s *session, packet uint16) {
-	at, found := slices.BinarySearch(s.unreleased, packet)
+	at, found := s.receiptFor(packet)
 	if !found {
 		b.reply(s, brokerlink.PubComp, packet, brokerlink.UnknownPacketID)
 		return
@@ -74,26 +101,20 @@ func (b *Broker) publish(from *session, message *brokerlink.Message, encoded []b
 		return refuse(brokerlink.InvalidTopic, "that is not a valid topic")
 	case !b.mayWrite(from, message.Topic):
 		return refuse(brokerlink.NotAuthorized, "its user may not publish there")
-	case b.facts.Full && answerable && b.wouldPileUp(message.Topic):
-		return refuse(brokerlink.QuotaExceeded, "the Body is full and a subscriber is behind")
+	case answerable && b.fullInput(message.Topic) != nil:
+		return refuse(brokerlink.QuotaExceeded, b.fullInput(message.Topic).describe()+" reads that topic, and has no room for more")
 	case !message.Retain || b.retain(message, &it):
 	case answerable:
 		return refuse(brokerlink.QuotaExceeded, "the broker has no room to retain more")
 	default:
 		refuse(0, "the broker has no room to retain more; only present subscribers got it")
 	}
+	if p := from.Port; p != nil && p.deadline != (view.Noted{}) { // The retained copy is state, and outlasts it.
+		it.expires, it.commanded = p.deadline, true
+	}
+	b.passFormers(from)
 	b.route(from, message, &it)
 	return brokerlink.Success
-}
-
-// wouldPileUp reports whether a message would join a long queue. A full Body refuses that, as its inputs do, rather than acknowledge and drop it.
-func (b *Broker) wouldPileUp(topic string) (would bool) {
-	behind := func(sub *subscription) bool { return sub.session.behind() && (sub.QoS > 0 || sub.session.Port != nil) }
-	b.routes.match(topic, func(n *node) {
-		would = would || slices.ContainsFunc(n.subscriptions, behind) ||
-			slices.ContainsFunc(n.groups, func(g *group) bool { return slices.ContainsFunc(g.members, behind) })
-	})
-	return would
 }
 
 // route gives each session that subscribes one copy, at the highest QoS of its filters, and each group one more.
@@ -116,14 +137,16 @@ func (b *Broker) route(from *session, message *brokerlink.Message, it *item) {
 		for _, g := range n.groups {
 			if sub := g.choose(eligible); sub != nil {
 				share := blank
-				share.shared = true
+				share.group = g.text
 				share.widen(sub, message)
 				b.offer(sub.session, &share)
 			}
 		}
 	})
 	for i, s := range b.matched {
-		b.offer(s, &s.match)
+		if b.offer(s, &s.match); s.Port != nil {
+			b.pace(from, s, it)
+		}
 		s.match, b.matched[i] = item{}, nil
 	}
 	b.matched = b.matched[:0]
@@ -139,30 +162,14 @@ func (it *item) widen(sub *subscription, message *brokerlink.Message) {
 // offer sends a message to a session at once if nothing is ahead of it, and otherwise has it wait.
 func (b *Broker) offer(s *session, it *item) {
 	switch {
-	case it.qos == 0 && !s.connected(): // MQTT keeps these only for a client that is there.
-	case s.waiting.count == 0 && b.hasRoom(s, it.qos) && (s.Port != nil || b.admits(&s.Hello)):
+	case it.qos == 0 && !s.connected() && !b.awaited(s): // MQTT keeps these only for a client that is there.
+	case s.waiting.count+len(s.Dormant) == 0 && b.hasRoom(s, it.qos) && (s.Port != nil || b.admits(&s.Hello)):
 		b.send(s, it)
+	case b.isFull(s):
+		b.drop(s, "for it, because the Body has no room for more")
 	default:
-		b.enqueue(s, it)
-	}
-}
-
-// enqueue has an item wait, if there is room. A subscription's marker is small, and gets further room, so that a
-// client that returns to a full queue still gets its retained messages.
-func (b *Broker) enqueue(s *session, it *item) {
-	room := b.limit() / queueShare
-	if it.replay != "" {
-		room *= 2
-	}
-	short := b.overShare() && (!s.connected() || s.behind()) || b.facts.Full && it.qos == 0 && s.behind()
-	switch {
-	case s.waiting.weight >= room:
-		b.drop(s, "for it, because its queue is full")
-	case short && it.replay == "":
-		b.drop(s, "for it, because the broker has no room to queue more")
-	default:
-		s.waiting.push(it)
-		b.touch(s)
-		b.wakeIfOwed(s)
+		if b.enqueue(s, it); it.expires != (view.Noted{}) && s.waiting.count == 1 {
+			b.wake(s) // to set its timer
+		}
 	}
 }

@@ -24,7 +24,7 @@ func (b *Broker) inherit(s *session) {
 		}
 	}
 	s.land()
-	s.SavedFrom = 0 // The new Body has a new log.
+	s.SavedFrom, s.Successor = 0, nil // The new Body has a new log.
 	queued := s.waiting.count + s.outstanding + s.owed
 	s.heritage, s.unreleased = heritage{Inherited: b.facts.View.Inherited, Outdated: true, Held: queued > 0}, nil
 	if b.touchTerms(s); s.Held {

@@ -23,6 +23,7 @@ func (b *Broker) retain(message *brokerlink.Message, it *item) bool {
 	}
 	if len(message.Payload) > 0 {
 		b.store.hold(it)
+		b.noteExpiry(it)
 		b.store.insert(retainedTable, message.Topic, it.append(nil))
 	}
 	return true

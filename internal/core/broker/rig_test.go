@@ -38,20 +38,26 @@ func (s *tables) BrokerPage(table record.BrokerTable, from []byte, n, _ int) (pa
 
 // rig runs a Broker and its Links, with a log and streams that a test moves on by hand.
 type rig struct {
-	t       *testing.T
-	saved   tables
-	stored  int64
-	reports []string
-	facts   Facts
-	broker  *Broker
-	unsaved []*Proposal
-	hosts   []*host
+	t     *testing.T
+	saved tables
+	// stored is the broker's part of the Body, and others the rest.
+	stored, others int64
+	reports        []string
+	facts          Facts
+	broker         *Broker
+	unsaved        []*Proposal
+	hosts          []*host
 }
 
 // noProgram is that of a Body which has none.
 type noProgram struct {
 	Program
+	rig  *rig
 	meta *judge.Metadata
+}
+
+func (p noProgram) Storage() (stored, room int64) {
+	return p.rig.stored + p.rig.others, p.rig.broker.limit()
 }
 
 func (p noProgram) Metadata() *judge.Metadata { return p.meta }
@@ -63,6 +69,8 @@ type host struct {
 	stream   *stream
 	conns    map[uint64]*conn
 	lastConn uint64
+	// away keeps it from its stream.
+	away bool
 }
 
 type stream struct{ up, down [][]byte }
@@ -76,6 +84,9 @@ type conn struct {
 	number uint64
 	orders []brokerlink.Order
 	closed bool
+	// Like a listener's, it holds back its events until it is accepted. If it is deaf, it does not end when the broker says so.
+	early          []byte
+	accepted, deaf bool
 }
 
 func newRig(t *testing.T) *rig {
@@ -87,7 +98,7 @@ func newRig(t *testing.T) *rig {
 		h := &host{rig: r, stream: &stream{}, conns: map[uint64]*conn{}}
 		h.link, r.hosts = brokerlink.New(id+1, h), append(r.hosts, h)
 	}
-	r.broker = New(&r.saved, noProgram{meta: new(judge.New(nil))}, r.facts)
+	r.broker = New(&r.saved, noProgram{rig: r, meta: new(judge.New(nil))}, r.facts)
 	return r
 }
 
@@ -97,7 +108,13 @@ func (h *host) Forgotten()             { h.restart() }
 
 func (h *host) Obey(order brokerlink.Order) {
 	if c := h.conns[order.Conn]; c != nil {
-		c.orders = append(c.orders, order)
+		switch c.orders = append(c.orders, order); {
+		case order.Kind == brokerlink.ConnAck:
+			c.accepted = true
+			h.link.Send(c.early)
+		case order.Kind == brokerlink.Disconnect && !c.deaf:
+			c.close()
+		}
 	}
 }
 
@@ -118,10 +135,10 @@ func (h *host) restart() {
 
 // sendUp and takeDown each move one message along the stream, and report whether there was one.
 func (h *host) sendUp() bool {
-	if h.link.HasWave() {
+	if h.link.Poll(h.rig.facts.Now); h.link.HasWave() {
 		h.stream.up = append(h.stream.up, h.link.AppendWave(nil))
 	}
-	return h.rig.pass(&h.stream.up, func(wave []byte) bool { return h.rig.broker.Take(h.stream, h.link.ID(), wave) })
+	return h.rig.pass(&h.stream.up, func(wave []byte) bool { return h.rig.broker.Take(h.stream, h.link.ID(), wave, h.rig.facts.Now) })
 }
 
 func (h *host) takeDown() bool { return h.rig.pass(&h.stream.down, h.link.Take) }
@@ -175,7 +192,7 @@ func (r *rig) elect() {
 	for _, h := range r.hosts {
 		h.cut()
 	}
-	r.broker, r.unsaved = New(&r.saved, noProgram{meta: new(judge.New(nil))}, r.facts), nil
+	r.broker, r.unsaved = New(&r.saved, noProgram{rig: r, meta: new(judge.New(nil))}, r.facts), nil
 }
 
 func (r *rig) tick(span time.Duration) {
@@ -188,7 +205,7 @@ func (r *rig) settle() {
 		busy = r.step()
 		busy = r.commit() || busy
 		for _, h := range r.hosts {
-			busy = h.sendUp() || h.takeDown() || busy
+			busy = !h.away && (h.sendUp() || h.takeDown()) || busy
 		}
 		if rounds > 100_000 {
 			r.t.Fatal("the broker never rests")
@@ -205,6 +222,7 @@ func (r *rig) wait(span time.Duration) {
 // checkEmpty shows that a broker without sessions and retained messages has let go of everything.
 func (r *rig) checkEmpty() {
 	r.t.Helper()
+	r.wait(time.Minute)
 	r.wait(time.Minute)
 	r.elect() // The first wave on a stream confirms every batch.
 	r.settle()
@@ -233,13 +251,22 @@ func (h *host) connect(hello brokerlink.Hello) *conn {
 }
 
 func (c *conn) send(kind brokerlink.EventKind, packet uint16, body []byte) {
-	if !c.closed {
-		c.host.link.Send(brokerlink.Event{Kind: kind, Conn: c.number, Packet: packet, Body: body}.Append(nil))
+	switch event := (brokerlink.Event{Kind: kind, Conn: c.number, Packet: packet, Body: body}); {
+	case c.closed:
+	case c.accepted || kind == brokerlink.Connect:
+		c.host.link.Send(event.Append(nil))
+	default:
+		c.early = event.Append(c.early)
 	}
 }
 
 func (c *conn) close() {
 	c.send(brokerlink.Close, 0, wire.MustJSON(brokerlink.Farewell{}))
+	c.closed = true
+}
+
+func (c *conn) leave() {
+	c.send(brokerlink.Close, 0, wire.MustJSON(brokerlink.Farewell{Orderly: true}))
 	c.closed = true
 }
 

@@ -35,6 +35,9 @@ func routeBytes(filter string) int { return len(filter) + 128*(2+strings.Count(f
 func levelsOf(filter string) []string { return strings.Split(mqtttopic.Unshared(filter), "/") }
 
 func (n *node) add(sub *subscription) {
+	if sub.session != nil && mqtttopic.Shared(sub.Text) {
+		sub.session.hasGroups = true
+	}
 	for _, level := range levelsOf(sub.Text) {
 		if n.children == nil {
 			n.children = map[string]*node{}
@@ -44,7 +47,7 @@ func (n *node) add(sub *subscription) {
 		}
 		n = n.children[level]
 	}
-	switch at := n.groupOf(sub); {
+	switch at := n.groupOf(sub.Text); {
 	case at >= 0:
 		n.groups[at].members = append(n.groups[at].members, sub)
 	case mqtttopic.Shared(sub.Text):
@@ -54,8 +57,21 @@ func (n *node) add(sub *subscription) {
 	}
 }
 
-func (n *node) groupOf(sub *subscription) int {
-	return slices.IndexFunc(n.groups, func(g *group) bool { return g.text == sub.Text })
+// group returns the one that a shared subscription names, or nil.
+func (n *node) group(text string) *group {
+	for _, level := range levelsOf(text) {
+		if n = n.children[level]; n == nil {
+			return nil
+		}
+	}
+	if at := n.groupOf(text); at >= 0 {
+		return n.groups[at]
+	}
+	return nil
+}
+
+func (n *node) groupOf(text string) int {
+	return slices.IndexFunc(n.groups, func(g *group) bool { return g.text == text })
 }
 
 // remove takes a subscription from the node so many levels down, and reports whether this one is then empty.
@@ -65,7 +81,7 @@ func (n *node) remove(sub *subscription, levels []string) (empty bool) {
 		if n.children[levels[0]].remove(sub, levels[1:]) {
 			delete(n.children, levels[0])
 		}
-	} else if at := n.groupOf(sub); at < 0 {
+	} else if at := n.groupOf(sub.Text); at < 0 {
 		n.subscriptions = slices.DeleteFunc(n.subscriptions, is)
 	} else if g := n.groups[at]; len(g.members) > 1 {
 		g.members = slices.DeleteFunc(g.members, is)

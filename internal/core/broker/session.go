@@ -32,6 +32,13 @@ type terms struct {
 	// Port is set if the session is a component's. Client is then its name.
 	Port *port `json:"port,omitempty"`
 	heritage
+	renewal
+	// Successor waits for the connection to end, and Former is set if that is all that is left of the session.
+	Successor *successor `json:"successor,omitempty"`
+	Former    *former    `json:"former,omitempty"`
+	// Newcomer is set if the latest connection found no session with its client id. LastListener had the one that ended at Since.
+	Newcomer     bool   `json:"newcomer,omitempty"`
+	LastListener uint64 `json:"last_listener,omitempty"`
 	// Stranded is set if the last connection was lost with its host.
 	Stranded bool `json:"stranded,omitempty"`
 	// Ended marks a session that no client can resume, and whose queues are being deleted.
@@ -52,8 +59,9 @@ type progress struct {
 	// stages has one for each item in flight. landed counts the items before those, and so gives their packet identifiers.
 	stages []stage
 	landed uint64
-	// unreleased holds, in order, the identifiers of the client's QoS 2 messages that it has not released.
-	unreleased []uint16
+	// stragglers are in order of place, and unreleased in order of packet identifier.
+	stragglers []straggler
+	unreleased []receipt
 	// dropped counts messages. The last unreported of them, the latest for this cause, are in no report yet.
 	dropped, unreported uint64
 	cause               string
@@ -65,16 +73,30 @@ type session struct {
 	progress
 	subscriptions map[string]*subscription
 	routeBytes    int
+	// hasGroups is set once it has had a shared subscription.
+	hasGroups bool
 
 	// listener has the connection. It is nil if there is none, or if the broker has forgotten that listener.
 	listener *listener
 	// unwritten weighs the deliveries that the socket has not taken.
 	unwritten int
+	// unsure counts the fleeting deliveries in the batches that its listener has not settled.
+	unsure int
 	// outstanding counts the items in flight that this connection has been sent, and owed those that it has not.
 	outstanding, owed int
 
 	// due is when the session's first timer is, and quietUntil when its next report may be made.
 	due, quietUntil time.Duration
+	// yieldBy is when a Successor stops waiting, and resubscribeBy when Dormant subscriptions end.
+	yieldBy, resubscribeBy time.Duration
+	// movedAt is when the client last took something from its queue, or that was empty.
+	movedAt time.Duration
+	// borrowed is the weight of its queue beyond its own part. hasBacklog is set if that may be a program's backlog.
+	borrowed   int64
+	hasBacklog bool
+	// owesGroups is set if the session is absent, and other members may now take what it has from its groups.
+	owesGroups bool
+	flood      flood
 	// match is what route has found for this session, if its id is that of the message in hand.
 	match item
 
@@ -124,7 +146,11 @@ func readSessions(st *store) []*session {
 func (b *Broker) loadSessions() {
 	byID := map[uint64]*session{}
 	for _, s := range readSessions(&b.store) {
-		if byID[s.id] = s; !s.Ended {
+		switch byID[s.id] = s; {
+		case s.Ended:
+		case s.Former != nil:
+			b.formers[s.name()] = append(b.formers[s.name()], s)
+		default:
 			b.sessions[s.name()] = s
 		}
 		if s.Port != nil && !s.Ended {
@@ -133,8 +159,10 @@ func (b *Broker) loadSessions() {
 		if s.listener = b.listener(s.Fence.Listener); s.listener != nil {
 			s.listener.sessions[s.Fence.Conn] = s
 		}
+		s.movedAt, s.resubscribeBy, s.hasBacklog = b.facts.Now, b.facts.Now+resubscribePatience, true
 		s.countStages()
 		b.inherit(s)
+		b.noteWill(s)
 		b.wake(s)
 	}
 	for _, pair := range b.store.allSaved(subscriptionTable) {
@@ -187,8 +215,12 @@ func (p *progress) encode() []byte {
 	data := p.flight.appendPlace(p.waiting.appendPlace(make([]byte, 0, 48+len(p.stages))))
 	data = wire.AppendBytes(wire.AppendUints(data, p.landed, p.dropped, p.unreported), p.replayFrom)
 	data = wire.AppendUints(wire.AppendBytes(wire.AppendBytes(data, p.cause), p.stages), uint64(len(p.unreleased)))
-	for _, packet := range p.unreleased {
-		data = wire.AppendUints(data, uint64(packet))
+	for _, r := range p.unreleased {
+		data = wire.AppendUints(data, uint64(r.packet), uint64(r.digest))
+	}
+	data = wire.AppendUints(data, uint64(len(p.stragglers)))
+	for _, g := range p.stragglers {
+		data = wire.AppendUints(data, uint64(g.packet), g.place)
 	}
 	return data
 }
@@ -200,7 +232,10 @@ func (p *progress) decode(data []byte) error {
 	p.landed, p.dropped, p.unreported, p.replayFrom = r.Uint(), r.Uint(), r.Uint(), string(r.Bytes())
 	p.cause, p.stages = string(r.Bytes()), slices.Clone(r.Bytes())
 	for range r.Count() {
-		p.unreleased = append(p.unreleased, uint16(r.Uint()))
+		p.unreleased = append(p.unreleased, receipt{uint16(r.Uint()), uint32(r.Uint())})
+	}
+	for range r.Count() {
+		p.stragglers = append(p.stragglers, straggler{uint16(r.Uint()), r.Uint()})
 	}
 	if len(p.stages) != p.flight.count {
 		r.Fail()

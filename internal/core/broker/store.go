@@ -19,7 +19,7 @@ import (
 const (
 	waitingTable                         = record.BrokerWaiting  // by session and number: a page of items that wait
 	flightTable                          = record.BrokerInFlight // by session and number: a page of items that are not acknowledged
-	totalsTable       record.BrokerTable = iota + 1              // one key: the last id, and the bytes stored
+	totalsTable       record.BrokerTable = iota + 1              // one key: the last id, the bytes stored, and the first expiry of a retained message
 	listenerTable                                                // by listener: how far its events and batches have come
 	batchTable                                                   // by listener and number: orders that are not confirmed
 	sessionTable                                                 // by session: its terms, in JSON

@@ -20,19 +20,14 @@ func (b *Broker) tend(s *session) {
 	s.due = timing.Never
 	switch {
 	case s.Ended:
+	case s.Former != nil:
+		if s.listener == nil {
+			b.endFormer(s)
+		}
 	case s.Port != nil:
 		b.catchUp(s)
-	case !s.connected():
-		b.ageAbsent(s)
-	case s.listener == nil:
-		b.disconnect(s)
-	case !b.admits(&s.Hello):
-		b.expel(s, brokerlink.NotAuthorized)
 	default:
-		b.catchUp(s)
-	}
-	if !s.Ended && b.userOf(s) == nil {
-		b.end(s)
+		b.tendClient(s)
 	}
 	switch {
 	case s.Ended:
@@ -42,6 +37,33 @@ func (b *Broker) tend(s *session) {
 	default:
 		b.report(s)
 	}
+}
+
+func (b *Broker) tendClient(s *session) {
+	switch {
+	case !s.connected():
+		b.ageAbsent(s)
+	case s.Successor != nil:
+		b.awaitYield(s)
+	case s.listener == nil:
+		b.disconnect(s, true)
+	case !b.admits(&s.Hello):
+		b.expel(s, brokerlink.NotAuthorized)
+	default:
+		b.awaitResubscription(s)
+		b.catchUp(s)
+	}
+	if !s.Ended && !s.connected() && b.userOf(s) == nil {
+		b.end(s)
+	}
+	if s.Ended {
+		return
+	}
+	if !s.connected() {
+		b.handBack(s)
+	}
+	b.sweepQueue(s)
+	b.reclaim(s)
 }
 
 func (b *Broker) setTimer(s *session, due time.Duration) {
@@ -69,6 +91,10 @@ func (b *Broker) wakeEach(chosen func(*session) bool) {
 			list = append(list, s)
 		}
 	}
+	b.wakeInOrder(list)
+}
+
+func (b *Broker) wakeInOrder(list []*session) {
 	slices.SortFunc(list, func(x, y *session) int { return cmp.Compare(x.id, y.id) })
 	for _, s := range list {
 		b.wake(s)
@@ -99,10 +125,6 @@ func (b *Broker) hasPassed(s *session, seconds uint32) bool {
 	return false
 }
 
-func (b *Broker) expired(it *item) bool {
-	return it.expires != view.Noted{} && b.until(it.expires) <= 0
-}
-
 // drop counts a message that a session has lost or was refused. The cause goes on from "dropped 3 messages".
 func (b *Broker) drop(s *session, cause string) {
 	if s.unreported == 0 {
@@ -117,14 +139,17 @@ func (b *Broker) report(s *session) {
 	if s.unreported == 0 {
 		return
 	}
-	what := "1 message"
-	if s.unreported > 1 {
-		what = fmt.Sprintf("%d messages", s.unreported)
-	}
-	b.reports = append(b.reports, fmt.Sprintf("%s: dropped %s %s", s.describe(), what, s.cause))
+	b.reports = append(b.reports, fmt.Sprintf("%s: dropped %s %s", s.describe(), messages(s.unreported), s.cause))
 	s.unreported, s.cause, s.quietUntil = 0, "", b.facts.Now+reportGap
 	b.touch(s)
 	b.hurry()
+}
+
+func messages[N int | uint64](count N) string {
+	if count == 1 {
+		return "1 message"
+	}
+	return fmt.Sprintf("%d messages", count)
 }
 
 func (s *session) describe() string {

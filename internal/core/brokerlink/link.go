@@ -6,6 +6,9 @@
 package brokerlink
 
 import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -38,6 +41,28 @@ type Link struct {
 	// received numbers the last batch, and unconfirmed weighs those that no wave has confirmed yet.
 	received    uint64
 	unconfirmed int
+	// A batch is settled at once unless it is fleeting, or behind one that is. fleeting numbers the last such batch.
+	// Those up to settling will be settled at settleAt, and told is what the last wave gave as settled.
+	fleeting, settled, settling, told uint64
+	settleAt                          time.Duration
+}
+
+// settleDelay is ample time for a delivery to leave its host. If that fails sooner, the broker still has the batch, and reports what it held.
+const settleDelay = 100 * time.Millisecond
+
+// Poll settles the batches whose time has come, and returns when it must be called again.
+func (l *Link) Poll(now time.Duration) time.Duration {
+	if l.settling > l.settled && now >= l.settleAt {
+		l.settled, l.unconfirmed = l.settling, confirmBytes
+	}
+	if l.fleeting <= l.settled {
+		l.settled = l.received
+		return timing.Never
+	}
+	if l.settling <= l.settled {
+		l.settling, l.settleAt = l.received, now+settleDelay
+	}
+	return l.settleAt
 }
 
 // confirmBytes of batches are worth a wave of their own, so that the broker can delete them.
@@ -54,18 +79,18 @@ func (l *Link) Send(events []byte) { l.unsaved = append(l.unsaved, events...) }
 
 // HasWave reports whether there is something to put on the leader stream.
 func (l *Link) HasWave() bool {
-	return !l.forgotten && (!l.greeted || l.known && l.sent < len(l.unsaved) || l.unconfirmed >= confirmBytes)
+	return !l.forgotten && (!l.greeted || l.known && l.sent < len(l.unsaved) || l.unconfirmed >= confirmBytes && l.settled > l.told)
 }
 
 // AppendWave encodes the next wave, which the caller must put on the leader stream.
 func (l *Link) AppendWave(dst []byte) []byte {
-	wave := Wave{Known: l.known, Received: l.received, After: l.taken}
+	wave := Wave{Known: l.known, Received: l.received, Settled: l.settled, After: l.taken}
 	// Events wait until the broker knows the listener. Otherwise a broker that had taken them, and then
 	// forgotten the listener, would take them again as those of a new one.
 	if l.known {
 		wave.Events, l.sent = l.unsaved[l.sent:], len(l.unsaved)
 	}
-	l.greeted, l.unconfirmed = true, 0
+	l.greeted, l.unconfirmed, l.told = true, 0, l.settled
 	return wave.Append(dst)
 }
 
@@ -100,7 +125,9 @@ func (l *Link) Take(data []byte) bool {
 	l.known = true
 	l.setLinked(true)
 	for order := range batch.each() {
-		l.listener.Obey(order)
+		if l.listener.Obey(order); order.IsFleeting() {
+			l.fleeting = batch.Number
+		}
 	}
 	r := wire.NewReader(l.unsaved[:l.sent])
 	for ; l.taken < batch.Taken && r.More(); l.taken++ {

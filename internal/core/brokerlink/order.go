@@ -1,6 +1,8 @@
 package brokerlink
 
 import (
+	"time"
+
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -22,7 +24,13 @@ const (
 	// Overtaken answers a Connect that another of the same client has passed on its way. The listener
 	// asks again if the client still waits.
 	Overtaken
+	// Rest has the listener take no more messages from a connection until Resume, or for LongestRest. Neither is a packet.
+	Rest
+	Resume
 )
+
+// LongestRest keeps a client that is held back from missing its pings, and makes up for a Resume that an election has lost.
+const LongestRest = time.Second
 
 // The reason codes of MQTT 5 that the broker gives. A listener translates them for older clients.
 const (
@@ -37,6 +45,7 @@ const (
 	UnknownPacketID   = 0x92
 	TooManyUnreleased = 0x93
 	QuotaExceeded     = 0x97
+	Administrative    = 0x98
 )
 
 // Order is one packet that the broker has a listener send.
@@ -67,6 +76,9 @@ func (o *Order) Code() byte {
 	}
 	return o.Codes[0]
 }
+
+// IsFleeting reports whether the order delivers a message that nothing would bring again, were its connection lost.
+func (o *Order) IsFleeting() bool { return o.Kind == Deliver && o.QoS == 0 && !o.Retain }
 
 // Append encodes the order.
 func (o *Order) Append(dst []byte) []byte {

@@ -12,6 +12,8 @@ type Wave struct {
 	Known bool
 	// Received is the Number of the last Batch that has come.
 	Received uint64
+	// Settled is that of the last one that the broker may delete.
+	Settled uint64
 	// After counts the events that the listener knows to be saved. On each leader stream, Events start from there and then go on in order.
 	After  uint64
 	Events []byte
@@ -19,13 +21,13 @@ type Wave struct {
 
 // Append encodes the wave.
 func (w Wave) Append(dst []byte) []byte {
-	return append(wire.AppendUints(wire.AppendBool(dst, w.Known), w.Received, w.After), w.Events...)
+	return append(wire.AppendUints(wire.AppendBool(dst, w.Known), w.Received, w.Settled, w.After), w.Events...)
 }
 
 // ReadWave reads what Append wrote.
 func ReadWave(data []byte) (w Wave, ok bool) {
 	r := wire.NewReader(data)
-	w = Wave{Known: r.Bool(), Received: r.Uint(), After: r.Uint(), Events: r.Rest()}
+	w = Wave{Known: r.Bool(), Received: r.Uint(), Settled: r.Uint(), After: r.Uint(), Events: r.Rest()}
 	return w, r.Err() == nil
 }
 

@@ -50,7 +50,7 @@ func (link *streamServer) take(kind, number uint64, payload []byte) bool {
 			l.linger(link, number, payload)
 		}
 	case msg.UpBroker:
-		return l.runningBroker().Take(link, number, payload)
+		return l.runningBroker().Take(link, number, payload, l.member.Now)
 	case msg.UpFollow:
 		request, ok := msg.Decode[msg.FollowRequest](payload)
 		l.follow(link, number, request)

@@ -1,10 +1,14 @@
 package shape
 
-// BrokerUse says what a component wants of the Body's MQTT broker. An effect's values say all that it needs.
+import "time"
+
+// BrokerUse says what a component wants of the Body's MQTT broker.
 type BrokerUse struct {
 	// Filters are a source's topics. With Retained, it also gets the messages that were retained before it had a filter.
 	Filters  []string `json:"filters,omitempty"`
 	Retained bool     `json:"retained,omitempty"`
+	// Expiry, unless it is 0, is how old an effect's value may be when it goes to a subscriber.
+	Expiry time.Duration `json:"expiry,omitempty"`
 }
 
 // The types of the values that the broker writes to such a source's inbox, and reads from such an effect's outbox.

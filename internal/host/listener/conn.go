@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/mochi-mqtt/server/v2/packets"
@@ -48,6 +49,8 @@ type conn struct {
 	ownAliases ownAliases
 	// unanswered has a token for each reply that the writer owes.
 	unanswered chan struct{}
+	// yielding is set once the client has a later connection. It is when this one is no longer read.
+	yielding atomic.Pointer[time.Time]
 }
 
 func newConn(socket net.Conn) *conn {
@@ -61,12 +64,14 @@ type timely struct {
 }
 
 func (c timely) Read(p []byte) (n int, err error) {
-	if c.silence == 0 {
-		return c.socket.Read(p)
-	}
 	// After a pause of this host the deadline has passed, although the client's packets are waiting.
 	for _, patience := range [...]time.Duration{c.silence, secondLook} {
-		_ = c.socket.SetReadDeadline(time.Now().Add(patience))
+		if c.silence > 0 {
+			_ = c.socket.SetReadDeadline(time.Now().Add(patience))
+		}
+		if until := c.yielding.Load(); until != nil {
+			return c.readLastWords(p, *until)
+		}
 		if n, err = c.socket.Read(p); !errors.Is(err, os.ErrDeadlineExceeded) {
 			return n, err
 		}
@@ -90,7 +95,7 @@ func (c *conn) hangUp() {
 
 // run serves an admitted client until its connection ends. It reports true if the broker must be asked again.
 func (c *conn) run(h *hub, hello *brokerlink.Hello) (again bool) {
-	ch := h.open(c.part)
+	ch := h.open(c.part, c.yield)
 	defer ch.close()
 	if ch.send(brokerlink.Connect, 0, wire.MustJSON(hello)) != nil {
 		return true

@@ -1,9 +1,11 @@
 package listener
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -20,6 +22,7 @@ const connCredit, hubCredit = 64 << 10, 2 * maxPacketBytes
 // hub joins connections to one brokerlink.Link. It ends with its member, or when the broker has forgotten it, and they end with it.
 type hub struct {
 	run    *host.MemberRun
+	parent context.Context
 	ctx    context.Context
 	end    context.CancelFunc
 	credit *semaphore.Weighted
@@ -35,7 +38,7 @@ type hub struct {
 }
 
 func newHub(parent context.Context, run *host.MemberRun) *hub {
-	h := &hub{run: run, credit: semaphore.NewWeighted(hubCredit), channels: map[uint64]*channel{}}
+	h := &hub{run: run, parent: parent, credit: semaphore.NewWeighted(hubCredit), channels: map[uint64]*channel{}}
 	h.ctx, h.end = context.WithCancel(parent)
 	run.Do(func(m *body.Member) { h.link = m.LinkToBroker(h) })
 	go func() {
@@ -57,15 +60,19 @@ type channel struct {
 	stirred chan struct{}
 	// part is called when the broker ends the connection, since its writer may be blocked.
 	part func()
+	// yield is called in its place if the client has a later connection.
+	yield func()
 	// orders are guarded by the hub's lock. The broker's window bounds the deliveries among them.
 	orders []brokerlink.Order
+	// rest, while the broker holds the client's messages back, is closed when it no longer does.
+	rest atomic.Pointer[chan struct{}]
 }
 
-func (h *hub) open(part func()) *channel {
+func (h *hub) open(part, yield func()) *channel {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.lastConn++
-	ch := &channel{hub: h, number: h.lastConn, part: part, credit: semaphore.NewWeighted(connCredit), stirred: make(chan struct{}, 1)}
+	ch := &channel{hub: h, number: h.lastConn, part: part, yield: yield, credit: semaphore.NewWeighted(connCredit), stirred: make(chan struct{}, 1)}
 	h.channels[ch.number] = ch
 	return ch
 }
@@ -88,7 +95,11 @@ func (ch *channel) send(kind brokerlink.EventKind, packet uint16, content []byte
 		h.Obey(brokerlink.Order{Kind: brokerlink.PingResp, Conn: ch.number})
 		return nil
 	}
-	if err := ch.credit.Acquire(h.ctx, cost(e, connCredit)); err != nil {
+	if kind == brokerlink.Publish {
+		ch.awaitResume()
+	}
+	// Sockets close as soon as the listener does, which may be before h.ctx has ended. The broker must not take that for their clients' doing.
+	if err := cmp.Or(h.parent.Err(), ch.credit.Acquire(h.ctx, cost(e, connCredit))); err != nil {
 		return err
 	}
 	if err := h.credit.Acquire(h.ctx, cost(e, hubCredit)); err != nil {
@@ -105,6 +116,22 @@ func (ch *channel) send(kind brokerlink.EventKind, packet uint16, content []byte
 		h.run.Do(h.flush)
 	}
 	return nil
+}
+
+func (ch *channel) awaitResume() {
+	if rest := ch.rest.Load(); rest != nil {
+		select {
+		case <-*rest:
+		case <-time.After(brokerlink.LongestRest):
+			ch.rest.CompareAndSwap(rest, nil)
+		}
+	}
+}
+
+func (ch *channel) resume() {
+	if rest := ch.rest.Swap(nil); rest != nil {
+		close(*rest)
+	}
 }
 
 // isSettled reports whether the broker is in reach, and has saved and answered all of the connection's events.
@@ -148,13 +175,26 @@ func (ch *channel) stir() {
 func (h *hub) Obey(order brokerlink.Order) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if ch := h.channels[order.Conn]; ch != nil {
-		if ch.orders = append(ch.orders, order); len(ch.orders) == 1 {
-			ch.stir()
-		}
-		if order.Kind == brokerlink.Disconnect {
-			ch.part()
-		}
+	ch := h.channels[order.Conn]
+	switch {
+	case ch == nil:
+		return
+	case order.Kind == brokerlink.Rest:
+		ch.rest.CompareAndSwap(nil, new(make(chan struct{})))
+		return
+	case order.Kind == brokerlink.Resume:
+		ch.resume()
+		return
+	case order.Kind == brokerlink.Disconnect && order.Code() == brokerlink.TakenOver:
+		ch.resume()
+		ch.yield()
+		return
+	case order.Kind == brokerlink.Disconnect:
+		ch.resume()
+		ch.part()
+	}
+	if ch.orders = append(ch.orders, order); len(ch.orders) == 1 {
+		ch.stir()
 	}
 }
 

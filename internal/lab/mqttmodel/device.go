@@ -1,136 +1,193 @@
-// Package mqttmodel is an MQTT client without I/O, for simulations. It speaks the events and orders of package
-// brokerlink, and checks the broker's promises in all that it receives.
 package mqttmodel
 
 import (
-	"bytes"
 	"fmt"
-	"math"
 	"slices"
-	"strconv"
+	"strings"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
-	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
-// Send passes an event to the broker, on one connection.
-type Send func(kind brokerlink.EventKind, packet uint16, body []byte)
+// device has a lasting session. It publishes 1, 2, 3 and so on, and subscribes to every topic.
+// Its connection number k announces itself with 2k on its state topic, and has 2k+1 there as its will.
+type device struct {
+	connection
+	home        *Home
+	name, topic string
+	qos         byte
+	subscribed  bool
+	// connections counts its CONNECTs, and accepted has those that were answered.
+	connections int
+	accepted    map[int]bool
 
-// Device has a lasting session. It publishes 1, 2, 3 and so on under its name, and subscribes to every topic.
-type Device struct {
-	Name string
-	qos  byte
-	send Send
-	// ready is set once the present connection has had its CONNACK, and subscribed once any has had a SUBACK.
-	ready, subscribed bool
-
-	// published is the last number, which is also its packet identifier.
-	published uint16
-	// unacknowledged holds its numbers in order, and receipted those that have had a PUBREC.
-	unacknowledged []uint16
-	receipted      map[uint16]bool
+	// published is the last number, and acknowledged the highest that the broker has taken.
+	published, acknowledged int
+	unacknowledged          []*publication
 	// held has the broker's QoS 2 identifiers until their PUBREL, and highest the last number on each topic.
 	held    map[uint16]bool
 	highest map[string]int
+	wills   map[string]bool
 }
 
-// New returns a Device that publishes at QoS 1 or 2.
-func New(name string, qos byte) *Device {
-	return &Device{Name: name, qos: qos, receipted: map[uint16]bool{}, held: map[uint16]bool{}, highest: map[string]int{}}
+type publication struct {
+	n         int
+	receipted bool
+	// barred, unless it is nil, says whether the only host that has had the message is still without a majority.
+	barred func() bool
 }
 
-// Connect starts a connection. The caller gives Take no more orders of an earlier one.
-// It never counts as overtaken, so a late one can evict a later one, as it could if its host had not seen the client hang up.
-func (d *Device) Connect(send Send, receiveMaximum uint16) {
-	d.send, d.ready = send, false
-	send(brokerlink.Connect, 0, wire.MustJSON(brokerlink.Hello{Client: d.Name, Asked: math.MaxInt64, Expiry: brokerlink.Forever, ReceiveMaximum: receiveMaximum}))
+func (p *publication) packet() uint16 { return uint16(p.n%(subscribePacket-1) + 1) }
+
+func newDevice(h *Home, name string, qos byte) *device {
+	return &device{
+		home: h, name: name, topic: fmt.Sprintf("qos%d/%s", qos, name), qos: qos,
+		accepted: map[int]bool{}, held: map[uint16]bool{}, highest: map[string]int{}, wills: map[string]bool{},
+	}
 }
 
-// Subscribed reports whether the device is owed all that is published from now on.
-func (d *Device) Subscribed() bool { return d.subscribed }
+func (d *device) stateTopic() string { return "state/" + d.name }
 
-// Published counts its messages.
-func (d *Device) Published() int { return int(d.published) }
+func (d *device) Connect(line Line) {
+	d.connections++
+	d.connect(line, brokerlink.Hello{
+		Client: d.name, Expiry: brokerlink.Forever, Version5: true, ReceiveMaximum: [...]uint16{0, 8, 0, 1, 0, 3}[d.connections%6],
+		Will: encode(d.stateTopic(), 2, true, 2*d.connections+1),
+	})
+}
 
 // maxUnacknowledged is how far a device runs ahead of the broker.
 const maxUnacknowledged = 20
 
-// Publish sends the next number, if the device is connected and has room.
-func (d *Device) Publish() {
-	if d.ready && len(d.unacknowledged) < maxUnacknowledged {
+func (d *device) Act() bool {
+	if !d.home.Quiet && d.home.listening() && len(d.unacknowledged) < maxUnacknowledged {
 		d.published++
-		d.unacknowledged = append(d.unacknowledged, d.published)
-		d.transmit(d.published)
+		p := &publication{n: d.published, barred: d.home.judge.Barred(d.Host)}
+		d.unacknowledged = append(d.unacknowledged, p)
+		d.transmit(p)
+	}
+	return true
+}
+
+func (d *device) transmit(p *publication) {
+	if p.receipted {
+		d.Send(brokerlink.Release, p.packet(), nil)
+	} else {
+		d.Send(brokerlink.Publish, p.packet(), encode(d.topic, d.qos, true, p.n))
 	}
 }
 
-func (d *Device) transmit(n uint16) {
-	if d.receipted[n] {
-		d.send(brokerlink.Release, n, nil)
-		return
-	}
-	payload := fmt.Appendf(nil, "%*d", int(n%3)*300, n) // The broker stores every third apart, as large.
-	d.send(brokerlink.Publish, n, brokerlink.Message{Topic: d.Name, QoS: d.qos, Payload: payload}.Encode())
-}
-
-// Take handles one packet, and returns an error if that breaks a promise. It leaves a Disconnect to the caller.
-func (d *Device) Take(o brokerlink.Order) error {
+func (d *device) Take(o brokerlink.Order) {
 	switch o.Kind {
 	case brokerlink.ConnAck:
-		return d.resume(o)
+		d.resume(o)
 	case brokerlink.SubAck:
 		d.subscribed = true
-	case brokerlink.PubRec:
-		d.receipted[o.Packet] = true
-		d.transmit(o.Packet)
-	case brokerlink.PubAck, brokerlink.PubComp:
-		d.unacknowledged = slices.DeleteFunc(d.unacknowledged, func(n uint16) bool { return n == o.Packet })
+	case brokerlink.PubAck, brokerlink.PubRec, brokerlink.PubComp:
+		d.takeAnswer(o)
 	case brokerlink.PubRel:
 		delete(d.held, o.Packet)
-		d.send(brokerlink.Complete, o.Packet, nil)
+		d.Send(brokerlink.Complete, o.Packet, nil)
 	case brokerlink.Deliver:
-		return d.receive(o)
+		if topic, n := d.read(o); o.QoS < 2 || !d.held[o.Packet] {
+			d.held[o.Packet] = d.held[o.Packet] || o.QoS == 2
+			d.receive(topic, n, o)
+		}
 	}
-	return nil
 }
 
-func (d *Device) resume(connAck brokerlink.Order) error {
-	if connAck.Code() != brokerlink.Success || d.subscribed && !connAck.Again {
-		return fmt.Errorf("%s was refused or has lost its session, with code %#x", d.Name, connAck.Code())
+func (d *device) resume(connAck brokerlink.Order) {
+	if d.subscribed && !connAck.Again {
+		d.home.judge.Report(history.Missing, "mqtt: %s has lost its session", d.name)
 	}
-	if d.ready = true; !d.subscribed {
-		d.send(brokerlink.Subscribe, 1, wire.MustJSON([]brokerlink.Filter{{Text: "#", QoS: 2}}))
+	if d.accepted[d.connections] = true; !d.subscribed {
+		d.subscribe(2, "#")
 	}
-	for _, n := range d.unacknowledged {
-		d.transmit(n)
+	for _, p := range d.unacknowledged {
+		p.barred = nil
+		d.transmit(p)
 	}
-	return nil
+	d.Send(brokerlink.Publish, 0, encode(d.stateTopic(), 0, true, 2*d.connections))
 }
 
-func (d *Device) receive(o brokerlink.Order) error {
-	d.send(brokerlink.Written, 0, wire.AppendUints(nil, uint64(brokerlink.Weight(len(o.Message)))))
-	if o.QoS == 1 {
-		d.send(brokerlink.Complete, o.Packet, nil)
-	} else if d.send(brokerlink.Receive, o.Packet, nil); d.held[o.Packet] {
-		return nil
+func (d *device) takeAnswer(o brokerlink.Order) {
+	i := slices.IndexFunc(d.unacknowledged, func(p *publication) bool { return p.packet() == o.Packet })
+	if i < 0 {
+		d.home.judge.Report(history.Phantom, "mqtt: %s got an answer for packet %d, which it had not sent", d.name, o.Packet)
+		return
 	}
-	d.held[o.Packet] = o.QoS == 2
-	m, _ := brokerlink.DecodeMessage(o.Message)
-	n, err := strconv.Atoi(string(bytes.TrimSpace(m.Payload)))
-	if highest := d.highest[m.Topic]; err != nil || n > highest+1 || o.QoS == 2 && n <= highest {
-		return fmt.Errorf("%s got %d after %d from %q, at QoS %d", d.Name, n, highest, m.Topic, o.QoS)
+	p := d.unacknowledged[i]
+	switch {
+	case p.barred != nil && p.barred():
+		d.home.judge.Report(history.Minority, "mqtt: %s acknowledged number %d of %s without a majority", d.Host, p.n, d.name)
+	case o.Kind != brokerlink.PubComp && o.Code() >= brokerlink.FirstFailure:
+		d.home.judge.Report(history.FalseRefusal, "mqtt: number %d of %s was refused with %#x", p.n, d.name, o.Code())
 	}
-	d.highest[m.Topic] = max(d.highest[m.Topic], n)
-	return nil
+	if d.acknowledged = max(d.acknowledged, p.n); o.Kind == brokerlink.PubRec {
+		p.receipted = true
+		d.transmit(p)
+	} else {
+		d.unacknowledged = slices.Delete(d.unacknowledged, i, i+1)
+	}
 }
 
-// Unfinished returns nil once every message is acknowledged, and every device has it.
-func Unfinished(devices []*Device) error {
-	for _, d := range devices {
-		for _, from := range devices {
-			if d.highest[from.Name] != from.Published() || len(from.unacknowledged) > 0 {
-				return fmt.Errorf("%s got %d of %d from %s, which still waits for %v", d.Name, d.highest[from.Name], from.published, from.Name, from.unacknowledged)
+func (d *device) receive(topic string, n int, o brokerlink.Order) {
+	from, highest := d.home.deviceOn(topic), d.highest[topic]
+	rule := history.Rule("")
+	switch state := strings.HasPrefix(topic, "state/"); {
+	case state && o.Retain: // Before it has heard that it is subscribed, a device may subscribe again.
+		return
+	case n < 0 || from == nil && topic != mayflyTopic:
+		rule = history.Phantom
+	case state || from == nil:
+		rule = d.judgeState(from, topic, n)
+	case n > from.published:
+		rule = history.Phantom
+	case n > highest+1:
+		rule = history.Missing
+	case n <= highest && from.qos == 2:
+		rule = history.Repeated
+	}
+	if d.highest[topic] = max(highest, n); rule != "" {
+		d.home.judge.Report(rule, "mqtt: %s got %d after %d on %s, at QoS %d", d.name, n, highest, topic, o.QoS)
+	}
+}
+
+// judgeState checks that no will comes twice, and that nothing follows a later connection's birth message. A CONNECT that its
+// device gave up on can reach the broker late, so the will of such a one may come at any time.
+func (d *device) judgeState(from *device, topic string, n int) history.Rule {
+	if key := fmt.Sprint(topic, " ", n); from == nil || n%2 == 1 {
+		if d.wills[key] {
+			return history.Repeated
+		}
+		d.wills[key] = true
+	}
+	if from == nil || !from.accepted[n/2] {
+		return ""
+	}
+	last := d.highest["accepted "+topic]
+	if d.highest["accepted "+topic] = n; n <= last {
+		return history.Sequence
+	}
+	return ""
+}
+
+// lacks names something that the device is owed, and has not got.
+func (d *device) lacks() error {
+	for _, from := range d.home.devices {
+		topics := []string{from.topic}
+		if d.home.program && from.qos == 2 {
+			topics = append(topics, "tally/"+from.topic)
+		}
+		for _, topic := range topics {
+			if d.highest[topic] != from.published {
+				return fmt.Errorf("%s got %d of %d on %s", d.name, d.highest[topic], from.published, topic)
 			}
+		}
+	}
+	for _, n := range d.home.mayfly.accepted {
+		if !d.wills[fmt.Sprint(mayflyTopic, " ", n)] {
+			return fmt.Errorf("%s has not got the will of mayfly %d", d.name, n)
 		}
 	}
 	return nil

@@ -23,6 +23,8 @@ type Config struct {
 	Seed uint64
 	// Story is one of Stories, or empty for the seed to choose.
 	Story string
+	// MQTT adds a home's clients and a program to the Body's broker.
+	MQTT bool
 	// Trace, unless nil, gets a line for each event of note.
 	Trace io.Writer
 	// adjust, unless nil, changes the world that was drawn, before the Body is founded.
@@ -172,6 +174,9 @@ func runStory(config Config, choose func(*world) story) (result Result) {
 		result.Elapsed = w.now
 	}()
 	s := choose(w)
+	if play := s.play; config.MQTT {
+		s.play = func(w *world) { w.withMQTT(play) }
+	}
 	w.lax = config.Seed%2 == 1 && slices.Contains(Stories(), s.name)
 	w.tell(s)
 	return result

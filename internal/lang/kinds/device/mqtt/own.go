@@ -76,7 +76,7 @@ type ownOutput struct {
 const maxOwnPayload = 4<<20 - 128<<10
 
 func buildOwnOut(b component.Builder) component.Processor {
-	refuseOutsideAttributes(b, "unconfirmed", "repeatable", "parallel", "claim_ahead", "expiry")
+	refuseOutsideAttributes(b, "unconfirmed", "repeatable", "parallel", "claim_ahead")
 	from := b.From()
 	device.OneOf(b, "topic")
 	out := ownOutput{
@@ -86,7 +86,7 @@ func buildOwnOut(b component.Builder) component.Processor {
 	if out.qos < 0 || out.qos > 2 {
 		b.Fail("qos", "qos is 0, 1 or 2")
 	}
-	b.(brokerBuilder).UseBroker(shape.BrokerUse{}, nil, ownPublications.Type())
+	b.(brokerBuilder).UseBroker(shape.BrokerUse{Expiry: device.Span(b, "expiry", 0)}, nil, ownPublications.Type())
 	return out
 }
 

@@ -9,15 +9,11 @@ import (
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
-
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // journal/bugs/broker-takeover-drops-last-words.md
 func TestAMessageThatASlowHostHoldsOutlastsItsClientsNextConnection(t *testing.T) {
-	if t.Parallel(); known.Bug(t, `got "second" on button, want "first"`) {
-		return
-	}
+	t.Parallel()
 	hosts := openBrokerHosts(t, 3)
 	leader := awaitWhole(t, hosts)
 	slow := hosts[(slices.Index(hosts, leader)+1)%3]
@@ -39,9 +35,7 @@ func TestAMessageThatASlowHostHoldsOutlastsItsClientsNextConnection(t *testing.T
 
 // journal/bugs/broker-output-overflows-subscriber.md
 func TestAnOutputsBacklogWaitsForAConnectedSubscriber(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "on panel, want") {
-		return
-	}
+	t.Parallel()
 	h := openBrokerHosts(t, 1)[0]
 	succeed(t, "set", "limit", "16MiB", "--dir", h.dir)
 	succeed(t, "deploy", "--dir", h.dir, write(t, "panel.hcl", "input \"in\" { type = string }\nmqtt_out \"panel\" {\n from = in\n topic = \"panel\"\n}"))

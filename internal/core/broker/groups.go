@@ -1,0 +1,90 @@
+package broker
+
+import (
+	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
+)
+
+// passOn gives an item that came by a shared subscription to another member, and reports whether it could.
+// That must be one in reach, unless the item has nowhere else to wait.
+func (b *Broker) passOn(from *session, it *item) bool {
+	if it.group == "" {
+		return false
+	}
+	g := b.routes.group(it.group)
+	if g == nil {
+		return false
+	}
+	message, _ := brokerlink.DecodeMessage(b.store.messageOf(it))
+	sub := g.choose(func(s *session) bool {
+		return s != from && (s.inReach() || from.Ended && it.qos > 0) && b.mayRead(s, message.Topic)
+	})
+	if sub == nil {
+		return false
+	}
+	share := *it
+	share.qos, share.retain, share.identifiers = 0, false, nil
+	share.widen(sub, &message)
+	b.offer(sub.session, &share)
+	return true
+}
+
+// mayPassOn reports whether an item in flight may go to another member. At QoS 2 that could double it.
+func mayPassOn(it *item, st stage) bool { return st&^owed == sent && it.qos == 1 }
+
+// handBack passes on what an absent session has from its groups.
+func (b *Broker) handBack(s *session) {
+	if !s.owesGroups {
+		return
+	}
+	b.touch(s)
+	for i, it := range s.flight.all() {
+		if mayPassOn(&it, s.stages[i]) && b.passOn(s, &it) {
+			s.setStage(i, done)
+		}
+	}
+	s.land()
+	for s.waiting.count > 0 {
+		if b.tired() {
+			b.wake(s)
+			return
+		}
+		if it, _ := s.waiting.front(); !b.passOn(s, &it) {
+			break
+		}
+		s.waiting.pop()
+	}
+	// The rest is behind a message that must stay. Going once round the queue keeps its order only if that is done in one step.
+	if s.owesGroups = false; s.waiting.count > maxSifted {
+		return
+	}
+	for range s.waiting.count {
+		if it, _ := s.waiting.front(); !b.passOn(s, &it) {
+			s.waiting.push(&it)
+		}
+		s.waiting.pop()
+	}
+}
+
+// rouseGroups has the absent members of some sessions' groups hand back what they have. That includes those sessions, if they are absent.
+func (b *Broker) rouseGroups(sessions ...*session) {
+	var absent []*session
+	seen := map[string]bool{}
+	for _, s := range sessions {
+		if !s.hasGroups {
+			continue
+		}
+		for text := range s.subscriptions {
+			if seen[text] || !mqtttopic.Shared(text) {
+				continue
+			}
+			seen[text] = true
+			for _, member := range b.routes.group(text).members {
+				if m := member.session; !m.connected() && m.waiting.count+m.flight.count > 0 {
+					m.owesGroups, absent = true, append(absent, m)
+				}
+			}
+		}
+	}
+	b.wakeInOrder(absent)
+}

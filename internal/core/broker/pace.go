@@ -1,0 +1,85 @@
+package broker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+)
+
+// The program is the one subscriber that publishers wait for, as its other inputs' senders do. A client that floods an
+// input which is behind is read more slowly, and a message that a full input could only drop is refused.
+
+// flood is how much a session has sent to inputs that are behind, since some moment.
+type flood struct {
+	weight int
+	since  time.Duration
+}
+
+// rest is a connection that its listener has been told not to read, because of an input.
+type rest struct {
+	publisher, input *session
+}
+
+// pace follows the routing of a client's message to an input.
+func (b *Broker) pace(from, input *session, it *item) {
+	if from.listener == nil || from.Former != nil || !b.program.Behind(input.Port.component) {
+		return
+	}
+	if b.facts.Now >= from.flood.since+brokerlink.LongestRest {
+		from.flood = flood{since: b.facts.Now}
+	}
+	if from.flood.weight += it.weight(); from.flood.weight < floodBytes {
+		return
+	}
+	from.flood.weight = 0
+	b.reply(from, brokerlink.Rest, 0)
+	if r := (rest{from, input}); !slices.Contains(b.rests, r) {
+		b.rests = append(b.rests, r)
+	}
+}
+
+func (b *Broker) isOver(r rest) bool {
+	return r.input.Ended || r.publisher.listener == nil || !b.program.Behind(r.input.Port.component)
+}
+
+// endRests lets publishers go on once their inputs have caught up.
+func (b *Broker) endRests() {
+	b.rests = slices.DeleteFunc(b.rests, func(r rest) bool {
+		over := b.isOver(r)
+		if over && r.publisher.listener != nil {
+			b.reply(r.publisher, brokerlink.Resume, 0)
+		}
+		return over
+	})
+}
+
+// takes reports whether an input's inbox may have more values now. That of a full Body still takes a little.
+func (b *Broker) takes(p *port) bool {
+	if b.program.Takes(p.component) {
+		p.overdraft = 0
+		return true
+	}
+	return !b.program.Metadata().View.Held && p.overdraft < passingBytes
+}
+
+// isFull reports whether a session is an input's, and has no room for another message. Only a held Body queues them,
+// since a deploy cannot see a queue, and would not ask before it removed one.
+func (b *Broker) isFull(s *session) bool {
+	return s.Port != nil && !b.takes(s.Port) && (!b.program.Metadata().View.Held || b.lacksRoom(s) != "")
+}
+
+// fullInput returns one that reads a topic, or nil.
+func (b *Broker) fullInput(topic string) (full *session) {
+	if !b.facts.Full && !b.facts.View.Held {
+		return nil
+	}
+	b.routes.match(topic, func(n *node) {
+		for _, sub := range n.subscriptions {
+			if b.isFull(sub.session) {
+				full = sub.session
+			}
+		}
+	})
+	return full
+}

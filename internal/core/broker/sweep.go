@@ -1,0 +1,99 @@
+package broker
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
+)
+
+// sweep is the search for retained messages that have expired, which would otherwise go only when someone asked for them.
+type sweep struct {
+	// first is when the earliest expires, or zero if none does. It is stored, so that a new leader need not search.
+	first view.Noted
+	// While a search is under way, it has come to the topic from, and found is the earliest expiry of what it has left.
+	searching bool
+	from      string
+	found     view.Noted
+	// restUntil keeps searches apart.
+	restUntil time.Duration
+}
+
+func (b *Broker) lower(moment *view.Noted, to view.Noted) {
+	if to != (view.Noted{}) && (*moment == view.Noted{} || b.until(to) < b.until(*moment)) {
+		*moment = to
+	}
+}
+
+// noteExpiry follows the retaining of a message.
+func (b *Broker) noteExpiry(it *item) {
+	b.lower(&b.sweep.first, it.expires)
+	b.lower(&b.sweep.found, it.expires)
+}
+
+func (b *Broker) sweepDue() time.Duration {
+	switch {
+	case b.sweep.searching:
+		return 0
+	case b.sweep.first == view.Noted{}:
+		return timing.Never
+	}
+	return max(b.facts.Now+b.until(b.sweep.first), b.sweep.restUntil)
+}
+
+// sweepRetained searches one page, if it is time to.
+func (b *Broker) sweepRetained() {
+	w := &b.sweep
+	if b.facts.Now < b.sweepDue() {
+		return
+	}
+	if !w.searching {
+		w.from, w.found = "", view.Noted{}
+	}
+	pairs, next, more := b.store.scan(retainedTable, w.from)
+	for _, pair := range pairs {
+		if it, _ := b.store.readItem(pair.Value); b.expired(&it) {
+			b.forgetRetained(string(pair.Key), pair.Value, &it)
+			b.linger()
+		} else {
+			b.lower(&w.found, it.expires)
+		}
+	}
+	if w.from, w.searching = next, more; !more {
+		w.first, w.restUntil = w.found, b.facts.Now+sweepGap
+		b.linger()
+	}
+}
+
+// sweepQueue removes what has expired from the front of a queue, and sets a timer for the next.
+func (b *Broker) sweepQueue(s *session) {
+	for ; s.waiting.count > 0; s.waiting.pop() {
+		it, _ := s.waiting.front()
+		switch {
+		case it.expires == view.Noted{}:
+			return
+		case b.tired():
+			b.wake(s)
+			return
+		case !b.lapsed(s, &it):
+			b.setTimer(s, b.facts.Now+b.until(it.expires))
+			return
+		}
+		b.touch(s)
+	}
+}
+
+// lapsed reports whether a queued item has expired. The owner hears of that if the expiry was the program's.
+func (b *Broker) lapsed(s *session, it *item) bool {
+	if !b.expired(it) {
+		return false
+	}
+	if it.commanded {
+		b.drop(s, "for it, because they waited longer than their mqtt_out's expiry")
+	}
+	return true
+}
+
+func (b *Broker) expired(it *item) bool {
+	return it.expires != view.Noted{} && b.until(it.expires) <= 0
+}

@@ -1,0 +1,129 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lab/mqttmodel"
+)
+
+// listener stands for a process's MQTT listener.
+type listener struct {
+	process   *process
+	link      *brokerlink.Link
+	forgotten bool
+	conns     []*mqttConn
+}
+
+func (l *listener) Saved(brokerlink.Event) {}
+func (l *listener) Linked(bool)            {}
+func (l *listener) Forgotten()             { l.forgotten = true }
+
+func (l *listener) Obey(order brokerlink.Order) {
+	c := l.conns[order.Conn]
+	switch {
+	case c.ended:
+	case order.Kind == brokerlink.Overtaken:
+		c.ended = true
+	case order.Kind == brokerlink.Disconnect:
+		c.end()
+	case c.hungUp:
+		c.accepted = true
+		c.end()
+	case c.client.conn == c:
+		c.accepted, c.heardAt = true, c.client.now
+		c.client.Take(order)
+	default:
+		c.accepted = true
+	}
+}
+
+// mqttConn is one connection. A listener that sees its client hang up before it is accepted says so only afterwards.
+type mqttConn struct {
+	listener                *listener
+	number                  uint64
+	client                  *mqttClient
+	accepted, hungUp, ended bool
+	heardAt                 time.Duration
+}
+
+func (c *mqttConn) send(kind brokerlink.EventKind, packet uint16, body []byte) {
+	if l := c.listener; !c.ended {
+		l.process.do(func() {
+			l.link.Send(brokerlink.Event{Kind: kind, Conn: c.number, Packet: packet, Body: body}.Append(nil))
+		})
+	}
+}
+
+func (c *mqttConn) end() {
+	c.send(brokerlink.Close, 0, wire.MustJSON(brokerlink.Farewell{}))
+	c.ended = true
+}
+
+func (c *mqttConn) hangUp() {
+	if c.hungUp = true; c.accepted {
+		c.end()
+	}
+}
+
+// mqttClient moves to another host when its own has ended, or has said nothing for a while.
+type mqttClient struct {
+	*world
+	mqttmodel.Client
+	listeners map[*process]*listener
+	conn      *mqttConn
+}
+
+func (d *mqttClient) live() {
+	switch c := d.conn; {
+	case c == nil || c.ended || c.listener.forgotten || c.listener.process.dead || d.now-c.heardAt > 3*d.patience():
+		d.reconnect()
+	case !c.accepted:
+	case !d.Act():
+		d.reconnect()
+	case d.now-c.heardAt > d.patience():
+		c.send(brokerlink.Ping, 0, nil)
+	}
+	d.after(d.between(ms, 150*ms), d.live)
+}
+
+func (d *mqttClient) reconnect() {
+	if d.conn != nil { // Its host may learn that only from the keep-alive.
+		d.after(pick(&d.timeline, 0, 0, 8*time.Second), d.conn.hangUp)
+	}
+	p := d.anyHost()
+	if d.conn = nil; p == nil {
+		return
+	}
+	l := d.listeners[p]
+	if l == nil || l.forgotten {
+		l = &listener{process: p}
+		d.listeners[p] = l
+		p.do(func() { l.link = p.member.LinkToBroker(l) })
+	}
+	d.conn = &mqttConn{listener: l, number: uint64(len(l.conns)), client: d, heardAt: d.now}
+	l.conns = append(l.conns, d.conn)
+	d.Connect(mqttmodel.Line{Host: p.name, Send: d.conn.send})
+}
+
+// withMQTT plays a story while a home's clients use the Body's broker, and then requires that they get all that they are owed.
+func (w *world) withMQTT(play func(*world)) {
+	home, listeners := mqttmodel.NewHome(w.checker, true, 1, 2, 2), map[*process]*listener{}
+	settings := w.newest.Settings
+	settings.MQTTAnonymous = true
+	w.choose(settings)
+	w.remarks, w.revision = w.remarks+mqttmodel.Source, max(w.revision, 1)
+	w.deploy()
+	w.await("the program that uses the broker", time.Minute, func() bool { return w.chores == 0 })
+	for _, client := range home.Clients {
+		(&mqttClient{world: w, Client: client, listeners: listeners}).live()
+	}
+	w.await("the first MQTT messages", time.Minute, func() bool { return home.Acknowledged() > 0 })
+	play(w)
+	home.Quiet = true
+	if !w.watchFor(2*time.Minute, func() bool { _, err := home.Unfinished(); return err == nil }) {
+		rule, err := home.Unfinished()
+		w.checker.Report(rule, "mqtt: %v", err)
+	}
+}
