@@ -106,7 +106,7 @@ func TestAnImportedHomeHasTheRightsThatMosquittoGaveIt(t *testing.T) {
 	onWindows := write(t, "passwords", "\ufeff"+strings.ReplaceAll(strings.TrimSpace(read(t, passwords)), "\n", "\r\n"))
 	expect(t, 0, "left out: ghost", "", "mqtt", "import", "--passwords", onWindows, "--acl", acl, "--dir", h.dir)
 	succeed(t, "set", "mqtt-anonymous", "true", "--dir", h.dir)
-	expect(t, 1, "not Authorized", "wrong\n", "mqtt", "copy", "mqtt://root@"+oldAddr, "--dir", h.dir)
+	expect(t, 1, "old broker", "wrong\n", "mqtt", "copy", "mqtt://root@"+oldAddr, "--dir", h.dir)
 	expect(t, 0, "Copied 20 retained", "pä:ss root\n", "mqtt", "copy", "mqtt://root@"+oldAddr, "--dir", h.dir)
 	root = connectWire(t, h.addr, as("root", "pä:ss root", "root"))
 	root.publish("$private/a", "old", true) // which # does not cover
@@ -153,6 +153,15 @@ func TestNewRulesApplyToLiveConnectionsAndTheirQueues(t *testing.T) {
 		t.Fatalf("the answers were %#x and %#x", published, subscribed)
 	}
 
+	succeed(t, "mqtt", "import", "--passwords", passwords, "--dir", h.dir)
+	if code := lamp.publish("last", "", false); code != notAuthorized {
+		t.Fatalf("the passwords alone have lifted the rules: %#x", code)
+	}
+	succeed(t, "mqtt", "import", "--acl", write(t, "acl", "pattern write %u"), "--dir", h.dir)
+	if code := lamp.publish("lamp", "", false); code != 0 {
+		t.Fatalf("the rules alone have not reached the user: %#x", code)
+	}
+
 	connectWire(t, h.addr, as("lamp", "password", "again"))
 	owner.expectNoMore()
 	h.kill()
@@ -163,13 +172,18 @@ func TestNewRulesApplyToLiveConnectionsAndTheirQueues(t *testing.T) {
 	}
 }
 
-func TestMQTTUsersEndWithWhoeverAddedThem(t *testing.T) {
+func TestMQTTUsersAreSuspendedWithWhoeverAddedThem(t *testing.T) {
 	t.Parallel()
 	hosts := openBrokerHosts(t, 3)
 	home := hosts[0]
+	back := func(name string) *packets.Connect {
+		connect := lasting(name)
+		connect.Username, connect.Password = name, []byte("key")
+		return connect
+	}
 	add := func(name string, how ...string) *wireClient {
 		expect(t, 0, "Saved", "key\n", append([]string{"mqtt", "user", name}, how...)...)
-		return connectWire(t, home.addr, as(name, "key", name))
+		return connectWire(t, home.addr, back(name))
 	}
 	byToken := func(name string) []string {
 		token := fetch[protocol.Token](t, "token", "issue", name, "--role", "owner", "--dir", home.dir)
@@ -179,21 +193,56 @@ func TestMQTTUsersEndWithWhoeverAddedThem(t *testing.T) {
 	own, revoked, kept, stolen := add("own", "--dir", home.dir), add("revoked", lent...), add("kept", byToken("old")...), add("stolen", "--dir", hosts[2].dir)
 	succeed(t, append([]string{"mqtt", "anonymous", "--read", "news"}, lent...)...)
 
-	expect(t, 0, "import them again: revoked.", "", "token", "revoke", "lent", "--dir", home.dir)
+	expect(t, 0, "cannot connect: revoked.", "", "token", "revoke", "lent", "--dir", home.dir)
 	revoked.expectDisconnect(notAuthorized)
 	succeed(t, "token", "revoke", "old", "--keep-tokens", "--dir", home.dir)
-	expect(t, 0, "import them again: stolen.", "", "remove", hosts[2].name, "--shrink", "--dir", home.dir)
+	stolen.subscribe("order", 1)
+	expect(t, 0, "cannot connect: stolen.", "", "remove", hosts[2].name, "--shrink", "--dir", home.dir)
 	stolen.expectDisconnect(notAuthorized)
-	own.expectNoMore()
+	own.publish("order", "waits", false)
+	if code := nextPacket[*packets.Connack](dialWire(t, home.addr, back("stolen"))).ReasonCode; code != notAuthorized {
+		t.Fatalf("a suspended user got %#x", code)
+	}
+	expect(t, 0, "Kept stolen.", "", "mqtt", "keep", "stolen", "--dir", home.dir)
+	connectWire(t, home.addr, back("stolen")).expect("order", "waits")
 	kept.expectNoMore()
 	if code := connectWire(t, home.addr, &packets.Connect{}).publish("news", "", false); code != notAuthorized {
 		t.Fatalf("the rules for anonymous clients have gone: %#x", code)
 	}
 	heir := home.recovered(t)
 	for dir, issuer := range map[string]string{home.dir: home.name, heir.dir: await(t, heir.dir, "a plan", settled).Host} {
-		want := fmt.Sprintf("[{kept   [] member %s} {own   [] member %[1]s}]", issuer)
-		if got := fmt.Sprint(fetch[protocol.MQTTUsers](t, "mqtt", "users", "--dir", dir).Users); got != want {
-			t.Fatalf("the users are %s, want %s", got, want)
+		for _, user := range fetch[protocol.MQTTUsers](t, "mqtt", "users", "--dir", dir).Users {
+			if user.Suspended != (user.Name == "revoked") || !user.Suspended && user.Issuer != "member "+issuer {
+				t.Errorf("in %s there is %+v", dir, user)
+			}
 		}
 	}
+}
+
+func TestACopyReplacesNothingWakesNobodyAndOwnsUpToGaps(t *testing.T) {
+	t.Parallel()
+	old, h := testbroker.Start(t, "max_queued_messages 1000"), openBrokerHosts(t, 1)[0]
+	const count = 3000
+	filler := connectWire(t, strings.TrimPrefix(old.URL, "mqtt://"), &packets.Connect{ClientID: "filler"})
+	for n := range count - 1 {
+		filler.send(&packets.Publish{Topic: fmt.Sprint("config/", n), Retain: true, Payload: make([]byte, 4000)})
+	}
+	filler.publish("lamp", "ON", true)
+	present := connectWire(t, h.addr, &packets.Connect{})
+	present.publish("lamp", "OFF", true)
+	present.subscribe("#", 0)
+	present.expect("lamp", "OFF")
+
+	if done := attempt(t, "", "mqtt", "copy", old.URL, "--dir", h.dir); done.status != 0 { // as Mosquitto may from 2.0.12 on
+		if !strings.Contains(done.stderr, "max_queued_messages") {
+			t.Fatal(done.stderr)
+		}
+		return
+	}
+	present.expectNoMore()
+	present.subscribe("#", 0)
+	for range count - 1 {
+		nextPacket[*packets.Publish](present)
+	}
+	present.expect("lamp", "OFF")
 }

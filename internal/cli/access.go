@@ -27,7 +27,7 @@ func (a *app) sayEnded(verb, sentence, name string, ended *protocol.Ended) error
 			p.line("These invites ended with it: %s.", list(ended.Invites))
 		}
 		if len(ended.MQTTUsers) > 0 {
-			p.line("These MQTT users ended with it, and their devices are shut out until you add or import them again: %s.", list(ended.MQTTUsers))
+			p.line("These MQTT users are suspended with it, so their devices cannot connect: %s. If you trust them, run: bodyline mqtt keep", list(ended.MQTTUsers))
 		}
 		if len(ended.Admitted) > 0 {
 			p.line("These members joined by its invites, and stay: %s. Remove any that you do not know.", list(ended.Admitted))

@@ -3,6 +3,8 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -15,7 +17,7 @@ import (
 
 func (a *app) mqtt() *cobra.Command {
 	return family("mqtt", "Manage the Body's MQTT broker, which `run --mqtt` serves",
-		a.mqttUser(), a.mqttAnonymous(), a.mqttImport(), a.mqttCopy(), a.mqttCertificate(),
+		a.mqttUser(), a.mqttKeep(), a.mqttAnonymous(), a.mqttImport(), a.mqttCopy(), a.mqttCertificate(),
 		&cobra.Command{
 			Use: "remove NAME", Short: "Remove a user, and end its sessions", Args: takes(1, 1),
 			RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) error {
@@ -77,6 +79,33 @@ func (a *app) mqttUser() *cobra.Command {
 	return cmd
 }
 
+func (a *app) mqttKeep() *cobra.Command {
+	return &cobra.Command{
+		Use: "keep [NAME...]", Short: "Let users connect again that were suspended with whoever added them; all, unless you name some",
+		RunE: a.briefly(func(ctx context.Context, c *client.Client, named []string) error {
+			report, err := c.MQTTUsers(ctx)
+			if err != nil {
+				return err
+			}
+			kept, names := []protocol.MQTTUser{}, []string{}
+			for _, user := range report.Users {
+				if slices.Contains(named, user.Name) || len(named) == 0 && user.Suspended {
+					kept, names = append(kept, protocol.MQTTUser{Name: user.Name, Rules: user.Rules}), append(names, user.Name)
+				}
+			}
+			for _, name := range named {
+				if !slices.Contains(names, name) {
+					return fmt.Errorf("the broker has no user named %q", name)
+				}
+			}
+			if err := c.SetMQTTUsers(ctx, kept...); err != nil {
+				return err
+			}
+			return a.say(map[string][]string{"kept": names}, "Kept %s.", list(names))
+		}),
+	}
+}
+
 func (a *app) mqttAnonymous() *cobra.Command {
 	cmd := &cobra.Command{Use: "anonymous", Short: "Choose the topics of the clients that `set mqtt-anonymous true` lets in", Args: takes(0, 0)}
 	rules := ruleFlags(cmd)
@@ -122,7 +151,11 @@ func (a *app) listMQTTUsers(ctx context.Context, c *client.Client, _ []string) e
 	}
 	return a.print(report, func(p *page) {
 		for _, user := range report.Users {
-			p.line("%s\tby %s\t%s", user.Name, user.Issuer, topicsOf(user.Rules))
+			standing := "by " + user.Issuer
+			if user.Suspended {
+				standing = "suspended until `bodyline mqtt keep`"
+			}
+			p.line("%s\t%s\t%s", user.Name, standing, topicsOf(user.Rules))
 		}
 		if report.Anonymous {
 			p.line("Anyone may connect without a password, and %s.", topicsOf(report.AnonymousRules))

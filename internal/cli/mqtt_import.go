@@ -12,12 +12,14 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/host/mosquitto"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt/mqttclient"
 	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
 )
 
@@ -78,8 +80,17 @@ func (a *app) mqttImport() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			present, err := c.MQTTUsers(ctx)
+			if err != nil {
+				return err
+			}
+			if passwordPath == "" {
+				users = present.Users
+			}
 			result := imported{Users: len(users)}
-			if acl != nil {
+			if acl == nil {
+				keepRules(users, present.Users)
+			} else {
 				if users, result.LeftOut, err = acl.Apply(users); err != nil {
 					return err
 				}
@@ -99,28 +110,39 @@ func (a *app) mqttImport() *cobra.Command {
 			})
 		}),
 	}
-	cmd.Flags().StringVar(&passwordPath, "passwords", "", "Mosquitto's password_file, as a `path`")
-	cmd.Flags().StringVar(&aclPath, "acl", "", "Mosquitto's acl_file, as a `path`; without it, the users may use every topic")
+	cmd.Flags().StringVar(&passwordPath, "passwords", "", "Mosquitto's password_file, as a `path`; without it, the rules go to the present users")
+	cmd.Flags().StringVar(&aclPath, "acl", "", "Mosquitto's acl_file, as a `path`; without it, users keep their rules, and new ones may use every topic")
 	return cmd
+}
+
+// keepRules gives users the rules of those whom they replace.
+func keepRules(users, present []protocol.MQTTUser) {
+	rules := map[string][]protocol.MQTTRule{}
+	for _, user := range present {
+		rules[user.Name] = user.Rules
+	}
+	for i := range users {
+		users[i].Rules = rules[users[i].Name]
+	}
 }
 
 func (a *app) mqttCopy() *cobra.Command {
 	var authority string
 	cmd := &cobra.Command{
 		Use: "copy URL", Short: "Copy the retained messages of a running broker, such as mqtt://USER@HOST", Args: takes(1, 1),
-		Long: "The user's password is read from standard input. The scheme is mqtt, mqtts, ws or wss.",
+		Long: "The user's password is read from standard input. The scheme is mqtt or mqtts.\nA topic that has a retained message already keeps it, and nothing is sent to present subscribers.",
 		RunE: a.connected(func(ctx context.Context, c *client.Client, args []string) error {
-			broker, err := brokerURL(args[0])
-			if err != nil {
-				return err
-			}
 			secure, err := parseMQTTFile(authority, trusting)
 			if err != nil {
 				return err
 			}
-			messages, err := mosquitto.Retained(ctx, broker, secure)
+			broker, err := reachBroker(args[0], secure)
 			if err != nil {
-				return fmt.Errorf("%s: %w", broker.Host, err)
+				return err
+			}
+			messages, whole, err := mosquitto.Retained(ctx, broker)
+			if err != nil {
+				return fmt.Errorf("the old broker: %w", err)
 			}
 			var leftOut []string
 			messages = slices.DeleteFunc(messages, func(m protocol.MQTTMessage) bool {
@@ -133,6 +155,9 @@ func (a *app) mqttCopy() *cobra.Command {
 			if err := c.RetainMQTT(ctx, messages); err != nil {
 				return err
 			}
+			if !whole {
+				return fmt.Errorf("copied %d, but the old broker dropped others on the way; set `max_queued_messages 0` in mosquitto.conf, reload it, and copy again", len(messages))
+			}
 			if len(leftOut) > 0 {
 				return fmt.Errorf("copied %d, but these are past the broker's limits: %.1000q", len(messages), leftOut)
 			}
@@ -143,21 +168,25 @@ func (a *app) mqttCopy() *cobra.Command {
 	return cmd
 }
 
-var brokerPorts = map[string]string{"mqtt": "1883", "mqtts": "8883", "ws": "80", "wss": "443"}
+var brokerPorts = map[string]string{"mqtt": "1883", "mqtts": "8883"}
 
-// brokerURL adds the usual port, and the user's password.
-func brokerURL(text string) (*url.URL, error) {
+// reachBroker reads a broker's URL, and asks for its user's password.
+func reachBroker(text string, secure *tls.Config) (options mqttclient.Options, err error) {
 	broker, err := url.Parse(text)
 	if err != nil || brokerPorts[broker.Scheme] == "" || broker.Hostname() == "" {
-		return nil, usagef("give a URL such as mqtt://USER@HOST:1883")
+		return options, usagef("give a URL such as mqtt://USER@HOST:1883")
 	}
-	broker.Host = net.JoinHostPort(broker.Hostname(), cmp.Or(broker.Port(), brokerPorts[broker.Scheme]))
-	if _, given := broker.User.Password(); broker.User == nil || given {
-		return broker, nil
+	dialer := &net.Dialer{Timeout: 10 * time.Second}
+	dial, addr := dialer.DialContext, net.JoinHostPort(broker.Hostname(), cmp.Or(broker.Port(), brokerPorts[broker.Scheme]))
+	if broker.Scheme == "mqtts" {
+		dial = (&tls.Dialer{NetDialer: dialer, Config: secure}).DialContext
 	}
-	password, err := readSecret("the password")
-	broker.User = url.UserPassword(broker.User.Username(), password)
-	return broker, err
+	options.Dial = func(ctx context.Context) (net.Conn, error) { return dial(ctx, "tcp", addr) }
+	password, given := broker.User.Password()
+	if options.Username, options.Password = broker.User.Username(), password; broker.User != nil && !given {
+		options.Password, err = readSecret("the password")
+	}
+	return options, err
 }
 
 func trusting(authority string) (*tls.Config, error) {

@@ -22,7 +22,7 @@ func (c *Client) SetMQTTCertificate(ctx context.Context, pem string) (*protocol.
 	return fetch[protocol.MQTTCertificate](ctx, c, http.MethodPost, "/v1/mqtt/certificate", protocol.MQTTCertificate{PEM: pem})
 }
 
-// RetainMQTT publishes retained messages, in order. After an error, some of them may be saved.
+// RetainMQTT gives messages to the topics that have no retained one. After an error, some of them may be saved.
 func (c *Client) RetainMQTT(ctx context.Context, messages []protocol.MQTTMessage) error {
 	for len(messages) > 0 {
 		count, size := 0, 0

@@ -5,13 +5,14 @@ import "time"
 // MQTTUser may connect to the Body's MQTT broker. One without a name sets the rules for anonymous clients.
 type MQTTUser struct {
 	Name string `json:"name"`
-	// Password, or else its Hash as Mosquitto writes it, is only ever sent to the Body.
+	// Password, or else its Hash as Mosquitto writes it, is only ever sent to the Body. With neither, a user keeps its own.
 	Password string `json:"password,omitempty"`
 	Hash     string `json:"hash,omitempty"`
 	// Rules are tried in order, and what none allows is denied. A user who has none may use every topic.
 	Rules []MQTTRule `json:"rules,omitempty"`
-	// Issuer is as a Token's.
-	Issuer string `json:"issuer,omitempty"`
+	// Issuer is as a Token's. Once that has ended, the user is Suspended until it is set again.
+	Issuer    string `json:"issuer,omitempty"`
+	Suspended bool   `json:"suspended,omitempty"`
 }
 
 // MQTTRule gives or denies access to the topics that a filter matches.
@@ -54,6 +55,8 @@ type MQTTCertificate struct {
 type MQTTMessage struct {
 	Topic   string `json:"topic"`
 	Payload []byte `json:"payload"`
+	// Expiry is in seconds, or 0 for none.
+	Expiry uint32 `json:"expiry,omitempty"`
 }
 
 // MaxMQTTPayloadBytes bounds the payload of an MQTTMessage.

@@ -226,6 +226,8 @@ func (b *Broker) handleFor(s *session, e brokerlink.Event) bool {
 		return b.eachFilter(s, e, brokerlink.UnsubAck, b.afresh(b.unsubscribe))
 	case brokerlink.Publish:
 		return b.takePublish(s, e)
+	case brokerlink.Seed:
+		return b.seed(s, e)
 	case brokerlink.Release:
 		b.takeRelease(s, e.Packet)
 	case brokerlink.Receive:

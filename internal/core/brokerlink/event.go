@@ -22,6 +22,7 @@ const (
 	Skip                             // a delivery was too large for the client; Packet is 0 at QoS 0
 	Written                          // a varint: the Weight of deliveries that the socket has taken
 	Ping                             // a PINGREQ that follows events which are not saved yet
+	Seed                             // a Message to retain for the owner, unless its topic has one
 )
 
 // Event is one thing that a listener tells the broker.

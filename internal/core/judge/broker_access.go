@@ -34,16 +34,12 @@ func (b *Metadata) applyBrokerAccess(access *record.BrokerAccess) *record.Reject
 	return nil
 }
 
-// endBrokerUsers does to the broker's users what an ending has done to tokens. It spares the rules
-// for anonymous clients, since without those they may do more.
+// endBrokerUsers suspends the users whose issuer has ended, or passes them to its heir. Removing them would erase their
+// queues, and passwords that only devices know. The rules for anonymous clients stay, as a setting would.
 func (b *Metadata) endBrokerUsers(fate fate) {
 	for _, user := range b.shelf.BrokerUsers() {
-		switch heir, lasts := fate(user.Issuer); {
-		case user.Name == "":
-		case !lasts:
-			b.shelf.PutBrokerUser(user.Name, nil)
-		case heir != user.Issuer:
-			user.Issuer = heir
+		if heir, lasts := fate(user.Issuer); user.Name != "" && (!lasts || heir != user.Issuer) {
+			user.Issuer, user.Suspended = heir, user.Suspended || !lasts
 			b.shelf.PutBrokerUser(user.Name, &user)
 		}
 	}

@@ -23,8 +23,9 @@ type BrokerUser struct {
 	Stamp []byte `json:"stamp,omitempty"`
 	// Rules are tried in order, and what none allows is denied. A user who has none may use every topic.
 	Rules []BrokerRule `json:"rules,omitempty"`
-	// Issuer added the user, who ends with it as a token would.
-	Issuer view.Issuer `json:"issuer,omitzero"`
+	// Issuer added the user. Where a token would end with it, the user is Suspended: it cannot connect, but keeps its sessions.
+	Issuer    view.Issuer `json:"issuer,omitzero"`
+	Suspended bool        `json:"suspended,omitempty"`
 }
 
 // BrokerRule allows reading or writing the topics that a filter matches. If it allows neither, it denies both.

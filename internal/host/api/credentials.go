@@ -129,7 +129,7 @@ func ended(v *view.View, users []record.BrokerUser, root view.Issuer, ending vie
 		}
 	}
 	for _, user := range users {
-		if user.Name != "" && slices.Contains(line, user.Issuer) {
+		if user.Name != "" && !user.Suspended && slices.Contains(line, user.Issuer) {
 			report.MQTTUsers = append(report.MQTTUsers, user.Name)
 		}
 	}

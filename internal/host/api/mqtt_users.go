@@ -3,7 +3,6 @@ package api
 import (
 	"crypto/tls"
 	"encoding/pem"
-	"slices"
 	"strings"
 	"unicode"
 
@@ -48,15 +47,15 @@ func mqttUsers(r *Request) (any, error) {
 		if user.Name == "" {
 			report.AnonymousRules = rules
 		} else {
-			report.Users = append(report.Users, protocol.MQTTUser{Name: user.Name, Rules: rules, Issuer: issuerName(r.Body.View(), user.Issuer)})
+			report.Users = append(report.Users, protocol.MQTTUser{Name: user.Name, Rules: rules, Issuer: issuerName(r.Body.View(), user.Issuer), Suspended: user.Suspended})
 		}
 	}
 	return report, err
 }
 
-// storedUser checks a user, and hashes its password.
-func storedUser(user protocol.MQTTUser, issuer view.Issuer) (record.BrokerUser, error) {
-	stored := record.BrokerUser{Name: user.Name, Hash: user.Hash, Issuer: issuer}
+// storedUser checks a user, and hashes its password. If it has none, it keeps that of the user whom it replaces.
+func storedUser(user protocol.MQTTUser, replaced record.BrokerUser, issuer view.Issuer) (record.BrokerUser, error) {
+	stored := record.BrokerUser{Name: user.Name, Hash: user.Hash, Issuer: issuer, Suspended: user.Suspended && user.Name != ""}
 	switch {
 	case len(user.Name) > maxMQTTNameBytes || strings.ContainsFunc(user.Name, unicode.IsControl):
 		return stored, protocol.Errorf(body.Rejected, "%.100q: a user's name has 1 to %d bytes, and no control characters", user.Name, maxMQTTNameBytes)
@@ -64,12 +63,14 @@ func storedUser(user protocol.MQTTUser, issuer view.Issuer) (record.BrokerUser, 
 		return stored, protocol.Errorf(body.Rejected, "%q: a user has at most %d rules", user.Name, maxMQTTRules)
 	case user.Name == "" && user.Password+user.Hash != "":
 		return stored, protocol.Errorf(body.Rejected, "a user needs a name")
+	case user.Password+user.Hash == "" && replaced.Hash != "":
+		stored.Hash, stored.Stamp = replaced.Hash, replaced.Stamp
 	case user.Name != "" && (user.Password == "") == (user.Hash == ""):
 		return stored, protocol.Errorf(body.Rejected, "%q: a user needs a password, or else its hash", user.Name)
 	case user.Password != "":
 		stored.Hash = password.New([]byte(user.Password))
 	}
-	if user.Name != "" {
+	if user.Password+user.Hash != "" {
 		if _, err := password.Parse(stored.Hash); err != nil {
 			return stored, protocol.Errorf(body.Rejected, "%q: %v", user.Name, err)
 		}
@@ -100,13 +101,14 @@ func setMQTTUsers(r *Request) (any, error) {
 			return nil, err
 		}
 		put, all := make([]record.BrokerUser, len(users)), map[string]record.BrokerUser{}
+		for _, user := range answer.BrokerUsers {
+			all[user.Name] = user
+		}
 		for i, user := range users {
-			if put[i], err = storedUser(user, r.Grant.Issuer()); err != nil {
+			if put[i], err = storedUser(user, all[user.Name], r.Grant.Issuer()); err != nil {
 				return nil, err
 			}
-		}
-		for _, user := range slices.Concat(answer.BrokerUsers, put) {
-			all[user.Name] = user
+			all[user.Name] = put[i]
 		}
 		size := len(wire.MustJSON(all))
 		if delete(all, ""); len(all) > maxMQTTUsers || size > maxMQTTUserBytes {

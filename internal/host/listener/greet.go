@@ -50,7 +50,7 @@ func (l *Listener) greet(c *conn, door hostdir.Door) (*brokerlink.Hello, error) 
 	if len(answer.BrokerUsers) == 1 {
 		user = &answer.BrokerUsers[0]
 	}
-	if user.Name == broker.Anonymous && (!answer.BrokerAnonymous || c.foreign) || user.Name != broker.Anonymous && !l.knows(c, user, pk.Connect.Password) {
+	if user.Name == broker.Anonymous && (!answer.BrokerAnonymous || c.foreign) || user.Name != broker.Anonymous && (user.Suspended || !l.knows(c, user, pk.Connect.Password)) {
 		return nil, packets.ErrNotAuthorized
 	}
 	hello.Asked, hello.User, hello.Salt = answer.Index, user.Name, user.Stamp

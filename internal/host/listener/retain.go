@@ -14,7 +14,7 @@ import (
 
 var errLinkEnded = &protocol.Error{Code: body.Unavailable, Reason: "this host lost touch with the broker", Unsure: true}
 
-// Retain publishes retained messages as the Body's owner, and returns once all are saved.
+// Retain gives messages to the topics that have no retained one, and returns once that is saved.
 func (l *Listener) Retain(ctx context.Context, messages []protocol.MQTTMessage) error {
 	h, err := l.currentHub()
 	if err != nil {
@@ -27,7 +27,7 @@ func (l *Listener) Retain(ctx context.Context, messages []protocol.MQTTMessage) 
 	defer func() { _ = ch.send(brokerlink.Close, 0, wire.MustJSON(brokerlink.Farewell{Orderly: true})) }()
 	for _, m := range messages {
 		if ctx.Err() == nil {
-			_ = ch.send(brokerlink.Publish, 1, brokerlink.Message{Topic: m.Topic, QoS: 1, Retain: true, Payload: m.Payload}.Encode())
+			_ = ch.send(brokerlink.Seed, 1, brokerlink.Message{Topic: m.Topic, QoS: 1, Retain: true, Lifetime: m.Expiry, Payload: m.Payload}.Encode())
 		}
 	}
 	for answers := 0; answers <= len(messages); { // The first answers the Connect.

@@ -3,80 +3,79 @@ package mosquitto
 import (
 	"context"
 	"crypto/rand"
-	"crypto/tls"
 	"errors"
 	"maps"
-	"net/url"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
-	mqtt "github.com/eclipse/paho.mqtt.golang"
-
 	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt/mqttclient"
 )
 
-// quiet is how long a broker must have sent no retained message before it is taken to have none left. MQTT marks no end.
-const quiet = time.Second
+const (
+	// quiet is how long a broker must have sent no retained message before it is taken to have none left. MQTT marks no end.
+	quiet     = 300 * time.Millisecond
+	maxPasses = 5
+)
 
-// Retained reads a running broker's retained messages, in order of topic. The URL may hold a user and a password.
-func Retained(ctx context.Context, broker *url.URL, secure *tls.Config) ([]protocol.MQTTMessage, error) {
-	lost, heard := make(chan error, 1), make(chan struct{}, 1)
-	client := mqtt.NewClient(mqtt.NewClientOptions().AddBroker(broker.String()).SetClientID("bodyline" + rand.Text()[:12]).
-		SetTLSConfig(secure).SetAutoReconnect(false).SetConnectionLostHandler(func(_ mqtt.Client, err error) { lost <- err }))
-	await := func(token mqtt.Token) error {
-		select {
-		case <-token.Done():
-			return token.Error()
-		case <-ctx.Done():
-			return context.Cause(ctx)
+// Retained reads a running broker's retained messages, in order of topic. It takes the Dial and the login from broker.
+//
+// Mosquitto drops the end of an answer that outgrows its queue, and says nothing. So once a topic is known, all are asked
+// for again with that one after them. The answer is whole if that came twice.
+func Retained(ctx context.Context, broker mqttclient.Options) (messages []protocol.MQTTMessage, whole bool, _ error) {
+	found, filters := map[string]protocol.MQTTMessage{}, []string{"#"}
+	for pass := 0; pass < maxPasses && !whole; pass++ {
+		first, lasts := "", 0
+		err := read(ctx, broker, filters, func(m *mqttclient.Message) {
+			message := protocol.MQTTMessage{Topic: m.Topic, Payload: m.Payload}
+			if m.Properties != nil && m.Properties.MessageExpiry != nil {
+				message.Expiry = *m.Properties.MessageExpiry
+			}
+			if found[m.Topic] = message; first == "" {
+				first = m.Topic
+			}
+			if m.Topic == filters[len(filters)-1] {
+				lasts++
+			}
+		})
+		if err != nil && !errors.Is(err, mqttclient.ErrDropped) {
+			return nil, false, err
+		}
+		if whole = err == nil && (first == "" || lasts > 1); first != "" {
+			filters = []string{"#", first}
 		}
 	}
-	if err := await(client.Connect()); err != nil {
-		return nil, err
-	}
-	defer client.Disconnect(100)
+	return slices.SortedFunc(maps.Values(found), func(a, b protocol.MQTTMessage) int { return strings.Compare(a.Topic, b.Topic) }), whole, nil
+}
 
-	var mu sync.Mutex
-	found := map[string]protocol.MQTTMessage{}
-	// At QoS 1, Mosquitto would drop what is past its queue of a thousand.
-	subscription := client.Subscribe("#", 0, func(_ mqtt.Client, m mqtt.Message) {
-		if !m.Retained() {
-			return
+// read passes on the retained messages that one subscription brings. At QoS 1, Mosquitto would never send more than its queue holds.
+func read(ctx context.Context, options mqttclient.Options, filters []string, take func(*mqttclient.Message)) error {
+	heard := make(chan struct{}, 1)
+	options.ID, options.Lossy, options.MaxPayload = "bodyline"+rand.Text()[:12], true, protocol.MaxMQTTPayloadBytes
+	options.Receive = func(m mqttclient.Received, _ func()) {
+		if m.Retain {
+			take(m.Message)
+			select {
+			case heard <- struct{}{}:
+			default:
+			}
 		}
-		mu.Lock()
-		defer mu.Unlock()
-		found[m.Topic()] = protocol.MQTTMessage{Topic: m.Topic(), Payload: m.Payload()}
-		select {
-		case heard <- struct{}{}:
-		default:
-		}
-	})
-	if err := await(subscription); err != nil {
-		return nil, err
 	}
-	if subscription.(*mqtt.SubscribeToken).Result()["#"] > 2 {
-		return nil, errors.New("the broker refuses a subscription to #")
+	client, err := mqttclient.Connect(ctx, options)
+	if err != nil {
+		return err
 	}
-	for {
+	defer client.Drain()
+	defer client.Close()
+	for err = client.Subscribe(ctx, mqttclient.Subscription{}, filters...); err == nil; {
 		select {
 		case <-heard:
-			continue
-		case err := <-lost:
-			return nil, err
-		case <-ctx.Done():
-			return nil, context.Cause(ctx)
 		case <-time.After(quiet):
-		}
-		// The answer follows whatever was only slow.
-		if err := await(client.Unsubscribe("$none")); err != nil {
-			return nil, err
-		}
-		if len(heard) == 0 {
-			mu.Lock()
-			defer mu.Unlock()
-			return slices.SortedFunc(maps.Values(found), func(a, b protocol.MQTTMessage) int { return strings.Compare(a.Topic, b.Topic) }), nil
+			if err = client.Ping(ctx); len(heard) == 0 { // The answer follows whatever was only slow.
+				return err
+			}
 		}
 	}
+	return err
 }
