@@ -29,6 +29,8 @@ type Steward struct {
 	fitness
 	// rated has the last review's rating of each replica that could hold.
 	rated []Replica
+	// missed says since when each member that is not a sleeper has been out of touch.
+	missed map[view.MemberID]time.Duration
 	// standIns are the members without storage that should have replicas.
 	standIns []view.MemberID
 	tooSmall msg.IDSet

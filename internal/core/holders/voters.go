@@ -96,7 +96,7 @@ func ChooseVoters(replicas []Replica, storers, eligible int, leader uint64) []ui
 	// Of the members that are fit to hold, those that can be dialled go first, and sleepers last.
 	tier := func(r Replica) int {
 		switch {
-		case r.ID == leader && r.Fitness == Serving:
+		case r.ID == leader && r.Fitness == Serving && !r.Sleeper:
 			return 0
 		case rank(r) <= Standby && (!r.DialOnly && !r.Sleeper || !calm && size == len(current)):
 			return 1

@@ -125,6 +125,9 @@ func applyUpdate(v *view.View, update *record.Update) *record.Rejection {
 	if update.Withholds != nil {
 		member.Withholds = *update.Withholds
 	}
+	if update.Sleeper != nil {
+		member.Sleeper, member.Wakeful = *update.Sleeper, member.Wakeful || !*update.Sleeper
+	}
 	if update.Newest != 0 {
 		member.Newest, member.Forgone = update.Newest, 0
 	}

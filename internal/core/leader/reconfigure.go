@@ -40,6 +40,9 @@ func (l *Leader) pollReconfig() {
 	l.recordShares()
 	f := l.holderFacts()
 	l.steward.Review(f)
+	if l.flagSleepers(f) {
+		return
+	}
 	l.noteNeededLog(f)
 	l.releaseLog()
 	f.Now = m.Now // An append may have moved it on.
@@ -58,6 +61,19 @@ func (l *Leader) pollReconfig() {
 	if l.steward.Due != timing.Never {
 		m.WakeAt(l.steward.Due)
 	}
+}
+
+// flagSleepers records who sleeps. If that has changed, the review is out of date, and it asks for another.
+func (l *Leader) flagSleepers(f *holders.Facts) (changed bool) {
+	if f.View.Version == 0 {
+		return false
+	}
+	for _, update := range l.steward.Sleepers(f) {
+		l.decide(record.Command{Update: &update}, nil)
+		changed, l.steward.Due = true, 0
+		l.member.WakeAt(l.member.Now)
+	}
+	return changed
 }
 
 // holderFacts returns facts that are valid until the next call.
@@ -84,7 +100,7 @@ func (l *Leader) holderFacts() *holders.Facts {
 	for _, link := range l.servers {
 		f.Hosts = append(f.Hosts, holders.Host{
 			Host: link.host, Greeted: link.greeted, Hello: link.hello, Holdings: link.holdings,
-			SettledAt: link.Peer.SettledAt(), Flaps: link.Peer.Flapping(m.Now),
+			SettledAt: link.Peer.SettledAt(), Flaps: link.Peer.Flapping(m.Now), StaysSince: max(link.Peer.StaysSince, m.WokeAt),
 		})
 	}
 	return f

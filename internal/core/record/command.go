@@ -113,6 +113,8 @@ type Update struct {
 	Addrs     *[]string `json:"addrs,omitempty"`
 	Declines  *bool     `json:"declines,omitempty"`
 	Withholds *bool     `json:"withholds,omitempty"`
+	// Sleeper comes from the leader; see holders.Steward.Sleepers.
+	Sleeper *bool `json:"sleeper,omitempty"`
 	// DiskShare is set only under the mended rules.
 	DiskShare *int64 `json:"disk_share,omitempty"`
 	// Newest comes from the leader, which has heard it from the member. It ends any Forgone.

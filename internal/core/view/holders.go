@@ -105,10 +105,10 @@ func (v *View) AwaitsHeir() bool {
 // FirstReplicaID is the founder's replica. Each later one is the height of the record that gave it.
 const FirstReplicaID = 1
 
-// Storers counts the members that are meant to keep the log.
+// Storers counts the members that are meant to keep the log, and stay on.
 func (v *View) Storers() (count int) {
 	for i := range v.Members {
-		if v.Members[i].Stores() {
+		if v.Members[i].Stores() && !v.Sleeps(&v.Members[i]) {
 			count++
 		}
 	}

@@ -1,0 +1,41 @@
+package holders
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
+)
+
+// Sleepers returns the records that flag members as sleepers, or clear them. It follows Review, and the caller reviews again if there are any.
+//
+// A member is flagged when it says that it is going to sleep, when this leader has missed it for a while, or when it
+// has a battery and has never proved itself. Staying in touch for days is that proof, and clears any flag.
+func (s *Steward) Sleepers(f *Facts) (updates []record.Update) {
+	r, missed := review{s, f}, map[view.MemberID]time.Duration{}
+	for i := range f.View.Members {
+		member := &f.View.Members[i]
+		sleeps := member.Sleeper
+		switch host := f.hostOf(member); {
+		case host == nil && !sleeps:
+			since, known := s.missed[member.ID]
+			if !known {
+				since = f.Now
+			}
+			missed[member.ID], sleeps = since, r.passed(since+timing.SleeperAfter)
+		case host == nil:
+		case host.Hello.Condition.Sleeping:
+			sleeps = true
+		case sleeps:
+			sleeps = !r.passed(host.StaysSince + timing.WakefulAfter)
+		default:
+			sleeps = host.Hello.Condition.Battery && !member.Wakeful
+		}
+		if sleeps != member.Sleeper {
+			updates = append(updates, record.Update{Name: member.Name, Sleeper: &sleeps})
+		}
+	}
+	s.missed = missed
+	return updates
+}

@@ -1,0 +1,71 @@
+package holders
+
+import (
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
+)
+
+// flags applies the updates that are due, as the judge would, and reports whether the third member is then a sleeper.
+func (s *Steward) flags(f *Facts) bool {
+	s.Review(f)
+	third := &f.View.Members[2]
+	for _, update := range s.Sleepers(f) {
+		third.Sleeper, third.Wakeful = *update.Sleeper, third.Wakeful || !*update.Sleeper
+	}
+	return third.Sleeper
+}
+
+func TestAMemberIsASleeperFromALongAbsenceUntilItHasStayedForDays(t *testing.T) {
+	var s Steward
+	f := household(3)
+	host := f.Hosts[2]
+	f.lose(3)
+	s.flags(f)
+	if f.Now += timing.SleeperAfter - 1; s.flags(f) || s.Due != f.Now+1 {
+		t.Fatalf("it is flagged early, or a review is due in %v", s.Due-f.Now)
+	}
+	if f.Now++; !s.flags(f) {
+		t.Fatal("it is not flagged")
+	}
+	host.StaysSince = f.Now
+	f.Hosts = append(f.Hosts, host)
+	if f.Now += timing.WakefulAfter - 1; !s.flags(f) || s.Due != f.Now+1 {
+		t.Fatalf("it is cleared early, or a review is due in %v", s.Due-f.Now)
+	}
+	if f.Now++; s.flags(f) {
+		t.Error("it is not cleared")
+	}
+}
+
+func TestALaptopThatNeverSleepsIsClearedUntilItDoes(t *testing.T) {
+	var s Steward
+	f := household(3)
+	condition := &f.Hosts[2].Hello.Condition
+	if condition.Battery = true; !s.flags(f) {
+		t.Fatal("a battery does not make a sleeper")
+	}
+	if f.Now += timing.WakefulAfter; s.flags(f) || s.flags(f) {
+		t.Fatal("its battery still counts against it")
+	}
+	if condition.Sleeping = true; !s.flags(f) || !s.flags(f) {
+		t.Error("announcing its sleep does not make it a sleeper")
+	}
+}
+
+func TestAHolderThatIsStartingKeepsItsSeatForMinutes(t *testing.T) {
+	var s Steward
+	f := household(4)
+	f.lose(3)
+	f.Starting = []view.MemberID{3}
+	s.Review(f)
+	f.Now += timing.ShrinkAfter - 1
+	if change, _ := s.decide(f); change != nil {
+		t.Fatalf("the change is %+v", change)
+	}
+	f.Now++
+	if change, _ := s.decide(f); change == nil {
+		t.Error("a start that never ends keeps the seat")
+	}
+}
