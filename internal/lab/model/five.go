@@ -315,15 +315,16 @@ func (w *fiveWorld) normalise() {
 	}
 }
 
+var fiveNames = [fiveMachines]string{"A", "A's double", "B", "C", "D", "E"}
+
 func fiveActions(terms uint8) []action[fiveWorld] {
-	names := [fiveMachines]string{"A", "A's double", "B", "C", "D", "E"}
 	all := []action[fiveWorld]{
 		{"A's disk is imaged", (*fiveWorld).takeImage}, {"A's double starts", (*fiveWorld).startDouble}, {"A's double names a term", (*fiveWorld).nameTerm},
 	}
 	add := func(do func(*fiveWorld) bool, format string, args ...any) {
 		all = append(all, action[fiveWorld]{fmt.Sprintf(format, args...), do})
 	}
-	for m, name := range names {
+	for m, name := range fiveNames {
 		for term := range terms {
 			add(func(w *fiveWorld) bool { return w.campaign(m, term+1) }, "%s campaigns in term %d", name, term+1)
 		}
@@ -332,7 +333,7 @@ func fiveActions(terms uint8) []action[fiveWorld] {
 			add(func(w *fiveWorld) bool { return w.answer(m) }, "%s answers", name)
 			add(func(w *fiveWorld) bool { return w.answerAgain(m) }, "%s answers again", name)
 		}
-		for to, other := range names {
+		for to, other := range fiveNames {
 			if to != m && max(to, m) >= firstPeer {
 				add(func(w *fiveWorld) bool { return w.request(m, to, true) }, "%s asks %s, who agrees", name, other)
 				add(func(w *fiveWorld) bool { return w.request(m, to, false) }, "%s asks %s, and gets no answer", name, other)

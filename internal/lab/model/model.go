@@ -6,6 +6,7 @@
 // Any process may restart, and any machine or all may lose power. The model shares no code with the product.
 //
 // A second, coarser world has five holders, and checks the two rounds of a roll call (five.go).
+// A third puts those rounds together with farewells and changes of holders (night.go).
 package model
 
 // Fault is what the double starts from.

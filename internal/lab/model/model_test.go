@@ -6,6 +6,7 @@ package model
 
 import (
 	"flag"
+	"maps"
 	"strings"
 	"testing"
 )
@@ -125,6 +126,68 @@ func TestFiveHolders(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			judge(t, config.Rules == AllFiveRules, SearchFive(config))
+		})
+	}
+}
+
+func night(first, next string, terms uint8) NightConfig {
+	seats, then := SeatsOf(first), SeatsOf(next)
+	return NightConfig{Rules: AllNightRules, First: seats, Next: then, Standbys: (seats | then).size() < 5, Terms: terms, Elections: 1, Farewells: 1, Starts: 1}
+}
+
+func (c NightConfig) cloned() NightConfig {
+	c.Clone = true
+	return c
+}
+
+func (c NightConfig) elect(times uint8) NightConfig {
+	c.Elections = times
+	return c
+}
+
+func (c NightConfig) twice() NightConfig {
+	c.Elections, c.Farewells, c.Starts = 2, 2, 2
+	return c
+}
+
+func (c NightConfig) without(rule NightRule) NightConfig {
+	c.Rules &^= rule
+	return c
+}
+
+func TestANight(t *testing.T) {
+	three := night("ABC", "", 2)
+	worlds := map[string]NightConfig{
+		"image":                three,
+		"clone":                three.cloned(),
+		"the keeper gives way": night("ABC", "ACD", 2),
+		"without LeaveRaft":    three.without(LeaveRaft),
+		"without AlwaysDoubt":  three.without(AlwaysDoubt),
+		"without OneKeeper":    three.without(OneKeeper),
+		"without OneHeir":      three.without(OneHeir),
+		"without ReachMark":    three.without(ReachMark),
+		"without InMemory":     three.without(InMemory),
+		"without GuardVouch":   three.without(GuardVouch),
+	}
+	if *deep {
+		maps.Copy(worlds, map[string]NightConfig{
+			"two farewells":            night("ABC", "", 3).twice(),
+			"two farewells, clone":     night("ABC", "", 3).twice().cloned(),
+			"a swap and two elections": night("ABC", "ACD", 3).elect(2),
+			"a swap, clone":            night("ABC", "ACD", 2).cloned(),
+			"the third gives way":      night("ABC", "ABD", 2),
+			"three become five":        night("ABC", "ABCDE", 3),
+			"five become three":        night("ABCDE", "ABC", 2),
+			"without OnlyThree":        night("ABCDE", "", 2).without(OnlyThree),
+			"without ForgetOnChange":   night("ABC", "ACD", 3).elect(2).without(ForgetOnChange),
+			"without SecondRound":      night("ABC", "ABCDE", 2).without(SecondRound),
+			"without SitOut":           night("ABC", "ACD", 2).elect(2).without(SitOut),
+		})
+	}
+	for name, config := range worlds {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			judge(t, config.Rules == AllNightRules, SearchNight(config))
 		})
 	}
 }
