@@ -90,6 +90,9 @@ func showStatus(p *page, s *protocol.Status) {
 	case s.Advice != "":
 		p.line("Survives\tno loss: %s", s.Advice)
 	}
+	if s.SleepRisk != "" {
+		p.line("Sleepers\t%s", s.SleepRisk)
+	}
 	if u := s.Upgrade; u != nil && len(u.WaitsFor) > 0 {
 		p.line("Version\t%d; to reach %d, %s", s.Version, u.To, u.Advice)
 	} else if s.Version != 0 {
@@ -116,6 +119,9 @@ func showStatus(p *page, s *protocol.Status) {
 		state := "down"
 		if m.Up {
 			state = "up"
+		}
+		if m.Sleeper {
+			state += ", sleeper"
 		}
 		if m.Retiring {
 			state += ", retiring"

@@ -104,6 +104,9 @@ func (l *MemberRun) declare() {
 // drainLimit bounds the wait for sources and effects to finish what they have begun.
 const drainLimit = time.Second
 
+// Portable reports whether the machine is a laptop or a phone, which its Bodies take for a sleeper from the start.
+func (h *Host) Portable() bool { return h.portable }
+
 // Sleep is Leave for a machine that is about to suspend. Its Bodies then count it as a sleeper.
 func (h *Host) Sleep(ctx context.Context) {
 	h.sleeping.Store(true)

@@ -36,6 +36,8 @@ type Status struct {
 	// Survives counts the further holders that can be lost. When it is 0, Advice says what to do.
 	Survives int    `json:"survives"`
 	Advice   string `json:"advice,omitempty"`
+	// SleepRisk says how the Body depends on members that sleep, and what would mend that.
+	SleepRisk string `json:"sleep_risk,omitempty"`
 	// Settled is set when the plan covers the deployed program and every member that is up, and
 	// no change of holders is due.
 	Settled bool `json:"settled"`
@@ -77,6 +79,8 @@ type MemberStatus struct {
 	// Role is "holder", "standby" or "member".
 	Role     string `json:"role"`
 	Retiring bool   `json:"retiring,omitempty"`
+	// Sleeper marks a member that has a battery, or has slept or been long away in the last days.
+	Sleeper bool `json:"sleeper,omitempty"`
 	// Declines marks a member whose host does not want to hold.
 	Declines bool `json:"declines,omitempty"`
 	// Disk says what is wrong with the member's disk, such as "nearly full".

@@ -12,6 +12,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/backup"
+	"github.com/hearthnet/bodyline/internal/host/report"
 )
 
 // HandleHost adds a route about the host itself, which only the host's own key may use.
@@ -89,6 +90,15 @@ func Recover(h *host.Host, enrolment protocol.Enrolment, ancestor body.Image) (*
 	return Membership(b.View(), h.Key()), nil
 }
 
+// withSleeper returns a view as it will be once the leader has heard whether a newcomer has a battery.
+func withSleeper(v view.View, key ident.Key, sleeper bool) *view.View {
+	v.Members = slices.Clone(v.Members)
+	if member := v.MemberByKey(key); member != nil {
+		member.Sleeper = sleeper
+	}
+	return &v
+}
+
 // Join makes h, which need not have started, a member of the Body that it is invited to.
 func Join(ctx context.Context, h *host.Host, enrolment protocol.Enrolment) (*protocol.Membership, error) {
 	invite, err := protocol.ParseInvite(enrolment.Code)
@@ -106,6 +116,7 @@ func Join(ctx context.Context, h *host.Host, enrolment protocol.Enrolment) (*pro
 		return nil, err
 	}
 	membership := Membership(&welcome.View, h.Key())
+	membership.SleepRisk = report.SleepRisk(withSleeper(welcome.View, h.Key(), h.Portable()))
 	if a := b.Allowance(); !a.DialsAnywhere() {
 		membership.Dials = a.Members
 	}
