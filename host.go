@@ -102,5 +102,12 @@ func (h *Host) Leave(ctx context.Context) { h.node.Sleep(ctx) }
 // Resume offers to work again after Leave.
 func (h *Host) Resume() { h.node.Resume() }
 
+// ShutDown is Close for a machine that is about to shut down or reboot. A holder that stops this way
+// does not wait for a sleeping one when it starts again, if the third has kept running.
+func (h *Host) ShutDown() error {
+	h.node.ShuttingDown(true)
+	return h.node.Close()
+}
+
 // Close hands over, stops the host and releases its folder.
 func (h *Host) Close() error { return h.node.Close() }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -106,7 +107,7 @@ func newLogind(t *testing.T) *logind {
 // Inhibit gives out one end of a pipe, as logind does. The lock is held until that is closed.
 func (l *logind) Inhibit(what, _, _, mode string) (dbus.UnixFD, *dbus.Error) {
 	ours, theirs, err := os.Pipe()
-	if err != nil || what != "sleep" || mode != "delay" {
+	if err != nil || what != "sleep:shutdown" || mode != "delay" {
 		return 0, &dbus.ErrMsgInvalidArg
 	}
 	descriptor := dbus.UnixFD(theirs.Fd())
@@ -114,16 +115,16 @@ func (l *logind) Inhibit(what, _, _, mode string) (dbus.UnixFD, *dbus.Error) {
 	return descriptor, nil
 }
 
-func (l *logind) announce(sleeping bool) {
-	must(l.t, l.bus.Emit("/org/freedesktop/login1", "org.freedesktop.login1.Manager.PrepareForSleep", sleeping))
+func (l *logind) announce(signal string, begins bool) {
+	must(l.t, l.bus.Emit("/org/freedesktop/login1", "org.freedesktop.login1.Manager."+signal, begins))
 }
 
-// suspend announces sleep, waits for the hand-over with left, and then for the lock to be released.
-func (l *logind) suspend(left func()) {
+// delay announces a sleep or a shutdown, waits for the hand-over with left, and then for the lock to be released.
+func (l *logind) delay(signal string, left func()) {
 	l.t.Helper()
 	select {
 	case lock := <-l.locks:
-		l.announce(true)
+		l.announce(signal, true)
 		left()
 		must(l.t, lock[1].Close())
 		must(l.t, lock[0].SetReadDeadline(time.Now().Add(patience)))
@@ -146,12 +147,12 @@ func TestALaptopHandsOverBeforeItSleeps(t *testing.T) {
 			return s.Settled && s.Survives == 1 && s.Placement["screen"] == "laptop"
 		})
 		sendNumbers(t, laptop.dir, night, night)
-		logind.suspend(func() {
+		logind.delay("PrepareForSleep", func() {
 			server.await("the laptop idle", func(s bodyline.Status) bool {
-				return s.Settled && s.Leader != "laptop" && s.Placement["numbers"] == "server" && s.Placement["total"] != "laptop"
+				return s.Settled && s.Members[0].Sleeper && s.Leader != "laptop" && s.Placement["numbers"] == "server" && s.Placement["total"] != "laptop"
 			})
 		})
-		logind.announce(false)
+		logind.announce("PrepareForSleep", false)
 		receiveSums(t, server.dir, night, night)
 	}
 }
@@ -160,4 +161,17 @@ func TestAHostRunsWithoutLogind(t *testing.T) {
 	t.Parallel()
 	d := newDevice(t, "home", "env", "DBUS_SYSTEM_BUS_ADDRESS=unix:path="+filepath.Join(t.TempDir(), "absent"))
 	d.found("storage", "--watch-sleep").do("status", "--wait")
+}
+
+func TestAHolderLearnsFromLogindThatItsMachineReboots(t *testing.T) {
+	server, pi, _ := nightfall(t)
+	logind := newLogind(t)
+	launcher, _ := launchers.Load(pi.dir)
+	launchers.Store(pi.dir, slices.Insert(launcher.([]string), 1, "DBUS_SYSTEM_BUS_ADDRESS="+logind.address))
+	pi.host.stop()
+	pi.run("--watch-sleep").await("a majority", ledBy("server", "pi"))
+	logind.delay("PrepareForShutdown", func() {})
+	pi.host.stop()
+	pi.reboot().await("a majority", hasMajority)
+	receiveSums(t, server.dir, 1, 3)
 }

@@ -99,6 +99,9 @@ func (a *app) enrol(e *enrolling, verb string, running func(*client.Client) (*pr
 	if len(membership.Dials) > 0 {
 		next += "\nThis host will look for its members at " + list(membership.Dials) + ", at public addresses, and where one has called from."
 	}
+	if membership.SleepRisk != "" {
+		next += "\nThe Body now depends on a member that sleeps: " + membership.SleepRisk + "."
+	}
 	if membership.Held {
 		next += "\nIt is held: " + protocol.HeldSummary + "; " + protocol.HeldAdvice + "."
 	}
@@ -221,7 +224,7 @@ func (a *app) run() *cobra.Command {
 			if err != nil {
 				return errors.Join(err, n.Close())
 			}
-			if sleeps {
+			if stopAtShutdown(ctx, n.Host, cancel); sleeps {
 				go watchSleep(ctx, n.Host)
 			}
 			err = a.say(serving{n.Local(), os.Getpid(), mqtt}, "Serving %s on %s as process %d.", counted(len(n.Bodies()), "Body", "Bodies"), n.Local(), os.Getpid())
@@ -245,7 +248,7 @@ func (a *app) run() *cobra.Command {
 		doors = append(doors, door)
 		return err
 	})
-	cmd.Flags().BoolVar(&sleeps, "watch-sleep", false, "hand over before the machine sleeps, as systemd-logind tells it")
+	cmd.Flags().BoolVar(&sleeps, "watch-sleep", false, "learn from systemd-logind when the machine sleeps or shuts down, and prepare for that")
 	cmd.Flags().BoolVar(&tethered, "tethered", false, "stop when standard input ends")
 	return cmd
 }

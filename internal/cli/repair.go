@@ -67,7 +67,8 @@ func parseSettlement(component, numbers string, verdict record.Verdict) (protoco
 }
 
 func (a *app) vouch() *cobra.Command {
-	return &cobra.Command{
+	var off []string
+	cmd := &cobra.Command{
 		Use: "vouch", Short: "Confirm that a disk in doubt is not an old copy", Args: takes(0, 0),
 		Long: "A host distrusts a folder whose files are not the originals. Vouch there only if it was moved while\n" +
 			"the host was stopped, and the original will never run again.\n\n" +
@@ -75,12 +76,14 @@ func (a *app) vouch() *cobra.Command {
 			"only if none of them was restored or cloned from an image.\n\n" +
 			"Vouching for an older copy can lose saved values.",
 		RunE: a.briefly(func(ctx context.Context, c *client.Client, _ []string) error {
-			if err := c.Vouch(ctx); err != nil {
+			if err := c.VouchWithout(ctx, off...); err != nil {
 				return err
 			}
 			return a.say(map[string]bool{"vouched": true}, "Vouched. `bodyline status` shows whether anything is still awaited.")
 		}),
 	}
+	cmd.Flags().StringSliceVar(&off, "off", nil, "confirm that this `member` is switched off, not asleep, or has restarted; vouch says when that is needed")
+	return cmd
 }
 
 func (a *app) backup() *cobra.Command {

@@ -9,6 +9,8 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"os/signal"
+	"syscall"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -181,6 +183,20 @@ func (a *app) removeService(ctx context.Context, s daemon) error {
 		return err
 	}
 	return a.say(map[string]string{"removed": path}, "Stopped the %s, and removed %s.", s.Role, path)
+}
+
+// stopAtShutdown has SIGUSR2 stop the host as SIGTERM does, with the news that the machine is shutting down.
+func stopAtShutdown(ctx context.Context, h *host.Host, stop func()) {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGUSR2)
+	go func() {
+		select {
+		case <-signals:
+			h.ShuttingDown(true)
+			stop()
+		case <-ctx.Done():
+		}
+	}()
 }
 
 func watchSleep(ctx context.Context, h *host.Host) {

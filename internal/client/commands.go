@@ -135,8 +135,12 @@ func (c *Client) Forgo(ctx context.Context, member string) error {
 
 // Vouch tells the client's own host that its folder was only moved, and that no rebooted
 // host in its reach was restored or cloned from an image.
-func (c *Client) Vouch(ctx context.Context) error {
-	return c.request(ctx, homeOnly, http.MethodPost, "/v1/vouch", nil, nil)
+func (c *Client) Vouch(ctx context.Context) error { return c.VouchWithout(ctx) }
+
+// VouchWithout is Vouch with the owner's word that some members are switched off, or have restarted.
+// That is asked for if one was running when a rebooted holder shut down, and is now out of reach.
+func (c *Client) VouchWithout(ctx context.Context, off ...string) error {
+	return c.request(ctx, homeOnly, http.MethodPost, "/v1/vouch", protocol.Vouch{Off: off}, nil)
 }
 
 // Found makes the running host in Options.Dir the founder of one more Body.

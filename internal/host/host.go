@@ -88,6 +88,7 @@ type Host struct {
 	surroundings atomic.Pointer[surroundings]
 	leaving      atomic.Bool
 	sleeping     atomic.Bool
+	shuttingDown atomic.Bool
 	// portable is set on a laptop or a phone.
 	portable bool
 
@@ -229,7 +230,9 @@ const (
 func (h *Host) Close() error {
 	ctx, cancel := context.WithTimeout(h.ctx, handOverLimit)
 	defer cancel()
-	h.Leave(ctx)
+	if h.Leave(ctx); h.shuttingDown.Load() {
+		h.sayFarewells()
+	}
 	return h.Abort()
 }
 

@@ -75,7 +75,7 @@ func (m *Member) presence() msg.Presence {
 		now.Ready, now.Installing, now.Priority = now.Started && m.local.Ready(), r.Installing() || m.custody.Installing(), m.election.Priority()
 		now.Awaits, now.NewTerm, now.Ballot = m.check.Awaits(), m.check.NewTerm(), m.election.Ballot()
 	}
-	now.Rebooted = m.local.Replica != nil && m.local.Replica.Rebooted()
+	now.Rebooted, now.SilentKeeper = m.local.Replica != nil && m.local.Replica.Rebooted(), m.check.SilentKeeper()
 	if m.leader != nil {
 		now.Leading, now.Open, now.Unfit, now.TooSmall = m.leader.Term(), m.leader.IsOpen(), m.leader.Unfit(), m.leader.TooSmall()
 	}

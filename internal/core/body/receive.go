@@ -100,7 +100,12 @@ func (m *Member) receive(p *peers.Peer, message []byte) {
 		in.Uint()
 		p.MissedPage = p.MissedPage || replica.IsPage(in.Rest())
 		return
-	case !p.Greeted || boot != p.Boot || p.Diverges || !m.local.Active():
+	case !p.Greeted || boot != p.Boot || p.Diverges:
+		return
+	case kind == msg.KindFarewell: // whose answer finds the member halting
+		m.check.TakeFarewell(p, in.Rest())
+		return
+	case !m.local.Active():
 		return
 	}
 	if p.ReplicaID != 0 {
@@ -123,6 +128,6 @@ func (m *Member) receive(p *peers.Peer, message []byte) {
 	case msg.KindForgo:
 		m.accord.Vouched()
 	case msg.KindVouch:
-		m.check.Vouched(in.Uint())
+		m.check.Vouched(in.Uint(), in.Bool())
 	}
 }

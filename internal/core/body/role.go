@@ -92,17 +92,37 @@ func (m *Member) handBack() {
 	}
 }
 
+// Farewell is for a member whose machine is shutting down, and which has handed over. It may take no part afterwards.
+// It calls done when the host may stop. That can be never, so the caller bounds its wait.
+func (m *Member) Farewell(done func()) {
+	if !m.check.Farewell(done) {
+		done()
+		return
+	}
+	m.local.Halting = true
+	m.followRole()
+}
+
 // Vouch gives the owner's word that this member's folder was only moved, and that no rebooted member
 // in reach has started from an old image. Those replicas then count again. The word on a move is on disk before done.
-func (m *Member) Vouch(done func(error)) {
+// The owner also says that the members named in off are switched off, or have restarted.
+func (m *Member) Vouch(off []string, done func(error)) {
 	moved := m.local.Replica != nil && m.local.Replica.Standing() == replica.Copied
-	switch awaited := m.local.Active() && (m.check.Vouch() || !moved && m.accord.Vouch()); {
-	case moved && m.local.Active():
+	if !m.local.Active() {
+		done(errNothingToVouchFor)
+		return
+	}
+	switch rebooted, err := m.check.Vouch(off); {
+	case err != nil:
+		done(err)
+	case moved:
 		m.local.Halting = true
 		m.local.Replica.Vouch(func() { done(nil); m.restart(nil) })
-	case awaited:
+	case rebooted || m.accord.Vouch():
 		done(nil)
 	default:
-		done(errors.New("this host's data does not look moved or copied, and no host waits after a reboot or an upgrade, so there is nothing to vouch for"))
+		done(errNothingToVouchFor)
 	}
 }
+
+var errNothingToVouchFor = errors.New("this host's data does not look moved or copied, and no host waits after a reboot or an upgrade, so there is nothing to vouch for")

@@ -23,12 +23,13 @@ const (
 	KindReplica // the sender's replica, which one boot may change
 	KindToLeader
 	KindFromLeader
-	KindVouch // the receiver's boot
+	KindVouch // the receiver's boot; whether its keeper is off
 	KindBlobs // see package blob
 	KindProbe // a number for KindEcho to bring back
 	KindEcho
-	KindRelay // an envelope of package relay, without boot or count
-	KindForgo // the owner's word that an upgrade need wait for no other holder
+	KindRelay    // an envelope of package relay, without boot or count
+	KindForgo    // the owner's word that an upgrade need wait for no other holder
+	KindFarewell // see package restart
 )
 
 // Presence is what a member announces whenever it changes.
@@ -49,6 +50,8 @@ type Presence struct {
 	// Rebooted says that the replica has yet to be cleared, and Awaits names whom that waits for; see package restart.
 	Rebooted bool   `json:"rebooted,omitempty"`
 	Awaits   string `json:"awaits,omitempty"`
+	// SilentKeeper names the holder that has yet to answer for its farewell.
+	SilentKeeper string `json:"silent_keeper,omitempty"`
 	// NewTerm is the term that a rebooted replica asks the others to save, in the second round of its roll call.
 	NewTerm uint64 `json:"new_term,omitempty"`
 	Ballot
@@ -147,6 +150,8 @@ type Accord struct {
 type RollAnswer struct {
 	// Kept says that the sender has saved the receiver's mark.
 	Kept bool `json:"kept,omitempty"`
+	// Inherits says that the sender kept the farewell of the receiver's disk, and clears this boot alone.
+	Inherits bool `json:"inherits,omitempty"`
 	// KeptTerm repeats the receiver's NewTerm, once the sender can acknowledge nothing in an earlier term.
 	KeptTerm uint64 `json:"kept_term,omitempty"`
 }
@@ -198,7 +203,7 @@ const (
 	Unwilling
 	// A wary holder doubts its own links, but not afresh. After a bad spell every holder may, and
 	// the one whose links are failing now must still have someone to hand over to.
-	// So is one whose disk is slow or nearly full, and one that reaches fewer members than another holder.
+	// So is a sleeper, one whose disk is slow or nearly full, and one that reaches fewer members than another holder.
 	Wary
 	// A modest holder only stands in for one that offers storage.
 	Modest

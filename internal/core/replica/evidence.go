@@ -159,6 +159,8 @@ type meta struct {
 	chain  Chain
 	// lastSent is that of the ledger, and is stored only for a replica that has Strayed.
 	lastSent int64
+	// keeper is set from a Farewell until Clear, and is stored only then.
+	keeper uint64
 }
 
 func (m *meta) append(dst []byte, witnesses *Witnesses) []byte {
@@ -174,6 +176,9 @@ func (m *meta) append(dst []byte, witnesses *Witnesses) []byte {
 	}
 	if dst = wire.AppendUints(dst, m.reboot); m.standing == Strayed {
 		dst = wire.AppendInt(dst, m.lastSent)
+	}
+	if m.keeper != 0 {
+		dst = wire.AppendUints(dst, m.keeper)
 	}
 	return dst
 }
@@ -202,6 +207,9 @@ func readMeta(stored []byte, witnesses *Witnesses) (meta, error) {
 	}
 	if m.standing == Strayed {
 		m.lastSent = r.Int()
+	}
+	if r.More() {
+		m.keeper = r.Uint()
 	}
 	if r.Err() != nil {
 		return meta{}, fmt.Errorf("%w: the log's metadata is unreadable", disk.ErrDamaged)

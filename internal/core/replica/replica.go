@@ -80,6 +80,8 @@ type Replica struct {
 	appended map[uint64]Position
 	// loaded is the index of the last entry that this boot found.
 	loaded uint64
+	// lastChange is the highest index at which this boot has logged a change of holders, or a snapshot.
+	lastChange uint64
 	// unloaded is the end of a log that may not be used, but could be salvaged.
 	unloaded Position
 	// handing is set from the start of HandBack, and handedBack from its end.
@@ -158,12 +160,12 @@ func (r *Replica) Standing() Standing {
 // Rebooted reports whether the replica is Sound as far as it can tell, but may be an image of
 // itself. That lasts through restarts, until Clear.
 func (r *Replica) Rebooted() bool {
-	return r.meta.replicaID != 0 && r.Standing() == Sound && r.meta.reboot != r.Storage.Reboot
+	return r.meta.replicaID != 0 && r.Standing() == Sound && (r.meta.reboot != r.Storage.Reboot || r.meta.keeper != 0)
 }
 
 // Clear says that the disk lacks nothing that it had before its machine rebooted.
 func (r *Replica) Clear() {
-	r.meta.reboot, r.voteGuard = r.Storage.Reboot, Position{}
+	r.meta.reboot, r.meta.keeper, r.voteGuard = r.Storage.Reboot, 0, Position{}
 	r.write(disk.Batch{}, nil)
 }
 

@@ -31,6 +31,14 @@ func (r *Replica) RaiseTerm(term uint64) {
 	}
 }
 
+// SitOut has a replica that is not started enter a term as if it had stood in it, unless it is further on or has voted there.
+func (r *Replica) SitOut(term uint64) {
+	if term > r.meta.term || term != 0 && term == r.meta.term && r.meta.vote == 0 {
+		r.meta.term, r.meta.vote = term, r.meta.replicaID
+		r.write(disk.Batch{}, nil)
+	}
+}
+
 // Resign stops leading.
 func (r *Replica) Resign() {
 	if r.leading != 0 {

@@ -74,6 +74,7 @@ func (r *Replica) Stalled(now time.Duration) time.Duration {
 
 // store carries out Raft's request to write.
 func (r *Replica) store(request *pb.Message) {
+	r.noteChanges(request)
 	voted := false
 	if request.Term != nil {
 		invariant.Check(request.GetTerm() >= r.meta.term, "the term never goes back")

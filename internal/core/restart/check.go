@@ -35,6 +35,9 @@ type Check struct {
 	roll rollCall
 	// patientUntil is when the roll call stops waiting for every holder to answer, or 0 until enough have.
 	patientUntil time.Duration
+
+	parting  parting
+	keepsake keepsake
 }
 
 // New returns a Check that has heard from nobody.
@@ -46,6 +49,7 @@ func New(m *local.Member, set *peers.Set, owner Owner) *Check {
 // round. It reports whether the peer must be told what was found.
 func (c *Check) Examine(p *peers.Peer) (tell bool) {
 	g := &p.Greeting
+	c.noteHeir(p)
 	if c.compareHistories(p) {
 		tell, p.Diverges, p.ReplicaID = !p.Diverges, true, 0
 		return tell
@@ -103,6 +107,7 @@ func (c *Check) Recollect(from *peers.Peer) {
 func (c *Check) Answer(p *peers.Peer) (answer msg.RollAnswer) {
 	r := c.member.Replica
 	answer.Kept = p.ReplicaID != 0 && p.Greeting.Rebooted && r != nil && r.Synced() >= p.KeptAt
+	answer.Inherits = answer.Kept && c.inherits(p)
 	if answer.Kept && (r.ReplicaID() == 0 || r.SavedTerm() >= p.Greeting.NewTerm) {
 		answer.KeptTerm = p.Greeting.NewTerm
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/view"
-	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // Poll saves the terms that rebooted peers ask for. It starts the replica once it may count, and guards its votes until it has caught up.
@@ -33,7 +32,7 @@ func (c *Check) Poll() {
 		return
 	}
 	if !r.Started() {
-		r.RaiseTerm(c.roll.highestTerm()) // so that it helps no leader which its original helped to depose
+		r.SitOut(c.roll.highestTerm()) // so that it helps no leader which its original helped to depose, or beat
 		r.Start()
 	}
 }
@@ -47,6 +46,14 @@ func (c *Check) guard(v *view.View) bool {
 		if member := v.MemberByKey(p.Key); member != nil && p.Present() && p.Greeting.Kept && p.Greeting.View <= v.Height {
 			c.roll.hear(member.ID, &p.Greeting)
 		}
+	}
+	if c.clearedByKeeper() {
+		c.member.Env.Log("the keeper of this disk's farewell has cleared it")
+		c.clear()
+		return true
+	}
+	if !r.Started() && c.SilentKeeper() != "" {
+		return false
 	}
 	// The owner may have stopped trusting reboots since this disk last heard, and those who answer would know.
 	if v.Settings.TrustReboots && !r.Started() && !v.Holders.Majority(func(replicaID uint64) bool {
@@ -134,6 +141,12 @@ func (c *Check) Awaits() string {
 	if standbys := silentStandbys(v, r.ReplicaID(), answering); len(standbys) > 0 {
 		return strings.Join(standbys, " and ")
 	}
+	if keeper := c.SilentKeeper(); keeper != "" { // whose answer is needed, and may be enough
+		if present(v.MemberByName(keeper).ID) {
+			return ""
+		}
+		return keeper
+	}
 	return strings.Join(c.roll.awaits(v, r.ReplicaID(), longest, present), " or ")
 }
 
@@ -157,25 +170,4 @@ func (c *Check) Waiting() string {
 		waits = append(waits, names+" rebooted, so the Body waits for "+awaits+" to rule out an old disk image")
 	}
 	return strings.Join(waits, "; ")
-}
-
-// Vouch takes the owner's word for the disks of all rebooted members in reach, and reports whether there were any.
-func (c *Check) Vouch() bool {
-	rebooted := func(p *peers.Peer) bool { return p.Present() && p.Greeting.Rebooted }
-	for _, p := range c.peers.All {
-		if rebooted(p) {
-			c.peers.Send(p, wire.AppendUints(c.peers.Message(msg.KindVouch, 10), p.Boot), wire.Ordinary)
-		}
-	}
-	return c.Vouched(c.member.Self.Boot) || slices.ContainsFunc(c.peers.All, rebooted)
-}
-
-// Vouched takes the owner's word for one boot of this member, and reports whether it was needed.
-func (c *Check) Vouched(boot uint64) bool {
-	if r := c.member.Replica; r == nil || !r.Rebooted() || boot != c.member.Self.Boot {
-		return false
-	}
-	c.member.Env.Log("the owner has vouched for this disk")
-	c.clear()
-	return true
 }

@@ -162,13 +162,17 @@ func awaitsOwner(r *Request) bool {
 }
 
 func vouch(r *Request) (any, error) {
+	var request protocol.Vouch
+	if err := r.Decode(&request); err != nil {
+		return nil, err
+	}
 	if !access.IsOperator(r.Context(), r.Body) {
 		if err := confirmCaller(r); err != nil {
 			return nil, err
 		}
 	}
 	return access.OnLoop(r.Context(), r.Body, func(m *body.Member, finish func(struct{}, *body.Error)) {
-		m.Vouch(func(err error) {
+		m.Vouch(request.Off, func(err error) {
 			if err != nil {
 				finish(done, access.AsFailure(err))
 			} else {

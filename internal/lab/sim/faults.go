@@ -82,7 +82,10 @@ func (w *world) pause(m *machine, frozen bool) heal {
 }
 
 // handOver stops a host as SIGTERM does.
-func (w *world) handOver(m *machine) heal {
+func (w *world) handOver(m *machine) heal { return w.leaveAndStop(m, false, false) }
+
+// leaveAndStop hands over and stops. The host may have been told that its machine shuts down, and that may come true.
+func (w *world) leaveAndStop(m *machine, told, reboots bool) heal {
 	p, on := m.process, func() {}
 	if p == nil {
 		return on
@@ -92,18 +95,27 @@ func (w *world) handOver(m *machine) heal {
 		p.condition.Leaving = true
 		p.member.SetCondition(p.condition)
 	}
+	stop := func() {
+		p.edges.Stop()
+		p.member.Stop()
+		if m.stop(false); reboots {
+			m.marker, m.watched = 0, false
+		}
+		w.after(0, m.start)
+		w.review()
+	}
 	var exit func()
 	deadline := w.now + 4*time.Second
 	exit = func() {
 		if !p.condition.Leaving || !p.member.Status().Idle && w.now < deadline {
 			p.After(10*ms, exit)
-			return
+		} else if told {
+			p.After(3*time.Second, stop)
+			p.member.Farewell(func() { p.Post(stop) })
+			m.rebooted = m.rebooted || p.member.Status().Rebooted
+		} else {
+			stop()
 		}
-		p.edges.Stop()
-		p.member.Stop()
-		m.stop(false)
-		w.after(0, m.start)
-		w.review()
 	}
 	m.down++
 	p.do(func() { p.edges.Drain(func() { p.Post(leave) }) })

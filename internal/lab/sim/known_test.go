@@ -8,7 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
-// This is the story reboot-while-asleep on the default settings. See journal/bugs/one-old-image.md.
+// This is the story lax-reboot-while-asleep on the default settings: a power cut leaves no farewell. See journal/bugs/one-old-image.md.
 func TestAMajorityServesAfterARebootWhileTheThirdSleeps(t *testing.T) {
 	if t.Parallel(); known.Bug(t, "the running majority serves nothing") {
 		return

@@ -61,6 +61,8 @@ type machine struct {
 	retiring, gone bool
 	// declines is set if its host does not want to hold.
 	declines bool
+	// battery is set on a laptop.
+	battery bool
 	// cloned is set while another machine has the same key.
 	cloned bool
 	estate estate
@@ -138,7 +140,7 @@ func (m *machine) start() {
 		}
 		config.Storage = m.drive.storage()
 	}
-	m.process, p.condition = p, body.Condition{Addrs: m.addrs(), Declines: m.declines, Full: p.diskless}
+	m.process, p.condition = p, body.Condition{Addrs: m.addrs(), Declines: m.declines, Battery: m.battery, Full: p.diskless}
 	m.trace(m.name, "starts")
 	var err error
 	if p.member, err = body.New(config, p); err != nil {

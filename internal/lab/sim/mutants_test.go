@@ -53,6 +53,12 @@ var mutants = []struct {
 		{"restart/reboot.go", "r.RaiseTerm(p.Greeting.NewTerm)", ""},
 		{"restart/check.go", "r.SavedTerm() >= p.Greeting.NewTerm", "true"},
 	}},
+	{"a farewell is used again", "image-of-a-farewell", []edit{
+		{"restart/farewell.go", "k.heir == p.Boot && ", ""},
+		{"restart/farewell.go", "Chain.Lists(k.Mark)", "Chain.Covers(k.Mark)"},
+	}},
+	{"a restart of the process skips the keeper", "restart-after-farewell", []edit{{"replica/replica.go", " || r.meta.keeper != 0)", ")"}}},
+	{"the owner vouches past a running keeper", "vouch-past-keeper", []edit{{"restart/vouch.go", "!slices.Contains(off, keeper)", "false"}}},
 	{"a blob counts as saved before it is on any disk", heirsStory, []edit{{"leader/blobs.go",
 		"saved = saved && l.majorityHas(", "saved = saved || l.majorityHas("}}},
 	{"pages whose sync failed are believed", rotStory, []edit{{"blob/keep.go", "(e.inherited || !e.loaded)", "!e.loaded"}}},

@@ -225,11 +225,17 @@ func (w *world) canDecide(side []*machine) bool {
 }
 
 // replicatesAsDue reports whether a member has a replica if it offers storage, and otherwise only as a holder that is needed.
-func replicatesAsDue(view *view.View, member *view.Member) bool {
-	if member.Stores() {
-		return member.ReplicaID != 0 && (view.Holders.Votes(member.ReplicaID) || view.Storers() > len(view.Holders.Voters))
+// A sleeper holds only for want of members that stay on.
+func replicatesAsDue(v *view.View, member *view.Member) bool {
+	wakeful := filter(v.Members, func(m view.Member) bool { return m.MayHold() && !v.Sleeps(&m) })
+	storers, votes := v.Storers(), v.Holders.Votes(member.ReplicaID)
+	switch sleeps := v.Sleeps(member); {
+	case sleeps && votes && len(wakeful) >= len(v.Holders.Voters):
+		return false
+	case member.Stores():
+		return member.ReplicaID != 0 && (votes || sleeps || storers > len(v.Holders.Voters))
 	}
-	return member.ReplicaID == 0 || view.Holders.Votes(member.ReplicaID) && !member.Declines && view.Storers() < len(view.Holders.Voters)
+	return member.ReplicaID == 0 || votes && !member.Declines && storers < len(v.Holders.Voters)
 }
 
 // settled reports whether every member is up to date and has the role that the design gives it.

@@ -67,8 +67,9 @@ func (w *world) handBack() {
 		w.fail("%s was replaced during a nap", away.name)
 	}
 	w.await("a stand-in", settleLimit, func() bool { return !holds() && len(w.newest.Needed().Outgoing) == 0 })
-	w.wait(time.Second)
+	w.wait(history.RecoveryLimit)
 	on()
+	w.proveWakeful(away)
 	if w.wait(timing.UnsteadyFor / 2); holds() {
 		w.fail("%s had its replica back before it had settled", away.name)
 	}

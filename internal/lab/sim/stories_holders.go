@@ -274,12 +274,14 @@ func (w *world) shrinkAndGrow() {
 		return func() bool { return len(w.newest.Holders.Voters) == n && !w.joint() }
 	}
 	w.await("five holders", settleLimit, voters(5))
-	away := w.powerCut(shuffled(&w.timeline, w.members())[:2]...)
+	lost := shuffled(&w.timeline, w.members())[:2]
+	away := w.powerCut(lost...)
 	w.rest(5 * time.Minute)
 	w.await("three holders", settleLimit, voters(3))
 	w.wait(time.Second)
 	w.outlast(w.kill(w.follower()))
 	away()
+	w.proveWakeful(lost...)
 	w.await("five holders again", settleLimit, voters(5))
 }
 

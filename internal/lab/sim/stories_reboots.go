@@ -14,7 +14,7 @@ import (
 var rebootStories = []story{
 	{"dark-in-swap", 3, 3, func(w *world) { w.darkInSwap(false) }},
 	{"dark-in-busy-swap", 3, 3, func(w *world) { w.darkInSwap(true) }},
-	{"reboot-while-asleep", 0, 3, (*world).laxRebootWhileAsleep},
+	{"lax-reboot-while-asleep", 0, 3, (*world).laxRebootWhileAsleep},
 	{"restart-in-the-dark", 0, 3, func(w *world) { w.oneStaysOff(w.kill, false) }},
 	{"one-stays-dark", 0, 3, func(w *world) { w.oneStaysOff(w.blackOut, true) }},
 	{"trusted-reboots", 0, 3, func(w *world) { w.choose(view.Settings{TrustReboots: true}); w.oneStaysOff(w.blackOut, false) }},
@@ -111,7 +111,7 @@ func (w *world) endWait(missed *machine, present []*machine) {
 	w.review()
 }
 
-func (w *world) vouch(m *machine) { m.process.do(func() { m.process.member.Vouch(w.must) }) }
+func (w *world) vouch(m *machine) { m.process.do(func() { m.process.member.Vouch(nil, w.must) }) }
 
 // floorWait reboots a holder with a shorter log, and loses the holder with the longer one just then.
 func (w *world) floorWait() {

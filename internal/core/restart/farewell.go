@@ -1,0 +1,133 @@
+package restart
+
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// farewell is a holder's last word before its machine shuts down.
+type farewell struct {
+	replica.Witness
+	// Voters are the holders as it knew them.
+	Voters []uint64 `json:"voters"`
+}
+
+// keepsake is a farewell as its keeper holds it. It is never written, so a keeper that has restarted is known to have none.
+type keepsake struct {
+	farewell
+	// lastChange is that of the keeper's log when the farewell came.
+	lastChange uint64
+	// heir is the first later boot of that replica that the keeper met, or 0.
+	heir uint64
+}
+
+// parting is the other side of a keepsake, until the keeper has answered.
+type parting struct {
+	keeper *peers.Peer
+	done   func()
+}
+
+// threeSettled returns the holders, if this member is one of three and nothing casts doubt on that.
+// Under the laxer rules a reboot waits for no sleeper anyway, and could be cleared behind a keeper's back.
+func (c *Check) threeSettled() []uint64 {
+	r := c.member.Replica
+	if r == nil || !c.member.Active() || !r.Started() || r.Rebooted() {
+		return nil
+	}
+	if _, settled := r.LastChange(); !settled {
+		return nil
+	}
+	v := r.Ledger().View
+	if v.Version == 0 || v.Settings.LaxRollCall || v.Settings.TrustReboots || len(v.Holders.Voters) != 3 || !v.Holders.Votes(r.ReplicaID()) {
+		return nil
+	}
+	return v.Holders.Voters
+}
+
+// chooseKeeper returns the running holder of three, if the third is away or may soon be.
+func (c *Check) chooseKeeper(voters []uint64) *peers.Peer {
+	var running []*peers.Peer
+	for _, replicaID := range voters {
+		if p := c.peers.WithReplica(replicaID); p != nil && p.Greeting.Ready && !p.Greeting.Rebooted {
+			running = append(running, p)
+		}
+	}
+	if v := c.member.View(); len(running) == 2 {
+		running = slices.DeleteFunc(running, func(p *peers.Peer) bool { return v.Sleeps(v.MemberByKey(p.Key)) })
+	}
+	if len(running) != 1 {
+		return nil
+	}
+	return running[0]
+}
+
+// Farewell leaves Raft for good and tells a keeper, if that could spare the next boot a wait. It reports whether it has left.
+// If so, it calls done once the keeper has answered, which may be never.
+func (c *Check) Farewell(done func()) (left bool) {
+	r, voters := c.member.Replica, c.threeSettled()
+	keeper := c.chooseKeeper(voters)
+	if keeper == nil {
+		return false
+	}
+	c.member.Env.Log("leaving a farewell", "keeper", c.member.View().MemberByKey(keeper.Key).Name)
+	r.Farewell(keeper.ReplicaID, func(last replica.Mark) {
+		c.parting = parting{keeper, done}
+		c.peers.SendJSON(keeper, msg.KindFarewell, farewell{replica.Witness{ReplicaID: r.ReplicaID(), Mark: last}, voters}, wire.Control)
+	})
+	return true
+}
+
+// TakeFarewell handles a message of KindFarewell. An empty one is the keeper's answer, whether or not it keeps anything.
+func (c *Check) TakeFarewell(p *peers.Peer, content []byte) {
+	f, isFarewell := msg.Decode[farewell](content)
+	if !isFarewell {
+		if awaited := c.parting; p == awaited.keeper {
+			c.parting = parting{}
+			awaited.done()
+		}
+		return
+	}
+	voters, member := c.threeSettled(), c.member.View().MemberByKey(p.Key)
+	if voters != nil && slices.Equal(voters, f.Voters) && member.ReplicaID == f.ReplicaID && f.Boot == p.Boot && c.Witnesses.Only(f.ReplicaID, f.Boot) {
+		c.keepsake = keepsake{farewell: f}
+		c.keepsake.lastChange, _ = c.member.Replica.LastChange()
+	}
+	c.peers.Send(p, c.peers.Message(msg.KindFarewell, 0), wire.Control)
+}
+
+// noteHeir spends the keepsake on the first later boot of its replica, whatever that boot turns out to be.
+func (c *Check) noteHeir(p *peers.Peer) {
+	if k := &c.keepsake; k.ReplicaID != 0 && k.ReplicaID == p.Greeting.ReplicaID && p.Boot != k.Boot && k.heir == 0 {
+		k.heir = p.Boot
+	}
+}
+
+// inherits reports whether a peer's boot is shown by the keepsake to lack nothing.
+func (c *Check) inherits(p *peers.Peer) bool {
+	k := &c.keepsake
+	lastChange, _ := c.member.Replica.LastChange()
+	return k.heir == p.Boot && lastChange == k.lastChange && p.Greeting.Chain.Lists(k.Mark)
+}
+
+// clearedByKeeper reports whether the keeper of this disk's farewell has said that this boot inherits it.
+func (c *Check) clearedByKeeper() bool {
+	p := c.peers.WithReplica(c.member.Replica.Keeper())
+	return p != nil && p.Greeting.Inherits
+}
+
+// SilentKeeper names the holder that may still have this disk's farewell, and so could clear an image of it. Nothing
+// may clear the disk meanwhile. The keeper has spent the farewell if it has answered this boot, or if the holders have changed.
+func (c *Check) SilentKeeper() string {
+	r, v := c.member.Replica, c.member.View()
+	if r == nil || !r.Rebooted() || len(v.Holders.Voters) != 3 || len(v.Holders.Outgoing) > 0 || !v.Holders.Votes(r.Keeper()) {
+		return ""
+	}
+	if keeper := v.MemberByReplica(r.Keeper()); keeper != nil && !c.roll.first.has(keeper.ID) {
+		return keeper.Name
+	}
+	return ""
+}

@@ -1,0 +1,34 @@
+package host
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/body"
+)
+
+// farewellLimit bounds the wait for a sync and a keeper's answer. Without those, the next start may only have to wait.
+const farewellLimit = 3 * time.Second
+
+// ShuttingDown says whether the machine is about to shut down or reboot. If so, Close leaves farewells,
+// with which a holder can come back from the reboot while another sleeps.
+func (h *Host) ShuttingDown(is bool) { h.shuttingDown.Store(is) }
+
+func (h *Host) sayFarewells() {
+	ctx, cancel := context.WithTimeout(h.ctx, farewellLimit)
+	defer cancel()
+	var farewells sync.WaitGroup
+	for _, l := range h.lives() {
+		farewells.Go(func() {
+			said := make(chan struct{})
+			l.Do(func(m *body.Member) { m.Farewell(func() { close(said) }) })
+			select {
+			case <-said:
+			case <-l.done:
+			case <-ctx.Done():
+			}
+		})
+	}
+	farewells.Wait()
+}
