@@ -46,11 +46,11 @@ func TestALaptopThatNeverSleepsIsClearedUntilItDoes(t *testing.T) {
 	if condition.Battery = true; !s.flags(f) {
 		t.Fatal("a battery does not make a sleeper")
 	}
-	if f.Now += timing.WakefulAfter; s.flags(f) || s.flags(f) {
-		t.Fatal("its battery still counts against it")
-	}
-	if condition.Sleeping = true; !s.flags(f) || !s.flags(f) {
-		t.Error("announcing its sleep does not make it a sleeper")
+	f.Now += timing.WakefulAfter
+	for _, condition.Sleeping = range []bool{false, false, true, true} {
+		if s.flags(f) != condition.Sleeping {
+			t.Fatalf("after days in touch, sleeping is %v and its flag is not", condition.Sleeping)
+		}
 	}
 }
 
