@@ -158,30 +158,29 @@ func (c NightConfig) without(rule NightRule) NightConfig {
 func TestANight(t *testing.T) {
 	three := night("ABC", "", 2)
 	worlds := map[string]NightConfig{
-		"image":                three,
-		"clone":                three.cloned(),
-		"the keeper gives way": night("ABC", "ACD", 2),
-		"without LeaveRaft":    three.without(LeaveRaft),
-		"without AlwaysDoubt":  three.without(AlwaysDoubt),
-		"without OneKeeper":    three.without(OneKeeper),
-		"without OneHeir":      three.without(OneHeir),
-		"without ReachMark":    three.without(ReachMark),
-		"without InMemory":     three.without(InMemory),
-		"without GuardVouch":   three.without(GuardVouch),
+		"image":               three,
+		"clone":               three.cloned(),
+		"a swap":              night("ABC", "ABD", 2),
+		"without LeaveRaft":   three.without(LeaveRaft),
+		"without AlwaysDoubt": three.without(AlwaysDoubt),
+		"without OneKeeper":   three.without(OneKeeper),
+		"without OneHeir":     three.without(OneHeir),
+		"without ReachMark":   three.without(ReachMark),
+		"without InMemory":    three.without(InMemory),
+		"without GuardVouch":  three.without(GuardVouch),
 	}
 	if *deep {
 		maps.Copy(worlds, map[string]NightConfig{
 			"two farewells":            night("ABC", "", 3).twice(),
 			"two farewells, clone":     night("ABC", "", 3).twice().cloned(),
-			"a swap and two elections": night("ABC", "ACD", 3).elect(2),
-			"a swap, clone":            night("ABC", "ACD", 2).cloned(),
-			"the third gives way":      night("ABC", "ABD", 2),
+			"a swap and two elections": night("ABC", "ABD", 3).elect(2),
+			"a swap, clone":            night("ABC", "ABD", 2).cloned(),
 			"three become five":        night("ABC", "ABCDE", 3),
-			"five become three":        night("ABCDE", "ABC", 2),
+			"five become three":        night("ABCDE", "ABC", 3),
 			"without OnlyThree":        night("ABCDE", "", 2).without(OnlyThree),
-			"without ForgetOnChange":   night("ABC", "ACD", 3).elect(2).without(ForgetOnChange),
-			"without SecondRound":      night("ABC", "ABCDE", 2).without(SecondRound),
-			"without SitOut":           night("ABC", "ACD", 2).elect(2).without(SitOut),
+			"without ForgetOnChange":   night("ABC", "ABD", 3).elect(2).without(ForgetOnChange),
+			"without SecondRound":      night("ABCDE", "ABC", 2).without(SecondRound),
+			"without SitOut":           night("ABC", "ABD", 2).elect(2).without(SitOut),
 		})
 	}
 	for name, config := range worlds {

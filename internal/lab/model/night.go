@@ -236,9 +236,10 @@ func (w *nightWorld) commit(m int) bool {
 }
 
 // change has a leader go through a whole joint state with some machines, which must be a majority of both sets.
+// Only one of the new holders ends a change, or a forgotten acknowledgement could be counted by a leader that no roll call need ask.
 func (w *nightWorld) change(m int, with []int) bool {
 	self := &w.holders[m]
-	if w.Next == 0 || self.phase != leader || self.log.changed() || !w.append(m, changeBit) {
+	if w.Next&seatOf(m) == 0 || self.phase != leader || self.log.changed() || !w.append(m, changeBit) {
 		return false
 	}
 	if w.has(ForgetOnChange) {
