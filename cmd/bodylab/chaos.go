@@ -52,6 +52,7 @@ func faultCommand(use, short string, config chaos.Config) *cobra.Command {
 	flags.DurationVar(&config.Every, "every", config.Every, "the least time from the start of one round to the next")
 	flags.BoolVar(&config.Alone, "alone", config.Alone, "never combine faults")
 	flags.BoolVar(&config.Brief, "brief", false, "heal before an absent holder would be swapped")
+	flags.BoolVar(&config.MQTT, "mqtt", false, "also judge a home's MQTT clients and a program on the Body's broker")
 	flags.BoolVar(&keepUnsynced, "keep-unsynced", false, "let unsynced writes survive a kill, as they do without a power cut")
 	return cmd
 }

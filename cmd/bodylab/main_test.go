@@ -34,6 +34,7 @@ func TestMain(m *testing.M) {
 type outcome struct {
 	history.Summary
 	Episodes []struct{}
+	MQTT     int `json:"mqtt_acknowledged"`
 	Losses   []struct {
 		Recovery struct {
 			Worst float64 `json:"worst_ms"`

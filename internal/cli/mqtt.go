@@ -17,7 +17,7 @@ import (
 
 func (a *app) mqtt() *cobra.Command {
 	return family("mqtt", "Manage the Body's MQTT broker, which `run --mqtt` serves",
-		a.mqttUser(), a.mqttKeep(), a.mqttAnonymous(), a.mqttImport(), a.mqttCopy(), a.mqttCertificate(),
+		a.mqttUser(), a.mqttKeep(), a.mqttAnonymous(), a.mqttImport(), a.mqttCopy(), a.mqttCertificate(), a.mqttForget(),
 		&cobra.Command{
 			Use: "remove NAME", Short: "Remove a user, and end its sessions", Args: takes(1, 1),
 			RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) error {
@@ -29,6 +29,22 @@ func (a *app) mqtt() *cobra.Command {
 		},
 		&cobra.Command{Use: "users", Short: "List who may connect", Args: takes(0, 0), RunE: a.briefly(a.listMQTTUsers)},
 		&cobra.Command{Use: "clients", Short: "List the sessions, and what waits for each", Args: takes(0, 0), RunE: a.briefly(a.listMQTTClients)})
+}
+
+func (a *app) mqttForget() *cobra.Command {
+	cmd := &cobra.Command{Use: "forget CLIENT", Short: "End a client's session, and discard what waits for it", Args: takes(1, 1)}
+	user := cmd.Flags().String("user", "", "whose session, if several users have that client id; empty for an anonymous client's")
+	cmd.RunE = a.briefly(func(ctx context.Context, c *client.Client, args []string) error {
+		session := protocol.MQTTSession{ID: args[0]}
+		if cmd.Flags().Changed("user") {
+			session.User = user
+		}
+		if err := c.ForgetMQTTSession(ctx, session); err != nil {
+			return err
+		}
+		return a.say(map[string]string{"forgotten": args[0]}, "Ended the session of %s.", args[0])
+	})
+	return cmd
 }
 
 // ruleFlags adds the flags that limit a client's topics, and returns what reads them.

@@ -51,3 +51,8 @@ func (c *Client) MQTTUsers(ctx context.Context) (*protocol.MQTTUsers, error) {
 func (c *Client) MQTTClients(ctx context.Context) (*protocol.MQTTClients, error) {
 	return fetch[protocol.MQTTClients](ctx, c, http.MethodGet, "/v1/mqtt/clients", nil)
 }
+
+// ForgetMQTTSession ends a session of the broker, with its connection, subscriptions and queue. Its will is not published.
+func (c *Client) ForgetMQTTSession(ctx context.Context, session protocol.MQTTSession) error {
+	return c.post(ctx, "/v1/mqtt/clients/forget", session)
+}

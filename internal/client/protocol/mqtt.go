@@ -83,3 +83,9 @@ type MQTTClient struct {
 type MQTTClients struct {
 	Clients []MQTTClient `json:"clients"`
 }
+
+// MQTTSession names one of the broker's. It needs a User only if several have a session with that client id.
+type MQTTSession struct {
+	ID   string  `json:"id"`
+	User *string `json:"user,omitempty"`
+}

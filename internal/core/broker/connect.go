@@ -158,10 +158,9 @@ func (b *Broker) withdrawWill(s *session) {
 	b.touchTerms(s)
 }
 
-// Forget ends a client's session at the owner's word, without its will, and reports whether there was one.
-func (b *Broker) Forget(user, client string) bool {
+// Forget ends a client's session at the owner's word, without its will.
+func (b *Broker) Forget(user, client string) {
 	name := sessionName{user: user, client: client}
-	_, found := b.sessions[name]
 	for s := b.sessions[name]; s != nil; s = b.sessions[name] { // A connection may have been waiting for it.
 		if b.withdrawWill(s); s.connected() {
 			b.expel(s, brokerlink.Administrative)
@@ -170,7 +169,6 @@ func (b *Broker) Forget(user, client string) bool {
 			b.end(s)
 		}
 	}
-	return found
 }
 
 // end frees a session's name and stops its subscriptions. Its queues may be long, so they are left to discard.

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -87,9 +86,7 @@ func TestNothingAcknowledgedIsLostReorderedOrDoubledUnderFaults(t *testing.T) {
 				}
 			}
 			eraseAll(r)
-			if i := slices.IndexFunc(r.reports, func(report string) bool {
-				return strings.Contains(report, "device") && !strings.Contains(report, "at QoS 0") && !strings.Contains(report, "held them until")
-			}); i >= 0 {
+			if i := slices.IndexFunc(r.reports, func(report string) bool { return !mqttmodel.Excuses(report) }); i >= 0 {
 				t.Fatal(r.reports[i])
 			}
 		})

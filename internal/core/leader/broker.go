@@ -1,7 +1,10 @@
 package leader
 
 import (
+	"math"
+
 	"github.com/hearthnet/bodyline/internal/core/broker"
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -38,6 +41,22 @@ func (l *Leader) pollBroker() {
 		m.WakeAt(m.Now + timing.RideTime) // The room may come later in this round, when nothing else would ask for another.
 		return
 	}
+	l.stepBroker()
+}
+
+// forgetSessions saves the end of some sessions ahead of the command that asks for it, so that its answer covers that too.
+func (l *Leader) forgetSessions(command *record.Command) {
+	if command.BrokerAccess == nil || len(command.BrokerAccess.Forget) == 0 || l.brokerFailed {
+		return
+	}
+	for _, s := range command.BrokerAccess.Forget {
+		l.runningBroker().Forget(s.User, s.Client)
+	}
+	l.stepBroker()
+}
+
+func (l *Leader) stepBroker() {
+	m, b := l.member, l.broker
 	step := b.Step(l.brokerFacts())
 	if err := b.Err(); err != nil {
 		// The replica deals with a failing disk. Anything else is the broker's own fault, and must not stop the program.
@@ -72,6 +91,14 @@ func (l brokerProgram) Metadata() *judge.Metadata { return &l.speculative.Metada
 
 func (l brokerProgram) Takes(c int) bool {
 	return !l.speculative.View.Held && l.storage.Blocked[l.speculative.Graph.Components[c].Name] == ""
+}
+
+func (l brokerProgram) Behind(c int) bool {
+	return l.paths.Slowed(&l.speculative.Metadata, c, math.MaxInt32) != ""
+}
+
+func (l brokerProgram) Storage() (stored, room int64) {
+	return l.saved.StoredBytes() - l.saved.Backlog(graph.ErrorStream), l.storage.LimitNow(l.saved.View)
 }
 
 func (l brokerProgram) Readable(outbox int) bool {

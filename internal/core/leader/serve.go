@@ -188,6 +188,7 @@ func (link *streamServer) submit(by *service.Caller, operation uint64, command r
 			return
 		}
 	}
+	l.forgetSessions(&command)
 	result, rejection := l.command(command, func(result record.Result) {
 		l.noteChange(&command, -1)
 		l.recheck = l.recheck || command.OpenReader != nil

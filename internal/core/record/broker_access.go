@@ -9,9 +9,17 @@ type BrokerAccess struct {
 	Remove []string     `json:"remove,omitempty"`
 	// Rehash gives a user another Hash of the same password. It does nothing unless the Stamp is still the user's.
 	Rehash *BrokerUser `json:"rehash,omitempty"`
+	// Forget changes nothing here. The leader has its broker end those sessions in the step before this record.
+	Forget []BrokerSession `json:"forget,omitempty"`
 	// Certificate replaces the broker's, and FirstCertificate is taken only if there is none. Each is PEM, with its private key.
 	Certificate      []byte `json:"certificate,omitempty"`
 	FirstCertificate []byte `json:"first_certificate,omitempty"`
+}
+
+// BrokerSession names one of the broker's. User is empty for an anonymous client's.
+type BrokerSession struct {
+	User   string `json:"user,omitempty"`
+	Client string `json:"client"`
 }
 
 // BrokerUser may connect to the Body's MQTT broker. One without a name only holds the rules for anonymous clients.

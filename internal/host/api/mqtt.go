@@ -14,6 +14,7 @@ func (s *Server) routeMQTT() {
 	s.Handle("GET /v1/mqtt/users", protocol.Owner, inTurn(mqttUsers))
 	s.Handle("POST /v1/mqtt/users", protocol.Owner, setMQTTUsers)
 	s.Handle("POST /v1/mqtt/users/remove", protocol.Owner, changing(removeMQTTUser))
+	s.Handle("POST /v1/mqtt/clients/forget", protocol.Owner, changing(forgetMQTTClient))
 	s.Handle("GET /v1/mqtt/certificate", protocol.Owner, mqttCertificate)
 	s.Handle("POST /v1/mqtt/certificate", protocol.Owner, changing(setMQTTCertificate))
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/lab"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/hosts"
+	"github.com/hearthnet/bodyline/internal/lab/mqttmodel"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
 
@@ -40,6 +41,8 @@ type Config struct {
 	Every time.Duration
 	// Alone keeps faults from being combined, and Brief from lasting until holders are swapped.
 	Alone, Brief bool
+	// MQTT adds a home's clients and a program to the Body's broker.
+	MQTT bool
 }
 
 type run struct {
@@ -51,6 +54,7 @@ type run struct {
 	vigil   vigil
 	edges   *edges
 	dial    *dial
+	home    *mqttHome
 	report  *Report
 
 	unwatch  map[string]func()
@@ -75,6 +79,7 @@ func Run(ctx context.Context, cluster *hosts.Cluster, config Config) (*Report, e
 	if err != nil {
 		return nil, err
 	}
+	cluster.MQTT = r.MQTT
 	r.Hosts = cmp.Or(r.Hosts, 3+r.random.IntN(6))
 	program, err := r.generate(r.random, workload.Shapes)
 	if err != nil {
@@ -95,6 +100,9 @@ func Run(ctx context.Context, cluster *hosts.Cluster, config Config) (*Report, e
 		return nil, context.Cause(ctx)
 	}
 	r.vigil.excuse()
+	if r.MQTT {
+		r.report.MQTT = r.home.finish()
+	}
 	if err := r.edges.finish(); err != nil {
 		r.checker.Report(history.Stuck, "%v", err)
 	}
@@ -144,8 +152,16 @@ func (r *run) found(ctx context.Context, program *workload.Program) (err error) 
 	return nil
 }
 
+// additions is the source that follows each revision of the workload's.
+func (r *run) additions() string {
+	if r.MQTT {
+		return r.edges.source() + dialSource + mqttmodel.Source
+	}
+	return r.edges.source() + dialSource
+}
+
 func (r *run) begin() error {
-	if err := r.body.Deploy(r.ctx, r.program.Source()+r.edges.source()+dialSource); err != nil {
+	if err := r.body.Deploy(r.ctx, r.program.Source()+r.additions()); err != nil {
 		return err
 	}
 	status, err := r.body.Settle(r.ctx)
@@ -163,6 +179,11 @@ func (r *run) begin() error {
 	r.edges.begin()
 	if err := r.dial.begin(); err != nil {
 		return err
+	}
+	if r.MQTT {
+		if r.home, err = r.beginMQTT(); err != nil {
+			return err
+		}
 	}
 	r.vigil.expect(lab.Now(), names(r.body.Members()))
 	r.every(r.ctx, 20*time.Millisecond, r.vigil.tick)

@@ -22,5 +22,7 @@
 //	intruders                             a removed member, wrong tokens and a used invite are tried
 //	clock-jump, stalled-reader, reconnecting-reader, deploy   nuisances, which take no host away
 //
+// With Config.MQTT, the clients of package mqttmodel use the Body's broker throughout, and judge it as they do in the simulator.
+//
 // Only the simulator freezes a steady clock, replays old messages, or crashes at one exact write.
 package chaos

@@ -193,7 +193,7 @@ func (e *episode) reconnectingReader() error {
 func (e *episode) deploy() error {
 	e.revision++
 	e.say("deploy revision %d", e.revision)
-	source := e.program.Revised(e.revision) + e.edges.source() + dialSource
+	source := e.program.Revised(e.revision) + e.additions()
 	e.persist("deploying", func(ctx context.Context) error { return hosts.Deploy(ctx, e.entrance(), source) })
 	return nil
 }

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"encoding/json"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/lab"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/hosts"
+	"github.com/hearthnet/bodyline/internal/lab/mqttmodel"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
 
@@ -168,10 +170,14 @@ func (o *observer) tap(from, to string) {
 	})
 }
 
-// expectNoErrors reads the error stream, to which no generated program gives cause.
+// expectNoErrors reads the error stream, to which no generated program gives cause. The broker reports there what a failover may cost.
 func (o *observer) expectNoErrors() {
 	if receiver, err := o.entrance().Receiver(o.ctx, "errors", bodyline.ReceiverOptions{}); err == nil {
 		follow(o.ctx, receiver, func(d bodyline.Delivery) {
+			var failure struct{ Cause string }
+			if json.Unmarshal(d.Value, &failure) == nil && mqttmodel.Excuses(failure.Cause) {
+				return
+			}
 			o.checker.Report(history.WrongResult, "a component failed: %.300s", d.Value)
 		})
 	}

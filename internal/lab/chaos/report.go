@@ -26,6 +26,8 @@ type Report struct {
 	WorstStall lab.Millis `json:"worst_stall_ms"`
 	// Footprint has the greatest figures of each third of the run. They are flat if the last is like the second.
 	Footprint []Footprint `json:"footprint,omitempty"`
+	// MQTT is how many messages each MQTT device had acknowledged at least.
+	MQTT int `json:"mqtt_acknowledged,omitempty"`
 	history.Summary
 
 	began   time.Duration
@@ -92,6 +94,9 @@ func (r *Report) String() string {
 	t.Row("episodes", "%d; the longest stall was %v", len(r.Episodes), r.WorstStall)
 	for i, f := range r.Footprint {
 		t.Row([]string{"first third", "second third", "last third"}[i], "largest host: RSS %.0f MiB, disk %.0f MiB; lab: RSS %.0f MiB", f.RSS, f.Disk, f.LabRSS)
+	}
+	if r.MQTT > 0 {
+		t.Row("mqtt", "each device had at least %d messages acknowledged", r.MQTT)
 	}
 	t.Verdict(r.Summary)
 	return t.String()

@@ -5,7 +5,9 @@ package hosts
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -41,6 +43,8 @@ type Cluster struct {
 	// Binary is the bodyline command, and Dir an empty folder for the hosts and their logs.
 	Binary, Dir string
 	Conditions  Conditions
+	// MQTT has each new host serve the broker.
+	MQTT bool
 
 	mutex  sync.Mutex
 	hosts  []*Host
@@ -59,7 +63,13 @@ func (c *Cluster) NewHost(name string, offers ...string) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{Name: name, Dir: filepath.Join(c.Dir, name), Addr: addr, Offers: offers, binary: c.Binary, usual: c.Conditions, reservation: reservation}
+	h := &Host{Name: name, Dir: filepath.Join(c.Dir, name), Addr: addr, Offers: offers, binary: c.Binary, usual: c.Conditions, reservations: []io.Closer{reservation}}
+	if c.MQTT {
+		if h.MQTT, reservation, err = lab.ReserveAddr(); err != nil {
+			return nil, errors.Join(err, h.reservations[0].Close())
+		}
+		h.reservations = append(h.reservations, reservation)
+	}
 	h.usual.MarkerDir = h.Dir + ".memory"
 	h.conditions = h.usual
 	c.hosts = append(c.hosts, h)
@@ -106,6 +116,8 @@ func (c *Cluster) Close() {
 	}
 	for _, h := range c.Hosts() {
 		h.Kill()
-		_ = h.reservation.Close()
+		for _, reservation := range h.reservations {
+			_ = reservation.Close()
+		}
 	}
 }

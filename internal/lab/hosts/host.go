@@ -56,11 +56,13 @@ func ParseConditions(name string) (Conditions, error) {
 type Host struct {
 	Name, Dir, Addr string
 	Offers          []string
+	// MQTT is where it serves the broker, unless that is empty.
+	MQTT string
 
 	binary string
 	usual  Conditions
-	// reservation keeps Addr for this host.
-	reservation io.Closer
+	// reservations keep Addr and MQTT for this host.
+	reservations []io.Closer
 
 	mutex      sync.Mutex
 	conditions Conditions
@@ -111,6 +113,9 @@ func (h *Host) Start(ctx context.Context, args ...string) error {
 	ready, announce, err := os.Pipe()
 	if err != nil {
 		return err
+	}
+	if h.MQTT != "" {
+		args = append(args, "--mqtt", h.MQTT)
 	}
 	cmd := exec.Command(h.binary, append([]string{"run", "--json", "--dir", h.Dir}, args...)...)
 	cmd.Env = append(os.Environ(), "BODYLINE_CONDITIONS="+lab.ConditionsFile(h.Dir))

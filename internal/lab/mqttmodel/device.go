@@ -20,6 +20,8 @@ type device struct {
 	// connections counts its CONNECTs, and accepted has those that were answered.
 	connections int
 	accepted    map[int]bool
+	// window is this connection's Receive Maximum, or 0.
+	window uint16
 
 	// published is the last number, and acknowledged the highest that the broker has taken.
 	published, acknowledged int
@@ -50,8 +52,11 @@ func (d *device) stateTopic() string { return "state/" + d.name }
 
 func (d *device) Connect(line Line) {
 	d.connections++
+	if d.window = [...]uint16{0, 8, 0, 1, 0, 3}[d.connections%6]; d.home.Quiet {
+		d.window = 0
+	}
 	d.connect(line, brokerlink.Hello{
-		Client: d.name, Expiry: brokerlink.Forever, Version5: true, ReceiveMaximum: [...]uint16{0, 8, 0, 1, 0, 3}[d.connections%6],
+		Client: d.name, Expiry: brokerlink.Forever, Version5: true, ReceiveMaximum: d.window,
 		Will: encode(d.stateTopic(), 2, true, 2*d.connections+1),
 	})
 }
@@ -66,7 +71,7 @@ func (d *device) Act() bool {
 		d.unacknowledged = append(d.unacknowledged, p)
 		d.transmit(p)
 	}
-	return true
+	return !d.home.Quiet || d.window == 0 // At a distance, one message for each round trip would take minutes to catch up.
 }
 
 func (d *device) transmit(p *publication) {
@@ -87,7 +92,7 @@ func (d *device) Take(o brokerlink.Order) {
 		d.takeAnswer(o)
 	case brokerlink.PubRel:
 		delete(d.held, o.Packet)
-		d.Send(brokerlink.Complete, o.Packet, nil)
+		d.Send(brokerlink.Complete, o.Packet, []byte("PUBCOMP")) // The broker reads no body here, but a real socket must tell the two apart.
 	case brokerlink.Deliver:
 		if topic, n := d.read(o); o.QoS < 2 || !d.held[o.Packet] {
 			d.held[o.Packet] = d.held[o.Packet] || o.QoS == 2

@@ -14,6 +14,7 @@ package mqttmodel
 import (
 	"bytes"
 	"fmt"
+	"regexp"
 	"strconv"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
@@ -178,3 +179,8 @@ func encode(topic string, qos byte, retain bool, n int) []byte {
 	payload := fmt.Appendf(nil, "%*d", n%3*300, n) // The broker stores every third apart, as large.
 	return brokerlink.Message{Topic: topic, QoS: qos, Retain: retain, Payload: payload}.Encode()
 }
+
+// Excuses reports whether faults may cause a report of the broker's: one about QoS 0, or about a client with a clean session.
+func Excuses(report string) bool { return excused.MatchString(report) }
+
+var excused = regexp.MustCompile(`^client "(lamp|visitor\d+)": |: may have missed \d+ messages? at QoS 0|because a host that was out of reach held them`)

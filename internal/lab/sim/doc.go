@@ -13,6 +13,8 @@
 //
 // In half of the runs of chaos and churn, each start of a host may be an upgrade or a step back (releases.go).
 //
+// With Config.MQTT, the clients of package mqttmodel use the Body's broker throughout the story, and judge it (mqtt.go).
+//
 // Disks can have a size, fail reads, have bad sectors, and keep pages that a failed sync never wrote.
 //
 // Beyond history's rules it checks that every log has the same bytes at each place, that timers fire once

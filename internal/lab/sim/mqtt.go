@@ -73,10 +73,14 @@ type mqttClient struct {
 	mqttmodel.Client
 	listeners map[*process]*listener
 	conn      *mqttConn
+	// over ends its life, so that the Body can come to rest.
+	over bool
 }
 
 func (d *mqttClient) live() {
 	switch c := d.conn; {
+	case d.over:
+		return
 	case c == nil || c.ended || c.listener.forgotten || c.listener.process.dead || d.now-c.heardAt > 3*d.patience():
 		d.reconnect()
 	case !c.accepted:
@@ -117,7 +121,9 @@ func (w *world) withMQTT(play func(*world)) {
 	w.deploy()
 	w.await("the program that uses the broker", time.Minute, func() bool { return w.chores == 0 })
 	for _, client := range home.Clients {
-		(&mqttClient{world: w, Client: client, listeners: listeners}).live()
+		d := &mqttClient{world: w, Client: client, listeners: listeners}
+		defer func() { d.over = true }()
+		d.live()
 	}
 	w.await("the first MQTT messages", time.Minute, func() bool { return home.Acknowledged() > 0 })
 	play(w)

@@ -1,0 +1,47 @@
+package main
+
+import (
+	"bytes"
+	"flag"
+	"strings"
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/lab/mqttmodel"
+)
+
+var mutants = flag.Bool("mutants", false, "build each broken variant of the broker, and require that chaos catches it")
+
+const mqttChaos = "chaos --mqtt --seed 1 --hosts 3 --shape merges --size 5 --rate 100 --brief --alone --faults kill,pause,isolate,power-cut-all"
+
+func TestChaosJudgesMQTTTraffic(t *testing.T) {
+	t.Parallel()
+	if result := bodylab(t, mqttChaos, "--episodes", "4", "--binary", binary); result.MQTT == 0 {
+		t.Errorf("no MQTT traffic was checked: %+v", result)
+	}
+}
+
+func TestChaosCatchesTheBrokersMutants(t *testing.T) {
+	if !*mutants {
+		t.Skip("run it with -mutants")
+	}
+	planted, err := mqttmodel.Plant(t.TempDir(), "../..")
+	if err != nil {
+		t.Fatal(err)
+	}
+	programs, err := mqttmodel.Build(t.Context(), planted, "bodyline")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, mutant := range mqttmodel.Mutants {
+		t.Run(mutant.Name, func(t *testing.T) {
+			t.Parallel()
+			var output bytes.Buffer
+			run(t.Context(), append(strings.Fields(mqttChaos), "--episodes", "24", "--binary", programs[i], "--dir", t.TempDir()), &output, t.Output())
+			caught := mutant.CaughtIn(output.String())
+			if caught == "" {
+				t.Fatalf("not caught:\n%.3000s", &output)
+			}
+			t.Logf("caught as %.200s", caught)
+		})
+	}
+}
