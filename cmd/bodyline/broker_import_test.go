@@ -233,7 +233,7 @@ func TestACopyReplacesNothingWakesNobodyAndOwnsUpToGaps(t *testing.T) {
 	present.subscribe("#", 0)
 	present.expect("lamp", "OFF")
 
-	if done := attempt(t, "", "mqtt", "copy", old.URL, "--dir", h.dir); done.status != 0 { // as Mosquitto may from 2.0.12 on
+	if done := attempt(t, "", "mqtt", "copy", old.URL, "--dir", h.dir); done.status != 0 { // as Mosquitto 2.0.20 may
 		if !strings.Contains(done.stderr, "max_queued_messages") {
 			t.Fatal(done.stderr)
 		}

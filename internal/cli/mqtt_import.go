@@ -156,7 +156,7 @@ func (a *app) mqttCopy() *cobra.Command {
 				return err
 			}
 			if !whole {
-				return fmt.Errorf("copied %d, but the old broker dropped others on the way; set `max_queued_messages 0` in mosquitto.conf, reload it, and copy again", len(messages))
+				return fmt.Errorf("copied %d, but the old broker dropped others on the way; copy again on its own machine, or restart it with `persistence true` and `max_queued_messages 1000000`", len(messages))
 			}
 			if len(leftOut) > 0 {
 				return fmt.Errorf("copied %d, but these are past the broker's limits: %.1000q", len(messages), leftOut)

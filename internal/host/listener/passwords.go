@@ -3,6 +3,7 @@ package listener
 import (
 	"net"
 	"sync"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
@@ -26,8 +27,11 @@ func (l *Listener) knows(c *conn, user *record.BrokerUser, secret []byte) bool {
 		return quick.(*password.Hash).Matches(secret)
 	}
 	defer hashing.take(turn{machine: machine})()
-	defer hashing.take(turn{})()
-	if gone, _ := nonblock.HungUp(c.socket); gone && c.in.Buffered() == 0 || !hash.Matches(secret) {
+	if matches, took := c.matchInTurn(hash, secret); !matches {
+		select {
+		case <-time.After(restAfterGuess * took):
+		case <-l.ctx.Done():
+		}
 		return false
 	}
 	rehash := &record.BrokerUser{Name: user.Name, Stamp: user.Stamp, Hash: password.New(secret)}
@@ -40,6 +44,20 @@ func (l *Listener) knows(c *conn, user *record.BrokerUser, secret []byte) bool {
 		})
 	}
 	return true
+}
+
+// restAfterGuess has a machine's wrong passwords take at most a tenth of a core, which may be the host's only one.
+const restAfterGuess = 9
+
+// matchInTurn spends nothing on a client that has given up meanwhile.
+func (c *conn) matchInTurn(hash *password.Hash, secret []byte) (matches bool, took time.Duration) {
+	defer hashing.take(turn{})()
+	if gone, _ := nonblock.HungUp(c.socket); gone && c.in.Buffered() == 0 {
+		return false, 0
+	}
+	began := time.Now()
+	matches = hash.Matches(secret)
+	return matches, time.Since(began)
 }
 
 // hashing keeps the slow hashes of a whole process to one core, and to the memory of one.

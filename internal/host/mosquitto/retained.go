@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"maps"
+	"net"
 	"slices"
 	"strings"
 	"time"
@@ -53,6 +54,14 @@ func Retained(ctx context.Context, broker mqttclient.Options) (messages []protoc
 func read(ctx context.Context, options mqttclient.Options, filters []string, take func(*mqttclient.Message)) error {
 	heard := make(chan struct{}, 1)
 	options.ID, options.Lossy, options.MaxPayload = "bodyline"+rand.Text()[:12], true, protocol.MaxMQTTPayloadBytes
+	dial := options.Dial
+	options.Dial = func(ctx context.Context) (net.Conn, error) {
+		conn, err := dial(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return readEagerly(conn), nil
+	}
 	options.Receive = func(m mqttclient.Received, _ func()) {
 		if m.Retain {
 			take(m.Message)

@@ -1,0 +1,66 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/netip"
+	"os/exec"
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/lab"
+)
+
+func TestMQTTJSWorksThroughTheLossOfEachHost(t *testing.T) {
+	t.Parallel()
+	if exec.Command("node", "-e", `require("mqtt")`).Run() != nil {
+		t.Skip("MQTT.js is not installed: npm install mqtt, and set NODE_PATH")
+	}
+	hosts, ports := brokerHosts(t, 3), map[string][]uint16{}
+	expect(t, 0, "Saved", "key\n", "mqtt", "user", "owner", "--dir", hosts[0].dir)
+	for _, h := range hosts {
+		var flags []string
+		for _, scheme := range schemes {
+			addr, reservation, err := lab.ReserveAddr()
+			must(t, err)
+			t.Cleanup(func() { reservation.Close() })
+			flags, ports[scheme] = append(flags, "--mqtt", scheme+"://"+addr), append(ports[scheme], netip.MustParseAddrPort(addr).Port())
+		}
+		h.stop()
+		h.serveDoors(t, flags...)
+		awaitWhole(t, hosts)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
+	defer cancel()
+	settings, err := json.Marshal(map[string]any{"ca": succeed(t, "mqtt", "certificate", "--dir", hosts[0].dir), "ports": ports})
+	must(t, err)
+	node := exec.CommandContext(ctx, "node", "testdata/mqttjs.cjs", string(settings))
+	var complaints bytes.Buffer
+	node.Stderr = &complaints
+	questions, err := node.StdinPipe()
+	must(t, err)
+	output, err := node.StdoutPipe()
+	must(t, err)
+	must(t, node.Start())
+	answers := bufio.NewScanner(output)
+	hear := func(want string) {
+		t.Helper()
+		if !answers.Scan() || answers.Text() != want {
+			t.Fatalf("the script never said %q: %v\n%s", want, node.Wait(), &complaints)
+		}
+	}
+	for _, lost := range hosts { // The clients try the hosts in this order too.
+		fmt.Fprintln(questions)
+		hear("flowing")
+		lost.kill()
+		fmt.Fprintln(questions)
+		hear("flowing")
+		lost.serveDoors(t)
+		awaitWhole(t, hosts)
+	}
+	questions.Close()
+	hear("complete")
+	must(t, node.Wait())
+}
