@@ -1,18 +1,22 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/hearthnet/bodyline/internal/host/nonblock"
 )
 
 const (
-	// chunkBytes is the most that a call holds of one direction, and it holds nothing while it is idle.
+	// Each direction of a call waits with a buffer of smallBytes, and borrows one of chunkBytes for a burst.
+	smallBytes = 2 << 10
 	chunkBytes = 32 << 10
 	// bufferBytes is what the kernel may keep of each connection's input. It carries the default Rate over a round trip of 30 ms.
 	bufferBytes = 128 << 10
@@ -44,39 +48,46 @@ func (s *Server) join(c *call, caller, host *net.TCPConn, opening []byte) {
 
 // pass copies one direction, at its home's rate.
 func (s *Server) pass(c *call, from, to *net.TCPConn) {
-	source, err := from.SyscallConn()
-	if sink, err := to.SyscallConn(); err == nil {
+	source, err := nonblock.Wrap(from)
+	sink, _ := nonblock.Wrap(to) // If that has been closed, so has the other.
+	if err == nil {
 		// What cannot be sent yet stays with its sender, which can still put something urgent ahead of it.
-		_ = sink.Control(func(fd uintptr) {
-			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, chunkBytes)
-		})
+		sink.Control(func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, chunkBytes) })
 	}
-	var chunk *[chunkBytes]byte
-	var n int
-	var failure error
-	read := func(fd uintptr) bool {
-		chunk = chunks.Get().(*[chunkBytes]byte)
-		if n, failure = syscall.Read(int(fd), chunk[:]); errors.Is(failure, syscall.EAGAIN) {
+	// move reports whether it filled the buffer, so that more is likely to wait.
+	move := func(buffer []byte) (filled bool) {
+		var n int
+		if n, err = source.Read(buffer); err == nil {
+			err = s.forward(c, sink, buffer[:n])
+		}
+		return err == nil && n == len(buffer)
+	}
+	for small := make([]byte, smallBytes); err == nil; {
+		if move(small) {
+			chunk := chunks.Get().(*[chunkBytes]byte)
+			for move(chunk[:]) {
+			}
 			chunks.Put(chunk)
-			chunk = nil
 		}
-		return chunk != nil
 	}
-	for err == nil {
-		if err = source.Read(read); err != nil || failure != nil {
-			break
-		}
-		if n == 0 {
-			_, _ = to.CloseWrite(), to.SetReadDeadline(time.Now().Add(halfOpenLife))
-			return
-		}
-		if err = s.charge(c, n); err == nil {
-			_ = to.SetWriteDeadline(time.Now().Add(stallTimeout))
-			_, err = to.Write(chunk[:n])
-		}
-		chunks.Put(chunk)
+	if errors.Is(err, io.EOF) {
+		_, _ = to.CloseWrite(), to.SetReadDeadline(time.Now().Add(halfOpenLife))
+	} else {
+		c.hangUp()
 	}
-	c.hangUp()
+}
+
+func (s *Server) forward(c *call, to *nonblock.Conn, bytes []byte) error {
+	if err := s.charge(c, len(bytes)); err != nil {
+		return err
+	}
+	n, err := to.TryWrite(bytes)
+	if n == len(bytes) || err != nil {
+		return err
+	}
+	_ = to.SetWriteDeadline(time.Now().Add(stallTimeout))
+	_, err = to.Write(bytes[n:])
+	return cmp.Or(err, to.SetWriteDeadline(time.Time{}))
 }
 
 // charge waits until the call's share has room for so many bytes.
