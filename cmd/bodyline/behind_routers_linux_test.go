@@ -129,6 +129,7 @@ func (f *flow) finish() {
 	for f.stop(); f.decided < int(f.sent.Load()); {
 		f.next()
 	}
+	f.receiver.stop() // while it can still acknowledge
 }
 
 // connectionsTo counts a machine's TCP connections to an address.
@@ -174,7 +175,9 @@ func TestAHomeBehindItsRouterIsReachedThroughRelays(t *testing.T) {
 	operator := fetch[struct{ Key string }](t, "coop", "init", "--dir", visitor.dir, "--operator", visitor.dir)
 	admitted := fetch[struct{ Addr, Key string }](t, "coop", "admit", operator.Key, "--dir", tv.dir)
 	expect(t, 0, "knows 1 Body", "", "coop", "add", admitted.Addr, admitted.Key, "--operator", visitor.dir)
-	eventually(t, "the operator's list", func() bool { return strings.Contains(attempt(t, "", "coop", "list", "--operator", visitor.dir).stdout, "5/5") })
+	eventually(t, "the operator's list", func() bool {
+		return strings.Contains(attempt(t, "", "coop", "list", "--operator", visitor.dir).stdout, "5/5")
+	})
 
 	// The page, by a name that leads to a relay, and with the certificate checked.
 	label, _, _ := strings.Cut(relays[0].Addr, "@")

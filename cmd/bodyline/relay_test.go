@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/host/relay"
 )
@@ -83,7 +85,8 @@ func TestOneBodysRelayOpensNothingElseOfASharedHost(t *testing.T) {
 	expect(t, 0, "allow network "+at.Listen, "", "set", "relay", at.Relay, "--body", loud, "--dir", d.dir)
 	expect(t, 0, "does not serve shared", "", "status", "--body", loud, "--dir", d.dir)
 	d.do("allow", "network", at.Listen, "--body", loud)
-	addr := d.awaitRelays("--body", loud)[0].Addr
+	reach := d.awaitRelays("--body", loud)[0]
+	addr, home := reach.Addr, reach.Home
 
 	tokenOf := func(body string) string {
 		return fetch[protocol.Token](t, "token", "issue", "t", "--role", "owner", "--body", body, "--dir", d.dir).Token
@@ -112,6 +115,23 @@ func TestOneBodysRelayOpensNothingElseOfASharedHost(t *testing.T) {
 		if status, answer := askThrough(t, addr, c.method, c.path, c.bearer, c.keys...); (status == http.StatusOK) != c.served || strings.Contains(answer, quiet) {
 			t.Errorf("%s %s: %d %.200s", c.method, c.path, status, answer)
 		}
+	}
+	// Any watcher may read the history, and must not be able to pose as the home.
+	d.do("set", "errors-keep", "5", "--body", loud)
+	var secret ident.Hash
+	eventually(t, "the secret in the host's folder", func() bool {
+		identity, err := hostdir.Inspect(d.dir)
+		must(t, err)
+		for _, v := range identity.Views {
+			secret = cmp.Or(secret, v.Settings.RelaySecret)
+		}
+		return !secret.IsZero()
+	})
+	if history := d.do("history", "--json", "--body", loud); strings.Contains(history, secret.String()) {
+		t.Error("the history shows the relay's secret")
+	}
+	if again := d.awaitRelays("--body", loud)[0]; again.Home != home {
+		t.Errorf("another setting has made the home %s of %s", again.Home, home)
 	}
 
 	d.do("set", "relay", "none", "--body", loud)

@@ -65,6 +65,7 @@ func (b *Metadata) extendChain(term uint64, c *record.Command, rec, program []by
 		rejection = applyLabels(&next, c.Label)
 	case c.Settings != nil:
 		next.Settings = *c.Settings
+		copy(next.Settings.RelaySecret[:], program)
 	case c.Deploy != nil:
 		result.Changes, rejection = b.deploy(&next, c.Deploy, program)
 	case c.Lost != nil:

@@ -8,6 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/former"
 	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -174,7 +175,7 @@ func (b *Metadata) Judge(term uint64, rec []byte) (record.Result, *record.Reject
 	return record.Result{}, record.ErrMalformed
 }
 
-// ReadCommand decodes the record of a command, of any format. It also returns the command's text, and the program that follows a deploy.
+// ReadCommand decodes the record of a command, of any format. It also returns the command's text, and what follows it: a deploy's program, or the secret of settings.
 func ReadCommand(rec []byte) (command record.Command, text, program []byte, err error) {
 	r := wire.NewReader(rec)
 	kind, text := r.Uint(), r.Bytes()
@@ -219,6 +220,12 @@ func (b *Metadata) Encode(command record.Command) []byte {
 		// The program travels beside the record, so that the chain stays small.
 		program = deploy.StoredProgram()
 		command.Deploy = &record.Deploy{Hash: graph.ProgramHash(program), Discard: deploy.Discard, Edit: b.EditOf(deploy.Program)}
+	}
+	if command.Settings != nil && !command.Settings.RelaySecret.IsZero() {
+		// So does the secret, since any watcher may read the chain.
+		secret, shown := command.Settings.RelaySecret, *command.Settings
+		shown.RelaySecret = ident.Hash{}
+		program, command.Settings = secret[:], &shown
 	}
 	return append(wire.AppendBytes([]byte{record.KindCommand}, wire.MustJSON(command)), program...)
 }
