@@ -171,7 +171,7 @@ func (c *coopApp) list() *cobra.Command {
 				return err
 			}
 			total := len(bodies)
-			if ill := len(slices.DeleteFunc(bodies, func(b coop.Body) bool { return b.Problem() == "" })); ill > 0 {
+			if ill := len(slices.DeleteFunc(bodies, func(b coop.Body) bool { _, ill := b.Health(); return !ill })); ill > 0 {
 				return fmt.Errorf("%d of %d Bodies need attention", ill, total)
 			}
 			return nil
@@ -196,7 +196,8 @@ func (c *coopApp) showBodies(bodies []coop.Body) (err error) {
 				}
 			}
 			versions := slices.Compact(slices.Sorted(maps.Values(b.Versions)))
-			p.line("%s\t%.12s\t%s %s\t%d/%d\t%s\t%s", b.Name(), b.Body, b.Program, b.Text, up, len(b.Members), list(versions), cmp.Or(b.Problem(), "ok"))
+			health, _ := b.Health()
+			p.line("%s\t%.12s\t%s %s\t%d/%d\t%s\t%s", b.Name(), b.Body, b.Program, b.Text, up, len(b.Members), list(versions), health)
 		}
 	})
 }

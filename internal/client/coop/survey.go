@@ -51,6 +51,24 @@ func (b Body) Problem() string {
 	return ""
 }
 
+// Health is the Problem, or else names the members that are down. A holder's absence needs attention, unless it is known to sleep.
+// Jobs go by Problem alone, since they work without such members.
+func (b Body) Health() (summary string, needsAttention bool) {
+	if problem := b.Problem(); problem != "" {
+		return problem, true
+	}
+	var down []string
+	for _, m := range b.Members {
+		if !m.Up {
+			down, needsAttention = append(down, m.Name), needsAttention || m.Holds && !m.Sleeps
+		}
+	}
+	if len(down) == 0 {
+		return "ok", false
+	}
+	return "down: " + strings.Join(down, ", "), needsAttention
+}
+
 // current reports whether the Summary can be built on. Otherwise anything may have happened since.
 func (b Body) current() bool { return b.Reached && b.Majority }
 

@@ -41,6 +41,8 @@ type MemberSummary struct {
 	Offers []string `json:"offers,omitempty"`
 	Up     bool     `json:"up"`
 	Holds  bool     `json:"holds,omitempty"`
+	// Sleeps marks a member that is known to be away for hours at a time.
+	Sleeps bool `json:"sleeps,omitempty"`
 	// Consent is given only by the member itself.
 	Consent *Consent `json:"consent,omitempty"`
 }

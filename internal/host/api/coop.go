@@ -113,7 +113,7 @@ func summarise(r *Request, texts *textDigests) protocol.Summary {
 		summary.Text = texts.of(r, view.Program)
 	}
 	for i, contact := range protocol.Contacts(view) {
-		summary.Members = append(summary.Members, protocol.MemberSummary{Contact: contact, Offers: view.Members[i].Offers, Up: described.Members[i].Up, Holds: view.Members[i].ReplicaID != 0})
+		summary.Members = append(summary.Members, protocol.MemberSummary{Contact: contact, Offers: view.Members[i].Offers, Up: described.Members[i].Up, Holds: view.Members[i].ReplicaID != 0, Sleeps: view.Members[i].Sleeper})
 		if allowed := r.Body.Allowance(); contact.Key == r.Grant.Here && allowed != nil {
 			summary.Members[i].Consent = &protocol.Consent{Open: allowed.Open, Capabilities: allowed.Capabilities, Rank: new(r.Body.Rank())}
 		}
