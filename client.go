@@ -58,6 +58,9 @@ const (
 type (
 	// Status is what one host knows of a Body.
 	Status = protocol.Status
+	// Address says who has the Body's one address, and AddressMember what one member can do for it.
+	Address       = protocol.Address
+	AddressMember = protocol.AddressMember
 	// MemberStatus describes one member.
 	MemberStatus = protocol.MemberStatus
 	// Trouble is one thing about a Body that its owner should see.

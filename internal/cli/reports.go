@@ -98,6 +98,7 @@ func showStatus(p *page, s *protocol.Status) {
 	} else if s.Version != 0 {
 		p.line("Version\t%d", s.Version)
 	}
+	showAddress(p, s.Address)
 	if s.Disk != "" {
 		p.line("Disk\t%s", s.Disk)
 	}

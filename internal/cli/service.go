@@ -81,7 +81,7 @@ func (a *app) serviceFamily(short string, s daemon) *cobra.Command {
 			return f(cmd.Context(), s, unit)
 		}}
 	}
-	return family("service", short,
+	cmd := family("service", short,
 		withUnit("install", "Start the "+s.Role+" now and at every boot, as a service of this user", a.installService),
 		withUnit("print", "Print the unit and change nothing", func(_ context.Context, _ daemon, unit string) error {
 			return a.say(map[string]string{"unit": unit}, "%s", strings.TrimSpace(unit))
@@ -90,6 +90,20 @@ func (a *app) serviceFamily(short string, s daemon) *cobra.Command {
 			Use: "remove", Short: "Stop the service and remove its unit; the " + s.Role + "'s folder stays", Args: takes(0, 0),
 			RunE: func(cmd *cobra.Command, _ []string) error { return a.removeService(cmd.Context(), s) },
 		})
+	if s.Service == systemd.Host {
+		cmd.PersistentFlags().BoolVar(&s.System, "address", false, "use a service of the system, which runs as the folder's owner and may hold the Body's address; needs sudo")
+	}
+	return cmd
+}
+
+// checkRights keeps a change of the system's service from failing halfway.
+func (a *app) checkRights(s daemon, verb string) error {
+	if !s.System || os.Geteuid() == 0 {
+		return nil
+	}
+	binary, _ := os.Executable()
+	dir, _ := filepath.Abs(a.folderGiven())
+	return fmt.Errorf("only root can do that; run `sudo %s service %s --address --dir %s`, with any flags that you gave after --", shellWord(binary), verb, shellWord(dir))
 }
 
 // unit makes a unit that runs this binary on this folder, with more flags.
@@ -106,12 +120,19 @@ func (a *app) unit(s daemon, flags []string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	if s.System {
+		folder, err := os.Stat(dir)
+		if err != nil {
+			return "", err
+		}
+		s.User = folder.Sys().(*syscall.Stat_t).Uid
+	}
 	return s.Unit(binary, args...)
 }
 
 func (a *app) installService(ctx context.Context, s daemon, unit string) error {
 	path, err := s.Path()
-	if err != nil {
+	if err = errors.Join(err, a.checkRights(s, "install")); err != nil {
 		return err
 	}
 	_, absent := os.Stat(path)
@@ -121,6 +142,8 @@ func (a *app) installService(ctx context.Context, s daemon, unit string) error {
 		return fmt.Errorf("this system has no systemd; have its own service manager start `bodyline %s`", s.command)
 	case strings.Contains(binary, "/go-build"):
 		return errors.New("`go run` deletes its binary when it ends; install bodyline first")
+	case absent != nil && s.running() && s.System:
+		return errors.New("this host is already running; stop it, or run `bodyline service remove` without sudo if it is your own service")
 	case absent != nil && s.running():
 		return fmt.Errorf("this %s is already running; stop it, and the service will take its place", s.Role)
 	}
@@ -131,9 +154,9 @@ func (a *app) installService(ctx context.Context, s daemon, unit string) error {
 		return err
 	}
 	// This comes first because it also starts the user's service manager, if there is none.
-	unlingering := systemd.Linger(ctx)
+	unlingering := s.Linger(ctx)
 	for _, args := range [][]string{{"daemon-reload"}, {"enable", s.Name + ".service"}, {"restart", s.Name + ".service"}} {
-		if err := systemd.Control(ctx, args...); err != nil {
+		if err := s.Control(ctx, args...); err != nil {
 			return fmt.Errorf("wrote %s, but could not start it: %w", path, err)
 		}
 	}
@@ -142,9 +165,9 @@ func (a *app) installService(ctx context.Context, s daemon, unit string) error {
 			shellWord(cmp.Or(os.Getenv("USER"), fmt.Sprint(os.Getuid()))), unlingering)
 	}
 	if err := a.awaitService(ctx, s); err != nil {
-		return fmt.Errorf("the service is installed, but the %s does not answer; see `journalctl --user -u %s` (%w)", s.Role, s.Name, err)
+		return fmt.Errorf("the service is installed, but the %s does not answer; see `%s` (%w)", s.Role, s.Journal(), err)
 	}
-	return a.say(map[string]string{"installed": path}, "The %s runs now and at every boot, from %s.\nIts log: journalctl --user -u %s", s.Role, path, s.Name)
+	return a.say(map[string]string{"installed": path}, "The %s runs now and at every boot, from %s.\nIts log: %s", s.Role, path, s.Journal())
 }
 
 // awaitService waits until it listens, so that the next command finds it.
@@ -170,16 +193,16 @@ func answers(ctx context.Context, addr string) error {
 
 func (a *app) removeService(ctx context.Context, s daemon) error {
 	path, err := s.Path()
-	if err != nil {
+	if err = errors.Join(err, a.checkRights(s, "remove")); err != nil {
 		return err
 	}
 	if _, err := os.Stat(path); err != nil {
 		return fmt.Errorf("no service is installed: %w", err)
 	}
-	if err := systemd.Control(ctx, "disable", "--now", s.Name+".service"); err != nil {
+	if err := s.Control(ctx, "disable", "--now", s.Name+".service"); err != nil {
 		return err
 	}
-	if err := errors.Join(os.Remove(path), systemd.Control(ctx, "daemon-reload")); err != nil {
+	if err := errors.Join(os.Remove(path), s.Control(ctx, "daemon-reload")); err != nil {
 		return err
 	}
 	return a.say(map[string]string{"removed": path}, "Stopped the %s, and removed %s.", s.Role, path)

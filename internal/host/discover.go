@@ -45,8 +45,8 @@ func (h *Host) discover() {
 	}
 }
 
-// discovers reports whether this host may use multicast at all.
-func (h *Host) discovers() bool {
+// Discovers reports whether this host may use multicast at all.
+func (h *Host) Discovers() bool {
 	return h.options.MDNS && h.lab == nil && !h.identity.settings.Bound.Addr().IsLoopback()
 }
 

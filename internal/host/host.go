@@ -30,6 +30,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/host/loop"
 	"github.com/hearthnet/bodyline/internal/host/schedule"
+	"github.com/hearthnet/bodyline/internal/host/spread"
 	"github.com/hearthnet/bodyline/internal/host/store"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
@@ -71,6 +72,7 @@ type Host struct {
 	identity  *identity
 	loop      *loop.Loop
 	transport *transport.Transport
+	port      *spread.Listener
 	storage   *storage
 	saver     *saver
 	workers   []*worker
@@ -177,7 +179,8 @@ func (h *Host) load() (listener *transport.Port, memberships []membership, err e
 func (h *Host) assemble(listener *transport.Port) {
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.abort = sync.OnceValue(h.stop)
-	h.loop = loop.New()
+	h.loop, h.port = loop.New(), spread.New(listener.Listener)
+	listener.Listener = h.port
 	network := transport.Config{Loop: h.loop, Certificate: h.identity.certificate, Key: h.identity.key, Listener: listener, Logger: h.logger, Prover: (*prover)(h), MayDial: h.mayDial}
 	network.WebCertificate = Certificates(h.options.Dir).find
 	disk := store.Options{Logger: h.logger, Loop: h.loop, MarkerDir: h.options.MarkerDir, Scraps: scraps, Sectors: &store.Sectors{GiveUp: h.givesUpStore}}
@@ -209,7 +212,7 @@ func (h *Host) Start() {
 	h.transport.Start()
 	h.watchWorkers()
 	h.tasks.Go(h.watchSurroundings)
-	if h.discovers() {
+	if h.Discovers() {
 		h.tasks.Go(h.discover)
 	}
 	h.tasks.Go(func() { h.saver.run(h.ctx) })
@@ -290,6 +293,9 @@ func (h *Host) Local() string { return h.identity.settings.local() }
 
 // Listener yields a *tls.Conn, past its handshake, for each client of the HTTP API.
 func (h *Host) Listener() net.Listener { return h.transport.Clients() }
+
+// Port is the socket on which peers and clients reach the host.
+func (h *Host) Port() *spread.Listener { return h.port }
 
 // Links describes the connection to each peer.
 func (h *Host) Links() []transport.Link { return h.transport.Links() }

@@ -11,6 +11,9 @@ import (
 // other machines cannot reach.
 var virtualPrefixes = []string{"docker", "br-", "veth", "virbr", "lxcbr", "lxdbr", "incusbr", "podman", "cni", "flannel"}
 
+// BorrowedPrefix begins the name of each device that carries a Body's one address, which is never the host's own.
+const BorrowedPrefix = "bodyline"
+
 // interfaceAddrs lists this machine's addresses, those most likely to be reachable first. Android
 // may refuse to, and its host then reaches its peers by dialling out.
 func interfaceAddrs() []netip.Addr {
@@ -19,7 +22,7 @@ func interfaceAddrs() []netip.Addr {
 	for _, each := range interfaces {
 		addrs, _ := each.Addrs()
 		for _, addr := range addrs {
-			if prefix, err := netip.ParsePrefix(addr.String()); err == nil {
+			if prefix, err := netip.ParsePrefix(addr.String()); err == nil && !strings.HasPrefix(each.Name, BorrowedPrefix) {
 				names[prefix.Addr()] = each.Name
 			}
 		}

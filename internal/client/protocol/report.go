@@ -47,6 +47,8 @@ type Status struct {
 	// Version is the Body's. Upgrade is set while a member can run a later one, which the Body has yet to take.
 	Version version.Number `json:"version"`
 	Upgrade *Rollout       `json:"upgrade,omitempty"`
+	// Address is set if the Body has one.
+	Address *Address `json:"address,omitempty"`
 	// Copy is set while this host is receiving the Body's state.
 	Copy *Progress `json:"copy,omitempty"`
 	// Fetching is the size of the saved large values that this host should hold, and has yet to get.

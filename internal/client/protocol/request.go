@@ -142,6 +142,8 @@ type Settings struct {
 	ErrorsKeep string `json:"errors_keep"`
 	// MQTTAnonymous lets clients use the MQTT broker without a user.
 	MQTTAnonymous bool `json:"mqtt_anonymous,omitempty"`
+	// Address follows a live host. It is an IP address such as "192.168.1.50/24", "local" for only a name, or empty.
+	Address string `json:"address,omitempty"`
 }
 
 // SettingsChange changes the settings that it sets.
@@ -151,6 +153,8 @@ type SettingsChange struct {
 	TrustReboots   *bool   `json:"trust_reboots,omitempty"`
 	ErrorsKeep     *string `json:"errors_keep,omitempty"`
 	MQTTAnonymous  *bool   `json:"mqtt_anonymous,omitempty"`
+	// Address can also be "none".
+	Address *string `json:"address,omitempty"`
 }
 
 // Secret is a value that a host keeps for its sources and effects.

@@ -19,6 +19,7 @@ const (
 	BadDisk           TroubleKind = "disk"        // this host's copy of the log is out of use
 	Held              TroubleKind = "held"        // the Body was recovered, and awaits its release
 	Outdated          TroubleKind = "outdated"    // a member's release is too old for the Body
+	BadAddress        TroubleKind = "address"     // the Body's address does not serve, or would not after a move
 	NotRunning        TroubleKind = "refused"     // no live member can run some components
 )
 

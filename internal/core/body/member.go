@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/accord"
+	"github.com/hearthnet/bodyline/internal/core/address"
 	"github.com/hearthnet/bodyline/internal/core/bodytime"
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/custody"
@@ -48,6 +49,7 @@ type Member struct {
 	leader *leader.Leader
 
 	streamClient streamClient
+	address      addressPart
 	backups      []*backup
 	// mendingUntil is a while after the last plan that had lost a host.
 	mendingUntil time.Duration
@@ -80,7 +82,7 @@ func New(config Config, env Env) (*Member, error) {
 	m.gateway, m.worker = gateway.New(self, m.peers, owner{m}), worker.New(self, m.clock, m.config.load)
 	m.streamClient.streams = self.Self.Boot >> 16 // so that no message to an earlier boot fits a line of this one
 
-	m.custody = custody.New(self)
+	m.custody, m.address.keeper = custody.New(self), address.New(env.Now)
 	if err := m.openBlobs(); err != nil {
 		return nil, err
 	}
@@ -149,6 +151,7 @@ func (m *Member) Poll() (next time.Duration) {
 	}
 	if m.healthy() {
 		m.pollBlobs()
+		m.pollAddress()
 		m.flush()
 	}
 	return m.local.Next

@@ -61,6 +61,8 @@ type Status struct {
 	Strays map[string]msg.Stray
 	// Split says that the holders' states differ, and that only the owner can choose among them.
 	Split bool
+	// Address is zero if the Body has none.
+	Address AddressStatus
 }
 
 // Status reports what this member knows now.
@@ -69,7 +71,7 @@ func (m *Member) Status() Status {
 	s := Status{View: v, Self: m.local.Self, Removed: m.local.Removed, Forked: m.local.Forked, Disk: m.config.NoStorage}
 	s.Disks, s.Via = map[view.MemberID]msg.Disk{}, map[view.MemberID]string{}
 	s.Rollout, s.Needs = rollout.Assess(v, m.peers.Newest), m.local.Needs
-	s.Reaches, s.Strays = m.peers.Links(v), m.strays()
+	s.Reaches, s.Strays, s.Address = m.peers.Links(v), m.strays(), m.addressStatus()
 	for _, member := range v.Members {
 		p := m.peers.ByKey(member.Key)
 		if member.ID == m.local.Self.Member || p != nil && p.Present() {

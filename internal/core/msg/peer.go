@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/hearthnet/bodyline/internal/core/address"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/lag"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
@@ -76,6 +77,8 @@ type Presence struct {
 	Calendar Calendar `json:"calendar,omitempty"`
 	// TimeTerm names the steady time that the member keeps, if any.
 	TimeTerm uint64 `json:"time_term,omitempty"`
+	// Address is its part in keeping the Body's one address.
+	Address address.Offer `json:"address,omitzero"`
 }
 
 // Stray is set for a member that is Forked, and whose history was made by an old disk image that ran alone.

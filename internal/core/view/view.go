@@ -133,6 +133,8 @@ type Settings struct {
 	TrustReboots bool `json:"trust_reboots,omitempty"`
 	// MQTTAnonymous lets clients use the MQTT broker without a user.
 	MQTTAnonymous bool `json:"mqtt_anonymous,omitempty"`
+	// Address follows a live host.
+	Address Address `json:"address,omitzero"`
 	// Relays lists those through which the members can be reached, and RelaySecret shows them that a host is of this home.
 	Relays      string     `json:"relays,omitempty"`
 	RelaySecret ident.Hash `json:"relay_secret,omitzero"`

@@ -42,6 +42,12 @@ func set(r *Request) (any, error) {
 	if change.MQTTAnonymous != nil {
 		next.MQTTAnonymous = *change.MQTTAnonymous
 	}
+	if change.Address != nil {
+		var err error
+		if next.Address, err = r.Body.View().ParseAddress(*change.Address); err != nil {
+			return nil, protocol.Errorf(body.Rejected, "address: %v", err)
+		}
+	}
 	if change.TrustReboots != nil {
 		next.TrustReboots = *change.TrustReboots
 	}

@@ -29,17 +29,12 @@ import (
 const hookPattern = "/v1/hook/{input}"
 
 // ServeWebhooks serves the one route for webhooks by plain HTTP, until Close.
-func (s *Server) ServeWebhooks(addr string) error {
-	listener, err := net.Listen("tcp", addr)
-	if err != nil {
-		return err
-	}
+func (s *Server) ServeWebhooks(listener net.Listener) {
 	mux := http.NewServeMux()
 	mux.HandleFunc(hookPattern, s.hook)
 	plain := s.serverOf(mux)
 	context.AfterFunc(s.open, func() { shutDown(plain) })
 	go func() { _ = plain.Serve(listener) }() // It ends only by Close.
-	return nil
 }
 
 // hook takes its token from the query if need be. Addresses end up in logs and cross networks

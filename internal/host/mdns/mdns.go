@@ -1,4 +1,4 @@
-// Package mdns finds hosts on the local IPv4 networks by their keys, with multicast DNS.
+// Package mdns finds hosts on the local IPv4 networks by their keys, with multicast DNS, and answers for a Body's name.
 //
 // A host never announces itself and cannot be browsed for: it answers only a question that names
 // its key. An answer is no more than a hint, since the key is proved when the address is dialled.
@@ -33,6 +33,8 @@ type Config struct {
 	// Key is the host to answer for, and Port is where it listens, or 0 if it is not to answer.
 	Key  ident.Key
 	Port uint16
+	// Name, if set, ends in .local. The Finder then answers for that alone, once Point has been called.
+	Name string
 	// Only, if valid, keeps the Finder to the network on which the machine has this address.
 	Only netip.Addr
 	// Found is given all the addresses that have answered for a key since it was last asked for.
@@ -48,6 +50,7 @@ type Finder struct {
 	mu       sync.Mutex
 	networks []*network
 	answers  map[ident.Key][]string
+	name     nameState
 }
 
 // network is one of the machine's addresses.
@@ -135,11 +138,13 @@ func (f *Finder) Ask(keys []ident.Key) (err error) {
 }
 
 // send needs f.mu.
-func (f *Finder) send(n *network, packet []byte) error {
+func (f *Finder) send(n *network, packet []byte) error { return f.sendTo(n, packet, group) }
+
+func (f *Finder) sendTo(n *network, packet []byte, to *net.UDPAddr) error {
 	if err := errors.Join(f.conn.SetMulticastInterface(&n.device), f.conn.SetWriteDeadline(time.Now().Add(time.Second))); err != nil {
 		return err
 	}
-	_, err := f.conn.WriteTo(packet, &ipv4.ControlMessage{Src: n.prefix.Addr().AsSlice(), IfIndex: n.device.Index}, group)
+	_, err := f.conn.WriteTo(packet, &ipv4.ControlMessage{Src: n.prefix.Addr().AsSlice(), IfIndex: n.device.Index}, to)
 	return err
 }
 
@@ -151,7 +156,11 @@ func (f *Finder) listen(conn *net.UDPConn) {
 		if err != nil {
 			return
 		}
-		f.hear(buffer[:size], from.Addr().Unmap())
+		if f.config.Name != "" {
+			f.hearName(buffer[:size], netip.AddrPortFrom(from.Addr().Unmap(), from.Port()))
+		} else {
+			f.hear(buffer[:size], from.Addr().Unmap())
+		}
 	}
 }
 

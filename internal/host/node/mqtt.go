@@ -61,7 +61,7 @@ func (n *Node) open(door hostdir.Door) (string, error) {
 		served := n.retry(func() error {
 			b, err := n.bodyNamed(door.Body)
 			if err == nil {
-				n.listeners.Serve(b, socket, door)
+				n.listeners.Serve(b, n.addresses.MQTT(b, socket), door)
 			}
 			return err
 		})

@@ -7,10 +7,12 @@ package node
 
 import (
 	"errors"
+	"net"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/api"
+	"github.com/hearthnet/bodyline/internal/host/floating"
 	"github.com/hearthnet/bodyline/internal/host/listener"
 	"github.com/hearthnet/bodyline/internal/host/metrics"
 	"github.com/hearthnet/bodyline/internal/host/web"
@@ -28,6 +30,7 @@ type Node struct {
 	*host.Host
 	api       *api.Server
 	served    chan error
+	addresses *floating.Set
 	listeners *listener.Set
 }
 
@@ -38,7 +41,7 @@ func Start(options host.Options) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{Host: h, api: api.New(h, options.Registry), served: make(chan error, 1)}
-	n.listeners = n.api.ServeMQTT()
+	n.listeners, n.addresses = n.api.ServeMQTT(), floating.NewSet(h)
 	web.Mount(n.api)
 	metrics.Mount(n.api, h, n.listeners)
 	h.Start()
@@ -50,10 +53,18 @@ func Start(options host.Options) (*Node, error) {
 }
 
 // ServeWebhooks also takes values by plain HTTP at an address, until Close.
-func (n *Node) ServeWebhooks(addr string) error { return n.api.ServeWebhooks(addr) }
+func (n *Node) ServeWebhooks(addr string) error {
+	socket, err := net.Listen("tcp", addr)
+	if err == nil {
+		n.api.ServeWebhooks(n.addresses.Webhooks(socket))
+	}
+	return err
+}
 
 // Close hands over and stops. Clients are served until the hand-over is done.
 func (n *Node) Close() error {
+	n.addresses.Yield()
+	defer n.addresses.Close()
 	n.listeners.Close() // Devices take longer to move than work does, so they go first.
 	err := n.Host.Close()
 	n.api.Close()

@@ -25,6 +25,7 @@ func Settings(s view.Settings) protocol.Settings {
 	return protocol.Settings{
 		LimitBytes: cmp.Or(s.LimitBytes, view.DefaultLimitBytes), ErrorsKeep: s.ErrorsKeep.String(),
 		StrictRollCall: !s.LaxRollCall && !s.TrustReboots, TrustReboots: s.TrustReboots, MQTTAnonymous: s.MQTTAnonymous,
+		Address: s.Address.String(),
 	}
 }
 

@@ -41,7 +41,7 @@ func Describe(s body.Status, links dials, program *body.Program) *protocol.Statu
 	if s.CopyTotal > 0 {
 		report.Copy = &protocol.Progress{Bytes: s.Copied, Total: s.CopyTotal}
 	}
-	report.Fetching = s.LacksBytes
+	report.Fetching, report.Address = s.LacksBytes, describeAddress(s)
 	for _, m := range v.Members {
 		member := protocol.MemberStatus{
 			Name: m.Name, Key: m.Key.String(), Offers: append([]string{}, m.Offers...), Addrs: append([]string{}, m.Addrs...),

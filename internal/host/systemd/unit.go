@@ -1,4 +1,4 @@
-// Package systemd runs a host or a relay as a user's service, and tells a host when the machine sleeps.
+// Package systemd runs a host or a relay as a service, and tells a host when the machine sleeps.
 //
 // A suspend is held back until the Sleeper has left, or logind stops waiting, so Leave must be quick.
 package systemd
@@ -16,12 +16,18 @@ import (
 )
 
 // Service is one of the things that a unit can run.
-type Service struct{ Name, Role string }
+type Service struct {
+	Name, Role string
+	// System makes it a service of the system's manager, which alone can give it the privileges to hold
+	// the Body's address. It then runs as User. Otherwise it is the calling user's own.
+	System bool
+	User   uint32
+}
 
 // The services.
 var (
-	Host  = Service{"bodyline", "host"}
-	Relay = Service{"bodyline-relay", "relay"}
+	Host  = Service{Name: "bodyline", Role: "host"}
+	Relay = Service{Name: "bodyline-relay", Role: "relay"}
 )
 
 // A host needs no network to start, and dials its peers until there is one. Only the host itself
@@ -37,10 +43,13 @@ Restart=always
 RestartSec=2
 KillMode=mixed
 TimeoutStopSec=30
-
+%s
 [Install]
-WantedBy=default.target
+WantedBy=%s
 `
+
+// privileges are all that holding the Body's address takes. The host passes neither on to a command.
+const privileges = "User=%d\nAmbientCapabilities=CAP_NET_ADMIN CAP_NET_RAW\n"
 
 var escapes = strings.NewReplacer(`\`, `\\`, `"`, `\"`, `%`, `%%`, `$`, `$$`)
 
@@ -56,22 +65,45 @@ func (s Service) Unit(binary string, args ...string) (string, error) {
 		}
 		words = append(words, `"`+escapes.Replace(word)+`"`)
 	}
-	return fmt.Sprintf(unit, s.Role, strings.Join(words, " ")), nil
+	more, target := "", "default.target"
+	if s.System {
+		more, target = fmt.Sprintf(privileges, s.User), "multi-user.target"
+	}
+	return fmt.Sprintf(unit, s.Role, strings.Join(words, " "), more, target), nil
 }
 
-// Path returns where the user's unit is kept.
+// Path returns where the unit is kept.
 func (s Service) Path() (string, error) {
+	if s.System {
+		return filepath.Join("/etc/systemd/system", s.Name+".service"), nil
+	}
 	config, err := os.UserConfigDir()
 	return filepath.Join(config, "systemd", "user", s.Name+".service"), err
 }
 
-// Control runs systemctl on the user's own services.
-func Control(ctx context.Context, args ...string) error {
-	return run(ctx, "systemctl", append([]string{"--user"}, args...)...)
+// Control runs systemctl.
+func (s Service) Control(ctx context.Context, args ...string) error {
+	if !s.System {
+		args = append([]string{"--user"}, args...)
+	}
+	return run(ctx, "systemctl", args...)
+}
+
+// Journal is the command that shows the service's log.
+func (s Service) Journal() string {
+	if s.System {
+		return "journalctl -u " + s.Name
+	}
+	return "journalctl --user -u " + s.Name
 }
 
 // Linger makes the user's services start at boot, and outlast a logout.
-func Linger(ctx context.Context) error { return run(ctx, "loginctl", "enable-linger") }
+func (s Service) Linger(ctx context.Context) error {
+	if s.System {
+		return nil
+	}
+	return run(ctx, "loginctl", "enable-linger")
+}
 
 func run(ctx context.Context, name string, args ...string) error {
 	output, err := exec.CommandContext(ctx, name, args...).CombinedOutput()

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -55,6 +56,9 @@ type tether interface {
 
 // Start starts a command. If it fails, the command has not run.
 func Start(c Command) (*Process, error) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	withholdPrivileges()
 	if hasWarden() {
 		return start(c, startWithWarden)
 	}

@@ -33,3 +33,5 @@ func parentOf(pid int) int {
 	}
 	return int(p.Eproc.Ppid)
 }
+
+func withholdPrivileges() {}

@@ -1,0 +1,144 @@
+// Package address decides which member has the Body's one address, and what that member does to take and keep it.
+//
+// Members announce Offers, and the leader announces an Appointment. None of that is saved, since every host serves
+// alike: two owners can cost time, but never an answer. A Keeper takes facts and returns duties. See journal/address.md.
+package address
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/view"
+)
+
+// Fitness is what a host has found out about itself.
+type Fitness struct {
+	// For is the setting that the rest is true of.
+	For view.Address `json:"for,omitzero"`
+	// Unable says why the host cannot hold the IP address, and Nameless why it cannot answer for the name.
+	Unable   string `json:"unable,omitempty"`
+	Nameless string `json:"nameless,omitempty"`
+	// Hardware lists its MAC addresses on that network, with spaces between.
+	Hardware string `json:"hardware,omitempty"`
+	// Own says that its machine has the address for itself, and so counts as a stranger.
+	Own   bool  `json:"own,omitempty"`
+	Ports Ports `json:"ports,omitzero"`
+}
+
+// Ports lists, as text, those that a host would serve at the address.
+type Ports struct {
+	MQTT     string `json:"mqtt,omitempty"`
+	Webhooks string `json:"webhooks,omitempty"`
+	Page     string `json:"page,omitempty"`
+}
+
+// CanHold reports whether there is an IP address, and the host could have it.
+func (f *Fitness) CanHold() bool { return f.For.IP != "" && f.Unable == "" }
+
+// CanName reports whether there is a name, and the host could answer for it.
+func (f *Fitness) CanName() bool { return f.For.Name != "" && f.Nameless == "" }
+
+// Offer is what a member announces.
+type Offer struct {
+	Fitness
+	// Leaving says that its host is about to sleep or stop, and Holds that it has the IP address.
+	Leaving bool `json:"leaving,omitempty"`
+	Holds   bool `json:"holds,omitempty"`
+	// Stranger is the MAC address of another device that it has found to use the IP address.
+	Stranger string `json:"stranger,omitempty"`
+	// Appoints is set by a leader.
+	Appoints Appointment `json:"appoints,omitzero"`
+}
+
+// Appointment is a leader's choice, which may be of nobody. No two choices are equal.
+type Appointment struct {
+	Term   uint64    `json:"term"`
+	Number uint64    `json:"number"`
+	Host   view.Host `json:"host,omitzero"`
+}
+
+// Candidate is a member that is in touch.
+type Candidate struct {
+	Host  view.Host
+	Offer *Offer
+	// Sleeps is set if it is often away, and Shaky if it was lost lately.
+	Sleeps, Shaky bool
+}
+
+// use ranks how much of a setting an offer would serve. 0 is none.
+func (o *Offer) use(setting view.Address) (rank int) {
+	switch {
+	case o.For != setting:
+		return 0
+	case o.CanHold():
+		rank = 3
+	case o.CanName():
+		rank = 1
+	default:
+		return 0
+	}
+	if !o.Leaving {
+		rank++
+	}
+	return rank
+}
+
+// appoint keeps the term's choice for as long as no other member would be of more use, since each move resets every device.
+func (k *Keeper) appoint(f *Facts) {
+	best, unheard := 0, false
+	for _, c := range f.Members {
+		best, unheard = max(best, c.Offer.use(f.Setting)), unheard || c.Offer.For != f.Setting
+	}
+	made := &k.offer.Appoints
+	if now := f.find(made.Host); made.Term == f.Leads && (now == nil && best == 0 && made.Host.Member == 0 || now != nil && best > 0 && now.Offer.use(f.Setting) == best) {
+		return
+	}
+	if unheard && !f.Round.Due(k.setAt+offerPatience) && k.appointed.Host.Member == 0 {
+		return // The quickest to look at a new setting need not be the best.
+	}
+	k.appointments++
+	*made = Appointment{Term: f.Leads, Number: k.appointments}
+	if best > 0 {
+		fit := slices.DeleteFunc(slices.Clone(f.Members), func(c Candidate) bool { return c.Offer.use(f.Setting) != best })
+		made.Host = slices.MinFunc(fit, func(a, b Candidate) int {
+			return cmp.Or(slices.Compare(k.drawbacks(f, a), k.drawbacks(f, b)), cmp.Compare(a.Host.Member, b.Host.Member))
+		}).Host
+	}
+}
+
+// drawbacks has a 1 for each thing that speaks against a candidate, the gravest first.
+func (k *Keeper) drawbacks(f *Facts, c Candidate) []int {
+	var list []int
+	for _, has := range [...]bool{
+		!c.Offer.Holds,
+		c.Host != k.appointed.Host,
+		k.ports != Ports{} && c.Offer.Ports.MQTT != k.ports.MQTT,
+		c.Sleeps,
+		c.Shaky,
+		k.ports != Ports{} && c.Offer.Ports != k.ports,
+		c.Host != f.Self, // The broker runs beside the leader, so that saves each message two hops.
+	} {
+		if list = append(list, 0); has {
+			list[len(list)-1] = 1
+		}
+	}
+	return list
+}
+
+// watched returns the member that this one must keep asking for signs of life, or 0. Idle links beat too seldom
+// to notice a loss in time. The leader watches the owner, and one other member watches a leader that is the owner.
+func (k *Keeper) watched(f *Facts) view.MemberID {
+	owner, heir := f.find(k.appointed.Host), view.MemberID(0)
+	if owner == nil || !owner.Offer.Holds || owner.Host == f.Self {
+		return 0
+	}
+	for _, c := range f.Members {
+		if c.Host != owner.Host && c.Offer.CanHold() && (heir == 0 || c.Host.Member < heir) {
+			heir = c.Host.Member
+		}
+	}
+	if heir != 0 && (f.Leads != 0 || owner.Offer.Appoints.Term != 0 && heir == f.Self.Member) {
+		return owner.Host.Member
+	}
+	return 0
+}

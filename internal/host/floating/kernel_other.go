@@ -1,0 +1,23 @@
+//go:build !linux
+
+package floating
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+)
+
+var errNotLinux = errors.New("it does not run Linux")
+
+type (
+	perch     struct{ *os.File }
+	arpSocket struct{ *os.File }
+)
+
+func openPerch(string) (*perch, error)                 { return nil, errNotLinux }
+func (*perch) renew(netip.Addr) error                  { return errNotLinux }
+func openARP(int, netip.Addr) (*arpSocket, error)      { return nil, errNotLinux }
+func (*arpSocket) send(arp, [6]byte)                   {}
+func listenAhead(netip.AddrPort) (net.Listener, error) { return nil, errNotLinux }
