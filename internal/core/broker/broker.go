@@ -38,6 +38,8 @@ type Broker struct {
 	level int64
 	// savedBytes is what it stored at the last saved step, and borrowed the sum of its sessions'.
 	savedBytes, borrowed int64
+	// moved counts the bytes that unsaved steps have taken from outboxes, and movedNow those of this step.
+	moved, movedNow int64
 	// If measured is set, others is what the rest of the Body stores in this step, and room what the whole may.
 	others, room int64
 	measured     bool
@@ -172,10 +174,10 @@ func (b *Broker) cut() *Proposal {
 	}
 	totals := wire.AppendInt(wire.AppendInt(wire.AppendUints(nil, b.lastID), b.store.bytes), b.sweep.first.At)
 	b.store.put(totalsTable, "", wire.AppendUints(totals, b.sweep.first.Epoch))
-	stored := b.store.bytes
+	stored, moved := b.store.bytes, b.movedNow
 	writes, keys := b.store.cut()
 	step := record.BrokerStep{Stored: b.store.bytes, Writes: writes, Reports: b.reports}
-	b.changed, b.reports, b.stepDue, b.unhurried = nil, nil, timing.Never, 0
+	b.changed, b.reports, b.stepDue, b.unhurried, b.movedNow = nil, nil, timing.Never, 0, 0
 	defer wire.GiveBack(writes)
 	b.cutPorts(&step)
 	return &Proposal{Record: step.Record(), AwaitsProgram: len(step.Feeds) > 0 && len(step.Takes) == 0, Saved: func() {
@@ -183,7 +185,7 @@ func (b *Broker) cut() *Proposal {
 			b.tell(n)
 		}
 		b.store.settle(keys)
-		b.savedBytes = stored
+		b.savedBytes, b.moved = stored, b.moved-moved
 	}}
 }
 

@@ -139,6 +139,9 @@ func (b *Broker) ageAbsent(s *session) {
 	if !s.Ended && b.hasExpired(s) && !b.awaited(s) {
 		b.end(s)
 	}
+	if !s.Ended {
+		b.giveUp(s)
+	}
 }
 
 func (b *Broker) hasExpired(s *session) bool {

@@ -13,14 +13,16 @@ import (
 // not they who left. A session that is stranded in this way therefore goes on gathering messages for a while, and its
 // client gets those that it subscribes to again. See journal/broker-failover.md.
 
-// renewal is what is left to do after a clean start has taken over a stranded session.
+// renewal is what is left to do after a session was stranded.
 type renewal struct {
-	// Renewed is the id at which that happened.
+	// Renewed is the id at which a clean start took it over.
 	Renewed uint64 `json:"renewed,omitempty"`
 	// Dormant has the subscriptions that the client has not made again yet. They gather messages, but let none out.
 	Dormant map[string]bool `json:"dormant,omitempty"`
 	// Kept is the id at which the last dormant subscription ended. An older item may have come by one.
 	Kept uint64 `json:"kept,omitempty"`
+	// Stale is the id at which the client was last given up for lost. An older item at QoS 0 is then too old to act on.
+	Stale uint64 `json:"stale,omitempty"`
 }
 
 // lostWithHost reports whether a connection that has broken was probably cut off by a failover: its client has moved
@@ -32,6 +34,14 @@ func (b *Broker) lostWithHost(s *session) bool {
 // awaited reports whether a session's client is expected back from a failover.
 func (b *Broker) awaited(s *session) bool {
 	return s.Stranded && !s.Outdated && !b.hasPassed(s, strandedSeconds)
+}
+
+// giveUp follows the end of the wait for a stranded session that lasts.
+func (b *Broker) giveUp(s *session) {
+	if s.Stranded && !s.Outdated && !s.Overdue && !b.awaited(s) {
+		s.Overdue, s.Stale = true, b.newID()
+		b.touchTerms(s)
+	}
 }
 
 // reportUnsure tells the owner of the QoS 0 messages that may have been lost with a connection. Sending them again could double them.
@@ -55,7 +65,7 @@ func (b *Broker) renew(s *session) renewal {
 	s.land()
 	s.unreleased, s.replayFrom = nil, ""
 	id := b.newID()
-	r := renewal{Renewed: id, Kept: id, Dormant: map[string]bool{}}
+	r := renewal{Renewed: id, Kept: id, Stale: s.Stale, Dormant: map[string]bool{}}
 	for text := range s.subscriptions {
 		r.Dormant[text] = true
 	}

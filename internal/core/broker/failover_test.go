@@ -199,3 +199,21 @@ func TestTheOwnerCanEndASession(t *testing.T) {
 	watcher.leave()
 	r.checkEmpty()
 }
+
+func TestALastingSessionThatStaysAwayKeepsNoStaleCommandAtQoS0(t *testing.T) {
+	r := newRig(t)
+	lock := hello{Client: "lock", Expiry: brokerlink.Forever}
+	r.hosts[1].client(lock, filter{Text: "door", QoS: 1})
+	source := r.client(hello{Client: "source"})
+	r.hosts[1].vanish()
+	r.wait(ListenerGrace)
+	source.publish(message{Topic: "door"}, "unlock")
+	source.publish(message{Topic: "door", QoS: 1}, "lock")
+	source.publish(message{Topic: "door"}, "unlock")
+	r.wait(time.Hour)
+	const report = `client "lock": dropped 1 message for it, because it stayed away for over a minute after its host was lost`
+	r.expectReports(report)
+	r.elect()
+	r.client(lock).expect("door=lock q1")
+	r.expectReports(report, report)
+}

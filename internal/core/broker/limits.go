@@ -24,6 +24,8 @@ const (
 	readerPatience = 30 * time.Second
 	// backlogAge is the age from which a program's value counts as part of a backlog.
 	backlogAge = time.Second
+	// chunkSlack allows for the values that a backlog on the move still counts twice, since the Body lets go of them in chunks.
+	chunkSlack = 2 << 20
 	// floodBytes within a second make a client's messages a flood.
 	floodBytes = 32 << 10
 	// yieldPatience is how long a new connection waits for the last words of its client's earlier one.

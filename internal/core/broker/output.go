@@ -69,6 +69,7 @@ func bornOf(chunk *record.Chunk) view.Noted {
 // publishValue publishes a value of the type shape.BrokerOutbox.
 func (b *Broker) publishValue(s *session, seq uint64, born view.Noted, value []byte) {
 	b.store.effort += brokerlink.Weight(len(value))
+	b.moved, b.movedNow = b.moved+int64(len(value)), b.movedNow+int64(len(value))
 	var message brokerlink.Message
 	r := wire.NewReader(value)
 	if r.Bool() {

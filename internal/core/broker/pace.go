@@ -8,7 +8,7 @@ import (
 )
 
 // The program is the one subscriber that publishers wait for, as its other inputs' senders do. A client that floods an
-// input which is behind is read more slowly, and a message that a full input could only drop is refused.
+// input which is behind, or a log that a holder cannot follow, is read more slowly. A message that a full input could only drop is refused.
 
 // flood is how much a session has sent to inputs that are behind, since some moment.
 type flood struct {
@@ -16,14 +16,21 @@ type flood struct {
 	since  time.Duration
 }
 
-// rest is a connection that its listener has been told not to read, because of an input.
+// rest is a connection that its listener has been told not to read, because of an input or, if that is nil, a holder.
 type rest struct {
 	publisher, input *session
 }
 
-// pace follows the routing of a client's message to an input.
+func (b *Broker) isBehind(input *session) bool {
+	if input == nil {
+		return b.program.Lagging()
+	}
+	return !input.Ended && b.program.Behind(input.Port.component)
+}
+
+// pace follows a client's message into the log, and then to each input.
 func (b *Broker) pace(from, input *session, it *item) {
-	if from.listener == nil || from.Former != nil || !b.program.Behind(input.Port.component) {
+	if from.listener == nil || from.Former != nil || !b.isBehind(input) {
 		return
 	}
 	if b.facts.Now >= from.flood.since+brokerlink.LongestRest {
@@ -40,7 +47,7 @@ func (b *Broker) pace(from, input *session, it *item) {
 }
 
 func (b *Broker) isOver(r rest) bool {
-	return r.input.Ended || r.publisher.listener == nil || !b.program.Behind(r.input.Port.component)
+	return r.publisher.listener == nil || !b.isBehind(r.input)
 }
 
 // endRests lets publishers go on once their inputs have caught up.
@@ -63,8 +70,7 @@ func (b *Broker) takes(p *port) bool {
 	return !b.program.Metadata().View.Held && p.overdraft < passingBytes
 }
 
-// isFull reports whether a session is an input's, and has no room for another message. Only a held Body queues them,
-// since a deploy cannot see a queue, and would not ask before it removed one.
+// isFull reports whether a session is an input's, and has no room for another message. Only a held Body queues them.
 func (b *Broker) isFull(s *session) bool {
 	return s.Port != nil && !b.takes(s.Port) && (!b.program.Metadata().View.Held || b.lacksRoom(s) != "")
 }
@@ -74,11 +80,17 @@ func (b *Broker) fullInput(topic string) (full *session) {
 	if !b.facts.Full && !b.facts.View.Held {
 		return nil
 	}
-	b.routes.match(topic, func(n *node) {
-		for _, sub := range n.subscriptions {
+	search := func(subscriptions []*subscription) {
+		for _, sub := range subscriptions {
 			if b.isFull(sub.session) {
 				full = sub.session
 			}
+		}
+	}
+	b.routes.match(topic, func(n *node) {
+		search(n.subscriptions)
+		for _, g := range n.groups {
+			search(g.members)
 		}
 	})
 	return full

@@ -19,6 +19,8 @@ type Program interface {
 	Takes(c int) bool
 	// Behind reports whether the components that an input feeds have more work than they can soon do.
 	Behind(c int) bool
+	// Lagging reports whether a holder is falling behind the log.
+	Lagging() bool
 	// Storage returns what the whole Body has saved, and what its limit and its disks allow.
 	Storage() (stored, room int64)
 	// Readable reports whether Read can be used on an outbox, which it cannot while a deploy is being saved.
@@ -90,6 +92,17 @@ func (b *Broker) portSession(flow uint64) *session {
 		b.sessions[s.name()] = s
 	}
 	return s
+}
+
+// QueuedForInputs counts the messages that wait for each input that has any, by the id of its inbox.
+func (b *Broker) QueuedForInputs() map[uint64]int {
+	queued := map[uint64]int{}
+	for _, s := range b.ports {
+		if s.waiting.count > 0 {
+			queued[s.Port.Flow] = s.waiting.count
+		}
+	}
+	return queued
 }
 
 // portsHaveWork reports whether the program has changed, has published something, or has room for what waits.

@@ -113,6 +113,7 @@ func (b *Broker) publish(from *session, message *brokerlink.Message, encoded []b
 		it.expires, it.commanded = p.deadline, true
 	}
 	b.passFormers(from)
+	b.pace(from, nil, &it)
 	b.route(from, message, &it)
 	return brokerlink.Success
 }
@@ -139,7 +140,9 @@ func (b *Broker) route(from *session, message *brokerlink.Message, it *item) {
 				share := blank
 				share.group = g.text
 				share.widen(sub, message)
-				b.offer(sub.session, &share)
+				if b.offer(sub.session, &share); sub.session.Port != nil {
+					b.pace(from, sub.session, it)
+				}
 			}
 		}
 	})

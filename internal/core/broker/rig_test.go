@@ -42,6 +42,7 @@ type rig struct {
 	saved tables
 	// stored is the broker's part of the Body, and others the rest.
 	stored, others int64
+	lagging        bool
 	reports        []string
 	facts          Facts
 	broker         *Broker
@@ -55,6 +56,8 @@ type noProgram struct {
 	rig  *rig
 	meta *judge.Metadata
 }
+
+func (p noProgram) Lagging() bool { return p.rig.lagging }
 
 func (p noProgram) Storage() (stored, room int64) {
 	return p.rig.stored + p.rig.others, p.rig.broker.limit()

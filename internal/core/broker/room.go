@@ -30,7 +30,7 @@ func (b *Broker) bodyBytes() (stored, room int64) {
 		stored, b.room = b.program.Storage()
 		b.others, b.measured = stored-b.savedBytes, true
 	}
-	return b.others + b.store.bytes, b.room
+	return b.others - b.moved + b.store.bytes, b.room
 }
 
 // mayRetainMore reports whether the retained messages may grow.
@@ -74,7 +74,7 @@ func (b *Broker) borrows(s *session) bool {
 	if stored < room-room/8 {
 		return true
 	}
-	fits := b.movingBacklog && stored < room+room/8
+	fits := b.movingBacklog && stored < room+room/8+chunkSlack
 	s.hasBacklog = s.hasBacklog || fits
 	return fits
 }

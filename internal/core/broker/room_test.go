@@ -113,3 +113,19 @@ func TestExpiredMessagesGoWithoutBeingAskedFor(t *testing.T) {
 	r.expectReports()
 	eraseAll(r)
 }
+
+func TestOnlyAFloodIsHeldBackForAHolderThatLags(t *testing.T) {
+	r := newRig(t)
+	flooder, sensor := r.client(hello{Client: "flooder"}), r.client(hello{Client: "sensor"})
+	last := func(c *conn) brokerlink.OrderKind { r.settle(); return c.orders[len(c.orders)-1].Kind }
+	for _, r.lagging = range []bool{false, true} {
+		flooder.publish(message{Topic: "bulk"}, strings.Repeat("x", floodBytes))
+		sensor.publish(message{Topic: "motion"}, "on")
+		if last(flooder) == brokerlink.Rest != r.lagging || last(sensor) == brokerlink.Rest {
+			t.Fatalf("with lagging %v, the flooder got %v and the sensor %v", r.lagging, flooder.orders, sensor.orders)
+		}
+	}
+	if r.lagging = false; last(flooder) != brokerlink.Resume {
+		t.Fatalf("the flooder got %v", flooder.orders)
+	}
+}

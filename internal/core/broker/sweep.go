@@ -70,7 +70,7 @@ func (b *Broker) sweepQueue(s *session) {
 	for ; s.waiting.count > 0; s.waiting.pop() {
 		it, _ := s.waiting.front()
 		switch {
-		case it.expires == view.Noted{}:
+		case it.expires == view.Noted{} && !s.isStale(&it):
 			return
 		case b.tired():
 			b.wake(s)
@@ -83,8 +83,12 @@ func (b *Broker) sweepQueue(s *session) {
 	}
 }
 
-// lapsed reports whether a queued item has expired. The owner hears of that if the expiry was the program's.
+// lapsed reports whether a queued item has expired. The owner hears of that unless its publisher asked for it.
 func (b *Broker) lapsed(s *session, it *item) bool {
+	if s.isStale(it) {
+		b.drop(s, "for it, because it stayed away for over a minute after its host was lost")
+		return true
+	}
 	if !b.expired(it) {
 		return false
 	}
@@ -93,6 +97,8 @@ func (b *Broker) lapsed(s *session, it *item) bool {
 	}
 	return true
 }
+
+func (s *session) isStale(it *item) bool { return it.qos == 0 && it.id < s.Stale && it.replay == "" }
 
 func (b *Broker) expired(it *item) bool {
 	return it.expires != view.Noted{} && b.until(it.expires) <= 0

@@ -7,6 +7,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/preview"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/unpack"
@@ -55,6 +56,13 @@ func (l *Leader) forgetSessions(command *record.Command) {
 	l.stepBroker()
 }
 
+func (l *Leader) queuedForInputs() preview.Queued {
+	if !l.speculative.Graph.UsesBroker {
+		return nil
+	}
+	return l.runningBroker().QueuedForInputs()
+}
+
 func (l *Leader) stepBroker() {
 	m, b := l.member, l.broker
 	step := b.Step(l.brokerFacts())
@@ -96,6 +104,8 @@ func (l brokerProgram) Takes(c int) bool {
 func (l brokerProgram) Behind(c int) bool {
 	return l.paths.Slowed(&l.speculative.Metadata, c, math.MaxInt32) != ""
 }
+
+func (l brokerProgram) Lagging() bool { return l.pace.Lagging() }
 
 func (l brokerProgram) Storage() (stored, room int64) {
 	return l.saved.StoredBytes() - l.saved.Backlog(graph.ErrorStream), l.storage.LimitNow(l.saved.View)

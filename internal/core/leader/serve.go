@@ -95,7 +95,7 @@ func (link *streamServer) answerAsLeader(operation uint64, question query.Questi
 func (l *Leader) answer(question query.Question) msg.Reply {
 	reply := l.member.Answer(question)
 	if question.Preview != nil && reply.Answer != nil {
-		reply.Answer.Changes = preview.CheckPreview(l.speculative, question.Preview, reply.Answer.Changes, l.offers())
+		reply.Answer.Changes = preview.CheckPreview(l.speculative, question.Preview, reply.Answer.Changes, l.offers(), l.queuedForInputs())
 	}
 	return reply
 }
@@ -174,7 +174,7 @@ func (link *streamServer) submit(by *service.Caller, operation uint64, command r
 		return
 	}
 	if by != nil && command.Deploy != nil {
-		if result, rejection := preview.CheckDeploy(l.speculative, command.Deploy, l.offers()); rejection != nil {
+		if result, rejection := preview.CheckDeploy(l.speculative, command.Deploy, l.offers(), l.queuedForInputs()); rejection != nil {
 			link.refuse(operation, result, rejection)
 			return
 		}

@@ -3,6 +3,11 @@ package ledger_test
 import (
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/preview"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
-func init() { ledger.DeployCheck = preview.CheckDeploy }
+func init() {
+	ledger.DeployCheck = func(t *ledger.Speculative, deploy *record.Deploy, offers [][]string) (record.Result, *record.Rejection) {
+		return preview.CheckDeploy(t, deploy, offers, nil)
+	}
+}

@@ -16,26 +16,27 @@ import (
 
 // CheckDeploy refuses a deploy that would upset waiting values, or leave a component without a present value, unless that is confirmed.
 // offers has those of each member in reach.
-func CheckDeploy(t *ledger.Speculative, deploy *record.Deploy, offers [][]string) (record.Result, *record.Rejection) {
-	k := carryToCheck(t, deploy)
+func CheckDeploy(t *ledger.Speculative, deploy *record.Deploy, offers [][]string, queued Queued) (record.Result, *record.Rejection) {
+	k := carryToCheck(t, deploy, queued)
 	if k == nil {
 		return record.Result{}, nil
 	}
-	changes := noteUpsets(t, t.NoteTooLarge(t.Changes(k, judge.SomeState), k, nil), k, offers)
+	changes := queued.note(&t.Metadata, noteUpsets(t, t.NoteTooLarge(t.Changes(k, judge.SomeState), k, nil), k, offers), k)
 	return record.Result{Changes: changes}, judge.Unconfirmed(changes, deploy)
 }
 
 // CheckPreview adds to a program's changes what CheckDeploy would ask about.
-func CheckPreview(t *ledger.Speculative, program *shape.Program, changes []record.Change, offers [][]string) []record.Change {
-	if k := carryToCheck(t, &record.Deploy{Program: program}); k != nil {
-		return noteUpsets(t, changes, k, offers)
+func CheckPreview(t *ledger.Speculative, program *shape.Program, changes []record.Change, offers [][]string, queued Queued) []record.Change {
+	if k := carryToCheck(t, &record.Deploy{Program: program}, queued); k != nil {
+		return queued.note(&t.Metadata, noteUpsets(t, changes, k, offers), k)
 	}
 	return changes
 }
 
 // carryToCheck spares the loop the work for a deploy that can upset nothing. Nobody can have made an Edit from a program that is not saved.
-func carryToCheck(t *ledger.Speculative, deploy *record.Deploy) *judge.Carry {
-	if deploy.Program == nil || t.Graph.Hash != t.Saved().Graph.Hash || !slices.Contains(t.Behind(), true) && !deploy.Program.TellsByKind() && !anyHoldsUncaused(&t.Metadata) {
+func carryToCheck(t *ledger.Speculative, deploy *record.Deploy, queued Queued) *judge.Carry {
+	if deploy.Program == nil || t.Graph.Hash != t.Saved().Graph.Hash ||
+		len(queued) == 0 && !slices.Contains(t.Behind(), true) && !deploy.Program.TellsByKind() && !anyHoldsUncaused(&t.Metadata) {
 		return nil
 	}
 	return carryFor(&t.Metadata, deploy)

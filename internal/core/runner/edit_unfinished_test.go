@@ -13,7 +13,7 @@ import (
 func (o *owner) asks(source, want string, offers ...[]string) {
 	o.Helper()
 	deploy := &record.Deploy{Program: o.checked(source, false)}
-	result, rejection := preview.CheckDeploy(o.speculative, deploy, offers)
+	result, rejection := preview.CheckDeploy(o.speculative, deploy, offers, nil)
 	for _, change := range result.Changes {
 		if len(change.Discards) > 0 {
 			deploy.Discard = append(deploy.Discard, change.Component)
@@ -22,7 +22,7 @@ func (o *owner) asks(source, want string, offers ...[]string) {
 	if got := strings.Join(deploy.Discard, " "); got != want || (rejection == nil) != (want == "") {
 		o.Fatalf("it asks about %q, not %q: %v", got, want, result.Changes)
 	}
-	if _, rejection := preview.CheckDeploy(o.speculative, deploy, offers); rejection != nil {
+	if _, rejection := preview.CheckDeploy(o.speculative, deploy, offers, nil); rejection != nil {
 		o.Fatalf("once it is confirmed: %v", rejection)
 	}
 }

@@ -84,7 +84,7 @@ func (d *mqttClient) live() {
 	case c == nil || c.ended || c.listener.forgotten || c.listener.process.dead || d.now-c.heardAt > 3*d.patience():
 		d.reconnect()
 	case !c.accepted:
-	case !d.Act():
+	case !d.draining && !d.Act():
 		d.reconnect()
 	case d.now-c.heardAt > d.patience():
 		c.send(brokerlink.Ping, 0, nil)

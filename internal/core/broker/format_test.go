@@ -1,0 +1,120 @@
+package broker
+
+import (
+	"encoding/hex"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+var rewrite = flag.Bool("rewrite", false, "renew testdata/tables.txt, which is allowed only while its version is unreleased")
+
+const tablesFile = "testdata/tables.txt"
+
+var (
+	sleeper = hello{Client: "sleeper", Expiry: brokerlink.Forever, ReceiveMaximum: 2, Version5: true}
+	meter   = hello{Client: "meter", Expiry: 3600, Will: offline, WillDelay: 30, Address: "192.0.2.7:50000"}
+	large   = "large" + strings.Repeat(" ", copiedBytes)
+)
+
+// fillEveryTable leaves a session in each of the states that one can be stored in.
+func fillEveryTable(r *rig) {
+	a := r.client(sleeper, filter{Text: "news/+", QoS: 2, Identifier: 7, RetainAsPublished: true}, filter{Text: "$share/g/job", QoS: 1})
+	m := r.client(meter)
+	r.hosts[1].client(hello{Client: "lamp", Clean: true}, filter{Text: "command"})
+	m.publish(message{Topic: "news/a", QoS: 2}, "received")
+	m.publish(message{Topic: "news/b", QoS: 1, Retain: true, Lifetime: 600}, large)
+	m.publish(message{Topic: "job", QoS: 1, Properties: []byte{0}}, "waits")
+	r.settle()
+	a.send(brokerlink.Receive, 1, nil)
+	a.subscribe(filter{Text: "news/b"}).leave()
+	m.close()
+	r.hosts[1].vanish()
+	source := r.client(hello{Client: "source"})
+	source.publish(message{Topic: "command"}, "on")
+	source.leave()
+	r.hosts[2].connect(hello{Client: "lamp", Clean: true})
+	r.settle()
+	r.hosts[2].away = true
+	r.hosts[0].connect(hello{Client: "lamp", Clean: true})
+	r.settle()
+}
+
+func (s *tables) String() string {
+	var text strings.Builder
+	for table, pairs := range s {
+		for _, key := range slices.Sorted(maps.Keys(pairs)) {
+			fmt.Fprintf(&text, "%d %x %+q\n", table, key, pairs[key])
+		}
+	}
+	fmt.Fprintf(&text, "port - %+q\n", wire.MustJSON(terms{
+		Port: &port{Flow: 1, Heard: []heard{{"a", 2, 3}}}, heritage: heritage{4, true, true}, Ended: true, Overdue: true,
+		renewal: renewal{Stale: 5}, Former: &former{true},
+	}))
+	return text.String()
+}
+
+func readTables(t *testing.T) string {
+	text, err := os.ReadFile(tablesFile)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(text)
+}
+
+func TestTheStoredTablesKeepTheirFormat(t *testing.T) {
+	r := newRig(t)
+	fillEveryTable(r)
+	for table := waitingTable; table < tableCount; table++ {
+		if len(r.saved[table]) == 0 {
+			t.Errorf("table %d is not covered", table)
+		}
+	}
+	if *rewrite {
+		if err := os.WriteFile(tablesFile, []byte(r.saved.String()), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got := r.saved.String(); got != readTables(t) {
+		t.Fatalf("the tables differ from %s:\n%s", tablesFile, got)
+	}
+}
+
+func TestTablesThatWereStoredEarlierKeepTheirMeaning(t *testing.T) {
+	r := newRig(t)
+	for line := range strings.Lines(readTables(t)) {
+		fields := strings.SplitN(strings.TrimSpace(line), " ", 3)
+		if table, err := strconv.Atoi(fields[0]); err == nil {
+			key, _ := hex.DecodeString(fields[1])
+			value, _ := strconv.Unquote(fields[2])
+			r.saved[table][string(key)] = []byte(value)
+		}
+	}
+	for _, h := range r.hosts {
+		h.restart()
+	}
+	r.elect()
+	r.tick(2 * time.Second)
+	watcher := r.client(hello{Client: "watcher"}, filter{Text: "news/+", QoS: 1}, filter{Text: "state"})
+	watcher.expect("news/b=large q1 retained for 598s")
+	a := r.client(sleeper)
+	if !a.orders[0].Again || a.orders[1].Kind != brokerlink.PubRel {
+		t.Fatalf("the session was resumed with %.300v", a.orders)
+	}
+	a.send(brokerlink.Complete, 1, nil)
+	a.expect("news/b=large q1 retained for 598s by [7]", "job=waits q1", "news/b=large q0 retained for 598s")
+	r.hosts[1].client(hello{Client: "lamp", Clean: true}, filter{Text: "command"}).expect("command=on q0")
+	r.wait(28 * time.Second)
+	watcher.expect("state=offline q0")
+	r.client(meter).publish(message{Topic: "news/a", QoS: 2}, "received")
+	watcher.expect()
+}
