@@ -18,3 +18,20 @@ after the value is refused, on every route. And every refusal was a 400, on whic
 
 A value whose fate is unknown is 504, since 503 invites a repeat ([the bug](bugs/webhook-503-repeats.md)). A device may close its half of the connection before the answer,
 so that counts as giving up only once the connection has also been silent for a second.
+
+## A lasting sender
+
+Each webhook opened and closed a sender of its own, which is three commits, and only 256 could be under way. **Now the webhooks of one token share a sender while they keep coming, and the rest wait for a place.**
+
+Three hosts and the load shared three cores of a busy machine. Each device kept one request of 64 bytes in flight, into a keyed `fold`. Cells are single runs, or two runs of 2 s.
+
+| | A sender each | A shared one |
+|---|---|---|
+| 200 devices | 3,060 and 3,190 a second; p50 61 ms | 15,100 and 16,200; p50 12 ms |
+| One device, p50 | 4.9 ms | 1.8 ms |
+| 1,000 at once | 744 got 503 | All saved in 0.21 s |
+| 1,000 at once, each with an `Idempotency-Key` | 744 got 503 | All saved in 0.73 s, by waiting alone |
+
+Opening a sender had done more than it seemed to. It showed that the host had a majority, so a refusal could be a plain 503, and it fetched the input's present type.
+So the shared sender ends a second after it last had a value saved, and a value that it refuses is tried again with a sender of its own. The price is that for one second after a host is cut off, a busy token's
+webhooks may get 504 where they got 503. A request with a key is a named sender, and a large one would hold the others up, so neither shares.

@@ -21,6 +21,7 @@ const (
 // Webhooks have places of their own, since streams may keep theirs for ever.
 type places struct {
 	streams, hooks, largeHooks, reports *semaphore.Weighted
+	lanes                               lanes
 	// refusalLogged is when a refused webhook was last logged, by access.Clock.
 	refusalLogged atomic.Int64
 }
@@ -29,6 +30,7 @@ func newPlaces() *places {
 	return &places{
 		streams: semaphore.NewWeighted(maxStreams), hooks: semaphore.NewWeighted(maxStreams),
 		largeHooks: semaphore.NewWeighted(maxLargeHooks), reports: semaphore.NewWeighted(maxReports),
+		lanes: lanes{byToken: map[ident.Hash]*lane{}},
 	}
 }
 

@@ -95,7 +95,7 @@ func (s *Server) takeHook(r *Request, owned string, call *payload.Call) (any, er
 		return nil, err
 	}
 	r.Grant.Role = protocol.Use // for this one value
-	return s.sendOne(r, *call)
+	return s.sendHook(r, *call)
 }
 
 // hookContent reads a webhook's content. A large one waits for a place, which release gives back.
@@ -132,18 +132,38 @@ func hookSender(r *Request) client.SenderOptions {
 	return client.SenderOptions{Name: fmt.Sprintf("~hook-%.32s", ident.Sum([]byte(r.PathValue("input")+" "+key)))}
 }
 
-// sendOne fails with Unsure unless the value was saved, or certainly never will be.
-func (s *Server) sendOne(r *Request, call payload.Call) (client.Outcome, error) {
-	if !r.places.hooks.TryAcquire(1) {
+// sendHook fails with Unsure unless the value was saved, or certainly never will be.
+//
+// Most values take their token's lane. One that is large, or has a key, gets a sender of its own. So does one that the lane
+// has refused at once, since the lane may know the input's type only as it was before a deploy.
+func (s *Server) sendHook(r *Request, call payload.Call) (client.Outcome, error) {
+	now := time.Now()
+	read := func(t *value.Type) ([]byte, error) { return call.JSON(t, now.In(zoneOf(r))) }
+	if hookSender(r).Name != "" || len(call.Content) >= maxRequestBytes {
+		return s.sendAlone(r, read)
+	}
+	switch o := s.laneOf(r).send(access.CallerOf(r.Context()), read); {
+	case o.Outcome == client.Saved:
+		return o, nil
+	case o.Outcome == client.Unknown:
+		return o, &protocol.Error{Code: body.Unavailable, Reason: o.Reason, Unsure: true}
+	case time.Since(now) > laneLife:
+		return o, protocol.Errorf(body.Unavailable, "%s: %s", o.Outcome, o.Reason)
+	}
+	return s.sendAlone(r, read)
+}
+
+// sendAlone waits for a place, and opens a sender for one value.
+func (s *Server) sendAlone(r *Request, read func(*value.Type) ([]byte, error)) (client.Outcome, error) {
+	waiting, cancel := context.WithTimeout(s.open, client.DefaultTimeout)
+	defer cancel()
+	if r.places.hooks.Acquire(waiting, 1) != nil {
 		return client.Outcome{}, errTooManyHooks
 	}
 	defer r.places.hooks.Release(1)
 	c, ctx, done := stream.LocalClient(s.open, r.Context(), r.Grant, r.intake)
 	defer done()
-	now := time.Now()
-	o, misfit, err := client.SendLoose(ctx, c, r.PathValue("input"), hookSender(r), func(t *value.Type) ([]byte, error) {
-		return call.JSON(t, now.In(zoneOf(r)))
-	})
+	o, misfit, err := client.SendLoose(ctx, c, r.PathValue("input"), hookSender(r), read)
 	switch {
 	case o.Outcome == client.Saved:
 		return o, nil

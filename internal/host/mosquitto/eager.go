@@ -31,7 +31,8 @@ func readEagerly(conn net.Conn) *eager {
 }
 
 func (e *eager) Read(p []byte) (int, error) {
-	for open := true; len(e.rest) == 0; {
+	for len(e.rest) == 0 {
+		var open bool
 		if e.rest, open = <-e.chunks; !open {
 			return 0, e.err
 		}

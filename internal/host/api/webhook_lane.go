@@ -1,0 +1,99 @@
+package api
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/service"
+	"github.com/hearthnet/bodyline/internal/host/access"
+	"github.com/hearthnet/bodyline/internal/host/stream"
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+// laneLife is how long a lane takes values after the Body last answered it. The next must be opened, which takes a
+// majority. So a host that is cut off, or has been paused, can soon say again that a value did not enter.
+const laneLife = time.Second
+
+// lane is the sender that the webhooks of one token share while they keep coming. See journal/webhooks.md.
+type lane struct {
+	// opened is closed once funnel or err is set.
+	opened chan struct{}
+	funnel *client.Funnel
+	err    error
+	// answered is by access.Clock, and is 0 until the lane is open.
+	answered atomic.Int64
+}
+
+func (l *lane) stale() bool {
+	at := l.answered.Load()
+	return at != 0 && access.Clock()-at > laneLife.Milliseconds()
+}
+
+// lanes has a Body's, by token.
+type lanes struct {
+	mu      sync.Mutex
+	byToken map[ident.Hash]*lane
+}
+
+func (s *Server) laneOf(r *Request) *lane {
+	all, token := &r.places.lanes, r.Grant.Token
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if l := all.byToken[token]; l != nil && !l.stale() {
+		return l
+	}
+	l := &lane{opened: make(chan struct{})}
+	all.byToken[token] = l
+	go l.run(s.open, r.Grant, r.intake, r.PathValue("input"), func() {
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		if all.byToken[token] == l {
+			delete(all.byToken, token)
+		}
+	})
+	return l
+}
+
+// run opens the lane, and closes it once it is stale, or the server or the token has ended.
+func (l *lane) run(open context.Context, grant access.Grant, in stream.Intake, input string, forget func()) {
+	nobody := context.Background() // The lane outlasts the request that has opened it.
+	c, ctx, done := stream.LocalClient(open, access.WithCaller(nobody, grant.Caller(nobody)), grant, in)
+	defer done()
+	opening, cancel := context.WithTimeout(ctx, client.DefaultTimeout)
+	defer cancel()
+	if l.funnel, l.err = client.OpenFunnel(opening, c, input); l.err != nil {
+		forget()
+		close(l.opened)
+		return
+	}
+	l.answered.Store(access.Clock())
+	for close(l.opened); ctx.Err() == nil && !l.stale(); {
+		select {
+		case <-ctx.Done():
+		case <-time.After(laneLife):
+		}
+	}
+	forget()
+	_ = l.funnel.Close(ctx) // Each value's caller gets its outcome.
+}
+
+// send passes a value on, unless its caller has gone by the time of its turn.
+func (l *lane) send(caller *service.Caller, read func(*value.Type) ([]byte, error)) client.Outcome {
+	if <-l.opened; l.err != nil {
+		return client.Outcome{Outcome: client.Refused, Reason: l.err.Error()}
+	}
+	o := l.funnel.Send(func(t *value.Type) ([]byte, error) {
+		if caller.Gone() {
+			return nil, service.Abandonment()
+		}
+		return read(t)
+	})
+	if o.Outcome == client.Saved {
+		l.answered.Store(access.Clock())
+	}
+	return o
+}
