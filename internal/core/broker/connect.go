@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 )
@@ -89,7 +90,10 @@ func (b *Broker) farewell(s *session, e brokerlink.Event) bool {
 	if farewell.Expiry != nil {
 		s.Expiry = *farewell.Expiry
 	}
-	b.disconnect(s, !farewell.Orderly && b.lostWithHost(s))
+	if farewell.Lost {
+		s.Grace = uint32(ListenerGrace / time.Second)
+	}
+	b.disconnect(s, !farewell.Orderly && (farewell.Lost || b.lostWithHost(s)))
 	return true
 }
 
@@ -133,7 +137,7 @@ func (s *session) unplug() {
 
 // ageAbsent publishes the will of a session that has no connection, and ends the session, each once its time has come.
 func (b *Broker) ageAbsent(s *session) {
-	if s.Will != nil && b.hasPassed(s, min(s.WillDelay, s.Expiry)) {
+	if s.Will != nil && b.hasPassed(s, max(min(s.WillDelay, s.Expiry), s.Grace)) {
 		b.publishWill(s)
 	}
 	if !s.Ended && b.hasExpired(s) && !b.awaited(s) {

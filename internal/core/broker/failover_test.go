@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // vanish takes a host out of reach, and leaves its connections as they are.
@@ -216,4 +217,20 @@ func TestALastingSessionThatStaysAwayKeepsNoStaleCommandAtQoS0(t *testing.T) {
 	r.elect()
 	r.client(lock).expect("door=lock q1")
 	r.expectReports(report, report)
+}
+
+func TestAConnectionThatItsHostGivesUpCountsAsLostWithIt(t *testing.T) {
+	r := newRig(t)
+	source, lamp := r.client(hello{Client: "source"}, filter{Text: "state"}), hello{Client: "lamp", Clean: true, Will: offline}
+	lose := func(c *conn) { c.send(brokerlink.Close, 0, wire.MustJSON(brokerlink.Farewell{Lost: true})); r.settle() }
+	lose(r.hosts[1].client(lamp, filter{Text: "command"}))
+	source.publish(message{Topic: "command"}, "on")
+	r.wait(ListenerGrace - time.Second)
+	back := r.hosts[2].client(lamp, filter{Text: "command"})
+	back.expect("command=on q0")
+	r.wait(time.Minute)
+	source.expect()
+	lose(back)
+	r.wait(ListenerGrace)
+	source.expect("state=offline q0")
 }

@@ -41,6 +41,8 @@ type terms struct {
 	LastListener uint64 `json:"last_listener,omitempty"`
 	// Stranded is set if the last connection was lost with its host.
 	Stranded bool `json:"stranded,omitempty"`
+	// Grace is the least delay of its will, in seconds.
+	Grace uint32 `json:"grace,omitempty"`
 	// Overdue is set once its client is no longer expected back soon.
 	Overdue bool `json:"overdue,omitempty"`
 	// Ended marks a session that no client can resume, and whose queues are being deleted.

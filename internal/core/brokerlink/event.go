@@ -80,6 +80,8 @@ type Farewell struct {
 	Orderly bool `json:"orderly,omitempty"`
 	// Expiry, if set, replaces that of the Hello.
 	Expiry *uint32 `json:"expiry,omitempty"`
+	// Lost says that the host could no longer keep the connection, so that its client has as long to return as if the host had failed.
+	Lost bool `json:"lost,omitempty"`
 	// TooLarge says that the listener ended the connection at a packet that it would not read.
 	TooLarge bool `json:"too_large,omitempty"`
 }
