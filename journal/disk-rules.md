@@ -73,6 +73,8 @@ It was built, passed the model (553,263 states with an image, 3,149,260 with a c
 
 The `vouch` is the one that cannot be mended. A keeper may die, so the owner must be able to go on without it, and nothing then tells the keeper or the image. Under the strict rule a truthful `vouch` is harmless.
 
+That was a wrong guess: the keeper can be made to forget, by keeping it in memory only. [The farewell](farewell.md) does so.
+
 ## What no rule can catch
 
 In each of these, all that the running hosts can see is byte for byte what they would see in a sound history. A rule that stopped one would stop the other.

@@ -10,6 +10,8 @@
 
 **What failed.** Sparing a clean reboot the wait [let an image in again](../disk-rules.md#a-clean-stop-cannot-shorten-the-wait).
 
-**Cost.** A holder that reboots while another of three is away waits until that one returns, or for `vouch`. Short faults hardly show it: a client was refused for such a wait in 0 of 400 `chaos` runs and 2 of 400 `churn` runs, under either rule. In `reboot-while-asleep` it is every run, for as long as the sleep lasts.
+**Since then** a clean reboot is spared the wait by a [farewell](../farewell.md), and the story `reboot-while-asleep` requires that. What follows is true of a power cut, and its story is `lax-reboot-while-asleep`.
+
+**Cost.** A holder that reboots while another of three is away waits until that one returns, or for `vouch`. Short faults hardly show it: a client was refused for such a wait in 0 of 400 `chaos` runs and 2 of 400 `churn` runs, under either rule. In that story on default settings it is every run, for as long as the sleep lasts.
 
 **Test.** `TestTheOwnerChoosesWhomARebootWaitsFor` and the transcript `restarts.txt`, which failed before, and the model's strict worlds. `TestAMajorityServesAfterAPowerCutWithoutTheThird` and `TestAMajorityServesAfterARebootWhileTheThirdSleeps` show the price, as expected failures. Odd seeds of every story keep the lax rule, under which fewer waits are excused.
