@@ -50,9 +50,16 @@ func (b *Broker) replay(s *session, marker *item) (finished bool) {
 	return true
 }
 
+// firstKeys is the size of a replay's first page.
+const firstKeys = 4
+
 // replayPage goes through the next page of the topics that start with prefix.
 func (b *Broker) replayPage(s *session, marker *item, prefix string) (finished bool) {
-	pairs, next, more := b.store.scan(retainedTable, max(prefix, s.replayFrom))
+	count := scanKeys
+	if s.replayFrom == "" { // Most filters match few topics, or none.
+		count = firstKeys
+	}
+	pairs, next, more := b.store.scan(retainedTable, max(prefix, s.replayFrom), count)
 	for _, pair := range pairs {
 		switch topic := string(pair.Key); {
 		case !strings.HasPrefix(topic, prefix):

@@ -115,9 +115,13 @@ func (s *store) replace(table record.BrokerTable, key string, value []byte) {
 // A scan reads so many keys, or so many bytes, at a time.
 const scanKeys, scanBytes = 256, 64 << 10
 
-// scan returns some of a table's pairs in order, from a key on. If more may follow, next is where to go on.
-func (s *store) scan(table record.BrokerTable, from string) (pairs []ledger.Pair, next string, more bool) {
-	pairs, more = s.saved.BrokerPage(table, []byte(from), scanKeys, scanBytes)
+// scanEffort is what even the shortest scan costs, since it goes through all of a table's recent changes.
+const scanEffort = 8 << 10
+
+// scan returns about so many of a table's pairs in order, from a key on. If more may follow, next is where to go on.
+func (s *store) scan(table record.BrokerTable, from string, count int) (pairs []ledger.Pair, next string, more bool) {
+	s.effort += scanEffort
+	pairs, more = s.saved.BrokerPage(table, []byte(from), count, scanBytes)
 	if more {
 		next = string(pairs[len(pairs)-1].Key) + "\x00"
 	}

@@ -50,7 +50,7 @@ func (b *Broker) sweepRetained() {
 	if !w.searching {
 		w.from, w.found = "", view.Noted{}
 	}
-	pairs, next, more := b.store.scan(retainedTable, w.from)
+	pairs, next, more := b.store.scan(retainedTable, w.from, scanKeys)
 	for _, pair := range pairs {
 		if it, _ := b.store.readItem(pair.Value); b.expired(&it) {
 			b.forgetRetained(string(pair.Key), pair.Value, &it)
