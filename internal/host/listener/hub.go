@@ -19,17 +19,14 @@ import (
 // A flood from one client therefore puts little in the way of another's message.
 const connCredit, hubCredit = 64 << 10, 2 * maxPacketBytes
 
-// maxArriving connections may be on their way into the log at once. A crowd that returns then waits here, and not ahead of other clients' messages.
-const maxArriving = 64
-
 // hub joins connections to one brokerlink.Link. It ends with its member, or when the broker has forgotten it, and they end with it.
 type hub struct {
-	run              *host.MemberRun
-	parent           context.Context
-	ctx              context.Context
-	end              context.CancelFunc
-	credit, arriving *semaphore.Weighted
-	linked           atomic.Bool
+	run    *host.MemberRun
+	parent context.Context
+	ctx    context.Context
+	end    context.CancelFunc
+	credit *semaphore.Weighted
+	linked atomic.Bool
 	// link is used only on the member's loop.
 	link *brokerlink.Link
 
@@ -41,7 +38,7 @@ type hub struct {
 }
 
 func newHub(parent context.Context, run *host.MemberRun) *hub {
-	h := &hub{run: run, parent: parent, credit: semaphore.NewWeighted(hubCredit), arriving: semaphore.NewWeighted(maxArriving), channels: map[uint64]*channel{}}
+	h := &hub{run: run, parent: parent, credit: semaphore.NewWeighted(hubCredit), channels: map[uint64]*channel{}}
 	h.ctx, h.end = context.WithCancel(parent)
 	run.Do(func(m *body.Member) { h.link = m.LinkToBroker(h) })
 	go func() {
@@ -100,8 +97,6 @@ func (ch *channel) send(kind brokerlink.EventKind, packet uint16, content []byte
 	}
 	if kind == brokerlink.Publish {
 		ch.awaitResume()
-	} else if kind == brokerlink.Connect && h.arriving.Acquire(h.ctx, 1) != nil {
-		return h.ctx.Err()
 	}
 	// Sockets close as soon as the listener does, which may be before h.ctx has ended. The broker must not take that for their clients' doing.
 	if err := cmp.Or(h.parent.Err(), ch.credit.Acquire(h.ctx, cost(e, connCredit))); err != nil {
@@ -205,9 +200,7 @@ func (h *hub) Obey(order brokerlink.Order) {
 
 // Saved implements brokerlink.Listener.
 func (h *hub) Saved(e brokerlink.Event) {
-	if h.credit.Release(cost(e, hubCredit)); e.Kind == brokerlink.Connect {
-		h.arriving.Release(1)
-	}
+	h.credit.Release(cost(e, hubCredit))
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if ch := h.channels[e.Conn]; ch != nil {
