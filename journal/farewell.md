@@ -37,7 +37,7 @@ No peer can refute the double, which stands for the forty restarts. With every r
 | Five become three | 13,363,071 | |
 
 An election and a change of holders are one step each, and only one disk is in doubt. The simulator has the rest: `nights` and `nights-of-three` mix shutdowns, sleeps, images and clones into chaos,
-and four stories aim at one rule each.
+and four stories aim at the rules. Of 60 seeds, they catch a farewell that is used again in 29 (it takes the forty restarts), and a restart that skips the keeper and a vouch past it in all (`TestMutants`).
 
 ## Options
 

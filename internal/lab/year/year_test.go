@@ -1,0 +1,40 @@
+package year
+
+import (
+	"os"
+	"strings"
+	"testing"
+)
+
+func TestTheModelAgreesWithRealHosts(t *testing.T) {
+	text, err := os.ReadFile("testdata/stories.txt")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for line := range strings.Lines(string(text)) {
+		if strings.HasPrefix(line, "#") {
+			continue
+		}
+		fields := strings.Split(line, "|")
+		name, want := strings.TrimSpace(fields[0]), strings.TrimSpace(fields[3])
+		if got, err := Tell(fields[1], strings.Split(strings.TrimSpace(fields[2]), ", ")); err != nil || got != want {
+			t.Errorf("%s: the model says %q (%v), and real hosts said %q", name, got, err, want)
+		}
+	}
+}
+
+func TestBoardsKeepAHomeUpWhileItsLaptopsSleep(t *testing.T) {
+	t.Parallel()
+	if got := Live("board1 board2 board3 laptop1 laptop2", Year, 1, Options{}); got.Down > 0.05 {
+		t.Errorf("it is down %.3f%% of the time", got.Down)
+	}
+}
+
+func TestFarewellsSpareAHomeMostOfItsWaiting(t *testing.T) {
+	t.Parallel()
+	const home = "server pi laptop1"
+	with, without := Live(home, 10*Year, 1, Options{}), Live(home, 10*Year, 1, Options{Unannounced: true})
+	if with.Waiting == 0 || with.Waiting > without.Waiting/2 {
+		t.Errorf("it waits %.2f%% of the time with farewells, and %.2f%% without", with.Waiting, without.Waiting)
+	}
+}
