@@ -15,8 +15,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/eclipse/paho.golang/packets"
+
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/broker"
 	"github.com/hearthnet/bodyline/internal/host/mdns"
 )
 
@@ -46,6 +49,43 @@ func TestTheLightWorksAfterAnyLossOfTheAddressesHost(t *testing.T) {
 	if status := h.hosts[0].awaitUp(); status.Address != nil {
 		t.Errorf("the status still has %+v", status.Address)
 	}
+}
+
+// The lamp has a clean session and a will, and is slow to come back. The former owner is back first.
+func TestAFormerOwnerKeepsNoConnectionAtTheAddress(t *testing.T) {
+	t.Parallel()
+	h := newThreeHosts(t, servingMQTT)
+	h.hosts[0].do("set", "address", oneNetwork)
+	former, _ := h.awaitOwner()
+	other := h.hosts[(slices.Index(hostNames, former.name)+1)%len(h.hosts)]
+	plug := h.plug("lamp", "192.0.2.102")
+	connect := func(address string, hello *packets.Connect, topic string) (c *wireClient) {
+		conn, err := plug.dial(address + ":1883")
+		must(t, err)
+		t.Cleanup(func() { conn.Close() })
+		c, hello.ProtocolName, hello.ProtocolVersion, hello.CleanStart = &wireClient{t, conn}, "MQTT", 5, true
+		c.send(hello)
+		nextPacket[*packets.Connack](c)
+		c.subscribe(topic, 0)
+		return c
+	}
+	hello := &packets.Connect{ClientID: "lamp", WillFlag: true, WillTopic: "status", WillMessage: []byte("offline")}
+	lamp, phone := connect(oneAddress, hello, "lamp"), connect(ownAddress(other.name), &packets.Connect{ClientID: "phone"}, "status")
+	sensor := connect(ownAddress(other.name), &packets.Connect{ClientID: "sensor"}, "nothing")
+
+	lostAt, mend := h.lose(former, "pause")
+	lamp.expectClosed()
+	sensor.publish("lamp", "while it was away", false)
+	mend()
+	other.await("the former owner back", func(s bodyline.Status) bool { return s.Settled && len(s.Address.Members) == len(h.hosts) })
+	sensor.publish("lamp", "once it was back", false)
+
+	lamp = connect(oneAddress, hello, "lamp")
+	if time.Since(lostAt) < broker.ListenerGrace { // Otherwise its will is due.
+		phone.expectNoMore()
+	}
+	lamp.expect("lamp", "while it was away")
+	lamp.expect("lamp", "once it was back")
 }
 
 func addressTrouble(saying string) func(bodyline.Status) bool {

@@ -215,8 +215,8 @@ func (k *Keeper) Poll(f *Facts) (wants Requests) {
 		k.offer.Appoints = Appointment{}
 	}
 	told := k.observe(f)
-	mine := told && f.Majority && k.appointed.Host == f.Self && k.offer.For == f.Setting
-	ousted := told && !mine || !f.Majority
+	ousted := !f.Majority || told != 0 && (k.appointed.Host != f.Self || k.offer.For != f.Setting)
+	mine := told != 0 && told == f.Led && !ousted
 	if mine {
 		k.nameUntil = now + Lifetime
 	}
@@ -246,11 +246,11 @@ func (k *Keeper) Poll(f *Facts) (wants Requests) {
 // NoMQTT is why most hosts cannot have the address.
 const NoMQTT = "it serves no MQTT; run it with --mqtt"
 
-// observe takes in the offers, and reports whether the present leader has made its choice known.
-func (k *Keeper) observe(f *Facts) (told bool) {
+// observe takes in the offers, and returns the term of the latest leader in touch that has made its choice known, or 0.
+func (k *Keeper) observe(f *Facts) (told uint64) {
 	for _, c := range f.Members {
-		if f.Led != 0 && c.Offer.Appoints.Term == f.Led {
-			k.appointed, told = c.Offer.Appoints, true
+		if term := c.Offer.Appoints.Term; term > told && (term == f.Led || term >= max(k.appointed.Term, f.Led)) {
+			k.appointed, told = c.Offer.Appoints, term
 		}
 		if c.Offer.For != f.Setting {
 			continue

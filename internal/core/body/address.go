@@ -47,7 +47,7 @@ func (m *Member) pollAddress() {
 		})
 	}
 	if wants.Watch != 0 {
-		m.peers.Probe(m.peers.ByKey(v.Member(wants.Watch).Key))
+		m.peers.Nudge(m.peers.ByKey(v.Member(wants.Watch).Key))
 	}
 }
 

@@ -79,6 +79,7 @@ func (m *Member) pollStreamClient() {
 		return
 	}
 	if u.leaderStream == nil {
+		m.pollAddress() // A former owner must let go before its listener speaks on this stream.
 		u.streams++
 		u.leaderStream, u.stale = leaderstream.New(m.local, m.peers, leader, msg.KindToLeader, term, u.streams), true
 		m.clock.StreamOpened()

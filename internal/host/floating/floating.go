@@ -5,6 +5,7 @@
 package floating
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/netip"
@@ -46,6 +47,9 @@ type owner struct {
 	// stale is set when a socket has been added.
 	stale  atomic.Bool
 	resets resetter
+
+	// held is used on the member's loop.
+	held netip.Addr
 
 	// The rest is used only by serve.
 	run        *host.MemberRun
@@ -93,6 +97,18 @@ func (f *owner) close() {
 
 // Do implements address.Network.
 func (f *owner) Do(duty address.Duty) {
+	var held netip.Addr
+	if duty.Holds {
+		held = duty.For.Prefix().Addr()
+	}
+	if held != f.held {
+		f.set.holds(f.body, cmp.Or(held, f.held), duty.Holds)
+		f.held = held
+	}
+	f.put(duty)
+}
+
+func (f *owner) put(duty address.Duty) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.duty = duty.After(f.duty)
@@ -121,9 +137,12 @@ func (f *owner) serve() {
 		changed := f.body.Changed()
 		setting := f.body.View().Settings.Address
 		if run := f.body.Current(); run != f.run {
-			f.Do(address.Duty{})
+			f.put(address.Duty{})
 			if f.run, f.fitness, due = run, (address.Fitness{}), nil; run != nil {
-				run.Do(func(m *body.Member) { m.Address().Attach(f) })
+				run.Do(func(m *body.Member) {
+					f.Do(address.Duty{})
+					m.Address().Attach(f)
+				})
 			}
 		}
 		if f.run != nil && setting != (view.Address{}) && (f.stale.Swap(false) || due == nil || setting != f.fitness.For) {

@@ -3,6 +3,7 @@ package floating
 import (
 	"maps"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 
@@ -27,15 +28,17 @@ type door struct {
 
 // Set has a host stand for the address of each Body whose broker it serves. It is safe for concurrent use.
 type Set struct {
+	holds func(b *host.Body, ip netip.Addr, holds bool)
+
 	mu     sync.Mutex
 	doors  []door
 	owners map[*host.Body]*owner
 	closed bool
 }
 
-// NewSet starts with the host's own port, which serves the page.
-func NewSet(h *host.Host) *Set {
-	return &Set{doors: []door{{Listener: h.Port(), service: page}}, owners: map[*host.Body]*owner{}}
+// NewSet starts with the host's own port, which serves the page. holds is called on a member's loop, just before its host takes or gives up an address.
+func NewSet(h *host.Host, holds func(b *host.Body, ip netip.Addr, holds bool)) *Set {
+	return &Set{holds: holds, doors: []door{{Listener: h.Port(), service: page}}, owners: map[*host.Body]*owner{}}
 }
 
 // MQTT takes over a broker's socket, and returns one that also yields the connections to the Body's address.

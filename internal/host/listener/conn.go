@@ -51,6 +51,8 @@ type conn struct {
 	unanswered chan struct{}
 	// yielding is set once the client has a later connection. It is when this one is no longer read.
 	yielding atomic.Pointer[time.Time]
+	// channel is set once the broker has been sent its CONNECT.
+	channel atomic.Pointer[channel]
 }
 
 func newConn(socket net.Conn) *conn {
@@ -100,6 +102,7 @@ func (c *conn) run(h *hub, hello *brokerlink.Hello) (again bool) {
 	if ch.send(brokerlink.Connect, 0, wire.MustJSON(hello)) != nil {
 		return true
 	}
+	c.channel.Store(ch)
 	// Nothing more is read until the connection is saved, and so has fenced the client's earlier ones.
 	var first []brokerlink.Order
 	for len(first) == 0 {

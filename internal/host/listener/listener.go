@@ -28,6 +28,7 @@ type Listener struct {
 	// quickened has a quick hash for each slow one that a client has matched.
 	quickened    sync.Map
 	certificates certificates
+	census       census
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -66,13 +67,15 @@ func (l *Listener) serve(socket net.Conn, door hostdir.Door) {
 	defer socket.Close()
 	defer context.AfterFunc(l.ctx, func() { socket.Close() })()
 	c := newConn(socket)
+	l.census.enter(c)
+	defer l.census.leave(c)
 	hello, err := l.greet(c, door)
 	if l.strangers.Leave(socket); err != nil {
 		c.refuse(err)
 		return
 	}
 	// The hub may turn out to be over, or another CONNECT of this client may pass this one. Neither is a reason to refuse it.
-	for !c.abandoned(hello) {
+	for l.census.reaches(c) && !c.abandoned(hello) {
 		if h, err := l.currentHub(); err != nil || !c.run(h, hello) {
 			return
 		}

@@ -8,6 +8,7 @@ package node
 import (
 	"errors"
 	"net"
+	"net/netip"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/host"
@@ -41,7 +42,8 @@ func Start(options host.Options) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{Host: h, api: api.New(h, options.Registry), served: make(chan error, 1)}
-	n.listeners, n.addresses = n.api.ServeMQTT(), floating.NewSet(h)
+	n.listeners = n.api.ServeMQTT()
+	n.addresses = floating.NewSet(h, func(b *host.Body, ip netip.Addr, holds bool) { n.listeners.Of(b).Holds(ip, holds) })
 	web.Mount(n.api)
 	metrics.Mount(n.api, h, n.listeners)
 	h.Start()

@@ -1,0 +1,93 @@
+package listener
+
+import (
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// A host that gives up the Body's address can no longer reach the devices that had dialled it, and its sockets would never show that.
+
+// census has a Listener's connections, from before their CONNECT.
+type census struct {
+	mu    sync.Mutex
+	conns map[*conn]bool
+	// Connections to lost may be waiting to be accepted until lostUntil.
+	lost      netip.Addr
+	lostUntil time.Time
+}
+
+func dialled(c *conn) netip.Addr {
+	at, _ := c.socket.LocalAddr().(*net.TCPAddr)
+	return at.AddrPort().Addr().Unmap()
+}
+
+func (n *census) enter(c *conn) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.conns == nil {
+		n.conns = map[*conn]bool{}
+	}
+	n.conns[c] = dialled(c) != n.lost || time.Now().After(n.lostUntil)
+}
+
+func (n *census) leave(c *conn) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	delete(n.conns, c)
+}
+
+// reaches reports whether the host still has the address that a client dialled. If not, its CONNECT must not take over from a later one.
+func (n *census) reaches(c *conn) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.conns[c]
+}
+
+// Holds says whether the host has the Body's address from now on. It is called on the member's loop, so that the broker
+// hears of the lost connections before it sends them anything that it has kept.
+func (l *Listener) Holds(ip netip.Addr, holds bool) {
+	n := &l.census
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.lost, n.lostUntil = ip, time.Now().Add(partingPatience); holds {
+		n.lostUntil = time.Time{}
+		return
+	}
+	for c, reached := range n.conns {
+		if reached && dialled(c) == ip {
+			n.conns[c] = false
+			c.lose()
+		}
+	}
+}
+
+func (c *conn) lose() {
+	// The device must not hear of this before the address has gone, and no socket may be left to answer if it comes back.
+	time.AfterFunc(partingPatience, func() {
+		if tcp, ok := c.socket.(*net.TCPConn); ok {
+			_ = tcp.SetLinger(0)
+		}
+		c.socket.Close()
+	})
+	ch := c.channel.Load()
+	if ch == nil {
+		return
+	}
+	h, e := ch.hub, brokerlink.Event{Kind: brokerlink.Close, Conn: ch.number, Body: wire.MustJSON(brokerlink.Farewell{Lost: true})}
+	if h.link != nil && ch.credit.TryAcquire(cost(e, connCredit)) {
+		if h.credit.TryAcquire(cost(e, hubCredit)) {
+			h.mu.Lock()
+			h.link.Send(e.Append(h.events))
+			h.events = h.events[:0]
+			h.mu.Unlock()
+			return
+		}
+		ch.credit.Release(cost(e, connCredit))
+	}
+	go ch.send(e.Kind, 0, e.Body) //nolint:errcheck // It waits its turn behind a flood. If the hub ends, the broker forgets it whole.
+}
