@@ -172,6 +172,18 @@ func TestAHomeBehindItsRouterIsReachedThroughRelays(t *testing.T) {
 	cabin.join(pi.device, "").awaitUp("server", "pi", "tv", "phone")
 	values.catchUp()
 
+	// Work that any member could do stays at home, where it needs no relay.
+	program := read(t, sums)
+	for i := range 20 {
+		program += fmt.Sprintf("input \"in%d\" { type = int }\noutput \"out%[1]d\" { from = in%[1]d }\n", i)
+	}
+	server.deploy(program)
+	for component, host := range server.awaitUp("phone", "cabin").Placement {
+		if host == "cabin" || host == "phone" && component != "numbers" {
+			t.Errorf("%s runs outside, on %s", component, host)
+		}
+	}
+
 	operator := fetch[struct{ Key string }](t, "coop", "init", "--dir", visitor.dir, "--operator", visitor.dir)
 	admitted := fetch[struct{ Addr, Key string }](t, "coop", "admit", operator.Key, "--dir", tv.dir)
 	expect(t, 0, "knows 1 Body", "", "coop", "add", admitted.Addr, admitted.Key, "--operator", visitor.dir)

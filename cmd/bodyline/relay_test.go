@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -9,12 +10,15 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"encoding/pem"
+	"errors"
 	"io"
 	"net"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -180,4 +184,54 @@ func TestHostsWithoutAPortServeABrowserAndAGoClientThroughARelay(t *testing.T) {
 	b := newBrowser(t) // It takes every name under localhost for this machine.
 	b.open(link)
 	b.await(`document.body.innerText.includes("numbers")`)
+}
+
+// watchedConn says when it is closed.
+type watchedConn struct {
+	net.Conn
+	closed func()
+}
+
+func (w watchedConn) Close() error {
+	w.closed()
+	return w.Conn.Close()
+}
+
+func TestAClientLeavesTheRelayOnceItCanDialTheHost(t *testing.T) {
+	t.Parallel()
+	at := relayOn(newDevice(t, "relay"), "--open")
+	d := newDevice(t, "hub").found("storage,sensor,display")
+	d.do("deploy", sums)
+	d.do("set", "relay", at.Relay)
+	var atHome atomic.Bool
+	var relayed atomic.Int64
+	c, err := bodyline.Connect(bodyline.Options{
+		Addr: d.awaitRelays()[0].Addr, Token: fetch[protocol.Token](t, "token", "issue", "app", "--dir", d.dir).Token,
+		Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+			if addr != at.Listen && !atHome.Load() {
+				return nil, errors.New("no route")
+			}
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+			if err != nil || addr != at.Listen {
+				return conn, err
+			}
+			relayed.Add(1)
+			return watchedConn{conn, sync.OnceFunc(func() { relayed.Add(-1) })}, nil
+		},
+	})
+	must(t, err)
+	defer c.Close()
+	receiver, err := c.Receiver(t.Context(), "screen", bodyline.ReceiverOptions{})
+	must(t, err)
+	defer receiver.Close(t.Context())
+	receive := func(n int) {
+		sendNumbers(t, d.dir, n, n)
+		delivery, err := receiver.Next(t.Context())
+		must(t, err)
+		checkSum(t, delivery, n)
+	}
+	receive(1)
+	atHome.Store(true)
+	eventually(t, "no connection to the relay", func() bool { return relayed.Load() == 0 })
+	receive(2)
 }

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"log/slog"
-	"math"
 	"net"
 	"net/http"
 	"os"
@@ -59,8 +58,8 @@ func (a *app) relay() *cobra.Command {
 
 func (a *app) runRelay(ctx context.Context, f relayFlags) error {
 	rate, err := humanize.ParseBytes(f.rate)
-	if err != nil || rate < 16<<10 || rate > math.MaxInt32 || f.Calls < 1 {
-		return usagef("--rate is a size from 16KiB to 1GiB, and --calls is at least 1")
+	if err != nil || rate < 256<<10 || rate > 1<<30 || f.Calls < 1 {
+		return usagef("--rate is a size from 256KiB to 1GiB, and --calls is at least 1")
 	}
 	f.Rate, f.Folder, f.Logger = int(rate), a.relayFolder(), slog.New(slog.NewTextHandler(stderr, nil))
 	listener, err := net.Listen("tcp", f.listen)

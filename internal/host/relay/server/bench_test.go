@@ -146,3 +146,28 @@ func exchange(b *testing.B, conns []*tls.Conn, mean, spell time.Duration) (trips
 	slices.Sort(trips)
 	return trips
 }
+
+// BenchmarkReturn starts a relay that three hosts of each home are waiting for, and times their coming in.
+func BenchmarkReturn(b *testing.B) {
+	if *launcher == "" {
+		b.Skip("needs -relay")
+	}
+	dir := b.TempDir()
+	p := startProcess(b, dir, "127.0.0.1:0")
+	p.kill()
+	for range *homeCount {
+		home := newHome()
+		must(b, Folder(dir+"/relay").Admit(Admission{Home: relay.Home(home.Pass)}))
+		for range 3 {
+			startHost(b, p.Relay, home)
+		}
+	}
+	p, began := startProcess(b, dir, p.Addr), time.Now()
+	for p.metric(b, "bodyline_relay_lines") < float64(3**homeCount) {
+		time.Sleep(100 * time.Millisecond)
+	}
+	b.ReportMetric(time.Since(began).Seconds(), "return-s")
+	b.ReportMetric(p.metric(b, "process_cpu_seconds_total"), "return-cpu-s")
+	b.ReportMetric(p.metric(b, "process_resident_memory_bytes")/1024/float64(*homeCount), "KiB/home")
+	b.ReportMetric(0, "ns/op")
+}

@@ -18,6 +18,8 @@ const (
 	strangerGrace = 2 * time.Second
 	// A stranger that hangs up keeps its place until strangerSpacing after it came, which bounds how often they can make a host call back.
 	strangerSpacing = time.Second
+	// greetingBytes of each call are free, so that no stranger can keep a caller from showing its credential.
+	greetingBytes = 32 << 10
 	// answerTimeout is how long a caller waits for a place, and then for the host to call back.
 	answerTimeout = 5 * time.Second
 )
@@ -36,6 +38,8 @@ type call struct {
 	answers  chan *net.TCPConn
 	answered bool
 	vouched  atomic.Bool
+	// spent counts its bytes until then.
+	spent atomic.Int64
 	// expiry ends it while it is a stranger's.
 	expiry *time.Timer
 }

@@ -94,12 +94,15 @@ func (s *Server) forward(c *call, to *nonblock.Conn, bytes []byte) error {
 func (s *Server) charge(c *call, bytes int) error {
 	// A write costs about as much as this many bytes do, so that tiny ones are no way around the rate.
 	const leastCharge = 512
-	share := c.home.strangerRate
-	if c.vouched.Load() {
-		share = c.home.rate
-	}
 	s.counts.bytes.Add(float64(bytes))
-	if bytes = max(bytes, leastCharge); share.AllowN(time.Now(), bytes) {
+	bytes = max(bytes, leastCharge)
+	share := c.home.rate
+	if !c.vouched.Load() {
+		if share = c.home.strangerRate; c.spent.Add(int64(bytes)) <= greetingBytes {
+			return nil
+		}
+	}
+	if share.AllowN(time.Now(), bytes) {
 		return nil
 	}
 	s.counts.slowed.Inc()

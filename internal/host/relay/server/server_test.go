@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/hearthnet/bodyline/internal/host/relay"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
@@ -84,14 +86,14 @@ func TestStrangersTakeNothingFromCallersWithACredential(t *testing.T) {
 // A limiter only ever delays, so a slow machine cannot fail this.
 func TestAHomeKeepsToItsRateAcrossItsCalls(t *testing.T) {
 	t.Parallel()
-	const rate = 256 << 10
-	s, at := startRelay(t, Config{Open: true, Rate: rate})
+	const perSecond = 256 << 10
+	s, at := startRelay(t, Config{Open: true, Rate: perSecond})
 	home := newHome()
 	a, b := startHost(t, at, home).await(t, nil).mustCall(t, 1, true), startHost(t, at, home).await(t, nil).mustCall(t, 1, true)
 	s.awaitVouched(t, home, 2)
 	began, other := time.Now(), make(chan error)
-	go func() { other <- echo(a, noise(rate/2)) }()
-	must(t, errors.Join(echo(b, noise(rate/2)), <-other))
+	go func() { other <- echo(a, noise(perSecond/2)) }()
+	must(t, errors.Join(echo(b, noise(perSecond/2)), <-other))
 	if took := time.Since(began); took < 1700*time.Millisecond {
 		t.Errorf("two seconds' worth, less the burst, passed in %v", took)
 	}
@@ -131,4 +133,19 @@ func TestWhatIsNotTLSGetsAnAnswerOrNothing(t *testing.T) {
 		}
 		conn.Close()
 	}
+}
+
+func TestStrangersThatUseUpTheirRateDelayNoHandshake(t *testing.T) {
+	t.Parallel()
+	s, at := startRelay(t, Config{Open: true})
+	home := newHome()
+	h := startHost(t, at, home).await(t, nil)
+	var share *rate.Limiter
+	s.count(func() int { share = s.homes[relay.Home(home.Pass)].strangerRate; return 0 })
+	for share.Reserve().Delay() < 2*patience { // as if they had queued that much
+		share.ReserveN(time.Now(), strangerBurst)
+	}
+	conn := h.mustCall(t, 1, true)
+	s.awaitVouched(t, home, 1)
+	must(t, echo(conn, noise(1<<20)))
 }
