@@ -169,17 +169,22 @@ func TestAHomeBehindItsRouterIsReachedThroughRelays(t *testing.T) {
 	values.catchUp()
 	phone.walk(home, cafe, 5)
 	values.catchUp()
-	cabin.join(pi.device, "").awaitUp("server", "pi", "tv", "phone")
+	cabin.join(pi.device, "doorbell").awaitUp("server", "pi", "tv", "phone")
 	values.catchUp()
 
 	// Work that any member could do stays at home, where it needs no relay.
-	program := read(t, sums)
-	for i := range 20 {
-		program += fmt.Sprintf("input \"in%d\" { type = int }\noutput \"out%[1]d\" { from = in%[1]d }\n", i)
-	}
-	server.deploy(program)
+	server.deploy(read(t, sums) + `
+		input "button" {
+			type  = int
+			needs = ["doorbell"]
+		}
+		map "doubled" {
+			from = button
+			to   = 2 * value
+		}
+		output "lamp" { from = doubled }`)
 	for component, host := range server.awaitUp("phone", "cabin").Placement {
-		if host == "cabin" || host == "phone" && component != "numbers" {
+		if (host == "cabin" || host == "phone") && component != "numbers" && component != "button" {
 			t.Errorf("%s runs outside, on %s", component, host)
 		}
 	}

@@ -137,8 +137,8 @@ func (p *peer) whereSeen() (seen []string) {
 }
 
 // sideBySide tries the addresses at once, so that one that swallows packets delays no other. Each direct one has a head start
-// over the next, and all of them over the relays.
-func sideBySide(ctx context.Context, addrs []string, try func(addr string)) {
+// over the next, and over the relays. Those wait only for the first if the peer is far, as its last session showed.
+func sideBySide(ctx context.Context, addrs []string, far bool, try func(addr string)) {
 	var direct, relayed sync.WaitGroup
 	failed := make(chan struct{})
 	var lag time.Duration
@@ -146,7 +146,9 @@ func sideBySide(ctx context.Context, addrs []string, try func(addr string)) {
 		group, wait, cue := &relayed, lag, failed
 		if isDirect(addr) {
 			group, wait, cue = &direct, time.Duration(i)*stagger, nil
-			lag = wait + RelayLag
+			if lag = RelayLag; !far {
+				lag += wait
+			}
 		}
 		group.Go(func() {
 			select {
@@ -170,7 +172,10 @@ func (t *Transport) dialAll(p *peer) bool {
 	defer cancel()
 	addrs := t.targets(p, cancel)
 	var barred atomic.Int64
-	sideBySide(ctx, addrs, func(addr string) {
+	t.mu.Lock()
+	far := p.far
+	t.mu.Unlock()
+	sideBySide(ctx, addrs, far, func(addr string) {
 		if reached, err := t.dial(ctx, p, addr); err != nil {
 			t.noteFailure(p, addr, reached, err)
 			if stranger, met := errors.AsType[wrongKey](err); met && isDirect(addr) {

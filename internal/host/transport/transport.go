@@ -90,9 +90,9 @@ type peer struct {
 	suggested, introduced []string
 	// seen is the IP address that the last session came from or went to.
 	seen string
-	// met is set once there has been a session, even a relayed one.
-	met     bool
-	session *session
+	// met is set once there has been a session, and far if the last was relayed.
+	met, far bool
+	session  *session
 	// link holds the evidence of earlier sessions.
 	link liveness.Link
 	// lostAt is when the last session ended, or the peer was first wanted.
