@@ -28,7 +28,7 @@ today's are in [performance](../docs/performance.md).
 | [Placement](placement.md) | Work is packed onto few hosts. |
 | [Catching up](catch-up.md) | A new holder votes before it has the state. |
 | [Finding members](finding-members.md) | Introductions, then mDNS. |
-| [Relays](relay.md) | A tunnel through any one member. |
+| [Tunnels](tunnels.md) | A tunnel through any one member. |
 | [Full links](full-links.md) | A connection that loses packets is paced. |
 
 | Load and storage | Decision |

@@ -1,7 +1,7 @@
 # Finding members after addresses change
 
 **Members tell each other where they have met the rest, and ask by mDNS only for a key that is missing.**
-Neither needs a majority. Two that only dial out now meet [through a third](relay.md).
+Neither needs a majority. Two that only dial out now meet [through a third](tunnels.md).
 
 A member's addresses are in the log, and a host that moves dials the others and records its new ones. That fails in two cases,
 both reproduced with a network namespace for each host. If a majority of holders move at once, they cannot meet to write

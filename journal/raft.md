@@ -1,7 +1,7 @@
 # etcd's Raft, without its clock
 
 **Consensus is etcd's Raft, never ticked: members announce whether they lead, and decide when to campaign.**
-Held pre-votes and campaigns in order of seat were replaced by [an agreed successor](recovery.md), and the limit at the end by [relays](relay.md).
+Held pre-votes and campaigns in order of seat were replaced by [an agreed successor](recovery.md), and the limit at the end by [relays](tunnels.md).
 
 ## The problem
 

@@ -65,7 +65,7 @@ on another host. A congested link showed it, and the `late-time` story, which ho
 A reading that would set a clock back is only a reason to ask. A slow answer moves the clock no further than it proves it
 wrong, so a member that had the time does not wait when the leader changes. One that has none asks until an answer comes within
 0.4 s, or for 3 s. The story then passed for 1,500 seeds. A timer could still be early by the quickest trip.
-That wait is gone now: with the bounds below, a runner starts on the first answer. It had cost [3 s through any far relay](relay.md#at-a-distance).
+That wait is gone now: with the bounds below, a runner starts on the first answer. It had cost [3 s through any far go-between](tunnels.md#at-a-distance).
 
 ## Never early
 

@@ -17,9 +17,9 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
-	"github.com/hearthnet/bodyline/internal/core/relay"
 	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/core/restart"
+	"github.com/hearthnet/bodyline/internal/core/tunnel"
 	"github.com/hearthnet/bodyline/internal/core/worker"
 )
 
@@ -34,7 +34,7 @@ type Member struct {
 	config Config
 	local  *local.Member
 
-	router   *relay.Router
+	router   *tunnel.Router
 	peers    *peers.Set
 	check    *restart.Check
 	accord   *accord.Accord
@@ -75,7 +75,7 @@ func New(config Config, env Env) (*Member, error) {
 	self := &local.Member{Needs: config.Needs, Env: env, Key: config.Key, Tuning: config.Tuning, Started: env.Now()}
 	self.Now, self.Self.Boot = self.Started, self.Draw()
 	m := &Member{config: config, local: self, peers: peers.NewSet(self)}
-	m.router = relay.New(self, env, sessions{m})
+	m.router = tunnel.New(self, env, sessions{m})
 	self.Env = m.router
 	m.clock, m.election = bodytime.New(self, m.peers), election.New(self, m.peers, m.router)
 	m.check, m.accord = restart.New(self, m.peers, owner{m}), accord.New(self, m.peers)

@@ -76,7 +76,7 @@ func (m *Member) Status() Status {
 		p := m.peers.ByKey(member.Key)
 		if member.ID == m.local.Self.Member || p != nil && p.Present() {
 			s.Up = append(s.Up, member.ID)
-			if via, relayed := m.router.Via(member.Key); relayed && v.MemberByKey(via) != nil {
+			if via, tunnelled := m.router.Via(member.Key); tunnelled && v.MemberByKey(via) != nil {
 				s.Via[member.ID] = v.MemberByKey(via).Name
 			}
 			if disk := m.diskOf(p); disk != "" {

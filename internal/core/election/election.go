@@ -14,9 +14,9 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
-	"github.com/hearthnet/bodyline/internal/core/relay"
 	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/tunnel"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
@@ -24,7 +24,7 @@ import (
 type Election struct {
 	member *local.Member
 	peers  *peers.Set
-	router *relay.Router
+	router *tunnel.Router
 	reach  comparison
 	campaign
 }
@@ -44,7 +44,7 @@ type campaign struct {
 }
 
 // New returns an Election that is not campaigning.
-func New(m *local.Member, set *peers.Set, router *relay.Router) *Election {
+func New(m *local.Member, set *peers.Set, router *tunnel.Router) *Election {
 	return &Election{member: m, peers: set, router: router}
 }
 
@@ -89,20 +89,20 @@ func (e *Election) Ballot() msg.Ballot {
 		return msg.Ballot{}
 	}
 	return msg.Ballot{
-		End: r.End(), Guard: r.VoteGuard(), Vote: r.Vote(), Standing: e.standing, Free: e.free(), Relayed: e.relayed(),
+		End: r.End(), Guard: r.VoteGuard(), Vote: r.Vote(), Standing: e.standing, Free: e.free(), Indirect: e.tunnelled(),
 		Abstains: !e.eligible() || !e.peers.SoundMajority(e.member.Saved().View.Holders), Failed: e.failed, Load: e.Load(e.member.Key),
 	}
 }
 
-// relayed reports whether this member would need another to pass on its messages to any majority.
-func (e *Election) relayed() bool {
+// tunnelled reports whether this member would need another to pass on its messages to any majority.
+func (e *Election) tunnelled() bool {
 	return !e.member.View().Holders.Majority(func(replicaID uint64) bool {
 		p := e.peers.WithReplica(replicaID)
 		if p == nil {
 			return replicaID == e.member.Replica.ReplicaID()
 		}
-		_, relayed := e.router.Via(p.Key)
-		return !relayed
+		_, tunnelled := e.router.Via(p.Key)
+		return !tunnelled
 	})
 }
 

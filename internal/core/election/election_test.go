@@ -6,8 +6,8 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
-	"github.com/hearthnet/bodyline/internal/core/relay"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/tunnel"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/coretest"
 )
@@ -15,7 +15,7 @@ import (
 func TestAmongHoldersThatDoubtTheirLinksTheLatestGivesWay(t *testing.T) {
 	const replicaID = 99
 	m, set := coretest.Holder(t)
-	e := New(m, set, relay.New(m, nil, nil))
+	e := New(m, set, tunnel.New(m, nil, nil))
 	holders := view.Holders{Voters: []uint64{m.Replica.ReplicaID(), replicaID}}
 	// turn returns this member's wait beside another holder, given how long ago each was wedged.
 	turn := func(own, other time.Duration) time.Duration {
@@ -33,13 +33,13 @@ func TestAmongHoldersThatDoubtTheirLinksTheLatestGivesWay(t *testing.T) {
 
 func TestAHolderThatReachesAMajorityDirectlyGoesFirst(t *testing.T) {
 	m, set := coretest.Holder(t)
-	e := New(m, set, relay.New(m, nil, nil))
+	e := New(m, set, tunnel.New(m, nil, nil))
 	holders := view.Holders{Voters: []uint64{m.Replica.ReplicaID(), 99}}
-	for _, relayed := range []bool{false, true} {
-		ballot := msg.Ballot{End: m.Replica.End(), Load: 100, Relayed: relayed}
+	for _, tunnelled := range []bool{false, true} {
+		ballot := msg.Ballot{End: m.Replica.End(), Load: 100, Indirect: tunnelled}
 		set.All = []*peers.Peer{{ReplicaID: 99, Greeting: msg.Greeting{Presence: msg.Presence{Ready: true, Priority: e.Priority(), Ballot: ballot}}}}
-		if wait := e.turn(holders); wait == 0 != relayed {
-			t.Errorf("beside a busier holder with relayed %v, it waits %v", relayed, wait)
+		if wait := e.turn(holders); wait == 0 != tunnelled {
+			t.Errorf("beside a busier holder with tunnelled %v, it waits %v", tunnelled, wait)
 		}
 	}
 }
@@ -47,7 +47,7 @@ func TestAHolderThatReachesAMajorityDirectlyGoesFirst(t *testing.T) {
 // Only one of the new holders ends a change, so an outgoing leader needs a reason to give way to it.
 func TestARetiringHolderWouldLeadToEndAChangeThatKeepsIt(t *testing.T) {
 	m, set := coretest.Holder(t)
-	e, self := New(m, set, relay.New(m, nil, nil)), m.Replica.ReplicaID()
+	e, self := New(m, set, tunnel.New(m, nil, nil)), m.Replica.ReplicaID()
 	m.Saved().View.Holders = view.Holders{Voters: []uint64{99}, Outgoing: []uint64{self}}
 	outgoing := e.Priority()
 	m.Saved().View.Holders = view.Holders{Voters: []uint64{self}, Outgoing: []uint64{99}}

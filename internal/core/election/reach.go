@@ -11,7 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
-// comparison is how this holder's reach compares with the others'. A relay makes one hop, so a member
+// comparison is how this holder's reach compares with the others'. A go-between makes one hop, so a member
 // can be within one holder's reach and beyond another's, and it gets work only if the former leads.
 type comparison struct {
 	// While behind is set, another holder has reached more since behindAt.

@@ -43,7 +43,7 @@ func (e *Election) turn(holders view.Holders) time.Duration {
 }
 
 // prefers is negative if a peer should lead rather than this member, which has so many more components. A slow
-// host comes last, and before it one whose commits would take a relay.
+// host comes last, and before it one whose commits would take a go-between.
 // Otherwise the lead belongs where the work is or will be, since all values pass through it.
 func (e *Election) prefers(p *peers.Peer, moreLoad int) int {
 	m := e.member
@@ -51,9 +51,9 @@ func (e *Election) prefers(p *peers.Peer, moreLoad int) int {
 	if (mine == lag.Slow) != (theirs == lag.Slow) {
 		return cmp.Compare(theirs, mine)
 	}
-	if relayed := e.relayed(); relayed && !p.Greeting.Relayed {
+	if tunnelled := e.tunnelled(); tunnelled && !p.Greeting.Indirect {
 		return -1
-	} else if !relayed && p.Greeting.Relayed {
+	} else if !tunnelled && p.Greeting.Indirect {
 		return 1
 	}
 	return cmp.Or(moreLoad, e.fit(m.Key)-e.fit(p.Key), cmp.Compare(theirs, mine), cmp.Compare(p.ReplicaID, m.Replica.ReplicaID()))

@@ -91,7 +91,7 @@ func (l *Link) Told(now time.Duration, opinion Opinion) {
 }
 
 // Vouched reports whether a witness still hears the peer in the present silence, so that only the link has failed.
-// A peer whose heartbeats came until just now has another trouble, which a relay may well share.
+// A peer whose heartbeats came until just now has another trouble, which a go-between may well share.
 func (l *Link) Vouched(now time.Duration) bool {
 	return l.vouchedAt != 0 && now-l.Heard() >= l.Patience() && (l.theirs < Silent || now < l.vouchedAt+l.Patience())
 }

@@ -28,7 +28,7 @@ const (
 	KindBlobs // see package blob
 	KindProbe // a number for KindEcho to bring back
 	KindEcho
-	KindRelay    // an envelope of package relay, without boot or count
+	KindTunnel   // an envelope of package tunnel, without boot or count
 	KindForgo    // the owner's word that an upgrade need wait for no other holder
 	KindFarewell // see package restart
 )
@@ -122,8 +122,8 @@ type Ballot struct {
 	// Free says that it knows of no candidate, and Abstains that it cannot be one.
 	Free     bool `json:"free,omitempty"`
 	Abstains bool `json:"abstains,omitempty"`
-	// Relayed says that it reaches no majority directly.
-	Relayed bool `json:"relayed,omitempty"`
+	// Indirect says that it reaches no majority directly.
+	Indirect bool `json:"relayed,omitempty"`
 	// Failed counts its campaigns that ran out of time, and Load its components.
 	Failed int `json:"failed,omitempty"`
 	Load   int `json:"load,omitempty"`

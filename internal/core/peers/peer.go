@@ -52,7 +52,7 @@ type Peer struct {
 	// LedAt is when the peer was first heard to lead its term, and StoodAt to stand for it.
 	LedAt, StoodAt time.Duration
 
-	// ExpectedBy is when a peer whose direct link alone has failed should be back through a relay.
+	// ExpectedBy is when a peer whose direct link alone has failed should be back through a go-between.
 	ExpectedBy time.Duration
 
 	Losses int

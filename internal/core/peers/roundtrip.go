@@ -10,7 +10,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// probe times the way to a peer and back, through any relay and both members' loops.
+// probe times the way to a peer and back, through any go-between and both members' loops.
 //
 // One goes with each greeting. Every wait for a peer begins with a greeting, so none goes by
 // a stale figure, and a Body at rest sends none.

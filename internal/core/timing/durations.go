@@ -42,7 +42,7 @@ const (
 const (
 	// Slack is what a member that is in touch is given to answer, beyond its round trip.
 	Slack = 250 * time.Millisecond
-	// MaxRoundTrip is the longest that any wait allows for: that of a relay over two of the longest links.
+	// MaxRoundTrip is the longest that any wait allows for: that of a go-between over two of the longest links.
 	MaxRoundTrip = time.Second
 	// A member that returns is planned for after ReturnDelay, doubled for each recent loss.
 	ReturnDelay    = 20 * time.Millisecond
@@ -52,11 +52,11 @@ const (
 	LossGather = 120 * time.Millisecond
 )
 
-// Relays.
+// Tunnels.
 const (
-	// A tunnel that is refused or ends young is tried again after RelayRetry, doubled each time up to MaxRelayRetry.
-	RelayRetry    = 50 * time.Millisecond
-	MaxRelayRetry = time.Second
+	// A tunnel that is refused or ends young is tried again after TunnelRetry, doubled each time up to MaxTunnelRetry.
+	TunnelRetry    = 50 * time.Millisecond
+	MaxTunnelRetry = time.Second
 	// TunnelPatience is how long the far end has to answer a new tunnel, or to leave one for a direct session.
 	TunnelPatience = 1500 * time.Millisecond
 )

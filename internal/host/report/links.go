@@ -22,7 +22,7 @@ func linkMargin(s body.Status, most int) (survives int, advice string) {
 	}
 	for ; survives < most; survives++ {
 		if lost := parting(s, up, holders, survives+1); lost != nil && survives == 0 {
-			return 0, relayAdvice(holders, lost[0])
+			return 0, hubAdvice(holders, lost[0])
 		} else if lost != nil {
 			break
 		}
@@ -55,7 +55,7 @@ func majorityMeets(s body.Status, up []*view.Member) bool {
 	})
 }
 
-func relayAdvice(holders []*view.Member, hub *view.Member) string {
+func hubAdvice(holders []*view.Member, hub *view.Member) string {
 	var others []string
 	dialable := false
 	for _, m := range holders {

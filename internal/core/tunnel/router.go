@@ -1,9 +1,9 @@
-// Package relay gives a member a session with each member that one of its neighbours can reach.
+// Package tunnel gives a member a session with each member that one of its neighbours can reach.
 //
 // Two members without a direct session use a tunnel through a third. It ends when either leg does, so
 // it keeps the guarantees of a session: between Up and Down each lane is in order, and has no gaps.
 // A tunnel vouches for nothing but the sender's membership. Its two ends judge each other's disks as ever.
-package relay
+package tunnel
 
 import (
 	"slices"
@@ -92,18 +92,18 @@ func (r *Router) idOf(p *path) view.MemberID {
 }
 
 // Via returns the member that passes on messages to a peer, if one does.
-func (r *Router) Via(peer ident.Key) (via ident.Key, relayed bool) {
-	if p := r.find(peer); p != nil && p.relayed() {
+func (r *Router) Via(peer ident.Key) (via ident.Key, tunnelled bool) {
+	if p := r.find(peer); p != nil && p.tunnelled() {
 		return p.tunnel.via.key, true
 	}
 	return peer, false
 }
 
-func (p *path) relayed() bool { return !p.direct && p.tunnel != nil && p.tunnel.up }
+func (p *path) tunnelled() bool { return !p.direct && p.tunnel != nil && p.tunnel.up }
 
 // Send passes a message to a peer by whichever way is open.
 func (r *Router) Send(to ident.Key, message []byte, lane wire.Lane) {
-	if p := r.find(to); p != nil && p.relayed() {
+	if p := r.find(to); p != nil && p.tunnelled() {
 		if lane == wire.Control { // a handover marks the end of each lane, and this one keeps no place
 			lane = wire.Ordinary
 		}
@@ -136,7 +136,7 @@ func (r *Router) PeerUp(key ident.Key, nonce uint64) {
 		r.beginHandover(p)
 		return
 	}
-	if t != nil { // a handover would only make the first greetings wait for the relay
+	if t != nil { // a handover would only make the first greetings wait for the go-between
 		r.post(p, envelope{op: opAfresh, tunnel: t.id})
 	}
 	if r.closeTunnel(p); t == nil || !t.up {
@@ -170,7 +170,7 @@ func (r *Router) PeerDown(key ident.Key) {
 func (r *Router) Receive(from ident.Key, message []byte) {
 	switch p := r.find(from); {
 	case p == nil || !p.direct || r.member.Stopped:
-	case len(message) > 0 && message[0] == msg.KindRelay:
+	case len(message) > 0 && message[0] == msg.KindTunnel:
 		r.open(p, message[1:])
 	case p.tunnel != nil && p.tunnel.up:
 		p.tunnel.held = append(p.tunnel.held, message)
@@ -205,13 +205,13 @@ func (r *Router) Poll() {
 func (r *Router) Reach() msg.Reach { return r.reach }
 
 func (r *Router) survey() {
-	if r.reach = (msg.Reach{}); !slices.ContainsFunc(r.paths, (*path).relayed) {
+	if r.reach = (msg.Reach{}); !slices.ContainsFunc(r.paths, (*path).tunnelled) {
 		return
 	}
 	for _, member := range r.view.Members {
 		if p := r.find(member.Key); p != nil && p.direct {
 			r.reach.Direct = r.reach.Direct.With(uint64(member.ID))
-		} else if p != nil && p.relayed() {
+		} else if p != nil && p.tunnelled() {
 			r.reach.Tunnelled = r.reach.Tunnelled.With(uint64(member.ID))
 		}
 	}

@@ -1,4 +1,4 @@
-package relay
+package tunnel
 
 import (
 	"slices"
@@ -109,7 +109,7 @@ func (r *Router) closeTunnel(p *path) {
 func (r *Router) endTunnel(p *path) {
 	t, now := p.tunnel, r.Now()
 	if p.tunnel, p.retryAt, r.due = nil, now, 0; now-t.openedAt < timing.SteadyTime {
-		p.retryAt += min(timing.RelayRetry<<min(p.failures, 16), timing.MaxRelayRetry)
+		p.retryAt += min(timing.TunnelRetry<<min(p.failures, 16), timing.MaxTunnelRetry)
 		p.failures++
 	} else {
 		p.failures = 0

@@ -1,4 +1,4 @@
-package relay
+package tunnel
 
 import (
 	"github.com/hearthnet/bodyline/internal/core/msg"
@@ -16,13 +16,13 @@ const (
 	opAfresh // first on a direct session: its sender has ended the tunnel, and hands nothing over
 )
 
-// An envelope goes outward from an end to the relay, and inward from there.
+// An envelope goes outward from an end to the go-between, and inward from there.
 const (
 	outward = false
 	inward  = true
 )
 
-// envelope is a message of msg.KindRelay.
+// envelope is a message of msg.KindTunnel.
 type envelope struct {
 	op     uint64
 	inward bool
@@ -35,7 +35,7 @@ type envelope struct {
 
 func (r *Router) post(to *path, e envelope) {
 	if to.direct && !r.member.Stopped {
-		head := wire.AppendBool(wire.AppendUints(make([]byte, 0, 24+len(e.payload)), msg.KindRelay, e.op), e.inward)
+		head := wire.AppendBool(wire.AppendUints(make([]byte, 0, 24+len(e.payload)), msg.KindTunnel, e.op), e.inward)
 		r.Env.Send(to.key, append(wire.AppendUints(head, uint64(e.peer), e.tunnel, uint64(e.lane)), e.payload...), e.lane)
 	}
 }

@@ -1,4 +1,4 @@
-package relay
+package tunnel
 
 import (
 	"math/rand/v2"
@@ -165,18 +165,18 @@ func TestADirectSessionTakesOverWithoutABreak(t *testing.T) {
 	for seed := range uint64(50) {
 		w := newNetwork(t, seed)
 		w.star(0)
-		if via, relayed := w.nodes[1].router.Via(key(2)); !relayed || via != key(0) {
+		if via, tunnelled := w.nodes[1].router.Via(key(2)); !tunnelled || via != key(0) {
 			t.Fatalf("seed %d: no tunnel", seed)
 		}
 		w.link(1, 2, true)
 		w.run(3000)
-		if _, relayed := w.nodes[1].router.Via(key(2)); relayed || w.nodes[1].downs+w.nodes[2].downs > 0 {
-			t.Fatalf("seed %d: relayed: %v, after %d and %d breaks", seed, relayed, w.nodes[1].downs, w.nodes[2].downs)
+		if _, tunnelled := w.nodes[1].router.Via(key(2)); tunnelled || w.nodes[1].downs+w.nodes[2].downs > 0 {
+			t.Fatalf("seed %d: tunnelled: %v, after %d and %d breaks", seed, tunnelled, w.nodes[1].downs, w.nodes[2].downs)
 		}
 	}
 }
 
-// The removed member does not know. Whichever of the relay and the far end does shuts it out.
+// The removed member does not know. Whichever of the go-between and the far end does shuts it out.
 func TestARemovedMemberHasNoTunnel(t *testing.T) {
 	for _, knows := range []int{0, 1} {
 		w := newNetwork(t, 1)

@@ -1,6 +1,6 @@
 # Passing messages on
 
-**Decision.** Two members without a direct session get a tunnel through one that has a session with both (`core/relay`).
+**Decision.** Two members without a direct session get a tunnel through one that has a session with both (`core/tunnel`).
 The tunnel is a session like any other: in order and without gaps until it goes down. A direct session takes over from it without a break.
 It lives in the core, below greetings, so the simulator plays it and nothing above knows of it.
 
