@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"maps"
 	"net/url"
 	"os/exec"
 	"slices"
@@ -183,11 +184,11 @@ func TestAHomeBehindItsRouterIsReachedThroughRelays(t *testing.T) {
 			to   = 2 * value
 		}
 		output "lamp" { from = doubled }`)
-	for component, host := range server.awaitUp("phone", "cabin").Placement {
-		if (host == "cabin" || host == "phone") && component != "numbers" && component != "button" {
-			t.Errorf("%s runs outside, on %s", component, host)
-		}
-	}
+	server.await("only the inputs outside", func(s bodyline.Status) bool {
+		outside := maps.Clone(s.Placement)
+		maps.DeleteFunc(outside, func(_, host string) bool { return host != "cabin" && host != "phone" })
+		return s.Settled && maps.Equal(outside, map[string]string{"numbers": "phone", "button": "cabin"})
+	})
 
 	operator := fetch[struct{ Key string }](t, "coop", "init", "--dir", visitor.dir, "--operator", visitor.dir)
 	admitted := fetch[struct{ Addr, Key string }](t, "coop", "admit", operator.Key, "--dir", tv.dir)

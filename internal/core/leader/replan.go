@@ -59,6 +59,7 @@ func (l *Leader) welcome(link *streamServer, h msg.Hello) {
 		return
 	}
 	before, greeted := link.abilities(member), link.greeted
+	wentOutside := h.Condition.Outside && !link.hello.Condition.Outside
 	link.hello, link.greeted, l.steward.Due = h, true, 0
 	l.noteDisks()
 	switch {
@@ -70,6 +71,8 @@ func (l *Leader) welcome(link *streamServer, h msg.Hello) {
 		l.replanAtLeisure(link.name()+" is up", returnDelay(link.Peer), timing.Never)
 	case h.Condition.Leaving && !before.Leaving:
 		l.Replan(link.name()+" is leaving", 0)
+	case wentOutside && l.speculative.View.Plan.Employs(link.host): // It came in through a tunnel first, and passed for one at home.
+		l.Replan(link.name()+" is outside", 0)
 	case !reflect.DeepEqual(link.abilities(member), before) && l.outdated():
 		l.Replan(link.name()+" changed what it can run", 0)
 	}
