@@ -3,7 +3,6 @@ package payload
 import (
 	"bytes"
 	"encoding/base64"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +10,7 @@ import (
 	"mime"
 	"mime/multipart"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -35,6 +35,8 @@ func (c Call) JSON(t *value.Type, now time.Time) ([]byte, error) {
 	hasFields := kind == value.KindRecord || kind == value.KindMap
 	// These two parameters take the place of the content, unless they can be fields.
 	switch texts, values := query["text"], query["value"]; {
+	case badQuery != nil && givesValue.MatchString(c.Query):
+		return nil, fmt.Errorf("the query: %w", badQuery)
 	case !hasFields && len(texts)+len(values) > 1:
 		return nil, errors.New("give one value, not several")
 	case !hasFields && len(texts) == 1:
@@ -42,6 +44,10 @@ func (c Call) JSON(t *value.Type, now time.Time) ([]byte, error) {
 			return nil, errNotUTF8
 		}
 		c.ContentType, c.Content = "", value.StringType.AppendJSON(nil, value.String(texts[0]))
+		if kind == value.KindBytes { // It must be Base64.
+			_, err := t.FromJSON(nil, c.Content)
+			return c.Content, err
+		}
 	case !hasFields && slices.Equal(values, []string{""}):
 		return nil, fmt.Errorf("value= is empty: %w", ErrMissing)
 	case len(values) == 1 && (!hasFields || isObject(values[0]) || values[0] == "null" && t.Nullable() && len(query) == 1):
@@ -49,7 +55,7 @@ func (c Call) JSON(t *value.Type, now time.Time) ([]byte, error) {
 		delete(query, "value")
 	}
 	exact := bytes.TrimSpace(bytes.TrimPrefix(InUTF8(c.Content, c.ContentType), []byte("\ufeff")))
-	if _, err := t.FromJSON(nil, exact); err == nil && (!hasFields || len(query) == 0 && badQuery == nil) {
+	if _, err := t.FromJSON(nil, exact); err == nil && (!hasFields || !hasAnyField(t, query) && badQuery == nil) {
 		return exact, nil
 	}
 	var v value.Value
@@ -76,6 +82,16 @@ func (c Call) JSON(t *value.Type, now time.Time) ([]byte, error) {
 	return t.AppendJSON(nil, v), nil
 }
 
+var (
+	givesValue = regexp.MustCompile(`(^|&)(text|value)=`)
+	// startsForm tells a form from XML and prose, which can have a = too.
+	startsForm = regexp.MustCompile(`^[^\s<>{}"=]+=`)
+)
+
+func hasAnyField(t *value.Type, fields url.Values) bool {
+	return t.Required().Kind() == value.KindMap && len(fields) > 0 || slices.ContainsFunc(t.Required().FieldNames(), fields.Has)
+}
+
 func isObject(text string) bool {
 	return strings.HasPrefix(strings.TrimSpace(strings.TrimPrefix(text, "\ufeff")), "{")
 }
@@ -94,6 +110,9 @@ func (c Call) readObject(t *value.Type, query url.Values, now time.Time) (value.
 		if object, is = node.(map[string]any); err != nil || !is {
 			return Read(t, c.Content, now) // It has the words for that.
 		}
+	}
+	if len(object) == 0 && len(query) > 0 && !hasAnyField(t, query) {
+		return value.Value{}, fmt.Errorf("%w: none of the fields %.200q is in %s", ErrMissing, strings.Join(slices.Sorted(maps.Keys(query)), ", "), t)
 	}
 	for name, texts := range query {
 		if _, given := object[name]; given {
@@ -180,7 +199,7 @@ func (c Call) form() (fields url.Values, isForm bool, err error) {
 	mediaType, parameters, _ := mime.ParseMediaType(c.ContentType)
 	if mediaType != multipartForm {
 		text := trim(c.Content)
-		if !strings.Contains(text, "=") || isObject(text) || json.Valid([]byte(text)) {
+		if !startsForm.MatchString(text) {
 			return nil, false, nil
 		}
 		if fields, err = url.ParseQuery(text); err != nil {

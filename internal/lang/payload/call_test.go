@@ -55,6 +55,12 @@ var calls = []struct{ typ, query, contentType, content, want string }{
 	{"bool", "", "", "", "true"},
 	{"optional(bool)", "", "", "", "null"},
 
+	{"{ a = optional(string) }", "id=1", "", `{"a":"unknown"}`, `{"a":"unknown"}`},
+	{"bytes", "text=hello!", "", "", "! "},
+	{"string", "text=50%", "", "", "! the query"},
+	{"{ a = optional(int) }", "text=hello", "", "", "! none of the fields"},
+	{"{ a = optional(int) }", "", "text/xml", `<?xml version="1.0"?><a>1</a>`, "! want an object"},
+	{"map(string)", "", "", `<a b="1"/>`, "! want an object"},
 	{"bool", "value=", "", "", "! no reading"},
 	{"bool", "state=", "", "", "! want bool"},
 	{"int", "", "", "", "! no reading"},
