@@ -278,6 +278,12 @@ func (p *Primer) begin(s *scratch, c int) error {
 	if !begins || !p.Components[c].Presents || p.Instances[c].Unchecked || len(s.state) > 0 {
 		return nil
 	}
+	if !p.Components[c].Plain { // A clock that follows variables begins with their present values.
+		remembered, _ := p.sort(s.Context, c, p.part(c).Primes)
+		if err := p.feed(unheard{s}, c, remembered); err != nil {
+			return err
+		}
+	}
 	s.is, s.coming = component.Remembered, true
 	return beginner.Begin(s)
 }

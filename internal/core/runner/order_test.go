@@ -40,6 +40,25 @@ var (
 		`script "NAME" {; from = ONE; start = { n = 0, at = null }; next = { n = (state.n + value) % 1009, at = now + WAIT * (value % 3 - 1) };
 		 deadline = state.at; timeout = { n = SALT, at = null }; send = [div(previous.n, (previous.n + 1) % 5)]; }`,
 	}
+	// varyingBlocks read a variable NAME_v, which TWO sets, or wait as long as one says.
+	varyingBlocks = []string{
+		number + `map "NAME" {; from = ONE; to = (value * 31 + NAME_v) % 1009; }`,
+		number + `fold "NAME" {; from = [ONE, TWO]; key = value % 3; start = NAME_v; next = (state * 17 + value + NAME_v) % 1009; }`,
+		number + `gate "NAME" {; from = TWO; by = ONE; when = (latest + NAME_v) % 3 > 0; }`,
+		span + `held "NAME" {; from = ONE; key = value % 3; when = value % 4 > 0; for = NAME_v; }`,
+		span + `debounce "NAME" {; from = ONE; key = value % 2; for = NAME_v; }`,
+		span + `delay "NAME" {; from = ONE; for = NAME_v; }`,
+		span + `rate_limit "NAME" {; from = ONE; every = NAME_v; }`,
+		span + `watchdog "NAME_" {; from = ONE; for = NAME_v; }; map "NAME" {; from = NAME_; to = value ? 1 : 2; }`,
+		span + `sequence "NAME" {; from = ONE; key = value % 2; when = value % 5 > 0; steps = [{ emit = value }, { wait = NAME_v, emit = SALT }, { wait = WAIT, emit = 1 }]; }`,
+		`sequence "NAME" {; from = ONE; cancel = TWO; restart = false; steps = [for n in range(3) : { wait = WAIT, emit = (value + n) % 1009 }]; }`,
+		`map "NAME" {; from = ONE; to = random(0, 1008); }`,
+	}
+)
+
+const (
+	number = `variable "NAME_v" {; from = TWO; start = SALT; };`
+	span   = `map "NAME_m" {; from = TWO; to = WAIT * (1 + value % 3); }; variable "NAME_v" {; from = NAME_m; start = "1s"; };`
 )
 
 func randomOrderedProgram(random *rand.Rand, blocks []string) string {
@@ -120,6 +139,8 @@ func TestRunsGiveWhatTheTestCommandDoes(t *testing.T) {
 		linger bool
 		// A plan has no host for one component in away, and one in paused is paused. The input always has a host.
 		away, paused int
+		// With variables, it draws varyingBlocks too.
+		variables bool
 	}{
 		{name: "singly", every: 1},
 		{name: "in batches", every: 6},
@@ -132,6 +153,9 @@ func TestRunsGiveWhatTheTestCommandDoes(t *testing.T) {
 		{name: "through edits", every: 6, replans: 6, hosts: 3, edits: true},
 		{name: "through steps that cancel at once", every: 6, hosts: 3, steps: 5},
 		{name: "through steps that cancel later", every: 6, hosts: 3, steps: 5, linger: true},
+		{name: "with variables", every: 6, apart: 4, replans: 20, hosts: 3, variables: true},
+		{name: "with variables, through edits", every: 6, replans: 6, hosts: 3, edits: true, variables: true},
+		{name: "with variables, while hosts are away", every: 3, apart: 4, replans: 8, hosts: 3, away: 4, variables: true},
 	} {
 		seeds := *modelSeeds / 2
 		if testing.Short() {
@@ -148,6 +172,9 @@ func TestRunsGiveWhatTheTestCommandDoes(t *testing.T) {
 				})
 				if way.linger {
 					blocks = slices.DeleteFunc(blocks, func(b string) bool { return strings.Contains(b, "now") || strings.Contains(b, "during") })
+				}
+				if way.variables {
+					blocks = slices.Concat(blocks, varyingBlocks, varyingBlocks)
 				}
 				var off time.Duration
 				stepTo := func(next time.Duration) {

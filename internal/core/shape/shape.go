@@ -86,6 +86,8 @@ type Component struct {
 	Start       string `json:"start,omitempty"`
 	// Slots names, by link, where the component remembers the latest value. See Slot.
 	Slots []string `json:"slots,omitempty"`
+	// Copies is set if its state only repeats that of others, so that nothing is lost with it.
+	Copies bool `json:"copies,omitempty"`
 	// Presents is set if its state tells what its main port stands at, and Passes if that port repeats
 	// its input once its timers have run out. A Plain component has no timers, and any host can run it.
 	Presents bool `json:"presents,omitempty"`

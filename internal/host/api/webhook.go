@@ -22,6 +22,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/host/stream"
 	"github.com/hearthnet/bodyline/internal/lang/payload"
+	"github.com/hearthnet/bodyline/internal/lang/program"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -184,12 +185,18 @@ func (s *Server) sendAlone(r *Request, read func(*value.Type) ([]byte, error)) (
 
 // zoneOf returns the zone of the Body's program.
 func zoneOf(r *Request) *time.Location {
-	if program := r.Body.Program(); program != nil {
-		for _, instance := range program.Instances {
-			if instance.Zone != nil {
-				return instance.Zone
-			}
-		}
+	deployed, known := r.Body.Program(), r.places.zone.Load()
+	if deployed == nil {
+		return time.UTC
 	}
-	return time.UTC
+	if known == nil || known.program != deployed.Hash {
+		known = &knownZone{deployed.Hash, program.Zone(deployed.Program)}
+		r.places.zone.Store(known)
+	}
+	return known.Location
+}
+
+type knownZone struct {
+	program ident.Hash
+	*time.Location
 }

@@ -115,6 +115,7 @@ var holdsBack = map[string]string{
 	"threshold":  "they did not change its state",
 	"debounce":   "a newer one came within its `for`",
 	"delay":      "their time has not come",
+	"sequence":   "it waits between its steps, or was restarted or cancelled",
 	"rate_limit": "they were over its `count`",
 	"during":     "they came outside its hours",
 	"gate":       "it was shut to them when they came",

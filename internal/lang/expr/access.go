@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/hashicorp/hcl/v2"
+	"github.com/hashicorp/hcl/v2/hclsyntax"
 	"github.com/zclconf/go-cty/cty"
 
 	"github.com/hearthnet/bodyline/internal/lang/value"
@@ -37,13 +38,43 @@ func (c *checker) variable(path hcl.Traversal) node {
 		c.outmost = -1
 		now := node{of: value.TimeType, run: (*Coder).Now}
 		return c.traverse(now, "", path[1:])
-	case (name == "const" || name == "param") && c.Constant != nil && len(path) > 1:
-		v, of := c.Constant(path.SourceRange(), name, stepName(path[1]))
+	}
+	if c.Named != nil && name != "now" {
+		if named, steps := c.Named(path); named != nil {
+			c.outmost = -1
+			c.trace(c.pathOf(path[:steps]), named.Type)
+			return c.traverse(calling(named.Type, named.read), c.pathOf(path[:steps]), path[steps:])
+		}
+	}
+	if (name == "const" || name == "param" || name == "each") && c.Constant != nil && len(path) > 1 {
+		v, of, steps := c.Constant(path)
 		c.Budget.Spend(at, 2*v.Size()+of.Length())
 		traceValue(c.Trace, v, of)
-		return c.traverse(constant(v, of), "", path[2:])
+		return c.traverse(constant(v, of), "", path[steps:])
 	}
 	panic(c.unknown(name, at))
+}
+
+// namedPath returns the path of a variable that is picked by a constant, as in limit[each.key], or nil.
+func (c *checker) namedPath(e *hclsyntax.IndexExpr) hcl.Traversal {
+	block, is := e.Collection.(*hclsyntax.ScopeTraversalExpr)
+	if !is || c.slotOf(block.Traversal.RootName()) >= 0 || slices.Contains([]string{"now", "const", "param", "each"}, block.Traversal.RootName()) {
+		return nil
+	}
+	// The key is checked again if it is no constant, so it must not be something large.
+	if key, is := e.Key.(*hclsyntax.ScopeTraversalExpr); is {
+		if n := c.check(key, nil); n.constant && n.of == tString {
+			return append(slices.Clip(block.Traversal), hcl.TraverseAttr{Name: n.known().Text(), SrcRange: key.SrcRange})
+		}
+	}
+	return nil
+}
+
+func (n *Named) read(m *vm.Machine, _ []val) val {
+	if m.Variables.IsNull() {
+		vm.Failf("the variables that it reads are not at hand")
+	}
+	return m.Variables.Index(n.Field)
 }
 
 // slot reads a variable.
@@ -69,9 +100,11 @@ func (c *checker) unknown(name string, at hcl.Range) *Mistake {
 	return Mistakef(at, "unknown name %q%s", name, fix)
 }
 
-// stepName returns the name in .name or ["name"], or the digits in [0].
-func stepName(step hcl.Traverser) string {
+// StepName returns the name in .name or ["name"], or the digits in [0].
+func StepName(step hcl.Traverser) string {
 	switch step := step.(type) {
+	case hcl.TraverseRoot:
+		return step.Name
 	case hcl.TraverseAttr:
 		return step.Name
 	case hcl.TraverseIndex:
@@ -91,7 +124,7 @@ func stepName(step hcl.Traverser) string {
 func (c *checker) pathOf(path hcl.Traversal) string {
 	spelling := fmt.Sprintf("%d %s,", c.slotOf(path.RootName()), path.RootName())
 	for _, step := range path[1:] {
-		spelling += strconv.Quote(stepName(step))
+		spelling += strconv.Quote(StepName(step))
 	}
 	return spelling
 }
@@ -100,14 +133,14 @@ func (c *checker) pathOf(path hcl.Traversal) string {
 func (c *checker) traverse(n node, path string, steps hcl.Traversal) node {
 	n = c.narrow(n, path)
 	for _, step := range steps {
-		key := constant(value.String(stepName(step)), value.StringType)
+		key := constant(value.String(StepName(step)), value.StringType)
 		if index, ok := step.(hcl.TraverseIndex); ok && index.Key.Type() != cty.String {
 			key = c.literal(index.Key, index.SrcRange, "")
 		}
 		key.at = step.SourceRange()
-		c.trace(strconv.Quote(stepName(step)))
+		c.trace(strconv.Quote(StepName(step)))
 		if path != "" {
-			path += strconv.Quote(stepName(step))
+			path += strconv.Quote(StepName(step))
 		}
 		n = c.narrow(c.index(n, key), path)
 	}

@@ -39,7 +39,7 @@ type function func(call) node
 
 var functions = func() map[string]function {
 	all := map[string]function{}
-	for _, table := range []map[string]function{operators, numberFunctions, textFunctions, listFunctions, mapFunctions, timeFunctions} {
+	for _, table := range []map[string]function{operators, numberFunctions, textFunctions, listFunctions, mapFunctions, timeFunctions, {"random": random, "sun": sun, "sortby": sortBy}} {
 		maps.Copy(all, table)
 	}
 	return all
@@ -59,6 +59,9 @@ func (c *checker) call(e *hclsyntax.FunctionCallExpr) node {
 	args := make([]node, len(e.Args))
 	for i, arg := range e.Args {
 		args[i] = c.check(arg, nil)
+	}
+	if isUnseeded(e) {
+		args = append(args, c.ownSeed(e.Range()))
 	}
 	return c.apply(e.Name, e.Range(), args...)
 }

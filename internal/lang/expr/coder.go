@@ -35,7 +35,7 @@ type Coder struct {
 func (c *Coder) Eval(e *Expr, args ...vm.Place) vm.Place {
 	if copy(c.slots[:], args); c.Careful {
 		c.Call(tBool, func(m *vm.Machine, large []val) val {
-			m.Limit(e.label, stepsFor(large))
+			m.Limit(e.label, stepsFor(m, large))
 			return val{}
 		}, vm.Record(args...).Large(nil)...)
 	}

@@ -55,9 +55,20 @@ func (c *checker) record(e *hclsyntax.ObjectConsExpr, want *value.Type) node {
 		} else if _, repeated := byName[name]; repeated {
 			reject(item.KeyExpr.Range(), "the field %q is given twice", name)
 		}
-		n := c.check(item.ValueExpr, wantedPart(want, name))
+		part := wantedPart(want, name)
+		if part == nil && c.records == 0 {
+			part = c.Fields[name]
+		}
+		c.records++
+		n := c.check(item.ValueExpr, part)
+		c.records--
 		fields[i], byName[name] = value.Field{Name: name, Type: n.of}, n.run
 		c.trace("field", name)
+	}
+	for name := range c.Fields {
+		if _, given := byName[name]; !given && c.records == 0 {
+			fields, byName[name] = append(fields, value.Field{Name: name, Type: value.NullType}), constant(value.Null(), value.NullType).run
+		}
 	}
 	c.trace("record", len(fields))
 	of := value.RecordOf(fields...)

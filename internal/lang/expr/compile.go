@@ -35,14 +35,27 @@ type Env struct {
 	Migrates bool
 	// Timeless forbids the variable now.
 	Timeless bool
-	// Constant, if set, looks up const.NAME and param.NAME. It may panic with a *Mistake.
-	Constant func(at hcl.Range, family, name string) (value.Value, *value.Type)
+	// Constant, if set, looks up const.NAME, param.NAME and each.NAME, and says how many steps of the path it has taken. It may panic with a *Mistake.
+	Constant func(path hcl.Traversal) (_ value.Value, _ *value.Type, steps int)
+	// Named, if set, is asked about any path that does not begin with one of Vars or now. It returns nil unless that
+	// leads to one of the program's variables, and otherwise says how many of its steps do. It may panic with a *Mistake.
+	Named func(path hcl.Traversal) (_ *Named, steps int)
+	// Fields names some that all the outermost records in the expression have, and gives their types or nil. One that is not written is null.
+	Fields map[string]*value.Type
+	// Salt makes the expression's random numbers differ from those of others.
+	Salt string
 	// Trace, if set, receives a description of the expression that ignores layout and comments.
 	Trace io.Writer
 	// Gist, if set, receives the same without the zone, and of each constant only the part that a path selects.
 	Gist io.Writer
 	// Budget pays for the compiling. All the expressions of one file share it.
 	Budget *Budget
+}
+
+// Named is one of the program's variables. Field is its place in vm.Machine.Variables, and need only be set before the first evaluation.
+type Named struct {
+	Type  *value.Type
+	Field int
 }
 
 // Compile checks e and compiles it. Its results have type want, or an inferred one if want is nil.
@@ -108,6 +121,8 @@ type checker struct {
 	guards  int      // the conditions around the current node
 	nesting int
 	nodes   int
+	records int // around the current node
+	draws   int // the random numbers so far
 }
 
 func reject(at hcl.Range, format string, args ...any) { panic(Mistakef(at, format, args...)) }
@@ -277,6 +292,9 @@ func (c *checker) build(e hcl.Expression, want *value.Type) node {
 	case *hclsyntax.RelativeTraversalExpr:
 		return c.traverse(c.check(e.Source, nil), "", e.Traversal)
 	case *hclsyntax.IndexExpr:
+		if path := c.namedPath(e); path != nil {
+			return c.variable(path)
+		}
 		return c.index(c.check(e.Collection, nil), c.check(e.Key, nil))
 	case *hclsyntax.UnaryOpExpr:
 		return c.unary(e)

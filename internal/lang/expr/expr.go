@@ -77,10 +77,23 @@ func (e *Expr) Type() *value.Type { return e.of }
 
 // Eval computes the expression. The arguments are its variables, in the order they were declared.
 func (e *Expr) Eval(now time.Time, args ...value.Value) (value.Value, error) {
+	return Moment{Now: now}.Eval(e, args...)
+}
+
+// Moment is what an expression sees besides its arguments.
+type Moment struct {
+	Now time.Time
+	// Variables is that of vm.Machine.
+	Variables value.Value
+}
+
+// Eval is Expr.Eval for an expression that may read the program's variables.
+func (m Moment) Eval(e *Expr, args ...value.Value) (value.Value, error) {
 	evaluator := evaluators.Get().(*Evaluator)
-	evaluator.Now, evaluator.Spent = now.UnixNano(), 0
+	evaluator.Now, evaluator.Variables, evaluator.Spent = m.Now.UnixNano(), m.Variables, 0
 	result, err := evaluator.Eval(e, args...)
 	evaluator.Forget()
+	evaluator.Variables = value.Value{}
 	evaluators.Put(evaluator)
 	return result, err
 }
@@ -103,7 +116,7 @@ func (e *Expr) assembled() *standalone {
 func (ev *Evaluator) Eval(e *Expr, args ...value.Value) (result value.Value, err error) {
 	m, alone, finished := (*vm.Machine)(ev), e.assembled(), false
 	m.Start(alone.Program)
-	m.Limit(e.label, stepsFor(args))
+	m.Limit(e.label, stepsFor(m, args))
 	for i := range min(e.vars, len(args)) {
 		m.Values[i] = args[i]
 	}
@@ -121,8 +134,8 @@ func (ev *Evaluator) Eval(e *Expr, args ...value.Value) (result value.Value, err
 	return result, nil
 }
 
-func stepsFor(args []value.Value) int64 {
-	steps := int64(baseSteps)
+func stepsFor(m *vm.Machine, args []value.Value) int64 {
+	steps := baseSteps + stepsPerByte*int64(m.Variables.Size())
 	for _, arg := range args {
 		steps += stepsPerByte * int64(arg.Size())
 	}

@@ -56,6 +56,21 @@ func outcome(t testing.TB, text string) string {
 // transcript has an expression on each line, then →, then the start of its outcome.
 const transcript = `
 value.n + 1 → 8: int
+sortby([{a = 2, b = "x"}, {a = 1, b = "y"}, {a = 2, b = "w"}], "a")[*].b → ["y","x","w"]: list(string)
+sortby(value.rs, [for r in value.rs : -r.a]) → [{"a":2},{"a":1}]
+sortby(value.l, [1]) → fails: sortby has 3 items, but 1 keys
+sortby(value.rs, "b") → e:1:18: {a = int} has no field "b"
+sortby(value.l, value.rs) → e:1:1: {a = int} has no order
+[random(3, 3), random(1, 6, "a") - random(1, 6, "a")] → [3,0]: list(int)
+random(0.0, 1.0) == random(0.0, 1.0) → false: bool
+sort(distinct([for n in range(200) : random(-1, 2)])) → [-1,0,1,2]
+round(mean([for n in range(4000) : random(10, 20.0)])) → 15: int
+alltrue([for n in range(99) : contains([1, 2], floor(minutes(random("1m", "179s"))))]) → true: bool
+random(-9223372036854775808, 9223372036854775807, 1) != 0 && random(-1e308, 1e308, 1) != 0 → true: bool
+random(value.n, 1) → fails: random's low, 7, is above its high, 1
+sun("2003-10-17T19:30:30Z", 39.742476, -105.1786) → {"azimuth":194.3,"elevation":39.9}
+sun("2026-06-21T12:02:00Z", -66.56, 0).elevation → 0: float
+sun(now, 91, 0) → fails: a latitude is from
 value.n + 1.0 → 8: float
 value.n / 2 → 3.5: float
 4 / 2 → 2: float

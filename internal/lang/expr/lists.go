@@ -1,7 +1,9 @@
 package expr
 
 import (
+	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -46,9 +48,7 @@ var listFunctions = map[string]function{
 	},
 	"sort": func(c call) node {
 		n := rearrange(c, func(_ typ, items []val) []val { slices.SortFunc(items, compare); return items })
-		if elem := n.of.Elem(); !slices.Contains(orderedTypes, elem) && elem.Kind() != value.KindEnum && elem != value.NothingType {
-			reject(c.at, "%s has no order to sort by", elem)
-		}
+		mustHaveOrder(c, n.of.Elem())
 		return n
 	},
 	"distinct": func(c call) node { return rearrange(c, distinct) },
@@ -63,6 +63,46 @@ var listFunctions = map[string]function{
 	"alltrue": forms(one(tBool, value.ListOf(tBool), func(list val) val {
 		return value.Bool(!slices.ContainsFunc(list.Items(), value.Bool(false).Equal))
 	})),
+}
+
+func mustHaveOrder(c call, of typ) {
+	if !slices.Contains(orderedTypes, of) && of.Kind() != value.KindEnum && of != value.NothingType {
+		reject(c.at, "%s has no order to sort by", of)
+	}
+}
+
+// sortBy orders a list by a field of its items, or by a list of as many keys. Equal items keep their order.
+func sortBy(c call) node {
+	c.arity(2, 2, `list, "field") or sortby(list, keys`)
+	list, by := listArgument(c.args[0]), c.args[1]
+	keyOf := func(args []val, i int) val { return args[1].Index(i) }
+	if by.constant && by.of == tString {
+		field, found := list.of.Elem().FieldIndex(by.known().Text())
+		if !found {
+			reject(by.at, "%s has no field %q", list.of.Elem(), by.known().Text())
+		}
+		mustHaveOrder(c, list.of.Elem().Fields()[field].Type)
+		keyOf, by = func(args []val, i int) val { return args[0].Index(i).Index(field) }, list
+	} else {
+		mustHaveOrder(c, listArgument(by).of.Elem())
+	}
+	return calling(list.of, func(m *vm.Machine, args []val) val {
+		count := args[0].Len()
+		if args[1].Len() != count {
+			vm.Failf("sortby has %d items, but %d keys", count, args[1].Len())
+		}
+		m.Pay(args[1].Size() * bits.Len(uint(count)))
+		places := make([]int, count)
+		for i := range places {
+			places[i] = i
+		}
+		slices.SortFunc(places, func(a, b int) int { return cmp.Or(compare(keyOf(args, a), keyOf(args, b)), a-b) })
+		sorted := make([]val, count)
+		for i, place := range places {
+			sorted[i] = args[0].Index(place)
+		}
+		return value.List(sorted...)
+	}, list.run, by.run)
 }
 
 func listArgument(n node) node {

@@ -34,6 +34,7 @@ var pure = []component.Kind{
 	{Name: "variable", Build: buildVariable},
 	{Name: "combine", Build: buildCombine},
 	{Name: "script", Build: buildScript, Slow: true},
+	{Name: "sequence", Build: buildSequence},
 	{Name: "held", Build: buildHeld},
 	{Name: "debounce", Build: buildDebounce},
 	{Name: "watchdog", Build: buildWatchdog},

@@ -1,6 +1,7 @@
 package kinds
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
@@ -16,31 +17,43 @@ func (clockOnly) Process(component.Context, int, component.Value) error { return
 // interval ticks at a steady pace that local time has no say in.
 type interval struct {
 	clockOnly
-	every time.Duration
+	every wait
 }
 
 func buildInterval(b component.Builder) component.Processor {
 	b.Port("", component.TimeType)
-	every := positive[time.Duration](b, "every")
-	if every < minInterval {
+	every := readWait(b, "every")
+	if every.followed == nil && every.constant < minInterval {
 		b.Fail("every", "every must be %v or more", minInterval)
 	}
 	return interval{every: every}
 }
 
+// Begin stops the ticks while a variable makes them too quick, as with "0s".
 func (i interval) Begin(ctx component.Context) error {
-	first := later(ctx.Now(), i.every)
-	if due, set := ctx.Timer(""); !set || due.After(first) {
+	every, err := i.every.length(ctx)
+	first := later(ctx.Now(), every)
+	if due, set := ctx.Timer(""); every < minInterval {
+		ctx.CancelTimer("")
+	} else if !set || due.After(first) {
 		ctx.SetTimer("", first)
 	}
-	return nil
+	return err
+}
+
+func (i interval) Follow(ctx component.Context, before component.Value) error {
+	return cmp.Or(i.every.move(ctx, before, i), i.Begin(ctx))
 }
 
 // Wake emits only the last of the ticks that were missed.
 func (i interval) Wake(ctx component.Context, _ string, due time.Time) error {
-	due = due.Add(max(ctx.Now().Sub(due), 0).Truncate(i.every))
+	every, err := i.every.length(ctx)
+	if every < minInterval {
+		return err
+	}
+	due = due.Add(max(ctx.Now().Sub(due), 0).Truncate(every))
 	ctx.Emit(0, component.Time(due))
-	ctx.SetTimer("", due.Add(i.every))
+	ctx.SetTimer("", due.Add(every))
 	return nil
 }
 
@@ -51,23 +64,43 @@ type period struct {
 	endsNextDay bool
 }
 
-func buildDuring(b component.Builder) component.Processor {
-	p := &period{
-		start: readMoment(b, "start", component.Required[string](b, "start")),
-		end:   readMoment(b, "end", component.Required[string](b, "end")),
+// periods gives a block's period as it is now.
+type periods func(component.Context) (*period, error)
+
+func readPeriod(b component.Builder) periods {
+	start, end := readTimes(b, "start", component.StringType), readTimes(b, "end", component.StringType)
+	place := readCalendar(b, start.first[0], end.first[0])
+	between := func(start, end moment) *period { return &period{place, start, end, place.overnight(start, end)} }
+	if start.followed == nil && end.followed == nil {
+		constant := between(start.first[0], end.first[0])
+		return func(component.Context) (*period, error) { return constant, nil }
 	}
-	p.calendar = readCalendar(b, p.start, p.end)
-	p.endsNextDay = p.overnight(p.start, p.end)
+	return func(ctx component.Context) (*period, error) {
+		from, err := start.now(ctx, place)
+		to, errOfEnd := end.now(ctx, place)
+		if err = cmp.Or(err, errOfEnd); err != nil {
+			return nil, err
+		}
+		return between(from[0], to[0]), nil
+	}
+}
+
+func buildDuring(b component.Builder) component.Processor {
+	current := readPeriod(b)
 	if !b.Has("from") {
 		b.Port("", component.BoolType)
 		b.State(component.BoolType)
 		b.Present(component.StateIsPresent)
-		return periodClock{period: p}
+		return periodClock{current: current}
 	}
 	of := b.From()
 	b.Port("", of)
 	outside := b.Port("outside", of)
 	return component.ProcessFunc(func(ctx component.Context, _ int, v component.Value) error {
+		p, err := current(ctx)
+		if err != nil {
+			return err
+		}
 		if inside, _ := p.at(ctx.Now()); inside {
 			ctx.Emit(0, v)
 		} else {
@@ -102,12 +135,18 @@ func (p *period) at(now time.Time) (inside bool, until time.Time) {
 // periodClock emits true when its period starts and false when it ends.
 type periodClock struct {
 	clockOnly
-	*period
+	current periods
 }
 
 func (periodClock) KeepsDates() {}
 
-func (p periodClock) Begin(ctx component.Context) error {
+func (c periodClock) Follow(ctx component.Context, _ component.Value) error { return c.Begin(ctx) }
+
+func (c periodClock) Begin(ctx component.Context) error {
+	p, err := c.current(ctx)
+	if err != nil {
+		return err
+	}
 	inside, until := p.at(ctx.Now())
 	if last, known := ctx.Load(""); !known || last.Bool() != inside {
 		ctx.Store("", component.Bool(inside))
@@ -117,4 +156,4 @@ func (p periodClock) Begin(ctx component.Context) error {
 	return nil
 }
 
-func (p periodClock) Wake(ctx component.Context, _ string, _ time.Time) error { return p.Begin(ctx) }
+func (c periodClock) Wake(ctx component.Context, _ string, _ time.Time) error { return c.Begin(ctx) }

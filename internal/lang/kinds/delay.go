@@ -8,7 +8,20 @@ import (
 
 // delay holds values in a queue, stamped with when they are due. Its one timer is for the
 // oldest, so values leave in order and a long queue costs no memory.
-type delay struct{ wait, spacing time.Duration }
+type delay struct {
+	wait    wait
+	spacing time.Duration
+}
+
+// movedKey has, while values wait, how much later than their stamps they are due, since the wait has followed a variable.
+const movedKey = "moved"
+
+func moved(ctx component.Context) time.Duration {
+	if state, found := ctx.Load(movedKey); found {
+		return time.Duration(state.Index(0).Index(0).Int())
+	}
+	return 0
+}
 
 func buildDelay(b component.Builder) component.Processor {
 	of := b.From()
@@ -17,7 +30,7 @@ func buildDelay(b component.Builder) component.Processor {
 	b.Passes()
 	d := delay{spacing: positiveOr[time.Duration](b, "spacing", 0)}
 	if d.spacing == 0 || b.Has("for") {
-		d.wait = positive[time.Duration](b, "for")
+		d.wait = readWait(b, "for")
 	}
 	return d
 }
@@ -26,12 +39,44 @@ func buildDelay(b component.Builder) component.Processor {
 func (d delay) Paces() bool { return d.spacing > 0 }
 
 func (d delay) Process(ctx component.Context, _ int, v component.Value) error {
-	q, due := openQueue(ctx, ""), later(ctx.Now(), d.wait)
+	length, err := d.wait.length(ctx)
+	if err != nil {
+		return err
+	}
+	q, due := openQueue(ctx, ""), later(ctx.Now(), length)
 	if _, set := ctx.Timer(""); !set {
 		ctx.SetTimer("", due)
 	}
-	q.pushLate(due, agesOf(ctx).Lateness(), v)
+	q.pushLate(due.Add(-moved(ctx)), agesOf(ctx).Lateness(), v)
 	q.save()
+	return nil
+}
+
+// Follow moves all the values that wait, and keeps any spacing that may be under way.
+func (d delay) Follow(ctx component.Context, before component.Value) error {
+	by, err := d.wait.growth(ctx, before)
+	q := openQueue(ctx, "")
+	if by == 0 || q.length() == 0 {
+		return err
+	}
+	by += moved(ctx)
+	q.store(movedKey, []component.Value{component.Int(int64(by))}, nil)
+	// What is due by now leaves as part of the change, and so has a place in the order of values. Past a bound, the timer sees to it.
+	for bytes, count := int64(0), 0; d.spacing == 0 && !q.oldest().Add(by).After(ctx.Now()) && bytes < maxWindowBytes && count < endedAtOnce; count++ {
+		if v, found := q.pop(); found {
+			ctx.Emit(0, v)
+			bytes += weight(v)
+		}
+		if q.save(); q.length() == 0 {
+			ctx.Delete(movedKey)
+			ctx.CancelTimer("")
+			return nil
+		}
+	}
+	next, _ := ctx.Timer("")
+	if soonest := later(ctx.Now(), max(q.oldest().Add(by).Sub(ctx.Now()), d.spacing)); soonest.Before(next) {
+		ctx.SetTimer("", soonest) // One that comes too early sets the next.
+	}
 	return nil
 }
 
@@ -40,7 +85,8 @@ func (d delay) Wake(ctx component.Context, _ string, _ time.Time) error {
 	if q.length() == 0 {
 		return nil
 	}
-	due := q.oldest()
+	by := moved(ctx)
+	due := q.oldest().Add(by)
 	if due.After(now) {
 		ctx.SetTimer("", due)
 		return nil
@@ -57,7 +103,10 @@ func (d delay) Wake(ctx component.Context, _ string, _ time.Time) error {
 		ctx.SetTimer("", later(now, d.spacing))
 		a.BackdateTimer("", heldUp.Truncate(time.Second)) // or each timer's own milliseconds would add up
 	} else if q.length() > 0 {
-		ctx.SetTimer("", q.oldest())
+		ctx.SetTimer("", q.oldest().Add(by))
+	}
+	if by != 0 && q.length() == 0 {
+		ctx.Delete(movedKey)
 	}
 	q.save()
 	return nil

@@ -3,6 +3,7 @@ package kinds
 import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/lang/expr"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
 	"github.com/hearthnet/bodyline/internal/lang/vm"
 )
 
@@ -101,6 +102,7 @@ func buildScript(b component.Builder) component.Processor {
 	waits := b.Has("deadline") || b.Has("timeout")
 	if waits {
 		steps = append(steps, "timeout")
+		b.(device.Variables).WithoutVariables("deadline", "timeout", "send")
 	}
 	a, state, previous := readAccumulator(b, in, nil, steps...)
 	s, cause := &script{accumulator: a}, in

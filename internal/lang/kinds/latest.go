@@ -6,6 +6,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/lang/expr"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
 	"github.com/hearthnet/bodyline/internal/lang/vm"
 )
 
@@ -72,7 +73,7 @@ func buildGate(b component.Builder) component.Processor {
 	g.when, g.result = optionalExpr(b, "when", component.BoolType, in, latest), emitted(b, 0, in, latest)
 	if g.when != nil {
 		uses, _ := b.Reads("when", in.Name)
-		g.selective = len(uses) > 0
+		g.selective = len(uses) > 0 || b.(device.Variables).NamesVariable("when")
 	} else if !g.control.Type.Equal(component.BoolType) {
 		b.Fail("by", "this emits %s, not bool; say when the gate is open, as in when = latest == ...", g.control.Type)
 	}

@@ -37,7 +37,7 @@ func (f *forgetful) Load(key string) (component.Value, bool) {
 func TestADelayEmitsNothingForAnItemThatIsLost(t *testing.T) {
 	ctx := &forgetful{state: map[string]component.Value{}, now: time.Unix(100, 0)}
 	ctx.evaluator.Arena = new(value.Arena)
-	d := delay{wait: time.Second}
+	d := delay{wait: wait{constant: time.Second}}
 	for n := range int64(3) {
 		if err := d.Process(ctx, 0, component.Int(n+1)); err != nil {
 			t.Fatal(err)

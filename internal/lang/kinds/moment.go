@@ -16,8 +16,12 @@ const day = 24 * time.Hour
 // calendar says where and on which days moments happen. Its dates are midnights in UTC, which
 // can be counted without regard to daylight saving.
 type calendar struct {
-	zone                *time.Location
-	days                []string // all, if empty
+	zone *time.Location
+	// Each of these lets all days through if it is empty. A negative date counts from the month's end.
+	days          []string
+	dates, months []int
+	// placed is set if the block gives these.
+	placed              bool
 	latitude, longitude float64
 }
 
@@ -36,9 +40,26 @@ func readCalendar(b component.Builder, moments ...moment) calendar {
 		c.days = append(c.days, name.Text())
 	}
 	if slices.ContainsFunc(moments, moment.solar) || b.Has("latitude") {
-		c.latitude, c.longitude = degrees(b, "latitude", 90), degrees(b, "longitude", 180)
+		c.placed, c.latitude, c.longitude = true, degrees(b, "latitude", 90), degrees(b, "longitude", 180)
+	}
+	c.dates, c.months = ordinals(b, "dates", -31, 31), ordinals(b, "months", 1, 12)
+	for date := time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC); !c.includes(date); date = date.Add(day) {
+		if date.Year() == 2000+calendarYears {
+			b.Fail("dates", "none of these months has such a date")
+		}
 	}
 	return c
+}
+
+// After calendarYears, dates fall on the same weekdays again.
+const calendarYears = 28
+
+func ordinals(b component.Builder, attribute string, least, most int) []int {
+	numbers := component.Optional[[]int](b, attribute, nil)
+	if b.Has(attribute) && len(numbers) == 0 || slices.ContainsFunc(numbers, func(n int) bool { return n == 0 || n < least || n > most }) {
+		b.Fail(attribute, "%s lists numbers from 1 to %d%s", attribute, most, map[bool]string{true: ", or from -1 for the last day of a month"}[least < 0])
+	}
+	return numbers
 }
 
 func degrees(b component.Builder, attribute string, limit float64) float64 {
@@ -55,7 +76,9 @@ func (c calendar) dateOf(t time.Time) time.Time {
 }
 
 func (c calendar) includes(date time.Time) bool {
-	return len(c.days) == 0 || slices.Contains(c.days, weekdays[date.Weekday()])
+	year, month, nth := date.Date()
+	return (len(c.days) == 0 || slices.Contains(c.days, weekdays[date.Weekday()])) && (len(c.months) == 0 || slices.Contains(c.months, int(month))) &&
+		(len(c.dates) == 0 || slices.Contains(c.dates, nth) || slices.Contains(c.dates, nth-1-time.Date(year, month+1, 0, 0, 0, 0, 0, time.UTC).Day()))
 }
 
 // moment is a time of day: on the clock, or at an offset from an event of the sun.
@@ -65,14 +88,6 @@ type moment struct {
 }
 
 func (m moment) solar() bool { return m.event != nil }
-
-func readMoment(b component.Builder, attribute, text string) moment {
-	m, err := parseMoment(text)
-	if err != nil {
-		b.Fail(attribute, "%v", err)
-	}
-	return m
-}
 
 func parseMoment(text string) (moment, error) {
 	for _, layout := range []string{"15:04", time.TimeOnly} {

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
+	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
 const (
@@ -22,6 +24,8 @@ const (
 type schedule struct {
 	clockOnly
 	calendar
+	at times
+	// moments are those of at, in the copy that one call works with.
 	moments []moment
 	runLate bool
 	grace   time.Duration
@@ -29,26 +33,42 @@ type schedule struct {
 
 func buildSchedule(b component.Builder) component.Processor {
 	s := &schedule{runLate: choice(b, "late", "skip", "run") == "run", grace: positiveOr(b, "grace", defaultGrace)}
-	var texts []string
-	if b.Expr("at", nil).Type().Equal(component.StringType) {
-		texts = []string{component.Required[string](b, "at")}
-	} else if texts = component.Required[[]string](b, "at"); len(texts) == 0 {
+	var given *component.Expr
+	if variables := b.(device.Variables); variables.NamesVariable("at") {
+		given, _ = variables.Follow("at", nil)
+	} else {
+		given = b.Expr("at", nil)
+	}
+	want := component.ListOf(component.StringType)
+	if kind := given.Type().Required().Kind(); kind == value.KindString || kind == value.KindEnum {
+		want = component.StringType
+	}
+	if given.Type().Nullable() {
+		want = component.OptionalOf(want)
+	}
+	if s.at = readTimes(b, "at", want); len(s.at.first) == 0 && s.at.followed == nil {
 		b.Fail("at", "name at least one time")
 	}
-	for _, text := range texts {
-		s.moments = append(s.moments, readMoment(b, "at", text))
-	}
-	s.calendar = readCalendar(b, s.moments...)
+	s.calendar = readCalendar(b, s.at.first...)
 	b.Port("", component.TimeType)
 	b.Memo(runsType)
 	return s
 }
 
+// current returns a copy with the moments as they are now.
+func (s schedule) current(ctx component.Context) (_ *schedule, err error) {
+	s.moments, err = s.at.now(ctx, s.calendar)
+	return &s, err
+}
+
 // between returns, in order, the instants after from that fall on dates up to last.
 func (s *schedule) between(from, last time.Time) (instants []time.Time) {
 	for date := s.dateOf(from).Add(-day); !date.After(last); date = date.Add(day) {
+		if !s.includes(date) {
+			continue
+		}
 		for _, m := range s.moments {
-			if at, occurs := s.on(date, m); occurs == happens && s.includes(date) && at.After(from) {
+			if at, occurs := s.on(date, m); occurs == happens && at.After(from) {
 				instants = append(instants, at)
 			}
 		}
@@ -57,9 +77,13 @@ func (s *schedule) between(from, last time.Time) (instants []time.Time) {
 	return slices.CompactFunc(instants, time.Time.Equal)
 }
 
-// next returns the first instant after from, if there is one within a year.
+// next returns the first instant after from, if there ever is one.
 func (s *schedule) next(from time.Time) (at time.Time, found bool) {
-	for _, days := range []time.Duration{8, horizonDays} {
+	horizons := []time.Duration{8, horizonDays}
+	if len(s.dates) > 0 {
+		horizons = append(horizons, calendarYears*366)
+	}
+	for _, days := range horizons {
 		if coming := s.between(from, s.dateOf(from).Add(days*day)); len(coming) > 0 {
 			return coming[0], true
 		}
@@ -71,7 +95,7 @@ func (s *schedule) arm(ctx component.Context) {
 	ctx.CancelTimer("")
 	if at, found := s.next(ctx.Now()); found {
 		ctx.SetTimer("", at)
-	} else {
+	} else if len(s.moments) > 0 {
 		ctx.Report("the sun does not do that here within a year, so this schedule has stopped")
 	}
 }
@@ -79,7 +103,10 @@ func (s *schedule) arm(ctx component.Context) {
 func (*schedule) KeepsDates() {}
 
 // Begin leaves a timer that is already due, so that an edit cannot swallow a run.
-func (s *schedule) Begin(ctx component.Context) error {
+func (s *schedule) Begin(ctx component.Context) (err error) {
+	if s, err = s.current(ctx); err != nil {
+		return err
+	}
 	due, set := ctx.Timer("")
 	if !set {
 		due = ctx.Now()
@@ -90,8 +117,13 @@ func (s *schedule) Begin(ctx component.Context) error {
 	return nil
 }
 
+func (s *schedule) Follow(ctx component.Context, _ component.Value) error { return s.Begin(ctx) }
+
 // Wake runs at most once however many moments have passed, and reports the rest.
-func (s *schedule) Wake(ctx component.Context, _ string, due time.Time) error {
+func (s *schedule) Wake(ctx component.Context, _ string, due time.Time) (err error) {
+	if s, err = s.current(ctx); err != nil {
+		return err
+	}
 	now, ran := ctx.Now(), loadRuns(ctx, due)
 	passed := append([]time.Time{due}, slices.DeleteFunc(s.between(due, s.dateOf(now).Add(day)), now.Before)...)
 	switch last := passed[len(passed)-1]; {

@@ -1,7 +1,7 @@
 package kinds
 
 import (
-	"time"
+	"cmp"
 
 	"github.com/hearthnet/bodyline/component"
 )
@@ -11,7 +11,7 @@ import (
 // held emits once a condition has been true for a while. State under a key means that it is
 // true now; without a timer beside it, that this has been announced.
 func buildHeld(b component.Builder) component.Processor {
-	of, wait := b.From(), positive[time.Duration](b, "for")
+	of, wait := b.From(), readWait(b, "for")
 	if !b.Has("when") && !of.Equal(component.BoolType) {
 		b.Fail("from", "this emits %s, not bool; say what must hold, as in when = value > 10", of)
 	}
@@ -19,26 +19,26 @@ func buildHeld(b component.Builder) component.Processor {
 	b.Port("", of)
 	ended := b.Port("ended", of)
 	b.State(of)
-	return byKeyTimed(b, of, func(ctx component.Context, key string, v component.Value) error {
+	return waiting{byKeyTimed(b, of, func(ctx component.Context, key string, v component.Value) error {
 		isTrue, err := holds(ctx, when, v)
 		_, wasTrue := ctx.Load(key)
-		_, waiting := ctx.Timer(key)
+		_, running := ctx.Timer(key)
 		switch {
 		case err != nil:
 			return err
 		case isTrue && !wasTrue:
 			ctx.Store(key, v)
-			ctx.SetTimer(key, ctx.Now().Add(wait))
-		case isTrue && waiting:
+			return wait.start(ctx, key)
+		case isTrue && running:
 			ctx.Store(key, v)
 		case !isTrue && wasTrue:
 			ctx.Delete(key)
-			if ctx.CancelTimer(key); !waiting {
+			if ctx.CancelTimer(key); !running {
 				ctx.Emit(ended, v)
 			}
 		}
 		return nil
-	}, emitSaved)
+	}, emitSaved), wait}
 }
 
 func emitSaved(ctx component.Context, key string) error {
@@ -49,31 +49,31 @@ func emitSaved(ctx component.Context, key string) error {
 }
 
 func buildDebounce(b component.Builder) component.Processor {
-	of, wait := b.From(), positive[time.Duration](b, "for")
+	of, wait := b.From(), readWait(b, "for")
 	b.Port("", of)
 	b.State(of)
 	b.Passes()
-	return byKeyTimed(b, of, func(ctx component.Context, key string, v component.Value) error {
+	return waiting{byKeyTimed(b, of, func(ctx component.Context, key string, v component.Value) error {
 		ctx.Store(key, v)
-		ctx.SetTimer(key, ctx.Now().Add(wait))
+		err := wait.start(ctx, key)
 		keepLateness(ctx, key)
-		return nil
+		return err
 	}, func(ctx component.Context, key string) error {
 		defer ctx.Delete(key)
 		return emitSaved(ctx, key)
-	})
+	}), wait}
 }
 
 // watchdog emits true when its source falls silent, and false when it speaks again. State under
 // a key means that it is silent.
 type watchdog struct {
 	timed
-	wait   time.Duration
+	wait   wait
 	hasKey bool
 }
 
 func buildWatchdog(b component.Builder) component.Processor {
-	w := &watchdog{wait: positive[time.Duration](b, "for"), hasKey: b.Has("key")}
+	w := &watchdog{wait: readWait(b, "for"), hasKey: b.Has("key")}
 	w.timed = byKeyTimed(b, b.From(), w.heard, w.missed)
 	if b.State(component.BoolType); w.hasKey {
 		b.Port("", component.RecordOf(component.Field{Name: "key", Type: component.StringType}, component.Field{Name: "quiet", Type: component.BoolType}))
@@ -86,13 +86,24 @@ func buildWatchdog(b component.Builder) component.Processor {
 	return w
 }
 
-// Begin starts the wait, so that a source which never speaks is missed too.
+// Begin starts the wait, so that a source which never speaks is missed too. One that follows variables starts when they are known.
 func (w *watchdog) Begin(ctx component.Context) error {
-	_, quiet := ctx.Load("")
-	if _, waiting := ctx.Timer(""); !w.hasKey && !quiet && !waiting {
-		ctx.SetTimer("", ctx.Now().Add(w.wait))
+	if w.wait.followed != nil {
+		return nil
 	}
-	return nil
+	return w.listen(ctx)
+}
+
+func (w *watchdog) Follow(ctx component.Context, before component.Value) error {
+	return cmp.Or(w.wait.move(ctx, before, w), w.listen(ctx))
+}
+
+func (w *watchdog) listen(ctx component.Context) error {
+	_, quiet := ctx.Load("")
+	if _, running := ctx.Timer(""); w.hasKey || quiet || running {
+		return nil
+	}
+	return w.wait.start(ctx, "")
 }
 
 func (w *watchdog) heard(ctx component.Context, key string, _ component.Value) error {
@@ -100,8 +111,7 @@ func (w *watchdog) heard(ctx component.Context, key string, _ component.Value) e
 		ctx.Delete(key)
 		ctx.Emit(0, w.says(key, false))
 	}
-	ctx.SetTimer(key, ctx.Now().Add(w.wait))
-	return nil
+	return w.wait.start(ctx, key)
 }
 
 func (w *watchdog) missed(ctx component.Context, key string) error {
@@ -120,7 +130,7 @@ func (w *watchdog) says(key string, quiet bool) component.Value {
 // rateLimit passes a number of values in each period, which starts with the first of them.
 type rateLimit struct {
 	count      int64
-	every      time.Duration
+	every      wait
 	keepLatest bool
 	dropped    int
 }
@@ -128,16 +138,19 @@ type rateLimit struct {
 func buildRateLimit(b component.Builder) component.Processor {
 	of := b.From()
 	r := &rateLimit{
-		count: positiveOr[int64](b, "count", 1), every: positive[time.Duration](b, "every"),
+		count: positiveOr[int64](b, "count", 1), every: readWait(b, "every"),
 		keepLatest: choice(b, "excess", "drop", "latest") == "latest",
+	}
+	if r.keepLatest && r.every.followed != nil {
+		b.Fail("every", `with excess = "latest", every must be a constant`)
 	}
 	b.Port("", of)
 	r.dropped = b.Port("dropped", of)
 	b.State(component.RecordOf(component.Field{Name: "passed", Type: component.IntType}, component.Field{Name: "waiting", Type: component.ListOf(of)}))
-	return byKeyTimed(b, of, r.take, r.expire)
+	return waiting{byKeyTimed(b, of, r.take, r.expire), r.every}
 }
 
-func (r *rateLimit) load(ctx component.Context, key string) (passed int64, waiting component.Value) {
+func (r *rateLimit) load(ctx component.Context, key string) (passed int64, kept component.Value) {
 	if state, found := ctx.Load(key); found {
 		return state.Index(0).Int(), state.Index(1)
 	}
@@ -145,15 +158,17 @@ func (r *rateLimit) load(ctx component.Context, key string) (passed int64, waiti
 }
 
 func (r *rateLimit) take(ctx component.Context, key string, v component.Value) error {
-	passed, waiting := r.load(ctx, key)
+	passed, kept := r.load(ctx, key)
 	if passed == 0 {
-		ctx.SetTimer(key, ctx.Now().Add(r.every))
+		if err := r.every.start(ctx, key); err != nil {
+			return err
+		}
 	}
 	if passed >= r.count && !r.keepLatest {
 		ctx.Emit(r.dropped, v)
 		return nil
 	}
-	for _, overtaken := range waiting.Items() {
+	for _, overtaken := range kept.Items() {
 		ctx.Emit(r.dropped, overtaken)
 	}
 	if passed < r.count {
@@ -167,9 +182,9 @@ func (r *rateLimit) take(ctx component.Context, key string, v component.Value) e
 }
 
 func (r *rateLimit) expire(ctx component.Context, key string) error {
-	_, waiting := r.load(ctx, key)
-	if ctx.Delete(key); waiting.Len() == 0 {
+	_, kept := r.load(ctx, key)
+	if ctx.Delete(key); kept.Len() == 0 {
 		return nil
 	}
-	return r.take(ctx, key, waiting.Index(0))
+	return r.take(ctx, key, kept.Index(0))
 }

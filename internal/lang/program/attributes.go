@@ -3,8 +3,6 @@ package program
 import (
 	"cmp"
 	"io"
-	"io/fs"
-	"path"
 	"slices"
 	"strings"
 	"time"
@@ -95,8 +93,16 @@ func (b *builder) Constant(attribute string, want *value.Type) value.Value {
 }
 
 func (b *builder) Expr(attribute string, want *value.Type, vars ...expr.Var) *expr.Expr {
+	return b.ExprWithFields(attribute, nil, want, vars...)
+}
+
+// ExprWithFields is Expr with the Fields of expr.Env.
+func (b *builder) ExprWithFields(attribute string, fields map[string]*value.Type, want *value.Type, vars ...expr.Var) *expr.Expr {
 	t := b.require(attribute)
-	env := expr.Env{Label: attribute, Vars: vars, Trace: b.traceOf(attribute)}
+	env := expr.Env{Label: attribute, Salt: b.d.Name, Vars: vars, Fields: fields, Trace: b.traceOf(attribute)}
+	if b.kind.Standard && b.from.Count > 0 && len(vars) > 0 && !slices.Contains(b.unvaried, attribute) {
+		env.Named = b.named(t.scope)
+	}
 	if len(vars) > 0 {
 		for _, tracer := range b.tracers {
 			trace, gist := tracer(attribute)
@@ -151,23 +157,9 @@ func (b *builder) Entries(attribute string) (names []string) {
 }
 
 func (b *builder) File(attribute string) []byte {
-	name := path.Clean(b.Constant(attribute, value.StringType).Text())
-	if !fs.ValidPath(name) {
-		b.Fail(attribute, "the file must be in or below the program's folder")
-	}
-	if _, known := b.files[name]; !known {
-		data, err := b.readFile(name)
-		if err != nil {
-			b.Fail(attribute, "%v", err)
-		}
-		total := len(data)
-		for _, other := range b.files {
-			total += len(other)
-		}
-		if total > MaxFileBytes {
-			b.Fail(attribute, "a program's files may total %d MiB at most", MaxFileBytes>>20)
-		}
-		b.files[name] = data
+	name, err := b.bring(b.Constant(attribute, value.StringType).Text())
+	if err != nil {
+		b.Fail(attribute, "%v", err)
 	}
 	if b.budget.Spend(b.d.block.DefRange(), len(b.files[name])/8); b.config != nil {
 		_, _ = b.config.Write(b.files[name]) // a hash never fails

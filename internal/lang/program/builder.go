@@ -39,21 +39,38 @@ type builder struct {
 	stated   stated
 	// firstInbox and firstOutbox are from FirstTypes.
 	firstInbox, firstOutbox string
+
+	// from is set if that attribute gives the first links.
+	from component.Links
+	// reads has the variables that the block reads, by name. follows is set if a wait or a time does.
+	reads   []reading
+	follows bool
+	// unvaried has the attributes that may read none.
+	unvaried []string
+}
+
+func (o *outline) builderOf(d *declaration, kind component.Kind) *builder {
+	b := &builder{outline: o, d: d, kind: kind}
+	if o.fingerprints {
+		b.config = sha256.New()
+	}
+	return b
 }
 
 // build runs a declaration's kind, and fills in its shape and instance.
 func (o *outline) build(d *declaration) {
+	if d.pairs != nil {
+		o.buildPair(d)
+		return
+	}
 	kind, known := o.kinds.Lookup(d.Kind)
 	if !known {
 		reject(d.block.TypeRange, "unknown kind %q%s", d.Kind, expr.Suggest(d.Kind, append(append(o.kinds.Names(), "type", "group", "const"), keysOf(o.groups)...)))
 	}
 	o.holdEntries(d.block.TypeRange, len(d.block.Body.Attributes))
 	flat(d.block)
-	b := &builder{outline: o, d: d, kind: kind}
+	b := o.builderOf(d, kind)
 	d.Slow, d.Delays = kind.Slow, kind.Standard && kind.Feedback
-	if o.fingerprints {
-		b.config = sha256.New()
-	}
 	if b.Has("needs") {
 		for _, need := range b.Constant("needs", value.ListOf(value.StringType)).Items() {
 			b.Needs(need.Text())
@@ -87,6 +104,11 @@ func (b *builder) finish(processor component.Processor) {
 	if processor == nil {
 		b.Fail("", "the kind %q built no Processor", b.d.Kind)
 	}
+	b.describe(b.connectVariables(processor))
+}
+
+// describe completes the component's shape and instance.
+func (b *builder) describe(processor component.Processor) {
 	slices.Sort(b.d.Needs)
 	b.d.Needs = slices.Compact(b.d.Needs)
 	if _, sets := processor.(component.Waker); sets || b.instance.State != nil {
@@ -133,7 +155,13 @@ func (b *builder) share(t *value.Type) (*value.Type, string) {
 	return shared, text
 }
 
-func (b *builder) From() *value.Type { return b.Link("from").Type }
+func (b *builder) From() *value.Type {
+	from := b.Link("from")
+	if from.First == 0 {
+		b.from = from
+	}
+	return from.Type
+}
 
 func (b *builder) Link(attribute string) component.Links {
 	links := b.resolve(nil, b.require(attribute), 0)
@@ -251,10 +279,7 @@ func (b *builder) edge(edge shape.Edge, inbox, outbox *value.Type) {
 	}
 }
 
-func (b *builder) Input(t *value.Type) {
-	b.edge(shape.Input, t, nil)
-	b.instance.Zone = cmp.Or(b.zone, time.UTC)
-}
+func (b *builder) Input(t *value.Type) { b.edge(shape.Input, t, nil) }
 
 func (b *builder) Output(t *value.Type) {
 	t, b.stated.handed = b.restate(t)

@@ -317,7 +317,7 @@ func (b *builder) readEdits(processor component.Processor) {
 	}
 	if !slices.Contains(b.known, "migrate") && b.Has("migrate") {
 		t, _ := b.find("migrate")
-		b.d.Migrate = string(t.Range().SliceBytes(b.source))
+		b.d.Migrate = string(t.Range().SliceBytes(b.sourceOf(t.Range())))
 	}
 	if _, dated := processor.(component.Dated); !dated && b.start.Len() > 0 {
 		b.d.Start = stateDigest(b.start.String())

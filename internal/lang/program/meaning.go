@@ -80,5 +80,5 @@ func describeFields(to *strings.Builder, of *value.Type) {
 }
 
 func readsNow(e hclsyntax.Expression) bool {
-	return slices.ContainsFunc(e.Variables(), func(path hcl.Traversal) bool { return path.RootName() == "now" })
+	return expr.Draws(e) || slices.ContainsFunc(e.Variables(), func(path hcl.Traversal) bool { return path.RootName() == "now" })
 }

@@ -1,6 +1,7 @@
 package program
 
 import (
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -48,6 +49,9 @@ type outline struct {
 	catalogue  catalogue
 	files      map[string][]byte
 	mistakes   Mistakes
+	// imported has the cleaned text of each imported file, under the name in its ranges.
+	imported      map[string][]byte
+	importedWords int
 
 	budget     expr.Budget
 	compiled   map[any]bool
@@ -69,6 +73,8 @@ type declaration struct {
 	feedback bool
 	// deployedOutbox is set as a host loads the component.
 	deployedOutbox string
+	// pairs is set if the component only brings variables to that block.
+	pairs *declaration
 }
 
 func (d *declaration) addPort(port shape.Port) {
@@ -80,7 +86,7 @@ func (d *declaration) addPort(port shape.Port) {
 
 // again returns the declaration as it was before it was built.
 func (d *declaration) again() *declaration {
-	return &declaration{Component: shape.Component{Name: d.Name, Kind: d.Kind}, block: d.block, scope: d.scope}
+	return &declaration{Component: shape.Component{Name: d.Name, Kind: d.Kind}, block: d.block, scope: d.scope, pairs: d.pairs}
 }
 
 type progress uint8
@@ -116,11 +122,15 @@ func (o *outline) read(body *hclsyntax.Body) {
 			}
 		})
 	}
+	o.imported = map[string][]byte{}
+	if o.attempt(func() { o.importFiles(body, filepath.Dir(body.SrcRange.Filename)) }); len(o.mistakes) > 0 && body.Attributes["import"] != nil {
+		return // Each use of what is missing would be a mistake too.
+	}
 	for _, attribute := range Attributes(body) {
 		o.attempt(func() { o.setting(attribute) })
 	}
 	for _, block := range uses {
-		o.attempt(func() { o.declare(block, o.top) })
+		o.attempt(func() { o.declare(block, o.top, o.top) })
 	}
 }
 
@@ -135,8 +145,9 @@ func (o *outline) define(block *hclsyntax.Block) bool {
 		o.types[name] = &namedType{block: block}
 	case "group":
 		name := labelOf(block)
-		if kind, isKind := o.kinds.Lookup(name); isKind && (kind.Standard || o.fingerprints) || o.groups[name] != nil {
-			reject(block.LabelRanges[0], "there is already a kind or group named %q", name)
+		// A group hides a kind of its name, so that no new kind breaks a program.
+		if o.groups[name] != nil {
+			reject(block.LabelRanges[0], "there is already a group named %q", name)
 		}
 		o.groups[name] = block
 	case "const":
@@ -156,8 +167,10 @@ func (o *outline) define(block *hclsyntax.Block) bool {
 }
 
 func (o *outline) setting(attribute *hclsyntax.Attribute) {
-	if attribute.Name != "name" && attribute.Name != "zone" {
-		reject(attribute.NameRange, "unknown setting %q%s", attribute.Name, expr.Suggest(attribute.Name, []string{"name", "zone"}))
+	if attribute.Name == "import" {
+		return
+	} else if attribute.Name != "name" && attribute.Name != "zone" {
+		reject(attribute.NameRange, "unknown setting %q%s", attribute.Name, expr.Suggest(attribute.Name, []string{"import", "name", "zone"}))
 	}
 	v, _ := o.constant(term{attribute.Expr, o.top}, value.StringType)
 	if attribute.Name == "name" {
@@ -173,13 +186,13 @@ func (o *outline) setting(attribute *hclsyntax.Attribute) {
 	}
 }
 
-// declare adds a component, or all those of a group.
-func (o *outline) declare(block *hclsyntax.Block, in *scope) {
+// declare adds a component, or all those of a group, to the scope into. It sees the names of the scope in.
+func (o *outline) declare(block *hclsyntax.Block, in, into *scope) {
 	name := labelOf(block)
 	switch {
 	case slices.Contains([]string{shape.Errors, "param", "const", "true", "false", "null"}, name):
 		reject(block.LabelRanges[0], "the name %q is reserved", name)
-	case in.components[name] != nil || in.groups[name] != nil:
+	case into.components[name] != nil || into.groups[name] != nil:
 		reject(block.LabelRanges[0], "there is already a component named %q", name)
 	case len(o.components) >= shape.MaxComponents || o.uses >= shape.MaxComponents:
 		if len(o.mistakes) > 0 {
@@ -187,17 +200,20 @@ func (o *outline) declare(block *hclsyntax.Block, in *scope) {
 		}
 		reject(block.TypeRange, "a program may have %d components at most", shape.MaxComponents)
 	}
-	if group := o.groups[block.Type]; group != nil {
-		o.expand(group, block, in)
+	if o.repeats(block) {
+		o.repeat(block, in)
+		return
+	} else if group := o.groups[block.Type]; group != nil {
+		into.groups[name] = o.expand(group, block, in)
 		return
 	}
 	d := &declaration{Component: shape.Component{Name: in.prefix + name, Kind: block.Type}, block: block, scope: in}
-	in.components[name] = d
+	into.components[name] = d
 	o.components = append(o.components, d)
 }
 
 // expand declares the components of group for one use of it.
-func (o *outline) expand(group, use *hclsyntax.Block, outer *scope) {
+func (o *outline) expand(group, use *hclsyntax.Block, outer *scope) *scope {
 	name := use.Labels[0]
 	inner := newScope(o.top, outer.prefix+name+".")
 	if inner.depth = outer.depth + 1; inner.depth > maxGroupDepth {
@@ -206,7 +222,6 @@ func (o *outline) expand(group, use *hclsyntax.Block, outer *scope) {
 	o.uses++
 	o.holdEntries(use.TypeRange, len(group.Body.Blocks)+len(group.Body.Attributes)+len(use.Body.Attributes))
 	inner.formerly = outer.formerly + name + "."
-	outer.groups[name] = inner
 	inner.params["name"] = &binding{v: value.String(name), of: value.StringType}
 	for _, attribute := range Attributes(group.Body) {
 		if attribute.Name != "emit" {
@@ -221,9 +236,10 @@ func (o *outline) expand(group, use *hclsyntax.Block, outer *scope) {
 		if slices.Contains([]string{"type", "group", "const"}, block.Type) {
 			reject(block.TypeRange, "a %s block belongs at the top of the program", block.Type)
 		} else if block.Type != "param" {
-			o.declare(block, inner)
+			o.declare(block, inner, inner)
 		}
 	}
+	return inner
 }
 
 func bindParams(group, use *hclsyntax.Block, outer, inner *scope) {

@@ -38,6 +38,9 @@ func (b *builder) Reads(attribute, variable string) (fields []string, bare bool)
 		_, alone := t.Expression.(*hclsyntax.ScopeTraversalExpr)
 		fields, bare = append(fields, step.Name), alone && (len(use) == 1 || len(use) == 2 && step.Name != "")
 	}
+	if expr.Draws(t.Expression) {
+		fields = append(fields, "")
+	}
 	return fields, bare
 }
 

@@ -6,12 +6,15 @@
 package program
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -101,8 +104,15 @@ func (o *outline) check(filename string) {
 	for _, name := range slices.Sorted(slices.Values(keysOf(o.types))) {
 		o.attempt(func() { o.named(name, o.types[name].block.DefRange(), 0) })
 	}
+	count := 0
 	for _, d := range o.components {
 		o.ensure(d)
+		if count++; len(d.links) > 0 && d.links[0].from.pairs != nil {
+			count++
+		}
+	}
+	if count > shape.MaxComponents {
+		o.mistakes = append(o.mistakes, expr.Mistakef(startOf(filename), "a program may have %d components at most, and one that reads variables counts twice", shape.MaxComponents))
 	}
 	for _, d := range o.components {
 		if d.feedback && d.progress == built {
@@ -151,6 +161,15 @@ func load(p *shape.Program, kinds *component.Registry, anyZone bool) []component
 	return instances
 }
 
+// Zone returns the zone of a checked program, or UTC if it has none that is built in. It reads the whole text.
+func Zone(p *shape.Program) *time.Location {
+	o := &outline{source: []byte(p.Source), language: p.Language, readFile: Among(p.Files), files: map[string][]byte{}}
+	if body, err := parseClean(p.Filename, o.source, p.AsWritten); err == nil {
+		o.read(body)
+	}
+	return cmp.Or(o.zone, time.UTC)
+}
+
 // zoneError is that of a program which names a zone that is not built in, such as "localtime".
 type zoneError struct {
 	error
@@ -173,6 +192,9 @@ func (o *outline) restore(p *shape.Program) (map[string]*declaration, error) {
 		declared[d.Name], d.progress = d, built
 	}
 	for _, deployed := range p.Components {
+		if block := declared[strings.TrimSuffix(deployed.Name, "."+pairKind)]; block != nil && block.Name != deployed.Name && deployed.Kind == pairKind {
+			declared[deployed.Name] = &declaration{Component: shape.Component{Name: deployed.Name, Kind: pairKind}, block: block.block, scope: block.scope, progress: built, pairs: block}
+		}
 		d := declared[deployed.Name]
 		if d == nil {
 			return nil, fmt.Errorf("its text has no component %q", deployed.Name)
@@ -190,7 +212,9 @@ func (o *outline) restore(p *shape.Program) (map[string]*declaration, error) {
 // rebuild builds d, and makes sure that it can take over from the component that was deployed.
 func (o *outline) rebuild(d *declaration, deployed shape.Component) error {
 	kind, known := o.kinds.Lookup(d.Kind)
-	if !known {
+	if d.pairs != nil {
+		kind.Standard = true
+	} else if !known {
 		return fmt.Errorf("this host has no component kind %q", d.Kind)
 	}
 	// The host's operator allows a custom kind by that need.

@@ -29,6 +29,9 @@ type scope struct {
 	groups     map[string]*scope
 	params     map[string]*binding
 	emit       hclsyntax.Expression // what the group's own name refers to
+	// repeated has the members of a block with for_each, in order, and is nil in any other scope. They see each.
+	repeated []string
+	each     map[string]*binding
 }
 
 func newScope(top *scope, prefix string) *scope {
@@ -37,6 +40,14 @@ func newScope(top *scope, prefix string) *scope {
 
 func (s *scope) names() []string {
 	return slices.AppendSeq(keysOf(s.components), maps.Keys(s.groups))
+}
+
+// owning returns the scope in which to look for a name that is written in s.
+func (s *scope) owning(name string) *scope {
+	if s.top != nil && s.components[name] == nil && s.groups[name] == nil {
+		return s.top
+	}
+	return s
 }
 
 // term is an expression with the scope in which it was written.
@@ -58,6 +69,10 @@ func (o *outline) lookup(in *scope, at hcl.Range, family, name string) *binding 
 	bindings, noun := o.consts, "constant"
 	if family == "param" {
 		bindings, noun = in.params, "parameter"
+	} else if family == "each" && in.each == nil {
+		reject(at, "each is known only in a block that has for_each")
+	} else if family == "each" {
+		bindings, noun = in.each, "part of each"
 	}
 	if bindings[name] == nil {
 		reject(at, "unknown %s %q%s", noun, name, expr.Suggest(name, keysOf(bindings)))
@@ -66,41 +81,76 @@ func (o *outline) lookup(in *scope, at hcl.Range, family, name string) *binding 
 }
 
 // follow returns the term that t stands for.
-func (o *outline) follow(t term) term {
-	for range maxDetours {
-		path := dotted(t.Expression)
-		if len(path) != 2 || path[0] != "param" && path[0] != "const" {
-			return t
-		}
-		bound := o.lookup(t.scope, t.Range(), path[0], path[1])
-		if bound.Expression == nil {
-			return t
-		}
-		t = bound.term
+func (o *outline) follow(t term) term { return o.followFrom(t, 0) }
+
+func (o *outline) followFrom(t term, detours int) term {
+	if detours > maxDetours {
+		reject(t.Range(), "this is defined in terms of itself")
 	}
-	panic(expr.Mistakef(t.Range(), "this is defined in terms of itself"))
+	path := dotted(t.Expression)
+	ofEach := len(path) >= 2 && path[0] == "each" && t.scope.each != nil
+	if !ofEach && (len(path) != 2 || path[0] != "param" && path[0] != "const") {
+		return t
+	}
+	meant, found := o.lookup(t.scope, t.Range(), path[0], path[1]).term, true
+	for _, name := range path[2:] {
+		if meant, found = entryOf(o.followFrom(meant, detours+1), name); !found {
+			return t
+		}
+	}
+	if meant.Expression == nil {
+		return t
+	}
+	return o.followFrom(meant, detours+1)
+}
+
+// followStart follows the longest start of a path that stands for another term, and returns its number of steps, or 0 if none does.
+func (o *outline) followStart(in *scope, path hcl.Traversal) (t term, steps int) {
+	if root := path.RootName(); root == "const" || root == "param" || root == "each" {
+		for steps = len(path); steps >= 2; steps-- {
+			start := &hclsyntax.ScopeTraversalExpr{Traversal: path[:steps], SrcRange: path[:steps].SourceRange()}
+			if t = o.follow(term{start, in}); t.Expression != start {
+				return t, steps
+			}
+		}
+	}
+	return t, 0
 }
 
 // dotted returns the names in an expression such as a.b.c, or nil.
 func dotted(e hclsyntax.Expression) []string {
-	path, ok := e.(*hclsyntax.ScopeTraversalExpr)
-	if !ok {
-		return nil
+	if path, ok := e.(*hclsyntax.ScopeTraversalExpr); ok {
+		return namesIn(path.Traversal)
 	}
-	names := []string{path.Traversal.RootName()}
-	for _, step := range path.Traversal[1:] {
-		attribute, ok := step.(hcl.TraverseAttr)
-		if !ok {
+	return nil
+}
+
+func namesIn(path hcl.Traversal) (names []string) {
+	for _, step := range path {
+		switch step := step.(type) {
+		case hcl.TraverseRoot:
+			names = append(names, step.Name)
+		case hcl.TraverseAttr:
+			names = append(names, step.Name)
+		default:
 			return nil
 		}
-		names = append(names, attribute.Name)
 	}
 	return names
 }
 
 func (o *outline) compile(t term, want *value.Type, env expr.Env) *expr.Expr {
-	env.Source, env.Language, env.Zone, env.Budget = o.source, o.language, cmp.Or(o.zone, time.UTC), &o.budget
-	env.Constant = func(at hcl.Range, family, name string) (value.Value, *value.Type) {
+	env.Source, env.Language, env.Zone, env.Budget = o.sourceOf(t.Range()), o.language, cmp.Or(o.zone, time.UTC), &o.budget
+	if env.Named == nil {
+		env.Named = o.refuseVariables(t.scope)
+	}
+	env.Constant = func(path hcl.Traversal) (value.Value, *value.Type, int) {
+		at, family, name := path.SourceRange(), path.RootName(), expr.StepName(path[1])
+		// Beside the part that is wanted, each.value may have some that are no constants.
+		if part, steps := o.followStart(t.scope, path); steps > 2 {
+			v, of := o.constant(part, nil)
+			return v, of, steps
+		}
 		bound := o.lookup(t.scope, at, family, name)
 		if bound.computing {
 			reject(at, "%s.%s is defined in terms of itself", family, name)
@@ -109,7 +159,7 @@ func (o *outline) compile(t term, want *value.Type, env expr.Env) *expr.Expr {
 			defer func() { bound.computing = false }()
 			bound.v, bound.of = o.constant(bound.term, nil)
 		}
-		return bound.v, bound.of
+		return bound.v, bound.of, 2
 	}
 	compiled, mistake := expr.Compile(t.Expression, want, env)
 	if mistake != nil {
@@ -154,17 +204,26 @@ func (o *outline) resolve(links []link, t term, detours int) []link {
 		}
 		return links
 	}
-	path, in := dotted(t.Expression), t.scope
+	path, in := o.pathOf(t), t.scope
 	if path == nil {
 		reject(t.Range(), "expected the name of a component, without quotes, or a list of them")
 	}
-	if in.top != nil && in.components[path[0]] == nil && in.groups[path[0]] == nil {
-		in = in.top
-	}
+	return o.descend(links, t, in.owning(path[0]), path, detours)
+}
+
+// descend appends the connections that a path leads to from a scope. t is where it was written.
+func (o *outline) descend(links []link, t term, in *scope, path []string, detours int) []link {
 	for len(path) > 0 && in.groups[path[0]] != nil {
 		in, path = in.groups[path[0]], path[1:]
 	}
 	switch {
+	case len(in.repeated) > 0 && (len(path) == 0 || in.components[path[0]] == nil):
+		for _, member := range in.repeated {
+			links = o.descend(links, t, in, append([]string{member}, path...), detours+1)
+		}
+		return links
+	case in.repeated != nil && len(path) == 0:
+		reject(t.Range(), "its for_each is empty, so this names no component")
 	case len(path) == 0 && in.emit != nil:
 		return o.resolve(links, term{in.emit, in}, detours+1)
 	case len(path) == 0:

@@ -15,7 +15,9 @@ type stated struct {
 	emitted, handed expr.Conversion
 	// taken has an entry, which may be nil, for each input whose source has a narrower type.
 	taken map[int]expr.Conversion
-	inner component.Processor
+	// paired, unless it is 0, is how many of the component's first inputs come as one, from a pairer.
+	paired int
+	inner  component.Processor
 }
 
 func (s *stated) take(input int, from, to *component.Type) {
@@ -31,7 +33,7 @@ func (s *stated) take(input int, from, to *component.Type) {
 
 // around returns processor itself unless there is something to convert.
 func (s stated) around(processor component.Processor) component.Processor {
-	if s.emitted == nil && s.handed == nil && s.taken == nil {
+	if s.emitted == nil && s.handed == nil && s.taken == nil && s.paired == 0 {
 		return processor
 	}
 	s.inner = processor
@@ -53,6 +55,11 @@ type statedDates struct{ statedBeginner }
 func (statedDates) KeepsDates() {}
 
 func (s *stated) Process(ctx component.Context, input int, v component.Value) error {
+	if s.paired > 0 && input == 0 {
+		return unpair(statedContext{ctx, s}, s.inner, v)
+	} else if s.paired > 0 && input > 0 {
+		input += s.paired - 1
+	}
 	return s.inner.Process(statedContext{ctx, s}, input, s.taken[input].Apply(v))
 }
 

@@ -40,8 +40,10 @@ func (m Mistakes) tidy() error {
 	if len(m) == 0 {
 		return nil
 	}
-	slices.SortStableFunc(m, func(a, b *expr.Mistake) int { return cmp.Compare(a.At.Start.Byte, b.At.Start.Byte) })
-	m = slices.CompactFunc(m, func(a, b *expr.Mistake) bool { return a.At.Start == b.At.Start })
+	slices.SortStableFunc(m, func(a, b *expr.Mistake) int {
+		return cmp.Or(cmp.Compare(a.At.Filename, b.At.Filename), cmp.Compare(a.At.Start.Byte, b.At.Start.Byte))
+	})
+	m = slices.CompactFunc(m, func(a, b *expr.Mistake) bool { return a.At.Filename == b.At.Filename && a.At.Start == b.At.Start })
 	return m[:min(len(m), maxMistakes)]
 }
 

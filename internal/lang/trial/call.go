@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
@@ -154,4 +155,15 @@ func remember[V any](c *call, table map[slot]V, name string) slot {
 		}
 	})
 	return at
+}
+
+// Timers lists the component's, in order.
+func (c *call) Timers() (names []string) {
+	for timer := range c.timers {
+		if timer.component == c.component {
+			names = append(names, timer.name)
+		}
+	}
+	slices.Sort(names)
+	return names
 }

@@ -124,7 +124,7 @@ func (m *machine) inherit(old *machine, change handover.Change, discard []string
 			return slot{c, at.name}, true
 		}
 		heir := slices.Index(change.Was, at.component)
-		void := heir >= 0 && change.Edit.Of(change.After[heir].Name).Void
+		void := change.Before[at.component].Copies || heir >= 0 && change.Edit.Of(change.After[heir].Name).Void
 		if name := change.Before[at.component].Name; !void && !slices.Contains(discard, name) {
 			lost = append(lost, name)
 		}

@@ -28,6 +28,8 @@ const (
 type Machine struct {
 	// Now is the time, in Unix nanoseconds.
 	Now int64
+	// Variables is a record of the program's variables that the present component reads, or null.
+	Variables value.Value
 	// Arena, unless it is nil, holds the records that programs make.
 	Arena *value.Arena
 	// Spent counts the steps of all its work, which fails once that passes Allowance. Zero allows the most.

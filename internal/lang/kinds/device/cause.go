@@ -20,6 +20,7 @@ type Cause struct {
 	// Now is when the order was made, in nanoseconds, and Frame is that of the effect that made it.
 	Now, Frame int64
 	// Value has this Type. If it was too large to keep, there is only the Recipe that made the order.
+	// An order that read variables has both.
 	Type          *string
 	Value, Recipe *[]byte
 }
@@ -47,7 +48,10 @@ func originOf[O any](order *O) *Provenance {
 // carriedBytes bounds a value that is carried although no expression needs it, so that a large order still fits.
 const carriedBytes = 1 << 20
 
-var errNoCause = errors.New("the value that asked for it was not kept")
+var (
+	errNoCause     = errors.New("the value that asked for it was not kept")
+	errNoVariables = errors.New("the variables that it reads were not kept")
+)
 
 // FrameOf fingerprints the constants that an effect joins to its orders.
 func FrameOf(constants ...any) int64 {

@@ -4,7 +4,6 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/lang/expr"
@@ -33,8 +32,8 @@ func ContentOf(b component.Builder, e *component.Expr) Content {
 	if e.Type().Required().Kind() != value.KindBytes || IsFormer(b) {
 		return Content{Render: Render(e)}
 	}
-	return Content{Binary: true, Render: func(now time.Time, v component.Value) (string, error) {
-		data, err := e.Eval(now, v)
+	return Content{Binary: true, Render: func(at Moment, v component.Value) (string, error) {
+		data, err := at.Eval(e, v)
 		if err == nil && data.IsNull() {
 			err = errors.New("the bytes that were to be sent are null")
 		}

@@ -70,7 +70,7 @@ func Span(b component.Builder, attribute string, fallback time.Duration) time.Du
 }
 
 // Renderer makes text from a value.
-type Renderer func(now time.Time, v component.Value) (string, error)
+type Renderer func(at Moment, v component.Value) (string, error)
 
 // Text compiles an attribute over a value of type from. It renders text bare and the rest as
 // JSON. Without the attribute, it renders the value itself.
@@ -80,8 +80,8 @@ func Text(b component.Builder, attribute string, from *component.Type) Renderer 
 
 // Render renders text bare, and the rest as JSON.
 func Render(e *component.Expr) Renderer {
-	return func(now time.Time, v component.Value) (string, error) {
-		result, err := e.Eval(now, v)
+	return func(at Moment, v component.Value) (string, error) {
+		result, err := at.Eval(e, v)
 		if err != nil {
 			return "", err
 		}
@@ -89,7 +89,7 @@ func Render(e *component.Expr) Renderer {
 	}
 }
 
-func Blank(time.Time, component.Value) (string, error) { return "", nil }
+func Blank(Moment, component.Value) (string, error) { return "", nil }
 
 // TextOrBlank is text for an attribute whose absence means no text.
 func TextOrBlank(b component.Builder, attribute string, from *component.Type) Renderer {
@@ -101,17 +101,17 @@ func TextOrBlank(b component.Builder, attribute string, from *component.Type) Re
 
 // AsJSON renders the value itself as JSON, even if it is text.
 func AsJSON(from *component.Type) Renderer {
-	return func(_ time.Time, v component.Value) (string, error) { return string(from.AppendJSON(nil, v)), nil }
+	return func(_ Moment, v component.Value) (string, error) { return string(from.AppendJSON(nil, v)), nil }
 }
 
 // Words compiles an optional attribute that is a list of strings.
-func Words(b component.Builder, attribute string, from *component.Type) func(time.Time, component.Value) ([]string, error) {
+func Words(b component.Builder, attribute string, from *component.Type) func(Moment, component.Value) ([]string, error) {
 	if !b.Has(attribute) {
-		return func(time.Time, component.Value) ([]string, error) { return nil, nil }
+		return func(Moment, component.Value) ([]string, error) { return nil, nil }
 	}
 	e := b.Expr(attribute, value.ListOf(value.StringType), component.Var{Name: "value", Type: from})
-	return func(now time.Time, v component.Value) (list []string, err error) {
-		if v, err = e.Eval(now, v); err != nil {
+	return func(at Moment, v component.Value) (list []string, err error) {
+		if v, err = at.Eval(e, v); err != nil {
 			return nil, err
 		}
 		for _, item := range v.Items() {

@@ -22,7 +22,7 @@ type Actor[O any] interface {
 type Effect[O any] struct {
 	Actor[O]
 	// Prepare turns a value into an order, which is saved before it is carried out.
-	Prepare func(now time.Time, v component.Value) (O, error)
+	Prepare func(at Moment, v component.Value) (O, error)
 	// From is the type of those values, and Frame stands for the constants that Perform joins to an order.
 	From  *component.Type
 	Frame int64
@@ -43,12 +43,14 @@ type Effect[O any] struct {
 	orders, said form[O]
 	expiry       time.Duration
 	claimsAhead  bool
+	// readsVariables is set if an order depends on more than its cause, and so cannot be made again.
+	readsVariables bool
 }
 
 // Declare reads the attributes that every effect has, and makes the block this effect.
 func (e *Effect[O]) Declare(b component.Builder) component.Processor {
 	e.orders, e.said, e.expiry = orderForm[O](b), formWithout[O]("cause", "headers", "request"), Span(b, "expiry", 0)
-	e.claimsAhead = component.Optional(b, "claim_ahead", false)
+	e.claimsAhead, e.readsVariables = component.Optional(b, "claim_ahead", false), b.(Variables).ReadsVariables()
 	spec := component.EffectSpec{Actions: e.orders.saved, Repeatable: component.Optional(b, "repeatable", e.Repeatable)}
 	firstInbox := ""
 	if e.Answers != nil {
@@ -69,7 +71,7 @@ func (e *Effect[O]) Process(ctx component.Context, input int, v component.Value)
 		answer.Sent.keepAge(ctx)
 		return e.Answers.read(ctx, answer)
 	}
-	order, err := e.Prepare(ctx.Now(), v)
+	order, err := e.Prepare(MomentOf(ctx), v)
 	if err != nil {
 		return err
 	}
@@ -88,7 +90,8 @@ func (e *Effect[O]) causeOf(now time.Time, v component.Value) *Cause {
 	c := &Cause{Now: now.UnixNano(), Frame: e.Frame}
 	if data := e.From.Append(nil, v); len(data) <= carriedBytes || e.Answers != nil && e.Answers.usesRequest {
 		c.Type, c.Value = new(e.From.String()), &data
-	} else {
+	}
+	if c.Value == nil || e.readsVariables {
 		c.Recipe = &e.Recipe
 	}
 	return c
@@ -138,7 +141,7 @@ func (e *Effect[O]) wouldSend(action *Sent, cause *Cause) bool {
 	if err != nil || cause.isBare() || action == nil || action.Address == nil {
 		return false
 	}
-	order, err := e.Prepare(time.Unix(0, cause.Now), v)
+	order, err := e.Prepare(Moment{Now: time.Unix(0, cause.Now)}, v)
 	if err != nil {
 		return false
 	}
@@ -151,9 +154,13 @@ func (e *Effect[O]) renew(order O, cause *Cause) (O, error) {
 	if cause == nil || cause.isBare() {
 		return order, nil
 	}
-	switch v, err := cause.value(e.From); {
+	v, err := cause.value(e.From)
+	if err == nil && e.readsVariables {
+		err = errNoVariables
+	}
+	switch {
 	case err == nil:
-		return e.Prepare(time.Unix(0, cause.Now), v)
+		return e.Prepare(Moment{Now: time.Unix(0, cause.Now)}, v)
 	case e.Recipe != nil && bytes.Equal(OrZero(cause.Recipe), e.Recipe): // it would come out the same
 	case cause.Frame != e.Frame:
 		return order, fmt.Errorf("an edit has changed what the action does, and %w", err)

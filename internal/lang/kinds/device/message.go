@@ -103,7 +103,7 @@ func NewReader(b component.Builder, vars ...component.Var) *Reader {
 		}
 		return io.Discard, emit
 	})
-	if b.Has("emit") {
+	if b.(Variables).WithoutVariables("emit"); b.Has("emit") {
 		r.emit = b.Expr("emit", b.Declared(), append([]component.Var{{Name: "value", Type: r.Typ}}, vars...)...)
 		emits = r.emit.Type()
 	}

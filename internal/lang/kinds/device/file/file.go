@@ -47,8 +47,8 @@ func Build(b component.Builder) component.Processor {
 		w.line = device.ContentOf(b, device.ValueOr(b, "line", from))
 	}
 	e := &device.Effect[entry]{Actor: w, LineField: "line", Repeatable: w.replace, From: from, Frame: w.line.Frame(recipe, w.name, fmt.Sprint(w.replace)), Recipe: recipe.Sum(nil)}
-	e.Prepare = func(now time.Time, v component.Value) (entry, error) {
-		text, err := w.line.Render(now, v)
+	e.Prepare = func(at device.Moment, v component.Value) (entry, error) {
+		text, err := w.line.Render(at, v)
 		return entry{Line: text}, err
 	}
 	return e.Declare(b)

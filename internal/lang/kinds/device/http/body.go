@@ -14,7 +14,6 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/htmlindex"
@@ -133,8 +132,8 @@ type field struct {
 // renderForm renders a record or map as a form.
 func renderForm(source *component.Expr, encode func([]field) (string, error)) device.Renderer {
 	of := source.Type().Required()
-	return func(now time.Time, v component.Value) (string, error) {
-		form, err := source.Eval(now, v)
+	return func(at device.Moment, v component.Value) (string, error) {
+		form, err := at.Eval(source, v)
 		if err != nil {
 			return "", err
 		}

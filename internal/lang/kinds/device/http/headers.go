@@ -5,7 +5,6 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"time"
 
 	"golang.org/x/net/http/httpguts"
 
@@ -57,7 +56,7 @@ func newHeaders(b component.Builder, from *component.Type) headers {
 func varies(b component.Builder, attribute string) bool {
 	ofValue, _ := b.Reads(attribute, "value")
 	ofTime, _ := b.Reads(attribute, "now")
-	return len(ofValue)+len(ofTime) > 0
+	return len(ofValue)+len(ofTime) > 0 || b.(device.Variables).NamesVariable(attribute)
 }
 
 func (h headers) names() []string {
@@ -65,13 +64,13 @@ func (h headers) names() []string {
 }
 
 // compute returns the computed headers that are not null, or nil if the block computes none.
-func (h headers) compute(now time.Time, v component.Value) (*map[string]string, error) {
+func (h headers) compute(at device.Moment, v component.Value) (*map[string]string, error) {
 	if len(h.computed) == 0 {
 		return nil, nil
 	}
 	texts := map[string]string{}
 	for _, name := range slices.Sorted(maps.Keys(h.computed)) {
-		result, err := h.computed[name].Eval(now, v)
+		result, err := at.Eval(h.computed[name], v)
 		if err != nil {
 			return nil, err
 		}

@@ -154,8 +154,8 @@ func (e *endpoint) declare(b component.Builder, from *component.Type, title devi
 	if answers != nil {
 		answers.ComeFrom(e.recipe, e.url, e.urlSecret, e.method, e.headers.constant, e.headers.secret, e.body.contentType)
 	}
-	return (&device.Effect[call]{Actor: e, Limit: e.timeout, AtOnce: device.Parallel(b), Answers: answers, From: from, Frame: frame, Recipe: e.recipe.Sum(nil), Prepare: func(now time.Time, v component.Value) (c call, err error) {
-		if c.Path, err = path(now, v); err != nil {
+	return (&device.Effect[call]{Actor: e, Limit: e.timeout, AtOnce: device.Parallel(b), Answers: answers, From: from, Frame: frame, Recipe: e.recipe.Sum(nil), Prepare: func(at device.Moment, v component.Value) (c call, err error) {
+		if c.Path, err = path(at, v); err != nil {
 			return c, err
 		}
 		if i := slices.IndexFunc(c.Path, func(part string) bool { return part == "" || part == "." || part == ".." }); i >= 0 {
@@ -163,17 +163,17 @@ func (e *endpoint) declare(b component.Builder, from *component.Type, title devi
 		}
 		c.Query = make(map[string]string, len(names))
 		for i, name := range names {
-			if c.Query[name], err = query[i](now, v); err != nil {
+			if c.Query[name], err = query[i](at, v); err != nil {
 				return c, err
 			}
 		}
-		if c.Title, err = title(now, v); err != nil {
+		if c.Title, err = title(at, v); err != nil {
 			return c, err
 		}
-		if c.Headers, err = e.headers.compute(now, v); err != nil {
+		if c.Headers, err = e.headers.compute(at, v); err != nil {
 			return c, err
 		}
-		c.Body, err = e.body.Render(now, v)
+		c.Body, err = e.body.Render(at, v)
 		return c, err
 	}}).Declare(b)
 }

@@ -92,10 +92,10 @@ func buildOwnOut(b component.Builder) component.Processor {
 
 func (out ownOutput) Process(ctx component.Context, _ int, v component.Value) (err error) {
 	p := ownPublication{QoS: out.qos, Retain: out.retain}
-	if p.Topic, err = renderTopic(out.topic, ctx.Now(), v); err != nil {
+	if p.Topic, err = renderTopic(out.topic, device.MomentOf(ctx), v); err != nil {
 		return err
 	}
-	if p.Payload, err = out.payload.Render(ctx.Now(), v); err == nil {
+	if p.Payload, err = out.payload.Render(device.MomentOf(ctx), v); err == nil {
 		p.Payload, err = out.payload.Unwrap(p.Payload)
 	}
 	switch {

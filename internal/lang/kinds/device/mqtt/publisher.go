@@ -48,11 +48,11 @@ func BuildOut(b component.Builder) component.Processor {
 	recipe := device.RecipeOf(b)
 	topic := device.Text(b, "topic", from)
 	p.payload = device.ContentOf(b, device.ValueOr(b, "payload", from))
-	prepare := func(now time.Time, v component.Value) (order publication, err error) {
-		if order.Topic, err = renderTopic(topic, now, v); err != nil {
+	prepare := func(at device.Moment, v component.Value) (order publication, err error) {
+		if order.Topic, err = renderTopic(topic, at, v); err != nil {
 			return order, err
 		}
-		order.Payload, err = p.payload.Render(now, v)
+		order.Payload, err = p.payload.Render(at, v)
 		return order, err
 	}
 	// The broker itself repeats a retained message, to each device that subscribes, so it must be safe to repeat.
@@ -62,8 +62,8 @@ func BuildOut(b component.Builder) component.Processor {
 	}).Declare(b)
 }
 
-func renderTopic(render device.Renderer, now time.Time, v component.Value) (string, error) {
-	topic, err := render(now, v)
+func renderTopic(render device.Renderer, at device.Moment, v component.Value) (string, error) {
+	topic, err := render(at, v)
 	if err == nil && !mqtttopic.ValidTopic(topic) {
 		return "", fmt.Errorf("cannot publish to %.80q: a topic has 1 to 200 levels, and no +, #, control character or non-character", topic)
 	}

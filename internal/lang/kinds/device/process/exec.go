@@ -8,7 +8,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
@@ -43,8 +42,8 @@ func BuildExec(b component.Builder) component.Processor {
 	}
 	answers := device.NewAnswers(b, from)
 	answers.ComeFrom(recipe, c.Argv, c.SecretEnv)
-	return (&device.Effect[Invocation]{Actor: c, Limit: c.timeout, Answers: answers, From: from, Frame: c.stdin.Frame(recipe, c.Argv), Prepare: func(now time.Time, v component.Value) (order Invocation, err error) {
-		if order.Args, err = args(now, v); err != nil {
+	return (&device.Effect[Invocation]{Actor: c, Limit: c.timeout, Answers: answers, From: from, Frame: c.stdin.Frame(recipe, c.Argv), Prepare: func(at device.Moment, v component.Value) (order Invocation, err error) {
+		if order.Args, err = args(at, v); err != nil {
 			return order, err
 		}
 		if slices.ContainsFunc(order.Args, hasNUL) {
@@ -53,7 +52,7 @@ func BuildExec(b component.Builder) component.Processor {
 		if option, found := strayOption(c.Argv, options, order.Args); found {
 			return order, fmt.Errorf(`%s could take %.40q for an option; end its command with "--", or list it in options`, c.Argv[0], option)
 		}
-		order.Stdin, err = c.stdin.Render(now, v)
+		order.Stdin, err = c.stdin.Render(at, v)
 		return order, err
 	}}).Declare(b)
 }

@@ -1,0 +1,4 @@
+const {
+  usual = "2m"
+  names = ["hall", "bath"]
+}

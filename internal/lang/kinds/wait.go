@@ -1,0 +1,117 @@
+package kinds
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/expr"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
+	"github.com/hearthnet/bodyline/internal/lang/wrapped"
+)
+
+// longestWait bounds a wait that follows a variable, so that moving a timer cannot overflow.
+const longestWait = 100 * 365 * day
+
+// wait is a duration that is a constant, or else follows variables.
+type wait struct {
+	constant time.Duration
+	followed *component.Expr
+}
+
+func readWait(b component.Builder, attribute string) wait {
+	variables := b.(device.Variables)
+	if !variables.NamesVariable(attribute) {
+		return wait{constant: positive[time.Duration](b, attribute)}
+	}
+	followed, _ := variables.Follow(attribute, nil)
+	if of := followed.Type(); !of.Equal(component.DurationType) {
+		b.Fail(attribute, "this is %s, not a duration; give the variable type = duration", of)
+	}
+	return wait{followed: followed}
+}
+
+// length returns the wait as it is now.
+func (w wait) length(ctx component.Context) (time.Duration, error) {
+	if w.followed == nil {
+		return w.constant, nil
+	}
+	return w.lengthWith(device.MomentOf(ctx).Variables)
+}
+
+// lengthWith takes a negative duration for none.
+func (w wait) lengthWith(variables component.Value) (time.Duration, error) {
+	d, err := expr.Moment{Variables: variables}.Eval(w.followed)
+	return min(max(d.Duration(), 0), longestWait), err
+}
+
+// start sets a timer for the end of the wait.
+func (w wait) start(ctx component.Context, timer string) error {
+	d, err := w.length(ctx)
+	if err == nil {
+		ctx.SetTimer(timer, ctx.Now().Add(d))
+	}
+	return err
+}
+
+// growth returns how much longer the wait is than it was with the variables before.
+func (w wait) growth(ctx component.Context, before component.Value) (time.Duration, error) {
+	if w.followed == nil || before.IsNull() {
+		return 0, nil
+	}
+	is, err := w.length(ctx)
+	if err != nil {
+		return 0, err
+	}
+	was, err := w.lengthWith(before)
+	if err != nil {
+		return 0, fmt.Errorf("the waits under way keep their ends, since their length is not known: %w", err)
+	}
+	return is - was, nil
+}
+
+// endedAtOnce bounds the waits that one change of a variable ends itself. Timers end any others.
+const endedAtOnce = 100
+
+// move moves the end of every wait that is under way. Those that would be over by now end as part of the
+// change, oldest first, which gives them a place in the order of values.
+func (w wait) move(ctx component.Context, before component.Value, waker component.Waker) error {
+	by, err := w.growth(ctx, before)
+	lister, lists := wrapped.As[interface{ Timers() []string }](ctx)
+	if !lists || by == 0 {
+		return err
+	}
+	type end struct {
+		timer string
+		left  time.Duration
+	}
+	var over []end
+	for _, timer := range lister.Timers() {
+		if due, set := ctx.Timer(timer); set {
+			left := due.Sub(ctx.Now()) + by
+			if ctx.SetTimer(timer, later(ctx.Now(), max(left, 0))); left <= 0 {
+				over = append(over, end{timer, left})
+			}
+		}
+	}
+	slices.SortStableFunc(over, func(a, b end) int { return cmp.Compare(a.left, b.left) })
+	for _, ended := range over[:min(len(over), endedAtOnce)] {
+		ctx.CancelTimer(ended.timer)
+		if err := waker.Wake(ctx, ended.timer, ctx.Now()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// waiting is timed, where each timer is the end of the same wait.
+type waiting struct {
+	timed
+	wait wait
+}
+
+func (w waiting) Follow(ctx component.Context, before component.Value) error {
+	return w.wait.move(ctx, before, w)
+}

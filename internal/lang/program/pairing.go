@@ -1,0 +1,197 @@
+package program
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+// This file has the Processors by which variables reach expressions.
+
+// Follower is a Processor with a wait or a time that follows variables.
+type Follower interface {
+	// Follow is called when they have changed, or are first known. The Context's Evaluator has them, and before is the record that it had, or null.
+	Follow(ctx component.Context, before component.Value) error
+}
+
+// memory has the start of each variable, which stands in until that has emitted.
+// What it has heard is a record of slots, each a list of at most one value, or null if it has heard nothing.
+type memory []value.Value
+
+func memoryOf(reads []reading) (starts memory) {
+	for _, r := range reads {
+		starts = append(starts, r.start)
+	}
+	return starts
+}
+
+// current returns the record of the variables.
+func (m memory) current(heard value.Value) value.Value {
+	variables := slices.Clone(m)
+	for i, slot := range heard.Items() {
+		if slot.Len() > 0 {
+			variables[i] = slot.Index(0)
+		}
+	}
+	return value.Record(variables...)
+}
+
+// with returns the slots after variable number i has emitted v.
+func (m memory) with(heard value.Value, i int, v value.Value) value.Value {
+	slots := m.slots(heard)
+	slots[i] = value.List(v)
+	return value.Record(slots...)
+}
+
+func (m memory) slots(heard value.Value) []value.Value {
+	slots := slices.Repeat([]value.Value{value.List()}, len(m))
+	copy(slots, heard.Items())
+	return slots
+}
+
+// pairer adds the variables to each value. For a Follower it also emits them without a value when they change.
+type pairer struct {
+	memory
+	// Its inputs are so many sources of values, and then the variables.
+	sources   int
+	announces bool
+}
+
+func (p pairer) Process(ctx component.Context, input int, v component.Value) error {
+	heard := loadOrNull(ctx)
+	before := p.current(heard)
+	if input < p.sources {
+		ctx.Emit(0, value.Record(value.List(), value.List(v), before))
+		return nil
+	}
+	heard = p.with(heard, input-p.sources, v)
+	if ctx.Store("", heard); p.announces && !p.current(heard).Equal(before) {
+		ctx.Emit(0, value.Record(value.List(before), value.List(), p.current(heard)))
+	}
+	return nil
+}
+
+func loadOrNull(ctx component.Context) value.Value {
+	if state, found := ctx.Load(""); found {
+		return state
+	}
+	return value.Null()
+}
+
+type announcingPairer struct{ pairer }
+
+func (p announcingPairer) Begin(ctx component.Context) error {
+	ctx.Emit(0, value.Record(value.List(), value.List(), p.current(loadOrNull(ctx))))
+	return nil
+}
+
+// unpair gives a block what its pairer has emitted.
+func unpair(ctx component.Context, block component.Processor, pair value.Value) error {
+	before, v, seeing := pair.Index(0), pair.Index(1), withVariables{ctx, pair.Index(2)}
+	defer seeing.forget()
+	if v.Len() > 0 {
+		return block.Process(seeing, 0, v.Index(0))
+	}
+	follower, follows := block.(Follower)
+	switch {
+	case !follows: // An edit has made its wait a constant.
+		return nil
+	case before.Len() == 0:
+		return follower.Follow(seeing, value.Null())
+	}
+	return follower.Follow(seeing, before.Index(0))
+}
+
+// withVariables is a Context whose expressions see variables.
+type withVariables struct {
+	component.Context
+	variables value.Value
+}
+
+func (c withVariables) Evaluator() *component.Evaluator {
+	evaluator := c.Context.Evaluator()
+	evaluator.Variables = c.variables
+	return evaluator
+}
+
+func (c withVariables) Variables() value.Value { return c.variables }
+
+// forget ends the call, since the next component may get the same Evaluator.
+func (c withVariables) forget() { c.Context.Evaluator().Variables = value.Null() }
+
+func (c withVariables) Unwrap() component.Context { return c.Context }
+
+type followingClock interface {
+	Follower
+	component.Beginner
+	component.Waker
+}
+
+// remembering runs a clock whose only inputs are its variables. Its state is a list of the clock's own, and the slots.
+type remembering struct {
+	memory
+	clock followingClock
+	// stores is set if the clock has state from its Begin on.
+	stores bool
+}
+
+type rememberingDates struct{ remembering }
+
+func (rememberingDates) KeepsDates() {}
+
+func (r remembering) open(ctx component.Context) *beside {
+	c := &beside{own: value.List(), heard: value.Record(r.slots(value.Null())...)}
+	if state, found := ctx.Load(""); found {
+		c.own, c.heard = state.Index(0), state.Index(1)
+	}
+	c.withVariables = withVariables{ctx, r.current(c.heard)}
+	return c
+}
+
+func (r remembering) Begin(ctx component.Context) error {
+	c := r.open(ctx)
+	defer c.forget()
+	return r.clock.Begin(c)
+}
+
+func (r remembering) Wake(ctx component.Context, name string, due time.Time) error {
+	c := r.open(ctx)
+	defer c.forget()
+	return r.clock.Wake(c, name, due)
+}
+
+// Process fails, and so keeps the variable as it was, if the clock cannot use the new value.
+func (r remembering) Process(ctx component.Context, input int, v component.Value) error {
+	c := r.open(ctx)
+	defer c.forget()
+	before := c.variables
+	c.heard = r.with(c.heard, input, v)
+	c.variables = r.current(c.heard)
+	// A deploy gives it the variables before its Begin, and nobody hears what it emits meanwhile.
+	if c.save(); c.variables.Equal(before) || r.stores && c.own.Len() == 0 {
+		return nil
+	}
+	return r.clock.Follow(c, before)
+}
+
+// beside is the Context of a clock whose state is kept beside its variables.
+type beside struct {
+	withVariables
+	own, heard value.Value
+}
+
+func (c *beside) save() { c.Context.Store("", value.Record(c.own, c.heard)) }
+
+func (c *beside) Load(string) (value.Value, bool) {
+	if c.own.Len() == 0 {
+		return value.Value{}, false
+	}
+	return c.own.Index(0), true
+}
+
+func (c *beside) Store(_ string, v value.Value) {
+	c.own = value.List(v)
+	c.save()
+}
