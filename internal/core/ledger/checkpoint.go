@@ -36,6 +36,7 @@ type storedMetadata struct {
 	Metadata *judge.Metadata `json:"books"`
 	Stocks   []stock         `json:"stocks"`
 	Broker   brokerBytes     `json:"broker,omitzero"`
+	Paged    paging          `json:"paged,omitempty"`
 }
 
 // Open loads the checkpoint in one area of state.
@@ -71,6 +72,7 @@ func OpenUpTo(newest version.Number, state disk.Reader, area byte) (*Ledger, err
 	}
 	// The copies are without the room that decoding left to grow in.
 	l.Metadata, l.stocks, l.broker = l.Clone(savedShelf{l}), slices.Clone(stored.Stocks), stored.Broker
+	l.paged, l.next = stored.Paged, stored.Paged
 	l.Index, l.Term, l.heard = stored.Index, stored.Term, make([][]byte, len(l.stocks))
 	for stream := range l.stocks {
 		l.heard[stream], l.stocks[stream].Heard = l.stocks[stream].Heard, nil
@@ -113,7 +115,7 @@ type streamChange struct {
 	hasOrigins     bool
 }
 
-// Unstored is about how many bytes a checkpoint would write now. Held is quicker, but also counts each
+// Unstored is about how many bytes a checkpoint would write now, besides Rewritten. Held is quicker, but also counts each
 // earlier value of a key, and the values that are kept only for watchers.
 func (l *Ledger) Unstored() (total int) {
 	l.file()
@@ -135,6 +137,7 @@ func (l *Ledger) Unstored() (total int) {
 func (l *Ledger) BeginCheckpoint() *Checkpoint {
 	l.file()
 	parcels, unused := l.stowParcels(), l.beginDropping()
+	l.next, _ = l.choosePages()
 	l.turnOver()
 	c := &Checkpoint{Index: l.Index, Term: l.Term, keys: l.keys, parcels: parcels, dropped: l.dropped, unused: unused, implied: l.Implied}
 	l.dropped = nil
@@ -153,14 +156,18 @@ func (l *Ledger) BeginCheckpoint() *Checkpoint {
 			c.streams = append(c.streams, change)
 		}
 	}
-	c.metadata = wire.MustJSON(storedMetadata{Format: max(version.Oldest, l.View.Version), Index: l.Index, Term: l.Term, Metadata: &l.Metadata, Stocks: stocks, Broker: l.broker})
+	c.metadata = wire.MustJSON(storedMetadata{Format: max(version.Oldest, l.View.Version), Index: l.Index, Term: l.Term, Metadata: &l.Metadata, Stocks: stocks, Broker: l.broker, Paged: l.next})
 	return c
 }
 
 // Write stores the checkpoint atomically. It may run on any goroutine.
 func (c *Checkpoint) Write(state disk.State) error {
 	k := &c.keys
-	changes := append(k.changes(k.flushing), c.parcels...)
+	changes, err := k.changes(state)
+	if err != nil {
+		return err
+	}
+	changes = append(changes, c.parcels...)
 	for _, stream := range c.streams {
 		deletions, err := c.deletions(state, stream)
 		if err != nil {
@@ -241,6 +248,7 @@ func (c *Checkpoint) storeChunk(changes []disk.Change, s streamChange, chunk rec
 // EndCheckpoint follows a successful Write.
 func (l *Ledger) EndCheckpoint(c *Checkpoint) {
 	l.flushing, l.Implied = overlay{}, l.Implied-c.implied
+	l.paged, l.read = l.next, nil
 	l.endDropping(c.unused)
 	written := make(map[uint64]streamChange, len(c.streams))
 	for _, change := range c.streams {

@@ -18,6 +18,7 @@ const (
 	historyKeys  = 'h' // by height
 	termKeys     = 'e' // by ended term
 	stateKeys    = 's' // by account, then key
+	pageKeys     = 'g' // by account, in place of its stateKeys
 	timerKeys    = 't' // by account, then name
 	chunkKeys    = 'c' // by flow, then last sequence number
 	doubtKeys    = 'd' // by flow, then sequence number
@@ -35,6 +36,9 @@ type folder struct {
 	id   uint64
 }
 
+// folderBytes of each stored key name its area and folder.
+const folderBytes = 10
+
 func numberKey(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
 
 // keys is a Ledger's stored keys, under the changes that are not yet in a checkpoint.
@@ -44,12 +48,13 @@ type keys struct {
 	area byte
 	// fresh is what changed since the last checkpoint began, and flushing what that one is writing.
 	fresh, flushing overlay
+	pages
 	// err is the first failed read. The Ledger is unusable after it.
 	err error
 }
 
 func (k *keys) path(f folder, key []byte) []byte {
-	path := append(make([]byte, 0, 10+len(key)), k.area, f.kind)
+	path := append(make([]byte, 0, folderBytes+len(key)), k.area, f.kind)
 	return append(binary.BigEndian.AppendUint64(path, f.id), key...)
 }
 
@@ -71,9 +76,7 @@ func (k *keys) get(f folder, key []byte) []byte {
 			return append([]byte(nil), value...)
 		}
 	}
-	value, err := k.state.Get(k.path(f, key))
-	k.fail(err)
-	return value
+	return k.getStored(f, key)
 }
 
 // Pair is a key and its value.
@@ -90,24 +93,24 @@ func (k *keys) first(f folder, n int) []Pair {
 
 // page returns a copy of a folder's pairs from a key on, until it has n or so many bytes. It reports whether more may follow.
 func (k *keys) page(f folder, from []byte, n, maxBytes int) (pairs []Pair, more bool) {
-	fresh, flushing, prefix, size := k.fresh.changed(f), k.flushing.changed(f), len(k.path(f, nil)), 0
+	fresh, flushing, size := k.fresh.changed(f), k.flushing.changed(f), 0
 	var last []byte
 	present := 0
-	k.fail(k.state.Scan(k.path(f, from), k.end(f), func(key, value []byte) bool {
-		newer, changed := fresh[string(key[prefix:])]
+	k.scanStored(f, from, func(key, value []byte) bool {
+		newer, changed := fresh[string(key)]
 		if !changed {
-			newer, changed = flushing[string(key[prefix:])]
+			newer, changed = flushing[string(key)]
 		}
 		if !changed {
-			pairs = append(pairs, Pair{key[prefix:], value}.clone())
+			pairs = append(pairs, Pair{key, value}.clone())
 		} else if value = newer; len(value) == 0 {
 			return true
 		}
-		if present, size = present+1, size+len(key)-prefix+len(value); present >= n || size >= maxBytes {
-			last, more = bytes.Clone(key[prefix:]), true
+		if present, size = present+1, size+len(key)+len(value); present >= n || size >= maxBytes {
+			last, more = bytes.Clone(key), true
 		}
 		return !more
-	}))
+	})
 	// Changes are in no order, so the first n are sifted out of them. Once there are more, nothing after last counts.
 	sift := func() {
 		if slices.SortFunc(pairs, func(a, b Pair) int { return bytes.Compare(a.Key, b.Key) }); len(pairs) > n {
@@ -152,10 +155,11 @@ func (l *Ledger) StateFrom(c int, key []byte, n, maxBytes int) []Pair {
 	return pairs
 }
 
-// changes lists an overlay as writes, in order of key.
-func (k *keys) changes(layer overlay) []disk.Change {
-	var changes []disk.Change
-	for number, changed := range layer.all() {
+// changes lists the writes that bring the stored keys up to the end of flushing, in order of key.
+func (k *keys) changes(state disk.Reader) ([]disk.Change, error) {
+	all := k.flushing.all()
+	changes, err := k.appendPages(nil, state, all)
+	for number, changed := range all {
 		for key, value := range changed {
 			change := disk.Change{Key: k.path(folderOf(number), []byte(key))}
 			if len(value) > 0 {
@@ -165,7 +169,7 @@ func (k *keys) changes(layer overlay) []disk.Change {
 		}
 	}
 	slices.SortFunc(changes, func(a, b disk.Change) int { return bytes.Compare(a.Key, b.Key) })
-	return changes
+	return changes, err
 }
 
 func (k *keys) fail(err error) {

@@ -214,7 +214,7 @@ func TestADeployDiscardsOnlyWhatTheOwnerNames(t *testing.T) {
 	want(t, r.values(r.Graph.Nodes[in].Inbox), "b")
 	want(t, r.values(r.Graph.Outbox("lamp")), "a")
 	for key := range r.disk {
-		if key[1] == stateKeys {
+		if key[1] == stateKeys || key[1] == pageKeys {
 			t.Fatalf("the discarded key %q is still stored", key)
 		}
 	}

@@ -84,6 +84,19 @@ func (o *overlay) all() (latest changedKeys) {
 	return latest
 }
 
+// changedStates returns the accounts whose state has changed, without looking at any key.
+func (o *overlay) changedStates() map[uint64]bool {
+	accounts := map[uint64]bool{}
+	for _, block := range o.blocks {
+		for r := wire.NewReader(block); r.More(); r.Bytes() {
+			if f := folderOf(r.Uint()); f.kind == stateKeys {
+				accounts[f.id] = true
+			}
+		}
+	}
+	return accounts
+}
+
 // index takes in runs. With stepsOnly it leaves out those that write has indexed, or an old one would hide a newer.
 func (c *changedKeys) index(runs []byte, stepsOnly bool) {
 	for r := wire.NewReader(runs); r.More(); {

@@ -172,11 +172,11 @@ func (r *Replica) pollCheckpoint(now time.Duration) (next time.Duration) {
 		return r.checkpointDue
 	}
 	// What waits in memory is safe in the log, and once it has been read the checkpoint will be small.
-	if fits := func(bytes int) bool { return credit.StateFits(r.scaled(int64(bytes)), r.room.free) }; !fits(r.ledger.Held()) {
+	if pages := r.ledger.Rewritten(); !r.fits(pages + r.ledger.Held()) {
 		if now < r.unfitUntil {
 			return r.unfitUntil
 		}
-		if r.ledger.Tidy(); !fits(r.ledger.Unstored()) {
+		if r.ledger.Tidy(); !r.fits(pages + r.ledger.Unstored()) {
 			r.checkpointDue, r.unfitUntil = now+crampedDelay, now+crampedDelay
 			r.backUpFromLog()
 			return r.checkpointDue
@@ -202,6 +202,8 @@ func (r *Replica) pollCheckpoint(now time.Duration) (next time.Duration) {
 	})
 	return never
 }
+
+func (r *Replica) fits(bytes int) bool { return credit.StateFits(r.scaled(int64(bytes)), r.room.free) }
 
 // LagBytes is how far a holder may fall behind before senders wait for it. Three times as much log is kept, for what is under way by then.
 const LagBytes = 16 << 20
