@@ -46,7 +46,9 @@ type consensus struct {
 	probeDue time.Duration
 	thrift   thrift
 	replays  []*catchUp
-	checks   leadChecks
+	// shortcuts lists the followers that have been offered a snapshot since they last kept up.
+	shortcuts []uint64
+	checks    leadChecks
 }
 
 // Start joins Raft. The replica must be Sound, and its boot synced.
@@ -159,7 +161,7 @@ func (r *Replica) noteRole() {
 	}
 	if leading != r.leading {
 		r.leading, r.commits = leading, nil
-		r.thrift, r.replays, r.checks = thrift{}, nil, leadChecks{}
+		r.thrift, r.replays, r.shortcuts, r.checks = thrift{}, nil, nil, leadChecks{}
 		r.closeOutgoing()
 	}
 }
@@ -264,7 +266,7 @@ func (r *Replica) pollConsensus(now time.Duration) (next time.Duration) {
 	r.sendReplays()
 	needed, behind, probing := r.ledger.Index, false, false
 	r.Progress(func(replicaID, match uint64, flowing bool) {
-		if replicaID != r.meta.replicaID && r.Owner.Reaches(replicaID) {
+		if r.noteCaughtUp(replicaID, match); replicaID != r.meta.replicaID && r.Owner.Reaches(replicaID) {
 			needed, behind, probing = min(needed, match), behind || match < r.log.last(), probing || !flowing
 		}
 	})

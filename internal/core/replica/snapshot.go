@@ -82,6 +82,9 @@ func (r *Replica) beginSnapshot(replicaID uint64) {
 		r.node.ReportSnapshot(replicaID, raft.SnapshotFailure)
 		return
 	}
+	if !slices.Contains(r.shortcuts, replicaID) {
+		r.shortcuts = append(r.shortcuts, replicaID)
+	}
 	r.lastSnapshot++
 	next := &attempt{id: r.lastSnapshot}
 	if out := r.snapshotTo(replicaID); out != nil && out.broken() {

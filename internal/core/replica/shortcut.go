@@ -1,0 +1,45 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// A follower that comes back gets a snapshot if that is smaller than the log that it has missed. A checkpoint would
+// trim that log anyway, so the follower is only spared having come back before the next one.
+//
+// It is offered one such snapshot until it has caught up, or it could copy for ever while the log outgrows the state.
+
+// Entries makes Raft send such a snapshot, by saying that the log is gone.
+func (s storage) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
+	if s.replica.takesShortcut(lo) {
+		return nil, raft.ErrCompacted
+	}
+	return s.log.Entries(lo, hi, maxBytes)
+}
+
+// takesShortcut reports whether Raft wants entries from next on for a follower that is better sent a snapshot.
+// Entries that have been applied are wanted for nothing but followers.
+func (r *Replica) takesShortcut(next uint64) (takes bool) {
+	// On a disk that is short of room, the checkpoint for a snapshot may not fit.
+	if r.leading == 0 || next > r.ledger.Index || r.log.bytesAfter(next-1) <= int64(r.ChunkBytes) || r.held || r.cramped {
+		return false
+	}
+	all := true
+	r.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if progress.Next == next && r.Owner.Reaches(replicaID) { // Raft does not say which of them it asks for
+			takes, all = true, all && progress.State == tracker.StateProbe && !slices.Contains(r.shortcuts, replicaID) && r.commitsWithout(replicaID)
+		}
+	})
+	return takes && all && next <= r.WorthReplaying()
+}
+
+// noteCaughtUp lets a follower have another shortcut.
+func (r *Replica) noteCaughtUp(replicaID, match uint64) {
+	if at := slices.Index(r.shortcuts, replicaID); at >= 0 && r.log.bytesAfter(match) <= int64(r.ChunkBytes) {
+		r.shortcuts = slices.Delete(r.shortcuts, at, at+1)
+	}
+}
