@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -37,9 +38,16 @@ func (m *machine) willReplayAPlan() bool {
 		m.must(json.Unmarshal(record.Value, &stored))
 		return stored.Books.View.Plan.Epoch >= m.newest.Plan.Epoch
 	}
-	sum := []byte(`"sum":`)
+	// It can hear of the plan while its log is still behind, and then a copy of the state takes the place of that log.
+	holds := func(e disk.Entry) bool {
+		entry, err := record.UnpackEntry(e.Data)
+		if err != nil || entry == nil {
+			entry = e.Data
+		}
+		return bytes.Contains(entry, []byte(`"sum":`)) && bytes.Contains(entry, fmt.Appendf(nil, `"epoch":%d,`, m.newest.Plan.Epoch))
+	}
 	return !slices.ContainsFunc(m.checkpoints(), covers) && m.process.member.View().Height == m.newest.Height &&
-		slices.ContainsFunc(m.drive.entries, func(e disk.Entry) bool { return bytes.Contains(e.Data, sum) })
+		slices.ContainsFunc(m.drive.entries, holds)
 }
 
 // skew kills holders, and gives them another state than their logs add up to, as a fault in the ledger would.
