@@ -48,10 +48,12 @@ type link struct {
 	restUntil, dispatchFrom time.Duration
 	// floodUntil is when the last large wave stops counting.
 	floodUntil time.Duration
-	lastID     uint64
-	calls      map[uint64]func(protocol.Reply)
-	flights    flights
-	follows    map[uint64]*Receiver
+	// holding is set while new values are held back.
+	holding bool
+	lastID  uint64
+	calls   map[uint64]func(protocol.Reply)
+	flights flights
+	follows map[uint64]*Receiver
 }
 
 // connect opens a link and waits for the host's hello.

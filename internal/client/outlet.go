@@ -50,13 +50,18 @@ func (s *Sender) stir(soon bool) {
 	}
 }
 
-func (s *Sender) transmit(*link) { s.pipeline.Transmit(outlet{s}) }
+func (s *Sender) transmit(*link) {
+	s.pipeline.Transmit(outlet{s})
+	s.behind = s.pipeline.Due()
+}
 
 func (s *Sender) answer(attempt uint64, receipt *service.Receipt) {
 	if receipt.Err != nil {
+		s.behind = true
 		s.named = false // The host may have forgotten it.
 	}
-	if s.pipeline.Answer(attempt, receipt); s.pipeline.Due() && !s.queued {
+	receipt.Credit.Crowded = s.client.link != nil && s.client.link.hello.Hold > 0
+	if s.pipeline.Answer(attempt, receipt); s.pipeline.Due() && (!s.queued || s.behind && s.client.holding()) {
 		s.client.schedule(s)
 	}
 }
@@ -73,7 +78,7 @@ func (s *Sender) tend(time.Time) bool {
 	}
 	again := s.pipeline.Tend(c.refusal)
 	s.room.Broadcast() // A Send that waits may now be refused, or overdue.
-	if s.tended = true; s.pipeline.Due() {
+	if s.tended = true; s.pipeline.Due() && !(s.queued && s.held()) {
 		c.schedule(s)
 	}
 	return again

@@ -95,6 +95,8 @@ type Sender struct {
 	// Client.mu guards the rest. marked and queued are set while it is in Client.due and Client.queued,
 	// and named once this link's host has been told its type.
 	marked, queued, named, closed, tended bool
+	// behind is set if its last turn left something to send.
+	behind bool
 	// announced is the newest value whose outcome was given. room is signalled when that moves.
 	announced uint64
 	room      sync.Cond
@@ -201,7 +203,7 @@ func (s *Sender) send(count int, soon bool, encode encoder, spell speller) (firs
 		if taken += s.add(scratch, ends[:n+1], flaw, func(i int) ([]byte, error) { return spell(taken + i) }); taken == count {
 			s.pipeline.Served()
 		}
-		s.stir(soon)
+		s.stir(soon && !s.held())
 		unattended := s.closed || c.refusal == ErrClosed
 		c.mu.Unlock()
 		if unattended {

@@ -21,12 +21,7 @@ func (c *Client) now() time.Duration { return time.Since(c.origin) }
 // long it is until another wave may leave: until then, values can as well wait with the caller.
 func (c *Client) Dispatch() time.Duration {
 	c.mu.Lock()
-	for _, s := range c.queued {
-		s.queued = false
-		c.enlist(s)
-	}
-	clear(c.queued)
-	c.queued = c.queued[:0]
+	c.enlistQueued()
 	l := c.link
 	if l == nil {
 		c.mu.Unlock()
@@ -143,6 +138,7 @@ func (l *link) gather() {
 	// A value sent alone never waits. Others leave on a grid of the calendar clock, so that a host gets
 	// the waves of many clients together, and a process with many clients wakes once for all.
 	if gap := l.hello.Gap; gap > 0 && l.flights.count > max(before, 1) {
+		l.beginHold()
 		at := time.Now()
 		if now := at.Sub(c.origin); l.wave.Len() >= floodBytes {
 			l.floodUntil, gap = now+timing.QueueTime, floodGap

@@ -48,11 +48,27 @@ func (h *Host) Loop() *loop.Loop { return h.loop }
 // Loop is that of the Body's host.
 func (b *Body) Loop() *loop.Loop { return b.host.loop }
 
-// WaveGap is how far apart this host wants a client's waves of values.
-func (h *Host) WaveGap() time.Duration {
+// WaveGap is how far apart this host wants a client's writes, and how long it wants new values gathered.
+func (h *Host) WaveGap() (gap, hold time.Duration) {
 	h.waves.Lock()
 	defer h.waves.Unlock()
-	return h.waves.Gap(now(), h.loop.Worked())
+	at := now()
+	return h.waves.Gap(at, h.loop.Worked()), h.waves.Hold(at, h.busy.Load())
+}
+
+// WaveAnswered takes how much longer a client's wave took than the quickest.
+func (h *Host) WaveAnswered(queued time.Duration) {
+	h.waves.Lock()
+	defer h.waves.Unlock()
+	h.waves.Answered(queued)
+}
+
+// crowded reports whether the host's Bodies queue behind each other, or behind those of other hosts on its machine.
+func (h *Host) crowded(starved bool) bool {
+	h.waves.Lock()
+	defer h.waves.Unlock()
+	at := now()
+	return h.waves.Hold(at, h.busy.Load()) > 0 || starved && h.waves.Shared(at)
 }
 
 func (w *worker) post(l *MemberRun, e schedule.Event) {

@@ -68,6 +68,8 @@ type Hello struct {
 	Planned []string `json:"planned,omitempty"`
 	// Gap is the least time that a streaming client should leave between its writes.
 	Gap time.Duration `json:"gap"`
+	// Hold, if set, is how long it should gather new values, since the host's machine is full.
+	Hold time.Duration `json:"hold,omitempty"`
 }
 
 // Call is a request on the stream connection. Exactly one field is set, and each is safe to repeat.

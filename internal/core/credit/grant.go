@@ -23,6 +23,8 @@ type Grant struct {
 	Times, Plus, Most int
 	// Quickest is the host's quickest answer under its present leader, in milliseconds.
 	Quickest int
+	// Crowded is that of the host's Path. It does not travel with a Grant: the sender knows it from the host's greeting.
+	Crowded bool
 }
 
 // Exactly grants this weight, whatever was answered.
@@ -32,7 +34,10 @@ func Exactly(weight int) Grant { return Grant{Plus: weight, Most: weight} }
 // than the work that follows, so only a very quick answer more than doubles it. An equal part comes on top, or one that had
 // little in a queue that all share would never get more.
 func (w *Window) Grant(took time.Duration) Grant {
-	return Grant{min(w.stretch(took), max(2*whole, within(timing.QueueTime/8, took, whole))), LeastGrant, max(2*w.Size(), ample), int(w.base.Milliseconds())}
+	return Grant{
+		Times: min(w.stretch(took), max(2*whole, within(timing.QueueTime/8, took, whole))),
+		Plus:  LeastGrant, Most: max(2*w.Size(), ample), Quickest: int(w.base.Milliseconds()),
+	}
 }
 
 // stretch is by how much, in wholes, a sender's queue may grow.
@@ -53,7 +58,7 @@ func (s *Granted) Size() int { return cmp.Or(s.size, FirstGrant) }
 // Take applies the Grant of an answer that took so long, to a batch that left with ahead unanswered. A timely one
 // hardly lowers the credit, which would otherwise follow each lull of a sender whose values come in bursts.
 func (s *Granted) Take(g Grant, ahead int, took time.Duration) {
-	if g == (Grant{}) {
+	if s.own.Crowded, g.Crowded = g.Crowded, false; g == (Grant{}) {
 		return
 	}
 	if g.Times > 0 { // a refusal may come far sooner than any receipt

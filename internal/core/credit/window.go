@@ -16,6 +16,8 @@ const (
 	ample, brisk = 2 << 20, 192 << 10
 	// An answer takes at most farTrips round trips: two to a leader beyond a relay, and two for its commit.
 	farTrips = 4
+	// crowdTime is how much longer an answer may take on a crowded host.
+	crowdTime = timing.QueueTime * 3 / 2
 	// A value costs time and memory beyond its bytes, and so does the record of a batch.
 	valueWeight, batchWeight = 32, 128
 	// Values over largeBytes are fetched at their receivers' pace, and so count as largeWeight.
@@ -38,6 +40,8 @@ type Path struct {
 	Commit time.Duration
 	// Alone is set while a flood has the Body to itself. Otherwise small values wait behind all that is in a window.
 	Alone bool
+	// Crowded is set while the host's Bodies all queue for its machine. That queue is not this window's, and a narrower one would not end it.
+	Crowded bool
 }
 
 // Widest is the part of a Body's room for unsaved bytes that a runner may fill on this path. The leader holds each
@@ -70,7 +74,11 @@ func (w *Window) least() int { return floor * int(1+farTrips*w.Distance/timing.Q
 
 // horizon leaves room for a short queue, however far away the other end is.
 func (w *Window) horizon() time.Duration {
-	return timing.QueueTime + w.base + w.base/4 + w.Precedence
+	horizon := timing.QueueTime + w.base + w.base/4 + w.Precedence
+	if w.Crowded {
+		horizon += crowdTime
+	}
+	return horizon
 }
 
 // Timely reports whether an answer came within the horizon.

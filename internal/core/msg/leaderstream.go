@@ -170,6 +170,8 @@ type Condition struct {
 	CallBytes int64 `json:"-"`
 	// Starved says that something other than its own work holds the host up.
 	Starved bool `json:"-"`
+	// Crowded says that its many Bodies all queue for a full machine or disk.
+	Crowded bool `json:"-"`
 	// Calendar is what it knows of its time service.
 	Calendar Calendar `json:"-"`
 	// Outside says that it needs a relay to reach a majority, so that whatever it did would stop with the relay.

@@ -174,6 +174,9 @@ func (w *Worker) Round() (err error) {
 	return nil
 }
 
+// A crowded host is kept waiting in the middle of many a round, which must not pass for dear values: each cut costs a step.
+const crowdedSlices = 4
+
 // run has the runner take on what fits the member's slice of the loop.
 func (w *Worker) run() {
 	env, now := w.member.Env, w.clock.Latest()
@@ -181,6 +184,9 @@ func (w *Worker) run() {
 		return
 	}
 	before, slice := env.Turn()
+	if w.member.Condition.Crowded {
+		slice *= crowdedSlices
+	}
 	w.runner.Intake = w.intake.Size()
 	env.Called(w.runner.Round(now))
 	after, _ := env.Turn()

@@ -15,6 +15,7 @@ const loadTime = 250 * time.Millisecond
 // Waves decides how far apart a host wants its clients' waves of values. Much of a wave's cost is the
 // same however many values it has, so a host that is busy, for whatever reason, asks for fewer.
 type Waves struct {
+	Crowd
 	gear int
 	// worked is the host's total at the start of this measurement.
 	began, worked time.Duration

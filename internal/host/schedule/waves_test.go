@@ -23,3 +23,35 @@ func TestWavesSpreadWithLoadAndSettle(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAHostWhoseManyBodiesQueueHoldsValues(t *testing.T) {
+	const ms = time.Millisecond
+	var c Crowd
+	var at time.Duration
+	for i, step := range []struct {
+		busy       int64
+		queued     []time.Duration
+		span, want time.Duration
+	}{
+		{1, []time.Duration{500 * ms}, 3 * time.Second, 0},          // one Body's flood
+		{20, []time.Duration{500 * ms, ms, ms}, 3 * time.Second, 0}, // a few Bodies' trouble
+		{20, []time.Duration{80 * ms, 80 * ms, ms}, time.Second, longestHold},
+		{0, []time.Duration{40 * ms}, 4 * time.Second, longestHold}, // holds make Bodies look less busy
+		{20, []time.Duration{40 * ms}, time.Minute, longestHold},
+		{20, []time.Duration{10 * ms}, 3 * time.Second, longestHold - holdStep},
+		{20, nil, 4 * time.Second, 0},
+		{20, []time.Duration{80 * ms}, time.Second, longestHold},
+		{1, []time.Duration{80 * ms}, 6 * time.Second, 0},
+	} {
+		var hold time.Duration
+		for end := at + step.span; at < end; at += 10 * ms {
+			for _, queued := range step.queued {
+				c.Answered(queued)
+			}
+			hold = c.Hold(at, step.busy)
+		}
+		if hold != step.want {
+			t.Fatalf("step %d ends with a hold of %v, not %v", i, hold, step.want)
+		}
+	}
+}

@@ -14,11 +14,11 @@ const reviewEvery = 100 * time.Millisecond
 
 // standing is what a Hello is made from.
 type standing struct {
-	height   uint64
-	leader   view.MemberID
-	majority bool
-	reason   string
-	gap      time.Duration
+	height    uint64
+	leader    view.MemberID
+	majority  bool
+	reason    string
+	gap, hold time.Duration
 }
 
 // beat waits for the Body's loop only if that is stuck, so that the client then leaves.
@@ -47,7 +47,8 @@ func (s *session) reviewIfDue(m *body.Member) {
 // review sends a new Hello if the last no longer holds.
 func (s *session) review(m *body.Member) {
 	status := m.Status()
-	now := standing{status.View.Height, status.Leader, status.Majority, status.Reason, s.grant.Body.Host().WaveGap()}
+	now := standing{height: status.View.Height, leader: status.Leader, majority: status.Majority, reason: status.Reason}
+	now.gap, now.hold = s.grant.Body.Host().WaveGap()
 	if now != s.told {
 		s.emit(0, func(out *protocol.Buffer) {
 			out.JSON(protocol.KindHello, 0, s.hello(status))
@@ -68,8 +69,9 @@ func (s *session) hello(status body.Status) protocol.Hello {
 	view := status.View
 	hello := protocol.Hello{
 		Body: view.Body, Host: access.NameOf(view, status.Self.Member), Leader: access.NameOf(view, status.Leader),
-		Majority: status.Majority, Reason: status.Reason, Gap: s.grant.Body.Host().WaveGap(),
+		Majority: status.Majority, Reason: status.Reason,
 	}
+	hello.Gap, hello.Hold = s.grant.Body.Host().WaveGap()
 	if s.roaming {
 		hello.Members = protocol.Contacts(view)
 		for _, host := range view.Plan.Hosts {

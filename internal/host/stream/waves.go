@@ -2,6 +2,7 @@ package stream
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
@@ -20,6 +21,8 @@ var connections atomic.Uint32
 type run struct {
 	session *session
 	first   uint64
+	// came is when it was gathered, unless it is a repeat.
+	came time.Time
 	// left batches are unanswered, and weight is what the session owes for them.
 	left, weight int
 	// release, unless nil, is called after the last answer.
@@ -56,7 +59,9 @@ func (r *run) gather(sends []byte, kind protocol.Kind) {
 	if s := r.session; r.left > 0 {
 		// A large batch has had its turn at the intake. It may take long to save, and the connection must be read meanwhile.
 		r.weight = min(len(sends), protocol.LargeBytes) + r.left*batchWeight
-		s.owe(r.weight)
+		if s.owe(r.weight); kind != protocol.KindResend {
+			r.came = time.Now()
+		}
 		s.gathered = append(s.gathered, request{wave: body.Wave{Sends: sends, Retry: kind == protocol.KindResend, From: s.number, By: s.caller}, run: r})
 	}
 }
@@ -65,6 +70,9 @@ func (r *run) answered(at, count int, receipt body.Receipt) {
 	share := int(int64(r.weight) * int64(count) / int64(r.left))
 	if r.left, r.weight = r.left-count, r.weight-share; r.left == 0 && r.release != nil {
 		r.release()
+	}
+	if r.left == 0 && receipt.Err == nil && !r.came.IsZero() {
+		r.session.grant.Body.Host().WaveAnswered(time.Since(r.came) - time.Duration(receipt.Credit.Quickest)*time.Millisecond)
 	}
 	r.session.emit(share, func(out *protocol.Buffer) { out.Receipt(r.first+uint64(at), count, receipt) })
 }

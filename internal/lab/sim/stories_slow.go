@@ -34,10 +34,11 @@ func (w *world) stutter(m *machine) heal {
 		w.after(spell+w.between(ms, 20*ms), hold)
 	}
 	hold()
-	m.amend(func(c *msg.Condition) { c.Starved = true })
+	crowded := w.random.IntN(2) == 0
+	m.amend(func(c *msg.Condition) { c.Starved, c.Crowded = true, crowded })
 	return func() {
 		over = true
-		m.amend(func(c *msg.Condition) { c.Starved = false })
+		m.amend(func(c *msg.Condition) { c.Starved, c.Crowded = false, false })
 	}
 }
 

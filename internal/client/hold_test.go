@@ -1,0 +1,63 @@
+package client
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/credit"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/service"
+)
+
+// duringAHold plays a script that begins as two senders have each had a value saved, in one wave.
+func duringAHold(t *testing.T, script func(s *stage, h *actor, sender watchedSender)) {
+	play(t, func(s *stage) {
+		h := s.host("a", true)
+		one, other := h.sender(SenderOptions{}, record.Sender{ID: 7}), h.sender(SenderOptions{}, record.Sender{ID: 8})
+		h.say(func(out *protocol.Buffer) {
+			out.JSON(protocol.KindHello, 0, protocol.Hello{Host: "a", Leader: "a", Majority: true, Gap: 2 * time.Millisecond, Hold: 300 * time.Millisecond})
+		})
+		synctest.Wait()
+		Queue(one.Sender, []int{1})
+		Queue(other.Sender, []int{1})
+		s.client.Dispatch()
+		saved := service.Receipt{Credit: credit.Exactly(1 << 20)}
+		h.receipt(h.expectBatch(7, 1, 1, false), saved)
+		h.receipt(h.expectBatch(8, 1, 1, false), saved)
+		one.expect("1 saved")
+		script(s, h, one)
+	})
+}
+
+func TestHeldValuesLeaveTogetherWhenTheHoldEnds(t *testing.T) {
+	duringAHold(t, func(s *stage, h *actor, sender watchedSender) {
+		began := time.Now()
+		for range 4 {
+			time.Sleep(60 * time.Millisecond)
+			sender.Send(2)
+			Queue(sender.Sender, []int{3})
+			s.client.Dispatch()
+			h.expectNothing()
+		}
+		h.expectBatch(7, 2, 8, false)
+		if took := time.Since(began); took < 290*time.Millisecond || took > 310*time.Millisecond {
+			s.Errorf("the values left after %v", took)
+		}
+	})
+}
+
+func TestNeitherAFlushNorARepeatWaitsForAHold(t *testing.T) {
+	duringAHold(t, func(s *stage, h *actor, sender watchedSender) {
+		began := time.Now()
+		sender.Send(2)
+		go func() { _ = sender.Flush(s.Context()) }()
+		id := h.expectBatch(7, 2, 1, false)
+		h.refuse(id, service.Early, false)
+		h.receipt(h.expectBatch(7, 2, 1, false), service.Receipt{})
+		if sender.expect("2 saved"); time.Since(began) > 10*time.Millisecond {
+			s.Errorf("that took %v", time.Since(began))
+		}
+	})
+}
