@@ -15,6 +15,7 @@ import (
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/host/backup"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
@@ -341,7 +342,14 @@ func readBackup(t *testing.T, path string) savedState {
 	must(t, file.Each(func(key, value []byte) bool {
 		stored["\x00"+string(key)] = value
 		// How waiting values are cut into chunks (c), and the record of that (b), depend on when checkpoints were taken.
-		if key[0] != 'b' && key[0] != 'c' {
+		// So does whether a component's state (s) is one page (g).
+		switch key[0] {
+		case 'b', 'c':
+		case 'g':
+			for name, value := range record.EachWrite(value) {
+				state.keys["s"+string(key[1:])+string(name)] = value
+			}
+		default:
 			state.keys[string(key)] = value
 		}
 		return true

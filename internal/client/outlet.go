@@ -78,7 +78,7 @@ func (s *Sender) tend(time.Time) bool {
 	}
 	again := s.pipeline.Tend(c.refusal)
 	s.room.Broadcast() // A Send that waits may now be refused, or overdue.
-	if s.tended = true; s.pipeline.Due() && !(s.queued && s.held()) {
+	if s.tended = true; s.pipeline.Due() && (!s.queued || !s.held()) {
 		c.schedule(s)
 	}
 	return again

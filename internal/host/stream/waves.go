@@ -71,7 +71,7 @@ func (r *run) answered(at, count int, receipt body.Receipt) {
 	if r.left, r.weight = r.left-count, r.weight-share; r.left == 0 && r.release != nil {
 		r.release()
 	}
-	if r.left == 0 && receipt.Err == nil && !r.came.IsZero() {
+	if r.left == 0 && receipt.Credit.Times > 0 && !r.came.IsZero() { // only a wave that went all the way has that
 		r.session.grant.Body.Host().WaveAnswered(time.Since(r.came) - time.Duration(receipt.Credit.Quickest)*time.Millisecond)
 	}
 	r.session.emit(share, func(out *protocol.Buffer) { out.Receipt(r.first+uint64(at), count, receipt) })
