@@ -38,11 +38,11 @@ A leader makes it only when a listener speaks or it has stored something. A new 
 that makes a batch saves it too, until the listener confirms it. After an election each side repeats what is unconfirmed, and the other drops what it has.
 So MQTT's rules are written once, for a broker that never fails. Even QoS 0 loses nothing in an election, and nothing is sent twice on a living connection.
 
-**Each connection has a number that fences it:** its listener's id and a serial number. The saved connect puts that in the session, and the broker ignores
-events under any other. A paused host can therefore neither acknowledge for, nor publish the will of, a device that has moved on.
+**Each connection has a number that fences it:** its listener's id and a serial number. The saved connect puts that in the session, and the broker answers
+no other. A new connection [waits for the old one's last words](bugs/broker-takeover-drops-last-words.md). A paused host can therefore neither acknowledge for, nor publish the will of, a device that has moved on.
 
 **A listener that stays away for five seconds is forgotten,** and the wills of its connections are published, once, because that is one step too.
-A device that comes back sooner takes its session over without a will. A forgotten listener that returns is told so, and closes its connections.
+A device that comes back sooner takes its session over without a will, and [finds its messages kept](broker-failover.md). A forgotten listener that returns is told so, and closes its connections.
 
 **Queues are paged.** All that one step adds to a queue is one key, so a flood costs a few keys for each step rather than for each message. A message of up to 512 bytes is
 copied into each queue. A larger one is stored once and counted. A session has two queues, of what waits and of what is in flight, and a subscriber that keeps up never uses the first.
@@ -75,8 +75,9 @@ These were judged by reading the code, not by building them.
 | Copying the matching retained messages into the queue at once | One `#` would read and log the whole table in one turn of the loop. |
 | Embedding a whole broker, such as mochi-mqtt's, behind hooks | It acknowledges from its own memory, on its own goroutines and clocks. |
 | Paho's two packet packages | They are already dependencies, but have separate types for 3.1.1 and 5, so the listener would be written twice. mochi-mqtt's `packets` has one. |
-| Acknowledging and dropping a forbidden message for clients of 3.1.1 | An acknowledgement would not mean saved. The price of closing instead is that a device with a lasting session repeats the message until the owner, who is told, allows it. |
-| Having an `mqtt_out` wait for a subscriber that is behind | One slow dashboard would delay every lamp on that output. The price is a reported drop: with a limit of 64 MiB, a steady reader lost 912 of a backlog of 2,000 messages (10 MB). |
+| Closing the connection of a 3.1.1 client at a forbidden message | It was built, so that an acknowledgement would always mean saved, and it [wedged such devices](bugs/broker-clients-with-quirks.md). |
+| Having an `mqtt_out` wait for a subscriber that is behind | One slow dashboard would delay every lamp on that output. A reader [borrows room](bugs/broker-output-overflows-subscriber.md) instead. |
+| Holding back a flooding client's events in the broker | A listener's events are one ordered channel, so its other clients would wait too. The broker has the listener rest that socket instead, for a second at most. |
 
 mochi-mqtt's `packets` needed three guards. It panics on a SUBSCRIBE of version 5 that is cut short, overlooks the reason in a DISCONNECT of one byte, and refuses an empty will or password.
 
@@ -96,39 +97,46 @@ Cells are medians of three runs of 3 s: p50 and p99 in ms, then the CPU of all h
 
 At 500 a second through the program, clients of the other hosts saw a longest gap of 16 to 20 ms when the leader was killed, and 73 to 94 ms when it was paused (three runs each).
 
-| Burst, one run each | Took | Other devices' p99 over 2 s |
+## Bursts
+
+Three hosts had a core each and `GOMEMLIMIT=96MiB`, which is what a host of 128 MiB sets itself; nothing enforced the 128. The load was a throwaway program on a fourth core, and the machine's load average was about 50, so the tails are pessimistic.
+Three other devices sent 100 QoS 1 messages a second each, from each host to the next. Cells give the time, those devices' p99, and the largest host's peak memory. Each is one run, unless it is a range of three. Runs marked * had no `GOMEMLIMIT`.
+
+| Burst | At that size | At ten times |
 |---|---|---|
-| Retaining 20,000 topics; reading them by one filter | 0.13 s; 0.29 s | 27 ms; 67 ms |
-| 1,000 connections, each with a wildcard subscription | 0.38 s | 149 ms |
-| 50,000 messages to a reader; to one that reads only afterwards | 0.39 s; 0.36 s | 20 ms; 13 ms |
-| 20 payloads of 2 MiB | 0.78 s | 100 ms, and the leader's peak memory reached 149 MiB |
+| 1,000 connections at one host, each with a will, a retained birth message and a wildcard subscription | 0.18–0.33 s; 43–94 ms; 87 MiB | At three times: 0.75 s; 250 ms; 133 MiB |
+| Retaining 20,000 topics | 0.32 s; 38 ms; 53 MiB* | 4.1 s; 81 ms; 124 MiB |
+| Reading them by one filter | 0.49 s; 69 ms; 66 MiB* | 1.9 s; 52 ms; 127 MiB |
+| 50,000 messages to a reader | 0.58 s; 22 ms; 62 MiB* | 5.6 s; 13 ms; 90 MiB |
+| The same to a subscriber that reads nothing | 0.51 s; 16 ms; 47 MiB* | 3.4 s; 25 ms; 76 MiB |
+| 20 payloads of 2 MB | 0.75 s; 99 ms; 106 MiB | 6.1 s; 72 ms; 111 MiB |
+
+Ten times the connections are past the limit for one user at one host, with 20,000 open files.
+
+The connections first gave a p99 of 162–222 ms, and about 1 s at three times. Each wildcard subscription read a whole page of retained topics and sorted the ledger's recent changes for it, which was two thirds of the leader's time.
+A first page of four topics brought that to the figures above. Letting only 64 connections into the log at once (`5f89e3d8`) lowered the median at three times from 54 to 13 ms, left the p99 much as it was, and slowed the crowd by a third, so it was removed.
 
 ## How it is checked
 
-A seeded test drives the broker and its links through elections, cuts and lost listeners. The simulator plays five of its stories with MQTT traffic, and real hosts run Paho's and Mosquitto's clients through kills and pauses.
-Twelve planted faults, such as forgetting QoS 2 identifiers or skipping the resend, each failed a test. They were planted once, and are not among the simulator's mutants.
+Package `mqttmodel` is a home's clients without I/O, which judge what they receive: order, exactly once at QoS 2 and through a program, wills, retained messages, and acknowledgements without a majority.
+Three drivers run the same clients: a seeded test of the broker and its links, `bodylab sim --mqtt`, and `bodylab chaos --mqtt` on real hosts.
+The last two each catch all seven of its mutants. One build holds them all, and the program's name chooses one, because seven builds took 12 minutes of processor time.
+The real hosts took from 5 to 88 s to catch one, so CI plants them only in the simulator.
 
-Eclipse Paho's interoperability suites passed 9 of 10 tests for 3.1.1, and 22 of 27 for version 5.
-
-| Failed | Why |
-|---|---|
-| `subscribe_failure`, in both | It needs one topic to be denied to anonymous clients, and there are no rules that deny. |
-| `server_keep_alive`, `server_topic_alias` | The broker sets neither. |
-| `request_response` | By reading: it waits for the wrong client's SUBACK, so its PUBLISH races the SUBSCRIBE. |
-| `flow_control2` | The broker closed the socket while the client was still writing. It now waits a second first, and the test, rerun alone, passes. |
+That a kept command arrives or is reported is checked by scripted tests, and not by those clients. `testdata/tables.txt` pins the stored tables, and [Paho's interoperability suites pass](broker-access.md).
 
 ## Not built yet
 
-- The address that follows a live host, with its resets of old connections, its privileges and a `.local` name.
-- TLS and WebSocket.
-- Importing Mosquitto's passwords, ACLs and retained messages. ACLs have no patterns and no denials, and anonymous clients cannot be limited.
-- The broker on the page, in `bodyline up`, in metrics and in the first automation. `--mqtt` is not remembered.
-- Keeping a command for a device with a clean session that a failover has cut off. What had waited for it is reported. What was already on its way at QoS 0, or came after its session ended, is not.
-- A command to end a session, or to settle a recovered queue message by message. Users outlast the token or member that added them.
-- `expiry` on an `mqtt_out` without `broker`. A slow program does not slow publishers; its backlog grows up to the Body's limit.
-- Server Keep Alive, the server's topic aliases, `$SYS` topics, and passing a lost member's messages to the rest of its group.
-- A sweep of expired messages, which now go only when they are read.
+- Settling a recovered queue message by message.
+- `$SYS` topics.
 - Large payloads as blobs. They travel in the log, hence the limit of 4 MiB.
-- Programs on the broker in the simulator, and lasting mutants there. Cuts between real hosts, MQTT.js and Node-RED are in no test.
-- This path in `bench/`, and all tuning. 40,000 a second, the tails, the burst of connections and the memory for large payloads miss their aims.
-  By reading, look first at the ledger's pages of keys, which walk all recent changes; the second commit for a lone acknowledgement; and a new leader's reading of all sessions at once.
+- This path in `bench/`, and the tuning of steady traffic. 40,000 a second is not held.
+
+Leads for that tuning:
+
+- A connection costs its listener about 280 µs and 30 to 40 KiB. That is now the larger part of a crowd's burst. It has two goroutines, whose stacks grow because a `packets.Packet` takes 0.8 KiB in several nested frames.
+- A page of the ledger's keys still walks all of its folder's recent changes, and has no upper bound. It is a fifth of the leader's time in that burst.
+- A lone acknowledgement takes a second commit, and so does a lone QoS 0 delivery.
+- Each batch of orders is parsed again when it is deleted, to count its QoS 0 deliveries, even if it has none.
+- A new leader reads all sessions at once, and their terms are JSON, which is written anew at each connect and disconnect.
+- The first table's runs through a program predate the pacing of floods, which starts when `limits.Paths` finds an input behind.

@@ -6,12 +6,12 @@
 
 **Cause.** A queue's limit was a share of the leader's storage limit, which falls to 0 while the holders' disks have no room. So a passing fault dropped all that had to wait.
 
-**Fix.** Limits that drop come only from the owner's setting and the hosts' allowances. While the Body is full, each session may still queue 256 KiB, and past that the publisher is refused, as a sender would be.
-A client before version 5 cannot be told, so the broker ends its connection in the same step. When the listener did that, later messages could pass the refused one.
+**Fix.** Limits that drop come from the owner's setting and the hosts' allowances. While the Body is full, long queues may still grow by 16 MiB in all, which carries them through a passing fault.
 
-**Cost.** In a full Body, one absent subscriber stops QoS 1 and 2 on its topics for everyone.
+**A first fix that was undone.** Past 256 KiB the publisher was refused, so that nothing acknowledged was dropped. But one absent subscriber then stopped QoS 1 and 2 on its topics for everyone, and clients before version 5 were disconnected.
+Now the laggard's messages are dropped, with a report. That is a weaker promise to the laggard, and a stronger one to all others. Only a full input of the program still refuses.
 
-**Tests.** `TestAFullBodyRefusesWhatItCannotQueueAndDropsNothingAcknowledged`, and `TestMQTTTrafficKeepsItsPromises` in the simulator.
+**Tests.** `TestInAFullBodyOnlyTheLaggardLosesMessages`, and `TestMQTTTrafficKeepsItsPromises` in the simulator.
 
 **A second case.** When an unread output had filled the Body, a retained message on a new topic reached nobody, although the broker stored almost nothing. The broker may now retain 1 MiB more in each term,
 and after that still passes on a message whose publisher cannot be refused. `TestAFullBodyStillRetainsALittleAndPassesOnTheRest` covers both.

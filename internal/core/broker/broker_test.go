@@ -301,3 +301,17 @@ func FuzzNoEventsLeaveAStateThatCannotBeLoaded(f *testing.F) {
 		probe.expect("probe=x q0")
 	})
 }
+
+func TestAMessageThatCanNeverBeTakenDoesNotWedgeAnOldClient(t *testing.T) {
+	r := newRig(t)
+	old, recent := r.client(hello{Client: "old"}, filter{Text: "smoke"}), r.client(hello{Client: "recent", Version5: true})
+	for _, c := range []*conn{old, recent} {
+		c.publish(message{Topic: "$share/g/a", QoS: 1}, "x")
+	}
+	old.publish(message{Topic: "smoke", QoS: 1}, "fire")
+	old.expect("smoke=fire q0")
+	recent.expect("refused 90")
+	if len(r.reports) != 2 {
+		t.Fatalf("the reports are %q", r.reports)
+	}
+}

@@ -202,6 +202,7 @@ func contactOf(m *hosts.Member, status *bodyline.Status) contact {
 }
 
 func (r *run) watchMember(m *hosts.Member, status *bodyline.Status) error {
+	m.MQTTFor = r.body.ID + "="
 	pinned, err := r.connect(contactOf(m, status), true)
 	if err != nil {
 		return err

@@ -56,8 +56,8 @@ func ParseConditions(name string) (Conditions, error) {
 type Host struct {
 	Name, Dir, Addr string
 	Offers          []string
-	// MQTT is where it serves the broker, unless that is empty.
-	MQTT string
+	// MQTT is where it serves the broker, unless that is empty. If it is in several Bodies, MQTTFor must be one's id and "=".
+	MQTT, MQTTFor string
 
 	binary string
 	usual  Conditions
@@ -115,7 +115,7 @@ func (h *Host) Start(ctx context.Context, args ...string) error {
 		return err
 	}
 	if h.MQTT != "" {
-		args = append(args, "--mqtt", h.MQTT)
+		args = append(args, "--mqtt", h.MQTTFor+h.MQTT)
 	}
 	cmd := exec.Command(h.binary, append([]string{"run", "--json", "--dir", h.Dir}, args...)...)
 	cmd.Env = append(os.Environ(), "BODYLINE_CONDITIONS="+lab.ConditionsFile(h.Dir))

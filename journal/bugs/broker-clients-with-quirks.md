@@ -1,0 +1,10 @@
+# Clients that bend MQTT lost messages, or were wedged
+
+**Found by** an independent tester (a model), who saw Mosquitto pass the first three.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A device rebooted between PUBREC and PUBREL, and numbered from 1 again. Its new QoS 2 message was acknowledged and dropped. | Repeats were known by identifier alone. | A checksum of topic and payload is kept with it. An equal message under that identifier still passes for a repeat. | `TestAQoS2IdentifierThatARestartedClientUsesAgainIsANewMessage` |
+| A client left one delivery unanswered, as PubSubClient does with a large packet. 1,024 messages later it was deaf for good. | Identifiers follow from places in the queue, so nothing could land behind it. | Such a straggler moves to the back, and keeps its identifier. | `TestADeliveryThatIsNeverAcknowledgedStopsNoOthers` |
+| A device of 3.1.1 published to one forbidden topic at QoS 1, and none of its messages passed again. | The broker hung up, and the device sent that message first on each connection. | A refusal that no retry can mend is acknowledged and reported. | `TestAMessageThatCanNeverBeTakenDoesNotWedgeAnOldClient` |
+| Stopping a host published the wills of up to 20 of 300 devices. | Sockets closed before the link's context had ended, so their ends were passed on. | The link checks the listener's own context. | None of its own |
