@@ -70,6 +70,7 @@ today's are in [performance](../docs/performance.md).
 | Programs and devices | Decision |
 |---|---|
 | [The language](program-language.md) | HCL's parser, and our own types. |
+| [Variables in expressions](variables.md) | A gate-like component brings them, and waits move by the difference. |
 | [A program's cost](program-cost.md) | It is counted before it is paid. |
 | [Order](order.md) | Every value carries its origin. |
 | [Edits](edits.md) | A deploy starts from present values. |

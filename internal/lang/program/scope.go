@@ -92,8 +92,9 @@ func (o *outline) followFrom(t term, detours int) term {
 	if !ofEach && (len(path) != 2 || path[0] != "param" && path[0] != "const") {
 		return t
 	}
-	meant, found := o.lookup(t.scope, t.Range(), path[0], path[1]).term, true
+	meant := o.lookup(t.scope, t.Range(), path[0], path[1]).term
 	for _, name := range path[2:] {
+		var found bool
 		if meant, found = entryOf(o.followFrom(meant, detours+1), name); !found {
 			return t
 		}

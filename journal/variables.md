@@ -1,0 +1,44 @@
+# Variables in expressions, waits that follow them, and random numbers
+
+## The problem
+
+Six of ten everyday automations needed a `script`. A run-on that the family sets on the page turned a `held` into a gate and a state machine, an alarm time needed polling,
+and each variable that an expression read cost a `gate` or a `combine`. `examples/house` now has those ten, with no `script`.
+
+## What stands
+
+**A block that reads variables gets a component before it,** `NAME.variables`, which remembers them in slots as a gate does and adds them to each value. A wrapper takes the pair apart, and leaves the
+variables in the evaluator. So the core learnt only one flag, `Copies`, which lets a deploy remove that component without asking. Order, present values at a deploy and waiting behind a lost host are all a gate's.
+
+**A wait follows by the difference.** That component also emits the old and the new variables when one changes. The block moves each of its timers by the difference, and so stores nothing more.
+A `delay` has one timer and stamped values, so it keeps the sum of the differences under one key. The runner gained a way to list a component's timers.
+
+**A clock has no values to bring it variables,** so it reads them itself, and keeps them beside its own state.
+
+**A random number is a hash** of the block's name, `now` and the variables in scope.
+
+## Options that lost
+
+These were judged by reading the code.
+
+| Option | Why it lost |
+|---|---|
+| Keeping the variables in the block's own state | A component has one state type. Naming a variable in a `fold` would have changed that, and the deploy would have asked to discard the totals. Slots and present values also expect a whole, unkeyed state. |
+| A second table of state in the runner | It is a new notion for the log, snapshots, edits and the page, for what a gate already does. |
+| Giving effects the pair as their value | Waiting actions could then be made again after an edit, but every default, such as "the value as JSON", needs a second form. Now an action that read variables is sent as it was made. |
+| Checking a longer wait when its timer fires | It needs no list of timers, but cannot shorten a wait, and needs the variable at a moment when no value brings it. |
+| A generator in state, for random numbers | Draws would be independent even within one instant. But effects make their actions again outside any state, and `bodyline test` must agree with a Body. |
+| `random(seed)` as the only form | `random(0, 30)` would have been a constant. |
+
+## What went wrong
+
+A shortened wait first set its timer to the present. The property test that compares runners with `bodyline test` then differed in 2 of 12,000 programs: several timers of two components fell due by one value, and the two break such ties differently.
+The first guess, that a delay's next timer lay in the past, changed nothing. Those waits now end within the change itself, up to 100 of them, and the 12,000 programs agree on that point.
+
+A new `during` got its variables before its first call, while nobody hears what it emits, and would then have found nothing new to say. It now only stores them until it has begun.
+
+The program's zone was first put in every component's `Instance`, for webhooks. Those eight bytes took 200 components past a size class, and from 146 to 155 KiB.
+
+## What is left
+
+A `window`, a `rate_limit` with `excess = "latest"`, and the timed parts of a `script` need the variable when a timer fires, so they refuse one. A block that reads variables is not fused with its neighbours.
