@@ -46,14 +46,14 @@ func yearCommand() *cobra.Command {
 				mean.Down, mean.Waiting = mean.Down+r.Down/float64(draws), mean.Waiting+r.Waiting/float64(draws)
 				least, most = min(least, r.Down), max(most, r.Down)
 			}
-			if _, err := fmt.Fprintf(cmd.OutOrStdout(), "%-45s down %.3f%% (%.3f to %.3f); waiting after a reboot %.3f%%\n", home, mean.Down, least, most, mean.Waiting); err != nil {
+			if _, err := fmt.Fprintf(cmd.OutOrStdout(), "%-50s down %.3f%% (%.3f to %.3f); waiting after a reboot %.3f%%\n", home, mean.Down, least, most, mean.Waiting); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
 	flags := cmd.Flags()
-	flags.StringArrayVar(&homes, "home", year.Homes, "a home's members, each named server, pi, board, laptop, tablet or phone; a portable ends in its owner's number, 1 or 2")
+	flags.StringArrayVar(&homes, "home", year.Homes, "a home's members, each named server, pi, board, laptop, tablet, phone or coop; a portable ends in its owner's number, 1 or 2")
 	flags.IntVar(&years, "years", 50, "how long each home lives")
 	flags.IntVar(&draws, "draws", 4, "how many schedules to draw for each")
 	flags.Uint64Var(&seed, "seed", 1, "the seed of the first schedule")

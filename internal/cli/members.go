@@ -18,15 +18,23 @@ import (
 
 func (a *app) invite() *cobra.Command {
 	var ttl time.Duration
+	var remote bool
 	cmd := &cobra.Command{
 		Use: "invite", Short: "Make a code with which one more host can join", Args: takes(0, 0),
 		RunE: a.briefly(func(ctx context.Context, c *client.Client, _ []string) error {
 			if ttl <= 0 {
 				return usagef("--ttl must be more than zero")
 			}
-			invitation, err := c.Invite(ctx, ttl)
+			invite := c.Invite
+			if remote {
+				invite = c.InviteRemote
+			}
+			invitation, err := invite(ctx, ttl)
 			if err != nil {
 				return err
+			}
+			if remote {
+				fmt.Fprintln(stderr, "Whoever runs the remote holder can read all of this Body's data, and can deploy, send and issue nothing. `bodyline remove` ends that.")
 			}
 			if !a.json {
 				fmt.Fprintf(stderr, "Within %v, run `bodyline join CODE` on the new device. The code works once:\n", ttl)
@@ -35,6 +43,7 @@ func (a *app) invite() *cobra.Command {
 		}),
 	}
 	cmd.Flags().DurationVar(&ttl, "ttl", 15*time.Minute, "how long the code lasts")
+	cmd.Flags().BoolVar(&remote, "remote", false, "invite a host outside the home, which only keeps the Body's data and votes; it can read that data")
 	cmd.AddCommand(a.inviteCommands()...)
 	return cmd
 }

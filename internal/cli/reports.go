@@ -136,6 +136,9 @@ func showStatus(p *page, s *protocol.Status) {
 		if m.Disk != "" {
 			state += ", disk " + m.Disk
 		}
+		if m.Remote {
+			m.Role += ", remote"
+		}
 		if m.Declines {
 			m.Role += ", declines to hold"
 		}

@@ -65,7 +65,15 @@ func (c *Client) Deploy(ctx context.Context, request protocol.DeployRequest) (*p
 
 // Invite makes a code with which one host can join. A ttl of 0 means the default.
 func (c *Client) Invite(ctx context.Context, ttl time.Duration) (*protocol.Invitation, error) {
-	var request protocol.InviteRequest
+	return c.invite(ctx, ttl, protocol.InviteRequest{})
+}
+
+// InviteRemote is Invite for a remote holder. Its operator can read all the Body's data, and has no other right.
+func (c *Client) InviteRemote(ctx context.Context, ttl time.Duration) (*protocol.Invitation, error) {
+	return c.invite(ctx, ttl, protocol.InviteRequest{Remote: true})
+}
+
+func (c *Client) invite(ctx context.Context, ttl time.Duration, request protocol.InviteRequest) (*protocol.Invitation, error) {
 	if ttl != 0 {
 		request.TTL = ttl.String()
 	}

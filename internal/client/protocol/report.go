@@ -81,6 +81,8 @@ type MemberStatus struct {
 	// Role is "holder", "standby" or "member".
 	Role     string `json:"role"`
 	Retiring bool   `json:"retiring,omitempty"`
+	// Remote marks a remote holder, which only keeps the Body's data and votes.
+	Remote bool `json:"remote,omitempty"`
 	// Sleeper marks a member that has a battery, or has slept or been long away in the last days.
 	Sleeper bool `json:"sleeper,omitempty"`
 	// Declines marks a member whose host does not want to hold.

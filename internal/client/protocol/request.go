@@ -38,6 +38,8 @@ type DeployRequest struct {
 // InviteRequest asks for an invite that lasts for TTL, such as "15m".
 type InviteRequest struct {
 	TTL string `json:"ttl,omitempty"`
+	// Remote invites a remote holder, which can read all the Body's data, and has no other right.
+	Remote bool `json:"remote,omitempty"`
 }
 
 // Invitation lets one host join, until it expires.
@@ -47,6 +49,7 @@ type Invitation struct {
 	Code    string    `json:"code,omitempty"`
 	Expires time.Time `json:"expires"`
 	Issuer  string    `json:"issuer,omitempty"`
+	Remote  bool      `json:"remote,omitempty"`
 }
 
 // Application is what a joiner shows the inviter. Its key comes from its TLS certificate.

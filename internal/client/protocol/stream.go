@@ -49,9 +49,12 @@ type Contact struct {
 
 // Contacts lists the members of a Body, each with its own addresses and then those at the relays.
 func Contacts(view *view.View) []Contact {
-	contacts := make([]Contact, len(view.Members))
-	for i, m := range view.Members {
-		contacts[i] = Contact{Name: m.Name, Key: m.Key, Pin: "sha256//" + base64.StdEncoding.EncodeToString(m.Key[:]), Addrs: slices.Concat(m.Addrs, relay.Addrs(view, m.Key))}
+	contacts := make([]Contact, 0, len(view.Members))
+	for _, m := range view.Members {
+		if m.Remote { // which must never be shown a token
+			continue
+		}
+		contacts = append(contacts, Contact{Name: m.Name, Key: m.Key, Pin: "sha256//" + base64.StdEncoding.EncodeToString(m.Key[:]), Addrs: slices.Concat(m.Addrs, relay.Addrs(view, m.Key))})
 	}
 	return contacts
 }

@@ -65,7 +65,7 @@ func (c Chain) Verify(view *view.View, key ident.Key) error {
 			return ErrNoNews
 		}
 		signer := ident.Sum(l.signer)
-		if view.MemberByKey(signer) != nil {
+		if view.Owner(signer) != nil {
 			return checkSignatures(view.Body, links[:i+1], subjects)
 		}
 		subjects = append(subjects, signer)

@@ -126,8 +126,12 @@ func (m *Member) receive(p *peers.Peer, message []byte) {
 	case msg.KindBlobs:
 		m.local.Blobs.Receive(p.Key, &in)
 	case msg.KindForgo:
-		m.accord.Vouched()
+		if m.View().Owner(p.Key) != nil {
+			m.accord.Vouched()
+		}
 	case msg.KindVouch:
-		m.check.Vouched(in.Uint(), in.Bool())
+		if m.View().Owner(p.Key) != nil {
+			m.check.Vouched(in.Uint(), in.Bool())
+		}
 	}
 }

@@ -72,7 +72,7 @@ func (e *Election) Priority() msg.Priority {
 	switch {
 	case e.member.Clogged():
 		return msg.Unable
-	case !fit || e.Shaky() && e.member.Now-e.peers.Me.LostAt < timing.FreshDoubt:
+	case !fit || member.Remote || e.Shaky() && e.member.Now-e.peers.Me.LostAt < timing.FreshDoubt:
 		return msg.Unwilling
 	case e.Shaky() || e.member.Replica.Slow() || e.member.Condition.Full || e.member.Condition.Outside || e.reach.outreached || !member.MayHold() || e.member.View().Sleeps(member):
 		return msg.Wary

@@ -80,10 +80,14 @@ func (r review) dropLearner() *record.Reconfiguration {
 }
 
 // Chasers lists the replicas that are ready and lack some of the log, and that vote or would if they had it.
+// A home that has its own majority does not slow down for a remote holder.
 func (s *Steward) Chasers(f *Facts) (chasers []uint64) {
 	var hoped []uint64
 	for _, r := range s.rated {
 		if standing := s.ready[r.ID]; standing == nil || standing.hasLog {
+			continue
+		}
+		if member := f.View.MemberByReplica(r.ID); member != nil && member.Remote && f.View.MajorityAtHome(review{s, f}.canSave) {
 			continue
 		}
 		if r.Fitness == Behind && hoped == nil {

@@ -18,6 +18,7 @@ func (s *Steward) Sleepers(f *Facts) (updates []record.Update) {
 		member := &f.View.Members[i]
 		sleeps := member.Sleeper
 		switch host := f.hostOf(member); {
+		case member.Remote: // It is the uplink that comes and goes.
 		case host == nil && !sleeps:
 			since, known := s.missed[member.ID]
 			if !known {

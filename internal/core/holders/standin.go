@@ -47,7 +47,7 @@ func (r review) chooseStandIns() {
 		}
 		candidate := Member{
 			ID: member.ID, Stores: member.Stores(), DialOnly: len(member.Addrs) == 0, HasReplica: member.ReplicaID != 0, Votes: votes, Away: !here,
-			Sleeper: v.Sleeps(member), Tight: member.ReplicaID == 0 && here && !host.allows(min(r.Limit, 2*r.Stored+ampleBytes)),
+			Sleeper: v.Sleeps(member), Remote: member.Remote, Tight: member.ReplicaID == 0 && here && !host.allows(min(r.Limit, 2*r.Stored+ampleBytes)),
 		}
 		if here {
 			candidate.Settled, candidate.Flaps = r.passed(host.SettledAt), host.Flaps

@@ -29,7 +29,7 @@ func choose(input string) string {
 		is := func(word string) bool { return slices.Contains(words[1:], word) }
 		m := Member{
 			ID: view.MemberID(len(lines)), Stores: is("storage"), DialOnly: is("dial-only"), HasReplica: is("holder"), Votes: is("holder"),
-			Away: is("silent") || is("napping"), Settled: !is("just-back") && !is("flapping"), Flaps: is("flapping"), Sleeper: is("sleeper"),
+			Away: is("silent") || is("napping"), Settled: !is("just-back") && !is("flapping"), Flaps: is("flapping"), Remote: is("remote"), Sleeper: is("sleeper"),
 		}
 		if lines = append(lines, words); !is("gone") && !is("full") {
 			able = append(able, m)

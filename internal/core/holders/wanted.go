@@ -20,6 +20,8 @@ type Member struct {
 	Flaps bool
 	// Sleeper marks one that is away for hours at a time. Its storage does not put it before one that stays on.
 	Sleeper bool
+	// Remote marks a remote holder. It goes only before sleepers, and never holds alone.
+	Remote bool
 	// Tight marks one without a replica, whose host would leave the Body little room.
 	Tight bool
 }
@@ -36,10 +38,12 @@ func StandIns(members []Member, voters, eligible int) (chosen []view.MemberID) {
 	}
 	members = slices.SortedFunc(slices.Values(members), func(a, b Member) int {
 		return cmp.Or(
+			first(size > 1 || !a.Remote, size > 1 || !b.Remote),
 			first(a.Votes || a.Settled, b.Votes || b.Settled),
 			first(a.Stores && !a.Sleeper, b.Stores && !b.Sleeper),
 			first(!a.Tight, !b.Tight),
 			first(!a.Sleeper, !b.Sleeper),
+			first(!a.Remote, !b.Remote),
 			first(a.Stores, b.Stores),
 			first(!a.DialOnly, !b.DialOnly),
 			first(!a.Flaps, !b.Flaps),

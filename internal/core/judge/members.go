@@ -75,6 +75,9 @@ func applyInvite(v *view.View, invite *view.Invite, now int64) *record.Rejection
 	if rejection := checkIssuer(v, invite.Issuer); rejection != nil && !alone {
 		return rejection
 	}
+	if rejection := checkRemote(v, invite); rejection != nil {
+		return rejection
+	}
 	v.Invites = slices.DeleteFunc(slices.Clone(v.Invites), func(i view.Invite) bool {
 		return v.EndOf(i) < now || i.Secret == invite.Secret
 	})
@@ -82,6 +85,14 @@ func applyInvite(v *view.View, invite *view.Invite, now int64) *record.Rejection
 		return record.Reject(record.Full, "a Body has at most %d open invites", maxInvites)
 	}
 	v.Invites = append(v.Invites, *invite)
+	return nil
+}
+
+// checkRemote refuses a second remote holder, since two would be a majority outside the home.
+func checkRemote(v *view.View, invite *view.Invite) *record.Rejection {
+	if i := slices.IndexFunc(v.Members, func(m view.Member) bool { return m.Remote }); i >= 0 && invite.Remote {
+		return record.Reject(record.Invalid, "a Body has at most one remote holder; remove %s first", v.Members[i].Name)
+	}
 	return nil
 }
 
@@ -96,10 +107,11 @@ func applyJoin(v *view.View, join *record.Join, now int64) *record.Rejection {
 	if i < 0 || v.EndOf(v.Invites[i]) < now {
 		return record.Reject(record.Invalid, "the invite is used, expired or not from this Body")
 	}
-	if rejection := admit(v, join.Member); rejection != nil {
+	if rejection := cmp.Or(checkRemote(v, &v.Invites[i]), admit(v, join.Member)); rejection != nil {
 		return rejection
 	}
 	joiner, inviter := &v.Members[len(v.Members)-1], v.Invites[i].Issuer
+	joiner.Remote = v.Invites[i].Remote
 	joiner.Inviter, joiner.Unconfirmed = inviter, v.Unconfirmed(inviter)
 	v.Invites = slices.Delete(slices.Clone(v.Invites), i, i+1)
 	return nil
@@ -236,6 +248,8 @@ func checkSpared(v *view.View, member *view.Member, keepThree bool) *record.Reje
 		others--
 	}
 	switch {
+	case others == 1 && !member.Remote && slices.ContainsFunc(v.Members, func(m view.Member) bool { return m.Remote && m.MayHold() }):
+		return record.Reject(record.Invalid, "without %s only the remote holder could hold the Body's data; add a member first", member.Name)
 	case others == 0 && v.Holders.Votes(member.ReplicaID), others == 0 && member.MayHold():
 		return record.Reject(record.Invalid, "no other member can hold the Body's data in place of %s", member.Name)
 	case others == 2 && member.MayHold() && keepThree && len(v.Holders.Voters) >= 3:

@@ -70,19 +70,19 @@ func (l *Leader) toPlace() []shape.Component {
 // offers lists those of each member in reach.
 func (l *Leader) offers() (offers [][]string) {
 	for _, link := range l.servers {
-		if member := l.speculative.View.Member(link.host.Member); link.greeted && member != nil && !member.Retiring {
+		if member := l.speculative.View.Member(link.host.Member); link.greeted && member != nil && member.Works() {
 			offers = append(offers, link.abilities(member).Offers)
 		}
 	}
 	return offers
 }
 
-// employable leaves out the members that are retiring, but for a leader that has nobody else.
+// employable leaves out a remote holder, and the members that are retiring, but for a leader that has nobody else.
 func (l *Leader) employable() (links []*streamServer) {
 	var own []*streamServer
 	for _, link := range l.servers {
 		switch member := l.speculative.View.Member(link.host.Member); {
-		case !link.greeted || member == nil:
+		case !link.greeted || member == nil || member.Remote:
 		case !member.Retiring:
 			links = append(links, link)
 		case link.host == l.member.Self:
@@ -98,7 +98,7 @@ func (l *Leader) employable() (links []*streamServer) {
 // silent lists the members that a plan for these links leaves out, though they are not leaving the Body.
 func (l *Leader) silent(links []*streamServer) (silent []planner.Candidate) {
 	for _, member := range l.speculative.View.Members {
-		if !member.Retiring && !slices.ContainsFunc(links, func(link *streamServer) bool { return link.host.Member == member.ID }) {
+		if member.Works() && !slices.ContainsFunc(links, func(link *streamServer) bool { return link.host.Member == member.ID }) {
 			silent = append(silent, planner.Candidate{Name: member.Name, Offers: member.Offers})
 		}
 	}

@@ -63,6 +63,7 @@ func (l *Leader) welcome(link *streamServer, h msg.Hello) {
 	link.hello, link.greeted, l.steward.Due = h, true, 0
 	l.noteDisks()
 	switch {
+	case member.Remote: // it is in no plan
 	case !greeted && l.speculative.View.Plan.Term != l.term && slices.Contains(l.speculative.View.Plan.Hosts, link.host):
 		// It has only followed the lead, and the term's first plan is on its way.
 	case !greeted && link.Peer.Resumed && slices.Contains(l.causes, link.name()+wasLost):
@@ -126,6 +127,9 @@ func countsOn(v *view.View, id view.MemberID) bool {
 // awaitsStreams reports whether a member that is in touch, or about to be through a relay, will probably open its leader stream.
 func (l *Leader) awaitsStreams() bool {
 	return slices.ContainsFunc(l.peers.All, func(p *peers.Peer) bool {
+		if member := l.speculative.View.MemberByKey(p.Key); member != nil && member.Remote {
+			return false
+		}
 		if !p.Greeted {
 			return !l.member.Due(p.ExpectedBy)
 		}

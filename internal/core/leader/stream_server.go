@@ -23,6 +23,8 @@ type streamServer struct {
 	leader *Leader
 	host   view.Host
 	hello  msg.Hello
+	// remote is set for a remote holder.
+	remote bool
 	// caller is that of the operations that come next.
 	caller *service.Caller
 	// greeted is set once the hello has come, and planned once a plan has counted on this leader stream.
@@ -94,8 +96,12 @@ func (l *Leader) receive(p *peers.Peer, in *wire.Reader, held time.Duration) {
 		return
 	}
 	next, intact := link.Accept(number)
+	take := link.take
+	if link.remote {
+		take = link.takeFromRemote
+	}
 	for next && intact && in.More() && !link.closed {
-		intact = link.take(in.Uint(), in.Uint(), in.Bytes()) && in.Err() == nil
+		intact = take(in.Uint(), in.Uint(), in.Bytes()) && in.Err() == nil
 	}
 	if !intact {
 		link.hangUp()
@@ -117,7 +123,7 @@ func (l *Leader) openServer(p *peers.Peer, id uint64, held time.Duration) {
 	}
 	link := &streamServer{
 		Stream: leaderstream.New(m, l.peers, p, msg.KindFromLeader, l.term, id),
-		member: m, leader: l, host: view.Host{Member: member.ID, Boot: p.Boot},
+		member: m, leader: l, host: view.Host{Member: member.ID, Boot: p.Boot}, remote: member.Remote,
 		follows: map[uint64]*feed{}, runnerFeeds: map[uint64]*feed{},
 	}
 	l.servers = append(l.servers, link)

@@ -46,12 +46,19 @@ func (p *Peer) RoundTrip(now time.Duration) time.Duration {
 	return min(trip, timing.MaxRoundTrip)
 }
 
+// spare reports whether a peer is a remote holder that the home can do without just now, so that no wait need allow for it.
+func (s *Set) spare(p *Peer) bool {
+	v := s.member.View()
+	member := v.MemberByKey(p.Key)
+	return member != nil && member.Remote && s.member.Replica != nil && v.MajorityAtHome(s.Ready)
+}
+
 // Distance is the round trip to the farthest peer, less the waits for busy hosts as far as those can be told.
 func (s *Set) Distance() time.Duration {
 	if s.member.Now >= s.distanceDue {
 		s.distance, s.distanceDue = 0, s.member.Now+timing.QueueTime
 		for _, p := range s.All {
-			if p.Greeted {
+			if p.Greeted && !s.spare(p) {
 				s.distance = max(s.distance, min(cmp.Or(s.member.Env.RoundTrip(p.Key), p.probe.quickest), timing.MaxRoundTrip))
 			}
 		}
@@ -62,7 +69,7 @@ func (s *Set) Distance() time.Duration {
 // LongestTrip is the round trip to the farthest holder that can vote.
 func (s *Set) LongestTrip(holders view.Holders) (trip time.Duration) {
 	for _, p := range s.All {
-		if p.ReplicaID != 0 && p.Greeting.Ready && holders.Votes(p.ReplicaID) {
+		if p.ReplicaID != 0 && p.Greeting.Ready && holders.Votes(p.ReplicaID) && !s.spare(p) {
 			trip = max(trip, p.RoundTrip(s.member.Now))
 		}
 	}

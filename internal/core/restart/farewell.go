@@ -48,7 +48,7 @@ func (c *Check) threeSettled() []uint64 {
 	return v.Holders.Voters
 }
 
-// chooseKeeper returns the running holder of three, if the third is away or may soon be.
+// chooseKeeper returns the running holder of three, if the third is away, or is a sleeper or a remote holder and so may soon be.
 func (c *Check) chooseKeeper(voters []uint64) *peers.Peer {
 	var running []*peers.Peer
 	for _, replicaID := range voters {
@@ -57,7 +57,7 @@ func (c *Check) chooseKeeper(voters []uint64) *peers.Peer {
 		}
 	}
 	if v := c.member.View(); len(running) == 2 {
-		running = slices.DeleteFunc(running, func(p *peers.Peer) bool { return v.Sleeps(v.MemberByKey(p.Key)) })
+		running = slices.DeleteFunc(running, func(p *peers.Peer) bool { return v.Owner(p.Key) == nil || v.Sleeps(v.Owner(p.Key)) })
 	}
 	if len(running) != 1 {
 		return nil

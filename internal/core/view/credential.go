@@ -15,7 +15,7 @@ type Credential struct {
 
 // RoleOf returns "" for a stranger.
 func (v *View) RoleOf(c Credential) string {
-	if v.MemberByKey(c.Key) != nil {
+	if v.Owner(c.Key) != nil {
 		return OwnerRole
 	}
 	for i := range v.Tokens {

@@ -66,7 +66,7 @@ func (v *View) RosterHolds() bool {
 func (m *Member) MayHold() bool { return !m.Retiring && !m.Declines }
 
 // Stores reports whether a member keeps the log at all times. Others only stand in, to reach three holders.
-func (m *Member) Stores() bool { return m.MayHold() && m.OffersStorage() }
+func (m *Member) Stores() bool { return m.MayHold() && !m.Remote && m.OffersStorage() }
 
 // OffersStorage reports whether both the Body's record and the host's operator say so.
 func (m *Member) OffersStorage() bool { return !m.Withholds && slices.Contains(m.Offers, Storage) }

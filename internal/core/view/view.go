@@ -72,6 +72,8 @@ type Member struct {
 	DiskShare int64 `json:"disk_share,omitempty"`
 	// Withholds marks one whose host's operator has not offered storage, whatever Offers says.
 	Withholds bool `json:"withholds,omitempty"`
+	// Remote marks a member outside the home that only keeps the log and votes. It has no owner's rights, and runs no component.
+	Remote bool `json:"remote,omitempty"`
 	// Sleeper marks a member that is expected to be away for hours; ask View.Sleeps. Wakeful marks one that has
 	// ever been cleared of that, so that its battery no longer counts against it.
 	Sleeper bool `json:"sleeper,omitempty"`
@@ -108,6 +110,8 @@ type Invite struct {
 	Issuer  Issuer `json:"issuer,omitzero"`
 	// Epoch, unless 0, is that by whose Clock Expires was reckoned.
 	Epoch uint64 `json:"epoch,omitempty"`
+	// Remote makes the host that joins a remote holder.
+	Remote bool `json:"remote,omitempty"`
 }
 
 // Token lets a client in. Secret is the hash of the token's secret.

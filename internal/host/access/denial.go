@@ -34,7 +34,7 @@ func (c Credential) mayBeNewIn(bodies []*host.Body, bearer protocol.Bearer) []*h
 	}
 	bodies = slices.DeleteFunc(slices.Clone(bodies), func(b *host.Body) bool {
 		id := b.ID()
-		return !bytes.HasPrefix(id[:], bearer.Body) || b.View().MemberByKey(c.Here) == nil
+		return !bytes.HasPrefix(id[:], bearer.Body) || b.View().Owner(c.Here) == nil
 	})
 	issuers := slices.DeleteFunc(slices.Clone(bodies), func(b *host.Body) bool { return b.View().MemberByKey(bearer.Issuer) == nil })
 	if len(issuers) == 0 && len(bodies) <= maxRefreshed { // a key has no issuer, and a token's may be new too

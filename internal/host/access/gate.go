@@ -63,7 +63,7 @@ func (c Credential) admittedBy(bodies []*host.Body) (views []*view.View, _ error
 	for _, b := range bodies {
 		if view := b.View(); c.Key == c.Here || c.RoleIn(view) != "" {
 			views = append(views, view)
-		} else if view.MemberByKey(c.Here) == nil {
+		} else if view.Owner(c.Here) == nil {
 			removals++
 		}
 	}

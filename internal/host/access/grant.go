@@ -29,15 +29,16 @@ type Credential struct {
 
 var (
 	ErrDenied  = service.Denial()
-	ErrRemoved = protocol.Errorf(protocol.Denied, "this host has been removed from the Body")
+	errRemoved = protocol.Errorf(protocol.Denied, "this host has been removed from the Body")
 	// errElsewhere is for a credential that may well be good, which a removed host cannot know.
-	errElsewhere = protocol.Errorf(body.Unavailable, "this host has been removed from the Body; ask another member")
+	errElsewhere = protocol.Errorf(body.Unavailable, "this host has been removed from the Body, or is only its remote holder; ask another member")
+	errRemote    = protocol.Errorf(protocol.Forbidden, "this host is the Body's remote holder, which only keeps its data and votes")
 	Ranks        = []protocol.Role{protocol.Watch, protocol.Use, protocol.Owner}
 )
 
-// RoleIn returns "" for a stranger. A removed host hears of no revocation, so it admits nobody.
+// RoleIn returns "" for a stranger. A removed host hears of no revocation, so it admits nobody, and nor does a remote holder.
 func (c Credential) RoleIn(v *view.View) protocol.Role {
-	if v.MemberByKey(c.Here) == nil {
+	if v.Owner(c.Here) == nil {
 		return ""
 	}
 	return protocol.Role(v.RoleOf(view.Credential{Token: c.Token, Key: c.Key}))
@@ -48,8 +49,10 @@ func (g Grant) Allow(role protocol.Role) error {
 	switch {
 	case g.Role == "" && role == protocol.Watch && g.Key == g.Here:
 		return nil
+	case g.Role == "" && g.Body.View().MemberByKey(g.Here) != nil:
+		return errRemote
 	case g.Role == "":
-		return ErrRemoved
+		return errRemoved
 	case slices.Index(Ranks, g.Role) < slices.Index(Ranks, role):
 		return protocol.Errorf(protocol.Forbidden, "this token's role is %s, and that takes %s", g.Role, role)
 	}

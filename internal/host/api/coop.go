@@ -113,7 +113,9 @@ func summarise(r *Request, texts *textDigests) protocol.Summary {
 		summary.Text = texts.of(r, view.Program)
 	}
 	for i, contact := range protocol.Contacts(view) {
-		summary.Members = append(summary.Members, protocol.MemberSummary{Contact: contact, Offers: view.Members[i].Offers, Up: described.Members[i].Up, Holds: view.Members[i].ReplicaID != 0, Sleeps: view.Members[i].Sleeper})
+		member := view.MemberByKey(contact.Key)
+		up := slices.ContainsFunc(described.Members, func(m protocol.MemberStatus) bool { return m.Name == member.Name && m.Up })
+		summary.Members = append(summary.Members, protocol.MemberSummary{Contact: contact, Offers: member.Offers, Up: up, Holds: member.ReplicaID != 0, Sleeps: member.Sleeper})
 		if allowed := r.Body.Allowance(); contact.Key == r.Grant.Here && allowed != nil {
 			summary.Members[i].Consent = &protocol.Consent{Open: allowed.Open, Capabilities: allowed.Capabilities, Rank: new(r.Body.Rank())}
 		}

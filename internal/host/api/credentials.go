@@ -40,7 +40,7 @@ func invites(r *Request) (any, error) {
 	view, list := r.Body.View(), []protocol.Invitation{}
 	for _, invite := range view.Invites {
 		if expires := time.Unix(0, view.EndOf(invite)).UTC(); !expires.Before(now) {
-			list = append(list, protocol.Invitation{ID: invite.Secret.Short(), Expires: expires, Issuer: issuerName(view, invite.Issuer)})
+			list = append(list, protocol.Invitation{ID: invite.Secret.Short(), Expires: expires, Issuer: issuerName(view, invite.Issuer), Remote: invite.Remote})
 		}
 	}
 	return list, err

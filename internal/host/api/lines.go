@@ -34,7 +34,7 @@ type lineStream struct {
 
 func streamLines(r *Request, run func(*lineStream) error) (any, error) {
 	if r.Grant.Role == "" {
-		return nil, access.ErrRemoved
+		return nil, r.Grant.Allow(protocol.Use)
 	}
 	if !r.places.streams.TryAcquire(1) {
 		return nil, &protocol.Error{Code: body.Busy, RetryAfter: time.Second, Reason: fmt.Sprintf("this host serves at most %d streams of one Body over plain HTTP", maxStreams)}

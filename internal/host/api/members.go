@@ -40,7 +40,7 @@ func (s *Server) invite(r *Request) (any, error) {
 		return nil, protocol.Errorf(body.Unavailable, "this host can only dial out, so nobody could reach it with an invite; name a relay with `bodyline set relay`, or invite from another member")
 	}
 	rec, err := access.OnLoop(r.Context(), r.Body, func(m *body.Member, done func(view.Invite, *body.Error)) {
-		rec := view.Invite{Secret: ident.Sum(invite.Secret), Expires: m.Time().Add(ttl).UnixNano(), Issuer: r.Grant.Issuer()}
+		rec := view.Invite{Secret: ident.Sum(invite.Secret), Expires: m.Time().Add(ttl).UnixNano(), Issuer: r.Grant.Issuer(), Remote: request.Remote}
 		if v := m.Status().View; v.Mended() {
 			rec.Epoch = v.Plan.Epoch
 		}
@@ -53,7 +53,7 @@ func (s *Server) invite(r *Request) (any, error) {
 	if issuer := r.Body.View().Member(rec.Issuer.Member); err != nil && access.AsFailure(err).Code == body.Rejected && issuer != nil && issuer.Retiring {
 		return nil, protocol.Errorf(body.Rejected, "%s is being removed; invite from another running member", issuer.Name)
 	}
-	return protocol.Invitation{ID: rec.Secret.Short(), Issuer: issuerName(r.Body.View(), rec.Issuer), Code: invite.Code(), Expires: time.Unix(0, rec.Expires).UTC()}, err
+	return protocol.Invitation{ID: rec.Secret.Short(), Issuer: issuerName(r.Body.View(), rec.Issuer), Code: invite.Code(), Expires: time.Unix(0, rec.Expires).UTC(), Remote: rec.Remote}, err
 }
 
 // admit answers a joiner, whose credential is the invite's secret.

@@ -15,7 +15,7 @@ func (s *Server) upgrade(r *Request) (any, error) {
 		return nil, protocol.Errorf(body.Rejected, "this host speaks the stream protocol %s", protocol.Upgrade)
 	}
 	if r.Grant.Role == "" {
-		return nil, access.ErrRemoved
+		return nil, r.Grant.Allow(protocol.Use)
 	}
 	memberRun, err := access.Alive(r.Context(), r.Body)
 	if err != nil {

@@ -158,14 +158,14 @@ func settled(s body.Status) bool {
 	if !s.Majority || v.Plan.Leader != s.Leader || v.Plan.Program != v.Program || len(v.Needed().Outgoing) > 0 {
 		return false
 	}
-	var able, storers, standIns, wakeful, sleepers int
+	var able, storers, standIns, wakeful, sleepers, remotes int
 	for _, m := range v.Members {
 		up, votes := slices.Contains(s.Up, m.ID), v.Holders.Votes(m.ReplicaID)
 		planned := slices.ContainsFunc(v.Plan.Hosts, func(h view.Host) bool {
 			return h.Member == m.ID && (m.ID != s.Self.Member || h == s.Self)
 		})
 		sound := up && m.MayHold() && s.Disks[m.ID] == ""
-		if up != planned || m.Retiring || sound && m.Stores() && m.ReplicaID == 0 || votes && slices.Contains(s.Unfit, m.ID) || m.ReplicaID != 0 && !votes && !m.Stores() {
+		if up != planned && !m.Remote || m.Retiring || sound && m.Stores() && m.ReplicaID == 0 || votes && slices.Contains(s.Unfit, m.ID) || m.ReplicaID != 0 && !votes && !m.Stores() {
 			return false
 		}
 		if sound {
@@ -182,10 +182,13 @@ func settled(s body.Status) bool {
 		} else if votes && v.Sleeps(&m) {
 			sleepers++
 		}
+		if votes && m.Remote {
+			remotes++
+		}
 	}
 	// Holders come in ones, threes and fives, and members that offer storage go first, but sleepers last.
 	voters := v.Holders.Voters
 	lost := slices.ContainsFunc(voters, func(replicaID uint64) bool { return v.MemberByReplica(replicaID) == nil })
 	return !lost && len(voters) >= max(min((storers-1)|1, 5), min((able-1)|1, 3)) && standIns <= max(0, len(voters)-storers) &&
-		sleepers <= max(0, len(voters)-wakeful) && (len(voters) == 1 || v.Eligible() >= 3)
+		sleepers <= max(0, len(voters)-wakeful) && (remotes == 0 || wakeful <= len(voters)) && (len(voters) == 1 || v.Eligible() >= 3)
 }

@@ -30,9 +30,11 @@ func (c *client) moveOn() {
 	}
 }
 
+func (m *machine) serves() bool { return m.running() && !m.remote }
+
 // anyHost returns a process that answers, or nil.
 func (w *world) anyHost() *process {
-	if running := filter(w.machines, (*machine).running); len(running) > 0 {
+	if running := filter(w.machines, (*machine).serves); len(running) > 0 {
 		return pick(&w.timeline, running...).process
 	}
 	return nil
@@ -41,7 +43,7 @@ func (w *world) anyHost() *process {
 // usefulHost prefers a process that says it has a majority.
 func (w *world) usefulHost() *process {
 	for _, m := range shuffled(&w.timeline, w.machines) {
-		if m.running() && m.process.member.Status().Majority {
+		if m.serves() && m.process.member.Status().Majority {
 			return m.process
 		}
 	}

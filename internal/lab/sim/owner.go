@@ -112,9 +112,14 @@ func (w *world) build(offers [][]string) {
 // join adds a new machine to the Body.
 func (w *world) join(offers []string, then func()) *machine {
 	m := w.newMachine(offers)
+	w.admit(m, then)
+	return m
+}
+
+func (w *world) admit(m *machine, then func()) {
 	secret := ident.Sum(m.key[:])
 	w.chores++
-	w.command(record.Command{Invite: &view.Invite{Secret: secret, Expires: math.MaxInt64}}, func(record.Result) {
+	w.command(record.Command{Invite: &view.Invite{Secret: secret, Expires: math.MaxInt64, Remote: m.remote}}, func(record.Result) {
 		w.command(record.Command{Join: &record.Join{Secret: secret, Member: m.member()}}, func(record.Result) {
 			w.insist(func(p *process, done func() bool) {
 				if view := p.member.View(); view.MemberByKey(m.key) != nil && done() {
@@ -128,7 +133,6 @@ func (w *world) join(offers []string, then func()) *machine {
 			})
 		})
 	})
-	return m
 }
 
 // replace adds a machine like old, and then retires old.

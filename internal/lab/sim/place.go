@@ -26,6 +26,8 @@ type place struct {
 	uplink int
 	// dialsOut is set if it has no address, so that it can have no session with another such.
 	dialsOut bool
+	// remote is set on a remote holder, which serves no client.
+	remote bool
 }
 
 // drawPlace puts a machine at or near the limits of the run.

@@ -59,7 +59,7 @@ func (w *world) describePlan(claim *history.Claim, plan *view.Plan, graph *graph
 	}
 	calm := w.recovery != nil && len(w.fit()) == len(w.members()) && w.now > w.reviewedAt+history.RecoveryLimit
 	for _, m := range w.fit() {
-		if plan.Epoch > w.newest.Plan.Epoch && w.newest.MemberByKey(m.key) != nil && !m.retiring {
+		if plan.Epoch > w.newest.Plan.Epoch && w.newest.MemberByKey(m.key) != nil && !m.retiring && !m.remote {
 			claim.Live = append(claim.Live, m.name)
 			if calm && slices.Contains(w.recoveringOn, m.name) {
 				claim.Undisturbed = append(claim.Undisturbed, m.name)
@@ -199,7 +199,7 @@ func (w *world) reliable() (names []string) {
 		side := reach(m, fit, w.linked)
 		// An unfit machine may lead all the same.
 		central := !slices.ContainsFunc(reach(m, running, w.linked), func(other *machine) bool { return !w.inReach(m, other) })
-		if central && !m.retiring && w.canDecide(side) {
+		if central && !m.retiring && !m.remote && w.canDecide(side) {
 			names = append(names, m.name)
 		}
 	}
@@ -232,6 +232,8 @@ func replicatesAsDue(v *view.View, member *view.Member) bool {
 	switch sleeps := v.Sleeps(member); {
 	case sleeps && votes && len(wakeful) >= len(v.Holders.Voters):
 		return false
+	case member.Remote && member.ReplicaID != 0:
+		return votes && len(wakeful) <= len(v.Holders.Voters)
 	case member.Stores():
 		return member.ReplicaID != 0 && (votes || sleeps || storers > len(v.Holders.Voters))
 	}
@@ -247,7 +249,7 @@ func (w *world) settled() bool {
 			return false
 		}
 		status := m.process.member.Status()
-		planned := slices.Contains(view.Plan.Hosts, status.Self)
+		planned := slices.Contains(view.Plan.Hosts, status.Self) != member.Remote
 		if !status.Majority || status.Disk != "" || status.View.Height != view.Height || !planned || len(status.Up) < len(view.Members) {
 			return false
 		}

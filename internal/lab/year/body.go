@@ -59,7 +59,7 @@ func newBody(names []string, options Options) *body {
 		if m.ID, m.Name = view.MemberID(i+1), name; !isA(name, "board", "phone") {
 			m.Offers = []string{view.Storage}
 		}
-		if !isA(name, "tablet", "phone") {
+		if m.Remote = isA(name, "coop"); !isA(name, "tablet", "phone") {
 			m.Addrs = []string{name}
 		}
 		b.hosts = append(b.hosts, &host{Member: m, boot: 1, since: founded, staysSince: founded, fitAt: founded})
@@ -117,7 +117,7 @@ func (b *body) leave(h *host, why cause) {
 	if h.absences++; h.absences == 1 {
 		h.since = b.now
 	}
-	if why == sleep || why == vanish || why == dark && portable(h.Name) {
+	if why == sleep || why == vanish || why == dark && (portable(h.Name) || h.Remote) {
 		return
 	}
 	h.rebooted, h.answered = true, 0
@@ -137,7 +137,7 @@ func (b *body) keeperFor(h *host) *host {
 	voters := b.view.Holders
 	running := slices.DeleteFunc(slices.Clone(b.hosts), func(other *host) bool { return other == h || !other.ready() || !voters.Votes(other.ReplicaID) })
 	if len(running) == 2 {
-		running = slices.DeleteFunc(running, func(other *host) bool { return b.view.Sleeps(other.Member) })
+		running = slices.DeleteFunc(running, func(other *host) bool { return other.Remote || b.view.Sleeps(other.Member) })
 	}
 	if len(voters.Voters) != 3 || !voters.Votes(h.ReplicaID) || len(running) != 1 {
 		return nil

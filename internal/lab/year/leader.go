@@ -44,6 +44,8 @@ func (b *body) priority(h *host) msg.Priority {
 	switch {
 	case !h.ready() || !slices.Contains(b.view.Holders.Voters, h.ReplicaID):
 		return msg.Unable
+	case h.Remote:
+		return msg.Unwilling
 	case b.view.Sleeps(h.Member):
 		return msg.Wary
 	case !h.Stores() || len(h.Addrs) == 0:

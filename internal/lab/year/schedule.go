@@ -36,7 +36,7 @@ type schedule struct {
 
 func drawSchedule(names []string, span time.Duration, seed uint64) []event {
 	s := &schedule{Rand: rand.New(rand.NewPCG(seed, 0)), span: span}
-	s.mishaps(len(names))
+	s.mishaps(names)
 	s.days(names)
 	slices.SortStableFunc(s.events, func(a, b event) int { return cmp.Compare(a.at, b.at) })
 	return s.events
@@ -66,18 +66,23 @@ func (s *schedule) every(mean time.Duration, do func(at time.Duration)) {
 }
 
 // mishaps reboots each host monthly in the small hours, unplugs it twice a year and kills it once in a decade. The power fails four times a year.
-func (s *schedule) mishaps(hosts int) {
-	for host := range hosts {
+// The way to a remote holder is cut monthly for about an hour, and nobody unplugs it.
+func (s *schedule) mishaps(names []string) {
+	for host, name := range names {
 		s.every(Year/12, func(at time.Duration) {
 			at = at.Truncate(day) + s.between(3, 5)
 			s.away(host, halt, at, at+time.Minute)
 		})
-		s.every(Year/2, func(at time.Duration) { s.away(host, unplug, at, at+s.about(4*time.Hour)) })
+		if isA(name, "coop") {
+			s.every(Year/12, func(at time.Duration) { s.away(host, vanish, at, at+s.about(time.Hour)) })
+		} else {
+			s.every(Year/2, func(at time.Duration) { s.away(host, unplug, at, at+s.about(4*time.Hour)) })
+		}
 		s.every(10*Year, func(at time.Duration) { s.away(host, die, at, at+2*day) })
 	}
 	s.every(Year/4, func(at time.Duration) {
 		end := at + s.about(time.Hour)
-		for host := range hosts {
+		for host := range names {
 			s.away(host, dark, at, end)
 		}
 	})

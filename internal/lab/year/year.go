@@ -5,7 +5,7 @@
 // Every schedule is an assumption, and none was measured in a home.
 //
 // A member's name says what it is. A server or a pi stays on and offers storage, and a board stays on and offers none.
-// A laptop, a tablet and a phone have batteries, the last two only dial out, and a phone offers no storage.
+// A laptop, a tablet and a phone have batteries, the last two only dial out, and a phone offers no storage. A coop is a remote holder.
 package year
 
 import (
@@ -29,6 +29,9 @@ var Homes = []string{
 	"server pi laptop1 laptop2 tablet1 tablet2",
 	"board1 board2 board3 laptop1 laptop2 phone1",
 	"server pi1 pi2 laptop1 laptop2 phone1",
+	"server laptop1 laptop2 phone1 phone2 coop",
+	"server pi laptop1 phone1 coop",
+	"board1 board2 board3 laptop1 laptop2 phone1 coop",
 }
 
 // Options choose what the hosts know of themselves.

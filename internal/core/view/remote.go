@@ -1,0 +1,22 @@
+package view
+
+import "github.com/hearthnet/bodyline/internal/core/ident"
+
+// Owner returns the member with this key if it has an owner's rights, as all have but a remote holder.
+func (v *View) Owner(key ident.Key) *Member {
+	if member := v.MemberByKey(key); member != nil && !member.Remote {
+		return member
+	}
+	return nil
+}
+
+// Works reports whether a member may be given components.
+func (m *Member) Works() bool { return !m.Retiring && !m.Remote }
+
+// MajorityAtHome reports whether the replicas for which present is true can decide without a remote holder.
+func (v *View) MajorityAtHome(present func(replicaID uint64) bool) bool {
+	return v.Holders.Majority(func(replicaID uint64) bool {
+		member := v.MemberByReplica(replicaID)
+		return member != nil && !member.Remote && present(replicaID)
+	})
+}

@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/lab/history"
+)
+
+var remoteStories = []story{
+	{"remote-holder", 3, 3, (*world).remoteHolder},
+	{"thin-uplink", 3, 3, (*world).thinUplink},
+	{"nights-with-a-remote-holder", 3, 3, func(w *world) { w.addRemote(); w.nights() }},
+}
+
+// addRemote makes a laptop of one of three holders, and has a remote holder take its seat.
+func (w *world) addRemote() (remote, laptop *machine) {
+	laptop = pick(&w.timeline, w.holders()...)
+	laptop.battery = true
+	w.kill(laptop)()
+	remote = w.newMachine([]string{view.Storage})
+	remote.remote, remote.distance = true, w.between(5*ms, 25*ms)
+	w.admit(remote, func() {})
+	w.recover()
+	w.settle()
+	if !slices.Contains(w.holders(), remote) {
+		w.fail("the remote holder has no seat")
+	}
+	p := remote.process
+	p.do(func() {
+		p.member.Submit(record.Command{Label: map[string]string{"by": "remote"}}, func(_ record.Result, err *body.Error) {
+			if err == nil {
+				w.fail("the leader took a command from the remote holder")
+			}
+		})
+	})
+	w.takeBackups()
+	return remote, laptop
+}
+
+// remoteHolder takes a home through the loss of either host and a power cut, while its laptop is off.
+func (w *world) remoteHolder() {
+	remote, laptop := w.addRemote()
+	wake := w.powerCut(laptop)
+	home := without(w.holders(), remote)
+	for _, victims := range shuffled(&w.timeline, [][]*machine{home[:1], home[1:], home}) {
+		w.flurry()
+		on := w.powerCut(victims...)
+		if len(victims) == 1 {
+			w.requireRecovery()
+			if w.wait(history.RecoveryLimit); w.leader() == remote {
+				w.fail("the remote holder has kept the lead")
+			}
+		}
+		on()
+		w.requireRecovery()
+		w.wait(history.RecoveryLimit)
+	}
+	wake()
+}
+
+// thinUplink requires that a home with its own majority saves at its own pace, however little reaches the remote holder.
+func (w *world) thinUplink() {
+	remote, laptop := w.addRemote()
+	wake := w.powerCut(laptop)
+	w.wait(history.RecoveryLimit)
+	saved := func() int64 {
+		before := w.checker.Summary().Saved
+		w.wait(20 * time.Second)
+		return w.checker.Summary().Saved - before
+	}
+	usual := saved()
+	mend := remote.unreliable(w.impairBothWays([]*machine{remote}, slices.Clone(w.machines), pick(&w.timeline, cutting, narrowing, choking)))
+	w.review()
+	if now := saved(); now < usual/2 {
+		w.fail("the home saved %d values without its uplink, and %d with it", now, usual)
+	}
+	mend()
+	wake()
+}
