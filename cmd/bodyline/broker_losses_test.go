@@ -145,6 +145,7 @@ func TestAnOutputsExpiryHoldsInItsOutboxAndInQueues(t *testing.T) {
 	away.subscribe("door", 1)
 	away.send(&packets.Disconnect{})
 	away.expectClosed()
+	connectWire(t, h.addr, lasting("silent")).subscribe("door", 1) // It gets the message, and never answers.
 	expect(t, 0, "saved", `"in time"`, "send", "in", "--dir", h.dir)
 	here.expect("door", "in time")
 
@@ -156,6 +157,7 @@ func TestAnOutputsExpiryHoldsInItsOutboxAndInQueues(t *testing.T) {
 	succeed(t, "offer", "storage,display", "--dir", h.dir)
 	expect(t, 0, "too late", "", "recv", "errors", "--count", "1", "--dir", h.dir)
 	here.expectNoMore()
+	connectWire(t, h.addr, lasting("silent")).expectNoMore()
 	away = connectWire(t, h.addr, lasting("away"))
 	away.expectNoMore()
 	away.subscribe("door", 1)

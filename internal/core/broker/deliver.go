@@ -105,6 +105,11 @@ func (b *Broker) resend(s *session) {
 func (b *Broker) repeat(s *session, position int, it *item) bool {
 	next := done
 	switch {
+	case it.commanded && b.expired(it):
+		if b.drop(s, "for it, because they passed their mqtt_out's expiry unconfirmed; it may have got them"); it.qos == 2 {
+			b.reply(s, brokerlink.PubRel, s.packetAt(position)) // It may be holding the identifier.
+			next = released
+		}
 	case it.qos == 1 && !b.refit(s, it):
 		if !b.giveUpKept(s, it) {
 			return false

@@ -76,8 +76,10 @@ func (b *Broker) renew(s *session) renewal {
 func (b *Broker) afresh(change func(*session, brokerlink.Filter) byte) func(*session, brokerlink.Filter) byte {
 	return func(s *session, filter brokerlink.Filter) byte {
 		if len(s.Dormant) > 0 {
+			if next := b.facts.Now + resubscribeGap; s.Dormant[filter.Text] || next < s.resubscribeBy {
+				s.resubscribeBy = next
+			}
 			b.endDormant(s, filter.Text)
-			s.resubscribeBy = b.facts.Now + resubscribeGap
 			b.wake(s)
 		}
 		return change(s, filter)

@@ -234,3 +234,20 @@ func TestAConnectionThatItsHostGivesUpCountsAsLostWithIt(t *testing.T) {
 	r.wait(ListenerGrace)
 	source.expect("state=offline q0")
 }
+
+func TestAClientThatKeepsSubscribingToNewTopicsIsNotHeldUpForEver(t *testing.T) {
+	r := newRig(t)
+	caller := hello{Client: "caller", Clean: true}
+	r.hosts[1].client(caller, filter{Text: "reply/0"})
+	source := r.client(hello{Client: "source"})
+	r.hosts[1].vanish()
+	source.publish(message{Topic: "reply/0"}, "late")
+	back := r.client(caller, filter{Text: "reply/1"})
+	for _, topic := range []string{"reply/2", "reply/3"} {
+		r.wait(resubscribeGap / 2)
+		back.subscribe(filter{Text: topic})
+	}
+	r.settle()
+	source.publish(message{Topic: "reply/3"}, "answer")
+	back.expect("reply/3=answer q0")
+}

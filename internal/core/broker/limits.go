@@ -31,7 +31,7 @@ const (
 	// yieldPatience is how long a new connection waits for the last words of its client's earlier one.
 	yieldPatience = time.Second
 	// A session that was lost with its host gathers messages for strandedSeconds. Its client then has
-	// resubscribePatience for its first SUBSCRIBE, and resubscribeGap for each further one.
+	// resubscribePatience for its first SUBSCRIBE, and resubscribeGap for each further old filter.
 	strandedSeconds     = 60
 	resubscribePatience = 30 * time.Second
 	resubscribeGap      = 2 * time.Second

@@ -54,6 +54,8 @@ type Judge interface {
 // Line is one connection, to some host.
 type Line struct {
 	Host string
+	// User has had its password checked, or is empty.
+	User string
 	Send func(kind brokerlink.EventKind, packet uint16, body []byte)
 }
 
@@ -143,7 +145,7 @@ type connection struct {
 
 // connect never counts as overtaken, so a late one can evict a later one, as it could if its host had not seen the client hang up.
 func (c *connection) connect(line Line, hello brokerlink.Hello) {
-	c.Line, hello.Asked = line, 1<<62
+	c.Line, hello.User, hello.Asked = line, line.User, 1<<62
 	c.Send(brokerlink.Connect, 0, wire.MustJSON(hello))
 }
 

@@ -4,9 +4,12 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/mqttmodel"
 )
+
+const mqttUser = "home"
 
 // listener stands for a process's MQTT listener.
 type listener struct {
@@ -108,16 +111,15 @@ func (d *mqttClient) reconnect() {
 	}
 	d.conn = &mqttConn{listener: l, number: uint64(len(l.conns)), client: d, heardAt: d.now}
 	l.conns = append(l.conns, d.conn)
-	d.Connect(mqttmodel.Line{Host: p.name, Send: d.conn.send})
+	d.Connect(mqttmodel.Line{Host: p.name, User: mqttUser, Send: d.conn.send})
 }
 
 // withMQTT plays a story while a home's clients use the Body's broker, and then requires that they get all that they are owed.
 func (w *world) withMQTT(play func(*world)) {
 	home, listeners := mqttmodel.NewHome(w.checker, true, 1, 2, 2), map[*process]*listener{}
-	settings := w.newest.Settings
-	settings.MQTTAnonymous = true
-	w.choose(settings)
-	w.remarks, w.revision = w.remarks+mqttmodel.Source, max(w.revision, 1)
+	w.chores++
+	w.command(record.Command{BrokerAccess: &record.BrokerAccess{Put: []record.BrokerUser{{Name: mqttUser}}}}, func(record.Result) { w.chores-- })
+	w.usesBroker, w.revision = true, max(w.revision, 1)
 	w.deploy()
 	w.await("the program that uses the broker", time.Minute, func() bool { return w.chores == 0 })
 	for _, client := range home.Clients {

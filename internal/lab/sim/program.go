@@ -9,6 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/lab/mqttmodel"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
 	"github.com/hearthnet/bodyline/internal/lang/program"
@@ -99,6 +100,9 @@ func (w *world) compile(revision int) *shape.Program {
 	}
 	if revision > 0 {
 		source += w.remarks
+	}
+	if revision > 0 && w.usesBroker {
+		source += mqttmodel.Source
 	}
 	compiled, err := dialect.Compile("sim.hcl", []byte(source), w.kinds, nil)
 	w.must(err)

@@ -71,6 +71,8 @@ type world struct {
 	kinds    *component.Registry
 	first    *shape.Program
 	revision int
+	// usesBroker adds the program of package mqttmodel to each later revision.
+	usesBroker bool
 
 	machines []*machine
 	names    map[view.MemberID]string
