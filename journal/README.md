@@ -80,6 +80,7 @@ today's are in [performance](../docs/performance.md).
 | [MQTT](mqtt.md) | One session, and an account of every message. |
 | [An input's session](mqtt-live-subscriptions.md) | It carries only new messages, and a guest fetches the retained ones. |
 | [The broker](broker.md) | Listeners save nothing, and its state is a component's. |
+| [Who reaches the broker](broker-access.md) | The certificate is in the log, and the hash is quick. |
 | [Devices that a failover cuts off](broker-failover.md) | A session that is lost with its host is kept for a minute, even a clean one. |
 | [Languages](languages.md) | A program names its version, so that device types can grow. |
 | [A command's warden](command-warden.md) | The host's own program ends all that a command starts. |

@@ -46,4 +46,6 @@ func TestAWebhookFollowsADeployAtOnce(t *testing.T) {
 	pi.deploy(`input "in" { type = float }`)
 	hook.expect("GET /v1/hook/in?value=1.5", "", 200, "saved")
 	hook.expect("GET /v1/hook/in?value=2", "", 200, "saved")
+	pi.deploy("input \"other\" {\n type = float\n renamed_from = \"in\"\n}")
+	hook.expect("GET /v1/hook/in?value=3", "", 400, "")
 }

@@ -20,6 +20,8 @@ const laneLife = time.Second
 
 // lane is the sender that the webhooks of one token share while they keep coming. See journal/webhooks.md.
 type lane struct {
+	// program is the one that the lane was made under. A sender would follow its input to a new name, and a webhook must not.
+	program ident.Hash
 	// opened is closed once funnel or err is set.
 	opened chan struct{}
 	funnel *client.Funnel
@@ -40,13 +42,13 @@ type lanes struct {
 }
 
 func (s *Server) laneOf(r *Request) *lane {
-	all, token := &r.places.lanes, r.Grant.Token
+	all, token, program := &r.places.lanes, r.Grant.Token, r.Body.View().Program
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if l := all.byToken[token]; l != nil && !l.stale() {
+	if l := all.byToken[token]; l != nil && l.program == program && !l.stale() {
 		return l
 	}
-	l := &lane{opened: make(chan struct{})}
+	l := &lane{program: program, opened: make(chan struct{})}
 	all.byToken[token] = l
 	go l.run(s.open, r.Grant, r.intake, r.PathValue("input"), func() {
 		all.mu.Lock()

@@ -132,7 +132,8 @@ func (names memberNames) summarize(link record.Link) (kind, summary string) {
 		return "label", string(wire.MustJSON(c.Label))
 	case c.Settings != nil:
 		s := Settings(*c.Settings)
-		return "settings", fmt.Sprintf("limit %d MiB, strict-roll-call %v, trust-reboots %v, errors-keep %s", s.LimitBytes>>20, s.StrictRollCall, s.TrustReboots, s.ErrorsKeep)
+		return "settings", fmt.Sprintf("limit %d MiB, strict-roll-call %v, trust-reboots %v, errors-keep %s, mqtt-anonymous %v, address %s",
+			s.LimitBytes>>20, s.StrictRollCall, s.TrustReboots, s.ErrorsKeep, s.MQTTAnonymous, cmp.Or(s.Address, "none"))
 	case c.Deploy != nil:
 		return "deploy", "program " + c.Deploy.Hash.Short()
 	case c.Lost != nil:
