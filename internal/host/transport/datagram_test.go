@@ -132,7 +132,8 @@ func TestOldAndAlteredDatagramsKeepNoSessionAlive(t *testing.T) {
 		}
 	})
 	b := start(t)
-	onA, onB := a.run(t, kitchen, true, b), b.run(t, kitchen, false, a)
+	onB := b.run(t, kitchen, false, a) // first, or a dial that b refused would take the meddler
+	onA := a.run(t, kitchen, true, b)
 	toB := onA.expect("up").channel
 	onB.expect("up")
 	awaitDatagrams(t, a)
