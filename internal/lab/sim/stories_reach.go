@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
@@ -20,6 +21,7 @@ var reachStories = []story{
 	{"far-plans", 5, 5, (*world).farPlans},
 	{"far-link", 5, 5, (*world).farLink},
 	{"successor-behind", 3, 3, (*world).successorBehind},
+	{"leader-outside", 3, 3, (*world).leaderOutside},
 	{"far-hub", 5, 5, (*world).farHub},
 	{"line-of-four", 4, 3, (*world).lineOfFour},
 	{"hub", 5, 5, func(w *world) { w.throughAHub(false) }},
@@ -194,4 +196,15 @@ func (w *world) successorBehind() {
 	}
 	other.amend(full(false))
 	leader.amend(full(false))
+}
+
+// leaderOutside has the leader come to need a relay. It must hand the lead over, and the Body then outlives the relay.
+func (w *world) leaderOutside() {
+	phone := w.leader()
+	phone.amend(func(c *msg.Condition) { c.Outside = true })
+	if w.wait(timing.UnsteadyFor); w.leader() == phone {
+		w.fail("%s still leads from outside", phone.name)
+	}
+	w.outlast(w.split(phone))
+	phone.amend(func(c *msg.Condition) { c.Outside = false })
 }
