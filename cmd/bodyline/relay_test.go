@@ -235,3 +235,26 @@ func TestAClientLeavesTheRelayOnceItCanDialTheHost(t *testing.T) {
 	eventually(t, "no connection to the relay", func() bool { return relayed.Load() == 0 })
 	receive(2)
 }
+
+func TestAnOperatorFindsEachBodyOfASharedHostThroughItsRelay(t *testing.T) {
+	t.Parallel()
+	at := relayOn(newDevice(t, "relay"), "--open")
+	d, operator := newDevice(t, "shared"), t.TempDir()
+	d.listen = "none"
+	bodies := []string{d.found("storage").awaitUp().Body, fetch[protocol.Membership](t, "init", "--another", "--name", "shared", "--dir", d.dir).Body}
+	for _, body := range bodies {
+		d.do("allow", "network", at.Listen, "--body", body)
+		d.do("set", "relay", at.Relay, "--body", body)
+		d.awaitRelays("--body", body)
+	}
+	key := fetch[struct{ Key string }](t, "coop", "init", "--operator", operator).Key
+	var admitted struct{ Addr, Key string }
+	eventually(t, "both relays in the host's folder", func() bool {
+		admitted = fetch[struct{ Addr, Key string }](t, "coop", "admit", key, "--all", "--dir", d.dir)
+		return strings.Count(admitted.Addr, "@") == 2
+	})
+	expect(t, 0, "knows 2 Bodies", "", "coop", "add", admitted.Addr, admitted.Key, "--operator", operator)
+	if listed := succeed(t, "coop", "list", "--operator", operator); strings.Count(listed, "1/1") != 2 {
+		t.Errorf("the operator sees:\n%s", listed)
+	}
+}

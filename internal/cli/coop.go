@@ -135,9 +135,11 @@ func (c *coopApp) admitTo(ctx context.Context, identity *hostdir.Identity, bodie
 	if err := errors.Join(admitting.Wait(), errors.Join(failures...)); err != nil {
 		return err
 	}
-	if len(relayed) > 0 { // The operator learns the others from the host.
-		addr = strings.Join(relayed, ",")
+	// An address at a relay opens only one Body, so each has its own.
+	if len(relayed) == 0 || addr != identity.Local {
+		relayed = append([]string{addr}, relayed...)
 	}
+	addr = strings.Join(relayed, ",")
 	return c.say(map[string]any{"bodies": len(bodies), "addr": addr, "key": identity.Key},
 		"Admitted to %s. The operator finds this host with:\n  bodyline coop add %s %s", counted(len(bodies), "Body", "Bodies"), shellWord(addr), identity.Key)
 }

@@ -1,0 +1,61 @@
+# The relay
+
+**Decision.** A relay joins whole TCP connections. A host keeps a line to it; a caller names a member in its TLS hello; the host calls back; the relay copies bytes.
+[Tunnels](tunnels.md), in which members pass messages on for each other, were called relays until now, and stay as they were.
+
+## The problem
+
+A home behind a router could be reached by nothing. `coop add` failed, a phone that left the house was cut off, and nobody could join or open the page from elsewhere.
+
+## The shape
+
+Only the first was built. The others lost on paper.
+
+| Option | Why or why not |
+|---|---|
+| **One connection for each call, routed by the TLS server name** | A browser and `curl` can do it, so there is one way in for all. The host gets a real socket, so its loop, its pacing and its check for a caller that has hung up work unchanged. TCP gives each call its own flow control. It costs two more round trips for each connection, and two descriptors. |
+| Streams within the line, as DERP or SSH have | Fewer descriptors and round trips. But it needs windows of its own, one lost packet holds up every call, TLS runs twice, and a browser still needs the first way. |
+| Punching holes in the routers | It needs the sessions to run over UDP, and a relay all the same for the routers that defeat it. |
+
+A label is a hash of a Body and a host's key, and not the key alone. That is what lets a shared host know which Body a call may open.
+Nothing in the API trusted loopback or a peer's address. The transport did learn from addresses in three places: where a peer was last seen, what it tells others of that, and which private addresses a later Body may dial. A relayed session teaches none of them.
+
+## Liveness
+
+A relayed session has no datagrams, and so falls under the rules for a link that blocks UDP: 200 ms more patience, and 2 s of silence without a witness. Forwarding datagrams would bring that to well under a second.
+It would also need tickets for UDP, and double the relay's packets. The limit is 5 s, and silence cost 2.1 s, so it was not built.
+
+With a loss every 9 s, recovery settled at 3.9 s. The other 1.8 s fit the delay with which the leader plans for a member that keeps returning, whose bound is 2 s.
+Starting a far peer's relays 200 ms after its first direct address, and not after its last, changed nothing here (3.87 and 3.91 s). It is for hosts with eight addresses, which would add 700 ms.
+
+A direct session replaces a relayed one with a break, which costs a plan. It happens once for each homecoming. A direct way that keeps failing is tried less and less often, down to once a minute.
+
+## Keeping the home's work at home
+
+A member that needs a relay to reach a majority says so, and ranks as a phone does. The first test of that passed without the code, since the planner had other reasons to choose a host at home.
+The second failed with the code, now and then: [a newcomer passed for one at home](bugs/outside-through-a-tunnel.md). The choice of holders does not use the flag yet.
+
+## Who is served
+
+A Body's identity is in every invite, so it cannot be what an operator admits. The Body has a secret, from which each relay gets a different pass, and the operator admits the pass's hash.
+The secret was [first in the history](bugs/relay-secret-in-history.md). Renewing it at each removal would have the operator admit the home again each time, so that is left to the owner.
+
+The relay cannot tell a caller's credential from noise, but the host can, and says so on the line. Until then the call is a stranger's. With one share for both, anyone who had seen a label could have filled a home's.
+Strangers first shared one rate from their first byte, so [they could delay a handshake](bugs/strangers-delay-handshakes.md).
+
+## Cost
+
+750 homes on one core, 22,500 writes a second, on a busy machine. Runs of one build differ by about 0.04.
+
+| Forwarding | Cores | One call |
+|---|---|---|
+| Go's own reads and writes, with a deadline for each (`fc73ec23`) | 0.57 to 0.62 | 600 to 670 MiB/s |
+| Package `nonblock`, and a deadline only for a write that waits (`9fc2e918`) | 0.52 to 0.54 | 740 to 940 MiB/s |
+
+The guess was that Go's scheduler took most of the 25 µs for each write. A profile showed 77% in system calls, 27% being loopback's delivery to the receiver, and about 12% in the runtime's monitor thread, which is what the second row removes.
+What is left can fall only with fewer packets. A home whose phone is out and idle costs 8 writes a second, of which 6 are beats.
+
+So 12,000 homes take 3 of 16 cores if every phone is out, and nearly 9 if every phone also sends five values a second. That leaves the third holders 7 to 13, which was not measured together with them.
+No run had the target's round trip of 20 ms, since the machine's kernel could not add delay.
+
+A line's handshake costs the relay 0.7 ms. Hosts draw their whole pause at random, up to 4 s, and the lobby bounds the handshakes under way. With 13,500 lines waiting for one core, they were in after 9.4 s, and 9.3 s of CPU.
