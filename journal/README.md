@@ -29,6 +29,7 @@ today's are in [performance](../docs/performance.md).
 | [Catching up](catch-up.md) | A new holder votes before it has the state. |
 | [Finding members](finding-members.md) | Introductions, then mDNS. |
 | [Tunnels](tunnels.md) | A tunnel through any one member. |
+| [The relay](relay.md) | Whole connections, routed by the name in the TLS hello. |
 | [Full links](full-links.md) | A connection that loses packets is paced. |
 
 | Load and storage | Decision |
