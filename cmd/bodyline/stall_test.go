@@ -4,8 +4,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
 func TestADisarmedAlarmStaysSilentWhileTheDisarmingHasNoHost(t *testing.T) {
@@ -56,4 +58,51 @@ output "alarm" { from = breach }`), "--dir", dir)
 	send("1\n9999\n")
 	rings("9999")
 	await(t, dir, "the report to clear", func(s bodyline.Status) bool { return !waits(s) })
+}
+
+// Each restart of the only host is an outage, which moves the times of what waits. One path gets a step further between the two.
+func TestPathsKeepTheirOrderThroughTwoOutages(t *testing.T) {
+	t.Parallel()
+	dir, host := alone(t)
+	succeed(t, "offer", "--add", "near,far", "--dir", dir)
+	succeed(t, "deploy", write(t, "alarm.hcl", `
+input "events" { type = string }
+filter "keypad" {
+  from  = events
+  when  = !startswith(value, "door")
+  needs = ["near"]
+}
+map "armed" {
+  from  = keypad
+  to    = value == "arm"
+  needs = ["far"]
+}
+output "keys" { from = keypad }
+gate "breach" {
+  from = events
+  by   = armed
+  when = latest && startswith(value, "door")
+}
+output "alarm" { from = breach }`), "--dir", dir)
+	send := func(values string) { expect(t, 0, "saved", values, "send", "events", "--dir", dir) }
+	restart := func() {
+		host.stop()
+		time.Sleep(timing.OutageMargin) // a shorter outage moves times by just its length
+		host = runHost(t, dir)
+		succeed(t, "status", "--wait", "--dir", dir)
+	}
+	send(`"arm"` + "\n" + `"door 1"`)
+	expect(t, 0, "door 1", "", "recv", "alarm", "--count", "1", "--dir", dir)
+	succeed(t, "offer", "--drop", "near,far", "--dir", dir)
+	await(t, dir, "both components to be refused", func(s bodyline.Status) bool { return len(s.Refused) == 2 })
+	send(`"disarm"` + "\n" + `"door 2"` + "\n" + `"arm"`)
+	restart()
+	succeed(t, "offer", "--add", "near", "--dir", dir)
+	succeed(t, "recv", "keys", "--count", "3", "--dir", dir)
+	restart()
+	succeed(t, "offer", "--add", "far", "--dir", dir)
+	send(`"door 3"`)
+	if got := strings.TrimSpace(succeed(t, "recv", "alarm", "--count", "1", "--dir", dir)); got != `"door 3"` {
+		t.Errorf("the alarm rang for %s", got)
+	}
 }

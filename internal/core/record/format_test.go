@@ -86,7 +86,7 @@ func fullStep() *Step {
 		Takes: []Take{{5, 6}}, Passes: []Pass{{7, 8}}, Failed: 1, Failures: []byte{1, 'f'},
 		Emissions: []Emission{{Stream: 9, Count: 2, Written: 1, Values: []byte{1, 'v'}, Origins: origins}},
 		Parts: []Part{
-			{Component: 1, Bytes: -2, Timers: 1, StateWrites: []byte{1, 'k', 0}, TimerWrites: []byte{1, 't', 0}, Clock: 3, Due: 4, Last: Turn{5, 6, 7}},
+			{Component: 1, Bytes: -2, Timers: 1, StateWrites: []byte{1, 'k', 0}, TimerWrites: []byte{1, 't', 0}, Clock: 3, Due: 4, Last: Turn{Time: 5, Seq: 6, Tie: 7}},
 			{Component: 2, Owed: true, folded: foldKeys([]byte{1, 'k', 1, 's'})},
 		},
 	}

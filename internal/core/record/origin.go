@@ -20,6 +20,8 @@ type Origin struct {
 	Time, Now int64
 	// Fresh is how long after Time a clock has said this of the present. What stems from that ages only from then.
 	Fresh int64
+	// Carried is set once Time has been corrected for an outage.
+	Carried Carried
 	// The rest is kept only on the way to where paths from one source meet again, and is otherwise zero.
 	// Seq is the value's number in its inbox, TimerSeq or BeginSeq. Tie orders timers.
 	Seq int64
@@ -27,6 +29,31 @@ type Origin struct {
 	// Depth counts the steps since, and Path lists those that took a branch other than the first.
 	Depth uint64
 	Path  string
+}
+
+// Carried says that a time was first noted in an Epoch before an outage, and has since been Moved by so much.
+// A Clock moves times from either side of an outage differently, so a copy that is saved after one must still
+// go by its first epoch, or it would lose its place among the others. See journal/bugs/outages-reorder-paths.md.
+type Carried struct {
+	Epoch uint64 `json:"e"`
+	Moved int64  `json:"m,omitempty"`
+}
+
+// carriedMark takes the place of an encoded Seq, which then follows a Carried. Package former has -3.
+const carriedMark = -4
+
+func (c Carried) appendWithSeq(dst []byte, seq int64) []byte {
+	if c.Epoch != 0 {
+		dst = wire.AppendInt(wire.AppendUints(wire.AppendInt(dst, carriedMark), c.Epoch), c.Moved)
+	}
+	return wire.AppendInt(dst, seq)
+}
+
+func readWithSeq(r *wire.Reader) (c Carried, seq int64) {
+	if seq = r.Int(); seq == carriedMark {
+		return Carried{r.Uint(), r.Int()}, r.Int()
+	}
+	return c, seq
 }
 
 // At one time, beginnings come before timers, and those before values.
@@ -86,25 +113,36 @@ func (o Origin) After(n uint64) Origin {
 
 // Turn is the part of an Origin that all which stems from one value or timer shares.
 type Turn struct {
-	Time int64  `json:"t"`
-	Seq  int64  `json:"s,omitempty"`
-	Tie  uint64 `json:"i,omitempty"`
+	Time    int64   `json:"t"`
+	Seq     int64   `json:"s,omitempty"`
+	Tie     uint64  `json:"i,omitempty"`
+	Carried Carried `json:"c,omitzero"`
 }
 
 // Turn returns the origin's.
-func (o *Origin) Turn() Turn { return Turn{o.Time, o.Seq, o.Tie} }
+func (o *Origin) Turn() Turn { return Turn{o.Time, o.Seq, o.Tie, o.Carried} }
+
+// Origin returns the first origin of the turn.
+func (t Turn) Origin() Origin {
+	return Origin{Time: t.Time, Carried: t.Carried, Seq: t.Seq, Tie: t.Tie}
+}
 
 // Append encodes the turn.
 func (t Turn) Append(dst []byte) []byte {
-	return wire.AppendUints(wire.AppendInt(wire.AppendInt(dst, t.Time), t.Seq), t.Tie)
+	return wire.AppendUints(t.Carried.appendWithSeq(wire.AppendInt(dst, t.Time), t.Seq), t.Tie)
 }
 
 // ReadTurn decodes what Append wrote.
-func ReadTurn(r *wire.Reader) Turn { return Turn{r.Int(), r.Int(), r.Uint()} }
+func ReadTurn(r *wire.Reader) (t Turn) {
+	t.Time = r.Int()
+	t.Carried, t.Seq = readWithSeq(r)
+	t.Tie = r.Uint()
+	return t
+}
 
 // Behind moves an origin to the turn after that of last. It keeps its age and the time that components see.
 func (o Origin) Behind(last *Origin) Origin {
-	return Origin{Time: last.Time, Now: o.Now, Fresh: o.Born() - last.Time, Seq: last.Seq, Tie: last.Tie + 1}
+	return Origin{Time: last.Time, Now: o.Now, Fresh: o.Born() - last.Time, Carried: last.Carried, Seq: last.Seq, Tie: last.Tie + 1}
 }
 
 // Refined gives a Coarse origin a turn of its own, by its number in a stream. That is before any which
@@ -117,18 +155,28 @@ func (o Origin) Refined(seq uint64) Origin {
 }
 
 // Coarse leaves only the times.
-func (o Origin) Coarse() Origin { return Origin{Time: o.Time, Now: o.Now, Fresh: o.Fresh} }
+func (o Origin) Coarse() Origin {
+	return Origin{Time: o.Time, Now: o.Now, Fresh: o.Fresh, Carried: o.Carried}
+}
 
-// Corrected is Clock.Corrected.
+// Corrected is Clock.Corrected, for an origin that was saved in an epoch. Its place in the order goes by the
+// epoch that first noted it. Its age and the time that components see may have been taken from a later present.
 func (o Origin) Corrected(clock *view.Clock, epoch uint64) Origin {
-	o.Time, o.Now = clock.Corrected(o.Time, epoch), clock.Corrected(o.Now, epoch)
+	noted, first, born := o.Time-o.Carried.Moved, cmp.Or(o.Carried.Epoch, epoch), o.Born()
+	o.Time, o.Now = clock.Corrected(noted, first), clock.Corrected(o.Now, epoch)
+	if o.Carried.Epoch != 0 {
+		o.Fresh = clock.Corrected(born, epoch) - o.Time
+	}
+	if 0 < first && first < clock.Since {
+		o.Carried = Carried{first, o.Time - noted}
+	}
 	return o
 }
 
 // Append encodes the origin.
 func (o *Origin) Append(dst []byte) []byte {
 	dst = wire.AppendInt(wire.AppendInt(wire.AppendInt(dst, o.Time), o.Now-o.Time), o.Fresh)
-	if dst = wire.AppendInt(dst, o.Seq); o.Seq == 0 {
+	if dst = o.Carried.appendWithSeq(dst, o.Seq); o.Seq == 0 {
 		return dst
 	}
 	return wire.AppendBytes(wire.AppendUints(dst, o.Tie, o.Depth), o.Path)
@@ -137,7 +185,8 @@ func (o *Origin) Append(dst []byte) []byte {
 // ReadOrigin decodes what Append wrote.
 func ReadOrigin(r *wire.Reader) (o Origin) {
 	o.Time = r.Int()
-	if o.Now, o.Fresh, o.Seq = o.Time+r.Int(), r.Int(), r.Int(); o.Seq != 0 {
+	o.Now, o.Fresh = o.Time+r.Int(), r.Int()
+	if o.Carried, o.Seq = readWithSeq(r); o.Seq != 0 {
 		o.Tie, o.Depth, o.Path = r.Uint(), r.Uint(), string(r.Bytes())
 	}
 	return o

@@ -226,7 +226,7 @@ func (u *unit) originOf(t *timer, last *record.Origin) record.Origin {
 	r := u.runner
 	origin := record.Origin{Time: t.order, Seq: record.TimerSeq, Tie: uint64(u.index) << 32}
 	if origin.Compare(last) <= 0 {
-		origin = record.Origin{Time: last.Time, Seq: last.Seq, Tie: last.Tie + 1}
+		origin = record.Origin{Time: last.Time, Carried: last.Carried, Seq: last.Seq, Tie: last.Tie + 1}
 		if last.Seq > 0 { // those that one value has left overdue go by when they were due, and then by component
 			origin.Tie = max(origin.Tie, uint64(max(t.order, 0))&^(componentTies-1)|uint64(u.index))
 		}

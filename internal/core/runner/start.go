@@ -51,7 +51,7 @@ func (r *Runner) readUnit(in *wire.Reader, c int) *unit {
 		u.floor = u.clock
 	}
 	if last.Seq != 0 {
-		u.last = record.Origin{Time: r.Clock.Corrected(last.Time, epoch), Seq: last.Seq, Tie: last.Tie}
+		u.last = last.Origin().Corrected(&r.Clock, epoch)
 	}
 	u.deployed = min(cmp.Or(in.Int(), r.planned), r.planned)
 	u.inlets = make([]inlet, node.Ins)

@@ -1,0 +1,25 @@
+# Paths that meet lost their order across restarts of every host
+
+**Found by** an independent tester (a model), who compared random programs on five hosts under faults with the same programs on one calm host.
+
+**How it showed.** An input fed a `gate` directly, and its `by` through two components whose hosts were away. The owner sent "disarm" and opened the door.
+Every host restarted, the first of the two components ran, and every host restarted again. When the second ran, the alarm fired, and nothing was reported.
+
+**Cause.** Values are ordered by the times of their origins, and [the clock](../time.md) corrects a time by the epoch in which it was saved. A time from before two outages moves by the first one's margin only.
+Its copy, which a component had saved between them, had moved by that margin, and then moved by the second's too. So "disarm" seemed 0.6 s later than the door.
+One outage and a later step of the clock do the same, since the step moves only what was saved after the outage.
+
+## Options
+
+| Design | Outcome |
+|---|---|
+| Add each outage's margin to the earlier ones | Argued, not built. It leaves the step, which is what a board without a clock makes after each power cut. |
+| Move all times alike | Argued, not built. The step that shows how long an outage was must not move the timers from before it. |
+| **An origin that outlasts an outage keeps its first epoch, and how far it has moved** | Kept, as `record.Carried`. Every copy is then corrected as the original is. |
+
+Only the order goes by the first epoch. A value's age, and the time that components see, may stem from a later present, so they are corrected as before and make no timer early.
+An origin grows by a few bytes, and only if it is from before the last outage.
+
+**What is left.** Copies that an earlier release saved after an outage lack the first epoch, so they can still lose their place at the next.
+
+**Tests.** `TestPathsKeepTheirOrderThroughTwoOutages` on a real host, which failed before, and `TestACopyOfAnOriginKeepsItsPlaceThroughOutagesAndSteps`.
