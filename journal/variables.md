@@ -42,3 +42,9 @@ The program's zone was first put in every component's `Instance`, for webhooks. 
 ## What is left
 
 A `window`, a `rate_limit` with `excess = "latest"`, and the timed parts of a `script` need the variable when a timer fires, so they refuse one. A block that reads variables is not fused with its neighbours.
+
+## Announcing a variable
+
+`announce` is built from the same kind of parts: an `announcement`, an `mqtt_out` and an `mqtt_in` that the outline adds beside the block, and a `set` on the variable. A block of its own, `announce "x" { from = x }`,
+lost because it could not set the variable without the variable naming it too. For discovery, Zigbee2MQTT's own list is preferred to its announcements for Home Assistant, since it has types where those have templates.
+Only templates that pick a part of a message are read. On 4,739 definitions that left out 68 of some 35,000 features, so an interpreter for Jinja was not worth having.

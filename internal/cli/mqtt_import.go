@@ -140,7 +140,7 @@ func (a *app) mqttCopy() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			messages, whole, err := mosquitto.Retained(ctx, broker)
+			messages, whole, err := mosquitto.Retained(ctx, broker, "#")
 			if err != nil {
 				return fmt.Errorf("the old broker: %w", err)
 			}

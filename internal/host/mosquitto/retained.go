@@ -20,12 +20,12 @@ const (
 	maxPasses = 5
 )
 
-// Retained reads a running broker's retained messages, in order of topic. It takes the Dial and the login from broker.
+// Retained reads a running broker's retained messages that match some filters, in order of topic. It takes the Dial and the login from broker.
 //
 // Mosquitto drops the end of an answer that outgrows its queue, and says nothing. So once a topic is known, all are asked
 // for again with that one after them. The answer is whole if that came twice.
-func Retained(ctx context.Context, broker mqttclient.Options) (messages []protocol.MQTTMessage, whole bool, _ error) {
-	found, filters := map[string]protocol.MQTTMessage{}, []string{"#"}
+func Retained(ctx context.Context, broker mqttclient.Options, wanted ...string) (messages []protocol.MQTTMessage, whole bool, _ error) {
+	found, filters := map[string]protocol.MQTTMessage{}, wanted
 	for pass := 0; pass < maxPasses && !whole; pass++ {
 		first, lasts := "", 0
 		err := read(ctx, broker, filters, func(m *mqttclient.Message) {
@@ -44,7 +44,7 @@ func Retained(ctx context.Context, broker mqttclient.Options) (messages []protoc
 			return nil, false, err
 		}
 		if whole = err == nil && (first == "" || lasts > 1); first != "" {
-			filters = []string{"#", first}
+			filters = append(slices.Clip(wanted), first)
 		}
 	}
 	return slices.SortedFunc(maps.Values(found), func(a, b protocol.MQTTMessage) int { return strings.Compare(a.Topic, b.Topic) }), whole, nil

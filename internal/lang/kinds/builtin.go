@@ -28,6 +28,7 @@ var pure = []component.Kind{
 	{Name: "route", Build: buildRoute},
 	{Name: "parse", Build: buildParse},
 	{Name: "format", Build: buildFormat},
+	{Name: "announcement", Build: buildAnnouncement},
 	{Name: "changed", Build: buildChanged},
 	{Name: "threshold", Build: buildThreshold},
 	{Name: "gate", Build: buildGate},

@@ -119,6 +119,8 @@ func (g *gate) Shut(now time.Time, state component.Value, stored bool) bool {
 type variable struct {
 	start component.Value
 	get   component.Links
+	// widen converts what comes from set.
+	widen expr.Conversion
 }
 
 func buildVariable(b component.Builder) component.Processor {
@@ -136,9 +138,17 @@ func buildVariable(b component.Builder) component.Processor {
 	if !b.Has("from") {
 		b.Input(of)
 	}
+	var err error
 	v := variable{start: b.Constant("start", of)}
 	if b.Has("get") {
 		v.get = b.Link("get")
+	}
+	if b.Has("set") {
+		if given := b.Link("set").Type; b.Has("from") {
+			b.Fail("set", "from sets it already; list the connections there")
+		} else if v.widen, err = expr.Convert(given, of); err != nil {
+			b.Fail("set", "this emits %s, but the variable holds %s", given, of)
+		}
 	}
 	b.Port("", of)
 	b.State(of)
@@ -160,6 +170,9 @@ func (v variable) Process(ctx component.Context, input int, current component.Va
 			current = v.start
 		}
 	} else {
+		if input != component.Inbox {
+			current = v.widen.Apply(current)
+		}
 		ctx.Store("", current)
 	}
 	ctx.Emit(0, current)

@@ -207,7 +207,7 @@ func (o *outline) declare(block *hclsyntax.Block, in, into *scope) {
 		into.groups[name] = o.expand(group, block, in)
 		return
 	}
-	d := &declaration{Component: shape.Component{Name: in.prefix + name, Kind: block.Type}, block: block, scope: in}
+	d := &declaration{Component: shape.Component{Name: in.prefix + name, Kind: block.Type}, block: o.announce(block, in), scope: in}
 	into.components[name] = d
 	o.components = append(o.components, d)
 }

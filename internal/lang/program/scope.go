@@ -39,7 +39,7 @@ func newScope(top *scope, prefix string) *scope {
 }
 
 func (s *scope) names() []string {
-	return slices.AppendSeq(keysOf(s.components), maps.Keys(s.groups))
+	return slices.DeleteFunc(slices.AppendSeq(keysOf(s.components), maps.Keys(s.groups)), func(name string) bool { return name[0] == ' ' })
 }
 
 // owning returns the scope in which to look for a name that is written in s.

@@ -1,0 +1,223 @@
+package discovery
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"github.com/hashicorp/hcl/v2/hclwrite"
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+// dropUnusable takes out what no block could do.
+func (d *Device) dropUnusable() {
+	usable := func(name, topic string) bool {
+		fits := mqtttopic.ValidTopic(topic) && !strings.HasPrefix(topic, "$")
+		if !fits {
+			d.LeftOut = append(d.LeftOut, fmt.Sprintf("%s: %.200q is not one plain topic", name, topic))
+		}
+		return fits
+	}
+	for i := range d.Features {
+		f := &d.Features[i]
+		if f.Reading != nil && !usable(f.Name, f.Reading.Topic) {
+			f.Reading = nil
+		}
+		if f.Command != nil && !usable(f.Name, f.Command.Topic) {
+			f.Command = nil
+		}
+		if f.Reading != nil && f.Type == value.BoolType && enumOf(f.Reading.Words[:]).Kind() != value.KindEnum || f.Type.WithinLimits() != nil {
+			d.LeftOut, f.Reading, f.Command = append(d.LeftOut, f.Name+": no type can hold its values"), nil, nil
+		}
+	}
+	d.Features = slices.DeleteFunc(d.Features, func(f Feature) bool { return f.Reading == nil && f.Command == nil })
+}
+
+// Broker is an outside one.
+type Broker struct{ URL, Username string }
+
+// Blocks writes a program with a source for each reading, and an input and an effect for each command.
+// Without a broker, they use the Body's own.
+func Blocks(devices []Device, broker *Broker) []byte {
+	w := writer{taken: map[string]int{}}
+	if broker != nil {
+		login := quoted(broker.URL)
+		if broker.Username != "" {
+			login = fmt.Sprintf(`{ url = %s, username = %s, password_secret = "mqtt" } # bodyline secret set mqtt`, login, quoted(broker.Username))
+		}
+		w.printf("const {\nbroker = %s\n}\n\n", login)
+		w.broker = "broker = const.broker\n"
+	}
+	for _, d := range devices {
+		w.comment(strings.TrimSuffix(d.Name+": "+d.Model, ": "))
+		for _, reason := range d.LeftOut {
+			w.comment("Left out: " + reason)
+		}
+		w.printf("\n")
+		for _, f := range d.Features {
+			if f.Reading != nil {
+				w.source(w.name(d.Name, f.Name), f)
+			}
+			if f.Command != nil {
+				w.effect(w.name(d.Name, "set "+f.Name), w.name(d.Name, "send "+f.Name), f)
+			}
+		}
+	}
+	return hclwrite.Format([]byte(strings.TrimSuffix(w.text.String(), "\n")))
+}
+
+type writer struct {
+	text   strings.Builder
+	broker string
+	// taken has, for each name that is in use, how many others have wanted it.
+	taken map[string]int
+}
+
+func (w *writer) printf(format string, args ...any) { fmt.Fprintf(&w.text, format, args...) }
+
+func (w *writer) comment(text string) { w.printf("# %s\n", oneLine(text)) }
+
+func oneLine(text string) string {
+	return strings.Join(strings.FieldsFunc(strings.ToValidUTF8(text, "?"), func(r rune) bool { return !unicode.IsPrint(r) }), " ")
+}
+
+var (
+	accents  = regexp.MustCompile(`\p{Mn}+`)
+	notWords = regexp.MustCompile(`[^a-z0-9]+`)
+)
+
+// name returns one that is not taken. It always has a _ inside it, as no reserved name does.
+func (w *writer) name(device, feature string) string {
+	plain := func(text string) string {
+		text = notWords.ReplaceAllString(accents.ReplaceAllString(norm.NFD.String(strings.ToLower(text)), ""), "_")
+		return strings.Trim(text[:min(len(text), 42)], "_")
+	}
+	wanted := plain(device) + "_" + cmp.Or(plain(feature), "value")
+	if wanted[0] < 'a' {
+		wanted = "device_" + strings.TrimPrefix(wanted, "_")
+	}
+	name := wanted
+	for w.taken[name] > 0 {
+		w.taken[wanted]++
+		name = fmt.Sprint(wanted, "_", w.taken[wanted])
+	}
+	w.taken[name] = 1
+	return name
+}
+
+// quoted spells text so that it stays that text in a program.
+func quoted(text string) string {
+	var spelt strings.Builder
+	for i, r := range text {
+		switch {
+		case r == '"' || r == '\\':
+			spelt.WriteString(`\` + string(r))
+		case !unicode.IsPrint(r) || r == '{' && i > 0 && (text[i-1] == '$' || text[i-1] == '%'):
+			fmt.Fprintf(&spelt, `\U%08x`, r)
+		default:
+			spelt.WriteRune(r)
+		}
+	}
+	return `"` + spelt.String() + `"`
+}
+
+// spell writes a type as a program does.
+func spell(t *value.Type) string {
+	var parts []string
+	switch t.Kind() {
+	case value.KindEnum:
+		return "enum(" + quotedList(t.Members()) + ")"
+	case value.KindList:
+		return "list(" + spell(t.Elem()) + ")"
+	case value.KindRecord:
+		for _, field := range t.Fields() {
+			parts = append(parts, key(field.Name)+" = "+spell(field.Type))
+		}
+		return "{ " + strings.Join(parts, ", ") + " }"
+	}
+	return t.String()
+}
+
+var bareKey = regexp.MustCompile(`^[a-z][a-z0-9_]*$`)
+
+func key(name string) string {
+	if bareKey.MatchString(name) && !slices.Contains([]string{"for", "true", "false", "null"}, name) {
+		return name
+	}
+	return quoted(name)
+}
+
+func quotedList(texts []string) string {
+	spelt := make([]string, len(texts))
+	for i, text := range texts {
+		spelt[i] = quoted(text)
+	}
+	return strings.Join(spelt, ", ")
+}
+
+func unitOf(f Feature) string {
+	if f.Unit == "" {
+		return ""
+	}
+	return " # " + oneLine(f.Unit)
+}
+
+func (w *writer) source(name string, f Feature) {
+	w.printf("mqtt_in %q {\n%stopic = %s\n", name, w.broker, quoted(f.Reading.Topic))
+	if len(f.Reading.Path) > 0 {
+		w.printf("path = [%s]\n", quotedList(f.Reading.Path))
+	}
+	switch words := f.Reading.Words; {
+	case f.Type == value.BoolType && !slices.Contains([]string{"off on", "false true", "0 1"}, strings.ToLower(words[0]+" "+words[1])):
+		w.printf("payload = %s\nemit = value == %s\n", spell(enumOf(words[:])), quoted(words[1]))
+	default:
+		w.printf("type = %s%s\n", spell(f.Type), unitOf(f))
+	}
+	w.printf("skip_missing = true\n}\n\n")
+}
+
+func (w *writer) effect(input, name string, f Feature) {
+	c, sent := f.Command, "value"
+	if f.Type == value.BoolType {
+		// The two sides of a condition must have one type.
+		switch off, on := literal(c.Words[0]), literal(c.Words[1]); {
+		case c.Words[0] == nil:
+			sent = on
+		case fmt.Sprintf("%T", c.Words[0]) != fmt.Sprintf("%T", c.Words[1]):
+			sent = fmt.Sprintf("value ? %s : %s", quoted(fmt.Sprint(c.Words[1])), quoted(fmt.Sprint(c.Words[0])))
+		case on != "true" || off != "false":
+			sent = fmt.Sprintf("value ? %s : %s", on, off)
+		}
+	}
+	for _, field := range slices.Backward(c.Path) {
+		sent = fmt.Sprintf("{ %s = %s }", key(field), sent)
+	}
+	if c.Around != [2]string{} {
+		before := c.Around[0]
+		if strings.HasSuffix(before, `"`) && strings.HasPrefix(c.Around[1], `"`) && f.Type == value.StringType { // Text stays text inside JSON.
+			before, c = strings.TrimSuffix(before, `"`), &Command{Topic: c.Topic, Around: [2]string{"", c.Around[1][1:]}}
+			sent = "jsonencode(value)"
+		}
+		sent = fmt.Sprintf(`join("", [%s, string(%s), %s])`, quoted(before), sent, quoted(c.Around[1]))
+	}
+	w.printf("input %q { type = %s }%s\n\n", input, spell(f.Type), unitOf(f))
+	w.printf("mqtt_out %q {\nfrom = %s\n%stopic = %s\npayload = %s\n}\n\n", name, input, w.broker, quoted(c.Topic), sent)
+}
+
+// literal spells a bool or a number as itself, and anything else as text.
+func literal(v any) string {
+	switch v := v.(type) {
+	case bool:
+		return strconv.FormatBool(v)
+	case float64:
+		return strconv.FormatFloat(v, 'g', -1, 64)
+	}
+	return quoted(fmt.Sprint(v))
+}

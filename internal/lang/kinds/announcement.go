@@ -1,0 +1,151 @@
+package kinds
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+// announcement emits the messages by which Home Assistant shows a value: its entities' descriptions at each deploy, and then each state.
+type announcement struct {
+	of           *component.Type
+	topic        string
+	descriptions []component.Value
+}
+
+// announced is what a program may say of an entity.
+type announced struct {
+	Name, Unit, Icon, Prefix *string
+	DeviceClass              *string `json:"device_class"`
+	Min, Max, Step           *float64
+}
+
+var notInID = regexp.MustCompile(`[^A-Za-z0-9_]`)
+
+// identifier keeps different names different, in the characters that a discovery topic may have.
+func identifier(name string) string {
+	return notInID.ReplaceAllStringFunc(name, func(other string) string { return fmt.Sprintf("-%x", other) })
+}
+
+func buildAnnouncement(b component.Builder) component.Processor {
+	a := announcement{of: b.From(), topic: component.Required[string](b, "topic")}
+	device, name, settable := component.Required[string](b, "device"), component.Required[string](b, "name"), component.Optional(b, "settable", false)
+	given := component.Optional(b, "entity", announced{})
+	prefix := *cmp.Or(given.Prefix, new("homeassistant"))
+	if !mqtttopic.ValidTopic(a.topic) || !mqtttopic.ValidTopic(prefix) {
+		b.Fail("topic", "%q or %q cannot be a topic", a.topic, prefix)
+	}
+	describe := func(object, label string, of *component.Type, extra map[string]any) {
+		platform, description := entityOf(of.Required(), settable)
+		node := "bodyline_" + identifier(device)
+		maps.Copy(description, extra)
+		maps.Copy(description, map[string]any{
+			"name": label, "unique_id": node + "_" + object, "state_topic": a.topic, "origin": map[string]string{"name": "Bodyline"},
+			"device": map[string]any{"identifiers": []string{node}, "name": device, "manufacturer": "Bodyline"},
+		})
+		if platform != "sensor" && platform != "binary_sensor" {
+			description["command_topic"], description["qos"] = a.topic+"/set", 1
+		}
+		maps.DeleteFunc(description, func(_ string, v any) bool { return v == nil })
+		text, _ := json.Marshal(description) // it has only plain values
+		a.descriptions = append(a.descriptions, component.Record(component.String(string(text)), component.String(prefix+"/"+platform+"/"+node+"/"+object+"/config")))
+	}
+	label := *cmp.Or(given.Name, &name)
+	if fields := a.of.Required().Fields(); len(fields) > 0 {
+		settable = false
+		for _, field := range fields {
+			key, _ := json.Marshal(field.Name)
+			describe(identifier(name+"."+field.Name), label+" "+field.Name, field.Type, fieldOf(string(key), field.Type))
+		}
+	} else {
+		describe(identifier(name), label, a.of, given.keys())
+	}
+	b.Port("", component.RecordOf(component.Field{Name: "payload", Type: component.StringType}, component.Field{Name: "topic", Type: component.StringType}))
+	return a
+}
+
+func (given announced) keys() map[string]any {
+	keys := map[string]any{}
+	for key, text := range map[string]*string{"unit_of_measurement": given.Unit, "icon": given.Icon, "device_class": given.DeviceClass} {
+		if text != nil {
+			keys[key] = *text
+		}
+	}
+	for key, number := range map[string]*float64{"min": given.Min, "max": given.Max, "step": given.Step} {
+		if number != nil {
+			keys[key] = *number
+		}
+	}
+	return keys
+}
+
+// fieldOf describes an entity that is one field of a record in JSON. Home Assistant's templates spell bools as Python does.
+func fieldOf(key string, of *component.Type) map[string]any {
+	keys := map[string]any{"value_template": "{{ value_json[" + key + "] }}"}
+	switch of.Required().Kind() {
+	case value.KindBool:
+		keys["payload_on"], keys["payload_off"] = "True", "False"
+	case value.KindDuration: // It is text there.
+		keys["unit_of_measurement"], keys["device_class"], keys["state_class"] = nil, nil, nil
+	}
+	return keys
+}
+
+// entityOf chooses the platform for a type, and says what its entity needs.
+func entityOf(of *component.Type, settable bool) (platform string, keys map[string]any) {
+	const far = 1e9 // A number must have bounds, and is otherwise given 1 to 100.
+	shown, set, keys := "sensor", "", map[string]any{}
+	switch of.Kind() {
+	case value.KindBool:
+		shown, set, keys["payload_on"], keys["payload_off"] = "binary_sensor", "switch", "true", "false"
+	case value.KindDuration:
+		keys["unit_of_measurement"], keys["device_class"] = "s", "duration"
+		fallthrough
+	case value.KindInt, value.KindFloat:
+		if set = "number"; !settable {
+			keys["state_class"] = "measurement"
+		} else if keys["min"], keys["max"], keys["mode"] = -far, far, "box"; of.Kind() == value.KindFloat {
+			keys["step"] = 0.001
+		}
+	case value.KindEnum:
+		if set, keys["options"] = "select", slices.Clone(of.Members()); !settable {
+			keys["device_class"] = "enum"
+		}
+	case value.KindString:
+		set = "text"
+	case value.KindTime:
+		keys["device_class"] = "timestamp"
+	}
+	if settable && set != "" {
+		return set, keys
+	}
+	return shown, keys
+}
+
+func (a announcement) Begin(ctx component.Context) error {
+	for _, description := range a.descriptions {
+		ctx.Emit(0, description)
+	}
+	return nil
+}
+
+func (a announcement) Process(ctx component.Context, _ int, v component.Value) error {
+	state := "None" // which Home Assistant takes for unknown
+	switch {
+	case v.IsNull():
+	case a.of.Required().Kind() == value.KindDuration:
+		state = strconv.FormatFloat(v.Duration().Seconds(), 'f', -1, 64)
+	default:
+		state = a.of.Format(v)
+	}
+	ctx.Emit(0, component.Record(component.String(state), component.String(a.topic)))
+	return nil
+}

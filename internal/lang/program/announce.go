@@ -1,0 +1,92 @@
+package program
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/hashicorp/hcl/v2"
+	"github.com/hashicorp/hcl/v2/hclsyntax"
+
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+// announce declares the components that show a variable or an output in Home Assistant, and returns the block as its kind should see it.
+func (o *outline) announce(block *hclsyntax.Block, in *scope) *hclsyntax.Block {
+	attribute := block.Body.Attributes["announce"]
+	if attribute == nil || !slices.Contains([]string{"variable", "output", "display"}, block.Type) {
+		return block
+	}
+	own, body, at := *block, *block.Body, attribute.Expr.Range()
+	own.Body, body.Attributes = &body, maps.Clone(body.Attributes)
+	delete(body.Attributes, "announce")
+	entity := o.follow(term{attribute.Expr, in})
+	if _, described := entity.Expression.(*hclsyntax.ObjectConsExpr); !described {
+		if wanted, _ := o.constant(entity, value.BoolType); !wanted.Bool() {
+			return &own
+		}
+		entity.Expression = &hclsyntax.ObjectConsExpr{SrcRange: at}
+	}
+
+	name, device := in.prefix+block.Labels[0], cmp.Or(o.name, "home")
+	parts := newScope(o.top, name+".")
+	parts.formerly = in.formerly + o.formerName(block, in) + "."
+	in.groups[" "+name] = parts // No program can spell that.
+	pathTo := func(names ...string) hclsyntax.Expression {
+		path := hcl.Traversal{hcl.TraverseRoot{Name: names[0], SrcRange: at}}
+		for _, name := range names[1:] {
+			path = append(path, hcl.TraverseAttr{Name: name, SrcRange: at})
+		}
+		return &hclsyntax.ScopeTraversalExpr{Traversal: path, SrcRange: at}
+	}
+	// Each attribute of the parts is a parameter, so that it can be a term from anywhere.
+	add := func(kind, label string, attributes map[string]*binding) {
+		part := &hclsyntax.Block{Type: kind, Labels: []string{label}, Body: &hclsyntax.Body{Attributes: hclsyntax.Attributes{}}, TypeRange: at, LabelRanges: []hcl.Range{at}, OpenBraceRange: at}
+		for key, bound := range attributes {
+			parts.params[label+key] = bound
+			part.Body.Attributes[key] = &hclsyntax.Attribute{Name: key, Expr: pathTo("param", label+key), SrcRange: at, NameRange: at}
+		}
+		o.declare(part, parts, parts)
+	}
+	text := func(text string) *binding { return &binding{v: value.String(text), of: value.StringType} }
+	truth := func(truth bool) *binding { return &binding{v: value.Bool(truth), of: value.BoolType} }
+
+	source, settable := term{pathTo(strings.Split(name, ".")...), o.top}, body.Attributes["from"] == nil
+	if block.Type != "variable" && !settable {
+		source = term{body.Attributes["from"].Expr, in}
+	}
+	topic := fmt.Sprintf("bodyline/%s/%s", device, name)
+	out := map[string]*binding{
+		"from": {term: term{pathTo("announcement"), parts}}, "retain": truth(true),
+		"topic": {term: term{pathTo("value", "topic"), parts}}, "payload": {term: term{pathTo("value", "payload"), parts}},
+	}
+	set := map[string]*binding{"topic": text(topic + "/set"), "retained": text("ignore")}
+	if broker, outside := entryOf(entity, "broker"); outside {
+		out["broker"], out["repeatable"], set["broker"] = &binding{term: broker}, truth(true), &binding{term: broker}
+		rest := *entity.Expression.(*hclsyntax.ObjectConsExpr)
+		rest.Items = slices.DeleteFunc(slices.Clone(rest.Items), func(item hclsyntax.ObjectConsItem) bool { return item.ValueExpr == broker.Expression })
+		entity.Expression = &rest
+	}
+	add("announcement", "announcement", map[string]*binding{
+		"from": {term: source}, "entity": {term: entity}, "topic": text(topic), "device": text(device), "name": text(name), "settable": truth(settable),
+	})
+	add("mqtt_out", "state", out)
+	if start := body.Attributes["start"]; block.Type == "variable" && settable && start != nil {
+		if stated := body.Attributes["type"]; stated != nil {
+			set["type"] = &binding{term: term{stated.Expr, in}}
+		} else if _, of := o.constant(term{start.Expr, in}, nil); value.Scalars[of.String()] != nil {
+			set["type"] = &binding{term: term{pathTo(of.String()), in}}
+		} else {
+			return &own // Home Assistant only shows such a value.
+		}
+		add("mqtt_in", "set", set)
+		setters := &hclsyntax.TupleConsExpr{Exprs: []hclsyntax.Expression{pathTo(" "+name, "set")}, SrcRange: at}
+		if others := body.Attributes["set"]; others != nil {
+			setters.Exprs = append(setters.Exprs, others.Expr)
+		}
+		body.Attributes["set"] = &hclsyntax.Attribute{Name: "set", Expr: setters, SrcRange: at, NameRange: at}
+	}
+	return &own
+}
