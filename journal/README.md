@@ -14,6 +14,7 @@ today's are in [performance](../docs/performance.md).
 | [Disk rules](disk-rules.md) | A disk is stale, current or rebooted, and no timer decides which. |
 | [A new term after a reboot](new-term.md) | A roll call that lacks a holder takes a second round. |
 | [The farewell](farewell.md) | A holder that shuts down cleanly needs only one other to come back. |
+| [A remote holder](remote-holder.md) | One member outside the home may keep the log and vote, and do nothing else. |
 | [Sleepers](sleepers.md) | Seats, the lead and work go to the members that stay on. |
 | [Versions](versions.md) | A version gates what is written, never a verdict. |
 | [Holders that differ](accord.md) | A replica that rejects a record stops, and a majority says who is right. |

@@ -63,6 +63,9 @@ func (c *Client) useFolder() error {
 		return nil
 	}
 	c.body, c.members = view.Body.String(), protocol.Contacts(view)
+	if self := view.MemberByKey(identity.Key); self != nil && self.Remote {
+		c.members = nil // No other host takes its key, and its own says why.
+	}
 	return nil
 }
 
