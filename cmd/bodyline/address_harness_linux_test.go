@@ -70,7 +70,15 @@ func (m machine) has(address string) bool {
 	return strings.Contains(string(output), " "+address+"/")
 }
 
-// threeHosts is three hosts on a lan.
+func needTUN(t *testing.T) {
+	tun, err := os.OpenFile("/dev/net/tun", os.O_RDWR, 0)
+	if err != nil {
+		t.Skipf("the address needs a TUN device: %v", err)
+	}
+	tun.Close()
+}
+
+// threeHosts is a Body on a lan.
 type threeHosts struct {
 	lan
 	hosts []machine
@@ -84,11 +92,7 @@ func ownAddress(name string) string { return fmt.Sprint("192.0.2.", 1+slices.Ind
 // newThreeHosts lets prepare change each machine, and say how its host is run.
 func newThreeHosts(t *testing.T, prepare func(m machine) (flags []string)) *threeHosts {
 	h := &threeHosts{lan: newLAN(t), flags: map[string][]string{}}
-	if tun, err := os.OpenFile("/dev/net/tun", os.O_RDWR, 0); err != nil {
-		t.Skipf("the address needs a TUN device: %v", err)
-	} else {
-		tun.Close()
-	}
+	needTUN(t)
 	for i, name := range hostNames {
 		m := h.plug(name, ownAddress(name))
 		if h.flags[name] = prepare(m); i == 0 {

@@ -315,3 +315,18 @@ func TestTheServiceForTheAddressHasJustItsPrivileges(t *testing.T) {
 		t.Errorf("%v\n%s", err, output)
 	}
 }
+
+func TestALaterBodyHasAnAddressOnlyWithTheOperatorsLeave(t *testing.T) {
+	t.Parallel()
+	needTUN(t)
+	m := newLAN(t).plug("server", "192.0.2.1")
+	m.do("init", "--name", m.name)
+	guest := fetch[struct{ Body string }](t, "init", "--another", "--name", m.name, "--dir", m.dir).Body
+	m.run("--mqtt", guest+"=:1883")
+	m.do("set", "address", oneNetwork, "--body", guest)
+	eventually(t, "the refusal", func() bool {
+		return strings.Contains(m.do("status", "--body", guest), "its operator can run `bodyline offer --add address`")
+	})
+	m.do("offer", "--add", "address", "--body", guest)
+	eventually(t, "the address taken", func() bool { return m.has(oneAddress) })
+}

@@ -16,7 +16,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/host"
 )
 
-// Capability is what the operator of a shared host must allow a guest Body, before it may have an address there.
+// Capability is what the operator of a shared host must allow a later Body, before it may have an address there.
 const Capability = "address"
 
 // site is where on this machine the address would be.
@@ -38,8 +38,8 @@ func (f *owner) survey(setting view.Address) (fitness address.Fitness, s *site) 
 	fitness.For, s = setting, &site{ip: prefix.Addr(), doors: f.doorsOn(prefix)}
 	fitness.Ports = address.Ports{MQTT: s.ports(mqtt), Webhooks: s.ports(webhooks), Page: s.ports(page)}
 	switch allowance := f.body.Allowance(); {
-	case allowance.Guest && !allowance.Offers(Capability):
-		fitness.Unable = "the Body is a guest there; its operator can run `bodyline offer --add " + Capability + "`"
+	case !allowance.IsUnconfined() && !allowance.Offers(Capability):
+		fitness.Unable = "the Body is not its first; its operator can run `bodyline offer --add " + Capability + "`"
 	case fitness.Ports.MQTT == "":
 		fitness.Unable = "its --mqtt does not listen on that network"
 	}
