@@ -63,11 +63,15 @@ func (n namespace) dial(addr string) (conn net.Conn, err error) {
 	return conn, err
 }
 
+func (m machine) ask(command ...string) string {
+	output, err := exec.Command(m.namespace[0], slices.Concat([]string(m.namespace[1:]), command)...).Output()
+	must(m.t, err)
+	return string(output)
+}
+
 // has reports whether the machine's kernel has an address.
 func (m machine) has(address string) bool {
-	output, err := exec.Command(m.namespace[0], slices.Concat(m.namespace[1:], []string{"ip", "-o", "address"})...).Output()
-	must(m.t, err)
-	return strings.Contains(string(output), " "+address+"/")
+	return strings.Contains(m.ask("ip", "-o", "address"), " "+address+"/")
 }
 
 func needTUN(t *testing.T) {

@@ -40,6 +40,8 @@ func TestTheLightWorksAfterAnyLossOfTheAddressesHost(t *testing.T) {
 		eventually(t, "the address leave a host after a "+fault, func() bool { return !owner.has(oneAddress) })
 		hall.walk(5)
 		mend()
+		// One that was left would swallow the reset of a later connection from the same port, if the address came back.
+		eventually(t, "no socket left at the address after a "+fault, func() bool { return owner.has(oneAddress) || !strings.Contains(owner.ask("ss", "-tn"), oneAddress) })
 	}
 	h.awaitOwner()
 	hall.walk(1)

@@ -16,8 +16,8 @@ import (
 type census struct {
 	mu    sync.Mutex
 	conns map[*conn]bool
-	// Connections to lost may be waiting to be accepted until lostUntil.
-	lost      netip.Addr
+	// address is the Body's, once the host has had it. After its loss, connections to it may be waiting to be accepted until lostUntil.
+	address   netip.Addr
 	lostUntil time.Time
 }
 
@@ -32,12 +32,25 @@ func (n *census) enter(c *conn) {
 	if n.conns == nil {
 		n.conns = map[*conn]bool{}
 	}
-	n.conns[c] = dialled(c) != n.lost || time.Now().After(n.lostUntil)
+	n.conns[c] = dialled(c) != n.address || time.Now().After(n.lostUntil)
+	// A socket must not outlast the address or the process. If the address came back, it would swallow the reset of a later connection from its port.
+	if dialled(c) == n.address {
+		c.linger(0)
+	}
+}
+
+func (c *conn) linger(seconds int) {
+	if tcp, ok := c.socket.(*net.TCPConn); ok {
+		_ = tcp.SetLinger(seconds) // It may be closed already.
+	}
 }
 
 func (n *census) leave(c *conn) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if n.conns[c] && dialled(c) == n.address { // Its last packets are still to be sent.
+		c.linger(-1)
+	}
 	delete(n.conns, c)
 }
 
@@ -54,7 +67,7 @@ func (l *Listener) Holds(ip netip.Addr, holds bool) {
 	n := &l.census
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.lost, n.lostUntil = ip, time.Now().Add(partingPatience); holds {
+	if n.address, n.lostUntil = ip, time.Now().Add(partingPatience); holds {
 		n.lostUntil = time.Time{}
 		return
 	}
@@ -67,13 +80,7 @@ func (l *Listener) Holds(ip netip.Addr, holds bool) {
 }
 
 func (c *conn) lose() {
-	// The device must not hear of this before the address has gone, and no socket may be left to answer if it comes back.
-	time.AfterFunc(partingPatience, func() {
-		if tcp, ok := c.socket.(*net.TCPConn); ok {
-			_ = tcp.SetLinger(0)
-		}
-		c.socket.Close()
-	})
+	time.AfterFunc(partingPatience, func() { c.socket.Close() }) // The device must not hear of this before the address has gone.
 	ch := c.channel.Load()
 	if ch == nil {
 		return
