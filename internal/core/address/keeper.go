@@ -38,7 +38,8 @@ type Facts struct {
 	Round   *timing.Round
 	Setting view.Address
 	Self    view.Host
-	Leaving bool
+	// Outside says that the host is in another house, whose network may well have the same numbers.
+	Leaving, Outside bool
 	// Members has those in touch, and this one with Keeper.Offer. Majority says that they include most holders.
 	Members  []Candidate
 	Majority bool
@@ -201,8 +202,10 @@ func (k *Keeper) Poll(f *Facts) (wants Requests) {
 		k.knowledge = knowledge{setting: f.Setting, setAt: now, hardware: map[view.MemberID]string{}}
 	}
 	k.offer.Fitness, k.offer.Leaving = k.fitness, f.Leaving
-	if k.network == nil {
-		k.offer.Fitness = Fitness{For: f.Setting, Unable: NoMQTT, Nameless: NoMQTT}
+	if f.Outside {
+		k.offer.Fitness = unfit(f.Setting, "it is outside the home")
+	} else if k.network == nil {
+		k.offer.Fitness = unfit(f.Setting, "it serves no MQTT; run it with --mqtt")
 	}
 	if f.Setting == (view.Address{}) {
 		k.offer = Offer{}
@@ -243,8 +246,9 @@ func (k *Keeper) Poll(f *Facts) (wants Requests) {
 	return wants
 }
 
-// NoMQTT is why most hosts cannot have the address.
-const NoMQTT = "it serves no MQTT; run it with --mqtt"
+func unfit(setting view.Address, reason string) Fitness {
+	return Fitness{For: setting, Unable: reason, Nameless: reason}
+}
 
 // observe takes in the offers, and returns the term of the latest leader in touch that has made its choice known, or 0.
 func (k *Keeper) observe(f *Facts) (told uint64) {

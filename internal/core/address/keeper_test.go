@@ -57,6 +57,7 @@ func TestTheChoiceOfAnOwner(t *testing.T) {
 		want    view.MemberID
 	}{
 		"the leader saves hops":          {func(*rig, []Candidate) {}, 1},
+		"not one outside the home":       {func(r *rig, _ []Candidate) { r.facts.Outside = true }, 2},
 		"not one that sleeps":            {func(_ *rig, m []Candidate) { m[0].Sleeps, m[1].Shaky = true, true }, 3},
 		"an owner outlasts an election":  {func(_ *rig, m []Candidate) { m[2].Offer.Holds, m[2].Sleeps = true, true }, 3},
 		"the address before only a name": {func(r *rig, m []Candidate) { r.fitness.Unable, m[1].Offer.Unable, m[2].Sleeps = "no", "no", true }, 3},

@@ -31,7 +31,8 @@ func (m *Member) pollAddress() {
 		Round: &m.local.Round, Setting: v.Settings.Address, Self: m.local.Self, Leaving: m.local.Condition.Leaving || m.address.left,
 		Members: m.addressCandidates(m.address.members[:0]), Majority: m.local.Active() && m.peers.SoundMajority(v.Holders),
 	}
-	m.address.members = f.Members
+	self := v.Member(f.Self.Member)
+	m.address.members, f.Outside = f.Members, m.local.Condition.Outside || self != nil && self.Remote
 	if m.leader != nil {
 		f.Leads = m.leader.Term()
 	}
