@@ -84,6 +84,7 @@ today's are in [performance](../docs/performance.md).
 | [The broker](broker.md) | Listeners save nothing, and its state is a component's. |
 | [Who reaches the broker](broker-access.md) | The certificate is in the log, and the hash is quick. |
 | [Devices that a failover cuts off](broker-failover.md) | A session that is lost with its host is kept for a minute, even a clean one. |
+| [One address](address.md) | It lives on a device that ends with the process, and old connections are reset rather than taken over. |
 | [Languages](languages.md) | A program names its version, so that device types can grow. |
 | [A command's warden](command-warden.md) | The host's own program ends all that a command starts. |
 | [Whole readings](whole-readings.md) | A line counts only with both its ends. |
