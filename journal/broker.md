@@ -56,6 +56,8 @@ time, as the client makes room. Messages that were retained after the subscripti
 That is exactly once, with no claim. The broker reads outboxes before they are saved, and the leader keeps the entry open for the runners. So one commit covers the device's message, the program and the reply
 (`TestOneCommitCoversAMessageTheProgramAndItsReply`).
 
+**A flood waits for the program.** While `limits.Paths` finds an input behind, a client that floods it is not read. With a program that took 160 messages of 4 KB a second, the backlog after eight seconds fell from 53,751 messages to 72 (one run each).
+
 **Sessions belong to a user.** Two users with the same client id have two sessions. Otherwise a user who is limited to one topic could read or erase another's queue.
 
 **A port serves one Body.** A device names no Body, so a shared port would have to choose by user name, and a guest Body could then claim a name and take another's devices.
@@ -137,6 +139,4 @@ Leads for that tuning:
 - A connection costs its listener about 280 µs and 30 to 40 KiB. That is now the larger part of a crowd's burst. It has two goroutines, whose stacks grow because a `packets.Packet` takes 0.8 KiB in several nested frames.
 - A page of the ledger's keys still walks all of its folder's recent changes, and has no upper bound. It is a fifth of the leader's time in that burst.
 - A lone acknowledgement takes a second commit, and so does a lone QoS 0 delivery.
-- Each batch of orders is parsed again when it is deleted, to count its QoS 0 deliveries, even if it has none.
 - A new leader reads all sessions at once, and their terms are JSON, which is written anew at each connect and disconnect.
-- The first table's runs through a program predate the pacing of floods, which starts when `limits.Paths` finds an input behind.

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
 // journal/bugs/broker-takeover-drops-last-words.md
@@ -231,4 +233,33 @@ func TestAScriptThatRunsAgainAtOnceLosesNothingAtQoS0(t *testing.T) {
 		watcher.expect("t", fmt.Sprintf("%-100d", n))
 	}
 	watcher.expectNoMore()
+}
+
+func TestAFloodIsHeldToThePaceOfASlowProgram(t *testing.T) {
+	t.Parallel()
+	h := openBrokerHosts(t, 1)[0]
+	succeed(t, "deploy", "--dir", h.dir, write(t, "slow.hcl", `mqtt_in "texts" { topic = "text" }
+		mqtt_out "found" {
+		  from    = texts
+		  topic   = "found"
+		  payload = matches("[A-Za-z0-9._+-]{1,64}@", value)
+		}`))
+	watcher, flooder := connectWire(t, h.addr, lasting("watcher")), connectWire(t, h.addr, &packets.Connect{})
+	watcher.subscribe("found", 1)
+	watcher.send(&packets.Disconnect{})
+	go func() { // It ends with the connection.
+		for err := error(nil); err == nil; {
+			_, err = (&packets.Publish{PacketID: 1, QoS: 1, Topic: "text", Payload: []byte(strings.Repeat("a", 4000))}).WriteTo(flooder.conn)
+		}
+	}()
+	const mostAhead = 1200
+	sent := 0
+	for end := time.Now().Add(3 * time.Second); time.Now().Before(end); sent++ {
+		nextPacket[*packets.Puback](flooder)
+	}
+	clients := fetch[protocol.MQTTClients](t, "mqtt", "clients", "--dir", h.dir).Clients
+	done := clients[slices.IndexFunc(clients, func(c protocol.MQTTClient) bool { return c.ID == "watcher" })].Waiting
+	if sent-done > mostAhead {
+		t.Fatalf("the broker took %d messages, and the program %d", sent, done)
+	}
 }

@@ -140,7 +140,7 @@ func (b *Broker) deliver(s *session, it *item, packet uint16, again bool) {
 		order.Message = it.message
 	}
 	if s.unwritten += it.weight(); order.IsFleeting() {
-		s.unsure++
+		s.unsure, s.listener.fleeting = s.unsure+1, s.listener.batches+1
 	}
 	b.order(s.listener, &order)
 }

@@ -25,6 +25,8 @@ type listener struct {
 	// taken counts the events that have had their effect. The stored batches are those after confirmed, up to batches.
 	taken, confirmed, batches uint64
 	changed                   bool
+	// fleeting is the last batch that has a fleeting delivery.
+	fleeting uint64
 	// sessions has each that is connected here, by the number of its connection.
 	sessions map[uint64]*session
 
@@ -95,7 +97,7 @@ func (b *Broker) Take(from Stream, id uint64, data []byte, now time.Duration) bo
 		b.hurry()
 	}
 	for l.confirmed < wave.Settled {
-		if l.countUnsure(b.deleteBatch(l), -1) {
+		if orders := b.deleteBatch(l); l.confirmed <= l.fleeting && l.countUnsure(orders, -1) {
 			b.stepDue = min(b.stepDue, now+settleTime)
 		}
 	}
@@ -243,7 +245,9 @@ func (b *Broker) loadUnsure() {
 	for _, l := range b.listeners {
 		for number := l.confirmed + 1; number <= l.batches; number++ {
 			orders, _ := b.readBatch(l, number)
-			l.countUnsure(orders, 1)
+			if l.countUnsure(orders, 1) {
+				l.fleeting = number
+			}
 		}
 	}
 }
