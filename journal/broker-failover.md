@@ -16,7 +16,7 @@ That keeps the order, and needs no second queue. The price is that a message on 
 **QoS 0 that was on its way is reported, and not repeated.** The broker already stored each batch of orders until its listener confirmed it. A batch with such a delivery is now confirmed 100 ms late,
 so the stored batches hold all that may not have left the host. A Body with only QoS 1 and 2 pays nothing. A lone QoS 0 message costs one more commit, 250 ms later.
 
-**A will is withheld if a later connection at another host has the same user and will.** Clients that take a new id for each connection sent their birth message at once, and the old will followed five seconds later, which left them shown as offline.
+**A will is withheld if a later connection has the same user and will,** and is at another host or followed a failover. Clients that take a new id for each connection sent their birth message at once, and the old will followed five seconds later, which left them shown as offline.
 Many devices may share a will that is not retained, so that is withheld only for a new client id that came with the failover.
 
 ## Options that lost

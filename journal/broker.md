@@ -125,6 +125,8 @@ Three drivers run the same clients: a seeded test of the broker and its links, `
 The last two each catch all seven of its mutants. One build holds them all, and the program's name chooses one, because seven builds took 12 minutes of processor time.
 The real hosts took from 5 to 88 s to catch one, so CI plants them only in the simulator.
 
+With MQTT traffic, 400 seeds of all stories broke no promise of safety, and three had a late recovery of 5.6 to 9.9 s. All three had narrow links, which the extra traffic probably filled. Real hosts passed 35 episodes drawn from every fault.
+
 That a kept command arrives or is reported is checked by scripted tests, and not by those clients. `testdata/tables.txt` pins the stored tables, and [Paho's interoperability suites pass](broker-access.md).
 
 ## Not built yet

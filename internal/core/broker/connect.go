@@ -35,7 +35,7 @@ func (b *Broker) admit(next *successor, known bool) {
 	}
 	s, resumed := b.sessionFor(&next.Hello)
 	s.terms = terms{
-		heritage: heritage{Inherited: b.facts.View.Inherited, Held: s.Held && b.facts.View.Held}, renewal: s.renewal,
+		heritage: heritage{Inherited: b.facts.View.Inherited, Held: b.isHeld(s)}, renewal: s.renewal,
 		Hello: next.Hello, Fence: next.Fence, Member: next.Member, Since: b.now(), SavedFrom: b.facts.Index + 1, Newcomer: !known,
 	}
 	s.listener, l.sessions[next.Fence.Conn], b.sessions[s.name()] = l, s, s

@@ -13,7 +13,7 @@ func (b *Broker) canWrite(s *session) bool {
 	if s.Port != nil {
 		return b.fedBytes < stepFedBytes && b.takes(s.Port)
 	}
-	if s.Held && b.facts.View.Held || s.Successor != nil {
+	if b.isHeld(s) || s.Successor != nil {
 		return false
 	}
 	return s.inReach() && s.unwritten < brokerlink.WindowBytes && s.listener.largeBytes < batchLargeBytes

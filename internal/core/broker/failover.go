@@ -170,11 +170,11 @@ func (b *Broker) forgetWill(s *session) {
 	}
 }
 
-// isBackElsewhere reports whether a session's will would show a device as offline that has connected to another host since.
+// isBackElsewhere reports whether a session's will would show a device as offline that has connected again since, at another host or after a failover.
 // A will that is not retained may be one that many devices share, so it is withheld only just after a failover.
 func (b *Broker) isBackElsewhere(s *session, will *brokerlink.Message) bool {
 	twin := b.wills[willKey(s)]
-	if twin == nil || twin.Fence.Listener == s.LastListener || twin.SavedFrom <= s.SavedFrom {
+	if twin == nil || twin.Fence.Listener == s.LastListener && !s.Stranded || twin.SavedFrom <= s.SavedFrom {
 		return false
 	}
 	return will.Retain || s.Stranded && twin.Newcomer && b.until(twin.Since) > b.until(s.Since)-ListenerGrace-time.Second

@@ -251,3 +251,30 @@ func TestAClientThatKeepsSubscribingToNewTopicsIsNotHeldUpForEver(t *testing.T) 
 	source.publish(message{Topic: "reply/3"}, "answer")
 	back.expect("reply/3=answer q0")
 }
+
+func TestADeviceThatReturnsUnderANewIdToTheHostThatGaveItUpIsNotShownAsOffline(t *testing.T) {
+	r := newRig(t)
+	watcher := r.client(hello{Client: "watcher"}, filter{Text: "state"})
+	r.client(hello{Client: "random-1", Will: offline}).send(brokerlink.Close, 0, wire.MustJSON(brokerlink.Farewell{Lost: true}))
+	r.client(hello{Client: "random-2", Will: offline})
+	r.wait(ListenerGrace)
+	watcher.expect()
+}
+
+func TestAHeldQueueGoesToNoOtherMemberBeforeTheRelease(t *testing.T) {
+	r := newRig(t)
+	jobs := filter{Text: "$share/workers/job", QoS: 1}
+	r.client(hello{Client: "old", Expiry: brokerlink.Forever}, jobs).leave()
+	r.client(hello{Client: "source"}).publish(message{Topic: "job", QoS: 1}, "may be done")
+	r.settle()
+	recovered := *r.facts.View
+	recovered.Inherited, recovered.Held = 1, true
+	r.facts.View = &recovered
+	r.elect()
+	other := r.client(hello{Client: "new"}, jobs)
+	other.expect()
+	released := recovered
+	released.Held, r.facts.View = false, &released
+	r.broker.hurry() // A leader has a turn at each new view.
+	other.expect("job=may be done q1")
+}

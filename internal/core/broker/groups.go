@@ -8,7 +8,7 @@ import (
 // passOn gives an item that came by a shared subscription to another member, and reports whether it could.
 // That must be one in reach, unless the item has nowhere else to wait.
 func (b *Broker) passOn(from *session, it *item) bool {
-	if it.group == "" {
+	if it.group == "" || b.isHeld(from) {
 		return false
 	}
 	g := b.routes.group(it.group)
@@ -34,7 +34,7 @@ func mayPassOn(it *item, st stage) bool { return st&^owed == sent && it.qos == 1
 
 // handBack passes on what an absent session has from its groups.
 func (b *Broker) handBack(s *session) {
-	if !s.owesGroups {
+	if !s.owesGroups || b.isHeld(s) {
 		return
 	}
 	b.touch(s)

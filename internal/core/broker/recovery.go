@@ -13,6 +13,8 @@ type heritage struct {
 	Held bool `json:"held,omitempty"`
 }
 
+func (b *Broker) isHeld(s *session) bool { return s.Held && b.facts.View.Held }
+
 // inherit takes over a session if it comes from an ancestor's backup.
 func (b *Broker) inherit(s *session) {
 	if s.Inherited == b.facts.View.Inherited || s.Ended {
