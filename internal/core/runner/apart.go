@@ -131,7 +131,7 @@ func (u *unit) planErrand() *errand {
 		e.count = len(e.alarms)
 		return e
 	}
-	if t := u.dueTimer(); t != nil {
+	if t := u.timerBeforeValues(); t != nil {
 		e.soonest = t.order
 	}
 	in := next.inlet

@@ -165,7 +165,7 @@ func (u *unit) choose() (next choice, any bool) {
 		first.Now = nowBefore(&first, &u.waiting[1].head)
 	}
 	first.Now = max(first.Now, u.clock)
-	if t := u.dueTimer(); t != nil && (next.inlet == nil || u.isOverdue(t.order, &first)) {
+	if t := u.timerBeforeValues(); t != nil && (next.inlet == nil && !u.isTimerParked() || next.inlet != nil && u.isOverdue(t.order, &first)) {
 		if t.firesAt > r.now {
 			return next, false
 		}

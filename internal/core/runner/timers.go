@@ -99,7 +99,16 @@ func (t *timer) earliest() int64 {
 
 // dueTimer returns the unit's first timer, if that is due. It holds its place from then on, though it may fire a little later.
 func (u *unit) dueTimer() *timer {
-	if len(u.pending) == 0 || u.pending[0].earliest() > u.runner.now || u.isTimerParked() {
+	if u.isTimerParked() {
+		return nil
+	}
+	return u.timerBeforeValues()
+}
+
+// timerBeforeValues is dueTimer for a unit that has a value to take. Even a parked timer then keeps its place:
+// a value that goes after it and may be taken shows that nothing which is stuck goes before it.
+func (u *unit) timerBeforeValues() *timer {
+	if len(u.pending) == 0 || u.pending[0].earliest() > u.runner.now {
 		return nil
 	}
 	return u.pending[0]
