@@ -66,6 +66,10 @@ func (l *Listener) serve(socket net.Conn, door hostdir.Door) {
 	defer l.guests.Leave(socket)
 	defer socket.Close()
 	defer context.AfterFunc(l.ctx, func() { socket.Close() })()
+	if !l.serves() {
+		l.strangers.Leave(socket)
+		return
+	}
 	c := newConn(socket)
 	l.census.enter(c)
 	defer l.census.leave(c)
@@ -75,7 +79,7 @@ func (l *Listener) serve(socket net.Conn, door hostdir.Door) {
 		return
 	}
 	// The hub may turn out to be over, or another CONNECT of this client may pass this one. Neither is a reason to refuse it.
-	for l.census.reaches(c) && !c.abandoned(hello) {
+	for l.serves() && l.census.reaches(c) && !c.abandoned(hello) {
 		if h, err := l.currentHub(); err != nil || !c.run(h, hello) {
 			return
 		}
@@ -100,6 +104,21 @@ func (l *Listener) currentHub() (*hub, error) {
 			return nil, err
 		}
 		l.hub = newHub(l.ctx, run)
+		go l.endAtRemoval(l.hub)
 	}
 	return l.hub, nil
+}
+
+// serves is false on a removed host and on a remote holder, whose clients would wait for the broker in vain.
+func (l *Listener) serves() bool { return l.body.View().Owner(l.body.Host().Key()) != nil }
+
+func (l *Listener) endAtRemoval(h *hub) {
+	defer h.end()
+	for changed := l.body.Changed(); l.serves(); changed = l.body.Changed() {
+		select {
+		case <-changed:
+		case <-h.ctx.Done():
+			return
+		}
+	}
 }
