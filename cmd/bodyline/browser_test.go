@@ -64,7 +64,15 @@ func newTab(t *testing.T, parent context.Context, options ...chromedp.ContextOpt
 
 func (b *tab) do(steps ...chromedp.Action[chromedp.Void]) {
 	b.t.Helper()
-	must(b.t, chromedp.Do(b.ctx, steps...))
+	// A step waits for its element, which a broken page never has. Ending the tab's context would end the browser.
+	done := make(chan error, 1)
+	go func() { done <- chromedp.Do(b.ctx, steps...) }()
+	select {
+	case err := <-done:
+		must(b.t, err)
+	case <-time.After(4 * patience):
+		b.t.Fatal("the browser did not finish a step")
+	}
 }
 
 func (b *tab) desktop() { b.do(chromedp.EmulateViewport(1280, 900)) }
