@@ -92,7 +92,7 @@ func (b *Body) found(ctx context.Context, founder *Host) error {
 	if err != nil {
 		return fmt.Errorf("founding a Body on %s: %w", founder.Name, err)
 	}
-	b.checker.Offers(founder.Name, founder.Offers...)
+	b.declare(founder)
 	if err := b.add(founder); err != nil {
 		return err
 	}
@@ -100,9 +100,15 @@ func (b *Body) found(ctx context.Context, founder *Host) error {
 	return err
 }
 
+func (b *Body) declare(h *Host) {
+	if b.checker != nil {
+		b.checker.Offers(h.Name, h.Offers...)
+	}
+}
+
 // Admit makes a host a member, and starts it if it is not running.
 func (b *Body) Admit(ctx context.Context, h *Host) error {
-	b.checker.Offers(h.Name, h.Offers...)
+	b.declare(h)
 	invitation, err := b.Client().Invite(ctx, time.Minute)
 	if err != nil {
 		return fmt.Errorf("inviting %s: %w", h.Name, err)

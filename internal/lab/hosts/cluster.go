@@ -91,7 +91,7 @@ func (c *Cluster) Bodies() []*Body {
 }
 
 // Found makes a Body of these hosts, starting any that are not running, and waits until it is whole.
-// From then on, checker hears what each of them claims.
+// From then on, checker hears what each of them claims, unless it is nil.
 func (c *Cluster) Found(ctx context.Context, members []*Host, checker *history.Checker) (*Body, error) {
 	b := &Body{checker: checker}
 	c.mutex.Lock()

@@ -58,6 +58,8 @@ type Host struct {
 	Offers          []string
 	// MQTT is where it serves the broker, unless that is empty. If it is in several Bodies, MQTTFor must be one's id and "=".
 	MQTT, MQTTFor string
+	// Flags are added to each `bodyline run`.
+	Flags []string
 
 	binary string
 	usual  Conditions
@@ -117,7 +119,7 @@ func (h *Host) Start(ctx context.Context, args ...string) error {
 	if h.MQTT != "" {
 		args = append(args, "--mqtt", h.MQTTFor+h.MQTT)
 	}
-	cmd := exec.Command(h.binary, append([]string{"run", "--json", "--dir", h.Dir}, args...)...)
+	cmd := exec.Command(h.binary, slices.Concat([]string{"run", "--json", "--dir", h.Dir}, h.Flags, args)...)
 	cmd.Env = append(os.Environ(), "BODYLINE_CONDITIONS="+lab.ConditionsFile(h.Dir))
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = announce, log, lab.Child()
 	if err := errors.Join(cmd.Start(), announce.Close()); err != nil {

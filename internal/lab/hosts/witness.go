@@ -34,8 +34,8 @@ func (w *Witness) Ask(ctx context.Context) (*bodyline.Status, error) {
 	defer cancel()
 	asked, boot := lab.Now(), w.Boot()
 	status, err := w.Client.Status(ctx)
-	if err != nil {
-		return nil, err
+	if err != nil || w.Checker == nil {
+		return status, err
 	}
 	claim := history.Claim{
 		Host: status.Host, Boot: boot, Body: status.Body, Majority: status.Majority,
