@@ -47,6 +47,8 @@ func (e *env) RoundTrip(to ident.Key) time.Duration {
 	return 0
 }
 
+func (e *env) Connected(to ident.Key) (time.Duration, bool) { return e.body.host.transport.Age(to) }
+
 func (e *env) Go(work, then func()) {
 	e.background.Go(func() {
 		defer (*MemberRun)(e).contain()

@@ -58,6 +58,9 @@ func (l *Leader) pollReconfig() {
 	case len(change.Holders.Outgoing) == 0 || l.mayOpenEpoch():
 		l.reconfigure(change)
 	}
+	if len(f.Starting) > 0 { // nothing else would tell of its end
+		l.steward.Due = min(l.steward.Due, m.Now+startReview)
+	}
 	if l.steward.Due != timing.Never {
 		m.WakeAt(l.steward.Due)
 	}
@@ -84,7 +87,7 @@ func (l *Leader) holderFacts() *holders.Facts {
 		SavedIndex: l.saved.Index, SavedHeight: l.saved.View.Height,
 		Stored: l.saved.StoredBytes(), Limit: l.storage.LimitNow(l.saved.View), UsesBlobs: l.saved.UsesBlobs(),
 		Trip: l.peers.LongestTrip(v.Holders), SavedTrip: l.peers.LongestTrip(l.saved.View.Holders),
-		Ready: f.Ready[:0], Progress: f.Progress[:0], Hosts: f.Hosts[:0],
+		Ready: f.Ready[:0], Starting: l.starting(f.Starting[:0]), Progress: f.Progress[:0], Hosts: f.Hosts[:0],
 	}
 	for _, replicas := range [...][]uint64{v.Holders.Voters, v.Holders.Outgoing, v.Holders.Learners} {
 		for _, id := range replicas {

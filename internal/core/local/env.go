@@ -22,6 +22,8 @@ type Env interface {
 	Unsent(to ident.Key, lane wire.Lane) int
 	// RoundTrip is that of the direct link to a peer, however busy either host is, or 0 if there is none.
 	RoundTrip(to ident.Key) time.Duration
+	// Connected says for how long a peer's host has been connected to this one, even if it has yet to open this Body.
+	Connected(to ident.Key) (age time.Duration, connected bool)
 	// Go runs work off the loop, then runs then on it.
 	Go(work, then func())
 	// Apart is Go for a component's work, which may never end. Nothing waits for it, and it gets

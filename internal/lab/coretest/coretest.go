@@ -29,7 +29,14 @@ type Env struct {
 	// Backlog is what every link has yet to take.
 	Backlog int
 	SentTo  map[ident.Key]int
-	jobs    []func()
+	// Ages has the hosts that are connected.
+	Ages map[ident.Key]time.Duration
+	jobs []func()
+}
+
+func (e *Env) Connected(to ident.Key) (time.Duration, bool) {
+	age, connected := e.Ages[to]
+	return age, connected
 }
 
 // Finish runs what has been given to Go, and what that gives it.

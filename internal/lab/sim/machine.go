@@ -247,6 +247,14 @@ func (p *process) RoundTrip(to ident.Key) time.Duration {
 	return 0
 }
 
+// Connected implements body.Env.
+func (p *process) Connected(to ident.Key) (time.Duration, bool) {
+	if e := p.endTo(to); e != nil {
+		return p.Now() - e.openedAt, true
+	}
+	return 0, false
+}
+
 // Unsent implements body.Env. Only pieces wait for room in a socket.
 func (p *process) Unsent(to ident.Key, lane wire.Lane) int {
 	if e := p.endTo(to); e != nil && lane == wire.Pieces {

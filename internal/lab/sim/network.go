@@ -55,6 +55,8 @@ type end struct {
 	// link leads here from the peer.
 	link *link
 	open bool
+	// openedAt is on its process's clock.
+	openedAt time.Duration
 	watcher
 	control, bulk, pieces lane
 	// Nothing of the stream arrives before resendAt.
@@ -195,7 +197,7 @@ func (w *world) connect(a, b *process) {
 		if old := e.process.endTo(e.peer.process.key); old != nil {
 			w.close(old)
 		}
-		e.open = true
+		e.open, e.openedAt = true, e.process.Now()
 		w.startWatching(e, blocked)
 		e.process.ends = append(e.process.ends, e)
 	}
