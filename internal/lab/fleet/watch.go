@@ -164,7 +164,7 @@ func (h *household) time(ctx context.Context, kind figure, at, since, next time.
 		starting = h.backAt(at) - since
 	}
 	switch {
-	case took-starting > history.RecoveryLimit && !h.mayWaitAfter(at):
+	case isLate(took, starting) && !h.mayWaitAfter(at):
 		h.late = append(h.late, lateRecovery{kind: kind, since: since, took: took, live: live})
 	case h.waitedSince(since): // that is timed apart
 	case done || took > history.RecoveryLimit:
@@ -172,6 +172,11 @@ func (h *household) time(ctx context.Context, kind figure, at, since, next time.
 	default:
 		digest.count(kind+overtaken, 1)
 	}
+}
+
+// isLate allows for the time that a returning host took to begin serving, but for no more of it than a recovery may take.
+func isLate(took, starting time.Duration) bool {
+	return took-min(starting, history.RecoveryLimit) > history.RecoveryLimit
 }
 
 // canvass asks every member that is running what it makes of a loss.
