@@ -70,7 +70,7 @@ func (b *tab) do(steps ...chromedp.Action[chromedp.Void]) {
 	select {
 	case err := <-done:
 		must(b.t, err)
-	case <-time.After(4 * patience):
+	case <-time.After(patience):
 		b.t.Fatal("the browser did not finish a step")
 	}
 }
