@@ -144,11 +144,13 @@ type Instance struct {
 	From, Ports []*Type
 	// Inbox, Outbox and State are nil where the component has none.
 	Inbox, Outbox, State *Type
+	// Zone is set for an input. It is that of the times which webhooks give without an offset.
+	Zone *time.Location
 	// Present, unless nil, gives a value of the main port's type. Slots is what Builder.Latest named, by link.
 	Present PresentFunc
 	Slots   []string
-	// KeyRecords fingerprints the records that its key is made from whole, and is empty if there are none.
-	KeyRecords string
+	// KeyRecords fingerprints the records that its key is made from whole, and is 0 if there are none.
+	KeyRecords uint64
 	// ZeroDigits is how many the key for 0 has, if its keys are numbers to which the first release gave a sign at zero.
 	ZeroDigits uint8
 	// Unchecked is set if nothing has shown that the values it emits and stores have their types.

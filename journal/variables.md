@@ -37,7 +37,8 @@ The first guess, that a delay's next timer lay in the past, changed nothing. Tho
 
 A new `during` got its variables before its first call, while nobody hears what it emits, and would then have found nothing new to say. It now only stores them until it has begun.
 
-The program's zone was first put in every component's `Instance`, for webhooks. Those eight bytes took 200 components past a size class, and from 146 to 155 KiB.
+Webhooks need the program's zone. In every component's `Instance`, its eight bytes took 200 components past a size class, from 146 to 155 KiB. Reading it from the program's text gave UTC, since a host does not keep that text.
+It is in `Instance` again, and a fingerprint there gave up eight bytes.
 
 ## What is left
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"regexp"
 	"strings"
 	"testing"
 
@@ -41,7 +42,10 @@ func TestMetricsShowWhoIsConnectedAndWhatWaits(t *testing.T) {
 	t.Parallel()
 	h, _ := homeWithDevices(t)
 	text := succeed(t, "metrics", "--dir", h.dir)
-	for _, want := range []string{`,state="away"} 1`, `client="hall-lamp",user="<b>lights</b>"} 1`, `\"shed\" \\",user=""} 2`} {
+	if !regexp.MustCompile(`(?m)^bodyline_mqtt_away_sessions\{.*\} 1$`).MatchString(text) {
+		t.Errorf("no session is away in:\n%s", text)
+	}
+	for _, want := range []string{`client="hall-lamp",user="<b>lights</b>"} 1`, `\"shed\" \\",user=""} 2`} {
 		if !strings.Contains(text, want) {
 			t.Errorf("%s is not in:\n%s", want, text)
 		}

@@ -24,8 +24,6 @@ type places struct {
 	lanes                               lanes
 	// refusalLogged is when a refused webhook was last logged, by access.Clock.
 	refusalLogged atomic.Int64
-	// zone is that of the program by which a webhook was last read.
-	zone atomic.Pointer[knownZone]
 }
 
 func newPlaces() *places {

@@ -22,7 +22,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/host/stream"
 	"github.com/hearthnet/bodyline/internal/lang/payload"
-	"github.com/hearthnet/bodyline/internal/lang/program"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -138,8 +137,12 @@ func hookSender(r *Request) client.SenderOptions {
 // Most values take their token's lane. One that is large, or has a key, gets a sender of its own. So does one that the lane
 // has refused at once, since the lane may know the input's type only as it was before a deploy.
 func (s *Server) sendHook(r *Request, call payload.Call) (client.Outcome, error) {
-	now := time.Now()
-	read := func(t *value.Type) ([]byte, error) { return call.JSON(t, now.In(zoneOf(r))) }
+	deployed := r.Body.Program()
+	if deployed == nil && !r.Body.View().Program.IsZero() {
+		return client.Outcome{}, &protocol.Error{Code: body.Unavailable, RetryAfter: time.Second, Reason: "this host does not have the program yet"}
+	}
+	now := time.Now().In(zoneOf(deployed))
+	read := func(t *value.Type) ([]byte, error) { return call.JSON(t, now) }
 	if hookSender(r).Name != "" || len(call.Content) >= maxRequestBytes {
 		return s.sendAlone(r, read)
 	}
@@ -183,20 +186,14 @@ func (s *Server) sendAlone(r *Request, read func(*value.Type) ([]byte, error)) (
 	}
 }
 
-// zoneOf returns the zone of the Body's program.
-func zoneOf(r *Request) *time.Location {
-	deployed, known := r.Body.Program(), r.places.zone.Load()
-	if deployed == nil {
-		return time.UTC
+// zoneOf returns the zone of a program's inputs and variables.
+func zoneOf(deployed *body.Program) *time.Location {
+	if deployed != nil {
+		for i := range deployed.Instances {
+			if zone := deployed.Instances[i].Zone; zone != nil {
+				return zone
+			}
+		}
 	}
-	if known == nil || known.program != deployed.Hash {
-		known = &knownZone{deployed.Hash, program.Zone(deployed.Program)}
-		r.places.zone.Store(known)
-	}
-	return known.Location
-}
-
-type knownZone struct {
-	program ident.Hash
-	*time.Location
+	return time.UTC
 }

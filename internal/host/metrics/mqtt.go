@@ -23,7 +23,8 @@ func collectMQTT(ctx context.Context, registry *prometheus.Registry, bodies []*h
 		registry.MustRegister(vector)
 		return vector
 	}
-	sessions := gauges("bodyline_mqtt_sessions", "The broker's sessions on all hosts, connected or away.", "state")
+	present := gauges("bodyline_mqtt_connected_sessions", "The broker's sessions whose clients are connected to any host.")
+	away := gauges("bodyline_mqtt_away_sessions", "The broker's sessions whose clients are away.")
 	waiting := gauges("bodyline_mqtt_waiting_messages", "Messages that clients have yet to acknowledge.")
 	connected := gauges("bodyline_mqtt_client_connected", "1 if the client is connected to any host.", "user", "client")
 	queued := gauges("bodyline_mqtt_client_waiting_messages", "Messages that the client has yet to acknowledge.", "user", "client")
@@ -37,8 +38,8 @@ func collectMQTT(ctx context.Context, registry *prometheus.Registry, bodies []*h
 			continue
 		}
 		body := b.ID().String()
-		sessions.WithLabelValues(body, "connected").Set(float64(devices.Connected))
-		sessions.WithLabelValues(body, "away").Set(float64(devices.Away))
+		present.WithLabelValues(body).Set(float64(devices.Connected))
+		away.WithLabelValues(body).Set(float64(devices.Away))
 		waiting.WithLabelValues(body).Set(float64(devices.Waiting))
 		for _, c := range devices.Listed {
 			labels := []string{body, c.User, c.ID}

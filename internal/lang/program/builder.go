@@ -279,7 +279,10 @@ func (b *builder) edge(edge shape.Edge, inbox, outbox *value.Type) {
 	}
 }
 
-func (b *builder) Input(t *value.Type) { b.edge(shape.Input, t, nil) }
+func (b *builder) Input(t *value.Type) {
+	b.edge(shape.Input, t, nil)
+	b.instance.Zone = cmp.Or(b.zone, time.UTC)
+}
 
 func (b *builder) Output(t *value.Type) {
 	t, b.stated.handed = b.restate(t)

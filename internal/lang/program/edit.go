@@ -178,7 +178,7 @@ func (e editor) state() shape.StateEdit {
 	case e.recast || retyped && newMigrate && !migrates && e.running.State != nil:
 		edit.Dropped, edit.Recast = true, true
 		edit.Note = "a migrate has changed what its state means; say how to convert it with another"
-	case e.running.KeyRecords != "" && e.built().instance.KeyRecords != e.running.KeyRecords && (!migrates || e.after.Migrate != "state"):
+	case e.running.KeyRecords != 0 && e.built().instance.KeyRecords != e.running.KeyRecords && (!migrates || e.after.Migrate != "state"):
 		edit.Dropped, edit.Note = true, "its key is made from a record whose fields have changed; if that changes no key, say migrate = state"
 	case e.running.State == nil:
 		return shape.StateEdit{}

@@ -2,6 +2,8 @@ package program
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -28,7 +30,7 @@ func sameSyntax(a, b string) bool {
 
 // wholeRecords describes the records that an expression uses whole, as in making text of them. A wider
 // record has another text. No other wider type has.
-func wholeRecords(e hclsyntax.Expression, vars []expr.Var) string {
+func wholeRecords(e hclsyntax.Expression, vars []expr.Var) uint64 {
 	onlyTested := map[hcl.Pos]bool{}
 	_ = hclsyntax.VisitAll(e, func(node hclsyntax.Node) hcl.Diagnostics {
 		if test, ok := node.(*hclsyntax.BinaryOpExpr); ok && (isNull(test.LHS) || isNull(test.RHS)) {
@@ -43,9 +45,10 @@ func wholeRecords(e hclsyntax.Expression, vars []expr.Var) string {
 		}
 	}
 	if described.Len() == 0 {
-		return ""
+		return 0
 	}
-	return stateDigest(described.String())
+	sum := sha256.Sum256([]byte(described.String()))
+	return binary.BigEndian.Uint64(sum[:])
 }
 
 func isNull(e hclsyntax.Expression) bool {

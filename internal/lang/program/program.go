@@ -6,7 +6,6 @@
 package program
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -14,7 +13,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -159,15 +157,6 @@ func load(p *shape.Program, kinds *component.Registry, anyZone bool) []component
 		}
 	}
 	return instances
-}
-
-// Zone returns the zone of a checked program, or UTC if it has none that is built in. It reads the whole text.
-func Zone(p *shape.Program) *time.Location {
-	o := &outline{source: []byte(p.Source), language: p.Language, readFile: Among(p.Files), files: map[string][]byte{}}
-	if body, err := parseClean(p.Filename, o.source, p.AsWritten); err == nil {
-		o.read(body)
-	}
-	return cmp.Or(o.zone, time.UTC)
 }
 
 // zoneError is that of a program which names a zone that is not built in, such as "localtime".
