@@ -61,6 +61,9 @@ The product already had this rule, for Raft's sake. It now also bears on images.
 
 **That two leaders in one term are always bad.** The original may have won one and reached nobody, and every peer that has answered the double refuses it. The search now asks for two peers, or for two entries that Raft would take for one.
 
+**That any change of configuration may as well end a farewell.** Beside a holder with a full disk, standbys are added and dropped just as the lead is handed over, and 5 of 400 seeds of `reboot-while-asleep` waited for the third.
+Only a change of voters counts now. Two earlier guesses at those seeds were wrong, but each was a needless refusal too, and is gone: a keeper that had heard of an earlier boot at second hand, and a log's unapplied tail after a start, which was taken for a change unread.
+
 ## What is left
 
 A power cut, a death, and a shutdown of both at once still wait for the sleeper. So does a lone holder's reboot for its standby. Only a third holder that stays on mends those.

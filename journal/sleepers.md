@@ -47,4 +47,6 @@ Four fifths of what is left to a server and a Pi is the wait after a power cut o
 
 **That a sleeper which leads would always find a successor.** A laptop that founds a Body is its only holder, and a leader kept its seat, so the server that joined stayed a standby. The story `nights` found it.
 
+**That any member which stays on is the better lone holder.** A laptop then gave its only seat to a display without `storage`, which could never be flagged, since a lone holder always leads. An independent tester (a model) found it. A sole seat now follows `storage` first.
+
 **That two members which only dial out cannot answer each other's roll calls.** They can, through any third. The model without that had a home with one server down 94% of the time.

@@ -56,6 +56,9 @@ func (m *Member) addressCandidates(list []address.Candidate) []address.Candidate
 	v := m.View()
 	for i := range v.Members {
 		member := &v.Members[i]
+		if member.Remote {
+			continue
+		}
 		c := address.Candidate{Host: m.local.Self, Offer: m.address.keeper.Offer()}
 		if p := m.peers.ByKey(member.Key); p != nil && p.Present() {
 			c = address.Candidate{Host: view.Host{Member: member.ID, Boot: p.Boot}, Offer: &p.Greeting.Address, Shaky: p.Shakiness(m.local.Now) > 0}

@@ -18,7 +18,7 @@ type Member struct {
 	Away, Settled bool
 	// Flaps marks one that keeps dropping out.
 	Flaps bool
-	// Sleeper marks one that is away for hours at a time. Its storage does not put it before one that stays on.
+	// Sleeper marks one that is away for hours at a time. Its storage puts it before one that stays on only for a sole seat.
 	Sleeper bool
 	// Remote marks a remote holder. It goes only before sleepers, and never holds alone.
 	Remote bool
@@ -40,7 +40,7 @@ func StandIns(members []Member, voters, eligible int) (chosen []view.MemberID) {
 		return cmp.Or(
 			first(size > 1 || !a.Remote, size > 1 || !b.Remote),
 			first(a.Votes || a.Settled, b.Votes || b.Settled),
-			first(a.Stores && !a.Sleeper, b.Stores && !b.Sleeper),
+			first(a.Stores && (!a.Sleeper || size == 1), b.Stores && (!b.Sleeper || size == 1)),
 			first(!a.Tight, !b.Tight),
 			first(!a.Sleeper, !b.Sleeper),
 			first(!a.Remote, !b.Remote),

@@ -4,16 +4,17 @@ import (
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
 )
 
 // Farewell takes the replica out of Raft, and has every later start count as Rebooted until Clear.
-// Once that is on disk, then gets a mark that covers all that the replica has ever promised.
-func (r *Replica) Farewell(keeper uint64, then func(Mark)) {
+// Once that is on disk, then gets a chain whose last mark covers all that the replica has ever promised.
+func (r *Replica) Farewell(keeper uint64, then func(Chain)) {
 	r.halt()
 	r.meta.keeper = keeper
-	r.write(disk.Batch{}, func() { then(Mark{Boot: r.Boot, Count: r.synced}) })
+	r.write(disk.Batch{}, func() { then(r.Chain()) })
 }
 
 // Keeper is the replica that was given this one's Farewell, or 0.
@@ -22,10 +23,22 @@ func (r *Replica) Keeper() uint64 { return r.meta.keeper }
 // LastChange is an index after which the log has no change of holders. It rises whenever another may have entered.
 // The change is settled if the replica has applied it, and is not one half of a joint state.
 func (r *Replica) LastChange() (index uint64, settled bool) {
-	index = max(r.lastChange, r.loaded)
+	defer r.guard()
 	saved := r.Ledger()
-	return index, saved != nil && saved.Index >= index && len(saved.View.Needed().Outgoing) == 0
+	if saved == nil {
+		return r.lastChange, false
+	}
+	// What an earlier boot logged, and this one has yet to apply, is read only now. A long tail is taken for a change.
+	if from, to := saved.Index+1, min(r.loaded, r.log.last()); from <= to {
+		tail, err := r.log.Entries(from, to+1, tailBytes)
+		if r.noteChanges(&pb.Message{Entries: tail}); err != nil || uint64(len(tail)) <= to-from {
+			r.lastChange = max(r.lastChange, to)
+		}
+	}
+	return r.lastChange, saved.Index >= r.lastChange && len(saved.View.Needed().Outgoing) == 0
 }
+
+const tailBytes = 8 << 20
 
 // noteChanges follows a write that Raft asks for.
 func (r *Replica) noteChanges(request *pb.Message) {
@@ -33,10 +46,16 @@ func (r *Replica) noteChanges(request *pb.Message) {
 		r.lastChange = max(r.lastChange, request.Snapshot.GetMetadata().GetIndex())
 	}
 	for _, entry := range request.Entries {
-		if entry.GetType() == pb.EntryConfChangeV2 {
+		if entry.GetType() == pb.EntryConfChangeV2 && changesVoters(entry) {
 			r.lastChange = max(r.lastChange, entry.GetIndex())
 		}
 	}
+}
+
+// changesVoters reports whether a change enters or leaves a joint state. Any other only adds or drops a standby.
+func changesVoters(entry *pb.Entry) bool {
+	var change pb.ConfChangeV2
+	return proto.Unmarshal(entry.Data, &change) != nil || len(change.Changes) == 0 || change.GetTransition() == pb.ConfChangeTransitionJointExplicit
 }
 
 // Lists reports whether the chain shows that a boot reached a mark. Unlike Covers, it gives a forgotten boot no credit.
@@ -44,14 +63,8 @@ func (c Chain) Lists(mark Mark) bool {
 	return slices.ContainsFunc(c.Boots, func(boot Mark) bool { return boot.Boot == mark.Boot && boot.Count >= mark.Count })
 }
 
-// Only reports whether a boot is the one that is remembered of a replica.
-func (w *Witnesses) Only(replicaID, boot uint64) (only bool) {
-	for _, seen := range w.Seen {
-		if seen.ReplicaID == replicaID {
-			if only = seen.Boot == boot; !only {
-				break
-			}
-		}
-	}
-	return only
+// Current reports whether a chain's last boot is remembered of a replica, and nothing is against it.
+func (w *Witnesses) Current(replicaID uint64, chain Chain) bool {
+	_, refuted := w.Against(replicaID, chain)
+	return !refuted && slices.ContainsFunc(w.Seen, func(seen Witness) bool { return seen.ReplicaID == replicaID && seen.Boot == chain.Last().Boot })
 }

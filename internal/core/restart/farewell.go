@@ -11,14 +11,15 @@ import (
 
 // farewell is a holder's last word before its machine shuts down.
 type farewell struct {
-	replica.Witness
+	ReplicaID uint64        `json:"seat"`
+	Chain     replica.Chain `json:"chain"`
 	// Voters are the holders as it knew them.
 	Voters []uint64 `json:"voters"`
 }
 
 // keepsake is a farewell as its keeper holds it. It is never written, so a keeper that has restarted is known to have none.
 type keepsake struct {
-	farewell
+	replica.Witness
 	// lastChange is that of the keeper's log when the farewell came.
 	lastChange uint64
 	// heir is the first later boot of that replica that the keeper met, or 0.
@@ -74,9 +75,9 @@ func (c *Check) Farewell(done func()) (left bool) {
 		return false
 	}
 	c.member.Env.Log("leaving a farewell", "keeper", c.member.View().MemberByKey(keeper.Key).Name)
-	r.Farewell(keeper.ReplicaID, func(last replica.Mark) {
+	r.Farewell(keeper.ReplicaID, func(chain replica.Chain) {
 		c.parting = parting{keeper, done}
-		c.peers.SendJSON(keeper, msg.KindFarewell, farewell{replica.Witness{ReplicaID: r.ReplicaID(), Mark: last}, voters}, wire.Control)
+		c.peers.SendJSON(keeper, msg.KindFarewell, farewell{r.ReplicaID(), chain, voters}, wire.Control)
 	})
 	return true
 }
@@ -92,9 +93,8 @@ func (c *Check) TakeFarewell(p *peers.Peer, content []byte) {
 		return
 	}
 	voters, member := c.threeSettled(), c.member.View().MemberByKey(p.Key)
-	if voters != nil && slices.Equal(voters, f.Voters) && member.ReplicaID == f.ReplicaID && f.Boot == p.Boot && c.Witnesses.Only(f.ReplicaID, f.Boot) {
-		c.keepsake = keepsake{farewell: f}
-		c.keepsake.lastChange, _ = c.member.Replica.LastChange()
+	if voters != nil && slices.Equal(voters, f.Voters) && member.ReplicaID == f.ReplicaID && f.Chain.Last().Boot == p.Boot && c.Witnesses.Current(f.ReplicaID, f.Chain) {
+		c.keepsake = keepsake{Witness: replica.Witness{ReplicaID: f.ReplicaID, Mark: f.Chain.Last()}, lastChange: c.lastChange()}
 	}
 	c.peers.Send(p, c.peers.Message(msg.KindFarewell, 0), wire.Control)
 }
@@ -109,8 +109,12 @@ func (c *Check) noteHeir(p *peers.Peer) {
 // inherits reports whether a peer's boot is shown by the keepsake to lack nothing.
 func (c *Check) inherits(p *peers.Peer) bool {
 	k := &c.keepsake
-	lastChange, _ := c.member.Replica.LastChange()
-	return k.heir == p.Boot && lastChange == k.lastChange && p.Greeting.Chain.Lists(k.Mark)
+	return k.heir == p.Boot && p.Greeting.Chain.Lists(k.Mark) && c.lastChange() == k.lastChange
+}
+
+func (c *Check) lastChange() uint64 {
+	index, _ := c.member.Replica.LastChange()
+	return index
 }
 
 // clearedByKeeper reports whether the keeper of this disk's farewell has said that this boot inherits it.

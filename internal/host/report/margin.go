@@ -188,6 +188,9 @@ func settled(s body.Status) bool {
 	}
 	// Holders come in ones, threes and fives, and members that offer storage go first, but sleepers last.
 	voters := v.Holders.Voters
+	if len(voters) == 1 && v.Storers() == 0 { // A sleeper keeps a sole seat from members without storage.
+		sleepers = 0
+	}
 	lost := slices.ContainsFunc(voters, func(replicaID uint64) bool { return v.MemberByReplica(replicaID) == nil })
 	return !lost && len(voters) >= max(min((storers-1)|1, 5), min((able-1)|1, 3)) && standIns <= max(0, len(voters)-storers) &&
 		sleepers <= max(0, len(voters)-wakeful) && (remotes == 0 || wakeful <= len(voters)) && (len(voters) == 1 || v.Eligible() >= 3)

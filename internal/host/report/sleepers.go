@@ -27,6 +27,8 @@ func SleepRisk(v *view.View) string {
 	case len(wakeful) == 0:
 		return fmt.Sprintf("only %s may hold, so the Body stops while %s; let a member that stays on hold",
 			all, english.PluralWord(len(sleepers), "it sleeps", "they sleep"))
+	case alone && standby && v.Storers() == 0:
+		return fmt.Sprintf("%s holds alone, so the Body stops while it sleeps; offer storage on %s if that stays on, and add a third member", all, wakeful[0])
 	case alone && (!standby || v.Settings.LaxRollCall || v.Settings.TrustReboots):
 		return ""
 	case alone:

@@ -14,6 +14,7 @@ func TestAHomeIsToldHowItDependsOnSleepers(t *testing.T) {
 		"server pi board laptop1":    "",
 		"server phone":               "",
 		"server laptop1":             "if server reboots while its standby laptop1 sleeps",
+		"laptop1 board":              "laptop1 holds alone, so the Body stops while it sleeps; offer storage on board",
 		"server laptop1 phone":       "only server stays on, so the Body stops while laptop1 and phone sleep; add a member that stays on",
 		"server pi laptop1":          "only server and pi stay on, so while laptop1 sleeps, a power cut",
 		"server pi declines laptop1": "only server and pi stay on",

@@ -230,7 +230,7 @@ func replicatesAsDue(v *view.View, member *view.Member) bool {
 	wakeful := filter(v.Members, func(m view.Member) bool { return m.MayHold() && !v.Sleeps(&m) })
 	storers, votes := v.Storers(), v.Holders.Votes(member.ReplicaID)
 	switch sleeps := v.Sleeps(member); {
-	case sleeps && votes && len(wakeful) >= len(v.Holders.Voters):
+	case sleeps && votes && len(wakeful) >= len(v.Holders.Voters) && (len(v.Holders.Voters) > 1 || storers > 0 || !member.Stores()):
 		return false
 	case member.Remote && member.ReplicaID != 0:
 		return votes && len(wakeful) <= len(v.Holders.Voters)

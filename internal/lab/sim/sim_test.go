@@ -120,6 +120,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		{"a plan waits behind pieces", "large-values", []uint64{644}},
 		{"a returning holder is sent pieces too late", "large-values", []uint64{29, 107, 113}},
 		{"a replica drops pieces that are still to be logged", "large-values", []uint64{1570}},
+		{"a change of standbys ends a farewell", "reboot-while-asleep", []uint64{500088, 500203, 500220}},
 		{"a clone misses a member in its roll call", "strict-clone", []uint64{39667}},
 		{"a leader keeps resigning for a successor that cannot win", "successor-behind", []uint64{6, 107}},
 	} {

@@ -36,6 +36,7 @@ func (w *world) sleep(m *machine) heal {
 	announce(true)
 	w.review()
 	w.wait(w.between(0, time.Second))
+	w.watchFor(2*time.Second, func() bool { return p.dead || p.member.Status().Idle })
 	wake := w.pause(m, false)
 	return func() {
 		wake()

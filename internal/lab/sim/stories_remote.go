@@ -67,16 +67,24 @@ func (w *world) thinUplink() {
 	remote, laptop := w.addRemote()
 	wake := w.powerCut(laptop)
 	w.wait(history.RecoveryLimit)
-	saved := func() int64 {
-		before := w.checker.Summary().Saved
-		w.wait(20 * time.Second)
-		return w.checker.Summary().Saved - before
+	// The clients' own load is too uneven to compare.
+	saves := func() (took time.Duration) {
+		for range 20 {
+			p, saved, began := w.leader().process, false, w.now
+			p.do(func() {
+				p.member.Submit(record.Command{Barrier: &struct{}{}}, func(_ record.Result, err *body.Error) { saved = err == nil })
+			})
+			w.watchFor(history.RecoveryLimit, func() bool { return saved })
+			took += w.now - began
+			w.wait(time.Second)
+		}
+		return took
 	}
-	usual := saved()
+	usual := saves()
 	mend := remote.unreliable(w.impairBothWays([]*machine{remote}, slices.Clone(w.machines), pick(&w.timeline, cutting, narrowing, choking)))
 	w.review()
-	if now := saved(); now < usual/2 {
-		w.fail("the home saved %d values without its uplink, and %d with it", now, usual)
+	if now := saves(); now > 2*usual+100*ms {
+		w.fail("twenty saves took %v without the uplink, and %v with it", now, usual)
 	}
 	mend()
 	wake()
