@@ -11,6 +11,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 	"github.com/hearthnet/bodyline/internal/lang/trial"
@@ -141,6 +142,8 @@ func TestRunsGiveWhatTheTestCommandDoes(t *testing.T) {
 		away, paused int
 		// With variables, it draws varyingBlocks too.
 		variables bool
+		// restless has the seeds that show journal/bugs/meeting-waits-for-a-parked-timer.md.
+		restless []uint64
 	}{
 		{name: "singly", every: 1},
 		{name: "in batches", every: 6},
@@ -148,7 +151,7 @@ func TestRunsGiveWhatTheTestCommandDoes(t *testing.T) {
 		{name: "across an outage", every: 1000, replans: 15},
 		{name: "on several hosts", every: 6, apart: 4, replans: 20, hosts: 3},
 		{name: "on distant hosts", apart: 4, replans: 8, hosts: 3, distant: true},
-		{name: "while hosts are away", every: 3, apart: 4, replans: 8, hosts: 3, away: 4},
+		{name: "while hosts are away", every: 3, apart: 4, replans: 8, hosts: 3, away: 4, restless: []uint64{1945}},
 		{name: "while components are paused", every: 3, apart: 4, replans: 20, hosts: 3, paused: 4},
 		{name: "through edits", every: 6, replans: 6, hosts: 3, edits: true},
 		{name: "through steps that cancel at once", every: 6, hosts: 3, steps: 5},
@@ -161,9 +164,17 @@ func TestRunsGiveWhatTheTestCommandDoes(t *testing.T) {
 		if testing.Short() {
 			seeds /= 5
 		}
+		drawn := slices.Clone(way.restless)
 		for seed := range seeds {
+			if !slices.Contains(way.restless, seed) {
+				drawn = append(drawn, seed)
+			}
+		}
+		for _, seed := range drawn {
 			t.Run(fmt.Sprint(way.name, " ", seed), func(t *testing.T) {
-				t.Parallel()
+				if t.Parallel(); slices.Contains(way.restless, seed) && known.Bug(t, "the runners never rest") {
+					return
+				}
 				random, blocks, hosts := rand.New(rand.NewPCG(seed, 0)), slices.Concat(timedBlocks, untimedBlocks), cmp.Or(way.hosts, 1)
 				pick := func(choices ...int) int { return choices[random.IntN(len(choices))] }
 				oneIn := func(n int) bool { return n > 0 && random.IntN(n) == 0 }
