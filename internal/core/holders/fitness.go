@@ -67,7 +67,7 @@ func (r review) rateAll() {
 			r.rated = append(r.rated, Replica{
 				ID: p.ID, Fitness: rating, Lags: s != nil && !s.fit,
 				DialOnly: member != nil && len(member.Addrs) == 0, StandIn: member != nil && member.MayHold() && !member.Stores(),
-				Sleeper: r.View.Sleeps(member),
+				Sleeper: r.View.Sleeps(member), Remote: member != nil && member.Remote,
 			})
 		}
 	}

@@ -1,6 +1,7 @@
 package holders
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/core/timing"
@@ -67,5 +68,17 @@ func TestAHolderThatIsStartingKeepsItsSeatForMinutes(t *testing.T) {
 	f.Now++
 	if change, _ := s.decide(f); change == nil {
 		t.Error("a start that never ends keeps the seat")
+	}
+}
+
+func TestARemoteHolderDoesNotHoldAloneWhenAllAtHomeDecline(t *testing.T) {
+	var s Steward
+	f := household(3)
+	f.View.Members[0].Declines, f.View.Members[1].Declines, f.View.Members[2].Remote = true, true, true
+	for i := range f.Hosts {
+		f.Hosts[i].Holdings.Height = f.SavedHeight
+	}
+	if change, _ := s.decide(f); change != nil && slices.Equal(change.Holders.Voters, []uint64{3}) {
+		t.Errorf("the change is %+v", change)
 	}
 }

@@ -34,6 +34,8 @@ type Replica struct {
 	StandIn bool
 	// Sleeper marks a member that is away for hours at a time. It does not count toward five either.
 	Sleeper bool
+	// Remote marks a remote holder, which never holds alone, even if every other member declines.
+	Remote bool
 	// Lags marks a holder that is ready, but could not stand in for another just now.
 	Lags bool
 }
@@ -96,6 +98,8 @@ func ChooseVoters(replicas []Replica, storers, eligible int, leader uint64) []ui
 	// Of the members that are fit to hold, those that can be dialled go first, and sleepers last.
 	tier := func(r Replica) int {
 		switch {
+		case r.Remote && size == 1:
+			return 4
 		case r.ID == leader && r.Fitness == Serving && !r.Sleeper:
 			return 0
 		case rank(r) <= Standby && (!r.DialOnly && !r.Sleeper || !calm && size == len(current)):

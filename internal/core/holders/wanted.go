@@ -36,9 +36,11 @@ func StandIns(members []Member, voters, eligible int) (chosen []view.MemberID) {
 	if len(members) >= 3 || voters >= 3 && eligible >= 3 {
 		size = 3
 	}
+	if size == 1 {
+		members = slices.DeleteFunc(slices.Clone(members), func(m Member) bool { return m.Remote })
+	}
 	members = slices.SortedFunc(slices.Values(members), func(a, b Member) int {
 		return cmp.Or(
-			first(size > 1 || !a.Remote, size > 1 || !b.Remote),
 			first(a.Votes || a.Settled, b.Votes || b.Settled),
 			first(a.Stores && (!a.Sleeper || size == 1), b.Stores && (!b.Sleeper || size == 1)),
 			first(!a.Tight, !b.Tight),
