@@ -107,6 +107,8 @@ type Keeper struct {
 	appointments          uint64
 	confirming            bool
 	askedAt, nextQuestion time.Duration
+	// vouchedAt is when the last request that a majority has confirmed was made.
+	vouchedAt time.Duration
 	knowledge
 }
 
@@ -164,7 +166,10 @@ func (k *Keeper) Idle(setting view.Address) bool {
 
 // Confirmed answers Requests.Confirm.
 func (k *Keeper) Confirmed(saved bool) {
-	if k.confirming = false; saved && k.open && k.askedAt >= k.began {
+	if k.confirming = false; !saved {
+		return
+	}
+	if k.vouchedAt = k.askedAt; k.open && k.askedAt >= k.began {
 		k.confirmedUntil = k.askedAt + freshFor
 	}
 }
@@ -295,44 +300,76 @@ func (k *Keeper) pursue(r *timing.Round, duty *Duty) (confirm bool) {
 			r.WakeAt(r.Now)
 		case r.Now < k.confirmedUntil:
 			k.open, k.offer.Holds, k.offer.Stranger, duty.Renew = false, true, "", true
-			k.tenure = tenure{renewedAt: r.Now, announcedAt: r.Now, announceDue: r.Now, resetDue: r.Now}
-		case !k.confirming && r.Due(k.nextQuestion):
-			k.confirming, k.askedAt, k.nextQuestion, confirm = true, r.Now, r.Now+confirmGap, true
+			k.tenure = tenure{renewedAt: r.Now, announcedAt: r.Now, resetDue: r.Now}
+			k.announce(r, duty)
+		default:
+			confirm = k.ask(r)
 		}
 	}
 	if k.offer.Holds && !k.open {
 		k.keep(r, duty)
+		return k.remind(r, duty)
 	}
 	return confirm
+}
+
+// ask reports whether to request a majority's word now.
+func (k *Keeper) ask(r *timing.Round) bool {
+	if k.confirming || !r.Due(k.nextQuestion) {
+		return false
+	}
+	k.confirming, k.askedAt, k.nextQuestion = true, r.Now, r.Now+confirmGap
+	return true
+}
+
+// remind repeats the announcement, each time on a majority's new word. A member that was paused or cut off hears of its
+// successor only a moment after it is back, and one packet from it would turn every device to a kernel that resets them.
+func (k *Keeper) remind(r *timing.Round, duty *Duty) (confirm bool) {
+	since := k.announceDue - replyLag
+	if r.Now-watchEvery >= since { // The member may have been away since it asked.
+		since += watchEvery
+	}
+	if k.vouchedAt < since || r.Now > k.vouchedAt+freshFor {
+		return r.Due(since) && k.ask(r)
+	}
+	if r.Due(k.announceDue) {
+		k.announce(r, duty)
+	}
+	return false
+}
+
+func (k *Keeper) announce(r *timing.Round, duty *Duty) {
+	pause := r.Now - k.announcedAt
+	if pause < contested {
+		pause = min(max(pause, 20*time.Millisecond), 250*time.Millisecond)
+	}
+	duty.Announce, k.announceDue = true, k.again(r, pause)
+	r.WakeAt(k.announceDue - replyLag)
+}
+
+// again is when to repeat something after a pause, if that is still of use.
+func (k *Keeper) again(r *timing.Round, pause time.Duration) time.Duration {
+	if r.Now-k.announcedAt > tidyFor {
+		return timing.Never
+	}
+	return r.Now + pause
 }
 
 func (k *Keeper) keep(r *timing.Round, duty *Duty) {
 	if r.Due(k.renewedAt + renewEvery) {
 		k.renewedAt, duty.Renew = r.Now, true
 	}
-	age := r.Now - k.announcedAt
-	again := func(pause time.Duration) time.Duration {
-		if age > tidyFor {
-			return timing.Never
-		}
-		return r.Now + pause
-	}
-	if r.Due(k.announceDue) {
-		if duty.Announce, k.announceDue = true, again(age); age < contested {
-			k.announceDue = again(min(max(age, 20*time.Millisecond), 250*time.Millisecond))
-		}
-	}
-	if r.Due(k.resetDue) {
+	if age := r.Now - k.announcedAt; r.Due(k.resetDue) {
 		// The second round makes up for a lost packet. Linux answers one tickle in 500 ms, so a lost answer needs the third.
-		if duty.Reset, k.resetDue = true, again(max(age, 500*time.Millisecond)); k.lists == 0 {
-			k.resetDue = again(100 * time.Millisecond)
+		if duty.Reset, k.resetDue = true, k.again(r, max(age, 500*time.Millisecond)); k.lists == 0 {
+			k.resetDue = k.again(r, 100*time.Millisecond)
 		}
 		// A list costs the leader a reading of all sessions. The second has whatever a former owner took in the meantime.
 		if k.lists == 0 || k.lists == 1 && age >= Lifetime {
 			duty.List, k.lists = true, k.lists+1
 		}
 	}
-	r.WakeAt(min(k.renewedAt+renewEvery, k.announceDue, k.resetDue))
+	r.WakeAt(min(k.renewedAt+renewEvery, k.resetDue))
 }
 
 func (k *Keeper) perform(duty Duty) {

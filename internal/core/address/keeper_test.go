@@ -125,3 +125,19 @@ func TestOnlyAMajorityLetsAHostSpeakForTheAddress(t *testing.T) {
 	r.Claimed("2")
 	expect("beside a member's own address", strangerWait, Duty{})
 }
+
+// The member wakes with its lease still good, and has not heard yet that another has the address.
+func TestAnOwnerThatWasPausedAnnouncesNothingOnAnOldWord(t *testing.T) {
+	for pausedAt := 100 * time.Millisecond; pausedAt < time.Second; pausedAt += time.Millisecond {
+		r := newRig()
+		r.pass(longSpan + pausedAt)
+		r.facts.Round.Now += 300 * time.Millisecond
+		r.saves = false
+		if got := r.pass(100 * time.Millisecond); got.Announce || !r.Offer().Holds {
+			t.Fatalf("paused %v into its tenure: %+v", pausedAt, got)
+		}
+		if r.saves = true; !r.pass(100 * time.Millisecond).Announce {
+			t.Fatalf("paused %v into its tenure and confirmed, it stays silent", pausedAt)
+		}
+	}
+}

@@ -90,10 +90,29 @@ func openARP(device int, ip netip.Addr) (*arpSocket, error) {
 		{Code: pass, K: arpBytes}, {Code: pass},
 	}
 	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
-	if err := errors.Join(unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program), unix.Bind(fd, new(s.at))); err != nil {
+	if err := errors.Join(unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program),
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1), unix.Bind(fd, new(s.at))); err != nil {
 		return nil, errors.Join(fmt.Errorf("it cannot use ARP: %w", err), s.Close())
 	}
 	return s, nil
+}
+
+// receive reads a packet, and says how long ago it came. Any error but os.ErrClosed is passing.
+func (s *arpSocket) receive(buffer []byte) (size int, waited time.Duration, err error) {
+	var came unix.Timeval
+	control := make([]byte, unix.CmsgSpace(binary.Size(came)))
+	raw, _ := s.SyscallConn() // It fails only for a nil file.
+	if raw.Read(func(fd uintptr) bool {
+		size, _, _, _, err = unix.Recvmsg(int(fd), buffer, control, 0)
+		return !errors.Is(err, unix.EAGAIN)
+	}) != nil {
+		return 0, 0, os.ErrClosed
+	}
+	if err != nil {
+		return 0, 0, err
+	}
+	_, err = binary.Decode(control[unix.CmsgLen(0):], binary.NativeEndian, &came)
+	return size, time.Since(time.Unix(came.Unix())), err
 }
 
 // send may lose the packet, as the network may.

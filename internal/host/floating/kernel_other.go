@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"time"
 )
 
 var errNotLinux = errors.New("it does not run Linux")
@@ -16,8 +17,9 @@ type (
 	arpSocket struct{ *os.File }
 )
 
-func openPerch(string) (*perch, error)                 { return nil, errNotLinux }
-func (*perch) renew(netip.Addr) error                  { return errNotLinux }
-func openARP(int, netip.Addr) (*arpSocket, error)      { return nil, errNotLinux }
-func (*arpSocket) send(arp, [6]byte)                   {}
-func listenAhead(netip.AddrPort) (net.Listener, error) { return nil, errNotLinux }
+func openPerch(string) (*perch, error)                        { return nil, errNotLinux }
+func (*perch) renew(netip.Addr) error                         { return errNotLinux }
+func openARP(int, netip.Addr) (*arpSocket, error)             { return nil, errNotLinux }
+func (*arpSocket) send(arp, [6]byte)                          {}
+func (*arpSocket) receive([]byte) (int, time.Duration, error) { return 0, 0, os.ErrClosed }
+func listenAhead(netip.AddrPort) (net.Listener, error)        { return nil, errNotLinux }

@@ -15,6 +15,9 @@ import (
 
 var everyone = [6]byte{0xff, 0xff, 0xff, 0xff, 0xff, 0xff}
 
+// staleQuestion is how long a question may have waited in the socket. After a pause, another host may have answered it.
+const staleQuestion = 100 * time.Millisecond
+
 // post is what a host keeps open from its appointment until it has given the address up.
 type post struct {
 	*site
@@ -51,7 +54,7 @@ func openPost(s *site, heard func(arp)) (_ *post, err error) {
 func (p *post) listen(heard func(arp)) {
 	buffer := make([]byte, arpBytes)
 	for {
-		size, err := p.arp.Read(buffer) // It fails once each time that the interface goes down.
+		size, waited, err := p.arp.receive(buffer) // It fails once each time that the interface goes down.
 		if errors.Is(err, os.ErrClosed) {
 			return
 		}
@@ -60,7 +63,8 @@ func (p *post) listen(heard func(arp)) {
 			continue
 		}
 		// The kernel answers too, unless it is set to answer only for the interface's own addresses.
-		if at := p.renewedAt.Load(); at != nil && time.Since(*at) < address.Lifetime && !packet.reply && packet.sender != p.ip {
+		asks := !packet.reply && packet.sender != p.ip && waited < staleQuestion
+		if at := p.renewedAt.Load(); asks && at != nil && time.Since(*at) < address.Lifetime {
 			p.arp.send(arp{reply: true, from: p.hardware[0], sender: p.ip, to: packet.from, target: packet.sender}, packet.from)
 		}
 		heard(packet)
