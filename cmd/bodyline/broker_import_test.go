@@ -219,6 +219,44 @@ func TestMQTTUsersAreSuspendedWithWhoeverAddedThem(t *testing.T) {
 	}
 }
 
+func TestAnInputThatMovesToTheOwnBrokerCountsNoCopy(t *testing.T) {
+	t.Parallel()
+	old, h := testbroker.Start(t), openBrokerHosts(t, 1)[0]
+	deploy := func(blocks string) {
+		t.Helper()
+		succeed(t, "deploy", "--yes", "--dir", h.dir, write(t, "echo.hcl", blocks+`
+		mqtt_out "echo" {
+		  from    = hall
+		  topic   = "echo/hall"
+		  payload = value
+		}`))
+	}
+	const hall = "mqtt_in \"hall\" {\n topic = \"hall/+\"\n payload = string\n %s\n}\n"
+	watcher, device := connectWire(t, h.addr, &packets.Connect{}), connectWire(t, h.addr, &packets.Connect{})
+	watcher.subscribe("echo/#", 0)
+	connectWire(t, strings.TrimPrefix(old.URL, "mqtt://"), &packets.Connect{ClientID: "button"}).publish("hall/button", "pressed", true)
+	deploy(fmt.Sprintf(hall, fmt.Sprintf("broker = %q", old.URL)))
+	watcher.expect("echo/hall", "pressed")
+
+	succeed(t, "mqtt", "copy", old.URL, "--dir", h.dir)
+	device.publish("hall/door", "open", true) // This one has moved already, so the input has missed it.
+	deploy(fmt.Sprintf(hall, ""))
+	watcher.expect("echo/hall", "open")
+
+	// An input that is new does start from the copies.
+	deploy(fmt.Sprintf(hall, "") + `mqtt_in "new" {
+		  topic   = "hall/button"
+		  payload = string
+		}
+		mqtt_out "news" {
+		  from    = new
+		  topic   = "echo/new"
+		  payload = value
+		}`)
+	watcher.expect("echo/new", "pressed")
+	watcher.expectNoMore()
+}
+
 func TestACopyReplacesNothingWakesNobodyAndOwnsUpToGaps(t *testing.T) {
 	t.Parallel()
 	old, h := testbroker.Start(t, "max_queued_messages 1000"), openBrokerHosts(t, 1)[0]

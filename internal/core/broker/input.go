@@ -19,13 +19,15 @@ type heard struct {
 	From uint64 `json:"from,omitempty"`
 	// Until is the id at which the input gave the filter up, or 0 if it has not.
 	Until uint64 `json:"until,omitempty"`
+	// Copies is set if the input has read the filter at another broker, and so has had what was copied from there.
+	Copies bool `json:"copies,omitempty"`
 }
 
 // keptFormerFilters is how many filters that an input has given up are remembered.
 const keptFormerFilters = 256
 
-// listen makes these the filters of an input.
-func (b *Broker) listen(s *session, filters []string, retained bool) {
+// listen makes these the filters of an input. One that is moving comes with them from another broker.
+func (b *Broker) listen(s *session, filters []string, retained, moving bool) {
 	for _, text := range slices.Sorted(maps.Keys(s.subscriptions)) {
 		if slices.Contains(filters, text) {
 			continue
@@ -45,7 +47,7 @@ func (b *Broker) listen(s *session, filters []string, retained bool) {
 			b.reports = append(b.reports, s.describe()+": hears nothing on "+text+", because the broker has too many subscriptions")
 			b.hurry()
 		case retained:
-			b.noteHeard(s, heard{Filter: text, From: b.newID()})
+			b.noteHeard(s, heard{Filter: text, From: b.newID(), Copies: moving})
 		default:
 			b.noteHeard(s, heard{Filter: text})
 		}
@@ -69,9 +71,9 @@ func (b *Broker) noteHeard(s *session, h heard) {
 }
 
 // hasHeard reports whether a session is an input's, and has already been offered a retained message.
-func (s *session) hasHeard(topic string, id uint64) bool {
+func (s *session) hasHeard(topic string, id uint64, copied bool) bool {
 	return s.Port != nil && slices.ContainsFunc(s.Port.Heard, func(h heard) bool {
-		return id >= h.From && (h.Until == 0 || id < h.Until) && mqtttopic.Overlap(h.Filter, topic)
+		return (id >= h.From || copied && h.Copies) && (h.Until == 0 || id < h.Until) && mqtttopic.Overlap(h.Filter, topic)
 	})
 }
 

@@ -73,7 +73,7 @@ func (b *Broker) followProgram() {
 			s.Client = spec.Name
 			b.touchTerms(s)
 		}
-		b.listen(s, spec.Broker.Filters, spec.Broker.Retained)
+		b.listen(s, spec.Broker.Filters, spec.Broker.Retained, meta.Flows[stream].FromOutside && len(s.Port.Heard) == 0)
 		b.ports = append(b.ports, s)
 	}
 	for _, s := range before {

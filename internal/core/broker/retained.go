@@ -8,8 +8,8 @@ import (
 )
 
 // retain replaces a topic's retained message, or deletes it if the payload is empty. It reports false, and changes
-// nothing, if a full broker would have to grow.
-func (b *Broker) retain(message *brokerlink.Message, it *item) bool {
+// nothing, if a full broker would have to grow. A mark, which only a copy from another broker has, is stored after the item.
+func (b *Broker) retain(message *brokerlink.Message, it *item, mark ...byte) bool {
 	var old item
 	stored := b.store.get(retainedTable, message.Topic)
 	if len(stored) > 0 {
@@ -24,7 +24,7 @@ func (b *Broker) retain(message *brokerlink.Message, it *item) bool {
 	if len(message.Payload) > 0 {
 		b.store.hold(it)
 		b.noteExpiry(it)
-		b.store.insert(retainedTable, message.Topic, it.append(nil))
+		b.store.insert(retainedTable, message.Topic, append(it.append(nil), mark...))
 	}
 	return true
 }
@@ -80,9 +80,9 @@ func (b *Broker) sendRetained(s *session, marker *item, topic string, stored []b
 	if len(stored) == 0 {
 		return
 	}
-	if it, _ := b.store.readItem(stored); b.expired(&it) {
+	if it, mark := b.store.readItem(stored); b.expired(&it) {
 		b.forgetRetained(topic, stored, &it)
-	} else if it.id < marker.id && b.mayRead(s, topic) && !s.hasHeard(topic, it.id) {
+	} else if it.id < marker.id && b.mayRead(s, topic) && !s.hasHeard(topic, it.id, len(mark) > 0) {
 		it.qos, it.retain, it.identifiers = min(it.qos, marker.qos), true, marker.identifiers
 		b.send(s, &it)
 	}

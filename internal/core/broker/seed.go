@@ -2,6 +2,8 @@ package broker
 
 import "github.com/hearthnet/bodyline/internal/core/brokerlink"
 
+const copyMark = 1
+
 // seed retains a message that the owner has copied from another broker. It is old news, so it
 // replaces nothing and goes to nobody who has subscribed already.
 func (b *Broker) seed(s *session, e brokerlink.Event) bool {
@@ -13,7 +15,7 @@ func (b *Broker) seed(s *session, e brokerlink.Event) bool {
 	if message.Lifetime > 0 {
 		it.expires = after(b.now(), message.Lifetime)
 	}
-	if len(b.store.get(retainedTable, message.Topic)) == 0 && !b.retain(&message, &it) {
+	if len(b.store.get(retainedTable, message.Topic)) == 0 && !b.retain(&message, &it, copyMark) {
 		code = brokerlink.QuotaExceeded
 	}
 	b.reply(s, brokerlink.PubAck, e.Packet, code)

@@ -187,6 +187,8 @@ func (b *Metadata) reshape(k *Carry, program []byte) {
 		if named := k.Numbering[stream]; named != graph.None {
 			head := b.Flows[named].Head
 			flows[stream].Head, flows[stream].Acked, flows[stream].Claimed = head, head, head
+			flows[stream].FromOutside = k.Graph.IsInbox(stream) && k.Graph.IsBrokers(stream) && !b.Graph.IsBrokers(named) &&
+				k.Graph.Components[k.Graph.Owner(stream)].Kind == b.Graph.Components[b.Graph.Owner(named)].Kind
 		}
 	}
 	b.renumber(k, flows)

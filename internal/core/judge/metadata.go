@@ -146,6 +146,8 @@ type Flow struct {
 	// Doubtful is the last action that the Body's ancestor may have done.
 	Doubtful uint64       `json:"d,omitempty"`
 	Duty     *record.Duty `json:"e,omitempty"`
+	// FromOutside is set for the inbox of a source that a deploy has moved from another broker to the Body's own.
+	FromOutside bool `json:"from_outside,omitempty"`
 }
 
 // New returns the Metadata of a Body that is yet to be founded.
