@@ -12,7 +12,7 @@ import (
 func Connect(options Options) (*Client, error) { return client.Connect(options) }
 
 // Queue is Send for many values, and returns the number of the first. They leave with the client's
-// next Dispatch, or after a tenth of a second without one.
+// next Dispatch, or after a tenth of a second without one. A host that many Bodies have filled may ask for up to 300 ms.
 func Queue[T any](s *Sender, values []T) uint64 { return client.Queue(s, values) }
 
 // Decode appends the values to dst, as encoding/json would read them. Their strings share a buffer

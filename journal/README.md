@@ -96,6 +96,7 @@ today's are in [performance](../docs/performance.md).
 | [The simulator](simulator.md) | The product's own code, in a harsh world. |
 | [The tail of recoveries](tails.md) | Shorten the slow runs, not the failing seeds. |
 | [The fleet](fleet.md) | One schedule, worked out on every machine. |
+| [Cheap returns](returns.md) | Small states are pages, and a full machine gathers longer waves. |
 | [The audit](audit.md) | A checker written from the manual alone, on separate machines. |
 | [Stored verdicts](stored-verdicts.md) | Folders, logs and verdicts are kept from each release. |
 | [Steady tests](steady-tests.md) | Real hosts do not share the cores with searches. |

@@ -56,7 +56,7 @@ Whole machines were first measured by the kernel's busy time, which is sampled a
   One had been swapped in 0.3 s before a split, and the leader resigned 1.7 s after that healed, so a snapshot may not have resumed.
 
 **What is left** is the work of a return. A restart replays up to 45 s of each Body's log, and a sleeper is sent all that it missed, where the state is far smaller.
-Sending a snapshot sooner, and checkpointing the holders apart from the state so that a reboot need not replay, were not built.
+A snapshot is [now sent sooner](returns.md). Checkpointing the holders apart from the state, so that a reboot need not replay, was not built.
 
 ## Time not serving
 

@@ -1,0 +1,96 @@
+# Cheap returns, and a full machine
+
+**Decision.** A small state is stored as one page. A returning holder is sent a snapshot when that is smaller than the log that it missed. A host whose many Bodies all queue has its
+clients gather values for up to 300 ms, and credit allows for that queue. A host that has only just connected is not replaced.
+The aim was 24 Bodies a core with no violation. **It was missed:** 18 hold, 21 had one late return, and 24 had eighteen. [The fleet](../docs/fleet.md#on-six-cores) has those runs.
+
+All figures are from six cores of a 32-core VM whose other cores and disk were busy, with a load average of 40 to 110. Equal runs there differ by up to 40% in CPU, even at the same moment on different cores.
+So builds were compared by running their fleets **at once on the same six cores**, where equal builds agree within 1%. That is fair for CPU, but not for refusals, since each fleet takes from the others.
+Refusals were compared on three cores each, and then again with the cores exchanged. Unless it says otherwise, CPU is the hosts' µs for an input, and files were in memory.
+
+## The problem
+
+At `5e5ee99` a return filled every core for seconds. Leaders resent 2.4 MB of log where the state had 0.35, each checkpoint wrote 4,200 keys, and each new runner read them back one by one.
+One run on 32 cores also refused 9% of its calm, with the machine 44% busy.
+
+## Pages
+
+Three fleets of 27 Bodies went through the same minute of churn: a sleep, a replacement, a crash and a split.
+
+| | Calm | Churn |
+|---|---|---|
+| `a6edff17` | 11.6 | 10.45 |
+| With pages | 11.2 | 9.75 |
+| With the snapshot too | 11.4 | 9.63 |
+
+A second run of the first and last gave 9.15 and 8.41 in the churn, and a worst recovery of 1.56 and 0.75 s.
+
+Pages of key ranges for every state were not built. A state of millions of keys, of which few change, would rewrite a page for each. So only a state of up to 32 KiB is a page, and a Body has 1 MiB of those;
+each stays one up to twice that. A large state is stored and read exactly as before, and so is old data until it changes.
+The checkpoint's record lists the pages. A checkpoint lands on another goroutine, so a read that finds no single key looks for the page once more.
+
+## A snapshot in place of the log
+
+The rule that a checkpoint trims by, `WorthReplaying`, is now also asked when Raft probes a follower. Its own gain is the 1% above, which is within the noise: in a long absence a checkpoint has usually trimmed the log already.
+It is not used for a follower that commits wait for, nor on a disk short of room, since the snapshot needs a checkpoint first. A follower gets one until it has caught up.
+
+## Why the calm refused
+
+That run could not be repeated on 32 cores, so this shows a cause that fits, and does not prove it.
+
+| Tried | Result |
+|---|---|
+| The real disk, 28 writers appending 64 KiB with a sync | 705 MB/s, so that run's 480 MB/s is two thirds of it. Overwriting gave 884 |
+| 30 ms, and 80 ms, added to each sync | Nothing refused. A slow disk is not enough |
+| What a Body writes | Nearly all is entries. Copying forward is up to a tenth, and padding 1% |
+| One simulated disk for all hosts, with the real one's costs scaled to 20 Bodies | Nothing refused until it was 2.4 times slower than the real one. Then **12.5%**, with cores to spare |
+
+At a full disk, as on a full machine, every Body's answers come late. Credit takes that for the Body's own queue and narrows. Waves are cut up, smaller waves cost more writes and more CPU for each value,
+and so the queue stays. With the two changes below, the same disk refused nothing, and an input wrote 189 bytes in place of 215.
+**768 Bodies on one disk would still write 730 MB/s,** which is more than this one takes.
+
+## Longer waves
+
+| A fixed gap between waves, which the generator sends every 100 ms | CPU | p50, ms |
+|---|---|---|
+| None | 9.1 | 60 |
+| 200 ms, each client at its own moment | 7.2 | 164 |
+| 200 ms, all on one grid | 6.6 | 184 |
+| 300 ms, with no limit on a runner's intake | 6.1 | 219 |
+
+The grid looked best, and **lost** at 22 Bodies a core. All waves then queue for most of the gap, which is longer than credit allows: 12.6% was not served, against 18.8% with no gap.
+Without the grid it was 0.02%. With the grid and 400 ms more of patience in credit it was 0.06%, but 275,000 inputs were refused while the gap was still growing.
+In churn at 20 a core, without the grid, that patience cut the senders' own refusals from 2.6 to 1.2 million. A floor under the runners' intake saved 8% on busy cores, where a thread that is kept waiting passes for dear values.
+
+So there is no grid, credit has 300 ms more on a crowded host, and a runner's slice is four times as long there. Together, in the calm at 22 a core:
+
+| | Not served | CPU, with the lab |
+|---|---|---|
+| Without | 5.9%; 4.4% | 8.6; 8.7 |
+| With | 0; 0 | 7.0; 7.7 |
+
+The host goes by how long its clients' waves take, and not by the machine's idle time. That needs nothing of the system, and also sees a full disk, or a leader on another machine.
+It takes five busy Bodies, so a home never holds anything back. The price is latency: p50 rises from about 70 to 250 ms, on a machine that might have coped without.
+
+Our first guess was to lengthen the existing gap. That gained 1%, because both `Dispatch` and the writer send once in each, and it would have held up acknowledgements and readers' credit too.
+
+## Not built
+
+| Idea | Measured | Why not |
+|---|---|---|
+| Runners keep their state across a plan | With pages, reading keys is 2 to 3% of a return, and part of that is for components that moved | Little to gain, and a mistake gives wrong answers. It would be safe for cells whose step is saved, if the next epoch follows directly. It was not measured for a large state |
+| Every job on the loop's own thread | 7% less CPU | 1.2% was not served, where the others served all |
+| Rests of 8 ms for a host with few peers | 13% less CPU | A fleet's hosts have enough peers to rest already |
+| `GOGC=800` | 2% less CPU | Twice the memory |
+| A checkpoint indexes one folder at a time | 15 to 25% of a part that is 1.3% | Too little |
+
+## What is left
+
+The fixes since `5e5ee99` cost the fleet nothing that could be measured: 11.1 µs against 11.2, with the lab. [Performance](../docs/performance.md#since-5e5ee99) has one Body.
+
+With long waves the profile is flat. On disk at 20 a core, the lab takes 17%, collecting and allocating 14%, runners 9%, Go's scheduler 8%, applying the log 7%, reading sockets 6%, the disk's own threads 5% and writing sockets 4%.
+An input allocates about 900 bytes: 230 in the leader stream's messages, 210 as they are received, 130 for values that outlive their entry, and 110 in Raft's messages.
+Reusing any one of those would save about 3%, and needs an owner for each buffer. None was tried, nor was booking a wave once, or a direct call to the leader's own runner.
+
+At 24 a core the calm leaves a tenth of the cores, and every violation is a return. We take those for backlogs, which must go before any new value while their Bodies get no more of the cores than their neighbours do.
+Giving such a Body precedence is the next thing to try.
