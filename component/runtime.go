@@ -134,6 +134,17 @@ type Shutter interface {
 	Shut(now time.Time, state Value, stored bool) bool
 }
 
+// OutageNotice is what a host sends once the Body has had no majority for a while.
+type OutageNotice struct {
+	After time.Duration
+	Send  func(ctx context.Context, site Site, action Action) error
+}
+
+// OutageTeller is an Effect that may have such a notice. Only the first in a program counts.
+type OutageTeller interface {
+	OutageNotice() *OutageNotice
+}
+
 // Instance is one component, built and ready to run.
 type Instance struct {
 	Processor Processor

@@ -15,6 +15,7 @@ today's are in [performance](../docs/performance.md).
 | [A new term after a reboot](new-term.md) | A roll call that lacks a holder takes a second round. |
 | [The farewell](farewell.md) | A holder that shuts down cleanly needs only one other to come back. |
 | [A remote holder](remote-holder.md) | One member outside the home may keep the log and vote, and do nothing else. |
+| [Hearing of trouble](hearing-of-trouble.md) | The Body fills two inputs of its own, and a host without a majority sends one notice. |
 | [Sleepers](sleepers.md) | Seats, the lead and work go to the members that stay on. |
 | [Versions](versions.md) | A version gates what is written, never a verdict. |
 | [Holders that differ](accord.md) | A replica that rejects a record stops, and a majority says who is right. |

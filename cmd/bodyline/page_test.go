@@ -243,7 +243,7 @@ func TestALinkSignsInOnce(t *testing.T) {
 		nobody.expect(route, "", 401, "denied")
 	}
 	use.expect("POST /v1/page/link", "", 403, "forbidden")
-	expect(t, 2, "watch or use", "", "page", "--role", "owner", "--dir", dir)
+	expect(t, 2, "watch, use or owner", "", "page", "--role", "hook", "--dir", dir)
 
 	pass := passOf("--role", "watch")
 	pass.expect("GET /v1/page/pulse", "", 401, "denied")

@@ -1,4 +1,4 @@
-# Ten everyday automations, on the Body's own broker.
+# Eleven everyday automations, on the Body's own broker.
 name   = "house"
 zone   = "Europe/Berlin"
 import = ["zigbee.hcl"]
@@ -233,7 +233,7 @@ map "visitor" {
   to   = "Someone is at the door."
 }
 
-# All notices go to one phone: bodyline secret set ntfy-url
+# All notices go to one phone: bodyline secret set ntfy-url --all
 
 filter "news" {
   from = [low, washed, nagging, visitor]
@@ -243,4 +243,25 @@ filter "news" {
 notify "phone" {
   from       = news
   url_secret = "ntfy-url"
+}
+
+# 11. Word of a host that has died, or an automation that fails. Laptops may sleep in peace.
+
+filter "grave" {
+  from = [troubles, errors]
+  when = !value.sleeper
+}
+
+rate_limit "calm" {
+  from   = grave
+  key    = "${value.kind} ${value.subject}"
+  every  = "10m"
+  excess = "latest"
+}
+
+notify "owner" {
+  from       = calm
+  url_secret = "ntfy-url"
+  message    = value.text
+  outage     = "The house has stopped: too few of its hosts are running."
 }

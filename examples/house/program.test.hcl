@@ -81,3 +81,12 @@ case "an impatient visitor is announced once" {
   send "doorbell" { values = [true, true, true] }
   expect "phone" { body = "Someone is at the door." }
 }
+
+case "the owner hears of a dead host, and not of a sleeping laptop" {
+  send "troubles" {
+    values = [for host in ["laptop", "pi"] : {
+      kind = "away", subject = host, text = "${host} is not answering", cause = "", over = false, sleeper = host == "laptop"
+    }]
+  }
+  expect "owner" { body = "pi is not answering" }
+}

@@ -22,8 +22,8 @@ func (a *app) webPage() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "page", Short: "Print a link that signs a browser in to the Body's page", Args: takes(0, 0),
 		RunE: a.briefly(func(ctx context.Context, c *client.Client, _ []string) error {
-			if role != string(protocol.Watch) && role != string(protocol.Use) {
-				return usagef("--role is watch or use, not %q", role)
+			if role != string(protocol.Watch) && role != string(protocol.Use) && role != string(protocol.Owner) {
+				return usagef("--role is watch, use or owner, not %q", role)
 			}
 			link, err := c.PageLink(ctx, protocol.Role(role))
 			if err != nil {
@@ -39,8 +39,8 @@ func (a *app) webPage() *cobra.Command {
 			})
 		}),
 	}
-	cmd.Flags().StringVar(&role, "role", string(protocol.Use), "watch (only look) or use (also send to inputs)")
-	_ = cmd.RegisterFlagCompletionFunc("role", completeChoices("watch", "use"))
+	cmd.Flags().StringVar(&role, "role", string(protocol.Use), "watch (only look), use (also send to inputs) or owner (also end the wait after a power cut)")
+	_ = cmd.RegisterFlagCompletionFunc("role", completeChoices("watch", "use", "owner"))
 	return cmd
 }
 

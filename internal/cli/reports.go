@@ -84,9 +84,9 @@ func showStatus(p *page, s *protocol.Status) {
 	}
 	switch {
 	case s.Survives == 1:
-		p.line("Survives\tthe loss of 1 more holder")
+		p.line("Survives\tthe loss of 1 more holder%s", butWhatStops(s))
 	case s.Survives > 1:
-		p.line("Survives\tthe loss of %d more holders", s.Survives)
+		p.line("Survives\tthe loss of %d more holders%s", s.Survives, butWhatStops(s))
 	case s.Advice != "":
 		p.line("Survives\tno loss: %s", s.Advice)
 	}
@@ -156,6 +156,7 @@ func showStatus(p *page, s *protocol.Status) {
 			p.line("Tried %s at %s", m.Name, cmp.Or(m.Problem, list(m.Addrs)+": no answer yet"))
 		}
 	}
+	showStops(p, s)
 	// The lines above have the majority and the disk.
 	rest := slices.DeleteFunc(slices.Clone(s.Troubles), func(t protocol.Trouble) bool { return t.Kind == protocol.NoMajority || t.Kind == protocol.BadDisk })
 	if len(rest) > 0 {

@@ -104,20 +104,8 @@ func (a *app) printNames(key string, names []string, err error) error {
 }
 
 func (a *app) secret() *cobra.Command {
-	return family("secret", "Keep a Body's passwords and keys on this host, out of programs and history",
-		&cobra.Command{
-			Use: "set NAME", Short: "Store a secret, read from standard input", Args: takes(1, 1),
-			RunE: a.inFolder(func(p host.Resources, args []string) error {
-				secret, err := readSecret(args[0])
-				if err == nil {
-					err = p.SetSecret(args[0], secret)
-				}
-				if err != nil {
-					return err
-				}
-				return a.say(map[string]string{"stored": args[0]}, "Stored %s on this host.", args[0])
-			}),
-		},
+	return family("secret", "Keep a Body's passwords and keys on its hosts, out of programs and history",
+		a.setSecret(),
 		&cobra.Command{
 			Use: "remove NAME", Short: "Delete a secret", Args: takes(1, 1),
 			RunE: a.inFolder(func(p host.Resources, args []string) error {

@@ -33,7 +33,9 @@ type Body struct {
 	// admission is empty on the Body's founder.
 	admission admission.Chain
 	allowance atomic.Pointer[allow.Allowance]
-	reviewing sync.Mutex
+	// servesMQTT is set once it has a listener for devices here.
+	servesMQTT atomic.Bool
+	reviewing  sync.Mutex
 	// further is the membership's.
 	further atomic.Pointer[map[string]replica.Position]
 	// needs is the Body's version, once a Member has found it too new for this build. Only the supervisor uses it.

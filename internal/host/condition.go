@@ -92,7 +92,7 @@ func (l *MemberRun) declare() {
 		Memory: portion.memory, CallBytes: l.body.callBytes(), Starved: found.starved, Calendar: hardware.Calendar(), Withholds: !l.body.Allowance().Offers(view.Storage),
 	}
 	condition.Crowded = found.crowded
-	condition.Outside = l.outside
+	condition.Outside, condition.Noticed, condition.MQTT = l.outside, l.noticed, l.body.servesMQTT.Load()
 	switch {
 	case l.mount == nil:
 		condition.Full = false

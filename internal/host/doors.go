@@ -20,3 +20,11 @@ func (h *Host) Doors() (doors []hostdir.Door, _ error) {
 
 // RememberDoors replaces them.
 func (h *Host) RememberDoors(doors []hostdir.Door) error { return writeJSON(h.doorsPath(), doors) }
+
+// ServesMQTT tells the Body that it has a listener for devices on this host.
+func (b *Body) ServesMQTT() {
+	b.servesMQTT.Store(true)
+	if l := b.memberRun.Load(); l != nil {
+		l.post(l.declare)
+	}
+}

@@ -58,6 +58,7 @@ type MemberRun struct {
 	changed  bool
 	unable   map[string]string
 	leaving  bool
+	noticed  uint64
 	loans    loans
 }
 
@@ -153,6 +154,7 @@ func (l *MemberRun) open() {
 		l.end(ErrStopped)
 		return
 	}
+	(*outages)(l).recall()
 	var self view.Host
 	config := body.Config{
 		Key:     h.Key(),
@@ -176,7 +178,7 @@ func (l *MemberRun) begin() {
 	l.leaving = h.leaving.Load()
 	l.edges = edge.New(edge.Config{
 		Member: member, Env: env, Devices: &edge.Goroutines{Post: env.Post}, Lasting: &edge.Goroutines{Post: l.body.estate.post},
-		Resources: l.body.Resources(), AdmitLog: l.body.admitLog, Extra: h.options.Registry.Offers(),
+		Resources: l.body.Resources(), AdmitLog: l.body.admitLog, Outages: (*outages)(l), Extra: h.options.Registry.Offers(),
 		Unable: func(reasons map[string]string) {
 			l.unable = reasons
 			l.declare()

@@ -36,6 +36,10 @@ type Status struct {
 	// Survives counts the further holders that can be lost. When it is 0, Advice says what to do.
 	Survives int    `json:"survives"`
 	Advice   string `json:"advice,omitempty"`
+	// StopsUnknown is set if the leader did not say in time which components would stop with each member.
+	StopsUnknown bool `json:"stops_unknown,omitempty"`
+	// Wait is set while the Body waits after a reboot.
+	Wait *Wait `json:"wait,omitempty"`
 	// SleepRisk says how the Body depends on members that sleep, and what would mend that.
 	SleepRisk string `json:"sleep_risk,omitempty"`
 	// Settled is set when the plan covers the deployed program and every member that is up, and
@@ -85,6 +89,10 @@ type MemberStatus struct {
 	Remote bool `json:"remote,omitempty"`
 	// Sleeper marks a member that has a battery, or has slept or been long away in the last days.
 	Sleeper bool `json:"sleeper,omitempty"`
+	// Unconfirmed marks one that a removed device let in, and that the owner has yet to keep.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
+	// Stops is nil if nothing would stop with the member, or there is no majority.
+	Stops *Stops `json:"stops,omitempty"`
 	// Declines marks a member whose host does not want to hold.
 	Declines bool `json:"declines,omitempty"`
 	// Disk says what is wrong with the member's disk, such as "nearly full".

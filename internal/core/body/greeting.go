@@ -68,6 +68,7 @@ func (m *Member) hear(p *peers.Peer, boot uint64, g msg.Greeting) {
 func (m *Member) presence() msg.Presence {
 	now := msg.Presence{Versions: m.local.Versions(), Absent: !m.local.Active(), Forked: m.local.Forked, Stray: m.local.Stray, Disk: m.disk(), Lag: m.local.Lag.Announced(m.local.Now)}
 	now.Reach, now.Address = m.router.Reach(), *m.address.keeper.Offer()
+	now.Noticed = m.local.Condition.Noticed
 	m.clock.Announce(&now)
 	m.accord.Announce(&now)
 	if r := m.local.Replica; m.local.Active() && r != nil && r.Standing() == replica.Sound && r.Synced() != 0 {

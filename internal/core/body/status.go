@@ -45,6 +45,11 @@ type Status struct {
 	// or ends the wait that Reason tells of.
 	Disk      string
 	Vouchable bool
+	// Waits is set if rebooted holders are all that keeps the Body from a majority. To vouch then takes the owner's word that the SilentKeepers are off.
+	Waits         bool
+	SilentKeepers []string
+	// Noticed is the highest Condition.Noticed of the others in Up.
+	Noticed uint64
 	// Rebooted is set until other holders have shown that the replica is not an old image.
 	Rebooted bool
 	// Copied counts the bytes received so far of a copy of the state, whose size is about CopyTotal.
@@ -75,7 +80,9 @@ func (m *Member) Status() Status {
 	for _, member := range v.Members {
 		p := m.peers.ByKey(member.Key)
 		if member.ID == m.local.Self.Member || p != nil && p.Present() {
-			s.Up = append(s.Up, member.ID)
+			if s.Up = append(s.Up, member.ID); p != nil {
+				s.Noticed = max(s.Noticed, p.Greeting.Noticed)
+			}
 			if via, tunnelled := m.router.Via(member.Key); tunnelled && v.MemberByKey(via) != nil {
 				s.Via[member.ID] = v.MemberByKey(via).Name
 			}
@@ -105,7 +112,10 @@ func (m *Member) Status() Status {
 	}
 	s.Running, s.LogEnds = m.worker.Running(), m.logEnds()
 	s.Rebooted = m.local.Replica != nil && m.local.Replica.Rebooted()
-	s.Vouchable = s.Vouchable || s.Leader == 0 && (m.waiting() != "" || m.accord.Waiting())
+	if s.Waits = s.Leader == 0 && m.waiting() != ""; s.Waits {
+		s.SilentKeepers = m.check.SilentKeepers()
+	}
+	s.Vouchable = s.Vouchable || s.Waits || s.Leader == 0 && m.accord.Waiting()
 	// Without a majority there is nobody to hand anything to.
 	s.Idle = !v.Plan.Employs(m.local.Self) && m.leader == nil && s.Leader != 0 || !m.local.Active() || !m.peers.SoundMajority(v.Holders) || len(s.Up) == 1
 	return s

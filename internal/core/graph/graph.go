@@ -27,7 +27,9 @@ type Graph struct {
 	Edges   []Edge
 	// UsesBroker is set if any component uses the Body's MQTT broker.
 	UsesBroker bool
-	byName     map[string]int
+	// HearsErrors and HearsTroubles are nil unless the program reads that stream.
+	HearsErrors, HearsTroubles *shape.Listener
+	byName                     map[string]int
 	// ports repeats what a step needs of Streams, and readers all their Readers, in few lines of cache.
 	ports   []port
 	readers []int32
@@ -87,6 +89,7 @@ func decodeGraph(hash ident.Hash, data []byte) (*Graph, error) {
 	}
 	g.Streams, g.Edges = slices.Clone(g.Streams), slices.Clone(g.Edges) // likewise
 	g.listPorts()
+	g.HearsErrors, g.HearsTroubles = g.Listeners()
 	return g, nil
 }
 
@@ -117,7 +120,7 @@ func (g *Graph) ReadersOf(stream int) []int32 {
 
 func (g *Graph) addStreams(c int, types map[string]string) error {
 	component := &g.Components[c]
-	if _, taken := g.byName[component.Name]; taken || component.Name == shape.Errors {
+	if _, taken := g.byName[component.Name]; taken || component.Name == shape.Errors && !component.Hears {
 		return fmt.Errorf("the name %q is taken", component.Name)
 	}
 	g.byName[component.Name] = c
@@ -144,7 +147,7 @@ func (g *Graph) addStreams(c int, types map[string]string) error {
 	node.Outs = len(g.Streams) - node.Out
 	node.Inbox = add(&component.Inbox)
 
-	takes := component.Edge == shape.Input || component.Edge == shape.Source
+	takes := component.Hears || component.Edge == shape.Input || component.Edge == shape.Source
 	gives := component.Edge == shape.Output || component.Edge == shape.Effect
 	if takes && node.Inbox == None || gives != (node.Outbox != None) {
 		return fmt.Errorf("%q lacks the inbox or outbox that its kind implies", component.Name)

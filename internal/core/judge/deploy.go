@@ -134,6 +134,9 @@ func (b *Metadata) deploy(next *view.View, deploy *record.Deploy, program []byte
 	}
 	b.relieveRetyped(next, k)
 	b.reshape(k, program)
+	if g.HearsTroubles == nil {
+		b.Told = nil
+	}
 	b.HandedOver = deploy.Edit != nil
 	next.Program, b.Void = g.Hash, true
 	next.Held = next.Held || next.Recovery != nil && g.TouchesWorld()

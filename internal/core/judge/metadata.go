@@ -77,6 +77,8 @@ type Metadata struct {
 	SummedLosses record.Troubles `json:"summed_losses,omitempty"`
 	Unread       UnreadFailures  `json:"unread,omitzero"`
 	troubleEdits uint64
+	// Told is from the last record.Tell. It is replaced, never modified.
+	Told []record.Told `json:"told,omitempty"`
 
 	Overflow record.Overflow `json:"overflow,omitzero"`
 
@@ -273,6 +275,8 @@ func (b *Metadata) applyFlowCommand(c *record.Command) (record.Result, *record.R
 	case c.Overflow != nil:
 		b.Overflow = *c.Overflow
 		return record.Result{}, nil
+	case c.Tell != nil:
+		return record.Result{}, b.tell(c.Tell)
 	case c.KeepReports != nil:
 		b.keepReports()
 		return record.Result{}, nil

@@ -20,6 +20,7 @@ func (b *Metadata) noteRefusal(refusal *record.Failure) {
 	}
 	if earlier < KeptRefusals {
 		b.AppendValues(graph.ErrorStream, wire.AppendBytes(nil, wire.MustJSON(refusal)))
+		b.hearFailure(refusal.Component, refusal.Cause)
 	}
 	b.Failing = b.Failing.Add(record.Trouble{Kind: record.Failed, Component: refusal.Component, Count: 1, Cause: record.Clip(refusal.Cause), Since: b.Time})
 }

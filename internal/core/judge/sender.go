@@ -99,7 +99,7 @@ func (b *Metadata) inputOf(sender *KnownSender) *input {
 	if in.graph != g || in.name != sender.Input {
 		*in = input{graph: g, name: sender.Input, component: graph.None}
 		if c, ok := g.Index(sender.Input); ok {
-			*in = input{g, sender.Input, c, g.Nodes[c].Inbox, graph.TypeTag(g.Components[c].Inbox), g.Components[c].Edge == shape.Input}
+			*in = input{g, sender.Input, c, g.Nodes[c].Inbox, graph.TypeTag(g.Components[c].Inbox), g.Components[c].TakesSends()}
 		}
 	}
 	return in

@@ -7,7 +7,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
-	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -40,7 +39,7 @@ func (b *Metadata) poolOf(name string) Pool {
 
 func (b *Metadata) openSender(open *record.OpenSender) (record.Result, *record.Rejection) {
 	c, ok := b.Graph.Index(open.Input)
-	if !ok || b.Graph.Components[c].Edge != shape.Input {
+	if !ok || !b.Graph.Components[c].TakesSends() {
 		return record.Result{}, record.Reject(record.Invalid, "the program has no input named %q", open.Input)
 	}
 	if len(open.Name) > maxSenderNameBytes {

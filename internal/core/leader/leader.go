@@ -66,6 +66,7 @@ type Leader struct {
 	limiter
 	upkeep
 	troubleList
+	newsDesk
 	replanner
 	limp
 	reconfigurer
@@ -144,6 +145,7 @@ func (l *Leader) Poll() {
 	l.pollAway()
 	l.pollTroubles()
 	l.pollPlan()
+	l.pollNews()
 	l.pollReconfig()
 	l.pollBlobs()
 	l.pollFeeds()
@@ -201,7 +203,7 @@ func (l *Leader) tellView() {
 		}
 	}
 	l.adopt(l.told)
-	l.recheck, l.versionsDue, l.steward.Due, l.admissionDue = true, true, 0, 0
+	l.recheck, l.versionsDue, l.steward.Due, l.admissionDue, l.newsDue = true, true, 0, 0, 0
 }
 
 // Noticed follows a change in what a peer announces.
@@ -209,7 +211,7 @@ func (l *Leader) Noticed(p *peers.Peer) {
 	if !p.Present() {
 		l.Drop(p, "stopped")
 	}
-	l.versionsDue, l.steward.Due = true, 0
+	l.versionsDue, l.steward.Due, l.newsDue = true, 0, 0
 	if l.speculative != nil {
 		l.reviewClock()
 	}

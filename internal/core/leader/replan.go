@@ -60,7 +60,7 @@ func (l *Leader) welcome(link *streamServer, h msg.Hello) {
 	}
 	before, greeted := link.abilities(member), link.greeted
 	wentOutside := h.Condition.Outside && !link.hello.Condition.Outside
-	link.hello, link.greeted, l.steward.Due = h, true, 0
+	link.hello, link.greeted, l.steward.Due, l.newsDue = h, true, 0, 0
 	l.noteDisks()
 	switch {
 	case member.Remote: // it is in no plan

@@ -91,11 +91,14 @@ func (link *streamServer) answerAsLeader(operation uint64, question query.Questi
 	})
 }
 
-// answer adds to a preview what only the leader checks.
+// answer adds what only the leader knows.
 func (l *Leader) answer(question query.Question) msg.Reply {
 	reply := l.member.Answer(question)
 	if question.Preview != nil && reply.Answer != nil {
 		reply.Answer.Changes = preview.CheckPreview(l.speculative, question.Preview, reply.Answer.Changes, l.offers(), l.queuedForInputs())
+	}
+	if question.Reliance && reply.Answer != nil {
+		reply.Answer.Reliance = l.reliance()
 	}
 	return reply
 }

@@ -126,7 +126,7 @@ func (l *Leader) openServer(p *peers.Peer, id uint64, held time.Duration) {
 		member: m, leader: l, host: view.Host{Member: member.ID, Boot: p.Boot}, remote: member.Remote,
 		follows: map[uint64]*feed{}, runnerFeeds: map[uint64]*feed{},
 	}
-	l.servers = append(l.servers, link)
+	l.servers, l.newsDue = append(l.servers, link), 0
 	l.noteDisks()
 	if p != l.peers.Me {
 		link.PutJSON(msg.DownView, 0, l.told)
@@ -148,7 +148,7 @@ func (l *Leader) Drop(p *peers.Peer, cause string) {
 		return
 	}
 	l.servers = slices.DeleteFunc(l.servers, func(other *streamServer) bool { return other == link })
-	link.closed = true
+	link.closed, l.newsDue = true, 0
 	l.noteDisks()
 	l.closeFeeds(link)
 	if l.broker != nil {

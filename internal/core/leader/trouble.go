@@ -63,7 +63,7 @@ func (l *Leader) tellTroubles() {
 	if slices.Equal(list, l.troubles) {
 		return
 	}
-	l.troubles = list
+	l.troubles, l.newsDue = list, 0
 	for _, link := range l.servers {
 		link.PutJSON(msg.DownTroubles, 0, list)
 	}
@@ -74,7 +74,7 @@ func (l *Leader) refusals() (list record.Troubles) {
 	first := map[string]string{}
 	for c := range l.saved.Graph.Components {
 		component := &l.saved.Graph.Components[c]
-		if reason := l.storage.Blocked[component.Name]; reason != "" && (component.Edge == shape.Input || component.Edge == shape.Source) {
+		if reason := l.storage.Blocked[component.Name]; reason != "" && (component.TakesSends() || component.Edge == shape.Source) {
 			first[reason] = cmp.Or(first[reason], component.Name)
 			list = list.Add(record.Trouble{Kind: record.AtLimit, Component: first[reason], Count: 1, Cause: reason})
 		}

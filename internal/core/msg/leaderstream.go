@@ -174,6 +174,10 @@ type Condition struct {
 	Crowded bool `json:"-"`
 	// Calendar is what it knows of its time service.
 	Calendar Calendar `json:"-"`
+	// MQTT says that the host serves that to devices.
+	MQTT bool `json:"mqtt,omitempty"`
+	// Noticed is the last epoch after which it knows that the notice of an outage has gone.
+	Noticed uint64 `json:"-"`
 	// Outside says that it needs a relay to reach a majority, so that whatever it did would stop with the relay.
 	Outside bool `json:"outside,omitempty"`
 	// Leaving says that the host is about to sleep or stop, and wants to hand everything over.

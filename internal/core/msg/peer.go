@@ -75,6 +75,8 @@ type Presence struct {
 	WallJumps int `json:"wall_jumps,omitempty"`
 	// Calendar is its Condition's.
 	Calendar Calendar `json:"calendar,omitempty"`
+	// Noticed is its Condition's too.
+	Noticed uint64 `json:"noticed,omitempty"`
 	// TimeTerm names the steady time that the member keeps, if any.
 	TimeTerm uint64 `json:"time_term,omitempty"`
 	// Address is its part in keeping the Body's one address.

@@ -10,6 +10,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/planner"
 	"github.com/hearthnet/bodyline/internal/core/preview"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -33,12 +34,21 @@ type Question struct {
 	Lineage ident.Hash `json:"lineage,omitzero"`
 	// Stream asks for the identity of a stream.
 	Stream *graph.StreamName `json:"stream,omitempty"`
+	// Reliance asks what depends on single members, which only the leader knows.
+	Reliance bool `json:"reliance,omitempty"`
 	// BrokerUser asks for one user of the MQTT broker, BrokerUsers for all, and BrokerClients for its sessions.
 	BrokerUser    *string `json:"broker_user,omitempty"`
 	BrokerUsers   bool    `json:"broker_users,omitempty"`
 	BrokerClients bool    `json:"broker_clients,omitempty"`
 	// BrokerCertificate asks for that of its listeners, with the private key.
 	BrokerCertificate bool `json:"broker_certificate,omitempty"`
+}
+
+// Reliance says what depends on single members.
+type Reliance struct {
+	Soles []planner.Sole `json:"soles,omitempty"`
+	// MQTT names the members that serve it.
+	MQTT []string `json:"mqtt,omitempty"`
 }
 
 // Answer is a report on saved state.
@@ -64,6 +74,7 @@ type Answer struct {
 	StoredBytes int64                     `json:"stored_bytes,omitempty"`
 	Changes     []record.Change           `json:"changes,omitempty"`
 	Versions    []ledger.Version          `json:"versions,omitempty"`
+	Reliance    *Reliance                 `json:"reliance,omitempty"`
 	// Program is a shape.Program in JSON, or is empty if it is not kept.
 	Program []byte `json:"program,omitempty"`
 	// Stream is 0 if there is none of that name.

@@ -73,6 +73,8 @@ type Command struct {
 	// Expire and Overflow are the leader's too.
 	Expire   []Expiry  `json:"expire,omitempty"`
 	Overflow *Overflow `json:"overflow,omitempty"`
+	// So is Tell.
+	Tell *Tell `json:"tell,omitempty"`
 	// KeepReports ends the dropping of the oldest failed values and loss reports, which formats 1 to 3 did. The leader writes it once.
 	KeepReports *struct{} `json:"keep_reports,omitempty"`
 	// Barrier changes nothing. Once it is saved, so is everything before it. With Audit, it has a Sum.

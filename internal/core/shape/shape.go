@@ -64,6 +64,8 @@ type Component struct {
 	Edge   Edge   `json:"edge,omitempty"`
 	Inbox  string `json:"inbox,omitempty"`
 	Outbox string `json:"outbox,omitempty"`
+	// Hears marks the input, named Errors or Troubles, that the Body fills itself.
+	Hears bool `json:"hears,omitempty"`
 	// Broker is set for a source or effect that the Body's own MQTT broker serves, in place of a host.
 	Broker *BrokerUse `json:"broker,omitempty"`
 	// Repeatable marks an effect that is safe to perform twice.

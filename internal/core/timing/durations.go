@@ -158,6 +158,10 @@ const (
 	TroubleInterval = 250 * time.Millisecond
 	// TroublePatience is how long an effect must fail on one value, or a host be overloaded, to be listed.
 	TroublePatience = 10 * time.Second
+	// NewsPatience is how long a trouble must last, or stay away, before a program hears of that.
+	NewsPatience = 30 * time.Second
+	// NewsMemory is how soon after its end a trouble must return to count as a relapse, and the longest that its end is then held back.
+	NewsMemory = time.Hour
 )
 
 // Followers that no commit waits for. journal/rounds.md has the measurements.

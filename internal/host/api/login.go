@@ -101,6 +101,35 @@ func (s *Server) routeLogin() {
 		respond(w, token, err)
 	})
 	s.HandlePage("POST /v1/page/logout", s.logout)
+	s.HandlePage("POST /v1/page/vouch", s.vouchOnPage)
+}
+
+// asOwner returns the grant under which a browser may vouch. A visitor whose link was an owner's has that of its issuer,
+// since no token can be saved before the vouch.
+func (s *Server) asOwner(r *Request) (access.Grant, error) {
+	if visit, ok := s.passes.find(r.Context(), bearerOf(r.Request), true); ok && visit.role == protocol.Owner {
+		return visit.issuer, nil
+	}
+	return r.Grant, r.Grant.Allow(protocol.Owner)
+}
+
+// MayVouch reports whether a page's request is an owner's.
+func (s *Server) MayVouch(r *Request) bool {
+	_, err := s.asOwner(r)
+	return err == nil
+}
+
+// vouchOnPage only ends a wait. The page does not ask about a folder that was moved, which vouch would also put back in use.
+func (s *Server) vouchOnPage(r *Request) (any, error) {
+	grant, err := s.asOwner(r)
+	if err != nil {
+		return nil, err
+	}
+	if !awaitsOwner(r) {
+		return nil, protocol.Errorf(body.Rejected, "the Body is not waiting after a reboot, or not only for that")
+	}
+	r.Grant, r.Request = grant, r.WithContext(access.WithCaller(r.Context(), grant.Caller(r.Context())))
+	return vouch(r)
 }
 
 // HandlePage adds a route for whoever may watch a Body, visitors included.
@@ -128,8 +157,8 @@ func (s *Server) link(r *Request) (any, error) {
 		return nil, err
 	}
 	link := protocol.PageLink{Role: cmp.Or(request.Role, protocol.Use), Expires: time.Now().Add(linkLife)}
-	if link.Role != protocol.Watch && link.Role != protocol.Use {
-		return nil, protocol.Errorf(body.Rejected, "a browser's role is watch or use, not %q", link.Role)
+	if !slices.Contains(access.Ranks, link.Role) {
+		return nil, protocol.Errorf(body.Rejected, "a browser's role is watch, use or owner, not %q", link.Role)
 	}
 	secret, err := s.passes.add(pass{issuer: r.Grant, role: link.Role, expires: nonblock.Uptime() + linkLife})
 	if err != nil {

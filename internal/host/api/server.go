@@ -133,6 +133,7 @@ func (s *Server) route() {
 	s.Handle("POST /v1/settings", protocol.Owner, changing(set))
 	s.Handle("POST /v1/forgo", protocol.Owner, forgo)
 	s.Handle("POST /v1/vouch", protocol.Owner, vouch)
+	s.Handle("POST /v1/secrets", protocol.Owner, setSecret)
 	s.Handle("GET /v1/backup", protocol.Owner, writeBackup)
 
 	s.HandleMonitor("GET /v1/host/health", func(*Request) (any, error) { return s.surveyor.Within(s.host, 0), nil })

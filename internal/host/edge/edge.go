@@ -85,6 +85,8 @@ type Config struct {
 	Lasting Devices
 	// AdmitLog, unless nil, waits for the turn of a line for the host's log, and returns as much of it as may be written.
 	AdmitLog func(ctx context.Context, line string) (string, error)
+	// Outages, unless nil, lets the host send the notice of an outage.
+	Outages Outages
 	// Extra is body.Condition.Extra.
 	Extra []string
 	// Unable is called on the loop with each new value of body.Condition.Unable.
@@ -103,6 +105,7 @@ type Edges struct {
 	retired []driver
 	offers  map[string]*offer
 	unable  map[string]string
+	outage  *outageWatch
 
 	draining atomic.Bool
 	drained  func()
@@ -140,6 +143,7 @@ func (e *Edges) Changed() {
 	e.endTenures()
 	if program != nil && program.Hash == view.Program {
 		e.reviewOffers()
+		e.reviewOutageWatch()
 		// Until the new program is placed, the tenures are those of the old one.
 		if view.Plan.Program == view.Program {
 			e.beginTenures()

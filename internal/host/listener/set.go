@@ -44,6 +44,7 @@ func (s *Set) Serve(b *host.Body, socket net.Listener, door hostdir.Door) {
 	defer s.mu.Unlock()
 	if l.accept(socket, door); !slices.Contains(s.served, b) {
 		s.served = append(s.served, b)
+		b.ServesMQTT()
 	}
 }
 

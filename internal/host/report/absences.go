@@ -10,6 +10,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/news"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
@@ -120,7 +121,7 @@ func barred(s body.Status, links dials, named bool) (list []protocol.Trouble) {
 		if isBarred && len(m.Addrs) > 0 && slices.ContainsFunc(m.Addrs, isName) == named {
 			list = append(list, protocol.Trouble{
 				Kind: protocol.Barred, Count: 1,
-				Summary: fmt.Sprintf("this shared host may not look for %s at %s, and %[1]s has not called it", m.Name, oneLine(strings.Join(m.Addrs, ", "))),
+				Summary: fmt.Sprintf("this shared host may not look for %s at %s, and %[1]s has not called it", m.Name, news.OneLine(strings.Join(m.Addrs, ", "))),
 				Advice:  fmt.Sprintf("start %s, or have this host's operator run `bodyline allow network ADDRESS --body %s`", m.Name, s.View.Body.Short()),
 			})
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/news"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
@@ -36,7 +37,7 @@ func describeAddress(s body.Status) *protocol.Address {
 				a.Answers = m.Name
 			}
 		}
-		member.Able, member.Reason = member.Reason == "", oneLine(member.Reason)
+		member.Able, member.Reason = member.Reason == "", news.OneLine(member.Reason)
 		a.Members = append(a.Members, member)
 	}
 	return a

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/news"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/relay"
 	"github.com/hearthnet/bodyline/internal/host/transport"
@@ -34,7 +35,7 @@ func Relays(v *view.View, self ident.Key, host lines, trusted bool) protocol.Rel
 		case errors.Is(err, transport.ErrBarred):
 			status.Problem, status.Advice = transport.ErrBarred.Error(), fmt.Sprintf("run `bodyline allow network %s --body %s`", r.Addr, v.Body.Short())
 		default:
-			status.Problem, status.Advice = oneLine(err.Error()), "check this host's way to the internet, and that the relay runs"
+			status.Problem, status.Advice = news.OneLine(err.Error()), "check this host's way to the internet, and that the relay runs"
 		}
 		report.Relays = append(report.Relays, status)
 	}

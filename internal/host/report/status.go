@@ -21,6 +21,7 @@ func Status(ctx context.Context, b *host.Body) (*protocol.Status, error) {
 	}
 	report := Describe(status, b, b.Program())
 	explainAbsences(report, status, b, b.Allowance().Open || access.IsOperator(ctx, b))
+	explainStops(ctx, report, status, b)
 	return report, nil
 }
 
@@ -46,7 +47,7 @@ func Describe(s body.Status, links dials, program *body.Program) *protocol.Statu
 		member := protocol.MemberStatus{
 			Name: m.Name, Key: m.Key.String(), Offers: append([]string{}, m.Offers...), Addrs: append([]string{}, m.Addrs...),
 			Up: slices.Contains(s.Up, m.ID), Role: "member", Retiring: m.Retiring, Declines: m.Declines, Disk: string(s.Disks[m.ID]),
-			Via: s.Via[m.ID], Sleeper: v.Sleeps(&m), Remote: m.Remote, Version: s.Rollout.Newest[m.ID],
+			Via: s.Via[m.ID], Sleeper: v.Sleeps(&m), Remote: m.Remote, Unconfirmed: m.Unconfirmed, Version: s.Rollout.Newest[m.ID],
 		}
 		if slices.ContainsFunc(roster.All(), func(h view.Holder) bool { return h.Member == m.ID }) {
 			if member.Role = "holder"; !v.Needed().Votes(m.ReplicaID) {
@@ -73,7 +74,7 @@ func Describe(s body.Status, links dials, program *body.Program) *protocol.Statu
 		}
 	}
 	report.Survives, report.Advice = advise(s, links)
-	report.SleepRisk = SleepRisk(v)
+	report.SleepRisk, report.Wait = SleepRisk(v), describeWait(s)
 	report.Troubles = troubles(s, links, program)
 	report.Settled = settled(s) && (planned || v.Program.IsZero())
 	return report

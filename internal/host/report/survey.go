@@ -106,13 +106,16 @@ func tally(report *protocol.Survey, s body.Status, b *host.Body) {
 	report.Troubled = append(report.Troubled, trouble)
 }
 
-// Outline is Status without a line for each component, so its cost does not grow with it.
-func Outline(ctx context.Context, b *host.Body) (*protocol.Status, error) {
+// Outline is Status without a line for each component, so its cost does not grow with it. Only withStops does it ask the leader.
+func Outline(ctx context.Context, b *host.Body, withStops bool) (*protocol.Status, error) {
 	status, err := access.MemberStatus(ctx, b)
 	if err != nil {
 		return nil, err
 	}
 	outline := Describe(status, b, nil)
 	outline.Troubles = troubles(status, b, b.Program())
+	if withStops {
+		explainStops(ctx, outline, status, b)
+	}
 	return outline, nil
 }

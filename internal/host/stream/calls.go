@@ -109,7 +109,7 @@ func withChoices(err error, b *host.Body, name string, edge shape.Edge) error {
 	}
 	var names []string
 	for _, c := range program.Components {
-		if c.Edge == edge {
+		if c.Edge == edge && !c.Hears {
 			names = append(names, c.Name)
 		}
 	}

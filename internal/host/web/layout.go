@@ -2,7 +2,6 @@ package web
 
 import (
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
@@ -58,7 +57,7 @@ func layOut(version string, v *view.View, program *body.Program) layout {
 		for _, link := range c.From {
 			n.From = append(n.From, link.Component)
 		}
-		if c.Edge == shape.Input {
+		if c.TakesSends() {
 			if forms[c.Inbox] == nil {
 				forms[c.Inbox], l.Forms = new(len(l.Forms)), append(l.Forms, formOf(c.Inbox))
 			}

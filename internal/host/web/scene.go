@@ -124,7 +124,7 @@ func (s *scene) current() (*frame, error) {
 func (s *scene) refresh() error {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	status, err := report.Outline(ctx, s.body)
+	status, err := report.Outline(ctx, s.body, true)
 	if err != nil {
 		return err
 	}

@@ -45,6 +45,7 @@ func Mount(server *api.Server) {
 			current, err := scenes.of(r.Body).current()
 			if err == nil {
 				r.Writer.Header().Set("Bodyline-Role", string(r.Grant.Role))
+				r.Writer.Header().Set("Bodyline-May-Vouch", strconv.FormatBool(server.MayVouch(r)))
 				r.Writer.Header().Set(api.ClockHeader, strconv.FormatInt(access.Clock(), 10))
 				write(r.Writer, "application/json", part(current))
 			}

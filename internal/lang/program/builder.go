@@ -63,7 +63,7 @@ func (o *outline) build(d *declaration) {
 		o.buildPair(d)
 		return
 	}
-	kind, known := o.kinds.Lookup(d.Kind)
+	kind, known := o.kindOf(d)
 	if !known {
 		reject(d.block.TypeRange, "unknown kind %q%s", d.Kind, expr.Suggest(d.Kind, append(append(o.kinds.Names(), "type", "group", "const"), keysOf(o.groups)...)))
 	}

@@ -45,13 +45,18 @@ type outline struct {
 	uses   int
 
 	components []*declaration
-	building   []*declaration
-	catalogue  catalogue
-	files      map[string][]byte
-	mistakes   Mistakes
+	// listeners are the inputs for errors and troubles. They are declared as they are first read.
+	listeners []*declaration
+	building  []*declaration
+	catalogue catalogue
+	files     map[string][]byte
+	mistakes  Mistakes
 	// imported has the cleaned text of each imported file, under the name in its ranges.
 	imported      map[string][]byte
 	importedWords int
+
+	// tellsOfOutage names the component with the attribute outage.
+	tellsOfOutage string
 
 	budget     expr.Budget
 	compiled   map[any]bool
@@ -86,7 +91,7 @@ func (d *declaration) addPort(port shape.Port) {
 
 // again returns the declaration as it was before it was built.
 func (d *declaration) again() *declaration {
-	return &declaration{Component: shape.Component{Name: d.Name, Kind: d.Kind}, block: d.block, scope: d.scope, pairs: d.pairs}
+	return &declaration{Component: shape.Component{Name: d.Name, Kind: d.Kind, Hears: d.Hears}, block: d.block, scope: d.scope, pairs: d.pairs}
 }
 
 type progress uint8

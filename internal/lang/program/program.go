@@ -109,7 +109,7 @@ func (o *outline) check(filename string) {
 			count++
 		}
 	}
-	if count > shape.MaxComponents {
+	if count+len(o.listeners) > shape.MaxComponents {
 		o.mistakes = append(o.mistakes, expr.Mistakef(startOf(filename), "a program may have %d components at most, and one that reads variables counts twice", shape.MaxComponents))
 	}
 	for _, d := range o.components {
@@ -184,6 +184,12 @@ func (o *outline) restore(p *shape.Program) (map[string]*declaration, error) {
 		if block := declared[strings.TrimSuffix(deployed.Name, "."+pairKind)]; block != nil && block.Name != deployed.Name && deployed.Kind == pairKind {
 			declared[deployed.Name] = &declaration{Component: shape.Component{Name: deployed.Name, Kind: pairKind}, block: block.block, scope: block.scope, progress: built, pairs: block}
 		}
+		if deployed.Hears {
+			if o.listen(deployed.Name, body.SrcRange); o.top.components[deployed.Name] != nil {
+				declared[deployed.Name] = o.top.components[deployed.Name]
+				declared[deployed.Name].progress = built
+			}
+		}
 		d := declared[deployed.Name]
 		if d == nil {
 			return nil, fmt.Errorf("its text has no component %q", deployed.Name)
@@ -200,7 +206,7 @@ func (o *outline) restore(p *shape.Program) (map[string]*declaration, error) {
 
 // rebuild builds d, and makes sure that it can take over from the component that was deployed.
 func (o *outline) rebuild(d *declaration, deployed shape.Component) error {
-	kind, known := o.kinds.Lookup(d.Kind)
+	kind, known := o.kindOf(d)
 	if d.pairs != nil {
 		kind.Standard = true
 	} else if !known {

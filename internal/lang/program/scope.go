@@ -209,7 +209,10 @@ func (o *outline) resolve(links []link, t term, detours int) []link {
 	if path == nil {
 		reject(t.Range(), "expected the name of a component, without quotes, or a list of them")
 	}
-	return o.descend(links, t, in.owning(path[0]), path, detours)
+	if in = in.owning(path[0]); in == o.top {
+		o.listen(path[0], t.Range())
+	}
+	return o.descend(links, t, in, path, detours)
 }
 
 // descend appends the connections that a path leads to from a scope. t is where it was written.

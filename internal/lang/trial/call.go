@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
@@ -140,7 +141,13 @@ func (c *call) Timer(name string) (time.Time, bool) {
 }
 
 func (c *call) Report(cause string) {
-	c.announce = append(c.announce, func() { c.errors = append(c.errors, c.program.Components[c.component].Name+": "+cause) })
+	c.announce = append(c.announce, func() {
+		name := c.program.Components[c.component].Name
+		c.errors = append(c.errors, name+": "+cause)
+		if listener := c.hearsErrors; listener != nil && !listener.Deaf[name] {
+			c.post(listener.Component, record.NewsOfFailure(name, cause).Value())
+		}
+	})
 }
 
 // remember arranges for the component's entry in table to be put back if the call fails.

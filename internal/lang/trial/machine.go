@@ -52,6 +52,8 @@ type machine struct {
 	// seen gathers the values on the streams that are its keys.
 	seen   map[stream][]component.Value
 	errors []string
+	// hearsErrors is nil unless the program reads them.
+	hearsErrors *shape.Listener
 }
 
 // slot is a state key or timer name of one component.
@@ -65,6 +67,7 @@ func newMachine(p *shape.Program, kinds *component.Registry, now time.Time) *mac
 		program: p, kinds: kinds, now: now, random: rand.NewChaCha8([32]byte{}), readers: map[stream][]reader{},
 		state: map[slot][]byte{}, timers: map[slot]time.Time{}, heard: map[int][]byte{}, seen: map[stream][]component.Value{},
 	}
+	m.hearsErrors, _ = p.Listeners()
 	for c, described := range p.Components {
 		for input, link := range described.From {
 			m.readers[link] = append(m.readers[link], reader{c, input})
@@ -85,9 +88,13 @@ func (m *machine) load() error {
 }
 
 func (m *machine) send(c int, v component.Value) error {
+	m.post(c, v)
+	return m.advance(m.now)
+}
+
+func (m *machine) post(c int, v component.Value) {
 	m.heard[c] = m.instances[c].Inbox.Append(nil, v)
 	m.pending = append(m.pending, delivery{reader{c, component.Inbox}, v})
-	return m.advance(m.now)
 }
 
 // advance runs everything that happens up to and including the time until.

@@ -73,3 +73,5 @@ export function when(time) {
   const date = new Date(time);
   return (date.toDateString() === new Date().toDateString() ? clockFormat : dayFormat).format(date);
 }
+
+export const series = (names, type = "conjunction") => new Intl.ListFormat("en", { type }).format(names);

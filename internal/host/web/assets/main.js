@@ -5,7 +5,9 @@ import { showGraph, showTraffic } from "./graph.js";
 import { showHome } from "./home.js";
 import { showAttention, showDevices, showDisplays, showMembers, showSilence, showTimeline, showVerdict, showWait } from "./panels.js";
 import { showInputs } from "./send.js";
-import { call, SignedOut, signIn, signOut, stay } from "./session.js";
+import { call, mayVouch, SignedOut, signIn, signOut, stay } from "./session.js";
+import { showAddress, showStops } from "./stops.js";
+import { showVouch } from "./wait.js";
 
 let layout = null;
 let pulse = null;
@@ -30,6 +32,9 @@ async function poll() {
   byId("main").classList.remove("stale");
   showVerdict(layout, pulse);
   showMembers(layout, pulse.status);
+  showVouch(pulse.status, mayVouch(response));
+  showStops(pulse.status);
+  showAddress(pulse.status);
   showAttention(pulse);
   showHome(layout, pulse.values, !watching);
   showDisplays(pulse.displays);

@@ -1,6 +1,6 @@
 // The parts of the page that only report.
 
-import { button, byId, counted, el, redraw, setText, tint, when } from "./dom.js";
+import { button, byId, counted, el, redraw, series, setText, tint, when } from "./dom.js";
 import { continueAt } from "./session.js";
 
 const sentence = (text) => (text ? `${text[0].toUpperCase()}${text.slice(1)}.` : "");
@@ -38,10 +38,13 @@ function headline(troubles) {
 
 export function showVerdict(layout, { status }) {
   const away = status.members.filter((member) => !member.up).map((member) => member.name);
+  const needed = status.members.filter((member) => member.stops).map((member) => member.name);
+  const but = needed.length ? ` But some work would stop with ${series(needed, "disjunction")}.` : "";
   const margin = status.survives
-    ? `Any ${status.survives} of the ${status.holders.length} holders can be lost, and nothing saved goes with ${status.survives === 1 ? "it" : "them"}.`
+    ? `Any ${status.survives} of the ${status.holders.length} holders can be lost, and nothing saved goes with ${status.survives === 1 ? "it" : "them"}.${but}`
     : `The Body survives no loss. ${sentence(status.advice)}`;
-  if (!status.majority) announce("bad", "No majority, so new work is refused", `${sentence(status.reason)} ${sentence(status.advice)}`);
+  if (status.wait) announce("bad", `Waiting for ${series(status.wait.for) || "the other hosts"} after a restart`, "Hosts have restarted, as after a power cut. Nothing saved is lost, but nothing runs yet.");
+  else if (!status.majority) announce("bad", "No majority, so new work is refused", `${sentence(status.reason)} ${sentence(status.advice)}`);
   else if (status.troubles.length) announce(status.troubles.some((t) => ["full", "stuck"].includes(t.kind)) ? "bad" : "warn", headline(status.troubles), margin);
   else if (away.length) announce(status.survives ? "good" : "warn", `Carrying on without ${away.join(", ")}`, margin);
   else if (!layout.components.length) announce("good", "Ready for a program", `Give it one with \`bodyline deploy\`. ${margin}`);

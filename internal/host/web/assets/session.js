@@ -50,7 +50,7 @@ export async function signIn() {
   try {
     const response = await call("/v1/page/login", { method: "POST", token: pass, patience: 20000 });
     const login = await response.json();
-    if (login.name === "visitor" && (await accepted(old))) return;
+    if (login.name === "visitor" && (await accepted(old)) && !(await isOwners(login.token))) return;
     keep(login.token);
     if (old) end(old);
   } catch (error) {
@@ -71,7 +71,10 @@ export async function stay() {
 }
 
 const succeeds = (request) => request.then(() => true, () => false);
-const accepted = (token) => succeeds(call(`/v1/page/pulse?body=${encodeURIComponent(body)}`, { token }));
+const pulseFor = (token) => call(`/v1/page/pulse?body=${encodeURIComponent(body)}`, { token });
+const accepted = (token) => succeeds(pulseFor(token));
+export const mayVouch = (response) => response.headers.get("Bodyline-May-Vouch") === "true";
+const isOwners = (token) => pulseFor(token).then(mayVouch);
 const end = (token) => succeeds(call("/v1/page/logout", { method: "POST", token }));
 
 // signOut forgets the token here in any case, and reports whether the Body has revoked it too.

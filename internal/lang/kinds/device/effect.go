@@ -62,6 +62,14 @@ func (e *Effect[O]) Declare(b component.Builder) component.Processor {
 	return e
 }
 
+// OutageNotice is the actor's, if it has one.
+func (e *Effect[O]) OutageNotice() *component.OutageNotice {
+	if teller, ok := e.Actor.(component.OutageTeller); ok {
+		return teller.OutageNotice()
+	}
+	return nil
+}
+
 func (e *Effect[O]) Process(ctx component.Context, input int, v component.Value) error {
 	if input == component.Inbox {
 		answer, taken := e.Answers.Reader.Open(v)

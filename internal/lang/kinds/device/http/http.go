@@ -41,6 +41,8 @@ type endpoint struct {
 	// reads has the names that it looks for in an answer.
 	reads           string
 	keepsConnection bool
+	// outage is nil unless the block has that attribute.
+	outage *component.OutageNotice
 	// callers holds a *caller for each place.
 	callers sync.Map
 }
@@ -101,6 +103,7 @@ func BuildNotify(b component.Builder) component.Processor {
 	from := b.From()
 	e := newEndpoint(b, from, http.MethodPost)
 	e.body = e.bareBody(b, device.ValueOr(b, "message", from))
+	e.declareOutage(b)
 	return e.declare(b, from, device.TextOrBlank(b, "title", from), nil)
 }
 

@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+)
+
+// namedStopping bounds the components that status names for one reason. Its JSON has them all.
+const namedStopping = 8
+
+// butWhatStops qualifies the count of holders that can be lost.
+func butWhatStops(s *protocol.Status) string {
+	switch {
+	case s.StopsUnknown:
+		return "; the leader has not said which components would stop"
+	case slices.ContainsFunc(s.Members, func(m protocol.MemberStatus) bool { return m.Stops != nil }):
+		return " with its data, but not with all its work: see what stops, below"
+	}
+	return ""
+}
+
+func showStops(p *page, s *protocol.Status) {
+	heading := "\nWITHOUT\tTHIS STOPS"
+	for _, m := range s.Members {
+		for _, what := range stopsInWords(m.Stops) {
+			if heading != "" {
+				p.line(heading)
+			}
+			p.line("%s\t%s", m.Name, what)
+			heading = ""
+		}
+	}
+}
+
+func stopsInWords(stops *protocol.Stops) (lines []string) {
+	if stops == nil {
+		return nil
+	}
+	if stops.Majority {
+		lines = append(lines, "the majority, and so everything")
+	}
+	if stops.Address {
+		lines = append(lines, "the Body's address")
+	}
+	if stops.MQTT {
+		lines = append(lines, "MQTT, for the devices that connect to it")
+	}
+	for _, some := range stops.Components {
+		names := list(some.Names[:min(len(some.Names), namedStopping)])
+		if rest := len(some.Names) - namedStopping; rest > 0 {
+			names += fmt.Sprintf(" and %d more", rest)
+		}
+		lines = append(lines, fmt.Sprintf("%s (%s)", names, some.Why))
+	}
+	return lines
+}
