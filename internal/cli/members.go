@@ -145,6 +145,17 @@ func showTokenUse(token *protocol.Token, homeKey string) {
 			h.Pin, reach("/v1/hook/"+url.PathEscape(token.Name)))
 		return
 	}
+	if len(token.Inputs)+len(token.Outputs) > 0 {
+		var request string
+		if len(token.Inputs) > 0 {
+			request = reach("/v1/send/"+url.PathEscape(token.Inputs[0])) + " --data-binary JSON"
+		} else {
+			request = reach("/v1/watch/" + url.PathEscape(token.Outputs[0]))
+		}
+		fmt.Fprintf(stderr, "With the token in $BODYLINE_TOKEN, try this (--json lists every member):\n"+
+			"  curl -N -k --pinnedpubkey %s -H \"Authorization: Bearer $BODYLINE_TOKEN\" %s\n", h.Pin, request)
+		return
+	}
 	relayed := slices.DeleteFunc(slices.Clone(h.Addrs[1:]), func(addr string) bool { return !relay.IsAddr(addr) })
 	fmt.Fprintf(stderr, "With the token in $BODYLINE_TOKEN, try either of these (--json lists every member):\n"+
 		"  bodyline status --addr %s --key %s\n"+
@@ -164,13 +175,14 @@ func curlWords(addr, path string) string {
 func (a *app) tokens() *cobra.Command {
 	var role string
 	var keep bool
+	var inputs, outputs []string
 	issue := &cobra.Command{
 		Use: "issue NAME", Aliases: []string{"create", "add"}, Short: "Make a token; it is shown only now", Args: takes(1, 1),
 		RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) error {
 			if !slices.Contains([]protocol.Role{protocol.Hook, protocol.Watch, protocol.Use, protocol.Owner}, protocol.Role(role)) {
 				return usagef("--role is hook, watch, use or owner, not %q", role)
 			}
-			token, err := c.IssueToken(ctx, args[0], protocol.Role(role))
+			token, err := c.Issue(ctx, protocol.Token{Name: args[0], Role: protocol.Role(role), Inputs: inputs, Outputs: outputs})
 			if err != nil {
 				return err
 			}
@@ -181,6 +193,8 @@ func (a *app) tokens() *cobra.Command {
 		}),
 	}
 	issue.Flags().StringVar(&role, "role", string(protocol.Use), "watch (reports and taps), use (also send and recv), owner (everything) or hook (only webhooks to the input NAME)")
+	issue.Flags().StringArrayVar(&inputs, "input", nil, "confine the token to the inputs and outputs that are named; repeat it for several")
+	issue.Flags().StringArrayVar(&outputs, "output", nil, "as --input, for an output")
 	_ = issue.RegisterFlagCompletionFunc("role", completeChoices("hook", "watch", "use", "owner"))
 	revoke := &cobra.Command{
 		Use: "revoke NAME", Short: "End a token, its open streams, and all that it issued", Args: takes(1, 1),
@@ -202,7 +216,11 @@ func (a *app) tokens() *cobra.Command {
 			}
 			return a.print(map[string]any{"tokens": tokens}, func(p *page) {
 				for _, token := range tokens {
-					p.line("%s\t%s\tby %s", token.Name, token.Role, token.Issuer)
+					role := string(token.Role)
+					if names := slices.Concat(token.Inputs, token.Outputs); len(names) > 0 {
+						role += " of " + strings.Join(names, ", ")
+					}
+					p.line("%s\t%s\tby %s", token.Name, role, token.Issuer)
 				}
 			})
 		}),

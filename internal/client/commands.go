@@ -98,7 +98,12 @@ func (c *Client) EditOffers(ctx context.Context, change protocol.Offer) (*protoc
 
 // IssueToken makes a credential for a client. Its text cannot be shown again.
 func (c *Client) IssueToken(ctx context.Context, name string, role protocol.Role) (*protocol.Token, error) {
-	return fetch[protocol.Token](ctx, c, http.MethodPost, "/v1/tokens", protocol.Token{Name: name, Role: role})
+	return c.Issue(ctx, protocol.Token{Name: name, Role: role})
+}
+
+// Issue is IssueToken for a token that may also name its inputs and outputs.
+func (c *Client) Issue(ctx context.Context, token protocol.Token) (*protocol.Token, error) {
+	return fetch[protocol.Token](ctx, c, http.MethodPost, "/v1/tokens", token)
 }
 
 // RevokeToken ends a token, and the streams that were opened with it.

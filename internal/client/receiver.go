@@ -199,6 +199,13 @@ func (r *Receiver) Next(ctx context.Context) (Delivery, error) {
 	}
 }
 
+// Place returns the Stream and After with which a watcher or a tap would resume. It holds before the first value, and whenever none is Buffered.
+func (r *Receiver) Place() (stream string, after uint64) {
+	r.taking.Lock()
+	defer r.taking.Unlock()
+	return r.stream, r.expected - 1
+}
+
 // Buffered reports whether more values came with the last, so that Next would not wait.
 func (r *Receiver) Buffered() bool {
 	r.taking.Lock()

@@ -129,6 +129,9 @@ type Token struct {
 	Role  Role      `json:"role,omitempty"`
 	Token string    `json:"token,omitempty"`
 	Hosts []Contact `json:"hosts,omitempty"`
+	// If either is given, the token is good for these inputs and outputs and for nothing else.
+	Inputs  []string `json:"inputs,omitzero"`
+	Outputs []string `json:"outputs,omitzero"`
 	// Issuer is "member NAME", "token NAME" or "unknown". The token ends with it.
 	Issuer string `json:"issuer,omitempty"`
 }

@@ -50,11 +50,12 @@ func (g *Gate) Admit(ctx context.Context, token *protocol.Bearer, key ident.Key,
 	if err != nil {
 		return Grant{}, err
 	}
-	b, role := g.host.Body(view.Body), c.RoleIn(view)
+	b := g.host.Body(view.Body)
 	if b == nil {
 		return Grant{}, ErrDenied
 	}
-	return Grant{Body: b, Role: role, Credential: c, hook: role == protocol.Hook}, nil
+	role, scope := ReadRole(c.RoleIn(view))
+	return Grant{Body: b, Role: role, Scope: scope, Credential: c, hook: role == protocol.Hook}, nil
 }
 
 // admittedBy returns the Views that know the credential. The host's own key is good for all, even if there are none.

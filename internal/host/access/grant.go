@@ -17,6 +17,8 @@ import (
 type Grant struct {
 	Body *host.Body
 	Role protocol.Role
+	// Scope is nil unless the token names its inputs and outputs.
+	Scope *Scope
 	Credential
 	// hook is set for a webhook.
 	hook bool

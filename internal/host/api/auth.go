@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
@@ -9,6 +10,9 @@ import (
 	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
+
+// confinedRoutes are all that a token with a Scope may use. Each checks the name that it is given.
+var confinedRoutes = []string{"GET /v1/stream", "GET /v1/watch/{output}", "POST /v1/send/{input}", "POST /v1/recv/{output}", "POST /v1/ack"}
 
 // Authenticate finds the Body that a request is about: the one named by its "body" parameter, or
 // the only one that its credential is good for.
@@ -28,6 +32,9 @@ func (s *Server) Authenticate(r *http.Request) (access.Grant, error) {
 	grant, err := s.gate.Admit(r.Context(), bearer, key, r.URL.Query().Get("body"))
 	if err != nil {
 		return access.Grant{}, err
+	}
+	if grant.Scope != nil && !slices.Contains(confinedRoutes, r.Pattern) {
+		return access.Grant{}, access.ErrConfined
 	}
 	if err := s.seat(r, grant); err != nil {
 		return access.Grant{}, err

@@ -30,7 +30,12 @@ func issuerName(view *view.View, issuer view.Issuer) string {
 func tokens(r *Request) (any, error) {
 	view, list := r.Body.View(), []protocol.Token{}
 	for _, token := range view.Tokens {
-		list = append(list, protocol.Token{Name: token.Name, Role: protocol.Role(token.Role), Issuer: issuerName(view, token.Issuer)})
+		role, scope := access.ReadRole(protocol.Role(token.Role))
+		listed := protocol.Token{Name: token.Name, Role: role, Issuer: issuerName(view, token.Issuer)}
+		if scope != nil {
+			listed.Inputs, listed.Outputs = scope.Inputs, scope.Outputs
+		}
+		list = append(list, listed)
 	}
 	return list, nil
 }
@@ -57,10 +62,19 @@ func issueToken(r *Request) (any, error) {
 	return issue(r.Context(), r.Grant, token)
 }
 
-// issue saves a token with the given name and role, and fills in the rest.
+// issue saves a token with the given name, role, inputs and outputs, and fills in the rest.
 func issue(ctx context.Context, g access.Grant, token protocol.Token) (protocol.Token, error) {
 	bearer := protocol.NewBearer(g.Body.ID(), g.Here)
 	rec := view.Token{Name: token.Name, Secret: ident.Sum(bearer.Secret), Role: string(token.Role), Issuer: g.Issuer()}
+	if token.Inputs != nil || token.Outputs != nil {
+		program, err := access.Deployed(ctx, g.Body)
+		if err != nil {
+			return token, err
+		}
+		if rec.Role, err = (access.Scope{Inputs: token.Inputs, Outputs: token.Outputs}).Confine(token.Role, program); err != nil {
+			return token, err
+		}
+	}
 	err := access.Save(ctx, g.Body, record.Command{Grant: &rec}, func(v *view.View) bool { return slices.Contains(v.Tokens, rec) })
 	v := g.Body.View()
 	token.Token, token.Hosts, token.Issuer = bearer.Token(), protocol.Contacts(v), issuerName(v, rec.Issuer)

@@ -25,7 +25,9 @@ var statusOf = map[body.Code]int{
 }
 
 func respond(w http.ResponseWriter, result any, err error) {
-	if err != nil {
+	if events, ok := w.(*eventWriter); ok && err != nil && isPassing(err) {
+		events.problem(access.AsFailure(err))
+	} else if err != nil {
 		failure := access.AsFailure(err)
 		if statusOf[failure.Code] == 0 {
 			failure = &protocol.Error{Code: body.Busy, Reason: failure.Reason, Unsure: failure.Unsure, RetryAfter: failure.RetryAfter}

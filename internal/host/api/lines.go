@@ -30,6 +30,8 @@ type lineStream struct {
 	ctx     context.Context
 	client  *client.Client
 	started bool
+	// events is nil unless the lines are those of server-sent events.
+	events *eventWriter
 }
 
 func streamLines(r *Request, run func(*lineStream) error) (any, error) {
@@ -52,13 +54,16 @@ func streamLines(r *Request, run func(*lineStream) error) (any, error) {
 	defer context.AfterFunc(ctx, func() { _ = controller.SetWriteDeadline(time.Now().Add(lastWords)) })()
 
 	s := &lineStream{request: r, ctx: ctx, client: c}
+	s.events, _ = r.Writer.(*eventWriter)
 	err := run(s)
 	if err != nil && ctx.Err() != nil {
 		err = access.WithDoubt(context.Cause(ctx), access.AsFailure(err).Unsure)
 	}
 	if err == nil || s.started {
-		setType(r.Writer, "application/jsonl")
-		if err != nil {
+		s.start()
+		if err != nil && s.events != nil {
+			s.events.problem(access.AsFailure(err))
+		} else if err != nil {
 			_ = json.NewEncoder(r.Writer).Encode(protocol.Problem{Error: access.AsFailure(err)})
 		}
 		return nil, nil
@@ -66,13 +71,22 @@ func streamLines(r *Request, run func(*lineStream) error) (any, error) {
 	return nil, err
 }
 
+func (s *lineStream) start() {
+	switch {
+	case s.started:
+	case s.events != nil:
+		setType(s.events, eventsType)
+		s.events.Header().Set("X-Accel-Buffering", "no") // or nginx holds events back
+	default:
+		setType(s.request.Writer, "application/jsonl")
+	}
+	s.started = true
+}
+
 // Write sends bytes at once.
 func (s *lineStream) Write(p []byte) (int, error) {
 	w := s.request.Writer
-	if !s.started {
-		s.started = true
-		setType(w, "application/jsonl")
-	}
+	s.start()
 	if len(p) > protocol.LargeBytes { // It takes room that others wait for.
 		return pacedWriter{w, timing.LargeTurn}.Write(p)
 	}
@@ -157,7 +171,13 @@ func deliver(r *Request, open opener) (any, error) {
 		return nil, err
 	}
 	return streamLines(r, func(s *lineStream) error {
-		receiver, err := open(s.ctx, s.client, client.ReceiverOptions{After: after, Stream: r.URL.Query().Get("stream")})
+		options := client.ReceiverOptions{After: after, Stream: r.URL.Query().Get("stream")}
+		if s.events != nil {
+			if err := resume(r, &options); err != nil {
+				return err
+			}
+		}
+		receiver, err := open(s.ctx, s.client, options)
 		if err != nil {
 			return err
 		}
@@ -166,7 +186,11 @@ func deliver(r *Request, open opener) (any, error) {
 		}
 		if _, err = s.Write(nil); err == nil && *count > 0 {
 			inTouch, stop := whileInTouch(s.ctx, r.Body)
-			err = receiver.Drain(inTouch, *count, acknowledging, client.JSONLines[client.Delivery]{Writer: bufio.NewWriterSize(s, 16<<10)})
+			if s.events != nil {
+				err = drainEvents(inTouch, s, receiver, *count)
+			} else {
+				err = receiver.Drain(inTouch, *count, acknowledging, client.JSONLines[client.Delivery]{Writer: bufio.NewWriterSize(s, 16<<10)})
+			}
 			if err != nil && inTouch.Err() != nil {
 				err = context.Cause(inTouch)
 			}
@@ -208,6 +232,9 @@ func ack(r *Request) (any, error) {
 	var ack protocol.Ack
 	if err := r.Decode(&ack); err != nil {
 		return nil, err
+	}
+	if !r.Grant.Scope.HasOutput(ack.Output) {
+		return nil, access.ErrConfined
 	}
 	return done, stream.Acknowledge(r.Context(), r.Body, ack)
 }

@@ -58,6 +58,10 @@ func (s *session) call(ctx context.Context, id uint64, call protocol.Call) {
 		s.reply(id, protocol.Reply{Err: service.Abandonment()})
 		return
 	}
+	if !mayCall(s.grant.Scope, call) {
+		s.reply(id, protocol.Reply{Err: access.ErrConfined})
+		return
+	}
 	s.reply(id, answer(ctx, s.grant, call))
 }
 
@@ -72,6 +76,10 @@ func (s *session) acknowledge(id uint64, acks record.Acks) {
 	}
 	if len(acks) > protocol.MaxBatchBytes {
 		s.reply(id, protocol.Reply{Err: protocol.Errorf(body.Rejected, "acknowledgements that come together have at most %d KiB", protocol.MaxBatchBytes>>10)})
+		return
+	}
+	if !mayAcknowledge(s.grant.Scope, acks) {
+		s.reply(id, protocol.Reply{Err: access.ErrConfined})
 		return
 	}
 	by := s.caller
@@ -91,6 +99,10 @@ func (s *session) follow(m *body.Member, id uint64, request body.Follow) {
 	s.unfollow(id)
 	if err := s.grant.Allow(protocol.Use); request.Reader != 0 && err != nil {
 		failed(access.AsFailure(err))
+		return
+	}
+	if !mayFollow(s.grant.Scope, request) {
+		failed(access.ErrConfined)
 		return
 	}
 	if len(s.follows) >= maxFollows {
