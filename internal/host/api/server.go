@@ -107,8 +107,8 @@ func (s *Server) route() {
 	s.Handle("GET /v1/traffic", protocol.Watch, inTurn(func(r *Request) (any, error) { return report.Traffic(r.Context(), r.Body) }))
 	s.Handle("GET /v1/settings", protocol.Watch, settings)
 	s.Handle("GET /v1/stream", protocol.Watch, s.upgrade)
-	s.Handle("GET /v1/tap/{from}/{to}", protocol.Watch, tap, "after", "stream", "count")
-	s.Handle("GET /v1/watch/{output}", protocol.Watch, watch, "after", "stream", "count")
+	s.handleFollowing("GET /v1/tap/{from}/{to}", tap)
+	s.handleFollowing("GET /v1/watch/{output}", watch)
 
 	s.Handle("POST /v1/send/{input}", protocol.Use, send, "sender", "timeout", "held_back")
 	s.Handle("POST /v1/recv/{output}", protocol.Use, recv, "after", "count", "ack")

@@ -26,11 +26,11 @@ func answer(ctx context.Context, grant access.Grant, call protocol.Call) protoco
 		reply, err = followConnection(ctx, b, *call.Tap)
 	case err != nil:
 	case call.OpenSender != nil:
-		reply.Sender, reply.Type, err = openSender(ctx, b, call.OpenSender)
+		reply.Sender, reply.Type, err = openSender(ctx, grant, call.OpenSender)
 	case call.CloseSender != nil:
 		_, err = access.Submit(ctx, b, record.Command{CloseSender: call.CloseSender})
 	case call.OpenReader != nil:
-		reply.Follow, err = openReader(ctx, b, call.OpenReader)
+		reply.Follow, err = openReader(ctx, grant, call.OpenReader)
 	case call.Ack != nil:
 		err = Acknowledge(ctx, b, *call.Ack)
 	default:
@@ -43,14 +43,14 @@ func answer(ctx context.Context, grant access.Grant, call protocol.Call) protoco
 }
 
 // openSender goes to the leader first, as this member's program may be behind.
-func openSender(ctx context.Context, b *host.Body, open *record.OpenSender) (*record.Sender, string, error) {
-	opening := access.Submit
+func openSender(ctx context.Context, grant access.Grant, open *record.OpenSender) (*record.Sender, string, error) {
+	b, opening := grant.Body, access.Submit
 	if open.Name != "" {
 		opening = takeOver
 	}
 	result, err := opening(ctx, b, record.Command{OpenSender: open})
 	if err != nil {
-		return nil, "", withChoices(err, b, open.Input, shape.Input)
+		return nil, "", withChoices(err, grant, open.Input, shape.Input)
 	}
 	input, err := arrived(ctx, b, open.Input)
 	if err != nil {
@@ -59,10 +59,11 @@ func openSender(ctx context.Context, b *host.Body, open *record.OpenSender) (*re
 	return result.Sender, input.Inbox, nil
 }
 
-func openReader(ctx context.Context, b *host.Body, open *record.OpenReader) (*body.Follow, error) {
+func openReader(ctx context.Context, grant access.Grant, open *record.OpenReader) (*body.Follow, error) {
+	b := grant.Body
 	result, err := takeOver(ctx, b, record.Command{OpenReader: open})
 	if err != nil {
-		return nil, withChoices(err, b, open.Output, shape.Output)
+		return nil, withChoices(err, grant, open.Output, shape.Output)
 	}
 	follow := &body.Follow{Component: open.Output, Outbox: true, Reader: open.Reader, Next: result.Cursor + 1}
 	if open.Output == shape.Errors {
@@ -102,9 +103,9 @@ func arrived(ctx context.Context, b *host.Body, name string) (found *shape.Compo
 }
 
 // withChoices adds, to the rejection of an unknown name, the names that would do.
-func withChoices(err error, b *host.Body, name string, edge shape.Edge) error {
-	failure, program := access.AsFailure(err), b.Program()
-	if failure.Code != body.Rejected || program == nil {
+func withChoices(err error, grant access.Grant, name string, edge shape.Edge) error {
+	failure, program := access.AsFailure(err), grant.Body.Program()
+	if failure.Code != body.Rejected || program == nil || grant.Scope != nil {
 		return err
 	}
 	var names []string
