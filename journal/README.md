@@ -89,6 +89,7 @@ today's are in [performance](../docs/performance.md).
 | [Languages](languages.md) | A program names its version, so that device types can grow. |
 | [A command's warden](command-warden.md) | The host's own program ends all that a command starts. |
 | [Whole readings](whole-readings.md) | A line counts only with both its ends. |
+| [Apps](apps.md) | A token's names are part of its role, and an event's id is a place in a stream. |
 
 | Checking | Decision |
 |---|---|

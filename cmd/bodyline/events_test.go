@@ -81,6 +81,7 @@ func TestAnEventSourceResumesAtAnotherMember(t *testing.T) {
 			open.Lock()
 			defer open.Unlock()
 			lost.kill()
+			c.awaitAway(lost.name)
 			target.Store(next)
 			expect(t, 0, "saved", numbers(first, last), "send", "ask", "--sender", fmt.Sprint(first), "--timeout", "1m", "--dir", c.dir)
 		}()
