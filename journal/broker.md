@@ -122,8 +122,11 @@ A first page of four topics brought that to the figures above. Letting only 64 c
 
 Package `mqttmodel` is a home's clients without I/O, which judge what they receive: order, exactly once at QoS 2 and through a program, wills, retained messages, and acknowledgements without a majority.
 Three drivers run the same clients: a seeded test of the broker and its links, `bodylab sim --mqtt`, and `bodylab chaos --mqtt` on real hosts.
-The last two each catch all seven of its mutants. One build holds them all, and the program's name chooses one, because seven builds took 12 minutes of processor time.
+The last two each catch seven of its mutants, and the eighth has been tried only in the simulator. One build holds them all, and the program's name chooses one, because seven builds took 12 minutes of processor time.
 The real hosts took from 5 to 88 s to catch one, so CI plants them only in the simulator.
+
+Devices keep their small Receive Maximum to the end, unless one is still getting messages through it when the time is up. For a while they all gave it up once the home was quiet (`ac7f4506`), since at a distance they need minutes to catch up.
+That hid the eighth mutant, a window that never opens again: 24 seeds of `chaos` missed it, and 8 of them now catch it. Simply waiting while messages trickled took one run past 1,400 simulated seconds, and past the simulator's budget of events.
 
 With MQTT traffic, 400 seeds of all stories broke no promise of safety, and three had a late recovery of 5.6 to 9.9 s. All three had narrow links, which the extra traffic probably filled. Real hosts passed 35 episodes drawn from every fault.
 

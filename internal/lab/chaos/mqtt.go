@@ -96,11 +96,19 @@ func (h *mqttHome) serve(client mqttmodel.Client) {
 // finish waits for all that the clients are owed, and returns how many messages of each device were acknowledged at least.
 func (h *mqttHome) finish() (acknowledged int) {
 	h.locked(func() { h.Quiet = true })
-	deadline := lab.Now() + mqttPatience
-	for done := false; !done && lab.Sleep(h.ctx, actEvery) == nil; {
+	wait := func(limit time.Duration) (over bool) {
+		for deadline := lab.Now() + limit; !over && lab.Now() <= deadline; {
+			over = lab.Sleep(h.ctx, actEvery) != nil
+			h.locked(func() {
+				_, err := h.Unfinished()
+				over, acknowledged = over || err == nil || h.checker.Summary().Violations > 0, h.Acknowledged()
+			})
+		}
+		return over
+	}
+	if !h.Finish(mqttPatience, h.locked, wait) {
 		h.locked(func() {
-			rule, err := h.Unfinished()
-			if done, acknowledged = err == nil || lab.Now() > deadline || h.checker.Summary().Violations > 0, h.Acknowledged(); lab.Now() > deadline && err != nil {
+			if rule, err := h.Unfinished(); err != nil {
 				h.checker.Report(rule, "mqtt: %v", err)
 			}
 		})

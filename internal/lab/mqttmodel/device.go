@@ -20,8 +20,11 @@ type device struct {
 	// connections counts its CONNECTs, and accepted has those that were answered.
 	connections int
 	accepted    map[int]bool
-	// window is this connection's Receive Maximum, or 0.
-	window uint16
+	// window is this connection's Receive Maximum, or 0. It asks for none once it is widened.
+	window  uint16
+	widened bool
+	// news counts the numbers that it has got for the first time.
+	news int
 
 	// published is the last number, and acknowledged the highest that the broker has taken.
 	published, acknowledged int
@@ -52,7 +55,7 @@ func (d *device) stateTopic() string { return "state/" + d.name }
 
 func (d *device) Connect(line Line) {
 	d.connections++
-	if d.window = [...]uint16{0, 8, 0, 1, 0, 3}[d.connections%6]; d.home.Quiet {
+	if d.window = [...]uint16{0, 8, 0, 1, 0, 3}[d.connections%6]; d.widened {
 		d.window = 0
 	}
 	d.connect(line, brokerlink.Hello{
@@ -71,7 +74,7 @@ func (d *device) Act() bool {
 		d.unacknowledged = append(d.unacknowledged, p)
 		d.transmit(p)
 	}
-	return !d.home.Quiet || d.window == 0 // At a distance, one message for each round trip would take minutes to catch up.
+	return !d.widened || d.window == 0
 }
 
 func (d *device) transmit(p *publication) {
@@ -152,6 +155,9 @@ func (d *device) receive(topic string, n int, o brokerlink.Order) {
 		rule = history.Missing
 	case n <= highest && from.qos == 2:
 		rule = history.Repeated
+	}
+	if n > highest {
+		d.news++
 	}
 	if d.highest[topic] = max(highest, n); rule != "" {
 		d.home.judge.Report(rule, "mqtt: %s got %d after %d on %s, at QoS %d", d.name, n, highest, topic, o.QoS)

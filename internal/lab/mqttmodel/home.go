@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -112,6 +113,35 @@ func (h *Home) Acknowledged() (least int) {
 		}
 	}
 	return least
+}
+
+// trickleSpan is the last part of a driver's limit.
+const trickleSpan = 10 * time.Second
+
+// Finish gives a Quiet home so long to have all that it is owed, by a wait that reports whether it has.
+// At a distance, one message for each round trip takes far longer. So a device that still gets messages through a small
+// Receive Maximum at the limit may connect again without one. A device whose window is stuck keeps it.
+func (h *Home) Finish(limit time.Duration, locked func(func()), wait func(time.Duration) bool) bool {
+	if wait(limit - trickleSpan) {
+		return true
+	}
+	var before []int
+	locked(func() {
+		for _, d := range h.devices {
+			before = append(before, d.news)
+		}
+	})
+	if wait(trickleSpan) {
+		return true
+	}
+	widened := false
+	locked(func() {
+		for i, d := range h.devices {
+			d.widened = d.window > 0 && d.news > before[i]
+			widened = widened || d.widened
+		}
+	})
+	return widened && wait(limit)
 }
 
 // Unfinished returns nil once a Quiet home has had all that it is owed. The rule is the one that is broken if that stays so.

@@ -40,6 +40,8 @@ var Mutants = []Mutant{
 		"if PLANTED && it.id%4 == 0 { return true }; var old item", history.StaleRead),
 	mutant("clients hear of a step before it is saved", "broker.go", "news[i] = b.storeListener(l)",
 		"if n := b.storeListener(l); PLANTED { b.tell(n) } else { news[i] = n }", history.Minority, history.Missing, history.Repeated),
+	mutant("a full Receive Maximum never opens again", "deliver.go", "func (s *session) hasQuota() bool {",
+		"func (s *session) hasQuota() bool { if PLANTED && s.ReceiveMaximum == 1 && s.landed > 100 { return false };", history.Missing),
 	mutant("an output's progress is saved late", "ports.go", "p.took > 0 {",
 		"p.took > 0 && (!PLANTED || p.took%8 == 0) {", history.Repeated),
 }

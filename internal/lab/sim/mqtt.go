@@ -130,7 +130,10 @@ func (w *world) withMQTT(play func(*world)) {
 	w.await("the first MQTT messages", time.Minute, func() bool { return home.Acknowledged() > 0 })
 	play(w)
 	home.Quiet = true
-	if !w.watchFor(2*time.Minute, func() bool { _, err := home.Unfinished(); return err == nil }) {
+	wait := func(limit time.Duration) bool {
+		return w.watchFor(limit, func() bool { _, err := home.Unfinished(); return err == nil })
+	}
+	if !home.Finish(2*time.Minute, func(f func()) { f() }, wait) {
 		rule, err := home.Unfinished()
 		w.checker.Report(rule, "mqtt: %v", err)
 	}
