@@ -118,7 +118,7 @@ func (a *app) root() *cobra.Command {
 			root.AddCommand(command)
 		}
 	}
-	group("Hosts", a.up(), a.found(), a.invite(), a.join(), a.run(), a.service(), a.offer(), a.remove(), a.keep(), a.bodies())
+	group("Hosts", a.up(), a.found(), a.invite(), a.join(), a.run(), a.service(), a.upgrade(), a.offer(), a.remove(), a.keep(), a.bodies())
 	group("Programs", a.check(), a.format(), a.test(), a.discover(), a.deploy(), a.program(), a.rollback())
 	group("Values", a.send(), a.recv(), a.ack(), a.tap(), a.show(), a.why())
 	group("Reports", a.webPage(), a.status(), a.plan(), a.history(), a.losses(), a.traffic(), a.health(), a.metrics())

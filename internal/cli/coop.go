@@ -34,7 +34,7 @@ type coopApp struct {
 func (a *app) coop() *cobra.Command {
 	c := &coopApp{app: a}
 	cmd := family("coop", "Look after many Bodies with one operator's key",
-		c.create(), c.admit(), c.add(), c.list(), c.rollOut(), c.replace(), c.revoke(), c.keep(), c.export(), c.forget())
+		c.create(), c.admit(), c.add(), c.list(), c.rollOut(), c.upgradeAll(), c.replace(), c.revoke(), c.keep(), c.export(), c.forget())
 	cmd.PersistentFlags().StringVar(&c.folder, "operator", cmp.Or(os.Getenv("BODYLINE_OPERATOR"), dataFolder()+"-operator"), "the operator's `folder`, or $BODYLINE_OPERATOR")
 	cmd.PersistentFlags().StringArrayVarP(&c.selected, "select", "s", nil, "only Bodies with this `KEY=VALUE` among their labels, or body=START of an identity; repeatable")
 	return cmd
@@ -56,10 +56,12 @@ func (c *coopApp) operating(f func(ctx context.Context, o *coop.Operator, job co
 		if err != nil {
 			return err
 		}
-		return f(cmd.Context(), o, coop.Job{Selection: selection, Timeout: c.timeout, Progress: func(r coop.Result) {
-			_ = c.say(r, "%d/%d %s: %s %s", r.N, r.Total, r.Name, r.Outcome, r.Reason) // The job matters more.
-		}}, args)
+		return f(cmd.Context(), o, coop.Job{Selection: selection, Timeout: c.timeout, Progress: c.sayResult}, args)
 	}
+}
+
+func (a *app) sayResult(r coop.Result) {
+	_ = a.say(r, "%d/%d %s: %s %s", r.N, r.Total, r.Name, r.Outcome, r.Reason) // The job matters more.
 }
 
 func (c *coopApp) create() *cobra.Command {

@@ -21,6 +21,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/host/api"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/host/node"
+	"github.com/hearthnet/bodyline/internal/host/upgrade"
 )
 
 func addressFlags(cmd *cobra.Command, options *host.Options) {
@@ -197,12 +198,17 @@ func (a *app) run() *cobra.Command {
 			if err := hostdir.CheckAddresses(options.Listen, options.Advertise); err != nil {
 				return usageError{err}
 			}
+			ctx, cancel := context.WithCancel(cmd.Context())
+			defer cancel()
+			// This comes before the folder is read, which may be of a newer binary's format.
+			process, err := upgrade.Launch(ctx, options.Dir, options.Logger, cancel)
+			if process == nil {
+				return err
+			}
 			// A slip in --dir must not start a new, empty host.
 			if _, err := client.Inspect(options.Dir); err != nil && options.Listen == "" {
 				return err
 			}
-			ctx, cancel := context.WithCancel(cmd.Context())
-			defer cancel()
 			if tethered {
 				go func() {
 					_, _ = io.Copy(io.Discard, os.Stdin)
@@ -211,7 +217,12 @@ func (a *app) run() *cobra.Command {
 			}
 			slog.SetDefault(options.Logger) // The log kind writes there.
 			node.OwnProcess()
-			n, err := node.Start(options)
+			var installer *upgrade.Installer
+			options.Release, options.Ceiling = process.Release(), process.Ceiling()
+			n, err := node.Start(options, func(h *host.Host, s *api.Server) {
+				installer = process.Attach(ctx, h)
+				s.ServeUpgrades(installer)
+			})
 			if err != nil {
 				return err
 			}
@@ -231,7 +242,10 @@ func (a *app) run() *cobra.Command {
 			if err == nil {
 				<-ctx.Done()
 			}
-			return errors.Join(err, n.Close())
+			if err = errors.Join(err, n.Close()); installer.WantsRestart() && cmd.Context().Err() == nil && !n.IsShuttingDown() {
+				return errors.Join(err, process.Restart())
+			}
+			return err
 		},
 	}
 	addressFlags(cmd, &options)

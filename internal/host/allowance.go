@@ -8,8 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -191,14 +189,11 @@ func (p Resources) Allow(edit func(*allow.Allowance) error) error {
 	if err := makeFolder(p.dir); err != nil {
 		return err
 	}
-	folder, err := os.Open(p.dir)
+	folder, err := durable.LockFolder(p.dir)
 	if err != nil {
 		return err
 	}
 	defer folder.Close()
-	if err := unix.Flock(int(folder.Fd()), unix.LOCK_EX); err != nil {
-		return err
-	}
 	a, err := p.Allowance()
 	if err == nil {
 		err = edit(&a)

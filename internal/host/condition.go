@@ -91,7 +91,7 @@ func (l *MemberRun) declare() {
 		DiskShare: l.body.Allowance().DiskBytes, DiskRoom: found.diskRoom, DiskFree: found.diskFree, Spent: credit.Spent(found.diskFree),
 		Memory: portion.memory, CallBytes: l.body.callBytes(), Starved: found.starved, Calendar: hardware.Calendar(), Withholds: !l.body.Allowance().Offers(view.Storage),
 	}
-	condition.Crowded = found.crowded
+	condition.Crowded, condition.Ceiling = found.crowded, h.ceiling()
 	condition.Outside, condition.Noticed, condition.MQTT = l.outside, l.noticed, l.body.servesMQTT.Load()
 	switch {
 	case l.mount == nil:

@@ -15,6 +15,9 @@ const farewellLimit = 3 * time.Second
 // with which a holder can come back from the reboot while another sleeps.
 func (h *Host) ShuttingDown(is bool) { h.shuttingDown.Store(is) }
 
+// IsShuttingDown returns what ShuttingDown last said.
+func (h *Host) IsShuttingDown() bool { return h.shuttingDown.Load() }
+
 func (h *Host) sayFarewells() {
 	ctx, cancel := context.WithTimeout(h.ctx, farewellLimit)
 	defer cancel()

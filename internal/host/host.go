@@ -26,6 +26,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/host/hardware"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/host/loop"
@@ -56,6 +57,10 @@ type Options struct {
 	Workers int
 	// Capacity bounds the components that each Body places here. Zero means no bound.
 	Capacity int
+	// Release is that of the binary, as its signature or its build says.
+	Release string
+	// Ceiling, if set, keeps the Bodies from rising past that version, so that the host can go back to an older binary.
+	Ceiling version.Number
 	// Logger receives events for the operator. The default discards them.
 	Logger *slog.Logger
 	// MarkerDir is store.Options.MarkerDir.
@@ -91,6 +96,7 @@ type Host struct {
 	leaving      atomic.Bool
 	sleeping     atomic.Bool
 	shuttingDown atomic.Bool
+	lifted       atomic.Bool
 	// portable is set on a laptop or a phone.
 	portable bool
 

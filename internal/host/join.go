@@ -39,7 +39,7 @@ func (h *Host) found(name string, offers []string, ancestor body.Image, enrol fu
 		return nil, err
 	}
 	var b *Body
-	if m.View, err = body.Found(store.BulkShare(m.Share), body.Tuning{}, founder, rand.Uint64(), h.wall(), ancestor); err == nil {
+	if m.View, err = body.Found(store.BulkShare(m.Share), body.Tuning{Newest: h.ceiling()}, founder, rand.Uint64(), h.wall(), ancestor); err == nil {
 		// A save that failed may yet have left the membership, which then needs its share.
 		if b, err = enrol(m); err != nil && exists(h.identity.pathOf(m.View.Body)) {
 			return nil, err

@@ -10,10 +10,9 @@ import (
 	"path/filepath"
 	"slices"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/host/durable"
 )
 
 const inventoryFile = "inventory.json"
@@ -49,14 +48,11 @@ func (o *Operator) recall() (inventory, error) {
 
 // note edits the inventory as it is now. The commands that share a folder take turns.
 func (o *Operator) note(edit func(*inventory)) error {
-	folder, err := os.Open(o.dir)
+	folder, err := durable.LockFolder(o.dir)
 	if err != nil {
 		return err
 	}
 	defer folder.Close()
-	if err := unix.Flock(int(folder.Fd()), unix.LOCK_EX); err != nil {
-		return err
-	}
 	known, err := o.recall()
 	if err != nil {
 		return err

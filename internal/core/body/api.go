@@ -135,6 +135,9 @@ func (m *Member) Self() view.Host { return m.local.Self }
 
 // SetCondition says what the host can do from now on.
 func (m *Member) SetCondition(condition Condition) {
+	if m.leader != nil && condition.Ceiling != m.local.Condition.Ceiling {
+		m.leader.CeilingChanged()
+	}
 	m.local.Condition, m.conditionSet, m.streamClient.stale = condition, true, true
 	if r := m.local.Replica; r != nil && condition.Full {
 		r.SetRoom(1)

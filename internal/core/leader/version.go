@@ -19,6 +19,9 @@ func (l *Leader) reviewVersions() {
 	}
 }
 
+// CeilingChanged says that the leader's own host may now allow another version.
+func (l *Leader) CeilingChanged() { l.versionsDue = true }
+
 func (l *Leader) raise(to version.Number, legacy *record.Legacy) {
 	if to > l.speculative.View.Version {
 		l.member.Env.Log("raising the Body's version", "version", to)

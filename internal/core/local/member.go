@@ -91,9 +91,13 @@ func (m *Member) Active() bool {
 	return !m.Removed && !m.Forked && !m.Halting && !m.Stopped && m.Needs == 0
 }
 
-// Versions returns those at which this member can work.
+// Versions returns those at which this member can work. It owns to none above its host's ceiling, unless the Body is there already.
 func (m *Member) Versions() version.Range {
-	return version.Range{Oldest: version.Oldest, Newest: m.Tuning.Newest}
+	newest := m.Tuning.Newest
+	if ceiling := m.Condition.Ceiling; ceiling != 0 {
+		newest = min(newest, max(ceiling, m.View().Version))
+	}
+	return version.Range{Oldest: version.Oldest, Newest: newest}
 }
 
 // Stalled reports whether the replica has waited too long for its disk to count.

@@ -8,6 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/query"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/service"
+	"github.com/hearthnet/bodyline/internal/core/version"
 )
 
 // What a member sends up its leader stream. Each item is its kind, a number and a payload.
@@ -178,6 +179,8 @@ type Condition struct {
 	MQTT bool `json:"mqtt,omitempty"`
 	// Noticed is the last epoch after which it knows that the notice of an outage has gone.
 	Noticed uint64 `json:"-"`
+	// Ceiling, if set, is the newest version to which the host lets the Body rise, since it may yet go back to an older release.
+	Ceiling version.Number `json:"-"`
 	// Outside says that it needs a relay to reach a majority, so that whatever it did would stop with the relay.
 	Outside bool `json:"outside,omitempty"`
 	// Leaving says that the host is about to sleep or stop, and wants to hand everything over.

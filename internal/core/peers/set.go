@@ -131,7 +131,7 @@ func (s *Set) LastGreeted() (latest time.Duration) {
 // Newest returns the highest version at which a member can work, or 0 if that member is not in touch.
 func (s *Set) Newest(key ident.Key) version.Number {
 	if key == s.member.Key {
-		return s.member.Tuning.Newest
+		return s.member.Versions().Newest
 	}
 	if p := s.ByKey(key); p != nil {
 		return p.Greeting.Versions.Newest

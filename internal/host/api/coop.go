@@ -87,7 +87,7 @@ func (s *Server) census(r *http.Request, texts *textDigests) (*protocol.Census, 
 	if len(visible) == 0 {
 		return nil, access.ErrDenied
 	}
-	census := &protocol.Census{Version: protocol.BuildVersion(), Partial: isRelayed(r), Bodies: make([]protocol.Summary, len(visible))}
+	census := &protocol.Census{Version: cmp.Or(s.host.Release(), protocol.BuildVersion()), Partial: isRelayed(r), Bodies: make([]protocol.Summary, len(visible))}
 	var asking errgroup.Group
 	for i, request := range visible {
 		asking.Go(func() error {

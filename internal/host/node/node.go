@@ -35,8 +35,8 @@ type Node struct {
 	listeners *listener.Set
 }
 
-// Start opens a host's folder, runs its Bodies and serves its API.
-func Start(options host.Options) (*Node, error) {
+// Start opens a host's folder, runs its Bodies and serves its API, to which each of more may add.
+func Start(options host.Options, more ...func(*host.Host, *api.Server)) (*Node, error) {
 	h, err := host.Open(options)
 	if err != nil {
 		return nil, err
@@ -46,6 +46,9 @@ func Start(options host.Options) (*Node, error) {
 	n.addresses = floating.NewSet(h, func(b *host.Body, ip netip.Addr, holds bool) { n.listeners.Of(b).Holds(ip, holds) })
 	web.Mount(n.api)
 	metrics.Mount(n.api, h, n.listeners)
+	for _, mount := range more {
+		mount(h, n.api)
+	}
 	h.Start()
 	go func() {
 		n.served <- n.api.Serve()

@@ -25,6 +25,7 @@ import (
 type stage struct {
 	testing.TB
 	this, next string
+	cluster    *hosts.Cluster
 	hosts      []*hosts.Host
 	bodies     []*hosts.Body
 	clients    []*bodyline.Client
@@ -55,25 +56,31 @@ func nextRelease(t testing.TB) (flag string) {
 
 func newStage(t testing.TB, offers [][]string, bodies, components int, rate float64) *stage {
 	ctx := t.Context()
-	s := &stage{TB: t, next: must(hosts.Build(ctx, t.TempDir(), nextRelease(t))), this: must(hosts.Build(ctx, t.TempDir())), load: lab.NewLoad(1, lab.DefaultTick)}
-	cluster := &hosts.Cluster{Binary: s.this, Dir: t.TempDir()}
-	t.Cleanup(cluster.Close)
+	s := &stage{TB: t, next: must(hosts.Build(ctx, t.TempDir(), nextRelease(t), "-buildvcs=false")), this: must(hosts.Build(ctx, t.TempDir())), load: lab.NewLoad(1, lab.DefaultTick)}
+	s.cluster = &hosts.Cluster{Binary: s.this, Dir: t.TempDir()}
+	t.Cleanup(s.cluster.Close)
 	for _, offered := range offers {
-		s.hosts = append(s.hosts, must(cluster.NewHost("", offered...)))
+		s.hosts = append(s.hosts, must(s.cluster.NewHost("", offered...)))
 	}
 	for seed := range uint64(bodies) {
-		program := must(workload.Generate(workload.Reference, seed+1, components))
-		checker := history.New(program)
-		body := must(cluster.Found(ctx, s.hosts, checker))
-		s.check(body.Deploy(ctx, program.Source()))
-		must(body.Settle(ctx))
-		client := must(body.Connect(bodyline.Options{Dir: s.hosts[0].Dir, PreferLeader: true}))
-		s.check(s.load.Add(ctx, program, checker, hosts.Session{Client: client}))
-		s.bodies, s.clients, s.checkers = append(s.bodies, body), append(s.clients, client), append(s.checkers, checker)
+		s.found(seed, components, s.hosts...)
 	}
 	s.load.SetRate(rate)
 	t.Cleanup(func() { s.load.SetRate(0) })
 	return s
+}
+
+// found makes a Body of some hosts, and gives it a program and a load.
+func (s *stage) found(seed uint64, components int, members ...*hosts.Host) {
+	ctx := s.Context()
+	program := must(workload.Generate(workload.Reference, seed+1, components))
+	checker := history.New(program)
+	body := must(s.cluster.Found(ctx, members, checker))
+	s.check(body.Deploy(ctx, program.Source()))
+	must(body.Settle(ctx))
+	client := must(body.Connect(bodyline.Options{Dir: members[0].Dir, PreferLeader: true}))
+	s.check(s.load.Add(ctx, program, checker, hosts.Session{Client: client}))
+	s.bodies, s.clients, s.checkers = append(s.bodies, body), append(s.clients, client), append(s.checkers, checker)
 }
 
 func (s *stage) await(client *bodyline.Client, what string, wanted func(*bodyline.Status) bool) (status *bodyline.Status) {

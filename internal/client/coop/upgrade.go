@@ -1,0 +1,316 @@
+package coop
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/internal/client/coop/waves"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/client/signed"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/service"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
+)
+
+const (
+	roundPause = 100 * time.Millisecond
+	idlePause  = 2 * time.Second
+	// maxDeclines keeps a host that answers, but takes no step, from holding the others up.
+	maxDeclines = 10
+	// piecePatience lets a piece of a binary through 128 kbit/s.
+	piecePatience = 90 * time.Second
+)
+
+// The outcomes that only an upgrade has. Trying and Waiting are followed by another.
+const (
+	Trying   Outcome = "trying"
+	Waiting  Outcome = "waiting"
+	WentBack Outcome = "went back"
+)
+
+// Upgrade rolls signed binaries out. Without any, it takes each host on trial back. Its Results are of hosts.
+type Upgrade struct {
+	Job
+	waves.Options
+	// Paths has a binary for each platform, all of one release.
+	Paths []string
+	// Wait is how long to watch for the hosts that are left, once no other can be upgraded.
+	Wait time.Duration
+}
+
+// target is a host, with a Body in which the key is known there.
+type target struct {
+	protocol.Contact
+	body, bodyName string
+}
+
+// Upgrade upgrades each member of the selected Bodies.
+func (o *Operator) Upgrade(ctx context.Context, u Upgrade) error {
+	bodies, err := o.Survey(ctx, u.Selection)
+	if err != nil {
+		return err
+	}
+	if len(bodies) == 0 {
+		return errors.New("no Body is selected")
+	}
+	// A host is asked through a Body that can vouch for the key, if it has one.
+	stale := slices.DeleteFunc(slices.Clone(bodies), Body.current)
+	var targets []target
+	seen := map[ident.Key]bool{}
+	for _, b := range append(slices.DeleteFunc(bodies, func(b Body) bool { return !b.current() }), stale...) {
+		for _, m := range b.Members {
+			if !seen[m.Key] {
+				seen[m.Key], targets = true, append(targets, target{m.Contact, b.Body, b.Name()})
+			}
+		}
+	}
+	return u.run(ctx, &o.certificate, targets)
+}
+
+// UpgradeHome upgrades the host on this machine and the other members of its Bodies, with that host's key.
+func UpgradeHome(ctx context.Context, identity *hostdir.Identity, u Upgrade) error {
+	self := target{Contact: protocol.Contact{Name: "this host", Key: identity.Key, Addrs: []string{identity.Local}}}
+	var targets []target
+	for _, v := range identity.Views {
+		owner := v.Owner(identity.Key)
+		if owner == nil {
+			continue
+		}
+		self.Name = owner.Name
+		for _, contact := range protocol.Contacts(v) {
+			if contact.Key != self.Key && !slices.ContainsFunc(targets, func(t target) bool { return t.Key == contact.Key }) {
+				targets = append(targets, target{Contact: contact, body: v.Body.String()})
+			}
+		}
+	}
+	// The host that somebody is at goes first.
+	return u.run(ctx, &identity.Certificate, append([]target{self}, targets...))
+}
+
+// parcel is a binary that has been checked against its signature.
+type parcel struct {
+	signed.Binary
+	file *os.File
+}
+
+// upgrading is an Upgrade under way.
+type upgrading struct {
+	Upgrade
+	certificate *tls.Certificate
+	targets     []target
+	parcels     map[string]parcel
+	plan        *waves.Plan
+	news        []*protocol.Installation
+	// told is the last that was reported of each host, and finished counts the Results that were final.
+	told     []Result
+	finished int
+	declines map[int]int
+}
+
+func (u Upgrade) run(ctx context.Context, certificate *tls.Certificate, targets []target) error {
+	r := &upgrading{Upgrade: u, certificate: certificate, targets: targets, parcels: map[string]parcel{}, declines: map[int]int{}}
+	for _, path := range u.Paths {
+		b, err := signed.Read(path)
+		if err != nil {
+			return err
+		}
+		if _, twice := r.parcels[b.Platform]; twice || r.Release != "" && b.Release != r.Release {
+			return fmt.Errorf("give one binary for each platform, all of one release; %s is %s for %s", path, b.Release, b.Platform)
+		}
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		r.Release, r.parcels[b.Platform] = b.Release, parcel{b, file}
+	}
+	r.plan, r.news, r.told = waves.New(r.Options, len(targets)), make([]*protocol.Installation, len(targets)), make([]Result, len(targets))
+	began := time.Now()
+	var deadline time.Time
+	for {
+		r.poll(ctx)
+		if ctx.Err() != nil {
+			return errors.New("interrupted; the same command resumes, and with --back the hosts on trial go back")
+		}
+		steps, idle := r.plan.Next(time.Since(began), r.news)
+		r.take(ctx, steps)
+		if idle && deadline.IsZero() {
+			deadline = time.Now().Add(r.Wait)
+		}
+		over := idle && (r.plan.Returning() || !time.Now().Before(deadline))
+		if r.report(idle, over); over || r.finished == len(targets) {
+			return r.verdict()
+		}
+		select {
+		case <-time.After(map[bool]time.Duration{false: roundPause, true: idlePause}[idle]):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (r *upgrading) connect(i int) *client.Client {
+	return client.WithKey(r.certificate, r.targets[i].body, r.targets[i].Contact)
+}
+
+// refusal returns the reason if a host has said no for good, and sure unless it may have done as it was told.
+func refusal(err error) (reason string, sure bool) {
+	failure, answered := errors.AsType[*protocol.Error](err)
+	switch {
+	case !answered || failure.Unsure:
+		return "", false
+	case failure.Code == service.Busy || failure.Code == service.Unavailable:
+		return "", true
+	}
+	return failure.Reason, true
+}
+
+func (r *upgrading) poll(ctx context.Context) {
+	var asking errgroup.Group
+	asking.SetLimit(hostsAtOnce)
+	failures := make([]error, len(r.targets))
+	for i := range r.targets {
+		if r.news[i] = nil; r.plan.Settled(i) {
+			continue
+		}
+		asking.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, hostPatience)
+			defer cancel()
+			c := r.connect(i)
+			defer c.Close()
+			r.news[i], failures[i] = c.Installation(ctx)
+			return nil
+		})
+	}
+	_ = asking.Wait()
+	for i, err := range failures {
+		// From a host on trial, a refusal is the new binary's, and counts as silence.
+		if reason, _ := refusal(err); reason != "" && !r.plan.Trying(i) {
+			if strings.HasPrefix(reason, "the API has no") {
+				reason = "it takes no binaries, since it is an older release or part of another program; upgrade it by hand"
+			}
+			r.plan.Declined(waves.Step{Host: i}, reason)
+		}
+	}
+}
+
+func (r *upgrading) take(ctx context.Context, steps []waves.Step) {
+	var working errgroup.Group
+	working.SetLimit(bodiesAtOnce)
+	failures, ordered := make([]error, len(steps)), make([]bool, len(steps))
+	for n, step := range steps {
+		working.Go(func() error {
+			ordered[n], failures[n] = r.order(ctx, step)
+			return nil
+		})
+	}
+	_ = working.Wait()
+	for n, step := range steps {
+		if reason, sure := refusal(failures[n]); sure || !ordered[n] {
+			if r.declines[step.Host]++; r.declines[step.Host] >= maxDeclines {
+				reason = failures[n].Error()
+			}
+			r.plan.Declined(step, reason)
+		} else if step.Action == waves.Try {
+			r.tell(step.Host, Trying, r.Release, false)
+		}
+	}
+}
+
+// order reports whether it came as far as to give the host its step.
+func (r *upgrading) order(ctx context.Context, step waves.Step) (bool, error) {
+	c, host := r.connect(step.Host), r.news[step.Host]
+	defer c.Close()
+	if step.Action == waves.Try {
+		p, found := r.parcels[host.Platform]
+		if !found {
+			return false, protocol.Errorf(service.Rejected, "no binary was given for %s", host.Platform)
+		}
+		if err := c.Deliver(ctx, p.Binary, p.file, piecePatience); err != nil {
+			return false, err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
+	defer cancel()
+	if step.Action == waves.Try {
+		return true, c.Try(ctx, protocol.Trial{Release: r.Release, Patience: r.Patience, Pause: r.Pause})
+	}
+	return true, c.Judge(ctx, protocol.Verdict{Release: host.Release, Keep: step.Action == waves.Keep, Pause: r.Pause})
+}
+
+// report tells what has changed.
+func (r *upgrading) report(idle, over bool) {
+	p := r.plan
+	for i := range r.targets {
+		settled, last := p.Settled(i), r.told[i].Outcome
+		switch {
+		case r.told[i].N != 0:
+		case p.Refusal(i) != "":
+			r.tell(i, Skipped, p.Refusal(i), true)
+		case p.Has(i) && p.Tried(i):
+			r.tell(i, Done, r.Release, true)
+		case settled && p.Failure(i) != "":
+			r.tell(i, Failed, p.Failure(i), true)
+		case settled && p.Tried(i):
+			r.tell(i, WentBack, "", true)
+		case settled:
+			r.tell(i, Unchanged, "", true)
+		case over && p.Trying(i):
+			r.tell(i, Unreached, "and may still be on trial: "+cmp.Or(p.Hindrance(i), p.Failure(i)), true)
+		case over:
+			r.tell(i, Unreached, p.Hindrance(i), true)
+		case idle && last != Waiting:
+			r.tell(i, Waiting, p.Hindrance(i), false)
+		}
+	}
+}
+
+func (r *upgrading) tell(i int, outcome Outcome, reason string, final bool) {
+	result := Result{Total: len(r.targets), Body: r.targets[i].body, Name: r.name(i), Outcome: outcome, Reason: reason}
+	if final {
+		r.finished++
+		result.N = r.finished
+	}
+	r.told[i], result.N = result, r.finished
+	r.Progress(result)
+}
+
+func (r *upgrading) name(i int) string {
+	if t := r.targets[i]; t.bodyName != "" {
+		return t.Name + " of " + t.bodyName
+	}
+	return r.targets[i].Name
+}
+
+func (r *upgrading) verdict() error {
+	left, onTrial := 0, 0
+	for i, result := range r.told {
+		if result.Outcome != Done && result.Outcome != Unchanged && result.Outcome != WentBack {
+			left++
+		}
+		if r.plan.Trying(i) {
+			onTrial++
+		}
+	}
+	var stopped error
+	if failures := r.plan.Failures(); r.Release != "" && r.plan.Returning() {
+		i := failures[len(failures)-1]
+		stopped = fmt.Errorf("stopped and went back, because %s failed on %s: %s", r.Release, r.name(i), r.plan.Failure(i))
+	}
+	switch {
+	case r.plan.Returning() && onTrial > 0:
+		return errors.Join(stopped, fmt.Errorf("%d of the hosts may still be on trial; run the command with --back to take them back", onTrial))
+	case stopped == nil && left > 0:
+		return fmt.Errorf("%d of %d hosts are left; the same command resumes", left, len(r.targets))
+	}
+	return stopped
+}

@@ -1,0 +1,21 @@
+package host
+
+import "github.com/hearthnet/bodyline/internal/core/version"
+
+// Release returns Options.Release.
+func (h *Host) Release() string { return h.options.Release }
+
+func (h *Host) ceiling() version.Number {
+	if h.lifted.Load() {
+		return 0
+	}
+	return h.options.Ceiling
+}
+
+// LiftCeiling undoes Options.Ceiling.
+func (h *Host) LiftCeiling() {
+	h.lifted.Store(true)
+	for _, l := range h.lives() {
+		l.post(l.declare)
+	}
+}

@@ -1,0 +1,287 @@
+package upgrade
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/client/signed"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/version"
+	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/access"
+	"github.com/hearthnet/bodyline/internal/host/report"
+)
+
+const rejoinPoll = 100 * time.Millisecond
+
+// Installer takes a running host through upgrades. It is safe for concurrent use.
+//
+// An error with the code Busy passes in time, and any other is a refusal.
+type Installer struct {
+	process *Process
+	host    *host.Host
+
+	mu      sync.Mutex
+	stage   protocol.Stage
+	failure string
+	// leaving is set once the host has been told to stop for a restart.
+	leaving bool
+}
+
+// Attach makes the Installer of the host that the Process runs, until ctx ends.
+func (p *Process) Attach(ctx context.Context, h *host.Host) *Installer {
+	in := &Installer{process: p, host: h, stage: protocol.Steady, failure: p.failure}
+	if p.ceiling != 0 {
+		in.stage = protocol.Restarting
+		go in.awaitRejoin(ctx)
+	}
+	return in
+}
+
+// WantsRestart reports whether the host was stopped for Process.Restart.
+func (in *Installer) WantsRestart() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.leaving
+}
+
+// look returns the host's Bodies by their tags. One that does not answer is an error, and is left out.
+func (in *Installer) look(ctx context.Context) (sights map[string]sight, failed error) {
+	ctx, cancel := context.WithTimeout(ctx, report.SurveyPatience)
+	defer cancel()
+	sights = map[string]sight{}
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, b := range in.host.Bodies() {
+		asking.Go(func() {
+			status, err := access.MemberStatus(ctx, b)
+			s := sight{Status: status}
+			if err == nil {
+				for _, trouble := range report.Describe(status, b, b.Program()).Troubles {
+					s.troubles = append(s.troubles, trouble.Kind)
+				}
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				failed = errors.New("one of its Bodies does not answer")
+			} else {
+				sights[tag(b.ID())] = s
+			}
+		})
+	}
+	asking.Wait()
+	return sights, failed
+}
+
+// awaitRejoin tells the guard once the host takes part in each Body that had a majority before. After a later
+// start it need only answer, since it may be a laptop that has left the house.
+func (in *Installer) awaitRejoin(ctx context.Context) {
+	for ; ctx.Err() == nil; time.Sleep(rejoinPoll) {
+		state, err := in.process.folder.Read()
+		sights, failed := in.look(ctx)
+		if err != nil || failed != nil || state.Trial == nil {
+			continue
+		}
+		rejoined := true
+		for id, s := range sights {
+			_, needed := state.Trial.Before[id]
+			rejoined = rejoined && (!needed || state.Trial.Proven || s.Removed || s.rejoined())
+		}
+		if rejoined && in.process.folder.editTrial(func(t *Trial) { t.Starts, t.Proven = 0, true }) == nil {
+			in.mu.Lock()
+			in.stage = protocol.OnTrial
+			in.mu.Unlock()
+			return
+		}
+	}
+}
+
+// Installation reports on the host.
+func (in *Installer) Installation(ctx context.Context) (*protocol.Installation, error) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	found, _, err := in.assess(ctx)
+	return found, err
+}
+
+func (in *Installer) assess(ctx context.Context) (*protocol.Installation, map[string]Outlook, error) {
+	state, err := in.process.folder.Read()
+	if err != nil {
+		return nil, nil, err
+	}
+	found := &protocol.Installation{
+		Release: in.process.release, Platform: signed.Platform, Stage: in.stage, Failure: cmp.Or(in.failure, state.Failure), Sleeps: in.host.Portable(),
+	}
+	for _, b := range in.host.Bodies() {
+		if v := b.View(); v.MemberByKey(in.host.Key()) != nil {
+			found.Bodies, found.Sleeps = append(found.Bodies, tag(b.ID())), found.Sleeps || v.MemberByKey(in.host.Key()).Sleeper
+		}
+	}
+	onTrial := in.stage == protocol.OnTrial && state.Trial != nil
+	sights, failed := in.look(ctx)
+	switch {
+	case failed != nil && onTrial:
+		found.Trouble = failed.Error()
+	case failed != nil:
+		found.Obstacle = failed.Error()
+	}
+	outlooks := map[string]Outlook{}
+	for _, id := range slices.Sorted(maps.Keys(sights)) {
+		s := sights[id]
+		obstacle, pause := s.hindrance(onTrial)
+		found.Obstacle, found.Pause = cmp.Or(found.Obstacle, obstacle), cmp.Or(found.Pause, pause)
+		if s.rejoined() {
+			outlooks[id] = Outlook{Up: s.Up, Troubles: s.troubles}
+		}
+		if onTrial {
+			if before, known := state.Trial.Before[id]; known {
+				found.Trouble = cmp.Or(found.Trouble, s.trouble(before))
+			}
+		}
+	}
+	return found, outlooks, nil
+}
+
+// admit fails unless the host may take a binary.
+func (in *Installer) admit(s *State, b signed.Binary) error {
+	if err := b.Verify(s.Trusted...); err != nil {
+		return fmt.Errorf("it refuses the binary: %w", err)
+	}
+	switch {
+	case in.stage != protocol.Steady:
+		return protocol.Errorf(body.Busy, "it is in the middle of an upgrade")
+	case b.Platform != signed.Platform:
+		return fmt.Errorf("it is %s, and the binary is for %s", signed.Platform, b.Platform)
+	case !signed.Newer(b.Release, in.process.release):
+		return fmt.Errorf("it runs %s, and takes only a newer release than that", in.process.release)
+	case s.Kept != nil && signed.Newer(s.Kept.Release, b.Release):
+		return fmt.Errorf("it has run %s, and takes no older release than that", s.Kept.Release)
+	}
+	return nil
+}
+
+// Offer readies the host for the pieces of a binary. It keeps those that it has from an earlier offer of the same.
+func (in *Installer) Offer(b signed.Binary) (has protocol.Received, err error) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	folder := in.process.folder
+	err = folder.edit(func(s *State) error {
+		if err := in.admit(s, b); err != nil {
+			return err
+		}
+		if trouble := in.host.Health().Storage; trouble != "" {
+			return fmt.Errorf("its disk can take no binary: %s", trouble)
+		}
+		s.Offered, s.Trial, s.Failure, in.failure = &b, nil, "", ""
+		return nil
+	})
+	if file, missing := os.Stat(folder.path(&b)); err == nil && missing == nil {
+		has.Bytes = min(file.Size(), b.Size)
+	}
+	return has, err
+}
+
+// Receive stores a piece of the binary that was offered.
+func (in *Installer) Receive(digest string, at int64, piece []byte) error {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	s, err := in.process.folder.Read()
+	switch {
+	case err != nil:
+		return err
+	case in.stage != protocol.Steady || s.Offered == nil || s.Offered.Digest.String() != digest:
+		return protocol.Errorf(body.Busy, "it does not expect that binary")
+	case at < 0 || at > s.Offered.Size-int64(len(piece)):
+		return errors.New("the piece lies outside the binary")
+	}
+	file, err := os.OpenFile(in.process.folder.path(s.Offered), os.O_WRONLY|os.O_CREATE, 0o700)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(piece, at)
+	// A whole binary in one sync would hold up the log's.
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// Try restarts the host into the binary that it has received, if each of its Bodies can spare it.
+func (in *Installer) Try(ctx context.Context, trial protocol.Trial) error {
+	if trial.Patience < time.Second || trial.Patience > time.Hour {
+		return errors.New("the patience is from a second to an hour")
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	err := in.process.folder.edit(func(s *State) error {
+		if s.Offered == nil || s.Offered.Release != trial.Release {
+			return protocol.Errorf(body.Busy, "it has not been offered that release")
+		}
+		if err := in.admit(s, *s.Offered); err != nil {
+			return err
+		}
+		if path := in.process.folder.path(s.Offered); s.Offered.Matches(path) != nil {
+			_ = os.Remove(path) // The next offer starts afresh.
+			return errors.New("what it received is not the binary that was signed")
+		}
+		before, err := in.mayRestart(ctx, trial.Pause)
+		s.Trial = &Trial{Patience: trial.Patience, Ceiling: version.Newest, Before: before}
+		return err
+	})
+	if err == nil {
+		in.restart("restarting to try a new binary", trial.Release)
+	}
+	return err
+}
+
+// Judge ends a trial.
+func (in *Installer) Judge(ctx context.Context, verdict protocol.Verdict) error {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.stage != protocol.OnTrial || verdict.Release != in.process.release {
+		return protocol.Errorf(body.Busy, "it has no trial of that release to end")
+	}
+	err := in.process.folder.edit(func(s *State) (err error) {
+		if verdict.Keep {
+			s.Kept, s.Offered = s.Offered, nil
+		} else {
+			_, err = in.mayRestart(ctx, verdict.Pause)
+		}
+		s.Trial = nil
+		return err
+	})
+	switch {
+	case err != nil:
+	case verdict.Keep:
+		in.process.logger.Info("keeping the new binary", "release", verdict.Release)
+		in.stage = protocol.Steady
+		in.host.LiftCeiling()
+	default:
+		in.restart("restarting to go back to the binary from before", verdict.Release)
+	}
+	return err
+}
+
+func (in *Installer) mayRestart(ctx context.Context, pause bool) (map[string]Outlook, error) {
+	if _, err := exec.LookPath(in.process.installed); err != nil {
+		return nil, fmt.Errorf("it could not start again, since its installed binary is gone: %w", err)
+	}
+	found, outlooks, err := in.assess(ctx)
+	if err == nil && (found.Obstacle != "" || found.Pause != "" && !pause) {
+		err = protocol.Errorf(body.Busy, "%s", cmp.Or(found.Obstacle, found.Pause))
+	}
+	return outlooks, err
+}
+
+func (in *Installer) restart(why, release string) {
+	in.process.logger.Info(why, "release", release)
+	in.stage, in.leaving = protocol.Restarting, true
+	in.process.stop()
+}
