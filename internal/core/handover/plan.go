@@ -295,7 +295,10 @@ func (p *planner) freshInputs(c int) (fresh, owed []bool) {
 		read := connection{p.Was[link.Component], p.After[link.Component].Ports[link.Port].Name}
 		held := slots[read]
 		owed[input] = due[read]
-		fresh[input] = p.isNew[c] || owed[input] || len(held) == 0 || before.Slots != nil && component.Slot(input) != "" && !slices.Contains(held, component.Slot(input))
+		moved := before.Slots != nil && component.Slot(input) != "" && !slices.Contains(held, component.Slot(input))
+		// The slots of one that copies variables have their names, and so follow a rename.
+		renamed := component.Copies && slices.ContainsFunc(held, func(slot string) bool { return slot != "" })
+		fresh[input] = p.isNew[c] || owed[input] || len(held) == 0 || moved && !renamed
 	}
 	return fresh, owed
 }

@@ -186,7 +186,7 @@ func (e editor) state() shape.StateEdit {
 		edit.Dropped, edit.Void, edit.Note = true, true, "it forgets the latest value of the source that it no longer reads"
 	case retyped:
 		return e.convert(edit, migrates)
-	case isSlotted(e.running.State, e.after.Slots) && e.rewired():
+	case isSlotted(e.running.State, e.stateSlots()) && e.rewired():
 		return e.convert(edit, false)
 	case migrates:
 		edit.Note = "migrate is not used, since the type of its state is the same"
@@ -248,7 +248,7 @@ func (e editor) convert(edit shape.StateEdit, migrates bool) shape.StateEdit {
 		if e.zone != nil {
 			edit.Zone = e.zone.String()
 		}
-	case isSlotted(to, e.after.Slots):
+	case isSlotted(to, e.stateSlots()):
 		edit.Migrate, edit.Note = e.bySlot(to), "it keeps the latest value of each input that stays"
 	default:
 		edit.Note = fmt.Sprintf("its state widens from %.200s to %.200s", saved, to)
@@ -263,6 +263,11 @@ func (e editor) convert(edit shape.StateEdit, migrates bool) shape.StateEdit {
 		edit.Migrate, edit.Language, edit.Note = "", 0, fmt.Sprintf("its state was %.200s and is now %.200s; say how to convert it with migrate", saved, to)
 	}
 	return edit
+}
+
+// stateSlots returns the slots that may make up the state. A pairer keeps nothing of the inputs that have none.
+func (e editor) stateSlots() []string {
+	return slices.DeleteFunc(slices.Clone(e.after.Slots), func(slot string) bool { return slot == "" && e.after.Copies })
 }
 
 // isSlotted reports whether a state is a record with a list for each slot.

@@ -129,7 +129,7 @@ type followingClock interface {
 	component.Waker
 }
 
-// remembering runs a clock whose only inputs are its variables. Its state is a list of the clock's own, and the slots.
+// remembering runs a clock whose only inputs are its variables. Its state is a list of the clock's own, the slots, and beside.waits.
 type remembering struct {
 	memory
 	clock followingClock
@@ -144,7 +144,7 @@ func (rememberingDates) KeepsDates() {}
 func (r remembering) open(ctx component.Context) *beside {
 	c := &beside{own: value.List(), heard: value.Record(r.slots(value.Null())...)}
 	if state, found := ctx.Load(""); found {
-		c.own, c.heard = state.Index(0), state.Index(1)
+		c.own, c.heard, c.waits = state.Index(0), state.Index(1), state.Index(2).Bool()
 	}
 	c.withVariables = withVariables{ctx, r.current(c.heard)}
 	return c
@@ -153,7 +153,20 @@ func (r remembering) open(ctx component.Context) *beside {
 func (r remembering) Begin(ctx component.Context) error {
 	c := r.open(ctx)
 	defer c.forget()
-	return r.clock.Begin(c)
+	r.begin(c)
+	return nil
+}
+
+// begin only reports variables that the clock cannot use, since a failure would leave no trace that it has yet to start.
+func (r remembering) begin(c *beside) {
+	err := r.clock.Begin(c)
+	if err != nil {
+		c.Report(err.Error())
+	}
+	if c.waits != (err != nil) {
+		c.waits = err != nil
+		c.save()
+	}
 }
 
 func (r remembering) Wake(ctx component.Context, name string, due time.Time) error {
@@ -162,27 +175,33 @@ func (r remembering) Wake(ctx component.Context, name string, due time.Time) err
 	return r.clock.Wake(c, name, due)
 }
 
-// Process fails, and so keeps the variable as it was, if the clock cannot use the new value.
+// Process fails, and so keeps the variable as it was, if a clock that has started cannot use the new value.
 func (r remembering) Process(ctx component.Context, input int, v component.Value) error {
 	c := r.open(ctx)
 	defer c.forget()
 	before := c.variables
 	c.heard = r.with(c.heard, input, v)
 	c.variables = r.current(c.heard)
-	// A deploy gives it the variables before its Begin, and nobody hears what it emits meanwhile.
-	if c.save(); c.variables.Equal(before) || r.stores && c.own.Len() == 0 {
-		return nil
+	switch c.save(); {
+	case c.variables.Equal(before):
+	case c.waits:
+		r.begin(c)
+	case r.stores && c.own.Len() == 0: // A deploy gives it the variables before its Begin, and nobody hears what it emits meanwhile.
+	default:
+		return r.clock.Follow(c, before)
 	}
-	return r.clock.Follow(c, before)
+	return nil
 }
 
 // beside is the Context of a clock whose state is kept beside its variables.
 type beside struct {
 	withVariables
 	own, heard value.Value
+	// waits is set from a Begin with variables that the clock cannot use, until they are mended.
+	waits bool
 }
 
-func (c *beside) save() { c.Context.Store("", value.Record(c.own, c.heard)) }
+func (c *beside) save() { c.Context.Store("", value.Record(c.own, c.heard, value.Bool(c.waits))) }
 
 func (c *beside) Load(string) (value.Value, bool) {
 	if c.own.Len() == 0 {

@@ -155,7 +155,8 @@ func (b *builder) linkVariables(reads []reading) *value.Type {
 func (b *builder) remember(clock component.Processor) component.Processor {
 	r := remembering{memoryOf(b.reads), clock.(followingClock), b.instance.State != nil}
 	own := value.ListOf(cmp.Or(b.instance.State, value.BoolType))
-	b.State(value.RecordOf(value.Field{Name: "own", Type: own}, value.Field{Name: "variables", Type: b.linkVariables(b.reads)}))
+	b.State(value.RecordOf(value.Field{Name: "own", Type: own}, value.Field{Name: "variables", Type: b.linkVariables(b.reads)},
+		value.Field{Name: "waits", Type: value.BoolType}))
 	if present := b.instance.Present; present != nil {
 		b.Present(func(key string, state value.Value) (value.Value, component.Presence) {
 			if state.Index(0).Len() == 0 {
