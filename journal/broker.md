@@ -128,7 +128,8 @@ The real hosts took from 5 to 88 s to catch one, so CI plants them only in the s
 Devices keep their small Receive Maximum to the end, unless one is still getting messages through it when the time is up. For a while they all gave it up once the home was quiet (`ac7f4506`), since at a distance they need minutes to catch up.
 That hid the eighth mutant, a window that never opens again: 24 seeds of `chaos` missed it, and 8 of them now catch it. Simply waiting while messages trickled took one run past 1,400 simulated seconds, and past the simulator's budget of events.
 
-With MQTT traffic, 400 seeds of all stories broke no promise of safety, and three had a late recovery of 5.6 to 9.9 s. All three had narrow links, which the extra traffic probably filled. Real hosts passed 35 episodes drawn from every fault.
+With MQTT traffic, 800 seeds of all stories broke no promise of safety, and three had a [late recovery on uplinks of 2 Mbit/s](bugs/late-recoveries.md#mqtt-traffic-on-a-narrow-link). Real hosts passed 35 episodes drawn from every fault.
+The story `full-body` does not suit these clients: they count any refusal as false, and in one seed the full Body rightly refused one.
 
 That a kept command arrives or is reported is checked by scripted tests, and not by those clients. `testdata/tables.txt` pins the stored tables, and [Paho's interoperability suites pass](broker-access.md).
 

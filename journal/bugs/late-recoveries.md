@@ -88,3 +88,11 @@ Each now plays seeds until the miss shows, and fails if none does. Three causes 
 | A leader's disk stalls in a flood of blobs, on slow hosts | 3 of 20 |
 
 `TestKnownMissesStayRare` and `TestFarStoriesWithLargeValues` hold the bounds. `TestALateRecoveryHidesNothing` checks the simulator.
+
+## MQTT traffic on a narrow link
+
+Three of 800 seeds of `bodylab sim --mqtt` recovered in 5.6 to 9.3 s. All three had uplinks of 2 Mbit/s, and each passed without that traffic, and with those uplinks ten times as wide, though either change also alters a seed's faults.
+Of 100 seeds of `harsh-narrow`, one was late with MQTT traffic, by over three minutes in which its outputs crawled, and none without it or with the wider links.
+
+So this is taken for the known miss of a link that is too slow for its load. What is new is that nothing sheds this load. The broker slows only a client that sends over 32 KiB a second. Each of the model's sends about 4,
+which the queues, the log and the subscribers multiply. That reading comes from the code, and the links' traffic was not measured.
