@@ -45,7 +45,7 @@ func (h *brokerHost) recovered(t *testing.T) *brokerHost {
 	t.Helper()
 	file, heir := filepath.Join(t.TempDir(), "backup"), &brokerHost{dir: filepath.Join(t.TempDir(), "heir")}
 	succeed(t, "backup", file, "--dir", h.dir)
-	succeed(t, "recover", file, "--dir", heir.dir, "--listen", "127.0.0.1:0")
+	succeed(t, "recover", file, "--keep-devices", "--dir", heir.dir, "--listen", "127.0.0.1:0")
 	heir.serve(t)
 	return heir
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/record"
-	"github.com/hearthnet/bodyline/internal/host/backup"
+	"github.com/hearthnet/bodyline/internal/host/backup/archive"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
@@ -335,7 +335,7 @@ type savedState struct {
 }
 
 func readBackup(t *testing.T, path string) savedState {
-	file, err := backup.Open(path)
+	file, err := archive.Open(t.Context(), path, archive.Keys{})
 	must(t, err)
 	defer file.Close()
 	stored, state := testkit.Memory{}, savedState{keys: map[string][]byte{}, replicas: map[string]uint64{}}

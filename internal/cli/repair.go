@@ -18,6 +18,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/replica"
@@ -25,6 +26,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/api"
 	"github.com/hearthnet/bodyline/internal/host/backup"
+	"github.com/hearthnet/bodyline/internal/host/backup/archive"
+	"github.com/hearthnet/bodyline/internal/host/backup/place"
 	"github.com/hearthnet/bodyline/internal/host/durable"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/host/store"
@@ -88,6 +91,7 @@ func (a *app) vouch() *cobra.Command {
 
 func (a *app) backup() *cobra.Command {
 	var force bool
+	var keys []string
 	cmd := &cobra.Command{
 		Use: "backup FILE", Short: "Write everything that the Body has saved to a file, or - for standard output", Args: takes(1, 1),
 		RunE: a.connected(func(ctx context.Context, c *client.Client, args []string) error {
@@ -100,6 +104,13 @@ func (a *app) backup() *cobra.Command {
 				silence := time.AfterFunc(a.timeout, func() { cancel(fmt.Errorf("gave up after %v without a byte", a.timeout)) })
 				defer silence.Stop()
 				return c.Backup(ctx, awaited{io.MultiWriter(w, &written), silence, a.timeout})
+			}
+			if plain := copyTo; keys != nil {
+				recipients, err := archive.Recipients(keys)
+				if err != nil {
+					return usageError{err}
+				}
+				copyTo = func(w io.Writer) error { return archive.Encrypt(w, recipients, plain) }
 			}
 			if path == "-" {
 				return copyTo(os.Stdout)
@@ -115,6 +126,8 @@ func (a *app) backup() *cobra.Command {
 		}),
 	}
 	cmd.Flags().BoolVar(&force, "force", false, "replace FILE if it exists")
+	recipientFlag(cmd, &keys)
+	cmd.AddCommand(a.scheduledBackups()...)
 	return cmd
 }
 
@@ -156,47 +169,89 @@ func writeFile(path string, mode os.FileMode, write func(io.Writer) error) error
 
 func (a *app) recover() *cobra.Command {
 	var e enrolling
-	var yes bool
+	var yes, keepDevices bool
 	var without []string
+	var identity string
 	cmd := &cobra.Command{
 		Use: "recover [BACKUP]", Short: "Found a new Body from a backup, or from what this lone survivor has", Args: takes(0, 1),
 		Long: "Recover is for a Body whose majority is gone for good. The new Body has the old one's program, state\n" +
 			"and queued values, a new identity that names its ancestor, and this host as its only member.\n" +
 			"Its sources and effects wait for `bodyline release`.\n" +
+			"BACKUP is a file or its URL, or a folder or bucket whose newest backup is meant. A bucket's keys are taken\n" +
+			"from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.\n" +
 			"Without BACKUP, it starts from this host's own data; stop the host first.",
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) == 0 {
-				return a.recoverSurvivor(cmd, &e, yes, without)
+				return a.recoverSurvivor(cmd, &e, yes, keepDevices, without)
 			}
-			if err := e.settle(); err != nil {
-				return err
-			}
-			path, err := filepath.Abs(args[0])
-			if err != nil {
-				return err
-			}
-			defer showProgress(func() string { return "reading " + args[0] })()
-			file, err := backup.Open(path) // A bad file must not leave a new folder behind.
-			if err != nil {
-				return err
-			}
-			defer file.Close()
-			return a.enrol(&e, "Recovered",
-				func(c *client.Client) (*protocol.Membership, error) {
-					return c.Recover(cmd.Context(), e.Enrolment, path)
-				},
-				func(h *host.Host) (*protocol.Membership, error) { return api.Recover(h, e.Enrolment, file) })
+			return a.recoverBackup(cmd.Context(), &e, args[0], identity, keepDevices)
 		},
 	}
 	e.flags(cmd)
 	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "confirm that the old Body's majority is gone for good")
 	cmd.Flags().StringSliceVar(&without, "without", nil, "survivors that had more than this host, and are gone too")
+	cmd.Flags().StringVar(&identity, "identity", "", "the `file` of the private key that opens an encrypted backup")
+	cmd.Flags().BoolVar(&keepDevices, "keep-devices", false, "keep tokens other than owners', MQTT passwords and the broker's certificate working; not after a theft")
 	return cmd
+}
+
+const maxIdentityBytes = 32 << 10
+
+func (a *app) recoverBackup(ctx context.Context, e *enrolling, where, identity string, keepDevices bool) error {
+	if err := e.settle(); err != nil {
+		return err
+	}
+	keys := bucketKeys()
+	if identity != "" {
+		file, err := os.Open(identity)
+		if err != nil {
+			return err
+		}
+		text, err := io.ReadAll(io.LimitReader(file, maxIdentityBytes))
+		if keys.Identity = string(text); errors.Join(err, file.Close()) != nil {
+			return fmt.Errorf("cannot read %s: %w", identity, err)
+		}
+	}
+	path, err := archive.Find(ctx, where, keys)
+	if err != nil {
+		return err
+	}
+	if given, _ := filepath.Abs(where); path != where && path != given {
+		fmt.Fprintf(stderr, "The newest backup there is %s.\n", path)
+	}
+	defer showProgress(func() string { return "reading " + where })()
+	file, err := archive.Open(ctx, path, keys) // A bad file must not leave a new folder behind.
+	if err != nil {
+		return err
+	}
+	err = a.enrol(e, "Recovered",
+		func(c *client.Client) (*protocol.Membership, error) {
+			recovery := protocol.Recovery{Enrolment: e.Enrolment, Backup: path, Identity: keys.Identity, KeepDevices: keepDevices}
+			if place.IsURL(path) {
+				recovery.AccessKey, recovery.SecretKey = keys.Access, keys.Secret
+			}
+			return c.RecoverWith(ctx, recovery)
+		},
+		func(h *host.Host) (*protocol.Membership, error) {
+			return api.Recover(h, e.Enrolment, body.WithDevices(file, keepDevices))
+		})
+	return a.tellOfDevices(err, keepDevices)
+}
+
+// tellOfDevices follows a recovery that ended with err.
+func (a *app) tellOfDevices(err error, kept bool) error {
+	if err != nil || a.json {
+		return err
+	}
+	if kept {
+		return a.say(nil, "Tokens and MQTT users work as they did, also any that were revoked later; see `bodyline token list` and `bodyline mqtt users`. Owners' tokens have ended.")
+	}
+	return a.say(nil, "Without --keep-devices, all tokens have ended, MQTT users are suspended until `bodyline mqtt keep`, and the broker gets a new certificate.")
 }
 
 var errStillRunning = errors.New("stop this host before recovering from its data")
 
-func (a *app) recoverSurvivor(cmd *cobra.Command, e *enrolling, yes bool, without []string) error {
+func (a *app) recoverSurvivor(cmd *cobra.Command, e *enrolling, yes, keepDevices bool, without []string) error {
 	dir := a.folderGiven()
 	identity, err := client.Inspect(dir)
 	if err != nil {
@@ -245,9 +300,9 @@ func (a *app) recoverSurvivor(cmd *cobra.Command, e *enrolling, yes bool, withou
 		}
 	}
 	defer showProgress(func() string { return "copying this host's data" })()
-	return a.enrol(e, "Recovered", running, func(h *host.Host) (*protocol.Membership, error) {
-		return succeed(h, view, e.Enrolment, survivors, without)
-	})
+	return a.tellOfDevices(a.enrol(e, "Recovered", running, func(h *host.Host) (*protocol.Membership, error) {
+		return succeed(h, view, e.Enrolment, keepDevices, survivors, without)
+	}), keepDevices)
 }
 
 // repeatsRecovery reports whether the command may mean either Body of an unfinished recovery.
@@ -293,7 +348,7 @@ func (a *app) checkGone(ctx context.Context, dir string) (map[string]replica.Pos
 }
 
 // succeed founds the new Body, and keeps the old one's data as a backup in the host's folder if there is room.
-func succeed(h *host.Host, old *view.View, enrolment protocol.Enrolment, survivors map[string]replica.Position, without []string) (*protocol.Membership, error) {
+func succeed(h *host.Host, old *view.View, enrolment protocol.Enrolment, keepDevices bool, survivors map[string]replica.Position, without []string) (*protocol.Membership, error) {
 	image, err := h.Salvage(old.Body)
 	if err != nil {
 		return nil, withRoomAdvice(err)
@@ -311,7 +366,7 @@ func succeed(h *host.Host, old *view.View, enrolment protocol.Enrolment, survivo
 	image.Lenient = len(seen) == 0
 	kept, err := keepBackup(h, image, old.Body)
 	if err == nil {
-		if heir, err = h.Succeed(h.Body(old.Body), enrolment.Name, enrolment.Offers, image); heir == nil && kept != "" {
+		if heir, err = h.Succeed(h.Body(old.Body), enrolment.Name, enrolment.Offers, body.WithDevices(image, keepDevices)); heir == nil && kept != "" {
 			err = errors.Join(err, os.Remove(kept))
 		}
 	}

@@ -38,6 +38,7 @@ func gauges(bodies []Body) *prometheus.Registry {
 	troubles := gauge("troubles", "Troubles that need attention, by kind.", "kind")
 	program := gauge("program_info", "The running program, and the digest of its text.", "program", "text")
 	members := gauge("member_up", "1 if the member is up. Its version is empty if it did not answer.", "member", "version")
+	backups := gauge("backup_age_seconds", "The age of the last good backup, or of the schedule before the first. Absent without a schedule.")
 	one := map[bool]float64{true: 1}
 	for _, b := range bodies {
 		healthy(b, one[b.Problem() == ""])
@@ -45,6 +46,9 @@ func gauges(bodies []Body) *prometheus.Registry {
 			continue
 		}
 		survives(b, float64(b.Survives))
+		if b.BackupAge != nil {
+			backups(b, *b.BackupAge)
+		}
 		program(b, 1, b.Program, b.Text)
 		for _, trouble := range b.Troubles {
 			troubles(b, 1, string(trouble.Kind))

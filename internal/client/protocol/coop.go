@@ -31,6 +31,8 @@ type Summary struct {
 	Survives int             `json:"survives"`
 	Troubles []Trouble       `json:"troubles,omitempty"`
 	Members  []MemberSummary `json:"members"`
+	// BackupAge is that of the last good backup in seconds, if the Body has a schedule.
+	BackupAge *float64 `json:"backup_age_seconds,omitempty"`
 	// Admission proves the reporting host's join to one who knows only earlier members.
 	Admission []byte `json:"admission,omitempty"`
 }

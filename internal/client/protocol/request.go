@@ -169,10 +169,16 @@ type Secret struct {
 	Value string `json:"value"`
 }
 
-// Recovery founds a new Body from the backup file at a path on the host's own machine.
+// Recovery founds a new Body from a backup: a file on the host's own machine, or a URL in a bucket.
 type Recovery struct {
 	Enrolment
 	Backup string `json:"backup"`
+	// Identity is the text of the private key of an encrypted backup. The host stores neither it nor the bucket's keys.
+	Identity  string `json:"identity,omitempty"`
+	AccessKey string `json:"access_key,omitempty"`
+	SecretKey string `json:"secret_key,omitempty"`
+	// KeepDevices keeps tokens other than owners', MQTT users and the broker's certificate working.
+	KeepDevices bool `json:"keep_devices,omitempty"`
 }
 
 // Forgo names a member that is away, so that the Body's upgrade does not wait for it.

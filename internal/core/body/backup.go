@@ -127,6 +127,17 @@ func (m *Member) failBackups(reason string) {
 	}
 }
 
+// trusted is an ancestor whose devices' credentials the owner keeps.
+type trusted struct{ Image }
+
+// WithDevices returns an ancestor for Found whose devices' credentials go on working, if keep is set.
+func WithDevices(ancestor Image, keep bool) Image {
+	if keep {
+		return trusted{ancestor}
+	}
+	return ancestor
+}
+
 // Found writes a new Body's first state into empty storage. With an ancestor, the new Body keeps
 // that one's program, state and waiting values, and names it.
 func Found(storage disk.Storage, tuning Tuning, founder view.Member, nonce uint64, now time.Time, ancestor Image) (*view.View, error) {
@@ -136,7 +147,8 @@ func Found(storage disk.Storage, tuning Tuning, founder view.Member, nonce uint6
 	}
 	tuning = tuning.WithDefaults()
 	founder.Newest = tuning.Newest
-	return replica.Found(storage, tuning.PieceBytes, record.Found{Nonce: nonce, Founder: founder}, now.UnixNano(), each)
+	_, kept := ancestor.(trusted)
+	return replica.Found(storage, tuning.PieceBytes, record.Found{Nonce: nonce, Founder: founder, KeptDevices: kept}, now.UnixNano(), each)
 }
 
 // Salvage returns everything that a stopped member's storage holds.

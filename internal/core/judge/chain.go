@@ -66,6 +66,10 @@ func (b *Metadata) extendChain(term uint64, c *record.Command, rec, program []by
 	case c.Settings != nil:
 		next.Settings = *c.Settings
 		copy(next.Settings.RelaySecret[:], program)
+	case c.BackupSchedule != nil:
+		applyBackupSchedule(&next, c.BackupSchedule, b.Time)
+	case c.BackupAttempt != nil:
+		rejection = applyBackupAttempt(&next, c.BackupAttempt)
 	case c.Deploy != nil:
 		result.Changes, rejection = b.deploy(&next, c.Deploy, program)
 	case c.Lost != nil:

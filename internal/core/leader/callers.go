@@ -38,6 +38,8 @@ func subjectOf(c *record.Command) (s subject, replaces bool) {
 		s = subject{"sender", c.OpenSender.Name, c.OpenSender.Input}
 	case c.Settings != nil:
 		s.kind = "settings"
+	case c.BackupSchedule != nil:
+		s.kind = "backups"
 	case c.Label != nil:
 		s.kind = "labels"
 	case c.Deploy != nil, c.Release != nil:

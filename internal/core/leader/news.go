@@ -10,7 +10,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
-// newsDesk tells a program of troubles. Whatever changes one sets newsDue to 0, so a Body at peace sets no timer.
+// newsDesk tells a program of troubles. Whatever changes one sets newsDue to 0, so a Body at peace sets no timer, except for its backups.
 type newsDesk struct {
 	teller  news.Teller
 	newsDue time.Duration
@@ -28,9 +28,12 @@ func (l *Leader) pollNews() {
 	var tell *record.Tell
 	tell, l.newsDue = l.teller.Review(news.Facts{
 		Now: l.member.Now, Time: l.clock.BodyTime(l.speculative), Told: l.speculative.Told,
-		Troubles: slices.Concat(l.troublesOfMembers(), l.troublesOfComponents()),
+		Troubles: slices.Concat(l.troublesOfMembers(), l.troublesOfComponents(), l.troublesOfBackups()),
 		Removed:  func(name string) bool { return v.MemberByName(name) == nil },
 	})
+	if v.Backups.Schedule.Every > 0 {
+		l.newsDue = min(l.newsDue, l.member.Now+backupReview)
+	}
 	if l.member.WakeAt(l.newsDue); tell != nil {
 		l.decide(record.Command{Tell: tell}, nil)
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/record"
-	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -41,14 +40,6 @@ func (l savedShelf) PutBrokerCertificate(pem []byte) {
 // BrokerCertificate returns the certificate of the broker's listeners with its private key, or nil.
 func (l *Ledger) BrokerCertificate() []byte {
 	return l.BrokerValue(record.BrokerCertificates, []byte(certificateKey))
-}
-
-// adoptBrokerUsers gives a recovered Body's users to its founder, since their issuers are gone.
-func (l *Ledger) adoptBrokerUsers() {
-	for _, user := range l.BrokerUsers() {
-		user.Issuer = view.Issuer{Member: l.View.Members[0].ID}
-		savedShelf{l}.PutBrokerUser(user.Name, &user)
-	}
 }
 
 // The broker keeps its own writes until they are saved, and heeds only users that are.

@@ -19,7 +19,7 @@ func New(state disk.Reader, area byte, found record.Found, now int64) (*Ledger, 
 }
 
 // Refound turns the ledger into the start of a new Body that keeps the old one's program, labels, state
-// and waiting values, and none of its members, tokens or history.
+// and waiting values, and none of its members or history. Its schedule of backups starts afresh.
 func (l *Ledger) Refound(found record.Found, now int64) error {
 	old, legacy := *l.View, l.Legacy()
 	old.Tenures = maps.Clone(old.Tenures)
@@ -38,12 +38,15 @@ func (l *Ledger) Refound(found record.Found, now int64) error {
 	found.Ancestor, found.AncestorHead, found.Held = old.Body, old.Head, l.Graph.TouchesWorld() || l.hasBrokerQueues()
 	// Epochs go on rising, for receivers that refuse a lower one.
 	l.View = &view.View{Rules: old.Rules, Version: old.Version, Program: old.Program, Settings: old.Settings, Labels: old.Labels, Inherited: old.Plan.Epoch, Plan: view.Plan{Epoch: old.Plan.Epoch}}
+	if old.Backups.Schedule.Every > 0 {
+		l.View.Backups = view.Backups{Schedule: old.Backups.Schedule, Round: 1, Asked: now}
+	}
 	l.View.Recovery = old.RecoveryAfter(l.Time, now)
 	l.View.Clock.Corrections, l.View.Clock.Outages = old.Clock.Corrections, old.Clock.Outages
 	if err := l.found(found, legacy, now); err != nil {
 		return err
 	}
-	l.adoptBrokerUsers()
+	l.inheritDevices(&old, found.KeptDevices)
 	return l.err
 }
 

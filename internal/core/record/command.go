@@ -46,6 +46,9 @@ type Command struct {
 	Deploy   *Deploy           `json:"deploy,omitempty"`
 	Settle   *Settle           `json:"settle,omitempty"`
 	Dismiss  *Dismiss          `json:"dismiss,omitempty"`
+	// BackupSchedule is the owner's, and begins a round. BackupAttempt is from the member that made it.
+	BackupSchedule *view.BackupSchedule `json:"backup_schedule,omitempty"`
+	BackupAttempt  *view.BackupAttempt  `json:"backup_attempt,omitempty"`
 	// Revoke is End as format 1 wrote it, by name.
 	Revoke *string `json:"revoke,omitempty"`
 	// Lost is Counted as format 1 wrote it, in the chain.
@@ -90,6 +93,8 @@ type Found struct {
 	// AncestorHead is where the ancestor's chain stood.
 	AncestorHead ident.Hash `json:"ancestor_head,omitzero"`
 	Held         bool       `json:"held,omitempty"`
+	// KeptDevices says that the owner has kept the credentials of the ancestor's devices.
+	KeptDevices bool `json:"kept_devices,omitempty"`
 }
 
 // Reconfiguration changes the holders, and may give one member a new replica id among the learners.
@@ -191,7 +196,7 @@ type Bookmark struct {
 func (c *Command) Continues() bool {
 	return c.LeaderOnly() || c.Invite != nil || c.Join != nil || c.Update != nil || c.Retire != nil ||
 		c.Grant != nil || c.Revoke != nil || c.Settings != nil || c.Deploy != nil || c.Lost != nil || c.Settle != nil ||
-		c.Dismiss != nil || c.Label != nil || c.End != nil || c.Release != nil
+		c.Dismiss != nil || c.Label != nil || c.End != nil || c.Release != nil || c.BackupSchedule != nil || c.BackupAttempt != nil
 }
 
 // LeaderOnly reports whether a command is one that no member may ask for.

@@ -9,9 +9,10 @@ import (
 
 // The kinds of trouble that only News has.
 const (
-	Away    TroubleKind = "away"    // a member is out of the leader's reach
-	BadDisk TroubleKind = "disk"    // something is wrong with a member's disk
-	Refused TroubleKind = "refused" // no host runs a component
+	Away     TroubleKind = "away"    // a member is out of the leader's reach
+	BadDisk  TroubleKind = "disk"    // something is wrong with a member's disk
+	Refused  TroubleKind = "refused" // no host runs a component
+	NoBackup TroubleKind = "backup"  // a scheduled backup is late, or cannot be taken
 )
 
 // News tells a program that a trouble has begun for some members or components, or is over.

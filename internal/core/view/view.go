@@ -40,6 +40,7 @@ type View struct {
 	Invites  []Invite `json:"invites,omitempty"`
 	Tokens   []Token  `json:"tokens,omitempty"`
 	Settings Settings `json:"settings,omitzero"`
+	Backups  Backups  `json:"backups,omitzero"`
 	// Labels are the owner's, for finding the Body among many.
 	Labels map[string]string `json:"labels,omitempty"`
 

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -108,6 +109,9 @@ func summarise(r *Request, texts *textDigests) protocol.Summary {
 	summary := protocol.Summary{
 		Body: described.Body, Labels: view.Labels, Height: view.Height, Program: described.Program,
 		Majority: described.Majority, Settled: described.Settled, Survives: described.Survives, Troubles: described.Troubles, Admission: r.Body.Admission(),
+	}
+	if view.Backups.Schedule.Every > 0 {
+		summary.BackupAge = new(view.Backups.Age(time.Now()).Seconds())
 	}
 	if described.Majority && !view.Program.IsZero() {
 		summary.Text = texts.of(r, view.Program)

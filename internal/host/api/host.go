@@ -11,7 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
-	"github.com/hearthnet/bodyline/internal/host/backup"
+	"github.com/hearthnet/bodyline/internal/host/backup/archive"
 	"github.com/hearthnet/bodyline/internal/host/report"
 )
 
@@ -43,13 +43,12 @@ func (s *Server) routeHost() {
 	s.HandleHost("GET /v1/host/bodies", func(*Request) (any, error) { return Memberships(h), nil })
 	s.HandleHost("POST /v1/host/init", taking(func(_ context.Context, e protocol.Enrolment) (any, error) { return Found(h, e) }))
 	s.HandleHost("POST /v1/host/join", taking(func(ctx context.Context, e protocol.Enrolment) (any, error) { return Join(ctx, h, e) }))
-	s.HandleHost("POST /v1/host/recover", taking(func(_ context.Context, r protocol.Recovery) (any, error) {
-		file, err := backup.Open(r.Backup)
+	s.HandleHost("POST /v1/host/recover", taking(func(ctx context.Context, r protocol.Recovery) (any, error) {
+		file, err := archive.Open(ctx, r.Backup, archive.Keys{Identity: r.Identity, Access: r.AccessKey, Secret: r.SecretKey})
 		if err != nil {
 			return nil, err
 		}
-		defer file.Close()
-		return Recover(h, r.Enrolment, file)
+		return Recover(h, r.Enrolment, body.WithDevices(file, r.KeepDevices))
 	}))
 	s.HandleHost("POST /v1/host/locate", taking(func(_ context.Context, l protocol.Location) (any, error) { return done, h.Locate(l.Member, l.Addr) }))
 	s.routeResources()

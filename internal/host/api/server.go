@@ -140,6 +140,7 @@ func (s *Server) route() {
 	s.routeValues()
 	s.routeCoop()
 	s.routeRelays()
+	s.routeBackups()
 	s.routeMQTT()
 	s.routeHost()
 	s.routeLogin()

@@ -16,7 +16,6 @@ import (
 	"fmt"
 	"hash"
 	"io"
-	"os"
 	"strings"
 
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -61,32 +60,26 @@ func Check(r io.Reader) error {
 	return read(r, func(_, _ []byte) bool { return true })
 }
 
-// File is a backup on disk. It is a body.Image.
-type File struct{ file *os.File }
+// File is a stored backup. It is a body.Image.
+type File struct {
+	visit func(use func(io.Reader) error) error
+}
 
-// Open checks the whole file, so that nothing is built from a damaged one.
-func Open(path string) (*File, error) {
-	file, err := os.Open(path)
-	if err != nil {
+// Open checks the whole of a backup, so that nothing is built from a damaged one. visit lends it from its start, as often as it is called.
+func Open(visit func(use func(io.Reader) error) error) (*File, error) {
+	if err := visit(Check); err != nil {
 		return nil, err
 	}
-	if err := Check(file); err != nil {
-		file.Close()
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return &File{file}, nil
+	return &File{visit}, nil
 }
 
 // Each visits the keys in the order written. The slices are the visitor's to keep.
 func (f *File) Each(visit func(key, value []byte) bool) error {
-	if _, err := f.file.Seek(0, io.SeekStart); err != nil {
-		return err
-	}
-	return read(f.file, visit)
+	return f.visit(func(r io.Reader) error { return read(r, visit) })
 }
 
-// Close closes the file.
-func (f *File) Close() { f.file.Close() }
+// Close does nothing, since a File is open only while it is read.
+func (f *File) Close() {}
 
 func read(r io.Reader, visit func(key, value []byte) bool) error {
 	in := reader{bufio.NewReaderSize(r, 64<<10), sha256.New()}

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -32,11 +30,7 @@ func backupOf(t testing.TB, p pairs) []byte {
 
 func TestAFileGivesBackWhatWasWritten(t *testing.T) {
 	want := pairs{"a", "1", "large", strings.Repeat("x", 3<<20), "z", "2"}
-	path := filepath.Join(t.TempDir(), "backup")
-	if err := os.WriteFile(path, backupOf(t, want), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	file, err := Open(path)
+	file, err := Open(func(use func(io.Reader) error) error { return use(bytes.NewReader(backupOf(t, want))) })
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,6 +1,6 @@
 // Package metrics serves a host's Prometheus metrics.
 //
-// Only a Body that is in trouble, or whose MQTT broker the host serves, has series of its own. So a healthy host
+// Only a Body that is in trouble, has scheduled backups, or whose MQTT broker the host serves, has series of its own. So a healthy host
 // has the same few whatever else it runs.
 package metrics
 
@@ -22,6 +22,7 @@ import (
 func Mount(server *api.Server, h *host.Host, listeners *listener.Set) {
 	server.HandleMonitor("GET /metrics", func(r *api.Request) (any, error) {
 		registry := collect(server.Survey(), h.StoreStats())
+		collectBackups(registry, h)
 		collectMQTT(r.Context(), registry, listeners.Served())
 		promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(r.Writer, r.Request)
 		return nil, nil

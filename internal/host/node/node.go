@@ -13,6 +13,7 @@ import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/api"
+	"github.com/hearthnet/bodyline/internal/host/backup/rota"
 	"github.com/hearthnet/bodyline/internal/host/floating"
 	"github.com/hearthnet/bodyline/internal/host/listener"
 	"github.com/hearthnet/bodyline/internal/host/metrics"
@@ -33,6 +34,7 @@ type Node struct {
 	served    chan error
 	addresses *floating.Set
 	listeners *listener.Set
+	backups   *rota.Rota
 }
 
 // Start opens a host's folder, runs its Bodies and serves its API, to which each of more may add.
@@ -50,6 +52,7 @@ func Start(options host.Options, more ...func(*host.Host, *api.Server)) (*Node, 
 		mount(h, n.api)
 	}
 	h.Start()
+	n.backups = rota.Start(h)
 	go func() {
 		n.served <- n.api.Serve()
 		close(n.served)
@@ -71,6 +74,7 @@ func (n *Node) Close() error {
 	n.addresses.Yield()
 	defer n.addresses.Close()
 	n.listeners.Close() // Devices take longer to move than work does, so they go first.
+	n.backups.Close()
 	err := n.Host.Close()
 	n.api.Close()
 	return errors.Join(err, <-n.served)

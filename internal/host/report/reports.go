@@ -128,6 +128,10 @@ func (names memberNames) summarize(link record.Link) (kind, summary string) {
 		return "release", "sources and effects may work"
 	case c.Revoke != nil:
 		return "revoke", *c.Revoke
+	case c.BackupSchedule != nil:
+		return "backups", describeBackupSchedule(c.BackupSchedule)
+	case c.BackupAttempt != nil:
+		return "backup", cmp.Or(c.BackupAttempt.File, "failed: "+c.BackupAttempt.Failure)
 	case c.Label != nil:
 		return "label", string(wire.MustJSON(c.Label))
 	case c.Settings != nil:

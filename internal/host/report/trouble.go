@@ -42,7 +42,7 @@ func troubles(s body.Status, links dials, program *body.Program) []protocol.Trou
 	if s.Disk != "" {
 		list = append(list, protocol.Trouble{Kind: protocol.BadDisk, Count: 1, Summary: "this host's disk: " + s.Disk})
 	}
-	list = append(list, slices.Concat(barred(s, links, false), lostRelays(s.View, s.Self.Member, links), addressTroubles(s))...)
+	list = append(list, slices.Concat(barred(s, links, false), lostRelays(s.View, s.Self.Member, links), addressTroubles(s), backupTroubles(s.View, time.Now()))...)
 	if names := Unconfirmed(s.View); len(names) > 0 {
 		list = append(list, protocol.Trouble{
 			Kind: protocol.UnconfirmedMember, Count: uint64(len(names)),

@@ -23,7 +23,7 @@ type event struct {
 }
 
 // routine records would crowd out those that say how the Body has changed shape.
-var routine = []string{"token", "revoke", "invite", "holders", "loss"}
+var routine = []string{"token", "revoke", "invite", "holders", "loss", "backup"}
 
 // timeline lists the latest events, newest first.
 func timeline(records []protocol.Record, v *view.View, program *body.Program) []event {

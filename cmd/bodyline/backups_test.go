@@ -1,0 +1,210 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/host/backup/archive"
+	"github.com/hearthnet/bodyline/internal/lab/seaweed"
+)
+
+func backupKey(t *testing.T) (file, recipient string) {
+	t.Helper()
+	file = filepath.Join(t.TempDir(), "key")
+	return file, strings.TrimSpace(succeed(t, "backup", "key", file))
+}
+
+func awaitBackups(t *testing.T, dir, what string, wanted func(protocol.Backups) bool) protocol.Backups {
+	t.Helper()
+	for deadline := time.Now().Add(patience); ; time.Sleep(50 * time.Millisecond) {
+		b := fetch[protocol.Backups](t, "backup", "status", "--dir", dir)
+		if wanted(b) {
+			return b
+		} else if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting for %s: %+v", what, b)
+		}
+	}
+}
+
+func hasBackupTrouble(s bodyline.Status) bool {
+	return slices.ContainsFunc(s.Troubles, func(t protocol.Trouble) bool { return t.Kind == protocol.NoBackup })
+}
+
+// withBucketKeys runs a command as an owner who has the keys of the test's bucket.
+func withBucketKeys(t *testing.T, args ...string) string {
+	t.Helper()
+	cmd := command(t, args...)
+	cmd.Env = append(cmd.Environ(), "AWS_ACCESS_KEY_ID="+seaweed.AccessKey, "AWS_SECRET_ACCESS_KEY="+seaweed.SecretKey)
+	out, err := cmd.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v: %v\n%s", args, err, out)
+	}
+	return string(out)
+}
+
+func TestScheduledBackupsOutliveAHostAndBringTheDevicesBack(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"folder", "bucket"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			to := t.TempDir()
+			if kind == "bucket" {
+				to = seaweed.Start(t) + "/my home"
+			}
+			hosts := brokerHosts(t, 3)
+			for _, h := range hosts {
+				if kind == "folder" {
+					succeed(t, "folder", "add", to, "--dir", h.dir)
+					continue
+				}
+				expect(t, 0, "", seaweed.AccessKey+"\n", "secret", "set", "backup-access-key", "--dir", h.dir)
+				expect(t, 0, "", seaweed.SecretKey+"\n", "secret", "set", "backup-secret-key", "--dir", h.dir)
+			}
+			backUpAndRestore(t, hosts, to)
+		})
+	}
+}
+
+func backUpAndRestore(t *testing.T, hosts []*brokerHost, to string) {
+	home := hosts[0].dir
+	succeed(t, "deploy", write(t, "pass.hcl", "input \"door\" { type = string }\noutput \"log\" { from = door }"), "--dir", home)
+	hook := fetch[protocol.Token](t, "token", "issue", "door", "--role", "hook", "--dir", home).Token
+	succeed(t, "token", "issue", "admin", "--role", "owner", "--dir", home)
+	expect(t, 0, "", "lamp's password", "mqtt", "user", "lamp", "--dir", home)
+	authority := succeed(t, "mqtt", "certificate", "--dir", home)
+	key, recipient := backupKey(t)
+
+	first := fetch[protocol.Backups](t, "backup", "schedule", to, "--recipient", recipient, "--every", "1s",
+		"--keep-recent", "2", "--keep-daily", "0", "--keep-weekly", "0", "--keep-monthly", "0", "--dir", home)
+	taker := slices.IndexFunc(hosts, func(h *brokerHost) bool { return h.name == first.Last.Member })
+	hosts[taker].kill()
+	hosts = slices.Delete(hosts, taker, taker+1)
+	home = hosts[0].dir
+	expect(t, 0, "", `"after the loss"`, "send", "door", "--dir", home)
+	for range 3 {
+		since := time.Now()
+		awaitBackups(t, home, "a survivor's backup", func(b protocol.Backups) bool { return b.Last.At.After(since) })
+	}
+	if metrics := succeed(t, "metrics", "--dir", home); !strings.Contains(metrics, "bodyline_backup_age_seconds{body=") {
+		t.Errorf("no age among the metrics:\n%s", metrics)
+	}
+	if history := succeed(t, "history", "--json", "--dir", home); !strings.Contains(history, recipient) || strings.Contains(history, seaweed.SecretKey) {
+		t.Errorf("the history should have the public key, and no secret:\n%s", history)
+	}
+	// The schedule's next backup may be there too, before it is thinned.
+	for deadline := time.Now().Add(patience); ; time.Sleep(50 * time.Millisecond) {
+		if listed := withBucketKeys(t, "backup", "list", to); strings.Count(listed, "\n") == 2 && !strings.Contains(listed, first.Last.File) {
+			break
+		} else if time.Now().After(deadline) {
+			t.Fatalf("two backups should be left, and not the first:\n%s", listed)
+		}
+	}
+	for _, h := range hosts {
+		h.kill()
+	}
+
+	for _, keep := range []bool{true, false} {
+		heir, webhooks := filepath.Join(t.TempDir(), "heir"), vacantAddr(t)
+		withBucketKeys(t, "recover", to, "--identity", key, fmt.Sprint("--keep-devices=", keep), "--dir", heir, "--listen", "127.0.0.1:0")
+		broker := decode[struct{ MQTT []string }](t, start(t, "run", "--dir", heir, "--json", "--tethered", "--mqtt", "127.0.0.1:0", "--webhooks", webhooks).line())[0].MQTT[0]
+		// The schedule is inherited, and the new host lacks the means for it.
+		await(t, heir, "the trouble of a backup", hasBackupTrouble)
+
+		response, err := http.Get("http://" + webhooks + "/v1/hook/door?text=restored&token=" + hook)
+		must(t, err)
+		response.Body.Close()
+		lamp := dialWire(t, broker, &packets.Connect{ClientID: "lamp", Username: "lamp", Password: []byte("lamp's password")})
+		connack, tokens := nextPacket[*packets.Connack](lamp), succeed(t, "token", "list", "--dir", heir)
+		for what, works := range map[string]bool{
+			"the webhook's token": response.StatusCode == http.StatusOK,
+			"the MQTT password":   connack.ReasonCode == 0,
+			"the authority":       succeed(t, "mqtt", "certificate", "--dir", heir) == authority,
+		} {
+			if works != keep {
+				t.Errorf("with --keep-devices=%v, %s works: %v", keep, what, works)
+			}
+		}
+		if strings.Contains(tokens, "admin") {
+			t.Errorf("an owner's token was kept:\n%s", tokens)
+		}
+		if keep {
+			values(t, heir, "log", `"after the loss"`, `"restored"`)
+			if code := lamp.publish("lamp/state", "ON", true); code >= 0x80 {
+				t.Errorf("the lamp's message got %#x", code)
+			}
+		}
+	}
+}
+
+func TestABackupStaysWithinWhatTheHostAllowsAndTellsWhy(t *testing.T) {
+	t.Parallel()
+	dir, _ := alone(t)
+	key, recipient := backupKey(t)
+	_, private, _ := strings.Cut(strings.TrimSpace(read(t, key)), "\n")
+	to := t.TempDir()
+	expect(t, 1, "exists", "", "backup", "key", key)
+	expect(t, 1, "no schedule", "", "backup", "now", "--dir", dir)
+	expect(t, 2, "private key", "", "backup", "schedule", to, "--recipient", private, "--dir", dir)
+	expect(t, 2, "without keys", "", "backup", "schedule", "http://me:secret@127.0.0.1/bucket", "--recipient", recipient, "--dir", dir)
+	expect(t, 1, "at least 1", "", "backup", "schedule", to, "--recipient", recipient, "--keep-recent", "0", "--dir", dir)
+
+	server, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer server.Close()
+	expect(t, 0, "", "id-of-the-key", "secret", "set", "backup-access-key", "--dir", dir)
+	expect(t, 0, "", "secret-of-the-key", "secret", "set", "backup-secret-key", "--dir", dir)
+	succeed(t, "deny", "network", "any", "--dir", dir)
+	for where, why := range map[string]string{"http://" + server.Addr().String() + "/bucket": "allow network", to: "offers no folder"} {
+		if r := attempt(t, "", "backup", "schedule", where, "--recipient", recipient, "--dir", dir); r.status != 1 || !strings.Contains(r.stdout, why) {
+			t.Errorf("a backup to %s gave %+v", where, r)
+		}
+		await(t, dir, "the trouble of a backup", hasBackupTrouble)
+	}
+
+	succeed(t, "folder", "add", to, "--dir", dir)
+	sendNumbers(t, dir, 1, 3)
+	file := fetch[protocol.Backups](t, "backup", "schedule", to, "--recipient", recipient, "--dir", dir).Last.File
+	await(t, dir, "no trouble", func(s bodyline.Status) bool { return !hasBackupTrouble(s) })
+	if again := fetch[protocol.Backups](t, "backup", "now", "--dir", dir).Last.File; again == file {
+		t.Errorf("no new backup after %s", file)
+	}
+	if off := fetch[protocol.Backups](t, "backup", "off", "--dir", dir); off.Schedule != nil || off.Due || off.Last == nil {
+		t.Errorf("after off: %+v", off)
+	}
+
+	heir := filepath.Join(t.TempDir(), "heir")
+	other, _ := backupKey(t)
+	expect(t, 1, "--identity", "", "recover", file, "--dir", heir)
+	expect(t, 1, "another key", "", "recover", file, "--identity", other, "--dir", heir)
+	if _, err := os.Stat(heir); err == nil {
+		t.Error("a failed recovery left a folder")
+	}
+	// One that was taken by hand, through a host that runs.
+	byHand := filepath.Join(t.TempDir(), "by hand")
+	succeed(t, "backup", byHand, "--recipient", recipient, "--dir", dir)
+	expect(t, 1, "--identity", "", "recover", byHand, "--dir", dir)
+	succeed(t, "recover", byHand, "--identity", key, "--dir", dir)
+
+	if _, err := exec.LookPath("age"); err != nil {
+		t.Skip("the rest needs age, which is not installed")
+	}
+	plain := filepath.Join(t.TempDir(), "plain")
+	script(t, "age", "--decrypt", "--identity", key, "--output", plain, file)
+	if _, err := archive.Open(context.Background(), plain, archive.Keys{}); err != nil || bytes.Contains([]byte(read(t, file)), []byte("bodyline backup")) {
+		t.Errorf("age gave no backup, or there was nothing to decrypt: %v", err)
+	}
+}

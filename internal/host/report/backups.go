@@ -1,0 +1,54 @@
+package report
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/view"
+)
+
+// Backups describes a Body's scheduled backups.
+func Backups(v *view.View, now time.Time) *protocol.Backups {
+	b := &v.Backups
+	describe := func(a view.BackupAttempt) protocol.BackupAttempt {
+		described := protocol.BackupAttempt{Round: a.Round, Member: "a former member", At: time.Unix(0, a.At).UTC(), File: a.File, Bytes: a.Bytes, Failure: a.Failure}
+		if member := v.Member(a.Member); member != nil {
+			described.Member = member.Name
+		}
+		return described
+	}
+	report := &protocol.Backups{Round: b.Round, Due: b.Due(now), Held: v.Held}
+	if s := b.Schedule; s.Every > 0 {
+		report.Schedule = &protocol.BackupSchedule{To: s.To, Recipients: s.Recipients, Every: s.Every.String(), Keep: &s.Keep}
+	}
+	if b.Last.File != "" {
+		report.Last = new(describe(b.Last))
+	}
+	if report.Last != nil || report.Schedule != nil {
+		report.AgeSeconds = b.Age(now).Seconds()
+	}
+	for _, failure := range b.Failures {
+		report.Failures = append(report.Failures, describe(failure))
+	}
+	if report.Due {
+		_, report.Stuck = v.BackupTakers()
+	}
+	return report
+}
+
+func backupTroubles(v *view.View, now time.Time) []protocol.Trouble {
+	summary := v.BackupTrouble(now)
+	if summary == "" {
+		return nil
+	}
+	return []protocol.Trouble{{Kind: protocol.NoBackup, Count: 1, Summary: summary, Advice: "mend what `bodyline backup status` shows, and run `bodyline backup now`"}}
+}
+
+func describeBackupSchedule(s *view.BackupSchedule) string {
+	if s.Every == 0 {
+		return "off"
+	}
+	return fmt.Sprintf("every %v to %s, for %s", s.Every, s.To, strings.Join(s.Recipients, ", "))
+}
