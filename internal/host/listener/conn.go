@@ -3,6 +3,7 @@ package listener
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -11,9 +12,12 @@ import (
 	"time"
 
 	"github.com/mochi-mqtt/server/v2/packets"
+	"golang.org/x/sys/unix"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/host/loop"
+	"github.com/hearthnet/bodyline/internal/host/nonblock"
 )
 
 const (
@@ -25,7 +29,7 @@ const (
 	maxUnanswered = 4096
 )
 
-// conn is one client's connection. One goroutine reads it, and another writes it.
+// conn is one client's connection. It is read and written on the host's loop, which so wakes no other thread for a message.
 type conn struct {
 	// socket is the TCP connection, which has the deadlines. MQTT's bytes go through in and out, which may add TLS and WebSocket.
 	socket net.Conn
@@ -33,6 +37,8 @@ type conn struct {
 	out    io.Writer
 	// foreign is set if the client is a browser's page from outside the home.
 	foreign bool
+	// framed is set for a WebSocket, which stays off the loop because its library waits on locks of its own.
+	framed bool
 
 	// These come from the CONNECT. assigned is the client id, if the client left that to the broker.
 	version  byte
@@ -51,6 +57,8 @@ type conn struct {
 	unanswered chan struct{}
 	// yielding is set once the client has a later connection. It is when this one is no longer read.
 	yielding atomic.Pointer[time.Time]
+	// parting is set once writes have a deadline.
+	parting atomic.Bool
 	// channel is set once the broker has been sent its CONNECT.
 	channel atomic.Pointer[channel]
 }
@@ -65,34 +73,51 @@ type timely struct {
 	*conn
 }
 
+// Read moves the deadline only once that has passed, so that a packet costs no timer.
 func (c timely) Read(p []byte) (n int, err error) {
-	// After a pause of this host the deadline has passed, although the client's packets are waiting.
-	for _, patience := range [...]time.Duration{c.silence, secondLook} {
-		if c.silence > 0 {
-			_ = c.socket.SetReadDeadline(time.Now().Add(patience))
-		}
+	for due, looked := time.Now().Add(c.silence), false; ; {
 		if until := c.yielding.Load(); until != nil {
 			return c.readLastWords(p, *until)
 		}
 		if n, err = c.socket.Read(p); !errors.Is(err, os.ErrDeadlineExceeded) {
 			return n, err
 		}
+		left := time.Until(due)
+		if left <= 0 && looked {
+			return n, packets.ErrKeepAliveTimeout
+		}
+		// After a pause of this host the deadline has passed, although the client's packets are waiting.
+		looked = left <= 0
+		c.expect(max(left, secondLook))
 	}
-	return n, packets.ErrKeepAliveTimeout
+}
+
+// expect gives the client so long for its next packet, if it has a keep-alive.
+func (c *conn) expect(patience time.Duration) {
+	if c.silence > 0 {
+		_ = c.socket.SetReadDeadline(time.Now().Add(patience))
+	}
 }
 
 // part bounds the wait for the last writes, so that a client that reads nothing cannot keep its connection.
-func (c *conn) part() { _ = c.socket.SetWriteDeadline(time.Now().Add(partingPatience)) }
+func (c *conn) part() {
+	c.parting.Store(true)
+	_ = c.socket.SetWriteDeadline(time.Now().Add(partingPatience))
+}
+
+// control makes a system call on the socket, which may be closed already.
+func (c *conn) control(call func(fd int) error) {
+	nonblock.CorkOf(c.socket).Control(func(fd int) { _ = call(fd) })
+}
 
 // hangUp ends the connection once the client has had time to read the last packets. Closing a socket that has
 // unread input would reset it, and could destroy them.
 func (c *conn) hangUp() {
 	time.AfterFunc(partingPatience, func() { c.socket.Close() })
-	for _, layer := range [...]io.Writer{c.out, c.socket} {
-		if half, ok := layer.(interface{ CloseWrite() error }); ok {
-			_ = half.CloseWrite() // It may be closed already.
-		}
+	if secure, ok := c.out.(*tls.Conn); ok {
+		_ = secure.CloseWrite() // It may be closed already.
 	}
+	c.control(func(fd int) error { return unix.Shutdown(fd, unix.SHUT_WR) })
 }
 
 // run serves an admitted client until its connection ends. It reports true if the broker must be asked again.
@@ -117,24 +142,32 @@ func (c *conn) run(h *hub, hello *brokerlink.Hello) (again bool) {
 		return true
 	}
 	defer context.AfterFunc(h.ctx, func() { c.socket.Close() })()
+	c.converse(ch, first)
+	return false
+}
 
-	ctx, end := context.WithCancelCause(h.ctx)
-	written := make(chan struct{})
-	go func() {
-		defer close(written)
-		err := c.write(ctx, ch, first)
-		// After a failed write, the client's last packets may still be there to read.
-		if end(err); errors.Is(err, errEnded) {
-			c.hangUp()
+// converse serves a connection that the broker has answered.
+func (c *conn) converse(ch *channel, first []brokerlink.Order) {
+	ctx, end := context.WithCancel(ch.hub.ctx)
+	defer end()
+	var out *outlet
+	var farewell brokerlink.Farewell
+	var err error
+	read := func(task *loop.Task) {
+		// The move to the loop has dropped the socket's deadlines, and would have waited for a write.
+		if c.expect(c.silence); c.parting.Load() {
+			c.part()
 		}
-	}()
-	farewell, err := c.read(ctx, ch.send)
-	if errors.Is(err, packets.ErrPacketTooLarge) {
-		farewell.TooLarge = true
+		out = newOutlet(c, ch, first, end)
+		farewell, err = c.read(ctx, task, ch.senderFor(task))
 	}
+	if c.framed {
+		read(nil)
+	} else {
+		ch.hub.loop.Serve(c.socket, read)
+	}
+	farewell.TooLarge = errors.Is(err, packets.ErrPacketTooLarge)
 	_ = ch.send(brokerlink.Close, 0, wire.MustJSON(farewell)) // If the hub has ended, the broker forgets it whole.
 	c.part()
-	end(err)
-	<-written
-	return false
+	out.finish(err)
 }

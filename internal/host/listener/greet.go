@@ -71,7 +71,7 @@ func (l *Listener) layer(c *conn, door hostdir.Door) (err error) {
 		if stream, err = c.upgrade(stream); err != nil {
 			return err
 		}
-		c.out = stream
+		c.out, c.framed = stream, true
 	}
 	c.in = bufio.NewReaderSize(stream, 2<<10)
 	return nil

@@ -13,6 +13,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/loop"
 )
 
 // The events that are not yet saved may weigh so much, for one connection and for all. Past that, sockets are not read.
@@ -22,6 +23,7 @@ const connCredit, hubCredit = 64 << 10, 2 * maxPacketBytes
 // hub joins connections to one brokerlink.Link. It ends with its member, or when the broker has forgotten it, and they end with it.
 type hub struct {
 	run    *host.MemberRun
+	loop   *loop.Loop
 	parent context.Context
 	ctx    context.Context
 	end    context.CancelFunc
@@ -37,8 +39,8 @@ type hub struct {
 	events []byte
 }
 
-func newHub(parent context.Context, run *host.MemberRun) *hub {
-	h := &hub{run: run, parent: parent, credit: semaphore.NewWeighted(hubCredit), channels: map[uint64]*channel{}}
+func newHub(parent context.Context, run *host.MemberRun, on *loop.Loop) *hub {
+	h := &hub{run: run, loop: on, parent: parent, credit: semaphore.NewWeighted(hubCredit), channels: map[uint64]*channel{}}
 	h.ctx, h.end = context.WithCancel(parent)
 	run.Do(func(m *body.Member) { h.link = m.LinkToBroker(h) })
 	go func() {
@@ -56,7 +58,8 @@ type channel struct {
 	hub    *hub
 	number uint64
 	credit *semaphore.Weighted
-	// stirred tells the connection's writer that there may be something to send.
+	// writer is woken when there may be something to send. Until that is set, under the hub's lock, stirred is told instead.
+	writer  *loop.Job
 	stirred chan struct{}
 	// part is called when the broker ends the connection, since its writer may be blocked.
 	part func()
@@ -91,10 +94,6 @@ func cost(e brokerlink.Event, whole int64) int64 {
 // send passes an event to the broker, once there is credit for it. It fails only if the hub has ended.
 func (ch *channel) send(kind brokerlink.EventKind, packet uint16, content []byte) error {
 	h, e := ch.hub, brokerlink.Event{Kind: kind, Conn: ch.number, Packet: packet, Body: content}
-	if kind == brokerlink.Ping && ch.isSettled() { // Keep-alives must not cost a commit each.
-		h.Obey(brokerlink.Order{Kind: brokerlink.PingResp, Conn: ch.number})
-		return nil
-	}
 	if kind == brokerlink.Publish {
 		ch.awaitResume()
 	}
@@ -105,6 +104,50 @@ func (ch *channel) send(kind brokerlink.EventKind, packet uint16, content []byte
 	if err := h.credit.Acquire(h.ctx, cost(e, hubCredit)); err != nil {
 		return err
 	}
+	h.queue(e)
+	return nil
+}
+
+// tryCredit takes an event's credit, if that needs no wait.
+func (ch *channel) tryCredit(e brokerlink.Event) bool {
+	if !ch.credit.TryAcquire(cost(e, connCredit)) {
+		return false
+	}
+	has := ch.hub.credit.TryAcquire(cost(e, hubCredit))
+	if !has {
+		ch.credit.Release(cost(e, connCredit))
+	}
+	return has
+}
+
+// trySend reports whether it could do send's work without waiting.
+func (ch *channel) trySend(kind brokerlink.EventKind, packet uint16, content []byte) bool {
+	h, e := ch.hub, brokerlink.Event{Kind: kind, Conn: ch.number, Packet: packet, Body: content}
+	switch {
+	case kind == brokerlink.Ping && ch.isSettled(): // Keep-alives must not cost a commit each.
+		h.Obey(brokerlink.Order{Kind: brokerlink.PingResp, Conn: ch.number})
+	case kind == brokerlink.Publish && ch.rest.Load() != nil, h.parent.Err() != nil, h.ctx.Err() != nil, !ch.tryCredit(e):
+		return false
+	default:
+		h.queue(e)
+	}
+	return true
+}
+
+// senderFor returns a send that waits apart from the loop, when it must.
+func (ch *channel) senderFor(task *loop.Task) sender {
+	return func(kind brokerlink.EventKind, packet uint16, content []byte) error {
+		if ch.trySend(kind, packet, content) {
+			return nil
+		}
+		var err error
+		task.Aside(func() { err = ch.send(kind, packet, content) })
+		return err
+	}
+}
+
+// queue takes an event that has its credit.
+func (h *hub) queue(e brokerlink.Event) {
 	h.mu.Lock()
 	first := h.events == nil
 	if first {
@@ -115,7 +158,6 @@ func (ch *channel) send(kind brokerlink.EventKind, packet uint16, content []byte
 	if first {
 		h.run.Do(h.flush)
 	}
-	return nil
 }
 
 func (ch *channel) awaitResume() {
@@ -152,19 +194,31 @@ func (h *hub) flush(*body.Member) {
 	wire.GiveBack(events)
 }
 
-// takeOrders returns those that wait, and reuses the list that it returned before.
-func (ch *channel) takeOrders(spent []brokerlink.Order) []brokerlink.Order {
-	clear(spent)
+// takeOrders appends those that wait.
+func (ch *channel) takeOrders(to []brokerlink.Order) []brokerlink.Order {
 	ch.hub.mu.Lock()
 	defer ch.hub.mu.Unlock()
-	orders := ch.orders
-	if ch.orders = spent[:0]; cap(spent) > 64 { // a burst should leave nothing behind
-		ch.orders = nil
+	if len(to) == 0 {
+		to, ch.orders = ch.orders, to
+	} else {
+		to, ch.orders = append(to, ch.orders...), nil
 	}
-	return orders
+	return to
+}
+
+// passTo has a job woken for the orders, from now on.
+func (ch *channel) passTo(writer *loop.Job) {
+	ch.hub.mu.Lock()
+	defer ch.hub.mu.Unlock()
+	ch.writer = writer
+	ch.stir()
 }
 
 func (ch *channel) stir() {
+	if ch.writer != nil {
+		ch.writer.Wake()
+		return
+	}
 	select {
 	case ch.stirred <- struct{}{}:
 	default:

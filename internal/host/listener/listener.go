@@ -15,6 +15,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/host/lobby"
+	"github.com/hearthnet/bodyline/internal/host/nonblock"
 )
 
 // retryPause spaces the attempts at something that has failed for now.
@@ -55,14 +56,16 @@ func (l *Listener) accept(socket net.Listener, door hostdir.Door) {
 			case err != nil: // such as a want of descriptors
 				time.Sleep(retryPause)
 			default:
-				l.strangers.Enter(conn)
-				l.running.Go(func() { l.serve(conn, door) })
+				tcp, _ := nonblock.Wrap(conn.(*net.TCPConn)) // It fails only for a nil connection.
+				cork := &nonblock.Cork{Conn: tcp}
+				l.strangers.Enter(cork)
+				l.running.Go(func() { l.serve(cork, door) })
 			}
 		}
 	})
 }
 
-func (l *Listener) serve(socket net.Conn, door hostdir.Door) {
+func (l *Listener) serve(socket *nonblock.Cork, door hostdir.Door) {
 	defer l.guests.Leave(socket)
 	defer socket.Close()
 	defer context.AfterFunc(l.ctx, func() { socket.Close() })()
@@ -103,7 +106,7 @@ func (l *Listener) currentHub() (*hub, error) {
 		if err = errors.Join(err, l.ctx.Err()); err != nil {
 			return nil, err
 		}
-		l.hub = newHub(l.ctx, run)
+		l.hub = newHub(l.ctx, run, l.body.Loop())
 		go l.endAtRemoval(l.hub)
 	}
 	return l.hub, nil

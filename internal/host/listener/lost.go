@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -39,10 +41,10 @@ func (n *census) enter(c *conn) {
 	}
 }
 
-func (c *conn) linger(seconds int) {
-	if tcp, ok := c.socket.(*net.TCPConn); ok {
-		_ = tcp.SetLinger(seconds) // It may be closed already.
-	}
+// linger is as SetLinger of a net.TCPConn.
+func (c *conn) linger(seconds int32) {
+	option := unix.Linger{Onoff: min(seconds+1, 1), Linger: max(seconds, 0)}
+	c.control(func(fd int) error { return unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &option) })
 }
 
 func (n *census) leave(c *conn) {
@@ -86,15 +88,12 @@ func (c *conn) lose() {
 		return
 	}
 	h, e := ch.hub, brokerlink.Event{Kind: brokerlink.Close, Conn: ch.number, Body: wire.MustJSON(brokerlink.Farewell{Lost: true})}
-	if h.link != nil && ch.credit.TryAcquire(cost(e, connCredit)) {
-		if h.credit.TryAcquire(cost(e, hubCredit)) {
-			h.mu.Lock()
-			h.link.Send(e.Append(h.events))
-			h.events = h.events[:0]
-			h.mu.Unlock()
-			return
-		}
-		ch.credit.Release(cost(e, connCredit))
+	if h.link != nil && ch.tryCredit(e) {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.link.Send(e.Append(h.events))
+		h.events = h.events[:0]
+		return
 	}
 	go ch.send(e.Kind, 0, e.Body) //nolint:errcheck // It waits its turn behind a flood. If the hub ends, the broker forgets it whole.
 }

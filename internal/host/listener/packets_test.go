@@ -35,7 +35,7 @@ func converse(input string) (c *conn, messages [][]byte, farewell brokerlink.Far
 	}
 	noWriter, cancel := context.WithCancel(context.Background())
 	cancel()
-	farewell, err = c.read(noWriter, func(kind brokerlink.EventKind, _ uint16, content []byte) error {
+	farewell, err = c.read(noWriter, nil, func(kind brokerlink.EventKind, _ uint16, content []byte) error {
 		if kind == brokerlink.Publish {
 			messages = append(messages, content)
 		}

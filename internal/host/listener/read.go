@@ -8,6 +8,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/host/loop"
 	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
 )
 
@@ -18,7 +19,7 @@ const maxAliases = 16
 type sender func(kind brokerlink.EventKind, packet uint16, content []byte) error
 
 // read turns a client's packets into events, until the connection ends.
-func (c *conn) read(ctx context.Context, send sender) (brokerlink.Farewell, error) {
+func (c *conn) read(ctx context.Context, task *loop.Task, send sender) (brokerlink.Farewell, error) {
 	var pk packets.Packet
 	for {
 		err := readPacket(c.in, c.version, maxPacketBytes, &pk)
@@ -26,10 +27,7 @@ func (c *conn) read(ctx context.Context, send sender) (brokerlink.Farewell, erro
 			return c.farewell(&pk)
 		}
 		if err == nil && asksForReply(&pk) {
-			select {
-			case c.unanswered <- struct{}{}:
-			case <-ctx.Done(): // The writer has failed, so little is left to read.
-			}
+			c.oweReply(ctx, task)
 		}
 		if err == nil {
 			err = c.take(&pk, send)
@@ -37,6 +35,20 @@ func (c *conn) read(ctx context.Context, send sender) (brokerlink.Farewell, erro
 		if err != nil {
 			return brokerlink.Farewell{}, err
 		}
+	}
+}
+
+// oweReply waits while the client has too many replies to take.
+func (c *conn) oweReply(ctx context.Context, task *loop.Task) {
+	select {
+	case c.unanswered <- struct{}{}:
+	default:
+		task.Aside(func() {
+			select {
+			case c.unanswered <- struct{}{}:
+			case <-ctx.Done(): // The writer has failed, so little is left to read.
+			}
+		})
 	}
 }
 

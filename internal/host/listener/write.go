@@ -2,10 +2,8 @@ package listener
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"math"
-	"net"
 
 	"github.com/mochi-mqtt/server/v2/packets"
 
@@ -21,25 +19,6 @@ const sharedPayloadBytes = 16 << 10
 
 // maxHeadBytes is more than a PUBLISH adds to its message, other than for subscription identifiers.
 const maxHeadBytes = 32
-
-// write turns orders into packets, starting with those given, until ctx ends. If the cause of that is a packets.Code, it tells the client.
-func (c *conn) write(ctx context.Context, ch *channel, orders []brokerlink.Order) error {
-	w := writer{conn: c, send: ch.send}
-	for {
-		if err := w.obeyAll(orders); err != nil {
-			return err
-		}
-		select {
-		case <-ch.stirred:
-		case <-ctx.Done():
-			if code, ok := errors.AsType[packets.Code](context.Cause(ctx)); ok {
-				return w.obeyAll([]brokerlink.Order{{Kind: brokerlink.Disconnect, Codes: []byte{code.Code}}})
-			}
-			return errEnded
-		}
-		orders = ch.takeOrders(orders)
-	}
-}
 
 // writer gathers the packets that are ready into one write.
 type writer struct {
@@ -66,14 +45,12 @@ func (w *writer) obeyAll(orders []brokerlink.Order) (err error) {
 
 // flush writes what has gathered, and then a payload.
 func (w *writer) flush(payload []byte) (err error) {
-	if w.out.Len() > 0 {
-		parts := net.Buffers{w.out.Bytes(), payload}
-		if len(payload) == 0 { // WebSocket would make a message of it.
-			parts = parts[:1]
+	for _, part := range [...][]byte{w.out.Bytes(), payload} {
+		if len(part) > 0 && err == nil { // WebSocket would make a message of an empty one.
+			_, err = w.conn.out.Write(part)
 		}
-		_, err = parts.WriteTo(w.conn.out)
-		w.out.Reset()
 	}
+	w.out.Reset()
 	return err
 }
 

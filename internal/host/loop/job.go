@@ -25,6 +25,9 @@ type Job struct {
 // ready have run, so that what they all have for one socket can share a write.
 func (l *Loop) NewJob(run, flush func()) *Job { return &Job{loop: l, run: run, flush: flush} }
 
+// NewLateJob makes one that runs after the other jobs of a pass, and their flushes.
+func (l *Loop) NewLateJob(run func()) *Job { return &Job{loop: l, run: run, stage: last} }
+
 // Wake has the job run again. From another job, that wakes no thread.
 func (j *Job) Wake() {
 	j.loop.mu.Lock()
