@@ -197,10 +197,10 @@ func (b *Broker) newID() uint64 {
 // handle takes one event. Only a session's present connection speaks for it, which fences every earlier one.
 func (b *Broker) handle(l *listener, e brokerlink.Event) {
 	b.store.effort += brokerlink.Weight(len(e.Body))
-	if e.Kind == brokerlink.Complete || e.Kind == brokerlink.Written {
-		b.linger()
-	} else {
+	if e.IsAwaited() {
 		b.hurry()
+	} else {
+		b.linger()
 	}
 	s := l.sessions[e.Conn]
 	switch {

@@ -2,6 +2,8 @@ package broker
 
 import "time"
 
+import "github.com/hearthnet/bodyline/internal/core/brokerlink"
+
 // The limits that docs/broker.md states.
 const (
 	maxSessions = 20_000
@@ -9,7 +11,7 @@ const (
 	maxSessionRouteBytes = 8 << 20
 	maxRouteBytes        = 64 << 20
 	// A session may have so many deliveries unacknowledged, and they may weigh as much as its queue, or else leastFlightBytes.
-	maxInFlight      = 1024
+	maxInFlight      = brokerlink.MaxInFlight
 	leastFlightBytes = 1 << 20
 	// The broker may fill 1/brokerShare of the Body's limit, and one session's queue 1/queueShare.
 	brokerShare = 2

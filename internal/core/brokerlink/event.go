@@ -35,6 +35,9 @@ type Event struct {
 	Body   []byte
 }
 
+// IsAwaited reports whether a client waits for the event to be saved. Any other may share a later one's commit.
+func (e Event) IsAwaited() bool { return e.Kind != Complete && e.Kind != Written }
+
 // Append encodes the event.
 func (e Event) Append(dst []byte) []byte {
 	return wire.AppendBytes(wire.AppendUints(dst, uint64(e.Kind), e.Conn, uint64(e.Packet)), e.Body)
@@ -50,6 +53,9 @@ const Forever = math.MaxUint32
 
 // MaxUnreleased is the broker's Receive Maximum. It enforces that only at QoS 2, where each message leaves something to remember.
 const MaxUnreleased = 1024
+
+// MaxInFlight is how many deliveries a client may leave unacknowledged, unless it asks for fewer.
+const MaxInFlight = 1024
 
 // Hello is what the broker needs of a CONNECT. Times are in seconds.
 type Hello struct {

@@ -2,6 +2,7 @@ package listener
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -124,6 +125,7 @@ func (c *conn) hangUp() {
 func (c *conn) run(h *hub, hello *brokerlink.Hello) (again bool) {
 	ch := h.open(c.part, c.yield)
 	defer ch.close()
+	ch.quota = int(min(cmp.Or(hello.ReceiveMaximum, brokerlink.MaxInFlight), brokerlink.MaxInFlight))
 	if ch.send(brokerlink.Connect, 0, wire.MustJSON(hello)) != nil {
 		return true
 	}

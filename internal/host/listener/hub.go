@@ -11,7 +11,6 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
-	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/loop"
 )
@@ -35,13 +34,13 @@ type hub struct {
 	mu       sync.Mutex
 	channels map[uint64]*channel
 	lastConn uint64
-	// events wait for the loop, in a borrowed buffer.
-	events []byte
+	waves
 }
 
 func newHub(parent context.Context, run *host.MemberRun, on *loop.Loop) *hub {
 	h := &hub{run: run, loop: on, parent: parent, credit: semaphore.NewWeighted(hubCredit), channels: map[uint64]*channel{}}
 	h.ctx, h.end = context.WithCancel(parent)
+	h.waves = waves{timer: on.NewJob(h.release, nil)}
 	run.Do(func(m *body.Member) { h.link = m.LinkToBroker(h) })
 	go func() {
 		defer h.end()
@@ -67,6 +66,9 @@ type channel struct {
 	yield func()
 	// orders are guarded by the hub's lock. The broker's window bounds the deliveries among them.
 	orders []brokerlink.Order
+	// A client may leave quota deliveries unacknowledged. It has put acks of its acknowledgements in the wave that is numbered ackWave.
+	quota, acks int
+	ackWave     uint64
 	// rest, while the broker holds the client's messages back, is closed when it no longer does.
 	rest atomic.Pointer[chan struct{}]
 }
@@ -104,7 +106,7 @@ func (ch *channel) send(kind brokerlink.EventKind, packet uint16, content []byte
 	if err := h.credit.Acquire(h.ctx, cost(e, hubCredit)); err != nil {
 		return err
 	}
-	h.queue(e)
+	ch.queue(e)
 	return nil
 }
 
@@ -129,7 +131,7 @@ func (ch *channel) trySend(kind brokerlink.EventKind, packet uint16, content []b
 	case kind == brokerlink.Publish && ch.rest.Load() != nil, h.parent.Err() != nil, h.ctx.Err() != nil, !ch.tryCredit(e):
 		return false
 	default:
-		h.queue(e)
+		ch.queue(e)
 	}
 	return true
 }
@@ -143,20 +145,6 @@ func (ch *channel) senderFor(task *loop.Task) sender {
 		var err error
 		task.Aside(func() { err = ch.send(kind, packet, content) })
 		return err
-	}
-}
-
-// queue takes an event that has its credit.
-func (h *hub) queue(e brokerlink.Event) {
-	h.mu.Lock()
-	first := h.events == nil
-	if first {
-		h.events = wire.Borrow()
-	}
-	h.events = e.Append(h.events)
-	h.mu.Unlock()
-	if first {
-		h.run.Do(h.flush)
 	}
 }
 
@@ -183,15 +171,6 @@ func (ch *channel) isSettled() bool {
 	}
 	ch.credit.Release(connCredit)
 	return true
-}
-
-func (h *hub) flush(*body.Member) {
-	h.mu.Lock()
-	events := h.events
-	h.events = nil
-	h.mu.Unlock()
-	h.link.Send(events)
-	wire.GiveBack(events)
 }
 
 // takeOrders appends those that wait.
@@ -257,6 +236,7 @@ func (h *hub) Saved(e brokerlink.Event) {
 	h.credit.Release(cost(e, hubCredit))
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	h.answered(e)
 	if ch := h.channels[e.Conn]; ch != nil {
 		ch.credit.Release(cost(e, connCredit))
 	}

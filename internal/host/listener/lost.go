@@ -89,10 +89,8 @@ func (c *conn) lose() {
 	}
 	h, e := ch.hub, brokerlink.Event{Kind: brokerlink.Close, Conn: ch.number, Body: wire.MustJSON(brokerlink.Farewell{Lost: true})}
 	if h.link != nil && ch.tryCredit(e) {
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		h.link.Send(e.Append(h.events))
-		h.events = h.events[:0]
+		ch.queue(e)
+		h.flush(nil)
 		return
 	}
 	go ch.send(e.Kind, 0, e.Body) //nolint:errcheck // It waits its turn behind a flood. If the hub ends, the broker forgets it whole.
