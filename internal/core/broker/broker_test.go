@@ -103,7 +103,7 @@ func TestRetainedMessagesComeAPageAtATimeAndNeverAfterANewerOne(t *testing.T) {
 	}
 	source.publish(message{Topic: "states", Retain: true}, "another")
 	reader := r.client(hello{Client: "reader"}, filter{Text: "state/#", QoS: 1})
-	if len(reader.orders) > maxInFlight+2 {
+	if len(reader.orders) > brokerlink.MaxInFlight+2 {
 		t.Fatalf("a reader that has acknowledged nothing was sent %d packets", len(reader.orders))
 	}
 	source.publish(message{Topic: "state/4997"}, "passing")
@@ -240,7 +240,7 @@ func TestAFullBodyStillRetainsALittleAndPassesOnTheRest(t *testing.T) {
 func TestPacketIdentifiersGoRound(t *testing.T) {
 	r := newRig(t)
 	c := r.client(hello{Client: "echo"}, filter{Text: "n", QoS: 1})
-	want := make([]string, packetIDs+2*maxInFlight)
+	want := make([]string, packetIDs+2*brokerlink.MaxInFlight)
 	for n := range want {
 		c.publish(message{Topic: "n", QoS: 1}, fmt.Sprint(n))
 		want[n] = fmt.Sprintf("n=%d q1", n)

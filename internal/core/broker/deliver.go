@@ -19,7 +19,9 @@ func (b *Broker) canWrite(s *session) bool {
 	return s.inReach() && s.unwritten < brokerlink.WindowBytes && s.listener.largeBytes < batchLargeBytes
 }
 
-func (s *session) hasQuota() bool { return s.outstanding < int(cmp.Or(s.ReceiveMaximum, maxInFlight)) }
+func (s *session) hasQuota() bool {
+	return s.outstanding < int(cmp.Or(s.ReceiveMaximum, brokerlink.MaxInFlight))
+}
 
 // hasRoom reports whether a new delivery may go out.
 func (b *Broker) hasRoom(s *session, qos byte) bool {

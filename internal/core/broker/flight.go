@@ -3,6 +3,8 @@ package broker
 import (
 	"math"
 	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 )
 
 // stage says how far an item in flight has come.
@@ -74,7 +76,7 @@ func (s *session) popFlight() {
 }
 
 func (b *Broker) flightIsFull(s *session) bool {
-	return len(s.stages) >= maxInFlight || s.flight.weight >= leastFlightBytes && s.flight.weight >= b.limit()/queueShare
+	return len(s.stages) >= brokerlink.MaxInFlight || s.flight.weight >= leastFlightBytes && s.flight.weight >= b.limit()/queueShare
 }
 
 // unclog makes room in a flight that is full of items which are done, behind a few that the client has left unanswered.

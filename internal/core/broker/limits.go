@@ -2,16 +2,13 @@ package broker
 
 import "time"
 
-import "github.com/hearthnet/bodyline/internal/core/brokerlink"
-
 // The limits that docs/broker.md states.
 const (
 	maxSessions = 20_000
 	// The subscriptions of one session, and of all, may take so much memory. See routeBytes.
 	maxSessionRouteBytes = 8 << 20
 	maxRouteBytes        = 64 << 20
-	// A session may have so many deliveries unacknowledged, and they may weigh as much as its queue, or else leastFlightBytes.
-	maxInFlight      = brokerlink.MaxInFlight
+	// A session's unacknowledged deliveries may weigh as much as its queue, or else leastFlightBytes.
 	leastFlightBytes = 1 << 20
 	// The broker may fill 1/brokerShare of the Body's limit, and one session's queue 1/queueShare.
 	brokerShare = 2
@@ -56,7 +53,7 @@ const (
 	// A step gives inputs no more once it has given them stepFedBytes.
 	stepFedBytes = 4 << 20
 	// Acknowledgements wait for another event's commit for lingerTime, or until there are lingerEvents.
-	lingerTime   = 50 * time.Millisecond
+	lingerTime   = 500 * time.Millisecond
 	lingerEvents = 256
 	// settleTime is how long the news that QoS 0 deliveries have gone out waits for another commit.
 	settleTime = 250 * time.Millisecond

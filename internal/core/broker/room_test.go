@@ -77,7 +77,7 @@ func TestADeliveryThatIsNeverAcknowledgedStopsNoOthers(t *testing.T) {
 	r.settle()
 	late := c.orders[len(c.orders)-1]
 	c.orders = nil
-	want := make([]string, packetIDs+2*maxInFlight)
+	want := make([]string, packetIDs+2*brokerlink.MaxInFlight)
 	for n := range want {
 		c.publish(message{Topic: "n", QoS: 1}, fmt.Sprint(n))
 		want[n] = fmt.Sprintf("n=%d q1", n)

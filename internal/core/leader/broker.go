@@ -2,8 +2,6 @@ package leader
 
 import (
 	"math"
-	"os"
-	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/broker"
 	"github.com/hearthnet/bodyline/internal/core/graph"
@@ -44,14 +42,8 @@ func (l *Leader) pollBroker() {
 		m.WakeAt(m.Now + timing.RideTime) // The room may come later in this round, when nothing else would ask for another.
 		return
 	}
-	if expG > 0 && l.entry.size == 0 && len(l.waiters) > 0 && !m.Due(l.entryBegan+expG) {
-		return
-	}
 	l.stepBroker()
 }
-
-var expE, _ = time.ParseDuration(os.Getenv("E"))
-var expG, _ = time.ParseDuration(os.Getenv("G"))
 
 // forgetSessions saves the end of some sessions ahead of the command that asks for it, so that its answer covers that too.
 func (l *Leader) forgetSessions(command *record.Command) {

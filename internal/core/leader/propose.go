@@ -138,9 +138,6 @@ func (l *Leader) ProposeIfRipe() {
 	if l.proposePacked(); l.entry.size == 0 {
 		return
 	}
-	if expE > 0 && l.broker != nil && l.unsavedBytes > l.entry.size && !l.member.Due(l.entryBegan+expE) {
-		return
-	}
 	overdue := l.member.Now >= l.ripeAt()
 	if overdue && l.flowing {
 		for _, link := range l.servers {

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -13,12 +12,10 @@ import (
 	"time"
 
 	"github.com/mochi-mqtt/server/v2/packets"
-	"golang.org/x/sys/unix"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host/loop"
-	"github.com/hearthnet/bodyline/internal/host/nonblock"
 )
 
 const (
@@ -106,26 +103,22 @@ func (c *conn) part() {
 	_ = c.socket.SetWriteDeadline(time.Now().Add(partingPatience))
 }
 
-// control makes a system call on the socket, which may be closed already.
-func (c *conn) control(call func(fd int) error) {
-	nonblock.CorkOf(c.socket).Control(func(fd int) { _ = call(fd) })
-}
-
 // hangUp ends the connection once the client has had time to read the last packets. Closing a socket that has
 // unread input would reset it, and could destroy them.
 func (c *conn) hangUp() {
 	time.AfterFunc(partingPatience, func() { c.socket.Close() })
-	if secure, ok := c.out.(*tls.Conn); ok {
-		_ = secure.CloseWrite() // It may be closed already.
+	for _, layer := range [...]io.Writer{c.out, c.socket} {
+		if half, ok := layer.(interface{ CloseWrite() error }); ok {
+			_ = half.CloseWrite() // It may be closed already.
+		}
 	}
-	c.control(func(fd int) error { return unix.Shutdown(fd, unix.SHUT_WR) })
 }
 
 // run serves an admitted client until its connection ends. It reports true if the broker must be asked again.
 func (c *conn) run(h *hub, hello *brokerlink.Hello) (again bool) {
 	ch := h.open(c.part, c.yield)
 	defer ch.close()
-	ch.quota = int(min(cmp.Or(hello.ReceiveMaximum, brokerlink.MaxInFlight), brokerlink.MaxInFlight))
+	ch.acks.quota = int(min(cmp.Or(hello.ReceiveMaximum, brokerlink.MaxInFlight), brokerlink.MaxInFlight))
 	if ch.send(brokerlink.Connect, 0, wire.MustJSON(hello)) != nil {
 		return true
 	}

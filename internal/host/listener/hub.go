@@ -66,9 +66,7 @@ type channel struct {
 	yield func()
 	// orders are guarded by the hub's lock. The broker's window bounds the deliveries among them.
 	orders []brokerlink.Order
-	// A client may leave quota deliveries unacknowledged. It has put acks of its acknowledgements in the wave that is numbered ackWave.
-	quota, acks int
-	ackWave     uint64
+	acks   acks
 	// rest, while the broker holds the client's messages back, is closed when it no longer does.
 	rest atomic.Pointer[chan struct{}]
 }
@@ -236,7 +234,7 @@ func (h *hub) Saved(e brokerlink.Event) {
 	h.credit.Release(cost(e, hubCredit))
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.answered(e)
+	h.saved(e)
 	if ch := h.channels[e.Conn]; ch != nil {
 		ch.credit.Release(cost(e, connCredit))
 	}

@@ -49,23 +49,21 @@ func (l *Listener) accept(socket net.Listener, door hostdir.Door) {
 	context.AfterFunc(l.ctx, func() { socket.Close() })
 	l.running.Go(func() {
 		for {
-			conn, err := socket.Accept()
+			conn, err := nonblock.Listener{Listener: socket}.Accept()
 			switch {
 			case errors.Is(err, net.ErrClosed):
 				return
 			case err != nil: // such as a want of descriptors
 				time.Sleep(retryPause)
 			default:
-				tcp, _ := nonblock.Wrap(conn.(*net.TCPConn)) // It fails only for a nil connection.
-				cork := &nonblock.Cork{Conn: tcp}
-				l.strangers.Enter(cork)
-				l.running.Go(func() { l.serve(cork, door) })
+				l.strangers.Enter(conn)
+				l.running.Go(func() { l.serve(conn, door) })
 			}
 		}
 	})
 }
 
-func (l *Listener) serve(socket *nonblock.Cork, door hostdir.Door) {
+func (l *Listener) serve(socket net.Conn, door hostdir.Door) {
 	defer l.guests.Leave(socket)
 	defer socket.Close()
 	defer context.AfterFunc(l.ctx, func() { socket.Close() })()

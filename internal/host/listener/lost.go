@@ -6,10 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/host/nonblock"
 )
 
 // A host that gives up the Body's address can no longer reach the devices that had dialled it, and its sockets would never show that.
@@ -41,10 +40,8 @@ func (n *census) enter(c *conn) {
 	}
 }
 
-// linger is as SetLinger of a net.TCPConn.
-func (c *conn) linger(seconds int32) {
-	option := unix.Linger{Onoff: min(seconds+1, 1), Linger: max(seconds, 0)}
-	c.control(func(fd int) error { return unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &option) })
+func (c *conn) linger(seconds int) {
+	_ = nonblock.CorkOf(c.socket).SetLinger(seconds) // It may be closed already.
 }
 
 func (n *census) leave(c *conn) {

@@ -1,7 +1,6 @@
 package listener
 
 import (
-	"os"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
@@ -10,87 +9,99 @@ import (
 	"github.com/hearthnet/bodyline/internal/host/loop"
 )
 
-var (
-	ackHold, _  = time.ParseDuration(os.Getenv("A"))
-	gridGap, _ = time.ParseDuration(os.Getenv("P"))
-	waveHold, _ = time.ParseDuration(os.Getenv("H"))
+// Most of what a wave costs is the same however many events it has. See journal/device-path.md.
+const (
+	// ackHold is how long a client's acknowledgement waits for a wave to join.
+	ackHold = 50 * time.Millisecond
+	// A hub is crowded if crowdEvents have come within crowdTime, each while another was unanswered.
+	crowdEvents, crowdTime = 40, 50 * time.Millisecond
+	// Its waves then leave every waveGap, unless one has so many events or bytes that it is worth its cost.
+	waveGap               = 2 * time.Millisecond
+	waveEvents, waveBytes = 16, 16 << 10
 )
 
-// waves gathers a hub's events, since most of what a wave costs is the same however many it has. The hub's lock guards it.
+// waves decides when a hub's events go to the broker. The hub's lock guards it.
 type waves struct {
-	// events are the next wave's, in a borrowed buffer. So many of them are awaited, and so many of earlier waves.
+	// events are the next wave's, in a borrowed buffer. Clients await so many of them, and so many of earlier waves.
 	events            []byte
 	awaited, underway int
 	// sent counts the waves.
 	sent uint64
-	// timer releases the wave after hold, unless that is 0. It has been released if posted is set.
+	// timer posts the wave at due, unless that is zero.
 	timer  *loop.Job
-	hold   time.Duration
+	due    time.Time
 	posted bool
 
-	countedSince time.Time
-	count        int
-	busy         bool
+	crowded       bool
+	overlaps      int
+	overlapsSince time.Time
+}
+
+// acks counts a connection's acknowledgements in the wave that follows so many others. The broker
+// sends a client nothing more once it has left quota deliveries unacknowledged.
+type acks struct {
+	quota, count int
+	wave         uint64
+}
+
+// add takes an event, and returns how long it may wait for others.
+func (w *waves) add(e brokerlink.Event, from *acks, now time.Time) time.Duration {
+	if w.events == nil {
+		w.events = wire.Borrow()
+	}
+	if w.events = e.Append(w.events); e.Kind == brokerlink.Complete {
+		if from.wave != w.sent {
+			from.wave, from.count = w.sent, 0
+		}
+		if from.count++; from.count <= from.quota/8 {
+			return ackHold
+		}
+	}
+	if !e.IsAwaited() {
+		return 0
+	}
+	if span := now.Sub(w.overlapsSince); span >= crowdTime {
+		w.crowded, w.overlaps, w.overlapsSince = w.overlaps/crowdEvents >= int(span/crowdTime), 0, now
+	}
+	if w.awaited++; w.awaited+w.underway > 1 {
+		w.overlaps++
+	}
+	if !w.crowded || w.awaited >= waveEvents || len(w.events) >= waveBytes {
+		return 0
+	}
+	// On a grid of the calendar clock, the leader gets all hosts' waves together.
+	return waveGap - time.Duration(now.UnixNano())%waveGap
+}
+
+// cut returns the events of a wave that leaves now.
+func (w *waves) cut() (events []byte) {
+	events, w.events, w.posted, w.sent = w.events, nil, false, w.sent+1
+	w.awaited, w.underway = 0, w.underway+w.awaited
+	return events
+}
+
+func (w *waves) saved(e brokerlink.Event) {
+	if e.IsAwaited() {
+		w.underway--
+	}
 }
 
 // queue takes an event that has its credit.
 func (ch *channel) queue(e brokerlink.Event) {
-	h := ch.hub
+	h, now := ch.hub, time.Now()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.events == nil {
-		h.events = wire.Borrow()
-	}
-	if h.events = e.Append(h.events); e.IsAwaited() {
-		h.awaited++
-	}
-	switch hold := ch.holdFor(e); {
+	switch hold := h.add(e, &ch.acks, now); {
 	case h.posted:
 	case hold == 0:
 		h.post()
-	case h.hold == 0 || h.hold == ackHold && hold < h.hold:
-		h.hold = hold
+	case h.due.IsZero() || hold < h.due.Sub(now)-waveGap:
+		h.due = now.Add(hold)
 		h.timer.WakeAfter(hold)
 	}
 }
 
-// holdFor says how long an event may wait for others.
-func (ch *channel) holdFor(e brokerlink.Event) time.Duration {
-	h := ch.hub
-	if e.Kind == brokerlink.Complete {
-		if ch.ackWave != h.sent {
-			ch.ackWave, ch.acks = h.sent, 0
-		}
-		// The broker sends nothing more once the client's quota is used up.
-		if ch.acks++; ch.acks <= ch.quota/8 && ackHold > 0 {
-			return ackHold
-		}
-	}
-	if gridGap > 0 {
-		now := time.Now()
-		if span := now.Sub(h.countedSince); span >= 50*time.Millisecond {
-			h.busy, h.count, h.countedSince = time.Duration(h.count)*time.Millisecond >= span, 0, now
-		}
-		if h.count++; h.busy && h.awaited < 16 && e.IsAwaited() && len(h.events) < 16<<10 {
-			return gridGap - time.Duration(now.UnixNano())%gridGap
-		}
-		return 0
-	}
-	if h.underway > 0 {
-		return waveHold
-	}
-	return 0
-}
-
-// answered follows an event that is saved.
-func (h *hub) answered(e brokerlink.Event) {
-	if e.IsAwaited() {
-		if h.underway--; h.underway == 0 && h.hold == waveHold && h.hold != 0 {
-			h.post()
-		}
-	}
-}
-
+// release posts a wave whose time has come.
 func (h *hub) release() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -98,8 +109,8 @@ func (h *hub) release() {
 }
 
 func (h *hub) post() {
-	if h.hold != 0 {
-		h.hold = 0
+	if !h.due.IsZero() {
+		h.due = time.Time{}
 		h.timer.StopTimer()
 	}
 	if !h.posted && h.events != nil {
@@ -111,9 +122,7 @@ func (h *hub) post() {
 // flush runs on the member's loop.
 func (h *hub) flush(*body.Member) {
 	h.mu.Lock()
-	events := h.events
-	h.events, h.posted, h.sent = nil, false, h.sent+1
-	h.awaited, h.underway = 0, h.underway+h.awaited
+	events := h.cut()
 	h.mu.Unlock()
 	if events != nil {
 		h.link.Send(events)

@@ -94,3 +94,24 @@ func (c *Conn) TryWrite(p []byte) (int, error) {
 
 // Control calls f with the descriptor, unless the connection is closed.
 func (c *Conn) Control(f func(fd int)) { c.control(func(fd uintptr) { f(int(fd)) }) }
+
+// CloseWrite is as that of a net.TCPConn, and so is SetLinger.
+func (c *Conn) CloseWrite() error {
+	return c.call(func(fd int) error { return syscall.Shutdown(fd, syscall.SHUT_WR) })
+}
+
+func (c *Conn) SetLinger(seconds int) error {
+	var option syscall.Linger
+	if seconds >= 0 {
+		option = syscall.Linger{Onoff: 1, Linger: int32(seconds)}
+	}
+	return c.call(func(fd int) error {
+		return syscall.SetsockoptLinger(fd, syscall.SOL_SOCKET, syscall.SO_LINGER, &option)
+	})
+}
+
+func (c *Conn) call(f func(fd int) error) error {
+	err := net.ErrClosed
+	c.Control(func(fd int) { err = f(fd) })
+	return err
+}
