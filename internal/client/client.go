@@ -74,6 +74,8 @@ type Client struct {
 	body    string
 	members []protocol.Contact
 	link    *link
+	// funnelled is set once it carries a Funnel, whose callers send nothing more until they are answered.
+	funnelled bool
 	// standby may be nil.
 	standby *standby
 	// bulkAt is when a large value last crossed it.

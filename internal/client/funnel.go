@@ -18,6 +18,9 @@ type Funnel struct {
 
 // OpenFunnel opens one on an input. That takes a majority.
 func OpenFunnel(ctx context.Context, c *Client, input string) (f *Funnel, err error) {
+	c.mu.Lock()
+	c.funnelled = true
+	c.mu.Unlock()
 	f = &Funnel{}
 	f.sender, err = c.Sender(ctx, input, SenderOptions{OnOutcome: func(o Outcome) {
 		f.mu.Lock()

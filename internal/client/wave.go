@@ -116,6 +116,7 @@ func (l *link) wrote() {
 }
 
 // A wave of floodBytes is worth its cost. A longer gap than floodGap would then only stall the flood's credit, and small values beside it.
+// It would also idle the callers of a Funnel, whom a busy host would so hold to a few dozen values a second each.
 const floodBytes, floodGap = 64 << 10, time.Millisecond
 
 // gather moves everything that is due to l.wave. It needs Client.mu.
@@ -142,7 +143,7 @@ func (l *link) gather() {
 		at := time.Now()
 		if now := at.Sub(c.origin); l.wave.Len() >= floodBytes {
 			l.floodUntil, gap = now+timing.QueueTime, floodGap
-		} else if now < l.floodUntil {
+		} else if now < l.floodUntil || c.funnelled {
 			gap = floodGap
 		}
 		l.restUntil = at.Sub(c.origin) + gap - time.Duration(at.UnixNano())%gap

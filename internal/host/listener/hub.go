@@ -19,6 +19,9 @@ import (
 // A flood from one client therefore puts little in the way of another's message.
 const connCredit, hubCredit = 64 << 10, 2 * maxPacketBytes
 
+// eventCredit is the most that one event takes of its connection's. Large ones go one at a time, but do not wait for acknowledgements that linger.
+const eventCredit = connCredit * 9 / 16
+
 // hub joins connections to one brokerlink.Link. It ends with its member, or when the broker has forgotten it, and they end with it.
 type hub struct {
 	run    *host.MemberRun
@@ -86,9 +89,9 @@ func (ch *channel) close() {
 	delete(ch.hub.channels, ch.number)
 }
 
-// cost is an event's share of some credit. One that is larger than the whole takes the whole.
-func cost(e brokerlink.Event, whole int64) int64 {
-	return min(int64(brokerlink.Weight(len(e.Body))), whole)
+// cost is an event's share of some credit.
+func cost(e brokerlink.Event, most int64) int64 {
+	return min(int64(brokerlink.Weight(len(e.Body))), most)
 }
 
 // send passes an event to the broker, once there is credit for it. It fails only if the hub has ended.
@@ -98,7 +101,7 @@ func (ch *channel) send(kind brokerlink.EventKind, packet uint16, content []byte
 		ch.awaitResume()
 	}
 	// Sockets close as soon as the listener does, which may be before h.ctx has ended. The broker must not take that for their clients' doing.
-	if err := cmp.Or(h.parent.Err(), ch.credit.Acquire(h.ctx, cost(e, connCredit))); err != nil {
+	if err := cmp.Or(h.parent.Err(), ch.credit.Acquire(h.ctx, cost(e, eventCredit))); err != nil {
 		return err
 	}
 	if err := h.credit.Acquire(h.ctx, cost(e, hubCredit)); err != nil {
@@ -110,12 +113,12 @@ func (ch *channel) send(kind brokerlink.EventKind, packet uint16, content []byte
 
 // tryCredit takes an event's credit, if that needs no wait.
 func (ch *channel) tryCredit(e brokerlink.Event) bool {
-	if !ch.credit.TryAcquire(cost(e, connCredit)) {
+	if !ch.credit.TryAcquire(cost(e, eventCredit)) {
 		return false
 	}
 	has := ch.hub.credit.TryAcquire(cost(e, hubCredit))
 	if !has {
-		ch.credit.Release(cost(e, connCredit))
+		ch.credit.Release(cost(e, eventCredit))
 	}
 	return has
 }
@@ -236,7 +239,7 @@ func (h *hub) Saved(e brokerlink.Event) {
 	defer h.mu.Unlock()
 	h.saved(e)
 	if ch := h.channels[e.Conn]; ch != nil {
-		ch.credit.Release(cost(e, connCredit))
+		ch.credit.Release(cost(e, eventCredit))
 	}
 }
 
