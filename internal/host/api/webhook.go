@@ -20,7 +20,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/host/access"
-	"github.com/hearthnet/bodyline/internal/host/nonblock"
 	"github.com/hearthnet/bodyline/internal/host/stream"
 	"github.com/hearthnet/bodyline/internal/lang/payload"
 	"github.com/hearthnet/bodyline/internal/lang/value"
@@ -35,7 +34,7 @@ func (s *Server) ServeWebhooks(listener net.Listener) {
 	mux.HandleFunc(hookPattern, s.hook)
 	plain := s.serverOf(mux)
 	context.AfterFunc(s.open, func() { shutDown(plain) })
-	go func() { _ = plain.Serve(nonblock.Listener{Listener: listener}) }() // It ends only by Close.
+	go func() { _ = plain.Serve(listener) }() // It ends only by Close.
 }
 
 // hook takes its token from the query if need be. Addresses end up in logs and cross networks
