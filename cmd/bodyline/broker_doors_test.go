@@ -170,8 +170,13 @@ func TestARememberedDoorStaysWithItsBodyAndWaitsForItsPort(t *testing.T) {
 	squatter.Close()
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
 		if conn, err := net.Dial("tcp", addr); err == nil {
-			conn.Close()
-			break
+			// Another test's child may keep the squatter's socket open until its exec, so only an answer shows the host.
+			_, _ = conn.Write([]byte("\x10\x0d\x00\x04MQTT\x04\x02\x00\x00\x00\x01a"))
+			must(t, conn.SetReadDeadline(deadline))
+			n, _ := conn.Read(make([]byte, 1))
+			if conn.Close(); n > 0 {
+				break
+			}
 		}
 	}
 	connectWire(t, addr, &packets.Connect{}) // which the other Body would refuse

@@ -38,6 +38,8 @@ func TestADeviceThatVanishesWithItsHostGetsItsWillOnce(t *testing.T) {
 
 	lost.signal(syscall.SIGSTOP)
 	defer lost.signal(syscall.SIGCONT)
+	_, err := syscall.Wait4(lost.cmd.Process.Pid, nil, syscall.WUNTRACED, nil) // Until one thread has taken the signal, the others serve on.
+	must(t, err)
 	back := device(other, "moved")
 	back.publish("state/moved", "online", false)
 	watcher.expect("state/moved", "online")
