@@ -265,7 +265,7 @@ func (p *Primer) rehearse(s *scratch, c int) error {
 		return nil
 	case !part.New && described.Merges():
 		return p.merge(s, c)
-	case described.Plain && (part.New || described.State == "" && len(described.From) == 1):
+	case described.Plain && part.New || described.Derives():
 		return p.relay(s, c)
 	}
 	return nil
@@ -342,9 +342,9 @@ func (p *Primer) relay(s *scratch, c int) error {
 		every[input] = Prime{Input: input, Acts: true}
 	}
 	remembered, acts := p.sort(s.Context, c, every)
-	if described.State == "" && len(described.From) == 1 && len(acts) == 0 {
+	if described.Derives() && !slices.ContainsFunc(acts, func(d delivery) bool { return d.input == 0 }) {
 		if got := p.read(s.Context, c, 0); got.is == component.Remembered {
-			remembered, s.coming = got.deliver(nil, 0), got.coming
+			remembered, s.coming = got.deliver(remembered, 0), got.coming
 		}
 	}
 	s.is = component.Remembered

@@ -56,18 +56,24 @@ func TestAClockThatIsDeployedWithBadVariablesStartsOnceTheyAreMended(t *testing.
 	}
 }
 
-const hotGate = `input "in" { type = int }; variable "degrees" { start = 27 }; variable "limit" { start = 30 };
-	map "hot" {; from = degrees; to = value > %s;}; gate "vent" {; from = in; by = hot;}; output "out" { from = vent }`
-
-func TestAGateFollowsAnEditOfABlockThatReadsVariables(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "out has , not 2") {
-		return
+func TestPresentValuesPassABlockThatReadsVariables(t *testing.T) {
+	for source, acts := range map[string]string{`variable "degrees" { start = 0 }`: "true", `input "degrees" { type = int }`: ""} {
+		t.Run(strings.Fields(source)[0], func(t *testing.T) {
+			house := func(limit string) string {
+				return source + `; input "in" { type = int }; variable "limit" { start = 30 }; variable "slack" { start = 9 };
+					map "hot" {; from = degrees; to = value > ` + limit + `;}; gate "vent" {; from = in; by = hot;}; output "out" { from = vent };`
+			}
+			o := newOwner(t, house("limit"))
+			o.tell("degrees", "27")
+			for i, limit := range []string{"limit", "limit - 5", "limit + slack", "limit - slack"} {
+				o.put(house(limit))
+				o.tell("in", fmt.Sprint(i))
+			}
+			o.shows("out", "1 3")
+			o.put(house("limit - slack") + `output "new" { from = hot }`)
+			o.shows("new", acts)
+		})
 	}
-	o := newOwner(t, fmt.Sprintf(hotGate, "limit"))
-	o.tell("in", "1")
-	o.put(fmt.Sprintf(hotGate, "limit - 5"))
-	o.tell("in", "2")
-	o.shows("out", "2")
 }
 
 func TestValuesThatWaitForABlockStayWhenItBeginsToReadAVariable(t *testing.T) {

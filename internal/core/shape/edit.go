@@ -101,7 +101,12 @@ func (c *Component) Merges() bool { return len(c.From) > 1 && c.Plain && c.State
 
 // Relays reports whether the component's present value follows from that of its one source.
 func (c *Component) Relays() bool {
-	return len(c.From) == 1 && (c.Passes || c.Plain && c.State == "")
+	return len(c.From) == 1 && c.Passes || c.Derives()
+}
+
+// Derives reports whether running the component on present values gives its own. It has one source, and no state but copies of variables.
+func (c *Component) Derives() bool {
+	return c.Plain && (len(c.From) == 1 && c.State == "" || c.Copies && c.Slot(1) != "")
 }
 
 // Compares reports whether the component judges the values of one input by the latest of another, as a gate or a combine does.
