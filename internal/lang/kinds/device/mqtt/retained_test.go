@@ -28,8 +28,9 @@ func saveUntilReplay(s *rig.Run) *rig.Run {
 		next := s.Next()
 		s.Keep(next)
 		// With live subscriptions, a replay is what a guest has fetched, which has no duplicate flag.
+		// Otherwise that flag marks an earlier replay, whose acknowledgement a move has cut off. It comes ahead of the queue.
 		_, live := s.State["flagged"]
-		if m := device.Messages.Decode(next.Value); *m.Retained && (!live || m.Duplicate == nil) {
+		if m := device.Messages.Decode(next.Value); *m.Retained && (m.Duplicate == nil || !live && !*m.Duplicate) {
 			return s
 		}
 	}
