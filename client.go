@@ -25,6 +25,9 @@ type (
 	// Client is a way into one Body. Its senders and receivers share one connection.
 	Client = client.Client
 
+	// Page chooses a part of a component's state.
+	Page = client.Page
+
 	// Sender feeds one input. Its values are saved in order, and none twice.
 	Sender = client.Sender
 	// SenderOptions configure a Sender.

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,11 +16,16 @@ import (
 )
 
 func (a *app) show() *cobra.Command {
-	return &cobra.Command{
+	var all bool
+	var after string
+	cmd := &cobra.Command{
 		Use: "show [COMPONENT [KEY]]", Short: "Show present values, and when timers are due", Args: takes(0, 2),
-		Long: "Alone, it lists every component that has a value or a timer. Of one component it also shows the\nstate, and the first 100 keys and timers.",
+		Long: "Alone, it lists every component that has a value or a timer. Of one component it also shows the\nstate, and the first 100 keys and timers. Of one key it shows the state, however large.",
 		RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) error {
-			values, err := c.Values(ctx, args...)
+			if len(args) != 1 && (all || after != "") {
+				return usagef("--all and --after take a component, and no key")
+			}
+			values, err := valuesToShow(ctx, c, args, all, after)
 			if err != nil {
 				return err
 			}
@@ -32,6 +38,40 @@ func (a *app) show() *cobra.Command {
 			})
 		}),
 	}
+	cmd.Flags().BoolVar(&all, "all", false, "show every key, and state of any size")
+	cmd.Flags().StringVar(&after, "after", "", "show the keys that follow this `KEY`")
+	return cmd
+}
+
+func valuesToShow(ctx context.Context, c *client.Client, args []string, all bool, after string) (*protocol.Values, error) {
+	if len(args) == 0 {
+		return c.Values(ctx)
+	}
+	page := client.Page{Whole: all || len(args) == 2}
+	if after != "" {
+		page.After = &after
+	}
+	if all {
+		page.Limit = protocol.MaxPageKeys
+	}
+	values, err := c.State(ctx, page, args...)
+	if err != nil || !all {
+		return values, err
+	}
+	for s := &values.Components[0]; s.MoreKeys; {
+		page.After = new(s.LastKey)
+		next, err := c.State(ctx, page, args...)
+		if err != nil {
+			return nil, err
+		}
+		more := next.Components[0]
+		if s.Keys == nil {
+			s.Keys = map[string]json.RawMessage{}
+		}
+		maps.Copy(s.Keys, more.Keys)
+		s.MoreKeys, s.LastKey = more.MoreKeys, more.LastKey
+	}
+	return values, nil
 }
 
 func showOverview(p *page, components []protocol.Standing, now time.Time) {
@@ -86,7 +126,7 @@ func showStanding(p *page, s protocol.Standing, now time.Time) {
 		p.line("key %q\t%s", key, s.Keys[key])
 	}
 	if s.MoreKeys {
-		p.line("…\tthere are more keys; name one to see it")
+		p.line("…\tthere are more keys; see them with --all, or --after %s", shellWord(s.LastKey))
 	}
 	for _, timer := range s.Timers {
 		p.line("timer %s\t%s", timer.Key, due(timer, now))

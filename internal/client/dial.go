@@ -114,10 +114,11 @@ type abrupt struct{ *tls.Conn }
 
 func (a abrupt) Close() error { return a.NetConn().Close() }
 
-// newRequest addresses a request to the Body, with the credential.
+// newRequest addresses a request to the Body, with the credential. The path may have a query.
 func (c *Client) newRequest(method, path string, content io.Reader) (*http.Request, error) {
+	path, query, _ := strings.Cut(path, "?")
 	c.mu.Lock()
-	address := "https://bodyline" + path + "?" + url.Values{"body": {c.body}}.Encode()
+	address := strings.TrimSuffix("https://bodyline"+path+"?"+url.Values{"body": {c.body}}.Encode()+"&"+query, "&")
 	c.mu.Unlock()
 	request, err := http.NewRequest(method, address, content)
 	if err == nil && c.options.Token != "" {

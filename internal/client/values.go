@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"net/http"
+	"net/url"
+	"strconv"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
@@ -10,6 +12,27 @@ import (
 // Values reports present values and timers: of every component, of one with its keys, or of one key of one.
 func (c *Client) Values(ctx context.Context, componentAndKey ...string) (*protocol.Values, error) {
 	return fetch[protocol.Values](ctx, c, http.MethodGet, pathOf("/v1/values", componentAndKey...), nil)
+}
+
+// Page chooses a part of a component's state. The zero value gives the first 100 keys, without large values.
+type Page struct {
+	// After is the LastKey of the page before.
+	After *string
+	Limit int
+	// Whole gives values of any size. The page may then end before Limit.
+	Whole bool
+}
+
+// State is Values for one page of a component's keys, or for one key.
+func (c *Client) State(ctx context.Context, page Page, componentAndKey ...string) (*protocol.Values, error) {
+	query := url.Values{"whole": {strconv.FormatBool(page.Whole)}}
+	if page.After != nil {
+		query.Set("after", *page.After)
+	}
+	if page.Limit != 0 {
+		query.Set("limit", strconv.Itoa(page.Limit))
+	}
+	return fetch[protocol.Values](ctx, c, http.MethodGet, pathOf("/v1/values", componentAndKey...)+"?"+query.Encode(), nil)
 }
 
 // Why reports on a component and on all that lead to it.

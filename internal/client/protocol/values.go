@@ -28,6 +28,8 @@ type Standing struct {
 	State    json.RawMessage            `json:"state,omitempty"`
 	Keys     map[string]json.RawMessage `json:"keys,omitempty"`
 	MoreKeys bool                       `json:"more_keys,omitempty"`
+	// LastKey comes with MoreKeys. The next page is that of the keys after it.
+	LastKey string `json:"last_key,omitempty"`
 	// Timers lists up to 100 of its timers, the soonest first.
 	Timers []Timer `json:"timers,omitempty"`
 	Flow   Flow    `json:"traffic"`
@@ -40,3 +42,6 @@ type Timer struct {
 	Key string    `json:"key,omitempty"`
 	Due time.Time `json:"due"`
 }
+
+// MaxPageKeys is the most keys of a component that one request may ask for.
+const MaxPageKeys = 10_000

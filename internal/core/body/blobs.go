@@ -38,6 +38,9 @@ func (m *Member) pollBlobs() {
 	m.local.Unpack.Poll()
 }
 
+// FetchBlob brings a blob into memory. The caller looks at the result, and cancels it, on the Member's loop.
+func (m *Member) FetchBlob(id blob.ID) *blob.Fetch { return m.local.Blobs.Fetch(id) }
+
 // blobOwner is the Member as its blobs see it.
 type blobOwner struct{ owner }
 

@@ -1,13 +1,17 @@
 package ledger
 
 import (
+	"cmp"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 const (
-	// A Glance has at most glancePairs keys and timers, and no state larger than glanceStateBytes.
+	// Unless its Look says otherwise, a Glance has at most glancePairs keys and timers, and no state larger than glanceStateBytes.
 	glancePairs      = 100
 	glanceStateBytes = 16 << 10
 	// glanceBytes bounds the state in one answer.
@@ -20,6 +24,11 @@ type Look struct {
 	// Otherwise each component gives only the state that has no key.
 	Component string  `json:"component,omitempty"`
 	Key       *string `json:"key,omitempty"`
+	// A list of keys starts with the first that follows After, and has at most Limit, unless that is zero.
+	After *string `json:"after,omitempty"`
+	Limit int     `json:"limit,omitempty"`
+	// Whole leaves out no state for its size. A list then ends early, but has at least one key.
+	Whole bool `json:"whole,omitempty"`
 }
 
 // Glance is where one component stands, in its stored forms.
@@ -80,8 +89,7 @@ func (l *Ledger) glance(c int, look Look, room *int) (g Glance) {
 	switch {
 	case account.Bytes == 0:
 	case look.Component != "" && look.Key == nil:
-		g.State = l.first(l.stateFolder(c, false), glancePairs+1)
-		g.State, g.More = g.State[:min(len(g.State), glancePairs)], len(g.State) > glancePairs
+		g.State, g.More = l.listState(c, look)
 	default:
 		var key []byte
 		if look.Key != nil {
@@ -92,7 +100,7 @@ func (l *Ledger) glance(c int, look Look, room *int) (g Glance) {
 		}
 	}
 	for i, pair := range g.State {
-		if len(pair.Value) > min(glanceStateBytes, *room) {
+		if !look.Whole && len(pair.Value) > min(glanceStateBytes, *room) {
 			g.State[i].Value = nil
 		}
 		*room -= len(g.State[i].Value)
@@ -108,6 +116,31 @@ func (l *Ledger) glance(c int, look Look, room *int) (g Glance) {
 		}
 	}
 	return g
+}
+
+// listState returns a page of a component's state, and whether more follows.
+func (l *Ledger) listState(c int, look Look) (pairs []Pair, more bool) {
+	var from []byte
+	if look.After != nil {
+		from = append([]byte(*look.After), 0)
+	}
+	limit := cmp.Or(look.Limit, glancePairs)
+	pairs, more = l.page(l.stateFolder(c, false), from, limit+1, glanceBytes)
+	if more && len(pairs) <= limit { // It ended for its size, perhaps with the last key.
+		next, _ := l.page(l.stateFolder(c, false), append(slices.Clone(pairs[len(pairs)-1].Key), 0), 1, 1)
+		more = len(next) > 0
+	}
+	size := 0
+	for i, pair := range pairs {
+		if i == limit || look.Whole && size >= glanceBytes {
+			return pairs[:i], true
+		}
+		if ref, large := blob.Read(pair.Value); large {
+			size += ref.Bytes()
+		}
+		size += len(pair.Value)
+	}
+	return pairs, more
 }
 
 // Traffic counts what has passed through one component.

@@ -25,18 +25,39 @@ func inTurn(report Handler) Handler {
 	}
 }
 
+// readPage reads which keys a request asks for, and whether it wants large values too.
+func readPage(r *Request, look *ledger.Look) error {
+	if query := r.URL.Query(); query.Has("after") {
+		look.After = new(query.Get("after"))
+	}
+	limit, err := r.number("limit")
+	switch {
+	case err != nil:
+		return err
+	case limit != nil && (*limit == 0 || *limit > protocol.MaxPageKeys):
+		return protocol.Errorf(body.Rejected, "limit is from 1 to %d", protocol.MaxPageKeys)
+	case limit != nil:
+		look.Limit = int(*limit)
+	}
+	look.Whole, err = flag(r, "whole")
+	return err
+}
+
 func (s *Server) routeValues() {
 	look := func(r *Request) (any, error) {
 		look := ledger.Look{Component: r.PathValue("component")}
 		if key := r.PathValue("key"); key != "" {
 			look.Key = &key
 		}
+		if err := readPage(r, &look); err != nil {
+			return nil, err
+		}
 		values, _, err := report.Values(r.Context(), r.Body, look)
 		return values, err
 	}
-	for _, path := range []string{"", "/{component}", "/{component}/{key...}"} {
-		s.Handle("GET /v1/values"+path, protocol.Watch, inTurn(look))
-	}
+	s.Handle("GET /v1/values", protocol.Watch, inTurn(look))
+	s.Handle("GET /v1/values/{component}", protocol.Watch, inTurn(look), "after", "limit", "whole")
+	s.Handle("GET /v1/values/{component}/{key...}", protocol.Watch, inTurn(look), "whole")
 	s.Handle("GET /v1/why/{component}", protocol.Watch, inTurn(func(r *Request) (any, error) {
 		return report.Why(r.Context(), r.Body, r.PathValue("component"))
 	}))

@@ -38,6 +38,9 @@ func standingOf(program *body.Program, c int, glance ledger.Glance, clock view.C
 	if spec.Notices { // Its state is its record of the session.
 		glance.State, s.MoreKeys = nil, false
 	}
+	if s.MoreKeys {
+		s.LastKey = string(glance.State[len(glance.State)-1].Key)
+	}
 	// A variable stands at a value from when that is saved, even if its host has yet to take it.
 	set := spec.Edge == shape.Input && glance.Untaken
 	if set && instance.Present != nil && s.Value == nil {

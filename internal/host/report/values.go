@@ -53,6 +53,11 @@ func valuesOf(ctx context.Context, b *host.Body, look ledger.Look, goal string) 
 	for c := range program.Components {
 		spec := &program.Components[c]
 		if glance, looked := answer.Glances[spec.Name]; looked && ways.components[c] {
+			if look.Whole {
+				if glance.State, err = wholeStates(ctx, b, glance.State); err != nil {
+					return nil, answer, err
+				}
+			}
 			standing := standingOf(program, c, glance, status.View.Clock)
 			standing.Flow = WithoutNotices(spec, protocol.Flow(answer.Traffic[spec.Name]))
 			standing.Remark = remarkOn(standing, spec)

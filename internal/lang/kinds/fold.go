@@ -73,6 +73,9 @@ func buildFold(b component.Builder) component.Processor {
 	if when == nil {
 		presentEmitted(b, in.Type, state.Type)
 	}
+	if forget := optionalExpr(b, "forget", component.BoolType, in, state, previous); forget != nil {
+		return byKey(b, in.Type, forgetfulFold{a, when, result, forget}.take)
+	}
 	key := b.Key(in)
 	return newRoutine(func(c *expr.Coder, v vm.Place) {
 		before, found := c.Load(c.Eval(key, v), state.Type)
@@ -87,12 +90,48 @@ func buildFold(b component.Builder) component.Processor {
 	})
 }
 
+// forgetfulFold is a fold with forget. It is no routine, since the machine cannot remove a key.
+type forgetfulFold struct {
+	accumulator
+	when, result, forget *component.Expr
+}
+
+func (f forgetfulFold) take(ctx component.Context, key string, v component.Value) error {
+	state, previous, err := f.advance(ctx, key, v)
+	wanted := component.Bool(true)
+	if err == nil && f.when != nil {
+		wanted, err = ctx.Evaluator().Eval(f.when, v, state, previous)
+	}
+	if err == nil && wanted.Bool() {
+		err = emit(ctx, f.result, v, state, previous)
+	}
+	if err == nil {
+		_, err = forgetIf(ctx, f.forget, key, v, state, previous)
+	}
+	return err
+}
+
+// forgetIf removes a key's state if the condition, which may be nil, holds.
+func forgetIf(ctx component.Context, condition *component.Expr, key string, args ...component.Value) (forgotten bool, _ error) {
+	if condition == nil {
+		return false, nil
+	}
+	holds, err := ctx.Evaluator().Eval(condition, args...)
+	if err != nil || !holds.Bool() {
+		return false, err
+	}
+	ctx.Delete(key)
+	return true, nil
+}
+
 // script is a state machine: a fold that can also change when time passes, and emit any number
 // of values for each change.
 type script struct {
 	timed
 	accumulator
 	send *component.Expr
+	// forget may be nil.
+	forget *component.Expr
 	// deadline and timeout are both nil or both set.
 	deadline, timeout *component.Expr
 }
@@ -102,7 +141,7 @@ func buildScript(b component.Builder) component.Processor {
 	waits := b.Has("deadline") || b.Has("timeout")
 	if waits {
 		steps = append(steps, "timeout")
-		b.(device.Variables).WithoutVariables("deadline", "timeout", "send")
+		b.(device.Variables).WithoutVariables("deadline", "timeout", "send", "forget")
 	}
 	a, state, previous := readAccumulator(b, in, nil, steps...)
 	s, cause := &script{accumulator: a}, in
@@ -119,6 +158,7 @@ func buildScript(b component.Builder) component.Processor {
 		b.Fail("send", "send is a list of the values to emit, such as [state] or [], not %s", s.send.Type())
 	}
 	b.Port("", s.send.Type().Elem())
+	s.forget = optionalExpr(b, "forget", component.BoolType, cause, state, previous)
 	s.timed = byKeyTimed(b, in.Type, s.take, s.expire)
 	return s
 }
@@ -162,7 +202,7 @@ func (s *script) expire(ctx component.Context, key string) error {
 	return nil
 }
 
-// announce emits what follows from a change of state, and moves the key's timer.
+// announce emits what follows from a change of state, and forgets the key or moves its timer.
 func (s *script) announce(ctx component.Context, key string, v, state, previous component.Value) error {
 	sent, err := ctx.Evaluator().Eval(s.send, v, state, previous)
 	if err != nil {
@@ -170,6 +210,12 @@ func (s *script) announce(ctx component.Context, key string, v, state, previous 
 	}
 	for _, item := range sent.Items() {
 		ctx.Emit(0, item)
+	}
+	if forgotten, err := forgetIf(ctx, s.forget, key, v, state, previous); err != nil {
+		return err
+	} else if forgotten {
+		ctx.CancelTimer(key)
+		return nil
 	}
 	return s.moveTimer(ctx, key, state)
 }

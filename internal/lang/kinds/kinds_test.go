@@ -18,7 +18,7 @@ var changingStep = regexp.MustCompile(`(?m)^  (send|wait) .*}$`)
 
 // Each case runs as written, and again with every component rebuilt from saved state after each step.
 func TestCases(t *testing.T) {
-	for _, name := range []string{"latest", "waits", "clock", "text", "variables", "sequence", "house", "announce", "news"} {
+	for _, name := range []string{"latest", "waits", "clock", "text", "variables", "sequence", "house", "announce", "news", "forget"} {
 		path := "testdata/" + name + ".hcl"
 		p, err := program.CompileFile(path, Builtin())
 		if err != nil {

@@ -1,0 +1,102 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+)
+
+const notes = `
+input "write" { type = { name = string, text = string } }
+fold "notes" {
+  from   = write
+  key    = value.name
+  start  = ""
+  next   = value.text
+  emit   = value.name
+  forget = state == ""
+}
+output "written" { from = notes }
+`
+
+func TestKeysArePagedWholeAndForgottenThroughALostHost(t *testing.T) {
+	t.Parallel()
+	a := newDevice(t, "a").found("storage")
+	b, c := newDevice(t, "b").join(a, "storage"), newDevice(t, "c").join(a, "storage")
+	a.heldBy("a", "b", "c")
+	a.deploy(notes)
+	want, sent := map[string]string{}, 0
+	write := func(d *device, texts map[string]string) {
+		var lines []string
+		for name, text := range texts {
+			lines = append(lines, fmt.Sprintf(`{"name":%q,"text":%q}`, name, text))
+			if want[name] = text; text == "" {
+				delete(want, name)
+			}
+		}
+		d.send("write", lines...)
+		sent += len(lines)
+		d.do("recv", "written", "--after", fmt.Sprint(sent-1), "--watch", "--stream", streamOf(d, "written"), "--count", "1")
+	}
+	first, second := map[string]string{"long": strings.Repeat("l", 26<<10)}, map[string]string{}
+	for n := range 350 {
+		name := fmt.Sprintf("é/%d &", n)
+		if first[name] = fmt.Sprint(n); n%7 == 0 {
+			second[name] = ""
+		}
+	}
+	for n := range 3 { // These are blobs, and fill more than one answer.
+		first[fmt.Sprint("huge", n)] = strings.Repeat(fmt.Sprint(n), 2<<20)
+	}
+	write(a, first)
+	write(a, second)
+	a.kill()
+	c.awaitAway("a")
+	c.await("a new plan", func(s protocol.Status) bool { return s.Majority })
+
+	check := func(how string, keys map[string]json.RawMessage) {
+		t.Helper()
+		for name, text := range want {
+			if string(keys[name]) != `"`+text+`"` {
+				t.Fatalf("%s, key %q has %.40s, want %.40s", how, name, keys[name], text)
+			}
+		}
+		if len(keys) != len(want) {
+			t.Fatalf("%s, there are %d keys, want %d", how, len(keys), len(want))
+		}
+	}
+	show := func(d *device, args ...string) protocol.Standing {
+		return fetch[protocol.Values](t, append([]string{"show", "notes", "--dir", d.dir}, args...)...).Components[0]
+	}
+	check("by show --all", show(b, "--all").Keys)
+	if page := show(c); len(page.Keys) != 100 || !strings.Contains(string(page.Keys["long"]), "too large") || len(show(c, "--after", page.LastKey).Keys) != 100 {
+		t.Errorf("show gives %d keys up to %q, and %.40s", len(page.Keys), page.LastKey, page.Keys["long"])
+	}
+	if got := show(c, "huge1").Keys["huge1"]; len(got) != len(want["huge1"])+2 {
+		t.Errorf("a key that is named shows as %.40s", got)
+	}
+
+	reader, paged := c.confined("reader", "--role", "watch"), map[string]json.RawMessage{}
+	for page := (protocol.Standing{MoreKeys: true}); page.MoreKeys; {
+		page = decode[protocol.Values](t, reader.expect("GET /v1/values/notes?whole=true&limit=43&after="+url.QueryEscape(page.LastKey), "", 200, ""))[0].Components[0]
+		if len(page.Keys) == 0 || len(page.Keys) > 43 {
+			t.Fatalf("a page has %d keys", len(page.Keys))
+		}
+		for name, text := range page.Keys {
+			if paged[name] != nil {
+				t.Fatalf("key %q came twice", name)
+			}
+			paged[name] = text
+		}
+	}
+	check("page by page", paged)
+	reader.expect("GET /v1/values/notes?limit=10001", "", 400, "limit is from 1")
+}
+
+func streamOf(d *device, output string) string {
+	return fetch[struct{ Stream string }](d.t, "recv", output, "--watch", "--after", "0", "--count", "1", "--dir", d.dir).Stream
+}
