@@ -28,7 +28,7 @@ func TestKeysArePagedWholeAndForgottenThroughALostHost(t *testing.T) {
 	a := newDevice(t, "a").found("storage")
 	b, c := newDevice(t, "b").join(a, "storage"), newDevice(t, "c").join(a, "storage")
 	a.heldBy("a", "b", "c")
-	a.deploy(notes)
+	a.deploy(strings.Replace(notes, "forget", "# forget", 1))
 	want, sent := map[string]string{}, 0
 	write := func(d *device, texts map[string]string) {
 		var lines []string
@@ -53,10 +53,11 @@ func TestKeysArePagedWholeAndForgottenThroughALostHost(t *testing.T) {
 		first[fmt.Sprint("huge", n)] = strings.Repeat(fmt.Sprint(n), 2<<20)
 	}
 	write(a, first)
+	a.deploy(notes)
 	write(a, second)
 	a.kill()
 	c.awaitAway("a")
-	c.await("a new plan", func(s protocol.Status) bool { return s.Majority })
+	c.await("a majority", func(s protocol.Status) bool { return s.Majority })
 
 	check := func(how string, keys map[string]json.RawMessage) {
 		t.Helper()
