@@ -101,7 +101,7 @@ func (v *View) BackupTrouble(now time.Time) string {
 	}
 	text := "no scheduled backup has been made yet"
 	if b.Last.File != "" {
-		text = "a backup is overdue, and the last good one is from " + time.Unix(0, b.Last.At).UTC().Format(time.RFC3339)
+		text = "a backup is due and has not been made; the last good one is from " + time.Unix(0, b.Last.At).UTC().Format(time.RFC3339)
 	}
 	for _, failure := range b.Failures {
 		if member := v.Member(failure.Member); member != nil {

@@ -3,6 +3,7 @@ package place
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -23,7 +24,7 @@ const (
 func (f folder) Locate(name string) string { return filepath.Join(string(f), name) }
 
 func (f folder) Put(_ context.Context, name string, write func(io.Writer) error, check func(io.Reader) error) error {
-	return durable.Replace(f.Locate(name), name+partial+"*", func(file *os.File) error {
+	err := durable.Replace(f.Locate(name), name+partial+"*", func(file *os.File) error {
 		if err := write(&syncing{file: file}); err != nil {
 			return err
 		}
@@ -32,6 +33,11 @@ func (f folder) Put(_ context.Context, name string, write func(io.Writer) error,
 		}
 		return check(file)
 	})
+	// The file's name differs each time, and would make one fault look like many.
+	if failed, is := errors.AsType[*os.PathError](err); is && strings.HasPrefix(failed.Path, f.Locate(name)) {
+		return fmt.Errorf("cannot write in %s: %w", f, failed.Err)
+	}
+	return err
 }
 
 type syncing struct {
