@@ -30,6 +30,10 @@ func (l *Leader) pollNews() {
 		Now: l.member.Now, Time: l.clock.BodyTime(l.speculative), Told: l.speculative.Told,
 		Troubles: slices.Concat(l.troublesOfMembers(), l.troublesOfComponents(), l.troublesOfBackups()),
 		Removed:  func(name string) bool { return v.MemberByName(name) == nil },
+		Dropped: func(name string) bool {
+			_, stays := l.speculative.Graph.Index(name)
+			return !stays
+		},
 	})
 	if v.Backups.Schedule.Every > 0 {
 		l.newsDue = min(l.newsDue, l.member.Now+backupReview)

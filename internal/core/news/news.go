@@ -50,8 +50,8 @@ type Facts struct {
 	// Troubles has those that hold now, and Told is the log's.
 	Troubles []Trouble
 	Told     []record.Told
-	// Removed reports whether no member has this name.
-	Removed func(name string) bool
+	// Removed reports whether no member has this name, and Dropped whether no component has.
+	Removed, Dropped func(name string) bool
 }
 
 // Review returns what to tell now, or nil, and when to ask again if no fact changes.
@@ -95,7 +95,7 @@ func (t *Teller) Review(f Facts) (tell *record.Tell, due time.Duration) {
 		old := &told[i]
 		if k := (key{old.Kind, old.Subject}); !old.Over && !holds[k] && lasted(k, holdDown(old.Relapses)) {
 			old.Over, old.At = true, f.Time
-			news = add(news, *old, "", ending(old, f.Removed))
+			news = add(news, *old, "", ending(old, f))
 		}
 	}
 	if len(news) == 0 {
@@ -122,7 +122,7 @@ func holdDown(relapses int) time.Duration {
 // add puts refused components together, so that a host with fifty of them makes one piece of news.
 func add(list []record.News, told record.Told, cause, text string) []record.News {
 	if i := slices.IndexFunc(list, func(n record.News) bool {
-		return told.Kind == record.Refused && n.Kind == told.Kind && n.Over == told.Over && n.Sleeper == told.Sleeper
+		return told.Kind == record.Refused && n.Kind == told.Kind && n.Over == told.Over && n.Sleeper == told.Sleeper && n.Text == text
 	}); i >= 0 {
 		list[i].Subjects = append(list[i].Subjects, told.Subject)
 		return list
@@ -137,16 +137,21 @@ func refusal(n *record.News) string {
 	}
 	switch {
 	case n.Over:
-		return who + " can run again"
+		return who + " " + n.Text
 	case len(n.Subjects) == 1:
 		return who + " cannot run: " + n.Cause
 	}
 	return fmt.Sprintf("%s cannot run; for %s, %s", who, n.Subjects[0], n.Cause)
 }
 
-func ending(told *record.Told, removed func(string) bool) string {
+// ending words the end of a trouble. That of refused components lacks their names, which refusal adds.
+func ending(told *record.Told, f Facts) string {
 	switch {
-	case ofMember(told.Kind) && removed(told.Subject):
+	case told.Kind == record.Refused && f.Dropped(told.Subject):
+		return "left the program"
+	case told.Kind == record.Refused:
+		return "can run again"
+	case ofMember(told.Kind) && f.Removed(told.Subject):
 		return told.Subject + " has been removed"
 	case told.Kind == record.Away:
 		return told.Subject + " is back"

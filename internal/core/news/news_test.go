@@ -16,11 +16,13 @@ type desk struct {
 	now   time.Duration
 	told  []record.Told
 	heard []record.News
+	// dropped has the components that deploys have removed or renamed.
+	dropped []string
 }
 
 func (d *desk) hold(span time.Duration, troubles ...Trouble) {
 	for end := d.now + span; d.now < end; {
-		tell, due := d.Review(Facts{Now: d.now, Time: int64(d.now), Troubles: troubles, Told: d.told, Removed: func(string) bool { return false }})
+		tell, due := d.Review(Facts{Now: d.now, Time: int64(d.now), Troubles: troubles, Told: d.told, Removed: func(string) bool { return false }, Dropped: func(name string) bool { return slices.Contains(d.dropped, name) }})
 		if d.now = min(due, end); tell != nil {
 			d.told, d.heard = tell.Told, append(d.heard, tell.News...)
 		}
@@ -90,4 +92,13 @@ func TestRefusedComponentsAreToldTogetherAndHideNoMember(t *testing.T) {
 	d.hold(time.Minute, refused...)
 	d.hold(time.Minute, append(refused, away)...)
 	d.expect(t, "c0, c1, c2, c3, c4, c5, c6, c7 and 248 more cannot run; for c0, no live member offers sensor", "pi is not answering")
+}
+
+func TestAComponentThatIsDeployedAwayIsNotSaidToRunAgain(t *testing.T) {
+	d := new(desk)
+	refused := func(name string) Trouble { return Trouble{Kind: record.Refused, Subject: name, Cause: "no host"} }
+	d.hold(time.Minute, refused("alarm"), refused("lamp"), refused("fan"))
+	d.heard, d.dropped = nil, []string{"alarm", "fan"}
+	d.hold(time.Minute, refused("siren"))
+	d.expect(t, "siren cannot run: no host", "alarm, fan left the program", "lamp can run again")
 }
