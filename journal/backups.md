@@ -34,7 +34,7 @@ In a test with 100 wrong dates from 1970 to 2169, a wrong day and the right one 
 
 ## The client of S3
 
-`simples3` has no dependencies, but its upload in parts reads the whole file into memory, and its calls take no context. `minio-go` adds 2.2 MiB to a small program with `net/http`, and was chosen.
+`simples3` has no dependencies, but its upload in parts reads the whole file into memory, and its calls take no context. `minio-go` adds about 2 MiB to a small program with `net/http`, and was chosen.
 It is given static keys and a region, so it never asks for either, and it dials through the host's allowance.
 
 A test against SeaweedFS 4.18 found that an unfinished upload under the folder `a b+c` was never swept, since it is listed as `a b c`. The sweep now takes only the file's name from the listing.
