@@ -30,7 +30,7 @@ func startNtfy(t *testing.T) topic {
 		t.Skip("ntfy is not installed; conda-forge has it")
 	}
 	addr := vacantAddr(t)
-	server := exec.CommandContext(t.Context(), path, "serve", "--listen-http", addr, "--config", write(t, "server.yml", "{}"))
+	server := exec.CommandContext(t.Context(), path, "serve", "--listen-http", addr, "--visitor-request-limit-exempt-hosts", "127.0.0.1", "--config", write(t, "server.yml", "{}"))
 	must(t, server.Start())
 	t.Cleanup(func() { _ = server.Wait() })
 	phone := topic{t, "http://" + addr + "/house-zq7w3"}
@@ -54,10 +54,10 @@ func (p topic) notices() (texts []string, err error) {
 	return texts, err
 }
 
-// await requires that these are all the notices so far. It asks seldom, since ntfy rations requests.
+// await requires that these are all the notices so far.
 func (p topic) await(want ...string) {
 	p.t.Helper()
-	for deadline := time.Now().Add(patience + 30*time.Second); ; time.Sleep(time.Second) {
+	for deadline := time.Now().Add(patience + 30*time.Second); ; time.Sleep(200 * time.Millisecond) {
 		got, err := p.notices()
 		if err == nil && slices.Equal(got, want) {
 			return
@@ -112,12 +112,15 @@ func TestThePhoneHearsOnceOfAFailureADeadLeaderAndALostMajority(t *testing.T) {
 	}
 	expect(t, 1, "no input", `{"kind":"away","subject":"pi","text":"","cause":"","over":false,"sleeper":false}`, "send", "troubles", "--dir", holders[0].dir)
 
+	// An election on a busy machine must not pass for an outage.
+	patient := strings.Replace(alerts, `"3s"`, `"10s"`, 1)
+	holders[0].deploy(patient)
 	leader := holders[0].await("peace", settled).Leader
 	at := slices.IndexFunc(holders, func(d *device) bool { return d.name == leader })
 	holders[at].kill()
 	holders = slices.Delete(holders, at, at+1)
 	holders[0].await("a new leader", ledBy(holders[0].name, holders[1].name))
-	holders[0].deploy(alerts + `output "more" { from = inverse }`)
+	holders[0].deploy(patient + `output "more" { from = inverse }`)
 	phone.await("inverse failed", leader+" is not answering")
 
 	holders[0].kill()
@@ -136,6 +139,10 @@ func TestAnOutageHasOneNoticeThroughRestartsAndNoneFromALaptop(t *testing.T) {
 	// The laptop may send once it sees a host that stays on, but has the later turn.
 	holders[0].reboot()
 	phone.await(stopped)
+	eventually(t, "the host remembers its notice", func() bool {
+		found, _ := filepath.Glob(filepath.Join(holders[0].dir, "identity", "*", "*", "outage.json"))
+		return len(found) > 0
+	})
 	holders[0].host.stop()
 	laptop.signal(syscall.SIGSTOP)
 	holders[0].run()
@@ -223,5 +230,51 @@ func TestStatusSaysWhatStopsAndASecretForAllMendsIt(t *testing.T) {
 			}
 			return nil
 		}))
+	}
+}
+
+const flooding = `
+input "texts" { type = string }
+map "parse" {
+  from = texts
+  to   = int(value)
+}
+map "deaf" {
+  from = errors
+  to   = int(value.text)
+}
+filter "grave" {
+  from = troubles
+  when = value.subject == "parse"
+}
+output "failures" { from = errors }
+output "alert" { from = grave }
+`
+
+func TestAFullErrorStreamIsToldOfAndADeployRepeatsNoFailure(t *testing.T) {
+	t.Parallel()
+	d := mains(t, "server").found("storage")
+	d.deploy(flooding)
+	d.send("texts", `"one"`)
+	if heard := d.do("recv", "failures", "--count", "1"); !strings.Contains(heard, `"subject":"parse"`) {
+		t.Errorf("the program heard %s", heard)
+	}
+	d.deploy(flooding + `output "later" { from = errors }`)
+	d.host.stop()
+	d.run().send("texts", `"two"`)
+	for _, output := range []string{"failures", "later"} {
+		if heard := d.do("recv", output, "--count", "1"); !strings.Contains(heard, "two") {
+			t.Errorf("%s has %s", output, heard)
+		}
+	}
+
+	d.do("set", "limit", "4MiB")
+	d.send("texts", slices.Repeat([]string{`"` + strings.Repeat("x", 100<<10) + `"`}, 8)...)
+	d.await("a pause", func(s bodyline.Status) bool { return s.Paused["parse"] != "" })
+	if heard := d.do("recv", "alert", "--count", "1", "--timeout", "2m"); !strings.Contains(heard, "filled the error stream") {
+		t.Errorf("the alert says %s", heard)
+	}
+	if flows := d.traffic().Components; flows["errors"].Out != flows["parse"].Failed || flows["deaf"].Failed == 0 {
+		t.Errorf("parse failed %d times and the alert %d times, and the program heard of %d", flows["parse"].Failed, flows["deaf"].Failed, flows["errors"].Out)
 	}
 }

@@ -43,7 +43,7 @@ func (e *ear) hear(_ uint64, _ record.Chunk, v component.Value) {
 	switch trouble := kind + " " + subject; {
 	case subject == "echo":
 		e.fail("an alert heard of its own failure")
-	case kind == string(record.Failed):
+	case subject == "fragile" && kind == string(record.Failed): // The devices of some runs fail too, and with one cause.
 		if slices.Contains(e.failures, cause) {
 			e.fail("heard twice: %s", cause)
 		}
