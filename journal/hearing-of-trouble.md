@@ -17,14 +17,14 @@ Each is an input that the outline declares when something reads it, and that cli
 
 No alert may feed itself. Hiding from each stream only what it reaches leaves a ring: the alert for errors sticks, which is a trouble, whose alert fails, which is an error. So `troubles` also hides what `errors` reaches.
 
-A fixed wait of 30 s lets a link with a period of a minute send 2,800 values a day. Holding the end back, four times as long at each relapse, gives at most nine for every period from 31 s to 59 min (`TestNoRhythmOfFlappingFloods`).
+A fixed wait of 30 s lets a link with a period of a minute send 2,788 values a day. Holding the end back, four times as long at each relapse, gives at most nine for every period from 31 s to 59 min (`TestNoRhythmOfFlappingFloods`).
 The end carries the sleeper flag of the beginning. Otherwise a Pi that was off for five minutes would return as a sleeper, and the owner's filter would drop that.
 
-`TestAProgramHearsOfEachTroubleOnce` checks both streams in the simulator, through lost leaders and a deploy.
+`TestAProgramHearsOfEachTroubleOnce` checks both streams in the simulator, through lost leaders and a deploy. It passes 50 seeds, and fails if the judge forgets what was told, at once or at a deploy, or lets an alert hear itself.
 
 ## The notice of an outage
 
-It is an attribute of `notify`, and not a setting of the Body or of each host. The URL, secret, certificate, allowance and probe are then those that the owner already uses, and every host has the program.
+It is an attribute of `notify`, and not a setting of the Body or of each host. The URL, secret, certificate, allowance and probe are then those that the owner already uses, and every host has the program ([almost](bugs/outage-notice-after-deploy.md)).
 An outage is named by the last epoch, which cannot change without a majority. A host announces the epoch for which it knows that a notice has gone, and keeps it in a file.
 The notice first lived in `component.Instance`; its 8 bytes took 200 components past the memory that `TestLoadKeepsNoSyntax` allows, so it is an interface of the effect.
 

@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -132,11 +131,12 @@ func TestAnOutageHasOneNoticeThroughRestartsAndNoneFromALaptop(t *testing.T) {
 	laptop := portable(t, "laptop")
 	phone, holders := alerting(t, laptop)
 	laptop.await("its mark", func(s bodyline.Status) bool { return s.Settled && s.Members[3].Sleeper && len(s.Placement) > 0 })
+	holders[0].send("numbers", "5") // Its disk then surely knows that the deploy is saved.
 	killTogether(holders...)
 	time.Sleep(5 * time.Second)
 	phone.await()
 
-	// The laptop may send once it sees a host that stays on, but has the later turn.
+	laptop.kill()
 	holders[0].reboot()
 	phone.await(stopped)
 	eventually(t, "the host remembers its notice", func() bool {
@@ -144,11 +144,9 @@ func TestAnOutageHasOneNoticeThroughRestartsAndNoneFromALaptop(t *testing.T) {
 		return len(found) > 0
 	})
 	holders[0].host.stop()
-	laptop.signal(syscall.SIGSTOP)
 	holders[0].run()
 	time.Sleep(5 * time.Second)
 	phone.await(stopped)
-	laptop.signal(syscall.SIGCONT)
 }
 
 const smokeAlarm = `

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 // This file sends the notice that a program has for an outage. It is the one action that no log covers, since there
@@ -37,6 +38,8 @@ type outageWatch struct {
 	// since is when the last majority was seen, or the host woke, and lookedAt when it last looked.
 	since, lookedAt time.Duration
 	sending         bool
+	// anchored is set once a record has been asked for to follow the deploy.
+	anchored bool
 }
 
 func (w *outageWatch) pace() time.Duration { return min(w.notice.After/outageLooks, mostBetweenLooks) }
@@ -63,6 +66,11 @@ func (e *Edges) lookForOutage(w *outageWatch) {
 	}
 	e.after(w.pace(), func() { e.lookForOutage(w) })
 	now, s := e.Env.Now(), e.Member.Status()
+	if s.Majority && !w.anchored {
+		// A disk learns that a deploy is saved only with the next entry. Without one, a host that restarts alone would not have this program.
+		w.anchored = true
+		e.Member.Submit(record.Command{Barrier: &struct{}{}}, func(_ record.Result, err *body.Error) { w.anchored = err == nil })
+	}
 	slept := now-w.lookedAt > w.pace()+mostBetweenLooks
 	if w.lookedAt = now; s.Majority || slept || e.draining.Load() || !isAtHome(s) {
 		w.since = now

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
@@ -17,17 +18,23 @@ import (
 type darkHouse struct {
 	*world
 	component.Effect
-	notice  component.OutageNotice
-	status  body.Status
-	noticed uint64
-	failure error
-	tries   []time.Duration
+	notice   component.OutageNotice
+	status   body.Status
+	noticed  uint64
+	failure  error
+	tries    []time.Duration
+	barriers int
 }
 
 func (h *darkHouse) OutageNotice() *component.OutageNotice { return &h.notice }
 func (h *darkHouse) Noticed() uint64                       { return h.noticed }
 func (h *darkHouse) SetNoticed(epoch uint64)               { h.noticed = epoch }
 func (h *darkHouse) Status() body.Status                   { return h.status }
+
+func (h *darkHouse) Submit(_ record.Command, done func(record.Result, *body.Error)) {
+	h.barriers++
+	h.After(0, func() { done(record.Result{}, nil) })
+}
 
 // newDarkHouse is in touch with these members, of which 1 is its own.
 func newDarkHouse(t *testing.T, up ...view.MemberID) *darkHouse {
@@ -56,6 +63,9 @@ func TestEachOutageHasOneNotice(t *testing.T) {
 	h.expect(time.Hour, time.Minute)
 	h.status.Majority, h.view.Plan.Epoch = true, 2
 	h.expect(time.Hour, time.Minute)
+	if h.barriers != 1 {
+		t.Errorf("%d records follow the deploy, not one", h.barriers)
+	}
 	h.status.Majority = false
 	h.expect(time.Hour, time.Minute, 121*time.Minute)
 }
