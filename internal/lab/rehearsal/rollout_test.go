@@ -72,7 +72,7 @@ func TestABodysVersionRisesOnlyOnceItsHostsKeepTheRelease(t *testing.T) {
 	s.finish()
 }
 
-// BenchmarkRollout has a co-op upgrade hosts that Bodies share, each under 100 inputs a second, and reports the slowest value.
+// BenchmarkRollout has a co-op upgrade hosts that Bodies share, each under 10 inputs a second, and reports the slowest value.
 func BenchmarkRollout(b *testing.B) {
 	for b.Loop() {
 		s := newStage(b, slices.Repeat([][]string{{"storage", "display", "sensor"}}, *rolloutHosts), 0, 0, 0)
@@ -80,7 +80,7 @@ func BenchmarkRollout(b *testing.B) {
 			n := len(s.hosts)
 			s.found(uint64(i), 40, s.hosts[i%n], s.hosts[(i+1)%n], s.hosts[(i+2)%n])
 		}
-		s.load.SetRate(100)
+		s.load.SetRate(10)
 		s.sign()
 		operator := "--operator=" + b.TempDir()
 		key := lastWord(s.command("coop", "init", operator))
@@ -96,6 +96,6 @@ func BenchmarkRollout(b *testing.B) {
 		}
 		took := time.Since(began)
 		s.finish()
-		b.Logf("it took %v\nbefore: %+v\nduring: %+v", took, calm, window.Latency())
+		b.Logf("it took %v\nbefore: %+v\nduring: %+v", took, calm.Latency(), window.Latency())
 	}
 }
