@@ -1,0 +1,67 @@
+# Rolling binaries out
+
+**Hosts try a signed binary under the old one's guard, with their Bodies' versions held, and keep it only when all have tried it. Each host judges for itself whether it can restart.**
+
+## The problem
+
+[Versions](versions.md) let hosts be upgraded one at a time, but nothing brought them a binary, and somebody had to be at each. A host behind a router whose new binary does not start cannot be reached again.
+
+Only the chosen designs were built. The others below lost on paper, and have no numbers.
+
+## Going back with nobody there
+
+| Option | Why not |
+|---|---|
+| Replace the installed binary, and let systemd go back | The file may be read-only, and plain `run` has no supervisor. |
+| The new binary counts its own failed starts | One that does not start counts nothing. |
+| A supervisor that is always there | A second process on every host, also on those that never take a binary. |
+| **The old binary stays as the parent, from a trial until the next start** | Chosen. It is known to run on that machine, and systemd's process stays the same. |
+
+The parent had 30 to 44 MB resident. Ending it when the binary is kept would cost each host a second restart. The next upgrade replaces it, so parents do not pile up.
+
+Capabilities belong to threads, and a thread that has started a command has given up those for [the address](address.md). So the main goroutine keeps its thread, and restarts from there.
+By hand, a host with a read-only binary and ambient capabilities still had them after three upgrades. No test checks that.
+
+## Holding the version
+
+Without a hold, the Body would rise as its last host came on trial, which is just when a trouble can first show. Running the member as an older version would take a restart to undo.
+So a host on trial only *announces* the older one, and announces the newer once it keeps the binary. The leader's rule is unchanged. The simulator does not change a ceiling in a running member; a test on real hosts does.
+
+## Who knows whether a host can be spared
+
+The operator's census was the first thought. But it lacks the Bodies that have not admitted the operator, leaves out remote holders, and is stale by the time of a restart.
+So the host reports what stands in its way, and checks again as it is told. The command adds one host of a Body at a time, by tags that do not give a Body's identity away.
+
+A Body of one or two holders can never spare one, so waiting gains nothing, and it pauses. With three and one away, waiting does gain: a binary that hangs would stop the home for two minutes.
+A holder without a majority waits too, since it may be the keeper of [a farewell](farewell.md), which a restart forgets.
+
+## What counts as trouble
+
+Among thousands of homes some always have one. So it counts only if its kind is new since the trial began, it lasts, and no member has left since. That misses a binary that loses its peers
+only after it has rejoined, which looks the same as their sleep.
+
+One wrong guess: a wave first ended when all hosts on trial had been well for the soak *at once*. Four real hosts passed. Over 1,000 simulated Bodies, where 1% of polls get no answer, the rollout stuck
+for good at 256 and 316 of 3,025 hosts. Now each must be seen well once, a soak after the last restart, and the same two seeds finish in 96 and 113 simulated minutes, sleepers included.
+
+## Signatures
+
+Minisign signs a file and a free comment. The release and platform would need a format of our own within that, so the standard library's Ed25519 signs one short statement. A host checks it before it takes a byte.
+
+## Measured
+
+`go test ./internal/lab/rehearsal -run - -bench Rollout -benchtime 1x -rollout-hosts N -rollout-bodies M` has a co-op roll a real next release, of 55 MB, with a soak of 2 s. All hosts and the load shared three cores of a
+busy 32-vCPU VM. Each Body had three hosts and 40 components. Every input was saved, no checker found a fault, and every Body rose.
+
+| Hosts | Bodies | Inputs a second for each | The rollout | Median value | Slowest value |
+|---|---|---|---|---|---|
+| 3, in three runs | 3 | 10 | 6.6 to 7.7 s | 2.2 to 3.9 ms | 11 to 34 ms |
+| 30 | 60 | 100, by an edit | 57 s | 48 ms | 583 ms |
+| 60 | 120 | 10 | 62 s | 39 ms, from 1 ms before | 1.6 s |
+
+In the larger runs the load generator was itself late, by 106 and 623 ms at the 99th percentile. So they measure full cores, where many hosts hash and start a binary at once, and say little of a home's pause.
+
+## Not done
+
+- A sleeper is upgraded only while the command runs. Fetching from a peer would need a binary of its platform there, and a way for hosts to take turns without the command.
+- Two commands at once are kept apart only by each host's own check, so two holders that are told in the same instant could both restart.
+- The command asks every unfinished host in each round, and a round waits for its slowest delivery. It has not been run on more than 60 hosts.
