@@ -18,6 +18,7 @@ today's are in [performance](../docs/performance.md).
 | [Hearing of trouble](hearing-of-trouble.md) | The Body fills two inputs of its own, and a host without a majority sends one notice. |
 | [Sleepers](sleepers.md) | Seats, the lead and work go to the members that stay on. |
 | [Versions](versions.md) | A version gates what is written, never a verdict. |
+| [Rolling binaries out](rollout.md) | The old binary guards the new, and versions are held until all have tried it. |
 | [Holders that differ](accord.md) | A replica that rejects a record stops, and a majority says who is right. |
 | [Admissions](admissions.md) | A newcomer proves its join by signatures. |
 | [Time](time.md) | A step of the time is part of a plan. |
