@@ -73,6 +73,12 @@ func launch(t testing.TB) (addr string, _ error) {
 	stop := func() {
 		_ = server.Process.Kill()
 		<-running.Done()
+		for _, socket := range held { // It puts a Unix socket beside each port of gRPC, and no flag moves those.
+			left, _ := filepath.Glob(fmt.Sprintf("/tmp/seaweedfs-*-%d.sock", socket.Addr().(*net.TCPAddr).Port))
+			for _, path := range left {
+				_ = os.Remove(path)
+			}
+		}
 	}
 	t.Cleanup(stop)
 	if err := makeBucket(running, addr); err != nil {
