@@ -24,6 +24,8 @@ const (
 	Forbidden service.Code = "forbidden"
 	// Invalid means that a program has mistakes.
 	Invalid service.Code = "invalid"
+	// Failed means that a component failed on a call's value.
+	Failed service.Code = "failed"
 	// Unconfirmed means that a deploy would discard saved data that the request did not name.
 	Unconfirmed service.Code = "unconfirmed"
 )

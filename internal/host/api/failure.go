@@ -21,6 +21,7 @@ var statusOf = map[body.Code]int{
 	protocol.Denied:      http.StatusUnauthorized,
 	protocol.Forbidden:   http.StatusForbidden,
 	protocol.Invalid:     http.StatusUnprocessableEntity,
+	protocol.Failed:      http.StatusUnprocessableEntity,
 	protocol.Unconfirmed: http.StatusConflict,
 }
 

@@ -34,14 +34,22 @@ type lineStream struct {
 	events *eventWriter
 }
 
+func (r *Request) takeStreamPlace() (release func(), _ error) {
+	if !r.places.streams.TryAcquire(1) {
+		return nil, &protocol.Error{Code: body.Busy, RetryAfter: time.Second, Reason: fmt.Sprintf("this host serves at most %d streams and calls of one Body over plain HTTP", maxStreams)}
+	}
+	return func() { r.places.streams.Release(1) }, nil
+}
+
 func streamLines(r *Request, run func(*lineStream) error) (any, error) {
 	if r.Grant.Role == "" {
 		return nil, r.Grant.Allow(protocol.Use)
 	}
-	if !r.places.streams.TryAcquire(1) {
-		return nil, &protocol.Error{Code: body.Busy, RetryAfter: time.Second, Reason: fmt.Sprintf("this host serves at most %d streams of one Body over plain HTTP", maxStreams)}
+	release, err := r.takeStreamPlace()
+	if err != nil {
+		return nil, err
 	}
-	defer r.places.streams.Release(1)
+	defer release()
 	c, ctx, done := stream.LocalClient(r.Context(), r.Context(), r.Grant, r.intake)
 	defer done()
 	controller := http.NewResponseController(r.Writer)
@@ -55,7 +63,7 @@ func streamLines(r *Request, run func(*lineStream) error) (any, error) {
 
 	s := &lineStream{request: r, ctx: ctx, client: c}
 	s.events, _ = r.Writer.(*eventWriter)
-	err := run(s)
+	err = run(s)
 	if err != nil && ctx.Err() != nil {
 		err = access.WithDoubt(context.Cause(ctx), access.AsFailure(err).Unsure)
 	}

@@ -112,6 +112,7 @@ func (s *Server) route() {
 
 	s.Handle("POST /v1/send/{input}", protocol.Use, send, "sender", "timeout", "held_back")
 	s.Handle("POST /v1/recv/{output}", protocol.Use, recv, "after", "count", "ack")
+	s.Handle("POST /v1/call/{input}", protocol.Use, s.call, "timeout")
 	s.Mux.HandleFunc(hookPattern, s.hook)
 	s.Handle("POST /v1/ack", protocol.Use, ack)
 

@@ -146,7 +146,7 @@ func followOutput(ctx context.Context, b *host.Body, name string) (protocol.Repl
 	if name == shape.Errors {
 		return fromNow(ctx, b, follow)
 	}
-	program, err := latest(ctx, b)
+	program, err := Latest(ctx, b)
 	if err != nil {
 		return protocol.Reply{}, err
 	}
@@ -160,8 +160,8 @@ func followOutput(ctx context.Context, b *host.Body, name string) (protocol.Repl
 	return fromNow(ctx, b, follow)
 }
 
-// latest returns the leader's program, since a name that this member lacks may have been added without it.
-func latest(ctx context.Context, b *host.Body) (*body.Program, error) {
+// Latest returns the leader's program, since a name that this member lacks may have been added without it.
+func Latest(ctx context.Context, b *host.Body) (*body.Program, error) {
 	if _, err := access.Ask(ctx, b, body.Question{Current: true}); err != nil {
 		return nil, err
 	}
@@ -185,7 +185,7 @@ func fromNow(ctx context.Context, b *host.Body, follow body.Follow) (protocol.Re
 }
 
 func followConnection(ctx context.Context, b *host.Body, tap protocol.Tap) (protocol.Reply, error) {
-	program, err := latest(ctx, b)
+	program, err := Latest(ctx, b)
 	if err != nil {
 		return protocol.Reply{}, err
 	}

@@ -1,0 +1,158 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os/exec"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+const tickets = `
+input "order" { type = { call = string, seats = int } }
+filter "wanted" {
+  from = order
+  when = value.seats >= 0
+}
+map "priced" {
+  from = wanted
+  to   = { call = value.call, seats = value.seats, each = 1000 % value.seats }
+}
+fold "sold" {
+  from  = priced
+  start = 0
+  next  = state + 1
+  emit  = { call = value.call, seats = value.seats, ticket = state }
+}
+output "tickets" {
+  from = sold
+  keep = "1h"
+}
+map "aside" {
+  from = order
+  to   = 1 % (value.seats - 7)
+}
+output "asides" { from = aside }
+input "plain" { type = int }
+output "plains" { from = plain }
+input "unkept" { type = { call = string } }
+output "unkepts" { from = unkept }
+`
+
+type ticket struct {
+	Seats, Ticket int
+	Error         struct{ Code, Reason string }
+}
+
+// curlCall gives the status 0 if no answer came.
+func (c caller) curlCall(key string, seats int) (status int, got ticket) {
+	out, _ := exec.CommandContext(c.t.Context(), "curl", "-sk", "--noproxy", "*", "--pinnedpubkey", c.host.Pin, "-w", "%{http_code}", "-H", "Authorization: Bearer "+c.token,
+		"-H", "Idempotency-Key: "+key, "https://"+c.host.Addrs[0]+"/v1/call/order", "--data-binary", fmt.Sprintf(`{"seats":%d}`, seats)).Output()
+	if text, code, whole := strings.Cut(string(out), "\n"); whole && json.Unmarshal([]byte(text), &got) == nil {
+		status, _ = strconv.Atoi(code)
+	}
+	return status, got
+}
+
+func needCurl(t *testing.T) {
+	if _, err := exec.LookPath("curl"); err != nil {
+		t.Skip("this needs curl")
+	}
+}
+
+func TestACallGivesItsAnswerOrItsError(t *testing.T) {
+	t.Parallel()
+	needCurl(t)
+	d := newDevice(t, "pi").found("storage")
+	d.deploy(tickets)
+	app, other := d.confined("app", "--input", "order", "--output", "tickets"), issue(t, d.dir, "use")
+	for i, c := range []struct {
+		by                    caller
+		key                   string
+		seats, status, ticket int
+		saying                string
+	}{
+		{app, "a", 2, 200, 1, ""},
+		{app, "a", 2, 200, 1, ""},
+		{app, "a", 3, 400, 0, "another value"},
+		{other, "a", 2, 200, 2, ""},
+		{app, "b", 0, 422, 0, "priced: "},
+		{app, "b", 0, 422, 0, "priced: "},
+		{app, "c", 7, 200, 3, ""}, // It fails only off the way to the answer.
+		{app, "c", 7, 200, 3, ""},
+	} {
+		if status, got := c.by.curlCall(c.key, c.seats); status != c.status || got.Ticket != c.ticket || !strings.Contains(got.Error.Reason, c.saying) {
+			t.Errorf("call %d gave %d, %+v", i, status, got)
+		}
+	}
+	app.expect("POST /v1/call/order", `{"seats":1}`, 200, `"ticket":4`)
+	app.expect("POST /v1/call/order", `{"seats":1}`, 200, `"ticket":5`)
+	app.expect("POST /v1/call/order?timeout=100ms", `{"seats":-1}`, 504, `"unsure":true`)
+	for content, saying := range map[string]string{`{"seats":"x"}`: "seats", `{"seats":1,"call":"x"}`: "fills in", "null": "JSON object", "[]": "JSON", "": "seats"} {
+		app.expect("POST /v1/call/order", content, 400, saying)
+	}
+	app.expect("POST /v1/call/unkept", "{}", 403, "that it names")
+	d.confined("sender", "--input", "order").expect("POST /v1/call/order", `{"seats":1}`, 403, "that it names")
+	issue(t, d.dir, "watch").expect("POST /v1/call/order", `{"seats":1}`, 403, "role is watch")
+	other.expect("POST /v1/call/plain", "{}", 400, "must be a record")
+	other.expect("POST /v1/call/unkept", "{}", 400, "how long it keeps")
+	other.expect("POST /v1/call/tickets", "{}", 400, "no input named")
+}
+
+func TestCallsCountOnceWhileTheirHostIsKilled(t *testing.T) {
+	t.Parallel()
+	needCurl(t)
+	a := newDevice(t, "a").found("storage")
+	b, c := newDevice(t, "b").join(a, "storage"), newDevice(t, "c").join(a, "storage")
+	a.heldBy("a", "b", "c")
+	a.deploy(tickets)
+	first := a.confined("app", "--input", "order", "--output", "tickets")
+	members := []caller{first, first, first}
+	members[1].host, members[2].host = b.confined("b").host, c.confined("c").host
+
+	const callers, each = 8, 12
+	var answered atomic.Int32
+	var calling sync.WaitGroup
+	var sold [callers * each]int
+	deadline := time.Now().Add(patience)
+	for n := range callers {
+		calling.Go(func() {
+			at := 0
+			call := func(seats int) ticket {
+				for ; time.Now().Before(deadline); at++ {
+					if status, got := members[at%3].curlCall(fmt.Sprint("key", seats), seats); status != 0 && status < 500 {
+						return got
+					}
+				}
+				return ticket{}
+			}
+			for i := n * each; i < (n+1)*each; i++ {
+				got := call(i + 1)
+				if sold[i] = got.Ticket; got.Seats != i+1 {
+					t.Errorf("the call for %d seats gave %+v", i+1, got)
+				}
+				answered.Add(1)
+			}
+			at++
+			if again := call(n*each + 1); again.Ticket != sold[n*each] {
+				t.Errorf("a call gave the ticket %d, and its repeat %+v", sold[n*each], again)
+			}
+		})
+	}
+	for answered.Load() < callers*each/3 {
+		time.Sleep(time.Millisecond)
+	}
+	a.kill()
+	calling.Wait()
+	seen := map[int]bool{}
+	for _, number := range sold {
+		if number < 1 || number > len(sold) || seen[number] {
+			t.Fatalf("each ticket should be sold once: %v", sold)
+		}
+		seen[number] = true
+	}
+}

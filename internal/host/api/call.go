@@ -1,0 +1,224 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/host/access"
+	"github.com/hearthnet/bodyline/internal/host/stream"
+	"github.com/hearthnet/bodyline/internal/lang/value"
+)
+
+// A call is a send, and a watch for the value that comes of it. No host remembers one: the Body's log
+// has its value once, and its output keeps the answer. See journal/apps.md.
+const (
+	// callField carries a call's id through the program.
+	callField = "call"
+	// A call waits callPatience for its answer, or as long as it asks, up to longestCall.
+	callPatience = 30 * time.Second
+	longestCall  = 10 * time.Minute
+)
+
+// callPath is the part of a program that answers an input's calls.
+type callPath struct {
+	output string
+	// way has the components that lead to the output. The failure of any other is not the call's.
+	way map[string]bool
+}
+
+func carriesCall(typeText string) bool {
+	t, err := value.ParseType(typeText)
+	if err != nil {
+		return false
+	}
+	i, found := t.FieldIndex(callField)
+	return found && t.Fields()[i].Type.Equal(value.StringType)
+}
+
+// callPathOf finds the one output to which an input's calls lead.
+func callPathOf(program *body.Program, input string) (callPath, error) {
+	if c, err := access.Find(program, input); err != nil || c.Edge != shape.Input {
+		return callPath{}, protocol.Errorf(body.Rejected, "the program has no input named %q", input)
+	} else if !carriesCall(c.Inbox) {
+		return callPath{}, protocol.Errorf(body.Rejected, "to be called, %s must be a record with the field %s = string", input, callField)
+	}
+	var paths []callPath
+	keeps := false
+	for c := range program.Components {
+		output := &program.Components[c]
+		if output.Edge != shape.Output || !carriesCall(output.Outbox) {
+			continue
+		}
+		path := callPath{output.Name, map[string]bool{}}
+		program.Upstream(c, func(up int) bool {
+			name := program.Components[up].Name
+			first := !path.way[name]
+			path.way[name] = true
+			return first
+		})
+		if path.way[input] {
+			paths, keeps = append(paths, path), output.KeepCount > 0 || output.KeepFor > 0
+		}
+	}
+	switch {
+	case len(paths) != 1:
+		return callPath{}, protocol.Errorf(body.Rejected, "to be called, %s must lead to one output whose values have the field %s = string, not %d", input, callField, len(paths))
+	case !keeps: // or it would fill the Body, since calls acknowledge nothing
+		return callPath{}, protocol.Errorf(body.Rejected, `the output that answers %s must say how long it keeps answers, as in keep = "1h"`, input)
+	}
+	return paths[0], nil
+}
+
+// callID is the same for each try under one key and credential, and no other caller can work it out.
+func callID(r *Request) string {
+	key := r.Header.Get("Idempotency-Key")
+	if key == "" {
+		key = rand.Text()
+	}
+	return fmt.Sprintf("%.32s", ident.Sum(fmt.Appendf(nil, "%s %s %s %s", r.Grant.Token, r.Grant.Key, r.PathValue("input"), key)))
+}
+
+func (s *Server) call(r *Request) (any, error) {
+	answer, err := s.answerCall(r)
+	if err != nil && access.AsFailure(err).Unsure {
+		fail(r.Writer, http.StatusGatewayTimeout, access.AsFailure(err))
+		return nil, nil
+	}
+	return answer, err
+}
+
+func (s *Server) answerCall(r *Request) (json.RawMessage, error) {
+	input, id := r.PathValue("input"), callID(r)
+	patience, err := duration("timeout", r.URL.Query().Get("timeout"), callPatience)
+	switch {
+	case err != nil:
+		return nil, err
+	case patience > longestCall:
+		return nil, protocol.Errorf(body.Rejected, "a call's timeout is at most %v", longestCall)
+	case !r.Grant.Scope.HasInput(input):
+		return nil, access.ErrConfined
+	}
+	release, err := r.takeStreamPlace()
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	content, err := r.callValue(id)
+	if err != nil {
+		return nil, err
+	}
+	program, err := stream.Latest(r.Context(), r.Body)
+	if err != nil {
+		return nil, err
+	}
+	path, err := callPathOf(program, input)
+	if err != nil {
+		return nil, err
+	} else if !r.Grant.Scope.HasOutput(path.output) {
+		return nil, access.ErrConfined
+	}
+
+	watcher := r.Grant
+	watcher.Scope = nil // It reads errors too, of which the caller gets only its own.
+	c, ctx, done := stream.LocalClient(r.Context(), r.Context(), watcher, r.intake)
+	defer done()
+	ctx, stop := whileInTouch(ctx, r.Body)
+	defer stop()
+	answers, failures, err := path.watch(ctx, c, nil)
+	if err != nil {
+		return nil, access.WithDoubt(err, false)
+	}
+	if r.Header.Get("Idempotency-Key") != "" {
+		r.Header.Set("Idempotency-Key", id) // It names the sender, which no other credential may share.
+	}
+	saved, err := s.sendAlone(r, func(*value.Type) ([]byte, error) { return content, nil })
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, patience, protocol.Errorf(body.Unavailable, "the value is saved, but no answer has come in %v", patience))
+	defer cancel()
+	if saved.Epoch == 0 { // An earlier try saved it, so the answer may be there already.
+		if err = errors.Join(answers.Close(ctx), failures.Close(ctx)); err == nil {
+			answers, failures, err = path.watch(ctx, c, new(uint64(0)))
+		}
+		if err != nil {
+			return nil, access.WithDoubt(err, true)
+		}
+	}
+	return path.await(ctx, id, answers, failures)
+}
+
+// callValue reads the request's value, and gives it the call's id.
+func (r *Request) callValue(id string) ([]byte, error) {
+	fields := map[string]json.RawMessage{}
+	if err := r.decodeUpTo(shape.MaxPayloadBytes, &fields); err != nil {
+		return nil, err
+	}
+	if fields == nil || fields[callField] != nil {
+		return nil, protocol.Errorf(body.Rejected, "a call takes a JSON object without the field %s, which the host fills in", callField)
+	}
+	fields[callField] = json.RawMessage(`"` + id + `"`)
+	return json.Marshal(fields)
+}
+
+func (p callPath) watch(ctx context.Context, c *client.Client, after *uint64) (answers, failures *client.Receiver, err error) {
+	options := client.ReceiverOptions{Watch: true, After: after}
+	if answers, err = c.Receiver(ctx, p.output, options); err == nil {
+		failures, err = c.Receiver(ctx, shape.Errors, options)
+	}
+	return answers, failures, err
+}
+
+// await returns the call's first answer or failure. Any other error leaves it unknown.
+func (p callPath) await(ctx context.Context, id string, answers, failures *client.Receiver) (json.RawMessage, error) {
+	type result struct {
+		answer json.RawMessage
+		err    error
+	}
+	results := make(chan result, 2)
+	search := func(receiver *client.Receiver, read func([]byte) (result, bool)) {
+		for {
+			delivery, err := receiver.Next(ctx)
+			if err != nil {
+				if ctx.Err() != nil {
+					err = context.Cause(ctx)
+				}
+				results <- result{err: access.WithDoubt(err, true)}
+				return
+			}
+			if !bytes.Contains(delivery.Value, []byte(id)) {
+				continue
+			}
+			if found, ours := read(delivery.Value); ours {
+				results <- found
+				return
+			}
+		}
+	}
+	go search(answers, func(text []byte) (result, bool) { return result{answer: text}, isOfCall(text, id) })
+	go search(failures, func(text []byte) (result, bool) {
+		var f record.Failure
+		ours := json.Unmarshal(text, &f) == nil && p.way[f.Component] && isOfCall(f.Value, id)
+		return result{err: protocol.Errorf(protocol.Failed, "%s: %s", f.Component, strings.TrimSpace(f.Cause))}, ours
+	})
+	first := <-results
+	return first.answer, first.err
+}
+
+func isOfCall(text []byte, id string) bool {
+	var fields map[string]json.RawMessage
+	return json.Unmarshal(text, &fields) == nil && string(fields[callField]) == `"`+id+`"`
+}
