@@ -1,6 +1,6 @@
 # What apps need of the API
 
-Building a small web app on a Body showed three gaps: a browser could not follow an output with `EventSource`, any `use` token reached every input and output, and keyed state could be neither listed past 100 keys nor removed.
+Building a small web app on a Body showed four gaps: a call took a send, a watch and an id of its own making, and never heard of a failure; a browser could not follow an output with `EventSource`, any `use` token reached every input and output, and keyed state could be neither listed past 100 keys nor removed.
 
 ## Tokens that name their inputs and outputs
 
@@ -24,3 +24,33 @@ It knows no place until it has had an id, so a `start` event gives one; otherwis
 | A one-time ticket | No. An `EventSource` comes back with the same address, perhaps at another member. |
 | Any token in the address | No. Addresses are logged. |
 | Only a `watch` token that names its outputs | Chosen, as webhooks take only a `hook` token. |
+
+## Keyed state
+
+A page is the keys after a key, in the store's order, so no member keeps a cursor. State that is stored as a blob is fetched by the member that answers, and does not pass through the leader's answer.
+`forget` is a condition, and not "a null state removes the key", which would have changed what existing folds do when `start` is not null. A fold that has it runs outside the joined machine code, which has no instruction to remove a key; the cost was not measured.
+
+## Calls
+
+| How an answer finds its call | Verdict |
+|---|---|
+| By position in the output | No. One filtered or failed value shifts every later answer. |
+| One call at a time | No. After a timeout, a late answer would go to the next caller. |
+| By [order](order.md): a hidden component reads both the input and the answers, and labels each answer with the last call that it saw | Not built. It needs no id in the program. But an answer that comes from a timer, another input or an effect's result would get another call's label, so the checker would have to refuse such paths, and a failure has no place in that order. |
+| A field `call`, which the host fills in and the program passes on | Chosen. It works through any component, and a failed value has the id too. The program has to copy the field. |
+
+The id is a hash of the credential, the input and the `Idempotency-Key`, and names a `~` sender, so the value enters once. The host watches the output and `errors` from just before the send. Only if an earlier try had saved the value does it read all that they keep.
+The first version missed the failures of `exec`, which hold the value under `request`; a trial on running hosts showed that as a timeout.
+
+## Figures
+
+These are single runs. Three hosts and a Python client shared three cores of a busy machine, and the client asked one member over loopback.
+
+| What | Usual | Tenfold | Hundredfold |
+|---|---|---|---|
+| Median call through one `map`, with 1, 10 and 100 callers | 5.1 ms (164 a second) | 19 ms (477) | 89 ms (934) |
+| A repeated call, with 3,000, 33,000 and 333,000 answers kept | 12 ms | 34 ms | 132 ms |
+| `show --all` of 10,000 and 100,000 keys | 109 ms | 720 ms | |
+| 10,000 and 100,000 kept values as events (as JSON lines) | 20 ms (31) | 90 ms (92) | |
+
+Each call opens two watchers and a sender, and reads the answers of all calls that overlap it. Sharing those among a host's calls is the next gain.

@@ -103,6 +103,28 @@ func TestACallGivesItsAnswerOrItsError(t *testing.T) {
 	other.expect("POST /v1/call/tickets", "{}", 400, "no input named")
 }
 
+func TestACallGivesACommandsOutputOrItsFailure(t *testing.T) {
+	t.Parallel()
+	d := newDevice(t, "pi").found("storage,exec")
+	d.deploy(`
+input "read" { type = { call = string, text = string } }
+exec "reader" {
+  from    = read
+  command = ["sh", "-c", "test $1 != bad && echo $1", "script"]
+  args    = [value.text]
+  payload = int
+  emit    = { call = request.call, number = value }
+}
+output "numbers" {
+  from = reader
+  keep = 100
+}`)
+	user := issue(t, d.dir, "use")
+	user.expect("POST /v1/call/read", `{"text":"12"}`, 200, `"number":12`)
+	user.expect("POST /v1/call/read?timeout=20s", `{"text":"bad"}`, 422, "exit status 1")
+	user.expect("POST /v1/call/read?timeout=20s", `{"text":"twelve"}`, 422, "reader: ")
+}
+
 func TestCallsCountOnceWhileTheirHostIsKilled(t *testing.T) {
 	t.Parallel()
 	needCurl(t)

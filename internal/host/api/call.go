@@ -208,17 +208,18 @@ func (p callPath) await(ctx context.Context, id string, answers, failures *clien
 			}
 		}
 	}
-	go search(answers, func(text []byte) (result, bool) { return result{answer: text}, isOfCall(text, id) })
+	go search(answers, func(text []byte) (result, bool) { return result{answer: text}, isOfCall(text, id, "") })
 	go search(failures, func(text []byte) (result, bool) {
 		var f record.Failure
-		ours := json.Unmarshal(text, &f) == nil && p.way[f.Component] && isOfCall(f.Value, id)
+		ours := json.Unmarshal(text, &f) == nil && p.way[f.Component] && isOfCall(f.Value, id, "request")
 		return result{err: protocol.Errorf(protocol.Failed, "%s: %s", f.Component, strings.TrimSpace(f.Cause))}, ours
 	})
 	first := <-results
 	return first.answer, first.err
 }
 
-func isOfCall(text []byte, id string) bool {
+// isOfCall reports whether a record has the id, or holds a record that does in the field within. An effect's failure holds its request so.
+func isOfCall(text []byte, id, within string) bool {
 	var fields map[string]json.RawMessage
-	return json.Unmarshal(text, &fields) == nil && string(fields[callField]) == `"`+id+`"`
+	return json.Unmarshal(text, &fields) == nil && (string(fields[callField]) == `"`+id+`"` || within != "" && isOfCall(fields[within], id, ""))
 }
