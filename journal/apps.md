@@ -40,7 +40,7 @@ A page is the keys after a key, in the store's order, so no member keeps a curso
 | A field `call`, which the host fills in and the program passes on | Chosen. It works through any component, and a failed value has the id too. The program has to copy the field. |
 
 The id is a hash of the credential, the input and the `Idempotency-Key`, and names a `~` sender, so the value enters once. The host watches the output and `errors` from just before the send. Only if an earlier try had saved the value does it read all that they keep.
-The first version missed the failures of `exec`, which hold the value under `request`; a trial on running hosts showed that as a timeout.
+The first version missed the failures of `exec`, which hold the value under `request`; a trial on running hosts showed that as a timeout. A block that reads variables wraps its value likewise.
 
 ## Figures
 

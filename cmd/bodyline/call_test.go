@@ -14,13 +14,14 @@ import (
 
 const tickets = `
 input "order" { type = { call = string, seats = int } }
+variable "budget" { start = 1000 }
 filter "wanted" {
   from = order
-  when = value.seats >= 0
+  when = 1 % (value.seats + 2) >= 0 && value.seats >= 0
 }
 map "priced" {
   from = wanted
-  to   = { call = value.call, seats = value.seats, each = 1000 % value.seats }
+  to   = { call = value.call, seats = value.seats, each = budget % value.seats }
 }
 fold "sold" {
   from  = priced
@@ -91,6 +92,7 @@ func TestACallGivesItsAnswerOrItsError(t *testing.T) {
 	}
 	app.expect("POST /v1/call/order", `{"seats":1}`, 200, `"ticket":4`)
 	app.expect("POST /v1/call/order", `{"seats":1}`, 200, `"ticket":5`)
+	app.expect("POST /v1/call/order", `{"seats":-2}`, 422, "wanted: ")
 	app.expect("POST /v1/call/order?timeout=100ms", `{"seats":-1}`, 504, `"unsure":true`)
 	for content, saying := range map[string]string{`{"seats":"x"}`: "seats", `{"seats":1,"call":"x"}`: "fills in", "null": "JSON object", "[]": "JSON", "": "seats"} {
 		app.expect("POST /v1/call/order", content, 400, saying)

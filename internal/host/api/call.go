@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -208,18 +209,22 @@ func (p callPath) await(ctx context.Context, id string, answers, failures *clien
 			}
 		}
 	}
-	go search(answers, func(text []byte) (result, bool) { return result{answer: text}, isOfCall(text, id, "") })
+	go search(answers, func(text []byte) (result, bool) { return result{answer: text}, isOfCall(text, id) })
 	go search(failures, func(text []byte) (result, bool) {
 		var f record.Failure
-		ours := json.Unmarshal(text, &f) == nil && p.way[f.Component] && isOfCall(f.Value, id, "request")
+		ours := json.Unmarshal(text, &f) == nil && p.way[f.Component] && isOfCall(f.Value, id, wrappers...)
 		return result{err: protocol.Errorf(protocol.Failed, "%s: %s", f.Component, strings.TrimSpace(f.Cause))}, ours
 	})
 	first := <-results
 	return first.answer, first.err
 }
 
-// isOfCall reports whether a record has the id, or holds a record that does in the field within. An effect's failure holds its request so.
-func isOfCall(text []byte, id, within string) bool {
+// wrappers are the fields in which a failure holds the value of an effect, and of a block that reads variables.
+var wrappers = []string{"request", "value"}
+
+// isOfCall reports whether a record has the id, itself or within the fields named.
+func isOfCall(text []byte, id string, within ...string) bool {
 	var fields map[string]json.RawMessage
-	return json.Unmarshal(text, &fields) == nil && (string(fields[callField]) == `"`+id+`"` || within != "" && isOfCall(fields[within], id, ""))
+	return json.Unmarshal(text, &fields) == nil &&
+		(string(fields[callField]) == `"`+id+`"` || slices.ContainsFunc(within, func(name string) bool { return isOfCall(fields[name], id, within...) }))
 }
