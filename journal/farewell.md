@@ -64,6 +64,18 @@ The product already had this rule, for Raft's sake. It now also bears on images.
 **That any change of configuration may as well end a farewell.** Beside a holder with a full disk, standbys are added and dropped just as the lead is handed over, and 5 of 400 seeds of `reboot-while-asleep` waited for the third.
 Only a change of voters counts now. Two earlier guesses at those seeds were wrong, but each was a needless refusal too, and is gone: a keeper that had heard of an earlier boot at second hand, and a log's unapplied tail after a start, which was taken for a change unread.
 
+## Checks that were replaced
+
+**Service after a power cut, with the third holder off.** An earlier check on real hosts required it with nobody's word. That was wrong: two holders cannot tell a power cut from an old image, and going on [loses a saved value](bugs/one-old-image.md).
+Its replacement requires service after clean reboots (`TestACleanRebootAtNightWaitsForNobody`). After a power cut it requires a wait that names the third, and then every value once that one returns
+(`TestALossOrAPowerCutAtNightWaitsForTheLaptop`) or the owner vouches (`TestARebootWaitsForAHolderThatMayKnowBetter`). For a power cut this asks for less service than before,
+so the old demand stays as an expected failure, `TestAMajorityServesAfterAPowerCutWithoutTheThird`.
+
+**A clean reboot** used to be a plain stop, which a host cannot tell from a restart of its process. The checks now announce the shutdown, as a machine does. `TestAHolderLearnsFromLogindThatItsMachineReboots` covers the announcement itself.
+
+**Two laptops that sleep beside two boards** used to be ordinary processes, which nothing marks as laptops before they have been away. They now have batteries (`TestLaptopsLeaveTheSeatsAndTheWorkToHostsThatStayOn`).
+Without those, two that stop 30 s apart on their first night still stop the Body. The flag after five minutes away is checked by the simulator's `laptops-and-boards` and by a unit test, and not by this test on real hosts.
+
 ## What is left
 
 A power cut, a death, and a shutdown of both at once still wait for the sleeper. So does a lone holder's reboot for its standby. Only a third holder that stays on mends those.
