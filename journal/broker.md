@@ -85,7 +85,7 @@ mochi-mqtt's `packets` needed three guards. It panics on a SUBSCRIBE of version 
 
 ## First timings
 
-Nothing has been tuned or profiled. Three hosts had a core each, and the load shared those three cores. The machine's other cores and its disk were busy with other tests, so the tails say little.
+Nothing had been tuned or profiled. Three hosts had a core each, and the load shared those three cores. The machine's other cores and its disk were busy with other tests, so the tails say little.
 200 devices each kept one 64-byte QoS 1 message in flight, at random times, and one subscriber checked the order. Latency counts from the scheduled time. The load was a throwaway program, and no peer was run.
 Cells are medians of three runs of 3 s: p50 and p99 in ms, then the CPU of all hosts in µs a message.
 
@@ -138,11 +138,10 @@ That a kept command arrives or is reported is checked by scripted tests, and not
 - Settling a recovered queue message by message.
 - `$SYS` topics.
 - Large payloads as blobs. They travel in the log, hence the limit of 4 MiB.
-- This path in `bench/`, and the tuning of steady traffic. 40,000 a second is not held.
 
-Leads for that tuning:
+Steady traffic has since been [tuned](device-path.md). These leads remain:
 
-- A connection costs its listener about 280 µs and 30 to 40 KiB. That is now the larger part of a crowd's burst. It has two goroutines, whose stacks grow because a `packets.Packet` takes 0.8 KiB in several nested frames.
+- A connection costs its listener about 280 µs and 30 to 40 KiB. That is now the larger part of a crowd's burst. It has a goroutine and a coroutine, whose stacks grow because a `packets.Packet` takes 0.8 KiB in several nested frames.
 - A page of the ledger's keys still walks all of its folder's recent changes, and has no upper bound. It is a fifth of the leader's time in that burst.
-- A lone acknowledgement takes a second commit, and so does a lone QoS 0 delivery.
+- An acknowledgement that nothing follows for half a second takes a second commit, and so does a lone QoS 0 delivery.
 - A new leader reads all sessions at once, and their terms are JSON, which is written anew at each connect and disconnect.
