@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -135,6 +136,18 @@ func (h *home) gather(node int) (err error) {
 	if !lab.Await(h.ctx, peerPatience, func() bool { err = h.read(node); return err == nil }) {
 		return fmt.Errorf("subscribing: %w", err)
 	}
+	// Only that message shows a device that its idle connection has died, and it then goes to the next node.
+	for astray := true; astray && err == nil; {
+		err = h.callBack()
+		astray = slices.ContainsFunc(h.devices, func(d *device) (away bool) {
+			d.locked(func() { away = d.node != d.number%nodes })
+			return away
+		})
+	}
+	return err
+}
+
+func (h *home) callBack() error {
 	for _, d := range h.devices {
 		d.locked(func() { d.homed = d.homed && d.node == d.number%nodes })
 		d.stir()
