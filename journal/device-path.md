@@ -61,6 +61,8 @@ The first three are in `e2cbd547`, each behind a variable, and were run with wai
 
 We first took the second commit of an acknowledgement for the main waste. Under any steady load it already rode with the next message, and the cost was its wake-up of the leader.
 
+The benchmark first gave worst gaps of 0.11 s after a kill and 2.1 s after a pause. Those were its own retry waits: a device whose idle connection had died stayed at the next node, and was counted as another node's.
+
 ## What is left
 
 At 1,000 a second the profile is flat. Members' rounds are 33% of the hosts' time, writing to peers 15%, sleeping and waking 15%, the log's write 11%, writing to devices 8% and reading peers 7%.
