@@ -61,7 +61,7 @@ func (w *waves) add(e brokerlink.Event, from *acks, now time.Time) time.Duration
 		return 0
 	}
 	if span := now.Sub(w.overlapsSince); span >= crowdTime {
-		w.crowded, w.overlaps, w.overlapsSince = w.overlaps/crowdEvents >= int(span/crowdTime), 0, now
+		w.crowded, w.overlaps, w.overlapsSince = int64(w.overlaps/crowdEvents) >= int64(span/crowdTime), 0, now
 	}
 	if w.awaited++; w.awaited+w.underway > 1 {
 		w.overlaps++
