@@ -72,3 +72,37 @@ The broker's own rules are 4%, the program 5%, and allocation 4%, of some 25 KB 
 - **The rate** is that of a closed loop: 200 messages in flight make 40,000 a second only if each is acknowledged within 5 ms. The hosts were then under a third busy, and waiting for cores and for the disk.
 - **Webhooks** spend 40% of their time in `net/http` and the handler, and 18% in Go's scheduler.
 - **Bursts** did not change beyond the noise. The leads for them are in [the broker's entry](broker.md#not-built-yet).
+
+## On a quiet machine
+
+The tuning was done on a busy VM. Afterwards `ceb147f8`, from before it, and `64583b14` took three turns on six cores of a quiet one. Cells are medians, and the random loads are seeds 11 and 12.
+
+| Figure | Before | After |
+|---|---|---|
+| CPU a message at 100, 1,000 and 5,000 a second, µs | 2,481; 1,306; 592 | 1,477; 844; 265 |
+| p99 at those rates, ms | 3.6; 4.0; 6.0 | 2.9; 3.6; 6.1 |
+| Highest rate held | 35,000 | 35,000 |
+| 58 a second of 103 bytes: CPU; p99 | 2,486; 2.5 | 1,987; 2.7 |
+| 1,760 a second of 52 bytes: CPU; p99 | 1,105; 4.3 | 816; 4.8 |
+
+So the CPU gain holds, and the highest rate did not move. On the random loads p99 was higher in all six pairs of runs, by 0.2 to 1.4 ms. The cause was not traced.
+
+These were the figures beside every peer on the busy VM.
+
+Three nodes and the load shared six cores of a VM at raised priority, at commit `040e39fe`. Other work kept most of its cores over half busy, and shared its disk. Equal runs differed twofold in latency and rate, so trust only the ratios.
+The systems took three turns, of 2 s at each rate, or 1.5 s in the search for the highest. Gaps are over 20 losses of each kind, half of them the leader's. The peers' gaps are one loss of the leader; theirs and the webhooks' were taken on four cores.
+
+| Figure | Target | Bodyline | By webhook | RabbitMQ | NATS, synced | NATS | Mosquitto | |
+|---|---|---|---|---|---|---|---|---|
+| An acknowledgement means synced on a majority | | yes | yes | yes | yes | no | no | |
+| 100 a second: p50; p99, ms | | 3.0; 12 | 2.5; 20 | 2.9; 12 | 6.0; 16 | 2.0; 9.1 | 0.38; 6.3 | |
+| 1,000 a second | half RabbitMQ's | 2.2; 10 | 2.3; 20 | 2.9; 9.9 | 7.6; 26 | 1.8; 10 | 0.25; 6.7 | **missed** |
+| 5,000 a second | | 4.8; 16 | 7.0; 25 | 6.6; 32 | 87; 418 | 2.0; 8.6 | 0.22; 6.1 | |
+| 100 a second: CPU a message, µs | a quarter of RabbitMQ's | 2,017 | 3,092 | 6,007 | 8,524 | 7,769 | 128 | **missed**: 34% |
+| 1,000 a second | the same | 750 | 1,303 | 2,016 | 2,259 | 2,484 | 68 | **missed**: 37% |
+| 5,000 a second | the same | 241 | 496 | 726 | 495 | 720 | 47 | **missed**: 33% |
+| The largest server at that rate, MiB | | 62 | 64 | 163 | 56 | 58 | 9 | |
+| Highest rate held | twice NATS; 20,000 by webhook | 17,500 (15,000) | 15,000 (15,000) | 12,500 (11,250) | – | 22,500 (20,000) | – | **missed** |
+| Gap for other hosts' clients, killed, ms | 100 | 22 (52) | 15 (31) | 207 | – | 7,312 | – | met |
+| The same, silent | 200 | 72 (204) | 73 (228) | 10,533 | – | 8,524 | – | met at the median; **missed** at worst |
+

@@ -264,3 +264,38 @@ The cores waited 132 s in the first run of `e2db8f3`, and at most 1.9 s in the r
 | Peak, thousands a second; the largest host's MiB there | 1,500, 1,650, 1,500; 329, 341, 322 | 1,350, 1,275, 1,275; 300, 318, 309 |
 
 At the medians the peak is 15% lower and CPU 17% higher, much as before.
+
+## Earlier comparisons
+
+The manual had these until a quiet run of `64583b14` beside `5e5ee99` replaced them.
+
+### Since `5e5ee99`
+
+Commit `8e9b9d48` and the few before it ran beside `5e5ee99` on six cores of a busy VM, so only the ratios count. Each figure is one short run of `bodylab bench`.
+
+| Figure | Now | `5e5ee99` |
+|---|---|---|
+| Two cores: CPU an input, µs | 144; 160 | 142; 154 |
+| Two cores: p99, ms | **14; 14** | 12; 11 |
+| 150,000 inputs a second: CPU an input, µs | 6.1; 6.9 | 6.1; 6.8 |
+| Offered 1.5 million a second: the same | **3.1; 3.1** | 2.8; 3.0 |
+| 12 Bodies: the same | 25 | 27 |
+| Recovery, killed, ms, median of six | **57; 64** | 52; 42 |
+| The largest host's memory, MiB | **50 to 58** | 44 to 46 |
+
+Those in bold may be worse, and need a quiet machine to tell. Memory has grown for certain: about 1.3 MiB in the heap, and the rest in pages of a larger program file.
+
+### Since `e2db8f3`
+
+Three runs of each commit in turn on one 32-core VM, with 24 losses of each kind: `scripts/figures --runs 1 . two-cores kill+kill+pause+pause peak`.
+*Now* is `13597d2`.
+
+| Figure | Now | `e2db8f3` |
+|---|---|---|
+| Recovery, killed, ms | 54 (88) | 52 (83) |
+| Recovery, silent, ms | 80 (94) | 83 (104) |
+| Two cores: p99, ms | 5.2 (7.4) | 4.7 (5.2) |
+| Two cores: CPU an input, µs | 123 (127) | 105 (129) |
+| Peak, thousands of inputs a second | 1,275 (1,275) | 1,500 (1,500) |
+| The largest host at that peak, MiB | 309 (318) | 329 (341) |
+
