@@ -91,6 +91,9 @@ func (c *connection) begin() error {
 	if c.emptied = !c.client.Resumed; c.client.Resumed {
 		c.queued = c.session.Filters
 	}
+	if !c.replaces {
+		c.earlier = c.queued
+	}
 	close(c.ready)
 	if !c.numbered {
 		go c.confirm()

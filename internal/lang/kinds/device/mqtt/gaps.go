@@ -84,7 +84,7 @@ func (c *connection) replace() (*connection, error) {
 	}
 	next := c.newConnection()
 	c.mu.Lock()
-	next.lasting, next.held, next.replayed = maps.Clone(c.gaps), c.held, maps.Clone(c.replayed)
+	next.lasting, next.held, next.replayed, next.earlier = maps.Clone(c.gaps), c.held, maps.Clone(c.replayed), c.earlier
 	next.replaces, next.heard, next.gauge, next.asked = true, c.heard, c.gauge, c.asked
 	if acknowledged {
 		next.pastRepeats, next.firstNew = c.pastRepeats, c.firstNew

@@ -31,6 +31,8 @@ type replays struct {
 	spoken map[string]bool
 	// replayed has a fingerprint of each topic's replay.
 	replayed map[string]int64
+	// earlier are the filters for which the broker may still hold replays of earlier runs, until its queue has emptied.
+	earlier []string
 	// interrupted is set if an earlier connection ended among its replays, and resent once this one has had a duplicate.
 	interrupted, resent bool
 }
@@ -47,23 +49,32 @@ func (c *connection) sortRetained(m *device.Message) bool {
 	c.resent = c.resent || *m.Duplicate
 	switch {
 	case !*m.Retained:
-		return true
 	case c.client.Old && !c.numbered && !matches(c.asked, topic) && (!c.interrupted || !c.resent):
 		m.Retained = new(false) // No replay is due. Some brokers leave the flag on what they queue.
-		return true
 	case m.Packet == nil && !c.emptied:
 		return false // It may have overtaken the queue, and is asked for again afterwards.
+	default:
+		return c.isFirstReplay(*m)
 	}
-	return c.isFirstReplay(*m)
+	if matches(c.earlier, topic) { // The replay before it may be an earlier run's, so an equal one after it may be a change back.
+		delete(c.replayed, topic)
+	}
+	return true
 }
 
 // isFirstReplay reports whether a replay has not come before in this run, as it may for each subscription that matches it.
-// One that this run has not asked for is left from an earlier run. It is older than the queue, so a new one is no copy of it.
+// One that is left from an earlier run is older than the queue, so a new one is no copy of it.
 func (c *connection) isFirstReplay(m device.Message) bool {
-	asked := matches(c.asked, *m.Topic)
-	before, print := c.replayed[*m.Topic], fingerprint(strconv.FormatBool(asked), m)
+	before, print := c.replayed[*m.Topic], fingerprint(strconv.FormatBool(c.isLeftover(m)), m)
 	c.replayed[*m.Topic] = print
 	return before != print
+}
+
+// isLeftover reports whether a replay is taken for an earlier run's. Where an added filter overlaps an earlier one,
+// a replay among the queue may be of either run. It must hide nothing from a Processor that weighs each replay,
+// and must not make the next count twice at one that takes them all.
+func (c *connection) isLeftover(m device.Message) bool {
+	return !matches(c.asked, *m.Topic) || matches(c.earlier, *m.Topic) && (device.OrZero(m.Duplicate) || c.remembersTopics())
 }
 
 // fetch is one reading of a broker's retained messages.

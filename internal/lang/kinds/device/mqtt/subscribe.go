@@ -61,7 +61,7 @@ func (c *connection) change(wanted []string) error {
 	err := c.drain(func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.held, c.emptied = wanted, true
+		c.held, c.emptied, c.earlier = wanted, true, nil
 	})
 	if err != nil {
 		return err
