@@ -24,6 +24,9 @@ const (
 const (
 	// Values flow if flowBytes of messages come in flowSamples. A trickle is not worth waking for.
 	flowBytes, flowSamples = 16 << 10, 8
+	// A host that is held up gets fewer messages, so it cannot go by their bytes. It is measured once they have
+	// come for steadyTime with no gap of over steadyGap, which the greetings that announce its level cannot keep up.
+	steadyTime, steadyGap = flowSamples * timing.LagInterval, 2 * timing.LagInterval
 	// The mean follows about the last weight samples. None counts for more than longest, so a burst soon fades.
 	weight  = 8
 	longest = 5 * timing.SlowLag
@@ -34,6 +37,8 @@ type Meter struct {
 	// bytes have come since heardAt, and buy samples.
 	bytes, samples int
 	heardAt        time.Duration
+	// Messages have come steadily from steadyFrom until steadyTo.
+	steadyFrom, steadyTo time.Duration
 
 	due, spacing, mean time.Duration
 	level              Level
@@ -43,7 +48,10 @@ type Meter struct {
 
 // Hear counts a message.
 func (m *Meter) Hear(bytes int, now time.Duration) {
-	if now-m.heardAt > flowSamples*timing.LagInterval {
+	if now-m.steadyTo > steadyGap {
+		m.steadyFrom = now
+	}
+	if m.steadyTo = now; now-m.heardAt > flowSamples*timing.LagInterval {
 		m.bytes, m.heardAt = 0, now
 	}
 	if m.bytes += bytes; m.bytes >= flowBytes {
@@ -60,6 +68,9 @@ func (m *Meter) Compare(now time.Duration) {
 
 // Poll is for the start of each round. Alarms are unevenly spaced, so that they keep in step with no load.
 func (m *Meter) Poll(round *timing.Round, starved bool) {
+	if starved && m.steadyTo-m.steadyFrom >= steadyTime && round.Now-m.steadyTo <= steadyGap {
+		m.samples = flowSamples
+	}
 	if m.due != 0 && round.Due(m.due) {
 		if m.sample(min(round.Now-m.due, longest)); !starved {
 			m.level = min(m.level, Busy)

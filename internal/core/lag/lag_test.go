@@ -58,6 +58,21 @@ func TestATrickleSetsNoAlarmAndEndsTheLag(t *testing.T) {
 	}
 }
 
+func TestAStarvedHostIsMeasuredOnFewBytesIfTheyComeSteadily(t *testing.T) {
+	for _, starved := range []bool{true, false} {
+		var m Meter
+		var round timing.Round
+		for round.Now < timing.SlowSpell {
+			round.Begin(round.Now + 6*timing.SlowLag)
+			m.Hear(100, round.Now)
+			m.Poll(&round, starved)
+		}
+		if m.Measures() != starved || (m.Level() == Slow) != starved {
+			t.Errorf("starved: %v, measured: %v, level %d", starved, m.Measures(), m.Level())
+		}
+	}
+}
+
 func TestABurstFadesBeforeAnythingMoves(t *testing.T) {
 	h := new(host)
 	h.run(timing.SlowSpell/2, time.Second/4, flowBytes)

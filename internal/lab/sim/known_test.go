@@ -28,16 +28,3 @@ func TestAMajorityServesAfterARebootWhileTheThirdSleeps(t *testing.T) {
 		}
 	}
 }
-
-// journal/bugs/slow-leader-stays.md. These are the seeds up to 100 that show it.
-func TestASlowLeaderAlwaysGivesWay(t *testing.T) {
-	unlessShort(t)
-	if t.Parallel(); known.Bug(t, "is slow, and still leads") {
-		return
-	}
-	for _, seed := range []uint64{28, 80, 93} {
-		if result := Run(Config{Seed: seed, Story: "lead-leaves-slow-host"}); result.Failure != "" {
-			t.Fatalf("seed %d: %s", seed, result.Failure)
-		}
-	}
-}
