@@ -50,6 +50,7 @@ type app struct {
 
 // Main runs the command line of this process, and returns its exit status.
 func Main(kinds ...component.Kind) int {
+	node.KeepMonitorAwake()
 	registry, err := node.Registry(kinds...)
 	if err != nil {
 		fmt.Fprintln(stderr, "bodyline:", err)
