@@ -2,7 +2,7 @@
 //
 // Commands are HTTP requests. All senders and receivers share one link, which a keeper goroutine
 // replaces when its host dies, falls silent or loses the majority. They keep what they need to
-// carry on over the next link, so the host keeps nothing for them.
+// carry on over the next link, so they rely on nothing that a host keeps.
 //
 // A Client is safe for concurrent use. Callbacks must not block, and the caller closes each sender and
 // receiver before the Client, or their last outcomes and acknowledgements are lost.
@@ -10,6 +10,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -51,6 +52,8 @@ type Client struct {
 	certificate *tls.Certificate
 	home        target
 	origin      time.Time
+	// name lets a host tell which connections are this client's.
+	name string
 	// noBody says why only requests about the host itself can be made.
 	noBody error
 	// open, if set, stands in for dialling and upgrading.
@@ -141,7 +144,7 @@ func Over(open func() net.Conn) *Client {
 func newClient(options Options) *Client {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Client{
-		options: options, ctx: ctx, cancel: cancel, body: options.Body, origin: time.Now(),
+		options: options, ctx: ctx, cancel: cancel, body: options.Body, origin: time.Now(), name: rand.Text(),
 		trouble: newSignal(), chores: newSignal(), roused: newSignal(), delivered: newSignal(), greeted: newSignal(),
 		changed: make(chan struct{}), streams: map[stream]struct{}{}, types: map[string]*value.Type{},
 	}

@@ -25,6 +25,8 @@ type link struct {
 	detector *detector
 	frames   *bufio.Reader
 	gone     chan struct{}
+	// omitted is what the next large frame leaves out. The reader owns it.
+	omitted protocol.Stump
 	// cork is nil if conn cannot be written without waiting.
 	cork *nonblock.Cork
 	// wave belongs to whoever set writing. unfinished passes that to the writer.
@@ -54,6 +56,8 @@ type link struct {
 	calls   map[uint64]func(protocol.Reply)
 	flights flights
 	follows map[uint64]*Receiver
+	// stumps are those of the first hello that have yet to be used.
+	stumps []protocol.Stump
 }
 
 // connect opens a link and waits for the host's hello.
@@ -72,7 +76,7 @@ func (c *Client) connect(ctx context.Context, t target) (*link, error) {
 	l.frames = bufio.NewReaderSize(l.detector, 32<<10)
 	stop := context.AfterFunc(ctx, func() { l.conn.Close() })
 	err = l.greet()
-	l.detector.roundTrip = l.detector.now()
+	l.detector.roundTrip, l.stumps = l.detector.now(), l.hello.Stumps
 	if !stop() {
 		err = fmt.Errorf("%s: %w", t.addr, ctx.Err())
 	}
@@ -91,6 +95,7 @@ func (l *link) greet() error {
 		}
 		request.Header.Set("Connection", "Upgrade")
 		request.Header.Set("Upgrade", protocol.Upgrade)
+		request.Header.Set(protocol.ClientHeader, l.client.name)
 		if _, err := exchange(l.conn, l.frames, request); err != nil {
 			return err
 		}
@@ -155,7 +160,7 @@ func (l *link) read() {
 	var touched []*Sender
 	for {
 		var err error
-		if frames, err = protocol.ReadFrames(frames[:0], l.frames); err == nil {
+		if frames, err = l.readFrames(frames[:0]); err == nil {
 			touched, err = l.handle(frames, touched)
 		}
 		for _, s := range touched {
@@ -266,6 +271,8 @@ func (l *link) apply(frame protocol.Frame) error {
 			delete(l.calls, frame.ID)
 			done(reply)
 		}
+	case protocol.KindResume:
+		return json.Unmarshal(frame.Payload, &l.omitted)
 	case protocol.KindFailed:
 		failure := new(protocol.Error)
 		if err := json.Unmarshal(frame.Payload, failure); err != nil {

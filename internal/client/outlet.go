@@ -18,6 +18,7 @@ func (s outlet) Launch(attempt uint64, batch record.Send, retry bool) {
 		l.out.Bytes(protocol.KindType, 0, []byte(s.pipeline.Type().String()))
 	}
 	s.client.carry(batch.Values)
+	l.resume(batch)
 	l.out.Send(l.flights.add(s.Sender, attempt), batch, retry)
 }
 

@@ -83,6 +83,8 @@ type Receiver struct {
 	err                   error
 	// follow.Next is the first value that has not arrived.
 	follow service.Follow
+	// arriving is a large chunk that has begun to come, or nil.
+	arriving *protocol.Large
 
 	connection, body, stream string
 	arrived                  signal
@@ -408,7 +410,7 @@ func (r *Receiver) transmit(l *link) {
 		// Waiting for the queue to drain keeps a slow consumer to one window, however often we move.
 		r.id = l.nextID()
 		l.follows[r.id] = r
-		l.out.JSON(protocol.KindFollow, r.id, r.follow)
+		l.out.JSON(protocol.KindFollow, r.id, r.following())
 	case r.id != 0 && r.credit > 0:
 		l.out.Numbers(protocol.KindCredit, r.id, uint64(r.credit))
 		r.credit = 0
@@ -417,6 +419,7 @@ func (r *Receiver) transmit(l *link) {
 
 func (r *Receiver) arrive(host []byte, chunk record.Chunk) {
 	size := len(chunk.Values)
+	r.arriving = nil
 	if chunk = chunk.From(r.follow.Next); chunk.Count == 0 {
 		r.credit += size
 		return
@@ -459,7 +462,7 @@ func (r *Receiver) end(err error) {
 		l.wake.raise()
 	}
 	r.detach()
-	r.err, r.queue = err, nil
+	r.err, r.queue, r.arriving = err, nil, nil
 	delete(r.client.streams, r)
 	close(r.over)
 }

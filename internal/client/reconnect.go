@@ -85,8 +85,8 @@ func (c *Client) keep() {
 	}
 }
 
-// loyalty is how long a host may lack a majority before the others are asked. A large value crosses a
-// client's connection whole, and again after each move, while the host keeps its progress through an election.
+// loyalty is how long a host may lack a majority before the others are asked. A large value is sent
+// from its start after a move to another host, while the host keeps its progress through an election.
 // It needs c.mu.
 func (c *Client) loyalty() time.Duration {
 	if c.carriesBulk() {

@@ -31,7 +31,7 @@ const (
 	KindType                     // the text of a type, ahead of the first batch that has its tag
 	KindAcks                     // a record.Acks; answered by KindReply
 	KindCall                     // a Call in JSON; answered by KindReply
-	KindFollow                   // a service.Follow in JSON; answered by KindChunks, until KindFailed
+	KindFollow                   // a Follow in JSON; answered by KindChunks, until KindFailed
 	KindCredit                   // how many bytes of a follow's chunks have been consumed
 	KindUnfollow                 // nothing
 	KindGreet                    // nothing; answered by KindHello
@@ -46,6 +46,9 @@ const (
 	KindChunks                   // any number of a follow's id, a host's name and a record.Chunk
 	KindFailed                   // an Error in JSON
 )
+
+// KindResume, from either side, is a Stump in JSON. The next frame's length counts those bytes, but it leaves them out.
+const KindResume Kind = 32
 
 // maxFrame leaves room for the largest value beside a batch of small ones.
 const maxFrame = 4 * shape.MaxValueBytes
@@ -153,6 +156,8 @@ type Buffer struct {
 	open  Kind
 	start int
 	next  uint64
+	// omit is how many bytes of the next frame's values its reader has.
+	omit int
 }
 
 const copyLimit = pipeline.ReusedBytes
@@ -195,6 +200,9 @@ func (b *Buffer) grows(kind Kind, more, limit int) bool {
 // end finishes the last frame with rest, which nobody may modify afterwards.
 func (b *Buffer) end(rest []byte) {
 	binary.BigEndian.PutUint32(b.tail[b.start:], uint32(len(b.tail)-b.start-4+len(rest)))
+	if b.omit > 0 {
+		rest, b.omit, b.open = rest[b.omit:], 0, 0
+	}
 	if len(rest) <= copyLimit {
 		b.tail = append(wire.Grow(b.tail, len(rest)), rest...)
 		return

@@ -75,6 +75,14 @@ type Hello struct {
 	Gap time.Duration `json:"gap"`
 	// Hold, if set, is how long it should gather new values, since the host's machine is full.
 	Hold time.Duration `json:"hold,omitempty"`
+	// Stumps, in a connection's first Hello, are what the host has of large values from this client's other connections.
+	Stumps []Stump `json:"stumps,omitempty"`
+}
+
+// Follow asks for a stream's values. Stump is what the client has of the first.
+type Follow struct {
+	service.Follow
+	Stump Stump `json:",omitzero"`
 }
 
 // Call is a request on the stream connection. Exactly one field is set, and each is safe to repeat.

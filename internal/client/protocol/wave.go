@@ -65,10 +65,13 @@ func (b *Buffer) Chunk(id uint64, host string, chunk record.Chunk) {
 
 // ReadChunk decodes the next chunk of a KindChunks frame.
 func ReadChunk(r *wire.Reader) (id uint64, host []byte, chunk record.Chunk, err error) {
-	id, host = r.Uint(), r.Bytes()
-	chunk = record.Chunk{First: r.Uint(), Count: r.Small(), Epoch: r.Uint(), Values: r.Bytes()}
+	id, host, chunk = readChunk(r)
 	if r.Err() != nil || !wire.Holds(chunk.Values, chunk.Count, maxFrame) {
 		return 0, nil, record.Chunk{}, wire.ErrMalformed
 	}
 	return id, host, chunk, nil
+}
+
+func readChunk(r *wire.Reader) (id uint64, host []byte, chunk record.Chunk) {
+	return r.Uint(), r.Bytes(), record.Chunk{First: r.Uint(), Count: r.Small(), Epoch: r.Uint(), Values: r.Bytes()}
 }

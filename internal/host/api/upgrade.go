@@ -31,6 +31,7 @@ func (s *Server) upgrade(r *Request) (any, error) {
 		return nil, nil // A client speaks only after the hello.
 	}
 	if _, err := io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol.Upgrade+"\r\n\r\n"); err == nil {
+		r.intake.Client = r.Header.Get(protocol.ClientHeader)
 		stream.Serve(r.Context(), r.Grant, r.intake, memberRun, conn, nil)
 	}
 	return nil, nil

@@ -34,11 +34,13 @@ func (s *session) take(frame protocol.Frame, done func()) error {
 		s.owe(callWeight)
 		s.acknowledge(id, frame.Payload)
 	case protocol.KindFollow:
-		var follow body.Follow
+		var follow protocol.Follow
 		if err := json.Unmarshal(frame.Payload, &follow); err != nil {
 			return err
 		}
-		s.gather(func(m *body.Member) { s.follow(m, id, follow) })
+		s.gather(func(m *body.Member) { s.follow(m, id, follow.Follow, follow.Stump) })
+	case protocol.KindResume:
+		return json.Unmarshal(frame.Payload, &s.omitted)
 	case protocol.KindCredit:
 		r := wire.NewReader(frame.Payload)
 		size := r.Small()
@@ -94,7 +96,7 @@ func (s *session) acknowledge(id uint64, acks record.Acks) {
 	})
 }
 
-func (s *session) follow(m *body.Member, id uint64, request body.Follow) {
+func (s *session) follow(m *body.Member, id uint64, request body.Follow, stump protocol.Stump) {
 	failed := func(err *body.Error) { s.fail(id, err) }
 	s.unfollow(id)
 	if err := s.grant.Allow(protocol.Use); request.Reader != 0 && err != nil {
@@ -109,7 +111,7 @@ func (s *session) follow(m *body.Member, id uint64, request body.Follow) {
 		failed(protocol.Errorf(body.Rejected, "one connection follows at most %d streams", maxFollows))
 		return
 	}
-	f := new(following)
+	f := &following{stump: stump}
 	s.follows[id] = f
 	f.Subscription = m.Follow(request, func(chunk record.Chunk) {
 		// A member that wakes hears of a revocation just ahead of the values, and the session takes longer to end.
@@ -128,6 +130,7 @@ func (s *session) deliver(id uint64, f *following, host string, chunk record.Chu
 	room := false
 	s.emit(0, func(out *protocol.Buffer) {
 		if room = out.Len() <= maxUnwrittenBytes; room {
+			out.Resume(f.stump, 0, chunk.First, chunk.Values)
 			out.Chunk(id, host, chunk)
 			s.heartbeat.delivered()
 		}

@@ -69,8 +69,9 @@ func (s *session) hello(status body.Status) protocol.Hello {
 	view := status.View
 	hello := protocol.Hello{
 		Body: view.Body, Host: access.NameOf(view, status.Self.Member), Leader: access.NameOf(view, status.Leader),
-		Majority: status.Majority, Reason: status.Reason,
+		Majority: status.Majority, Reason: status.Reason, Stumps: s.stumps,
 	}
+	s.stumps = nil
 	hello.Gap, hello.Hold = s.grant.Body.Host().WaveGap()
 	if s.roaming {
 		hello.Members = protocol.Contacts(view)

@@ -38,6 +38,9 @@ const (
 // in order of arrival, and those that wait are not read, so their values stay with them.
 type Intake struct {
 	frames, lines room
+	uploads       *uploads
+	// Client is the name that a stream connection gave in protocol.ClientHeader.
+	Client string
 }
 
 // room is a Body's own, and then the host's. No one Body can fill that.
@@ -53,6 +56,7 @@ type Intakes struct {
 	// Programs, whose checking costs the most, are checked one at a time.
 	Programs *semaphore.Weighted
 	bodies   sync.Map
+	uploads  uploads
 }
 
 // NewIntakes sizes the room by the memory that the host may use, in bytes.
@@ -66,6 +70,7 @@ func (all *Intakes) of(id ident.Body) Intake {
 	if !known {
 		in, _ = all.bodies.LoadOrStore(id, Intake{
 			frames: room{own: semaphore.NewWeighted(frameRoom), host: all.frames}, lines: room{own: semaphore.NewWeighted(largeLines), host: all.lines},
+			uploads: &all.uploads,
 		})
 	}
 	return in.(Intake)

@@ -24,7 +24,7 @@ import (
 func uploader(t *testing.T, in Intake, size int, whole bool, read chan<- func()) io.Writer {
 	s, _ := beating(t)
 	near, far := io.Pipe()
-	s.ctx, s.memberRun, s.intake = t.Context(), &host.MemberRun{}, in
+	s.ctx, s.memberRun, s.intake, s.source = t.Context(), &host.MemberRun{}, in, new(source)
 	s.in = guardedReader{Reader: near, cut: func() { near.Close() }}
 	context.AfterFunc(t.Context(), s.in.cut)
 	go func() {

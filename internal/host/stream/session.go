@@ -47,12 +47,15 @@ type session struct {
 	// mayOpen, unless nil, says whether the HTTP request that the session serves is still wanted.
 	mayOpen func() bool
 	number  uint32
+	source  *source
 
 	// The reader owns these. task is nil unless it runs on the process's loop.
 	task     *loop.Task
 	in       guardedReader
 	intake   Intake
 	gathered []request
+	// omitted is what the next large frame leaves out.
+	omitted protocol.Stump
 	// caller is that of what has been read since the machine had been asleep for so long.
 	caller *body.Caller
 	asleep time.Duration
@@ -61,6 +64,8 @@ type session struct {
 
 	// The loop owns these.
 	follows map[uint64]*following
+	// stumps are for the first Hello.
+	stumps []protocol.Stump
 	// admitting is the last View in which the credential was found good.
 	admitting *view.View
 	told      standing
@@ -82,6 +87,8 @@ type session struct {
 type following struct {
 	body.Subscription
 	uncredited int
+	// stump is what the client has of the first chunk.
+	stump protocol.Stump
 }
 
 // Serve returns when the connection, the credential or the member's life ends.
@@ -93,6 +100,9 @@ func Serve(ctx context.Context, grant access.Grant, in Intake, memberRun *host.M
 		number: connections.Add(1), types: map[uint32]*value.Type{}, follows: map[uint64]*following{},
 	}
 	s.room = sync.NewCond(&s.mu)
+	s.source = in.source(grant, cancel)
+	s.stumps = in.uploads.stumps(s.source.client)
+	defer in.uploads.end(s.source)
 	process := grant.Body.Loop()
 	s.wake = process.NewJob(s.flush, nil).Wake
 	beat := process.NewJob(s.beat, nil)
@@ -190,18 +200,12 @@ func (s *session) readFrames(frames []protocol.Frame, in *bufio.Reader) (_ []pro
 		s.owe(1)
 		defer s.owe(-1)
 	}
-	done = func() {}
 	if size > protocol.LargeBytes {
-		if done, err = s.awaitTurn(size); err != nil {
-			return frames, nil, err
-		}
+		frame, done, err := s.readLarge(in, size)
+		return append(frames, frame), done, err
 	}
-	s.in.hasTurn = size > protocol.LargeBytes
 	frames, err = protocol.ReadFrames(frames, in)
-	if s.in.hasTurn = false; err != nil {
-		done()
-	}
-	return frames, done, err
+	return frames, func() {}, err
 }
 
 func (s *session) awaitTurn(size int) (done func(), err error) {
