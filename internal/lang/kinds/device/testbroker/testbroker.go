@@ -35,8 +35,7 @@ type Broker struct {
 }
 
 // Start starts a broker, or skips the test if Mosquitto is not installed. The settings are lines
-// of its configuration. By default it queues without limit. It is the first mosquitto in
-// $PATH, and the lines in $TESTBROKER_DEFAULTS come before the settings.
+// of its configuration. By default it queues without limit. It is the first mosquitto in $PATH.
 func Start(t testing.TB, settings ...string) *Broker {
 	t.Helper()
 	program, err := exec.LookPath("mosquitto")
@@ -53,8 +52,8 @@ func Start(t testing.TB, settings ...string) *Broker {
 	t.Cleanup(func() { _ = reservation.Close() })
 	port := netip.MustParseAddrPort(addr).Port()
 	b := &Broker{URL: "mqtt://" + addr, t: t, program: program, config: filepath.Join(t.TempDir(), "mosquitto.conf")}
-	config := fmt.Appendf(nil, "listener %d 127.0.0.1\nallow_anonymous true\nset_tcp_nodelay true\nmax_queued_messages 0\nuser root\n%s\n%s\n",
-		port, os.Getenv("TESTBROKER_DEFAULTS"), strings.Join(settings, "\n"))
+	config := fmt.Appendf(nil, "listener %d 127.0.0.1\nallow_anonymous true\nset_tcp_nodelay true\nmax_queued_messages 0\nuser root\n%s\n",
+		port, strings.Join(settings, "\n"))
 	if err := os.WriteFile(b.config, config, 0o600); err != nil {
 		t.Fatal(err)
 	}
