@@ -154,7 +154,11 @@ func recoverWithRoom(t *testing.T, bodyMiB, freeMiB int) {
 func (d *device) leaveFree(bytes int) {
 	var room syscall.Statfs_t
 	must(d.t, syscall.Statfs(d.smallDisk, &room))
-	must(d.t, os.WriteFile(filepath.Join(d.smallDisk, "photos"), make([]byte, int(room.Bavail)*int(room.Bsize)-bytes), 0o600))
+	photos, err := os.OpenFile(filepath.Join(d.smallDisk, "photos"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	must(d.t, err)
+	defer photos.Close()
+	_, err = photos.Write(make([]byte, max(int(room.Bavail)*int(room.Bsize)-bytes, 0)))
+	must(d.t, err)
 }
 
 func TestABackupNeedsNoRoomForACheckpoint(t *testing.T) {

@@ -46,6 +46,15 @@ func (l *Leader) recordShares() {
 	}
 }
 
+// recordCramped puts in the log whose disk caps the histories, so that they stay capped while it is away.
+func (l *Leader) recordCramped() {
+	for _, member := range l.speculative.View.Members {
+		if cramped := l.storage.Cramped(&member); cramped != member.Cramped {
+			l.decide(record.Command{Update: &record.Update{Name: member.Name, Cramped: &cramped}}, nil)
+		}
+	}
+}
+
 func (l *Leader) pollStorage() {
 	if !l.storage.Outdated(l.saved.View) && (l.admissionDue == timing.Never || !l.member.Due(l.admissionDue)) {
 		return
@@ -62,6 +71,7 @@ func (l *Leader) pollStorage() {
 		l.admissionDue = l.member.Now + verdict.Recheck
 		l.member.WakeAt(l.admissionDue)
 	}
+	l.recordCramped()
 	if verdict.Marks != nil {
 		l.decide(record.Command{Overflow: verdict.Marks}, nil)
 	}

@@ -32,6 +32,8 @@ type limit struct {
 	// so they count toward its limit until they are capped, which keeps each at its size.
 	histories int64
 	capped    bool
+	// awaited names a member that was Cramped, and whose room is not known now. It keeps histories capped, but sets no limit.
+	awaited string
 	// by names the member that sets it, unless the owner does.
 	by string
 	// If that member lacks room, host and stream are those of its Disk.
@@ -65,15 +67,31 @@ func (b limit) explain(format string) string {
 // or a full disk, or a host's operator, could erase years at a stroke. See journal/history.md.
 func (s *Storage) leastLimit(v *view.View) limit {
 	least := s.leastBound(v)
+	if s.histories <= s.stored/blameShare {
+		return least
+	}
+	wereCapped := s.limit.capped
+	for i := range v.Members {
+		if member := &v.Members[i]; member.Cramped && member.ReplicaID != 0 {
+			if wereCapped = true; !s.knowsRoom(member) {
+				least.awaited = member.Name
+			}
+		}
+	}
 	spare := least.bytes / 4
-	if s.limit.capped { // so that they do not stop and start with each value
+	if wereCapped { // so that they do not stop and start with each value
 		spare += least.bytes / 8
 	}
-	if least.by != "" && s.histories > s.stored/blameShare && s.stored >= least.bytes-spare {
+	if least.by != "" && s.stored >= least.bytes-spare {
 		own := max(least.bytes-s.histories, min(least.bytes, passingBytes))
 		least.bytes, least.histories, least.capped = s.histories+own, s.histories, true
 	}
 	return least
+}
+
+// knowsRoom reports whether a member is in touch, and its disk takes new entries.
+func (s *Storage) knowsRoom(member *view.Member) bool {
+	return slices.ContainsFunc(s.Disks, func(d Disk) bool { return d.ReplicaID == member.ReplicaID && !d.Full })
 }
 
 // leastBound is the least of the owner's limit and of what each host that keeps the log allows,

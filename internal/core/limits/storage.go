@@ -127,9 +127,14 @@ func (s *Storage) Full() bool { return s.stored >= s.limit.bytes }
 // CappedBy names the holder for whose want of room histories must keep their size, if there is one.
 func (s *Storage) CappedBy() string {
 	if !s.limit.capped {
-		return ""
+		return s.limit.awaited
 	}
 	return s.limit.by
+}
+
+// Cramped reports whether a member should have that mark. It gets it when its disk caps the histories, and keeps it until they may grow.
+func (s *Storage) Cramped(member *view.Member) bool {
+	return s.limit.capped && s.limit.host.Member == member.ID || member.Cramped && s.CappedBy() != ""
 }
 
 // Room is about how much runners may emit before some would be paused. It is never none, since

@@ -124,6 +124,8 @@ type Update struct {
 	Sleeper *bool `json:"sleeper,omitempty"`
 	// DiskShare is set only under the mended rules.
 	DiskShare *int64 `json:"disk_share,omitempty"`
+	// Cramped comes from the leader; see limits.Storage.Cramped.
+	Cramped *bool `json:"cramped,omitempty"`
 	// Newest comes from the leader, which has heard it from the member. It ends any Forgone.
 	Newest  version.Number `json:"newest,omitempty"`
 	Forgone version.Number `json:"forgone,omitempty"`

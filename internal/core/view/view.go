@@ -71,6 +71,8 @@ type Member struct {
 	Declines bool `json:"declines,omitempty"`
 	// DiskShare is the most that its host last allowed the Body to store, or 0.
 	DiskShare int64 `json:"disk_share,omitempty"`
+	// Cramped marks one whose disk had no room for histories to grow when it was last heard from.
+	Cramped bool `json:"cramped,omitempty"`
 	// Withholds marks one whose host's operator has not offered storage, whatever Offers says.
 	Withholds bool `json:"withholds,omitempty"`
 	// Remote marks a member outside the home that only keeps the log and votes. It has no owner's rights, and runs no component.

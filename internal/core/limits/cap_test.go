@@ -4,14 +4,10 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/core/view"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // journal/bugs/history-cap-rises.md
 func TestHistoriesStayCappedWhileTheShortHolderRestarts(t *testing.T) {
-	if known.Bug(t, "the cap is lifted") {
-		return
-	}
 	v := &view.View{Holders: view.Holders{Voters: []uint64{1, 2, 3}}, Members: []view.Member{
 		{ID: 1, Name: "a", ReplicaID: 1}, {ID: 2, Name: "b", ReplicaID: 2}, {ID: 3, Name: "c", ReplicaID: 3},
 	}}
@@ -23,8 +19,18 @@ func TestHistoriesStayCappedWhileTheShortHolderRestarts(t *testing.T) {
 	if s.limit = s.leastLimit(v); s.CappedBy() != "c" {
 		t.Fatalf("a nearly full disk gives the limit %+v", s.limit)
 	}
+	for i := range v.Members {
+		v.Members[i].Cramped = s.Cramped(&v.Members[i])
+	}
 	s.Disks = s.Disks[:2]
 	if s.limit = s.leastLimit(v); s.CappedBy() != "c" {
 		t.Error("the cap is lifted, though c has no more room than before")
+	}
+	if s.limit.own() != view.DefaultLimitBytes {
+		t.Errorf("a disk that is away limits the rest of the Body to %d bytes", s.limit.own())
+	}
+	v.Members[2].ReplicaID = 0
+	if s.limit = s.leastLimit(v); s.CappedBy() != "" || s.Cramped(&v.Members[2]) {
+		t.Error("the cap stays, though c keeps no copy any more")
 	}
 }
