@@ -31,3 +31,13 @@ They have all eight kinds of record, and replaying them runs 88% of the statemen
 
 **Why descriptions, and no hash of the checkpoint.** A hash would fail at every change of storage, and would not say what differs. The description leaves out zero fields and the wording
 of rejections, so types can gain fields and messages can improve.
+
+## Format 4
+
+**Folders.** `cmd/bodyline/testdata/formats/cottage/4.zip` has three holders and a backup as the binary of `c718c168` left them, with what that binary reported of them.
+They hold what this format added: the broker's users, rules, authority, sessions, queues, retained messages, a will and two half-done exchanges at QoS 2, and variables, a history, traces, confined tokens, a family's sign-in and settings.
+Nothing in them expires, and their tests also pass with the hosts' clocks a year behind or four years ahead.
+
+**Verdicts.** `c718c168.verdicts` was made as above, from the simulator's stories with and without MQTT traffic and from tests on real hosts. Of 2,592 stretches of up to 20 entries, 98 were kept.
+They run 69% of the statements of `judge`; much of the rest reads older formats. The description now includes the broker's tables and the newest traces.
+A ledger that skips the broker's deletions fails on them, and so does one that looks for traces under another key. Both pass on the verdicts of format 3.

@@ -18,6 +18,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/trace"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
@@ -156,6 +157,14 @@ func observe(l *Ledger) observation {
 		o[fmt.Sprint("layouts of ", c)] = plainJSON(l.Layouts(c))
 		o[fmt.Sprint("state of ", c)] = hashOfPairs(l.AllState(c))
 		o[fmt.Sprint("timers of ", c)] = hashOfPairs(l.Timers(c))
+		if found := l.Traces(trace.Search{Component: l.Graph.Components[c].Name, Limit: 2}); found != nil && len(found.Arrived)+len(found.Stopped) > 0 {
+			o[fmt.Sprint("traces of ", c)] = shortHash([]byte(plainJSON(found)))
+		}
+	}
+	for _, table := range []record.BrokerTable{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, record.BrokerCertificates} {
+		if pairs, _ := l.BrokerPage(table, nil, math.MaxInt, math.MaxInt); len(pairs) > 0 {
+			o[fmt.Sprint("broker's table ", table)] = hashOfPairs(pairs)
+		}
 	}
 	for stream := range l.Flows {
 		var values, chunks []byte
