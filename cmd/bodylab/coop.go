@@ -64,7 +64,7 @@ func coopCommand() *cobra.Command {
 	flags.DurationVar(&options.Warmup, "warmup", 10*time.Second, "the wait before the steady part, and after each return")
 	flags.DurationVar(&options.Duration, "duration", time.Minute, "of the steady part")
 	flags.DurationVar(&options.Away, "away", 20*time.Second, "how long each loss lasts")
-	flags.StringVar(&options.Profile, "profile", "", "write the holder's profiles of each phase into this folder")
+	flags.StringVar(&options.Profile, "profile", "", "write the profiles of the holder and the homes in each phase into this folder")
 	flags.BoolVar(&asJSON, "json", false, "print the report as JSON")
 	return cmd
 }
@@ -81,7 +81,7 @@ func streetCommand() *cobra.Command {
 	var dir string
 	var count int
 	cmd := command("street", "Run hosts for the coop command", func() error { return nil }, func(cmd *cobra.Command) error {
-		return town.ServeStreet(cmd.Context(), dir, count, cmd.OutOrStdout())
+		return town.ServeStreet(cmd.Context(), dir, count, cmd.InOrStdin(), cmd.OutOrStdout())
 	})
 	cmd.Hidden = true
 	cmd.Flags().StringVar(&dir, "dir", "", "the folder of their folders")

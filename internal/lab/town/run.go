@@ -68,9 +68,10 @@ func Run(ctx context.Context, cluster *hosts.Cluster, o Options) (*Report, error
 	report := &Report{Seed: t.Seed, Homes: t.Homes}
 	for i, s := range t.steps(ctx) {
 		if t.Profile != "" {
-			change := func(c *hosts.Conditions) {
-				c.CPUProfile = filepath.Join(t.Profile, fmt.Sprintf("%d-%s.pprof", i, s.name))
-			}
+			prefix := filepath.Join(t.Profile, fmt.Sprintf("%d-%s-", i, s.name))
+			t.servers.profile(prefix + "servers")
+			t.boards.profile(prefix + "boards")
+			change := func(c *hosts.Conditions) { c.CPUProfile = prefix + "holder.pprof" }
 			if err := errors.Join(t.holder.Change(change), lab.Sleep(ctx, time.Second)); err != nil { // for the last to be written
 				return nil, err
 			}

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/pprof"
 	"strconv"
 
 	"github.com/hearthnet/bodyline"
@@ -21,7 +22,8 @@ import (
 const streetHosts = 125
 
 // ServeStreet runs so many hosts in this process, each with its own folder, key, port and store, until ctx ends.
-func ServeStreet(ctx context.Context, dir string, count int, ready io.Writer) error {
+// Each line of profiles names the file for its CPU profile from then on.
+func ServeStreet(ctx context.Context, dir string, count int, profiles io.Reader, ready io.Writer) error {
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	for i := range count {
 		if _, err := bodyline.StartHost(bodyline.HostOptions{Dir: house(dir, i), Listen: "127.0.0.1:0", Logger: logger.With("house", i)}); err != nil {
@@ -29,6 +31,15 @@ func ServeStreet(ctx context.Context, dir string, count int, ready io.Writer) er
 		}
 	}
 	fmt.Fprintln(ready)
+	go func() {
+		for lines := bufio.NewScanner(profiles); lines.Scan(); {
+			pprof.StopCPUProfile()
+			file, err := os.Create(lines.Text())
+			if err = errors.Join(err, pprof.StartCPUProfile(file)); err != nil {
+				logger.Error("cannot take a CPU profile", "error", err)
+			}
+		}
+	}()
 	<-ctx.Done()
 	return nil
 }
@@ -39,6 +50,8 @@ func house(street string, number int) string { return filepath.Join(street, strc
 type row struct {
 	dirs    []string
 	streets []*exec.Cmd
+	// profiles has the input of each street.
+	profiles []io.Writer
 }
 
 // extend adds hosts, whose processes are so much nicer than this one.
@@ -70,13 +83,24 @@ func (r *row) start(street string, cmd *exec.Cmd) error {
 	// Threads that wake each other would take a third of the homes' CPU.
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=300", "BODYLINE_CONDITIONS="+lab.ConditionsFile(street))
 	cmd.Stderr, cmd.SysProcAttr = log, lab.Child()
+	profiles, err := cmd.StdinPipe()
+	if err != nil {
+		return err
+	}
 	ready, err := cmd.StdoutPipe()
 	if err := errors.Join(err, cmd.Start()); err != nil {
 		return err
 	}
-	r.streets = append(r.streets, cmd)
+	r.streets, r.profiles = append(r.streets, cmd), append(r.profiles, profiles)
 	_, err = bufio.NewReader(ready).ReadString('\n')
 	return err
+}
+
+// profile has each street begin a new profile, in a file whose name starts with prefix.
+func (r *row) profile(prefix string) {
+	for i, street := range r.profiles {
+		fmt.Fprintf(street, "%s%d.pprof\n", prefix, i)
+	}
 }
 
 func (r *row) kill() {
@@ -86,5 +110,5 @@ func (r *row) kill() {
 	for _, street := range r.streets {
 		_ = street.Wait()
 	}
-	r.streets = nil
+	r.streets, r.profiles = nil, nil
 }
