@@ -33,10 +33,10 @@ func (l *Leader) stallsBriefly(p *peers.Peer) bool {
 	return p.Greeting.Started && !slices.Contains(l.speculative.View.Plan.Away, p.ReplicaID) && (!absent || !l.member.Due(since+timing.StallTime))
 }
 
-// pollAway follows the stalls that last.
+// pollAway follows the stalls that last, and a remote holder's absence.
 func (l *Leader) pollAway() {
 	for _, p := range l.peers.All {
-		if p.Greeting.Started && !p.Greeting.Ready {
+		if !p.Greeting.Ready && (p.Greeting.Started || l.speculative.View.Owner(p.Key) == nil) {
 			l.reviewAway(p)
 		}
 	}
@@ -56,9 +56,15 @@ func (l *Leader) reviewAway(p *peers.Peer) {
 	switch ready, away := l.atWork(member.ReplicaID), slices.Contains(view.Plan.Away, member.ReplicaID); {
 	case ready && away:
 		l.replanAtLeisure(member.Name+" is up", returnDelay(p), timing.MaxReturnDelay) // until then, a reboot does not wait for it
-	case !ready && !away && l.planDue == timing.Never:
+	case !ready && !away && l.planDue == timing.Never && (!member.Remote || l.missesRemote(p)):
 		l.replanAtLeisure(member.Name+" cannot save", 0, timing.Never)
 	}
+}
+
+// missesRemote reports whether a remote holder's absence is worth a plan. It runs nothing, and thousands of homes lose it at
+// one moment. So only two things are: the lax roll call, and a holder that the other hosts would take to be at work, since it is in touch.
+func (l *Leader) missesRemote(p *peers.Peer) bool {
+	return l.speculative.View.Settings.LaxRollCall || p.Present() && l.member.Due(p.GreetedAt+timing.SwapAfter)
 }
 
 // returnDelay is how long a member that is back waits for a plan.
