@@ -82,7 +82,7 @@ type receiver MemberRun
 func (r *receiver) Up(c *transport.Channel) {
 	r.worker.post((*MemberRun)(r), schedule.Event{Barrier: true, Call: func() {
 		r.channels[c.Peer()] = c
-		(*MemberRun)(r).reviewOutside()
+		(*MemberRun)(r).reviewReach()
 		r.member.PeerUp(c.Peer(), c.Nonce())
 		(*MemberRun)(r).noteMember(c)
 	}})
@@ -92,7 +92,7 @@ func (r *receiver) Down(c *transport.Channel) {
 	r.worker.post((*MemberRun)(r), schedule.Event{Barrier: true, Call: func() {
 		delete(r.channels, c.Peer())
 		r.member.PeerDown(c.Peer(), c.Vouched())
-		(*MemberRun)(r).reviewOutside()
+		(*MemberRun)(r).reviewReach()
 	}})
 }
 

@@ -236,7 +236,7 @@ func (l *MemberRun) catchUp() {
 		return
 	}
 	l.followRelays(view)
-	l.reviewOutside()
+	l.reviewReach()
 	if peers := peersOf(view, l.member.Former(), h.Key()); !reflect.DeepEqual(peers, l.peers) {
 		l.peers = peers
 		l.endpoint.SetPeers(peers)

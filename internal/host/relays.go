@@ -2,6 +2,7 @@ package host
 
 import (
 	"net/netip"
+	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/relay"
@@ -18,6 +19,18 @@ func (l *MemberRun) followRelays(v *view.View) {
 	if settings.Relays != l.followed.Relays || settings.RelaySecret != l.followed.RelaySecret {
 		l.followed = settings
 		l.endpoint.SetRelays(relay.Of(&view.View{Settings: settings}), settings.RelaySecret)
+	}
+}
+
+// reviewReach follows a change in which members this one has sessions with.
+func (l *MemberRun) reviewReach() {
+	l.reviewOutside()
+	v := l.member.View()
+	if remote, _ := v.RemoteHolder(); !remote.IsZero() {
+		l.endpoint.SpareRemote(v.MajorityAtHome(func(replicaID uint64) bool {
+			key := v.MemberByReplica(replicaID).Key
+			return (key == l.body.host.Key() || l.channels[key] != nil) && !slices.Contains(v.Plan.Away, replicaID)
+		}))
 	}
 }
 

@@ -41,6 +41,8 @@ type Line struct {
 	Dial func(context.Context) (net.Conn, error)
 	// Serve takes over a call, on a goroutine of its own.
 	Serve func(*Call)
+	// Opened, if set, is called each time that calls can come again.
+	Opened func()
 
 	mu sync.Mutex
 	// conn is nil while the line is down, and problem then says why.
@@ -111,6 +113,9 @@ func (l *Line) hold(ctx context.Context, rung func(Ticket)) (served bool, _ erro
 			served = true
 			l.note(conn, nil)
 			go ping(ctx, conn)
+			if l.Opened != nil {
+				l.Opened()
+			}
 		case signal.Kind == Ring && l.seat():
 			rung(signal.Ticket)
 		}

@@ -63,6 +63,9 @@ func (t *Transport) redial(p *peer, failures int) {
 		if failures <= briskAttempts { // an attempt that went unanswered has been pause enough
 			pause -= spent
 		}
+		if t.spares(p) {
+			pause = max(pause, sparePause/2+rand.N(sparePause))
+		}
 		select {
 		case <-t.ctx.Done():
 			return
@@ -177,18 +180,21 @@ func (t *Transport) dialAll(p *peer) bool {
 	addrs := t.targets(p, cancel)
 	var barred atomic.Int64
 	t.mu.Lock()
-	far, lag := p.far, RelayLag
+	hopeful, far, lag := slices.DeleteFunc(slices.Clone(addrs), p.absentFrom), p.far, RelayLag
+	began := now()
 	if !far && p.met && p.heldBy(p.key) {
 		lag = remoteLag
 	}
 	t.mu.Unlock()
-	sideBySide(ctx, addrs, far, lag, func(addr string) {
+	sideBySide(ctx, hopeful, far, lag, func(addr string) {
 		if reached, err := t.dial(ctx, p, addr); err != nil {
 			t.noteFailure(p, addr, reached, err)
 			if stranger, met := errors.AsType[wrongKey](err); met && isDirect(addr) {
 				t.inquire(ctx, p, addr, stranger.key)
 			} else if errors.Is(err, ErrBarred) {
 				barred.Add(1)
+			} else if errors.Is(err, ErrNotAtRelay) {
+				t.noteAbsence(p, addr, began)
 			}
 		}
 	})

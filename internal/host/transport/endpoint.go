@@ -17,6 +17,8 @@ type Endpoint struct {
 	lines          []*line
 	hidden, closed bool
 	remote         ident.Key
+	// spare is set while the Body has a majority without its remote holder.
+	spare bool
 }
 
 // Open makes an Endpoint, which has no peers yet.

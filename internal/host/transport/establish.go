@@ -137,6 +137,7 @@ func (t *Transport) install(key ident.Key, process uint64, socket *socket, conn 
 	link := p.link
 	link.Open(now(), seen == p.seen && !socket.relayed)
 	p.seen, p.met, p.far = cmp.Or(seen, p.seen), true, socket.relayed
+	p.forgetAbsences()
 	p.called = !socket.dialled && !socket.relayed
 	s := newSession(t, key, process, socket, conn, link)
 	if p.heldBy(key) {

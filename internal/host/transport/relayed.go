@@ -92,8 +92,9 @@ func (t *Transport) openLine(key lineKey) *line {
 	check := t.checkFor([]ident.Body{key.hello.Body}, key.relay.Addr)
 	l := &line{close: cancel, Line: &relay.Line{
 		Hello: key.hello, TLS: config,
-		Dial:  func(ctx context.Context) (net.Conn, error) { return dialTCP(ctx, key.relay.Addr, check, false) },
-		Serve: func(call *relay.Call) { t.serveCall(ctx, key.hello.Body, call) },
+		Dial:   func(ctx context.Context) (net.Conn, error) { return dialTCP(ctx, key.relay.Addr, check, false) },
+		Serve:  func(call *relay.Call) { t.serveCall(ctx, key.hello.Body, call) },
+		Opened: func() { t.lineOpened(key) },
 	}}
 	if ctx.Err() == nil {
 		t.tasks.Go(func() { l.Keep(ctx) })

@@ -18,6 +18,8 @@ const (
 	rareDials = 16
 	// remoteLag takes the place of RelayLag for a home that dials it, since that handshake may queue behind all the others.
 	remoteLag = 4 * time.Second
+	// A home that can do without it dials it about every sparePause, and not at once.
+	sparePause = 2 * time.Second
 	// A home sends it small TLS records, since a connection keeps room for twice the largest that it has read.
 	remoteRecordBytes = 2 << 10
 )
@@ -27,6 +29,29 @@ func (e *Endpoint) SetRemote(remote ident.Key) {
 	e.transport.mu.Lock()
 	defer e.transport.mu.Unlock()
 	e.remote = remote
+}
+
+// SpareRemote says whether the Body has a majority in reach without its remote holder.
+func (e *Endpoint) SpareRemote(spare bool) {
+	t := e.transport
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if p := t.peers[e.remote]; p != nil && e.spare && !spare {
+		p.wake()
+	}
+	e.spare = spare
+}
+
+// spares reports whether a peer is a remote holder that was lost, and that no Body is waiting for.
+func (t *Transport) spares(p *peer) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for e := range p.wanted {
+		if !e.spare {
+			return false
+		}
+	}
+	return p.met && p.heldBy(p.key)
 }
 
 // Expect names the members of a Body that is still starting. Until started is called, their calls wait and are not refused.

@@ -12,3 +12,14 @@ func (t *Transport) Backdate(by time.Duration) {
 		p.wake()
 	}
 }
+
+// TrustAbsencesFor puts off the next call for each peer that a relay did not have.
+func (t *Transport) TrustAbsencesFor(longer time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, p := range t.peers {
+		for addr := range p.absentUntil {
+			p.absentUntil[addr] += longer
+		}
+	}
+}

@@ -78,6 +78,26 @@ func TestARemoteHolderLeavesItToACallerToCallAgain(t *testing.T) {
 	atHome.expect("up")
 }
 
+func TestAHomeHurriesToDialItsRemoteHolderOnlyWhenItNeedsIt(t *testing.T) {
+	t.Parallel()
+	var dials atomic.Int64
+	coop, home := start(t), startCounting(t, &dials)
+	coop.run(t, kitchen, false, home)
+	atHome := home.run(t, kitchen, true, coop)
+	atHome.SetRemote(coop.key)
+	atHome.SpareRemote(true)
+	atHome.expect("up")
+	before, lostAt := dials.Load(), time.Now()
+	coop.Close()
+	atHome.expect("down")
+	atHome.expectNothing(500 * time.Millisecond)
+	if count := dials.Load() - before; count > int64(time.Since(lostAt)/time.Second) {
+		t.Fatalf("it has dialled %d times in %v", count, time.Since(lostAt))
+	}
+	atHome.SpareRemote(false)
+	eventually(t, "more than a dial a second", func() bool { return dials.Load()-before > int64(time.Since(lostAt)/time.Second) })
+}
+
 func startCounting(t *testing.T, dials *atomic.Int64) *node {
 	return startWith(t, nil, func(config *transport.Config) {
 		config.MayDial = func(ident.Body, string, netip.AddrPort) bool { return dials.Add(1) > 0 }

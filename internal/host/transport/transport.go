@@ -119,6 +119,7 @@ type peer struct {
 	problem string
 	// barred is set if the last round of dials was allowed none of its addresses.
 	barred bool
+	absences
 }
 
 // shares reports whether some Body has both this peer and another.
