@@ -46,6 +46,10 @@ type Phase struct {
 	Outside  lab.Latency `json:"outside"`
 	// Bystanders wait as long as the Crowd if shared cores are the cause.
 	Bystanders lab.Latency `json:"bystanders"`
+	// Plans counts those of all homes.
+	Plans int `json:"plans"`
+	// Stall is the longest that the lab's own process stood still, which adds to any group's latency.
+	Stall lab.Millis `json:"stall_ms"`
 
 	windows [groups]*lab.Window
 }
@@ -135,14 +139,33 @@ func (t *town) measure(s step) (Phase, error) {
 	for _, street := range slices.Concat(t.servers.streets, t.boards.streets) {
 		others = append(others, street.Process.Pid)
 	}
-	began := lab.Now()
+	plans, began, stall := t.servers.plans()+t.boards.plans(), lab.Now(), watchStalls()
 	t.used(append(others, t.relay.Pid(), t.holder.Pid())...)
 	err := s.do()
 	p.Seconds = (lab.Now() - began).Seconds()
 	p.RelayCores, p.HolderCores, p.OtherCores = t.used(t.relay.Pid())/p.Seconds, t.used(t.holder.Pid())/p.Seconds, t.used(others...)/p.Seconds
 	p.RelayMiB, p.HolderMiB = lab.MiB(lab.UsageOf(t.relay.Pid()).PeakResident), lab.MiB(lab.UsageOf(t.holder.Pid()).PeakResident)
+	p.Stall, p.Plans = stall(), t.servers.plans()+t.boards.plans()-plans
 	t.Log.Printf("%s: %.1f s, in which the holder took %.3f cores and the homes %.1f", p.Name, p.Seconds, p.HolderCores, p.OtherCores)
 	return p, err
+}
+
+// watchStalls times this process's sleeps until longest is called.
+func watchStalls() (longest func() lab.Millis) {
+	const nap = 5 * time.Millisecond
+	result := make(chan time.Duration)
+	go func() {
+		for worst := time.Duration(0); ; {
+			due := lab.Now() + nap
+			select {
+			case result <- worst:
+				return
+			case <-time.After(nap):
+				worst = max(worst, lab.Now()-due)
+			}
+		}
+	}()
+	return func() lab.Millis { return lab.InMillis(<-result) }
 }
 
 // used returns the seconds of CPU that processes have had since it was last asked about them.
@@ -157,11 +180,11 @@ func (t *town) used(pids ...int) (seconds float64) {
 
 func (r *Report) String() string {
 	var phases, verdict lab.Table
-	phases.Row("phase", "seconds\tcores: relay\tholder\thomes\tpeak KiB a home: relay\tholder\tfavoured: p50\tmax\tmissing\tcrowd: p50\tmax\tmissing\tbystanders: max\toutside: p99")
+	phases.Row("phase", "seconds\tcores: relay\tholder\thomes\tpeak KiB a home: relay\tholder\tfavoured: p50\tmax\tmissing\tcrowd: p50\tmax\tmissing\tbystanders: max\toutside: p99\tplans\tlab's stall")
 	for _, p := range r.Phases {
 		each := 1024 / float64(r.Homes)
-		phases.Row(p.Name, "%.1f\t%.3f\t%.3f\t%.1f\t%.0f\t%.0f\t%v\t%v\t%d\t%v\t%v\t%d\t%v\t%v", p.Seconds, p.RelayCores, p.HolderCores, p.OtherCores,
-			p.RelayMiB*each, p.HolderMiB*each, p.Favoured.P50, p.Favoured.Max, p.Favoured.Missing, p.Crowd.P50, p.Crowd.Max, p.Crowd.Missing, p.Bystanders.Max, p.Outside.P99)
+		phases.Row(p.Name, "%.1f\t%.3f\t%.3f\t%.1f\t%.0f\t%.0f\t%v\t%v\t%d\t%v\t%v\t%d\t%v\t%v\t%d\t%v", p.Seconds, p.RelayCores, p.HolderCores, p.OtherCores,
+			p.RelayMiB*each, p.HolderMiB*each, p.Favoured.P50, p.Favoured.Max, p.Favoured.Missing, p.Crowd.P50, p.Crowd.Max, p.Crowd.Missing, p.Bystanders.Max, p.Outside.P99, p.Plans, p.Stall)
 	}
 	verdict.Row("homes", "%d, seed %d", r.Homes, r.Seed)
 	verdict.Verdict(r.Summary)

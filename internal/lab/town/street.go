@@ -2,6 +2,7 @@ package town
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -52,6 +53,7 @@ type row struct {
 	streets []*exec.Cmd
 	// profiles has the input of each street.
 	profiles []io.Writer
+	logs     []string
 }
 
 // extend adds hosts, whose processes are so much nicer than this one.
@@ -80,6 +82,7 @@ func (r *row) start(street string, cmd *exec.Cmd) error {
 		return err
 	}
 	defer log.Close()
+	r.logs = append(r.logs, log.Name())
 	// Threads that wake each other would take a third of the homes' CPU.
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=300", "BODYLINE_CONDITIONS="+lab.ConditionsFile(street))
 	cmd.Stderr, cmd.SysProcAttr = log, lab.Child()
@@ -101,6 +104,15 @@ func (r *row) profile(prefix string) {
 	for i, street := range r.profiles {
 		fmt.Fprintf(street, "%s%d.pprof\n", prefix, i)
 	}
+}
+
+// plans counts those that its hosts have made so far.
+func (r *row) plans() (count int) {
+	for _, log := range r.logs {
+		text, _ := os.ReadFile(log) // It was made a moment ago.
+		count += bytes.Count(text, []byte(`msg="new plan"`))
+	}
+	return count
 }
 
 func (r *row) kill() {
