@@ -1,6 +1,7 @@
 package graph
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"hash/crc32"
@@ -66,6 +67,8 @@ var Empty = &Graph{Program: &shape.Program{}, Streams: []Stream{{Owner: None}}, 
 
 func decodeGraph(hash ident.Hash, data []byte) (*Graph, error) {
 	g := &Graph{Program: &shape.Program{}, Hash: hash, Streams: []Stream{{Owner: None}}}
+	// To grow the list would leave three times its size as garbage.
+	g.Components = slices.Grow(g.Components, min(bytes.Count(data, []byte(`"kind":`)), shape.MaxComponents))
 	if err := json.Unmarshal(data, g.Program); err != nil {
 		return nil, fmt.Errorf("unreadable program: %w", err)
 	}
@@ -74,7 +77,6 @@ func decodeGraph(hash ident.Hash, data []byte) (*Graph, error) {
 	}
 	g.Source, g.Files = "", nil
 	g.Complete()
-	g.Components = slices.Clone(g.Components) // without the room that decoding left to grow in
 	g.Nodes = make([]Node, len(g.Components))
 	g.byName = make(map[string]int, len(g.Components))
 	types := map[string]string{}
@@ -88,7 +90,7 @@ func decodeGraph(hash ident.Hash, data []byte) (*Graph, error) {
 			return nil, err
 		}
 	}
-	g.Streams, g.Edges = slices.Clone(g.Streams), slices.Clone(g.Edges) // likewise
+	g.Streams, g.Edges = slices.Clone(g.Streams), slices.Clone(g.Edges) // without the room to grow in
 	g.listPorts()
 	g.HearsErrors, g.HearsTroubles = g.Listeners()
 	return g, nil

@@ -19,6 +19,8 @@ const (
 	mostGCPercent  = 800
 	// The remote holder of manySeats homes runs out of memory before CPU, and seldom does anyone wait for it.
 	manySeats, seatsGCPercent = 100, 25
+	// It has room for seatHeap for each home, so it need not collect again and again while a start fills that.
+	seatHeap = 448 << 10
 	// A heap may double up to cheapGarbage, however little a collection costs.
 	cheapGarbage = 32 << 20
 	// leastGCPeriod spaces the collections of a busy host. Each slows its loops while it lasts.
@@ -116,7 +118,7 @@ func retune(p pacing) {
 	percent := gcPercent(heap[0].Value.Uint64(), heap[1].Value.Uint64(), p.rate)
 	frugal := host.RemoteSeats() >= manySeats
 	if frugal {
-		percent = seatsGCPercent
+		percent = frugalGCPercent(heap[0].Value.Uint64(), host.RemoteSeats())
 	}
 	if percent != p.percent {
 		p.percent = percent
@@ -143,6 +145,10 @@ func allocated() uint64 {
 	total := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	metrics.Read(total)
 	return total[0].Value.Uint64()
+}
+
+func frugalGCPercent(live uint64, seats int) int {
+	return int(min(max(100*uint64(seats)*seatHeap/max(live, 1), 100+seatsGCPercent), 100+mostGCPercent) - 100)
 }
 
 // gcPercent allows garbage in proportion to what collecting costs. That grows with the part of the

@@ -67,3 +67,16 @@ func TestOnlyALargeHeapAtWorkGetsHugePages(t *testing.T) {
 		t.Error("the wrong hosts get them")
 	}
 }
+
+func TestAStartingRemoteHolderFillsItsRoomWithFewCollections(t *testing.T) {
+	const seats, full = 750, 750 * 400 << 10
+	collections := 0
+	for live := uint64(8 << 20); live < full; collections++ {
+		if live += live * uint64(frugalGCPercent(live, seats)) / 100; live > full*5/4 {
+			t.Fatalf("the heap may reach %d MiB", live>>20)
+		}
+	}
+	if collections > 3 || frugalGCPercent(2*full, seats) != seatsGCPercent {
+		t.Errorf("%d collections, and then %d%% of garbage", collections, frugalGCPercent(2*full, seats))
+	}
+}
