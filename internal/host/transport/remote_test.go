@@ -91,11 +91,13 @@ func TestAHomeHurriesToDialItsRemoteHolderOnlyWhenItNeedsIt(t *testing.T) {
 	coop.Close()
 	atHome.expect("down")
 	atHome.expectNothing(500 * time.Millisecond)
-	if count := dials.Load() - before; count > int64(time.Since(lostAt)/time.Second) {
-		t.Fatalf("it has dialled %d times in %v", count, time.Since(lostAt))
+	// The dialler that made the session may not have ended by its loss.
+	hurries := func() bool { return dials.Load()-before > 2+int64(time.Since(lostAt)/time.Second) }
+	if hurries() {
+		t.Fatalf("it has dialled %d times in %v", dials.Load()-before, time.Since(lostAt))
 	}
 	atHome.SpareRemote(false)
-	eventually(t, "more than a dial a second", func() bool { return dials.Load()-before > int64(time.Since(lostAt)/time.Second) })
+	eventually(t, "more than a dial a second", hurries)
 }
 
 func startCounting(t *testing.T, dials *atomic.Int64) *node {
