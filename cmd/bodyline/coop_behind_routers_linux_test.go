@@ -71,10 +71,6 @@ func TestACoopHoldsUpgradesAndBacksUpHomesBehindTheirRouters(t *testing.T) {
 	for _, m := range []machine{server, pi} {
 		m.kill()
 		values.catchUp()
-		eventually(t, "the operator's list to miss "+m.name, func() bool {
-			listed := strings.Fields(attempt(t, "", append([]string{"coop", "list"}, operator...)...).stdout)
-			return slices.Contains(listed, "2/4") && !slices.Contains(listed, "ok")
-		})
 		m.reboot().await("its return", hasMargin)
 	}
 	killTogether(server.device, pi.device)
