@@ -25,5 +25,6 @@ In the dozen that were read, most were working off older values, in batches that
 
 Two more attempts were not kept. Of 150 seeds, 10 were late before; 14 with connections that hold half as much; and 11 with a first window of 16 KiB and steps from 8 KiB, which also saved 11% fewer values.
 
-**Test.** The story `catch-up-under-load`. `TestKnownMisses` shows the late recoveries, but no marked test shows the holder that is left alone.
-Narrower links do not force that: of 60 seeds of that story each, at 1.5, 1 and 0.6 Mbit/s, none, one and one still lacked a third fit holder after a minute.
+**Test.** The story `catch-up-under-load`. `TestKnownMisses` shows the late recoveries, and `TestAHolderCatchesUpOnALinkThatTheLoadKeepsFull` is marked for the holder that stays behind.
+Narrower links alone seldom force that: of 60 seeds of that story each, at 1.5, 1 and 0.6 Mbit/s, none, one and one still lacked a third fit holder after a minute.
+The marked test has 0.25 Mbit/s and 50 more values a second. In 25 of 50 seeds the holder was still behind after two minutes, and in all it caught up once the link was free.

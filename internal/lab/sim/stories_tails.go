@@ -70,10 +70,12 @@ func (w *world) catchUpUnderLoad() {
 	w.wait(15 * time.Second)
 	on()
 	w.wait(3 * time.Second)
-	w.await("three fit holders", settleLimit, func() bool {
-		status := w.leader().process.member.Status()
-		return len(status.Up) == len(w.members()) && len(status.Unfit) == 0
-	})
+	w.await("three fit holders", settleLimit, w.allAreFit)
+}
+
+func (w *world) allAreFit() bool {
+	status := w.leader().process.member.Status()
+	return len(status.Up) == len(w.members()) && len(status.Unfit) == 0
 }
 
 // strandValues leaves some components without a host while their inputs go on taking values.

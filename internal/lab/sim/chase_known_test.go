@@ -1,0 +1,41 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/lab/known"
+)
+
+const staysBehind = "the holder stayed behind for as long as its link was full"
+
+// About half of the seeds show it. See journal/bugs/copy-never-finishes.md.
+func TestAHolderCatchesUpOnALinkThatTheLoadKeepsFull(t *testing.T) {
+	unlessShort(t)
+	if t.Parallel(); known.Bug(t, staysBehind) {
+		return
+	}
+	for seed := range uint64(30) {
+		if result := scripted(3, func(w *world) { w.slowestUplink, w.largeState = 2*mbit, true }, (*world).returnToAFullLink)(seed); result.Failure != "" {
+			t.Fatalf("seed %d: %s", seed, result.Failure)
+		}
+	}
+}
+
+// returnToAFullLink brings a holder back while values of 4 KiB are over six times what the links carry.
+func (w *world) returnToAFullLink() {
+	w.excused = true
+	w.review()
+	on, end := w.kill(w.follower()), w.surge(50)
+	w.wait(15 * time.Second)
+	w.linkRate = mbit / 4
+	on()
+	w.wait(3 * time.Second)
+	caughtUp := w.watchFor(2*settleLimit, w.allAreFit)
+	end()
+	w.linkRate = 0
+	if w.await("three fit holders", settleLimit, w.allAreFit); !caughtUp {
+		w.fail(staysBehind)
+	}
+	w.unload()
+}
