@@ -52,7 +52,8 @@ func TestARecoveredBodyIsHeldAndRepeatsNothing(t *testing.T) {
 	heir := newDevice(t, "heir")
 	expect(t, 0, "bodyline release", "", "recover", file, "--dir", heir.dir, "--offer", "storage,sensor", "--listen", heir.listen)
 	heir.run().send("now", "1")
-	readings := heir.traffic().Components["ticks"].Out
+	taken := heir.traffic().Components["ticks"]
+	readings := taken.Out + taken.Waiting // The backup can have a reading that the sensor has yet to emit.
 	heir.kill()
 	heir.run().await("a held Body", func(s bodyline.Status) bool { return s.Settled && len(s.Troubles) > 0 && s.Troubles[0].Kind == "held" })
 	expect(t, 1, "bodyline release", "", "health", "--dir", heir.dir)
