@@ -71,6 +71,10 @@ func TestACoopHoldsUpgradesAndBacksUpHomesBehindTheirRouters(t *testing.T) {
 	for _, m := range []machine{server, pi} {
 		m.kill()
 		values.catchUp()
+		eventually(t, "the operator's list to miss "+m.name, func() bool {
+			listed := strings.Fields(attempt(t, "", append([]string{"coop", "list"}, operator...)...).stdout)
+			return slices.Contains(listed, "1/3") && !slices.Contains(listed, "ok")
+		})
 		m.reboot().await("its return", hasMargin)
 	}
 	killTogether(server.device, pi.device)
