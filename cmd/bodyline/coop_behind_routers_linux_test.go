@@ -73,7 +73,7 @@ func TestACoopHoldsUpgradesAndBacksUpHomesBehindTheirRouters(t *testing.T) {
 		values.catchUp()
 		eventually(t, "the operator's list to miss "+m.name, func() bool {
 			listed := strings.Fields(attempt(t, "", append([]string{"coop", "list"}, operator...)...).stdout)
-			return slices.Contains(listed, "1/3") && !slices.Contains(listed, "ok")
+			return slices.Contains(listed, "2/4") && !slices.Contains(listed, "ok")
 		})
 		m.reboot().await("its return", hasMargin)
 	}

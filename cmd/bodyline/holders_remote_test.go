@@ -62,6 +62,13 @@ func TestAHomeWithARemoteHolderWorksWithoutItsUplink(t *testing.T) {
 	pi.do("vouch")
 	server.await("a majority", hasMajority)
 	receiveSums(t, server.dir, 1, 5)
+
+	operator := t.TempDir()
+	admitted := fetch[struct{ Addr, Key string }](t, "coop", "admit", fetch[struct{ Key string }](t, "coop", "init", "--operator", operator).Key, "--dir", server.dir)
+	succeed(t, "coop", "add", admitted.Addr, admitted.Key, "--operator", operator)
+	if listed := attempt(t, "", "coop", "list", "--operator", operator); !strings.Contains(listed.stdout, "/4") || listed.status != 1 {
+		t.Errorf("an operator is not told of the remote holder: %+v", listed)
+	}
 }
 
 func TestARemoteHolderHasNoOtherRight(t *testing.T) {

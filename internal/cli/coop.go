@@ -194,14 +194,14 @@ func (c *coopApp) showBodies(bodies []coop.Body) (err error) {
 		p.line("NAME\tBODY\tPROGRAM\tUP\tVERSIONS\tHEALTH")
 		for _, b := range bodies {
 			up := 0
-			for _, member := range b.Members {
+			for _, member := range b.Everyone() {
 				if member.Up && b.Reached {
 					up++
 				}
 			}
 			versions := slices.Compact(slices.Sorted(maps.Values(b.Versions)))
 			health, _ := b.Health()
-			p.line("%s\t%.12s\t%s %s\t%d/%d\t%s\t%s", b.Name(), b.Body, b.Program, b.Text, up, len(b.Members), list(versions), health)
+			p.line("%s\t%.12s\t%s %s\t%d/%d\t%s\t%s", b.Name(), b.Body, b.Program, b.Text, up, len(b.Everyone()), list(versions), health)
 		}
 	})
 }

@@ -53,7 +53,7 @@ func gauges(bodies []Body) *prometheus.Registry {
 		for _, trouble := range b.Troubles {
 			troubles(b, 1, string(trouble.Kind))
 		}
-		for _, member := range b.Members {
+		for _, member := range b.Everyone() {
 			members(b, one[member.Up], member.Name, b.Versions[member.Name])
 		}
 	}

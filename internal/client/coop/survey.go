@@ -58,7 +58,7 @@ func (b Body) Health() (summary string, needsAttention bool) {
 		return problem, true
 	}
 	var down []string
-	for _, m := range b.Members {
+	for _, m := range b.Everyone() {
 		if !m.Up {
 			down, needsAttention = append(down, m.Name), needsAttention || m.Holds && !m.Sleeps
 		}

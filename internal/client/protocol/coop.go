@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"runtime/debug"
+	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -31,10 +32,20 @@ type Summary struct {
 	Survives int             `json:"survives"`
 	Troubles []Trouble       `json:"troubles,omitempty"`
 	Members  []MemberSummary `json:"members"`
+	// Remote is the remote holder. It is not among the Members and has no addresses here, since it serves no client.
+	Remote *MemberSummary `json:"remote,omitempty"`
 	// BackupAge is that of the last good backup in seconds, if the Body has a schedule.
 	BackupAge *float64 `json:"backup_age_seconds,omitempty"`
 	// Admission proves the reporting host's join to one who knows only earlier members.
 	Admission []byte `json:"admission,omitempty"`
+}
+
+// Everyone lists the Members and any remote holder.
+func (s Summary) Everyone() []MemberSummary {
+	if s.Remote == nil {
+		return s.Members
+	}
+	return append(slices.Clip(s.Members), *s.Remote)
 }
 
 // MemberSummary describes a member in a Summary.

@@ -116,10 +116,16 @@ func summarise(r *Request, texts *textDigests) protocol.Summary {
 	if described.Majority && !view.Program.IsZero() {
 		summary.Text = texts.of(r, view.Program)
 	}
-	for i, contact := range protocol.Contacts(view) {
+	describe := func(contact protocol.Contact) protocol.MemberSummary {
 		member := view.MemberByKey(contact.Key)
 		up := slices.ContainsFunc(described.Members, func(m protocol.MemberStatus) bool { return m.Name == member.Name && m.Up })
-		summary.Members = append(summary.Members, protocol.MemberSummary{Contact: contact, Offers: member.Offers, Up: up, Holds: member.ReplicaID != 0, Sleeps: member.Sleeper})
+		return protocol.MemberSummary{Contact: contact, Offers: member.Offers, Up: up, Holds: member.ReplicaID != 0, Sleeps: member.Sleeper}
+	}
+	if key, _ := view.RemoteHolder(); !key.IsZero() {
+		summary.Remote = new(describe(protocol.Contact{Name: view.MemberByKey(key).Name, Key: key}))
+	}
+	for i, contact := range protocol.Contacts(view) {
+		summary.Members = append(summary.Members, describe(contact))
 		if allowed := r.Body.Allowance(); contact.Key == r.Grant.Here && allowed != nil {
 			summary.Members[i].Consent = &protocol.Consent{Open: allowed.Open, Capabilities: allowed.Capabilities, Rank: new(r.Body.Rank())}
 		}
