@@ -19,3 +19,13 @@ A holder that never returns, and that no standby replaces, caps the histories un
 
 **Test.** `TestHistoriesStayCappedUntilTheShortHolderHasRoom` restarts every host while the short one is away. Without the mark, its history grew from 5.0 to 7.1 MB.
 Its first draft filled the disk only once, and in one run of five never saw a cap, probably because a checkpoint made room.
+
+**Earlier builds of format 4 cannot read the mark.** It was added without a new version, since that format has had no release. An independent tester (a model) ran it beside `c718c168`, with three holders and a capped history.
+
+| Holders | What happens |
+|---|---|
+| A new one leads two earlier ones | Both reject the record as malformed. The Body has no majority, refuses values, and advises `recover`. |
+| The new one then goes back | It rejects the record too, and the Body stays down. |
+| Two of the three then run the new build | The Body serves again with its history, and needs no `recover`. |
+
+So whoever runs an earlier build of format 4 with a nearly full disk should upgrade all hosts together.
