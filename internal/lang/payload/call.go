@@ -16,6 +16,8 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/go-faster/jx"
+
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -98,24 +100,23 @@ func isObject(text string) bool {
 
 // readObject reads a record or a map. The content's fields go before the query's.
 func (c Call) readObject(t *value.Type, query url.Values, now time.Time) (value.Value, error) {
-	object := map[string]any{}
+	object := node{{kind: jx.Object}}
 	switch form, isForm, err := c.form(); {
 	case err != nil:
 		return value.Value{}, err
 	case isForm:
 		maps.Copy(query, form)
 	case len(c.Content) > 0:
-		node, err := parse(trim(InUTF8(c.Content, c.ContentType)))
-		var is bool
-		if object, is = node.(map[string]any); err != nil || !is {
+		if object, err = parse(trim(InUTF8(c.Content, c.ContentType))); err != nil || !object.is(jx.Object) {
 			return Read(t, c.Content, now) // It has the words for that.
 		}
 	}
-	if len(object) == 0 && len(query) > 0 && !hasAnyField(t, query) {
+	given := object.fields()
+	if len(given) == 0 && len(query) > 0 && !hasAnyField(t, query) {
 		return value.Value{}, fmt.Errorf("%w: none of the fields %.200q is in %s", ErrMissing, strings.Join(slices.Sorted(maps.Keys(query)), ", "), t)
 	}
 	for name, texts := range query {
-		if _, given := object[name]; given {
+		if given[name] != nil {
 			continue
 		}
 		field := t.Required().Elem()
@@ -124,10 +125,11 @@ func (c Call) readObject(t *value.Type, query url.Values, now time.Time) (value.
 		} else if field == nil {
 			continue
 		}
-		var err error
-		if object[name], err = fieldNode(field, texts); err != nil {
+		part, err := fieldNode(field, texts)
+		if err != nil {
 			return value.Value{}, value.AtField(name, err)
 		}
+		object = object.with(name, part)
 	}
 	return readNode(t, object, now, nil)
 }
@@ -158,28 +160,32 @@ func readOnlyField(t *value.Type, fields url.Values, now time.Time) (value.Value
 	if slices.Equal(texts, []string{""}) { // as in ?on
 		texts = names
 	}
-	node, err := fieldNode(t, texts)
+	n, err := fieldNode(t, texts)
 	if err != nil {
 		return value.Value{}, err
 	}
-	return readNode(t, node, now, nil)
+	return readNode(t, n, now, nil)
 }
 
 // fieldNode turns what a form gives under one name into the tree that JSON would have, for a field of type t.
-func fieldNode(t *value.Type, texts []string) (node any, err error) {
+func fieldNode(t *value.Type, texts []string) (node, error) {
 	if t = t.Required(); len(texts) > 1 {
 		if t.Kind() == value.KindList {
 			t = t.Elem()
 		}
-		list := make([]any, len(texts))
-		for i := 0; i < len(texts) && err == nil; i++ {
-			list[i], err = fieldNode(t, texts[i:i+1])
+		list := node{{kind: jx.Array}}
+		for i := range texts {
+			item, err := fieldNode(t, texts[i:i+1])
+			if err != nil {
+				return nil, err
+			}
+			list = list.with("", item)
 		}
-		return list, err
+		return list, nil
 	}
 	switch t.Kind() {
 	case value.KindBytes:
-		return base64.StdEncoding.EncodeToString([]byte(texts[0])), nil
+		return textNode(base64.StdEncoding.EncodeToString([]byte(texts[0]))), nil
 	case value.KindList:
 		if !strings.HasPrefix(texts[0], "[") {
 			return fieldNode(t.Elem(), texts)
@@ -188,7 +194,7 @@ func fieldNode(t *value.Type, texts []string) (node any, err error) {
 	case value.KindRecord, value.KindMap:
 		return parse(trim([]byte(texts[0])))
 	}
-	return texts[0], nil
+	return textNode(texts[0]), nil
 }
 
 const multipartForm = "multipart/form-data"
@@ -198,7 +204,7 @@ const multipartForm = "multipart/form-data"
 func (c Call) form() (fields url.Values, isForm bool, err error) {
 	mediaType, parameters, _ := mime.ParseMediaType(c.ContentType)
 	if mediaType != multipartForm {
-		text := trim(c.Content)
+		text := string(trim(c.Content))
 		if !startsForm.MatchString(text) {
 			return nil, false, nil
 		}

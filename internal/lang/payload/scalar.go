@@ -9,26 +9,37 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
+
+	"github.com/go-faster/jx"
 
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
-// scalar reads node as a type without parts. Quotes around it make no difference.
-func scalar(t *value.Type, node any, now time.Time) (value.Value, bool) {
-	var text string
-	switch node := node.(type) {
-	case string:
-		text = node
-	case json.Number:
-		text = string(node)
-	case []any, map[string]any:
-		data, err := json.Marshal(node)
-		return value.String(string(data)), err == nil && t.Kind() == value.KindString
-	default:
-		text = fmt.Sprint(node)
+// convertScalar reads n as a type without parts. Only text can stand for a list or an object, as its JSON.
+func convertScalar(t *value.Type, n node, now time.Time) (value.Value, error) {
+	if n.is(jx.Array) || n.is(jx.Object) {
+		if plain, isUTF8 := n.plain(); !isUTF8 {
+			return value.Value{}, errNotUTF8
+		} else if t.Kind() == value.KindString {
+			data, err := json.Marshal(plain)
+			return value.String(string(data)), err
+		}
+	} else if !utf8.ValidString(n.text()) {
+		return value.Value{}, errNotUTF8
+	} else if v, ok := scalar(t, n.text(), now); ok {
+		return v, nil
 	}
+	if t.Kind() == value.KindTime {
+		return value.Value{}, fmt.Errorf("want time, got %s%s", n.describe(), timeHint(n.text()))
+	}
+	return value.Value{}, fmt.Errorf("want %s, got %s", t, n.describe())
+}
+
+// scalar reads a text, and keeps none of its memory. Quotes around it have made no difference.
+func scalar(t *value.Type, text string, now time.Time) (value.Value, bool) {
 	if t.Kind() == value.KindString {
-		return value.String(text), true
+		return value.String(strings.Clone(text)), true
 	}
 	switch text = strings.TrimSpace(text); t.Kind() {
 	case value.KindBool:
@@ -72,8 +83,8 @@ func member(t *value.Type, text string) string {
 	if t.Kind() != value.KindEnum {
 		return ""
 	}
-	if slices.Contains(t.Members(), text) {
-		return text
+	if i := slices.Index(t.Members(), text); i >= 0 {
+		return t.Members()[i]
 	}
 	for _, name := range t.Members() {
 		if strings.EqualFold(name, text) {

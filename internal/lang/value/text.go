@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 	"unicode/utf8"
+
+	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 var errNotUTF8 = errors.New("the text is not valid UTF-8")
@@ -77,7 +79,9 @@ func (t *Type) Format(v Value) string {
 	case KindInt:
 		return strconv.FormatInt(v.Int(), 10)
 	}
-	return strings.Trim(string(t.AppendJSON(nil, v)), `"`)
+	text := t.AppendJSON(wire.Borrow(), v)
+	defer wire.GiveBack(text)
+	return strings.Trim(string(text), `"`)
 }
 
 // brief shortens text for an error message.
