@@ -66,10 +66,10 @@ type Broker struct {
 	// ports has the sessions of the components that use the broker, as of the view followed.
 	ports    []*session
 	followed *view.View
-	// feeds holds what the step gives to inputs, which comes to fedBytes.
-	feeds    []record.BrokerFeed
-	fedBytes int
-	rests    []rest
+	// feeds holds what the step gives to inputs. Their values lie in fed, which is borrowed.
+	feeds []record.BrokerFeed
+	fed   []byte
+	rests []rest
 	// movingBacklog is set while the message in hand is one that has waited in the program.
 	movingBacklog bool
 
@@ -197,13 +197,14 @@ func (b *Broker) cut() *Proposal {
 	for i, l := range b.listeners {
 		news[i] = b.storeListener(l)
 	}
-	totals := wire.AppendInt(wire.AppendInt(wire.AppendUints(nil, b.lastID), b.store.bytes), b.sweep.first.At)
-	b.store.put(totalsTable, "", wire.AppendUints(totals, b.sweep.first.Epoch))
+	totals := wire.AppendInt(wire.AppendInt(wire.AppendUints(make([]byte, 0, 40), b.lastID), b.store.bytes), b.sweep.first.At)
+	b.store.note(totalsTable, "", wire.AppendUints(totals, b.sweep.first.Epoch))
 	stored, moved := b.store.bytes, b.movedNow
 	writes, keys := b.store.cut()
 	step := record.BrokerStep{Stored: b.store.bytes, Writes: writes, Reports: b.reports}
 	b.changed, b.reports, b.stepDue, b.unhurried, b.movedNow = nil, nil, timing.Never, 0, 0
 	defer wire.GiveBack(writes)
+	defer wire.GiveBack(b.fed)
 	b.cutPorts(&step)
 	return &Proposal{broker: b, news: news, Record: step.Record(), AwaitsProgram: len(step.Feeds) > 0 && len(step.Takes) == 0, Saved: func() {
 		for _, n := range news {

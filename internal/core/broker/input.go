@@ -95,9 +95,14 @@ func (b *Broker) feed(p *port, it *item) {
 	if len(b.feeds) == 0 || b.feeds[len(b.feeds)-1].Inbox != p.stream {
 		b.feeds = append(b.feeds, record.BrokerFeed{Inbox: p.stream})
 	}
+	if b.fed == nil {
+		b.fed = wire.Borrow()
+	}
 	last := &b.feeds[len(b.feeds)-1]
-	last.Values, last.Count = wire.AppendBytes(last.Values, value), last.Count+1
-	b.fedBytes, b.store.effort = b.fedBytes+len(value), b.store.effort+len(value)
+	start := len(b.fed) - len(last.Values)
+	b.fed = wire.AppendBytes(b.fed, value)
+	last.Values, last.Count = b.fed[start:], last.Count+1
+	b.store.effort += len(value)
 	p.overdraft += len(value)
 	wire.GiveBack(value)
 	b.hurry()

@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"slices"
+
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -36,6 +38,9 @@ func (it *item) isLarge() bool { return it.size > copiedBytes }
 func (it *item) weight() int { return brokerlink.Weight(it.size + len(it.replay)) }
 
 func (it *item) append(dst []byte) []byte {
+	if !it.isLarge() {
+		dst = slices.Grow(dst, it.size+32)
+	}
 	dst = wire.AppendUints(dst, it.id, uint64(it.size), uint64(it.qos), it.expires.Epoch)
 	dst = wire.AppendBool(wire.AppendBool(wire.AppendInt(dst, it.expires.At), it.retain), it.commanded)
 	dst = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(dst, it.identifiers), it.replay), it.group)

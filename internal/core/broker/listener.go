@@ -27,8 +27,8 @@ type listener struct {
 	// taken counts the events that have had their effect. The stored batches are those after confirmed, up to batches.
 	taken, confirmed, batches uint64
 	changed                   bool
-	// fleeting is the last batch that has a fleeting delivery.
-	fleeting uint64
+	// fleeting is the last batch that has a fleeting delivery, and laden the last that has a large message.
+	fleeting, laden uint64
 	// sessions has each that is connected here, by the number of its connection.
 	sessions map[uint64]*session
 	// wide lists the connections that have a wide window.
@@ -51,7 +51,7 @@ type listener struct {
 	// untold is the last saved news that has found the stream full.
 	untold news
 
-	// The step's orders name these large messages.
+	// The step's orders, in a borrowed buffer, name these large messages.
 	orders     []byte
 	large      []item
 	largeBytes int
@@ -181,7 +181,7 @@ func (b *Broker) forgetAbsentListeners() {
 		for l.confirmed < l.batches {
 			b.deleteBatch(l)
 		}
-		b.store.put(listenerTable, numberKey(l.id), nil)
+		b.store.note(listenerTable, numberKey(l.id), nil)
 		b.wakeSessionsOf(l)
 		for _, s := range l.sessions {
 			s.listener = nil
@@ -199,6 +199,9 @@ func (b *Broker) wakeSessionsOf(l *listener) {
 
 // order adds to the batch that a listener gets once this step is saved.
 func (b *Broker) order(l *listener, o *brokerlink.Order) {
+	if l.orders == nil {
+		l.orders = wire.Borrow()
+	}
 	before := len(l.orders)
 	l.orders, l.changed, l.delivers = o.Append(l.orders), true, l.delivers || o.Kind == brokerlink.Deliver
 	b.store.effort += len(l.orders) - before
@@ -209,6 +212,7 @@ func (b *Broker) order(l *listener, o *brokerlink.Order) {
 func (b *Broker) attach(l *listener, it *item) {
 	if !slices.ContainsFunc(l.large, func(other item) bool { return other.id == it.id }) {
 		b.store.hold(it)
+		l.laden = l.batches + 1
 		l.large, l.largeBytes = append(l.large, item{id: it.id, size: it.size}), l.largeBytes+it.size
 	}
 }
@@ -219,29 +223,37 @@ type news struct {
 	stream                 Stream
 	number, taken, batches uint64
 	delivers               bool
+	// batch is the last of those as it is stored, if the step has made it.
+	batch []byte
 }
 
 func (b *Broker) storeListener(l *listener) news {
 	if !l.changed {
 		return news{}
 	}
+	var batch []byte
 	if len(l.orders) > 0 {
-		batch := wire.AppendBytes(make([]byte, 0, len(l.orders)+8), l.orders)
+		batch = wire.AppendBytes(make([]byte, 0, len(l.orders)+8), l.orders)
 		for _, it := range l.large {
 			batch = wire.AppendUints(batch, it.id, uint64(it.size))
 		}
+		wire.GiveBack(l.orders)
 		l.batches++
 		b.store.put(batchTable, pairKey(l.id, l.batches), batch)
 	}
-	b.store.put(listenerTable, numberKey(l.id), wire.AppendUints(nil, l.taken, l.confirmed, l.batches))
+	b.store.note(listenerTable, numberKey(l.id), wire.AppendUints(make([]byte, 0, 32), l.taken, l.confirmed, l.batches))
 	l.news++
-	n := news{l, l.stream, l.news, l.taken, l.batches, l.delivers}
+	n := news{l, l.stream, l.news, l.taken, l.batches, l.delivers, batch}
 	l.orders, l.large, l.largeBytes, l.changed, l.delivers = nil, nil, 0, false, false
 	return n
 }
 
-func (b *Broker) readBatch(l *listener, number uint64) (orders []byte, large []item) {
-	r := wire.NewReader(b.store.get(batchTable, pairKey(l.id, number)))
+func (b *Broker) storedBatch(l *listener, number uint64) []byte {
+	return b.store.get(batchTable, pairKey(l.id, number))
+}
+
+func (b *Broker) readBatch(batch []byte) (orders []byte, large []item) {
+	r := wire.NewReader(batch)
 	for orders = r.Bytes(); r.More(); {
 		large = append(large, item{id: r.Uint(), size: r.Small()})
 	}
@@ -262,7 +274,10 @@ func (l *listener) countUnsure(orders []byte, n int) (found bool) {
 func (b *Broker) loadUnsure() {
 	for _, l := range b.listeners {
 		for number := l.confirmed + 1; number <= l.batches; number++ {
-			orders, _ := b.readBatch(l, number)
+			orders, large := b.readBatch(b.storedBatch(l, number))
+			if len(large) > 0 {
+				l.laden = number
+			}
 			if l.countUnsure(orders, 1) {
 				l.fleeting = number
 			}
@@ -270,10 +285,12 @@ func (b *Broker) loadUnsure() {
 	}
 }
 
-// deleteBatch drops the oldest that is stored, and returns its orders.
-func (b *Broker) deleteBatch(l *listener) []byte {
-	l.confirmed, l.changed = l.confirmed+1, true
-	orders, large := b.readBatch(l, l.confirmed)
+// deleteBatch drops the oldest that is stored. It returns its orders, unless none of them can be fleeting.
+func (b *Broker) deleteBatch(l *listener) (orders []byte) {
+	var large []item
+	if l.confirmed, l.changed = l.confirmed+1, true; l.confirmed <= max(l.fleeting, l.laden) {
+		orders, large = b.readBatch(b.storedBatch(l, l.confirmed))
+	}
 	for i := range large {
 		b.store.release(&large[i])
 	}
@@ -295,7 +312,11 @@ func (b *Broker) tell(n news) {
 		batch, size := brokerlink.Batch{Taken: n.taken}, 0
 		if l.told < n.batches {
 			l.told++
-			orders, large := b.readBatch(l, l.told)
+			stored := n.batch
+			if l.told < n.batches || stored == nil {
+				stored = b.storedBatch(l, l.told)
+			}
+			orders, large := b.readBatch(stored)
 			batch.Number, batch.Orders, size = l.told, orders, brokerlink.Weight(len(orders))
 			for i := range large {
 				size += large[i].weight()

@@ -125,7 +125,7 @@ func (b *Broker) tendPorts() {
 
 // cutPorts moves what the step has done to inboxes and outboxes into its record.
 func (b *Broker) cutPorts(step *record.BrokerStep) {
-	step.Feeds, b.feeds, b.fedBytes = b.feeds, nil, 0
+	step.Feeds, b.feeds, b.fed = b.feeds, nil, nil
 	for _, s := range b.ports {
 		if p := s.Port; p.took > 0 {
 			step.Takes, p.took = append(step.Takes, record.BrokerTake{Outbox: p.stream, Through: p.took}), 0

@@ -203,9 +203,9 @@ func (b *Broker) touchTerms(s *session) {
 func (b *Broker) storeSession(s *session) {
 	var terms, progress []byte
 	if !s.deleted {
-		progress = s.encode()
+		progress = s.encode(make([]byte, 0, 256))
 	}
-	b.store.put(progressTable, numberKey(s.id), progress)
+	b.store.note(progressTable, numberKey(s.id), progress)
 	if s.termsChanged {
 		if !s.deleted {
 			terms = wire.MustJSON(&s.terms)
@@ -215,8 +215,8 @@ func (b *Broker) storeSession(s *session) {
 	s.isChanged, s.termsChanged = false, false
 }
 
-func (p *progress) encode() []byte {
-	data := p.flight.appendPlace(p.waiting.appendPlace(make([]byte, 0, 48+len(p.stages))))
+func (p *progress) encode(data []byte) []byte {
+	data = p.flight.appendPlace(p.waiting.appendPlace(data))
 	data = wire.AppendBytes(wire.AppendUints(data, p.landed, p.dropped, p.unreported), p.replayFrom)
 	data = wire.AppendUints(wire.AppendBytes(wire.AppendBytes(data, p.cause), p.stages), uint64(len(p.unreleased)))
 	for _, r := range p.unreleased {

@@ -43,8 +43,9 @@ type Saved interface {
 type store struct {
 	saved   Saved
 	unsaved [tableCount]map[string]*change
-	// open has the changes of the step that is being made.
-	open []*change
+	// open has the changes of the step that is being made, and noted its other writes, encoded.
+	open  []*change
+	noted []byte
 	// bytes is the size of what insert has added, less what remove has taken.
 	bytes int64
 	// effort measures reads and writes, so that a step can be kept short.
@@ -85,9 +86,17 @@ func (s *store) put(table record.BrokerTable, key string, value []byte) {
 			s.unsaved[table] = map[string]*change{}
 		}
 		c = &change{table: table, key: key}
-		s.unsaved[table][key], s.open = c, append(s.open, c)
+		s.unsaved[table][key], s.open = c, append(slices.Grow(s.open, 4), c)
 	}
 	c.value = value
+}
+
+// note is put for a key that only a new broker reads. It keeps neither argument.
+func (s *store) note(table record.BrokerTable, key string, value []byte) {
+	if s.effort += keyEffort + len(value); s.noted == nil {
+		s.noted = wire.Borrow()
+	}
+	s.noted = record.AppendBrokerWrite(s.noted, table, key, value)
 }
 
 // insert adds a key that is not there, and counts its size.
@@ -147,7 +156,7 @@ func (s *store) allSaved(table record.BrokerTable) []ledger.Pair {
 
 // cut ends a step. It returns its writes in a borrowed buffer, and the changes to settle once they are saved.
 func (s *store) cut() (writes []byte, changes []*change) {
-	writes, changes, s.open = wire.Borrow(), s.open, nil
+	writes, changes, s.noted, s.open = s.noted, s.open, nil, nil
 	for _, c := range changes {
 		writes, c.closed = record.AppendBrokerWrite(wire.Grow(writes, keyEffort+len(c.key)+len(c.value)), c.table, c.key, c.value), true
 	}

@@ -37,6 +37,8 @@ type Link struct {
 	unsaved []byte
 	taken   uint64
 	sent    int
+	// mostUnsaved is the longest that it has been since its memory was last let go.
+	mostUnsaved int
 	// next is the coming wave's Next.
 	next time.Duration
 
@@ -70,6 +72,9 @@ func (l *Link) Poll(now time.Duration) time.Duration {
 // confirmBytes of batches are worth a wave of their own, so that the broker can delete them.
 const confirmBytes = 16 << 10
 
+// keptBytes is the most memory that stays for the next events.
+const keptBytes = 16 << 10
+
 // New starts a Link. No other listener of the Body may ever have had the id.
 func New(id uint64, listener Listener) *Link { return &Link{id: id, listener: listener} }
 
@@ -77,7 +82,10 @@ func New(id uint64, listener Listener) *Link { return &Link{id: id, listener: li
 func (l *Link) ID() uint64 { return l.id }
 
 // Send queues encoded events. The caller bounds how many are not yet Saved.
-func (l *Link) Send(events []byte) { l.unsaved = append(l.unsaved, events...) }
+func (l *Link) Send(events []byte) {
+	l.unsaved = append(l.unsaved, events...)
+	l.mostUnsaved = max(l.mostUnsaved, len(l.unsaved))
+}
 
 // Expect tells the broker, with the events just sent, how much later more are likely to follow. It is only a hint.
 func (l *Link) Expect(next time.Duration) { l.next = next }
@@ -155,8 +163,10 @@ func (l *Link) Take(data []byte) bool {
 	if l.sent -= saved; l.sent < 0 { // An earlier stream had brought more than this one has repeated so far.
 		l.greeted, l.sent = false, 0
 	}
-	if l.unsaved = l.unsaved[saved:]; len(l.unsaved) == 0 {
-		l.unsaved = nil
+	if saved < size {
+		l.unsaved = l.unsaved[saved:]
+	} else if l.unsaved = l.unsaved[:0]; l.mostUnsaved > keptBytes {
+		l.unsaved, l.mostUnsaved = nil, 0
 	}
 	return l.taken == batch.Taken
 }

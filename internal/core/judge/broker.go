@@ -12,7 +12,7 @@ func (b *Metadata) applyBrokerStep(r *wire.Reader) *record.Rejection {
 	if !ok || !b.fitsProgram(&step) {
 		return record.ErrMalformed
 	}
-	b.shelf.WriteBroker(&step)
+	b.shelf.WriteBroker(step)
 	for _, feed := range step.Feeds {
 		b.AppendValues(feed.Inbox, feed.Values)
 	}

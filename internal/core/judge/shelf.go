@@ -19,7 +19,7 @@ type Shelf interface {
 	SenderValue(key []byte) []byte
 	PutSenderValue(key, value []byte)
 	// WriteBroker stores what the MQTT broker has changed. PutBrokerUser stores one of its users, or removes it if that is nil.
-	WriteBroker(step *record.BrokerStep)
+	WriteBroker(step record.BrokerStep)
 	PutBrokerUser(name string, user *record.BrokerUser)
 	// BrokerUser, BrokerUsers and BrokerCertificate read what is saved.
 	BrokerUser(name string) *record.BrokerUser

@@ -22,7 +22,7 @@ func (f folder) isWrittenOnce() bool {
 	return f.kind == brokerKeys && record.BrokerTable(f.id).IsWrittenOnce()
 }
 
-func (l savedShelf) WriteBroker(step *record.BrokerStep) {
+func (l savedShelf) WriteBroker(step record.BrokerStep) {
 	l.broker.State = step.Stored
 	step.EachWrite(func(table record.BrokerTable, key, value []byte) {
 		f := brokerFolder(table)
@@ -54,7 +54,7 @@ func (l *Ledger) BrokerCertificate() []byte {
 }
 
 // The broker keeps its own writes until they are saved, and heeds only users that are.
-func (unsavedShelf) WriteBroker(*record.BrokerStep)           {}
+func (unsavedShelf) WriteBroker(record.BrokerStep)            {}
 func (unsavedShelf) PutBrokerUser(string, *record.BrokerUser) {}
 func (unsavedShelf) PutBrokerCertificate([]byte)              {}
 func (unsavedShelf) BrokerUser(string) *record.BrokerUser     { return nil }

@@ -25,7 +25,7 @@ func TestAPageThatComesAndGoesBetweenCheckpointsLeavesNoDeletion(t *testing.T) {
 func TestALargeMessageThatHasGoneIsNoLongerHeld(t *testing.T) {
 	r, state := newRig(t), folder{stateKeys, 1}
 	write := func(key string, size int) {
-		savedShelf{r.Ledger}.WriteBroker(&record.BrokerStep{Writes: record.AppendBrokerWrite(nil, record.BrokerLarge, key, make([]byte, size))})
+		savedShelf{r.Ledger}.WriteBroker(record.BrokerStep{Writes: record.AppendBrokerWrite(nil, record.BrokerLarge, key, make([]byte, size))})
 	}
 	// State is indexed as it is read, which here is at each place around the block that goes.
 	for reads := range 8 {

@@ -69,7 +69,11 @@ func (s *BrokerStep) EachWrite(visit func(table BrokerTable, key, value []byte))
 
 // Record encodes the step for the log.
 func (s *BrokerStep) Record() []byte {
-	rec := wire.AppendInt(append(make([]byte, 0, len(s.Writes)+32), KindBrokerStep), s.Stored)
+	size := len(s.Writes) + 32
+	for _, feed := range s.Feeds {
+		size += len(feed.Values) + 8
+	}
+	rec := wire.AppendInt(append(make([]byte, 0, size), KindBrokerStep), s.Stored)
 	rec = wire.AppendUints(wire.AppendBytes(rec, s.Writes), uint64(len(s.Reports)))
 	for _, report := range s.Reports {
 		rec = wire.AppendBytes(rec, report)

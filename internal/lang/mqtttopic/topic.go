@@ -14,15 +14,20 @@ const (
 )
 
 // wellFormed refuses what makes a broker hang up (MQTT 3.1.1, section 1.5.3).
-func wellFormed(topic string) bool {
-	return topic != "" && len(topic) <= maxTopicBytes && strings.Count(topic, "/") < maxLevels && utf8.ValidString(topic) &&
-		!strings.ContainsFunc(topic, func(r rune) bool {
-			return unicode.IsControl(r) || r > unicode.MaxLatin1 && unicode.Is(unicode.Noncharacter_Code_Point, r)
-		})
+func wellFormed(topic string, wild bool) bool {
+	levels := 1
+	for _, r := range topic {
+		if r == '/' {
+			levels++
+		} else if !wild && (r == '+' || r == '#') || unicode.IsControl(r) || r > unicode.MaxLatin1 && unicode.Is(unicode.Noncharacter_Code_Point, r) {
+			return false
+		}
+	}
+	return topic != "" && len(topic) <= maxTopicBytes && levels <= maxLevels && utf8.ValidString(topic)
 }
 
 // ValidTopic reports whether one can publish to topic.
-func ValidTopic(topic string) bool { return wellFormed(topic) && !strings.ContainsAny(topic, "+#") }
+func ValidTopic(topic string) bool { return wellFormed(topic, false) }
 
 // ValidFilter reports whether one can subscribe to filter.
 func ValidFilter(filter string) bool {
@@ -32,7 +37,7 @@ func ValidFilter(filter string) bool {
 			return false
 		}
 	}
-	return wellFormed(filter)
+	return wellFormed(filter, true)
 }
 
 // Overlap reports whether some topic matches both a and b, each a filter or a topic.

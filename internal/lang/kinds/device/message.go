@@ -111,11 +111,19 @@ func NewReader(b component.Builder, vars ...component.Var) *Reader {
 	return r
 }
 
+// ErrOversize is the failure of a message that was too large to keep.
+var ErrOversize = fmt.Errorf("the payload is larger than the limit of %d bytes", MaxPayload)
+
 func (r *Reader) Read(ctx component.Context, m Message, vars ...component.Value) error {
 	if OrZero(m.Oversize) {
-		return fmt.Errorf("the payload is larger than the limit of %d bytes", MaxPayload)
+		return ErrOversize
 	}
-	v, err := payload.Read(r.Typ, m.Data(), ctx.Now().In(r.zone), r.Path...)
+	return r.ReadData(ctx, m.Data(), vars...)
+}
+
+// ReadData is Read for a payload alone, which must not change afterwards.
+func (r *Reader) ReadData(ctx component.Context, data []byte, vars ...component.Value) error {
+	v, err := payload.Read(r.Typ, data, ctx.Now().In(r.zone), r.Path...)
 	switch {
 	case r.skipMissing && errors.Is(err, payload.ErrMissing):
 		return nil

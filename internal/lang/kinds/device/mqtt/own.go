@@ -57,12 +57,16 @@ func buildOwnIn(b component.Builder) component.Processor {
 }
 
 func (in ownInput) Process(ctx component.Context, _ int, v component.Value) error {
-	m := ownMessages.Decode(v)
-	message := device.Message{Payload: m.Payload, Binary: m.Binary, Oversize: m.Oversize}
-	if m.Topic != nil && !matches(in.filters, *m.Topic) { // It has waited since before an edit, and may mean something else.
-		return fmt.Errorf("the message came on %q, which the input does not read", *m.Topic)
+	data, oversize, payload, topic := v.Index(0), v.Index(1), v.Index(2), v.Index(3)
+	switch {
+	case !topic.IsNull() && !matches(in.filters, topic.Text()): // It has waited since before an edit, and may mean something else.
+		return fmt.Errorf("the message came on %q, which the input does not read", topic.Text())
+	case oversize.Bool():
+		return device.ErrOversize
+	case data.IsNull():
+		data = payload
 	}
-	return in.reader.Read(ctx, message, value.String(device.OrZero(m.Topic)))
+	return in.reader.ReadData(ctx, data.Bytes(), value.String(topic.Text()))
 }
 
 type ownOutput struct {
