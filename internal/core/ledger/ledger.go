@@ -189,10 +189,7 @@ func (l *Ledger) Traffic() map[string]Traffic {
 
 // StoredBytes is about the size of all state and backlog, and of what is in doubt or reserved.
 func (l *Ledger) StoredBytes() (total int64) {
-	total = l.broker.State + l.broker.Users
-	for c := range l.Accounts {
-		total += l.Accounts[c].Bytes
-	}
+	total = l.KeyedBytes()
 	for stream, s := range l.eachStock {
 		total += l.filedBytesAfter(stream, l.Gone(stream)) + l.namedBacklog(stream) + s.doubtedBytes
 	}
@@ -204,6 +201,15 @@ func (l *Ledger) StoredBytes() (total int64) {
 	}
 	for _, r := range l.Reserved {
 		total += int64(r.Size)
+	}
+	return total
+}
+
+// KeyedBytes is the part of StoredBytes that is state, and not waiting values.
+func (l *Ledger) KeyedBytes() (total int64) {
+	total = l.broker.State + l.broker.Users
+	for c := range l.Accounts {
+		total += l.Accounts[c].Bytes
 	}
 	return total
 }

@@ -24,7 +24,7 @@ const (
 	floodStretch = 12
 	// While little is stored, passingStretch times as much may wait in memory, since it is likely to be on its way out.
 	passingStretch = 3
-	// A checkpoint may hold 1/storedShare of what is stored, up to that same stretch.
+	// A checkpoint may hold 1/storedShare of the state, up to that same stretch.
 	storedShare = 16
 	// A remote holder puts no checkpoint off that would free remoteBytes of memory. An entry takes about indexBytes, here and in the store.
 	remoteBytes, indexBytes = 64 << 10, 40
@@ -43,9 +43,11 @@ type checkpointer struct {
 	unfitUntil time.Duration
 	// staggered is set while the checkpoints come at moments of this replica's own.
 	staggered bool
-	// storedBytes is the size of the state and backlog at the last checkpoint.
-	storedBytes int64
-	cramped     bool
+	// storedBytes is the size of the state and backlog at the last checkpoint, and keyedBytes that of the state.
+	storedBytes, keyedBytes int64
+	// piling is set if that checkpoint added to the backlog.
+	piling  bool
+	cramped bool
 	// waiters run after the next checkpoint that begins, and served after the one that is under way.
 	waiters, served []func()
 	backups         []*awaitedImage
@@ -119,7 +121,16 @@ func (r *Replica) mostUnwritten() int { return maxCheckpointsBehind * max(r.Chec
 func (r *Replica) outgrown() bool {
 	applied, enough := r.unwritten(), int(r.stagger(int64(r.CheckpointBytes)))
 	return applied+r.ledger.UnusedBlobBytes() >= lightStretch*enough ||
-		applied >= enough && int64(applied) >= r.storedBytes/storedShare && r.ledger.Held() >= enough/lightStretch
+		applied >= enough && int64(applied) >= r.rewrittenBytes()/storedShare && r.ledger.Held() >= enough/lightStretch
+}
+
+// rewrittenBytes is the part of what is stored for which larger checkpoints save work. A backlog that grows is only
+// appended to, and a checkpoint is in memory four times over while it is written.
+func (r *Replica) rewrittenBytes() int64 {
+	if r.piling {
+		return r.keyedBytes
+	}
+	return r.storedBytes
 }
 
 // flooded reports whether a checkpoint would follow the last too soon. Each stores the hot keys, and
@@ -219,7 +230,9 @@ func (r *Replica) trimLog() {
 	if r.installing {
 		return // the log is about to be replaced
 	}
-	r.storedBytes = r.ledger.StoredBytes()
+	backlog := r.storedBytes - r.keyedBytes
+	r.storedBytes, r.keyedBytes = r.ledger.StoredBytes(), r.ledger.KeyedBytes()
+	r.piling = r.storedBytes-r.keyedBytes > backlog
 	r.expireSnapshots()
 	keep := max(r.ledger.KeepFrom, r.log.within(max(r.storedBytes, int64(r.KeptLogBytes))))
 	if r.held { // nothing but the log can catch a holder up now

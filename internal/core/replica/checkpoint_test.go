@@ -33,18 +33,28 @@ func TestReplicasThatStartTogetherCheckpointApart(t *testing.T) {
 
 func TestALargeStoreGetsLargerCheckpoints(t *testing.T) {
 	const least = 1 << 10
-	for stored, want := range map[int64]int{0: least, 2 * storedShare * least: 2 * least, 1 << 40: lightStretch * least} {
+	for _, c := range []struct {
+		stored, keyed int64
+		piling        bool
+		want          int
+	}{
+		{0, 0, false, least},
+		{2 * storedShare * least, 0, false, 2 * least},
+		{1 << 40, 0, false, lightStretch * least},
+		{1 << 40, 0, true, least},
+		{1 << 40, 2 * storedShare * least, true, 2 * least},
+	} {
 		saved, err := ledger.New(nil, 0, record.Found{Founder: view.Member{Name: "a", Offers: []string{view.Storage}}}, 1)
 		if err != nil {
 			t.Fatal(err)
 		}
-		r := &Replica{Config: Config{CheckpointBytes: least}, ledger: saved, checkpointer: checkpointer{staggered: true, storedBytes: stored}}
+		r := &Replica{Config: Config{CheckpointBytes: least}, ledger: saved, checkpointer: checkpointer{staggered: true, storedBytes: c.stored, keyedBytes: c.keyed, piling: c.piling}}
 		r.log.reset(Position{})
 		for saved.Index = 0; !r.outgrown(); saved.Index++ {
 			r.log.extend(1, 1)
 		}
-		if r.unwritten() != want {
-			t.Errorf("with %d bytes stored, a checkpoint is due after %d, not %d", stored, r.unwritten(), want)
+		if r.unwritten() != c.want {
+			t.Errorf("with %+v, a checkpoint is due after %d", c, r.unwritten())
 		}
 	}
 }

@@ -30,6 +30,8 @@ const (
 	mostGarbage = 512 << 20
 	// The heap of a few Bodies has less than smallScan with pointers.
 	smallScan = 8 << 20
+	// Such a heap nears boardHeap only while checkpoints overlap. It is squeezed for that moment, which would set the host's peak.
+	boardHeap, squeezedGCPercent = 72 << 20, 20
 	// Collections less than burstGap apart are a burst, and it is over after calm without one.
 	burstGap = time.Second
 	calm     = 3 * time.Second
@@ -161,6 +163,9 @@ func gcPercent(live, scanned uint64, rate float64) int {
 	// A heap that is small stays so, even in a burst: that may be a board working off a backlog.
 	most := min(max(cheapGarbage, 8*scanned+16*(max(scanned, smallScan)-smallScan)), mostGarbage)
 	garbage := max(min(live, cheapGarbage), 2*scanned, uint64(min(rate*period, float64(most))))
+	if scanned < smallScan && live < boardHeap && live+live/100*leastGCPercent > boardHeap {
+		return squeezedGCPercent
+	}
 	percent := 100 * garbage / live
 	return int(min(max(percent-percent%leastGCPercent, leastGCPercent), mostGCPercent))
 }

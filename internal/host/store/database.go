@@ -22,9 +22,6 @@ import (
 )
 
 const (
-	// cacheSize fills only as blocks are read. Pebble charges its memtables to the cache, and each
-	// large write until it is flushed, so it must be well above those or a busy store has none.
-	cacheSize = 32 << 20
 	// compactedSublevels of flushes gather before their keys are compacted, once for all of them.
 	compactedSublevels = 4
 	// maxSublevels is how far flushes may run ahead of compactions before writes wait.
@@ -48,6 +45,7 @@ var separation = pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 1 << 1
 type database struct {
 	*pebble.DB
 	fuse         *fuse
+	cache        blockCache
 	compactions  *scheduler
 	receipts     receipts
 	reading      singleflight.Group
@@ -101,13 +99,15 @@ func startDatabase(files *watchedFS, dir string, opts Options, adjust func(*pebb
 	}()
 	db = &database{fuse: files.fuse, compactions: &scheduler{files: files}, worthReclaiming: 4 * uint64(opts.memTableSize)}
 	db.open, db.cancel = context.WithCancel(context.Background())
+	db.cache.Cache = pebble.NewCache(cacheSize)
+	defer db.cache.Unref() // an open database has a reference of its own
 	fail := func(err error) { files.fuse.blow(readFailure(err)) }
 	options := &pebble.Options{
 		FS:                    muffledFS{files, db.compactions, &db.receipts},
 		FormatMajorVersion:    pebble.FormatValueSeparation,
 		Logger:                pebbleLogger{opts.Logger, files.fuse},
 		Merger:                tallyMerger,
-		CacheSize:             cacheSize,
+		Cache:                 db.cache.Cache,
 		MemTableSize:          uint64(opts.memTableSize),
 		MaxManifestFileSize:   1 << 20,
 		MaxOpenFiles:          descriptors.ForStore(),

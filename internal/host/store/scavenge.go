@@ -219,7 +219,7 @@ func allocated(info fs.FileInfo) int64 {
 }
 
 // scraps returns the deletion of what each share can do without: all of it, if it has never had a log.
-func (s *Store) scraps() (deletions []stateWrite, err error) {
+func (s *Store) scraps() (deletions []*stateWrite, err error) {
 	ids, err := s.state.shares()
 	for _, id := range ids {
 		deletion, ok := disk.Change{End: []byte{}}, true
@@ -229,7 +229,7 @@ func (s *Store) scraps() (deletions []stateWrite, err error) {
 			}
 		}
 		if ok {
-			deletions = append(deletions, stateWrite{id: id, changes: []disk.Change{deletion}})
+			deletions = append(deletions, &stateWrite{id: id, changes: []disk.Change{deletion}})
 		}
 	}
 	return deletions, err
@@ -260,7 +260,7 @@ func (s *Store) hollow(reads *notingFS, journals []string) error {
 	return err
 }
 
-func (s *Store) readAllBut(deletions []stateWrite) (err error) {
+func (s *Store) readAllBut(deletions []*stateWrite) (err error) {
 	from := []byte{0}
 	read := func(to []byte) {
 		err = errors.Join(err, scan(s.state, from, to, func(_, _ []byte) bool { return true }))

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -48,7 +47,7 @@ type stateWrite struct {
 }
 
 // size is at least what w takes in a batch.
-func (w stateWrite) size() (size int) {
+func (w *stateWrite) size() (size int) {
 	for _, change := range w.changes {
 		if size += len(change.Key) + len(change.Value) + len(change.End) + changeOverhead; size > maxStateWrite {
 			break // before it can overflow
@@ -58,7 +57,7 @@ func (w stateWrite) size() (size int) {
 }
 
 // stage adds w to a plain batch, whose methods cannot fail.
-func (w stateWrite) stage(batch *pebble.Batch) {
+func (w *stateWrite) stage(batch *pebble.Batch) {
 	for _, change := range w.changes {
 		switch key := stateKey(w.id, change.Key); {
 		case change.End != nil:
@@ -79,7 +78,18 @@ func (w stateWrite) stage(batch *pebble.Batch) {
 	}
 }
 
-func (s *Store) commitState(writes []stateWrite) error {
+// forgetValues leaves only the deletions, so that the rest can be collected while Pebble copies the batch again.
+func (w *stateWrite) forgetValues() {
+	var deletions []disk.Change
+	for _, change := range w.changes {
+		if change.Value == nil || change.End != nil {
+			deletions = append(deletions, change)
+		}
+	}
+	w.changes = deletions
+}
+
+func (s *Store) commitState(writes []*stateWrite) error {
 	return s.commit(&s.stateSyncs, func() error {
 		s.claimReserve()
 		size := batchOverhead
@@ -90,6 +100,7 @@ func (s *Store) commitState(writes []stateWrite) error {
 		defer batch.Close()
 		for _, write := range writes {
 			write.stage(batch)
+			write.forgetValues()
 		}
 		next := s.stamp()
 		next.State++
@@ -97,7 +108,7 @@ func (s *Store) commitState(writes []stateWrite) error {
 			return err
 		}
 		for _, write := range writes {
-			if slices.ContainsFunc(write.changes, func(change disk.Change) bool { return change.Value == nil }) {
+			if len(write.changes) > 0 {
 				s.squeezer.note(write.id)
 			}
 			for _, change := range write.changes {
@@ -134,6 +145,7 @@ type reader struct {
 
 func (r *reader) Get(key []byte) (value []byte, err error) {
 	err = r.read(func() (err error) {
+		r.store.state.cache.sought()
 		value, err = get(r.from, stateKey(r.id, key))
 		return err
 	})
@@ -143,7 +155,13 @@ func (r *reader) Get(key []byte) (value []byte, err error) {
 func (r *reader) Scan(lo, hi []byte, visit func(key, value []byte) bool) error {
 	prefix := len(stateKey(r.id, nil))
 	return r.read(func() error {
+		cache, uncounted := &r.store.state.cache, 0
+		cache.sought()
 		return scan(r.from, stateKey(r.id, lo), stateLimit(r.id, hi), func(key, value []byte) bool {
+			if uncounted += len(key) + len(value); uncounted >= seekBytes {
+				cache.scanned(uncounted)
+				uncounted = 0
+			}
 			return visit(key[prefix:], value)
 		})
 	})
@@ -160,7 +178,7 @@ func (r *reader) read(work func() error) error {
 type stateShare struct{ reader }
 
 func (s *stateShare) Write(changes []disk.Change) error {
-	write := stateWrite{id: s.id, changes: changes}
+	write := &stateWrite{id: s.id, changes: changes}
 	size := write.size()
 	if size > maxStateWrite {
 		return fmt.Errorf("a state write is over the limit of %d MiB", maxStateWrite>>20)

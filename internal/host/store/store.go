@@ -43,7 +43,7 @@ type Store struct {
 	// leaveLoop is set if appends runs on one.
 	leaveLoop func()
 	state     *database
-	writes    committer[stateWrite]
+	writes    committer[*stateWrite]
 
 	// Completed commits of the log and of the state, over the life of the folder.
 	logSyncs, stateSyncs atomic.Uint64
@@ -76,7 +76,7 @@ func (s *Store) Share(id uint64) disk.Storage {
 
 // Drop deletes a share, which must be out of use. After a crash, all of it is there or none.
 func (s *Store) Drop(id uint64) error {
-	err := s.writes.wait(stateWrite{id: id, changes: []disk.Change{{End: []byte{}}}, dropping: true}, 0)
+	err := s.writes.wait(&stateWrite{id: id, changes: []disk.Change{{End: []byte{}}}, dropping: true}, 0)
 	if err != nil {
 		return err
 	}
@@ -115,7 +115,7 @@ func (s *Store) finishDrop(id uint64) error {
 	if err := s.appends.wait(logOp{kind: opDrop, id: id}, 0); err != nil {
 		return err
 	}
-	return s.writes.wait(stateWrite{id: id, dropped: true}, 0)
+	return s.writes.wait(&stateWrite{id: id, dropped: true}, 0)
 }
 
 // Failed delivers the error that ended the Store, once. The host should then call
