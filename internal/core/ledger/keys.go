@@ -164,10 +164,13 @@ func (l *Ledger) StateFrom(c int, key []byte, n, maxBytes int) []Pair {
 
 // changes lists the writes that bring the stored keys up to the end of flushing, in order of key.
 func (k *keys) changes(state disk.Reader) ([]disk.Change, error) {
-	all := k.flushing.all()
-	changes, err := k.appendPages(nil, state, all)
-	for number, changed := range all {
-		for key, value := range changed {
+	runs := runsOf(k.flushing.blocks)
+	changes, err := k.appendPages(nil, state, runs)
+	for number := range runs {
+		if k.isPaged(folderOf(number)) {
+			continue
+		}
+		for key, value := range k.flushing.keysOf(number, runs[number]) {
 			change := disk.Change{Key: k.path(folderOf(number), []byte(key))}
 			if len(value) > 0 {
 				change.Value = value

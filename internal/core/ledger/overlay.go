@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"encoding/binary"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -23,6 +22,8 @@ type overlay struct {
 	block, at int
 	// unindexed is the bytes of the writes that it lacks.
 	unindexed int
+	// states has a bit for each account whose state has been written, in words of 64, so that a program's are in a line or two.
+	states map[uint64]uint64
 	// sliceAt is when the next slice may be indexed at leisure.
 	sliceAt time.Duration
 	// sorted has the keys of the folders that are read a page at a time, again and again.
@@ -54,8 +55,16 @@ func (o *overlay) write(f folder, writes []byte) {
 	o.blocks[last] = wire.AppendBytes(binary.AppendUvarint(o.blocks[last], f.number()), writes)
 	o.bytes += len(o.blocks[last]) - before
 	writes = o.blocks[last][len(o.blocks[last])-len(writes):]
-	if o.note(f.number(), writes); !f.takesSteps() {
+	if !f.takesSteps() {
+		o.latest.index(f.number(), writes)
 		o.keepSorted(f, writes)
+		return
+	}
+	if o.unindexed += len(writes); f.kind == stateKeys && !o.hasChanged(f.id) {
+		if o.states == nil {
+			o.states = map[uint64]uint64{}
+		}
+		o.states[f.id/64] |= 1 << (f.id % 64)
 	}
 }
 
@@ -112,47 +121,41 @@ func (l *Ledger) PrepareReadsAtLeisure(now time.Duration) {
 	}
 }
 
-// all returns a copy of every folder's keys. It changes nothing in o.
-func (o *overlay) all() changedKeys {
-	if o.unindexed == 0 {
-		all := maps.Clone(o.latest)
-		for number, keys := range all {
-			all[number] = maps.Clone(keys)
-		}
-		return all
-	}
-	again := overlay{blocks: o.blocks}
-	for _, block := range o.blocks {
+// runsOf lists each folder's writes, in order.
+func runsOf(blocks [][]byte) map[uint64][][]byte {
+	runs := map[uint64][][]byte{}
+	for _, block := range blocks {
 		for r := wire.NewReader(block); r.More(); {
-			again.note(r.Uint(), r.Bytes())
+			number := r.Uint()
+			runs[number] = append(runs[number], r.Bytes())
 		}
 	}
-	for again.indexSome(math.MaxInt) {
-	}
-	return again.latest
+	return runs
 }
 
-// note follows each run that is added. It indexes all but steps' writes.
-func (o *overlay) note(number uint64, writes []byte) {
-	if folderOf(number).takesSteps() {
-		o.unindexed += len(writes)
-	} else {
-		o.latest.index(number, writes)
+// keysOf is changed for a folder with these runs. It changes nothing in o, whose index the loop may be completing.
+func (o *overlay) keysOf(number uint64, runs [][]byte) map[string][]byte {
+	if o.unindexed == 0 {
+		return o.latest[number]
 	}
+	var again changedKeys
+	for _, writes := range runs {
+		again.index(number, writes)
+	}
+	return again[number]
 }
 
-// changedStates returns the accounts whose state has changed, without looking at any key.
-func (o *overlay) changedStates() map[uint64]bool {
-	accounts := map[uint64]bool{}
-	for _, block := range o.blocks {
-		for r := wire.NewReader(block); r.More(); r.Bytes() {
-			if f := folderOf(r.Uint()); f.kind == stateKeys {
-				accounts[f.id] = true
-			}
-		}
+// all returns every folder's keys, which must not be modified. It changes nothing in o.
+func (o *overlay) all() changedKeys {
+	all := changedKeys{}
+	for number, runs := range runsOf(o.blocks) {
+		all[number] = o.keysOf(number, runs)
 	}
-	return accounts
+	return all
 }
+
+// hasChanged reports whether an account's state has been written.
+func (o *overlay) hasChanged(account uint64) bool { return o.states[account/64]>>(account%64)&1 != 0 }
 
 // of returns one folder's keys, to add to.
 func (c *changedKeys) of(number uint64) map[string][]byte {

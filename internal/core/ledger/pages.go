@@ -3,7 +3,6 @@ package ledger
 import (
 	"bytes"
 	"fmt"
-	"maps"
 	"slices"
 	"sort"
 
@@ -40,7 +39,7 @@ type pages struct {
 // choosePages decides the forms for a checkpoint of the fresh changes, and returns about how many bytes of pages that rewrites.
 // Those that are pages already come first, so that none takes turns with another.
 func (l *Ledger) choosePages() (next paging, rewritten int) {
-	changed, total := l.fresh.changedStates(), int64(0)
+	changed, total := l.fresh.hasChanged, int64(0)
 	for _, stays := range [...]bool{true, false} {
 		most, mostInAll := int64(pageBytes), int64(allPagesBytes)
 		if stays {
@@ -48,14 +47,14 @@ func (l *Ledger) choosePages() (next paging, rewritten int) {
 		}
 		for c := range l.Accounts {
 			a := &l.Accounts[c]
-			if l.paged.has(a.ID) != stays || !stays && !changed[a.ID] {
+			if l.paged.has(a.ID) != stays || !stays && !changed(a.ID) {
 				continue
 			}
 			fits := a.Bytes <= most && total+a.Bytes <= mostInAll
 			if fits {
 				next, total = append(next, a.ID), total+a.Bytes
 			}
-			if fits && changed[a.ID] || stays && !fits {
+			if fits && changed(a.ID) || stays && !fits {
 				rewritten += int(min(a.Bytes, most))
 			}
 		}
@@ -104,7 +103,7 @@ func (k *keys) pageKey(account uint64) []byte { return k.path(folder{pageKeys, a
 
 // pageOf returns a folder's page, unless its keys are stored singly.
 func (k *keys) pageOf(f folder) (p page, ok bool) {
-	if f.kind != stateKeys || !k.paged.has(f.id) && !k.next.has(f.id) {
+	if !k.isPaged(f) {
 		return page{}, false
 	}
 	if p, ok = k.read[f.id]; ok {
@@ -161,12 +160,17 @@ func (k *keys) scanStored(f folder, from []byte, visit func(key, value []byte) b
 	})
 }
 
-// appendPages adds the writes for all that are or become pages, and takes their folders out of changed.
-// The keys of one that ends are put there instead.
-func (k *keys) appendPages(changes []disk.Change, state disk.Reader, changed changedKeys) ([]disk.Change, error) {
+// isPaged reports whether a folder is a page, or becomes one with the checkpoint that is being written.
+func (p *pages) isPaged(f folder) bool {
+	return f.kind == stateKeys && (p.paged.has(f.id) || p.next.has(f.id))
+}
+
+// appendPages adds the writes for all that are or become pages, and for the keys of those that end.
+func (k *keys) appendPages(changes []disk.Change, state disk.Reader, runs map[uint64][][]byte) ([]disk.Change, error) {
+	var merger pageMerger
 	for _, account := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(k.paged, k.next)))) {
 		f := folder{stateKeys, account}
-		newer, was, will := changed[f.number()], k.paged.has(account), k.next.has(account)
+		newer, was, will := runs[f.number()], k.paged.has(account), k.next.has(account)
 		if was && will && len(newer) == 0 {
 			continue
 		}
@@ -179,17 +183,15 @@ func (k *keys) appendPages(changes []disk.Change, state disk.Reader, changed cha
 		} else {
 			err = state.Scan(k.path(f, nil), k.end(f), func(key, value []byte) bool {
 				changes = append(changes, disk.Change{Key: bytes.Clone(key)})
-				if _, replaced := newer[string(key[folderBytes:])]; !replaced {
-					old = record.AppendWrite(old, key[folderBytes:], value)
-				}
+				old = record.AppendWrite(old, key[folderBytes:], value)
 				return true
 			})
 		}
 		if err != nil {
 			return nil, err
 		}
-		data := mergePage(old, newer)
-		if delete(changed, f.number()); !will {
+		data := merger.merge(old, newer)
+		if !will {
 			for key, value := range record.EachWrite(data) {
 				changes = append(changes, disk.Change{Key: k.path(f, key), Value: value})
 			}
@@ -198,35 +200,4 @@ func (k *keys) appendPages(changes []disk.Change, state disk.Reader, changed cha
 		changes = append(changes, disk.Change{Key: k.pageKey(account), Value: data})
 	}
 	return changes, nil
-}
-
-// mergePage returns a page's data with some changes, or nil if that is empty. It uses newer up.
-// Only the keys that are new need sorting, and in a settled state those are few.
-func mergePage(old []byte, newer map[string][]byte) []byte {
-	known := make([]byte, 0, len(old)+len(old)/16)
-	for key, value := range record.EachWrite(old) {
-		if replacement, changed := newer[string(key)]; changed {
-			delete(newer, wire.View(key))
-			value = replacement
-		}
-		if len(value) > 0 {
-			known = record.AppendWrite(known, key, value)
-		}
-	}
-	var merged []byte
-	for _, key := range slices.Sorted(maps.Keys(newer)) {
-		if len(newer[key]) == 0 {
-			continue
-		}
-		rest := known
-		for r := wire.NewReader(known); r.More() && wire.View(r.Bytes()) < key; rest = r.Rest() {
-			r.Bytes()
-		}
-		merged = wire.AppendBytes(wire.AppendBytes(append(merged, known[:len(known)-len(rest)]...), key), newer[key])
-		known = rest
-	}
-	if merged == nil && len(known) > 0 {
-		return known
-	}
-	return append(merged, known...)
 }
