@@ -17,7 +17,7 @@ import (
 // A Ledger's values pass through up to four places, and most end in the first or second:
 //
 //   - While an entry is applied, they are arrivals, which point into it.
-//   - Those that it does not itself consume are copied together, and join the tail.
+//   - Those that it does not itself consume join the tail, copied together or else still packed.
 //   - Those that wait long, or that something asks about, are filed in their streams' stocks.
 //   - Those that still wait at a checkpoint move to disk.
 
@@ -36,20 +36,22 @@ type arrivals struct {
 	parts [][]byte
 	// lent is the borrowed buffer that the entry was unpacked in, if any.
 	lent []byte
+	// packed is the entry before that, unless its values are about to be read.
+	packed []byte
 }
 
 // All Ledgers share them, so that they stay in the processor's cache.
 var spareArrivals = sync.Pool{New: func() any { return new(arrivals) }}
 
-func (l *Ledger) beginEntry(lent []byte) {
+func (l *Ledger) beginEntry(lent, packed []byte) {
 	l.arrivals = spareArrivals.Get().(*arrivals)
-	l.arrivals.lent = lent
+	l.arrivals.lent, l.arrivals.packed = lent, packed
 }
 
 func (l *Ledger) endEntry() {
 	l.keepArrivals()
 	wire.GiveBack(l.arrivals.lent)
-	l.arrivals.lent = nil
+	l.arrivals.lent, l.arrivals.packed = nil, nil
 	spareArrivals.Put(l.arrivals)
 	l.arrivals = nil
 }
@@ -114,6 +116,9 @@ func (l *Ledger) keepArrivals() {
 		return
 	}
 	a.list = slices.DeleteFunc(a.list, func(c tailChunk) bool { return l.isDoneWith(&c) })
+	if a.packed != nil {
+		l.leavePacked(a)
+	}
 	for i := range a.list {
 		c := &a.list[i]
 		if a.parts = append(a.parts, c.Origins); len(c.Values) < ownBytes {
@@ -135,7 +140,7 @@ func (l *Ledger) keepArrivals() {
 		case len(c.Values) <= len(a.lent) || l.Flows[c.stream].Watched: // a tap's must not hold on to the whole entry
 			c.Values = bytes.Clone(c.Values)
 		}
-		l.tail.add(c.stream, c.Chunk)
+		l.tail.push(c)
 	}
 	clear(a.parts)
 	a.parts = a.parts[:0]
@@ -161,8 +166,10 @@ func (l *Ledger) file() {
 }
 
 func (l *Ledger) fileChunk(c *tailChunk) bool {
+	shares := c.packed.entry == nil && len(c.Values) < ownBytes
+	c.unpack()
 	s, chunk := l.stockOf(c.stream), c.Chunk
-	if len(chunk.Values) < ownBytes {
+	if shares {
 		chunk.Values = bytes.Clone(chunk.Values)
 	}
 	chunk.Origins = bytes.Clone(chunk.Origins)

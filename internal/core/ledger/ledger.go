@@ -51,7 +51,7 @@ type Ledger struct {
 	stowed   map[uint64]int // by parcel: how much of it the checkpoints hold
 }
 
-// Apply applies one committed entry, and calls each with the verdict on each of its records.
+// Apply applies one committed entry, and calls each with the verdict on each of its records. Its data must never change.
 func (l *Ledger) Apply(index, term uint64, data []byte, each func(record.Result, *record.Rejection)) {
 	invariant.Check(index == l.Index+1 && term >= l.Term, "entries are applied once each, in order")
 	if term != l.Term {
@@ -62,6 +62,10 @@ func (l *Ledger) Apply(index, term uint64, data []byte, each func(record.Result,
 	if len(data) == 0 || l.View.Version > l.newest {
 		return
 	}
+	packed := data
+	if len(l.proposed) > 0 { // a leader reads every value
+		packed = nil
+	}
 	unpacked, err := l.unpackOwn(data)
 	if l.fail(err); err != nil {
 		return
@@ -71,7 +75,7 @@ func (l *Ledger) Apply(index, term uint64, data []byte, each func(record.Result,
 		data = unpacked
 	}
 	l.prefetch(len(data))
-	l.beginEntry(unpacked)
+	l.beginEntry(unpacked, packed)
 	defer l.endEntry()
 	time, keepFrom, records := record.ReadEntry(data)
 	l.Time, l.KeepFrom, l.untidy = time, keepFrom, l.untidy+max(len(data), tidyBytes/tidyEntries)
@@ -196,7 +200,7 @@ func (l *Ledger) StoredBytes() (total int64) {
 	l.keepArrivals()
 	for n := l.tail.dropped + 1; n <= l.tail.added; n++ { // Filing them would copy them.
 		if c := l.tail.at(n); c.Last() > l.Gone(c.stream) {
-			total += int64(c.Size())
+			total += int64(c.valueBytes() + len(c.Origins))
 		}
 	}
 	for _, r := range l.Reserved {

@@ -22,6 +22,7 @@ type tailChunk struct {
 	stream int
 	// previous numbers the stream's chunk before this one.
 	previous uint64
+	packed   stillPacked
 }
 
 const (
@@ -34,7 +35,10 @@ func (t *tail) count() int { return int(t.added - t.dropped) }
 
 func (t *tail) at(number uint64) *tailChunk { return &t.ring[number&uint64(len(t.ring)-1)] }
 
-func (t *tail) add(stream int, chunk record.Chunk) {
+func (t *tail) add(stream int, chunk record.Chunk) { t.push(&tailChunk{Chunk: chunk, stream: stream}) }
+
+func (t *tail) push(c *tailChunk) {
+	stream := c.stream
 	if t.count() == len(t.ring) {
 		t.resize(max(leastRing, 2*len(t.ring)))
 	}
@@ -42,8 +46,8 @@ func (t *tail) add(stream int, chunk record.Chunk) {
 		t.newest = append(t.newest, make([]uint64, stream+1-len(t.newest))...)
 	}
 	t.added++
-	*t.at(t.added) = tailChunk{chunk, stream, t.newest[stream]}
-	t.newest[stream], t.bytes = t.added, t.bytes+len(chunk.Values)
+	c.previous = t.newest[stream]
+	*t.at(t.added), t.newest[stream], t.bytes = *c, t.added, t.bytes+c.valueBytes()
 }
 
 func (t *tail) resize(size int) {
@@ -66,7 +70,8 @@ func (t *tail) dropWhile(done func(*tailChunk) bool) {
 	for t.dropped < t.added && done(t.at(t.dropped+1)) {
 		t.dropped++
 		c := t.at(t.dropped)
-		t.bytes, c.Values = t.bytes-len(c.Values), nil
+		t.bytes, c.Values = t.bytes-c.valueBytes(), nil
+		c.leaveEntry()
 	}
 	if t.count() == 0 && len(t.ring) > keptRing {
 		t.ring = nil
@@ -82,6 +87,7 @@ func (t *tail) read(stream int, seq uint64, maxBytes, most int, into []record.Ch
 	for n := t.newest[stream]; n > t.dropped && !reached && len(found)-len(into) < most; n = t.at(n).previous {
 		c := t.at(n)
 		if reached = c.First <= seq; c.Last() >= seq {
+			c.unpack()
 			found = append(found, c.From(seq))
 		}
 	}

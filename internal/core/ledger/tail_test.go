@@ -7,11 +7,13 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 func TestAStreamReadsTheSameWhereverItsValuesWait(t *testing.T) {
-	for seed := range uint64(20) {
+	leftPacked := false
+	for seed := range uint64(40) {
 		r, random := newRig(t), rand.New(rand.NewPCG(seed, 1))
 		sender, inbox := r.open("", 1), r.Graph.Nodes[in].Inbox
 		var sent []string
@@ -42,11 +44,23 @@ func TestAStreamReadsTheSameWhereverItsValuesWait(t *testing.T) {
 				for range 1 + random.IntN(3) {
 					sent = append(sent, strconv.Itoa(len(sent))+strings.Repeat("x", random.IntN(2)*random.IntN(2*ownBytes)))
 				}
-				_ = r.send(sender, uint64(first+1), sent[first:]...)
+				if send := sendRecord(sender, uint64(first+1), sent[first:]...); len(send) > ownBytes && seed >= 20 {
+					_, _ = r.speculative.Apply(send)
+					r.Apply(r.Index+1, r.term, record.PackEntry(wire.AppendBytes(record.BeginEntry(nil, r.speculative.Time, 0), send)), func(record.Result, *record.Rejection) {})
+					leftPacked = leftPacked || r.tail.at(r.tail.added).packed.entry != nil
+				} else {
+					_, _ = r.record(send)
+				}
 				r.TidyIfDue()
 			}
 		}
 		want(t, r.values(r.Graph.Nodes[lamp].Outbox), sent[:r.Cursors[r.Graph.Nodes[in].In]]...)
+		if r.Tidy(); r.tail.bytes != 0 {
+			t.Errorf("seed %d: an empty tail counts %d bytes", seed, r.tail.bytes)
+		}
+	}
+	if !leftPacked {
+		t.Error("no values were left in their packed entry")
 	}
 }
 

@@ -78,6 +78,12 @@ func Holds(packed []byte, count, limit int) bool {
 // View returns b as a string without a copy. b must not change while the string is in use.
 func View(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
 
+// Offset returns where part starts in whole, if it is some of that same memory.
+func Offset(whole, part []byte) (at int, within bool) {
+	distance := uintptr(unsafe.Pointer(unsafe.SliceData(part))) - uintptr(unsafe.Pointer(unsafe.SliceData(whole)))
+	return int(distance), distance < uintptr(len(whole)) && len(part) <= len(whole)-int(distance)
+}
+
 // Reader takes fields off a byte slice. After one malformed field all reads give zero, so a
 // caller checks Err once at the end.
 type Reader struct {
