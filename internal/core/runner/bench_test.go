@@ -72,7 +72,7 @@ type streamChunk struct {
 // its components and state out of the cache.
 func BenchmarkInput(b *testing.B) {
 	for _, shape := range []workload.Shape{workload.Reference, workload.Mixed, workload.Deep, workload.Wide, workload.FanOut, workload.FanIn, workload.LargeState} {
-		for _, load := range []struct{ bodies, wave int }{{1, 1000}, {60, 100}} {
+		for _, load := range []struct{ bodies, wave int }{{1, 1000}, {60, 100}, {100, 1000}} {
 			b.Run(fmt.Sprintf("%s/bodies=%d", shape, load.bodies), func(b *testing.B) {
 				bodies, waves := manyAlone(b, shape, load.bodies, load.wave)
 				for _, a := range bodies {
