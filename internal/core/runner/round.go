@@ -26,6 +26,8 @@ type tally struct {
 	produced, passed int
 	// work is in steps. The present turn lasts until turnEnd.
 	work, turnEnd int
+	// stinted is set once a component has used up its share of the intake.
+	stinted bool
 	// The clock first read began, and was last read when the work was timed.
 	began time.Duration
 	timed int

@@ -156,6 +156,10 @@ func (r *Runner) Round(now int64) (calls int) {
 	if r.hasRoom() {
 		r.runReady(0, r.resume, share)
 	}
+	// Traffic is uneven, and what one busy component left over would cost a step and a commit of its own.
+	if spare := (r.Intake - r.Taken) / max(1, r.countReady()); r.stinted && spare > 0 && r.hasRoom() {
+		r.runReady(0, len(r.units), spare)
+	}
 	for _, u := range rested {
 		if len(u.waiting) > 0 {
 			r.wake(u)

@@ -152,7 +152,7 @@ func (u *unit) takeInOrder(share int) (any bool) {
 		}
 	}
 	r.endWave()
-	r.readings = slices.Delete(t.broken, 0, len(t.broken))
+	r.readings, r.stinted = slices.Delete(t.broken, 0, len(t.broken)), r.stinted || t.share <= 0
 	return any
 }
 
