@@ -16,7 +16,7 @@ func (m *Member) pollElection() {
 	if slices.ContainsFunc(m.peers.All, func(p *peers.Peer) bool { return p.Greeted && p.Greeting.Lag == lag.Slow }) {
 		m.local.Lag.Compare(m.local.Now)
 	}
-	m.local.Lag.Poll(&m.local.Round, m.local.Condition.Starved)
+	m.local.Lag.Poll(&m.local.Round, m.local.Condition.Starved, m.local.Condition.Shared)
 	r := m.local.Replica
 	if r == nil || !r.Started() || !m.local.Active() {
 		return

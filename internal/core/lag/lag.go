@@ -30,6 +30,8 @@ const (
 	// The mean follows about the last weight samples. None counts for more than longest, so a burst soon fades.
 	weight  = 8
 	longest = 5 * timing.SlowLag
+	// Where many busy Bodies share a host, alarms are sharedRest further apart. They were a fifth of its members' rounds.
+	sharedRest = 3 * timing.LagInterval
 )
 
 // Meter follows one member's lag. Its zero value is ready.
@@ -67,7 +69,7 @@ func (m *Meter) Compare(now time.Duration) {
 }
 
 // Poll is for the start of each round. Alarms are unevenly spaced, so that they keep in step with no load.
-func (m *Meter) Poll(round *timing.Round, starved bool) {
+func (m *Meter) Poll(round *timing.Round, starved, shared bool) {
 	if starved && m.steadyTo-m.steadyFrom >= steadyTime && round.Now-m.steadyTo <= steadyGap {
 		m.samples = flowSamples
 	}
@@ -81,7 +83,9 @@ func (m *Meter) Poll(round *timing.Round, starved bool) {
 	}
 	if m.due == 0 && m.samples > 0 {
 		m.spacing = (m.spacing + timing.LagInterval*618/1000) % timing.LagInterval // the golden ratio
-		m.due = round.Now + timing.LagInterval/2 + m.spacing
+		if m.due = round.Now + timing.LagInterval/2 + m.spacing; shared {
+			m.due += sharedRest
+		}
 		round.WakeAt(m.due)
 	}
 }

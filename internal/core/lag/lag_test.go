@@ -65,7 +65,7 @@ func TestAStarvedHostIsMeasuredOnFewBytesIfTheyComeSteadily(t *testing.T) {
 		for round.Now < timing.SlowSpell {
 			round.Begin(round.Now + 6*timing.SlowLag)
 			m.Hear(100, round.Now)
-			m.Poll(&round, starved)
+			m.Poll(&round, starved, false)
 		}
 		if m.Measures() != starved || (m.Level() == Slow) != starved {
 			t.Errorf("starved: %v, measured: %v, level %d", starved, m.Measures(), m.Level())
