@@ -56,7 +56,7 @@ func (c *Client) Dispatch() time.Duration {
 // nudge wakes the writer for something that could as well go with the next Dispatch, unless one has been
 // promised. If that never comes, the next tick does. It needs Client.mu.
 func (l *link) nudge() {
-	if !l.holding && l.client.now() >= l.dispatchFrom {
+	if l.client.now() >= l.dispatchFrom {
 		l.wake.raise()
 	}
 }
