@@ -93,3 +93,17 @@ func TestOnlyASecondStallCounts(t *testing.T) {
 		t.Error("a second stall does not make a member slow for a while")
 	}
 }
+
+func TestASharedHostIsWokenLessAndStillFoundSlow(t *testing.T) {
+	var m Meter
+	var round timing.Round
+	rounds := 0
+	for at := time.Second; at < timing.SlowSpell; at, rounds = round.Next+4*timing.SlowLag, rounds+1 {
+		round.Begin(at)
+		m.Hear(flowBytes, at)
+		m.Poll(&round, true, true)
+	}
+	if rounds > int(timing.SlowSpell/time.Second) || m.Level() != Slow {
+		t.Errorf("it is at level %d after %d rounds", m.Level(), rounds)
+	}
+}

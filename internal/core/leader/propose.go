@@ -14,6 +14,10 @@ import (
 // entryBytes is the size past which the leader starts another log entry.
 const entryBytes = 512 << 10
 
+// A trip between crowded hosts often takes over timing.HoldTime. An entry that gave up then would hold each value once
+// more, and need a second commit, just when the machine has least to spare. So it waits for up to crowdedHold.
+const crowdedHold = 200 * time.Millisecond
+
 // proposer gathers records into log entries, and follows each until it is saved.
 type proposer struct {
 	closed     []*closedEntry
@@ -58,7 +62,7 @@ func (w *waiter) absorb(next *waiter) bool {
 func (l *Leader) append(rec []byte, w waiter) (record.Result, *record.Rejection) {
 	m := l.member
 	l.endLingering()
-	l.keepStampFresh()
+	l.keepStampFresh(rec)
 	if l.entry.size >= entryBytes || l.entry.size > packedHere && l.entry.size+len(rec) >= record.MostPackedBytes {
 		l.close()
 	}
@@ -91,14 +95,17 @@ func (l *Leader) append(rec []byte, w waiter) (record.Result, *record.Rejection)
 
 // keepStampFresh sees that the next record's time is at most HoldTime old, which is all that runners allow for.
 // After a pause, both the open entry and the round itself may be older than what has arrived since.
-func (l *Leader) keepStampFresh() {
+// Steps and acknowledgements may join the older entry of a crowded host, since no component sees their time.
+func (l *Leader) keepStampFresh(rec []byte) {
 	stamped := l.member.Now
 	if l.entry.size > 0 {
 		stamped = l.entryBegan
 	}
 	if now := l.member.Env.Now(); now-stamped > timing.HoldTime {
 		l.member.Now = now
-		l.ProposeIfRipe()
+		if l.ProposeIfRipe(); len(rec) == 0 || rec[0] != record.KindStep && rec[0] != record.KindAcks {
+			l.close()
+		}
 	}
 }
 
@@ -151,7 +158,10 @@ func (l *Leader) ProposeIfRipe() {
 }
 
 func (l *Leader) ripeAt() time.Duration {
-	if l.flowing {
+	switch {
+	case l.flowing && l.member.Condition.Crowded:
+		return l.entryBegan + crowdedHold
+	case l.flowing:
 		return l.entryBegan + timing.HoldTime
 	}
 	return l.entryBegan + timing.RideTime

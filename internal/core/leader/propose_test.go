@@ -69,3 +69,28 @@ func TestARecordIsNotStampedWithTheTimeBeforeAPause(t *testing.T) {
 		}
 	}
 }
+
+func TestACrowdedLeaderWaitsLongerForStepsButStampsNothingElseEarly(t *testing.T) {
+	l := solo(t)
+	l.clock.Lead(l.speculative, 1)
+	runner := &streamServer{fed: true}
+	l.servers, l.member.Condition.Crowded = append(l.servers, runner), true
+	stamp := func(rec []byte) int64 {
+		_, _ = l.append(rec, waiter{link: runner})
+		l.ProposeIfRipe()
+		return l.speculative.Time
+	}
+	barrier := record.Command{Barrier: &struct{}{}}
+	began := stamp(l.speculative.Encode(barrier))
+	l.member.Env.(*coretest.Env).Clock += 2 * timing.HoldTime
+	if stamp(new(record.Step).Append(nil)) != began || l.entry.size == 0 {
+		t.Error("the entry did not wait for a late step")
+	}
+	if passed := time.Duration(stamp(l.speculative.Encode(barrier)) - began); passed != 2*timing.HoldTime {
+		t.Errorf("a later command is stamped %v after the first", passed)
+	}
+	l.member.Now += crowdedHold
+	if l.ProposeIfRipe(); l.entry.size > 0 {
+		t.Error("the entry waits for ever")
+	}
+}

@@ -138,3 +138,13 @@ func drawWave(w *world, generated *workload.Program, seed, size int) (wave []str
 	}
 	return wave
 }
+
+func TestAnUnevenWaveWithinTheIntakeIsOneStep(t *testing.T) {
+	bodies, waves := manyAlone(t, workload.Reference, 1, 1500)
+	a := bodies[0]
+	a.run(t, waves[0])
+	before := a.runner.steps
+	if a.run(t, waves[1]); a.runner.steps != before+1 {
+		t.Errorf("it took %d steps", a.runner.steps-before)
+	}
+}
