@@ -18,7 +18,7 @@ func (h *host) run(length, late time.Duration, bytes int) (rounds int) {
 	for end := h.round.Now + length; h.round.Now < end; rounds++ {
 		h.round.Begin(h.round.Next + late)
 		h.Hear(bytes, h.round.Now)
-		h.Poll(&h.round, !h.fed)
+		h.Poll(&h.round, !h.fed, false)
 	}
 	return rounds
 }
