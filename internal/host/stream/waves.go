@@ -93,12 +93,7 @@ func (s *session) check(batch *record.Send) error {
 	case batch.Count > 1 && len(batch.Values) > protocol.MaxBatchBytes:
 		return protocol.Errorf(body.Rejected, "a batch of several values has at most %d KiB", protocol.MaxBatchBytes>>10)
 	}
-	for r := wire.NewReader(batch.Values); r.More(); {
-		if err := typ.Validate(r.Bytes()); err != nil {
-			return err
-		}
-	}
-	return nil
+	return typ.ValidateRows(batch.Values)
 }
 
 // learnType passes over the types of a client that may not send, whose batches will be refused.
