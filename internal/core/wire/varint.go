@@ -29,6 +29,13 @@ func Uvarint(b []byte) (n uint64, width int) {
 // AppendUint is binary.AppendUvarint, but writes eight bytes at once where there is room. So it may change the
 // spare capacity of dst, which must be the caller's own.
 func AppendUint(dst []byte, n uint64) []byte {
+	if n < 0x80 {
+		return append(dst, byte(n))
+	}
+	return appendLongUint(dst, n)
+}
+
+func appendLongUint(dst []byte, n uint64) []byte {
 	at := len(dst)
 	if n >= 1<<56 || cap(dst)-at < 8 {
 		return binary.AppendUvarint(dst, n)

@@ -55,8 +55,12 @@ func (b *binding) encode(dst []byte, at unsafe.Pointer, copied bool) ([]byte, er
 }
 
 func (b *binding) decode(at unsafe.Pointer, data []byte) error {
-	r := reader{rest: data}
-	if r.get(b.steps, at); r.finish() == nil {
+	rest, steps := getPlain(data, b.steps, at)
+	if len(rest)+len(steps) == 0 {
+		return nil
+	}
+	r := reader{rest: rest}
+	if r.get(steps, at); r.finish() == nil {
 		return nil
 	}
 	return b.t.unmarshal(b.value(at), data)
@@ -112,6 +116,7 @@ type form uint8
 const (
 	asJSON form = iota
 	asBool
+	asInt64
 	asInt
 	asUint
 	asFloat
@@ -147,6 +152,8 @@ func bind(t *Type, goType reflect.Type, offset uintptr) []step {
 	case spellsItself(goType):
 	case t.kind == KindBool && kind == reflect.Bool:
 		s.form = asBool
+	case t.kind == KindInt && (kind == reflect.Int || kind == reflect.Int64) && goType.Size() == 8:
+		s.form = asInt64
 	case t.kind == KindInt && kind >= reflect.Int && kind <= reflect.Int64:
 		s.form, s.size = asInt, uint8(goType.Size())
 	case t.kind == KindInt && kind >= reflect.Uint && kind <= reflect.Uint64:

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"reflect"
-	"unicode/utf8"
 	"unsafe"
 
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -18,6 +17,8 @@ func put(dst []byte, steps []step, base unsafe.Pointer, copied bool) (_ []byte, 
 		switch at := unsafe.Add(base, s.offset); s.form {
 		case asBool:
 			dst = appendFlag(dst, *(*bool)(at))
+		case asInt64:
+			dst = wire.AppendUint(dst, wire.ZigZag(*(*int64)(at)))
 		case asInt:
 			dst = wire.AppendUint(dst, wire.ZigZag(s.signed(s.load(at))))
 		case asUint:
@@ -26,7 +27,8 @@ func put(dst []byte, steps []step, base unsafe.Pointer, copied bool) (_ []byte, 
 		case asFloat:
 			dst, ok = appendFloat(dst, *(*float64)(at)), Finite(*(*float64)(at))
 		case asString:
-			dst, ok = appendText(dst, *(*string)(at)), utf8.ValidString(*(*string)(at))
+			text := *(*string)(at)
+			dst, ok = appendText(dst, text), isText(unsafe.Slice(unsafe.StringData(text), len(text)))
 		case asBytes:
 			dst, ok = appendText(dst, wire.View(*(*[]byte)(at))), *(*[]byte)(at) != nil
 		case asRest:
@@ -60,6 +62,26 @@ func (s *step) putIndirect(dst []byte, at unsafe.Pointer, copied bool) (_ []byte
 	return dst, err == nil
 }
 
+// getPlain is get for the leading steps that are whole numbers or short texts, which is all of most values. It returns what is left.
+func getPlain(data []byte, steps []step, base unsafe.Pointer) ([]byte, []step) {
+	i, at := 0, 0
+	for ; i < len(steps) && at < len(data); i++ {
+		s, n, width := &steps[i], uint64(data[at]), 1
+		if end := at + 1 + int(n); s.form == asString && n < 0x80 && end <= len(data) && isText(data[at+1:end]) {
+			*(*string)(unsafe.Add(base, s.offset)), at = wire.View(data[at+1:end]), end
+			continue
+		}
+		if n >= 0x80 {
+			n, width = wire.Uvarint(data[at:])
+		}
+		if s.form != asInt64 || width <= 0 {
+			break
+		}
+		*(*int64)(unsafe.Add(base, s.offset)), at = int64(n>>1)^-int64(n&1), at+width
+	}
+	return data[at:], steps[i:]
+}
+
 // get sets the Go value at base. It fails for whatever is out of the ordinary.
 func (r *reader) get(steps []step, base unsafe.Pointer) {
 	for i := range steps {
@@ -67,6 +89,8 @@ func (r *reader) get(steps []step, base unsafe.Pointer) {
 		switch at := unsafe.Add(base, s.offset); s.form {
 		case asBool:
 			*(*bool)(at) = r.below(2) == 1
+		case asInt64:
+			*(*int64)(at) = r.varint()
 		case asInt:
 			n := r.varint()
 			if s.store(at, uint64(n)); s.signed(uint64(n)) != n {
@@ -81,7 +105,7 @@ func (r *reader) get(steps []step, base unsafe.Pointer) {
 			*(*float64)(at) = r.float()
 		case asString:
 			text := r.text()
-			if *(*string)(at) = wire.View(text); !utf8.Valid(text) {
+			if *(*string)(at) = wire.View(text); !isText(text) {
 				r.fail()
 			}
 		case asBytes:
