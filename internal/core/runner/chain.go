@@ -35,6 +35,7 @@ type chain struct {
 
 type chainCode struct {
 	*vm.Program
+	of     *value.Type
 	value  vm.Place
 	layout vm.Layout
 	// A value of over small bytes needs ordinary calls, and what one of up to tiny bytes writes is sure to fit.
@@ -160,9 +161,9 @@ func (c *chain) assemble() *chainCode {
 	head := c.units[0]
 	l := &linker{runner: c.runner, chainCode: &chainCode{fine: head.fine, small: min(smallBytes, head.runner.LargeBytes)}}
 	l.coder.Effects = l
-	t := head.inlets[0].window.valueType
-	l.value = l.coder.Allocate(t)
-	l.layout = l.layOut(l.value, t)
+	l.of = head.inlets[0].window.valueType
+	l.value = l.coder.Allocate(l.of)
+	l.layout = l.layOut(l.value, l.of)
 	l.coder.TrustTexts(l.layout)
 	l.join(head, l.value, nil)
 	l.Program, l.tiny = l.coder.Finish(), l.surelyFits()
@@ -201,16 +202,8 @@ func (l *linker) join(u *unit, v vm.Place, branches []int) {
 	}
 }
 
-// sharedLayouts are remembered. Paths are often alike, and a layout that they share stays in the cache.
-const sharedLayouts = 32
-
 func (l *linker) layOut(p vm.Place, t *value.Type) vm.Layout {
-	r, layout := l.runner, l.coder.Layout(p, t)
-	if i := slices.IndexFunc(r.layouts, func(known vm.Layout) bool { return slices.Equal(known, layout) }); i >= 0 {
-		return r.layouts[i]
-	}
-	r.layouts = append(r.layouts[max(0, len(r.layouts)+1-sharedLayouts):], layout)
-	return layout
+	return l.runner.layouts.Share(l.coder.Layout(p, t))
 }
 
 func (l *linker) site() int {

@@ -100,7 +100,7 @@ type Runner struct {
 	shared map[int]*window // by stream
 	feeds
 
-	layouts []vm.Layout
+	layouts vm.Layouts
 	alarms  alarms
 	cache   cache
 	// readFloor is the log index from which a replica has every key that is not cached.

@@ -1,6 +1,8 @@
 package runner
 
 import (
+	"slices"
+
 	"github.com/hearthnet/bodyline/internal/core/keytable"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -141,7 +143,8 @@ func (w *wave) take(m *vm.Machine, share int) {
 			return
 		}
 		w.began, m.Now = w.done, w.chain.units[0].timeAt(w.origin.Now, w.chain.runner.now)
-		if w.takeRun(w.done+int(count), share); w.done == w.began {
+		w.relay(int(count), share)
+		if w.takeRun(w.began+int(count), share); w.done == w.began {
 			return
 		}
 		if w.origins.skip(uint64(w.done-w.began), &w.origin); w.fine {
@@ -154,6 +157,26 @@ func (w *wave) take(m *vm.Machine, share int) {
 			return
 		}
 	}
+}
+
+// relay takes up to count values all at once, if the chain only passes them on, as an output's host does.
+func (w *wave) relay(count, share int) {
+	rows, steps := w.from.rows, rowSteps+w.Length()
+	if !w.Idle() || count < 2 || slices.ContainsFunc(w.sites[0].writes, func(i int) bool { return !w.links[i].unchanged }) {
+		return
+	}
+	site := &w.sites[0]
+	most := max(min(len(rows), share-w.bytes, (w.room-w.produced)/max(len(site.writes), 1)), 0)
+	count, rest := w.of.SkipRows(rows[:most], min(count, (w.steps-w.work)/steps), min(w.small, w.tiny))
+	if rows = rows[:most-len(rest)]; count == 0 {
+		return
+	}
+	for _, i := range site.writes {
+		w.runs[i].Note(uint64(site.passes+1), w.links[i].originAfter(w.origin))
+		w.rows[i], w.produced = append(w.rows[i], rows...), w.produced+len(rows)
+	}
+	w.from.rows, w.done, w.bytes, w.work = w.from.rows[len(rows):], w.done+count, w.bytes+len(rows), w.work+count*steps+len(rows)/vm.BytesPerStep
+	site.passes, site.through = site.passes+count, w.done
 }
 
 // takeRun goes on until so many values are done. They all have one time.

@@ -13,7 +13,7 @@ const highBits = 0x8080808080808080
 // ValidateRows is Validate for each of some packed values, whose lengths the caller has checked.
 func (t *Type) ValidateRows(rows []byte) error {
 	for len(rows) > 0 {
-		_, rows = t.SkipRows(rows, len(rows))
+		_, rows = t.SkipRows(rows, len(rows), len(rows))
 		if r := wire.NewReader(rows); r.More() {
 			if err := t.Validate(r.Bytes()); err != nil {
 				return err
@@ -24,9 +24,9 @@ func (t *Type) ValidateRows(rows []byte) error {
 	return nil
 }
 
-// SkipRows passes over up to most leading rows that Validate accepts. It stops at any that is out of the
-// ordinary: it takes only short ones, of numbers, bools and texts or a record of those.
-func (t *Type) SkipRows(rows []byte, most int) (count int, rest []byte) {
+// SkipRows passes over up to most leading rows that Validate accepts, of up to longest bytes. It stops at any that is
+// out of the ordinary: it takes only short ones, of numbers, bools and texts or a record of those.
+func (t *Type) SkipRows(rows []byte, most, longest int) (count int, rest []byte) {
 	var room [16]Kind
 	kinds := append(room[:0], t.kind)
 	if len(t.fields) > 0 && len(t.fields) <= len(room) {
@@ -42,7 +42,7 @@ func (t *Type) SkipRows(rows []byte, most int) (count int, rest []byte) {
 				break
 			}
 		}
-		if end > len(rows) || skipFlat(kinds, rows, start) != end {
+		if end > len(rows) || end-start > longest || skipFlat(kinds, rows, start) != end {
 			break
 		}
 		rows = rows[end:]

@@ -33,7 +33,7 @@ func sampleRows(t testing.TB, sample [2]string, count int) (typ *Type, rows []by
 }
 
 func checkSkipped(t *testing.T, typ *Type, rows []byte) (count int) {
-	count, rest := typ.SkipRows(rows, len(rows))
+	count, rest := typ.SkipRows(rows, len(rows), len(rows))
 	r := wire.NewReader(rows)
 	for range count {
 		if row, marked := r.Marked(); marked || r.Err() != nil || typ.Validate(row) != nil {

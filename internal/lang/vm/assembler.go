@@ -86,6 +86,9 @@ func (p *Program) ListNeeds(l *prefetch.List) {
 // Length is about how many steps one run takes, besides those that it pays for.
 func (p *Program) Length() int { return len(p.code) }
 
+// Idle reports whether all that the program does is to pass its one site.
+func (p *Program) Idle() bool { return len(p.code) == 2 && p.code[0].op == opMark }
+
 // Block is code that a Function can enter any number of times.
 type Block struct {
 	start  int

@@ -11,6 +11,19 @@ import (
 // Layout lists the registers of a value in the order of its binary form.
 type Layout []leaf
 
+// Layouts remembers the last few. Paths are often alike, and a layout that they share stays in the cache.
+type Layouts []Layout
+
+// Share returns the one that equals l.
+func (all *Layouts) Share(l Layout) Layout {
+	const most = 32
+	if i := slices.IndexFunc(*all, func(known Layout) bool { return slices.Equal(known, l) }); i >= 0 {
+		return (*all)[i]
+	}
+	*all = append((*all)[max(0, len(*all)+1-most):], l)
+	return l
+}
+
 type leaf struct {
 	coding coding
 	reg    int32
