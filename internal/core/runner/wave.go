@@ -219,7 +219,7 @@ func (w *wave) takeRun(count, share int) {
 
 func (w *wave) load(l *keyLoad) bool {
 	m, u := w.machine, l.unit
-	key := m.Get(&l.key, nil).Text()
+	key := m.Key(&l.key)
 	if l.cell = u.cached(key); l.cell == keytable.NoCell && !w.apart {
 		r := u.runner
 		l.cell = u.find(key)
@@ -229,7 +229,7 @@ func (w *wave) load(l *keyLoad) bool {
 		return false
 	}
 	holds := u.Cell(l.cell).Holds
-	switch m.Set(&l.found, value.Bool(holds != keytable.Absent)); holds {
+	switch m.SetBool(&l.found, holds != keytable.Absent); holds {
 	case keytable.Present:
 		m.CopyFrom(u.Registers(l.cell), l.layout)
 	case keytable.Packed:

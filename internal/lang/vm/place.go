@@ -117,3 +117,15 @@ func (r *Registers) Set(p *Place, v value.Value) {
 		}
 	}
 }
+
+// Key is Get for a text.
+func (r *Registers) Key(p *Place) string {
+	v := &p.value
+	if p.form == boxed {
+		v = &r.Values[p.reg]
+	}
+	return v.Text()
+}
+
+// SetBool is Set for a bool.
+func (r *Registers) SetBool(p *Place, b bool) { r.Words[p.reg] = flag(b) }
