@@ -218,7 +218,7 @@ func (s *Sender) send(count int, soon bool, encode encoder, spell speller) (firs
 // changed their type. It needs Client.mu, and may wait for room.
 func (s *Sender) add(encoded []byte, ends []int32, lastFlaw error, spell speller) int {
 	p := &s.pipeline
-	for i := range len(ends) - 1 {
+	for i := 0; i < len(ends)-1; i++ {
 		for p.Waits(s.client.refusal) {
 			s.stir(true)
 			s.room.Wait()
@@ -237,7 +237,9 @@ func (s *Sender) add(encoded []byte, ends []int32, lastFlaw error, spell speller
 				p.Signed(s.encodeAs.SignedFromJSON(text))
 			}
 		}
-		p.Add(one, flaw, s.client.refusal)
+		if p.Add(one, flaw, s.client.refusal); i == 0 && lastFlaw == nil && s.client.refusal == nil && p.Type() == s.encodeAs {
+			i += p.AddMore(encoded, ends[1:])
+		}
 	}
 	return len(ends) - 1
 }

@@ -82,6 +82,35 @@ func (q *queue) push(first uint64) (b *batch) {
 	return b
 }
 
+// spare takes a batch that has left the queue.
+func (q *queue) spare(b *batch) {
+	if len(q.spares) < maxSpares && cap(b.values) <= ReusedBytes {
+		q.spares = append(q.spares, b)
+	}
+}
+
+// AddMore is Add for the values between ends, if all can simply join the newest batch. It returns how many
+// it took. They must have no flaw and the present Type, and there must be no refusal.
+func (p *Pipeline) AddMore(encoded []byte, ends []int32) (taken int) {
+	b, count := p.tail(), len(ends)-1
+	if b == nil || b.sealed || b.typ != p.typ || p.last < p.replays || p.ended != nil || count < 1 {
+		return 0
+	}
+	most := int(ends[count]-ends[0]) + count*binary.MaxVarintLen32
+	more := credit.Weight(b.count+count, len(b.values)+most) - b.cost
+	if len(b.values)+most > min(p.options.BatchBytes, ReusedBytes) || p.credit.fills(b.cost+more) ||
+		p.weight+most >= p.options.Window || p.credit.undecided+more >= p.credit.size() {
+		return 0
+	}
+	values := b.values
+	for i := range count {
+		values = wire.AppendBytes(values, encoded[ends[i]:ends[i+1]])
+	}
+	p.last += uint64(count)
+	p.extend(b, values, count)
+	return count
+}
+
 func (p *Pipeline) addValue(encoded []byte) {
 	b := p.tail()
 	if b == nil || b.sealed || b.typ != p.typ || len(b.values)+binary.MaxVarintLen32+len(encoded) > p.options.BatchBytes || p.credit.fills(b.cost) {
@@ -93,11 +122,14 @@ func (p *Pipeline) addValue(encoded []byte) {
 			b.values = make([]byte, 0, min(p.lastBytes+p.lastBytes/4, p.options.BatchBytes))
 		}
 	}
-	before := len(b.values)
-	b.values = wire.AppendBytes(b.values, encoded)
-	b.count, p.lastBytes = b.count+1, len(b.values)
-	b.weight += len(b.values) - before
-	p.weight += len(b.values) - before
+	p.extend(b, wire.AppendBytes(b.values, encoded), 1)
+}
+
+// extend gives a batch its values with so many more.
+func (p *Pipeline) extend(b *batch, values []byte, count int) {
+	added := len(values) - len(b.values)
+	b.values, b.count, p.lastBytes = values, b.count+count, len(values)
+	b.weight, p.weight = b.weight+added, p.weight+added
 	cost := credit.Weight(b.count, len(b.values))
 	b.cost, p.credit.undecided = cost, p.credit.undecided+cost-b.cost
 }
@@ -112,6 +144,7 @@ func (p *Pipeline) join(at int) {
 		}
 		b.values, b.count = append(b.values, next.values...), b.count+next.count
 		b.weight, b.cost = b.weight+next.weight, b.cost+next.cost
+		p.spare(next)
 	}
 	p.batches = slices.Delete(p.batches, at+1, end)
 }
@@ -141,9 +174,8 @@ func (p *Pipeline) Take(runs []Run) []Run {
 		b := p.batches[n]
 		runs = b.verdict.appendRuns(runs, b.first, b.last())
 		p.waited = p.waited && b.verdict.fate != ""
-		if p.weight -= b.weight; len(p.spares) < maxSpares {
-			p.spares = append(p.spares, b)
-		}
+		p.weight -= b.weight
+		p.spare(b)
 	}
 	if left := len(p.batches) - n; left <= maxSpares*n { // Moving a few keeps the array.
 		copy(p.batches, p.batches[n:])
