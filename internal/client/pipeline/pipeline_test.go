@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -104,5 +105,32 @@ func TestAStallRefusesNothingButAFloodGrowsNoOlder(t *testing.T) {
 	}
 	if refusals, longest := flood(1000, 16<<10, func(int) bool { return false }); refusals == 0 || longest > 10 {
 		t.Errorf("of a flood, %d values were refused, and one waited for %d steps", refusals, longest)
+	}
+}
+
+func TestValuesAddedTogetherQueueAsTheyDoSingly(t *testing.T) {
+	random, together := rand.New(rand.NewPCG(1, 2)), 0
+	for range 300 {
+		options := Options{Timeout: time.Hour, Window: 1 << (8 + random.IntN(10)), BatchBytes: 1 << (6 + random.IntN(10)), RefuseWhenFull: true, Now: func() time.Duration { return 0 }}
+		one, many := New(options, record.Sender{ID: 7}, value.IntType, 0), New(options, record.Sender{ID: 7}, value.IntType, 0)
+		for range 50 {
+			encoded, ends := []byte(nil), []int32{0}
+			for range 1 + random.IntN(6) {
+				next := slices.Repeat([]byte{byte(one.last)}, 1+random.IntN(1+random.IntN(200)))
+				one.Add(next, nil, nil)
+				encoded = append(encoded, next...)
+				ends = append(ends, int32(len(encoded)))
+			}
+			taken := many.AddMore(encoded, ends)
+			for together += taken; taken+1 < len(ends); taken++ {
+				many.Add(encoded[ends[taken]:ends[taken+1]], nil, nil)
+			}
+			if !reflect.DeepEqual(one.batches, many.batches) || one.credit != many.credit || one.weight != many.weight || one.last != many.last {
+				t.Fatalf("after value %d the queues differ", one.last)
+			}
+		}
+	}
+	if together == 0 {
+		t.Error("no values were added together")
 	}
 }

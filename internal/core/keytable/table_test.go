@@ -13,7 +13,7 @@ import (
 func TestATableFindsWhatAMapDoes(t *testing.T) {
 	random, known, s := rand.New(rand.NewPCG(1, 1)), map[string]int64{}, Table{Shape: vm.ShapeOf(value.IntType)}
 	for n := range int64(50_000) {
-		key := strings.Repeat(fmt.Sprint(random.IntN(300)), 1+random.IntN(2)*10)
+		key := strings.Repeat(fmt.Sprint(random.IntN(300)), random.IntN(4)+random.IntN(2)*10) + "\x00"[random.IntN(2):]
 		id := s.Lookup(key)
 		switch want, has := known[key]; {
 		case has != (id != NoCell) || has && s.Registers(id).Words[0] != want:

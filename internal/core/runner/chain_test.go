@@ -75,12 +75,32 @@ func (w *world) results() map[string][]string {
 
 // However its chains are cut, held up and interrupted, a program must do just what ordinary calls do in calm.
 func TestChainsMatchOrdinaryCalls(t *testing.T) {
-	for seed := range *modelSeeds {
+	matchOrdinaryCalls(t, *modelSeeds, randomTree, func(random *rand.Rand, pick func(...int) int) []byte {
+		return fmt.Appendf(nil, `{"n": %d, "x": %d.5, "s": %q, "o": %s, "l": [], "r": {"on": %v, "w": %q}}`, random.IntN(1000),
+			random.IntN(9)-4, strings.Repeat("é", pick(0, 1, 2, 3, 30)), []string{"null", "3"}[pick(0, 1)], pick(0, 1) == 0, "ab"[pick(0, 1):][:1])
+	})
+}
+
+func TestChainsThatOnlyRelayMatchOrdinaryCalls(t *testing.T) {
+	const source = `input "in" { type = { n = int, s = string } }
+output "first" { from = in }
+merge "again" { from = [in] }
+merge "both" { from = [in, again] }
+output "second" { from = both }
+output "third" { from = both }
+`
+	matchOrdinaryCalls(t, min(*modelSeeds, 40), func(*rand.Rand) string { return source }, func(random *rand.Rand, pick func(...int) int) []byte {
+		return fmt.Appendf(nil, `{"n": %d, "s": %q}`, random.IntN(1000), strings.Repeat("é", pick(0, 1, 2, 3, 3, 3, 30, 70)))
+	})
+}
+
+func matchOrdinaryCalls(t *testing.T, seeds uint64, write func(*rand.Rand) string, draw func(*rand.Rand, func(...int) int) []byte) {
+	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))
 			pick := func(choices ...int) int { return choices[random.IntN(len(choices))] }
-			source := randomTree(random)
+			source := write(random)
 			compiled, err := program.Compile("test.hcl", []byte(source), kinds.Builtin(), nil)
 			if err != nil {
 				t.Fatal(err, source)
@@ -97,8 +117,7 @@ func TestChainsMatchOrdinaryCalls(t *testing.T) {
 			})}
 			m.of, m.reorder = plain[0].Inbox, func() { m.deploy(compiled, chained, pick(1, 1, 2, 3)) }
 			for range 150 {
-				v, err := m.of.ParseJSON(fmt.Appendf(nil, `{"n": %d, "x": %d.5, "s": %q, "o": %s, "l": [], "r": {"on": %v, "w": %q}}`, random.IntN(1000),
-					random.IntN(9)-4, strings.Repeat("é", pick(0, 1, 2, 3, 30)), []string{"null", "3"}[pick(0, 1)], pick(0, 1) == 0, "ab"[pick(0, 1):][:1]))
+				v, err := m.of.ParseJSON(draw(random, pick))
 				m.must(err)
 				m.inputs = append(m.inputs, v)
 				calm.send(m.of.Append(nil, v))
