@@ -6,8 +6,6 @@ package keytable
 
 import (
 	"encoding/binary"
-	"hash/maphash"
-	"math/bits"
 	"strings"
 	"unsafe"
 
@@ -24,9 +22,6 @@ const (
 	// KeysAhead values have their keys fetched at once.
 	KeysAhead = 16
 )
-
-// The seeds decide only where a key is in an index, which nothing else depends on.
-var keySeed, wordSeed = maphash.MakeSeed(), maphash.String(maphash.MakeSeed(), "word")
 
 // Table is the cached keys of a component's state. Each has a cell, and registers that hold its
 // state as a program uses it. Unless that has texts or lists, the collector finds no pointer here.
@@ -56,10 +51,6 @@ type Cell struct {
 	Length            uint16
 	Holds             Holding
 	Live, Dirty, Used bool
-}
-
-func (c *Cell) is(word uint64, length int) bool {
-	return binary.LittleEndian.Uint64(c.room[:]) == word && int(c.Length) == length
 }
 
 // Holding is the form in which a cell has its state.
@@ -99,58 +90,29 @@ func (t *Table) Key(id int32) string {
 	return t.long[id]
 }
 
-// HashOf gives the hash of a key, for FetchCells.
-func HashOf(key string) uint32 {
-	if len(key) <= wordBytes {
-		return hashWord(wordOf(key))
-	}
-	return uint32(maphash.String(keySeed, key))
-}
-
-// A key of up to wordBytes is hashed and compared as one number.
-const wordBytes = 8
-
-// wordOf returns the bytes of such a key, the first lowest.
-func wordOf(key string) uint64 {
-	b := unsafe.Slice(unsafe.StringData(key), len(key))
-	switch n := len(b); {
-	case n >= 4:
-		return uint64(binary.LittleEndian.Uint32(b)) | uint64(binary.LittleEndian.Uint32(b[n-4:]))<<(8*(n-4)&63)
-	case n > 0:
-		return uint64(b[0]) | uint64(b[n/2])<<(8*(n/2)&63) | uint64(b[n-1])<<(8*(n-1)&63)
-	}
-	return 0
-}
-
-func hashWord(word uint64) uint32 {
-	const odd = 0x9e3779b97f4a7c15
-	high, low := bits.Mul64(word^wordSeed, odd)
-	return uint32((high ^ low) * odd >> 32)
-}
-
 // Lookup returns the cell of a key, or NoCell.
 func (t *Table) Lookup(key string) int32 {
 	if len(t.index) == 0 {
 		return NoCell
 	}
-	mask := uint32(len(t.index) - 1)
-	if len(key) <= wordBytes {
-		word := wordOf(key)
-		for hash, at := hashWord(word), uint32(0); ; at++ {
-			entry := t.index[(hash+at)&mask]
-			if id := int32(entry) - 1; entry == 0 || uint32(entry>>32) == hash && t.Cell(id).is(word, len(key)) {
-				return id
-			}
-		}
-	}
-	hash := HashOf(key)
+	word := wire.KeyWord(key)
+	hash, mask := wire.HashWord(word), uint32(len(t.index)-1)
 	for at := hash & mask; ; at = (at + 1) & mask {
 		entry := t.index[at]
-		if id := int32(entry) - 1; entry == 0 || uint32(entry>>32) == hash && t.Key(id) == key {
+		id := int32(entry) - 1
+		if entry == 0 {
+			return NoCell
+		} else if uint32(entry>>32) != hash {
+			continue
+		}
+		if c := t.Cell(id); int(c.Length) == len(key) && (len(key) <= wire.WordBytes && binary.LittleEndian.Uint64(c.room[:]) == word || t.Key(id) == key) {
 			return id
 		}
 	}
 }
+
+// HashOf gives the hash of a key, for FetchCells.
+func HashOf(key string) uint32 { return wire.HashWord(wire.KeyWord(key)) }
 
 // Add makes an absent cell for a key that has none.
 func (t *Table) Add(key string) (id int32) {

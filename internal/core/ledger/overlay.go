@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/prefetch"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -39,6 +40,9 @@ const leastBlockBytes, mostBlockBytes = 256, 64 << 10
 // sliceBytes take about a tenth of a millisecond to index, and leisureBytes under one, which a host spends once in a sliceInterval at most.
 // In smaller doses it would find each key out of the cache.
 const sliceBytes, leisureBytes, sliceInterval = 16 << 10, 128 << 10, 400 * time.Millisecond
+
+// Up to siftedRuns are sifted together before they are indexed.
+const siftedRuns = 256
 
 func (f folder) number() uint64 { return f.id<<8 | uint64(f.kind) }
 
@@ -94,6 +98,8 @@ func (o *overlay) indexSome(bytes int) bool {
 	if o.unindexed == 0 {
 		return false
 	}
+	runs := map[uint64][][]byte{}
+	much := min(bytes, o.unindexed) >= leisureBytes
 	for bytes > 0 && o.unindexed > 0 {
 		if o.at == len(o.blocks[o.block]) {
 			o.block, o.at = o.block+1, 0
@@ -101,8 +107,21 @@ func (o *overlay) indexSome(bytes int) bool {
 		r := wire.NewReader(o.blocks[o.block][o.at:])
 		number, writes := r.Uint(), r.Bytes()
 		if o.at = len(o.blocks[o.block]) - len(r.Rest()); folderOf(number).takesSteps() { // write has indexed the others
-			o.latest.index(number, writes)
+			if !much {
+				o.latest.index(number, writes)
+			} else {
+				runs[number] = append(runs[number], writes)
+			}
 			bytes, o.unindexed = bytes-len(writes), o.unindexed-len(writes)
+		}
+	}
+	var sifter sifter
+	for number, all := range runs {
+		keys := o.latest.of(number)
+		for some := range slices.Chunk(all, siftedRuns) {
+			for _, pair := range sifter.sift(some) {
+				keys[wire.View(pair.Key)] = pair.Value
+			}
 		}
 	}
 	return true
@@ -125,6 +144,7 @@ func (l *Ledger) PrepareReadsAtLeisure(now time.Duration) {
 func runsOf(blocks [][]byte) map[uint64][][]byte {
 	runs := map[uint64][][]byte{}
 	for _, block := range blocks {
+		prefetch.Slice(block)
 		for r := wire.NewReader(block); r.More(); {
 			number := r.Uint()
 			runs[number] = append(runs[number], r.Bytes())

@@ -167,7 +167,7 @@ func (p *pages) isPaged(f folder) bool {
 
 // appendPages adds the writes for all that are or become pages, and for the keys of those that end.
 func (k *keys) appendPages(changes []disk.Change, state disk.Reader, runs map[uint64][][]byte) ([]disk.Change, error) {
-	var merger pageMerger
+	var sifter sifter
 	for _, account := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(k.paged, k.next)))) {
 		f := folder{stateKeys, account}
 		newer, was, will := runs[f.number()], k.paged.has(account), k.next.has(account)
@@ -190,7 +190,7 @@ func (k *keys) appendPages(changes []disk.Change, state disk.Reader, runs map[ui
 		if err != nil {
 			return nil, err
 		}
-		data := merger.merge(old, newer)
+		data := sifter.mergePage(old, newer)
 		if !will {
 			for key, value := range record.EachWrite(data) {
 				changes = append(changes, disk.Change{Key: k.path(f, key), Value: value})

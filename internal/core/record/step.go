@@ -118,8 +118,7 @@ func (s *Step) IsWellFormed() bool {
 func checkWrites(writes []byte) (whole, named bool) {
 	r := wire.NewReader(writes)
 	for r.More() {
-		r.Bytes()
-		value := r.Bytes()
+		_, value := r.Pair()
 		named = named || len(value) > 0 && value[0] == 0
 	}
 	return r.Err() == nil, named

@@ -303,7 +303,7 @@ func (w *wave) deliver() {
 		if l := &w.links[i]; w.sites[l.site].passes > 0 {
 			rows := w.rows[i]
 			if !w.apart { // its memory is used again within the round
-				rows = r.keep(rows)
+				rows = wire.Keep(&r.buffer, rows)
 			}
 			r.emitWave(l, w.sites[l.site].passes, rows, w.runs[i])
 			if w.rows[i], w.runs[i] = w.rows[i][:0], w.runs[i][:0]; l.route != nil {
@@ -345,14 +345,6 @@ func (r *Runner) emitWave(l *link, count int, rows []byte, rs record.Runs) {
 		}
 		r.announce(out)
 	}
-}
-
-func (d *draft) keep(rows []byte) []byte {
-	if len(rows) > cap(d.buffer)-len(d.buffer) { // what it holds stays where it is
-		d.buffer = make([]byte, 0, 2*max(cap(d.buffer), len(rows)))
-	}
-	d.buffer = append(d.buffer, rows...)
-	return d.buffer[len(d.buffer)-len(rows):]
 }
 
 // catchUp follows an ordinary call of the head, and has the others take what that led to.

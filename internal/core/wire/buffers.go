@@ -61,6 +61,15 @@ func GiveBack(buffer []byte) {
 	pool.Put(box)
 }
 
+// Keep returns a copy of b at the end of a buffer. If that is full another takes its place, so that earlier copies stay where they are.
+func Keep(buffer *[]byte, b []byte) []byte {
+	if len(b) > cap(*buffer)-len(*buffer) {
+		*buffer = make([]byte, 0, 2*max(cap(*buffer), len(b)))
+	}
+	*buffer = append(*buffer, b...)
+	return (*buffer)[len(*buffer)-len(b):]
+}
+
 // Tighten exchanges a buffer that has much room to spare for a copy of the right size, and gives it back.
 func Tighten(buffer []byte) []byte {
 	if cap(buffer) < LeastKeptBytes || cap(buffer) <= len(buffer)+len(buffer)/8 {

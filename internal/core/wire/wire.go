@@ -151,6 +151,18 @@ func (r *Reader) Bytes() []byte {
 	return field
 }
 
+// Pair is Bytes twice.
+func (r *Reader) Pair() (first, second []byte) {
+	if rest := r.rest; len(rest) > 0 && rest[0] < 0x80 {
+		if middle := 1 + int(rest[0]); middle < len(rest) && int(rest[middle]) < min(len(rest)-middle, 0x80) {
+			end := middle + 1 + int(rest[middle])
+			r.rest = rest[end:]
+			return rest[1:middle:middle], rest[middle+1 : end : end]
+		}
+	}
+	return r.Bytes(), r.Bytes()
+}
+
 // Rest returns what is unread.
 func (r *Reader) Rest() []byte { return r.rest }
 
