@@ -41,9 +41,6 @@ const leastBlockBytes, mostBlockBytes = 256, 64 << 10
 // In smaller doses it would find each key out of the cache.
 const sliceBytes, leisureBytes, sliceInterval = 16 << 10, 128 << 10, 400 * time.Millisecond
 
-// Up to siftedRuns are sifted together before they are indexed.
-const siftedRuns = 256
-
 func (f folder) number() uint64 { return f.id<<8 | uint64(f.kind) }
 
 func folderOf(number uint64) folder { return folder{byte(number), number >> 8} }
@@ -98,8 +95,6 @@ func (o *overlay) indexSome(bytes int) bool {
 	if o.unindexed == 0 {
 		return false
 	}
-	runs := map[uint64][][]byte{}
-	much := min(bytes, o.unindexed) >= leisureBytes
 	for bytes > 0 && o.unindexed > 0 {
 		if o.at == len(o.blocks[o.block]) {
 			o.block, o.at = o.block+1, 0
@@ -107,21 +102,8 @@ func (o *overlay) indexSome(bytes int) bool {
 		r := wire.NewReader(o.blocks[o.block][o.at:])
 		number, writes := r.Uint(), r.Bytes()
 		if o.at = len(o.blocks[o.block]) - len(r.Rest()); folderOf(number).takesSteps() { // write has indexed the others
-			if !much {
-				o.latest.index(number, writes)
-			} else {
-				runs[number] = append(runs[number], writes)
-			}
+			o.latest.index(number, writes)
 			bytes, o.unindexed = bytes-len(writes), o.unindexed-len(writes)
-		}
-	}
-	var sifter sifter
-	for number, all := range runs {
-		keys := o.latest.of(number)
-		for some := range slices.Chunk(all, siftedRuns) {
-			for _, pair := range sifter.sift(some) {
-				keys[wire.View(pair.Key)] = pair.Value
-			}
 		}
 	}
 	return true

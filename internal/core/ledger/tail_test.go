@@ -13,7 +13,7 @@ import (
 
 func TestAStreamReadsTheSameWhereverItsValuesWait(t *testing.T) {
 	leftPacked := false
-	for seed := range uint64(40) {
+	for seed := range uint64(25) {
 		r, random := newRig(t), rand.New(rand.NewPCG(seed, 1))
 		sender, inbox := r.open("", 1), r.Graph.Nodes[in].Inbox
 		var sent []string

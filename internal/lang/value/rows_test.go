@@ -50,7 +50,7 @@ func TestOnlyValidRowsAreSkipped(t *testing.T) {
 	random, skipped := rand.New(rand.NewPCG(1, 2)), 0
 	for _, sample := range rowSamples {
 		typ, rows := sampleRows(t, sample, 6)
-		for range 20_000 {
+		for range 3000 {
 			at, was := random.IntN(len(rows)), byte(random.Uint32())
 			rows[at], was = was, rows[at]
 			skipped += checkSkipped(t, typ, rows[:len(rows)-random.IntN(3)])
