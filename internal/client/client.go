@@ -21,6 +21,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/pipeline"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/prefetch"
 	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
@@ -95,6 +96,9 @@ type Client struct {
 	// due holds the streams that the next wave asks, and queued the senders that wait for Dispatch.
 	due    []stream
 	queued []*Sender
+	// queueing and receiving are the memory that a wave uses. dispatched is set until the first Queue of the next.
+	queueing, receiving prefetch.Habit
+	dispatched          bool
 	// owed holds the receivers whose callbacks have values waiting.
 	owed []*Receiver
 	acks acks

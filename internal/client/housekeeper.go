@@ -40,6 +40,8 @@ func (c *Client) rouse() {
 func (c *Client) housekeep(ticked bool) (again bool) {
 	now := time.Now()
 	c.mu.Lock()
+	c.queueing.Fetch()
+	c.receiving.Fetch()
 	var senders []*Sender
 	for s := range c.streams {
 		again = s.tend(now) || again

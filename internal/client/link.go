@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/prefetch"
 	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -217,6 +218,9 @@ func (l *link) takeReceipt(frame protocol.Frame, touched []*Sender) ([]*Sender, 
 		return touched, wire.ErrMalformed
 	}
 	l.note(receipt.Err)
+	for _, f := range l.flights.waiting[:count] { // receipts mostly come in order
+		prefetch.One(f.sender)
+	}
 	for i := range uint64(count) {
 		if f := l.flights.take(frame.ID + i); f.sender != nil {
 			f.sender.answer(f.attempt, &receipt)
@@ -227,12 +231,14 @@ func (l *link) takeReceipt(frame protocol.Frame, touched []*Sender) ([]*Sender, 
 }
 
 func (l *link) takeChunks(frame protocol.Frame) error {
+	l.client.receiving.Begin()
 	for in := wire.NewReader(frame.Payload); in.More(); {
 		id, host, chunk, err := protocol.ReadChunk(&in)
 		if err != nil {
 			return err
 		}
 		if r := l.follows[id]; r != nil {
+			prefetch.Note(&l.client.receiving, r)
 			l.client.carry(chunk.Values)
 			r.arrive(host, chunk)
 		}

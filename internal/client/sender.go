@@ -12,6 +12,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/pipeline"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/prefetch"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -198,7 +199,9 @@ func (s *Sender) send(count int, soon bool, encode encoder, spell speller) (firs
 			}
 			ends[n+1] = int32(len(scratch))
 		}
-		c.mu.Lock()
+		if c.mu.Lock(); !soon && taken == 0 {
+			s.expectOthers()
+		}
 		first = cmp.Or(first, s.pipeline.Last()+1)
 		if taken += s.add(scratch, ends[:n+1], flaw, func(i int) ([]byte, error) { return spell(taken + i) }); taken == count {
 			s.pipeline.Served()
@@ -212,6 +215,16 @@ func (s *Sender) send(count int, soon bool, encode encoder, spell speller) (firs
 	}
 	wire.GiveBack(scratch)
 	return first
+}
+
+// expectOthers has a wave's first Queue bring its other senders into the processor's cache. It needs Client.mu.
+func (s *Sender) expectOthers() {
+	c := s.client
+	if c.dispatched {
+		c.dispatched = false
+		c.queueing.Begin()
+	}
+	prefetch.Note(&c.queueing, s)
 }
 
 // add takes the values that lie between ends, and returns how many. It stops short if a deploy has

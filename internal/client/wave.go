@@ -22,6 +22,7 @@ func (c *Client) now() time.Duration { return time.Since(c.origin) }
 func (c *Client) Dispatch() time.Duration {
 	c.mu.Lock()
 	c.enlistQueued()
+	c.dispatched = true
 	l := c.link
 	if l == nil {
 		c.mu.Unlock()

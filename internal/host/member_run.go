@@ -198,7 +198,9 @@ func (l *MemberRun) begin() {
 // turn handles some events, and then gives the Member its round.
 func (l *MemberRun) turn(events []schedule.Event) {
 	defer l.contain()
-	l.turns.Add(1)
+	if l.turns.Add(1); l.member != nil {
+		l.member.Prefetch()
+	}
 	for i := range events {
 		if l.ending() {
 			return

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/flight"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/prefetch"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -128,5 +129,14 @@ func (s *Store) tell() {
 			s.Owner.SendBlobs(p.key, append(wire.AppendUints(s.Owner.BlobMessage(10+len(p.items)), s.messages), p.items...), wire.Ordinary)
 			p.items = p.items[:0]
 		}
+	}
+}
+
+// NoteMemory notes what a Poll with nothing to do reads.
+func (s *Store) NoteMemory(h *prefetch.Habit) {
+	prefetch.Note(h, s)
+	prefetch.NoteSlice(h, s.peers)
+	for _, p := range s.peers {
+		prefetch.Note(h, p)
 	}
 }

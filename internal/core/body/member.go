@@ -17,6 +17,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/prefetch"
 	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/core/restart"
 	"github.com/hearthnet/bodyline/internal/core/tunnel"
@@ -31,6 +32,7 @@ const appendPieces = 16
 
 // Member is one host's part in one Body.
 type Member struct {
+	habit  prefetch.Habit
 	config Config
 	local  *local.Member
 

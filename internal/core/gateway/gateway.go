@@ -20,6 +20,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/prefetch"
 	"github.com/hearthnet/bodyline/internal/core/query"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/service"
@@ -37,6 +38,10 @@ type Owner interface {
 
 // Gateway repeats unanswered operations, in order, on each new leader stream.
 type Gateway struct {
+	// delivering is the memory that a round's chunks use. The last such round was at deliveredAt.
+	delivering  prefetch.Habit
+	deliveredAt time.Duration
+
 	member *local.Member
 	peers  *peers.Set
 	owner  Owner

@@ -3,6 +3,7 @@ package gateway
 import (
 	"github.com/hearthnet/bodyline/internal/core/leaderstream"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/prefetch"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/unpack"
@@ -108,10 +109,16 @@ func (s *subscription) tell(to *leaderstream.Stream) {
 
 // Deliver passes a chunk to its subscription.
 func (g *Gateway) Deliver(id uint64, chunk record.Chunk) {
+	if g.deliveredAt != g.member.Now {
+		g.deliveredAt = g.member.Now
+		g.delivering.Begin()
+	}
 	s := g.subscriptions[id]
 	if s == nil {
 		return
 	}
+	prefetch.Note(&g.delivering, s)
+	prefetch.Note(&g.delivering, s.queue)
 	s.request.Next = chunk.First + uint64(chunk.Count)
 	// An empty chunk only says where a watcher starts.
 	if s.located != nil {

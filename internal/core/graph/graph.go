@@ -57,6 +57,8 @@ type port struct {
 	owner, first, end int32
 	inbox, outbox     bool
 	notices, readings bool
+	// effect and broker are those of the owner.
+	effect, broker bool
 }
 
 // Edge connects a stream to one component that reads it.
@@ -106,6 +108,7 @@ func (g *Graph) listPorts() {
 		if p.end = int32(len(g.readers)); stream.Owner != None {
 			node, owner := &g.Nodes[stream.Owner], &g.Components[stream.Owner]
 			p.inbox, p.outbox = s == node.Inbox, s == node.Outbox
+			p.effect, p.broker = owner.Edge == shape.Effect, owner.Broker != nil
 			p.notices, p.readings = p.inbox && owner.Notices, s == node.Out && node.Inbox != None && owner.Edge == shape.Source && len(owner.Ports) > 0
 		}
 		g.ports[s] = p
@@ -251,7 +254,7 @@ func (g *Graph) TouchesWorld() bool {
 
 // HasOrigins reports whether anything goes by the origins of a stream's values.
 func (g *Graph) HasOrigins(stream int) bool {
-	return !g.IsOutbox(stream) || stream != ErrorStream && g.Components[g.ports[stream].owner].Edge == shape.Effect
+	return !g.IsOutbox(stream) || g.ports[stream].effect
 }
 
 // Prefetch brings what a step reads of the graph into the processor's cache.
@@ -276,5 +279,5 @@ func (g *Graph) TakesNotices(stream int) bool { return g.ports[stream].notices }
 
 // IsBrokers reports whether there is such a stream, and its component uses the Body's MQTT broker.
 func (g *Graph) IsBrokers(stream int) bool {
-	return stream != ErrorStream && stream < len(g.Streams) && g.Components[g.Owner(stream)].Broker != nil
+	return stream < len(g.ports) && g.ports[stream].broker
 }

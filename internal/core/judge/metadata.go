@@ -9,6 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/former"
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/prefetch"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -91,6 +92,8 @@ type Metadata struct {
 	Implied int `json:"-"`
 
 	shelf Shelf
+	// Habit is the memory that a large entry uses. No verdict depends on it.
+	Habit prefetch.Habit `json:"-"`
 }
 
 // Account is one component's progress.
@@ -331,6 +334,7 @@ func (b *Metadata) newID() uint64 {
 // Clone returns Metadata that can advance on its own.
 func (b *Metadata) Clone(shelf Shelf) Metadata {
 	c := *b
+	c.Habit = prefetch.Habit{}
 	c.shelf, c.HostVersions = shelf, slices.Clone(b.HostVersions)
 	c.Accounts, c.Flows, c.Cursors = slices.Clone(b.Accounts), slices.Clone(b.Flows), slices.Clone(b.Cursors)
 	c.Losses, c.Doubts = slices.Clone(b.Losses), slices.Clone(b.Doubts)

@@ -11,8 +11,11 @@ const waveBytes = 32
 // Prefetch comes before the records of an entry of about this size.
 func (b *Metadata) Prefetch(entryBytes int) bool {
 	if entryBytes < waveBytes*len(b.Flows) {
+		b.Habit.Pause()
 		return false
 	}
+	b.Habit.Begin()
+	prefetch.Slice(b.View.Plan.Placement)
 	prefetch.Slice(b.Flows)
 	prefetch.Slice(b.Cursors)
 	b.Graph.Prefetch()

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 
 	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/prefetch"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -26,7 +27,7 @@ func (b *Metadata) applySend(kind uint64, r *wire.Reader) *record.Rejection {
 	if sender == nil {
 		return record.Reject(record.Superseded, "the sender was closed, evicted or opened again elsewhere")
 	}
-	if send.Last() <= sender.Cursor {
+	if prefetch.Note(&b.Habit, sender); send.Last() <= sender.Cursor {
 		return nil
 	}
 	in := b.inputOf(sender)

@@ -6,6 +6,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/former"
 	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/prefetch"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -123,7 +124,7 @@ func (b *Metadata) settleStep(s *record.Step) *record.Rejection {
 	for i := range s.Parts {
 		part := &s.Parts[i]
 		account := &b.Accounts[part.Component]
-		if !part.Owed {
+		if prefetch.Note(&b.Habit, account); !part.Owed {
 			account.Version++
 		}
 		account.Bytes += part.Bytes

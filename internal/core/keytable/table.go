@@ -191,14 +191,14 @@ func (t *Table) FetchCells(hashes []uint32) {
 		return
 	}
 	var entries [KeysAhead]uint64
-	var lines [2 * KeysAhead]*byte
+	var lines [2 * KeysAhead]uintptr
 	for i, hash := range hashes {
 		entries[i] = t.index[hash&uint32(len(t.index)-1)]
 	}
 	width := cellWords + t.Shape.Words
 	for i, entry := range entries[:len(hashes)] {
 		row := t.rows[int(max(int32(entry)-1, 0))*width:][:width]
-		lines[2*i], lines[2*i+1] = (*byte)(unsafe.Pointer(&row[0])), (*byte)(unsafe.Pointer(&row[width-1]))
+		lines[2*i], lines[2*i+1] = prefetch.Address(&row[0]), prefetch.Address(&row[width-1])
 	}
 	prefetch.List(lines[:2*len(hashes)]).Fetch()
 }

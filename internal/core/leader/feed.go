@@ -5,6 +5,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/core/prefetch"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/timing"
@@ -44,6 +45,7 @@ const (
 // feeds is the leader's index of feeds.
 type feeds struct {
 	byStream [2]feedIndex
+	habits   [2]prefetch.Habit
 	queue    []*feed
 	starved  []*feed
 	chunks   []record.Chunk
@@ -147,8 +149,15 @@ func (l *Leader) pollFeeds() {
 	l.reindex()
 	l.pollStarved()
 	for readers, touched := range [...][]int{ofFollowers: l.saved.Touched(), ofRunners: l.speculative.Touched()} {
+		if len(touched) >= waveFeeds {
+			l.habits[readers].Begin()
+		}
 		for _, stream := range touched {
 			for f := l.byStream[readers].first(stream); f != nil; f = f.sibling {
+				if len(touched) >= waveFeeds {
+					prefetch.Note(&l.habits[readers], &l.byStream[readers][stream])
+					prefetch.Note(&l.habits[readers], f)
+				}
 				l.enqueue(f)
 			}
 		}

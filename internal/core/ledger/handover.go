@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/judge"
+	"github.com/hearthnet/bodyline/internal/core/prefetch"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -156,6 +157,7 @@ func (l *Ledger) hear(stream int, packed []byte) {
 	r := wire.NewReader(packed)
 	if last := r.Bytes(); len(last) <= MaxHeardBytes {
 		l.heard[stream] = append(l.heard[stream][:0], last...)
+		prefetch.NoteSlice(&l.Habit, l.heard[stream])
 	} else {
 		l.heard[stream] = nil
 	}

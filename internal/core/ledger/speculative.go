@@ -46,7 +46,9 @@ func NewSpeculative(saved *Ledger, term uint64) *Speculative {
 // is accepted. Only accepted records may be proposed, and the record must not change afterwards.
 func (t *Speculative) Apply(record []byte) (record.Result, *record.Rejection) {
 	if t.Time != t.entryTime { // an entry is likely to be as large as the one before
-		t.Prefetch(t.entryBytes)
+		if t.Prefetch(t.entryBytes) {
+			t.unsaved.prefetch()
+		}
 		t.entryTime, t.entryBytes = t.Time, 0
 	}
 	t.entryBytes += len(record)

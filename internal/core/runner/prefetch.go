@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/hearthnet/bodyline/internal/core/keytable"
@@ -17,6 +18,17 @@ const (
 	warmCells, sweptCells = 4096, 6
 )
 
+// fetchNeeds keeps one feed ahead, since waves tend to come in the same order.
+func (r *Runner) fetchNeeds(f *feed) {
+	if last := cmp.Or(r.lastFed, f); last.next != f {
+		last.next = f
+		f.needs.Fetch()
+	}
+	if r.lastFed = f; f.next != nil {
+		f.next.needs.Fetch()
+	}
+}
+
 func (w *window) listNeeds(l *prefetch.List, depth int) {
 	if depth > needsDepth || l.Full() {
 		return
@@ -24,9 +36,11 @@ func (w *window) listNeeds(l *prefetch.List, depth int) {
 	prefetch.Add(l, w)
 	prefetch.AddSlice(l, w.chunks)
 	prefetch.AddSlice(l, w.readers)
+	prefetch.AddSlice(l, w.runs)
 	for _, in := range w.readers {
 		if u := in.unit; !l.Full() && (u.chain == nil || u.head) {
 			prefetch.Add(l, in)
+			prefetch.AddSlice(l, in.branches)
 			u.listNeeds(l, depth)
 		}
 	}

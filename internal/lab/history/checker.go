@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/hearthnet/bodyline/internal/core/prefetch"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
 
@@ -88,6 +89,9 @@ type Checker struct {
 	outputAt []*output
 	ports    []*port
 	anyPorts bool
+
+	sending, telling, delivering waves
+	replaying                    prefetch.Habit
 
 	claims claims
 	cut    *cut

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/prefetch"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
 
@@ -36,9 +37,15 @@ func (c *Checker) Reader(name string) Reader { return Reader{c, c.outputAt[c.pos
 func (r Reader) Delivered(all Deliveries, now time.Duration, sent []time.Duration) []time.Duration {
 	r.checker.mutex.Lock()
 	defer r.checker.mutex.Unlock()
+	habit := &r.checker.replaying
+	if r.checker.delivering.begins(&r.output.deliveredIn) {
+		habit.Begin()
+		r.checker.fetchSenders()
+	}
+	prefetch.Note(habit, r.output)
 	r.checker.number(r.output, all.First, len(all.Values), all.Epoch, all.Host)
 	if l := r.output.latest; l != nil {
-		l.route.Prefetch(len(all.Values))
+		l.route.Prefetch(len(all.Values), habit)
 	}
 	for i := range all.Values {
 		if at, ok := r.checker.delivered(r.output, all.First+uint64(i), &all.Values[i], now); ok {
@@ -50,8 +57,9 @@ func (r Reader) Delivered(all Deliveries, now time.Duration, sent []time.Duratio
 
 // output has first what each delivery needs, since a wave finds it in no cache.
 type output struct {
-	seq, epoch uint64
-	host       string
+	seq, epoch  uint64
+	deliveredIn waves
+	host        string
 	// latest is the lane of the last value, which came from latestSender by latestRoute.
 	latest                    *lane
 	latestSender, latestRoute int64

@@ -41,7 +41,8 @@ type Sender struct {
 	// ID is the Sender field of its values.
 	ID int64
 
-	checker *Checker
+	checker        *Checker
+	sentIn, toldIn waves
 	// notes[i] is for number base+i+1. Earlier ones were told and passed by every lane.
 	base   int64
 	notes  []note
@@ -108,6 +109,9 @@ func (s *Sender) Sending(times ...time.Duration) (first int64) {
 	c := s.checker
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.sending.begins(&s.sentIn) {
+		c.fetchSenders()
+	}
 	if len(s.notes) >= s.trimAt {
 		s.trim()
 	}
@@ -139,6 +143,9 @@ func (s *Sender) Told(first, last int64, outcome Outcome) {
 	c := s.checker
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.telling.begins(&s.toldIn) {
+		c.fetchSenders()
+	}
 	if first < 1 || last > s.sent() {
 		c.violate(Phantom, "%s was told %s of values %d to %d, but sent only %d", s, outcome, first, last, s.sent())
 		return

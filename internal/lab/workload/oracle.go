@@ -102,10 +102,12 @@ func (o *Oracle) Route(id int64) *Route { return o.byID[id] }
 func (r *Route) Input() int { return r.Stages[0].Component }
 
 // Prefetch comes before so many values are replayed.
-func (r *Route) Prefetch(count int) {
+func (r *Route) Prefetch(count int, habit *prefetch.Habit) {
 	const statesForEach = 64
+	prefetch.NoteSlice(habit, r.Stages)
 	for _, s := range r.Stages {
-		if s.fold != nil && len(s.fold.states) <= statesForEach*count {
+		prefetch.Note(habit, s)
+		if prefetch.Note(habit, s.fold); s.fold != nil && len(s.fold.states) <= statesForEach*count {
 			prefetch.Slice(s.fold.states)
 		}
 	}
