@@ -218,8 +218,8 @@ func (l *link) takeReceipt(frame protocol.Frame, touched []*Sender) ([]*Sender, 
 		return touched, wire.ErrMalformed
 	}
 	l.note(receipt.Err)
-	for _, f := range l.flights.waiting[:count] { // receipts mostly come in order
-		prefetch.One(f.sender)
+	if count > 1 {
+		l.client.queueing.Fetch()
 	}
 	for i := range uint64(count) {
 		if f := l.flights.take(frame.ID + i); f.sender != nil {

@@ -224,7 +224,10 @@ func (s *Sender) expectOthers() {
 		c.dispatched = false
 		c.queueing.Begin()
 	}
-	prefetch.Note(&c.queueing, s)
+	if c.queueing.Learning() {
+		prefetch.Note(&c.queueing, s)
+		s.pipeline.NoteMemory(&c.queueing)
+	}
 }
 
 // add takes the values that lie between ends, and returns how many. It stops short if a deploy has

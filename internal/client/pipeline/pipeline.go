@@ -112,8 +112,7 @@ func (p *Pipeline) Full() bool { return p.windowFull() || p.credit.full(!p.optio
 
 // windowFull is never so for one large value alone, or the links would idle between each and the next.
 func (p *Pipeline) windowFull() bool {
-	alone := len(p.batches) == 1 && p.batches[0].count == 1 && p.weight > blob.LargeBytes
-	return p.weight >= p.options.Window && !alone
+	return p.weight >= p.options.Window && (len(p.batches) != 1 || p.batches[0].count != 1 || p.weight <= blob.LargeBytes)
 }
 
 // Waits reports whether the next value should wait for room. One that will be refused takes no credit.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/credit"
+	"github.com/hearthnet/bodyline/internal/core/prefetch"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
@@ -159,6 +160,17 @@ func (q *queue) addDecided(first, count uint64, v verdict) {
 		b.sealed, b.done, b.verdict = true, true, v
 	}
 	b.count += int(count)
+}
+
+// NoteMemory notes what the next few batches will use, besides the Pipeline itself.
+func (q *queue) NoteMemory(h *prefetch.Habit) {
+	for _, batches := range [...][]*batch{q.batches, q.spares} {
+		prefetch.NoteSlice(h, batches)
+		for _, b := range batches[:min(len(batches), maxSpares)] {
+			prefetch.Note(h, b)
+			prefetch.NoteSlice(h, b.values[:0])
+		}
+	}
 }
 
 // Empty reports whether every outcome has been taken.

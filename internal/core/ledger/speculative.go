@@ -8,6 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/invariant"
 	"github.com/hearthnet/bodyline/internal/core/judge"
+	"github.com/hearthnet/bodyline/internal/core/prefetch"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
@@ -73,7 +74,7 @@ func (t *Speculative) Down() (from, until int64) {
 // Read returns the values of a stream from seq on, saved or not, as Ledger.Read does.
 // It needs the speculative state and the saved ledger to have the same program.
 func (t *Speculative) Read(stream int, seq uint64, maxBytes int, into []record.Chunk) []record.Chunk {
-	if seq <= t.saved.Flows[stream].Head {
+	if prefetch.Note(&t.Habit, &t.saved.Flows[stream].Head); seq <= t.saved.Flows[stream].Head {
 		return t.saved.Read(stream, seq, maxBytes, into)
 	}
 	found, _ := t.unsaved.read(stream, seq, maxBytes, math.MaxInt, into)

@@ -5,7 +5,7 @@ import "unsafe"
 const (
 	// A Habit is learnt anew every relearn passes, and more often at first. It has at most habitLines.
 	relearn    = 64
-	habitLines = 512
+	habitLines = 768
 )
 
 // Habit is the memory that some recurring work uses, such as a wave on its way along many paths. Now and
@@ -25,6 +25,9 @@ func (h *Habit) Begin() (learning bool) {
 	}
 	return h.learning
 }
+
+// Learning is what Begin reported.
+func (h *Habit) Learning() bool { return h.learning }
 
 // Fetch asks for the memory, for other work that uses it too.
 func (h *Habit) Fetch() { h.lines.Fetch() }

@@ -16,6 +16,8 @@ const (
 	runBytes = 32 * lineBytes
 	// mostLines bounds a List, so that fetching one in vain costs little.
 	mostLines = 128
+	// A line is not listed again if it is among the last repeatReach.
+	repeatReach = runBytes / lineBytes
 )
 
 // List is the addresses of some lines of memory.
@@ -38,7 +40,7 @@ func addSlice[T any](l *List, s []T, most int) {
 
 func (l *List) add(start, size uintptr, most int) {
 	for line := start &^ (lineBytes - 1); line < start+min(size, runBytes) && len(*l) < most; line += lineBytes {
-		if !slices.Contains((*l)[max(0, len(*l)-mostLines):], line) {
+		if !slices.Contains((*l)[max(0, len(*l)-repeatReach):], line) {
 			*l = append(*l, line)
 		}
 	}

@@ -18,7 +18,6 @@ type feeds struct {
 	sharedFeeds []feed
 	ownFeeds    map[uint64]*feed
 	lastFeed    uint64
-	lastFed     *feed
 	credit      int // for each feed
 }
 
@@ -27,8 +26,6 @@ type feed struct {
 	// needs is the memory that values are likely to need on their way from the window.
 	needs  prefetch.List
 	chunks uint64
-	// next had its values after this one, the last time.
-	next *feed
 }
 
 func (r *Runner) openFeeds() {
@@ -82,12 +79,12 @@ func (r *Runner) Feed(number uint64, chunk record.Chunk) error {
 		w.listNeeds(&needs, 0)
 		f.needs = slices.Clone(needs)
 	}
-	if r.fetchNeeds(f); chunk.First != w.last()+1 {
+	if f.needs.Fetch(); chunk.First != w.last()+1 {
 		return fmt.Errorf("a feed went from value %d to %d", w.last(), chunk.First)
 	}
 	seq, shared := chunk.First, cmp.Or(w.shared, w)
 	for count, origin := range chunk.Runs() {
-		if origin = origin.Corrected(&r.Clock, chunk.Epoch); r.fine[r.graph.Streams[w.stream].Owner] {
+		if origin = origin.Corrected(&r.Clock, chunk.Epoch); r.fine[r.graph.Owner(w.stream)] {
 			origin = origin.Refined(seq) // its paths may not have met in the program that made it
 		}
 		w.runs.Note(seq, origin)

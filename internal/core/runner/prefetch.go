@@ -1,7 +1,6 @@
 package runner
 
 import (
-	"cmp"
 	"math"
 
 	"github.com/hearthnet/bodyline/internal/core/keytable"
@@ -17,17 +16,6 @@ const (
 	// A table of up to warmCells stays in the cache for a wave. It is read whole for one that has a value for every sweptCells.
 	warmCells, sweptCells = 4096, 6
 )
-
-// fetchNeeds keeps one feed ahead, since waves tend to come in the same order.
-func (r *Runner) fetchNeeds(f *feed) {
-	if last := cmp.Or(r.lastFed, f); last.next != f {
-		last.next = f
-		f.needs.Fetch()
-	}
-	if r.lastFed = f; f.next != nil {
-		f.next.needs.Fetch()
-	}
-}
 
 func (w *window) listNeeds(l *prefetch.List, depth int) {
 	if depth > needsDepth || l.Full() {
@@ -48,6 +36,8 @@ func (w *window) listNeeds(l *prefetch.List, depth int) {
 
 func (u *unit) listNeeds(l *prefetch.List, depth int) {
 	prefetch.Add(l, &u.turnState)
+	prefetch.Add(l, &u.inlets)
+	prefetch.Add(l, &u.index)
 	prefetch.AddSlice(l, u.waiting)
 	if u.chain != nil && u.chain.code != nil {
 		u.chain.listNeeds(l, depth)
