@@ -3,7 +3,7 @@ package client
 import "time"
 
 // On a full machine a host asks its clients to hold new values back for far longer than the gap between two writes.
-// Nothing else waits for that: not acknowledgements, readers' credit or calls, and not a sender that has fallen behind.
+// Acknowledgements and small credit ride with them. Calls do not wait, nor does a reader or sender that has fallen behind.
 
 // beginHold follows a wave of several batches. Unlike a gap, a hold keeps to no grid: waves that left together
 // would queue for most of it. It needs Client.mu.

@@ -51,8 +51,9 @@ func (c *Client) housekeep(ticked bool) (again bool) {
 	}
 	if l := c.link; l.usable() {
 		if c.acks.send(l); len(c.due)+l.out.Len() > 0 {
-			again = true
-			l.nudge()
+			if again = true; !l.holding {
+				l.nudge()
+			}
 		}
 	}
 	if again {

@@ -95,12 +95,8 @@ func (m *Member) Status() Status {
 				s.Unfit = append(s.Unfit, member.ID)
 			}
 		}
-		if to := m.streamClient.leaderStream; to != nil && to.Peer.Key == member.Key && m.streamClient.welcomed {
-			s.Leader = member.ID
-		}
 	}
-	if s.Reason = m.streamClient.health; s.Leader == 0 {
-		s.Reason = m.whyNoLeader()
+	if s.Leader, s.Reason = m.Service(); s.Leader == 0 {
 		_, s.Split = m.accord.Stopped()
 	}
 	s.Majority, s.Troubles = s.Reason == "", m.troubles()
@@ -257,4 +253,14 @@ func (m *Member) missingHolders() (missing []string) {
 		}
 	}
 	return missing
+}
+
+// Service returns the Leader and Reason of Status, which costs far more.
+func (m *Member) Service() (leader view.MemberID, reason string) {
+	if to := m.streamClient.leaderStream; to != nil && m.streamClient.welcomed {
+		if member := m.View().MemberByKey(to.Peer.Key); member != nil {
+			return member.ID, m.streamClient.health
+		}
+	}
+	return 0, m.whyNoLeader()
 }

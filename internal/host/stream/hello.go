@@ -46,10 +46,11 @@ func (s *session) reviewIfDue(m *body.Member) {
 
 // review sends a new Hello if the last no longer holds.
 func (s *session) review(m *body.Member) {
-	status := m.Status()
-	now := standing{height: status.View.Height, leader: status.Leader, majority: status.Majority, reason: status.Reason}
+	leader, reason := m.Service()
+	now := standing{height: m.View().Height, leader: leader, majority: reason == "", reason: reason}
 	now.gap, now.hold = s.grant.Body.Host().WaveGap()
 	if now != s.told {
+		status := m.Status()
 		s.emit(0, func(out *protocol.Buffer) {
 			out.JSON(protocol.KindHello, 0, s.hello(status))
 			s.heartbeat.majority = now.majority
