@@ -274,6 +274,9 @@ func (g *Graph) TypesRead(c int) (types []string) {
 // HasReadings reports whether a stream is the main port of a source.
 func (g *Graph) HasReadings(stream int) bool { return g.ports[stream].readings }
 
+// IsEffects reports whether a stream belongs to an effect.
+func (g *Graph) IsEffects(stream int) bool { return g.ports[stream].effect }
+
 // TakesNotices reports whether a stream is the inbox of a source that sends notices among its readings.
 func (g *Graph) TakesNotices(stream int) bool { return g.ports[stream].notices }
 

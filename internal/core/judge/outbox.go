@@ -5,7 +5,6 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/record"
-	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
 // MaxDoubts stops an effect from claiming more while this many values await a verdict.
@@ -29,7 +28,7 @@ func (b *Metadata) openReader(open *record.OpenReader) (record.Result, *record.R
 }
 
 func (b *Metadata) isEffect(outbox int) bool {
-	return outbox != graph.ErrorStream && b.Graph.Components[b.Graph.Streams[outbox].Owner].Edge == shape.Effect
+	return b.Graph.IsEffects(outbox)
 }
 
 // readBy returns the outbox of a name, or else of the output that has that one's reader and has since been renamed.

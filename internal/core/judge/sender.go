@@ -27,7 +27,8 @@ func (b *Metadata) applySend(kind uint64, r *wire.Reader) *record.Rejection {
 	if sender == nil {
 		return record.Reject(record.Superseded, "the sender was closed, evicted or opened again elsewhere")
 	}
-	if prefetch.Note(&b.Habit, sender); send.Last() <= sender.Cursor {
+	prefetch.Note(&b.Habit, sender)
+	if send.Last() <= sender.Cursor {
 		return nil
 	}
 	in := b.inputOf(sender)
