@@ -44,6 +44,8 @@ type poller interface {
 	poll()
 	// sleep is poll, but waits for one of them, for interrupt or until the given time.
 	sleep(until time.Duration)
+	// doze is sleep for at most limit, in which the driver keeps its thread and its core from Go's scheduler.
+	doze(until, limit time.Duration)
 	interrupt()
 	// rest lets nothing wake the thread for a while.
 	rest(time.Duration)
@@ -68,6 +70,7 @@ type Loop struct {
 	asleep    bool
 	restUntil time.Duration
 	share     share
+	dozing    dozing
 	idleHands []hand
 	// worked is how long all jobs have run.
 	worked time.Duration
@@ -83,7 +86,7 @@ type Loop struct {
 func New() *Loop { return start(newPoller) }
 
 func start(with func(*Loop) poller) *Loop {
-	l := &Loop{pass: 1, share: share{limit: heavy, spare: runtime.GOMAXPROCS(0) - 1}}
+	l := &Loop{pass: 1, dozing: newDozing(), share: share{limit: heavy, spare: runtime.GOMAXPROCS(0) - 1}}
 	l.poller = with(l)
 	go l.drive(0)
 	return l
@@ -127,6 +130,7 @@ func (l *Loop) drive(shift uint64) {
 		switch j := l.take(); {
 		case j == nil && l.closed && len(l.next) == 0:
 			l.setGuard(0)
+			l.dozing.end()
 			go l.poller.close()
 			return
 		case j == nil:
@@ -189,6 +193,10 @@ func (l *Loop) await() {
 	// A loop that has been waking often, or awaits the disk or a near timer, will wake again before the guard is due.
 	// Without a spare core, setting the guard anew is what lets it run.
 	wakesSoon := at-l.activeSince >= steadyTime || l.share.spare > 0 && (at < time.Duration(l.briefUntil.Load()) || until < l.guardedUntil)
+	dozeLimit := l.dozing.limit(l.share.spare, l.guardedUntil-at)
+	if dozeLimit > 0 {
+		wakesSoon = at+dozeLimit < l.guardedUntil
+	}
 	if l.asleep = idle && rest <= 0; idle && l.guardedUntil != 0 && !wakesSoon {
 		l.setGuard(0)
 	}
@@ -199,12 +207,17 @@ func (l *Loop) await() {
 	case rest > 0:
 		l.poller.rest(rest)
 		l.poller.poll()
+	case dozeLimit > 0:
+		l.poller.doze(until, dozeLimit)
 	default:
 		l.poller.sleep(until)
 	}
 	l.mu.Lock()
 	l.asleep = false
 	woke := now()
+	if idle {
+		l.dozing.note(woke - at)
+	}
 	if woke-at >= patience {
 		l.activeSince = woke
 	}

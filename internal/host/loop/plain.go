@@ -24,6 +24,8 @@ func (p *plainPoller) sleep(until time.Duration) {
 	}
 }
 
+func (p *plainPoller) doze(until, _ time.Duration) { p.sleep(until) }
+
 func (p *plainPoller) interrupt() {
 	select {
 	case p.interrupts <- struct{}{}:

@@ -112,13 +112,28 @@ func (p *epoll) poll() {
 	p.tell()
 }
 
-func (p *epoll) sleep(until time.Duration) {
+func (p *epoll) arm(until time.Duration) {
 	if at := now(); until == never && p.armed != never {
 		_ = nonblock.SetTimer(uintptr(p.timer), 0)
 	} else if until != never && (until != p.armed || until <= at) {
 		_ = nonblock.SetTimer(uintptr(p.timer), max(until-at, 1))
 	}
 	p.armed = until
+}
+
+func (p *epoll) doze(until, limit time.Duration) {
+	if p.gateOpen { // This thread may have been the one in Go's poller. Yielding has another take its place.
+		p.setGate(false)
+		runtime.Gosched()
+	}
+	p.arm(until)
+	p.wait(limit)
+	p.loop.awake()
+	p.tell()
+}
+
+func (p *epoll) sleep(until time.Duration) {
+	p.arm(until)
 	if p.lone || now() > time.Duration(p.loop.briefUntil.Load()) || !p.wait(brief) {
 		p.setGate(true)
 		_ = p.gateConn.Read(p.fetch) // only the driver closes it

@@ -12,6 +12,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/hardware"
+	"github.com/hearthnet/bodyline/internal/host/loop"
 )
 
 const (
@@ -52,6 +53,7 @@ func OwnProcess() {
 		debug.SetMemoryLimit(memoryLimit(hardware.Memory()))
 	}
 	PaceCollector()
+	loop.AllowDozing()
 }
 
 // memoryLimit leaves room for the pages of the program's file, which Go does not count.

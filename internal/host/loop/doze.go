@@ -1,0 +1,52 @@
+package loop
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// A sleep in Go's poller takes three more system calls than one in the loop's own, and a search through Go's scheduler.
+// So a driver that is woken often only dozes: it keeps its thread and one of Go's cores while it waits. See journal/wake-ups.md.
+const (
+	// often is the longest average wait, over about waitSamples, at which it does.
+	often, waitSamples = 2 * time.Millisecond, 32
+	longestDoze        = 20 * time.Millisecond
+	// leastSpareCores are left for the other goroutines.
+	leastSpareCores = 2
+)
+
+// dozePermit is set while no Loop has it.
+var dozePermit atomic.Bool
+
+// AllowDozing lets one of the Loops that start from now on keep a core to itself while it is busy. That saves 3 to 16% of
+// a host's CPU. It is off by default, because a program that embeds a host may need all its cores.
+func AllowDozing() { dozePermit.Store(true) }
+
+type dozing struct {
+	allowed  bool
+	meanWait time.Duration
+}
+
+func newDozing() dozing { return dozing{allowed: dozePermit.Swap(false), meanWait: 2 * often} }
+
+func (d *dozing) end() {
+	if d.allowed {
+		AllowDozing()
+	}
+}
+
+func (d *dozing) note(wait time.Duration) {
+	d.meanWait += (min(wait, longestDoze) - d.meanWait) / waitSamples
+}
+
+// limit is how long the driver may now doze, or 0. If it can, it ends before the guard is due,
+// so that the guard is neither set anew for each pass nor woken for nothing.
+func (d *dozing) limit(spareCores int, untilGuard time.Duration) time.Duration {
+	if !d.allowed || d.meanWait > often || spareCores < leastSpareCores {
+		return 0
+	}
+	if left := untilGuard.Truncate(time.Millisecond) - time.Millisecond; left > 0 {
+		return left
+	}
+	return longestDoze
+}

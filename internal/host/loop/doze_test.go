@@ -1,0 +1,53 @@
+package loop
+
+import (
+	"io"
+	"runtime"
+	"testing"
+	"time"
+)
+
+func TestOnlyABusyDriverWithCoresToSpareDozes(t *testing.T) {
+	d := dozing{allowed: true, meanWait: 2 * often}
+	for range 2 * waitSamples {
+		d.note(often / 2)
+	}
+	if alone, guarded := d.limit(leastSpareCores, 0), d.limit(leastSpareCores, patience); alone != longestDoze || guarded <= 0 || guarded >= patience {
+		t.Errorf("it dozes for %v, and for %v with the guard due in %v", alone, guarded, patience)
+	}
+	if d.limit(leastSpareCores-1, 0) != 0 || (&dozing{}).limit(leastSpareCores, 0) != 0 {
+		t.Error("it dozes on a core that others may need")
+	}
+	for range 4 {
+		d.note(longestDoze)
+	}
+	if d.limit(leastSpareCores, 0) != 0 {
+		t.Error("it still dozes when the work has stopped")
+	}
+}
+
+func TestADozingDriverHoldsUpNothingElse(t *testing.T) {
+	withBothPollers(t, func(t *testing.T, l *Loop) {
+		near, far := connect(t)
+		go func() { _, _ = io.Copy(far, far) }()
+		ran, release := make(chan struct{}, 1), make(chan struct{})
+		defer close(release)
+		job := l.NewJob(func() { ran <- struct{}{} }, nil)
+		for i, data := 0, []byte{0}; i < 20; i++ {
+			l.mu.Lock()
+			l.dozing, l.share.spare = dozing{allowed: true}, leastSpareCores
+			l.mu.Unlock()
+			if i == 10 {
+				l.NewJob(func() { <-release }, nil).Wake()
+			}
+			job.WakeAfter(time.Duration(i%2) * time.Millisecond)
+			<-ran
+			if _, err := near.Write(data); err != nil {
+				t.Fatal(err)
+			} else if _, err := near.Read(data); err != nil {
+				t.Fatal(err)
+			}
+			runtime.GC()
+		}
+	})
+}
