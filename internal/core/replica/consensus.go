@@ -244,12 +244,19 @@ func (r *Replica) send(message *pb.Message) {
 			r.commits = append(r.commits, message)
 			return
 		}
-		if r.leading == message.GetTerm() && r.thrift.withhold(message, r.Owner.Now(), r.AppendBytes) {
+		if r.leading == message.GetTerm() && r.withhold(message) {
 			return
 		}
 	}
 	r.thrift.release(to, r.transmit)
 	r.transmit(message)
+}
+
+// withhold offers thrift an append that has entries, and reports whether it was taken. Only what is applied is known not to be urgent.
+func (r *Replica) withhold(message *pb.Message) bool {
+	t, now := &r.thrift, r.Owner.Now()
+	t.deferCommit(message, now, r.urgent || message.GetCommit() > r.ledger.Index || r.log.bytesAfter(t.told.index) > deferredBytes)
+	return t.withhold(message, now, r.AppendBytes)
 }
 
 // Progress returns how much of the log each replica is known to hold. Only a leader knows.

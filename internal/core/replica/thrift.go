@@ -12,6 +12,9 @@ import (
 // batchAppends at most are withheld from a follower at once.
 const batchAppends = 16
 
+// deferredBytes of entries at most are committed without the followers being told.
+const deferredBytes = 16 << 10
+
 // thrift spares a busy Body the rounds that no commit waits for. The followers race to save an entry.
 // Enough of the winners to make a majority then get each entry at once, and the rest get them in
 // batches. A remote holder that loses gets batches from a quiet Body too, since it serves hundreds.
@@ -35,6 +38,8 @@ type thrift struct {
 	batches []batch
 	// awaited is a withheld entry that is not known to be committed.
 	awaited moment
+	// told is the last commit that an append has carried.
+	told moment
 }
 
 // moment is when an entry was first sent.
@@ -49,6 +54,15 @@ type batch struct {
 	appends, bytes int
 	// It is sent when due, or once a commit has been awaited for patience.
 	due, patience time.Duration
+}
+
+// deferCommit has appends tell of small entries' commits in batches, since a follower applies them more cheaply together.
+func (t *thrift) deferCommit(m *pb.Message, now time.Duration, pressing bool) {
+	if commit := m.GetCommit(); pressing || commit >= t.told.index+batchAppends || now >= t.told.at+timing.BatchTime {
+		t.told = moment{commit, now}
+	} else if commit > t.told.index {
+		m.Commit = new(t.told.index)
+	}
 }
 
 // withhold reports whether it has taken an append, which has entries, to send later.

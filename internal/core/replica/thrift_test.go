@@ -104,3 +104,23 @@ func TestARemoteHolderGetsBatchesUntilACommitIsLate(t *testing.T) {
 		}
 	}
 }
+
+func TestCommitsAreToldInBatchesAndNeverEarly(t *testing.T) {
+	var leader thrift
+	tell := func(commit uint64, now time.Duration, pressing bool) uint64 {
+		m := &pb.Message{Commit: &commit}
+		leader.deferCommit(m, now, pressing)
+		return m.GetCommit()
+	}
+	for commit := range uint64(40) {
+		if told := tell(commit, time.Duration(commit)*time.Millisecond, false); told != commit/batchAppends*batchAppends {
+			t.Fatalf("with %d committed, an append told of %d", commit, told)
+		}
+	}
+	if told := tell(30, 40*time.Millisecond, false); told != 30 {
+		t.Errorf("an append that had waited since commit 30 told of %d", told)
+	}
+	if pressed, late := tell(41, 41*time.Millisecond, true), tell(42, 41*time.Millisecond+timing.BatchTime, false); pressed != 41 || late != 42 {
+		t.Errorf("a pressing commit 41 was told as %d, and a late 42 as %d", pressed, late)
+	}
+}
