@@ -8,9 +8,11 @@ import (
 // A sleep in Go's poller takes three more system calls than one in the loop's own, and a search through Go's scheduler.
 // So a driver that is woken often only dozes: it keeps its thread and one of Go's cores while it waits. See journal/wake-ups.md.
 const (
-	// often is the longest average wait, over about waitSamples, at which it does.
-	often, waitSamples = 2 * time.Millisecond, 32
-	longestDoze        = 20 * time.Millisecond
+	// It begins when its waits are shorter than often, and stops when they are longer than seldom.
+	// A long doze costs more than a sleep, since Go's monitor stays awake and interrupts it.
+	often, seldom = 2 * time.Millisecond, 3 * time.Millisecond
+	waitMemory    = 200 * time.Millisecond
+	longestDoze   = 20 * time.Millisecond
 	// leastSpareCores are left for the other goroutines.
 	leastSpareCores = 2
 )
@@ -23,11 +25,12 @@ var dozePermit atomic.Bool
 func AllowDozing() { dozePermit.Store(true) }
 
 type dozing struct {
-	allowed  bool
+	allowed, worthwhile bool
+	// meanWait weighs each wait by its length, so that the short ones within one exchange count for little.
 	meanWait time.Duration
 }
 
-func newDozing() dozing { return dozing{allowed: dozePermit.Swap(false), meanWait: 2 * often} }
+func newDozing() dozing { return dozing{allowed: dozePermit.Swap(false), meanWait: seldom} }
 
 func (d *dozing) end() {
 	if d.allowed {
@@ -36,13 +39,15 @@ func (d *dozing) end() {
 }
 
 func (d *dozing) note(wait time.Duration) {
-	d.meanWait += (min(wait, longestDoze) - d.meanWait) / waitSamples
+	wait = min(wait, longestDoze)
+	d.meanWait = min(d.meanWait+(wait-d.meanWait)*wait/waitMemory, 2*often)
+	d.worthwhile = d.meanWait < often || d.worthwhile && d.meanWait < seldom
 }
 
 // limit is how long the driver may now doze, or 0. If it can, it ends before the guard is due,
 // so that the guard is neither set anew for each pass nor woken for nothing.
 func (d *dozing) limit(spareCores int, untilGuard time.Duration) time.Duration {
-	if !d.allowed || d.meanWait > often || spareCores < leastSpareCores {
+	if !d.allowed || !d.worthwhile || spareCores < leastSpareCores {
 		return 0
 	}
 	if left := untilGuard.Truncate(time.Millisecond) - time.Millisecond; left > 0 {

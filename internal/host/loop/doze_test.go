@@ -8,14 +8,22 @@ import (
 )
 
 func TestOnlyABusyDriverWithCoresToSpareDozes(t *testing.T) {
-	d := dozing{allowed: true, meanWait: 2 * often}
-	for range 2 * waitSamples {
+	d := dozing{allowed: true, meanWait: seldom}
+	for range 100 {
+		if d.note(10 * time.Millisecond); d.worthwhile {
+			t.Fatal("it dozes between exchanges that are 10 ms apart")
+		}
+		for range 10 {
+			d.note(100 * time.Microsecond)
+		}
+	}
+	for range 400 {
 		d.note(often / 2)
 	}
 	if alone, guarded := d.limit(leastSpareCores, 0), d.limit(leastSpareCores, patience); alone != longestDoze || guarded <= 0 || guarded >= patience {
 		t.Errorf("it dozes for %v, and for %v with the guard due in %v", alone, guarded, patience)
 	}
-	if d.limit(leastSpareCores-1, 0) != 0 || (&dozing{}).limit(leastSpareCores, 0) != 0 {
+	if d.limit(leastSpareCores-1, 0) != 0 || (&dozing{worthwhile: true}).limit(leastSpareCores, 0) != 0 {
 		t.Error("it dozes on a core that others may need")
 	}
 	for range 4 {
@@ -35,7 +43,7 @@ func TestADozingDriverHoldsUpNothingElse(t *testing.T) {
 		job := l.NewJob(func() { ran <- struct{}{} }, nil)
 		for i, data := 0, []byte{0}; i < 20; i++ {
 			l.mu.Lock()
-			l.dozing, l.share.spare = dozing{allowed: true}, leastSpareCores
+			l.dozing, l.share.spare = dozing{allowed: true, worthwhile: true}, leastSpareCores
 			l.mu.Unlock()
 			if i == 10 {
 				l.NewJob(func() { <-release }, nil).Wake()
