@@ -20,11 +20,24 @@ That is halved up to three more times while the replica does not gain. Then it c
 **Later.** Three more runs of 1,000 were traced. One was [a bug of its own](probe-repeats-fill-link.md). In another the replica took just what the log grew by, behind a queue too steady to show as strain:
 one that takes three quarters of that now gets the first halving regardless. In the third, slowing the log did not help, and the replica was left alone.
 
-**Left.** That case, until the load eases. And a tenth of the runs of `narrow-large-state` still miss the 5 s, as before: 125 of 1,200 failed, and now 191 of 2,000.
+**The rest.** That third case was a false measure. Once the simulator also waited for emptied standbys, 18 of 2,000 runs did not settle within a minute, and their traces showed three causes.
+
+| Cause | Fix | Of 40 returning standbys, not fit after a minute | Of those 18 runs |
+|---|---|---|---|
+| | | 7 | 18 |
+| The load never yielded to a standby, which could stay a megabyte behind for good. | After 10 s, it gets the first halving. So does a holder that takes less than three times what the log grows by. | 1 | Not run |
+| What a replica had taken was measured in the log, which is trimmed behind it. It got credit for a tenth to a third, so slowing the log seemed not to help. | It is measured by what the replica still lacks. | 1 | 9 |
+| A copy comes in lumps. One large lump raised the pace for good, and one empty spell ended it. | The pace rises only by the lesser of two spells, and falls back. It ends after two empty ones. | Not run | 2 of all 2,000 |
+
+The one standby that was left had missed 3.6 MB, and gained steadily. The two runs settled after 62 s.
+Without the fixes, 5 of the 40 standbys were still behind after two minutes, and with them none, so that is the test's limit.
+
+A standby that is slow by itself costs a flood half its pace for 10 s in every 40, until it has caught up once. Hosts with many busy Bodies never yield to a standby.
+
+**Left.** A tenth of the runs of `narrow-large-state` still miss the 5 s, as before: 125 of 1,200 failed, and now 191 of 2,000.
 In the dozen that were read, most were working off older values, in batches that each need about a second of the link.
 
 Two more attempts were not kept. Of 150 seeds, 10 were late before; 14 with connections that hold half as much; and 11 with a first window of 16 KiB and steps from 8 KiB, which also saved 11% fewer values.
 
-**Test.** The story `catch-up-under-load`. `TestKnownMisses` shows the late recoveries, and `TestAHolderCatchesUpOnALinkThatTheLoadKeepsFull` is marked for the holder that stays behind.
-Narrower links alone seldom force that: of 60 seeds of that story each, at 1.5, 1 and 0.6 Mbit/s, none, one and one still lacked a third fit holder after a minute.
-The marked test has 0.25 Mbit/s and 50 more values a second. In 25 of 50 seeds the holder was still behind after two minutes, and in all it caught up once the link was free.
+**Tests.** The story `catch-up-under-load`. `TestAStandbyCatchesUpOnLinksThatTheLoadKeepsFull` and `TestAChaserIsCreditedWithEntriesThatAreTrimmedBehindIt` failed before, and `TestAStandbyThatIsSlowByItselfCostsLittle` bounds the cost.
+`TestKnownMisses` shows the late recoveries.

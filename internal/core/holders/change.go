@@ -100,6 +100,17 @@ func (s *Steward) Chasers(f *Facts) (chasers []uint64) {
 	return chasers
 }
 
+// Arrivals lists the replicas at home that have yet to get the log since they came. One that has had it and lags again is just slow.
+func (s *Steward) Arrivals(f *Facts) (arrivals []uint64) {
+	for _, r := range s.rated {
+		standing, member := s.ready[r.ID], f.View.MemberByReplica(r.ID)
+		if standing != nil && !standing.hasLog && !standing.arrived && member != nil && !member.Remote {
+			arrivals = append(arrivals, r.ID)
+		}
+	}
+	return arrivals
+}
+
 func caughtUp(replicas []Replica) []Replica {
 	replicas = slices.Clone(replicas)
 	for i := range replicas {

@@ -46,7 +46,7 @@ func (l *Leader) pollReconfig() {
 	l.noteNeededLog(f)
 	l.releaseLog()
 	f.Now = m.Now // An append may have moved it on.
-	l.pace.NoteChasers(slices.DeleteFunc(l.steward.Chasers(f), l.isPostponed), f.SavedIndex, f.Now)
+	l.noteChasers(f)
 	l.watchClosers()
 	m.SoonAlone = l.steward.LosesLastStandby(f.View)
 	switch change, settled := l.steward.Next(f); {
@@ -107,6 +107,16 @@ func (l *Leader) holderFacts() *holders.Facts {
 		})
 	}
 	return f
+}
+
+// noteChasers leaves out the standbys of a host with many busy Bodies, where one Body that yields frees nothing.
+func (l *Leader) noteChasers(f *holders.Facts) {
+	chasers := l.steward.Chasers(f)
+	needed := len(chasers) > 0
+	if !needed && !l.member.Condition.Shared {
+		chasers = l.steward.Arrivals(f)
+	}
+	l.pace.NoteChasers(slices.DeleteFunc(chasers, l.isPostponed), needed, f.SavedIndex, f.Now)
 }
 
 // noteNeededLog finds how much of the log the slowest of the wanted replicas still needs.

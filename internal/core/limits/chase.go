@@ -9,10 +9,14 @@ import (
 // chase makes room for a replica that the Body needs, and that cannot catch up with a log which grows as fast as it reads.
 // Its copy yields to the load, so if both share a link or a processor the load must yield too. The log is held to half
 // its pace, and then to less. If it loses ground while commits are quick, or that does not help, the replica is slow by itself, and sets no pace.
+// A standby gets only the first halving, and only once it has taken long.
 type chase struct {
 	// chasers has what each such replica had taken when the spell began, at spellAt.
 	chasers map[uint64]intake
 	spellAt time.Duration
+	// needed is false if they only stand by. The chase counts as long from longAt.
+	needed bool
+	longAt time.Duration
 	// The log has grown by so many bytes in the spell, up to index, as of countedAt.
 	grown     int64
 	index     uint64
@@ -21,6 +25,8 @@ type chase struct {
 	strained bool
 	// Unless pace is 0, the log may grow by that in a spell, and by allowance just now.
 	pace, allowance int64
+	// least is the pace that the halvings have left, or 0. taken is what the slowest took in the spell before.
+	least, taken int64
 	// vain counts the paced spells in a row in which a chaser did not gain.
 	vain    int
 	retryAt time.Duration
@@ -28,8 +34,8 @@ type chase struct {
 
 // intake is how far a replica has got with the log, and with copies of the state.
 type intake struct {
-	match  uint64
-	copied int64
+	match         uint64
+	lacks, copied int64
 }
 
 // vainSpells is how often the pace is halved again.
@@ -58,32 +64,43 @@ func (c *chase) endSpell(f Replication, logBytes LogBytes) {
 		if !chases {
 			continue
 		}
-		now := intake{r.Match, r.Copied}
-		taken := max(now.copied-began.copied, 0) + logBytes(began.match, r.Match)
+		now := intake{r.Match, logBytes(r.Match, f.Saved), r.Copied}
+		taken := max(now.copied-began.copied, 0)
+		if now.match > began.match { // The entries that it has taken may be trimmed already, but not those that it lacks.
+			taken += max(began.lacks+c.grown-now.lacks, 0)
+		}
 		if c.chasers[r.ID] = now; began.copied >= 0 && taken > 0 && (slowest == 0 || taken < slowest) {
 			slowest = taken
 		}
 	}
 	switch {
-	case slowest == 0: // one that is stuck sets no pace
-		c.pace, c.vain = 0, 0
-	case c.pace == 0:
+	case slowest == 0 && (c.taken == 0 || c.least == 0): // one that is stuck sets no pace
+		c.least, c.vain = 0, 0
+	case slowest == 0: // A copy comes in lumps, so no single spell frees the log.
+	case c.least == 0:
 		// One that just keeps pace needs only the first halving, and a steady queue does not show as strain.
-		if (c.strained || 4*slowest >= 3*c.grown) && 2*slowest < 3*c.grown && f.Now >= c.retryAt {
-			c.pace = c.grown / 2
+		tooSlow := c.needed && 2*slowest < 3*c.grown || f.Now >= c.longAt && slowest < 3*c.grown
+		if (c.strained || 4*slowest >= 3*c.grown) && tooSlow && f.Now >= c.retryAt {
+			c.least = c.grown / 2
 		}
 	case 2*slowest >= 3*c.grown:
-		c.pace, c.vain = max(c.pace, slowest/3), 0
+		c.vain = 0
 	case c.vain < vainSpells:
-		c.pace, c.vain = c.pace/2+1, c.vain+1
+		if c.vain++; c.needed {
+			c.least = c.least/2 + 1
+		}
 	default:
-		c.pace, c.vain, c.retryAt = 0, 0, f.Now+timing.ChaseRetry
+		c.least, c.vain, c.retryAt = 0, 0, f.Now+timing.ChaseRetry
 	}
+	if c.pace = c.least; c.least != 0 {
+		c.pace = max(c.least, min(slowest, c.taken)/3)
+	}
+	c.taken = slowest
 	c.spellAt, c.grown, c.strained = f.Now, 0, false
 }
 
-// NoteChasers takes the replicas that would hold if they had the log, whose saved part ends at index.
-func (c *chase) NoteChasers(replicas []uint64, index uint64, now time.Duration) {
+// NoteChasers takes the replicas that lack some of the log, whose saved part ends at index. They are needed if they would hold once they have it.
+func (c *chase) NoteChasers(replicas []uint64, needed bool, index uint64, now time.Duration) {
 	chasers := map[uint64]intake{}
 	for _, id := range replicas {
 		if began, known := c.chasers[id]; known {
@@ -93,7 +110,7 @@ func (c *chase) NoteChasers(replicas []uint64, index uint64, now time.Duration) 
 		}
 	}
 	if len(c.chasers) == 0 || len(chasers) == 0 {
-		*c = chase{spellAt: now, countedAt: now, index: index, retryAt: c.retryAt}
+		*c = chase{spellAt: now, countedAt: now, index: index, retryAt: c.retryAt, longAt: now + timing.LongChase}
 	}
-	c.chasers = chasers
+	c.chasers, c.needed = chasers, needed
 }

@@ -53,7 +53,7 @@ func TestTheLoadYieldsToAChaserUnlessThatIsStuck(t *testing.T) {
 	for _, speed := range []uint64{load, 0} {
 		var pace Pace
 		f, slowed := Replication{Saved: 10_000, Replicas: []Replica{{ID: 2}}}, false
-		pace.NoteChasers([]uint64{2}, f.Saved, 0)
+		pace.NoteChasers([]uint64{2}, true, f.Saved, 0)
 		for chaser := &f.Replicas[0]; f.Now < time.Minute && chaser.Match < f.Saved; {
 			if !pace.Lagging() {
 				f.Saved += load
@@ -65,5 +65,44 @@ func TestTheLoadYieldsToAChaserUnlessThatIsStuck(t *testing.T) {
 		if caughtUp, moves := f.Replicas[0].Match == f.Saved, speed > 0; caughtUp != moves || slowed != moves {
 			t.Errorf("at speed %d, caught up is %v and slowed is %v", speed, caughtUp, slowed)
 		}
+	}
+}
+
+// The chaser has the link to itself only while the load waits, and the log is trimmed as soon as it has been read.
+func TestAChaserIsCreditedWithEntriesThatAreTrimmedBehindIt(t *testing.T) {
+	const load = 100
+	for _, needed := range []bool{true, false} {
+		var pace Pace
+		f := Replication{Saved: 50_000, Replicas: []Replica{{ID: 2}}}
+		chaser := &f.Replicas[0]
+		kept := func(after, upTo uint64) int64 { return kibPerEntry(max(after+load, chaser.Match)-load, upTo) }
+		pace.NoteChasers([]uint64{2}, needed, f.Saved, 0)
+		for f.Awaited = time.Second; f.Now < time.Minute && chaser.Match < f.Saved; {
+			if !pace.Lagging() {
+				f.Saved += load
+			}
+			f.Now, chaser.Match = pace.Due(), chaser.Match+load
+			pace.Review(f, kept)
+		}
+		if chaser.Match < f.Saved {
+			t.Errorf("needed is %v, and it is still %d entries behind", needed, f.Saved-chaser.Match)
+		}
+	}
+}
+
+func TestAStandbyThatIsSlowByItselfCostsLittle(t *testing.T) {
+	var pace Pace
+	f, offered := Replication{Saved: 10_000, Awaited: time.Second, Replicas: []Replica{{ID: 2}}}, uint64(0)
+	pace.NoteChasers([]uint64{2}, false, f.Saved, 0)
+	for f.Now < 10*time.Minute {
+		if offered += 100; !pace.Lagging() {
+			f.Saved += 100
+		}
+		f.Now = pace.Due()
+		f.Replicas[0].Match++
+		pace.Review(f, kibPerEntry)
+	}
+	if f.Saved < offered*85/100 {
+		t.Errorf("%d of %d entries passed", f.Saved, offered)
 	}
 }

@@ -84,6 +84,8 @@ const (
 	// Whether it gains on the log is judged after each ChaseSpell. If slowing the log did not help, that is tried again after ChaseRetry.
 	ChaseSpell = 2500 * time.Millisecond
 	ChaseRetry = 30 * time.Second
+	// After LongChase the load also yields to a standby, and to a replica that gains only slowly.
+	LongChase = 10 * time.Second
 	// RedialTime is what any holder gets after an election, in case the new leader was the one away.
 	RedialTime = time.Second
 	// The holders are reviewed every ReconfigInterval while a standby is catching up, and every

@@ -63,14 +63,16 @@ func (w *world) returnToANarrowLink() {
 }
 
 // catchUpUnderLoad brings a holder back to links that the load keeps full. How soon values come on them is for narrow-large-state to judge.
-func (w *world) catchUpUnderLoad() {
+func (w *world) catchUpUnderLoad() { w.returnUnderLoad(w.follower, 15*time.Second, settleLimit) }
+
+func (w *world) returnUnderLoad(choose func() *machine, away, limit time.Duration) {
 	w.excused = true
 	w.review()
-	on := w.kill(w.follower())
-	w.wait(15 * time.Second)
+	on := w.kill(choose())
+	w.wait(away)
 	on()
 	w.wait(3 * time.Second)
-	w.await("three fit holders", settleLimit, w.allAreFit)
+	w.await("every replica to be fit", limit, w.allAreFit)
 }
 
 func (w *world) allAreFit() bool {

@@ -1,0 +1,15 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// It can miss 4 MB, which takes over a minute beside half of the load. See journal/bugs/copy-never-finishes.md.
+func TestAStandbyCatchesUpOnLinksThatTheLoadKeepsFull(t *testing.T) {
+	unlessShort(t)
+	t.Parallel()
+	requireSeeds(t, 12, scripted(4, settings["catch-up-under-load"], func(w *world) {
+		w.returnUnderLoad(func() *machine { return without(w.members(), w.holders()...)[0] }, 30*time.Second, 2*settleLimit)
+	}))
+}
