@@ -1,6 +1,8 @@
 package leader
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
@@ -25,6 +27,8 @@ type feed struct {
 	stream int
 	next   uint64
 	credit int
+	// turn is the link's count of chunks as of this feed's last.
+	turn uint64
 	// sibling is the stream's next feed in the index.
 	sibling *feed
 
@@ -205,7 +209,8 @@ func (l *Leader) pump(f *feed) {
 }
 
 func (f *feed) send(chunk record.Chunk) {
-	f.next, f.credit = chunk.Last()+1, f.credit-len(chunk.Values)
+	f.link.turns++
+	f.next, f.credit, f.turn = chunk.Last()+1, f.credit-len(chunk.Values), f.link.turns
 	if link := f.link; f.ahead {
 		link.fed = link.fed || !chunk.Named() // no entry waits for a blob to be fetched
 		link.travel(link.PutChunk(msg.DownFeed, link.epoch, chunk, f.id))
@@ -227,12 +232,13 @@ func (link *streamServer) full() bool {
 	return link.travelling.Flying()-link.ArrivalBytes() >= min(link.travelling.Size(), link.widest())
 }
 
-// arrived lets the parked feeds try again, in the order in which they stopped.
+// arrived lets the parked feeds try again, the one that has gone longest without a value first.
 func (link *streamServer) arrived(bytes int) {
 	link.travelling.Path = link.Path()
 	if link.travelling.Arrived(bytes, link.member.Env.Now(), link.widest()); link.full() {
 		return
 	}
+	slices.SortStableFunc(link.parked, func(a, b *feed) int { return cmp.Compare(a.turn, b.turn) })
 	for _, f := range link.parked {
 		f.parked = false
 		link.leader.enqueue(f)

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/lab/coretest"
@@ -24,5 +25,21 @@ func TestManyFeedsTakeTurnsAndSmallValuesPass(t *testing.T) {
 				turn, link.travelling.Flying(), link.follows[turn].next, link.follows[bulky].next)
 		}
 		link.arrived(link.travelling.Flying())
+	}
+}
+
+func TestAFeedThatFillsTheStreamGoesBehindTheOthers(t *testing.T) {
+	const size = 1 << 20
+	saved := coretest.LedgerWithValues(t, slices.Repeat([]int{size}, 20)...)
+	l, link := looped(saved)
+	for id := range uint64(2) {
+		l.openFeed(&feed{link: link, id: id, stream: saved.Graph.Nodes[0].Inbox, next: 1, credit: 100 * size})
+	}
+	for range 2 {
+		l.pollFeeds()
+		link.arrived(link.travelling.Flying())
+	}
+	if first, second := link.follows[0].next-1, link.follows[1].next-1; second == 0 {
+		t.Errorf("one feed has had %d values, and the other none", first)
 	}
 }

@@ -48,6 +48,7 @@ type streamServer struct {
 	// travelling is the credit for values on their way down, and parked holds the feeds that wait for more.
 	travelling credit.Flight
 	parked     []*feed
+	turns      uint64
 
 	// foretelling is the index that the broker's batches are being put for, or 0, and foretold the last that one was.
 	// The member knows that the log is saved up to fulfilled.
