@@ -10,15 +10,22 @@ import (
 	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
-// journal/bugs/other-sources-wait-at-a-meeting.md
 func TestAnotherSourceDoesNotWaitOnAConnectionThatItShares(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "the smoke waits for a photo") {
-		return
+	t.Parallel()
+	smokeBesidePhotos(t, `map "faces" {; from = photos; to = value; needs = ["display"]; }`)
+}
+
+// journal/bugs/other-sources-wait-at-a-meeting.md
+func TestAnotherSourceDoesNotWaitForAValueThatWasFilteredOut(t *testing.T) {
+	if t.Parallel(); !known.Bug(t, "the smoke waits for a photo") {
+		smokeBesidePhotos(t, `filter "faces" {; from = photos; when = value > 1; }`)
 	}
+}
+
+func smokeBesidePhotos(t *testing.T, faces string) {
 	pi := newDevice(t, "pi").found("storage")
 	laptop := newDevice(t, "laptop").join(pi, "display")
-	pi.deploy(strings.ReplaceAll(`input "smoke" { type = int }; input "photos" { type = int }
-		map "faces" {; from = photos; to = value; needs = ["display"]; }
+	pi.deploy(strings.ReplaceAll(`input "smoke" { type = int }; input "photos" { type = int };`+faces+`
 		map "cars" {; from = photos; to = value; needs = ["display"]; }
 		map "urgent" {; from = [smoke, faces]; to = value; }
 		fold "all" {; from = [urgent, cars]; start = 0; next = value; }

@@ -1,4 +1,4 @@
-# Another source's values wait for a component without a host (open)
+# Another source's values wait for a component without a host (open in part)
 
 **Found by** the fleet's churn, as late recoveries of `mixed` programs whose only display was away.
 
@@ -7,10 +7,15 @@ A later value of `smoke` then waits at the fold until that host returns, though 
 
 **Cause.** `stall.holdValues` holds up a whole connection if that could carry the stuck source. It cannot go by the first value's own source, since an origin has a time and a number, but no source.
 
-**Fix.** None was built. With the source in each stored origin, the smoke above would pass. But if only the second map is away, a photo gets through the first and must wait, and the smoke is behind it on the same connection, which has one cursor.
+**Fix.** A connection no longer waits if every path to it from the stuck source has a component without a host, and those took nothing as late as the stuck value (`stall/reach.go`). The log already has each one's last origin, so nothing new is stored.
+The smoke above now passes. The rule is not used for a value from before the last deploy, whose sibling may have come by a path that is gone, or behind a component with timers.
+
+**What stays.** If the first path runs, the smoke waits, even when that path has filtered the photo out. With the source in each stored origin, it would pass then. But if only the second map is away, a photo gets through the first and must wait, and the smoke is behind it on the same connection, which has one cursor.
 So ending the wait takes a cursor for each source, or a rule that lets the fold see that photo out of order. A program avoids it by giving `smoke` a connection of its own to the fold.
 
 **The record check** reported five late recoveries in two runs. Three went once it knew that paths of one source wait for each other, and that values wait behind those on a connection.
 It now also allows the wait above, since it cannot know whether a photo had passed its map just before the loss, and is ahead of the smoke.
 
-**Test.** `TestAnotherSourceDoesNotWaitOnAConnectionThatItShares` is an expected failure. `TestOnlyRoutesThatMustKeepTheirOrderAreExcused` covers the record check.
+**Tests.** `TestAnotherSourceDoesNotWaitOnAConnectionThatItShares` and `TestAnotherSourcePassesOnAConnectionThatTheStuckOneCannotReach` failed before.
+`TestAValueThatPassedBeforeItsPathStoppedStillWaitsForItsSibling` and `TestAValueThatPassedByAFormerPathStillWaitsForItsSibling` fail without the rule's two conditions.
+`TestAnotherSourceDoesNotWaitForAValueThatWasFilteredOut` is an expected failure. `TestOnlyRoutesThatMustKeepTheirOrderAreExcused` covers the record check.

@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"strings"
 	"testing"
 	"time"
 )
@@ -75,4 +76,43 @@ func TestAWatchdogReportsASourceThatDoesNotRun(t *testing.T) {
 	o.tellLater("beat", "1")
 	o.live(o.now + int64(time.Hour))
 	o.shows("out", "true")
+}
+
+const sharedConnection = `input "smoke" { type = int }; input "photos" { type = int };
+	map "faces" {; from = photos; to = value + 10;}; map "cars" {; from = photos; to = value + 20;};
+	map "urgent" {; from = [smoke, faces]; to = value;}; map "all" {; from = [urgent, cars]; to = value;}; output "out" { from = all }`
+
+func TestAnotherSourcePassesOnAConnectionThatTheStuckOneCannotReach(t *testing.T) {
+	for before, earlier := range map[string][]string{"": nil, "21 11 ": {"1"}} {
+		o := newOwner(t, sharedConnection)
+		for _, photo := range earlier {
+			o.tellLater("photos", photo)
+		}
+		o.without("faces", "cars")
+		o.tellLater("photos", "2")
+		o.tellLater("smoke", "99")
+		o.without("faces", "cars")
+		o.shows("out", before+"99")
+		o.without()
+		o.shows("out", before+"99 22 12")
+	}
+}
+
+func TestAValueThatPassedBeforeItsPathStoppedStillWaitsForItsSibling(t *testing.T) {
+	o := newOwner(t, sharedConnection)
+	o.without("cars")
+	o.tellLater("photos", "2")
+	o.without("faces", "cars")
+	o.tellLater("smoke", "99")
+	o.without()
+	o.shows("out", "22 12 99")
+}
+
+func TestAValueThatPassedByAFormerPathStillWaitsForItsSibling(t *testing.T) {
+	o := newOwner(t, sharedConnection)
+	o.without("cars")
+	o.tellLater("photos", "2")
+	o.keepOff(strings.NewReplacer("faces", "people", "10", "30").Replace(sharedConnection), []string{"people", "cars"})
+	o.without()
+	o.shows("out", "22 12")
 }

@@ -99,6 +99,7 @@ type search struct {
 	log *ledger.Speculative
 	// sources has, for each component, a bit for each source that its values may stem from.
 	sources []big.Int
+	reaches []reach
 	// owed has, for each component, what is stuck and will come out of it.
 	owed [][]stuck
 }
@@ -110,9 +111,10 @@ func (s Stops) Find(log *ledger.Speculative) Waits {
 		return Waits{}
 	}
 	n := len(s.Graph.Nodes)
-	f := search{s, Waits{map[int]Wait{}, map[int]Wait{}}, log, make([]big.Int, n), make([][]stuck, n)}
+	f := search{s, Waits{map[int]Wait{}, map[int]Wait{}}, log, make([]big.Int, n), make([]reach, n), make([][]stuck, n)}
 	for c := range n {
-		if f.findSources(c); downstream[c] || s.holdsUp(c) {
+		f.findSources(c)
+		if f.findReach(c); downstream[c] || s.holdsUp(c) {
 			f.visit(c)
 		}
 	}
@@ -212,7 +214,7 @@ func (f *search) holdValues(c int, edges []int, all []stuck) []stuck {
 		slices.SortStableFunc(all, earliestFirst)
 		for _, edge := range edges {
 			first := slices.IndexFunc(all[:known], func(s stuck) bool {
-				return s.edge != edge && (compares || f.shareASource(s.behind, f.writer(edge)))
+				return s.edge != edge && (compares || f.mayFollow(s, f.writer(edge)))
 			})
 			if first < 0 || f.Values[edge].Begun {
 				continue
