@@ -105,12 +105,15 @@ A kind that encrypts makes other bytes each time, so each plan gave its value a 
 A member now keeps such a call's result as a *keepsake*, by the program, the value's number and its hash, and its next runner repeats that in place of the call. All 10 seeds pass.
 It costs a copy of each large result of a custom kind until that has landed, and 32 MiB at most. We first also required the same time, which never matched: a custom kind sees the present.
 
+A maker with state was left out at first. Its keepsake now also has what the call stored, and a hash of what it loaded. It is repeated only if that is the same again, since an earlier call may have drawn otherwise this time.
+`TestSuchAValueIsSavedIfItsMakerHasState` failed before, and `TestALargeCallIsRepeatedOnlyOnTheStateThatItSaw` guards the rule. A call that read the time is never repeated, or a component's time could go back.
+
 Two others were argued and not built. Putting plans off while a value travels cannot apply to a loss. Letting the leader carry a step into the next epoch would cover state too, but it ends with the leader, and weakens the seal of a plan.
 
 ## What is left
 
 - A component that has made a new blob stands still until that is saved: three round trips and two syncs, where a parcel took about half of that.
-- A value that differs throughout each time that it is made starts again with each plan, if its maker has state or timers, reads the time, or moves. `TestSuchAValueIsSavedIfItsMakerHasState` is marked for that.
+- A value that differs throughout each time that it is made starts again with each plan, if its maker has timers, reads the time, or moves. `TestSuchAValueIsSavedIfItsMakerReadsTheTime` is marked for that.
 - A client [carries on after a broken connection](bugs/large-value-starts-again.md), but sends a value from its start to another host.
 - Large values of format 1 that still wait in a backlog or as state reach their readers whole, on the line. So do a program's outline, and one call's many small keys, though those are [folded](bugs/small-keys-travel-whole.md).
 - The maker's link still carries about 1.4 times each value.

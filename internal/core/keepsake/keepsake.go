@@ -5,12 +5,13 @@
 package keepsake
 
 import (
+	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
-// Box has the last large result of each component that runs apart, has neither state nor timers, and did not
-// read the time. Any one result of such a call is as good as another, if none has been saved.
+// Box has the last large result of each component that runs apart, has no timers, and did not
+// read the time. On the same state, any one result of such a call is as good as another, if none has been saved.
 type Box map[int]*Result
 
 // MostBytes bounds them all.
@@ -19,21 +20,17 @@ const MostBytes = 2 * shape.MaxValueBytes
 // Result never changes once it is made, since an errand reads it.
 type Result struct {
 	Occasion
-	Emitted []Value
-	Bytes   int
+	// Read lists the keys that the call loaded.
+	Read  []string
+	Bytes int
+	deeds []func(component.Context) error
 }
 
 // Occasion is all that the call depended on.
 type Occasion struct {
-	Program, Value ident.Hash
-	Edge           int
-	Seq            uint64
-}
-
-// Value is one that the call emitted.
-type Value struct {
-	Outlet  int
-	Encoded []byte
+	Program, Value, State ident.Hash
+	Edge                  int
+	Seq                   uint64
 }
 
 // Keep replaces a component's result. Those that are there already stay, so that some transfer always ends.

@@ -19,22 +19,22 @@ func (e *errand) Evaluator() *component.Evaluator {
 	return e.scope.Evaluator()
 }
 
-func (e *errand) occasion(n int, row []byte) keepsake.Occasion {
-	return keepsake.Occasion{Program: e.unit.runner.Graph.Hash, Value: ident.Sum(row), Edge: e.inlet.edge, Seq: e.firstSeq + uint64(n)}
+// occasion is that of call number n, if it reads these keys and has changed nothing yet.
+func (e *errand) occasion(n int, row []byte, keys []string) keepsake.Occasion {
+	made := e.evaluator.Made // The call does not pay for this.
+	state := keepsake.SumOfState(e.unit.instance.State, keys, e.Load)
+	e.evaluator.Made = made
+	return keepsake.Occasion{Program: e.unit.runner.Graph.Hash, Value: ident.Sum(row), State: state, Edge: e.inlet.edge, Seq: e.firstSeq + uint64(n)}
 }
 
-// repeat emits what call number n did under an earlier plan, and reports false if that is not known.
+// repeat does what call number n did under an earlier plan, and reports false if that is not known.
 func (e *errand) repeat(n int, row []byte) bool {
-	if k := e.kept; k == nil || k.Seq != e.firstSeq+uint64(n) || k.Occasion != e.occasion(n, row) {
+	k := e.kept
+	if k == nil || k.Seq != e.firstSeq+uint64(n) || k.Occasion != e.occasion(n, row, k.Read) {
 		return false
 	}
-	for _, kept := range e.kept.Emitted {
-		w := e.unit.outlets[kept.Outlet]
-		v, err := w.valueType.DecodeState(kept.Encoded)
-		if err != nil {
-			refuse("%w", unreadable(err))
-		}
-		e.push(w, v)
+	if err := k.Repeat(e); err != nil {
+		refuse("%w", unreadable(err))
 	}
 	return true
 }
@@ -42,16 +42,23 @@ func (e *errand) repeat(n int, row []byte) bool {
 // commemorate follows call number n, which has succeeded.
 func (e *errand) commemorate(n int, row []byte) {
 	u, acts := e.unit, e.acts[e.firstAct:]
-	if e.bytes <= u.runner.LargeBytes || e.bytes > keepsake.MostBytes || !u.instance.Apart || u.instance.State != nil || e.sawTime {
+	if e.bytes <= u.runner.LargeBytes || e.bytes > keepsake.MostBytes || !u.instance.Apart || e.sawTime || e.missed {
 		return
 	}
-	if _, wakes := u.instance.Processor.(component.Waker); wakes || slices.ContainsFunc(acts, func(a act) bool { return a.verb != emits }) {
+	if _, wakes := u.instance.Processor.(component.Waker); wakes || slices.ContainsFunc(acts, func(a act) bool { return a.verb > deletes }) {
 		return
 	}
-	e.toKeep = &keepsake.Result{Occasion: e.occasion(n, row)}
+	acts, made := slices.Clone(acts), &keepsake.Result{Read: slices.Clone(e.keys)}
+	e.undo()
+	made.Occasion, e.toKeep = e.occasion(n, row, made.Read), made
 	for _, a := range acts {
-		encoded := a.window.valueType.Append(make([]byte, 0, a.number), a.value)
-		e.toKeep.Emitted = append(e.toKeep.Emitted, keepsake.Value{Outlet: slices.Index(u.outlets, a.window), Encoded: encoded})
-		e.toKeep.Bytes += len(encoded)
+		switch e.do(a); a.verb {
+		case emits:
+			made.Emit(u.instance, slices.Index(u.outlets, a.window), a.window.valueType, a.value)
+		case stores:
+			made.Store(a.name, u.instance.State, a.value)
+		default:
+			made.Delete(a.name)
+		}
 	}
 }

@@ -19,7 +19,7 @@ output "sealed" { from = seal }
 `
 
 // sealerKind makes a large value that is never the same twice, as encryption does.
-func (w *world) sealerKind(counts bool) component.Kind {
+func (w *world) sealerKind(counts, dates bool) component.Kind {
 	return component.Kind{Name: "sealer", Standard: true, Unbounded: true, Build: func(b component.Builder) component.Processor {
 		from, out := b.From(), component.Emits[[]byte](b)
 		if counts {
@@ -31,7 +31,11 @@ func (w *world) sealerKind(counts bool) component.Kind {
 				noise[i] = byte(w.random.Uint32())
 			}
 			if counts {
+				ctx.Load("last")
 				ctx.Store("last", v)
+			}
+			if dates {
+				noise[0] = byte(ctx.Now().Second())
 			}
 			return out.Emit(ctx, noise)
 		})
@@ -39,10 +43,10 @@ func (w *world) sealerKind(counts bool) component.Kind {
 }
 
 // sealUnderPlans has a plan come every second, while the value needs three to cross a link.
-func sealUnderPlans(counts bool) func(uint64) Result {
+func sealUnderPlans(counts, dates bool) func(uint64) Result {
 	adjust := func(w *world) { w.widenWindows(); w.tuning.PieceBytes = 1 << 10 }
 	return scripted(3, adjust, func(w *world) {
-		w.must(w.kinds.Add(w.sealerKind(counts)))
+		w.must(w.kinds.Add(w.sealerKind(counts, dates)))
 		sealing, err := dialect.Compile("sim.hcl", []byte(w.first.Source+sealedBranch), w.kinds, nil)
 		w.must(err)
 		w.draining, w.outsidePromises, w.linkRate = true, true, thinRate
@@ -61,13 +65,18 @@ func sealUnderPlans(counts bool) func(uint64) Result {
 
 func TestALargeValueThatDiffersEachTimeIsSavedThroughRepeatedPlans(t *testing.T) {
 	t.Parallel()
-	requireSeeds(t, 10, sealUnderPlans(false))
+	requireSeeds(t, 10, sealUnderPlans(false, false))
+}
+
+func TestSuchAValueIsSavedIfItsMakerHasState(t *testing.T) {
+	t.Parallel()
+	requireSeeds(t, 3, sealUnderPlans(true, false))
 }
 
 // See journal/blobs.md.
-func TestSuchAValueIsSavedIfItsMakerHasState(t *testing.T) {
+func TestSuchAValueIsSavedIfItsMakerReadsTheTime(t *testing.T) {
 	if t.Parallel(); known.Bug(t, "has not been saved") {
 		return
 	}
-	requireSeeds(t, 3, sealUnderPlans(true))
+	requireSeeds(t, 3, sealUnderPlans(false, true))
 }
