@@ -7,7 +7,7 @@
 **Cause.** A value is one frame, and both ends threw away a frame that was cut short.
 
 **Fix.** Whoever reads a large frame keeps what came, and offers its length and checksum on the next connection (`client/protocol/large.go`). The writer leaves those bytes out if they are the start of its value.
-The same three values now cross in 1.1 to 1.3 times their bytes, and come back in 1.02 times.
+The same three values now cross in 1.1 to 1.4 times their bytes, and come back in 1.02 times.
 
 - A host makes the offer in its first hello, and a client in its request to follow, so it costs no round trip. An older peer ignores an offer and makes none, so no version is needed.
 - A host keeps a whole frame too until it is answered, since the receipt may be what is lost.

@@ -19,6 +19,18 @@ Deliveries never stopped. The hosts and the lab took 1.3 to 1.8 of the two cores
 **Why it was not fixed.** The profile is flat: runners take 14% of the hosts' time, the state store's compactions and flushes 13%, applying the log 7% and reading the store 6%.
 Any gain there would only move the length of absence at which this shows. Refusing values once a few seconds' worth have gathered would end it, but values are meant to wait for a sleeping device.
 
+**A later search for a wait** found only work. Three hosts and a reader shared two cores, with 300,000 values in front of one component on the paused host. These are single runs:
+
+| That component | Seconds until the last value came, on loopback | At round trips of 20 ms |
+|---|---|---|
+| A `map` | 0.29 | 0.34 |
+| A `fold` of 20,000 keys | 0.70 | 0.38 |
+| A `map` on one of two paths that meet | 0.33 | 0.33 |
+| A `map` that reads a variable | 0.46 | 0.52 |
+| A `delay`, which stores each value | 6.0 | 5.2 |
+
+Distance adds next to nothing, so no window is too narrow. The `delay` kept both cores busy, and over half of another host's time went to checkpoints of its keys. The command below stalled for 3.7 s that day.
+
 **Test.** `TestNewValuesFlowSoonAfterTheOnlyHostOfANeedReturns`, in the simulator, is marked to fail. About one seed in five shows it. On real processes, use two cores:
 
     bodylab chaos --mqtt --seed 813077109 --hosts 3 --faults long-pause --episodes 1
