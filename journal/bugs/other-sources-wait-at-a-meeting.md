@@ -10,6 +10,9 @@ A later value of `smoke` then waits at the fold until that host returns, though 
 **Fix.** A connection no longer waits if every path to it from the stuck source has a component without a host, and those took nothing as late as the stuck value (`stall/reach.go`). The log already has each one's last origin, so nothing new is stored.
 The smoke above now passes. The rule is not used for a value from before the last deploy, whose sibling may have come by a path that is gone, or behind a component with timers.
 
+**What failed.** At first the rule held at every meeting. Of 4,000 random programs of two sources, it changed the order within one source in 16: a value that had been overtaken took a later turn, and its paths met again further on.
+So it holds only where no later component reads several. Then the other source passes in 188 of those programs, and no order within a source changes. `TestAnotherSourceStillWaitsIfThePathsMeetOnceMore` guards that.
+
 **What stays.** If the first path runs, the smoke waits, even when that path has filtered the photo out. With the source in each stored origin, it would pass then. But if only the second map is away, a photo gets through the first and must wait, and the smoke is behind it on the same connection, which has one cursor.
 So ending the wait takes a cursor for each source, or a rule that lets the fold see that photo out of order. A program avoids it by giving `smoke` a connection of its own to the fold.
 

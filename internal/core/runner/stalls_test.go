@@ -116,3 +116,16 @@ func TestAValueThatPassedByAFormerPathStillWaitsForItsSibling(t *testing.T) {
 	o.without()
 	o.shows("out", "22 12")
 }
+
+// If the smoke passed, the photo that waits at "all" would take a later turn there, and reach "last" behind its sibling.
+func TestAnotherSourceStillWaitsIfThePathsMeetOnceMore(t *testing.T) {
+	o := newOwner(t, `input "photos" { type = int }; input "smoke" { type = int }; map "faces" {; from = photos; to = value + 10;};
+		map "cars" {; from = photos; to = value + 20;}; map "plates" {; from = cars; to = value;}; map "urgent" {; from = [faces, smoke]; to = value;};
+		map "all" {; from = [photos, urgent]; to = value;}; map "last" {; from = [all, plates]; to = value;}; output "out" { from = last }`)
+	o.without("faces")
+	o.tellLater("photos", "2")
+	o.tellLater("smoke", "99")
+	o.without("faces")
+	o.without()
+	o.shows("out", "2 22 99 12")
+}

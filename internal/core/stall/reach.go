@@ -4,6 +4,7 @@ import (
 	"math/big"
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -42,10 +43,23 @@ func (f *search) hasEmitted(c int) bool {
 	return slices.ContainsFunc(f.log.Flows[first:first+len(f.Graph.Components[c].Ports)], func(flow judge.Flow) bool { return flow.Head > 0 })
 }
 
-// mayFollow reports whether a component can bring a value of the same source that belongs after what is stuck.
-func (f *search) mayFollow(s stuck, c int) bool {
-	if !f.shareASource(s.behind, c) {
-		return false
+// beforeJoins marks the components whose values go on to one that reads several.
+func beforeJoins(g *graph.Graph) []bool {
+	marked := make([]bool, len(g.Nodes))
+	for c := range slices.Backward(marked) {
+		for from := range g.Before(c) {
+			marked[from] = marked[from] || marked[c] || len(g.Components[c].From) > 1
+		}
+	}
+	return marked
+}
+
+// mayFollow reports whether an edge can bring a value of the same source that belongs after what is stuck.
+// It takes that for granted before a later join, where a value that had been overtaken would come out of turn.
+func (f *search) mayFollow(s stuck, edge int) bool {
+	c := f.writer(edge)
+	if shares := f.shareASource(s.behind, c); !shares || f.joinsLater[f.Graph.Edges[edge].Reader] {
+		return shares
 	}
 	r, entered := &f.reaches[c], record.Origin{Time: s.origin.Time, Seq: s.origin.Seq}
 	// One from before the last deploy may have come by another path.

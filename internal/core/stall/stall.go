@@ -98,8 +98,9 @@ type search struct {
 	Waits
 	log *ledger.Speculative
 	// sources has, for each component, a bit for each source that its values may stem from.
-	sources []big.Int
-	reaches []reach
+	sources    []big.Int
+	reaches    []reach
+	joinsLater []bool
 	// owed has, for each component, what is stuck and will come out of it.
 	owed [][]stuck
 }
@@ -111,7 +112,7 @@ func (s Stops) Find(log *ledger.Speculative) Waits {
 		return Waits{}
 	}
 	n := len(s.Graph.Nodes)
-	f := search{s, Waits{map[int]Wait{}, map[int]Wait{}}, log, make([]big.Int, n), make([]reach, n), make([][]stuck, n)}
+	f := search{s, Waits{map[int]Wait{}, map[int]Wait{}}, log, make([]big.Int, n), make([]reach, n), beforeJoins(s.Graph), make([][]stuck, n)}
 	for c := range n {
 		f.findSources(c)
 		if f.findReach(c); downstream[c] || s.holdsUp(c) {
@@ -214,7 +215,7 @@ func (f *search) holdValues(c int, edges []int, all []stuck) []stuck {
 		slices.SortStableFunc(all, earliestFirst)
 		for _, edge := range edges {
 			first := slices.IndexFunc(all[:known], func(s stuck) bool {
-				return s.edge != edge && (compares || f.mayFollow(s, f.writer(edge)))
+				return s.edge != edge && (compares || f.mayFollow(s, edge))
 			})
 			if first < 0 || f.Values[edge].Begun {
 				continue
