@@ -34,10 +34,21 @@ Without the fixes, 5 of the 40 standbys were still behind after two minutes, and
 
 A standby that is slow by itself costs a flood half its pace for 10 s in every 40, until it has caught up once. Hosts with many busy Bodies never yield to a standby.
 
-**Left.** A tenth of the runs of `narrow-large-state` still miss the 5 s, as before: 125 of 1,200 failed, and now 191 of 2,000.
+**On links of 0.25 Mbit/s,** with six times the load that they carry, a marked test had a holder miss 15 s and catch up in two minutes. 19 of 30 seeds still failed, but several had missed more than such a link carries in that time.
+The test now has it miss 5 s. The one that failed longest was a holder that also runs components, whose values share its link, so the test picks such a one.
+
+| Change | Behind after two minutes |
+|---|---|
+| None | 5 of 30 holders |
+| The three fixes above | 2 of 30 |
+| After 10 s, the log may grow by only a fifth of what a holder takes | 1 of 30, and 10 of 44 that run components |
+| A replay joins small appends. Each had taken a whole unit of the window, so two entries passed in a round trip, and the leader made more. | 2 of 44 |
+| The load goes on yielding to a holder that gains at all (not kept) | The same 2, and 3 of 91 |
+
+**Left.** In those last, the log keeps growing while the large values are held back, and the copy gets under half of the holder's link. A tenth of the runs of `narrow-large-state` still miss the 5 s, as before: 125 of 1,200 failed, and now 191 of 2,000.
 In the dozen that were read, most were working off older values, in batches that each need about a second of the link.
 
 Two more attempts were not kept. Of 150 seeds, 10 were late before; 14 with connections that hold half as much; and 11 with a first window of 16 KiB and steps from 8 KiB, which also saved 11% fewer values.
 
 **Tests.** The story `catch-up-under-load`. `TestAStandbyCatchesUpOnLinksThatTheLoadKeepsFull` and `TestAChaserIsCreditedWithEntriesThatAreTrimmedBehindIt` failed before, and `TestAStandbyThatIsSlowByItselfCostsLittle` bounds the cost.
-`TestKnownMisses` shows the late recoveries.
+`TestAHolderCatchesUpOnALinkThatTheLoadKeepsFull` is marked for what is left, and `TestKnownMisses` shows the late recoveries.

@@ -84,7 +84,9 @@ func (c *chase) endSpell(f Replication, logBytes LogBytes) {
 			c.least = c.grown / 2
 		}
 	case 2*slowest >= 3*c.grown:
-		c.vain = 0
+		if c.vain = 0; c.needed && f.Now >= c.longAt { // The Body has long survived a loss fewer, so the load gets only a fifth.
+			c.least = min(c.least, slowest/5+1)
+		}
 	case c.vain < vainSpells:
 		if c.vain++; c.needed {
 			c.least = c.least/2 + 1
@@ -93,7 +95,7 @@ func (c *chase) endSpell(f Replication, logBytes LogBytes) {
 		c.least, c.vain, c.retryAt = 0, 0, f.Now+timing.ChaseRetry
 	}
 	if c.pace = c.least; c.least != 0 {
-		c.pace = max(c.least, min(slowest, c.taken)/3)
+		c.pace = max(c.least, min(slowest, c.taken)/5)
 	}
 	c.taken = slowest
 	c.spellAt, c.grown, c.strained = f.Now, 0, false

@@ -20,12 +20,12 @@ var replayLimits = flight.Limits{Widest: inflightBytes / replayUnit, Queue: timi
 const replayPatience = 10 * time.Second
 
 // catchUp paces the committed entries that a follower has missed. Raft would hand its link megabytes at
-// once, and the member's plans and values would wait behind them. It only delays and splits appends.
+// once, and the member's plans and values would wait behind them. It only delays, joins and splits appends.
 type catchUp struct {
 	answeredAt time.Duration
 	replicaID  uint64
-	// held follow on from each other, up to end. sent has the last index of each part that is unanswered.
-	held   []*pb.Message
+	// held, unless nil, has the entries up to end. sent has the last index of each part that is unanswered.
+	held   *pb.Message
 	end    uint64
 	sent   []uint64
 	window flight.Window
@@ -62,8 +62,12 @@ func (r *Replica) holdReplay(m *pb.Message) bool {
 		r.replays = append(r.replays, p)
 		r.thrift.release(to, r.transmit)
 	}
-	m.Entries = slices.Clone(m.Entries) // the slice is Raft's
-	p.held, p.end = append(p.held, m), last
+	// Each part takes at least a unit of the window. Were small appends not joined, a narrow one would pass fewer than the leader makes.
+	if p.end = last; p.held == nil {
+		p.held, m.Entries = m, slices.Clone(m.Entries) // the slice is Raft's
+	} else {
+		p.held.Entries, p.held.Commit = append(p.held.Entries, m.Entries...), m.Commit
+	}
 	return true
 }
 
@@ -89,18 +93,15 @@ func (r *Replica) replayed(answer *pb.Message) {
 // sendReplays fills the windows. A follower that commits wait for gets everything, since nothing else can go on.
 func (r *Replica) sendReplays() {
 	for _, p := range slices.Clone(r.replays) {
-		if len(p.held) > 0 && r.Owner.Now()-p.answeredAt > replayPatience {
+		if p.held != nil && r.Owner.Now()-p.answeredAt > replayPatience {
 			r.Reconnected(p.replicaID)
 			continue
 		}
 		needed, probing := !r.commitsWithout(p.replicaID), false
 		r.Progress(func(replicaID, _ uint64, flowing bool) { probing = probing || replicaID == p.replicaID && !flowing })
-		for len(p.held) > 0 && (needed || !p.window.Full()) {
-			part, rest, units := splitAppend(p.held[0], p.window.Share())
-			if p.held[0] = rest; rest == nil {
-				p.held = p.held[1:]
-			}
-			if len(part.Entries) > 0 {
+		for p.held != nil && (needed || !p.window.Full()) {
+			part, rest, units := splitAppend(p.held, p.window.Share())
+			if p.held = rest; len(part.Entries) > 0 {
 				p.sent = append(p.sent, part.GetIndex()+uint64(len(part.Entries)))
 				p.window.Sent(r.Owner.Now(), max(units, 1))
 			}
@@ -109,7 +110,7 @@ func (r *Replica) sendReplays() {
 				p.held = nil
 			}
 		}
-		if len(p.held) == 0 && (probing || len(p.sent) == 0 || p.end >= r.log.last()) {
+		if p.held == nil && (probing || len(p.sent) == 0 || p.end >= r.log.last()) {
 			r.endReplay(p.replicaID)
 		}
 	}

@@ -9,25 +9,29 @@ import (
 
 const staysBehind = "the holder stayed behind for as long as its link was full"
 
-// About half of the seeds show it. See journal/bugs/copy-never-finishes.md.
+// About one seed in 70 shows it. See journal/bugs/copy-never-finishes.md.
 func TestAHolderCatchesUpOnALinkThatTheLoadKeepsFull(t *testing.T) {
 	unlessShort(t)
 	if t.Parallel(); known.Bug(t, staysBehind) {
 		return
 	}
-	for seed := range uint64(30) {
+	for seed := range uint64(500) {
 		if result := scripted(3, func(w *world) { w.slowestUplink, w.largeState = 2*mbit, true }, (*world).returnToAFullLink)(seed); result.Failure != "" {
 			t.Fatalf("seed %d: %s", seed, result.Failure)
 		}
 	}
 }
 
-// returnToAFullLink brings a holder back while values of 4 KiB are over six times what the links carry.
+// returnToAFullLink brings back a holder that must also run components, while values of 4 KiB are over six times what the links carry.
 func (w *world) returnToAFullLink() {
+	worker := w.onlyHostOfANeed()
+	if worker == nil {
+		return
+	}
 	w.excused = true
 	w.review()
-	on, end := w.kill(w.follower()), w.surge(50)
-	w.wait(15 * time.Second)
+	on, end := w.kill(worker), w.surge(50)
+	w.wait(5 * time.Second) // What it misses takes up to a minute of the link.
 	w.linkRate = mbit / 4
 	on()
 	w.wait(3 * time.Second)
