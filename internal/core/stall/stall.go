@@ -98,9 +98,9 @@ type search struct {
 	Waits
 	log *ledger.Speculative
 	// sources has, for each component, a bit for each source that its values may stem from.
-	sources    []big.Int
-	reaches    []reach
-	joinsLater []bool
+	sources             []big.Int
+	reaches             []reach
+	joinsLater, funnels []bool
 	// owed has, for each component, what is stuck and will come out of it.
 	owed [][]stuck
 }
@@ -112,7 +112,7 @@ func (s Stops) Find(log *ledger.Speculative) Waits {
 		return Waits{}
 	}
 	n := len(s.Graph.Nodes)
-	f := search{s, Waits{map[int]Wait{}, map[int]Wait{}}, log, make([]big.Int, n), make([]reach, n), beforeJoins(s.Graph), make([][]stuck, n)}
+	f := search{s, Waits{map[int]Wait{}, map[int]Wait{}}, log, make([]big.Int, n), make([]reach, n), beforeJoins(s.Graph), Funnels(s.Graph), make([][]stuck, n)}
 	for c := range n {
 		f.findSources(c)
 		if f.findReach(c); downstream[c] || s.holdsUp(c) {
@@ -209,7 +209,7 @@ func BeforeTimers(log *ledger.Speculative, c int) (origin record.Origin, known b
 // holdValues finds the waits of a running component's edges, and adds the values that wait to what is stuck.
 // Each of those can hold up further edges in turn.
 func (f *search) holdValues(c int, edges []int, all []stuck) []stuck {
-	compares := f.Graph.Components[c].Compares()
+	compares := f.compares(c)
 	for known := 0; known < len(all); {
 		known = len(all)
 		slices.SortStableFunc(all, earliestFirst)
@@ -229,6 +229,9 @@ func (f *search) holdValues(c int, edges []int, all []stuck) []stuck {
 	}
 	return all
 }
+
+// compares reports whether the values of all sources keep their order at a component.
+func (f *search) compares(c int) bool { return f.funnels[c] || f.Graph.Components[c].Compares() }
 
 func earliestFirst(a, b stuck) int { return a.origin.Compare(&b.origin) }
 
@@ -260,7 +263,7 @@ func (f *search) passOn(c int, all []stuck) {
 		behind int
 		timers bool
 	}
-	seen, compares := map[likeness]bool{}, f.Graph.Components[c].Compares()
+	seen, compares := map[likeness]bool{}, f.compares(c)
 	slices.SortStableFunc(all, earliestFirst)
 	for _, s := range all {
 		if compares { // all of its sources now wait
