@@ -21,9 +21,8 @@ func (e *errand) Evaluator() *component.Evaluator {
 
 // occasion is that of call number n, if it reads these keys and has changed nothing yet.
 func (e *errand) occasion(n int, row []byte, keys []string) keepsake.Occasion {
-	made := e.evaluator.Made // The call does not pay for this.
+	defer func(made int64) { e.evaluator.Made = made }(e.evaluator.Made) // The call does not pay for this.
 	state := keepsake.SumOfState(e.unit.instance.State, keys, e.Load)
-	e.evaluator.Made = made
 	return keepsake.Occasion{Program: e.unit.runner.Graph.Hash, Value: ident.Sum(row), State: state, Edge: e.inlet.edge, Seq: e.firstSeq + uint64(n)}
 }
 

@@ -31,16 +31,12 @@ func (r *Runner) Hold(components []int) {
 
 // noteStops forgets what the leader has said, which was true only while the same components stood still.
 func (r *Runner) noteStops(paused []int) {
-	downstream := stall.Stops{Graph: r.graph, Plan: r.Plan, Paused: paused}.Downstream()
-	var funnels []bool
-	if downstream != nil {
-		funnels = stall.Funnels(r.graph)
-	}
+	mayWait := stall.Stops{Graph: r.graph, Plan: r.Plan, Paused: paused}.MayWait()
 	for c, u := range r.units {
 		if u == nil {
 			continue
 		}
-		u.wary = downstream != nil && downstream[c] && (u.meets || funnels[c] || r.graph.Components[c].Compares())
+		u.wary = mayWait(c, u.meets)
 		u.told, u.timersUntil = record.FirstOrigin, nil
 		for i := range u.inlets {
 			u.inlets[i].goUntil(nil)

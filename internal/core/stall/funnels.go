@@ -7,6 +7,18 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
+// MayWait tells whether a component's values may have to wait, given whether paths of one source meet there.
+func (s Stops) MayWait() func(c int, meets bool) bool {
+	downstream := s.Downstream()
+	if downstream == nil {
+		return func(int, bool) bool { return false }
+	}
+	funnels := Funnels(s.Graph)
+	return func(c int, meets bool) bool {
+		return downstream[c] && (meets || funnels[c] || s.Graph.Components[c].Compares())
+	}
+}
+
 // Funnels marks the components without timers that join several connections, and whose values go only to those that compare their inputs.
 // A value that overtook a stuck one there would stay ahead of it, and the two would be judged out of turn.
 func Funnels(g *graph.Graph) []bool {
