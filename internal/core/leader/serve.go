@@ -205,6 +205,9 @@ func (link *streamServer) submit(by *service.Caller, operation uint64, command r
 		l.noteChange(&command, -1)
 		l.recheck = l.recheck || command.OpenReader != nil
 		l.noteBrokerUser(&command)
+		if command.Barrier != nil { // Its caller waits for its own replica to get that far.
+			l.member.Replica.HurryCommit()
+		}
 		if command.Dismiss != nil || command.Settle != nil || command.Refused != nil {
 			l.tellTroubles() // ahead of the reply, so that the caller's next look is up to date
 		}

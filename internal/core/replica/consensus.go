@@ -295,6 +295,9 @@ func (r *Replica) pollConsensus(now time.Duration) (next time.Duration) {
 	return min(r.thrift.poll(now, r.meta.commit, r.transmit), r.pollCommits(now, probing), r.pollProbe(now, behind || probing || len(r.checks.waiting) > 0 || upgrading))
 }
 
+// HurryCommit has the followers told of the present commit in this round.
+func (r *Replica) HurryCommit() { r.urgent = true }
+
 // pollCommits tells followers of commits that no entry has carried to them. Under load an entry
 // always comes first, which halves the messages.
 func (r *Replica) pollCommits(now time.Duration, probing bool) (next time.Duration) {
