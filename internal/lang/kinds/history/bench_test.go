@@ -49,7 +49,7 @@ func BenchmarkQuery(b *testing.B) {
 	for range 8 * 1440 * 100 {
 		send()
 	}
-	for _, q := range []history.Query{{Since: "1h"}, {Since: "1d", Step: "15m"}, {Since: "7d", Step: "1h"}, {Since: "365d", Step: "1d"}} {
+	for _, q := range []history.Query{{Since: "1h"}, {Since: "1d", Step: "15m"}, {Since: "7d", Step: "30m"}, {Since: "7d", Step: "1h"}, {Since: "365d", Step: "1d"}} {
 		q.Limit = history.MaxLimit
 		name, series := q.Since+"/"+q.Step, protocol.Series{Answer: h.query(q)}
 		var text bytes.Buffer

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -10,7 +11,8 @@ import (
 )
 
 // A block of values has its first time, and then two compressed columns, since each compresses better alone:
-// how much each gap between times differs from the gap before, and the lines of JSON.
+// how much each gap between times differs from the gap before, and the lines of JSON. The extract of those
+// lines, if there is one, comes before them in a frame that zstd skips.
 
 // The options are constants, so neither can fail.
 var (
@@ -34,7 +36,7 @@ func inOneBlock(readings []reading) int {
 	return n
 }
 
-func packValues(readings []reading) []byte {
+func packValues(readings []reading) ([]byte, error) {
 	var times, lines []byte
 	at, gap := readings[0].at, int64(0)
 	for _, r := range readings {
@@ -42,7 +44,13 @@ func packValues(readings []reading) []byte {
 		at, gap = r.at, r.at-at
 	}
 	block := wire.AppendBytes(wire.AppendInt(nil, readings[0].at), compressor().EncodeAll(times, nil))
-	return compressor().EncodeAll(lines, block)
+	extract, err := extractOf(readings)
+	if extract != nil {
+		frame := zstd.Header{Skippable: true, SkippableSize: uint32(len(extract))}
+		block, err = frame.AppendTo(block)
+		block = append(block, extract...)
+	}
+	return compressor().EncodeAll(lines, block), err
 }
 
 func firstTime(block []byte) int64 {
@@ -51,26 +59,62 @@ func firstTime(block []byte) int64 {
 }
 
 // unpacker reads blocks of values, in memory that it uses again.
-type unpacker struct{ times, lines []byte }
+type unpacker struct {
+	// These are of the open block. Its lines are still compressed, and its extract is nil if it has none.
+	times          []int64
+	extract, lines []byte
 
-// each gives a block's readings, whose text is valid until the next block.
-func (u *unpacker) each(block []byte, visit func(reading)) (err error) {
+	plain           []byte
+	skipped, digits []int64
+}
+
+func (u *unpacker) open(block []byte) (err error) {
 	in := wire.NewReader(block)
 	at, gap := in.Int(), int64(0)
-	if u.times, err = decompressor().DecodeAll(in.Bytes(), u.times[:0]); err != nil {
+	if u.plain, err = decompressor().DecodeAll(in.Bytes(), u.plain[:0]); err != nil {
 		return err
 	}
-	if u.lines, err = decompressor().DecodeAll(in.Rest(), u.lines[:0]); err != nil {
-		return err
-	}
-	times := wire.NewReader(u.times)
-	for line := range bytes.Lines(u.lines) {
-		gap += times.Int()
+	gaps := wire.NewReader(u.plain)
+	for u.times = u.times[:0]; gaps.More(); u.times = append(u.times, at) {
+		gap += gaps.Int()
 		at += gap
-		visit(reading{at, line[:len(line)-1]})
 	}
-	if in.Err() != nil || times.More() {
+	var frame zstd.Header
+	u.extract, u.lines = nil, in.Rest()
+	rest, err := frame.DecodeAndStrip(u.lines)
+	if err == nil && frame.Skippable {
+		if uint64(frame.SkippableSize) > uint64(len(rest)) {
+			return wire.ErrMalformed
+		}
+		u.extract = rest[:frame.SkippableSize]
+	}
+	return cmp.Or(in.Err(), gaps.Err(), err)
+}
+
+// each gives the open block's readings from since up to end. Their text is valid until the next block.
+func (u *unpacker) each(since, end int64, visit func(reading) error) (err error) {
+	if u.plain, err = decompressor().DecodeAll(u.lines, u.plain[:0]); err != nil {
+		return err
+	}
+	rest := u.plain
+	for _, at := range u.times {
+		line, after, found := bytes.Cut(rest, []byte{'\n'})
+		if rest = after; !found {
+			return wire.ErrMalformed
+		} else if since <= at && at < end {
+			err = cmp.Or(err, visit(reading{at, line}))
+		}
+	}
+	if len(rest) > 0 {
 		return wire.ErrMalformed
 	}
-	return times.Err()
+	return err
+}
+
+// count adds the open block's numbers from since up to end to a table.
+func (u *unpacker) count(t *table, since, end int64) error {
+	if u.extract == nil {
+		return u.each(since, end, t.count)
+	}
+	return u.countExtract(t, since, end)
 }

@@ -10,7 +10,9 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -199,26 +201,27 @@ func (w *writer) seal(key string, open run) {
 	readings, err := readRows(append(rows, open.tail...))
 	w.check(err)
 	w.ctx.Evaluator().Spent += min(sealSteps*int64(len(rows)), mostSealSteps)
+	var u unpacker
+	hourly := newTable(step{span: time.Hour}, w.zone)
 	for rest := readings; len(rest) > 0; {
 		n := inOneBlock(rest)
-		w.putBlock(values, valuesKey(key, rest[n-1].at, counts.tiers[values].next), nil, packValues(rest[:n]))
+		block, err := packValues(rest[:n])
+		w.check(cmp.Or(err, u.open(block), u.count(hourly, math.MinInt64, math.MaxInt64)))
+		w.putBlock(values, valuesKey(key, rest[n-1].at, counts.tiers[values].next), nil, block)
 		rest = rest[n:]
 	}
-	w.rollUp(key, readings)
+	w.rollUp(key, hourly)
 }
 
-// rollUp counts readings in the blocks of their hours and days.
-func (w *writer) rollUp(key string, readings []reading) {
+// rollUp adds a table of hours to the blocks of hours and days.
+func (w *writer) rollUp(key string, hourly *table) {
 	if counts := w.tally(); counts.zone != w.zone.String() {
 		if counts.zone != "" {
 			counts.rezoned = w.ctx.Now().UnixMilli()
 		}
 		counts.zone = w.zone.String()
 	}
-	hourly, daily := newTable(step{span: time.Hour}, w.zone), newTable(step{days: 1}, w.zone)
-	for _, r := range readings {
-		w.check(hourly.count(r))
-	}
+	daily := newTable(step{days: 1}, w.zone)
 	for _, c := range hourly.columns {
 		for _, s := range c.rows {
 			daily.add(c.field, s)
@@ -235,7 +238,7 @@ func (w *writer) merge(in tier, key string, fresh *table) (full bool) {
 		name := summariesKey(in, key, period)
 		before := w.load(name)
 		block := newTable(fresh.step, w.zone)
-		w.check(eachSummary(before, block.put))
+		w.check(eachSummary(before, func(field string, s summary) { block.put(field, s) }))
 		for _, c := range fresh.columns {
 			for _, s := range c.rows {
 				if floor(s.start, periodOf[in]) == period {

@@ -115,14 +115,16 @@ func (r *reader) readKeys() {
 
 func (r *reader) readKey(k int32) {
 	key := r.keys[k]
-	take := func(one reading) { r.take(k, one) }
+	take := func(one reading) error { return r.take(k, one) }
 	if r.from == values {
 		r.readValues(key, take)
 	} else {
 		r.readSummaries(key)
 	}
 	for _, one := range r.readRun(key) {
-		take(one)
+		if r.since <= one.at && one.at < r.end {
+			r.check(take(one))
+		}
 	}
 	if r.table != nil {
 		r.takeTable(k)
@@ -150,14 +152,23 @@ func (r *reader) readRun(key string) (readings []reading) {
 	return readings
 }
 
-func (r *reader) readValues(key string, take func(reading)) {
+func (r *reader) readValues(key string, take func(reading) error) {
 	r.scan(folder(values, key)+sortable(r.since), past(folder(values, key)), func(name string, block []byte) bool {
 		if firstTime(block) < r.end {
-			r.check(r.each(block, take))
-			r.boundTable()
+			r.check(r.readBlock(block, take))
 		}
 		return timeIn(name) < r.end+dayMillis
 	})
+}
+
+func (r *reader) readBlock(block []byte, take func(reading) error) error {
+	if err := r.open(block); err != nil {
+		return err
+	} else if r.table == nil {
+		return r.each(r.since, r.end, take)
+	}
+	defer r.boundTable()
+	return r.count(r.table, r.since, r.end)
 }
 
 func (r *reader) readSummaries(key string) {
@@ -188,16 +199,14 @@ func (r *reader) boundTable() {
 	}
 }
 
-func (r *reader) take(k int32, one reading) {
-	switch {
-	case one.at < r.since || one.at >= r.end:
-	case r.table != nil:
-		r.check(r.table.count(one))
-	default:
-		if text := fieldOf(one.text, r.query.Field); text != nil {
-			r.keep(entry{summary: summary{start: one.at}, key: k, text: string(text)})
-		}
+func (r *reader) take(k int32, one reading) error {
+	if r.table != nil {
+		return r.table.count(one)
 	}
+	if text := fieldOf(one.text, r.query.Field); text != nil && one.at < r.end { // The end may have moved within the block.
+		r.keep(entry{summary: summary{start: one.at}, key: k, text: string(text)})
+	}
+	return nil
 }
 
 func (r *reader) takeTable(k int32) {

@@ -52,9 +52,14 @@ func newTable(s step, zone *time.Location) *table {
 	return &table{calendar: calendar{step: s, zone: zone}}
 }
 
+func (t *table) wants(field string) bool {
+	rest, starts := strings.CutPrefix(field, t.only)
+	return t.only == "" || starts && (rest == "" || rest[0] == '.')
+}
+
 // columnOf keeps no reference to field. It returns nil for one that is left out.
 func (t *table) columnOf(field string) *column {
-	if rest, starts := strings.CutPrefix(field, t.only); t.only != "" && (!starts || rest != "" && rest[0] != '.') {
+	if !t.wants(field) {
 		return nil
 	}
 	for range t.columns {
@@ -77,11 +82,11 @@ func (t *table) columnOf(field string) *column {
 	return &t.columns[t.recent]
 }
 
-// put merges a summary with any that has the same start.
-func (t *table) put(field string, s summary) {
+// put merges a summary with any that has the same start. It returns the row, until the next call, or nil if the field is left out.
+func (t *table) put(field string, s summary) *summary {
 	c := t.columnOf(field)
 	if c == nil {
-		return
+		return nil
 	}
 	i, found := len(c.rows), false
 	if i > 0 && c.rows[i-1].start == s.start {
@@ -94,22 +99,18 @@ func (t *table) put(field string, s summary) {
 	} else {
 		c.rows = slices.Insert(c.rows, i, s)
 	}
+	return &c.rows[i]
 }
 
 // add puts a summary in the step in which it starts.
-func (t *table) add(field string, s summary) {
+func (t *table) add(field string, s summary) *summary {
 	s.start, _ = t.around(s.start)
-	t.put(field, s)
+	return t.put(field, s)
 }
 
 // count adds each number in a value.
 func (t *table) count(r reading) error {
-	numbers, err := t.picker.pick(r.text)
-	for i := range numbers {
-		n := &numbers[i]
-		t.add(wire.View(n.field), summary{r.at, 1, n.value, n.value, n.value})
-	}
-	return err
+	return t.picker.pick(r.text, func(field string, n float64) { t.add(field, summary{r.at, 1, n, n, n}) })
 }
 
 // periods lists, in order, the starts of the periods of this length in which the table has anything.
@@ -152,10 +153,15 @@ func eachSummary(block []byte, visit func(field string, s summary)) error {
 // last three bits. Any other number has len(scales) there, and its own bits follow. Neither loses anything.
 var scales = [...]float64{1, 10, 100, 1e3, 1e4, 1e5, 1e6}
 
+func fitsScale(f float64, i int) bool {
+	digits := math.Round(f * scales[i])
+	return math.Abs(digits) < 1<<52 && digits/scales[i] == f
+}
+
 func appendNumber(dst []byte, f float64) []byte {
 	for i, scale := range scales {
-		if digits := math.Round(f * scale); math.Abs(digits) < 1<<52 && digits/scale == f {
-			return wire.AppendInt(dst, int64(digits)<<3|int64(i))
+		if fitsScale(f, i) {
+			return wire.AppendInt(dst, int64(math.Round(f*scale))<<3|int64(i))
 		}
 	}
 	return wire.AppendUints(wire.AppendInt(dst, int64(len(scales))), math.Float64bits(f))
