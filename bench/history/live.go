@@ -36,6 +36,12 @@ func (t trial) compareLive(ctx context.Context, rounds int) error {
 	if err != nil || rounds == 0 {
 		return err
 	}
+	viewing, stop := context.WithCancel(ctx)
+	defer stop()
+	draw, err := t.startViewer(viewing)
+	if err != nil {
+		return err
+	}
 	ways := []*way{
 		{name: "not kept", input: "plain"}, {name: "kept", input: "kept"},
 		{name: "kept, with charts of one sensor", input: "kept", charts: charts[:5]}, {name: "kept, with charts of all", input: "kept", charts: charts[5:]},
@@ -43,7 +49,7 @@ func (t trial) compareLive(ctx context.Context, rounds int) error {
 	for range rounds {
 		for _, w := range ways {
 			w.cpu -= t.cpu()
-			if err := t.round(ctx, receiver, w); err != nil {
+			if err := t.round(ctx, receiver, w, draw); err != nil {
 				return err
 			}
 			w.cpu += t.cpu()
@@ -65,7 +71,7 @@ func (t trial) cpu() (total time.Duration) {
 }
 
 // round counts each latency from when its value was to be sent.
-func (t trial) round(ctx context.Context, receiver *bodyline.Receiver, w *way) error {
+func (t trial) round(ctx context.Context, receiver *bodyline.Receiver, w *way, draw func(bodyline.Query) error) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	sender, err := t.client.Sender(ctx, w.input, bodyline.SenderOptions{})
@@ -88,7 +94,7 @@ func (t trial) round(ctx context.Context, receiver *bodyline.Receiver, w *way) e
 	group.Go(func() (err error) {
 		for ; err == nil && len(w.charts) > 0 && time.Until(last) > chartGap; w.drawn++ {
 			time.Sleep(chartGap)
-			_, err = chart(ctx, t.client, w.charts[w.drawn%len(w.charts)])
+			err = draw(w.charts[w.drawn%len(w.charts)])
 		}
 		return err
 	})

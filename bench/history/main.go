@@ -39,7 +39,10 @@ func main() {
 	thinning := flag.Int("thin", 20, "minutes between the readings that are too old to be kept as values; 1 gives the true size")
 	rounding := flag.String("readings", rounded, "rounded to hundredths, as devices send them, or "+exact)
 	rounds := flag.Int("rounds", 5, "how often to measure live values in each way")
-	flag.Parse()
+	viewed := flag.String("view", "", "only draw the charts that standard input asks for, from the host with this folder")
+	if flag.Parse(); *viewed != "" {
+		log.Fatal(view(*viewed))
+	}
 	if err := run(context.Background(), minutesOf(*days, max(*thinning, 1)), *rounding, *rounds); err != nil {
 		log.Fatal(err)
 	}
@@ -116,6 +119,7 @@ var charts = []bodyline.Query{
 	{Since: "1d", Step: "15m"},
 	{Since: "7d", Step: "30m"},
 	{Since: "7d", Step: "1h"},
+	{Since: "30d", Step: "90m"},
 	{Since: "365d", Step: "7d"},
 	{Since: "365d", Step: "1d"},
 }

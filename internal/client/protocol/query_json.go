@@ -109,7 +109,9 @@ type pointReader struct {
 	at    time.Time
 	text  jx.Raw
 	names map[string]string
-	spare []history.Summary
+	// Summaries and values are allocated many at a time.
+	spare  []history.Summary
+	values []byte
 }
 
 func (r *pointReader) name(d *jx.Decoder) (string, error) {
@@ -143,7 +145,11 @@ func (r *pointReader) field(d *jx.Decoder, name []byte) (err error) {
 		}
 		r.Time = r.at
 	case "value":
-		r.Value = json.RawMessage(slices.Clone(raw))
+		if len(raw) > cap(r.values)-len(r.values) {
+			r.values = make([]byte, 0, max(len(raw), 4<<10))
+		}
+		r.values = append(r.values, raw...)
+		r.Value = slices.Clip(r.values[len(r.values)-len(raw):])
 	case "min":
 		r.summary().Min, err = strconv.ParseFloat(wire.View(raw), 64)
 	case "max":

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"maps"
 	"slices"
 	"sync"
 
@@ -15,42 +14,60 @@ type Frozen struct {
 	snapshot disk.Snapshot
 	stored   keys
 	folder   folder
-	// changes gives the keys that no checkpoint had, in order, and their values.
-	changes func() ([]string, map[string][]byte)
+	// blocks have the writes that no checkpoint had. The first scan makes changes of them.
+	blocks  [][]byte
+	changes *frozenChanges
 }
+
+// frozenChanges has each key's last value, which is empty for a deletion, and in order the keys that are present.
+type frozenChanges struct {
+	latest  map[string][]byte
+	present []string
+}
+
+// Their memory is used again, since collecting it would hold up live values. See journal/history.md.
+var spareChanges = sync.Pool{New: func() any { return &frozenChanges{latest: map[string][]byte{}} }}
 
 // Freeze copies and indexes nothing, so it takes no longer for a large state. The store must be the Ledger's own.
 func (l *Ledger) Freeze(c int, store disk.State) *Frozen {
-	snapshot, of := store.Snapshot(), l.stateFolder(c, false)
-	blocks := slices.Concat(l.flushing.blocks, l.fresh.blocks) // They are only ever added to.
+	snapshot := store.Snapshot()
 	return &Frozen{
-		snapshot: snapshot, folder: of, stored: keys{state: snapshot, area: l.area, pages: pages{paged: l.paged, next: l.next}},
-		changes: sync.OnceValues(func() ([]string, map[string][]byte) {
-			changed := map[string][]byte{}
-			for _, block := range blocks {
-				for r := wire.NewReader(block); r.More(); {
-					if number, writes := r.Uint(), r.Bytes(); number == of.number() {
-						for key, value := range record.EachWrite(writes) {
-							changed[wire.View(key)] = value
-						}
-					}
+		snapshot: snapshot, folder: l.stateFolder(c, false), stored: keys{state: snapshot, area: l.area, pages: pages{paged: l.paged, next: l.next}},
+		blocks: slices.Concat(l.flushing.blocks, l.fresh.blocks), // They are only ever added to.
+	}
+}
+
+func (f *Frozen) index() *frozenChanges {
+	changes := spareChanges.Get().(*frozenChanges)
+	for _, block := range f.blocks {
+		for r := wire.NewReader(block); r.More(); {
+			if number, writes := r.Uint(), r.Bytes(); number == f.folder.number() {
+				for key, value := range record.EachWrite(writes) {
+					changes.latest[wire.View(key)] = value
 				}
 			}
-			return slices.Sorted(maps.Keys(changed)), changed
-		}),
+		}
 	}
+	for key, value := range changes.latest {
+		if len(value) > 0 {
+			changes.present = append(changes.present, key)
+		}
+	}
+	slices.Sort(changes.present)
+	return changes
 }
 
 // Scan visits the keys from one up to another, in order, until visit returns false. Its arguments are valid only during the call.
 func (f *Frozen) Scan(from, to string, visit func(key string, stored []byte) bool) error {
-	names, changed := f.changes()
+	if f.changes == nil {
+		f.changes = f.index()
+	}
+	names, changed := f.changes.present, f.changes.latest
 	next, _ := slices.BinarySearch(names, from)
 	more := true
 	visitChangesBefore := func(key string) {
 		for ; more && next < len(names) && names[next] < key; next++ {
-			if value := changed[names[next]]; len(value) > 0 {
-				more = visit(names[next], value)
-			}
+			more = visit(names[next], changed[names[next]])
 		}
 	}
 	f.stored.scanStored(f.folder, []byte(from), func(name, value []byte) bool {
@@ -58,7 +75,8 @@ func (f *Frozen) Scan(from, to string, visit func(key string, stored []byte) boo
 		if key >= to {
 			return false
 		}
-		if visitChangesBefore(key); more && (next == len(names) || names[next] != key) {
+		visitChangesBefore(key)
+		if _, replaced := changed[key]; more && !replaced {
 			more = visit(key, value)
 		}
 		return more
@@ -68,4 +86,12 @@ func (f *Frozen) Scan(from, to string, visit func(key string, stored []byte) boo
 }
 
 // Close lets the store forget the moment.
-func (f *Frozen) Close() { f.snapshot.Close() }
+func (f *Frozen) Close() {
+	f.snapshot.Close()
+	if changes := f.changes; changes != nil {
+		clear(changes.latest)
+		clear(changes.present)
+		f.changes, changes.present = nil, changes.present[:0]
+		spareChanges.Put(changes)
+	}
+}

@@ -72,6 +72,7 @@ func queryHistory(r *Request) (any, error) {
 		setType(r.Writer, "application/json")
 		_ = controller.SetWriteDeadline(time.Now().Add(requestTimeout))
 		_ = series.WriteJSON(r.Writer) // The caller may have gone.
+		history.Recycle(&series.Answer)
 		return nil, nil
 	}
 	if series.Stale {
@@ -84,7 +85,8 @@ func queryHistory(r *Request) (any, error) {
 	// CSV cannot say that there is more, so it has every part, and a failure breaks the connection.
 	for err == nil {
 		_ = controller.SetWriteDeadline(time.Now().Add(requestTimeout))
-		if err = history.WriteCSV(r.Writer, series.Points); err == nil && !series.More {
+		err = history.WriteCSV(r.Writer, series.Points)
+		if history.Recycle(&series.Answer); err == nil && !series.More {
 			return nil, nil
 		} else if err == nil {
 			q = q.After(series.Answer)

@@ -61,7 +61,7 @@ func BenchmarkQuery(b *testing.B) {
 				}
 			})
 		}
-		run("find", func() { h.query(q) })
+		run("find", func() { history.Recycle(new(h.query(q))) })
 		run("write", func() { h.must(series.WriteJSON(io.Discard)) })
 		run("read", func() { h.must(new(protocol.Series).ReadJSON(bytes.NewReader(text.Bytes()))) })
 	}

@@ -198,7 +198,7 @@ func (w *writer) seal(key string, open run) {
 		w.check(wire.ErrMalformed)
 		return
 	}
-	readings, err := readRows(append(rows, open.tail...))
+	readings, err := appendReadings(nil, append(rows, open.tail...))
 	w.check(err)
 	w.ctx.Evaluator().Spent += min(sealSteps*int64(len(rows)), mostSealSteps)
 	var u unpacker

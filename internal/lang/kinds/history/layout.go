@@ -164,7 +164,7 @@ type reading struct {
 	text []byte
 }
 
-func readRows(rows []byte) (readings []reading, err error) {
+func appendReadings(readings []reading, rows []byte) ([]reading, error) {
 	in, at := wire.NewReader(rows), int64(0)
 	for in.More() {
 		at += in.Int()

@@ -61,6 +61,18 @@ type Answer struct {
 	Next time.Time `json:"next,omitzero"`
 	// KeptSince is set if some of what was asked for is no longer kept so finely. From then on it is.
 	KeptSince time.Time `json:"kept_since,omitzero"`
+
+	memory *workspace
+}
+
+// Recycle lets a later search use the memory of an answer that Run gave. Nothing may read its points afterwards.
+func Recycle(a *Answer) {
+	if w := a.memory; w != nil {
+		clear(w.found)
+		clear(w.answer)
+		w.found, w.extract, w.lines, a.memory, a.Points = w.found[:0], nil, nil, nil, nil
+		workspaces.Put(w)
+	}
 }
 
 // After returns the query for what follows an answer that has More.
@@ -140,10 +152,10 @@ func (s Search) source(counts tally) tier {
 
 // Run answers from a history's state.
 func (s Search) Run(state State) (Answer, error) {
-	r := reader{Search: s, state: state}
+	r := reader{Search: s, state: state, workspace: workspaces.Get().(*workspace)}
 	counts, err := readTally(r.get(tallyKey))
 	r.check(err)
-	answer := Answer{End: s.timeOf(s.now.UnixMilli()), Zone: s.zone.String()}
+	answer := Answer{End: s.timeOf(s.now.UnixMilli()), Zone: s.zone.String(), memory: r.workspace}
 	if s.query.Since != "" {
 		answer.Since = s.timeOf(s.since)
 	}

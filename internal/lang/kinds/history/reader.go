@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/go-faster/jx"
@@ -31,7 +32,6 @@ type reader struct {
 	err   error
 
 	keys  []string
-	found []entry
 	bytes int
 	// cut is set once the end has been brought forward. sifted entries, of siftedBytes, were then left.
 	cut                 bool
@@ -39,8 +39,23 @@ type reader struct {
 
 	// table has the present key's summaries, if the query has a step.
 	table *table
-	unpacker
+	*workspace
 }
+
+// workspace is the bulk of a search's memory. It is used again, since collecting it would hold up live values.
+type workspace struct {
+	unpacker
+	found []entry
+	// These are the present key's open run.
+	rows     []byte
+	readings []reading
+	// These make up the answer.
+	answer    []Point
+	summaries []Summary
+	means     []byte
+}
+
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
 // entry is a point that may be in the answer. Those of one time are found in order of key, and then of field or arrival.
 type entry struct {
@@ -132,24 +147,25 @@ func (r *reader) readKey(k int32) {
 }
 
 // readRun returns the values in a key's open run.
-func (r *reader) readRun(key string) (readings []reading) {
+func (r *reader) readRun(key string) []reading {
 	data := r.get(folder(runs, key))
 	if data == nil {
 		return nil
 	}
 	open, err := readRun(data)
 	r.check(err)
-	var rows []byte
+	r.rows = r.rows[:0]
 	r.scan(pieceKey(key, 0), pieceKey(key, open.pieces), func(_ string, piece []byte) bool {
-		rows = append(rows, piece...)
+		r.rows = append(r.rows, piece...)
 		return true
 	})
-	if len(rows) != open.bytes {
+	if len(r.rows) != open.bytes {
 		r.check(wire.ErrMalformed)
 	}
-	readings, err = readRows(append(rows, open.tail...))
+	r.rows = append(r.rows, open.tail...)
+	r.readings, err = appendReadings(r.readings[:0], r.rows)
 	r.check(err)
-	return readings
+	return r.readings
 }
 
 func (r *reader) readValues(key string, take func(reading) error) {
@@ -274,26 +290,24 @@ const meanBytes = 20
 
 func (r *reader) points() []Point {
 	moments := r.sift()
-	points := make([]Point, len(r.found))
-	var summaries []Summary
-	var means []byte
-	if r.table != nil {
-		summaries, means = make([]Summary, len(points)), make([]byte, 0, meanBytes*len(points))
+	n := len(r.found)
+	if r.answer = slices.Grow(r.answer[:0], n+1)[:n]; r.table != nil { // An empty answer is a list too.
+		r.summaries, r.means = slices.Grow(r.summaries[:0], n)[:n], slices.Grow(r.means[:0], meanBytes*n)
 	}
 	for i := range r.found {
 		e := &r.found[i]
 		m := moments[e.start]
-		p := &points[m.next]
-		if p.Time, p.Key = m.time, r.keys[e.key]; r.table != nil {
-			start, mean := len(means), min(max(e.sum/float64(e.count), e.min), e.max) // Rounding could take it outside.
-			summaries[m.next], means = Summary{e.min, e.max, e.sum, e.count}, component.FloatType.AppendJSON(means, component.Float(mean))
-			p.Field, p.Value, p.Summary = e.text, slices.Clip(means[start:]), &summaries[m.next]
+		p := &r.answer[m.next]
+		if *p = (Point{Time: m.time, Key: r.keys[e.key]}); r.table != nil {
+			start, mean := len(r.means), min(max(e.sum/float64(e.count), e.min), e.max) // Rounding could take it outside.
+			r.summaries[m.next], r.means = Summary{e.min, e.max, e.sum, e.count}, component.FloatType.AppendJSON(r.means, component.Float(mean))
+			p.Field, p.Value, p.Summary = e.text, slices.Clip(r.means[start:]), &r.summaries[m.next]
 		} else {
 			p.Field, p.Value = r.query.Field, []byte(e.text)
 		}
 		m.next++
 	}
-	return points
+	return slices.Clip(r.answer)
 }
 
 // fieldOf returns the part of a value that a path of fields names, or nil.
