@@ -13,7 +13,7 @@ import (
 // startViewer returns a function that draws a chart in another process, as a browser does. In this one,
 // collecting a chart's garbage would delay the live values, and that would pass for the hosts' delay.
 func (t trial) startViewer(ctx context.Context) (func(bodyline.Query) error, error) {
-	viewer := exec.CommandContext(ctx, t.Binary, "-view", t.Hosts()[0].Data())
+	viewer := exec.CommandContext(ctx, t.Binary, "-view", t.Hosts()[0].Dir)
 	viewer.Stderr = os.Stderr
 	queries, inErr := viewer.StdinPipe()
 	counts, outErr := viewer.StdoutPipe()

@@ -9,7 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// Frozen is one component's state at one moment. It is read off the loop, by one goroutine, and then closed.
+// Frozen is one component's state at one moment. It is read off the loop, by any goroutines, and then closed.
 type Frozen struct {
 	snapshot disk.Snapshot
 	stored   keys
@@ -17,6 +17,7 @@ type Frozen struct {
 	// blocks have the writes that no checkpoint had. The first scan makes changes of them.
 	blocks  [][]byte
 	changes *frozenChanges
+	indexed sync.Once
 }
 
 // frozenChanges has each key's last value, which is empty for a deletion, and in order the keys that are present.
@@ -37,7 +38,7 @@ func (l *Ledger) Freeze(c int, store disk.State) *Frozen {
 	}
 }
 
-func (f *Frozen) index() *frozenChanges {
+func (f *Frozen) index() {
 	changes := spareChanges.Get().(*frozenChanges)
 	for _, block := range f.blocks {
 		for r := wire.NewReader(block); r.More(); {
@@ -54,14 +55,13 @@ func (f *Frozen) index() *frozenChanges {
 		}
 	}
 	slices.Sort(changes.present)
-	return changes
+	f.changes = changes
+	f.stored.pageOf(f.folder) // Scans then only read its cache.
 }
 
 // Scan visits the keys from one up to another, in order, until visit returns false. Its arguments are valid only during the call.
 func (f *Frozen) Scan(from, to string, visit func(key string, stored []byte) bool) error {
-	if f.changes == nil {
-		f.changes = f.index()
-	}
+	f.indexed.Do(f.index)
 	names, changed := f.changes.present, f.changes.latest
 	next, _ := slices.BinarySearch(names, from)
 	more := true
@@ -70,7 +70,8 @@ func (f *Frozen) Scan(from, to string, visit func(key string, stored []byte) boo
 			more = visit(names[next], changed[names[next]])
 		}
 	}
-	f.stored.scanStored(f.folder, []byte(from), func(name, value []byte) bool {
+	stored := f.stored // Each scan has its own error.
+	stored.scanStored(f.folder, []byte(from), func(name, value []byte) bool {
 		key := wire.View(name)
 		if key >= to {
 			return false
@@ -82,7 +83,7 @@ func (f *Frozen) Scan(from, to string, visit func(key string, stored []byte) boo
 		return more
 	})
 	visitChangesBefore(to)
-	return f.stored.err
+	return stored.err
 }
 
 // Close lets the store forget the moment.

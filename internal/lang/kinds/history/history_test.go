@@ -72,6 +72,7 @@ func (d *diary) check(q history.Query) history.Answer {
 	if err := reckoner.Compare(complete, want); err != nil || len(want) == 0 {
 		d.Fatalf("%+v, with %d points: %v", q, len(want), err)
 	}
+	history.Recycle(&got)
 	return got
 }
 

@@ -62,17 +62,7 @@ type Answer struct {
 	// KeptSince is set if some of what was asked for is no longer kept so finely. From then on it is.
 	KeptSince time.Time `json:"kept_since,omitzero"`
 
-	memory *workspace
-}
-
-// Recycle lets a later search use the memory of an answer that Run gave. Nothing may read its points afterwards.
-func Recycle(a *Answer) {
-	if w := a.memory; w != nil {
-		clear(w.found)
-		clear(w.answer)
-		w.found, w.extract, w.lines, a.memory, a.Points = w.found[:0], nil, nil, nil, nil
-		workspaces.Put(w)
-	}
+	memory *sheet
 }
 
 // After returns the query for what follows an answer that has More.
@@ -153,9 +143,10 @@ func (s Search) source(counts tally) tier {
 // Run answers from a history's state.
 func (s Search) Run(state State) (Answer, error) {
 	r := reader{Search: s, state: state, workspace: workspaces.Get().(*workspace)}
+	defer r.recycle()
 	counts, err := readTally(r.get(tallyKey))
 	r.check(err)
-	answer := Answer{End: s.timeOf(s.now.UnixMilli()), Zone: s.zone.String(), memory: r.workspace}
+	answer := Answer{End: s.timeOf(s.now.UnixMilli()), Zone: s.zone.String(), memory: sheets.Get().(*sheet)}
 	if s.query.Since != "" {
 		answer.Since = s.timeOf(s.since)
 	}
@@ -172,7 +163,7 @@ func (s Search) Run(state State) (Answer, error) {
 		answer.KeptSince = s.timeOf(complete)
 	}
 	r.readKeys()
-	if answer.Points = r.points(); r.cut {
+	if answer.Points = r.points(answer.memory); r.cut {
 		answer.More, answer.Next = true, s.timeOf(r.end)
 	}
 	return answer, r.err

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -17,13 +18,16 @@ import (
 )
 
 // State visits a history's keys from one up to another, in order, until visit returns false. It gives each
-// value in its binary form, and both only for the call. All its calls see the same moment.
+// value in its binary form, and both only for the call. All its calls see the same moment, and several may run at once.
 type State func(from, to string, visit func(name string, stored []byte) bool) error
 
 // answerBytes bounds the values in one answer, as Query.Limit does their number.
 const answerBytes = 4 << 20
 
-// reader is one run of a Search. It reads key after key, and brings its end forward whenever
+// A search has up to mostReaders at once, each with at least readerKeys.
+const mostReaders, readerKeys = 8, 2
+
+// reader is a run of a Search, or a part of one. It reads key after key, and brings its end forward whenever
 // it has more than an answer holds, so that it neither keeps nor unpacks much else.
 type reader struct {
 	Search
@@ -41,21 +45,6 @@ type reader struct {
 	table *table
 	*workspace
 }
-
-// workspace is the bulk of a search's memory. It is used again, since collecting it would hold up live values.
-type workspace struct {
-	unpacker
-	found []entry
-	// These are the present key's open run.
-	rows     []byte
-	readings []reading
-	// These make up the answer.
-	answer    []Point
-	summaries []Summary
-	means     []byte
-}
-
-var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
 // entry is a point that may be in the answer. Those of one time are found in order of key, and then of field or arrival.
 type entry struct {
@@ -115,15 +104,36 @@ func (r *reader) readKeys() {
 		slices.Sort(r.keys)
 		r.keys = slices.Compact(r.keys)
 	}
+	// Half of the cores are left to live values.
+	parts := max(min(runtime.GOMAXPROCS(0)/2, mostReaders, len(r.keys)/readerKeys), 1)
+	others := make([]reader, parts-1)
+	var reading sync.WaitGroup
+	for i := range others {
+		others[i] = reader{Search: r.Search, state: r.state, from: r.from, keys: r.keys, workspace: workspaces.Get().(*workspace)}
+		reading.Go(func() { others[i].readPart(i+1, parts) })
+	}
+	r.readPart(0, parts)
+	reading.Wait()
+	for i := range others {
+		other := &others[i]
+		r.found, r.end, r.cut = append(r.found, other.found...), min(r.end, other.end), r.cut || other.cut
+		r.check(other.err)
+		other.recycle()
+	}
+}
+
+// readPart reads one of so many equal parts of the keys.
+func (r *reader) readPart(part, parts int) {
+	first, end := part*len(r.keys)/parts, (part+1)*len(r.keys)/parts
 	if r.query.Step != "" {
 		r.table = newTable(r.step, r.zone)
 		if r.table.only = r.query.Field; r.from != values {
 			r.table.known = map[int64][2]int64{}
 		}
 	}
-	for k := range r.keys {
-		if r.readKey(int32(k)); k == 0 { // Keys are mostly alike.
-			r.found = slices.Grow(r.found, min(len(r.found)*len(r.keys), r.query.Limit))
+	for k := first; k < end; k++ {
+		if r.readKey(int32(k)); k == first { // Keys are mostly alike.
+			r.found = slices.Grow(r.found, min(len(r.found)*(end-first), r.query.Limit))
 		}
 	}
 }
@@ -288,26 +298,26 @@ func (r *reader) sift() map[int64]*moment {
 // meanBytes is enough for most numbers as JSON.
 const meanBytes = 20
 
-func (r *reader) points() []Point {
+func (r *reader) points(to *sheet) []Point {
 	moments := r.sift()
 	n := len(r.found)
-	if r.answer = slices.Grow(r.answer[:0], n+1)[:n]; r.table != nil { // An empty answer is a list too.
-		r.summaries, r.means = slices.Grow(r.summaries[:0], n)[:n], slices.Grow(r.means[:0], meanBytes*n)
+	if to.points = slices.Grow(to.points[:0], n+1)[:n]; r.table != nil { // An empty answer is a list too.
+		to.summaries, to.means = slices.Grow(to.summaries[:0], n)[:n], slices.Grow(to.means[:0], meanBytes*n)
 	}
 	for i := range r.found {
 		e := &r.found[i]
 		m := moments[e.start]
-		p := &r.answer[m.next]
+		p := &to.points[m.next]
 		if *p = (Point{Time: m.time, Key: r.keys[e.key]}); r.table != nil {
-			start, mean := len(r.means), min(max(e.sum/float64(e.count), e.min), e.max) // Rounding could take it outside.
-			r.summaries[m.next], r.means = Summary{e.min, e.max, e.sum, e.count}, component.FloatType.AppendJSON(r.means, component.Float(mean))
-			p.Field, p.Value, p.Summary = e.text, slices.Clip(r.means[start:]), &r.summaries[m.next]
+			start, mean := len(to.means), min(max(e.sum/float64(e.count), e.min), e.max) // Rounding could take it outside.
+			to.summaries[m.next], to.means = Summary{e.min, e.max, e.sum, e.count}, component.FloatType.AppendJSON(to.means, component.Float(mean))
+			p.Field, p.Value, p.Summary = e.text, slices.Clip(to.means[start:]), &to.summaries[m.next]
 		} else {
 			p.Field, p.Value = r.query.Field, []byte(e.text)
 		}
 		m.next++
 	}
-	return slices.Clip(r.answer)
+	return slices.Clip(to.points)
 }
 
 // fieldOf returns the part of a value that a path of fields names, or nil.
