@@ -60,7 +60,7 @@ func (a *app) query() *cobra.Command {
 				if first {
 					_, _ = out.WriteString(q.CSVHeader())
 				}
-				_ = history.WriteCSV(printable{out}, part.Points)
+				_ = history.WriteCSV(printable{out}, history.Listed(part.Points))
 			case first && len(part.Points) == 0:
 				remarkOnNothing(q)
 			default:

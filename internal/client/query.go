@@ -15,15 +15,29 @@ import (
 
 // Query reads from a history block, and consumes nothing. A long answer is cut short; QueryAll gives the rest too.
 func (c *Client) Query(ctx context.Context, q protocol.Query) (*protocol.Series, error) {
-	return c.query(ctx, q, false)
+	series := &protocol.Series{}
+	if err := c.query(ctx, q, false, ReadSeries(series)); err != nil {
+		return nil, err
+	}
+	return series, nil
 }
 
-// QueryCopy is Query, except that no member passes it on. It goes from one to the next until one has a copy.
-func QueryCopy(ctx context.Context, c *Client, q protocol.Query) (*protocol.Series, error) {
-	return c.query(ctx, q, true)
+// QueryCopy asks one member after another until one has a copy, and gives read its answer.
+func QueryCopy(ctx context.Context, c *Client, q protocol.Query, read func(io.Reader) error) error {
+	return c.query(ctx, q, true, read)
 }
 
-func (c *Client) query(ctx context.Context, q protocol.Query, ownCopy bool) (*protocol.Series, error) {
+// ReadSeries returns what reads an answer into a Series. If the host is lost as it answers, another is asked.
+func ReadSeries(series *protocol.Series) func(io.Reader) error {
+	return func(r io.Reader) error {
+		if err := series.ReadJSON(r); err != nil {
+			return protocol.Errorf(service.Unavailable, "the answer broke off: %v", err)
+		}
+		return nil
+	}
+}
+
+func (c *Client) query(ctx context.Context, q protocol.Query, ownCopy bool, read func(io.Reader) error) error {
 	query := url.Values{"since": {q.Since}, "end": {q.End}, "step": {q.Step}, "field": {q.Field}, "own_copy": {strconv.FormatBool(ownCopy)}}
 	if q.Key != nil {
 		query.Set("key", *q.Key)
@@ -31,17 +45,7 @@ func (c *Client) query(ctx context.Context, q protocol.Query, ownCopy bool) (*pr
 	if q.Limit != 0 {
 		query.Set("limit", strconv.Itoa(q.Limit))
 	}
-	series := &protocol.Series{}
-	err := c.request(ctx, anyMember, http.MethodGet, pathOf("/v1/query", q.History)+"?"+query.Encode(), nil, func(r io.Reader) error {
-		if err := series.ReadJSON(r); err != nil { // The host was lost as it answered, and another can begin again.
-			return protocol.Errorf(service.Unavailable, "the answer broke off: %v", err)
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	return series, nil
+	return c.request(ctx, anyMember, http.MethodGet, pathOf("/v1/query", q.History)+"?"+query.Encode(), nil, read)
 }
 
 // QueryAll gives the parts of an answer in turn, up to the last or an error. It waits so long for each.

@@ -23,30 +23,31 @@ const pieceBytes = 64 << 10
 
 const lastLine = "]}"
 
-// WriteJSON writes what means the same as encoding/json's text. Each point has a line of its own, so that a
+// WriteJSON writes what means the same as encoding/json's text would, with these points. Each point has a line of its own, so that a
 // client can read the first while the rest are written.
-func (s *Series) WriteJSON(to io.Writer) error {
+func (s *Series) WriteJSON(to io.Writer, points history.Points) error {
 	head := wire.MustJSON(struct {
 		*Series
 		Points []Point `json:"points,omitempty"`
 	}{Series: s})
-	w := jx.Writer{Buf: append(make([]byte, 0, len(head)+min(160*len(s.Points), 2*pieceBytes)), head[:len(head)-1]...)}
+	w := jx.Writer{Buf: slices.Grow(head[:len(head)-1], pieceBytes+1024)}
 	w.RawStr(`,"points":[`)
 	var at []byte
-	for i := range s.Points {
+	var last time.Time
+	for p := range points {
 		if len(w.Buf) >= pieceBytes {
 			if _, err := w.WriteTo(to); err != nil {
 				return err
 			}
 			w.Reset()
 		}
-		if i > 0 {
+		if at != nil {
 			w.Comma()
 		}
-		if w.RawStr("\n"); i == 0 || !s.Points[i].Time.Equal(s.Points[i-1].Time) {
-			at = s.Points[i].Time.AppendFormat(at[:0], time.RFC3339Nano)
+		if w.RawStr("\n"); at == nil || !p.Time.Equal(last) {
+			at, last = p.Time.AppendFormat(at[:0], time.RFC3339Nano), p.Time
 		}
-		writePoint(&w, at, &s.Points[i])
+		writePoint(&w, at, p)
 	}
 	_, err := to.Write(append(w.Buf, "\n"+lastLine+"\n"...))
 	return err

@@ -7,6 +7,8 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"github.com/hearthnet/bodyline/internal/lang/kinds/history"
 )
 
 func FuzzSeriesJSONAgreesWithTheLibrary(f *testing.F) {
@@ -31,7 +33,7 @@ func FuzzSeriesJSONAgreesWithTheLibrary(f *testing.F) {
 			return
 		}
 		var ours bytes.Buffer
-		if err := errors.Join(want.WriteJSON(&ours), json.Unmarshal(ours.Bytes(), &written)); err != nil || !reflect.DeepEqual(written, want) {
+		if err := errors.Join(want.WriteJSON(&ours, history.Listed(want.Points)), json.Unmarshal(ours.Bytes(), &written)); err != nil || !reflect.DeepEqual(written, want) {
 			t.Errorf("wrote %s for %s: %v", ours.Bytes(), plain, err)
 		}
 		for end := range min(ours.Len()-1, 1000) { // Each failure leaves a part, as a lost host does before another answers.

@@ -14,20 +14,13 @@ type Frozen struct {
 	snapshot disk.Snapshot
 	stored   keys
 	folder   folder
-	// blocks have the writes that no checkpoint had. The first scan makes changes of them.
+	// blocks have the writes that no checkpoint had. From them, the first scan finds each key's latest
+	// value, which is empty for a deletion, and sorts the keys that are present.
 	blocks  [][]byte
-	changes *frozenChanges
 	indexed sync.Once
-}
-
-// frozenChanges has each key's last value, which is empty for a deletion, and in order the keys that are present.
-type frozenChanges struct {
 	latest  map[string][]byte
 	present []string
 }
-
-// Their memory is used again, since collecting it would hold up live values. See journal/history.md.
-var spareChanges = sync.Pool{New: func() any { return &frozenChanges{latest: map[string][]byte{}} }}
 
 // Freeze copies and indexes nothing, so it takes no longer for a large state. The store must be the Ledger's own.
 func (l *Ledger) Freeze(c int, store disk.State) *Frozen {
@@ -39,30 +32,29 @@ func (l *Ledger) Freeze(c int, store disk.State) *Frozen {
 }
 
 func (f *Frozen) index() {
-	changes := spareChanges.Get().(*frozenChanges)
+	f.latest = map[string][]byte{}
 	for _, block := range f.blocks {
 		for r := wire.NewReader(block); r.More(); {
 			if number, writes := r.Uint(), r.Bytes(); number == f.folder.number() {
 				for key, value := range record.EachWrite(writes) {
-					changes.latest[wire.View(key)] = value
+					f.latest[wire.View(key)] = value
 				}
 			}
 		}
 	}
-	for key, value := range changes.latest {
+	for key, value := range f.latest {
 		if len(value) > 0 {
-			changes.present = append(changes.present, key)
+			f.present = append(f.present, key)
 		}
 	}
-	slices.Sort(changes.present)
-	f.changes = changes
+	slices.Sort(f.present)
 	f.stored.pageOf(f.folder) // Scans then only read its cache.
 }
 
 // Scan visits the keys from one up to another, in order, until visit returns false. Its arguments are valid only during the call.
 func (f *Frozen) Scan(from, to string, visit func(key string, stored []byte) bool) error {
 	f.indexed.Do(f.index)
-	names, changed := f.changes.present, f.changes.latest
+	names, changed := f.present, f.latest
 	next, _ := slices.BinarySearch(names, from)
 	more := true
 	visitChangesBefore := func(key string) {
@@ -87,12 +79,4 @@ func (f *Frozen) Scan(from, to string, visit func(key string, stored []byte) boo
 }
 
 // Close lets the store forget the moment.
-func (f *Frozen) Close() {
-	f.snapshot.Close()
-	if changes := f.changes; changes != nil {
-		clear(changes.latest)
-		clear(changes.present)
-		f.changes, changes.present = nil, changes.present[:0]
-		spareChanges.Put(changes)
-	}
-}
+func (f *Frozen) Close() { f.snapshot.Close() }

@@ -71,7 +71,7 @@ func (w *world) queriesOf(c int) (steps string) {
 	for _, step := range []string{"", "1h"} {
 		search, err := history.Query{Step: step, Limit: history.MaxLimit}.Parse(time.Unix(0, w.now), time.UTC)
 		w.must(err)
-		answer, err := search.Run(func(from, to string, visit func(string, []byte) bool) error {
+		answer, points, err := search.Run(func(from, to string, visit func(string, []byte) bool) error {
 			for _, pair := range w.saved.AllState(c) {
 				if _, data := handover.Unmark(pair.Value); string(pair.Key) >= from && string(pair.Key) < to && !visit(string(pair.Key), data) {
 					break
@@ -79,6 +79,7 @@ func (w *world) queriesOf(c int) (steps string) {
 			}
 			return nil
 		})
+		answer.Points = points.List()
 		w.must(err)
 		steps += fmt.Sprintf("query %q {\nstep = %q\npoints = %s\n}\n", w.saved.Graph.Components[c].Name, step, wire.MustJSON(answer.Points))
 	}

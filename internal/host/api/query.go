@@ -1,14 +1,13 @@
 package api
 
 import (
-	"context"
+	"errors"
 	"io"
 	"net/http"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/host/report"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/history"
@@ -39,17 +38,6 @@ func readQuery(r *Request) (q protocol.Query, asCSV bool, err error) {
 	return q, format == "csv", err
 }
 
-// seriesSource refuses before a turn is taken, or members without a copy could each wait for the other's.
-func seriesSource(r *Request) (func(context.Context, *host.Body, protocol.Query) (*protocol.Series, error), error) {
-	if ownCopy, err := flag(r, "own_copy"); !ownCopy {
-		return report.Series, err
-	}
-	if here := r.Body.View().MemberByKey(r.Grant.Here); here == nil || here.ReplicaID == 0 {
-		return nil, report.ErrNoCopy
-	}
-	return report.OwnSeries, nil
-}
-
 func queryHistory(r *Request) (any, error) {
 	if !r.Grant.Scope.HasOutput(r.PathValue("history")) {
 		return nil, access.ErrConfined
@@ -58,40 +46,66 @@ func queryHistory(r *Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	read, err := seriesSource(r)
+	ownCopy, err := flag(r, "own_copy")
 	if err != nil {
 		return nil, err
 	}
-	ask := inTurn(func(r *Request) (any, error) { return read(r.Context(), r.Body, q) })
-	answer, err := ask(r)
-	if err != nil {
-		return nil, err
+	// This is refused before a turn is taken, or members without a copy could each wait for the other's.
+	if here := r.Body.View().MemberByKey(r.Grant.Here); ownCopy && (here == nil || here.ReplicaID == 0) {
+		return nil, report.ErrNoCopy
+	} else if asCSV {
+		return nil, writeCSV(r, q, ownCopy)
 	}
-	series, controller := answer.(*protocol.Series), http.NewResponseController(r.Writer)
-	if !asCSV {
-		setType(r.Writer, "application/json")
-		_ = controller.SetWriteDeadline(time.Now().Add(requestTimeout))
-		_ = series.WriteJSON(r.Writer) // The caller may have gone.
-		history.Recycle(&series.Answer)
-		return nil, nil
+	found, err := findInTurn(r, q, true)
+	if errors.Is(err, report.ErrNoCopy) && !ownCopy {
+		return nil, report.AskHolder(r.Context(), r.Body, q, func(answer io.Reader) error {
+			if _, err := io.Copy(startAnswer(r, "application/json"), answer); err != nil {
+				panic(http.ErrAbortHandler) // The caller sees what it would have, had it asked the holder itself.
+			}
+			return nil
+		})
+	} else if err == nil {
+		_ = found.WriteJSON(startAnswer(r, "application/json"), found.Each) // The caller may have gone.
 	}
-	if series.Stale {
-		return nil, protocol.Errorf(body.Unavailable, "this host reaches no majority, and CSV could not say that it may be out of date; ask for JSON, or use `bodyline query --csv`")
-	} else if !series.KeptSince.IsZero() {
-		r.Writer.Header().Set("Bodyline-Kept-Since", series.KeptSince.Format(time.RFC3339Nano))
+	return nil, err
+}
+
+func findInTurn(r *Request, q protocol.Query, ownCopy bool) (*report.Found, error) {
+	find := report.Series
+	if ownCopy {
+		find = report.OwnSeries
 	}
-	setType(r.Writer, "text/csv; charset=utf-8")
-	_, err = io.WriteString(r.Writer, q.CSVHeader())
+	answer, err := inTurn(func(r *Request) (any, error) { return find(r.Context(), r.Body, q) })(r)
+	found, _ := answer.(*report.Found)
+	return found, err
+}
+
+// startAnswer gives the caller a limited time to read what is written next.
+func startAnswer(r *Request, contentType string) io.Writer {
+	setType(r.Writer, contentType)
+	_ = http.NewResponseController(r.Writer).SetWriteDeadline(time.Now().Add(requestTimeout))
+	return r.Writer
+}
+
+func writeCSV(r *Request, q protocol.Query, ownCopy bool) error {
+	const csv = "text/csv; charset=utf-8"
+	found, err := findInTurn(r, q, ownCopy)
+	switch {
+	case err != nil:
+		return err
+	case found.Stale:
+		return protocol.Errorf(body.Unavailable, "this host reaches no majority, and CSV could not say that it may be out of date; ask for JSON, or use `bodyline query --csv`")
+	case !found.KeptSince.IsZero():
+		r.Writer.Header().Set("Bodyline-Kept-Since", found.KeptSince.Format(time.RFC3339Nano))
+	}
+	_, err = io.WriteString(startAnswer(r, csv), q.CSVHeader())
 	// CSV cannot say that there is more, so it has every part, and a failure breaks the connection.
 	for err == nil {
-		_ = controller.SetWriteDeadline(time.Now().Add(requestTimeout))
-		err = history.WriteCSV(r.Writer, series.Points)
-		if history.Recycle(&series.Answer); err == nil && !series.More {
-			return nil, nil
+		if err = history.WriteCSV(startAnswer(r, csv), found.Each); err == nil && !found.More {
+			return nil
 		} else if err == nil {
-			q = q.After(series.Answer)
-			answer, err = ask(r)
-			series, _ = answer.(*protocol.Series)
+			q = q.After(found.Answer)
+			found, err = findInTurn(r, q, ownCopy)
 		}
 	}
 	panic(http.ErrAbortHandler)

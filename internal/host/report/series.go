@@ -3,6 +3,7 @@ package report
 import (
 	"context"
 	"errors"
+	"io"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client"
@@ -22,22 +23,35 @@ const replicaPatience, replicaPoll = 500 * time.Millisecond, time.Millisecond
 // ErrNoCopy is the failure of OwnSeries at a member that has nothing to answer from.
 var ErrNoCopy = protocol.Errorf(body.Unavailable, "this member has no current copy of the history; a holder in reach can answer")
 
-// Series answers a query of a history block. The answer has all that the block had saved before the call,
-// unless it is Stale. A member without a copy asks one that has, as a client with its host's key.
-func Series(ctx context.Context, b *host.Body, q protocol.Query) (*protocol.Series, error) {
-	if series, err := OwnSeries(ctx, b, q); !errors.Is(err, ErrNoCopy) {
-		return series, err
-	}
-	others, err := client.Connect(client.Options{Dir: b.Host().Dir(), Body: b.ID().String()})
-	if err != nil {
-		return nil, ErrNoCopy
-	}
-	defer others.Close()
-	return client.QueryCopy(ctx, others, q)
+// Found is the answer to a query, with its points apart.
+type Found struct {
+	protocol.Series
+	Each history.Points
 }
 
-// OwnSeries is Series from this member's replica alone. The work is done on the caller's goroutine.
-func OwnSeries(ctx context.Context, b *host.Body, q protocol.Query) (*protocol.Series, error) {
+// Series answers a query of a history block. The answer has all that the block had saved before the call,
+// unless it is Stale. A member without a copy asks one that has.
+func Series(ctx context.Context, b *host.Body, q protocol.Query) (*Found, error) {
+	if found, err := OwnSeries(ctx, b, q); !errors.Is(err, ErrNoCopy) {
+		return found, err
+	}
+	var series protocol.Series
+	err := AskHolder(ctx, b, q, client.ReadSeries(&series))
+	return &Found{series, history.Listed(series.Points)}, err
+}
+
+// AskHolder gives read the JSON of a member that has a copy. It asks as a client with this host's key.
+func AskHolder(ctx context.Context, b *host.Body, q protocol.Query, read func(io.Reader) error) error {
+	others, err := client.Connect(client.Options{Dir: b.Host().Dir(), Body: b.ID().String()})
+	if err != nil {
+		return ErrNoCopy
+	}
+	defer others.Close()
+	return client.QueryCopy(ctx, others, q, read)
+}
+
+// OwnSeries is Series from this member's replica alone. The work is done off the loop.
+func OwnSeries(ctx context.Context, b *host.Body, q protocol.Query) (*Found, error) {
 	latest, err := access.Ask(ctx, b, body.Question{})
 	if err != nil {
 		return nil, err
@@ -65,13 +79,13 @@ func OwnSeries(ctx context.Context, b *host.Body, q protocol.Query) (*protocol.S
 		return nil, ErrNoCopy
 	}
 	defer frozen.Close()
-	answer, err := search.Run(unwrapped(ctx, b, frozen.Scan))
+	answer, points, err := search.Run(unwrapped(ctx, b, frozen.Scan))
 	if errors.Is(err, history.ErrTooManyFields) {
 		return nil, err
 	} else if err != nil { // Another member may do better.
 		return nil, protocol.Errorf(body.Unavailable, "this member could not read %s: %v", q.History, err)
 	}
-	return &protocol.Series{Staleness: protocol.Staleness{Stale: latest.Own}, Answer: answer}, nil
+	return &Found{protocol.Series{Staleness: protocol.Staleness{Stale: latest.Own}, Answer: answer}, points}, nil
 }
 
 // freeze returns nil unless this member has a replica that soon reaches the index.

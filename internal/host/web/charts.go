@@ -27,5 +27,10 @@ func chart(r *api.Request, _ *home, t *boardTile) (any, error) {
 	if query.History, query.Field = t.From, t.Field; t.Key != "" {
 		query.Key = &t.Key
 	}
-	return report.Series(r.Context(), r.Body, query)
+	found, err := report.Series(r.Context(), r.Body, query)
+	if err != nil {
+		return nil, err
+	}
+	found.Points = found.Each.List()
+	return &found.Series, nil
 }

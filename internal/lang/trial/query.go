@@ -42,10 +42,11 @@ func (s *script) query(step *hclsyntax.Block) func(*machine) error {
 		if err != nil {
 			return err
 		}
-		answer, err := search.Run(m.stateOf(on.Component))
+		answer, points, err := search.Run(m.stateOf(on.Component))
 		if err != nil {
 			return err
 		}
+		answer.Points = points.List()
 		var got any
 		if err := json.Unmarshal(wire.MustJSON(answer.Points), &got); err != nil || resembles(got, want) {
 			return err

@@ -51,9 +51,17 @@ func BenchmarkQuery(b *testing.B) {
 	}
 	for _, q := range []history.Query{{Since: "1h"}, {Since: "1d", Step: "15m"}, {Since: "7d", Step: "30m"}, {Since: "7d", Step: "1h"}, {Since: "365d", Step: "1d"}} {
 		q.Limit = history.MaxLimit
-		name, series := q.Since+"/"+q.Step, protocol.Series{Answer: h.query(q)}
+		name, series := q.Since+"/"+q.Step, protocol.Series{}
+		search, err := q.Parse(h.now, h.instance.Zone)
+		h.must(err)
+		var points history.Points
+		find := func() {
+			series.Answer, points, err = search.Run(h.scan)
+			h.must(err)
+		}
+		find()
 		var text bytes.Buffer
-		h.must(series.WriteJSON(&text))
+		h.must(series.WriteJSON(&text, points))
 		run := func(part string, f func()) {
 			b.Run(name+"/"+part, func(b *testing.B) {
 				for b.Loop() {
@@ -61,8 +69,8 @@ func BenchmarkQuery(b *testing.B) {
 				}
 			})
 		}
-		run("find", func() { history.Recycle(new(h.query(q))) })
-		run("write", func() { h.must(series.WriteJSON(io.Discard)) })
+		run("find", find)
+		run("write", func() { h.must(series.WriteJSON(io.Discard, points)) })
 		run("read", func() { h.must(new(protocol.Series).ReadJSON(bytes.NewReader(text.Bytes()))) })
 	}
 }

@@ -20,10 +20,10 @@ func (q Query) CSVHeader() string {
 }
 
 // WriteCSV writes a line for each point, in which a spreadsheet finds no formula.
-func WriteCSV(w io.Writer, points []Point) error {
+func WriteCSV(w io.Writer, points Points) error {
 	var line strings.Builder
 	quoter := csv.NewWriter(&line)
-	for _, p := range points {
+	for p := range points {
 		line.Reset()
 		_ = quoter.WriteAll([][]string{p.cells()}) // A Builder never fails.
 		if _, err := io.WriteString(w, payload.Defuse(line.String())); err != nil {

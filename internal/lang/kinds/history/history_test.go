@@ -72,7 +72,6 @@ func (d *diary) check(q history.Query) history.Answer {
 	if err := reckoner.Compare(complete, want); err != nil || len(want) == 0 {
 		d.Fatalf("%+v, with %d points: %v", q, len(want), err)
 	}
-	history.Recycle(&got)
 	return got
 }
 
@@ -236,7 +235,7 @@ func TestTooManyFieldsAreReported(t *testing.T) {
 	h.send(component.Map(fields))
 	h.wait(2 * day)
 	search, _ := history.Query{Step: "5m"}.Parse(h.now, time.UTC)
-	if _, err := search.Run(h.scan); !errors.Is(err, history.ErrTooManyFields) || len(h.reports) != 1 || len(h.query(history.Query{Step: "5m", Field: "f399"}).Points) != 1 {
+	if _, _, err := search.Run(h.scan); !errors.Is(err, history.ErrTooManyFields) || len(h.reports) != 1 || len(h.query(history.Query{Step: "5m", Field: "f399"}).Points) != 1 {
 		t.Errorf("%v, after the reports %q", err, h.reports)
 	}
 }
@@ -253,10 +252,10 @@ func TestAFieldTakesInThoseInsideIt(t *testing.T) {
 func TestCSVHasNoFormula(t *testing.T) {
 	var out strings.Builder
 	at := time.Date(2026, time.January, 5, 12, 0, 0, 0, time.UTC)
-	err := history.WriteCSV(&out, []history.Point{
+	err := history.WriteCSV(&out, history.Listed([]history.Point{
 		{Time: at, Key: "=1+1", Value: []byte(`"@SUM(A1), \"b\";=2+2"`)}, {Time: at, Value: []byte("-3.5")},
 		{Time: at, Field: "+x", Value: []byte("-1"), Summary: &history.Summary{Min: -2, Sum: -2, Count: 2}},
-	})
+	}))
 	want := `T,'=1+1,"'@SUM(A1), ""b"";'=2+2"` + "\nT,,-3.5\nT,,'+x,-1,-2,0,-2,2\n"
 	if got := strings.ReplaceAll(out.String(), "2026-01-05T12:00:00.000Z", "T"); got != want || err != nil {
 		t.Errorf("%s%v", got, err)
@@ -293,7 +292,8 @@ func FuzzQuery(f *testing.F) {
 		if err != nil {
 			return
 		}
-		answer, err := search.Run(h.scan)
+		answer, points, err := search.Run(h.scan)
+		answer.Points = points.List()
 		if _, unwritable := json.Marshal(answer); err != nil || unwritable != nil || len(answer.Points) > 100 {
 			t.Fatal(err, unwritable, len(answer.Points))
 		}

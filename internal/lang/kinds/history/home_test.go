@@ -96,7 +96,8 @@ func (h *home) query(q history.Query) (whole history.Answer) {
 	for first := true; ; first = false {
 		search, err := q.Parse(h.now, h.instance.Zone)
 		h.must(err)
-		part, err := search.Run(h.scan)
+		part, points, err := search.Run(h.scan)
+		part.Points = points.List()
 		if h.must(err); first {
 			whole = part
 		} else {

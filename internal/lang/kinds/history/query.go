@@ -61,8 +61,6 @@ type Answer struct {
 	Next time.Time `json:"next,omitzero"`
 	// KeptSince is set if some of what was asked for is no longer kept so finely. From then on it is.
 	KeptSince time.Time `json:"kept_since,omitzero"`
-
-	memory *sheet
 }
 
 // After returns the query for what follows an answer that has More.
@@ -140,13 +138,12 @@ func (s Search) source(counts tally) tier {
 	return s.step.source()
 }
 
-// Run answers from a history's state.
-func (s Search) Run(state State) (Answer, error) {
-	r := reader{Search: s, state: state, workspace: workspaces.Get().(*workspace)}
-	defer r.recycle()
+// Run answers from a history's state. The points come apart from the Answer, and no longer need that state.
+func (s Search) Run(state State) (Answer, Points, error) {
+	r := reader{Search: s, state: state}
 	counts, err := readTally(r.get(tallyKey))
 	r.check(err)
-	answer := Answer{End: s.timeOf(s.now.UnixMilli()), Zone: s.zone.String(), memory: sheets.Get().(*sheet)}
+	answer := Answer{End: s.timeOf(s.now.UnixMilli()), Zone: s.zone.String()}
 	if s.query.Since != "" {
 		answer.Since = s.timeOf(s.since)
 	}
@@ -162,9 +159,9 @@ func (s Search) Run(state State) (Answer, error) {
 		}
 		answer.KeptSince = s.timeOf(complete)
 	}
-	r.readKeys()
-	if answer.Points = r.points(answer.memory); r.cut {
+	points := r.points(r.readKeys())
+	if r.cut {
 		answer.More, answer.Next = true, s.timeOf(r.end)
 	}
-	return answer, r.err
+	return answer, points, r.err
 }

@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"maps"
 	"runtime"
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/go-faster/jx"
 
@@ -25,7 +23,7 @@ type State func(from, to string, visit func(name string, stored []byte) bool) er
 const answerBytes = 4 << 20
 
 // A search has up to mostReaders at once, each with at least readerKeys.
-const mostReaders, readerKeys = 8, 2
+const mostReaders, readerKeys = 4, 2
 
 // reader is a run of a Search, or a part of one. It reads key after key, and brings its end forward whenever
 // it has more than an answer holds, so that it neither keeps nor unpacks much else.
@@ -36,6 +34,7 @@ type reader struct {
 	err   error
 
 	keys  []string
+	found []entry
 	bytes int
 	// cut is set once the end has been brought forward. sifted entries, of siftedBytes, were then left.
 	cut                 bool
@@ -43,7 +42,10 @@ type reader struct {
 
 	// table has the present key's summaries, if the query has a step.
 	table *table
-	*workspace
+	unpacker
+	// These are the present key's open run.
+	rows     []byte
+	readings []reading
 }
 
 // entry is a point that may be in the answer. Those of one time are found in order of key, and then of field or arrival.
@@ -95,7 +97,8 @@ func (r *reader) listKeys(in tier) {
 	}
 }
 
-func (r *reader) readKeys() {
+// readKeys returns what was found, in parts. Some of it may be past the end.
+func (r *reader) readKeys() [][]entry {
 	if r.query.Key != nil {
 		r.keys = []string{*r.query.Key}
 	} else {
@@ -109,17 +112,18 @@ func (r *reader) readKeys() {
 	others := make([]reader, parts-1)
 	var reading sync.WaitGroup
 	for i := range others {
-		others[i] = reader{Search: r.Search, state: r.state, from: r.from, keys: r.keys, workspace: workspaces.Get().(*workspace)}
+		others[i] = reader{Search: r.Search, state: r.state, from: r.from, keys: r.keys}
 		reading.Go(func() { others[i].readPart(i+1, parts) })
 	}
 	r.readPart(0, parts)
 	reading.Wait()
+	found := [][]entry{r.found}
 	for i := range others {
 		other := &others[i]
-		r.found, r.end, r.cut = append(r.found, other.found...), min(r.end, other.end), r.cut || other.cut
+		found, r.end, r.cut = append(found, other.found), min(r.end, other.end), r.cut || other.cut
 		r.check(other.err)
-		other.recycle()
 	}
+	return found
 }
 
 // readPart reads one of so many equal parts of the keys.
@@ -133,7 +137,7 @@ func (r *reader) readPart(part, parts int) {
 	}
 	for k := first; k < end; k++ {
 		if r.readKey(int32(k)); k == first { // Keys are mostly alike.
-			r.found = slices.Grow(r.found, min(len(r.found)*(end-first), r.query.Limit))
+			r.found = slices.Grow(r.found, min((len(r.found)+1)*(end-first), r.query.Limit))
 		}
 	}
 }
@@ -255,69 +259,9 @@ var ErrTooManyFields = errors.New("a key has too many fields to sum up together,
 func (r *reader) keep(e entry) {
 	r.found, r.bytes = append(r.found, e), r.bytes+len(e.text)
 	if len(r.found) > 2*max(r.query.Limit, r.sifted) || r.bytes > 2*max(answerBytes, r.siftedBytes) {
-		r.sift()
+		r.sift(r.found)
+		r.found = slices.DeleteFunc(r.found, func(e entry) bool { return e.start >= r.end })
 	}
-}
-
-// moment is the entries of one time.
-type moment struct {
-	time         time.Time
-	count, bytes int
-	// next is the place of the next one in the answer.
-	next int
-}
-
-// sift ends the search at the first time for which an answer has no room, and gives the times before it their places.
-// Only the times are sorted, since a chart of many keys has far fewer of those than entries.
-func (r *reader) sift() map[int64]*moment {
-	moments := map[int64]*moment{}
-	for i := range r.found {
-		e := &r.found[i]
-		m := moments[e.start]
-		if m == nil {
-			m = &moment{}
-			moments[e.start] = m
-		}
-		m.count, m.bytes = m.count+1, m.bytes+len(e.text)
-	}
-	r.sifted, r.bytes = 0, 0
-	for _, at := range slices.Sorted(maps.Keys(moments)) {
-		if at >= r.end || r.sifted >= r.query.Limit || r.bytes >= answerBytes {
-			r.found = slices.DeleteFunc(r.found, func(e entry) bool { return e.start >= at })
-			r.end, r.cut = min(r.end, at), true
-			break
-		}
-		m := moments[at]
-		m.next, r.sifted, r.bytes = r.sifted, r.sifted+m.count, r.bytes+m.bytes
-		m.time = r.timeOf(at)
-	}
-	r.siftedBytes = r.bytes
-	return moments
-}
-
-// meanBytes is enough for most numbers as JSON.
-const meanBytes = 20
-
-func (r *reader) points(to *sheet) []Point {
-	moments := r.sift()
-	n := len(r.found)
-	if to.points = slices.Grow(to.points[:0], n+1)[:n]; r.table != nil { // An empty answer is a list too.
-		to.summaries, to.means = slices.Grow(to.summaries[:0], n)[:n], slices.Grow(to.means[:0], meanBytes*n)
-	}
-	for i := range r.found {
-		e := &r.found[i]
-		m := moments[e.start]
-		p := &to.points[m.next]
-		if *p = (Point{Time: m.time, Key: r.keys[e.key]}); r.table != nil {
-			start, mean := len(to.means), min(max(e.sum/float64(e.count), e.min), e.max) // Rounding could take it outside.
-			to.summaries[m.next], to.means = Summary{e.min, e.max, e.sum, e.count}, component.FloatType.AppendJSON(to.means, component.Float(mean))
-			p.Field, p.Value, p.Summary = e.text, slices.Clip(to.means[start:]), &to.summaries[m.next]
-		} else {
-			p.Field, p.Value = r.query.Field, []byte(e.text)
-		}
-		m.next++
-	}
-	return slices.Clip(to.points)
 }
 
 // fieldOf returns the part of a value that a path of fields names, or nil.
