@@ -44,7 +44,7 @@ func (l *Leader) pollBroker() {
 		m.WakeAt(m.Now + timing.RideTime) // The room may come later in this round, when nothing else would ask for another.
 		return
 	}
-	if !l.brokerGathers() {
+	if !l.brokerGathers() && !l.brokerAnswersFirst() {
 		l.stepBroker()
 	}
 }
@@ -63,6 +63,18 @@ func (l *Leader) brokerGathers() bool {
 		until = max(until, began+timing.RideTime)
 	}
 	return !l.member.Due(until)
+}
+
+// brokerAnswersFirst reports whether a step should be left to the next round, because this one has batches for listeners.
+// They leave only when the round ends, and their clients would wait for the whole step and for the program. See journal/wake-ups.md.
+func (l *Leader) brokerAnswersFirst() bool {
+	if l.entry.size > 0 {
+		return false
+	}
+	if l.foretell(); l.answering {
+		l.member.WakeAt(l.member.Now)
+	}
+	return l.answering
 }
 
 // forgetSessions saves the end of some sessions ahead of the command that asks for it, so that its answer covers that too.
@@ -159,6 +171,7 @@ func (link *streamServer) PutBatch(listener uint64, batch []byte) {
 		link.foretold = link.foretelling
 	}
 	link.PutBroker(listener, batch)
+	link.leader.answering = true
 }
 
 // Full implements broker.Stream.

@@ -58,6 +58,8 @@ type Leader struct {
 	brokerFailed bool
 	brokerSteps  []brokerStep
 	brokerCredit brokerCredit
+	// answering is set if this round has a batch for a listener.
+	answering bool
 
 	proposer
 	changes
@@ -180,6 +182,7 @@ func (l *Leader) Flush() {
 	}
 	l.pollFeeds()
 	l.foretell()
+	l.answering = false
 	for _, link := range l.servers {
 		link.flush()
 	}
