@@ -42,3 +42,14 @@ func TestDenseWorkKeepsItsPledgesWithoutBeats(t *testing.T) {
 		t.Errorf("%d datagrams in ten seconds", m.datagrams)
 	}
 }
+
+func TestALullCostsAHostLittleOfWhatItHasProved(t *testing.T) {
+	for lull, keen := range map[time.Duration]bool{3 * time.Second: true, time.Minute: false} {
+		m := settled(busy)
+		m.quietUntil = m.now + lull
+		m.run(lull + 2*time.Second)
+		if noticed := m.silence(0); noticed <= 45*ms != keen {
+			t.Errorf("2 s after a lull of %v, a host was given up in %v", lull, noticed)
+		}
+	}
+}

@@ -47,6 +47,8 @@ type mesh struct {
 	// A host does nothing before its runsAt.
 	runsAt [hosts]time.Duration
 	cut    func(from, to int) bool
+	// No work is sent before quietUntil.
+	quietUntil time.Duration
 	// losses has the time of each give-up, and datagrams counts those sent.
 	losses    []time.Duration
 	datagrams int
@@ -152,7 +154,7 @@ func (m *mesh) watch(host int, when time.Duration) {
 }
 
 func (m *mesh) work(every time.Duration) {
-	m.on(2, m.now+every/2+time.Duration(m.random.Int64N(int64(every))), func() {
+	m.on(2, max(m.now, m.quietUntil)+every/2+time.Duration(m.random.Int64N(int64(every))), func() {
 		m.write(m.ends[2][0], true, func(*end) {
 			for _, e := range m.ends[0] {
 				m.write(e, true, func(to *end) { m.write(to, true, nil) })

@@ -12,6 +12,8 @@ const (
 	timerSlop   = 5 * time.Millisecond
 	// Stalls fade by 1/e in stallMemory, and more slowly while there are few chances to see one.
 	stallMemory = 10 * time.Second
+	// A host that has watched itself for proof has seen the stalls that it is prone to. journal/failure-detection.md has the trials.
+	proof = 6 * time.Second
 	// habit is how soon one stop must follow another to be expected again.
 	habit = stallMemory / 2
 	// crowd is more peers than one Body needs.
@@ -36,16 +38,21 @@ type Self struct {
 	stoppedAt time.Duration
 	// watched is how long its timers have lately been frequent.
 	watched time.Duration
-	busyAt  time.Duration
+	// proven is how much of its memory of stalls it has spent watching. A doze wears that off as it does the stalls.
+	proven time.Duration
+	busyAt time.Duration
 }
 
 // Woke notes how late a timer fired.
 func (s *Self) Woke(now, late time.Duration) {
 	dozed := now-s.at-late > 2*timing.BriskBeat
-	if s.watched += now - s.at; dozed {
-		s.watched = 0
+	passed := min(now-s.at, timing.StrainedBeat)
+	if dozed {
+		s.watched, s.proven = 0, max(s.proven-passed, 0)
+	} else {
+		s.watched, s.proven = s.watched+now-s.at, min(s.proven+passed, stallMemory)
 	}
-	s.stall, s.at = fade(s.stall, min(now-s.at, timing.StrainedBeat), stallMemory), now
+	s.stall, s.at = fade(s.stall, passed, stallMemory), now
 	// One stop of a punctual host says nothing of the next. A second soon after is a habit.
 	sudden := late > timing.Margin+2*stallWeight*s.stall && (s.stoppedAt == 0 || now-s.stoppedAt > habit)
 	if sudden || dozed && late-timerSlop > s.stall {
@@ -86,7 +93,7 @@ func (s *Self) crowded() bool { return s.Peers > crowd }
 
 // keen reports whether the host has been at work for long enough to know its stalls, and has had none to speak of.
 func (s *Self) keen() bool {
-	return s.watched >= stallMemory && s.Slack() < timing.Margin-timing.KeenMargin
+	return s.proven >= proof && s.Slack() < timing.Margin-timing.KeenMargin
 }
 
 // thronged hosts neither ask for quicker beats nor send them, since that would make their stalls longer.
