@@ -14,6 +14,9 @@ import (
 // secondLook follows each silence, in case that was this process's own pause.
 const secondLook = 2 * time.Millisecond
 
+// forewarning is how long before a host is accused that its peers are asked to look for it, unless they hear it often anyway.
+const forewarning = timing.Margin * 3 / 4
+
 // detector reads a connection and notices when its host falls silent. Only time spent waiting in Read
 // counts, so a slow callback accuses nobody. It goes on listening, as the host may speak again
 // before a better one is found. A mistake thus costs a few handshakes, and needs no witness.
@@ -21,8 +24,9 @@ type detector struct {
 	conn net.Conn
 	// origin is where the detector's times count from.
 	origin time.Time
-	// accuse is nil until the link is adopted.
-	accuse func(silent bool)
+	// accuse and forewarn are nil until the link is adopted.
+	accuse   func(silent bool)
+	forewarn func()
 
 	mu       sync.Mutex
 	detector liveness.Detector
@@ -30,6 +34,8 @@ type detector struct {
 	roundTrip time.Duration
 	// owed is set while the host owes an answer, and waiting while a Read has a deadline to keep up to date.
 	owed, waiting bool
+	// forewarned is set once the present silence has come so far.
+	forewarned bool
 }
 
 func newDetector(conn net.Conn) *detector { return &detector{conn: conn, origin: time.Now()} }
@@ -69,7 +75,19 @@ func (e *detector) doubt() {
 
 // setDeadline needs e.mu.
 func (e *detector) setDeadline() error {
-	return e.conn.SetReadDeadline(e.origin.Add(e.detector.Deadline()))
+	deadline := e.detector.Deadline()
+	if !e.forewarned && e.detector.Pledge > timing.ClientBeat {
+		deadline -= forewarning
+	}
+	return e.conn.SetReadDeadline(e.origin.Add(deadline))
+}
+
+// extend follows a first timeout, and reports whether that was only the forewarning's.
+func (e *detector) extend() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.forewarned = true
+	return e.now() < e.detector.Deadline() && e.setDeadline() == nil
 }
 
 func (e *detector) Read(p []byte) (int, error) {
@@ -78,6 +96,10 @@ func (e *detector) Read(p []byte) (int, error) {
 	}
 	n, err := 0, e.begin()
 	if err == nil {
+		n, err = e.conn.Read(p)
+	}
+	if timedOut(n, err) && e.extend() {
+		e.forewarn()
 		n, err = e.conn.Read(p)
 	}
 	e.mu.Lock()
@@ -109,7 +131,7 @@ func (e *detector) begin() error {
 	if e.detector.Listen(e.now()); e.owed {
 		e.detector.Ask(e.now())
 	}
-	e.waiting = true
+	e.waiting, e.forewarned = true, false
 	return e.setDeadline()
 }
 

@@ -156,7 +156,7 @@ func (l *link) brief() {
 }
 
 func (l *link) read() {
-	l.detector.accuse = l.setSilent
+	l.detector.accuse, l.detector.forewarn = l.setSilent, l.client.forewarn
 	var frames []protocol.Frame
 	var touched []*Sender
 	for {

@@ -30,6 +30,8 @@ type standby struct {
 	asked atomic.Bool
 	over  chan struct{}
 	err   error
+	// warned is set from a forewarning until the next hello, so that no write can find the connection full. Client.mu guards it.
+	warned bool
 }
 
 // keepStandby sees to it that there is one while the client has a healthy link.
@@ -101,6 +103,7 @@ func (c *Client) holdStandby(t target) bool {
 			return true
 		}
 		c.mu.Lock()
+		s.warned = false
 		if own := c.link; own != nil && slices.Contains(before, own.hello.Host) && !slices.Contains(l.hello.Planned, own.hello.Host) && s.err == nil {
 			own.detector.doubt()
 		}
@@ -122,13 +125,28 @@ func (c *Client) reviewStandby() {
 	c.greeted.raise()
 }
 
+// forewarn tells the standby that the client's host is late. Hosts with no work for that one would otherwise
+// begin to wait for it only when the client has finished waiting.
+func (c *Client) forewarn() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s := c.standby; s != nil && !s.warned {
+		s.warned = true
+		_ = s.greet(protocol.GreetLate) // its reader sees a broken connection
+	}
+}
+
+func (s *standby) greet(id uint64) error {
+	var ask protocol.Buffer
+	ask.Numbers(protocol.KindGreet, id)
+	return ask.Flush(s.link.conn)
+}
+
 // wake returns the standby's link once its host has shown that it is still there.
 func (s *standby) wake(ctx context.Context) (*link, error) {
 	stop := context.AfterFunc(ctx, func() { s.link.Close() })
 	s.asked.Store(true)
-	var ask protocol.Buffer
-	ask.Numbers(protocol.KindGreet, 0)
-	err := ask.Flush(s.link.conn)
+	err := s.greet(0)
 	if err != nil {
 		s.link.Close()
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
 // hello says that the host has a majority, and which members the plan counts on.
@@ -65,6 +66,22 @@ func TestAStandbyThatThePlanLeavesOutIsDropped(t *testing.T) {
 		own.hello("a", "a")
 		if _, err := other.conn.Write([]byte{0}); err == nil {
 			t.Error("its connection is still open")
+		}
+	})
+}
+
+func TestTheStandbyHearsOfALateHostBeforeTheClientLeavesIt(t *testing.T) {
+	withStandby(t, func(s *stage, own, other *actor) {
+		time.Sleep(own.pledgeIdleness())
+		s.expectWithin(timing.Margin/2, func() {
+			if frame := other.expect(protocol.KindGreet); frame.ID != protocol.GreetLate {
+				t.Errorf("the greeting has the id %d", frame.ID)
+			}
+		})
+		other.hello("other", "a", "other")
+		own.pledgeIdleness()
+		if time.Sleep(time.Second); s.client.Host() != "a" {
+			t.Errorf("a host that was only late was left for %q", s.client.Host())
 		}
 	})
 }

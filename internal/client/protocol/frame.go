@@ -37,6 +37,9 @@ const (
 	KindGreet                    // nothing; answered by KindHello
 )
 
+// GreetLate is the id of a KindGreet from a client whose own host is late. It is only a hint, which older hosts ignore.
+const GreetLate = 1
+
 // Frames from a host.
 const (
 	KindHello   Kind = iota + 16 // a Hello in JSON: first, and again when it changes

@@ -26,6 +26,15 @@ func (m *Member) PeerDown(key ident.Key, vouched bool) {
 	m.router.PeerDown(key)
 }
 
+// NudgePeers has each link expect a sign of life, so that a host which has fallen silent is missed.
+func (m *Member) NudgePeers() {
+	for _, p := range m.peers.All {
+		if p.Greeted {
+			m.peers.Nudge(p)
+		}
+	}
+}
+
 // Receive takes a message from another host, and keeps the slice.
 func (m *Member) Receive(from ident.Key, message []byte) { m.router.Receive(from, message) }
 

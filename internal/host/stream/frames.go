@@ -48,6 +48,9 @@ func (s *session) take(frame protocol.Frame, done func()) error {
 	case protocol.KindUnfollow:
 		s.gather(func(*body.Member) { s.unfollow(id) })
 	case protocol.KindGreet:
+		if id == protocol.GreetLate {
+			s.gather((*body.Member).NudgePeers)
+		}
 		s.gather(s.greet)
 	default:
 		return wire.ErrMalformed
