@@ -28,6 +28,9 @@ func (l *Link) haltBegan() time.Duration {
 
 // flow notes that the stream has moved.
 func (l *Link) flow(now time.Duration) {
+	if l.stuckAt != 0 && now-l.stuckAt > timing.ResendMargin/2 {
+		l.missedAt = now
+	}
 	stood := now - l.haltBegan()
 	if stood < l.leastHalt() || now-l.expected > harmless {
 		stood = 0

@@ -52,7 +52,7 @@ type Link struct {
 	streamed, stuckAt time.Duration
 	// refillAt is when it may next ask for full packets, and returnedAt when the peer last ended an absence.
 	refillAt, returnedAt time.Duration
-	// missedAt is when a silence last outlasted its first probe, as one does on a link that loses packets.
+	// missedAt is when a silence last outlasted its first probe, or the stream fell far behind the datagrams, as on a link that loses packets.
 	missedAt time.Duration
 	// blackouts counts up for each long silence that no witness could vouch through, and down for the others.
 	blackouts int
