@@ -134,6 +134,7 @@ func (m *Member) Poll() (next time.Duration) {
 	if m.local.Stopped {
 		return m.local.Next
 	}
+	greetings := m.greetings
 	m.watchWall()
 	m.router.Poll()
 	m.check.Poll()
@@ -155,6 +156,7 @@ func (m *Member) Poll() (next time.Duration) {
 		m.pollBlobs()
 		m.pollAddress()
 		m.flush()
+		m.prepareReads(m.greetings != greetings)
 	}
 	return m.local.Next
 }
@@ -177,8 +179,10 @@ func (m *Member) exchange() {
 		if m.leader == nil || !m.healthy() {
 			return
 		}
+		running := m.leader.Running()
 		m.leader.Poll()
-		if !m.peers.Looped() {
+		// A runner's first round is slow, so the other hosts get their starts, and the disk the plan, before this one has its own.
+		if !m.peers.Looped() || m.leader.Running() > running {
 			return
 		}
 		m.peers.Drain(m.healthy, m.receive)

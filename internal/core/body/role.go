@@ -36,7 +36,6 @@ func (m *Member) pollElection() {
 		m.advance()
 		m.local.WakeAt(m.local.Now)
 	}
-	m.prepareReads()
 	if m.election.Led() {
 		m.election.Reset()
 		return
@@ -48,12 +47,12 @@ func (m *Member) pollElection() {
 }
 
 // prepareReads indexes state for the runner that would read it at once after a loss. A host with time to spare does
-// that in rounds that it has anyway. Any other leaves it to the election.
-func (m *Member) prepareReads() {
+// that in rounds that it has anyway. Any other leaves it to the election's waits: a round that has something to say must not be held up.
+func (m *Member) prepareReads(spoke bool) {
 	switch saved := m.local.Saved(); {
 	case saved == nil || saved.Remote():
 	case !m.streamClient.welcomed:
-		if saved.PrepareReads() {
+		if spoke || saved.PrepareReads() {
 			m.local.WakeAt(m.local.Now)
 		}
 	case !m.local.Condition.Crowded:

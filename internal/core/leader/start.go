@@ -46,6 +46,9 @@ func (l *Leader) start(plan *view.Plan, links []*streamServer) {
 	}
 }
 
+// Running is the epoch whose runners are being served, or 0 between epochs.
+func (l *Leader) Running() uint64 { return l.running }
+
 // farBehind reports whether the member's runner would have to ask for each key for a good while, as after a long sleep.
 func (link *streamServer) farBehind() bool {
 	m, peer := link.member, link.Peer

@@ -12,6 +12,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/planner"
 	"github.com/hearthnet/bodyline/internal/core/service"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -134,7 +135,7 @@ func (l *Leader) openServer(p *peers.Peer, id uint64, held time.Duration) {
 	}
 	l.servers, l.newsDue = append(l.servers, link), 0
 	l.noteDisks()
-	if p != l.peers.Me {
+	if p != l.peers.Me && p.Greeting.View < l.told.Height {
 		link.PutJSON(msg.DownView, 0, l.told)
 	}
 	l.clock.Tell(link.Stream, held)
@@ -160,7 +161,12 @@ func (l *Leader) Drop(p *peers.Peer, cause string) {
 	if l.broker != nil {
 		l.broker.StreamLost(link, l.member.Env.Now())
 	}
-	if link.planned || l.speculative.HasClaims(link.host) { // a member can resume a tenure before any plan has it
+	switch claims := l.speculative.HasClaims(link.host); { // a member can resume a tenure before any plan has it
+	case !link.planned && !claims:
+	case link.hello.Condition.Leaving && !claims && !l.speculative.View.Plan.Employs(link.host):
+		// Its work has only just moved, and a plan now would throw away what its heirs have begun.
+		l.Replan(link.name()+" "+cause, timing.LossGather)
+	default:
 		l.replanForLoss(link.name() + " " + cause)
 	}
 }
