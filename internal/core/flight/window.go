@@ -20,6 +20,8 @@ const (
 	jitterShare = 8
 	// A path that has been idle for rest, beyond its own delay, is timed afresh, up to what distance can explain.
 	rest = 50 * time.Millisecond
+	// A delay that narrowing has not cured after lasting is the path's own, within the same limit.
+	lasting = 3 * time.Second
 )
 
 // Limits fit a Window to its use.
@@ -39,6 +41,8 @@ type Window struct {
 	quickest time.Duration
 	// lateSince is when answers began to be late, or 0 if the last was not.
 	lateSince time.Duration
+	// wideAt is when an answer last found more than Narrowest units on their way.
+	wideAt time.Duration
 	// answeredAt is when the last answer came, and resumedAt when one last ended a sudden silence.
 	answeredAt, resumedAt time.Duration
 }
@@ -84,6 +88,11 @@ func (w *Window) Answered(now time.Duration, limits Limits) {
 	}
 	oldest := w.unanswered[0]
 	took, units := now-oldest.sentAt, float64(oldest.units)
+	if w.flying > Narrowest {
+		w.wideAt = now
+	} else if w.lateSince != 0 && now-max(w.lateSince, w.wideAt) >= lasting && took <= timing.FarTrip {
+		w.quickest = took / 2 // It may be others' queue, to which this window then adds only its own Queue.
+	}
 	w.quickest = min(cmp.Or(w.quickest, took), took)
 	allowed, wasTimely := 2*w.quickest+limits.Queue, w.lateSince == 0
 	switch {

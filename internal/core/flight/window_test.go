@@ -106,3 +106,24 @@ func TestAPathThatGrewLongerDuringARestIsFilledAgain(t *testing.T) {
 		t.Errorf("after twenty round trips the window is %d", p.Size())
 	}
 }
+
+func TestAPathThatGrewLongerWhileBusyIsFilledAgain(t *testing.T) {
+	p := path{limits: Limits{Widest: 256, Queue: 100 * ms}, trip: ms}
+	p.run(time.Second)
+	p.trip = 300 * ms
+	if p.run(10 * time.Second); p.Size() != p.limits.Widest {
+		t.Errorf("after ten seconds the window is %d", p.Size())
+	}
+}
+
+func TestAPathThatHasSlowedGetsNoLongerQueueThanOneThatWasAlwaysSlow(t *testing.T) {
+	p := path{limits: Limits{Widest: 256, Queue: 100 * ms}, each: ms, trip: ms}
+	p.run(time.Second)
+	p.each = 80 * ms
+	p.run(time.Minute)
+	always := path{limits: p.limits, each: p.each, trip: p.trip}
+	_, want := always.run(time.Minute)
+	if _, queue := p.run(time.Minute); queue > want {
+		t.Errorf("the queue is up to %v, not %v", queue, want)
+	}
+}
