@@ -31,7 +31,28 @@ const rest = 2 * time.Second
 // recovery is how long after a flood's latest value a new plan traces nothing. Its meters know no rates yet, and it has a backlog to take.
 const recovery = time.Second / 2
 
-func (t *Tracer) recoveryEnd() int64 { return t.flood - flood.span(flood.burst) - int64(rest-recovery) }
+func (t *Tracer) recoveryEnd() int64 {
+	return max(t.flood, t.overheard.level) - flood.span(flood.burst) - int64(rest-recovery)
+}
+
+// overheard follows the values that enter the whole Body. A host that inherits a flood has not been fed it.
+type overheard struct {
+	// So many had entered at a time, and level is that of the pace flood.
+	entered   uint64
+	at, level int64
+}
+
+// Overhear takes the time of the log's last entry, and now and then asks how many values had entered the Body by then.
+func (t *Tracer) Overhear(now int64, entered func() uint64) {
+	o := &t.overheard
+	if time.Duration(now-o.at).Abs() < recovery/4 {
+		return
+	}
+	// They are dated by the last look, so that those of a long absence do not pass for a flood.
+	count := entered()
+	flood.add(&o.level, o.at, count-min(count, o.entered))
+	o.entered, o.at = count, now
+}
 
 func (t *Tracer) recovers(now int64) bool { return now < t.from && t.from <= now+int64(rest) }
 

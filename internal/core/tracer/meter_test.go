@@ -74,3 +74,21 @@ func TestTracingGoesOnAfterTheClockStepsBack(t *testing.T) {
 		}
 	}
 }
+
+func TestAHostThatInheritsAFloodWaitsToTrace(t *testing.T) {
+	for _, c := range []struct {
+		rate  uint64
+		every time.Duration
+		want  int
+	}{{5000, time.Millisecond, 0}, {300, time.Millisecond, 1}, {300, time.Minute, 1}} {
+		var tracer Tracer
+		for at := time.Duration(0); at <= time.Minute; at += c.every {
+			tracer.Overhear(int64(time.Hour+at), func() uint64 { return c.rate * uint64(at) / uint64(time.Second) })
+		}
+		tracer.Begin(nil, nil, 0)
+		soon, later := pass(&tracer, make([]Meter, 1), time.Minute+time.Second/10, 1), pass(&tracer, make([]Meter, 1), time.Minute+recovery, 1)
+		if soon != c.want || later != 1 {
+			t.Errorf("%+v: %d was traced at once, and %d later", c, soon, later)
+		}
+	}
+}

@@ -18,6 +18,7 @@ import (
 type Tracer struct {
 	// crowd and flood are the levels of those paces. Nothing is traced before from.
 	crowd, flood, from int64
+	overheard          overheard
 
 	room       int
 	chunkBytes int
@@ -35,7 +36,7 @@ type Tracer struct {
 
 // Begin forgets the notes of the runner before. A snapshot has chunks of chunkBytes.
 func (t *Tracer) Begin(g *graph.Graph, instances []component.Instance, chunkBytes int) {
-	*t = Tracer{crowd: t.crowd, flood: t.flood, from: t.recoveryEnd(), room: t.room, chunkBytes: chunkBytes, graph: g, instances: instances, trusted: make([]bool, len(instances))}
+	*t = Tracer{crowd: t.crowd, flood: t.flood, from: t.recoveryEnd(), overheard: t.overheard, room: t.room, chunkBytes: chunkBytes, graph: g, instances: instances, trusted: make([]bool, len(instances))}
 	for c := range instances {
 		_, waits := instances[c].Processor.(component.Waker)
 		t.trusted[c] = waits || len(g.Components[c].Slots) > 0 || trace.SlotOf(&g.Components[c], component.Inbox) != ""

@@ -168,6 +168,9 @@ func (w *Worker) Round() (err error) {
 		return w.broken
 	}
 	defer w.reviewKeepsakes()
+	if saved := w.member.Saved(); saved != nil {
+		w.tracer.Overhear(saved.Time, w.entered)
+	}
 	if w.plan != nil && w.runner == nil {
 		err = w.startRunner()
 	}
@@ -188,6 +191,17 @@ func (w *Worker) Round() (err error) {
 	w.run()
 	w.awaitSteps()
 	return nil
+}
+
+// entered counts the values that the saved program's inboxes have had.
+func (w *Worker) entered() (count uint64) {
+	saved := w.member.Saved()
+	for stream := range saved.Flows {
+		if saved.Graph.IsInbox(stream) {
+			count += saved.Flows[stream].Head
+		}
+	}
+	return count
 }
 
 // A crowded host is kept waiting in the middle of many a round, which must not pass for dear values: each cut costs a step.
