@@ -147,8 +147,6 @@ func (m *Member) SetCondition(condition Condition) {
 	if r := m.local.Replica; r != nil {
 		r.SetFree(condition.DiskFree)
 		r.SetShare(condition.DiskShare)
-		r.SetCrowded(condition.Crowded)
-		r.SetShared(condition.Shared)
 	}
 }
 

@@ -63,3 +63,8 @@ func (o owner) TookReplicaID() {
 }
 
 func (o owner) WhyNoLeader() string { return o.whyNoLeader() }
+
+func (o owner) Strain() replica.Strain {
+	m := o.local
+	return replica.Strain{Shared: m.Condition.Shared, Crowded: m.Condition.Crowded, Lag: m.Lag.Mean(), KnowsLag: m.Lag.Measures()}
+}

@@ -21,7 +21,6 @@ func (m *Member) pollElection() {
 	if r == nil || !r.Started() || !m.local.Active() {
 		return
 	}
-	r.SetLag(m.local.Lag.Mean(), m.local.Lag.Measures())
 	for _, waited := range []time.Duration{r.Stalled(m.local.Now), r.Clogged(m.local.Now)} {
 		if waited > 0 && waited < timing.StallTime {
 			m.local.WakeAt(m.local.Now + timing.StallTime - waited)

@@ -28,8 +28,6 @@ type pace struct {
 	since   time.Duration
 	slow    bool
 
-	crowded, knowsLag bool
-	lag               time.Duration
 	// lost is that sum, as of lostAt.
 	lost, lostAt time.Duration
 	// congestedAt is when applying began to wait for the state store, or 0.
@@ -47,22 +45,25 @@ type snapshotWait struct {
 // Slow reports whether this disk held the Body up while it led, and has not been quick since.
 func (r *Replica) Slow() bool { return r.pace.slow }
 
-// SetCrowded says whether the host's Bodies all queue for its machine.
-func (r *Replica) SetCrowded(crowded bool) { r.pace.crowded = crowded }
-
-// SetLag gives the member's mean wait for a turn, if that is known.
-func (r *Replica) SetLag(mean time.Duration, known bool) { r.pace.lag, r.pace.knowsLag = mean, known }
+// Strain is how hard pressed the replica's host is.
+type Strain struct {
+	// Shared says that it has many busy Bodies, and Crowded that they all queue for its machine.
+	Shared, Crowded bool
+	// Lag is the member's mean wait for a turn, if it KnowsLag.
+	Lag      time.Duration
+	KnowsLag bool
+}
 
 // blameless is how long a write may keep the Body waiting. On a crowded host much of that is the wait for turns.
 // But a slow disk is enough to make a host seem crowded, and its turns then come promptly.
-func (p *pace) blameless() time.Duration {
+func (s Strain) blameless() time.Duration {
 	switch {
-	case !p.crowded:
+	case !s.Crowded:
 		return noticeable
-	case !p.knowsLag:
+	case !s.KnowsLag:
 		return grievous
 	}
-	return min(noticeable+lagsPerWrite*p.lag, grievous)
+	return min(noticeable+lagsPerWrite*s.Lag, grievous)
 }
 
 // Clogged reports for how long applying, or a holder's copy, has been waiting for the state store.
@@ -112,11 +113,11 @@ func (r *Replica) rate(w write) {
 	if len(w.entries) == 0 {
 		return
 	}
-	r.pace.note(w, r.Owner.Now())
+	r.pace.note(w, r.Owner.Now(), r.Owner.Strain())
 }
 
-func (p *pace) note(w write, now time.Duration) {
-	least := p.blameless()
+func (p *pace) note(w write, now time.Duration, strain Strain) {
+	least := strain.blameless()
 	late := w.outrunAt != 0 && now-w.outrunAt >= max(least, (now-w.began)/2)
 	if p.strikes == 0 {
 		p.since = now

@@ -17,9 +17,9 @@ func TestACrowdedHostBlamesItsDiskOnlyForWhatItsLagCannotExplain(t *testing.T) {
 		{3 * noticeable, time.Millisecond, true, true},
 		{2 * grievous, grievous, true, true},
 	} {
-		p := pace{crowded: c.crowded, lag: c.lag, knowsLag: c.lag > 0}
+		var p pace
 		for now := time.Second; now < time.Minute; now += c.took {
-			p.note(write{began: now, outrunAt: now + time.Millisecond}, now+c.took)
+			p.note(write{began: now, outrunAt: now + time.Millisecond}, now+c.took, Strain{Crowded: c.crowded, Lag: c.lag, KnowsLag: c.lag > 0})
 		}
 		if p.slow != c.slow {
 			t.Errorf("%+v: slow is %v", c, p.slow)

@@ -27,6 +27,7 @@ type Owner interface {
 	Now() time.Duration
 	Go(work, then func())
 	Post(f func())
+	Strain() Strain
 	// Reaches reports whether the member that has this replica takes Raft messages at present.
 	Reaches(replicaID uint64) bool
 	// Message returns a buffer that starts a message to another replica, and SendTo sends it.

@@ -23,7 +23,7 @@ var snapshotLimits = flight.Limits{Widest: 4 * chunkUnits, Queue: 30 * time.Mill
 
 // copyLimits allows for a shared host. An answer there mostly waits for turns and for the store, and a narrower window would only add trips.
 func (r *Replica) copyLimits() flight.Limits {
-	if r.shared {
+	if r.Owner.Strain().Shared {
 		return flight.Limits{Widest: snapshotLimits.Widest, Queue: time.Second}
 	}
 	return snapshotLimits
@@ -43,7 +43,6 @@ type snapshots struct {
 	// installing is set from Raft's acceptance of a snapshot until the switch is on disk.
 	installing bool
 	held       bool
-	shared     bool
 }
 
 type outgoing struct {
@@ -84,9 +83,6 @@ func (r *Replica) snapshotTo(replicaID uint64) *outgoing {
 
 // HoldSnapshots says whether new snapshots must wait, because this replica's state is in question.
 func (r *Replica) HoldSnapshots(held bool) { r.held = held }
-
-// SetShared says whether the host has many busy Bodies.
-func (r *Replica) SetShared(shared bool) { r.shared = shared }
 
 func (r *Replica) beginSnapshot(replicaID uint64) {
 	if r.held || !r.Owner.Reaches(replicaID) || r.postpones(replicaID) {
@@ -135,7 +131,7 @@ func (r *Replica) measureSnapshot(out *outgoing) {
 
 // firstUnits is the size of the first chunk. On a shared host a trip costs far more than a whole one.
 func (r *Replica) firstUnits() int {
-	if r.shared {
+	if r.Owner.Strain().Shared {
 		return chunkUnits
 	}
 	return 1

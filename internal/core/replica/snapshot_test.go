@@ -26,7 +26,10 @@ type snapshotLink struct {
 	rate, carried int
 	now, queue    time.Duration
 	arrivals      []time.Duration
+	strain        Strain
 }
+
+func (l *snapshotLink) Strain() Strain { return l.strain }
 
 func (l *snapshotLink) Now() time.Duration { return l.now }
 func (*snapshotLink) Go(work, then func()) { work(); then() }
@@ -67,9 +70,9 @@ func TestACopyFillsItsLinkWithoutALongQueue(t *testing.T) {
 
 func TestACopyFromASharedHostTakesFewTripsHoweverLateItsAnswersAre(t *testing.T) {
 	const size, queue = 8 << 20, 400 * time.Millisecond
-	link := &snapshotLink{rate: 500e6}
+	link := &snapshotLink{rate: 500e6, strain: Strain{Shared: true}}
 	out := &outgoing{replicaID: 2, image: &Image{snapshot: endlessState{}}}
-	r := &Replica{Config: Config{Owner: link, ChunkBytes: 1 << 20}, snapshots: snapshots{outgoing: []*outgoing{out}, shared: true}}
+	r := &Replica{Config: Config{Owner: link, ChunkBytes: 1 << 20}, snapshots: snapshots{outgoing: []*outgoing{out}}}
 	out.attempt = r.newAttempt()
 	out.attempt.rest, out.attempt.sent, out.attempt.acked = []span{{}}, 1, 1
 	r.sendPages(out)

@@ -119,8 +119,9 @@ type owner struct {
 	env *Env
 }
 
-func (o owner) Now() time.Duration { return o.env.Clock }
-func (owner) Post(func())          {}
+func (o owner) Now() time.Duration   { return o.env.Clock }
+func (owner) Post(func())            {}
+func (owner) Strain() replica.Strain { return replica.Strain{} }
 
 // LedgerWithValues returns a ledger whose one input has been sent a value of each size.
 func LedgerWithValues(t *testing.T, sizes ...int) *ledger.Ledger {
