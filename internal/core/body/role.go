@@ -53,6 +53,8 @@ func (m *Member) prepareReads(spoke bool) {
 	case !m.streamClient.welcomed:
 		if spoke || saved.PrepareReads() {
 			m.local.WakeAt(m.local.Now)
+		} else if m.leader != nil {
+			saved.Tidy() // as its first reader would
 		}
 	case !m.local.Condition.Crowded:
 		saved.PrepareReadsAtLeisure(m.local.Now)
