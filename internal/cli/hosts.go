@@ -21,7 +21,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/host/api"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/host/node"
-	"github.com/hearthnet/bodyline/internal/host/node/heir"
 	"github.com/hearthnet/bodyline/internal/host/upgrade"
 )
 
@@ -226,7 +225,6 @@ func (a *app) run() *cobra.Command {
 			}
 			slog.SetDefault(options.Logger) // The log kind writes there.
 			node.OwnProcess()
-			heir.Appoint()
 			var installer *upgrade.Installer
 			options.Release, options.Ceiling = process.Release(), process.Ceiling()
 			n, err := node.Start(options, func(h *host.Host, s *api.Server) {
