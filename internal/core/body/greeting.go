@@ -37,6 +37,9 @@ func (m *Member) hear(p *peers.Peer, boot uint64, g msg.Greeting) {
 	if g.Leading != 0 {
 		m.peers.Unfit, m.peers.KnowsUnfit = g.Unfit, true
 	}
+	if !first && g.ReplicaID != before.ReplicaID {
+		p.MustGreet = true
+	}
 	if g.Standing != before.Standing {
 		p.StoodAt = m.local.Now
 	}
@@ -90,13 +93,16 @@ func (m *Member) presence() msg.Presence {
 func (m *Member) announce() {
 	m.election.CompareReach()
 	now := m.presence()
-	changed := now != m.announced
+	// An election takes several greetings, which on a narrow link would hold up its votes. A peer without a replica has no use for them.
+	apart := now
+	apart.Ballot, apart.Term = m.announced.Ballot, m.announced.Term
+	changed, concernsAll := now != m.announced, apart != m.announced
 	m.peers.Reach = now.Reach
 	if m.announced = now; m.leader != nil {
 		m.peers.Unfit, m.peers.KnowsUnfit = now.Unfit, true
 	}
 	for _, p := range m.peers.All {
-		if p.Up && (changed || p.MustGreet || m.check.OwesAnswer(p)) {
+		if p.Up && (concernsAll || changed && (!p.Greeted || p.Greeting.ReplicaID != 0) || p.MustGreet || m.check.OwesAnswer(p)) {
 			m.greet(p, now)
 		}
 	}
