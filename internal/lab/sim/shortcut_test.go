@@ -20,6 +20,7 @@ func TestAReturningHolderIsSentTheSmallerOfTheLogAndTheState(t *testing.T) {
 				w.wait(5 * time.Second)
 				on()
 				w.settle()
+				w.awaitLevelLogs()
 				if copied := len(m.drive.entries) == 0 || m.drive.entries[0].Index > last; copied != wantsSnapshot {
 					w.fail("with chunks of %d bytes, a snapshot was sent: %v", chunkBytes, copied)
 				}
