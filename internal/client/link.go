@@ -340,6 +340,7 @@ func (c *Client) adopt(l *link) {
 	c.learn(l.hello.Members)
 	l.detector.inherit(c.detector)
 	c.detector = l.detector
+	c.delivered.polled.Store(l.cork != nil)
 	l.brief()
 	c.reviewStandby()
 	c.running.Go(l.read)
