@@ -155,7 +155,7 @@ func (l *Loop) take() *Job {
 
 func (l *Loop) runHere(j *Job, shift uint64) {
 	began, step := now(), j.run
-	if l.guardedUntil < began+patience {
+	if patience := l.share.patience(); l.guardedUntil < began+patience {
 		l.setGuard(2 * patience)
 	}
 	if j.flushing {
@@ -218,7 +218,7 @@ func (l *Loop) await() {
 	if idle {
 		l.dozing.note(woke - at)
 	}
-	if woke-at >= patience {
+	if woke-at >= l.share.patience() {
 		l.activeSince = woke
 	}
 	for l.timers.next() <= woke {
@@ -244,7 +244,7 @@ func (l *Loop) setGuard(d time.Duration) {
 func (l *Loop) relieve() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	switch left := l.busySince + patience - now(); {
+	switch left := l.busySince + l.share.patience() - now(); {
 	case l.busySince == 0:
 		l.guardedUntil = 0
 	case left > 0:

@@ -234,3 +234,22 @@ func TestAnEndThatComesWithTheLastBytesIsRead(t *testing.T) {
 		})
 	})
 }
+
+func TestACrowdedDriverKeepsItsJobsUntilItIsNearlyFull(t *testing.T) {
+	s, at, rounds := share{limit: heavy, spare: 3}, time.Duration(0), []*Job{{flush: func() {}}, {flush: func() {}}}
+	for _, c := range []struct {
+		crowded           bool
+		inEachMillisecond time.Duration
+		keeps             bool
+	}{{true, heavy * 2 / 3, true}, {true, heavy * 19 / 20, false}, {true, heavy * 2 / 3, true}, {false, heavy / 5, false}} {
+		s.crowded.Store(c.crowded)
+		for i := range 1000 {
+			at += time.Millisecond
+			s.note(at-c.inEachMillisecond, at)
+			s.ran(rounds[i%2], c.inEachMillisecond)
+		}
+		if s.declines(2*heavy) == c.keeps || !s.declines(2*crowdedHeavy) {
+			t.Errorf("with %+v, the limit is %v", c, s.limit)
+		}
+	}
+}
