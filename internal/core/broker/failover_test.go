@@ -300,3 +300,24 @@ func TestAListenerLearnsOfSavedEventsBeforeItHasRoomToRepeatThem(t *testing.T) {
 	}
 	watcher.expect("a=1 q0", "a=2 q0", "a=3 q0", "a=4 q0", "a=5 q0")
 }
+
+// journal/bugs/stopping-host-swallows-messages.md
+func TestWhatAStoppingHostsClientMissesIsKeptOrReported(t *testing.T) {
+	r := newRig(t)
+	source, lamp := r.client(hello{Client: "source"}), hello{Client: "lamp", Clean: true}
+	r.hosts[1].client(lamp, filter{Text: "lamp"})
+	r.hosts[1].away = true
+	r.hosts[1].link.Leave()
+	source.publish(message{Topic: "lamp"}, "crossed")
+	r.settle()
+	r.hosts[1].away = false
+	r.wait(time.Second)
+	r.wait(time.Second)
+	source.publish(message{Topic: "lamp"}, "kept")
+	r.settle()
+	r.elect()
+	source.publish(message{Topic: "lamp"}, "kept too")
+	r.settle()
+	r.hosts[2].client(lamp, filter{Text: "lamp"}).expect("lamp=kept q0", "lamp=kept too q0")
+	r.expectReports(`client "lamp": may have missed 1 message at QoS 0, sent just before its connection was lost with its host`)
+}

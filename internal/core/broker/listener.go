@@ -37,6 +37,8 @@ type listener struct {
 	// stream is nil while the listener is out of reach, as it has been since lostAt.
 	stream Stream
 	lostAt time.Duration
+	// left is set once it has closed its connections, though its stream may last while its host hands over.
+	left bool
 	// shakyUntil is when its last absence no longer explains a broken connection.
 	shakyUntil time.Duration
 	// inbox holds the events that wait. The first repeats of them have already been taken, from an earlier stream.
@@ -109,6 +111,10 @@ func (b *Broker) Take(from Stream, id uint64, data []byte, now time.Duration) bo
 		b.wakeSessionsOf(l)
 		b.rouseGroups(slices.Collect(maps.Values(l.sessions))...)
 		b.hurry()
+	}
+	if wave.Left && !l.left {
+		l.left = true
+		b.wakeSessionsOf(l) // Their successors need wait no longer.
 	}
 	for l.confirmed < wave.Settled {
 		if orders := b.deleteBatch(l); l.confirmed <= l.fleeting && l.countUnsure(orders, -1) {

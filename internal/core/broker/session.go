@@ -120,9 +120,9 @@ func nameOf(hello *brokerlink.Hello) sessionName {
 
 func (s *session) connected() bool { return s.Port != nil || s.Fence != fence{} }
 
-// inReach reports whether the session is a component's, or is connected to a listener that the broker hears.
+// inReach reports whether the session is a component's, or is connected to a listener that the broker hears and that still serves.
 func (s *session) inReach() bool {
-	return s.Port != nil || s.listener != nil && s.listener.stream != nil
+	return s.Port != nil || s.listener != nil && s.listener.stream != nil && !s.listener.left
 }
 
 func newSession(st *store, id uint64) *session {

@@ -29,7 +29,7 @@ type Link struct {
 	id       uint64
 	listener Listener
 
-	known, forgotten bool
+	known, forgotten, left bool
 	// greeted is set once a wave has said where this leader stream's events start, and linked once the broker has answered on it.
 	greeted, linked bool
 
@@ -56,6 +56,9 @@ const settleDelay = 100 * time.Millisecond
 
 // Poll settles the batches whose time has come, and returns when it must be called again.
 func (l *Link) Poll(now time.Duration) time.Duration {
+	if l.left {
+		return timing.Never
+	}
 	if l.settling > l.settled && now >= l.settleAt {
 		l.settled, l.unconfirmed = l.settling, confirmBytes
 	}
@@ -87,6 +90,10 @@ func (l *Link) Send(events []byte) {
 	l.mostUnsaved = max(l.mostUnsaved, len(l.unsaved))
 }
 
+// Leave must come before the listener closes its connections of its own accord, as when its host stops. It then gets no
+// more orders. The broker keeps what its clients are owed, and reports what it has sent them that was not yet settled.
+func (l *Link) Leave() { l.left, l.greeted, l.sent = true, false, 0 }
+
 // Expect tells the broker, with the events just sent, how much later more are likely to follow. It is only a hint.
 func (l *Link) Expect(next time.Duration) { l.next = next }
 
@@ -98,7 +105,7 @@ func (l *Link) HasWave() bool {
 // AppendWave encodes the next wave in a borrowed buffer. The caller must put it on the leader stream.
 // Its events end with the one that fills room.
 func (l *Link) AppendWave(dst []byte, room int) []byte {
-	wave := Wave{Known: l.known, First: !l.greeted, Received: l.received, Settled: l.settled, After: l.taken, Next: l.next}
+	wave := Wave{Known: l.known, First: !l.greeted, Received: l.received, Settled: l.settled, After: l.taken, Next: l.next, Left: l.left}
 	// Events wait until the broker knows the listener. Otherwise a broker that had taken them, and then
 	// forgotten the listener, would take them again as those of a new one.
 	if l.known {
@@ -151,6 +158,9 @@ func (l *Link) Take(data []byte) bool {
 	l.known = true
 	l.setLinked(true)
 	for order := range batch.each() {
+		if l.left {
+			break
+		}
 		if l.listener.Obey(order); order.IsFleeting() {
 			l.fleeting = batch.Number
 		}

@@ -20,12 +20,20 @@ type Wave struct {
 	// First is set if Events start from there, as they do on a new leader stream. Otherwise they follow the last wave's.
 	First bool
 	// Next is how much later the listener expects to send events again, or 0 if it cannot tell.
-	Next   time.Duration
+	Next time.Duration
+	// Left is set once the listener has closed all its connections.
+	Left   bool
 	Events []byte
 }
 
+// never stands in the place of Next for a listener that has left. To an earlier broker, it is only a hint.
+const never = 30 * time.Minute
+
 // Append encodes the wave.
 func (w Wave) Append(dst []byte) []byte {
+	if w.Left {
+		w.Next = never
+	}
 	return append(wire.AppendUints(wire.AppendBool(wire.AppendBool(dst, w.Known), w.First), w.Received, w.Settled, w.After, uint64(w.Next.Microseconds())), w.Events...)
 }
 
@@ -33,6 +41,7 @@ func (w Wave) Append(dst []byte) []byte {
 func ReadWave(data []byte) (w Wave, ok bool) {
 	r := wire.NewReader(data)
 	w = Wave{Known: r.Bool(), First: r.Bool(), Received: r.Uint(), Settled: r.Uint(), After: r.Uint(), Next: time.Duration(r.Small()) * time.Microsecond, Events: r.Rest()}
+	w.Left = w.Next == never
 	return w, r.Err() == nil
 }
 

@@ -55,6 +55,9 @@ func newHub(parent context.Context, run *host.MemberRun, on *loop.Loop) *hub {
 	return h
 }
 
+// leave comes before this host ends the hub of its own accord, so that the link settles no delivery to a socket that has closed.
+func (h *hub) leave() { h.run.Do(func(*body.Member) { h.link.Leave() }) }
+
 // channel is one connection's share of a hub.
 type channel struct {
 	hub    *hub

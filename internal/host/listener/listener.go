@@ -10,6 +10,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/host"
@@ -41,8 +42,9 @@ type Listener struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
+	// mu is held while hub is replaced.
 	mu  sync.Mutex
-	hub *hub
+	hub atomic.Pointer[hub]
 }
 
 func newListener(b *host.Body, strangers *lobby.Lobby, guests *lobby.Hall) *Listener {
@@ -105,18 +107,28 @@ func (l *Listener) serve(socket net.Conn, door hostdir.Door, answered func()) {
 func (l *Listener) currentHub() (*hub, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for l.hub == nil || l.hub.ctx.Err() != nil {
-		if l.hub != nil {
+	h := l.hub.Load()
+	for h == nil || h.ctx.Err() != nil {
+		if h != nil {
 			time.Sleep(retryPause) // The member that has ended may still be the current one.
 		}
 		run, err := l.body.Await(l.ctx)
 		if err = errors.Join(err, l.ctx.Err()); err != nil {
 			return nil, err
 		}
-		l.hub = newHub(l.ctx, run, l.body.Loop())
-		go l.endAtRemoval(l.hub)
+		h = newHub(l.ctx, run, l.body.Loop())
+		l.hub.Store(h)
+		go l.endAtRemoval(h)
 	}
-	return l.hub, nil
+	return h, nil
+}
+
+func (l *Listener) close() {
+	if h := l.hub.Load(); h != nil {
+		h.leave()
+	}
+	l.stop()
+	l.running.Wait()
 }
 
 // serves is false on a removed host and on a remote holder, whose clients would wait for the broker in vain.
@@ -124,6 +136,7 @@ func (l *Listener) serves() bool { return l.body.View().Owner(l.body.Host().Key(
 
 func (l *Listener) endAtRemoval(h *hub) {
 	defer h.end()
+	defer h.leave()
 	for changed := l.body.Changed(); l.serves(); changed = l.body.Changed() {
 		select {
 		case <-changed:

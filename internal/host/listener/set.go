@@ -63,13 +63,12 @@ func (s *Set) Closed() bool {
 	return s.closed
 }
 
-// Close ends all connections without telling the brokers, which then give their clients time to move to another host.
+// Close ends all connections as if the host were lost, so the brokers give their clients time to move to another.
 func (s *Set) Close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.closed = true
 	for _, l := range s.byBody {
-		l.stop()
-		l.running.Wait()
+		l.close()
 	}
 }

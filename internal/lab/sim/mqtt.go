@@ -13,10 +13,10 @@ const mqttUser = "home"
 
 // listener stands for a process's MQTT listener.
 type listener struct {
-	process   *process
-	link      *brokerlink.Link
-	forgotten bool
-	conns     []*mqttConn
+	process         *process
+	link            *brokerlink.Link
+	forgotten, left bool
+	conns           []*mqttConn
 }
 
 func (l *listener) Saved(brokerlink.Event) {}
@@ -40,6 +40,18 @@ func (l *listener) Obey(order brokerlink.Order) {
 	default:
 		c.accepted = true
 	}
+}
+
+// hasLeft closes the connections once it finds that the process is stopping.
+func (l *listener) hasLeft() bool {
+	if !l.left && l.process.condition.Leaving {
+		l.left = true
+		l.process.do(func() { l.link.Leave() })
+		for _, c := range l.conns {
+			c.ended = true
+		}
+	}
+	return l.left
 }
 
 // mqttConn is one connection. A listener that sees its client hang up before it is accepted says so only afterwards.
@@ -85,7 +97,7 @@ func (d *mqttClient) live() {
 	switch c := d.conn; {
 	case d.over:
 		return
-	case c == nil || c.ended || c.listener.forgotten || c.listener.process.dead || d.now-c.heardAt > 3*d.patience():
+	case c == nil || c.ended || c.listener.forgotten || c.listener.process.dead || c.listener.hasLeft() || d.now-c.heardAt > 3*d.patience():
 		d.reconnect()
 	case !c.accepted:
 	case !d.draining && !d.Act():
@@ -101,7 +113,7 @@ func (d *mqttClient) reconnect() {
 		d.after(pick(&d.timeline, 0, 0, 8*time.Second), d.conn.hangUp)
 	}
 	p := d.anyHost()
-	if d.conn = nil; p == nil {
+	if d.conn = nil; p == nil || p.condition.Leaving {
 		return
 	}
 	l := d.listeners[p]
