@@ -61,7 +61,8 @@
 //
 // A log is its newest record, with the newest copy of each entry that it retains. A record without
 // metadata drops the log. Segments are freed oldest first; once they hold over twice the retained
-// bytes plus 8 MiB, what is still needed from the oldest is copied forward. On a full disk, trimmed entries may have been emptied.
+// bytes plus 8 MiB, or three times on a disk with ample room, what is still needed from the oldest is copied forward.
+// On a full disk, trimmed entries may have been emptied.
 //
 // The tests take -crash.thorough and -crash.seed, to crash in three ways at every write of another script.
 package store

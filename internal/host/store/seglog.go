@@ -20,7 +20,7 @@ import (
 // frame can be torn, and a later one proves that an unreadable frame was once whole.
 //
 // Segments are freed oldest first. What a quiet log still needs from the oldest is
-// copied forward once the segments hold more than twice what is needed.
+// copied forward once the segments hold more than two or three times what is needed.
 type segmentLog struct {
 	files segmentFiles
 
@@ -94,6 +94,9 @@ func (l *segmentLog) firstNeeded() uint32 {
 	return segment
 }
 
+// A disk with ampleRoom times the log's size free can afford more waste.
+const ampleRoom = 16
+
 func (l *segmentLog) wasteful() bool {
 	needed := l.used[l.firstNeeded()-l.oldest:]
 	total := int64(0)
@@ -101,10 +104,16 @@ func (l *segmentLog) wasteful() bool {
 		total += used
 	}
 	// A disk that is spent can afford less waste, but a copy must fit.
-	if free := l.files.fs.lastFree.Load(); free < spentRoom {
+	free := l.files.fs.lastFree.Load()
+	if free < spentRoom {
 		return len(needed) > 1 && total > l.index.totalLive+l.index.totalLive/8+l.files.fullSize && 2*l.index.live[l.firstNeeded()] < int64(free)
 	}
-	return len(needed) > 1 && total > 2*l.index.totalLive+2*l.files.fullSize
+	// Busy logs that are trimmed in turn take twice their bytes as it is, and what is copied of them would soon have gone.
+	allowed := 2 * l.index.totalLive
+	if free >= tightRoom && free/ampleRoom >= uint64(total) {
+		allowed += l.index.totalLive
+	}
+	return len(needed) > 1 && total > allowed+2*l.files.fullSize
 }
 
 // stageCopies moves entries out of the oldest needed segment: faster than ops bring
