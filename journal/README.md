@@ -44,6 +44,7 @@ today's are in [performance](../docs/performance.md).
 | [Blobs](blobs.md) | Large values are beside the log. They replaced [parcels](large-values.md). |
 | [Slow values](slow-values.md) | Long calls run apart from the loop. |
 | [Going wide](going-wide.md) | Every limit is run. |
+| [Memory under a backlog](backlog-memory.md) | Only lookups fill the cache, and a growing backlog keeps checkpoints small. |
 | [Large state](large-state.md) | A real cache, and checkpoints that grow. |
 | [The log store](log-store.md) | Segment files, not Pebble. |
 | [Failed reads](failed-reads.md) | Every read is failed in turn by a test. |
@@ -89,6 +90,7 @@ today's are in [performance](../docs/performance.md).
 | [An input's session](mqtt-live-subscriptions.md) | It carries only new messages, and a guest fetches the retained ones. |
 | [The broker](broker.md) | Listeners save nothing, and its state is a component's. |
 | [The cost of a device's message](device-path.md) | Sockets are on the loop, and acknowledgements ride. |
+| [Two cores](two-cores.md) | Short callbacks stay on the reader's thread, and a runner's host gets entries first. |
 | [A commit's fixed cost, and the bursts](commit-cost.md) | Small steps gather behind a write, and a crowd comes in a few at a time. |
 | [Foretelling a commit](foretelling.md) | A follower obeys the broker once it and the leader have synced. |
 | [One commit for a crowd's waves](wave-gathering.md) | A small step awaits the waves that other hosts sent with it. |
@@ -114,6 +116,7 @@ today's are in [performance](../docs/performance.md).
 | [The fleet](fleet.md) | One schedule, worked out on every machine. |
 | [The cost of an input](input-cost.md) | What a full fleet spends on each stage, what each change saved, and what lost. A runner's state outlasts a plan. |
 | [Spent values](spent-values.md) | An entry leaves out the values that it consumes itself. |
+| [A crowded loop](crowded-loop.md) | On a full machine, a host keeps its rounds on one thread. |
 | [Huge pages](huge-pages.md) | A host with many busy Bodies uses huge pages, and collects seldom. |
 | [Cheap returns](returns.md) | Small states are pages, and a full machine gathers longer waves. |
 | [The audit](audit.md) | A checker written from the manual alone, on separate machines. |

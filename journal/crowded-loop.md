@@ -48,3 +48,6 @@ With 48 Bodies at full rate, after the first minute, each wrote 0.96 MB a second
 | Checkpoints: Pebble's journal, tables and files of large values | 10% |
 
 That is 55 bytes for an input on each holder, most of them the value itself. So 24 Bodies on each of 32 cores need a disk that takes 740 MB a second, and the store has at most 15% of that to give.
+
+Logs that are trimmed in turn take twice their bytes in the shared segments, which was just where copying began. On a disk with ample room it now begins at three times.
+In one run each, copies fell from 2.4 to 0.4 MB a second, of 46 in all.

@@ -218,7 +218,7 @@ func (l *Loop) await() {
 	if idle {
 		l.dozing.note(woke - at)
 	}
-	if woke-at >= l.share.patience() {
+	if woke-at >= patience {
 		l.activeSince = woke
 	}
 	for l.timers.next() <= woke {

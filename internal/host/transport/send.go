@@ -156,7 +156,7 @@ func (o *outbox) takeTurn(frames []byte) []byte {
 	return frames
 }
 
-// flush makes one write on the caller's goroutine, which saves waking another. Only if more
+// flush usually makes one write on the caller's goroutine, which saves waking another. Only if more
 // remains, or the kernel would not take it all, does a goroutine start and carry on.
 func (s *session) flush() {
 	s.mu.Lock()
