@@ -99,8 +99,7 @@ func (l *Leader) pollEntrance() {
 	l.waiting = waiting[:0]
 	clear(l.waitingOf)
 	for _, w := range waiting {
-		behind := l.waitingOf[w.send.Sender] > 0 && !l.member.Due(w.since+timing.CreditPatience)
-		if !w.link.closed && (behind || !l.enter(&w)) {
+		if !w.link.closed && !l.enter(&w) {
 			l.keep(w)
 		}
 	}

@@ -26,8 +26,6 @@ const (
 	storedPartBytes = 512 << 10
 	// maxPointDeletes is where one range deletion, which slows later reads, becomes the cheaper.
 	maxPointDeletes = 64
-	// So it is for rangedValues under any number of keys, since listing the keys reads them all.
-	rangedValues = 8192
 )
 
 // storedMetadata is the record that makes a checkpoint whole.
@@ -196,9 +194,6 @@ func (c *Checkpoint) deletions(state disk.State, s streamChange) ([]disk.Change,
 		return nil, nil
 	}
 	lo, hi := c.keys.path(s.folder, numberKey(s.cleared+1)), c.keys.path(s.folder, numberKey(s.floor+1))
-	if s.floor-s.cleared >= rangedValues {
-		return []disk.Change{{Key: lo, End: hi}}, nil
-	}
 	var deletions []disk.Change
 	err := state.Scan(lo, hi, func(key, _ []byte) bool {
 		deletions = append(deletions, disk.Change{Key: bytes.Clone(key)})
