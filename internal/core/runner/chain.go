@@ -227,8 +227,8 @@ func (l *linker) Emit(port int, v vm.Place) {
 		if out.way = waits; len(w.readers)+w.strays == 0 {
 			out.way = leaves
 		}
-		out.layout = l.layOut(v, w.valueType)
-		out.unchanged = slices.Equal(out.layout, l.layout)
+		layout := l.coder.Layout(v, w.valueType)
+		out.layout, out.unchanged = l.runner.layouts.Share(layout.Along(l.layout)), slices.Equal(layout, l.layout)
 		l.sites[out.site].writes = append(l.sites[out.site].writes, len(l.links))
 	}
 	branches := append(slices.Clip(l.branches), 0)

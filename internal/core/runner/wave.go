@@ -197,7 +197,7 @@ func (w *wave) takeRun(count, share int) {
 		}
 		if next.row == nil {
 			m.Set(&w.value, next.value)
-		} else if !m.Decode(w.layout, next.row, m.Arena) {
+		} else if !m.DecodeRow(w.layout, next.row) {
 			return
 		}
 		for pc, request := m.Run(0); request != vm.Done; pc, request = m.Run(pc) {
@@ -265,7 +265,7 @@ func (w *wave) commit(site *chainSite, row []byte) {
 		if l := &w.links[i]; l.unchanged && row != nil {
 			w.rows[i] = wire.AppendBytes(rows, row)
 		} else {
-			w.rows[i] = value.EndRow(m.Append(append(rows, 0), l.layout), len(rows), 1)
+			w.rows[i] = value.EndRow(m.AppendAlong(append(rows, 0), l.layout, row), len(rows), 1)
 		}
 		w.produced += len(w.rows[i]) - len(rows)
 	}

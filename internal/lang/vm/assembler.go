@@ -214,9 +214,9 @@ func (a *Assembler) Field(record Place, t *value.Type, i int) Place {
 func (a *Assembler) Layout(p Place, t *value.Type) (l Layout) {
 	switch {
 	case isWord(t.Kind()):
-		return Layout{{codingOf(t), a.word(p), t}}
+		return Layout{{coding: codingOf(t), reg: a.word(p), of: t}}
 	case !isSpread(t):
-		return Layout{{codingOf(t), a.boxed(p), t}}
+		return Layout{{coding: codingOf(t), reg: a.boxed(p), of: t}}
 	}
 	for i, field := range t.Fields() {
 		l = append(l, a.Layout(a.Field(p, t, i), field.Type)...)

@@ -26,8 +26,10 @@ func (all *Layouts) Share(l Layout) Layout {
 
 type leaf struct {
 	coding coding
-	reg    int32
-	of     *value.Type
+	// Unless span is 0, so many leaves from here on are those of the machine's row, from its leaf first on.
+	first, span uint8
+	reg         int32
+	of          *value.Type
 }
 
 // coding is how a leaf is read and written. Those before asString are in words.
@@ -75,11 +77,59 @@ func ShapeOf(t *value.Type) Shape {
 // Decode reads a value's binary form into its registers, and reports whether that was well formed.
 // Texts share memory with data.
 func (r *Registers) Decode(l Layout, data []byte, arena *value.Arena) bool {
+	return r.decode(l, data, arena, nil)
+}
+
+// DecodeRow is Decode for the value that a run takes. The machine remembers where its parts are, for AppendAlong.
+func (m *Machine) DecodeRow(l Layout, row []byte) bool {
+	if len(m.starts) <= len(l) {
+		m.starts = make([]int, len(l)+1)
+	}
+	m.starts[len(l)] = len(row)
+	return m.decode(l, row, m.Arena, m.starts)
+}
+
+// Along returns a copy that knows which of its whole numbers and texts are those of a row with the other layout.
+func (l Layout) Along(row Layout) Layout {
+	l = slices.Clone(l)
+	for i := len(l) - 1; i >= 0; i-- {
+		first := slices.IndexFunc(row, func(o leaf) bool { return o.coding == l[i].coding && o.reg == l[i].reg })
+		if first < 0 || l[i].coding == asFloat || l[i].coding == asValue {
+			continue
+		}
+		if l[i].first, l[i].span = uint8(first), 1; i+1 < len(l) && int(l[i+1].first) == first+1 {
+			l[i].span += l[i+1].span
+		}
+	}
+	return l
+}
+
+// AppendAlong is Append, but copies what is unchanged from the row that DecodeRow has just taken, unless that is nil.
+func (m *Machine) AppendAlong(dst []byte, l Layout, row []byte) []byte {
+	if row == nil {
+		return m.Append(dst, l)
+	}
+	for i := 0; i < len(l); {
+		switch leaf := &l[i]; {
+		case leaf.span > 0:
+			dst, i = append(dst, row[m.starts[leaf.first]:m.starts[leaf.first+leaf.span]]...), i+int(leaf.span)
+		case leaf.coding == asVarint:
+			dst, i = wire.AppendUint(dst, wire.ZigZag(m.Words[leaf.reg])), i+1
+		default:
+			dst, i = m.Append(dst, l[i:i+1]), i+1
+		}
+	}
+	return dst
+}
+
+func (r *Registers) decode(l Layout, data []byte, arena *value.Arena, starts []int) bool {
 	at := 0
 	for i := range l {
 		leaf := &l[i]
 		if at >= len(data) {
 			return false
+		} else if i < len(starts) {
+			starts[i] = at
 		}
 		if leaf.coding == asFloat || leaf.coding == asValue {
 			v, width := leaf.of.DecodeFirst(arena, data[at:])

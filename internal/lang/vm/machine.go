@@ -47,6 +47,8 @@ type Machine struct {
 	label string
 	args  []value.Value
 	texts []byte
+	// starts has where each part of the present row begins, and where the last ends.
+	starts []int
 }
 
 // Start readies the machine for a program, which it can then run any number of times.
