@@ -1,8 +1,6 @@
 package runner
 
 import (
-	"slices"
-
 	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
@@ -54,22 +52,6 @@ func (w *wave) inTurn(count uint64) uint64 {
 		return 0
 	}
 	return count
-}
-
-// emitsTwice reports whether the present value has done so at a member whose origins tell those apart.
-func (w *wave) emitsTwice() bool {
-	for _, sites := range w.rivals {
-		passed := 0
-		for _, site := range sites {
-			if slices.Contains(w.machine.Trail, site) {
-				passed++
-			}
-		}
-		if passed > 1 {
-			return true
-		}
-	}
-	return false
 }
 
 // endRun notes the last origin that has come each way.

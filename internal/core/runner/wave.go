@@ -205,7 +205,7 @@ func (w *wave) takeRun(count, share int) {
 				return
 			}
 		}
-		if next.size > w.tiny && !w.fits() || w.rivals != nil && w.emitsTwice() {
+		if next.size > w.tiny && !w.fits() || w.rivals != nil && m.PassedTwo(w.rivals) {
 			return
 		}
 		w.refused = false

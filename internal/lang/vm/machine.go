@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/value"
@@ -173,6 +174,22 @@ func (m *Machine) build(p *Place) value.Value {
 		m.Make(int64(p.reg) * ItemBytes)
 	}
 	return m.Get(p, m.Arena)
+}
+
+// PassedTwo reports whether the trail has more than one site of any of these groups.
+func (m *Machine) PassedTwo(groups [][]int32) bool {
+	for _, sites := range groups {
+		passed := 0
+		for _, site := range sites {
+			if slices.Contains(m.Trail, site) {
+				passed++
+			}
+		}
+		if passed > 1 {
+			return true
+		}
+	}
+	return false
 }
 
 // Done is the request of a program that has ended.
