@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"github.com/hearthnet/bodyline/internal/trial"
 	"iter"
 	"sync/atomic"
 	"time"
@@ -18,7 +19,9 @@ type Task struct {
 // so that the disk works while clients are written to.
 func (l *Loop) Go(run func(*Task)) *Task {
 	t := l.newTask(run)
-	t.stage = saving
+	if t.stage = saving; trial.S {
+		t.stage = early
+	}
 	t.Wake()
 	return t
 }
