@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"github.com/hearthnet/bodyline/internal/trial"
 	"math"
 	"time"
 
@@ -59,11 +58,8 @@ func (l *Leader) brokerGathers() bool {
 	if l.entry.size > 0 || !l.broker.HasFewEvents() {
 		return false
 	}
-	until := max(l.broker.AwaitsWaveUntil(), l.brokerCredit.steppedAt+trial.Pace)
-	if n := len(l.brokerSteps); n > 0 && trial.C {
-		until = max(until, l.brokerSteps[0].at+timing.RideTime)
-	}
-	if began, writing := l.member.Replica.WritingSince(); writing && !trial.U && l.quickest != 0 && l.quickest <= quickCommit {
+	until := l.broker.AwaitsWaveUntil()
+	if began, writing := l.member.Replica.WritingSince(); writing && l.quickest != 0 && l.quickest <= quickCommit {
 		until = max(until, began+timing.RideTime)
 	}
 	return !l.member.Due(until)

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"github.com/hearthnet/bodyline/internal/trial"
 	"slices"
 	"time"
 
@@ -120,7 +119,7 @@ func (t *thrift) find(replicaID uint64) int {
 
 func (b *batch) join(m *pb.Message, bytes, mostBytes int) bool {
 	held := b.message
-	if b.appends == batchAppends && !trial.B || b.bytes+bytes > mostBytes || m.GetIndex() != held.GetIndex()+uint64(len(held.Entries)) {
+	if b.appends == batchAppends || b.bytes+bytes > mostBytes || m.GetIndex() != held.GetIndex()+uint64(len(held.Entries)) {
 		return false
 	}
 	held.Entries, held.Commit = append(held.Entries, m.Entries...), m.Commit

@@ -3,7 +3,6 @@ package listener
 import (
 	"cmp"
 	"context"
-	"github.com/hearthnet/bodyline/internal/trial"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -200,7 +199,7 @@ func (ch *channel) passTo(writer *loop.Job) {
 
 func (ch *channel) stir() {
 	if ch.writer != nil {
-		ch.writer.WakeAhead(trial.D && len(ch.orders) > 0 && ch.orders[0].Kind == brokerlink.Deliver)
+		ch.writer.Wake()
 		return
 	}
 	select {

@@ -2,9 +2,7 @@ package listener
 
 import (
 	"errors"
-	"github.com/hearthnet/bodyline/internal/trial"
 	"sync"
-	"syscall"
 
 	"github.com/mochi-mqtt/server/v2/packets"
 
@@ -29,8 +27,8 @@ type outlet struct {
 	busy   sync.Mutex
 	orders []brokerlink.Order
 	// owed has the writer's own events that found no credit.
-	owed      []brokerlink.Event
-	over, low bool
+	owed []brokerlink.Event
+	over bool
 }
 
 // newOutlet starts with the orders given.
@@ -57,10 +55,6 @@ func (o *outlet) step() {
 		o.orders = o.orders[:0]
 		o.busy.Unlock()
 		return
-	}
-	if trial.W && !o.low && o.orders[0].Kind == brokerlink.Deliver {
-		o.low = true
-		o.cork.Conn.Control(func(fd int) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, 64) })
 	}
 	var err error
 	if o.isPrompt() {

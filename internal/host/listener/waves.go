@@ -1,7 +1,6 @@
 package listener
 
 import (
-	"github.com/hearthnet/bodyline/internal/trial"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
@@ -67,7 +66,7 @@ func (w *waves) add(e brokerlink.Event, from *acks, now time.Time) time.Duration
 	if w.awaited++; w.awaited+w.underway > 1 {
 		w.overlaps++
 	}
-	if !w.crowded || trial.N || w.awaited >= waveEvents || len(w.events) >= waveBytes {
+	if !w.crowded || w.awaited >= waveEvents || len(w.events) >= waveBytes {
 		return 0
 	}
 	return untilGrid(now)

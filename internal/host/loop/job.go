@@ -35,16 +35,6 @@ func (j *Job) Wake() {
 	j.loop.enqueue(j)
 }
 
-// WakeAhead is Wake for a late job that should precede the others.
-func (j *Job) WakeAhead(ahead bool) {
-	j.loop.mu.Lock()
-	defer j.loop.mu.Unlock()
-	if j.stage = last; ahead {
-		j.stage = delivering
-	}
-	j.loop.enqueue(j)
-}
-
 // WakeAfter replaces the job's timer. Unlike Go's timers it is exact, and wakes one thread only.
 func (j *Job) WakeAfter(d time.Duration) {
 	l := j.loop

@@ -28,10 +28,8 @@ const (
 // A pass runs each job at most once, and those of an earlier stage first.
 const (
 	working = iota
-	early
 	flushing
 	saving
-	delivering
 	last
 	stages
 )

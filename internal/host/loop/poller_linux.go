@@ -2,7 +2,6 @@ package loop
 
 import (
 	"errors"
-	"github.com/hearthnet/bodyline/internal/trial"
 	"os"
 	"runtime"
 	"sync"
@@ -127,9 +126,6 @@ func (p *epoll) doze(until, limit time.Duration) {
 		p.setGate(false)
 		runtime.Gosched()
 	}
-	if p.deaf() {
-		return
-	}
 	p.arm(until)
 	p.wait(limit)
 	p.loop.awake()
@@ -137,9 +133,6 @@ func (p *epoll) doze(until, limit time.Duration) {
 }
 
 func (p *epoll) sleep(until time.Duration) {
-	if p.deaf() {
-		return
-	}
 	p.arm(until)
 	if p.lone || now() > time.Duration(p.loop.briefUntil.Load()) || !p.wait(brief) {
 		p.setGate(true)
@@ -214,15 +207,4 @@ func (p *epoll) close() {
 	}
 	p.alarm.Close()
 	_ = errors.Join(p.gateFile.Close(), unix.Close(p.set), unix.Close(p.timer), unix.Close(p.interrupts))
-}
-
-func (p *epoll) deaf() bool {
-	if left := time.Duration(p.loop.briefUntil.Load()) - now(); left > 0 && trial.Q {
-		fd, limit := unix.PollFd{Fd: int32(trial.Ring), Events: unix.POLLIN}, unix.NsecToTimespec(int64(left))
-		_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&fd)), 1, uintptr(unsafe.Pointer(&limit)), 0, 0, 0)
-		p.loop.awake()
-		p.poll()
-		return true
-	}
-	return false
 }

@@ -1,7 +1,6 @@
 package loop
 
 import (
-	"github.com/hearthnet/bodyline/internal/trial"
 	"iter"
 	"sync/atomic"
 	"time"
@@ -19,9 +18,7 @@ type Task struct {
 // so that the disk works while clients are written to.
 func (l *Loop) Go(run func(*Task)) *Task {
 	t := l.newTask(run)
-	if t.stage = saving; trial.S {
-		t.stage = early
-	}
+	t.stage = saving
 	t.Wake()
 	return t
 }

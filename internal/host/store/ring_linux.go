@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"github.com/hearthnet/bodyline/internal/trial"
 	"io"
 	"os"
 	"sync/atomic"
@@ -76,7 +75,6 @@ func newSectorWriter(opts Options, sample string) (_ sectorWriter, sector int64,
 		return nil, 0, errno
 	}
 	r.fd = int(fd)
-	trial.Ring = r.fd
 	share := func(at int64, size uint32, into *[]byte) func() error {
 		return func() (err error) {
 			*into, err = unix.Mmap(r.fd, at, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
