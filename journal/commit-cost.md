@@ -68,7 +68,7 @@ Only the first was committed; the others were a variable or a flag.
 | Design | Result |
 |---|---|
 | The broker steps at once, and the entry stays open while the leader writes (`bf8516a7`) | It saved 6 to 7%, half of what gathering does |
-| The loop waits 3 or 25 ms outside Go's poller | 2 to 10% more CPU, and up to half as many switches again |
+| The loop waits 3 or 25 ms outside Go's poller | 2 to 10% more CPU, and up to half as many switches again. [A later form](wake-ups.md) gained. |
 | A build that is guided by a profile | From 0 to 4% more CPU |
 | Two of Go's processors on one core | It halved p99 in floods, but took at least 14% more CPU under a steady load |
 | A crowd's waves 3 ms apart, not 2 | Under 5% of the CPU at 5,000 a second, for a longer wait |
