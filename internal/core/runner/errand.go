@@ -347,6 +347,9 @@ func (e *errand) Load(key string) (v component.Value, found bool) {
 // Missed reports whether the call is certain to be made again, so that costly work on it would be wasted.
 func (e *errand) Missed() bool { return e.missed }
 
+// Postpone implements resident.Postponer. The call counts as one that has missed a key, and so is made again if this Runner lasts.
+func (e *errand) Postpone() { e.missed = true }
+
 func (e *errand) Store(key string, v component.Value) {
 	e.checkStateKey(key)
 	e.spend(len(key))

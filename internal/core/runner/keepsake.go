@@ -28,11 +28,9 @@ func (e *errand) occasion(n int, row []byte, keys []string) keepsake.Occasion {
 
 // repeat does what call number n did under an earlier plan, and reports false if that is not known.
 func (e *errand) repeat(n int, row []byte) bool {
-	k := e.kept
-	if k == nil || k.Seq != e.firstSeq+uint64(n) || k.Occasion != e.occasion(n, row, k.Read) {
+	if k := e.kept; k == nil || k.Seq != e.firstSeq+uint64(n) || k.Occasion != e.occasion(n, row, k.Read) {
 		return false
-	}
-	if err := k.Repeat(e); err != nil {
+	} else if err := k.Repeat(e); err != nil {
 		refuse("%w", unreadable(err))
 	}
 	return true
