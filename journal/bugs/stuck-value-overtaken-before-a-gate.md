@@ -8,13 +8,17 @@ When the host returned, the alarm fired, and nothing was reported. Two doors tha
 **Cause.** [Other sources may pass a stuck value](disarmed-alarm-fires.md), except at a gate or a combine. But a connection keeps its order, so one that passes it in front of the gate stays ahead for good.
 The gate then saw the phone's later value first, and took the door for the earliest. The property test of order had only one source.
 
-**Fix.** All sources also keep their order at a component without timers whose values go only to gates, combines and the like (`stall.Funnels`).
+**Fix.** All sources also keep their order at a component whose values go only to gates, combines and the like (`stall/funnels.go`).
 Of 2,000 random programs with five sources in front of a gate, outages changed what it passed in 892, and now in none.
+
+At first that left out timers, and so an alarm's entry delay. With a `delay` or `debounce` on some paths, 65 of 1,000 programs were still wrong. Those timers now wait too, and none is.
+Where timers must go on, as in a full Body or for an input without a host, the other sources are not held in front of them, or a watchdog would fire.
+With two waits on one path, 196 of 1,000 still differed. Those were not traced, and are taken for [a late timer that starts another wait](timers-swap-when-due-together.md).
 
 **Cost.** The other sources wait there until the host returns, as they already did if the gate read them directly.
 
-**What stays.** If that component has timers, or another reader such as a lamp that shows `armed`, other sources still pass. Holding them would also keep smoke from its siren, or make a watchdog fire.
+**What stays.** If that component has another reader, such as a lamp that shows `armed`, other sources still pass. Holding them would also keep smoke from its siren.
 To serve both readers, each would need its own order of one stream, which is a new stored format.
 
-**Tests.** `TestNothingOvertakesAStuckValueOnTheWayToAGatesBy`, the same for `from`, and `TestOutagesChangeNothingThatAGateOfManySourcesPasses` failed before.
+**Tests.** `TestNothingOvertakesAStuckValueOnTheWayToAGatesBy`, the same for `from`, `TestAnAlarmThatWasDisarmedTwiceStaysSilentWhenAHostReturns` on real hosts, and `TestOutagesChangeNothingThatAGateOfManySourcesPasses` failed before.
 `TestNothingOvertakesAStuckValueWhereAGateIsOneOfTwoReaders` is an expected failure.

@@ -63,10 +63,16 @@ func TestOutagesChangeNothingThatAGateOfManySourcesPasses(t *testing.T) {
 			source += fmt.Sprintf(`input %q { type = int };`, name)
 		}
 		var maps []string
+		timed := map[string]bool{}
 		for len(ends) > 2 {
 			random.Shuffle(len(ends), reflect.Swapper(ends))
 			name, joined := fmt.Sprint("m", len(maps)), 1+random.IntN(2)
-			source += fmt.Sprintf(`map %q {; from = [%s]; to = value;};`, name, strings.Join(ends[:joined], ", "))
+			block := `map %q {; to = value`
+			// No path has two waits, since a late timer lengthens the next.
+			if timed[name] = timed[ends[0]] || timed[ends[joined-1]]; !timed[name] && random.IntN(2) == 0 {
+				timed[name], block = true, []string{`delay %q {; for = "3s"`, `debounce %q {; for = "3300ms"`}[random.IntN(2)]
+			}
+			source += fmt.Sprintf(block+`; from = [%s];};`, name, strings.Join(ends[:joined], ", "))
 			ends, maps = append(ends[joined:], name), append(maps, name)
 		}
 		o := newOwner(t, source+fmt.Sprintf(`gate "g" {; from = %s; by = %s; when = true; emit = 100 * value + latest;}; output "out" { from = g }`, ends[0], ends[1]))
@@ -78,10 +84,12 @@ func TestOutagesChangeNothingThatAGateOfManySourcesPasses(t *testing.T) {
 			o.without(off...)
 			o.tellLater(inputs[random.IntN(len(inputs))], fmt.Sprint(n))
 		}
-		o.without()
+		for range 3 * len(maps) { // until every timer has fired
+			o.without()
+		}
 		return o.outbox("out")
 	}
-	for seed := range uint64(60) {
+	for seed := range uint64(100) {
 		if calm, got := run(seed, false), run(seed, true); !reflect.DeepEqual(got, calm) {
 			t.Errorf("seed %d: the gate passed %v, and without outages %v", seed, got, calm)
 		}

@@ -98,9 +98,10 @@ type search struct {
 	Waits
 	log *ledger.Speculative
 	// sources has, for each component, a bit for each source that its values may stem from.
-	sources             []big.Int
-	reaches             []reach
-	joinsLater, funnels []bool
+	sources    []big.Int
+	reaches    []reach
+	joinsLater []bool
+	funnels    []funnel
 	// owed has, for each component, what is stuck and will come out of it.
 	owed [][]stuck
 }
@@ -112,7 +113,7 @@ func (s Stops) Find(log *ledger.Speculative) Waits {
 		return Waits{}
 	}
 	n := len(s.Graph.Nodes)
-	f := search{s, Waits{map[int]Wait{}, map[int]Wait{}}, log, make([]big.Int, n), make([]reach, n), beforeJoins(s.Graph), Funnels(s.Graph), make([][]stuck, n)}
+	f := search{s, Waits{map[int]Wait{}, map[int]Wait{}}, log, make([]big.Int, n), make([]reach, n), beforeJoins(s.Graph), findFunnels(s.Graph), make([][]stuck, n)}
 	for c := range n {
 		f.findSources(c)
 		if f.findReach(c); downstream[c] || s.holdsUp(c) {
@@ -209,13 +210,12 @@ func BeforeTimers(log *ledger.Speculative, c int) (origin record.Origin, known b
 // holdValues finds the waits of a running component's edges, and adds the values that wait to what is stuck.
 // Each of those can hold up further edges in turn.
 func (f *search) holdValues(c int, edges []int, all []stuck) []stuck {
-	compares := f.compares(c)
 	for known := 0; known < len(all); {
 		known = len(all)
 		slices.SortStableFunc(all, earliestFirst)
 		for _, edge := range edges {
 			first := slices.IndexFunc(all[:known], func(s stuck) bool {
-				return s.edge != edge && (compares || f.mayFollow(s, edge))
+				return s.edge != edge && (f.holdsAll(c, s) || f.mayFollow(s, edge))
 			})
 			if first < 0 || f.Values[edge].Begun {
 				continue
@@ -230,9 +230,6 @@ func (f *search) holdValues(c int, edges []int, all []stuck) []stuck {
 	return all
 }
 
-// compares reports whether the values of all sources keep their order at a component.
-func (f *search) compares(c int) bool { return f.funnels[c] || f.Graph.Components[c].Compares() }
-
 func earliestFirst(a, b stuck) int { return a.origin.Compare(&b.origin) }
 
 func (f *search) shareASource(a, b int) bool {
@@ -243,7 +240,7 @@ func (f *search) shareASource(a, b int) bool {
 // the component has other sources to serve.
 func (f *search) holdTimers(c int, all []stuck) {
 	first := slices.IndexFunc(all, func(s stuck) bool {
-		return f.holdsUpTimers(s) && s.behind != graph.None && f.sources[s.behind].Cmp(&f.sources[c]) == 0
+		return f.holdsUpTimers(s) && s.behind != graph.None && (f.funnels[c] == timedFunnel || f.sources[s.behind].Cmp(&f.sources[c]) == 0)
 	})
 	if first >= 0 {
 		timer, known := BeforeTimers(f.log, c)
@@ -263,10 +260,10 @@ func (f *search) passOn(c int, all []stuck) {
 		behind int
 		timers bool
 	}
-	seen, compares := map[likeness]bool{}, f.compares(c)
+	seen := map[likeness]bool{}
 	slices.SortStableFunc(all, earliestFirst)
 	for _, s := range all {
-		if compares { // all of its sources now wait
+		if f.holdsAll(c, s) { // all of its sources now wait
 			s.behind = c
 		}
 		if like := (likeness{s.behind, f.holdsUpTimers(s)}); !seen[like] {
