@@ -15,10 +15,16 @@ At first that left out timers, and so an alarm's entry delay. With a `delay` or 
 Where timers must go on, as in a full Body or for an input without a host, the other sources are not held in front of them, or a watchdog would fire.
 With two waits on one path, 196 of 1,000 still differed. Those were not traced, and are taken for [a late timer that starts another wait](timers-swap-when-due-together.md).
 
-**Cost.** The other sources wait there until the host returns, as they already did if the gate read them directly.
+It also left out a join with any other reader, such as a lamp that shows `armed`, which is the ordinary home. So a join whose values can reach a `by`, a combine's field or a block's variable now keeps order whatever else reads it.
+The variable then also ends on the right value. In front of a gate's `from`, a reader that leads to no output or effect, such as a history, no longer counts.
 
-**What stays.** If that component has another reader, such as a lamp that shows `armed`, other sources still pass. Holding them would also keep smoke from its siren.
-To serve both readers, each would need its own order of one stream, which is a new stored format.
+**Cost.** The other sources wait there until the host returns, as they already did if the gate read them directly. So does that lamp. `status` lists the wait.
 
-**Tests.** `TestNothingOvertakesAStuckValueOnTheWayToAGatesBy`, the same for `from`, `TestAnAlarmThatWasDisarmedTwiceStaysSilentWhenAHostReturns` on real hosts, and `TestOutagesChangeNothingThatAGateOfManySourcesPasses` failed before.
-`TestNothingOvertakesAStuckValueWhereAGateIsOneOfTwoReaders` is an expected failure.
+**What stays.** Doors that are merged for a gate's `from`, and also go to an output or effect, still pass a stuck one. Holding them would keep smoke from its siren, which is worse than a false alarm.
+To rank the gate's queue by its oldest value would only misjudge the overtaker instead (by argument). Serving both readers needs an order of the stream for each, which is a new stored format.
+
+The gate now reports it to `errors` (`stall.Turns`): it takes a value from before the plan that is older than the last one, and its `by` may have changed between them.
+Of 1,000 random programs with such readers and no timers, each either passed the right values or reported. A first rule needed to see the `by` change, and missed one in which an earlier plan had taken that.
+There is no report after a pause without a plan, or if a `delay` or the like stands between the join and the gate.
+
+**Tests.** Those in `runner/stalls_judged_test.go` failed before, as did `TestAnAlarmThatWasDisarmedTwiceStaysSilentWhenAHostReturns` on real hosts. `TestAGateJudgesInTurnValuesThatAlsoGoElsewhere` is an expected failure.

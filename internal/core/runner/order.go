@@ -3,17 +3,14 @@ package runner
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/briefing"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/stall"
 )
 
 // A unit takes its values and due timers in the order of their origins, and sees the times of those. So its
 // answers do not depend on how values were batched, or how long they waited. See journal/order.md.
-
-// A value that is older than staleAfter has waited, and so waits for older ones from other sources too.
-const staleAfter = time.Second
 
 // componentTies is a power of two above the number of components.
 const componentTies = 1 << 14
@@ -38,7 +35,8 @@ type standing struct {
 	// meets is set where paths from one source meet again, and fine on the way there.
 	meets, fine bool
 	// wary is set if its values may have to wait for a component that does not run. Only the leader can tell.
-	wary bool
+	wary  bool
+	turns *stall.Turns
 	// timersUntil, unless nil, is the last origin at which a timer may fire meanwhile.
 	timersUntil *record.Origin
 	// blocked is set while it waits for something older.
@@ -64,13 +62,13 @@ type ordering struct {
 
 // findMeetings marks the units where paths from one source meet again, and those before them.
 func (r *Runner) findMeetings() {
-	meets, fine := r.graph.Meetings(), make([]bool, len(r.graph.Nodes))
+	meets, fine, turns := r.graph.Meetings(), make([]bool, len(r.graph.Nodes)), stall.WatchTurns(r.graph)
 	for c := len(fine) - 1; c >= 0; c-- {
 		for from := range r.graph.Before(c) {
 			fine[from] = fine[from] || fine[c] || meets[c]
 		}
 		if u := r.units[c]; u != nil {
-			u.meets, u.fine = meets[c], fine[c]
+			u.meets, u.fine, u.turns = meets[c], fine[c], turns[c]
 		}
 	}
 	r.fine = fine
@@ -78,25 +76,11 @@ func (r *Runner) findMeetings() {
 
 // timeAt returns the time that a call sees, given the Now of its origin. That is the same on any host.
 func (u *unit) timeAt(now, present int64) int64 {
-	if u.live || inFuture(now, present) {
+	if u.live || stall.InFuture(now, present) {
 		return present
 	}
 	return now
 }
-
-// nowBefore returns the Now of an origin that next may follow. A late clock or spaced value has seen the present, but
-// must not make the values that waited behind it do so.
-func nowBefore(origin, next *record.Origin) int64 {
-	if origin.Fresh > int64(staleAfter) || isLate(origin) && next.Now >= next.Time && !isLate(next) {
-		return min(origin.Now, max(origin.Time, next.Time))
-	}
-	return origin.Now
-}
-
-func isLate(origin *record.Origin) bool { return origin.Now-int64(staleAfter) > origin.Time }
-
-// inFuture reports whether a time is from a clock that has since gone back.
-func inFuture(at, present int64) bool { return at > present+int64(staleAfter) }
 
 // beginning is the origin of a unit's first call. What that emits ages only from the plan.
 func (u *unit) beginning() record.Origin {
@@ -114,7 +98,7 @@ func (u *unit) inTurn(origin record.Origin) record.Origin {
 		return origin
 	}
 	origin.Seq = cmp.Or(origin.Seq, record.TimerSeq) // what comes round a loop may be coarse, and a feed would refine that
-	if origin.Compare(&u.last) < 0 && !inFuture(u.last.Time, u.runner.now) {
+	if origin.Compare(&u.last) < 0 && !stall.InFuture(u.last.Time, u.runner.now) {
 		return origin.Behind(&u.last)
 	}
 	return origin
@@ -163,7 +147,7 @@ func (u *unit) choose() (next choice, any bool) {
 		next.inlet, first = u.waiting[0], u.waiting[0].head
 	}
 	if len(u.waiting) > 1 {
-		first.Now = nowBefore(&first, &u.waiting[1].head)
+		first.Now = stall.NowBefore(&first, &u.waiting[1].head)
 	}
 	first.Now = max(first.Now, u.clock)
 	if t := u.timerBeforeValues(); t != nil && (next.inlet == nil && !u.isTimerParked() || next.inlet != nil && u.isOverdue(t.order, &first)) {
@@ -187,14 +171,14 @@ func (u *unit) choose() (next choice, any bool) {
 	} else if next.timer != nil && u.timersUntil != nil {
 		next.limit.Lower(*u.timersUntil)
 	}
-	careful := next.timer != nil || u.yielding && u.isBehind() || first.Time < max(r.planned, r.now-int64(staleAfter))
+	careful := next.timer != nil || u.yielding && u.isBehind() || first.Time < max(r.planned, r.now-int64(stall.StaleAfter))
 	return next, !careful && !u.meets && !u.wary || u.isFirst(&first, &next.limit, careful)
 }
 
 // isFirst reports whether nothing can reach the unit that is earlier than first, and lowers limit to what can. Otherwise the unit is woken.
 func (u *unit) isFirst(first, limit *record.Origin, careful bool) bool {
 	// To wait for the leader to reach a time in the future could take years.
-	if len(u.waiting) == len(u.inlets) && !u.wary || inFuture(first.Time, u.runner.now) {
+	if len(u.waiting) == len(u.inlets) && !u.wary || stall.InFuture(first.Time, u.runner.now) {
 		return true
 	}
 	coming := u.coming()

@@ -3,6 +3,7 @@ package runner
 import (
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/stall"
 )
 
 // originBytes is about what an origin takes in a step, besides its path.
@@ -36,7 +37,7 @@ func (o *origins) peek() (origin record.Origin, count uint64) {
 	branch, count := o.branches.At(o.next)
 	origin, count = o.runs[0].After(o.next-o.runs[0].First), min(count, o.last+1-o.next)
 	o.forks.Follow(&origin, branch)
-	if origin.Now = max(nowBefore(&origin, &o.limit), o.clock); len(o.runs) > 1 {
+	if origin.Now = max(stall.NowBefore(&origin, &o.limit), o.clock); len(o.runs) > 1 {
 		count = min(count, o.runs[1].First-o.next)
 	}
 	return origin, origin.Within(count, &o.limit)

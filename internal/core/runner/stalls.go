@@ -70,3 +70,13 @@ func (u *unit) readWaits(in *wire.Reader) {
 		u.inlets[i].goUntil(next())
 	}
 }
+
+// watchesTurn reports whether the next value may have been overtaken while it was stuck, and tells the error stream if that matters.
+func (u *unit) watchesTurn(in *inlet, origin *record.Origin) bool {
+	watches := u.turns != nil && origin.Time < u.runner.planned
+	if watches && u.turns.Misses(in.input, origin) {
+		u.runner.call.open(u, origin).report(u.failure(stall.OutOfTurn))
+		u.touch()
+	}
+	return watches
+}

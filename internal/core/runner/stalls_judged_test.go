@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -37,27 +38,51 @@ func TestNothingOvertakesAStuckValueOnTheWayToAGatesBy(t *testing.T) {
 }
 
 func TestNothingOvertakesAStuckValueOnTheWayToAGatesFrom(t *testing.T) {
+	for _, reader := range []string{"", `history "log" {; from = doors; keep = "1h";}`} {
+		openTwoDoors(t, reader, true).shows("alarm", "8")
+	}
+}
+
+// openTwoDoors has the front door's values stuck from before the alarm is armed.
+func openTwoDoors(t *testing.T, reader string, arm bool) *owner {
 	o := newOwner(t, `input "front" { type = int }; input "back" { type = int }; map "far" {; from = front; to = value;}; merge "doors" { from = [far, back] };
-		variable "armed" { start = false }; gate "breach" {; from = doors; by = armed;}; output "alarm" { from = breach }`)
+		variable "armed" { start = false }; gate "breach" {; from = doors; by = armed;}; output "alarm" { from = breach };`+reader)
 	o.without("far")
-	o.tellLater("front", "7")
-	o.tellLater("armed", "true")
+	if o.tellLater("front", "6", "7"); arm {
+		o.tellLater("armed", "true")
+	}
 	o.tellLater("back", "8")
 	o.without("far")
 	o.without()
-	o.shows("alarm", "8")
+	return o
 }
 
 func TestNothingOvertakesAStuckValueWhereAGateIsOneOfTwoReaders(t *testing.T) {
-	if t.Parallel(); !known.Bug(t, "alarm has 7") {
-		o := newOwner(t, twoKeypads+`output "lamp" { from = armed }`)
+	for _, reader := range []string{`output "lamp" { from = armed }`, `delay "later" {; from = armed; for = "1s";}; output "lamp" { from = later }`} {
+		o := newOwner(t, twoKeypads+reader)
 		disarmTwice(o, func() { o.without("far") })
+		o.shows("lamp", "true false false true")
+	}
+}
+
+func TestAGateSaysThatItHasJudgedAValueOutOfTurn(t *testing.T) {
+	for armed, reports := range map[bool]int{true: 1, false: 0} {
+		o := openTwoDoors(t, `output "chime" { from = doors }`, armed)
+		if o.shows("chime", "8 6 7"); len(o.failures()) != reports {
+			t.Errorf("armed meanwhile: %v, and the reports are %+v", armed, o.failures())
+		}
+	}
+}
+
+func TestAGateJudgesInTurnValuesThatAlsoGoElsewhere(t *testing.T) {
+	if t.Parallel(); !known.Bug(t, "alarm has 8 6 7") {
+		openTwoDoors(t, `output "chime" { from = doors }`, true).shows("alarm", "8")
 	}
 }
 
 func TestOutagesChangeNothingThatAGateOfManySourcesPasses(t *testing.T) {
 	inputs := []string{"a", "b", "c", "d", "e"}
-	run := func(seed uint64, outages bool) [][]byte {
+	run := func(seed uint64, outages bool) (passed [][]byte, reports int) {
 		random, source, ends := rand.New(rand.NewPCG(seed, 0)), "", slices.Clone(inputs)
 		for _, name := range inputs {
 			source += fmt.Sprintf(`input %q { type = int };`, name)
@@ -69,10 +94,13 @@ func TestOutagesChangeNothingThatAGateOfManySourcesPasses(t *testing.T) {
 			name, joined := fmt.Sprint("m", len(maps)), 1+random.IntN(2)
 			block := `map %q {; to = value`
 			// No path has two waits, since a late timer lengthens the next.
-			if timed[name] = timed[ends[0]] || timed[ends[joined-1]]; !timed[name] && random.IntN(2) == 0 {
+			if timed[name] = timed[ends[0]] || timed[ends[joined-1]]; !timed[name] && seed%2 == 0 && random.IntN(2) == 0 {
 				timed[name], block = true, []string{`delay %q {; for = "3s"`, `debounce %q {; for = "3300ms"`}[random.IntN(2)]
 			}
 			source += fmt.Sprintf(block+`; from = [%s];};`, name, strings.Join(ends[:joined], ", "))
+			if seed%2 == 1 && random.IntN(2) == 0 {
+				source += fmt.Sprintf(`output "also_%s" { from = %[1]s };`, name)
+			}
 			ends, maps = append(ends[joined:], name), append(maps, name)
 		}
 		o := newOwner(t, source+fmt.Sprintf(`gate "g" {; from = %s; by = %s; when = true; emit = 100 * value + latest;}; output "out" { from = g }`, ends[0], ends[1]))
@@ -87,11 +115,16 @@ func TestOutagesChangeNothingThatAGateOfManySourcesPasses(t *testing.T) {
 		for range 3 * len(maps) { // until every timer has fired
 			o.without()
 		}
-		return o.outbox("out")
+		if passed = o.outbox("out"); seed%2 == 1 { // stuck values may come later
+			slices.SortFunc(passed, bytes.Compare)
+		}
+		return passed, len(o.failures())
 	}
-	for seed := range uint64(100) {
-		if calm, got := run(seed, false), run(seed, true); !reflect.DeepEqual(got, calm) {
-			t.Errorf("seed %d: the gate passed %v, and without outages %v", seed, got, calm)
+	for seed := range uint64(150) {
+		calm, needless := run(seed, false)
+		// Odd seeds have other readers in place of timers, so the gate may instead report that its values were overtaken.
+		if got, reports := run(seed, true); needless > 0 || reports > 0 && seed%2 == 0 || reports == 0 && !reflect.DeepEqual(got, calm) {
+			t.Errorf("seed %d: the gate passed %v with %d reports, and without outages %v with %d", seed, got, reports, calm, needless)
 		}
 	}
 }

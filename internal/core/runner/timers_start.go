@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/briefing"
+	"github.com/hearthnet/bodyline/internal/core/stall"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -72,7 +73,7 @@ func (u *unit) inheritTimer(name string, stored *wire.Reader) {
 // checkDue takes a step if the leader does not know the first timer, or expects it much too soon, since others wait for that.
 // Format 2 did not save it, and a step of the time can move the two apart.
 func (u *unit) checkDue() {
-	if u.checksDue = false; len(u.pending) > 0 && u.pending[0].order-int64(staleAfter) > u.savedDue {
+	if u.checksDue = false; len(u.pending) > 0 && u.pending[0].order-int64(stall.StaleAfter) > u.savedDue {
 		u.touch()
 	}
 }

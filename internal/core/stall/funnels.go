@@ -19,40 +19,67 @@ func (s Stops) MayWait() func(c int, meets bool) bool {
 	}
 }
 
-// A funnel joins several connections, and compares their values or passes them only to components that do.
+// A funnel joins several connections, whose values others are judged by, or which leave the program only once they have been judged.
 // A value that overtook a stuck one there would stay ahead of it, and the two would be judged out of turn.
 type funnel uint8
 
 const (
 	noFunnel funnel = iota
 	plainFunnel
-	// A timedFunnel has timers, or a component on its way to those has.
+	// A timedFunnel has timers, or a component after it has.
 	timedFunnel
 )
 
-func findFunnels(g *graph.Graph) []funnel {
-	// way has the kind that a component's readers would make it, and free marks those with a reader that leads elsewhere.
-	funnels, way, free := make([]funnel, len(g.Nodes)), make([]funnel, len(g.Nodes)), make([]bool, len(g.Nodes))
+// way says where a component's values go. All but sets end at the first component that compares them.
+type way uint8
+
+const (
+	compared way = 1 << iota
+	// sets means that others are judged by them.
+	sets
+	// leaves means that they go to an output or an effect, or round a loop.
+	leaves
+	timed
+)
+
+// findWays gives the way of each component's values, from its own timers on.
+func findWays(g *graph.Graph) []way {
+	ways := make([]way, len(g.Nodes))
 	for e, edge := range g.Edges {
 		if g.ClosesLoop(e) {
-			free[g.Owner(edge.Stream)], free[edge.Reader] = true, true
+			ways[g.Owner(edge.Stream)], ways[edge.Reader] = leaves, leaves
 		}
 	}
-	for c := range slices.Backward(funnels) {
-		spec, kind := &g.Components[c], way[c]
-		if free[c] || spec.Edge != shape.Inner {
-			kind = noFunnel
-		} else if kind != noFunnel && !spec.Plain {
-			kind = timedFunnel
+	for c := range slices.Backward(ways) {
+		spec := &g.Components[c]
+		switch {
+		case spec.Compares():
+			ways[c] = compared | ways[c]&sets
+		case spec.Edge != shape.Inner:
+			ways[c] = leaves
+		case !spec.Plain:
+			ways[c] |= timed
 		}
-		if spec.Compares() {
-			kind = plainFunnel
+		for input, link := range spec.From {
+			if link.Component < c {
+				if ways[link.Component] |= ways[c]; spec.Slot(input) != "" && ways[c]&compared != 0 {
+					ways[link.Component] |= sets
+				}
+			}
 		}
-		if len(spec.From) > 1 {
-			funnels[c] = kind
-		}
-		for from := range g.Before(c) {
-			way[from], free[from] = max(way[from], kind), free[from] || kind == noFunnel
+	}
+	return ways
+}
+
+func findFunnels(g *graph.Graph) []funnel {
+	funnels := make([]funnel, len(g.Nodes))
+	for c, way := range findWays(g) {
+		switch {
+		case len(g.Components[c].From) < 2, way&sets == 0 && way&(compared|leaves) != compared:
+		case way&timed != 0:
+			funnels[c] = timedFunnel
+		default:
+			funnels[c] = plainFunnel
 		}
 	}
 	return funnels

@@ -1,0 +1,24 @@
+package stall
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/record"
+)
+
+// A value that is older than StaleAfter has waited, and so waits for older ones from other sources too.
+const StaleAfter = time.Second
+
+// NowBefore returns the Now of an origin that next may follow. A late clock or spaced value has seen the present, but
+// must not make the values that waited behind it do so.
+func NowBefore(origin, next *record.Origin) int64 {
+	if origin.Fresh > int64(StaleAfter) || isLate(origin) && next.Now >= next.Time && !isLate(next) {
+		return min(origin.Now, max(origin.Time, next.Time))
+	}
+	return origin.Now
+}
+
+func isLate(origin *record.Origin) bool { return origin.Now-int64(StaleAfter) > origin.Time }
+
+// InFuture reports whether a time is from a clock that has since gone back.
+func InFuture(at, present int64) bool { return at > present+int64(StaleAfter) }

@@ -1,0 +1,50 @@
+package stall
+
+import (
+	"math"
+
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+)
+
+// OutOfTurn is the report of what Turns finds.
+const OutOfTurn = "values that had waited for a host were overtaken by another source's, and so may be judged by what came after them"
+
+// Turns follows the values that a comparing component takes from before the present plan.
+type Turns struct {
+	spec *shape.Component
+	// setAt is when the newest value that it judges by entered the Body. Until it takes one, that could be any time.
+	// passedAt is the earlier of that and the last value to be judged.
+	setAt, passedAt int64
+}
+
+// WatchTurns has one for each component that compares, behind a join that is no funnel. The others are nil.
+func WatchTurns(g *graph.Graph) []*Turns {
+	turns, mixed := make([]*Turns, len(g.Nodes)), make([]bool, len(g.Nodes))
+	for c, funnel := range findFunnels(g) {
+		spec := &g.Components[c]
+		mixed[c] = len(spec.From) > 1 && funnel == noFunnel
+		for from := range g.Before(c) {
+			mixed[c] = mixed[c] || mixed[from]
+		}
+		if mixed[c] = mixed[c] && spec.Edge != shape.Effect; mixed[c] && spec.Compares() {
+			turns[c] = &Turns{spec: spec, setAt: math.MaxInt64}
+		}
+	}
+	return turns
+}
+
+// Misses reports whether the next value comes too late. Of several in a row, it does so only for the first.
+func (t *Turns) Misses(input int, origin *record.Origin) bool {
+	switch born := origin.Born(); {
+	case t.spec.Slot(input) != "":
+		t.setAt = min(born, origin.Time)
+	case born < t.passedAt:
+		t.passedAt = 0
+		return true
+	default:
+		t.passedAt = min(t.setAt, born, origin.Time)
+	}
+	return false
+}
