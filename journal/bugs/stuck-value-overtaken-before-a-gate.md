@@ -25,6 +25,6 @@ To rank the gate's queue by its oldest value would only misjudge the overtaker i
 
 The gate now reports it to `errors` (`stall.Turns`): it takes a value from before the plan that is older than the last one, and its `by` may have changed between them.
 Of 1,000 random programs with such readers and no timers, each either passed the right values or reported. A first rule needed to see the `by` change, and missed one in which an earlier plan had taken that.
-There is no report after a pause without a plan, or if a `delay` or the like stands between the join and the gate.
+There is no report after a pause without a plan, and there may be none if a `delay` or the like stands between the join and the gate.
 
 **Tests.** Those in `runner/stalls_judged_test.go` failed before, as did `TestAnAlarmThatWasDisarmedTwiceStaysSilentWhenAHostReturns` on real hosts. `TestAGateJudgesInTurnValuesThatAlsoGoElsewhere` is an expected failure.
