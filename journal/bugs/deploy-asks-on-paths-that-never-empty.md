@@ -1,4 +1,4 @@
-# Some edits ask every time on paths that never empty (open for clocks)
+# Some edits ask every time on paths that never empty (open)
 
 **Found by** the developers (models), while fixing [deploys that asked needlessly](deploy-asks-under-traffic.md).
 
@@ -9,13 +9,11 @@ The refusal changes nothing. An owner who confirms gets what [the manual](../../
 
 **Cause.** A timer fires 50 ms late, and later values wait for it at the meeting. From about 20 timers a second, some value always waits, and [the deploy](deploy-joins-backlog.md) looks for a moment when none does.
 
-**Fix.** Once a deploy or its dry run has waited for half a second, the leader holds back the inputs of those paths (`limits.Lull`). Sends wait at the entrance, and the broker queues its messages.
-The lull ends as soon as a check finds the paths empty, or after a second. It does not begin if a component on them has no host, and it spares an input that the deploy changes.
+**A fix that failed** is whole in `47465959`. Once a deploy had waited for half a second, the leader held back the inputs of those paths for up to a second. That emptied them, and the deploy passed on a real host, from a sender and from the broker.
 
-We had thought that this could not work, since a `delay` goes on firing for as long as its `for`. But what it emits waits for nothing, so the paths are empty between two timers.
+But it gave wrong answers, as an independent tester (a model) showed. The broker acknowledged messages and queued those of some inputs, while others flowed. So one panel's "disarm" and "door" changed places, and the alarm fired in 4 of 4 refused deploys.
+We had taken the hold for a slow network, which never reorders what was sent after an acknowledgement. It was taken out, since a question at a deploy is the smaller harm.
 
-**Cost.** On such paths, a deploy delays values for up to a second, as a slow network would, and so does the dry run before it. A lull that did not help is not repeated for 3 s.
+Another attempt would have to hold every input, and every acknowledgement of the broker. An `interval` would still keep its paths full.
 
-**What stays.** A clock is not held back, so an `interval` of under 50 ms that feeds such paths still makes the deploy ask.
-
-**Tests.** `TestAGateIsRewiredOnPathsThatNeverEmpty` runs on a real host, where a sender's case failed before. `TestAGateCanBeRewiredOnPathsThatAClockKeepsFull` is marked as expected to fail.
+**Test.** `TestAGateCanBeRewiredOnPathsThatNeverEmpty` is marked as expected to fail.

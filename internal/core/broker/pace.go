@@ -70,8 +70,6 @@ func (b *Broker) takes(p *port) bool {
 	return !b.program.Metadata().View.Held && p.overdraft < passingBytes
 }
 
-func (b *Broker) mayFeed(p *port) bool { return b.takes(p) && !b.program.Lulled(p.component) }
-
 // isFull reports whether a session is an input's, and has no room for another message. Only a held Body queues them.
 func (b *Broker) isFull(s *session) bool {
 	return s.Port != nil && !b.takes(s.Port) && (!b.program.Metadata().View.Held || b.lacksRoom(s) != "")

@@ -19,8 +19,6 @@ type Program interface {
 	Takes(c int) bool
 	// Behind reports whether the components that an input feeds have more work than they can soon do.
 	Behind(c int) bool
-	// Lulled reports whether a deploy holds an input back for a moment.
-	Lulled(c int) bool
 	// Lagging reports whether a holder is falling behind the log.
 	Lagging() bool
 	// Storage returns what the whole Body has saved, and what its limit and its disks allow.
@@ -110,7 +108,7 @@ func (b *Broker) QueuedForInputs() map[uint64]int {
 // portsHaveWork reports whether the program has changed, has published something, or has room for what waits.
 func (b *Broker) portsHaveWork() bool {
 	return b.program.Metadata().View != b.followed || slices.ContainsFunc(b.ports, func(s *session) bool {
-		return len(s.Port.chunks) > 0 || b.hasUnread(s.Port) || s.waiting.count > 0 && b.mayFeed(s.Port)
+		return len(s.Port.chunks) > 0 || b.hasUnread(s.Port) || s.waiting.count > 0 && b.takes(s.Port)
 	}) || slices.ContainsFunc(b.rests, b.isOver)
 }
 

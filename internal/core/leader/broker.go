@@ -136,7 +136,7 @@ func (l brokerProgram) Takes(c int) bool {
 }
 
 func (l brokerProgram) Behind(c int) bool {
-	return l.slowed(c, math.MaxInt32) != ""
+	return l.paths.Slowed(&l.speculative.Metadata, c, math.MaxInt32) != ""
 }
 
 func (l brokerProgram) Lagging() bool { return l.pace.Lagging() }

@@ -122,7 +122,7 @@ func (l *Leader) shortage(send record.Send, input int) string {
 	if credit.Light(credit.Weight(send.Count, len(send.Values))) {
 		room = 2 * most
 	}
-	switch slow, lagging := l.slowed(input, send.Count), l.pace.Slowed(send.Count, len(send.Values)); {
+	switch slow, lagging := l.paths.Slowed(&l.speculative.Metadata, input, send.Count), l.pace.Slowed(send.Count, len(send.Values)); {
 	case slow != "":
 		return slow
 	case l.unsavedBytes >= room || l.member.Replica.Congested():

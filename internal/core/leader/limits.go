@@ -19,7 +19,6 @@ type limiter struct {
 	// admissionDue is when the Body is measured again, even if little has been saved.
 	admissionDue time.Duration
 	paths        limits.Paths
-	lull         limits.Lull
 	pace         limits.Pace
 	// replicas is kept between reviews only for its memory.
 	replicas []limits.Replica

@@ -102,7 +102,6 @@ func (l *Leader) answer(question query.Question) msg.Reply {
 	reply := l.member.Answer(question)
 	if question.Preview != nil && reply.Answer != nil {
 		reply.Answer.Changes = preview.CheckPreview(l.speculative, question.Preview, reply.Answer.Changes, l.offers(), l.queuedForInputs())
-		l.makeWay(&record.Deploy{Program: question.Preview}, reply.Answer.Changes)
 	}
 	if question.Reliance && reply.Answer != nil {
 		reply.Answer.Reliance = l.reliance()
@@ -185,8 +184,7 @@ func (link *streamServer) submit(by *service.Caller, operation uint64, command r
 		return
 	}
 	if by != nil && command.Deploy != nil {
-		result, rejection := preview.CheckDeploy(l.speculative, command.Deploy, l.offers(), l.queuedForInputs())
-		if l.makeWay(command.Deploy, result.Changes); rejection != nil {
+		if result, rejection := preview.CheckDeploy(l.speculative, command.Deploy, l.offers(), l.queuedForInputs()); rejection != nil {
 			link.refuse(operation, result, rejection)
 			return
 		}

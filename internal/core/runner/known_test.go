@@ -95,20 +95,19 @@ func TestAWaitThatALateTimerStartsKeepsItsPlace(t *testing.T) {
 	o.shows("out", "1 2")
 }
 
-func TestAGateCanBeRewiredOnPathsThatAClockKeepsFull(t *testing.T) {
+func TestAGateCanBeRewiredOnPathsThatNeverEmpty(t *testing.T) {
 	if t.Parallel(); known.Bug(t, "every try for 3 s was refused") {
 		return
 	}
 	gate := func(by string) string {
-		return strings.Replace(echoed, `input "in" { type = int }`, `interval "tick" { every = "10ms" }; map "in" {; from = tick; to = 1;}`, 1) +
-			`variable "old" { start = true }; variable "new" { start = true }; gate "g" {; from = both; by = ` + by + `;}`
+		return echoed + `variable "old" { start = true }; variable "new" { start = true }; gate "g" {; from = both; by = ` + by + `;}`
 	}
 	o := newOwner(t, gate("old"))
 	o.config.Slack = 50 * time.Millisecond
 	o.without()
 	for n := range 450 {
 		o.live(o.now + int64(10*time.Millisecond))
-		if n < 150 {
+		if o.tell("in", "1"); n < 150 {
 			continue
 		}
 		if _, rejection := preview.CheckDeploy(o.speculative, &record.Deploy{Program: o.checked(gate("new"), false)}, nil, nil); rejection == nil {

@@ -13,6 +13,4 @@ const (
 	LargeTurn = 10 * time.Second
 	// A send that has had no credit for CreditPatience is refused. That outlasts the noticing of a loss.
 	CreditPatience = 3 * time.Second
-	// A deploy that needs some paths empty holds their inputs back for DeployLull at most.
-	DeployLull = time.Second
 )
