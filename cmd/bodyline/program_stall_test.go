@@ -110,17 +110,24 @@ output "alarm" { from = breach }`), "--dir", dir)
 // See journal/bugs/stuck-value-overtaken-before-a-gate.md.
 func TestAnAlarmThatWasDisarmedTwiceStaysSilentWhenAHostReturns(t *testing.T) {
 	t.Parallel()
+	for phone, sources := range map[string]string{"phone": "from = [far, phone]", "armed": "set = far"} {
+		t.Run(phone, func(t *testing.T) { disarmTwice(t, phone, sources) })
+	}
+}
+
+func disarmTwice(t *testing.T, phone, sources string) {
+	t.Parallel()
 	pi := newDevice(t, "pi").found("storage")
 	laptop := newDevice(t, "laptop").join(pi, "display")
 	pi.deploy(strings.ReplaceAll(`input "keypad" { type = bool }; input "phone" { type = bool }; input "door" { type = int }
 		map "far" {; from = keypad; to = value; needs = ["display"]; }
-		variable "armed" {; from = [far, phone]; start = true; }
+		variable "armed" {; `+sources+`; start = true; }; output "lamp" { from = armed }
 		gate "breach" {; from = door; by = armed; }; output "alarm" { from = breach }`, ";", "\n"))
 	laptop.host.stop()
 	pi.await("a component without a host", func(s bodyline.Status) bool { return len(s.Refused) > 0 })
 	pi.send("keypad", "false")
 	pi.send("door", "7")
-	pi.send("phone", "false", "true")
+	pi.send(phone, "false", "true")
 	pi.send("door", "8")
 	laptop.run()
 	values(t, pi.dir, "alarm", "8")

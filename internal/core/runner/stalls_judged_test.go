@@ -128,3 +128,18 @@ func TestOutagesChangeNothingThatAGateOfManySourcesPasses(t *testing.T) {
 		}
 	}
 }
+
+func TestClientsDoNotOvertakeAStuckValueAtAVariableThatTheyAlsoSet(t *testing.T) {
+	for _, stop := range []func(*owner){func(o *owner) { o.without("far") }, func(o *owner) { o.sleep("far") }} {
+		o := newOwner(t, strings.Replace(twoKeypads, "from = [far, phone]", "set = far", 1)+`output "lamp" { from = armed }`)
+		stop(o)
+		o.tellLater("keypad", "0")
+		o.tellLater("door", "7")
+		o.tellLater("armed", "true")
+		o.tellLater("door", "8")
+		stop(o)
+		o.without()
+		o.shows("alarm", "8")
+		o.shows("lamp", "true false true")
+	}
+}

@@ -19,7 +19,7 @@ func (s Stops) MayWait() func(c int, meets bool) bool {
 	}
 }
 
-// A funnel joins several connections, whose values others are judged by, or which leave the program only once they have been judged.
+// A funnel joins several connections, or one and its clients, whose values others are judged by, or which leave the program only once they have been judged.
 // A value that overtook a stuck one there would stay ahead of it, and the two would be judged out of turn.
 type funnel uint8
 
@@ -55,6 +55,7 @@ func findWays(g *graph.Graph) []way {
 		switch {
 		case spec.Compares():
 			ways[c] = compared | ways[c]&sets
+		case spec.Edge == shape.Input: // a variable that clients set too
 		case spec.Edge != shape.Inner:
 			ways[c] = leaves
 		case !spec.Plain:
@@ -75,7 +76,7 @@ func findFunnels(g *graph.Graph) []funnel {
 	funnels := make([]funnel, len(g.Nodes))
 	for c, way := range findWays(g) {
 		switch {
-		case len(g.Components[c].From) < 2, way&sets == 0 && way&(compared|leaves) != compared:
+		case g.Nodes[c].Ins < 2, way&sets == 0 && way&(compared|leaves) != compared:
 		case way&timed != 0:
 			funnels[c] = timedFunnel
 		default:

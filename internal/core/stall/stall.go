@@ -210,12 +210,15 @@ func BeforeTimers(log *ledger.Speculative, c int) (origin record.Origin, known b
 // holdValues finds the waits of a running component's edges, and adds the values that wait to what is stuck.
 // Each of those can hold up further edges in turn.
 func (f *search) holdValues(c int, edges []int, all []stuck) []stuck {
+	if node := f.Graph.Nodes[c]; f.funnels[c] != noFunnel && node.Inbox != graph.None {
+		edges = append(edges, node.In+node.Ins-1)
+	}
 	for known := 0; known < len(all); {
 		known = len(all)
 		slices.SortStableFunc(all, earliestFirst)
 		for _, edge := range edges {
 			first := slices.IndexFunc(all[:known], func(s stuck) bool {
-				return s.edge != edge && (f.holdsAll(c, s) || f.mayFollow(s, edge))
+				return s.edge != edge && (f.holdsAll(c, s) || f.writer(edge) != c && f.mayFollow(s, edge))
 			})
 			if first < 0 || f.Values[edge].Begun {
 				continue

@@ -24,7 +24,7 @@ func WatchTurns(g *graph.Graph) []*Turns {
 	turns, mixed := make([]*Turns, len(g.Nodes)), make([]bool, len(g.Nodes))
 	for c, funnel := range findFunnels(g) {
 		spec := &g.Components[c]
-		mixed[c] = len(spec.From) > 1 && funnel == noFunnel
+		mixed[c] = g.Nodes[c].Ins > 1 && funnel == noFunnel
 		for from := range g.Before(c) {
 			mixed[c] = mixed[c] || mixed[from]
 		}
