@@ -45,6 +45,7 @@ The test now has it miss 5 s. The one that failed longest was a holder that also
 | A replay joins small appends. Each had taken a whole unit of the window, so two entries passed in a round trip, and the leader made more. | 2 of 44 |
 | The load goes on yielding to a holder that gains at all (not kept) | The same 2, and 3 of 91 |
 
+Of 147 holders that run nothing, 9 stayed behind before, and now none (`TestAnIdleHolderCatchesUpOnALinkThatTheLoadKeepsFull`).
 With all of these and [fair turns for feeds](busy-feed-starves-another.md), each of 1,000 runs of `narrow-large-state` settled under load, and 99 recovered late.
 
 **Left.** In those last, the log keeps growing while the large values are held back, and the copy gets under half of the holder's link. A tenth of the runs of `narrow-large-state` still miss the 5 s, as before: 125 of 1,200 failed, and now 191 of 2,000.

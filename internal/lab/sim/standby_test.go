@@ -13,3 +13,18 @@ func TestAStandbyCatchesUpOnLinksThatTheLoadKeepsFull(t *testing.T) {
 		w.returnUnderLoad(func() *machine { return without(w.members(), w.holders()...)[0] }, 30*time.Second, 2*settleLimit)
 	}))
 }
+
+func TestAnIdleHolderCatchesUpOnALinkThatTheLoadKeepsFull(t *testing.T) {
+	unlessShort(t)
+	t.Parallel()
+	requireSeeds(t, 5, scripted(3, settings["catch-up-under-load"], func(w *world) {
+		w.returnToAFullLink(func() *machine {
+			for _, m := range without(w.holders(), w.leader()) {
+				if !w.newest.Plan.Employs(m.process.member.Status().Self) {
+					return m
+				}
+			}
+			return nil
+		})
+	}))
+}
