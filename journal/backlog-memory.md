@@ -1,7 +1,7 @@
 # Memory under a backlog
 
 **The store's cache is large only while keys are looked up, and a backlog that grows does not enlarge the checkpoints.**
-With two smaller changes, the largest host stays under 128 MiB while a backlog of small values builds up, is copied and drains.
+With two smaller changes, the largest host takes about 120 MiB while a backlog of small values builds up, is copied and drains. Some runs still pass the target of 128.
 
 ## The problem
 
@@ -31,6 +31,9 @@ Each row is on top of the one above, except where it says so. Cells list every r
 | A small heap with 48 to 72 MiB live gets a fifth of that in garbage, not half | 113, 110, 110 | 92, 96, 104 | 119, 115, 118 | |
 
 The hosts' CPU for the three phases was 30 to 34 s before, and 32 to 34 after. Before the last row, a backlog of 1 GiB took 125, 107 and 127 MiB, in one run.
+
+Four later runs of what was kept peaked at 128, 122, 120 and 169 MiB. In the last, queueing the values took 60% longer than usual with the same CPU, so the shared disk had probably stalled a checkpoint.
+Squeezing the heap from 40 to 80 MiB gave 127, 112 and 138, and was not kept. `bodylab scale --scenario state` took the same time and CPU in every phase as before, and less memory.
 
 ## Not built
 
