@@ -50,7 +50,27 @@ A year of all 100 sensors by the day is 36,600 points and over 5 MB of JSON. It 
 | Compare a value's text with the one before, in place of parsing it | With the first change, finding a day by 15 minutes took 21 ms for 68. The two were not timed apart. |
 
 The parts are the best of six runs of `BenchmarkQuery`, and the whole is the median of 13 medians on real hosts. The machine's load was over 100, and the parts varied by a factor of three.
-The JSON library's own streaming was not tried, since it allocates for every name and number. Reading keys on several cores was not tried either: it would take them from live values.
+The JSON library's own streaming was not tried, since it allocates for every name and number.
+
+## Steps that are no whole hour
+
+A week of all sensors by 30 minutes reads a million values, and took 208 ms on a quiet VM. A quarter of the search was zstd, and over a third was finding and parsing numbers in JSON.
+
+| Change | Its own gain |
+|---|---|
+| Keep each block's numbers beside its JSON, as differences of digits (`1ecfae2a`) | The search took 45 ms for 170. A reading costs 2.5 µs for 2.2, and about one more byte on disk. It replaced the comparison of texts above. |
+| Read the keys on several cores (`0889a349`) | On a loaded machine, a month by 90 minutes took 165 ms for 223 with eight readers, and the week gained nothing. They contend for the store's cache, so four remain. |
+| Pool a query's memory (`1b681400`) | Lost. Go's pool keeps a spare for each core, so on 32 cores it often missed. A query still allocated 3.3 MB for 6.5, and the host peaked at 560 MiB. |
+| Write points as they are made, and keep no list (`e661036c`) | Chosen instead. A query allocates 4.3 MB, the host peaked at 265 MiB, and the year of all sensors took 60 ms for 84. |
+| Pass a holder's JSON on unread (the same commit) | A member without a copy adds 16 ms to that year, where it added 57. |
+
+The numbers are in a frame that zstd skips, so a block's JSON reads as before. A block with over 256 fields has none, and is parsed.
+Numbers with all 17 digits are stored twice in full, which was not measured.
+
+**Why charts move live values.** A trace of the leader showed a collection starting inside four of seven queries. Their stops of the world took up to 9 ms, on a loaded machine.
+The benchmark had a fault too: it read charts in the process that timed the values, so its own collections counted. Charts now have their own process.
+With both changes, charts of all sensors take the p99 from 2.9 to about 5 ms, where it was 6.7; the two were not measured apart. So garbage is at most a part of the cause, and the rest was not found.
+Three runs with collection all but off were too noisy to say more.
 
 ## When a holder is short of room
 
@@ -73,13 +93,12 @@ The cost is that the Body may pass a share by up to 1 MiB, for values on their w
 
 ## Figures, and what is missed
 
-[The manual](../docs/history.md#what-it-costs) has the main run. The machine's load was over 100 throughout, so times are upper bounds.
+[The manual](../docs/history.md#what-it-costs) has the current figures. Unless they say otherwise, those below are earlier, from a machine with a load of over 100.
 
 - The block itself takes 2.7 µs for a reading, sealing included. Three hosts took 110,000 to 160,000 readings a second through the log.
 - Readings with all 17 digits took 73 MiB after 301 days, when the machine's disk filled for other reasons and ended that run.
-- A step that is no whole number of hours reads every value that it covers, so several days of all sensors in such steps miss the aim.
+- A month of all sensors by 90 minutes misses the aim, at 180 ms. About half of that is reading 4.3 million numbers, and much of the rest is the client reading 48,000 points.
 - Two runs disagree on live p99: 10.2 ms without a history and 8.9 with, then 11.2 and 12.4. Charts of one sensor stayed within that spread. Charts of all sensors added 1.7 to 2.3 ms in both, on cores that the hosts share.
 - Three later runs disagree more: 8.9 and 16.9 ms, 30.1 and 11.0, and 11.3 and 34.6.
-- A member without a copy reads the holder's answer and writes it again, which adds 30 ms to the largest chart.
 - The leader's memory peaked at 158 and 214 MiB in two runs, which include the filling at full speed. Which phase takes that much was not found out.
 - Two runs on a quiet 32-core VM, at `1a13f00b`, settled the question of live p99: keeping values adds 0.2 ms, and charts of all sensors double it. With idle cores to spare, that is no contest for the processor; the cause was not traced. The year of all sensors took 88 and 95 ms there at a holder, and 138 and 127 ms without a copy.
