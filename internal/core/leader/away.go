@@ -55,7 +55,7 @@ func (l *Leader) reviewAway(p *peers.Peer) {
 	}
 	switch ready, away := l.atWork(member.ReplicaID), slices.Contains(view.Plan.Away, member.ReplicaID); {
 	case ready && away:
-		l.replanAtLeisure(member.Name+" is up", returnDelay(p), timing.MaxReturnDelay) // until then, a reboot does not wait for it
+		l.replanForReturn(member, p, timing.MaxReturnDelay) // until then, a reboot does not wait for it
 	case !ready && !away && l.planDue == timing.Never && (!member.Remote || l.missesRemote(p)):
 		l.replanAtLeisure(member.Name+" cannot save", 0, timing.Never)
 	}
@@ -65,6 +65,13 @@ func (l *Leader) reviewAway(p *peers.Peer) {
 // one moment. So only two things are: the lax roll call, and a holder that the other hosts would take to be at work, since it is in touch.
 func (l *Leader) missesRemote(p *peers.Peer) bool {
 	return l.speculative.View.Settings.LaxRollCall || p.Present() && l.member.Due(p.GreetedAt+timing.SwapAfter)
+}
+
+// replanForReturn rests for at most so long, unless the plan can be put off.
+func (l *Leader) replanForReturn(member *view.Member, p *peers.Peer, most time.Duration) {
+	if cause := member.Name + " is up"; !l.putsOff(cause, idleReturnDelay) {
+		l.replanAtLeisure(cause, returnDelay(p), most)
+	}
 }
 
 // returnDelay is how long a member that is back waits for a plan.

@@ -69,7 +69,7 @@ func (l *Leader) welcome(link *streamServer, h msg.Hello) {
 	case !greeted && link.Peer.Resumed && slices.Contains(l.causes, link.name()+wasLost):
 		l.causes[slices.Index(l.causes, link.name()+wasLost)] = link.name() + " reconnected"
 	case !greeted:
-		l.replanAtLeisure(link.name()+" is up", returnDelay(link.Peer), timing.Never)
+		l.replanForReturn(member, link.Peer, timing.Never)
 	case h.Condition.Leaving && !before.Leaving:
 		l.Replan(link.name()+" is leaving", 0)
 	case wentOutside && l.speculative.View.Plan.Employs(link.host): // It came in through a tunnel first, and passed for one at home.

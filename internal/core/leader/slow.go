@@ -14,8 +14,13 @@ import (
 
 // slowPatience differs from Body to Body, so that a host's Bodies leave it one by one, and only until it keeps up.
 func (l *Leader) slowPatience() time.Duration {
+	return timing.SlowSpell + l.ownPartOf(timing.SlowSpell)
+}
+
+// ownPartOf returns a part of a span that is the same for this member each time.
+func (l *Leader) ownPartOf(span time.Duration) time.Duration {
 	const steps = 64
-	return timing.SlowSpell + timing.SlowSpell*time.Duration(l.member.Self.Boot>>1%steps)/steps
+	return span * time.Duration(l.member.Self.Boot>>1%steps) / steps
 }
 
 // outpaced reports whether this member has long been slow, beside a holder that is prompt.

@@ -161,13 +161,15 @@ func (l *Leader) Drop(p *peers.Peer, cause string) {
 	if l.broker != nil {
 		l.broker.StreamLost(link, l.member.Env.Now())
 	}
-	switch claims := l.speculative.HasClaims(link.host); { // a member can resume a tenure before any plan has it
+	claims := l.speculative.HasClaims(link.host) // a member can resume a tenure before any plan has it
+	idle := !claims && !l.speculative.View.Plan.Employs(link.host)
+	switch cause = link.name() + " " + cause; {
 	case !link.planned && !claims:
-	case link.hello.Condition.Leaving && !claims && !l.speculative.View.Plan.Employs(link.host):
+	case idle && link.hello.Condition.Leaving:
 		// Its work has only just moved, and a plan now would throw away what its heirs have begun.
-		l.Replan(link.name()+" "+cause, timing.LossGather)
-	default:
-		l.replanForLoss(link.name() + " " + cause)
+		l.Replan(cause, timing.LossGather)
+	case !idle || !l.putsOff(cause, idleLossDelay):
+		l.replanForLoss(cause)
 	}
 }
 
