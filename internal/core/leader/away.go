@@ -56,7 +56,7 @@ func (l *Leader) reviewAway(p *peers.Peer) {
 	switch ready, away := l.atWork(member.ReplicaID), slices.Contains(view.Plan.Away, member.ReplicaID); {
 	case ready && away:
 		l.replanForReturn(member, p, timing.MaxReturnDelay) // until then, a reboot does not wait for it
-	case !ready && !away && l.planDue == timing.Never && (!member.Remote || l.missesRemote(p)):
+	case !ready && !away && l.planDue == timing.Never && len(l.idle.causes) == 0 && (!member.Remote || l.missesRemote(p)):
 		l.replanAtLeisure(member.Name+" cannot save", 0, timing.Never)
 	}
 }

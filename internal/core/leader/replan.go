@@ -30,15 +30,23 @@ type replanner struct {
 	running uint64
 	// deployed is set from a deploy until its first plan has been weighed against other leaders.
 	deployed bool
+	idle     idlePlan
 }
 
 // Replan asks for a new plan within delay.
 func (l *Leader) Replan(cause string, delay time.Duration) {
 	l.planDue = min(l.planDue, l.member.Now+delay)
-	if len(l.causes) < maxCauses && !slices.Contains(l.causes, cause) {
-		l.causes = append(l.causes, cause)
-	}
+	l.causes = withCauses(l.causes, cause)
 	l.member.WakeAt(l.planDue)
+}
+
+func withCauses(causes []string, more ...string) []string {
+	for _, cause := range more {
+		if len(causes) < maxCauses && !slices.Contains(causes, cause) {
+			causes = append(causes, cause)
+		}
+	}
+	return causes
 }
 
 // replanForLoss acts on one loss at once. If another follows, more are probably being noticed,
@@ -146,6 +154,7 @@ func (l *Leader) mayPlan() bool {
 }
 
 func (l *Leader) pollPlan() {
+	l.pollIdlePlan()
 	if l.planDue != timing.Never && l.member.Due(l.planDue) && l.mayPlan() {
 		l.openEpoch(nil, l.speculative.View.Needed(), func() {})
 	}
@@ -153,6 +162,7 @@ func (l *Leader) pollPlan() {
 
 // openEpoch appends a plan for these holders, in one record with the change that brings them if there is one.
 func (l *Leader) openEpoch(change *record.Reconfiguration, holders view.Holders, then func()) {
+	l.causes, l.idle = withCauses(l.causes, l.idle.causes...), idlePlan{}
 	plan, links := l.makePlan(holders)
 	l.plannedAt = l.member.Now
 	l.planDue, l.causes, l.placed = timing.Never, nil, l.speculative.Graph
