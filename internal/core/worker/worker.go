@@ -33,11 +33,13 @@ type Worker struct {
 	// ahead is the last plan that came before it was saved.
 	ahead *view.Plan
 	// intake outlasts each runner, since the next works at much the same pace.
-	intake  credit.Intake
-	estate  runner.Estate
-	cramp   cramp
-	keeping keeping
-	tracer  tracer.Tracer
+	intake credit.Intake
+	// stepWindow lasts as long as the leader stream, since a plan does not change how soon steps are saved.
+	stepWindow credit.Window
+	estate     runner.Estate
+	cramp      cramp
+	keeping    keeping
+	tracer     tracer.Tracer
 	work
 }
 
@@ -106,7 +108,9 @@ func (w *Worker) Start(from *leaderstream.Stream, epoch uint64, start []byte) {
 		plan = w.ahead
 	}
 	if w.ahead = nil; plan.Epoch == epoch && plan.Program == view.Program {
-		w.begin(work{plan: plan, start: start})
+		if w.begin(work{plan: plan, start: start}); from != w.leaderStream {
+			w.stepWindow = credit.Window{Precedence: timing.QueueTime} // over sends, since finishing work comes before taking more
+		}
 		w.leaderStream = from
 		w.completeStart()
 		w.member.WakeAt(w.member.Now)
