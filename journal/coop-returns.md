@@ -59,7 +59,7 @@ To tell the two apart, the lab now has *bystanders*: homes without a co-op in th
 2,558 and 433 ms in the crowd, and 1,374 and 337 ms among bystanders. A bystander is a low estimate, since there are only twelve, and each saves on one host.
 One favoured value in the manual's runs took 497 ms, for a reason that was not found.
 
-The plans could go only if `Plan.Away` moved to a record of its own. The lax rule for reboots rests on it, so it was left.
+The plans could go only if `Plan.Away` moved to a record of its own. The lax rule for reboots rests on it, so it was left. [A later entry](coop-quiet-loss.md) removes them all the same.
 
 ## Wrong guesses
 
