@@ -14,7 +14,7 @@ func TestADrainHasItsCreditBeforeItsFirstStepIsSaved(t *testing.T) {
 	set, w := peers.NewSet(m), New(m, nil, nil)
 	w.leaderStream = leaderstream.New(m, set, set.Me, 0, 1, 1)
 	w.leaderStream.Told = credit.Path{Drains: true}
-	if w.begin(work{}); w.stepCredit() <= credit.Initial {
+	if w.begin(work{steps: w.firstCredit(w.leaderStream)}); w.stepCredit() <= credit.Initial {
 		t.Errorf("it has %d bytes", w.stepCredit())
 	}
 }

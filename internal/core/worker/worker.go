@@ -33,10 +33,9 @@ type Worker struct {
 	// ahead is the last plan that came before it was saved.
 	ahead *view.Plan
 	// intake outlasts each runner, since the next works at much the same pace.
-	intake credit.Intake
-	// stepWindow lasts as long as the leader stream, since a plan does not change how soon steps are saved.
-	stepWindow credit.Window
+	intake     credit.Intake
 	estate     runner.Estate
+	lastCredit steps
 	cramp      cramp
 	keeping    keeping
 	tracer     tracer.Tracer
@@ -57,7 +56,7 @@ func (w *Worker) Stop() {
 // begin replaces the work.
 func (w *Worker) begin(next work) {
 	if w.close(); w.runner != nil {
-		w.estate = w.runner.Leave()
+		w.estate, w.lastCredit = w.runner.Leave(), steps{window: w.steps.window, room: w.steps.room}
 	}
 	w.work = next
 }
@@ -108,9 +107,7 @@ func (w *Worker) Start(from *leaderstream.Stream, epoch uint64, start []byte) {
 		plan = w.ahead
 	}
 	if w.ahead = nil; plan.Epoch == epoch && plan.Program == view.Program {
-		if w.begin(work{plan: plan, start: start}); from != w.leaderStream {
-			w.stepWindow = credit.Window{Precedence: timing.QueueTime} // over sends, since finishing work comes before taking more
-		}
+		w.begin(work{plan: plan, start: start, steps: w.firstCredit(from)})
 		w.leaderStream = from
 		w.completeStart()
 		w.member.WakeAt(w.member.Now)
