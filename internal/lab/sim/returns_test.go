@@ -7,6 +7,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/credit"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 // soleDisplay returns the follower without which values still enter but are not shown, or nil.
@@ -71,9 +72,12 @@ func TestAReplicaThatCommitsNeedDoesNotWaitForTheBacklog(t *testing.T) {
 	returnToOwnBacklog(t, func(w *world, back *machine) {
 		epoch := w.newest.Plan.Epoch
 		w.watchFor(10*time.Second, func() bool { return w.newest.Plan.Epoch > epoch })
-		epoch = w.newest.Plan.Epoch
 		defer w.kill(without(w.holders(), w.leader(), back)[0])()
-		w.await("a plan without the third holder", 3*time.Second, func() bool { return w.newest.Plan.Epoch > epoch })
+		p, saved := w.leader().process, false
+		p.do(func() {
+			p.member.Submit(record.Command{Label: map[string]string{"after": "the loss"}}, func(_ record.Result, err *body.Error) { saved = err == nil })
+		})
+		w.await("a save without the third holder", 3*time.Second, func() bool { return saved })
 	})
 }
 
