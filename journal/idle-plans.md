@@ -1,6 +1,6 @@
 # Plans that move nothing
 
-**On a host with many busy Bodies, the plan for a member that runs nothing waits until the burst is over. And a runner keeps its credit across a plan.**
+**On a host with many busy Bodies, the plan for a member that runs nothing waits until the burst is over. And a runner there keeps its credit across a plan.**
 
 ## The problem
 
@@ -22,6 +22,9 @@ Each fleet had four cores of a 32-vCPU VM, and the four builds of a seed ran at 
 | Credit is kept | 33.6; 28.5; 8.9; 7.7 | 19.7 | 3.6 | 130 |
 | Plans are put off | 39.6; 29.5; 6.4; 8.2 | 20.9 | 3.4 | 121 |
 | Both | 29.3; 25.7; 3.6; 7.4 | 16.5 | 2.9 | 107 |
+
+That build kept every runner's window, and a test then found a paused Body at twice its limit, because the Body's room was still forgotten at each plan.
+Now both are kept, and only on a crowded or draining path. The table was not taken again.
 
 The kinds of those violations were not recorded. Neither change shows in the CPU time, and a fleet this full still misses its targets by far.
 
