@@ -5,6 +5,7 @@
 ## The problem
 
 [With 750 homes](coop-returns.md), those that shared the lab's threads paused for up to 3.5 s when the co-op fell silent or returned. The aim was 0.5 s. [The manual](../docs/coop-machines.md) has today's figures.
+In those two runs the co-op took 0.36 and 0.31 of its core in the calm, and 28 and 82 s to return after a kill. Saves that needed it had medians of 252 and 53 ms.
 
 The lab now profiles the homes too. A thread with 123 servers is 40 to 50% busy in the calm, and its collector takes another quarter for up to 2 s, about every 45 s.
 In two small runs the worst pause, of 8.8 and 3.6 s, came in a return that met such a collection. A full thread then makes more work for itself: in the first, 44 leaders resigned.
