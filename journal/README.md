@@ -16,6 +16,7 @@ today's are in [performance](../docs/performance.md).
 | [The farewell](farewell.md) | A holder that shuts down cleanly needs only one other to come back. |
 | [A co-op's machines](coop-machines.md) | A remote holder gets batches, builds nothing and lets the homes dial, so one core serves 750. |
 | [A co-op's return](coop-returns.md) | Calls wait for a starting holder, which keeps only what the judge needs. |
+| [Losing the co-op](coop-quiet-loss.md) | A home makes no plan for that, and dials at leisure. |
 | [A remote holder](remote-holder.md) | One member outside the home may keep the log and vote, and do nothing else. |
 | [Hearing of trouble](hearing-of-trouble.md) | The Body fills two inputs of its own, and a host without a majority sends one notice. |
 | [Sleepers](sleepers.md) | Seats, the lead and work go to the members that stay on. |
@@ -120,6 +121,7 @@ today's are in [performance](../docs/performance.md).
 | [A crowded loop](crowded-loop.md) | On a full machine, a host keeps its rounds on one thread. |
 | [Huge pages](huge-pages.md) | A host with many busy Bodies uses huge pages, and collects seldom. |
 | [Cheap returns](returns.md) | Small states are pages, and a full machine gathers longer waves. |
+| [Plans that move nothing](idle-plans.md) | Among many busy Bodies they wait, and a runner keeps its credit. |
 | [The audit](audit.md) | A checker written from the manual alone, on separate machines. |
 | [Stored verdicts](stored-verdicts.md) | Folders, logs and verdicts are kept from each release. |
 | [Steady tests](steady-tests.md) | Real hosts do not share the cores with searches. |
