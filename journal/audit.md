@@ -2,6 +2,7 @@
 
 **Decision.** The promises are checked by a recorder and checker that share no runtime code with the product, written from the manual alone, on separate machines.
 At `19921fc`, promises 1, 2, 3 and 5 held. Promise 4's 5 s held for every lost host; its true reason was missed three times, each for about 0.2 s or less.
+The broker, histories, traces, restores and upgrades came later, and have [a record check on one machine](#the-record-check).
 
 ## Method
 
@@ -88,3 +89,33 @@ At `1919ef0`, without the stories in `internal/lab/sim/pending.go`, 24 fail, and
 1035 3031 3088 8772 10937 14737 29939 34667 38784 40732 41370 46999 48908 57716 67944 68428 74619 75090 77737 79967 80923 85408 98304 99671
 
 In 67944 a host claims a majority 5.3 s after losing it. In 14737 `disks-fill-deploy` never sees a refusal. The rest recover in 5.05 to 5.6 s. None is traced.
+
+## The record check
+
+A tester (a model) that wrote none of the product records what Go, HTTP and MQTT clients send and get, and judges the record by the manual. Its MQTT client is written from the specifications. These scripts are not in the repository.
+
+Four hosts with volatile disks get one fault at a time: kills, stops, pauses, cuts, power cuts of one or all, full and stalled disks, old images and changes of holders. Deploys go on throughout.
+There are ten runs. Some put the hosts behind the moving address or two relays, or give them a remote holder. Three begin on `c718c168` and upgrade under load: two by hand between faults, with one host going back and forward again, and one by `bodyline upgrade`.
+The two main checkers catch 33 of 33 faults that are planted in a record.
+
+| Page | What is judged |
+|---|---|
+| [Promises](../docs/promises.md) | Saved values arrive once and in order, with the right results. Refused ones never enter. A cut-off host acknowledges nothing. With one host harmed, values flow again within 5 s. |
+| [The broker](../docs/broker.md) | Each QoS, order, sessions, retained messages, shared groups, wills and users. What a clean session misses in a failover is reported. |
+| [The API](../docs/api.md) | Calls and keyed webhooks enter once, each status is true, and server-sent events resume without a gap or repeat. |
+| [Actions](../docs/actions.md) | Each happens once, or is in doubt. |
+| [Histories](../docs/history.md) | Every answer, paged or not, has the values, times and summaries of a prefix of each key's series. A full history says what it has dropped. |
+| [Traces](../docs/traces.md) | Every step is about that very value and variable, on a host that could run it. A gap is admitted. A trace that was once shown stays the same. |
+| Reads | A query, trace or keyed state is no older than what was read before it began, or says that it may be. |
+| [Backups](../docs/backups.md) | Every backup taken during the faults, plain or scheduled and encrypted, is restored, and so is one survivor. Each has the values, state, histories, traces and queues that were saved before it began, and repeats no action. |
+
+It does not judge the reasons for a refused placement, early timers, wrong clocks, long round trips, a Body at its limit, values over 300 KB, outside brokers, TLS and WebSocket for MQTT, buckets, the page, shared hosts or most access rules.
+[The lab](../docs/lab.md#the-tests-of-each-promise) names the project's own tests of each promise.
+
+| It showed | Outcome |
+|---|---|
+| A clean subscriber missed more than was reported, when its host was stopped | [A bug](bugs/stopping-host-swallows-messages.md), now fixed |
+| In a restored Body, two histories of one input gave a value different times | A restart of all hosts moves a waiting value's time by up to 0.6 s, as it does a wait. The manual now says so, and the checker allows just that. |
+| A clean subscriber missed messages after it had hung up on a slow CONNACK | The checker was wrong, since that client ended its own session. It now excuses only those messages, and counts them. |
+| A host logged that its broker had stopped | The checker was wrong, since it had filled that host's disk. Any other reason still fails. |
+| One run had capped histories and refused values | The machine's real disk had filled, and `errors` said that a holder was short of room. |
