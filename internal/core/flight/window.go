@@ -43,6 +43,8 @@ type Window struct {
 	lateSince time.Duration
 	// wideAt is when an answer last found more than Narrowest units on their way.
 	wideAt time.Duration
+	// rested is set until the first answer after a rest.
+	rested bool
 	// answeredAt is when the last answer came, and resumedAt when one last ended a sudden silence.
 	answeredAt, resumedAt time.Duration
 }
@@ -68,7 +70,7 @@ func (w *Window) Full() bool { return w.flying >= w.Size() }
 func (w *Window) Sent(now time.Duration, units int) {
 	// A path can grow longer, and every answer would then pass for late. The first after a rest has no queue of ours before it.
 	if w.flying == 0 && w.lateSince == 0 && w.quickest != 0 && now-w.answeredAt > 2*w.quickest+rest {
-		w.quickest = max(w.quickest, timing.FarTrip)
+		w.rested = true
 	}
 	w.unanswered, w.flying = append(w.unanswered, message{now, units}), w.flying+units
 }
@@ -90,8 +92,10 @@ func (w *Window) Answered(now time.Duration, limits Limits) {
 	took, units := now-oldest.sentAt, float64(oldest.units)
 	if w.flying > Narrowest {
 		w.wideAt = now
-	} else if w.lateSince != 0 && now-max(w.lateSince, w.wideAt) >= lasting && took <= timing.FarTrip {
-		w.quickest = took / 2 // It may be others' queue, to which this window then adds only its own Queue.
+	}
+	if w.rested || w.lateSince != 0 && now-max(w.lateSince, w.wideAt) >= lasting && took <= timing.FarTrip {
+		// The delay may be others' queue, to which this window then adds only its own Queue.
+		w.quickest, w.rested = max(w.quickest, min(took, timing.FarTrip)/2), false
 	}
 	w.quickest = min(cmp.Or(w.quickest, took), took)
 	allowed, wasTimely := 2*w.quickest+limits.Queue, w.lateSince == 0
