@@ -107,7 +107,7 @@ It stops at a run's first mistake, though, and the cost comes after one: a flawl
 
 Of a silent loss's 82 ms, 65 were the wait: a pledge of 20 and a margin of 45. Both allow for stalls that nobody has seen yet, so a host that has looked for long enough can do without part of them.
 
-A host says that it is *keen* after 10 s of work in which no timer was over about 8 ms late, on a link that neither end has found late or lossy. Its margin is then 25 ms.
+A host says that it is *keen* after [6 s](#why-hosts-were-seldom-keen), at first 10 s, of work in which no timer was over about 8 ms late, on a link that neither end has found late or lossy. Its margin is then 25 ms.
 Where nearly every 10 ms has work, it also pledges 10 ms, which that work keeps with no further packet. A witness's probe counts as due at once, and probes come twice as often.
 A client does the same while values reach it that densely. Anything else, an idle host and bad Wi-Fi included, is treated as before.
 
@@ -129,6 +129,37 @@ The first version was keen too easily, and the model found each of these.
 | A lossy link shows as a late one | Probes make up for losses, so it stayed keen: twice the datagrams at 3%, and a mistake at 20% | A silence that outlasts one probe ends it for 10 s |
 
 The price is that a flawless host's first stall costs a plan from 35 ms on. [Real processes](recovery.md#a-silent-host-on-loopback) gain only while their machine lets them be punctual.
+
+### Why hosts were seldom keen
+
+We had blamed the busy machine. A log of each link's reasons, through six pauses, showed another in three: the host had not watched itself for 10 s on end.
+A follower's share of an uneven load comes and goes, and one quiet second made it start again. So a lull now wears off a host's proof only as fast as it wears off the memory of its stalls (`1ca62409`).
+
+Only 3 s and 10 s had been tried as the length of the proof. These are the model's runs with a mistake, of 1,000 busy ones of 15 s for each cell:
+
+| Mean stall | 3 s | 5 s | **6 s** | 7 s | 10 s |
+|---|---|---|---|---|---|
+| 4 ms | 5 | 1 | 4 | 2 | 3 |
+| 7 ms | 12 | 7 | 1 | 4 | 1 |
+| 10 ms | 3 | 2 | 3 | 2 | 2 |
+| 20 ms | 1 | 1 | 1 | 1 | 1 |
+
+Six is the shortest that cannot be told from ten. The benchmark's losses are 8 s apart, so it gains more from this than a home whose hosts have long been busy.
+
+The shorter proof let a link that loses 3% pass for flawless, since that showed only when a probe was lost too. A stream that falls 100 ms behind its datagrams now shows it as well (`58b55eca`).
+
+In four turns at a load average of 280, the median of eight paused leaders went from 82 to 67 ms, and of followers from 80 to 74. The worst went from 103 to 155; we did not trace that one.
+Ten minutes of bad Wi-Fi had no needless plan. That run refused 2.6% of its inputs, and had a pause of 2.6 s, on a disk that others kept busy. In 150 s of the same seed, side by side, neither the old build nor the new refused any.
+
+## 106 needless plans among 60 Bodies
+
+One run had them, and its logs were not kept. Every Body has every host, so one host that is given up and returns costs up to 120 plans.
+Stopping one host once reproduced the figure: 104 plans for 150 ms, and 120 for 300 ms. So it was very likely a single stall, of a host that had been punctual until then. Other tenants took much of that VM during one of the three turns.
+
+We suspected [the move into huge pages](huge-pages.md), which only such large heaps get, and whose pieces took up to 55 ms. But no stall of 30 ms followed any of 27 pieces that long.
+Nine runs on three cores, with stalls of up to 53 ms, had no needless plan.
+
+A host with many Bodies could ask for the 200 ms that one with many peers does. That would make each of its real losses four times as slow, to spare a rare mistake that loses no value. Nothing was changed.
 
 ## Why datagrams
 

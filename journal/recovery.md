@@ -198,6 +198,8 @@ A killed leader is still **far from the newer target of 10 ms**: 13 at best, and
 | Short time slices (`c4b5030`) | None: 16 to 30 ms for a leader | [They cost CPU](rounds.md#the-tail) |
 | Starting runners before the first entry is saved | At most 3 ms | Not built. They start from applied state, and entries of the last term cannot be applied sooner. |
 
+[A later look](recovery-steps.md) took work out from between these steps, and built the child process.
+
 ## A silent host on loopback
 
 [Keen hosts](failure-detection.md#keen-hosts) take 30 ms off the wait. These runs took turns on a machine with a load average of 50 to 130, where hosts were often not punctual. Each has 20 losses, half of the leader.

@@ -17,7 +17,7 @@
 
 **Cost.** The first answer after a rest may include another's queue, and the window then allows a longer one until it sees a quicker answer.
 
-**Left.** A component still stands still while its large step lands, and a path that grows longer while it is busy is not timed again.
+**Left.** A component still stands still while its large step lands. A path that grows longer while it is busy [is now timed again](window-mistimes-its-path.md), and the cost above is halved.
 
 **The tests hid some of it.** Most far stories had no large values. With them, two runs showed [a hang](merge-starved-by-bulk.md). Since its fix, these are late, of 150 seeds each:
 
