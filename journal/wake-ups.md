@@ -40,7 +40,8 @@ On a quiet VM, with the other changes of that hour, these are the medians of thr
 | Highest rate held | 35,000 and 40,000 | 40,000 and 45,000 | |
 
 On twelve loads drawn at random, on the busy VM, the medians were 9% less CPU, 11% less at p50 and 13% less at p99. The bursts did not change beyond the noise.
-Where the cores were overfull, latency was 4 to 25% worse with either of the first two changes: 20 Bodies, 300,000 inputs a second, and 8,000 webhooks a second. Those were three or four pairs, which cannot tell that from noise.
+In overload, webhooks passed 8% more, and 20 Bodies were no slower. One Body at 300,000 inputs a second took 2 to 7% less CPU with the first two changes, but its p50 was 9 and 13% higher, in two sets on the busy VM.
+That should be looked at on a quiet one.
 
 **Dozing** had [failed twice](commit-cost.md#what-failed). This time Go's poller stops watching the loop's descriptors meanwhile, so no second thread wakes for each packet.
 The driver keeps one of Go's cores, so it dozes only with two more to spare, and never in a program that embeds a host.
