@@ -15,15 +15,17 @@ At first that left out timers, and so an alarm's entry delay. With a `delay` or 
 Where timers must go on, as in a full Body or for an input without a host, the other sources are not held in front of them, or a watchdog would fire.
 With two waits on one path, 196 of 1,000 still differed. Those were not traced, and are taken for [a late timer that starts another wait](timers-swap-when-due-together.md).
 
-It also left out a join with any other reader, such as a lamp that shows `armed`, which is the ordinary home. So a join whose values can reach a `by`, a combine's field or a block's variable now keeps order whatever else reads it.
+It also left out a join with any other reader, such as a lamp that shows `armed`, which is the ordinary home. So a variable whose values can reach a `by`, a combine's field or a block now keeps order whatever else reads it.
 The variable then also ends on the right value. In front of a gate's `from`, a reader that leads to no output or effect, such as a history, no longer counts.
+
+**What failed.** In `fefd5b19` that held for every join, and not only a variable. A tester (a model) showed that a screen's `combine` of the last alert then kept smoke from its siren while a photo was stuck.
 
 **Cost.** The other sources wait there until the host returns, as they already did if the gate read them directly. So does that lamp. `status` lists the wait.
 
-**What stays.** Doors that are merged for a gate's `from`, and also go to an output or effect, still pass a stuck one. Holding them would keep smoke from its siren, which is worse than a false alarm.
+**What stays.** Sources that are joined for a gate or a combine by anything but such a variable, and also go to an output or effect, still pass a stuck one. Holding them would keep smoke from its siren, which is worse than a false alarm.
 To rank the gate's queue by its oldest value would only misjudge the overtaker instead (by argument). Serving both readers needs an order of the stream for each, which is a new stored format.
 
-The gate now reports it to `errors` (`stall.Turns`): it takes a value from before the plan that is older than the last one, and its `by` may have changed between them.
+The gate now reports it to `errors` (`stall.Turns`): it takes a value from before the plan that is older than the last one, and its `by` may have changed between them. So it does if a `by` or field comes after later values.
 Of 1,000 random programs with such readers and no timers, each either passed the right values or reported. A first rule needed to see the `by` change, and missed one in which an earlier plan had taken that.
 There is no report after a pause without a plan, and there may be none if a `delay` or the like stands between the join and the gate.
 

@@ -74,7 +74,7 @@ func (u *unit) readWaits(in *wire.Reader) {
 // watchesTurn reports whether the next value may have been overtaken while it was stuck, and tells the error stream if that matters.
 func (u *unit) watchesTurn(in *inlet, origin *record.Origin) bool {
 	watches := u.turns != nil && origin.Time < u.runner.planned
-	if watches && u.turns.Misses(in.input, origin) {
+	if watches && u.turns.Misses(in.input, origin, u.clock) {
 		u.runner.call.open(u, origin).report(u.failure(stall.OutOfTurn))
 		u.touch()
 	}

@@ -143,3 +143,22 @@ func TestClientsDoNotOvertakeAStuckValueAtAVariableThatTheyAlsoSet(t *testing.T)
 		o.shows("lamp", "true false true")
 	}
 }
+
+func TestAnotherReaderDoesNotKeepSmokeFromItsSiren(t *testing.T) {
+	for _, reader := range []string{
+		`combine "it" { from = { alert = alerts, other = other } }`,
+		`gate "it" {; from = other; by = alerts; when = latest > 0;}`,
+		`variable "last" {; from = alerts; start = 0;}; map "it" {; from = other; to = value + last;}`,
+	} {
+		o := newOwner(t, `input "smoke" { type = int }; input "photos" { type = int }; input "other" { type = int }; map "far" {; from = photos; to = value;};
+			merge "alerts" { from = [smoke, far] }; output "siren" { from = alerts }; output "screen" { from = it };`+reader)
+		o.without("far")
+		o.tellLater("photos", "1")
+		o.tellLater("smoke", "99")
+		o.without("far")
+		o.shows("siren", "99")
+		if o.without(); len(o.failures()) != 1 {
+			t.Errorf("%s has reported %+v", reader, o.failures())
+		}
+	}
+}

@@ -19,7 +19,7 @@ func (s Stops) MayWait() func(c int, meets bool) bool {
 	}
 }
 
-// A funnel joins several connections, or one and its clients, whose values others are judged by, or which leave the program only once they have been judged.
+// A funnel joins several connections, or one and its clients, whose values leave the program only once they have been compared, or as a setting.
 // A value that overtook a stuck one there would stay ahead of it, and the two would be judged out of turn.
 type funnel uint8
 
@@ -61,6 +61,9 @@ func findWays(g *graph.Graph) []way {
 		case !spec.Plain:
 			ways[c] |= timed
 		}
+		if spec.Kind == "variable" && ways[c]&sets != 0 { // What shows a setting can wait with it.
+			ways[c] &^= leaves
+		}
 		for input, link := range spec.From {
 			if link.Component < c {
 				if ways[link.Component] |= ways[c]; spec.Slot(input) != "" && ways[c]&compared != 0 {
@@ -76,7 +79,7 @@ func findFunnels(g *graph.Graph) []funnel {
 	funnels := make([]funnel, len(g.Nodes))
 	for c, way := range findWays(g) {
 		switch {
-		case g.Nodes[c].Ins < 2, way&sets == 0 && way&(compared|leaves) != compared:
+		case g.Nodes[c].Ins < 2, way&(compared|leaves) != compared:
 		case way&timed != 0:
 			funnels[c] = timedFunnel
 		default:

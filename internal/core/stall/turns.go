@@ -9,14 +9,18 @@ import (
 )
 
 // OutOfTurn is the report of what Turns finds.
-const OutOfTurn = "values that had waited for a host were overtaken by another source's, and so may be judged by what came after them"
+const OutOfTurn = "values that had waited for a host were overtaken by another source's, and so may be judged out of turn"
 
 // Turns follows the values that a comparing component takes from before the present plan.
 type Turns struct {
 	spec *shape.Component
+	// mixed marks the components that can bring values out of turn.
+	mixed []bool
 	// setAt is when the newest value that it judges by entered the Body. Until it takes one, that could be any time.
 	// passedAt is the earlier of that and the last value to be judged.
 	setAt, passedAt int64
+	// told is set once a value that it judges by has been reported.
+	told bool
 }
 
 // WatchTurns has one for each component that compares, behind a join that is no funnel. The others are nil.
@@ -29,17 +33,20 @@ func WatchTurns(g *graph.Graph) []*Turns {
 			mixed[c] = mixed[c] || mixed[from]
 		}
 		if mixed[c] = mixed[c] && spec.Edge != shape.Effect; mixed[c] && spec.Compares() {
-			turns[c] = &Turns{spec: spec, setAt: math.MaxInt64}
+			turns[c] = &Turns{spec: spec, mixed: mixed, setAt: math.MaxInt64}
 		}
 	}
 	return turns
 }
 
-// Misses reports whether the next value comes too late. Of several in a row, it does so only for the first.
-func (t *Turns) Misses(input int, origin *record.Origin) bool {
+// Misses reports whether the next value comes too late, given the time of the last call. Of several in a row, it does so only for the first.
+func (t *Turns) Misses(input int, origin *record.Origin, clock int64) bool {
 	switch born := origin.Born(); {
 	case t.spec.Slot(input) != "":
-		t.setAt = min(born, origin.Time)
+		if t.setAt = min(born, origin.Time); born < clock && !t.told && t.mixed[t.spec.From[input].Component] {
+			t.told = true
+			return true
+		}
 	case born < t.passedAt:
 		t.passedAt = 0
 		return true
