@@ -1,14 +1,14 @@
 # A loop on a crowded machine
 
-**While a host with many busy Bodies finds work queueing, its loop keeps their rounds and their writes on one thread, until that is nine tenths full.**
-That saves 2 to 12% of the hosts' CPU in a full fleet.
+**While a host with many busy Bodies lacks cores, and its waves are as long as they get, its loop keeps their rounds and their writes on one thread, until that is nine tenths full.**
+In trials that saved 2 to 12% of the hosts' CPU in a full fleet.
 
 ## The problem
 
 [The loop](rounds.md) times its jobs by the clock. On a full machine most of that time is spent waiting for a core, so jobs seemed slow. Over half of all rounds moved to other goroutines,
 and the guard kept replacing a driver that had only been preempted. Each of those woke a thread, which joined the same queue. Go's scheduler and its monitor took 7% of a fleet's CPU, and growing new stacks another 1%.
 
-The host already knew when it was *crowded*, for [the length of its waves](returns.md). The loop is now told too.
+The host already knew when it was *crowded*, for [the length of its waves](returns.md). The trials told the loop too.
 
 | | Otherwise | Crowded |
 |---|---|---|
@@ -36,6 +36,13 @@ The last four rows each differ from the bold one in one thing, and none was kept
 
 **A wrong turn.** The first trial ran both fleets on the same cores, and showed 29% less CPU. But the fleet with fewer threads also got a smaller share of those cores, and so made longer waves.
 Beside other programs' threads, a host does need more threads to get its share. That is why a full driver still hands jobs on.
+
+## When it applies
+
+Being crowded proved too wide a condition. `ce90e549` paused the hosts of 60 Bodies a few times, on 16 cores of a VM that was itself short of processors. Some seconds later, p99 was 63 ms with this mode and 46 without, in one pair.
+Beside an older build on the same cores, p99 was also up to twice as long, though other changes came between those two.
+
+So the mode is now a last resort: the host must be starved, and already hold waves for the full 300 ms. The overloaded fleets of the table were in that state, to judge by their latency. **The gain was not measured again under the narrower rule.**
 
 ## What such a fleet writes
 

@@ -52,8 +52,8 @@ func (h *Host) watchSurroundings() {
 			found.starved = hunger.review(h.loop.Worked(), processCPU())
 		}
 		found.shared, found.crowded = h.crowded(found.starved)
-		// Where cores are free, one thread would only prolong the queue that made the host crowded.
-		h.loop.SetCrowded(found.crowded && found.starved)
+		// One thread costs latency, so it is for when cores are short and longer waves can save no more.
+		h.loop.SetCrowded(found.starved && h.holdsLongest())
 		lives := h.lives()
 		// The reason may name a number of free bytes, whose every change is not worth a replan.
 		changed := !slices.Equal(old.addrs, found.addrs) || (old.noRoom == "") != (found.noRoom == "") || old.diskRoom != found.diskRoom ||

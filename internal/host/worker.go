@@ -72,6 +72,12 @@ func (h *Host) crowded(starved bool) (shared, crowded bool) {
 	return h.waves.Shared(at), hold > 0 || starved && h.waves.Shared(at)
 }
 
+func (h *Host) holdsLongest() bool {
+	h.waves.Lock()
+	defer h.waves.Unlock()
+	return h.waves.Longest()
+}
+
 func (w *worker) post(l *MemberRun, e schedule.Event) {
 	w.mu.Lock()
 	defer w.mu.Unlock()

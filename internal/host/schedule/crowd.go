@@ -57,5 +57,8 @@ func (c *Crowd) Hold(at time.Duration, busy int64) time.Duration {
 	return c.hold
 }
 
+// Longest reports whether the hold can grow no further.
+func (c *Crowd) Longest() bool { return c.hold == longestHold }
+
 // Shared reports whether Hold has lately been told of many busy Bodies.
 func (c *Crowd) Shared(at time.Duration) bool { return at < c.sharedUntil }
