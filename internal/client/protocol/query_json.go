@@ -146,11 +146,7 @@ func (r *pointReader) field(d *jx.Decoder, name []byte) (err error) {
 		}
 		r.Time = r.at
 	case "value":
-		if len(raw) > cap(r.values)-len(r.values) {
-			r.values = make([]byte, 0, max(len(raw), 4<<10))
-		}
-		r.values = append(r.values, raw...)
-		r.Value = slices.Clip(r.values[len(r.values)-len(raw):])
+		r.Value = slices.Clip(wire.Keep(&r.values, raw))
 	case "min":
 		r.summary().Min, err = strconv.ParseFloat(wire.View(raw), 64)
 	case "max":
