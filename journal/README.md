@@ -31,6 +31,7 @@ today's are in [performance](../docs/performance.md).
 |---|---|
 | [Failure detection](failure-detection.md) | Work is the probe, and the others are asked. |
 | [Recovery](recovery.md) | Holders agree on a successor, and its steps overlap. |
+| [A recovery's steps](recovery-steps.md) | Traces, indexing and a second plan wait until values flow again. |
 | [Placement](placement.md) | Work is packed onto few hosts. |
 | [Catching up](catch-up.md) | A new holder votes before it has the state. |
 | [Finding members](finding-members.md) | Introductions, then mDNS. |

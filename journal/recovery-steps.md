@@ -45,6 +45,22 @@ It now waits, unless the host still had components or claims. A leader's second 
 The standby's host now nudges its peers 34 ms sooner. Two losses took 218 and 276 ms before, and two 188 and 196 after. In the slowest, the leader had asked for 26 ms more, for a stall.
 The hint is an id on a request that hosts already answer, so older ones ignore it.
 
+## On a quiet machine
+
+`c718c168` and `9d239395` took three turns at `scripts/figures --runs 1 . kill+kill+pause+pause+term+term+idle-reader+idle-reader`, on a VM with 32 cores of an AMD EPYC.
+The later commit also has [keener hosts](failure-detection.md#why-hosts-were-seldom-keen), and other work on CPU.
+
+| Median (worst), ms | Losses | Target | Before | After |
+|---|---|---|---|---|
+| A killed leader, without the wait for an input | 12 | 10, **missed** | 22 (35) | 20 (28) |
+| A silent host | 24 | 50 (100), **missed** at the median | 78 (99) | 62 (89) |
+| The same without the wait for an input | 24 | | 73 (93) | 49 (84) |
+| The pause as a follower leaves | 12 | | 11 (17) | 8 (14) |
+| The worst as any host leaves | 24 | 50 | 25 | 30 |
+| An idle reader's silent leader | 12 | 250, **missed** once | 219 (256) | 182 (285) |
+
+The killed leader's gain is within the noise. The 285 was a run's first loss, and was not traced; the next worst was 213. Leaving with 1 GiB of state was not measured again.
+
 ## Not kept
 
 **An heir to the memory** (`6323ad25`) is a tiny process that shares the host's. Linux then closes a killed host's sockets at once, and frees the memory later.
