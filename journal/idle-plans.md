@@ -43,5 +43,5 @@ By 11 s a lost holder has been swapped, which takes a plan anyway, or is often b
 
 ## The price
 
-It takes five busy Bodies on the leader's host, so a home plans as before. On such a host, `status --wait` lasts until the late plan, and a backup whose taker was lost waits for it too.
+It takes five busy Bodies on the leader's host, so a home plans as before. On such a host, `status --wait` [takes 3 s](bugs/wait-for-a-late-plan.md) after such a loss or return, and a backup whose taker was lost waits for the late plan.
 A client whose own host has fallen silent, and ran nothing, no longer gets a hint of that from its standby, and goes by its own detector.

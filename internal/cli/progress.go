@@ -9,6 +9,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
 const progressEvery = 2 * time.Second
@@ -64,6 +65,7 @@ func (a *app) awaitSettled(ctx context.Context, c *client.Client) error {
 	state.Store("waiting for an answer")
 	defer showProgress(func() string { return state.Load().(string) })()
 	var copied int64
+	var lag planLag
 	return poll(ctx, func() error {
 		status, err := c.Status(ctx)
 		if err == nil {
@@ -71,6 +73,7 @@ func (a *app) awaitSettled(ctx context.Context, c *client.Client) error {
 				copied = status.Copy.Bytes
 				limit.Reset(a.timeout)
 			}
+			status.Settled = lag.outlasts(status) || status.Settled
 			err = unsettled(status, c.HomeKey())
 		}
 		if err != nil && ctx.Err() != nil {
@@ -80,6 +83,16 @@ func (a *app) awaitSettled(ctx context.Context, c *client.Client) error {
 		}
 		return err
 	})
+}
+
+// planLag tells a plan that has been put off from one that is on its way, and may yet move work to a member that is back.
+type planLag struct{ since time.Time }
+
+func (l *planLag) outlasts(s *protocol.Status) bool {
+	if !s.PlanLags || l.since.IsZero() {
+		l.since = time.Now()
+	}
+	return time.Since(l.since) > timing.MaxReturnDelay+timing.MaxRoundTrip
 }
 
 func unsettled(s *protocol.Status, homeKey string) error {

@@ -45,6 +45,9 @@ type Status struct {
 	// Settled is set when the plan covers the deployed program and every member that is up, and
 	// no change of holders is due.
 	Settled bool `json:"settled"`
+	// PlanLags is set in its place if every component runs, and the plan is out of date only about members that run nothing.
+	// A leader with many busy Bodies leaves it so for up to a minute.
+	PlanLags bool `json:"plan_lags,omitempty"`
 	// Disk says why this host's copy of the log is not in use. If Vouchable, vouching restores it.
 	Disk      string `json:"disk,omitempty"`
 	Vouchable bool   `json:"vouchable,omitempty"`

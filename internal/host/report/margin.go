@@ -153,7 +153,8 @@ func moreHolders(s body.Status) string {
 }
 
 // settled reports whether the plan covers every member that is up, and no change of holders is due.
-func settled(s body.Status) bool {
+// With idleAside, it may be wrong about the members that it gives no work.
+func settled(s body.Status, idleAside bool) bool {
 	v := s.View
 	if !s.Majority || v.Plan.Leader != s.Leader || v.Plan.Program != v.Program || len(v.Needed().Outgoing) > 0 {
 		return false
@@ -165,7 +166,8 @@ func settled(s body.Status) bool {
 			return h.Member == m.ID && (m.ID != s.Self.Member || h == s.Self)
 		})
 		sound := up && m.MayHold() && s.Disks[m.ID] == ""
-		if up != planned && !m.Remote || m.Retiring || sound && m.Stores() && m.ReplicaID == 0 || votes && slices.Contains(s.Unfit, m.ID) || m.ReplicaID != 0 && !votes && !m.Stores() {
+		aside := m.Remote || idleAside && !slices.ContainsFunc(v.Plan.Hosts, func(h view.Host) bool { return h.Member == m.ID && v.Plan.Employs(h) })
+		if up != planned && !aside || m.Retiring || sound && m.Stores() && m.ReplicaID == 0 || votes && slices.Contains(s.Unfit, m.ID) || m.ReplicaID != 0 && !votes && !m.Stores() {
 			return false
 		}
 		if sound {

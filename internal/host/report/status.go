@@ -76,7 +76,10 @@ func Describe(s body.Status, links dials, program *body.Program) *protocol.Statu
 	report.Survives, report.Advice = advise(s, links)
 	report.SleepRisk, report.Wait = SleepRisk(v), describeWait(s)
 	report.Troubles = troubles(s, links, program)
-	report.Settled = settled(s) && (planned || v.Program.IsZero())
+	if planned || v.Program.IsZero() {
+		report.Settled = settled(s, false)
+		report.PlanLags = !report.Settled && len(v.Plan.Refusals) == 0 && settled(s, true)
+	}
 	return report
 }
 

@@ -110,3 +110,17 @@ func TestTheAdviceAfterAStartNamesAWayOut(t *testing.T) {
 		}
 	}
 }
+
+func TestAPlanThatLacksOnlyAnIdleMemberLags(t *testing.T) {
+	s := household()
+	for i := range s.View.Members {
+		s.View.Members[i].Offers = []string{view.Storage}
+	}
+	s.Majority, s.Up = true, []view.MemberID{1, 2, 3}
+	s.View.Plan.Hosts = []view.Host{{Member: 1}, {Member: 2}, {Member: 4}}
+	for place, lags := range map[byte]bool{1: true, 3: false} {
+		if s.View.Plan.Placement = []byte{place}; settled(s, false) || settled(s, true) != lags {
+			t.Errorf("with the work on host %d of the plan, it only lags: %v", place, !lags)
+		}
+	}
+}

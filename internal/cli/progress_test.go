@@ -1,0 +1,21 @@
+package cli
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+)
+
+func TestAWaitEndsOnceThePlanHasLaggedForAWhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var lag planLag
+		for i, lags := range []bool{true, true, false, false, true, true} {
+			if ends := lag.outlasts(&protocol.Status{PlanLags: lags}); ends != (i == 5) {
+				t.Errorf("after answer %d, the wait ends: %v", i, ends)
+			}
+			time.Sleep(2 * time.Second)
+		}
+	})
+}
