@@ -27,7 +27,7 @@ Unless it says otherwise, figures are from six cores of a 32-core VM with a load
 No function had 4%. Counters showed more than the profile did. At 28 Bodies a core, a wave took 1.6 entries and 23 rounds of its members.
 
 - **A wave was cut in two.** A round shared its intake equally among 25 paths. The busiest outgrew its share, while most of the intake went unused, and its rest took another step, entry and commit.
-- **A fifth of the rounds only measured lag,** and each change of level sent every peer a greeting.
+- **Up to a fifth of the rounds only measured lag,** and each change of level sent every peer a greeting.
 - **An entry gave up on a step after 50 ms.** At 34 a core that befell 30% of the waves, and their values were written once more.
 
 ## What each change gains by itself
@@ -116,4 +116,17 @@ Each is one run of `cfec34d1` on disk. The second had 14 s to warm up and 70 s o
 | Worst recovery, s | 1.7 | **10.6** |
 | Violations | 0 | **104** |
 
-The large machine was only 72 to 81% busy, so the processor was not its limit. It reported no input lost or unknown; the kinds of its violations were not kept.
+The large machine was only 72 to 81% busy, and other VMs took almost none of its time. We suspected its one disk. It reported no input lost or unknown; the kinds of its violations were not kept.
+
+Three more runs, of `4cbe0e4e`, did not settle that, because other VMs took 3 to 11 of their 32 cores.
+
+| Bodies a core | Files | Not served: calm; churn | Violations |
+|---|---|---|---|
+| 24 | On disk | 94%; not played | 0 |
+| 24 | In memory | 33%; not played | 0 |
+| 18 | On disk | 0; 14% | 125 |
+
+In the last, a write to the disk took about 1 ms in the calm and 4 to 8 ms in some stretches of the churn. The report counted only 15 to 17 cores as busy, since it leaves out time that is stolen or spent waiting for the disk.
+So the whole fleet's machines, at 74%, may have been fuller than they looked. A next run should record both.
+
+**A wrong guess.** We took six cores for a fair slice of a machine. They have the whole disk, and perhaps more than their share of its caches.

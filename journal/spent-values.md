@@ -29,6 +29,6 @@ A replica only counts the values of a stream until someone reads them, and it al
 The log no longer shows every input, which it did only until the next checkpoint anyway. A replica that accepted a send and rejected the step after it would hold empty values,
 but that replica dissents, and is replaced.
 
-An entry stays open for at most 50 ms. On a machine so full that a hop takes longer, the values that cross hosts are written after all. So the gain shrinks just when it is needed most.
+An entry stays open for at most 50 ms. On a machine so full that a hop takes longer, the values that cross hosts are written after all. So the gain shrinks just when it is needed most. A crowded leader [now waits longer](fleet-cost.md).
 
 **A wrong guess.** [An earlier estimate](waves.md#what-was-tried-and-left-out) weighed this against compression, and dropped it. The two add up.
