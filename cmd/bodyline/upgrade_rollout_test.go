@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -114,10 +115,19 @@ func TestACoopUpgradesAHomeThroughItsRelay(t *testing.T) {
 
 	// A good one goes on past a host that is killed on trial, and waits for the sleeper.
 	laptop.host.stop()
-	good := maker.release("v1.2.0", "exec BODYLINE")
+	// The rollout is held from pi's restart until its death. Otherwise it may have gone on to nas, and two holders would be down.
+	marks := t.TempDir()
+	good := maker.release("v1.2.0", fmt.Sprintf(`case "$*" in *'%s'*) touch '%s/began'; until [ -e '%[2]s/go' ]; do sleep 0.01; done; esac; exec BODYLINE`, pi.dir, marks))
 	rollout := start(t, upgrade(good, "2s")...)
+	eventually(t, "pi's restart", func() bool {
+		_, err := os.Stat(filepath.Join(marks, "began"))
+		return err == nil
+	})
+	must(t, rollout.cmd.Process.Signal(syscall.SIGSTOP))
+	must(t, os.WriteFile(filepath.Join(marks, "go"), nil, 0o600))
 	pi.awaitBinary("v1.2.0", protocol.OnTrial)
 	pi.kill()
+	must(t, rollout.cmd.Process.Signal(syscall.SIGCONT))
 	pi.run()
 	if line := rollout.lineWith("waiting"); !strings.Contains(line, "laptop") {
 		t.Fatalf("the rollout said %q", line)
