@@ -57,10 +57,11 @@ type batch struct {
 }
 
 // deferCommit has appends tell of small entries' commits in batches, since a follower applies them more cheaply together.
+// That needs a later commit to come, so an append whose entries are all committed tells so at once.
 func (t *thrift) deferCommit(m *pb.Message, now time.Duration, pressing bool) {
 	if commit := m.GetCommit(); pressing || commit >= t.told.index+batchAppends || now >= t.told.at+timing.BatchTime {
 		t.told = moment{commit, now}
-	} else if commit > t.told.index {
+	} else if commit > t.told.index && commit < m.GetIndex()+uint64(len(m.Entries)) {
 		m.Commit = new(t.told.index)
 	}
 }

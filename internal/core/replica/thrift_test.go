@@ -108,7 +108,7 @@ func TestARemoteHolderGetsBatchesUntilACommitIsLate(t *testing.T) {
 func TestCommitsAreToldInBatchesAndNeverEarly(t *testing.T) {
 	var leader thrift
 	tell := func(commit uint64, now time.Duration, pressing bool) uint64 {
-		m := &pb.Message{Commit: &commit}
+		m := &pb.Message{Index: &commit, Entries: make([]*pb.Entry, 1), Commit: &commit}
 		leader.deferCommit(m, now, pressing)
 		return m.GetCommit()
 	}
@@ -122,5 +122,14 @@ func TestCommitsAreToldInBatchesAndNeverEarly(t *testing.T) {
 	}
 	if pressed, late := tell(41, 41*time.Millisecond, true), tell(42, 41*time.Millisecond+timing.BatchTime, false); pressed != 41 || late != 42 {
 		t.Errorf("a pressing commit 41 was told as %d, and a late 42 as %d", pressed, late)
+	}
+}
+
+// Raft takes a commit for told, and says it again only if it moves on.
+func TestAnAppendOfCommittedEntriesTellsTheirCommit(t *testing.T) {
+	spare := thrift{told: moment{index: 10}}
+	m := &pb.Message{Index: new(uint64(10)), Entries: make([]*pb.Entry, 2), Commit: new(uint64(12))}
+	if spare.deferCommit(m, 0, false); m.GetCommit() != 12 {
+		t.Errorf("a follower that has just caught up is left at commit %d", m.GetCommit())
 	}
 }
