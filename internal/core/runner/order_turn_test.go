@@ -10,13 +10,15 @@ import (
 )
 
 // without places all but some components on one host.
-func (o *owner) without(names ...string) {
+func (o *owner) without(names ...string) { o.planAfter(2*time.Second, names...) }
+
+func (o *owner) planAfter(wait time.Duration, names ...string) {
 	o.placement = []byte(strings.Repeat("\x01", len(o.speculative.Graph.Nodes)))
 	for _, name := range names {
 		c, _ := o.speculative.Graph.Index(name)
 		o.placement[c] = 0
 	}
-	o.now += int64(2 * time.Second)
+	o.now += int64(wait)
 	o.replan(1)
 	o.runUntil(o.now)
 }

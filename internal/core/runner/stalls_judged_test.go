@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/lab/known"
 )
@@ -160,5 +161,18 @@ func TestAnotherReaderDoesNotKeepSmokeFromItsSiren(t *testing.T) {
 		if o.without(); len(o.failures()) != 1 {
 			t.Errorf("%s has reported %+v", reader, o.failures())
 		}
+	}
+}
+
+func TestAGateReportsNothingOfValuesThatWaitedOnlyAMoment(t *testing.T) {
+	o := newOwner(t, `input "front" { type = int }; input "back" { type = int }; map "far" {; from = front; to = value;}; merge "doors" { from = [far, back] };
+		output "chime" { from = doors }; variable "armed" { start = true }; gate "breach" {; from = doors; by = armed;}; output "alarm" { from = breach }`)
+	o.without("far", "breach")
+	o.tell("front", "6")
+	o.tell("back", "8")
+	o.planAfter(100*time.Millisecond, "breach")
+	o.planAfter(100 * time.Millisecond)
+	if o.shows("alarm", "8 6"); len(o.failures()) > 0 {
+		t.Errorf("the reports are %+v", o.failures())
 	}
 }
