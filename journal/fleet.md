@@ -330,3 +330,8 @@ That is an inference: we did not record how much time other VMs took from those 
 
 The calm swings from 0 to 30% with the machine, in old builds and new. Near this load, a few percent less processor time turns into seconds of delay. Our wrong guess was that a calm at 61% left room to spare, and that only bursts needed work.
 The fleet needs a cheaper input as well. We did not run it a third time, since luckier machines would have shown nothing new.
+
+## With a cheaper input
+
+**The question, written before the run.** An input now costs about a quarter less on one machine, and churn makes fewer plans. One machine still does not hold 24 Bodies a core, but other VMs took up to a third of it in each try.
+Do separate machines now hold 15 a core through the storm and churn? Five machines of 8 cores answer that first. Only if they have no violation does the whole fleet run, to count the rare ones. Both record the time that other VMs take.
