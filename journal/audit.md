@@ -119,3 +119,33 @@ It does not judge the reasons for a refused placement, early timers, wrong clock
 | A clean subscriber missed messages after it had hung up on a slow CONNACK | The checker was wrong, since that client ended its own session. It now excuses only those messages, and counts them. |
 | A host logged that its broker had stopped | The checker was wrong, since it had filled that host's disk. Any other reason still fails. |
 | One run had capped histories and refused values | The machine's real disk had filled, and `errors` said that a holder was short of room. |
+
+## Results at `3b9212d0`
+
+**The record check found no violation** in its ten runs (seeds 148723 to 148732), each with 100 s of faults on three cores of a busy machine. None was repeated.
+They had over 200 faults, 231,950 saved values from senders, 220,752 acknowledgements in the broker's runs, 2,669 queries of histories, 37,120 traces read and 34 restores.
+A restart moved the times of 17 values. No missed message had to be excused.
+
+**Of 248 scripts that each once showed a bug, 234 were right,** in one run of ten at a time. They too are kept outside the repository. These are the other 14:
+
+| Script | Why it is not right | Where it stands |
+|---|---|---|
+| `upgrade-orphans-keys` | The bug is open. | [Known issues](../docs/known-issues.md) |
+| `known-21-reboot-wait` | The bug is open. | Known issues |
+| `known-19-late-action` | One action was late, in 25 pauses. | An exception to [promise 1](../docs/promises.md#1-a-body-never-forks) |
+| `label-blocks-deny` | A second Body now needs the operator's word on unconfined commands. | `TestANameCannotHideAnIdentity` |
+| `blob-failed-sync` | Its holder now waits for the sleeper after the power cut. | `TestAFileWhoseSyncFailedIsWrittenAgain` |
+| `after-readded-output` | It expects `recv --after` to acknowledge what it prints. | `TestAnOutputThatComesBackGoesOnFromItsLastNumber` |
+| `webhook-4xx-but-saved` | It ran out of time. Its devices go on while they get 503, which a removed host gives for good. | `TestWebhooksAreAnsweredTrulyWhileTheirHostOrTokenEnds` |
+| `no-device-certificates` | Its block has no `pin`. | `TestADevicesOwnCertificateIsTrustedOnlyAsTheBlockSays` |
+| `mqtt-broker-forgets` | It waits 3 s for a report that takes up to 10. | `TestABrokerThatForgetsItsQueueInACrashIsReported` |
+| `reboot-at-night` | It stops the host with SIGTERM, which announces no shutdown. | `TestACleanRebootAtNightWaitsForNobody` |
+| `laptops-take-the-majority` | SIGTERM announces no sleep either. | `TestLaptopsLeaveTheSeatsAndTheWorkToHostsThatStayOn` |
+| `highest-epoch-picks-wrong-survivor` | `recover` now refuses that survivor. | `TestRecoverRefusesOnASurvivorThatHasSeenOneWithMore` |
+| `release-with-slow-clock` | `release` now refuses. | `TestReleaseRefusesTimersAfterASecondRecoveryOrUnderASlowCalendar` |
+| `backlog-judged-at-waking` | Its control failed. It sets the hosts' calendars to 21:59:46, and began at 22:00:10. A Body that is [under a minute ahead](../docs/time.md) does not step back. | A probe showed the same at `c718c168`. The script was right at `6a0b4b7b`, and was not run again, so it says nothing of this commit. |
+
+`election-gives-old-present` used to run out of time, and is now right. Timing its commands had shown that [a backup at a follower waited 2 s](bugs/backup-waits-for-a-commit.md).
+
+Each row of the known issues has a marked test. From a fresh clone, a second tester (a model) ran the README's `up` and its example.
+With the binary from the built package for linux/amd64, it passed 6,000 device messages once and in order through six lost hosts.
