@@ -59,3 +59,8 @@ Without those tests the same four seeds passed, and no recovery took over 2.2 s.
 ## The simulator's turn
 
 Its groups of tests ran one after another, so each waited for its own slowest story. They now overlap, with the same seeds. The mutants are built at once, and searched in turn.
+
+## A test that crawls on few cores
+
+`TestAppendsOutlastTheThreadsThatBeganThem` takes 0.5 s with `GOMAXPROCS` at 8, and over 20 s at 2, as it did at `c718c168`. Beside other packages on two cores, it once ran into the limit of 10 minutes.
+The guess is that its four goroutines, which end threads without a pause, starve the writer. That was not traced.
