@@ -64,3 +64,5 @@ Its groups of tests ran one after another, so each waited for its own slowest st
 
 `TestAppendsOutlastTheThreadsThatBeganThem` takes 0.5 s with `GOMAXPROCS` at 8, and over 20 s at 2, as it did at `c718c168`. Beside other packages on two cores, it once ran into the limit of 10 minutes.
 The guess is that its four goroutines, which end threads without a pause, starve the writer. That was not traced.
+
+On two cores of a busy machine, `.ci/test` does not pass: this package and `internal/lab/sim` both reach the ten minutes that `go test` allows.
