@@ -143,7 +143,7 @@ A restart moved the times of 17 values. No missed message had to be excused.
 | `laptops-take-the-majority` | SIGTERM announces no sleep either. | `TestLaptopsLeaveTheSeatsAndTheWorkToHostsThatStayOn` |
 | `highest-epoch-picks-wrong-survivor` | `recover` now refuses that survivor. | `TestRecoverRefusesOnASurvivorThatHasSeenOneWithMore` |
 | `release-with-slow-clock` | `release` now refuses. | `TestReleaseRefusesTimersAfterASecondRecoveryOrUnderASlowCalendar` |
-| `backlog-judged-at-waking` | Its control failed. It sets the hosts' calendars to 21:59:46, and began at 22:00:10. A Body that is [under a minute ahead](../docs/time.md) does not step back. | A probe showed the same at `c718c168`. The script was right at `6a0b4b7b`, and was not run again, so it says nothing of this commit. |
+| `backlog-judged-at-waking` | Its control failed. It sets the hosts' calendars to 21:59:46, and began at 22:00:10. A Body that is [under a minute ahead](../docs/time.md) does not step back. | A probe showed the same at `c718c168`. The script was right on this code when it was started at 22:27. |
 
 `election-gives-old-present` used to run out of time, and is now right. Timing its commands had shown that [a backup at a follower waited 2 s](bugs/backup-waits-for-a-commit.md).
 

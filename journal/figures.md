@@ -386,3 +386,11 @@ The rate of webhooks, the bursts and the gaps were not taken again after `7c093f
 - **Four seconds on two cores cannot show a difference of a tenth.** The same code took 93, 139 and 119 µs. An earlier 16% between two commits was blamed on traces for that reason. In runs of 30 s, four at once, builds without a tracer took 110, 108 and 126 µs in turn, and those with one 99, 124 and 120. Both wrote about 450 bytes an input.
 - **Draining a backlog takes more memory than it did:** 169, 217 and 194 MiB against 145, 164 and 153. We did not find out why.
 - **With 60 Bodies the first version delivered nothing in the measured seconds.**
+
+## After the cheaper input
+
+The device path's first table, the first table of one Body and the co-op's second run are from `3b9212d0`. Its three turns waited 49, 24 and 0 s for their vCPUs, and those of `5e5ee99` 1, 29 and 1 s. NATS's column for one Body, webhooks' rate and the bursts were not taken again.
+
+- **The peak fell by a fifth,** in quiet and in disturbed turns alike, while the host's memory there fell from 323 to 222 MiB. That points to [the changes for a backlog's memory](backlog-memory.md), but it is a guess. Nobody had timed the peak after each change.
+- **The co-op's first run met its target, and the second did not.** One return paused crowded homes for 1.3 s, and bystanders for 0.8. One run had not been enough to call it met.
+- Seeds 12,000,001 to 12,100,000 of the simulator had no loss or fork, and 30 late recoveries.

@@ -335,3 +335,14 @@ The fleet needs a cheaper input as well. We did not run it a third time, since l
 
 **The question, written before the run.** An input now costs about a quarter less on one machine, and churn makes fewer plans. One machine still does not hold 24 Bodies a core, but other VMs took up to a third of it in each try.
 Do separate machines now hold 15 a core through the storm and churn? Five machines of 8 cores answer that first. Only if they have no violation does the whole fleet run, to count the rare ones. Both record the time that other VMs take.
+
+**The answer is no, so the whole fleet did not run.** The build was `3b9212d0`, with 600 Bodies, the flags of the large run, and seed 5820417. Of 1.14 billion saved values none was lost or unknown.
+
+| | Calm | Storm | Return | Churn |
+|---|---|---|---|---|
+| CPU an input, hosts and lab, µs | 6.0 | 6.1 | 6.5 | 6.6 |
+| Not served, %: untouched Bodies, or in the churn all with a majority | 0.07 | 0.10 | 5.0 | 3.1 |
+| Recovery or return: p99; worst, s | | 2.3; 2.3 | 4.2; 4.2 | 2.9 and 3.6; 9.6 |
+
+All 30 violations were late recoveries, among about 9,800 recoveries and returns. At that rate the whole fleet would have 600, against 14,876, but these were other machines, and the old build did not run on them.
+They were 47 to 60% busy, 2% waiting for disks, and lost 1 to 11% to other VMs. The 15 late ones that we read fell at a few moments, several at each. So the mean load is no longer the limit, and the next step is to profile one machine in such a moment.
