@@ -8,6 +8,7 @@
 // receiver before the Client, or their last outcomes and acknowledgements are lost.
 package client
 
+import "github.com/hearthnet/bodyline/internal/host/nonblock"
 import (
 	"context"
 	"crypto/rand"
@@ -67,6 +68,7 @@ type Client struct {
 	trouble, chores, roused signal
 	// delivered wakes the goroutine that calls receivers back.
 	delivered signal
+	bell      *nonblock.Bell
 	// greeted says that the link has had a hello.
 	greeted signal
 	// scouted holds the errands that scouts are on.
@@ -145,7 +147,7 @@ func newClient(options Options) *Client {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Client{
 		options: options, ctx: ctx, cancel: cancel, body: options.Body, origin: time.Now(), name: rand.Text(),
-		trouble: newSignal(), chores: newSignal(), roused: newSignal(), delivered: newSignal(), greeted: newSignal(),
+		trouble: newSignal(), chores: newSignal(), roused: newSignal(), delivered: newSignal(), bell: nonblock.NewBell(), greeted: newSignal(),
 		changed: make(chan struct{}), streams: map[stream]struct{}{}, types: map[string]*value.Type{},
 	}
 }

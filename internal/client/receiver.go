@@ -1,5 +1,6 @@
 package client
 
+import "github.com/hearthnet/bodyline/internal/x"
 import (
 	"context"
 	"encoding/json"
@@ -316,11 +317,18 @@ func (r *Receiver) dequeue(wanted bool) (arrival, bool) {
 // may wait for receipts and timeouts, which the link's reader and the housekeeper bring.
 func (c *Client) callBack() {
 	var owed []*Receiver
+	context.AfterFunc(c.ctx, c.bell.Ring)
 	for {
-		select {
-		case <-c.delivered:
-		case <-c.ctx.Done():
-			return
+		if x.B {
+			if c.bell.Wait(); c.ctx.Err() != nil {
+				return
+			}
+		} else {
+			select {
+			case <-c.delivered:
+			case <-c.ctx.Done():
+				return
+			}
 		}
 		c.mu.Lock()
 		owed, c.owed = c.owed, owed[:0]
@@ -433,7 +441,11 @@ func (r *Receiver) arrive(host []byte, chunk record.Chunk) {
 		r.arrived.raise()
 	} else if c := r.client; !r.owed {
 		r.owed, c.owed = true, append(c.owed, r)
-		c.delivered.raise()
+		if x.B {
+			c.bell.Ring()
+		} else {
+			c.delivered.raise()
+		}
 	}
 }
 

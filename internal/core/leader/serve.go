@@ -1,5 +1,6 @@
 package leader
 
+import "github.com/hearthnet/bodyline/internal/x"
 import (
 	"fmt"
 	"time"
@@ -263,6 +264,9 @@ func (link *streamServer) appendStep(rec []byte, w waiter) bool {
 		return false
 	}
 	l.company.Pass(len(rec), l.member.Now)
+	if x.F && !link.Local() {
+		l.member.Replica.Favour(link.Peer.ReplicaID)
+	}
 	// A step of an epoch that has ended is routine. Any other rejection leaves its runner stranded.
 	if _, rejection := l.append(rec, w); rejection != nil && rejection.Kind != record.Superseded {
 		l.member.Env.Log("rejected a step", "member", link.name(), "reason", rejection.Reason)

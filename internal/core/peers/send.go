@@ -1,12 +1,13 @@
 package peers
 
+import "github.com/hearthnet/bodyline/internal/x"
 import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // Message starts a message of one kind, with room for size more bytes.
 func (s *Set) Message(kind uint64, size int) []byte {
-	if size >= wire.LeastKeptBytes {
+	if size >= wire.LeastKeptBytes || x.M && size >= 256 {
 		return s.BeginMessage(wire.Grow(wire.Borrow(), 20+size), kind)
 	}
 	return s.BeginMessage(make([]byte, 0, 20+size), kind)

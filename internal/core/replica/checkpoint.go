@@ -1,5 +1,6 @@
 package replica
 
+import "github.com/hearthnet/bodyline/internal/x"
 import (
 	"errors"
 	"slices"
@@ -158,7 +159,7 @@ func (r *Replica) trickling(now time.Duration) bool {
 // together would otherwise all write theirs at once, ever after, and stall the hosts that they share.
 func (r *Replica) stagger(limit int64) int64 {
 	const least, whole = 8, 64
-	if r.staggered {
+	if r.staggered || x.C {
 		return limit
 	}
 	return limit * (least + int64(r.Boot>>1%(whole-least+1))) / whole

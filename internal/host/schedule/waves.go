@@ -1,5 +1,6 @@
 package schedule
 
+import "github.com/hearthnet/bodyline/internal/x"
 import "time"
 
 // gears are the gaps between waves. Each divides the next, so that clients which time their waves on
@@ -33,6 +34,12 @@ func (w *Waves) Gap(at, worked time.Duration) time.Duration {
 		for w.gear > 0 && cores < gears[w.gear-1].cores/2 {
 			w.gear--
 		}
+	}
+	if x.W {
+		return 1500 * time.Microsecond
+	}
+	if x.V {
+		return time.Millisecond
 	}
 	return gears[w.gear].gap
 }

@@ -1,5 +1,6 @@
 package store
 
+import "github.com/hearthnet/bodyline/internal/x"
 import (
 	"errors"
 	"fmt"
@@ -79,6 +80,9 @@ func (s *segmentFiles) inspect(segment uint32, read func(file io.ReaderAt, lengt
 }
 
 func (s *segmentFiles) capacity(segment uint32) int64 {
+	if x.Z {
+		return 16 << 20
+	}
 	return min(firstSegmentSize<<min(segment-1, 16), s.fullSize)
 }
 
