@@ -67,7 +67,7 @@ type Client struct {
 	// trouble wakes the keeper, and chores the housekeeper. roused only sets that ticking again.
 	trouble, chores, roused signal
 	// delivered wakes the goroutine that calls receivers back.
-	delivered signal
+	delivered baton
 	// greeted says that the link has had a hello.
 	greeted signal
 	// scouted holds the errands that scouts are on.
@@ -149,7 +149,7 @@ func newClient(options Options) *Client {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Client{
 		options: options, ctx: ctx, cancel: cancel, body: options.Body, origin: time.Now(), name: rand.Text(),
-		trouble: newSignal(), chores: newSignal(), roused: newSignal(), delivered: newSignal(), greeted: newSignal(),
+		trouble: newSignal(), chores: newSignal(), roused: newSignal(), delivered: baton{signal: newSignal()}, greeted: newSignal(),
 		changed: make(chan struct{}), streams: map[stream]struct{}{}, types: map[string]*value.Type{},
 	}
 }

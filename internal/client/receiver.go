@@ -316,12 +316,7 @@ func (r *Receiver) dequeue(wanted bool) (arrival, bool) {
 // may wait for receipts and timeouts, which the link's reader and the housekeeper bring.
 func (c *Client) callBack() {
 	var owed []*Receiver
-	for {
-		select {
-		case <-c.delivered:
-		case <-c.ctx.Done():
-			return
-		}
+	c.delivered.serve(c.ctx, func() {
 		c.mu.Lock()
 		owed, c.owed = c.owed, owed[:0]
 		for _, r := range owed {
@@ -332,7 +327,7 @@ func (c *Client) callBack() {
 			r.announce()
 		}
 		clear(owed)
-	}
+	})
 }
 
 // announce calls back with the chunks that wait. Those that come meanwhile take their turn after other receivers'.
@@ -433,7 +428,7 @@ func (r *Receiver) arrive(host []byte, chunk record.Chunk) {
 		r.arrived.raise()
 	} else if c := r.client; !r.owed {
 		r.owed, c.owed = true, append(c.owed, r)
-		c.delivered.raise()
+		c.delivered.pass()
 	}
 }
 
