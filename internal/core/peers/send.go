@@ -4,9 +4,12 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
+// A message of leastBorrowedBytes is worth a buffer that is used again.
+const leastBorrowedBytes = 256
+
 // Message starts a message of one kind, with room for size more bytes.
 func (s *Set) Message(kind uint64, size int) []byte {
-	if size >= wire.LeastKeptBytes {
+	if size >= leastBorrowedBytes {
 		return s.BeginMessage(wire.Grow(wire.Borrow(), 20+size), kind)
 	}
 	return s.BeginMessage(make([]byte, 0, 20+size), kind)
