@@ -263,6 +263,9 @@ func (link *streamServer) appendStep(rec []byte, w waiter) bool {
 		return false
 	}
 	l.company.Pass(len(rec), l.member.Now)
+	if !link.Local() && len(l.brokerSteps) == 0 { // Its host wakes for each wave anyway. Devices that wait come first.
+		l.member.Replica.Favour(link.Peer.ReplicaID)
+	}
 	// A step of an epoch that has ended is routine. Any other rejection leaves its runner stranded.
 	if _, rejection := l.append(rec, w); rejection != nil && rejection.Kind != record.Superseded {
 		l.member.Env.Log("rejected a step", "member", link.name(), "reason", rejection.Reason)

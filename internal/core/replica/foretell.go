@@ -42,5 +42,5 @@ func (r *Replica) Foretells(replicaID, index uint64) bool {
 	return true
 }
 
-// Favour says that a follower's own clients wait for the next commit.
+// Favour says that a follower had best get the next entry at once: its own clients wait for the commit, or it has just worked on the values.
 func (r *Replica) Favour(replicaID uint64) { r.thrift.favour(replicaID) }
