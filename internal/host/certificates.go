@@ -7,10 +7,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/lang/pattern"
 )
 
 // Certificates is a host's folder, for the certificates that it shows browsers. Each is kept with its key under every
@@ -23,7 +24,7 @@ type WebName struct {
 	Expires time.Time `json:"expires"`
 }
 
-var webName = regexp.MustCompile(`^(\*\.)?[a-z0-9][a-z0-9.-]{0,240}$`)
+var webName = pattern.Lazy(`^(\*\.)?[a-z0-9][a-z0-9.-]{0,240}$`)
 
 func (c Certificates) dir() string { return filepath.Join(string(c), identityFolder, "certificates") }
 
@@ -42,7 +43,7 @@ func (c Certificates) Add(chain, key []byte) (added []WebName, _ error) {
 		return nil, err
 	}
 	for _, name := range pair.Leaf.DNSNames {
-		if name = strings.ToLower(name); webName.MatchString(name) && !strings.HasSuffix(name, ".invalid") {
+		if name = strings.ToLower(name); webName().MatchString(name) && !strings.HasSuffix(name, ".invalid") {
 			if err := writeFile(c.path(name), slices.Concat(chain, []byte("\n"), key)); err != nil {
 				return added, err
 			}
@@ -57,7 +58,7 @@ func (c Certificates) Add(chain, key []byte) (added []WebName, _ error) {
 
 // Remove has the host show its own certificate under a name again.
 func (c Certificates) Remove(name string) error {
-	if !webName.MatchString(name) || !exists(c.path(name)) {
+	if !webName().MatchString(name) || !exists(c.path(name)) {
 		return fmt.Errorf("this host has no certificate for %q", name)
 	}
 	return removeFile(c.path(name))
@@ -80,7 +81,7 @@ func (c Certificates) List() ([]WebName, error) {
 }
 
 func (c Certificates) read(name string) *tls.Certificate {
-	if !webName.MatchString(name) {
+	if !webName().MatchString(name) {
 		return nil
 	}
 	pair, err := tls.LoadX509KeyPair(c.path(name), c.path(name))

@@ -6,13 +6,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
+	"github.com/hearthnet/bodyline/internal/lang/pattern"
 )
 
 // Resources is what a host's operator has made available to one Body: secrets, folders and an
@@ -26,10 +26,10 @@ type Resources struct {
 const maxSecretBytes = 64 << 10
 
 // The length is checked apart: as part of the pattern it costs every process 2.5 MiB.
-var secretName = regexp.MustCompile(`^[\pL\pN_][\pL\pM\pN_.-]*$`)
+var secretName = pattern.Lazy(`^[\pL\pN_][\pL\pM\pN_.-]*$`)
 
 func (p Resources) secretPath(name string) (string, error) {
-	if !secretName.MatchString(name) || utf8.RuneCountInString(name) > 64 {
+	if !secretName().MatchString(name) || utf8.RuneCountInString(name) > 64 {
 		return "", fmt.Errorf("%q cannot name a secret: use up to 64 letters, digits, '_', '-' and '.'", name)
 	}
 	return filepath.Join(p.dir, secretsFolder, name), nil
@@ -64,7 +64,7 @@ func (p Resources) Secrets() ([]string, error) {
 	}
 	var names []string
 	for _, entry := range entries {
-		if secretName.MatchString(entry.Name()) {
+		if secretName().MatchString(entry.Name()) {
 			names = append(names, entry.Name())
 		}
 	}

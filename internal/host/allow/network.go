@@ -4,17 +4,18 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/hearthnet/bodyline/internal/lang/pattern"
 )
 
 // Public is the network rule for the internet, without this machine and the networks around it.
 const Public = "public"
 
 var (
-	hostName = regexp.MustCompile(`^[\pL\pN_][\pL\pN_.-]*$`)
+	hostName = pattern.Lazy(`^[\pL\pN_][\pL\pN_.-]*$`)
 	// inner holds the ranges that netip counts as global, though they lead to a provider's or an
 	// overlay's own machines, or stand for another address.
 	inner = []netip.Prefix{
@@ -40,7 +41,7 @@ func CheckRule(rule string) error {
 	place, _, ok := splitRule(rule)
 	_, notAddress := netip.ParseAddr(place)
 	_, notRange := netip.ParsePrefix(place)
-	if !ok || notAddress != nil && notRange != nil && !hostName.MatchString(place) {
+	if !ok || notAddress != nil && notRange != nil && !hostName().MatchString(place) {
 		return fmt.Errorf("%q is no network rule: give any, public, a name, an address or a range, as in hub.local:1883 or 192.168.1.0/24", rule)
 	}
 	return nil
@@ -77,7 +78,7 @@ func (a *Allowance) Reaches(name string, addr netip.AddrPort, near Near) bool {
 // RuleFor returns the narrowest rule that lets a Body connect to addr under name again.
 func RuleFor(name string, addr netip.AddrPort, near Near) string {
 	ip := bare(addr.Addr())
-	if name = plain(name); name == Any || name == Public || !hostName.MatchString(name) || !near.standsFor(name, ip) {
+	if name = plain(name); name == Any || name == Public || !hostName().MatchString(name) || !near.standsFor(name, ip) {
 		name = ip.String()
 	}
 	return net.JoinHostPort(name, strconv.Itoa(int(addr.Port())))

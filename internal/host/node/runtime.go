@@ -162,7 +162,10 @@ func gcPercent(live, scanned uint64, rate float64) int {
 	period := max(leastGCPeriod.Seconds(), (float64(scanned)-smallScan/2)/scanRate)
 	// A heap that is small stays so, even in a burst: that may be a board working off a backlog.
 	most := min(max(cheapGarbage, 8*scanned+16*(max(scanned, smallScan)-smallScan)), mostGarbage)
-	garbage := max(min(live, cheapGarbage), 2*scanned, uint64(min(rate*period, float64(most))))
+	garbage := max(min(live, cheapGarbage), uint64(min(rate*period, float64(most))))
+	if scanned >= 2*smallScan { // The parser alone takes a heap past smallScan for a moment.
+		garbage = max(garbage, 2*scanned)
+	}
 	if scanned < smallScan && live < boardHeap && live+live/100*leastGCPercent > boardHeap {
 		return squeezedGCPercent
 	}

@@ -16,6 +16,7 @@ func TestGarbageFollowsTheCostOfCollecting(t *testing.T) {
 	}{
 		{"before the first collection", 0, 1 << 20, 0, 100},
 		{"a small host", 8 << 20, 2 << 20, 10e6, 100},
+		{"the same as it loads a program", 10 << 20, 9 << 20, 0, 100},
 		{"a small host at its peak", 32 << 20, 4 << 20, 800e6, 100},
 		{"the same amid two checkpoints", 56 << 20, 4 << 20, 800e6, 20},
 		{"some quiet Bodies", 100 << 20, 50 << 20, 1e6, 100},

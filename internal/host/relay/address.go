@@ -11,13 +11,13 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/lang/pattern"
 )
 
 // MaxRelays is how many a Body can name.
@@ -32,14 +32,14 @@ type Relay struct {
 // String is what an owner gives to `bodyline set relay`.
 func (r Relay) String() string { return r.Addr + "/" + r.Key.String() }
 
-var domainName = regexp.MustCompile(`^[A-Za-z0-9]([A-Za-z0-9.-]{0,198}[A-Za-z0-9])?$`)
+var domainName = pattern.Lazy(`^[A-Za-z0-9]([A-Za-z0-9.-]{0,198}[A-Za-z0-9])?$`)
 
 // CheckAddr says what is wrong with a relay's host:port, if anything.
 func CheckAddr(addr string) error {
 	name, port, _ := net.SplitHostPort(addr)
 	ip, unnumbered := netip.ParseAddr(name)
 	number, err := strconv.ParseUint(port, 10, 16)
-	if err != nil || number == 0 || unnumbered != nil && !domainName.MatchString(name) || ip.IsUnspecified() || ip.Zone() != "" {
+	if err != nil || number == 0 || unnumbered != nil && !domainName().MatchString(name) || ip.IsUnspecified() || ip.Zone() != "" {
 		return fmt.Errorf("%q is no host:port that a home can dial", addr)
 	}
 	return nil
@@ -99,10 +99,10 @@ func nameOf(purpose string, a, b ident.Hash) string {
 	return spelling.EncodeToString(sum[:15])
 }
 
-var name = regexp.MustCompile(`^[a-z2-7]{24}$`)
+var name = pattern.Lazy(`^[a-z2-7]{24}$`)
 
 // IsName reports whether text has the form of a Home or a Label.
-func IsName(text string) bool { return name.MatchString(text) }
+func IsName(text string) bool { return name().MatchString(text) }
 
 // Addrs lists where a member is reached through its Body's relays. Each has the form LABEL@HOST:PORT.
 func Addrs(v *view.View, key ident.Key) (addrs []string) {

@@ -3,7 +3,6 @@ package discovery
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/lang/expr"
 	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
+	"github.com/hearthnet/bodyline/internal/lang/pattern"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -96,14 +96,14 @@ func oneLine(text string) string {
 }
 
 var (
-	accents  = regexp.MustCompile(`\p{Mn}+`)
-	notWords = regexp.MustCompile(`[^a-z0-9]+`)
+	accents  = pattern.Lazy(`\p{Mn}+`)
+	notWords = pattern.Lazy(`[^a-z0-9]+`)
 )
 
 // name returns one that is not taken. It always has a _ inside it, as no reserved name does.
 func (w *writer) name(device, feature string) string {
 	plain := func(text string) string {
-		text = notWords.ReplaceAllString(accents.ReplaceAllString(norm.NFD.String(strings.ToLower(text)), ""), "_")
+		text = notWords().ReplaceAllString(accents().ReplaceAllString(norm.NFD.String(strings.ToLower(text)), ""), "_")
 		return strings.Trim(text[:min(len(text), 42)], "_")
 	}
 	wanted := plain(device) + "_" + cmp.Or(plain(feature), "value")
@@ -136,10 +136,10 @@ func spell(t *value.Type) string {
 	return t.String()
 }
 
-var bareKey = regexp.MustCompile(`^[a-z][a-z0-9_]*$`)
+var bareKey = pattern.Lazy(`^[a-z][a-z0-9_]*$`)
 
 func key(name string) string {
-	if bareKey.MatchString(name) && !slices.Contains([]string{"for", "true", "false", "null"}, name) {
+	if bareKey().MatchString(name) && !slices.Contains([]string{"for", "true", "false", "null"}, name) {
 		return name
 	}
 	return expr.Quote(name)

@@ -10,7 +10,6 @@ import (
 	"mime"
 	"mime/multipart"
 	"net/url"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -18,6 +17,7 @@ import (
 
 	"github.com/go-faster/jx"
 
+	"github.com/hearthnet/bodyline/internal/lang/pattern"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -37,7 +37,7 @@ func (c Call) JSON(t *value.Type, now time.Time) ([]byte, error) {
 	hasFields := kind == value.KindRecord || kind == value.KindMap
 	// These two parameters take the place of the content, unless they can be fields.
 	switch texts, values := query["text"], query["value"]; {
-	case badQuery != nil && givesValue.MatchString(c.Query):
+	case badQuery != nil && givesValue().MatchString(c.Query):
 		return nil, fmt.Errorf("the query: %w", badQuery)
 	case !hasFields && len(texts)+len(values) > 1:
 		return nil, errors.New("give one value, not several")
@@ -85,9 +85,9 @@ func (c Call) JSON(t *value.Type, now time.Time) ([]byte, error) {
 }
 
 var (
-	givesValue = regexp.MustCompile(`(^|&)(text|value)=`)
+	givesValue = pattern.Lazy(`(^|&)(text|value)=`)
 	// startsForm tells a form from XML and prose, which can have a = too.
-	startsForm = regexp.MustCompile(`^[^\s<>{}"=]+=`)
+	startsForm = pattern.Lazy(`^[^\s<>{}"=]+=`)
 )
 
 func hasAnyField(t *value.Type, fields url.Values) bool {
@@ -205,7 +205,7 @@ func (c Call) form() (fields url.Values, isForm bool, err error) {
 	mediaType, parameters, _ := mime.ParseMediaType(c.ContentType)
 	if mediaType != multipartForm {
 		text := string(trim(c.Content))
-		if !startsForm.MatchString(text) {
+		if !startsForm().MatchString(text) {
 			return nil, false, nil
 		}
 		if fields, err = url.ParseQuery(text); err != nil {

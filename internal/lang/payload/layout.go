@@ -2,11 +2,11 @@ package payload
 
 import (
 	"fmt"
-	"regexp"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/lang/pattern"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -21,28 +21,28 @@ const layoutHint = `a layout shows how Monday 2 January 2006 at 15:04:05 is writ
 
 var (
 	// otherStyle finds the placeholders of strftime, and whole words made of those of Java, JavaScript and spreadsheets.
-	otherStyle = regexp.MustCompile(`(%-?[A-Za-z])|(?:^|\PL)((?:T?(?:[Yy]{2,4}|M{2,4}|[Dd]{2,4}|E{3,4}|HH|hh|mm|ss|S{2,3}))+Z?)(?:$|\PL)`)
-	someYear   = regexp.MustCompile(`(?:^|\D)((?:19|20)\d\d)`)
+	otherStyle = pattern.Lazy(`(%-?[A-Za-z])|(?:^|\PL)((?:T?(?:[Yy]{2,4}|M{2,4}|[Dd]{2,4}|E{3,4}|HH|hh|mm|ss|S{2,3}))+Z?)(?:$|\PL)`)
+	someYear   = pattern.Lazy(`(?:^|\D)((?:19|20)\d\d)`)
 
 	// zonePlaceholder finds what Go replaces by a time's own zone. The other two find a zone that Go takes for plain text.
-	zonePlaceholder = regexp.MustCompile(`MST|[-Z]07`)
-	plainUTC        = regexp.MustCompile(`(?:(?:^|\PL)(?i:UTC|GMT)|\d ?Z|\dz)(?:$|\PL)`)
-	plainOffset     = regexp.MustCompile(`(?:(?:04|05)(?:[.,](?:0+|9+))? ?(\+)|:05(?:[.,](?:0+|9+))? ?(-)|(?:UTC|GMT)([+-]))((\d\d?)(?::?(\d\d))?)(?:$|[^\d:.-])`)
+	zonePlaceholder = pattern.Lazy(`MST|[-Z]07`)
+	plainUTC        = pattern.Lazy(`(?:(?:^|\PL)(?i:UTC|GMT)|\d ?Z|\dz)(?:$|\PL)`)
+	plainOffset     = pattern.Lazy(`(?:(?:04|05)(?:[.,](?:0+|9+))? ?(\+)|:05(?:[.,](?:0+|9+))? ?(-)|(?:UTC|GMT)([+-]))((\d\d?)(?::?(\d\d))?)(?:$|[^\d:.-])`)
 )
 
 // NewLayout checks a layout. Its times are in zone, unless it spells out another, such as Z, GMT or +00:00.
 func NewLayout(text string, zone *time.Location) (Layout, error) {
-	if found := otherStyle.FindStringSubmatch(text); found != nil {
+	if found := otherStyle().FindStringSubmatch(text); found != nil {
 		return Layout{}, fmt.Errorf("%.40q means nothing in the layout %.40q; %s", found[1]+found[2], text, layoutHint)
 	}
-	if found := someYear.FindStringSubmatch(text); found != nil && found[1] != "2006" {
+	if found := someYear().FindStringSubmatch(text); found != nil && found[1] != "2006" {
 		return Layout{}, fmt.Errorf("%s does not stand for the year in the layout %.40q; %s", found[1], text, layoutHint)
 	}
 	if isPlain(text) {
 		return Layout{}, fmt.Errorf("the layout %.40q has no part of a time; %s", text, layoutHint)
 	}
-	switch offset := plainOffset.FindStringSubmatch(text); {
-	case zonePlaceholder.MatchString(text):
+	switch offset := plainOffset().FindStringSubmatch(text); {
+	case zonePlaceholder().MatchString(text):
 	case offset != nil && isPlain(offset[4]):
 		sign := offset[1] + offset[2] + offset[3]
 		hours, _ := strconv.Atoi(sign + offset[5])
@@ -50,7 +50,7 @@ func NewLayout(text string, zone *time.Location) (Layout, error) {
 		zone = time.FixedZone("", (hours*60+minutes)*60)
 	case offset != nil && offset[4] != "2006":
 		return Layout{}, fmt.Errorf("%s stands for a part of the date or time in the layout %.40q; write -07:00 for an offset", offset[4], text)
-	case plainUTC.MatchString(text):
+	case plainUTC().MatchString(text):
 		zone = time.UTC
 	}
 	return Layout{text, zone}, nil

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,6 +17,7 @@ import (
 	"github.com/go-faster/jx"
 
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lang/pattern"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -63,7 +63,7 @@ func readNode(t *value.Type, n node, now time.Time, path []string) (value.Value,
 // noReading are the words that devices send for no reading, in any case.
 const noReading = `(?i:[+-]?\b(?:nan|inf|infinity)|\b(?:none|null|unknown|unavailable))\b`
 
-var wholeNothing = regexp.MustCompile(`^(?:` + noReading + `)?$`)
+var wholeNothing = pattern.Lazy(`^(?:` + noReading + `)?$`)
 
 // longestNothing is more bytes than any of those words has, in whatever case.
 const longestNothing = 16
@@ -118,7 +118,7 @@ func nothing(n node) bool {
 		return n.is(jx.Null)
 	}
 	text := strings.TrimSpace(n.text())
-	return len(text) < longestNothing && wholeNothing.MatchString(text)
+	return len(text) < longestNothing && wholeNothing().MatchString(text)
 }
 
 func (r *reading) convert(t *value.Type, n node) (value.Value, error) {

@@ -2,10 +2,11 @@ package payload
 
 import (
 	"fmt"
-	"regexp"
 	"strconv"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/hearthnet/bodyline/internal/lang/pattern"
 )
 
 const (
@@ -45,15 +46,15 @@ func Defuse(line string) string {
 }
 
 var (
-	jsonString = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
+	jsonString = pattern.Lazy(`"(?:[^"\\]|\\.)*"`)
 	// leadingMark ends with a mark that may begin a cell.
-	leadingMark = regexp.MustCompile(`[",;] *[` + strings.Replace(formulaMarks, "-", `\-`, 1) + `]`)
+	leadingMark = pattern.Lazy(`[",;] *[` + strings.Replace(formulaMarks, "-", `\-`, 1) + `]`)
 )
 
 // DefuseJSON is Defuse for a line of JSON, whose value it keeps: it writes those marks as escapes.
 func DefuseJSON(line string) string {
-	return jsonString.ReplaceAllStringFunc(line, func(text string) string {
-		return leadingMark.ReplaceAllStringFunc(text, func(lead string) string {
+	return jsonString().ReplaceAllStringFunc(line, func(text string) string {
+		return leadingMark().ReplaceAllStringFunc(text, func(lead string) string {
 			mark, width := utf8.DecodeLastRuneInString(lead)
 			return fmt.Sprintf(`%s\u%04x`, lead[:len(lead)-width], mark)
 		})

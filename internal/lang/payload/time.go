@@ -2,22 +2,22 @@ package payload
 
 import (
 	"cmp"
-	"regexp"
 	"strings"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/lang/pattern"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
 // yearFirst finds a date and, if they are there, its minute, its seconds and its offset.
-var yearFirst = regexp.MustCompile(`^(\d{4}-\d\d-\d\d)(?:[Tt ](\d\d?:\d\d)(:\d\d(?:[.,]\d+)?)? ?(?:([Zz])|([+-]\d\d)(?::?(\d\d))?)?)?$`)
+var yearFirst = pattern.Lazy(`^(\d{4}-\d\d-\d\d)(?:[Tt ](\d\d?:\d\d)(:\d\d(?:[.,]\d+)?)? ?(?:([Zz])|([+-]\d\d)(?::?(\d\d))?)?)?$`)
 
 // moment reads a date that starts with its year, or seconds since 1970.
 func moment(text string, now time.Time) (value.Value, bool) {
 	if d, ok := seconds(text); ok {
 		return value.UnixNano(int64(d)), true
 	}
-	part := yearFirst.FindStringSubmatch(text)
+	part := yearFirst().FindStringSubmatch(text)
 	if part == nil {
 		return value.Value{}, false
 	}

@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"strings"
 	"unicode/utf8"
 
 	"github.com/go-faster/jx"
 
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lang/pattern"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -65,7 +65,7 @@ func (n node) fields() map[string]node {
 }
 
 // bareNothing finds the words for no reading inside JSON. It matches strings too, so as to pass over their contents.
-var bareNothing = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|` + noReading)
+var bareNothing = pattern.Lazy(`"(?:[^"\\]|\\.)*"|` + noReading)
 
 // parse reads JSON, or else takes data as bare text. The tree shares its memory.
 func parse(data []byte) (node, error) {
@@ -76,7 +76,7 @@ func parse(data []byte) (node, error) {
 	case len(data) == 0 || data[0] != '{' && data[0] != '[':
 		return textNode(wire.View(data)), nil
 	}
-	data = bareNothing.ReplaceAllFunc(data, quoteNothing)
+	data = bareNothing().ReplaceAllFunc(data, quoteNothing)
 	if err := json.Unmarshal(data, new(json.RawMessage)); err != nil {
 		return nil, fmt.Errorf("invalid JSON: %w", err)
 	}

@@ -6,13 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf16"
 	"unicode/utf8"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/pattern"
 )
 
 // shortestDistinct is the length below which a secret is often part of an ordinary word.
@@ -38,7 +38,7 @@ func (s *Secrets) Get(name string) (string, error) {
 	}
 	s.add(secret)
 	if !strings.Contains(secret, "\n") {
-		if scheme, credential, _ := strings.Cut(secret, " "); authScheme.MatchString(scheme) || !plainWords.MatchString(credential) {
+		if scheme, credential, _ := strings.Cut(secret, " "); authScheme().MatchString(scheme) || !plainWords().MatchString(credential) {
 			s.add(credential)
 		} else if credential != "" {
 			s.suspect = append(s.suspect, credential)
@@ -66,17 +66,17 @@ func withSecret(list []string, secret string) []string {
 }
 
 var (
-	credentialName = regexp.MustCompile(`(?i)key|token|secret|pass|pwd|auth|sig|credential|^(app_?id|code|pw|pin)$`)
+	credentialName = pattern.Lazy(`(?i)key|token|secret|pass|pwd|auth|sig|credential|^(app_?id|code|pw|pin)$`)
 	// authScheme is a word before a credential, as in "Bearer ...". After any other, plainWords are not one by themselves.
-	authScheme = regexp.MustCompile(`(?i)bearer|basic|token|key|auth`)
-	plainWords = regexp.MustCompile(`^([A-Za-z][a-z]{0,14}( |$))*$`)
+	authScheme = pattern.Lazy(`(?i)bearer|basic|token|key|auth`)
+	plainWords = pattern.Lazy(`^([A-Za-z][a-z]{0,14}( |$))*$`)
 	// lookalike is a word that only happens to have one of those in it.
-	lookalike = regexp.MustCompile(`(?i)keyword|keyboard|signal|design|assign|sight|compass|passenger|authors?($|[^i])`)
+	lookalike = pattern.Lazy(`(?i)keyword|keyboard|signal|design|assign|sight|compass|passenger|authors?($|[^i])`)
 	// phrase is words that are joined by capitals, with one number at most.
-	phrase = regexp.MustCompile(`^[A-Za-z][a-z]{1,18}([A-Z][a-z]{2,18})*([0-9]{1,3}[a-z]?([A-Z][a-z]{2,18})*)?$`)
+	phrase = pattern.Lazy(`^[A-Za-z][a-z]{1,18}([A-Z][a-z]{2,18})*([0-9]{1,3}[a-z]?([A-Z][a-z]{2,18})*)?$`)
 	// turn is where letters give way to digits or capitals, or digits to letters, as they seldom do in words.
-	turn    = regexp.MustCompile(`[A-Za-z][0-9]|[0-9][A-Za-z]|[a-z][A-Z]`)
-	longRun = regexp.MustCompile(`[A-Za-z0-9]{20}`)
+	turn    = pattern.Lazy(`[A-Za-z][0-9]|[0-9][A-Za-z]|[a-z][A-Z]`)
+	longRun = pattern.Lazy(`[A-Za-z0-9]{20}`)
 )
 
 // AddURL takes the parts of a secret URL that a server may quote back. Most, such as the name of a place, are no secret.
@@ -99,7 +99,7 @@ func (s *Secrets) AddURL(u *url.URL) {
 		if plain, err := url.PathUnescape(text); err == nil {
 			text = plain
 		}
-		if credentialName.MatchString(lookalike.ReplaceAllString(name, " ")) {
+		if credentialName().MatchString(lookalike().ReplaceAllString(name, " ")) {
 			s.likely = withSecret(s.likely, text)
 		} else {
 			parts = append(parts, strings.Split(text, ",")...)
@@ -115,7 +115,7 @@ func (s *Secrets) AddURL(u *url.URL) {
 }
 
 func looksRandom(part string) bool {
-	return len(part) >= 2*shortestDistinct && !phrase.MatchString(part) && (len(turn.FindAllString(part, 3)) == 3 || longRun.MatchString(part))
+	return len(part) >= 2*shortestDistinct && !phrase().MatchString(part) && (len(turn().FindAllString(part, 3)) == 3 || longRun().MatchString(part))
 }
 
 // masker is given a text and a secret. What it returns is called for each place that spells the secret, in order,

@@ -2,11 +2,12 @@ package device
 
 import (
 	"bytes"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/hearthnet/bodyline/internal/lang/pattern"
 )
 
 // shortestGuess is the length below which a part of a URL is not taken for a key in an answer, as in "auth=1".
@@ -44,7 +45,7 @@ func (s *Secrets) isPublicWord(secret string) bool {
 
 // maskInAnswer leaves what only happens to contain a secret, and keeps JSON valid.
 func maskInAnswer(text, secret string) func(from, to int) string {
-	isJSON, isPIN := startsAsJSON.MatchString(text), len(secret) <= longestPIN && strings.Trim(secret, "0123456789") == ""
+	isJSON, isPIN := startsAsJSON().MatchString(text), len(secret) <= longestPIN && strings.Trim(secret, "0123456789") == ""
 	scanned, quoted := 0, false
 	return func(from, to int) string {
 		if isPIN && withinReading(text, from, to) || !isPIN && len(secret) < shortestDistinct && withinWord(text, from, to) {
@@ -66,11 +67,11 @@ func maskInAnswer(text, secret string) func(from, to int) string {
 }
 
 var (
-	startsAsJSON = regexp.MustCompile(`^\x{feff}?\s*(\{\s*"|\[\s*([-\d"\[{]|true|false|null))`)
+	startsAsJSON = pattern.Lazy(`^\x{feff}?\s*(\{\s*"|\[\s*([-\d"\[{]|true|false|null))`)
 	// reading finds dates with their times, and numbers. It also finds escapes, whose digits belong to neither.
-	reading = regexp.MustCompile(`\\u[[:xdigit:]]{4}|%[[:xdigit:]]{2}|\d{4}-\d\d-\d\d(?:[T ]\d\d:[\d:.]+ ?(?:[+-][\d:]+)?)?|\d{8}T\d{4,6}|(?:\B-)?\d+(?:\.\d+)*(?:[eE][+-]?\d+)?`)
+	reading = pattern.Lazy(`\\u[[:xdigit:]]{4}|%[[:xdigit:]]{2}|\d{4}-\d\d-\d\d(?:[T ]\d\d:[\d:.]+ ?(?:[+-][\d:]+)?)?|\d{8}T\d{4,6}|(?:\B-)?\d+(?:\.\d+)*(?:[eE][+-]?\d+)?`)
 	// An escape ends in a letter or digit, but is no part of the word that follows it.
-	endsInEscape = regexp.MustCompile(`(\\[bfnrt]|\\u[[:xdigit:]]{4}|%[[:xdigit:]]{2})$`)
+	endsInEscape = pattern.Lazy(`(\\[bfnrt]|\\u[[:xdigit:]]{4}|%[[:xdigit:]]{2})$`)
 )
 
 // readingReach is how far around some digits the rest of their number or date is looked for.
@@ -79,7 +80,7 @@ const readingReach = 40
 // withinReading reports whether the digits in text[from:to] are only a part of a number or a date.
 func withinReading(text string, from, to int) bool {
 	start := max(from-readingReach, 0)
-	return slices.ContainsFunc(reading.FindAllStringIndex(text[start:min(to+readingReach, len(text))], -1), func(span []int) bool {
+	return slices.ContainsFunc(reading().FindAllStringIndex(text[start:min(to+readingReach, len(text))], -1), func(span []int) bool {
 		return start+span[0] <= from && to <= start+span[1] && span[1]-span[0] > to-from
 	})
 }
@@ -89,5 +90,5 @@ func withinWord(text string, from, to int) bool {
 	before, _ := utf8.DecodeLastRuneInString(text[:from])
 	after, _ := utf8.DecodeRuneInString(text[to:])
 	inWord := func(r rune) bool { return unicode.In(r, unicode.Latin, unicode.Digit) }
-	return inWord(after) || inWord(before) && !endsInEscape.MatchString(text[max(from-len(`\u0000`), 0):from])
+	return inWord(after) || inWord(before) && !endsInEscape().MatchString(text[max(from-len(`\u0000`), 0):from])
 }
