@@ -84,7 +84,7 @@ func (l *Loop) push(j *Job, stage int) {
 
 // charge takes one long run for an accident, such as the thread's being preempted, and two for a habit.
 func (j *Job) charge(took time.Duration) {
-	j.cost += (min(took, 3*heavy) - j.cost) / 4
+	j.cost += (min(took, 3*j.loop.share.heaviest()) - j.cost) / 4
 	j.loop.worked += took
 	j.loop.share.ran(j, took)
 }

@@ -151,7 +151,7 @@ func (l *Loop) take() *Job {
 
 func (l *Loop) runHere(j *Job, shift uint64) {
 	began, step := now(), j.run
-	if l.guardedUntil < began+patience {
+	if patience := l.share.patience(); l.guardedUntil < began+patience {
 		l.setGuard(2 * patience)
 	}
 	if j.flushing {
@@ -205,7 +205,7 @@ func (l *Loop) await() {
 	l.mu.Lock()
 	l.asleep = false
 	woke := now()
-	if woke-at >= patience {
+	if woke-at >= l.share.patience() {
 		l.activeSince = woke
 	}
 	for l.timers.next() <= woke {
@@ -231,7 +231,7 @@ func (l *Loop) setGuard(d time.Duration) {
 func (l *Loop) relieve() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	switch left := l.busySince + patience - now(); {
+	switch left := l.busySince + l.share.patience() - now(); {
 	case l.busySince == 0:
 		l.guardedUntil = 0
 	case left > 0:

@@ -12,6 +12,8 @@ const (
 	readyBytes = 128 << 10
 	// writeBytes is the size up to which a write is filled with waiting pieces.
 	writeBytes = 64 << 10
+	// On a crowded machine, a flush makes up to crowdedWrites itself.
+	crowdedWrites = 16
 	// Past roomyBytes, a backlog takes no more memory than it counts for.
 	roomyBytes = 1 << 20
 	// messageOverhead is charged for each message on top of its size, so that tiny ones count.
@@ -166,11 +168,15 @@ func (s *session) flush() {
 	frames := s.take()
 	s.mu.Unlock()
 
-	if !s.write(frames, Wire.TryWrite) {
-		go s.drain(nil)
-	} else if frames = s.next(); frames != nil {
-		go s.drain(frames)
+	for writes := 1; s.write(frames, Wire.TryWrite); writes++ {
+		if frames = s.next(); frames == nil {
+			return
+		} else if writes == crowdedWrites || !s.host.config.Loop.Crowded() {
+			go s.drain(frames)
+			return
+		}
 	}
+	go s.drain(nil)
 }
 
 func (s *session) drain(frames []byte) {
