@@ -1,5 +1,6 @@
 package host
 
+import "github.com/hearthnet/bodyline/internal/x"
 import (
 	"context"
 	"maps"
@@ -52,7 +53,7 @@ func (h *Host) watchSurroundings() {
 			found.starved = hunger.review(h.loop.Worked(), processCPU())
 		}
 		found.shared, found.crowded = h.crowded(found.starved)
-		h.loop.SetCrowded(found.crowded)
+		h.loop.SetCrowded(x.C && found.crowded)
 		lives := h.lives()
 		// The reason may name a number of free bytes, whose every change is not worth a replan.
 		changed := !slices.Equal(old.addrs, found.addrs) || (old.noRoom == "") != (found.noRoom == "") || old.diskRoom != found.diskRoom ||

@@ -1,5 +1,6 @@
 package loop
 
+import "github.com/hearthnet/bodyline/internal/x"
 import (
 	"sync/atomic"
 	"time"
@@ -61,6 +62,9 @@ func (s *share) note(began, ended time.Duration) {
 		easy, full := span/4, span/5*2
 		if s.crowded.Load() {
 			easy, full = span/4*3, span/10*9
+			if x.A {
+				easy, full = 2*span, 2*span
+			}
 		}
 		if s.spent < easy || !s.several && s.worked < span/3*2 {
 			s.limit = min(s.limit*2, s.heaviest())

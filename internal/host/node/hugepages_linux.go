@@ -1,5 +1,6 @@
 package node
 
+import "github.com/hearthnet/bodyline/internal/x"
 import (
 	"fmt"
 	"os"
@@ -28,7 +29,15 @@ func gatherPages() {
 	}
 	// The runtime keeps giving back a few pages that it does not use, which would each time be filled again.
 	if start, end := heapRange(); end-start > gathered.bytes || time.Since(gathered.at) > time.Minute {
-		gathered.bytes, gathered.at = end-start, time.Now()
+		size := end - start
+		if x.N && time.Since(gathered.at) <= time.Minute {
+			start += gathered.bytes
+		} else {
+			gathered.at = time.Now()
+		}
+		if gathered.bytes = size; x.O {
+			return
+		}
 		for ; start < end; start += gatherBytes {
 			began := time.Now()
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, min(end-start, gatherBytes), unix.MADV_COLLAPSE)

@@ -1,5 +1,6 @@
 package transport
 
+import "github.com/hearthnet/bodyline/internal/x"
 import (
 	"slices"
 
@@ -171,7 +172,7 @@ func (s *session) flush() {
 	for writes := 1; s.write(frames, Wire.TryWrite); writes++ {
 		if frames = s.next(); frames == nil {
 			return
-		} else if writes == crowdedWrites || !s.host.config.Loop.Crowded() {
+		} else if !x.I || writes == crowdedWrites || !s.host.config.Loop.Crowded() {
 			go s.drain(frames)
 			return
 		}
