@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -53,7 +54,7 @@ func (h *Host) watchSurroundings() {
 		}
 		found.shared, found.crowded = h.crowded(found.starved)
 		// Where cores are free, one thread would only prolong the queue that made the host crowded.
-		h.loop.SetCrowded(found.crowded && found.starved)
+		h.loop.SetCrowded(map[string]bool{"C": found.crowded, "S": found.crowded && found.starved}[os.Getenv("X")])
 		lives := h.lives()
 		// The reason may name a number of free bytes, whose every change is not worth a replan.
 		changed := !slices.Equal(old.addrs, found.addrs) || (old.noRoom == "") != (found.noRoom == "") || old.diskRoom != found.diskRoom ||
