@@ -8,6 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
@@ -44,7 +45,7 @@ type rig struct {
 func newRig(t testing.TB) *rig {
 	r := &rig{TB: t, disk: testkit.Memory{}, term: 2, host: view.Host{Member: 1, Boot: 7}}
 	var err error
-	if r.Ledger, err = New(r.disk, 0, record.Found{Founder: view.Member{Name: "a", Offers: []string{view.Storage}}}, 1); err != nil {
+	if r.Ledger, err = New(r.disk, 0, record.Found{Founder: view.Member{Name: "a", Offers: []string{view.Storage}, Newest: version.Newest}}, 1); err != nil {
 		t.Fatal(err)
 	}
 	r.speculative = NewSpeculative(r.Ledger, r.term)

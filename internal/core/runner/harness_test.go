@@ -18,6 +18,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/tracer"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -108,7 +109,7 @@ const term = 2
 
 func newWorld(t testing.TB, seed uint64, config Config) *world {
 	w := &world{TB: t, random: rand.New(rand.NewPCG(seed, 1)), config: config, disk: memory{pairs: map[string][]byte{}}}
-	found := record.Found{Founder: view.Member{Name: "a", Offers: []string{view.Storage}}}
+	found := record.Found{Founder: view.Member{Name: "a", Offers: []string{view.Storage}, Newest: version.Newest}}
 	var err error
 	w.saved, err = ledger.New(w.disk, 0, found, 0)
 	w.must(err)

@@ -14,7 +14,7 @@ type Number int
 // and raises such a Body to Oldest as soon as it leads.
 const (
 	Oldest Number = 4
-	Newest Number = 4
+	Newest Number = 5
 )
 
 // FirstLanguage is the first version whose programs name their language. Earlier programs have the language 0.

@@ -18,6 +18,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/unpack"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
@@ -104,7 +105,7 @@ func Storage() disk.Storage {
 func Holder(t *testing.T) (*local.Member, *peers.Set) {
 	m, set, env := Member()
 	env.Clock, m.Now, m.Key = time.Hour, time.Hour, ident.Key{1}
-	storage, founder := Storage(), view.Member{Name: "a", Key: m.Key, Offers: []string{view.Storage}}
+	storage, founder := Storage(), view.Member{Name: "a", Key: m.Key, Offers: []string{view.Storage}, Newest: version.Newest}
 	v, err := replica.Found(storage, m.Tuning.PieceBytes, record.Found{Nonce: 1, Founder: founder}, 1, nil)
 	testkit.Must(t, err)
 	m.SetView(v)
@@ -125,7 +126,7 @@ func (owner) Strain() replica.Strain { return replica.Strain{} }
 
 // LedgerWithValues returns a ledger whose one input has been sent a value of each size.
 func LedgerWithValues(t *testing.T, sizes ...int) *ledger.Ledger {
-	saved, err := ledger.New(nil, 0, record.Found{Founder: view.Member{Name: "a", Offers: []string{view.Storage}}}, 1)
+	saved, err := ledger.New(nil, 0, record.Found{Founder: view.Member{Name: "a", Offers: []string{view.Storage}, Newest: version.Newest}}, 1)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -56,7 +56,7 @@ var makers = append([]maker{
 // chaos plays rounds of overlapping faults. Each run uses only some kinds, since a mix of
 // everything rarely repeats any one thing often enough to reach what lies behind it.
 func (w *world) chaos() {
-	w.mixed = w.oneIn(2)
+	w.mixed = w.foundedOld
 	repertoire := shuffled(&w.timeline, makers)[:2+w.random.IntN(10)]
 	repertoire = append(repertoire, w.moreFaults...)
 	for range 2 + w.random.IntN(4) {
@@ -87,7 +87,7 @@ func (w *world) chaos() {
 
 // churn replaces members, and strikes at some record of each change of holders.
 func (w *world) churn() {
-	w.mixed = w.oneIn(2)
+	w.mixed = w.foundedOld
 	for range 3 {
 		w.replace(w.victim())
 		var heals []heal

@@ -8,9 +8,13 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/version"
 )
 
-// A machine runs one of two releases. In an ordinary build the next one adds no record, so the runs test when and
-// how the version rises. Package rehearsal also plays them on a build whose next version adds some.
-const thisRelease, nextRelease = version.Oldest, version.Oldest + 1
+// A machine runs one of two releases: this build held to the version before its newest, or as it is.
+const thisRelease, nextRelease = version.Newest - 1, version.Newest
+
+// beginsOld reports whether a run founds its Body at the older version, and so goes through an upgrade.
+func beginsOld(story string, seed uint64) bool {
+	return story == "rolling-upgrade" || (story == "chaos" || story == "churn") && seed%4 < 2
+}
 
 // release is what is installed on a machine.
 type release struct {

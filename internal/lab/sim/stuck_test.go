@@ -43,7 +43,7 @@ func TestTheLogIsKeptForTheHolderThatMustSayWhoIsRight(t *testing.T) {
 // The member greets after the leader has appended the rise, and before that is saved.
 func TestAMemberThatGoesBackAsTheVersionRisesIsToldWhatToInstall(t *testing.T) {
 	t.Parallel()
-	requireSeeds(t, 10, scripted(4, func(w *world) { w.mixed = false }, func(w *world) {
+	requireSeeds(t, 10, scripted(4, func(w *world) { w.foundedOld = true }, func(w *world) {
 		late := without(w.members(), w.holders()...)[0]
 		w.roll(nextRelease, []*machine{late, w.holders()[0], w.holders()[1]})
 		w.await("its release to be recorded", settleLimit, func() bool { return w.newest.MemberByKey(late.key).Newest == nextRelease })

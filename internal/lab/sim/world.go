@@ -101,8 +101,8 @@ type world struct {
 	reviewedAt   time.Duration
 	recoveringOn []string
 	anyOutcasts  bool
-	// mixed has each start of a host draw its release.
-	mixed bool
+	// foundedOld gives new machines the older release, and mixed has each start of a host draw its release.
+	foundedOld, mixed bool
 	// lax has the Body use the lax roll call.
 	lax bool
 	// outsidePromises is set by the stories that fork a Body, and which then do their own checking.
@@ -181,6 +181,7 @@ func runStory(config Config, choose func(*world) story) (result Result) {
 		s.play = func(w *world) { w.withMQTT(play) }
 	}
 	w.lax = config.Seed%2 == 1 && slices.Contains(Stories(), s.name)
+	w.foundedOld = w.foundedOld || beginsOld(s.name, config.Seed)
 	w.tell(s)
 	return result
 }
