@@ -121,6 +121,7 @@ func backUpAndRestore(t *testing.T, hosts []*brokerHost, to string) {
 		heir, webhooks := filepath.Join(t.TempDir(), "heir"), vacantAddr(t)
 		withBucketKeys(t, "recover", to, "--identity", key, fmt.Sprint("--keep-devices=", keep), "--dir", heir, "--listen", "127.0.0.1:0")
 		broker := decode[struct{ MQTT []string }](t, start(t, "run", "--dir", heir, "--json", "--tethered", "--mqtt", "127.0.0.1:0", "--webhooks", webhooks).line())[0].MQTT[0]
+		succeed(t, "release", "--yes", "--dir", heir)
 		// The schedule is inherited, and the new host lacks the means for it.
 		await(t, heir, "the trouble of a backup", hasBackupTrouble)
 

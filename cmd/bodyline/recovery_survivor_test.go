@@ -32,6 +32,7 @@ func TestASurvivorThatJoinsTheRecoveredBodyIsHealthy(t *testing.T) {
 			lost.do("label", "after=backup")
 			lost.kill()
 
+			heir.do("release", "--yes")
 			code := heir.invite()
 			expect(t, 1, "--replace", "", "join", code, "--name", "survivor", "--offer", offer, "--dir", survivor.dir)
 			expect(t, 1, "stop this host", "", "join", code, "--replace", "--dir", survivor.dir)

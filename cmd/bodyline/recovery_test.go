@@ -210,7 +210,8 @@ func TestALargeValueThatNobodyHasIsATroubleAndHoldsUpNoNewHolder(t *testing.T) {
 	b.await("a majority without a", func(s bodyline.Status) bool { return s.Majority && s.Leader != "a" && missing(s) })
 	killTogether(b, c)
 	b.do("recover", "--yes", "--without", "a,c")
-	b.run().await("the report", func(s bodyline.Status) bool {
+	b.run().do("release", "--yes")
+	b.await("the report", func(s bodyline.Status) bool {
 		return s.Majority && len(s.Troubles) == 1 && s.Troubles[0].Kind == "failed"
 	})
 }

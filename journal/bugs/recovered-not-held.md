@@ -1,15 +1,17 @@
-# A deploy to a recovered Body acted beside the living one
+# A recovered Body without effects was not held
 
-**Found by** an independent tester (a model), on the operator's tools.
+**Found by** two independent testers (models), on the operator's tools, the second after the first fix.
 
-**How it showed.** The backup's program had no effect, so the Body was not held. In a drill, today's program was deployed, and acted at once.
+**How it showed.** The backup's program had no effect, so the Body was not held. In one drill, today's program was deployed, and acted at once.
+In another, the drill backed itself up among the home's backups, after which `recover PLACE` refused to choose between the two Bodies.
 
-**Cause.** The hold was decided once, from the program in the backup.
+**Cause.** A recovery guessed, from the program in the backup, whether there was anything to hold.
 
-**Fix.** Every recovered Body remembers that it has not been released, and the first deploy with a source or effect holds it. `release` also ends that.
+**What failed.** The first fix kept the guess, so as not to fail `health` where there was nothing to hold. It held the Body at the first deploy with a source or effect.
+The broker's queues were then added to the guess, but the schedule of backups and [the address](drill-takes-the-address.md) were not.
 
-**What failed.** Holding every recovered Body would fail `health` where there is nothing to hold.
+**Fix.** Every recovered Body is held. The founding record has always carried that choice, so no format changes. A Body that an earlier release recovered without a hold goes on as it was, until such a deploy.
 
-**Cost.** An owner who skipped `release` meets the hold at that deploy.
+**Cost.** Every recovery now needs a `release`, and `health` fails until then.
 
-**Test.** `TestALaterDeployIsHeldAndItsPresentValueEndsInDoubt`, which failed before.
+**Tests.** `TestALaterDeployIsHeldAndItsPresentValueEndsInDoubt` and `TestADrillWithoutEffectsWritesNoBackupUntilItsRelease`, each of which failed before its fix.

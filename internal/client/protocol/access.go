@@ -19,7 +19,7 @@ type Ended struct {
 
 // What is said of a Body between its recovery and its release.
 const (
-	HeldSummary = "no source reads and no effect acts, since the Body was recovered"
+	HeldSummary = "no source reads and no effect acts, since the Body was recovered; nor does it take its address or any scheduled backup"
 	HeldAdvice  = "once the old Body has stopped for good, run `bodyline release`"
 )
 

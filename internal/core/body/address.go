@@ -24,11 +24,11 @@ func (m *Member) YieldAddress() {
 
 func (m *Member) pollAddress() {
 	k, v := m.address.keeper, m.View()
-	if k.Idle(v.Settings.Address) {
+	if k.Idle(v.Address()) {
 		return
 	}
 	f := address.Facts{
-		Round: &m.local.Round, Setting: v.Settings.Address, Self: m.local.Self, Leaving: m.local.Condition.Leaving || m.address.left,
+		Round: &m.local.Round, Setting: v.Address(), Self: m.local.Self, Leaving: m.local.Condition.Leaving || m.address.left,
 		Members: m.addressCandidates(m.address.members[:0]), Majority: m.local.Active() && m.peers.SoundMajority(v.Holders),
 	}
 	self := v.Member(f.Self.Member)
@@ -80,7 +80,7 @@ type AddressStatus struct {
 }
 
 func (m *Member) addressStatus() (s AddressStatus) {
-	if m.View().Settings.Address == (view.Address{}) {
+	if m.View().Address() == (view.Address{}) {
 		return s
 	}
 	s.Offers = map[view.MemberID]address.Offer{}

@@ -64,11 +64,6 @@ func (unsavedShelf) BrokerCertificate() []byte                { return nil }
 // HasBrokerState reports whether the broker has stored anything, and so may have timers.
 func (l *Ledger) HasBrokerState() bool { return l.broker.State > 0 }
 
-// hasBrokerQueues reports whether any message is queued for a client of the broker.
-func (l *Ledger) hasBrokerQueues() bool {
-	return len(l.first(brokerFolder(record.BrokerWaiting), 1))+len(l.first(brokerFolder(record.BrokerInFlight), 1)) > 0
-}
-
 // BrokerValue returns one of the broker's values, which must not be modified, or nil.
 func (l *Ledger) BrokerValue(table record.BrokerTable, key []byte) []byte {
 	if value := l.fresh.changed(brokerFolder(table))[string(key)]; len(value) >= mostBlockBytes { // It has its block to itself.

@@ -20,6 +20,7 @@ func New(state disk.Reader, area byte, found record.Found, now int64) (*Ledger, 
 
 // Refound turns the ledger into the start of a new Body that keeps the old one's program, labels, state
 // and waiting values, and none of its members or history. Its schedule of backups starts afresh.
+// It is held whatever its program does, since it also inherits an address, a place for backups and perhaps credentials.
 func (l *Ledger) Refound(found record.Found, now int64) error {
 	old, legacy := *l.View, l.Legacy()
 	old.Tenures = maps.Clone(old.Tenures)
@@ -35,7 +36,7 @@ func (l *Ledger) Refound(found record.Found, now int64) error {
 	for _, term := range l.all(folder{kind: termKeys}) {
 		l.put(folder{kind: termKeys}, term.Key, nil)
 	}
-	found.Ancestor, found.AncestorHead, found.Held = old.Body, old.Head, l.Graph.TouchesWorld() || l.hasBrokerQueues()
+	found.Ancestor, found.AncestorHead, found.Held = old.Body, old.Head, true
 	// Epochs go on rising, for receivers that refuse a lower one.
 	l.View = &view.View{Rules: old.Rules, Version: old.Version, Program: old.Program, Settings: old.Settings, Labels: old.Labels, Inherited: old.Plan.Epoch, Plan: view.Plan{Epoch: old.Plan.Epoch}}
 	if old.Backups.Schedule.Every > 0 {

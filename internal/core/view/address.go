@@ -15,6 +15,14 @@ type Address struct {
 	Name string `json:"name,omitempty"`
 }
 
+// Address is the one at which the Body serves. A held Body has none, since its ancestor may still serve at that of its settings.
+func (v *View) Address() Address {
+	if v.Held {
+		return Address{}
+	}
+	return v.Settings.Address
+}
+
 // String is what ParseAddress took, or is empty for none.
 func (a Address) String() string {
 	if a.IP == "" && a.Name != "" {

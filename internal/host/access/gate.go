@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 
 	"github.com/hearthnet/bodyline/internal/client"
@@ -47,6 +48,11 @@ func (g *Gate) Admit(ctx context.Context, token *protocol.Bearer, key ident.Key,
 		return Grant{}, err
 	}
 	view, err := client.Pick(views, prefix)
+	if err != nil && token != nil {
+		if home, ambiguous := client.Pick(acting(views), prefix); ambiguous == nil {
+			view, err = home, nil
+		}
+	}
 	if err != nil {
 		return Grant{}, err
 	}
@@ -56,6 +62,14 @@ func (g *Gate) Admit(ctx context.Context, token *protocol.Bearer, key ident.Key,
 	}
 	role, scope := c.RoleIn(view)
 	return Grant{Body: b, Role: role, Scope: scope, Credential: c, hook: role == protocol.Hook}, nil
+}
+
+// acting narrows down the Bodies that know one token, which they can only share through a recovery.
+// The token's device belongs to the ancestor until the heir is released, and to the heir from then on.
+func acting(kin []*view.View) []*view.View {
+	return slices.DeleteFunc(slices.Clone(kin), func(v *view.View) bool {
+		return v.Held || slices.ContainsFunc(kin, func(heir *view.View) bool { return heir.Ancestor == v.Body && !heir.Held })
+	})
 }
 
 // admittedBy returns the Views that know the credential. The host's own key is good for all, even if there are none.

@@ -66,7 +66,7 @@ type backlog struct {
 }
 
 func backlogOf(ctx context.Context, b *host.Body, now time.Time) (found backlog, err error) {
-	if b.View().Program.IsZero() { // It is held only for its broker's queues.
+	if b.View().Program.IsZero() {
 		return found, nil
 	}
 	program, err := access.Deployed(ctx, b)

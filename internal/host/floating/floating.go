@@ -74,7 +74,7 @@ func start(b *host.Body, set *Set) *owner {
 
 // yield gives the address up if another host can take it. It comes before the host closes its connections.
 func (f *owner) yield() {
-	if f.body.View().Settings.Address == (view.Address{}) {
+	if f.body.View().Address() == (view.Address{}) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(f.ctx, yieldPatience)
@@ -135,7 +135,7 @@ func (f *owner) serve() {
 	var due <-chan time.Time
 	for {
 		changed := f.body.Changed()
-		setting := f.body.View().Settings.Address
+		setting := f.body.View().Address()
 		if run := f.body.Current(); run != f.run {
 			f.put(address.Duty{})
 			if f.run, f.fitness, due = run, (address.Fitness{}), nil; run != nil {

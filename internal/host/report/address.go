@@ -13,7 +13,7 @@ import (
 )
 
 func describeAddress(s body.Status) *protocol.Address {
-	setting := s.View.Settings.Address
+	setting := s.View.Address()
 	if setting == (view.Address{}) {
 		return nil
 	}
@@ -53,14 +53,14 @@ func addressTroubles(s body.Status) (list []protocol.Trouble) {
 	}
 	what, meanwhile := a.Name, ""
 	if a.IP != "" {
-		if what = s.View.Settings.Address.Prefix().Addr().String(); a.Answers != "" {
+		if what = s.View.Address().Prefix().Addr().String(); a.Answers != "" {
 			meanwhile = "; meanwhile devices can use " + a.Name
 		}
 	}
 	able := slices.DeleteFunc(slices.Clone(a.Members), func(m protocol.AddressMember) bool { return !m.Able })
 	looked := !slices.ContainsFunc(s.View.Members, func(m view.Member) bool {
 		offer, heard := s.Address.Offers[m.ID]
-		return heard && offer.For != s.View.Settings.Address
+		return heard && offer.For != s.View.Address()
 	})
 	if a.Stranger != "" {
 		add("give that device another address, or choose a free one with `bodyline set address`"+meanwhile, "another device (%s) uses %s, so the Body leaves that address alone", a.Stranger, what)

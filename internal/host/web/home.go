@@ -173,8 +173,8 @@ func (h *home) current() moment {
 }
 
 func addressOf(v *view.View) string {
-	ip, _, _ := strings.Cut(v.Settings.Address.IP, "/")
-	return cmp.Or(ip, v.Settings.Address.Name)
+	ip, _, _ := strings.Cut(v.Address().IP, "/")
+	return cmp.Or(ip, v.Address().Name)
 }
 
 func (h *home) entrances() []entrance {
