@@ -8,7 +8,7 @@ That is 10 s if its first retry fails. The first broker reported what had waited
 ## The choice
 
 **A session that is lost with its host is kept for a minute.** It counts as lost with its host if the listener was out of reach, had come back within the last second, or gave the connection up with the Body's address.
-So does one whose client has moved to another host without a DISCONNECT.
+At first, so did one whose client had moved to another host without a DISCONNECT. That [was wrong](bugs/broker-guesses-failovers.md).
 
 **A clean start then renews it, rather than ending it.** Its subscriptions become dormant: they gather messages, and let none out. The message at the front of the queue goes once a new subscription matches it, with that one's options.
 That keeps the order, and needs no second queue. The price is that a message on a topic which the client no longer wants holds up the rest for two seconds.
@@ -16,8 +16,8 @@ That keeps the order, and needs no second queue. The price is that a message on 
 **QoS 0 that was on its way is reported, and not repeated.** The broker already stored each batch of orders until its listener confirmed it. A batch with such a delivery is now confirmed 100 ms late,
 so the stored batches hold all that may not have left the host. A Body with only QoS 1 and 2 pays nothing. A lone QoS 0 message costs one more commit, 250 ms later.
 
-**A will is withheld if a later connection has the same user and will,** and is at another host or followed a failover. Clients that take a new id for each connection sent their birth message at once, and the old will followed five seconds later, which left them shown as offline.
-Many devices may share a will that is not retained, so that is withheld only for a new client id that came with the failover.
+**A will is withheld if a new client id has come during the failover with the same user and will.** Clients that take a new id for each connection sent their birth message at once, and the old will followed five seconds later, which left them shown as offline.
+Many devices may share a will, so each such newcomer stands for only one.
 
 ## Options that lost
 

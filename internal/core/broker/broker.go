@@ -53,9 +53,9 @@ type Broker struct {
 
 	listeners []*listener
 	sessions  map[sessionName]*session
-	// formers has each client's former sessions, oldest first, and wills the latest connection that has each will.
+	// formers has each client's former sessions, oldest first, and wills the sessions that have each will.
 	formers map[sessionName][]*session
-	wills   map[string]*session
+	wills   map[string][]*session
 	routes  node
 	// routeBytes is about the memory that routes takes.
 	routeBytes int
@@ -91,7 +91,7 @@ func New(saved Saved, program Program, facts Facts) *Broker {
 	b := &Broker{
 		store: store{saved: saved}, program: program, facts: facts, timersDue: timing.Never, stepDue: timing.Never,
 		sessions: map[sessionName]*session{}, users: map[string]*record.BrokerUser{},
-		formers: map[sessionName][]*session{}, wills: map[string]*session{},
+		formers: map[sessionName][]*session{}, wills: map[string][]*session{},
 	}
 	totals := wire.NewReader(b.store.get(totalsTable, ""))
 	b.lastID, b.store.bytes = totals.Uint(), totals.Int()
@@ -214,6 +214,9 @@ func (b *Broker) cut() *Proposal {
 		b.savedBytes, b.moved = stored, b.moved-moved
 	}}
 }
+
+// isAtVersion5 reports whether every member can read what that version has added to the stored state.
+func (b *Broker) isAtVersion5() bool { return b.facts.View.Version >= 5 }
 
 func (b *Broker) newID() uint64 {
 	b.lastID++

@@ -34,6 +34,7 @@ func (b *Broker) admit(next *successor, known bool) {
 		return
 	}
 	s, resumed := b.sessionFor(&next.Hello)
+	b.forgetWill(s)
 	s.terms = terms{
 		heritage: heritage{Inherited: b.facts.View.Inherited, Held: b.isHeld(s)}, renewal: s.renewal,
 		Hello: next.Hello, Fence: next.Fence, Member: next.Member, Since: b.now(), SavedFrom: b.facts.Index + 1, Newcomer: !known,
@@ -62,6 +63,7 @@ func (b *Broker) judgeHello(hello *brokerlink.Hello) (code byte) {
 func (b *Broker) sessionFor(hello *brokerlink.Hello) (s *session, resumed bool) {
 	if s = b.sessions[nameOf(hello)]; s != nil {
 		b.ageAbsent(s) // A will that is due comes before anything that the new connection publishes.
+		s.TooOld = b.tooOldFor(s)
 	}
 	switch {
 	case s == nil || s.Ended:
@@ -90,10 +92,11 @@ func (b *Broker) farewell(s *session, e brokerlink.Event) bool {
 	if farewell.Expiry != nil {
 		s.Expiry = *farewell.Expiry
 	}
-	if farewell.Lost {
+	lost := farewell.Lost || b.lostTheAddress(s)
+	if lost {
 		s.Grace = uint32(ListenerGrace / time.Second)
 	}
-	b.disconnect(s, !farewell.Orderly && (farewell.Lost || b.lostWithHost(s)))
+	b.disconnect(s, !farewell.Orderly && (lost || b.isCutOff(s)))
 	return true
 }
 
@@ -112,10 +115,10 @@ func (b *Broker) expel(s *session, code byte) {
 
 // disconnect ends a session's connection, and lets in the one that waits for that.
 func (b *Broker) disconnect(s *session, stranded bool) {
+	b.noteHeardAt(s)
 	next := s.Successor
 	s.Stranded, s.Successor, s.Since, s.LastListener = stranded, nil, b.now(), s.Fence.Listener
 	s.unplug()
-	b.forgetWill(s)
 	b.touchTerms(s)
 	if stranded {
 		b.reportUnsure(s)
@@ -150,19 +153,6 @@ func (b *Broker) ageAbsent(s *session) {
 
 func (b *Broker) hasExpired(s *session) bool {
 	return s.Expiry != brokerlink.Forever && b.hasPassed(s, s.Expiry)
-}
-
-func (b *Broker) publishWill(s *session) {
-	if message, ok := brokerlink.DecodeMessage(s.Will); ok && b.admits(&s.Hello) && !b.isBackElsewhere(s, &message) {
-		b.publish(s, &message, s.Will)
-	}
-	b.withdrawWill(s)
-}
-
-func (b *Broker) withdrawWill(s *session) {
-	b.forgetWill(s)
-	s.Will = nil
-	b.touchTerms(s)
 }
 
 // Forget ends a client's session at the owner's word, without its will.

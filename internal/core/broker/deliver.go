@@ -112,13 +112,7 @@ func (b *Broker) repeat(s *session, position int, it *item) bool {
 			b.reply(s, brokerlink.PubRel, s.packetAt(position)) // It may be holding the identifier.
 			next = released
 		}
-	case it.qos == 1 && !b.refit(s, it):
-		if !b.giveUpKept(s, it) {
-			return false
-		}
 	case !b.mayStillRead(s, it):
-	case it.qos == 0: // The client has subscribed again, for less.
-		b.deliver(s, it, 0, false)
 	default:
 		b.deliver(s, it, s.packetAt(position), true)
 		next = sent

@@ -3,10 +3,12 @@ package broker
 import (
 	"fmt"
 	"maps"
+	"net/netip"
 	"slices"
-	"time"
+	"strings"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // Most devices have clean sessions and use QoS 0, so MQTT would forget them the moment that their host failed. But it was
@@ -23,12 +25,48 @@ type renewal struct {
 	Kept uint64 `json:"kept,omitempty"`
 	// Stale is the id at which the client was last given up for lost. An older item at QoS 0 is then too old to act on.
 	Stale uint64 `json:"stale,omitempty"`
+	// TooOld is staleAge before the client last came back from a longer absence. It bounds items by their arrival.
+	TooOld view.Noted `json:"too_old,omitzero"`
 }
 
-// lostWithHost reports whether a connection that has broken was probably cut off by a failover: its client has moved
-// to another host, or its own has only just come back.
-func (b *Broker) lostWithHost(s *session) bool {
-	return s.Successor != nil && s.Successor.Fence.Listener != s.Fence.Listener || b.facts.Now < s.listener.shakyUntil
+// isCutOff reports whether a session's host is away or has only just come back, or its connection was lost in that way.
+func (b *Broker) isCutOff(s *session) bool {
+	if !s.connected() {
+		return s.Stranded
+	}
+	return s.listener == nil || !b.isSteady(s.listener)
+}
+
+func (b *Broker) isSteady(l *listener) bool {
+	return l.stream != nil && !l.left && b.facts.Now >= l.shakyUntil
+}
+
+// lastHeard is when a listener is last known to have served its clients. It is zero before version 5.
+func (b *Broker) lastHeard(l *listener) view.Noted {
+	if b.isSteady(l) && b.isAtVersion5() {
+		l.heardAt = b.now()
+	}
+	return l.heardAt
+}
+
+// noteHeardAt comes just before the end of a session's connection.
+func (b *Broker) noteHeardAt(s *session) {
+	if s.listener != nil {
+		s.HeardAt = b.lastHeard(s.listener)
+	}
+	if b.isAtVersion5() && b.until(s.HeardAt) < b.until(s.Since) {
+		s.HeardAt = s.Since
+	}
+}
+
+// lostTheAddress reports whether the Body's address has led a session's client to another host. The old one may not know that yet.
+func (b *Broker) lostTheAddress(s *session) bool {
+	next := s.Successor
+	if next == nil || next.Fence.Listener == s.Fence.Listener || next.Hello.Dialled != s.Dialled {
+		return false
+	}
+	dialled, err := netip.ParseAddrPort(s.Dialled)
+	return err == nil && dialled.Addr().Unmap() == b.facts.View.Settings.Address.Prefix().Addr()
 }
 
 // awaited reports whether a session's client is expected back from a failover.
@@ -51,21 +89,37 @@ func (b *Broker) reportUnsure(s *session) {
 	}
 }
 
-// renew makes a stranded session look like a clean one, but keeps its messages.
+// reportLost tells the owner of a listener that is given up with its connections. Nobody can count what it had not passed on.
+func (b *Broker) reportLost(l *listener) {
+	if l.left || len(l.sessions) == 0 {
+		return
+	}
+	const named = 5
+	var clients []string
+	for _, conn := range slices.Sorted(maps.Keys(l.sessions))[:min(len(l.sessions), named)] {
+		clients = append(clients, l.sessions[conn].describe())
+	}
+	if others := len(l.sessions) - named; others > 0 {
+		clients = append(clients, fmt.Sprintf("and %d more", others))
+	}
+	b.reports = append(b.reports, "a host was lost with the connections of "+strings.Join(clients, ", ")+"; messages at QoS 0 that it still held from or for them are lost")
+}
+
+const unconfirmedCause = "for it, because it had not confirmed them and came back with a clean session; it may have got them"
+
+// renew makes a stranded session look like a clean one, but keeps the messages that it has not been sent.
+// Its client has forgotten the others, and could not tell a repeat.
 func (b *Broker) renew(s *session) renewal {
 	for i, it := range s.flight.all() {
-		st := s.stages[i] &^ owed
-		if st == sent && it.qos == 2 { // The client has forgotten its identifiers, and could not tell a repeat.
-			b.drop(s, "for it, because it had not confirmed them at QoS 2 and came back with a clean session; it may have got them")
+		if st := s.stages[i]; st&^owed == sent && (!mayPassOn(&it, st) || !b.passOn(s, &it)) {
+			b.drop(s, unconfirmedCause)
 		}
-		if st == released || it.qos == 2 {
-			s.setStage(i, done)
-		}
+		s.setStage(i, done)
 	}
 	s.land()
 	s.unreleased, s.replayFrom = nil, ""
 	id := b.newID()
-	r := renewal{Renewed: id, Kept: id, Stale: s.Stale, Dormant: map[string]bool{}}
+	r := renewal{Renewed: id, Kept: id, Stale: s.Stale, TooOld: s.TooOld, Dormant: map[string]bool{}}
 	for text := range s.subscriptions {
 		r.Dormant[text] = true
 	}
@@ -115,7 +169,7 @@ func (b *Broker) refit(s *session, it *item) (wanted bool) {
 	if len(s.Dormant) == 0 && it.id > s.Kept {
 		return true
 	}
-	message, _ := brokerlink.DecodeMessage(b.store.messageOf(it))
+	message := b.messageIn(it)
 	var fitted item
 	consider := func(sub *subscription) {
 		if sub != nil && sub.session == s && !s.Dormant[sub.Text] {
@@ -134,7 +188,7 @@ func (b *Broker) refit(s *session, it *item) (wanted bool) {
 		})
 	}
 	if wanted {
-		it.qos, it.identifiers = min(it.qos, fitted.qos), fitted.identifiers
+		it.qos, it.retain, it.identifiers = min(it.qos, fitted.qos), fitted.retain, fitted.identifiers
 	}
 	return wanted
 }
@@ -148,34 +202,4 @@ func (b *Broker) giveUpKept(s *session, it *item) bool {
 		b.drop(s, "for it, because it did not subscribe to them again after its host was lost")
 	}
 	return true
-}
-
-// Many clients take a new id for each connection. The sign that such a device is back is then that a later connection has the very same will.
-
-func willKey(s *session) string { return s.User + "\x00" + string(s.Will) }
-
-// noteWill remembers a connected session if it is the latest with its will.
-func (b *Broker) noteWill(s *session) {
-	if s.Will == nil || !s.connected() {
-		return
-	}
-	if other := b.wills[willKey(s)]; other == nil || other.SavedFrom <= s.SavedFrom {
-		b.wills[willKey(s)] = s
-	}
-}
-
-func (b *Broker) forgetWill(s *session) {
-	if s.Will != nil && b.wills[willKey(s)] == s {
-		delete(b.wills, willKey(s))
-	}
-}
-
-// isBackElsewhere reports whether a session's will would show a device as offline that has connected again since, at another host or after a failover.
-// A will that is not retained may be one that many devices share, so it is withheld only just after a failover.
-func (b *Broker) isBackElsewhere(s *session, will *brokerlink.Message) bool {
-	twin := b.wills[willKey(s)]
-	if twin == nil || twin.Fence.Listener == s.LastListener && !s.Stranded || twin.SavedFrom <= s.SavedFrom {
-		return false
-	}
-	return will.Retain || s.Stranded && twin.Newcomer && b.until(twin.Since) > b.until(s.Since)-ListenerGrace-time.Second
 }

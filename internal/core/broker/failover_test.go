@@ -74,6 +74,7 @@ func TestCommandsWaitForADeviceThatAFailoverHasCutOff(t *testing.T) {
 			old.expect("all=long ago q0")
 			source.publish(message{Topic: "lamp/power", QoS: 1}, "unconfirmed")
 			r.hosts[1].vanish()
+			source.publish(message{Topic: "lamp/colour", QoS: 1}, "red")
 			source.publish(message{Topic: "all"}, "on")
 			source.publish(message{Topic: "former"}, "unwanted")
 			r.wait(wait)
@@ -87,18 +88,21 @@ func TestCommandsWaitForADeviceThatAFailoverHasCutOff(t *testing.T) {
 			back.publish(message{Topic: "state", Retain: true}, "online")
 			source.publish(message{Topic: "all"}, "between")
 			r.elect()
-			back.subscribe(filter{Text: "lamp/+", Identifier: 3}).expect("lamp/power=unconfirmed q0 by [3]")
+			back.subscribe(filter{Text: "lamp/+", Identifier: 3}).expect("lamp/colour=red q0 by [3]")
 			back.subscribe(filter{Text: "all"}).expect("all=on q0")
 			r.wait(resubscribeGap)
 			back.expect("lamp/dim=50 q0 by [3]", "all=between q0")
 			source.publish(message{Topic: "former"}, "unheard")
 			back.expect()
+			const dropped = `client "lamp": dropped 1 message `
+			lost, sent, unwanted := lostWith(`client "lamp"`), dropped+unconfirmedCause, dropped+"for it, because it did not subscribe to them again after its host was lost"
 			if r.wait(time.Minute); wait == 0 {
 				source.expect("state=online q0")
+				r.expectReports(sent, unwanted, lost)
 			} else {
 				source.expect("state=offline q0", "state=online q0")
+				r.expectReports(lost, sent, unwanted)
 			}
-			r.expectReports(`client "lamp": dropped 1 message for it, because it did not subscribe to them again after its host was lost`)
 		})
 	}
 }
@@ -118,7 +122,7 @@ func TestWhatWasMeantForADeviceThatVanishedWithItsHostIsReported(t *testing.T) {
 	r.wait(ListenerGrace)
 	source.publish(message{Topic: "command"}, "later")
 	r.wait(strandedSeconds * time.Second)
-	r.expectReports(`client "lamp": may have missed 1 message at QoS 0, sent just before its connection was lost with its host`,
+	r.expectReports(lostWith(`client "lamp"`), `client "lamp": may have missed 1 message at QoS 0, sent just before its connection was lost with its host`,
 		`client "lamp": dropped 2 messages for it, because its session ended before it had confirmed them`)
 	source.close()
 	r.checkEmpty()
@@ -213,10 +217,10 @@ func TestALastingSessionThatStaysAwayKeepsNoStaleCommandAtQoS0(t *testing.T) {
 	source.publish(message{Topic: "door"}, "unlock")
 	r.wait(time.Hour)
 	const report = `client "lock": dropped 1 message for it, because it stayed away for over a minute after its host was lost`
-	r.expectReports(report)
+	r.expectReports(lostWith(`client "lock"`), report)
 	r.elect()
 	r.client(lock).expect("door=lock q1")
-	r.expectReports(report, report)
+	r.expectReports(lostWith(`client "lock"`), report, report)
 }
 
 func TestAConnectionThatItsHostGivesUpCountsAsLostWithIt(t *testing.T) {

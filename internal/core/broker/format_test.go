@@ -73,6 +73,7 @@ func readTables(t *testing.T) string {
 
 func TestTheStoredTablesKeepTheirFormat(t *testing.T) {
 	r := newRig(t)
+	r.facts.View.Version = 4
 	fillEveryTable(r)
 	for table := waitingTable; table < tableCount; table++ {
 		if len(r.saved[table]) == 0 {

@@ -5,20 +5,61 @@ import (
 	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
 )
 
+// fitness ranks a group's members by what would become of a message with them, worst first.
+type fitness int
+
+const (
+	losesIt fitness = iota
+	// keepsItAWhile is a member that a failover has cut off, and that has it only if it is soon back.
+	keepsItAWhile
+	keepsIt
+	takesIt
+)
+
+func (b *Broker) fitnessOf(sub *subscription, message *brokerlink.Message) fitness {
+	switch s, qos := sub.session, min(sub.QoS, message.QoS); {
+	case !b.wants(s, qos) || b.isFull(s) || b.lacksRoom(s) != "" && !b.borrows(s):
+		return losesIt
+	case s.inReach():
+		return takesIt
+	case qos > 0 && s.Expiry > 0:
+		return keepsIt
+	}
+	return keepsItAWhile
+}
+
+// choose gives a group's members turns, apart from one. It takes the fittest, and among those the one that has least waiting.
+func (b *Broker) choose(g *group, message *brokerlink.Message, except *session, least fitness) (best *subscription) {
+	start := g.turn
+	for i := range g.members {
+		at := (start + i) % len(g.members)
+		sub := g.members[at]
+		if sub.session == except || !b.mayRead(sub.session, message.Topic) {
+			continue
+		}
+		if fit := b.fitnessOf(sub, message); fit > least || fit == least && (best == nil || sub.session.waiting.count < best.session.waiting.count) {
+			best, least, g.turn = sub, fit, at+1
+		}
+	}
+	return best
+}
+
 // passOn gives an item that came by a shared subscription to another member, and reports whether it could.
 // That must be one in reach, unless the item has nowhere else to wait.
 func (b *Broker) passOn(from *session, it *item) bool {
-	if it.group == "" || b.isHeld(from) {
+	if it.group == "" || b.isHeld(from) || b.isStale(from, it) {
 		return false
 	}
 	g := b.routes.group(it.group)
 	if g == nil {
 		return false
 	}
-	message, _ := brokerlink.DecodeMessage(b.store.messageOf(it))
-	sub := g.choose(func(s *session) bool {
-		return s != from && (s.inReach() || from.Ended && it.qos > 0) && b.mayRead(s, message.Topic)
-	})
+	message := b.messageIn(it)
+	least := takesIt
+	if from.Ended {
+		least = keepsIt
+	}
+	sub := b.choose(g, &message, from, least)
 	if sub == nil {
 		return false
 	}

@@ -80,7 +80,7 @@ func (s *session) hasHeard(topic string, id uint64, copied bool) bool {
 // feed adds a message to an input's inbox, as a value of the type shape.BrokerInbox. The step keeps the
 // order in which messages came, also between inputs.
 func (b *Broker) feed(p *port, it *item) {
-	message, _ := brokerlink.DecodeMessage(b.store.messageOf(it))
+	message := b.messageIn(it)
 	const null, present = 0, 1 // how an optional field starts
 	value := wire.Borrow()
 	switch {

@@ -28,6 +28,8 @@ type item struct {
 	expires view.Noted
 	// commanded is set if that is the expiry of an mqtt_out.
 	commanded bool
+	// arrived is when the message first had to wait. It is zero if it has not, or if that was before version 5.
+	arrived view.Noted
 
 	// replay, if set, is a filter. The item then has no message, and stands for the retained ones that match and are older than id.
 	replay string
@@ -37,11 +39,18 @@ func (it *item) isLarge() bool { return it.size > copiedBytes }
 
 func (it *item) weight() int { return brokerlink.Weight(it.size + len(it.replay)) }
 
+// dated is added to a stored item's QoS if its arrival follows.
+const dated = 4
+
 func (it *item) append(dst []byte) []byte {
 	if !it.isLarge() {
 		dst = slices.Grow(dst, it.size+32)
 	}
-	dst = wire.AppendUints(dst, it.id, uint64(it.size), uint64(it.qos), it.expires.Epoch)
+	if it.arrived == (view.Noted{}) {
+		dst = wire.AppendUints(dst, it.id, uint64(it.size), uint64(it.qos), it.expires.Epoch)
+	} else {
+		dst = wire.AppendInt(wire.AppendUints(dst, it.id, uint64(it.size), uint64(it.qos|dated), it.expires.Epoch, it.arrived.Epoch), it.arrived.At)
+	}
 	dst = wire.AppendBool(wire.AppendBool(wire.AppendInt(dst, it.expires.At), it.retain), it.commanded)
 	dst = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(dst, it.identifiers), it.replay), it.group)
 	if it.isLarge() {
@@ -53,6 +62,9 @@ func (it *item) append(dst []byte) []byte {
 func (s *store) readItem(data []byte) (it item, rest []byte) {
 	r := wire.NewReader(data)
 	it.id, it.size, it.qos, it.expires.Epoch = r.Uint(), r.Small(), byte(r.Uint()), r.Uint()
+	if it.qos&dated != 0 {
+		it.qos, it.arrived = it.qos&^dated, view.Noted{Epoch: r.Uint(), At: r.Int()}
+	}
 	it.expires.At, it.retain, it.commanded = r.Int(), r.Bool(), r.Bool()
 	it.identifiers, it.replay, it.group = r.Bytes(), wire.View(r.Bytes()), wire.View(r.Bytes())
 	if !it.isLarge() {
@@ -68,6 +80,11 @@ func (s *store) messageOf(it *item) []byte {
 		return it.message
 	}
 	return s.get(largeTable, numberKey(it.id))
+}
+
+func (b *Broker) messageIn(it *item) brokerlink.Message {
+	message, _ := brokerlink.DecodeMessage(b.store.messageOf(it))
+	return message
 }
 
 func (s *store) uses(key string) uint64 {

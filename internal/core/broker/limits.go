@@ -34,6 +34,10 @@ const (
 	strandedSeconds     = 60
 	resubscribePatience = 30 * time.Second
 	resubscribeGap      = 2 * time.Second
+	// staleAge is the age up to which such a client gets what it would have missed by MQTT's own rules.
+	staleAge = ListenerGrace + strandedSeconds*time.Second
+	// noticeTime is how much sooner than the broker a device may find that its host is lost.
+	noticeTime = 2 * time.Second
 	// shakyTime is how long after a listener's return a broken connection is put down to its absence.
 	shakyTime = time.Second
 	// ListenerGrace is how long a listener may be out of reach before its connections count as lost.

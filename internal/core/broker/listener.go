@@ -37,6 +37,8 @@ type listener struct {
 	// stream is nil while the listener is out of reach, as it has been since lostAt.
 	stream Stream
 	lostAt time.Duration
+	// heardAt is for lastHeard. Unlike lostAt, it outlasts the term.
+	heardAt view.Noted
 	// left is set once it has closed its connections, though its stream may last while its host hands over.
 	left bool
 	// shakyUntil is when its last absence no longer explains a broken connection.
@@ -64,6 +66,9 @@ func (b *Broker) loadListeners() {
 	for _, pair := range b.store.allSaved(listenerTable) {
 		l, r := b.addListener(binary.BigEndian.Uint64(pair.Key)), wire.NewReader(pair.Value)
 		l.taken, l.confirmed, l.batches = r.Uint(), r.Uint(), r.Uint()
+		if r.More() {
+			l.left, l.heardAt = r.Bool(), view.Noted{Epoch: r.Uint(), At: r.Int()}
+		}
 		b.store.check(r.Err())
 	}
 }
@@ -113,7 +118,8 @@ func (b *Broker) Take(from Stream, id uint64, data []byte, now time.Duration) bo
 		b.hurry()
 	}
 	if wave.Left && !l.left {
-		l.left = true
+		l.left, l.changed = true, true
+		b.hurry()
 		b.wakeSessionsOf(l) // Their successors need wait no longer.
 	}
 	for l.confirmed < wave.Settled {
@@ -188,9 +194,10 @@ func (b *Broker) forgetAbsentListeners() {
 			b.deleteBatch(l)
 		}
 		b.store.note(listenerTable, numberKey(l.id), nil)
+		b.reportLost(l)
 		b.wakeSessionsOf(l)
 		for _, s := range l.sessions {
-			s.listener = nil
+			s.listener, s.HeardAt = nil, l.heardAt
 		}
 		b.hurry()
 		return true
@@ -247,7 +254,11 @@ func (b *Broker) storeListener(l *listener) news {
 		l.batches++
 		b.store.put(batchTable, pairKey(l.id, l.batches), batch)
 	}
-	b.store.note(listenerTable, numberKey(l.id), wire.AppendUints(make([]byte, 0, 32), l.taken, l.confirmed, l.batches))
+	place := wire.AppendUints(make([]byte, 0, 32), l.taken, l.confirmed, l.batches)
+	if heard := b.lastHeard(l); b.isAtVersion5() {
+		place = wire.AppendInt(wire.AppendUints(wire.AppendBool(place, l.left), heard.Epoch), heard.At)
+	}
+	b.store.note(listenerTable, numberKey(l.id), place)
 	l.news++
 	n := news{l, l.stream, l.news, l.taken, l.batches, l.delivers, batch}
 	l.orders, l.large, l.largeBytes, l.changed, l.delivers = nil, nil, 0, false, false

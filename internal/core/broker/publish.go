@@ -119,30 +119,34 @@ func (b *Broker) publish(from *session, message *brokerlink.Message, encoded []b
 }
 
 // route gives each session that subscribes one copy, at the highest QoS of its filters, and each group one more.
+// An input of the program never gets a second.
 func (b *Broker) route(from *session, message *brokerlink.Message, it *item) {
-	eligible := func(s *session) bool { return b.mayRead(s, message.Topic) }
 	blank := *it
 	blank.qos = 0
+	match := func(sub *subscription) {
+		s := sub.session
+		if s.match.id != it.id {
+			s.match, b.matched = blank, append(b.matched, s)
+		}
+		s.match.widen(sub, message)
+	}
 	b.routes.match(message.Topic, func(n *node) {
 		b.store.effort += len(n.subscriptions)
 		for _, sub := range n.subscriptions {
-			s := sub.session
-			if sub.NoLocal && s == from || !eligible(s) {
-				continue
+			if s := sub.session; (!sub.NoLocal || s != from) && b.mayRead(s, message.Topic) {
+				match(sub)
 			}
-			if s.match.id != it.id {
-				s.match, b.matched = blank, append(b.matched, s)
-			}
-			s.match.widen(sub, message)
 		}
 		for _, g := range n.groups {
-			if sub := g.choose(eligible); sub != nil {
+			switch sub := b.choose(g, message, nil, losesIt); {
+			case sub == nil:
+			case sub.session.Port != nil:
+				match(sub)
+			default:
 				share := blank
 				share.group = g.text
 				share.widen(sub, message)
-				if b.offer(sub.session, &share); sub.session.Port != nil {
-					b.pace(from, sub.session, it)
-				}
+				b.offer(sub.session, &share)
 			}
 		}
 	})
@@ -162,10 +166,16 @@ func (it *item) widen(sub *subscription, message *brokerlink.Message) {
 	it.identifiers = appendIdentifier(it.identifiers, &sub.Filter)
 }
 
+// wants is false for a delivery at QoS 0 to a client that has left, since MQTT does not keep those.
+func (b *Broker) wants(s *session, qos byte) bool { return qos > 0 || s.connected() || b.awaited(s) }
+
 // offer sends a message to a session at once if nothing is ahead of it, and otherwise has it wait.
 func (b *Broker) offer(s *session, it *item) {
 	switch {
-	case it.qos == 0 && !s.connected() && !b.awaited(s): // MQTT keeps these only for a client that is there.
+	case !b.wants(s, it.qos):
+		if it.group != "" && b.messageIn(it).QoS > 0 {
+			b.drop(s, "for it, because it was away and had subscribed at QoS 0, and no other member of its group could take them")
+		}
 	case s.waiting.count+len(s.Dormant) == 0 && b.hasRoom(s, it.qos) && (s.Port != nil || b.admits(&s.Hello)):
 		b.send(s, it)
 	case b.isFull(s):

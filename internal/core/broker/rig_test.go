@@ -13,6 +13,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -97,7 +98,7 @@ type conn struct {
 }
 
 func newRig(t *testing.T) *rig {
-	r := &rig{t: t, facts: Facts{Now: time.Hour, Time: 1e18, View: &view.View{Settings: view.Settings{MQTTAnonymous: true}}}}
+	r := &rig{t: t, facts: Facts{Now: time.Hour, Time: 1e18, View: &view.View{Version: version.Newest, Settings: view.Settings{MQTTAnonymous: true}}}}
 	for i := range r.saved {
 		r.saved[i] = map[string][]byte{}
 	}

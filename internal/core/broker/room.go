@@ -90,6 +90,9 @@ func (b *Broker) enqueue(s *session, it *item) {
 		b.drop(s, "for it, because "+cause)
 		return
 	}
+	if it.arrived == (view.Noted{}) && b.isAtVersion5() {
+		it.arrived = b.now()
+	}
 	s.waiting.push(it)
 	b.touch(s)
 	b.wakeIfOwed(s)

@@ -120,22 +120,3 @@ func (n *node) visitRest(visit func(*node)) {
 		visit(rest)
 	}
 }
-
-// choose gives the members turns. It prefers one that is in reach, and among those the one that has least waiting.
-func (g *group) choose(eligible func(*session) bool) (best *subscription) {
-	start := g.turn
-	for i := range g.members {
-		at := (start + i) % len(g.members)
-		if sub := g.members[at]; eligible(sub.session) && (best == nil || sooner(sub.session, best.session)) {
-			best, g.turn = sub, at+1
-		}
-	}
-	return best
-}
-
-func sooner(s, than *session) bool {
-	if s.inReach() != than.inReach() {
-		return s.inReach()
-	}
-	return s.waiting.count < than.waiting.count
-}

@@ -36,11 +36,14 @@ type terms struct {
 	// Successor waits for the connection to end, and Former is set if that is all that is left of the session.
 	Successor *successor `json:"successor,omitempty"`
 	Former    *former    `json:"former,omitempty"`
-	// Newcomer is set if the latest connection found no session with its client id. LastListener had the one that ended at Since.
-	Newcomer     bool   `json:"newcomer,omitempty"`
+	// Newcomer is set if the latest connection found no session with its client id, for as long as it may be another's twin.
+	Newcomer bool `json:"newcomer,omitempty"`
+	// LastListener had the connection that ended at Since. Only a leader of version 4 reads it.
 	LastListener uint64 `json:"last_listener,omitempty"`
 	// Stranded is set if the last connection was lost with its host.
 	Stranded bool `json:"stranded,omitempty"`
+	// HeardAt is when that connection's host was last heard.
+	HeardAt view.Noted `json:"heard_at,omitzero"`
 	// Grace is the least delay of its will, in seconds.
 	Grace uint32 `json:"grace,omitempty"`
 	// Overdue is set once its client is no longer expected back soon.

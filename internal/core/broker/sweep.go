@@ -70,7 +70,7 @@ func (b *Broker) sweepQueue(s *session) {
 	for ; s.waiting.count > 0; s.waiting.pop() {
 		it, _ := s.waiting.front()
 		switch {
-		case it.expires == view.Noted{} && !s.isStale(&it):
+		case it.expires == view.Noted{} && !b.isStale(s, &it):
 			return
 		case b.tired():
 			b.wake(s)
@@ -85,7 +85,7 @@ func (b *Broker) sweepQueue(s *session) {
 
 // lapsed reports whether a queued item has expired. The owner hears of that unless its publisher asked for it.
 func (b *Broker) lapsed(s *session, it *item) bool {
-	if s.isStale(it) {
+	if b.isStale(s, it) {
 		b.drop(s, "for it, because it stayed away for over a minute after its host was lost")
 		return true
 	}
@@ -98,7 +98,28 @@ func (b *Broker) lapsed(s *session, it *item) bool {
 	return true
 }
 
-func (s *session) isStale(it *item) bool { return it.qos == 0 && it.id < s.Stale && it.replay == "" }
+// isStale reports whether an item that only a failover has kept is too old to act on.
+func (b *Broker) isStale(s *session, it *item) bool {
+	if it.replay != "" || it.qos > 0 && it.id > s.Renewed {
+		return false
+	}
+	stale := it.qos == 0 && it.id < s.Stale
+	if limit := b.tooOldFor(s); limit != (view.Noted{}) && it.arrived != (view.Noted{}) {
+		stale = stale || b.until(it.arrived) < b.until(limit)
+	}
+	return stale && (it.group == "" || b.messageIn(it).QoS == 0) // Another member may yet take it.
+}
+
+// tooOldFor is what TooOld would be if a session's client were back now. Stale would not do alone, since
+// the wait for a client starts only once the Body is up to notice its loss.
+func (b *Broker) tooOldFor(s *session) view.Noted {
+	if s.connected() || !b.isAtVersion5() || -b.until(s.HeardAt) <= staleAge {
+		return s.TooOld
+	}
+	limit := b.now()
+	limit.At -= int64(staleAge)
+	return limit
+}
 
 func (b *Broker) expired(it *item) bool {
 	return it.expires != view.Noted{} && b.until(it.expires) <= 0

@@ -50,6 +50,7 @@ func (b *Broker) tendClient(s *session) {
 	case !b.admits(&s.Hello):
 		b.expel(s, brokerlink.NotAuthorized)
 	default:
+		b.reviewNewcomer(s)
 		b.awaitResubscription(s)
 		b.catchUp(s)
 	}

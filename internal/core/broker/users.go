@@ -108,7 +108,7 @@ func (b *Broker) mayStillRead(s *session, it *item) bool {
 	if unlimited(b.userOf(s)) {
 		return true
 	}
-	message, _ := brokerlink.DecodeMessage(b.store.messageOf(it))
+	message := b.messageIn(it)
 	if b.mayRead(s, message.Topic) {
 		return true
 	}

@@ -77,8 +77,8 @@ func (o *Order) Code() byte {
 	return o.Codes[0]
 }
 
-// IsFleeting reports whether the order delivers a message that nothing would bring again, were its connection lost.
-func (o *Order) IsFleeting() bool { return o.Kind == Deliver && o.QoS == 0 && !o.Retain }
+// IsFleeting reports whether the order delivers a message that would not be sent again, were its connection lost.
+func (o *Order) IsFleeting() bool { return o.Kind == Deliver && o.QoS == 0 }
 
 // Append encodes the order.
 func (o *Order) Append(dst []byte) []byte {

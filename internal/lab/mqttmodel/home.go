@@ -215,4 +215,4 @@ func encode(topic string, qos byte, retain bool, n int) []byte {
 // Excuses reports whether faults may cause a report of the broker's: one about QoS 0, or about a client with a clean session.
 func Excuses(report string) bool { return excused.MatchString(report) }
 
-var excused = regexp.MustCompile(`^client "(lamp|visitor\d+)": |: may have missed \d+ messages? at QoS 0|because a host that was out of reach held them`)
+var excused = regexp.MustCompile(`^client "(lamp|visitor\d+)": |: may have missed \d+ messages? at QoS 0|because a host that was out of reach held them|^a host was lost with the connections of `)

@@ -39,7 +39,7 @@ var Mutants = []Mutant{
 		"PLANTED && b.canWrite(s) || s.waiting.count+len(s.Dormant) == 0 &&", history.Missing, history.Repeated, history.Sequence),
 	mutant("QoS 2 identifiers are forgotten", "connect.go", "s.oweAll()",
 		"if s.oweAll(); PLANTED { s.unreleased = nil }", history.Repeated, history.Phantom),
-	mutant("a will is not withdrawn", "connect.go", "b.publish(s, &message, s.Will)",
+	mutant("a will is not withdrawn", "wills.go", "b.publish(s, &message, s.Will)",
 		"if b.publish(s, &message, s.Will); PLANTED && s.Stranded { return }", history.Repeated, history.Sequence),
 	mutant("wills are lost with their host", "timers.go", "b.disconnect(s, true)",
 		"if PLANTED { b.withdrawWill(s) }; b.disconnect(s, true)", history.Missing),

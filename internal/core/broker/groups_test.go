@@ -1,0 +1,50 @@
+package broker
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+)
+
+const jobs = "$share/workers/job"
+
+func lasting(client string) hello { return hello{Client: client, Expiry: brokerlink.Forever} }
+
+// journal/bugs/broker-group-member-swallows.md
+func TestAGroupGivesAMessageOnlyToAMemberThatWouldKeepIt(t *testing.T) {
+	r := newRig(t)
+	r.client(lasting("phone"), filter{Text: jobs}).leave()
+	r.client(lasting("worker"), filter{Text: jobs, QoS: 1}).leave()
+	r.hosts[1].client(hello{Client: "lost"}, filter{Text: jobs})
+	r.hosts[1].vanish()
+	r.wait(ListenerGrace)
+	r.reports = nil
+	want := r.client(hello{Client: "source"}).flood("job", 5)
+	r.wait(time.Hour)
+	r.client(lasting("worker")).expect(want...)
+	r.expectReports()
+}
+
+func TestAMemberThatAFailoverHasCutOffGathersItsGroupsMessagesAtQoS0(t *testing.T) {
+	r := newRig(t)
+	r.client(lasting("laptop"), filter{Text: jobs, QoS: 1}).leave()
+	r.hosts[1].client(lasting("worker"), filter{Text: jobs, QoS: 1})
+	source := r.client(hello{Client: "source"})
+	r.hosts[1].vanish()
+	for _, payload := range []string{"1", "2", "3"} {
+		source.publish(message{Topic: "job"}, payload)
+	}
+	r.settle()
+	r.client(lasting("worker")).expect("job=1 q0", "job=2 q0", "job=3 q0")
+}
+
+func TestAnAcknowledgedMessageThatNoMemberWouldKeepIsReported(t *testing.T) {
+	r := newRig(t)
+	r.client(lasting("phone"), filter{Text: jobs}).leave()
+	source := r.client(hello{Client: "source"})
+	source.publish(message{Topic: "job"}, "for those who are there")
+	source.publish(message{Topic: "job", QoS: 1}, "for someone")
+	r.wait(reportGap)
+	r.expectReports(`client "phone": dropped 1 message for it, because it was away and had subscribed at QoS 0, and no other member of its group could take them`)
+}

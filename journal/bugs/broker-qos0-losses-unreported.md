@@ -1,0 +1,17 @@
+# Messages at QoS 0 were lost with a host, and nothing said so
+
+**Found by** an independent tester (a model), on the Body's broker. The third case was known from a review of the code (by a model).
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A sensor sent ten readings to a host that stayed cut off for nine seconds. None entered the program. | The broker gave the listener up, and the listener then discarded what it held. | Giving up a listener that has connections is reported, with its clients. |
+| A bridge missed a retained "disarmed" when its host died. | Deliveries with the retain flag were not counted, since a new SUBSCRIBE would bring them. A lasting session sends none. | Every delivery at QoS 0 counts. |
+| A delivery that had waited over 100 ms at a full socket went down with its host. | Its batch had been settled. | The report of the lost listener covers it. |
+
+A host that stops in order has passed on all that it read, so it causes no such report. From version 5 on that is stored, since a leader that stops also causes an election.
+
+**An option that lost.** A listener that comes back could count what it discards. One that dies cannot, so the general report is needed anyway, and the count would only be a second form of it.
+
+**Cost.** Each loss of a host that had MQTT clients leaves one entry in `errors`, even if no message was on its way.
+
+**Tests.** `TestWhatAForgottenHostMayHaveHeldIsReported` and `TestALostDeliveryIsReportedThoughItHasTheRetainFlag`, which failed before, and `TestAHostThatHasStoppedInOrderHeldNothing`.
