@@ -61,3 +61,27 @@ func TestOldAndCarelessDevicesAreServedOrReported(t *testing.T) {
 		})
 	}
 }
+
+func TestTheConnectsThatOnlyTheOldestMQTTAllowsAreAccepted(t *testing.T) {
+	t.Parallel()
+	h := openBrokerHosts(t, 1)[0]
+	for name, c := range map[string]struct{ flags, texts string }{
+		"no user":                 {"\x82", ""},
+		"neither text":            {"\xc2", ""},
+		"no password":             {"\xc2", "\x00\x01u"},
+		"a QoS without a will":    {"\x0a", ""},
+		"retained without a will": {"\x22", ""},
+	} {
+		conn, err := net.Dial("tcp", h.addr)
+		must(t, err)
+		must(t, conn.SetDeadline(time.Now().Add(patience)))
+		content := "\x00\x06MQIsdp\x03" + c.flags + "\x00\x3c\x00\x01a" + c.texts
+		_, err = conn.Write(append([]byte{0x10, byte(len(content))}, content...))
+		must(t, err)
+		heard := make([]byte, 4)
+		if _, err := io.ReadFull(conn, heard); err != nil || string(heard) != "\x20\x02\x00\x00" {
+			t.Errorf("%s got %x and %v", name, heard, err)
+		}
+		conn.Close()
+	}
+}

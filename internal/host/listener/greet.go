@@ -116,7 +116,7 @@ func checkConnect(pk *packets.Packet) error {
 	switch name, version := string(p.ProtocolName), pk.ProtocolVersion; {
 	case (name != "MQIsdp" || version != 3) && (name != "MQTT" || version != 4 && version != version5):
 		return packets.ErrUnsupportedProtocolVersion
-	case pk.ReservedBit != 0 || p.WillQos > 2 || !p.WillFlag && (p.WillRetain || p.WillQos > 0):
+	case p.WillFlag && p.WillQos > 2, version != version31 && (pk.ReservedBit != 0 || !p.WillFlag && (p.WillRetain || p.WillQos > 0)):
 		return packets.ErrMalformedFlags
 	case p.WillFlag && !mqtttopic.ValidTopic(p.WillTopic):
 		return packets.ErrTopicNameInvalid
@@ -149,16 +149,6 @@ func (l *Listener) persist(c *conn, attempt func() error) error {
 		time.Sleep(retryPause)
 	}
 	return nil
-}
-
-// abandoned reports whether a client has given up on its CONNECT, which must then not take over from a later one.
-// A script may hang up after sending its messages without waiting for an answer, and that does not count.
-func (c *conn) abandoned(hello *brokerlink.Hello) bool {
-	if gone, _ := nonblock.HungUp(c.socket); !gone {
-		return false
-	}
-	next, err := c.in.Peek(1)
-	return err != nil || !hello.Clean || next[0]>>4 != packets.Publish
 }
 
 // refuse tells a client why it cannot connect, if that is its own fault.

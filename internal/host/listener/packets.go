@@ -69,7 +69,7 @@ func decode(pk *packets.Packet, content []byte) (err error) {
 	}()
 	switch pk.FixedHeader.Type {
 	case packets.Connect:
-		return pk.ConnectDecode(content)
+		return decodeConnect(pk, content)
 	case packets.Publish:
 		return pk.PublishDecode(content)
 	case packets.Puback, packets.Pubrec, packets.Pubrel, packets.Pubcomp: // These have one layout.
@@ -87,6 +87,14 @@ func decode(pk *packets.Packet, content []byte) (err error) {
 		return pk.DisconnectDecode(content)
 	}
 	return packets.ErrProtocolViolation
+}
+
+// decodeConnect lets a CONNECT of MQTT 3.1 end before a user or password that its flags announce, as that version allows.
+func decodeConnect(pk *packets.Packet, content []byte) error {
+	if bytes.HasPrefix(content, []byte("\x00\x06MQIsdp")) {
+		content = append(content, 0, 0, 0, 0) // two empty texts, which are read only in place of missing ones
+	}
+	return pk.ConnectDecode(content)
 }
 
 // failure turns the library's verdict on a packet into an error.

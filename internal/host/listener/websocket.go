@@ -22,7 +22,7 @@ func (c *conn) upgrade(under net.Conn) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.foreign = isForeign(request.Header.Get("Origin"))
+	c.foreign = isForeign(request.Header.Get("Origin"), endOf(c.socket.LocalAddr()))
 	answer := &upgradeAnswer{conn: under, in: in, header: http.Header{}}
 	// A dashboard is seldom served by the broker's own host. One from outside the home needs a password instead.
 	socket, err := websocket.Accept(answer, request, &websocket.AcceptOptions{Subprotocols: []string{"mqtt", "mqttv3.1"}, InsecureSkipVerify: true})
@@ -33,17 +33,17 @@ func (c *conn) upgrade(under net.Conn) (net.Conn, error) {
 }
 
 // isForeign reports whether a browser's page may have come from the internet. Any such page can
-// have its visitor's browser dial the broker from inside the home.
-func isForeign(origin string) bool {
+// have its visitor's browser dial the broker from inside the home. Some libraries name the very socket that they dialled, which serves no page.
+func isForeign(origin string, dialled netip.AddrPort) bool {
 	page, err := url.Parse(origin)
 	if origin == "" || err != nil || page.Host == "" {
 		return origin != ""
 	}
 	name := strings.ToLower(page.Hostname())
 	if ip, err := netip.ParseAddr(name); err == nil {
-		return !ip.IsPrivate() && !ip.IsLoopback() && !ip.IsLinkLocalUnicast()
+		return page.Host != dialled.String() && !ip.IsPrivate() && !ip.IsLoopback() && !ip.IsLinkLocalUnicast()
 	}
-	for _, suffix := range []string{".local", ".home.arpa", ".internal", ".localhost"} {
+	for _, suffix := range []string{".local", ".lan", ".home.arpa", ".internal", ".localhost"} {
 		if strings.HasSuffix(name, suffix) {
 			return false
 		}

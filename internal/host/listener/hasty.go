@@ -1,0 +1,39 @@
+package listener
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+
+	"github.com/mochi-mqtt/server/v2/packets"
+
+	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/host/nonblock"
+)
+
+// abandoned reports whether a client has given up on its CONNECT, which must then not take over from a later one.
+// A client may also send its messages and hang up without waiting for an answer. That one is served.
+func (c *conn) abandoned(hello *brokerlink.Hello) bool {
+	if gone, _ := nonblock.HungUp(c.socket); !gone {
+		return false
+	}
+	said, _ := io.ReadAll(c.in) // The kernel has it all by now, and so bounds it.
+	kept, publishes := lastWords(said, c.version, hello.Clean && hello.Expiry == 0)
+	c.in = bufio.NewReader(bytes.NewReader(kept))
+	return !publishes
+}
+
+// lastWords returns the packets that still count of a client that has hung up, and whether a message is among them.
+// A lasting session keeps a message of QoS 2 until it is answered, and may have sent it elsewhere since.
+func lastWords(said []byte, version byte, transient bool) (kept []byte, publishes bool) {
+	unread := bytes.NewReader(said)
+	in := bufio.NewReader(unread)
+	for pk := new(packets.Packet); readPacket(in, version, maxPacketBytes, pk) == nil; {
+		size := len(said) - unread.Len() - in.Buffered()
+		if isMessage := pk.FixedHeader.Type == packets.Publish; !isMessage || transient || pk.FixedHeader.Qos < 2 {
+			kept, publishes = append(kept, said[:size]...), publishes || isMessage
+		}
+		said = said[size:]
+	}
+	return append(kept, said...), publishes // A faulty packet is reported when its turn comes.
+}
