@@ -361,9 +361,14 @@ func (k *Keeper) keep(r *timing.Round, duty *Duty) {
 	}
 	if age := r.Now - k.announcedAt; r.Due(k.resetDue) {
 		// The second round makes up for a lost packet. Linux answers one tickle in 500 ms, so a lost answer needs the third.
-		if duty.Reset, k.resetDue = true, k.again(r, max(age, 500*time.Millisecond)); k.lists == 0 {
-			k.resetDue = k.again(r, 100*time.Millisecond)
+		// The clients on a paused owner's machine hear none until its kernel has let the address go.
+		pause := age
+		if k.lists == 0 {
+			pause = 100 * time.Millisecond
+		} else if age < contested {
+			pause = 500 * time.Millisecond
 		}
+		duty.Reset, k.resetDue = true, k.again(r, pause)
 		// A list costs the leader a reading of all sessions. The second has whatever a former owner took in the meantime.
 		if k.lists == 0 || k.lists == 1 && age >= Lifetime {
 			duty.List, k.lists = true, k.lists+1

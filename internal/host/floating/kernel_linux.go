@@ -64,9 +64,16 @@ func raised(fd int) int {
 // highDescriptor is past the connections of any home. Each below it costs the kernel eight bytes.
 const highDescriptor = 1 << 14
 
-func (p *perch) renew(ip netip.Addr) error {
-	seconds := int(address.Lifetime / time.Second)
-	return netlink.AddrReplace(p.link, &netlink.Addr{IPNet: &net.IPNet{IP: ip.AsSlice(), Mask: net.CIDRMask(32, 32)}, ValidLft: seconds, PreferedLft: seconds})
+// renew gives the address another lifetime. The machine's own clients dial it from source. By default they would use the
+// address itself, where its next owner could never reach them. That route ends with the address.
+func (p *perch) renew(ip, source netip.Addr) error {
+	seconds, only := int(address.Lifetime/time.Second), netlink.NewIPNet(ip.AsSlice())
+	if err := netlink.AddrReplace(p.link, &netlink.Addr{IPNet: only, ValidLft: seconds, PreferedLft: seconds}); err != nil {
+		return err
+	}
+	return netlink.RouteReplace(&netlink.Route{
+		LinkIndex: p.link.Attrs().Index, Table: unix.RT_TABLE_LOCAL, Type: unix.RTN_LOCAL, Scope: netlink.SCOPE_HOST, Dst: only, Src: source.AsSlice(),
+	})
 }
 
 // arpSocket passes the ARP packets about one address on one interface.

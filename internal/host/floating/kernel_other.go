@@ -18,7 +18,7 @@ type (
 )
 
 func openPerch(string) (*perch, error)                        { return nil, errNotLinux }
-func (*perch) renew(netip.Addr) error                         { return errNotLinux }
+func (*perch) renew(_, _ netip.Addr) error                    { return errNotLinux }
 func openARP(int, netip.Addr) (*arpSocket, error)             { return nil, errNotLinux }
 func (*arpSocket) send(arp, [6]byte)                          {}
 func (*arpSocket) receive([]byte) (int, time.Duration, error) { return 0, 0, os.ErrClosed }

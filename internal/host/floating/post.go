@@ -88,7 +88,7 @@ func (p *post) renew(perchName string) (err error) {
 			return err
 		}
 	}
-	if err := p.perch.renew(p.ip); err != nil {
+	if err := p.perch.renew(p.ip, p.own); err != nil {
 		return fmt.Errorf("its kernel refused the address: %w", err)
 	}
 	p.renewedAt.Store(new(time.Now()))

@@ -21,7 +21,9 @@ const Capability = "address"
 
 // site is where on this machine the address would be.
 type site struct {
-	ip     netip.Addr
+	ip netip.Addr
+	// own is the machine's own address on device.
+	own    netip.Addr
 	device int
 	// hardware has the MAC address of each interface on the network, that of device first.
 	hardware [][6]byte
@@ -29,7 +31,7 @@ type site struct {
 }
 
 func (s *site) equal(other *site) bool {
-	return s.ip == other.ip && s.device == other.device && slices.Equal(s.hardware, other.hardware) && slices.Equal(s.doors, other.doors)
+	return s.ip == other.ip && s.own == other.own && s.device == other.device && slices.Equal(s.hardware, other.hardware) && slices.Equal(s.doors, other.doors)
 }
 
 // survey finds out what this host can do for a setting.
@@ -100,17 +102,19 @@ func (s *site) locate(network netip.Prefix, ownPerch string) error {
 	}
 	for _, device := range devices {
 		addrs, _ := device.Addrs()
-		on := false
+		var on netip.Addr
 		for _, addr := range addrs {
 			own, _ := netip.ParsePrefix(addr.String())
 			if own.Addr() == s.ip && !strings.HasPrefix(device.Name, ownPerch) {
 				return fmt.Errorf("%w, on %s", errOwn, device.Name)
 			}
-			on = on || own.Contains(s.ip) && network.Contains(own.Addr())
+			if own.Contains(s.ip) && network.Contains(own.Addr()) {
+				on = cmp.Or(on, own.Addr())
+			}
 		}
-		if on && device.Flags&wanted == wanted && len(device.HardwareAddr) == 6 {
+		if on.IsValid() && device.Flags&wanted == wanted && len(device.HardwareAddr) == 6 {
 			if s.hardware = append(s.hardware, [6]byte(device.HardwareAddr)); s.device == 0 {
-				s.device = device.Index
+				s.device, s.own = device.Index, on
 			}
 		}
 	}

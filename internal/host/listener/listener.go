@@ -83,7 +83,7 @@ func (l *Listener) serve(socket net.Conn, door hostdir.Door, answered func()) {
 		return
 	}
 	c := newConn(socket)
-	l.census.enter(c)
+	l.census.enter(c, l.body.View().Settings.Address.Prefix())
 	defer l.census.leave(c)
 	hello, err := l.greet(c, door)
 	if l.strangers.Leave(socket); err != nil {

@@ -22,12 +22,15 @@ type census struct {
 	lostUntil time.Time
 }
 
-func dialled(c *conn) netip.Addr {
-	at, _ := c.socket.LocalAddr().(*net.TCPAddr)
-	return at.AddrPort().Addr().Unmap()
+func endOf(addr net.Addr) netip.AddrPort {
+	at, _ := addr.(*net.TCPAddr)
+	return netip.AddrPortFrom(at.AddrPort().Addr().Unmap(), at.AddrPort().Port())
 }
 
-func (n *census) enter(c *conn) {
+func dialled(c *conn) netip.Addr { return endOf(c.socket.LocalAddr()).Addr() }
+
+// enter counts a connection. network is that of the Body's address.
+func (n *census) enter(c *conn, network netip.Prefix) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.conns == nil {
@@ -37,6 +40,10 @@ func (n *census) enter(c *conn) {
 	// A socket must not outlast the address or the process. If the address came back, it would swallow the reset of a later connection from its port.
 	if dialled(c) == n.address {
 		c.linger(0)
+		// The next owner may have no route to this client, as to a container of this machine, so the reset must come from here.
+		if !network.Contains(endOf(c.socket.RemoteAddr()).Addr()) {
+			nonblock.CorkOf(c.socket).OutliveAddress()
+		}
 	}
 }
 
