@@ -1,9 +1,14 @@
 package main
 
 import (
+	"bytes"
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hearthnet/bodyline/internal/core/stall"
 )
 
 // journal/bugs/broker-group-member-swallows.md
@@ -17,4 +22,82 @@ func TestAMessageEntersAnInputOnceThoughOneOfItsFiltersIsShared(t *testing.T) {
 		button.publish("hall/button", payload, false)
 		watcher.expect("echo/hall/button", payload)
 	}
+}
+
+const gatedSiren = `mqtt_in "armed" {
+	  topic   = "armed"
+	  payload = bool
+	}
+	mqtt_in "door" { topic = "door" }
+	gate "breach" {
+	  from = door
+	  by   = armed
+	}
+	mqtt_out "siren" {
+	  from  = breach
+	  topic = "siren"
+	}`
+
+// armAndDisarm opens a door in each state of gatedSiren, so many times and in one write. It returns once that is saved.
+func armAndDisarm(t *testing.T, hub *wireClient, rounds int) {
+	t.Helper()
+	var burst bytes.Buffer
+	for n := range rounds {
+		for _, m := range [][2]string{{"armed", "false"}, {"door", "owner"}, {"door", "guest"}, {"armed", "true"}, {"door", fmt.Sprint("thief ", n)}} {
+			_, err := (&packets.Publish{Topic: m[0], Payload: []byte(m[1])}).WriteTo(&burst)
+			must(t, err)
+		}
+	}
+	_, err := burst.WriteTo(hub.conn)
+	must(t, err)
+	hub.publish("door", "last", false)
+}
+
+func expectThieves(siren *wireClient, rounds int) {
+	for n := range rounds {
+		siren.expect("siren", fmt.Sprint("thief ", n))
+	}
+	siren.expect("siren", "last")
+}
+
+// journal/bugs/broker-queues-have-no-time.md
+func TestMessagesThatWaitedInAHeldBodyKeepTheirOrderAcrossInputs(t *testing.T) {
+	t.Parallel()
+	h := openBrokerHosts(t, 1)[0]
+	succeed(t, "deploy", "--dir", h.dir, write(t, "siren.hcl", gatedSiren))
+	heir := h.recovered(t)
+	siren := connectWire(t, heir.addr, &packets.Connect{})
+	siren.subscribe("siren", 1)
+	const rounds = 3000 // They take several steps to enter.
+	armAndDisarm(t, connectWire(t, heir.addr, &packets.Connect{}), rounds)
+	time.Sleep(stall.StaleAfter) // Newer values of different sources are taken as they arrive.
+	succeed(t, "release", "--yes", "--dir", heir.dir)
+	expectThieves(siren, rounds)
+}
+
+func TestAMessageThatWaitedInAHeldBodyKeepsItsAge(t *testing.T) {
+	t.Parallel()
+	h := openBrokerHosts(t, 1)[0]
+	succeed(t, "deploy", "--dir", h.dir, write(t, "lock.hcl", `mqtt_in "button" { topic = "button" }
+		mqtt_out "lock" {
+		  from   = button
+		  topic  = "out/lock"
+		  expiry = "1s"
+		}
+		delay "later" {
+		  from = button
+		  for  = "1s"
+		}
+		mqtt_out "log" {
+		  from  = later
+		  topic = "out/log"
+		}`))
+	heir := h.recovered(t)
+	watcher := connectWire(t, heir.addr, &packets.Connect{})
+	watcher.subscribe("out/+", 1)
+	connectWire(t, heir.addr, &packets.Connect{}).publish("button", "pressed", false)
+	time.Sleep(1100 * time.Millisecond)
+	succeed(t, "release", "--yes", "--dir", heir.dir)
+	watcher.expect("out/log", "pressed")
+	expect(t, 0, "because it expired", "", "recv", "errors", "--count", "1", "--dir", heir.dir)
 }

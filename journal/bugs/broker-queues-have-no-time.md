@@ -17,3 +17,24 @@ The second try failed in one seed, because a takeover lost the time at which the
 **Cost.** About ten bytes for each message that waits, and for each listener in a step.
 
 **Test.** `TestACommandDoesNotOutlastItsMinuteThroughAPowerCut`, which failed before.
+
+## A release reordered inputs, and made old messages new
+
+**How it showed.** A recovered Body was held while a hub published "disarmed", a door, "armed" and a door. At the release, the gate behind the two inputs passed neither door.
+In another run, a press that had waited for 20 s unlocked a door, although the `mqtt_out` had an expiry of 5 s.
+
+**Cause.** Each input had its own queue, and the broker emptied one after the other. The values got the time of the log entry in which they reached their inboxes.
+
+**Fix.** The queues are merged by message id, and while any input has a queue, messages for the others line up too. From version 5 on, a step gives each run of values its own time, which is the message's arrival.
+Order, `now`, timers and `expiry` all follow from that. While a long queue enters, the leader tells runners that time has come only as far as its oldest message, so that no timer passes one.
+
+The program orders different inputs' values only by their times, and all values of one log entry had the same. So each change of input now adds a nanosecond, also for messages that did not wait.
+
+| Option | Why not |
+|---|---|
+| Feeding a held Body's inboxes at once | The program would run, and the release would put every result in doubt, though the old Body never saw those messages. |
+| The same, with the inputs left without a host | It needs no new format. But values that were in an inbox at the time of the backup would then escape that doubt. |
+
+**Cost.** Nine bytes for each run of one input's values in a step. A queue now also enters a full Body, since it only moves.
+
+**Tests.** `TestMessagesThatWaitedInAHeldBodyKeepTheirOrderAcrossInputs` and `TestAMessageThatWaitedInAHeldBodyKeepsItsAge`, which failed before.

@@ -25,7 +25,9 @@ type Facts struct {
 	// Now is the host's steady clock, and Time the Body's.
 	Now  time.Duration
 	Time int64
-	View *view.View
+	// Stamp is the Body's time of the log entry that the step will join.
+	Stamp int64
+	View  *view.View
 	// Index is where the saved log ends.
 	Index uint64
 	// Full is set while the Body stores all that its limit allows, or that its disks have room for.
@@ -69,7 +71,12 @@ type Broker struct {
 	// feeds holds what the step gives to inputs. Their values lie in fed, which is borrowed.
 	feeds []record.BrokerFeed
 	fed   []byte
-	rests []rest
+	// The last message that entered the program went to fedTo, with the time fedAt.
+	fedTo *port
+	fedAt view.Noted
+	// inputsWait is set if any input may have a queue, which no message for another may pass.
+	inputsWait bool
+	rests      []rest
 	// movingBacklog is set while the message in hand is one that has waited in the program.
 	movingBacklog bool
 
@@ -89,7 +96,7 @@ type Broker struct {
 // New reads the sessions and subscriptions from a ledger that has applied all earlier terms.
 func New(saved Saved, program Program, facts Facts) *Broker {
 	b := &Broker{
-		store: store{saved: saved}, program: program, facts: facts, timersDue: timing.Never, stepDue: timing.Never,
+		store: store{saved: saved}, program: program, facts: facts, timersDue: timing.Never, stepDue: timing.Never, inputsWait: true,
 		sessions: map[sessionName]*session{}, users: map[string]*record.BrokerUser{},
 		formers: map[sessionName][]*session{}, wills: map[string][]*session{},
 	}
@@ -161,6 +168,8 @@ func (b *Broker) Step(facts Facts) *Proposal {
 	b.takeEvents()
 	b.store.effort = 0
 	b.tendPorts()
+	b.store.effort = 0
+	b.feedInputs()
 	b.store.effort = 0
 	for len(b.ready) > 0 && !b.tired() {
 		s := b.ready[0]

@@ -3,12 +3,8 @@ package broker
 import (
 	"maps"
 	"slices"
-	"unicode/utf8"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
-	"github.com/hearthnet/bodyline/internal/core/record"
-	"github.com/hearthnet/bodyline/internal/core/shape"
-	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
 )
 
@@ -75,35 +71,4 @@ func (s *session) hasHeard(topic string, id uint64, copied bool) bool {
 	return s.Port != nil && slices.ContainsFunc(s.Port.Heard, func(h heard) bool {
 		return (id >= h.From || copied && h.Copies) && (h.Until == 0 || id < h.Until) && mqtttopic.Overlap(h.Filter, topic)
 	})
-}
-
-// feed adds a message to an input's inbox, as a value of the type shape.BrokerInbox. The step keeps the
-// order in which messages came, also between inputs.
-func (b *Broker) feed(p *port, it *item) {
-	message := b.messageIn(it)
-	const null, present = 0, 1 // how an optional field starts
-	value := wire.Borrow()
-	switch {
-	case len(message.Payload) > shape.MaxPayloadBytes:
-		value = wire.AppendBytes(wire.AppendBool(append(value, null, present), true), "")
-	case utf8.Valid(message.Payload):
-		value = wire.AppendBytes(append(value, null, null), message.Payload)
-	default:
-		value = wire.AppendBytes(append(wire.AppendBytes(append(value, present), message.Payload), null), "")
-	}
-	value = wire.AppendBytes(append(value, present), message.Topic)
-	if len(b.feeds) == 0 || b.feeds[len(b.feeds)-1].Inbox != p.stream {
-		b.feeds = append(b.feeds, record.BrokerFeed{Inbox: p.stream})
-	}
-	if b.fed == nil {
-		b.fed = wire.Borrow()
-	}
-	last := &b.feeds[len(b.feeds)-1]
-	start := len(b.fed) - len(last.Values)
-	b.fed = wire.AppendBytes(b.fed, value)
-	last.Values, last.Count = b.fed[start:], last.Count+1
-	b.store.effort += len(value)
-	p.overdraft += len(value)
-	wire.GiveBack(value)
-	b.hurry()
 }

@@ -108,14 +108,13 @@ func (b *Broker) QueuedForInputs() map[uint64]int {
 // portsHaveWork reports whether the program has changed, has published something, or has room for what waits.
 func (b *Broker) portsHaveWork() bool {
 	return b.program.Metadata().View != b.followed || slices.ContainsFunc(b.ports, func(s *session) bool {
-		return len(s.Port.chunks) > 0 || b.hasUnread(s.Port) || s.waiting.count > 0 && b.takes(s.Port)
+		return len(s.Port.chunks) > 0 || b.hasUnread(s.Port) || b.mayAdvance(s)
 	}) || slices.ContainsFunc(b.rests, b.isOver)
 }
 
-// tendPorts publishes what the outputs hold, and wakes the inputs that are behind.
+// tendPorts publishes what the outputs hold.
 func (b *Broker) tendPorts() {
 	for i, s := range b.ports {
-		b.wakeIfOwed(s)
 		if b.publishOutbox(s); b.tired() { // The others go first in the next step.
 			b.ports = slices.Concat(b.ports[i+1:], b.ports[:i+1])
 			return

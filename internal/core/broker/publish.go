@@ -176,7 +176,7 @@ func (b *Broker) offer(s *session, it *item) {
 		if it.group != "" && b.messageIn(it).QoS > 0 {
 			b.drop(s, "for it, because it was away and had subscribed at QoS 0, and no other member of its group could take them")
 		}
-	case s.waiting.count+len(s.Dormant) == 0 && b.hasRoom(s, it.qos) && (s.Port != nil || b.admits(&s.Hello)):
+	case s.waiting.count+len(s.Dormant) == 0 && b.hasRoom(s, it.qos) && b.mayHaveAtOnce(s):
 		b.send(s, it)
 	case b.isFull(s):
 		b.drop(s, "for it, because the Body has no room for more")
@@ -185,4 +185,11 @@ func (b *Broker) offer(s *session, it *item) {
 			b.wake(s) // to set its timer
 		}
 	}
+}
+
+func (b *Broker) mayHaveAtOnce(s *session) bool {
+	if s.Port != nil {
+		return !b.inputsWait
+	}
+	return b.admits(&s.Hello)
 }

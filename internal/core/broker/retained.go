@@ -84,6 +84,7 @@ func (b *Broker) sendRetained(s *session, marker *item, topic string, stored []b
 		b.forgetRetained(topic, stored, &it)
 	} else if it.id < marker.id && b.mayRead(s, topic) && !s.hasHeard(topic, it.id, len(mark) > 0) {
 		it.qos, it.retain, it.identifiers = min(it.qos, marker.qos), true, marker.identifiers
+		it.arrived = marker.arrived
 		b.send(s, &it)
 	}
 }

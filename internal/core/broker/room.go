@@ -85,8 +85,9 @@ func (b *Broker) enqueue(s *session, it *item) {
 	if s.waiting.count == 0 {
 		s.movedAt = b.facts.Now
 	}
+	b.inputsWait = b.inputsWait || s.Port != nil
 	cause := b.lacksRoom(s)
-	if cause != "" && (it.replay == "" || s.waiting.weight-s.borrowed >= 2*b.limit()/queueShare) && !b.borrows(s) {
+	if s.Port == nil && cause != "" && (it.replay == "" || s.waiting.weight-s.borrowed >= 2*b.limit()/queueShare) && !b.borrows(s) {
 		b.drop(s, "for it, because "+cause)
 		return
 	}

@@ -24,9 +24,7 @@ func (b *Broker) tend(s *session) {
 		if s.listener == nil {
 			b.endFormer(s)
 		}
-	case s.Port != nil:
-		b.catchUp(s)
-	default:
+	case s.Port == nil:
 		b.tendClient(s)
 	}
 	switch {

@@ -1,6 +1,9 @@
 package judge
 
 import (
+	"cmp"
+
+	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -12,9 +15,16 @@ func (b *Metadata) applyBrokerStep(r *wire.Reader) *record.Rejection {
 	if !ok || !b.fitsProgram(&step) {
 		return record.ErrMalformed
 	}
+	if rejection := b.checkVersion(step.Feeds); rejection != nil {
+		return rejection
+	}
 	b.shelf.WriteBroker(step)
 	for _, feed := range step.Feeds {
-		b.AppendValues(feed.Inbox, feed.Values)
+		for count, values := range blob.Stretches(feed.Values) {
+			chunk := b.nextChunk(feed.Inbox, count, values)
+			chunk.Time = cmp.Or(feed.Time, chunk.Time)
+			b.shelf.AddChunk(feed.Inbox, chunk, nil)
+		}
 	}
 	for _, take := range step.Takes {
 		flow := &b.Flows[take.Outbox]

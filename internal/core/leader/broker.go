@@ -25,8 +25,13 @@ func (l *Leader) runningBroker() *broker.Broker {
 }
 
 func (l *Leader) brokerFacts() broker.Facts {
+	now := l.clock.BodyTime(l.speculative)
+	stamp := now
+	if l.entry.size > 0 {
+		stamp = l.speculative.Time
+	}
 	return broker.Facts{
-		Now: l.member.Now, Time: l.clock.BodyTime(l.speculative), View: l.speculative.View,
+		Now: l.member.Now, Time: now, Stamp: stamp, View: l.speculative.View,
 		Index: l.saved.Index, Full: l.storage.Full(), Credit: l.brokerCredit.window.Size(),
 	}
 }
@@ -95,8 +100,18 @@ func (l *Leader) queuedForInputs() preview.Queued {
 	return l.runningBroker().QueuedForInputs()
 }
 
+// enteredThrough is the time up to which all values have entered the program. That is the present, unless the broker is working off a queue.
+func (l *Leader) enteredThrough() int64 {
+	now := l.clock.BodyTime(l.speculative)
+	if !l.speculative.Graph.UsesBroker || l.brokerFailed {
+		return now
+	}
+	return min(now, l.runningBroker().FedThrough())
+}
+
 func (l *Leader) stepBroker() {
 	m, b := l.member, l.broker
+	l.keepStampFresh(nil)
 	step := b.Step(l.brokerFacts())
 	if err := b.Err(); err != nil {
 		// The replica deals with a failing disk. Anything else is the broker's own fault, and must not stop the program.

@@ -70,7 +70,7 @@ func (link *streamServer) answerRunner(question []byte) bool {
 	if l.running == 0 {
 		return false
 	}
-	source := briefing.Source{Saved: l.saved, Speculative: l.speculative, Host: link.host, Held: link.held, Lasting: l.storage.Lasting, Now: l.clock.BodyTime(l.speculative)}
+	source := briefing.Source{Saved: l.saved, Speculative: l.speculative, Host: link.host, Held: link.held, Lasting: l.storage.Lasting, Now: l.enteredThrough()}
 	answer, ok := source.Answer(question)
 	if ok {
 		link.Put(msg.DownInquired, link.epoch, answer)

@@ -1,6 +1,8 @@
 package record
 
 import (
+	"slices"
+
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -40,6 +42,8 @@ type BrokerStep struct {
 type BrokerFeed struct {
 	Inbox, Count int
 	Values       []byte
+	// Time, unless it is 0, replaces that of the log entry as the time at which the values entered the Body.
+	Time int64 `since:"5"`
 }
 
 // BrokerTake confirms that the broker has published an outbox's values, up to Through.
@@ -71,7 +75,7 @@ func (s *BrokerStep) EachWrite(visit func(table BrokerTable, key, value []byte))
 func (s *BrokerStep) Record() []byte {
 	size := len(s.Writes) + 32
 	for _, feed := range s.Feeds {
-		size += len(feed.Values) + 8
+		size += len(feed.Values) + 18
 	}
 	rec := wire.AppendInt(append(make([]byte, 0, size), KindBrokerStep), s.Stored)
 	rec = wire.AppendUints(wire.AppendBytes(rec, s.Writes), uint64(len(s.Reports)))
@@ -85,6 +89,11 @@ func (s *BrokerStep) Record() []byte {
 	rec = wire.AppendUints(rec, uint64(len(s.Takes)))
 	for _, take := range s.Takes {
 		rec = wire.AppendUints(rec, uint64(take.Outbox), take.Through)
+	}
+	if slices.ContainsFunc(s.Feeds, func(feed BrokerFeed) bool { return feed.Time != 0 }) {
+		for _, feed := range s.Feeds {
+			rec = wire.AppendInt(rec, feed.Time)
+		}
 	}
 	return rec
 }
@@ -100,6 +109,11 @@ func ReadBrokerStep(r *wire.Reader) (s BrokerStep, ok bool) {
 	}
 	for range r.Count() {
 		s.Takes = append(s.Takes, BrokerTake{Outbox: r.Small(), Through: r.Uint()})
+	}
+	if r.More() {
+		for i := range s.Feeds {
+			s.Feeds[i].Time = r.Int()
+		}
 	}
 	return s, r.Err() == nil && !r.More() && s.EachWrite(func(BrokerTable, []byte, []byte) {})
 }

@@ -1,0 +1,121 @@
+package broker
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// Messages enter the program in the order in which they came, also between inputs, and with the times at which they did.
+// See journal/bugs/broker-queues-have-no-time.md.
+
+// mayAdvance reports whether an input has a first item that may enter now. A message that has waited only moves
+// within the Body, so it needs no room. Retained ones are copied, and do.
+func (b *Broker) mayAdvance(s *session) bool {
+	if s.waiting.count == 0 || b.program.Metadata().View.Held {
+		return false
+	}
+	it, _ := s.waiting.front()
+	return it.replay == "" || b.followed != b.program.Metadata().View || b.takes(s.Port) // Until the next step, the port may name another component.
+}
+
+// feedInputs moves what waits for the inputs to their inboxes, oldest first.
+func (b *Broker) feedInputs() {
+	if !b.inputsWait {
+		return
+	}
+	type turn struct {
+		id    uint64
+		input *session
+	}
+	var turns []turn // The next is last.
+	line := func(s *session) {
+		if b.mayAdvance(s) {
+			it, _ := s.waiting.front()
+			at, _ := slices.BinarySearchFunc(turns, it.id, func(t turn, id uint64) int { return cmp.Compare(id, t.id) })
+			turns = slices.Insert(turns, at, turn{it.id, s})
+		}
+	}
+	for _, s := range b.ports {
+		line(s)
+	}
+	for len(turns) > 0 && !b.tired() {
+		s := turns[len(turns)-1].input
+		if turns = turns[:len(turns)-1]; !b.advance(s) {
+			break
+		}
+		b.touch(s)
+		line(s)
+	}
+	b.inputsWait = slices.ContainsFunc(b.ports, func(s *session) bool { return s.waiting.count > 0 })
+}
+
+// FedThrough is a time up to which every message has entered that is about to. Timers after it must wait for the rest.
+func (b *Broker) FedThrough() (through int64) {
+	if through = math.MaxInt64; !b.inputsWait {
+		return through
+	}
+	for _, s := range b.ports {
+		if !b.mayAdvance(s) {
+			continue
+		}
+		if it, _ := s.waiting.front(); it.arrived != (view.Noted{}) {
+			through = min(through, b.program.Metadata().Corrected(it.arrived)-1)
+		}
+	}
+	return through
+}
+
+// feedFor returns the step's feed that an item joins. The program orders the values of different inputs only by their times,
+// so each change of input takes at least a nanosecond.
+func (b *Broker) feedFor(p *port, it *item) *record.BrokerFeed {
+	next := record.BrokerFeed{Inbox: p.stream}
+	if meta := b.program.Metadata(); b.isAtVersion5() {
+		if next.Time = b.facts.Stamp; it.arrived != (view.Noted{}) {
+			next.Time = min(next.Time, meta.Corrected(it.arrived))
+		}
+		least := meta.Corrected(b.fedAt)
+		if p != b.fedTo {
+			least++
+		}
+		next.Time = max(next.Time, least)
+		b.fedTo, b.fedAt = p, view.Noted{At: next.Time, Epoch: meta.View.Plan.Epoch}
+	}
+	if n := len(b.feeds); n == 0 || b.feeds[n-1].Inbox != next.Inbox || b.feeds[n-1].Time != next.Time {
+		b.feeds = append(b.feeds, next)
+	}
+	return &b.feeds[len(b.feeds)-1]
+}
+
+// feed adds a message to an input's inbox, as a value of the type shape.BrokerInbox.
+func (b *Broker) feed(p *port, it *item) {
+	message := b.messageIn(it)
+	const null, present = 0, 1 // how an optional field starts
+	value := wire.Borrow()
+	switch {
+	case len(message.Payload) > shape.MaxPayloadBytes:
+		value = wire.AppendBytes(wire.AppendBool(append(value, null, present), true), "")
+	case utf8.Valid(message.Payload):
+		value = wire.AppendBytes(append(value, null, null), message.Payload)
+	default:
+		value = wire.AppendBytes(append(wire.AppendBytes(append(value, present), message.Payload), null), "")
+	}
+	value = wire.AppendBytes(append(value, present), message.Topic)
+	if b.fed == nil {
+		b.fed = wire.Borrow()
+	}
+	last := b.feedFor(p, it)
+	start := len(b.fed) - len(last.Values)
+	b.fed = wire.AppendBytes(b.fed, value)
+	last.Values, last.Count = b.fed[start:], last.Count+1
+	b.store.effort += len(value)
+	p.overdraft += len(value)
+	wire.GiveBack(value)
+	b.hurry()
+}
