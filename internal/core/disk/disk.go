@@ -20,6 +20,8 @@ type Storage struct {
 	// Reboot is redrawn, as Lineage is, whenever the machine's memory cannot show that the files hold
 	// every sync: it has rebooted, or they are an image. A replica saves the one that it has cleared.
 	Reboot uint64
+	// Vouched, if set, is told that the owner has vouched for these files, so that it can cast doubt on their original.
+	Vouched func()
 }
 
 // Lineage changes, durably and before anything else is written, each time a store

@@ -245,6 +245,9 @@ func (r *Replica) LastSent() int64 { return r.meta.lastSent }
 
 // Vouch accepts copied files as this replica's own, from the next start on.
 func (r *Replica) Vouch(then func()) {
+	if r.Storage.Vouched != nil {
+		r.Storage.Vouched()
+	}
 	r.meta.lineage.Copied, r.meta.reboot = r.Storage.Lineage.Copied, r.Storage.Reboot
 	r.write(disk.Batch{}, then)
 }

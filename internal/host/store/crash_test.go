@@ -60,6 +60,9 @@ func copyMarkers(from, to string) error {
 	entries, err := os.ReadDir(from)
 	err = errors.Join(err, os.RemoveAll(to), os.Mkdir(to, 0o700))
 	for _, entry := range entries {
+		if entry.IsDir() { // Its notes matter only under another path.
+			continue
+		}
 		contents, readErr := os.ReadFile(filepath.Join(from, entry.Name()))
 		err = errors.Join(err, readErr, os.WriteFile(filepath.Join(to, entry.Name()), contents, 0o600))
 	}

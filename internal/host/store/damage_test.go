@@ -278,10 +278,16 @@ func TestCopiesAndRollbacksOnRealFiles(t *testing.T) {
 		}
 
 		check(t, os.RemoveAll(at("copy")))
-		before, _ := os.ReadDir(opts.MarkerDir)
+		markers := filepath.Join(opts.MarkerDir, "*-*")
+		before, _ := filepath.Glob(markers)
 		sweepMarkers(opts.MarkerDir, 1)
-		if after, _ := os.ReadDir(opts.MarkerDir); len(before) != 3 || len(after) != 2 {
+		if after, _ := filepath.Glob(markers); len(before) != 3 || len(after) != 2 {
 			t.Errorf("sweeping left %d of %d markers", len(after), len(before))
+		}
+		check(t, os.RemoveAll(root))
+		sweepMarkers(opts.MarkerDir, 1)
+		if left, _ := os.ReadDir(opts.MarkerDir); len(left) != 0 {
+			t.Errorf("sweeping left %v of a store that is gone", left)
 		}
 	})
 }

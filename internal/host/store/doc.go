@@ -23,7 +23,7 @@
 //	damaged-*/        files that were set aside, and are never deleted
 //
 // The marker holds the counts of completed syncs in the machine's memory: /dev/shm/bodyline-UID, or else
-// under XDG_RUNTIME_DIR or the temporary folder.
+// under XDG_RUNTIME_DIR or the temporary folder. Notes beside it lead to the markers of the store's other paths and users.
 //
 // # What Open checks
 //
@@ -32,6 +32,7 @@
 //   - A torn last write was never acknowledged, and is ignored.
 //   - Copied: the anchor has another inode, or another change time without a clean stop or a matching
 //     marker; the manifest is not the file of the last clean stop; a sign of the machine has changed;
+//     the owner has vouched for another copy on this machine;
 //     or the folder is on another volume in the same boot, and the earlier one may still be attached.
 //   - Behind: the marker has seen more syncs than the files hold.
 //   - Rebooted: no marker from this boot matches the files.

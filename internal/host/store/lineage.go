@@ -56,15 +56,23 @@ func birthOf(file vfs.File) birth {
 	return birth{}
 }
 
+func (s *Store) birthOf(name string) (birth, error) {
+	file, err := s.fs.Open(s.path(currentName, name))
+	if err != nil {
+		return birth{}, readFailure(err)
+	}
+	defer file.Close()
+	return birthOf(file), nil
+}
+
 // judgeFiles says why the files may not be the latest originals, or nothing. A change of owner moves the
 // anchor's change time just as a copy written over it does, so then the marker or the seal must decide.
 func (s *Store) judgeFiles(anchor fileIdentity, current bool) (doubt string, err error) {
-	file, err := s.fs.Open(s.path(currentName, manifestName))
+	born, err := s.birthOf(manifestName)
 	if err != nil {
-		return "", readFailure(err)
+		return "", err
 	}
-	defer file.Close()
-	found, born := s.manifest, birthOf(file)
+	found := s.manifest
 	sealed := found.Seal != birth{} && born != birth{}
 	switch {
 	case anchor.Inode != found.Anchor.Inode, sealed && born != found.Seal && !current:
@@ -82,9 +90,14 @@ func (s *Store) settleLineage() error {
 	if err != nil {
 		return readFailure(err)
 	}
+	files, err := s.birthOf(anchorName)
+	if err != nil {
+		return err
+	}
 	now, found := s.stamp(), s.manifest
-	if s.marker, err = openMarker(s.opts.MarkerDir, s.dir, now.Store); err != nil {
-		s.notices = append(s.notices, fmt.Sprintf("This host cannot check by itself whether its disk went back in time: %v", err))
+	if s.findMarker(birth{anchor.Inode, files.Time}) {
+		s.manifest.Lineage.Copied = rand.Uint64()
+		s.notices = append(s.notices, "The stored files may be old: the owner has vouched for another copy of them on this machine")
 	}
 	s.manifest.Format = format // before a frame is written that format 1 would take for damage
 	current := s.marker.matches(now)
@@ -121,6 +134,7 @@ func (s *Store) settleLineage() error {
 	}
 	if err == nil {
 		s.marker.reset(now)
+		s.noteRun()
 	}
 	return err
 }

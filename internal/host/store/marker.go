@@ -2,12 +2,15 @@ package store
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc64"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -26,6 +29,8 @@ const (
 	markerLimit = 4096
 	// markerPatience is how long a start waits for a marker that is locked.
 	markerPatience = 2 * time.Second
+	// markerDirPrefix and a user's id name that user's folder of markers.
+	markerDirPrefix = "bodyline-"
 )
 
 // marker holds a store's counts of completed syncs in a mapped file outside its folder,
@@ -48,7 +53,7 @@ func defaultMarkerDir() string {
 			base = candidate
 		}
 	}
-	return filepath.Join(base, fmt.Sprintf("bodyline-%d", os.Geteuid()))
+	return filepath.Join(base, markerDirPrefix+strconv.Itoa(os.Geteuid()))
 }
 
 func markerName(folder string, store uint64) string {
@@ -120,8 +125,27 @@ func sweepMarkers(dir string, limit int) {
 		folder := string(contents[markerCounts:])
 		found, err := readManifest(vfs.Default.Open, filepath.Join(folder, currentName))
 		if err != nil || markerName(folder, found.Floor.Store) != entry.Name() {
+			_, id, _ := strings.Cut(entry.Name(), "-")
+			store, _ := strconv.ParseUint(id, 16, 64)
+			forgetRuns(dir, folder, store)
 			_ = os.Remove(path)
 		}
+	}
+}
+
+// inherit takes over from the marker under which the same files last ran. If that cannot be read, this one matches no files.
+func (m *marker) inherit(path string) {
+	m.boot.Store(0)
+	file, err := os.Open(path)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	m.shared = m.shared || !lockMarker(file)
+	var seen struct{ Log, State, Boot uint64 }
+	if binary.Read(file, binary.NativeEndian, &seen) == nil {
+		m.advance(stamp{Log: seen.Log, State: seen.State})
+		m.boot.Store(seen.Boot)
 	}
 }
 
@@ -152,17 +176,19 @@ func (m *marker) reset(to stamp) {
 	}
 }
 
-// renew writes the marker again if its file is gone. By default logind empties a user's share
+// renew writes the marker again if its file is gone, and reports whether it was. By default logind empties a user's share
 // of /dev/shm at their last logout.
-func (m *marker) renew(last stamp) {
+func (m *marker) renew(last stamp) (gone bool) {
 	if m == nil {
-		return
+		return false
 	}
-	if _, err := os.Stat(filepath.Join(m.dir, markerName(m.folder, last.Store))); errors.Is(err, fs.ErrNotExist) {
+	_, err := os.Stat(filepath.Join(m.dir, markerName(m.folder, last.Store)))
+	if gone = errors.Is(err, fs.ErrNotExist); gone {
 		again, _ := openMarker(m.dir, m.folder, last.Store) // without one, the next start only counts as a reboot
 		again.reset(last)
 		again.close()
 	}
+	return gone
 }
 
 // advance never lowers a count, although the log and the state call it concurrently.

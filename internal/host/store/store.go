@@ -34,6 +34,9 @@ type Store struct {
 	manifest manifest
 	notices  []string
 	marker   *marker
+	// noting guards run.
+	noting   sync.Mutex
+	run      runNote
 	squeezer squeezer
 	// admitted counts the bytes of the large state writes that are under way.
 	admitted atomic.Int64
@@ -71,6 +74,7 @@ func (s *Store) Share(id uint64) disk.Storage {
 		Blobs:   &blobShare{store: s, dir: s.blobDir(id)},
 		Lineage: s.manifest.Lineage,
 		Reboot:  s.manifest.Reboot,
+		Vouched: s.vouched,
 	}
 }
 
@@ -172,7 +176,9 @@ func (s *Store) stop() error {
 		_ = snapshot.fixed.Close()
 	}
 	err := s.closeEngines()
-	s.marker.renew(s.stamp())
+	if s.marker.renew(s.stamp()) {
+		s.noteRun()
+	}
 	s.marker.close()
 	if s.Err() != nil {
 		return nil // already reported, and the reason why closing may fail
