@@ -26,7 +26,7 @@ These were argued, not built.
 - **Origins** compare by time, number, depth and path, which is the order of the test command's queue. Consecutive values share a run. Only streams on
   the way to a meeting of paths from one source keep more than the times, so a wave elsewhere is one run of 12 bytes. They follow the old fields of a step and
   come before those of a stored chunk, so older ones read as they are, each value its own origin.
-- **A unit waits** only if one of its inlets is empty, and it is about to fire a timer, take a value that has waited, or take any where paths meet. It walks
+- **A unit waits** only if one of its inlets is empty, and it is about to fire a timer, take a value that has waited, or take any where paths meet or [sources are joined for a gate](bugs/stuck-value-overtaken-before-a-gate.md). It walks
   upstream on its own host. If that leads to a feed and the feed matters, it asks the leader, who knows the head of each stream, the first value on each edge,
   and each component's first timer, which its steps now save.
 - **No wait is circular,** since a unit waits only for those before it, and edges that close a loop are left out. Components that are not placed, or are paused, [hold up only what depends on them](bugs/disarmed-alarm-fires.md).
@@ -66,4 +66,4 @@ Whole hosts were not measured again.
 
 A script that ticks is replayed tick by tick through the time that its host slept, if a value waits behind. Only the last term's gap is known to have been an outage.
 A timer with no later value sees the present, so timers that it leads to can change places with others that are due within its lateness.
-[That stays](bugs/timers-swap-when-due-together.md). Timers of one instant go by their components' positions, so a deploy that would shift those between two of them waits.
+[That stays](bugs/timers-swap-when-due-together.md) where its firing can be seen. Timers of one instant go by their components' positions, so a deploy that would shift those between two of them waits.

@@ -1,4 +1,4 @@
-# An alarm fired although it had been disarmed twice (open in part)
+# An alarm fired although it had been disarmed twice
 
 **Found by** the developers (models), while checking [a shorter wait at meetings](other-sources-wait-at-a-meeting.md) on random programs of two sources.
 
@@ -8,7 +8,7 @@ When the host returned, the alarm fired, and nothing was reported. Two doors tha
 **Cause.** [Other sources may pass a stuck value](disarmed-alarm-fires.md), except at a gate or a combine. But a connection keeps its order, so one that passes it in front of the gate stays ahead for good.
 The gate then saw the phone's later value first, and took the door for the earliest. The property test of order had only one source.
 
-**Fix.** All sources also keep their order at a component whose values go only to gates, combines and the like (`stall/funnels.go`).
+**The first fix.** All sources also keep their order at a component whose values go only to gates, combines and the like (`stall/funnels.go`).
 Of 2,000 random programs with five sources in front of a gate, outages changed what it passed in 892, and now in none.
 
 At first that left out timers, and so an alarm's entry delay. With a `delay` or `debounce` on some paths, 65 of 1,000 programs were still wrong. Those timers now wait too, and none is.
@@ -22,11 +22,36 @@ The variable then also ends on the right value. In front of a gate's `from`, a r
 
 **Cost.** The other sources wait there until the host returns, as they already did if the gate read them directly. So does that lamp. `status` lists the wait.
 
-**What stays.** Sources that are joined for a gate or a combine by anything but such a variable, and also go to an output or effect, still pass a stuck one. Holding them would keep smoke from its siren, which is worse than a false alarm.
-To rank the gate's queue by its oldest value would only misjudge the overtaker instead (by argument). Serving both readers needs an order of the stream for each, which is a new stored format.
+## A join with other readers
 
-The gate now reports it to `errors` (`stall.Turns`): it takes a value from before the plan that is older than the last one, and its `by` may have changed between them. So it does if a `by` or field comes after later values.
-Of 1,000 random programs with such readers and no timers, each either passed the right values or reported. A first rule needed to see the `by` change, and missed one in which an earlier plan had taken that.
-There is no report after a pause without a plan, and there may be none if a `delay` or the like stands between the join and the gate.
+That left sources which are joined both for a gate and for an output or effect. They still passed a stuck one, and the gate only reported it, and not after a pause, a short outage or a timer.
+A review of the tests (by a model) found that the promise now excused this, and that the random test took a report in place of the right answer.
 
-**Tests.** Those in `runner/stalls_judged_test.go` failed before, as did `TestAnAlarmThatWasDisarmedTwiceStaysSilentWhenAHostReturns` on real hosts. `TestAGateJudgesInTurnValuesThatAlsoGoElsewhere` is an expected failure.
+A stricter random test then showed a wider hole. A gate took values under a second old as they came. So a door passed a "disarm" that was on a host which had died but had not yet been missed, or that was merely fed a moment later. That took no join at all.
+
+| Outage, in programs without timers | Wrong of 100, before | Wrong of 400, after |
+|---|---|---|
+| A host stands still, and no plan says so | 85 | 0 |
+| Components have no host | 15 | 0 |
+| Components are paused | 13 to 19 | 0 |
+
+**Fix.** Every join on the way to a component that compares keeps all its sources in order, whoever else reads it (`shape.Judged`). It makes sure of that for each value, however new, by asking the leader. The report is gone.
+
+For the siren, the compiler repeats a join that has no state, as `NAME.twin`, and connects to it the readers that lead to no gate. The log needs no new kind of record, only a flag in programs of version 5.
+
+- The twin serves the siren and not the gate, so that adding an output never rewires a gate, which would forget its `by`.
+- Both have one position among the readers of their sources, so no tie between paths changes. `bodyline test` runs no twins.
+- A deploy takes the two for one connection. Without that, a new twin gave a `variable` behind it the present value of the wrong source.
+
+| Other design | Why not (argued, not built) |
+|---|---|
+| The gate reads the one stream out of order | Its cursor needs holes, and it must search a backlog of any length for the oldest value. Behind a `fold` it would end on a stale total. |
+| Twins for components with state too | The two states would differ for good after one outage, and a deploy would have to copy state of any size. |
+
+**Cost.** A gate, a combine or a block that reads variables asks the leader before each batch, which is a round trip on another host. A slow source holds up the others there. A twin doubles the join's work.
+A siren waits with the gate if they share a component that has state or reads the time, or if the program was deployed before version 5. It used to go on, at the price of a wrong answer.
+
+Timers still go on in a full Body whose pause will not end, and a `watchdog` for an input without a host. The joins in front of those do not wait.
+
+**Tests.** `TestOutagesChangeNothingThatAGateOfManySourcesPasses` demands the answer of a run without outages, and no report. It failed before, as did `TestAGateJudgesInTurnValuesThatAlsoGoElsewhere`, `TestAGateWaitsForAHostThatHasNotYetBeenMissed` and `TestAGateWaitsForAnEarlierValueThatIsFedLater`.
+`runner/twins_test.go` has the deploys. `TestAnAlarmThatWasDisarmedTwiceStaysSilentWhenAHostReturns` and `TestAChimeGoesOnWhileTheAlarmOfTheSameDoorsWaits` run on real hosts.

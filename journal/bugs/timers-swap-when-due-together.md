@@ -40,8 +40,15 @@ It is the commit "Try keeping a wait's place when its timer was only briefly lat
 
 Saving each timer's place would mend the third row, and perhaps the fourth. The last row is the design itself: whatever lateness it forgives, it adds to a live command. So this was taken out too.
 
+**Fix where nobody sees A fire.** The argument above needs a valve that A opens. If all of A's values go into B, and B emits nothing as it begins, there is none. A then sees the time at which it was due, and B ends on time (`graph.NextWaits`).
+That is not done if A leads to two waits, which could open and shut a valve at once, or if A sets timers from timers, which would replay a whole absence. It costs nothing, and stores nothing.
+
+**The 196 programs.** With two waits on a path, [outages had changed what a gate passed](stuck-value-overtaken-before-a-gate.md) in 196 of 1,000 random programs. That generator was not kept; the one in `776ca872`, with its limit of one wait lifted, gives 135.
+When every timer was made to see its due time, and nothing else was changed, it gave none. So this is their only cause.
+In today's test, 6 of 1,000 differ without the fix. Another 6 differ where an output shows A, unless a later value has been saved, so the test saves one in those programs.
+
 **Fix for the second.** A deploy [waits, or asks](deploy-joins-backlog.md), if it moves a component with an overdue timer to or past the position of one whose timers may have left values on another path to the same meeting.
 
 **What lost,** on paper. Putting timers that fire after a deploy last swaps them whenever the first one's host slept instead. An order by name would survive deploys, but changes what `bodyline test` gives for programs that exist.
 
-**Tests.** `TestADeployThatShiftsAnOverdueTimerWaitsForIt`, which fails without the fix. `TestAWaitThatALateTimerStartsKeepsItsPlace` is marked as expected to fail. `TestAWaitThatALateTimerStartsHoldsUpNoValue` and `TestAScriptThatTicksForgetsThatItWasLate` are the other two rows.
+**Tests.** `TestADeployThatShiftsAnOverdueTimerWaitsForIt`, which fails without the fix. `TestAWaitThatALateTimerStartsKeepsItsPlace` failed before its fix. `TestAWaitKeepsItsPlaceThoughTheLateTimerThatStartedItWasSeen` is marked as expected to fail. `TestAWaitThatALateTimerStartsHoldsUpNoValue` and `TestAScriptThatTicksForgetsThatItWasLate` are the other two rows.

@@ -34,6 +34,8 @@ type Graph struct {
 	// ports repeats what a step needs of Streams, and readers all their Readers, in few lines of cache.
 	ports   []port
 	readers []int32
+	// branches, unless nil, has BranchOf each edge.
+	branches []int
 }
 
 // Node locates one component's streams and connections.
@@ -93,6 +95,9 @@ func decodeGraph(hash ident.Hash, data []byte) (*Graph, error) {
 		}
 	}
 	g.Streams, g.Edges = slices.Clone(g.Streams), slices.Clone(g.Edges) // without the room to grow in
+	if err := g.numberBranches(); err != nil {
+		return nil, err
+	}
 	g.listPorts()
 	g.HearsErrors, g.HearsTroubles = g.Listeners()
 	return g, nil

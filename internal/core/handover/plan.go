@@ -233,6 +233,9 @@ func (p *planner) visit(c int) {
 	if len(primes) > 0 {
 		p.plan[c], p.differs[c] = &Part{Primes: primes, New: p.isNew[c]}, true
 	}
+	if component.Twin { // to its readers it is no news
+		p.differs[c] = p.differs[c-1]
+	}
 }
 
 func (p *planner) primes(c int) (primes []Prime) {
@@ -287,12 +290,12 @@ func (p *planner) freshInputs(c int) (fresh, owed []bool) {
 	before, slots := &p.Before[p.Was[c]], map[connection][]string{}
 	unprimed, due := p.Unprimed[p.Was[c]], map[connection]bool{}
 	for input, link := range before.From {
-		read := connection{link.Component, p.Before[link.Component].Ports[link.Port].Name}
+		read := connection{link.Written(p.Before).Component, p.Before[link.Component].Ports[link.Port].Name}
 		slots[read] = append(slots[read], before.Slot(input))
 		due[read] = due[read] || unprimed != nil && slices.Contains(unprimed.Primes, Prime{Input: input, Acts: true})
 	}
 	for input, link := range component.From {
-		read := connection{p.Was[link.Component], p.After[link.Component].Ports[link.Port].Name}
+		read := connection{p.Was[link.Written(p.After).Component], p.After[link.Component].Ports[link.Port].Name}
 		held := slots[read]
 		owed[input] = due[read]
 		moved := before.Slots != nil && component.Slot(input) != "" && !slices.Contains(held, component.Slot(input))

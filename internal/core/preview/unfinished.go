@@ -24,6 +24,7 @@ func unfinished(t *ledger.Speculative, k *judge.Carry, plan, unprimed handover.P
 	behind := behindAfter(&t.Metadata, k)
 	note(unordered(t, k), "the order of values that wait on paths which meet there")
 	note(rewired(&t.Metadata, k, behind), "the latest value that those which wait for it should be judged by")
+	note(switched(&t.Metadata, k), "its place among the values that wait in front of a join")
 	note(overwritten(t, k, plan, unprimed), "a present value, which a waiting result of the old program would overwrite")
 	note(uncaused(t, k), "the meaning of any actions from before the upgrade that wait or are in doubt")
 	for c, old := range k.States {

@@ -162,6 +162,9 @@ func (c *call) fail(cause string, t *component.Type, v *item) {
 
 func (c *call) report(failure record.Failure) {
 	r, u := c.runner, c.unit
+	if r.graph.Components[u.index].Twin {
+		return
+	}
 	before := len(u.failures)
 	if failure.Packed != nil && len(failure.Packed.Data) > r.LargeBytes && u.instance.Err == nil { // so it is shipped
 		u.failures = failure.AppendDraft(u.failures)

@@ -85,6 +85,8 @@ type world struct {
 	// Each plan leaves out one component in away, unless that is zero. paused is what the leader holds in the present plan.
 	away   int
 	paused []int
+	// frozen is set while a host of the plan is left out of sites. Others then ask about it again and again, so only time ends their pauses.
+	frozen bool
 
 	disk           memory
 	saved, replica *ledger.Ledger
@@ -442,7 +444,8 @@ func (s *site) Ask(question []byte) {
 // hurry ends the pauses between questions, since the world's time hardly moves.
 func (s *site) hurry() {
 	for _, u := range s.inquirers {
-		if u.blocked && !u.asking && u.askAt > s.now {
+		early := u.dueTimer() != nil && u.dueTimer().order > s.now // by leastTick, so only time can end its wait
+		if u.blocked && !u.asking && u.askAt > s.now && !s.world.frozen && !early {
 			u.askAt = 0
 			u.setAlarm()
 			s.wake(u)

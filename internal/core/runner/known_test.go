@@ -80,11 +80,20 @@ func TestManyUnlikeKeysTravelAsABlob(t *testing.T) {
 }
 
 func TestAWaitThatALateTimerStartsKeepsItsPlace(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "out has 2 1, not 1 2") {
-		return
+	t.Parallel()
+	startAWaitLate(t, "")
+}
+
+// journal/bugs/timers-swap-when-due-together.md
+func TestAWaitKeepsItsPlaceThoughTheLateTimerThatStartedItWasSeen(t *testing.T) {
+	if t.Parallel(); !known.Bug(t, "out has 2 1, not 1 2") {
+		startAWaitLate(t, `; output "valve" { from = a }`)
 	}
+}
+
+func startAWaitLate(t *testing.T, reader string) {
 	o := newOwner(t, `input "in" { type = int }; delay "a" {; from = in; for = "10s";}; delay "b" {; from = a; for = "10s";};
-		map "twice" {; from = in; to = 2 * value;}; delay "c" {; from = twice; for = "21s";}; output "out" { from = [b, c] }`)
+		map "twice" {; from = in; to = 2 * value;}; delay "c" {; from = twice; for = "21s";}; output "out" { from = [b, c] }`+reader)
 	o.tell("in", "1")
 	o.now += int64(15 * time.Second)
 	o.runUntil(o.now)

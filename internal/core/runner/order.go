@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/briefing"
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/stall"
 )
 
@@ -35,8 +37,11 @@ type standing struct {
 	// meets is set where paths from one source meet again, and fine on the way there.
 	meets, fine bool
 	// wary is set if its values may have to wait for a component that does not run. Only the leader can tell.
-	wary  bool
-	turns *stall.Turns
+	wary bool
+	// judged is set if it joins connections whose values are compared, there or further on.
+	judged bool
+	// unseen is set if all that its timers emit goes into one further wait, which can so make up for their lateness.
+	unseen bool
 	// timersUntil, unless nil, is the last origin at which a timer may fire meanwhile.
 	timersUntil *record.Origin
 	// blocked is set while it waits for something older.
@@ -62,16 +67,29 @@ type ordering struct {
 
 // findMeetings marks the units where paths from one source meet again, and those before them.
 func (r *Runner) findMeetings() {
-	meets, fine, turns := r.graph.Meetings(), make([]bool, len(r.graph.Nodes)), stall.WatchTurns(r.graph)
+	meets, fine, judged := r.graph.Meetings(), make([]bool, len(r.graph.Nodes)), shape.Judged(r.graph.Components)
 	for c := len(fine) - 1; c >= 0; c-- {
 		for from := range r.graph.Before(c) {
 			fine[from] = fine[from] || fine[c] || meets[c]
 		}
 		if u := r.units[c]; u != nil {
-			u.meets, u.fine, u.turns = meets[c], fine[c], turns[c]
+			u.meets, u.fine, u.judged = meets[c], fine[c], judged[c] && len(u.inlets) > 1
 		}
 	}
 	r.fine = fine
+}
+
+// findUnseen marks the waits whose end nobody can see. See journal/bugs/timers-swap-when-due-together.md.
+func (r *Runner) findUnseen() {
+	is := func(c int, kinds ...string) bool {
+		return slices.Contains(kinds, r.graph.Components[c].Kind) && !r.Instances[c].Live
+	}
+	// The second must emit nothing as it begins, and the first must set no timer from another, or it would replay a whole absence.
+	for c, next := range r.graph.NextWaits(func(c int) bool { return is(c, "delay", "debounce") }) {
+		if u := r.units[c]; u != nil {
+			u.unseen = next != graph.None && is(c, "delay", "debounce", "held", "watchdog")
+		}
+	}
 }
 
 // timeAt returns the time that a call sees, given the Now of its origin. That is the same on any host.
@@ -171,7 +189,7 @@ func (u *unit) choose() (next choice, any bool) {
 	} else if next.timer != nil && u.timersUntil != nil {
 		next.limit.Lower(*u.timersUntil)
 	}
-	careful := next.timer != nil || u.yielding && u.isBehind() || first.Time < max(r.planned, r.now-int64(stall.StaleAfter))
+	careful := next.timer != nil || u.judged || u.yielding && u.isBehind() || first.Time < max(r.planned, r.now-int64(stall.StaleAfter))
 	return next, !careful && !u.meets && !u.wary || u.isFirst(&first, &next.limit, careful)
 }
 
@@ -220,7 +238,7 @@ func (u *unit) originOf(t *timer, last *record.Origin) record.Origin {
 	switch origin.Now = t.order; {
 	case u.live:
 		origin.Now = max(t.due, r.now-int64(r.Margin))
-	case t.order > r.seen:
+	case t.order > r.seen && !u.unseen:
 		origin.Now = max(t.due, r.now-int64(r.Slack))
 	case r.down.From < t.order && t.order < r.down.Until:
 		origin.Now = r.down.Until

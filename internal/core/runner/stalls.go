@@ -70,14 +70,3 @@ func (u *unit) readWaits(in *wire.Reader) {
 		u.inlets[i].goUntil(next())
 	}
 }
-
-// watchesTurn reports whether the next value may have been overtaken while it was stuck, and tells the error stream if that matters.
-func (u *unit) watchesTurn(in *inlet, origin *record.Origin) bool {
-	watches := u.turns != nil && origin.Time < u.runner.planned
-	// Values that have not waited race with other sources' in ordinary running too.
-	if watches && u.turns.Misses(in.input, origin, u.clock) && origin.Time < u.runner.now-int64(stall.StaleAfter) {
-		u.runner.call.open(u, origin).report(u.failure(stall.OutOfTurn))
-		u.touch()
-	}
-	return watches
-}

@@ -35,6 +35,7 @@ func (r *Runner) readStart(start []byte) error {
 		}
 	}
 	r.findMeetings()
+	r.findUnseen()
 	r.noteStops(nil)
 	r.joinChains()
 	if r.openFeeds(); !r.readTimers(&in) {

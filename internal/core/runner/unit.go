@@ -199,7 +199,7 @@ func (u *unit) drain(in *inlet, limit record.Origin, t *taking) {
 		if w.local {
 			share = memoryBytes
 		}
-		leads := !u.watchesTurn(in, &origin) && u.leads() && t.refusals < 2 && !in.isTraced() && u.chain.isClear()
+		leads := u.leads() && t.refusals < 2 && !in.isTraced() && u.chain.isClear()
 		if leads {
 			if taken, bytes = u.chain.run(&rest.items, &origins, share); taken > 0 {
 				t.refusals = 0

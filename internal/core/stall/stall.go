@@ -243,7 +243,7 @@ func (f *search) shareASource(a, b int) bool {
 // the component has other sources to serve.
 func (f *search) holdTimers(c int, all []stuck) {
 	first := slices.IndexFunc(all, func(s stuck) bool {
-		return f.holdsUpTimers(s) && s.behind != graph.None && (f.funnels[c] == timedFunnel || f.sources[s.behind].Cmp(&f.sources[c]) == 0)
+		return f.holdsUpTimers(s) && (f.holdsAll(c, s) && !f.Graph.Components[c].Compares() || s.behind != graph.None && f.sources[s.behind].Cmp(&f.sources[c]) == 0)
 	})
 	if first >= 0 {
 		timer, known := BeforeTimers(f.log, c)

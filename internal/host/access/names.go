@@ -20,7 +20,7 @@ func Find(program *body.Program, name string) (*shape.Component, error) {
 func Sources(program *body.Program, reader *shape.Component) []string {
 	names := make([]string, len(reader.From))
 	for i, link := range reader.From {
-		source := &program.Components[link.Component]
+		source := &program.Components[link.Written(program.Components).Component]
 		names[i] = source.Name
 		if port := source.Ports[link.Port].Name; port != "" {
 			names[i] += "." + port

@@ -196,7 +196,9 @@ func followConnection(ctx context.Context, b *host.Body, tap protocol.Tap) (prot
 	names := access.Sources(program, reader)
 	i := slices.Index(names, tap.From)
 	if i < 0 {
-		i = slices.IndexFunc(reader.From, func(l shape.Link) bool { return program.Components[l.Component].Name == tap.From })
+		i = slices.IndexFunc(reader.From, func(l shape.Link) bool {
+			return program.Components[l.Written(program.Components).Component].Name == tap.From
+		})
 	}
 	if i < 0 {
 		return protocol.Reply{}, protocol.Errorf(body.Rejected, "%s does not read from %q; it reads from [%s]", tap.To, tap.From, strings.Join(names, ", "))

@@ -82,7 +82,9 @@ func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back b
 			if state.Grown = e.grown(); state.Grown {
 				state.Fill = legacyFill(e.running)
 			}
-			readsRenamed := slices.ContainsFunc(after.From, func(l shape.Link) bool { return edit.Was[next.Components[l.Component].Name] != "" })
+			readsRenamed := slices.ContainsFunc(after.From, func(l shape.Link) bool {
+				return edit.Was[next.Components[l.Written(next.Components).Component].Name] != ""
+			})
 			if state.Same = readsRenamed && e.built().Config == e.before.Config; state != (shape.StateEdit{}) {
 				edit.States[after.Name] = state
 			}
@@ -126,13 +128,13 @@ func (from Deployed) slotSources(after []shape.Component, was []int, c int) map[
 	old, held := was[c], map[connection][]string{}
 	for input, slot := range from.instance(old).Slots {
 		if link := from.Components[old].From[input]; slot != "" {
-			read := connection{link.Component, from.Components[link.Component].Ports[link.Port].Name}
+			read := connection{link.Written(from.Components).Component, from.Components[link.Component].Ports[link.Port].Name}
 			held[read] = append(held[read], slot)
 		}
 	}
 	sources := map[string]string{}
 	for input, slot := range after[c].Slots {
-		link := after[c].From[input]
+		link := after[c].From[input].Written(after)
 		switch slots := held[connection{was[link.Component], after[link.Component].Ports[link.Port].Name}]; {
 		case slot == "" || len(slots) == 0 || sources[slot] == slot:
 		case slices.Contains(slots, slot):

@@ -119,7 +119,7 @@ func (o *outline) restoreKeeper(p *shape.Program, deployed *shape.Component, dec
 	if !deployed.Shown || len(deployed.From) != 1 {
 		return nil
 	}
-	source := &p.Components[deployed.From[0].Component]
+	source := &p.Components[deployed.From[0].Written(p.Components).Component]
 	from := declared[source.Name]
 	if from == nil {
 		return nil

@@ -52,6 +52,11 @@ func (d Dialect) Compile(filename string, src []byte, kinds *component.Registry,
 		return nil, err
 	}
 	p := &shape.Program{Name: o.name, Filename: filename, Source: string(src), Language: d.Language, AsWritten: d.AsWritten, Components: o.shapes(), Tiles: o.page.tiles, Enums: o.page.enums}
+	if d.Language >= twinsSince {
+		if p.Components = withTwins(p.Components); len(p.Components) > shape.MaxComponents {
+			return nil, Mistakes{expr.Mistakef(startOf(filename), "a program may have %d components at most, and a join that serves both a gate and an output counts twice", shape.MaxComponents)}
+		}
+	}
 	if len(o.files) > 0 {
 		p.Files = o.files
 	}
@@ -181,6 +186,10 @@ func (o *outline) restore(p *shape.Program) (map[string]*declaration, error) {
 		declared[d.Name], d.progress = d, built
 	}
 	for _, deployed := range p.Components {
+		if original := declared[strings.TrimSuffix(deployed.Name, twinSuffix)]; deployed.Twin && original != nil {
+			declared[deployed.Name] = original
+			continue
+		}
 		if block := declared[strings.TrimSuffix(deployed.Name, "."+PairKind)]; block != nil && block.Name != deployed.Name && deployed.Kind == PairKind {
 			declared[deployed.Name] = &declaration{Component: shape.Component{Name: deployed.Name, Kind: PairKind}, block: block.block, scope: block.scope, progress: built, pairs: block}
 		}

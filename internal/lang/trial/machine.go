@@ -71,7 +71,9 @@ func newMachine(p *shape.Program, kinds *component.Registry, now time.Time) *mac
 	m.hearsErrors, _ = p.Listeners()
 	for c, described := range p.Components {
 		for input, link := range described.From {
-			m.readers[link] = append(m.readers[link], reader{c, input})
+			if link = link.Written(p.Components); !described.Twin { // nothing is ever stuck here
+				m.readers[link] = append(m.readers[link], reader{c, input})
+			}
 		}
 	}
 	return m
