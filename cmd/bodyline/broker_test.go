@@ -193,7 +193,7 @@ func TestASubscriberThatReadsNothingHoldsUpNobodyAndItsDropsAreReported(t *testi
 	for n := range s.InFlight + s.Waiting {
 		deaf.expect("camera", payload(n))
 	}
-	deaf.expectNoMore()
+	deaf.expectDisconnect(0x97)
 }
 
 func TestMosquittosClientsWorkThroughTheLossOfEachHost(t *testing.T) {

@@ -49,7 +49,9 @@ type Broker struct {
 	// If measured is set, others is what the rest of the Body stores in this step, and room what the whole may.
 	others, room int64
 	measured     bool
-	sweep        sweep
+	// equalPart is for ownPart, and is 0 until a step has needed it. Long queues were last reviewed for lastEqualPart.
+	equalPart, lastEqualPart int64
+	sweep                    sweep
 	// lastID is the last number given to a session or a message.
 	lastID uint64
 
@@ -119,6 +121,11 @@ func (b *Broker) Due() time.Duration {
 	for _, l := range b.listeners {
 		due = min(due, l.due())
 	}
+	for _, s := range b.ports {
+		if len(s.Port.chunks) > 0 {
+			due = min(due, s.Port.retryAt)
+		}
+	}
 	if len(b.ready) > 0 || b.portsHaveWork() {
 		return 0
 	}
@@ -156,8 +163,11 @@ func (b *Broker) Step(facts Facts) *Proposal {
 	if b.facts.View.Held && !facts.View.Held {
 		b.wakeEach(func(s *session) bool { return s.Held })
 	}
-	if b.facts, b.measured = facts, false; !facts.Full {
+	if b.facts, b.measured, b.equalPart = facts, false, 0; !facts.Full {
 		b.level = b.store.bytes
+	}
+	if !b.isShort() {
+		b.lastEqualPart = 0
 	}
 	b.followProgram()
 	b.forgetAbsentListeners()

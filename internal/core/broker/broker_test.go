@@ -203,11 +203,15 @@ func TestAFullBrokerStillPassesMessagesAndCountsEveryDrop(t *testing.T) {
 	source.publish(message{Topic: "old", QoS: 1, Retain: true}, "22")
 	source.publish(message{Topic: "new", QoS: 1, Retain: true}, "1")
 	source.expect("refused 97")
+	for range 2 {
+		source.publish(message{Topic: "new", QoS: 1, Retain: true}, "1")
+		source.expect("refused 97")
+	}
 	r.elect()
 	r.wait(reportGap)
-	r.expectReports(`client "away": dropped 1 message for it, because the broker has no room to queue more`,
-		`client "source": dropped 1 message from it, the last to "new", because the broker has no room to retain more`,
-		`client "away": dropped 2 messages for it, because the broker has no room to queue more`)
+	const cause = ` from it, the last to "new", because the broker has no room to retain more`
+	r.expectReports(`client "source": dropped 1 message`+cause, `client "source": dropped 2 messages`+cause)
+	r.client(hello{Client: "away", Expiry: 60}).expect("news=x q1", "news=x q1", "news=x q1")
 }
 
 func TestAConnectThatWasOvertakenEvictsNobody(t *testing.T) {

@@ -29,7 +29,7 @@ func (b *Broker) hasRoom(s *session, qos byte) bool {
 }
 
 func (b *Broker) wakeIfOwed(s *session) {
-	if s.inReach() && s.waiting.count+s.owed > 0 {
+	if s.inReach() && (s.waiting.count+s.owed > 0 || s.Overflowed) {
 		b.wake(s)
 	}
 }
@@ -43,6 +43,9 @@ func (b *Broker) catchUp(s *session) {
 	for s.waiting.count > 0 && b.canWrite(s) && !b.tired() && b.advance(s) {
 		s.movedAt = b.facts.Now
 		b.touch(s)
+	}
+	if s.Overflowed && s.waiting.count == 0 {
+		b.setTimer(s, s.movedAt+readerPatience)
 	}
 	// Whatever else stops it ends with an event of its own.
 	if b.tired() || s.listener != nil && s.listener.largeBytes >= batchLargeBytes {
@@ -158,7 +161,9 @@ func (b *Broker) takeReceipt(s *session, packet uint16) {
 func (b *Broker) complete(s *session, packet uint16) {
 	if position, found := s.positionOf(packet); found {
 		s.setStage(position, done)
-		s.land()
+		if s.land(); s.Overflowed {
+			s.movedAt = b.facts.Now
+		}
 		b.touch(s)
 		b.wakeIfOwed(s)
 	}

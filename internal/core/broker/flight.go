@@ -76,7 +76,7 @@ func (s *session) popFlight() {
 }
 
 func (b *Broker) flightIsFull(s *session) bool {
-	return len(s.stages) >= brokerlink.MaxInFlight || s.flight.weight >= leastFlightBytes && s.flight.weight >= b.limit()/queueShare
+	return len(s.stages) >= brokerlink.MaxInFlight || s.flight.weight >= b.fullPart()
 }
 
 // unclog makes room in a flight that is full of items which are done, behind a few that the client has left unanswered.

@@ -10,6 +10,7 @@ type fitness int
 
 const (
 	losesIt fitness = iota
+	refusesIt
 	// keepsItAWhile is a member that a failover has cut off, and that has it only if it is soon back.
 	keepsItAWhile
 	keepsIt
@@ -17,9 +18,12 @@ const (
 )
 
 func (b *Broker) fitnessOf(sub *subscription, message *brokerlink.Message) fitness {
-	switch s, qos := sub.session, min(sub.QoS, message.QoS); {
-	case !b.wants(s, qos) || b.isFull(s) || b.lacksRoom(s) != "" && !b.borrows(s):
+	s, qos := sub.session, sub.qosOf(message)
+	switch space := b.spaceOf(s); {
+	case !b.wants(s, qos) || space == pastItsPart || space == bodyIsFull && qos == 0:
 		return losesIt
+	case space == bodyIsFull:
+		return refusesIt
 	case s.inReach():
 		return takesIt
 	case qos > 0 && s.Expiry > 0:
@@ -56,7 +60,7 @@ func (b *Broker) passOn(from *session, it *item) bool {
 	}
 	message := b.messageIn(it)
 	least := takesIt
-	if from.Ended {
+	if from.Ended || from.Overflowed {
 		least = keepsIt
 	}
 	sub := b.choose(g, &message, from, least)
@@ -96,7 +100,7 @@ func (b *Broker) handBack(s *session) {
 		s.waiting.pop()
 	}
 	// The rest is behind a message that must stay. Going once round the queue keeps its order only if that is done in one step.
-	if s.owesGroups = false; s.waiting.count > maxSifted {
+	if s.owesGroups = false; s.waiting.count > maxSifted || s.Overflowed {
 		return
 	}
 	for range s.waiting.count {

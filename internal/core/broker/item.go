@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
@@ -10,6 +11,8 @@ import (
 
 // copiedBytes is the largest message that is copied to each queue. A larger one is stored once, and its uses are counted.
 const copiedBytes = 512
+
+var errNotHeld = errors.New("a large message is in use after its last release")
 
 // item is one entry of a queue, or a retained message.
 type item struct {
@@ -76,10 +79,10 @@ func (s *store) readItem(data []byte) (it item, rest []byte) {
 
 // messageOf returns an item's encoded message.
 func (s *store) messageOf(it *item) []byte {
-	if it.message != nil {
+	if it.message != nil || !it.isLarge() {
 		return it.message
 	}
-	return s.get(largeTable, numberKey(it.id))
+	return s.need(largeTable, numberKey(it.id))
 }
 
 func (b *Broker) messageIn(it *item) brokerlink.Message {
@@ -100,6 +103,12 @@ func (s *store) hold(it *item) {
 	key := numberKey(it.id)
 	uses := s.uses(key)
 	if uses == 0 {
+		// Ids only rise, so this holds unless a message is held again after its last release. The ledger lets such a key be written once.
+		if len(it.message) != it.size || it.id <= s.lastLarge {
+			s.check(errNotHeld)
+			return
+		}
+		s.lastLarge = it.id
 		s.insert(largeTable, key, it.message)
 	}
 	s.put(usesTable, key, wire.AppendUints(nil, uses+1))
@@ -111,10 +120,13 @@ func (s *store) release(it *item) {
 		return
 	}
 	key := numberKey(it.id)
-	if uses := s.uses(key); uses > 1 {
+	switch uses := s.uses(key); uses {
+	case 0:
+		s.check(errNotHeld)
+	case 1:
+		s.put(usesTable, key, nil)
+		s.remove(largeTable, key, it.size)
+	default:
 		s.put(usesTable, key, wire.AppendUints(nil, uses-1))
-		return
 	}
-	s.put(usesTable, key, nil)
-	s.remove(largeTable, key, it.size)
 }

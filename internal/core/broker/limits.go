@@ -8,8 +8,6 @@ const (
 	// The subscriptions of one session, and of all, may take so much memory. See routeBytes.
 	maxSessionRouteBytes = 8 << 20
 	maxRouteBytes        = 64 << 20
-	// A session's unacknowledged deliveries may weigh as much as its queue, or else leastFlightBytes.
-	leastFlightBytes = 1 << 20
 	// The broker may fill 1/brokerShare of the Body's limit, and one session's queue 1/queueShare.
 	brokerShare = 2
 	queueShare  = 16
@@ -17,8 +15,12 @@ const (
 	passingBytes = 256 << 10
 	// spareBytes may still be retained in a full Body, so that a backlog elsewhere does not silence a new sensor.
 	spareBytes = 1 << 20
-	// fullQueueBytes at most may still join long queues in a full Body, so that a passing want of room drops nothing.
-	fullQueueBytes = 16 << 20
+	// leastPartBytes is a session's own part in even the smallest Body.
+	leastPartBytes = 1 << 20
+	// In a full Body, queues may still grow by reservedParts, so that a dead device overflows before it stops its topics.
+	// If it is a disk that is full, they grow by no more than fullDiskBytes.
+	reservedParts = 2
+	fullDiskBytes = 16 << 20
 	// A subscriber counts as reading for readerPatience after it last took something from its queue.
 	readerPatience = 30 * time.Second
 	// backlogAge is the age from which a program's value counts as part of a backlog.

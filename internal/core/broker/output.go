@@ -35,7 +35,11 @@ func (b *Broker) publishOutbox(s *session) {
 		}
 		chunk := &p.chunks[0]
 		r := wire.NewReader(chunk.Values)
-		b.publishValue(s, chunk.First, bornOf(chunk), r.Bytes())
+		if obstacle := b.publishValue(s, chunk.First, bornOf(chunk), r.Bytes()); obstacle != nil {
+			b.holdOutput(s, obstacle)
+			return
+		}
+		p.retryAt = 0
 		chunk.PassOrigins(1)
 		p.fetching.Done(len(chunk.Values) - len(r.Rest()))
 		if p.took, chunk.First, chunk.Count, chunk.Values = chunk.First, chunk.First+1, chunk.Count-1, r.Rest(); !r.More() {
@@ -43,6 +47,16 @@ func (b *Broker) publishOutbox(s *session) {
 		}
 		b.hurry()
 	}
+}
+
+// holdOutput leaves an output's next value in its outbox for a while.
+func (b *Broker) holdOutput(s, obstacle *session) {
+	if s.Port.retryAt == 0 && b.facts.Now >= s.quietUntil {
+		b.reports = append(b.reports, s.describe()+": its next message waits, because "+obstacle.describeAsObstacle())
+		s.quietUntil = b.facts.Now + reportGap
+		b.hurry()
+	}
+	s.Port.retryAt = b.facts.Now + reclaimGap
 }
 
 func (b *Broker) readOutbox(p *port) {
@@ -66,10 +80,10 @@ func bornOf(chunk *record.Chunk) view.Noted {
 	return view.Noted{At: chunk.Time, Epoch: chunk.Epoch}
 }
 
-// publishValue publishes a value of the type shape.BrokerOutbox.
-func (b *Broker) publishValue(s *session, seq uint64, born view.Noted, value []byte) {
+// publishValue publishes a value of the type shape.BrokerOutbox, unless it returns an obstacle.
+func (b *Broker) publishValue(s *session, seq uint64, born view.Noted, value []byte) (obstacle *session) {
 	b.store.effort += brokerlink.Weight(len(value))
-	b.moved, b.movedNow = b.moved+int64(len(value)), b.movedNow+int64(len(value))
+	b.noteMoved(len(value))
 	var message brokerlink.Message
 	r := wire.NewReader(value)
 	if r.Bool() {
@@ -92,7 +106,16 @@ func (b *Broker) publishValue(s *session, seq uint64, born view.Noted, value []b
 			p.deadline = view.Noted{At: born.At + int64(p.expiry), Epoch: born.Epoch}
 		}
 		b.movingBacklog = age >= backlogAge
-		b.publish(s, &message, message.Encode())
+		if obstacle = b.obstacleTo(s, &message); obstacle == nil {
+			b.publish(s, &message, message.Encode())
+		} else {
+			b.noteMoved(-len(value))
+		}
 		b.movingBacklog = false
 	}
+	return obstacle
+}
+
+func (b *Broker) noteMoved(bytes int) {
+	b.moved, b.movedNow = b.moved+int64(bytes), b.movedNow+int64(bytes)
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // The program is the one subscriber that publishers wait for, as its other inputs' senders do. A client that floods an
-// input which is behind, or a log that a holder cannot follow, is read more slowly. A message that a full input could only drop is refused.
+// input which is behind, or a log that a holder cannot follow, is read more slowly.
 
 // flood is how much a session has sent to inputs that are behind, since some moment.
 type flood struct {
@@ -68,30 +68,4 @@ func (b *Broker) takes(p *port) bool {
 		return true
 	}
 	return !b.program.Metadata().View.Held && p.overdraft < passingBytes
-}
-
-// isFull reports whether a session is an input's, and has no room for another message. Only a held Body queues them.
-func (b *Broker) isFull(s *session) bool {
-	return s.Port != nil && !b.takes(s.Port) && (!b.program.Metadata().View.Held || b.lacksRoom(s) != "")
-}
-
-// fullInput returns one that reads a topic, or nil.
-func (b *Broker) fullInput(topic string) (full *session) {
-	if !b.facts.Full && !b.facts.View.Held {
-		return nil
-	}
-	search := func(subscriptions []*subscription) {
-		for _, sub := range subscriptions {
-			if b.isFull(sub.session) {
-				full = sub.session
-			}
-		}
-	}
-	b.routes.match(topic, func(n *node) {
-		search(n.subscriptions)
-		for _, g := range n.groups {
-			search(g.members)
-		}
-	})
-	return full
 }

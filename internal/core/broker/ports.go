@@ -47,6 +47,8 @@ type port struct {
 	// expiry is an output's, or 0, and deadline is what that makes of the value in hand.
 	expiry   time.Duration
 	deadline view.Noted
+	// retryAt, unless it is 0, is when an output that has found no room tries again.
+	retryAt time.Duration
 	// overdraft is what an input has been given since a full Body stopped it.
 	overdraft int
 }
@@ -108,7 +110,7 @@ func (b *Broker) QueuedForInputs() map[uint64]int {
 // portsHaveWork reports whether the program has changed, has published something, or has room for what waits.
 func (b *Broker) portsHaveWork() bool {
 	return b.program.Metadata().View != b.followed || slices.ContainsFunc(b.ports, func(s *session) bool {
-		return len(s.Port.chunks) > 0 || b.hasUnread(s.Port) || b.mayAdvance(s)
+		return b.hasUnread(s.Port) || b.mayAdvance(s)
 	}) || slices.ContainsFunc(b.rests, b.isOver)
 }
 

@@ -101,8 +101,8 @@ func (b *Broker) publish(from *session, message *brokerlink.Message, encoded []b
 		return refuse(brokerlink.InvalidTopic, "that is not a valid topic")
 	case !b.mayWrite(from, message.Topic):
 		return refuse(brokerlink.NotAuthorized, "its user may not publish there")
-	case answerable && b.fullInput(message.Topic) != nil:
-		return refuse(brokerlink.QuotaExceeded, b.fullInput(message.Topic).describe()+" reads that topic, and has no room for more")
+	case answerable && b.obstacleTo(from, message) != nil:
+		return refuse(brokerlink.QuotaExceeded, b.obstacleTo(from, message).describeAsObstacle())
 	case !message.Retain || b.retain(message, &it):
 	case answerable:
 		return refuse(brokerlink.QuotaExceeded, "the broker has no room to retain more")
@@ -133,7 +133,7 @@ func (b *Broker) route(from *session, message *brokerlink.Message, it *item) {
 	b.routes.match(message.Topic, func(n *node) {
 		b.store.effort += len(n.subscriptions)
 		for _, sub := range n.subscriptions {
-			if s := sub.session; (!sub.NoLocal || s != from) && b.mayRead(s, message.Topic) {
+			if b.reaches(sub, from, message) {
 				match(sub)
 			}
 		}
@@ -159,9 +159,21 @@ func (b *Broker) route(from *session, message *brokerlink.Message, it *item) {
 	b.matched = b.matched[:0]
 }
 
+func (b *Broker) reaches(sub *subscription, from *session, message *brokerlink.Message) bool {
+	return (!sub.NoLocal || sub.session != from) && b.mayRead(sub.session, message.Topic)
+}
+
+// qosOf is that at which a subscription gets a message. An input of the program takes each as it is.
+func (sub *subscription) qosOf(message *brokerlink.Message) byte {
+	if sub.session.Port != nil {
+		return message.QoS
+	}
+	return min(sub.QoS, message.QoS)
+}
+
 // widen adds what one more matching subscription asks for.
 func (it *item) widen(sub *subscription, message *brokerlink.Message) {
-	it.qos = max(it.qos, min(sub.QoS, message.QoS))
+	it.qos = max(it.qos, sub.qosOf(message))
 	it.retain = it.retain || sub.RetainAsPublished && message.Retain
 	it.identifiers = appendIdentifier(it.identifiers, &sub.Filter)
 }
@@ -176,10 +188,10 @@ func (b *Broker) offer(s *session, it *item) {
 		if it.group != "" && b.messageIn(it).QoS > 0 {
 			b.drop(s, "for it, because it was away and had subscribed at QoS 0, and no other member of its group could take them")
 		}
+	case s.Overflowed:
+		b.overflow(s, it)
 	case s.waiting.count+len(s.Dormant) == 0 && b.hasRoom(s, it.qos) && b.mayHaveAtOnce(s):
 		b.send(s, it)
-	case b.isFull(s):
-		b.drop(s, "for it, because the Body has no room for more")
 	default:
 		if b.enqueue(s, it); it.expires != (view.Noted{}) && s.waiting.count == 1 {
 			b.wake(s) // to set its timer

@@ -48,7 +48,7 @@ func (q *queue) front() (it item, rest []byte) {
 		if q.first == q.next {
 			q.seal()
 		}
-		q.head = q.store.get(q.table, pairKey(q.owner, q.first))
+		q.head = q.store.need(q.table, pairKey(q.owner, q.first))
 	}
 	return q.store.readItem(q.head[min(q.offset, len(q.head)):]) // a failed read gives no page
 }
@@ -64,19 +64,45 @@ func (q *queue) pop() {
 	}
 }
 
+func (q *queue) appendPage(items []item, number uint64, offset int) []item {
+	page := q.store.need(q.table, pairKey(q.owner, number))
+	for rest := page[min(offset, len(page)):]; len(rest) > 0; {
+		var it item
+		it, rest = q.store.readItem(rest)
+		items = append(items, it)
+	}
+	return items
+}
+
 // all reads every item, and so is only for a queue that is short.
 func (q *queue) all() []item {
 	q.seal()
 	items := make([]item, 0, q.count)
 	for n, offset := q.first, q.offset; n < q.next; n, offset = n+1, 0 {
-		page := q.store.get(q.table, pairKey(q.owner, n))
-		for rest := page[min(offset, len(page)):]; len(rest) > 0; {
-			var it item
-			it, rest = q.store.readItem(rest)
-			items = append(items, it)
-		}
+		items = q.appendPage(items, n, offset)
 	}
 	return items
+}
+
+// lastPage returns the newest items and their weight, unless they are on the first page.
+func (q *queue) lastPage() (items []item, weight int64) {
+	if q.seal(); q.first+1 < q.next {
+		items = q.appendPage(nil, q.next-1, 0)
+	}
+	for i := range items {
+		weight += int64(items[i].weight())
+	}
+	return items, weight
+}
+
+// cutLastPage removes what lastPage has returned. Nothing may be pushed afterwards, since a page's key is written only once.
+func (q *queue) cutLastPage(items []item) {
+	for i := range items {
+		q.store.release(&items[i])
+		q.count, q.weight = q.count-1, q.weight-int64(items[i].weight())
+	}
+	q.next--
+	q.store.replace(q.table, pairKey(q.owner, q.next), nil)
 }
 
 // appendPlace seals the queue, and encodes where it stands.

@@ -49,6 +49,13 @@ type rig struct {
 	broker         *Broker
 	unsaved        []*Proposal
 	hosts          []*host
+	// written has every key that may get no other value.
+	written map[tableKey]bool
+}
+
+type tableKey struct {
+	table record.BrokerTable
+	key   string
 }
 
 // noProgram is that of a Body which has none.
@@ -98,7 +105,7 @@ type conn struct {
 }
 
 func newRig(t *testing.T) *rig {
-	r := &rig{t: t, facts: Facts{Now: time.Hour, Time: 1e18, View: &view.View{Version: version.Newest, Settings: view.Settings{MQTTAnonymous: true}}}}
+	r := &rig{t: t, written: map[tableKey]bool{}, facts: Facts{Now: time.Hour, Time: 1e18, View: &view.View{Version: version.Newest, Settings: view.Settings{MQTTAnonymous: true}}}}
 	for i := range r.saved {
 		r.saved[i] = map[string][]byte{}
 	}
@@ -185,6 +192,12 @@ func (r *rig) commit() bool {
 		r.t.Fatal("a step is malformed")
 	}
 	step.EachWrite(func(table record.BrokerTable, key, value []byte) {
+		if table.IsWrittenOnce() && len(value) > 0 {
+			if r.written[tableKey{table, string(key)}] {
+				r.t.Fatalf("key %x of table %d is written again", key, table)
+			}
+			r.written[tableKey{table, string(key)}] = true
+		}
 		if r.saved[table][string(key)] = value; len(value) == 0 {
 			delete(r.saved[table], string(key))
 		}

@@ -3,12 +3,13 @@ package broker
 import (
 	"cmp"
 
+	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // Each session has a part of the Body's storage to itself. A subscriber that is reading may also borrow what the Body
-// does not need, and gives that back when it does. Nothing here makes a publisher or an output wait for a subscriber.
-// See journal/bugs/broker-output-overflows-subscriber.md.
+// does not need, and gives that back when it does. Only in a full Body is a publisher refused, or does an output wait,
+// and only if a session would otherwise lose a message within its own part. See journal/bugs/broker-drops-on-a-full-disk.md.
 
 // limit is what the owner and the hosts allow the Body to store. It leaves out the room on their disks, since
 // acknowledged messages are dropped by this limit, and a passing fault must not do that.
@@ -35,7 +36,7 @@ func (b *Broker) bodyBytes() (stored, room int64) {
 
 // mayRetainMore reports whether the retained messages may grow.
 func (b *Broker) mayRetainMore() bool {
-	return b.owned() < b.limit()/brokerShare && (!b.facts.Full || b.store.bytes < b.level+spareBytes)
+	return b.owned() < max(b.limit()/brokerShare, passingBytes) && (!b.facts.Full || b.store.bytes < b.level+spareBytes)
 }
 
 // behind reports whether more waits for a session than is only passing through.
@@ -45,23 +46,109 @@ func (b *Broker) isReading(s *session) bool {
 	return s.Port == nil && s.connected() && b.facts.Now < s.movedAt+readerPatience
 }
 
-// lacksRoom says why a session's own part has no room for another message, or is empty. Long queues stop growing
-// before the broker's share is used up, so that the rest is there for short ones and for retained messages.
-func (b *Broker) lacksRoom(s *session) (cause string) {
-	limit := b.limit()
-	share, short := limit/brokerShare, false
+// isShort reports whether the broker has nearly used up its share.
+func (b *Broker) isShort() bool {
+	share := b.limit() / brokerShare
+	return b.owned() >= share-share/8
+}
+
+func (b *Broker) fullPart() int64 { return max(b.limit()/queueShare, leastPartBytes) }
+
+// ownPart is what each session's queue may weigh. While the broker is short of room, the long queues share most of it equally.
+func (b *Broker) ownPart() int64 {
+	if !b.isShort() {
+		return b.fullPart()
+	}
+	if b.equalPart == 0 {
+		long, share := int64(0), b.limit()/brokerShare
+		for _, s := range b.sessions {
+			if s.behind() {
+				long++
+			}
+		}
+		b.equalPart = min(max((share-share/4)/max(long, 1), leastPartBytes), b.fullPart())
+		if b.equalPart != b.lastEqualPart {
+			b.lastEqualPart = b.equalPart
+			b.wakeEach(func(s *session) bool { return s.waiting.weight > b.equalPart })
+		}
+	}
+	return b.equalPart
+}
+
+// hasSpentReserve reports whether queues have grown as far as they may in a full Body.
+func (b *Broker) hasSpentReserve() bool {
+	if !b.facts.Full {
+		return false
+	}
+	reserve := reservedParts * b.fullPart()
+	if _, room := b.bodyBytes(); room < b.limit() {
+		reserve = min(reserve, fullDiskBytes)
+	}
+	return b.owned() >= b.level+reserve
+}
+
+// space says whether a session's queue can take another message.
+type space int
+
+const (
+	hasSpace space = iota
+	// bodyIsFull is for a session within its own part. A message that it must not lose is refused instead.
+	bodyIsFull
+	pastItsPart
+)
+
+func (b *Broker) spaceOf(s *session) space {
+	if s.Port != nil { // Only a held Body has messages wait for room in an inbox.
+		if b.takes(s.Port) || b.program.Metadata().View.Held && s.waiting.weight < b.ownPart() && !b.hasSpentReserve() {
+			return hasSpace
+		}
+		return bodyIsFull
+	}
+	lack := hasSpace
 	switch {
-	case s.waiting.weight >= limit/queueShare:
-		return "its queue is full"
-	case s.behind():
-		short = b.owned() >= share-share/8 || b.facts.Full && b.store.bytes >= b.level+min(limit/queueShare, fullQueueBytes)
-	case !s.connected():
-		short = b.owned() >= share
+	case s.Overflowed:
+		return pastItsPart
+	case s.behind() && s.waiting.weight >= b.ownPart():
+		lack = pastItsPart
+	case b.hasSpentReserve() && (s.behind() || !s.connected() && b.isShort()):
+		lack = bodyIsFull
 	}
-	if short {
-		return "the broker has no room to queue more"
+	if lack == hasSpace || b.borrows(s) {
+		return hasSpace
 	}
-	return ""
+	return lack
+}
+
+// obstacleTo returns a session that must have a message, and for which the Body has no room. It is nil if there is none.
+func (b *Broker) obstacleTo(from *session, message *brokerlink.Message) (full *session) {
+	if message.QoS == 0 || !b.facts.Full && !b.facts.View.Held {
+		return nil
+	}
+	consider := func(sub *subscription) {
+		if s := sub.session; sub.qosOf(message) > 0 && b.reaches(sub, from, message) && b.spaceOf(s) == bodyIsFull {
+			full = s
+		}
+	}
+	b.routes.match(message.Topic, func(n *node) {
+		for _, sub := range n.subscriptions {
+			consider(sub)
+		}
+		for _, g := range n.groups {
+			turn := g.turn
+			if sub := b.choose(g, message, nil, losesIt); sub != nil {
+				consider(sub)
+			}
+			g.turn = turn
+		}
+	})
+	return full
+}
+
+func (s *session) describeAsObstacle() string {
+	if s.Port != nil {
+		return s.describe() + " reads that topic, and has no room for more"
+	}
+	return s.describe() + " reads that topic, and the Body has no room to queue more; make room, or end that session with `bodyline mqtt forget`"
 }
 
 // borrows reports whether a session may have room beyond its own part. A program's backlog only moves from
@@ -81,56 +168,25 @@ func (b *Broker) borrows(s *session) bool {
 
 // enqueue has an item wait, if there is room. A subscription's marker is small, and always has room among a
 // bounded number of its kind, so that a client that returns to a full queue still gets its retained messages.
+// A message above QoS 0 that has come this far could not be refused, so it has room in a full Body.
 func (b *Broker) enqueue(s *session, it *item) {
+	switch space := b.spaceOf(s); {
+	case it.replay != "" && !s.Overflowed && s.waiting.weight-s.borrowed < 2*b.fullPart():
+	case space == pastItsPart:
+		b.overflow(s, it)
+		return
+	case space == bodyIsFull && it.qos == 0:
+		b.drop(s, "for it, because the Body has no room for more")
+		return
+	}
 	if s.waiting.count == 0 {
 		s.movedAt = b.facts.Now
-	}
-	b.inputsWait = b.inputsWait || s.Port != nil
-	cause := b.lacksRoom(s)
-	if s.Port == nil && cause != "" && (it.replay == "" || s.waiting.weight-s.borrowed >= 2*b.limit()/queueShare) && !b.borrows(s) {
-		b.drop(s, "for it, because "+cause)
-		return
 	}
 	if it.arrived == (view.Noted{}) && b.isAtVersion5() {
 		it.arrived = b.now()
 	}
 	s.waiting.push(it)
+	b.inputsWait = b.inputsWait || s.Port != nil
 	b.touch(s)
 	b.wakeIfOwed(s)
-}
-
-// reclaim drops the oldest of what a session has borrowed room for, before the Body's other work would run short of it.
-func (b *Broker) reclaim(s *session) {
-	limit := b.limit()
-	excess := func() int64 { return max(0, s.waiting.weight-limit/queueShare) }
-	if excess() == 0 && s.borrowed == 0 {
-		s.hasBacklog = false
-		return
-	}
-	crowded := func() bool {
-		stored, _ := b.bodyBytes()
-		return stored >= limit-limit/16 && (!s.hasBacklog || !b.isReading(s))
-	}
-	for markers := 0; markers < s.waiting.count && crowded() && !b.tired(); s.waiting.pop() {
-		it, _ := s.waiting.front()
-		if excess() < int64(it.weight()) { // The message that filled its own part was not borrowed for.
-			break
-		}
-		if b.touch(s); it.replay != "" {
-			it.id, s.replayFrom, markers = b.newID(), "", markers+1
-			s.waiting.push(&it)
-		} else if !b.passOn(s, &it) {
-			b.drop(s, "for it, because it was far behind and the Body needed the room")
-		}
-	}
-	b.noteBorrowed(s, excess())
-	if b.tired() {
-		b.wake(s)
-	} else if s.borrowed > 0 {
-		b.setTimer(s, b.facts.Now+reclaimGap)
-	}
-}
-
-func (b *Broker) noteBorrowed(s *session, bytes int64) {
-	b.borrowed, s.borrowed = b.borrowed+bytes-s.borrowed, bytes
 }

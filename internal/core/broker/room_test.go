@@ -36,13 +36,9 @@ func TestAReaderBorrowsRoomAndGivesItBackWhenTheBodyNeedsIt(t *testing.T) {
 	r.wait(readerPatience)
 	r.others = 4 << 20
 	r.wait(reclaimGap)
-	got := stalled.drain()
-	r.wait(reportGap)
-	if r.stored > 1<<20 || len(got) < 800 || got[len(got)-1] != want[len(want)-1] {
-		t.Fatalf("the stalled client got %d messages, and %d bytes are left", len(got), r.stored)
-	}
-	if clients, _ := Clients(&r.saved); int(clients[1].Dropped) != len(want)-len(got) || len(got) > 1000 || !strings.Contains(r.reports[0], "the Body needed the room") {
-		t.Fatalf("it got %d of %d, with %+v and the reports %q", len(got), len(want), clients[1], r.reports)
+	got := stalled.expectPrefixAndEnd(want)
+	if r.wait(reportGap); r.stored > 1<<20 || got < 800 || got > 1000 || r.reportedFor("stalled") != len(want)-got {
+		t.Fatalf("it got %d of %d, and %d bytes are left, with the reports %q", got, len(want), r.stored, r.reports)
 	}
 }
 
@@ -54,15 +50,17 @@ func TestInAFullBodyOnlyTheLaggardLosesMessages(t *testing.T) {
 	r.client(hello{Client: "also away", Expiry: 60}, filter{Text: "mail", QoS: 1}).leave()
 	here, source := r.client(hello{Client: "here"}, filter{Text: "news", QoS: 1}), r.client(hello{Client: "source"})
 	r.facts.Full, r.others = true, 16<<20
+	var want []string
 	for range 10 {
-		here.expect(source.flood("news", 50)...)
+		want = append(want, source.flood("news", 50)...)
+		here.expect(want[len(want)-50:]...)
 	}
 	source.publish(message{Topic: "mail", QoS: 1}, "short queues still grow")
 	r.wait(reportGap)
 	r.client(hello{Client: "also away", Expiry: 60}).expect("mail=short queues still grow q1")
 	clients, _ := Clients(&r.saved)
-	if got := r.client(away).drain(); len(got) < 200 || len(got) > 260 || int(clients[0].Dropped) != 501-len(got) || len(r.reports) != 2 {
-		t.Fatalf("the laggard got %d, with %+v and the reports %q", len(got), clients[0], r.reports)
+	if got := r.client(away).expectPrefixAndEnd(want); got < 200 || got > 260 || int(clients[0].Dropped) != 501-got || len(r.reports) != 2 {
+		t.Fatalf("the laggard got %d, with %+v and the reports %q", got, clients[0], r.reports)
 	}
 }
 

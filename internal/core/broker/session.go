@@ -48,6 +48,8 @@ type terms struct {
 	Grace uint32 `json:"grace,omitempty"`
 	// Overdue is set once its client is no longer expected back soon.
 	Overdue bool `json:"overdue,omitempty"`
+	// Overflowed is set once a message has been dropped for want of room. Nothing may be added to its queue after that.
+	Overflowed bool `json:"overflowed,omitempty"`
 	// Ended marks a session that no client can resume, and whose queues are being deleted.
 	Ended bool `json:"ended,omitempty"`
 }
@@ -167,7 +169,9 @@ func (b *Broker) loadSessions() {
 			s.listener.sessions[s.Fence.Conn] = s
 		}
 		s.movedAt, s.resubscribeBy, s.hasBacklog = b.facts.Now, b.facts.Now+resubscribePatience, true
-		s.countStages()
+		if s.countStages(); s.Port == nil && !s.Ended {
+			b.reviewBorrowed(s)
+		}
 		b.inherit(s)
 		b.noteWill(s)
 		b.wake(s)

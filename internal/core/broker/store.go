@@ -50,7 +50,9 @@ type store struct {
 	bytes int64
 	// effort measures reads and writes, so that a step can be kept short.
 	effort int
-	err    error
+	// lastLarge is the id of the last large message that this term has stored.
+	lastLarge uint64
+	err       error
 }
 
 // change is the value that one step gives a key. An empty one deletes it.
@@ -74,6 +76,15 @@ func (s *store) get(table record.BrokerTable, key string) (value []byte) {
 		value = s.saved.BrokerValue(table, []byte(key))
 	}
 	s.effort += keyEffort + len(value)
+	return value
+}
+
+// need is get for a key that must be there.
+func (s *store) need(table record.BrokerTable, key string) []byte {
+	value := s.get(table, key)
+	if len(value) == 0 {
+		s.check(fmt.Errorf("table %d lacks the key %x", table, key))
+	}
 	return value
 }
 

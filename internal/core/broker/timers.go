@@ -62,7 +62,9 @@ func (b *Broker) tendClient(s *session) {
 		b.handBack(s)
 	}
 	b.sweepQueue(s)
-	b.reclaim(s)
+	if b.reclaim(s); !s.Ended {
+		b.endIfDrained(s)
+	}
 }
 
 func (b *Broker) setTimer(s *session, due time.Duration) {

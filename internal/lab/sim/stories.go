@@ -2,7 +2,6 @@ package sim
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -220,24 +219,13 @@ func (w *world) fullBody() {
 	for _, f := range w.readers[:len(w.workload.Outputs)] {
 		readers = append(readers, w.stall(f))
 	}
-	if w.usesBroker { // A queue has a sixteenth of the limit, and the home's clients accept no drop.
-		limit(4 << 20)
-		w.fillUp()
-	} else {
-		limit(4 << 10)
-	}
+	limit(4 << 10)
 	refusals := w.refusals
 	w.await("refusals", settleLimit, func() bool { return w.refusals > refusals+20 })
 	w.endure(time.Second, w.kill(w.victim()))
 	w.settle()
 	limit(0)
 	all(readers...)()
-}
-
-// fillUp offers many values, until some are refused for the Body's limit.
-func (w *world) fillUp() {
-	defer w.surge(2000)()
-	w.await("a full Body", 10*time.Minute, func() bool { return strings.Contains(w.refusal, "at its limit") })
 }
 
 func (w *world) handOvers() {
