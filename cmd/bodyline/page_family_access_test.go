@@ -157,7 +157,7 @@ func TestOneNameSignsInOneBrowser(t *testing.T) {
 	replaced := withPass(t, atPi, homeLink(t, pi.dir, "--for", "phone"))
 	second := withPass(t, atLaptop, homeLink(t, laptop.dir, "--for", "phone"))
 	signedIn(t, atPi, homeLink(t, pi.dir, "--for", "phone"))
-	second.expect("POST /v1/page/login", "", 400, "already named")
+	second.expect("POST /v1/page/login", "", 401, "by another link")
 	pi.do("token", "revoke", "page:phone")
 	for _, pass := range []caller{replaced, second} {
 		pass.expect("POST /v1/page/login", "", 401, "has been used")

@@ -8,4 +8,4 @@ None of them was released. Each test failed before its fix.
 | A second link for one name gave a pass that no list showed, and that signed in once the first was revoked. | Any failure to save a token was taken for a missing majority. | Only that gives a visit. A new link ends the host's older ones for its name. | `TestOneNameSignsInOneBrowser` |
 | A host that woke from a pause took a tap on a tile that had been withdrawn. | It went by its own copy of the program. | It first asks the leader. | `TestAHostThatIsBehindHonoursNoWithdrawnTile` |
 
-An unused link from another host stays good for its 15 minutes, and signs in if its name is free by then.
+An unused link from another host [stayed good until a later fix](unused-link-undoes-revocation.md).

@@ -17,12 +17,15 @@ import (
 type probe struct {
 	out                    bool
 	sentAt, took, quickest time.Duration
+	// inContact says that the last went to a peer which had greeted, and echoed is when the last such to come back was sent.
+	inContact bool
+	echoed    time.Duration
 }
 
 // Probe begins to time a round trip, unless one is under way.
 func (s *Set) Probe(p *Peer) {
 	if !p.probe.out {
-		p.probe.out, p.probe.sentAt = true, s.member.Env.Now()
+		p.probe.out, p.probe.sentAt, p.probe.inContact = true, s.member.Env.Now(), p.Greeted
 		s.Send(p, wire.AppendUints(s.Message(msg.KindProbe, 10), uint64(p.probe.sentAt)), wire.Ordinary)
 	}
 }
@@ -34,8 +37,14 @@ func (s *Set) TakeProbe(p *Peer, kind, sentAt uint64) {
 	} else if p.probe.out && sentAt == uint64(p.probe.sentAt) {
 		p.probe.out, p.probe.took = false, s.member.Env.Now()-p.probe.sentAt
 		p.probe.quickest = min(cmp.Or(p.probe.quickest, p.probe.took), p.probe.took)
+		if p.probe.inContact {
+			p.probe.echoed = p.probe.sentAt
+		}
 	}
 }
+
+// EchoedSince reports whether the peer has answered a probe that was sent at that time or later.
+func (p *Peer) EchoedSince(at time.Duration) bool { return p.probe.echoed >= at }
 
 // RoundTrip is the last that was timed, or the one under way if that is already longer.
 func (p *Peer) RoundTrip(now time.Duration) time.Duration {

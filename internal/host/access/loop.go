@@ -87,6 +87,8 @@ func Save(ctx context.Context, b *host.Body, command record.Command, shown func(
 	ctx, cancel := context.WithTimeout(ctx, CatchUp)
 	defer cancel()
 	_ = Until(ctx, b, func() bool { return shown(b.View()) }) // It is saved either way.
+	// The next command may read this host's folder, and after a crash the host goes by that until there is a leader.
+	_ = b.SaveView() // If that fails, the host logs it and tries again.
 	return nil
 }
 

@@ -49,10 +49,6 @@ func setLabels(r *Request) (any, error) {
 	err := access.Save(r.Context(), r.Body, record.Command{Label: changes}, func(v *view.View) bool {
 		return !slices.ContainsFunc(slices.Collect(maps.Keys(changes)), func(key string) bool { return v.Labels[key] != changes[key] })
 	})
-	if err == nil {
-		// The next command may look for the new name in this host's folder. If that fails, the host logs it and tries again.
-		_ = r.Body.SaveView()
-	}
 	return labelsOf(r.Body.View()), err
 }
 

@@ -1,6 +1,9 @@
 package api
 
 import (
+	"context"
+	"encoding/json"
+	"errors"
 	"slices"
 	"strings"
 	"unicode"
@@ -8,7 +11,9 @@ import (
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -28,6 +33,37 @@ func checkLink(r *Request, role protocol.Role, person string) error {
 	}
 	return nil
 }
+
+var errSpent = protocol.Errorf(protocol.Denied, "this name has signed in by another link since this one was made; `bodyline page` prints a new one")
+
+// checkUnspent fails if the link's person has signed in since it was made, at any host. Otherwise a link
+// that was left over would undo the revocation of that sign-in.
+func (p pass) checkUnspent(ctx context.Context) error {
+	b := p.issuer.Body
+	if p.person == "" || b.View().Height == p.height {
+		return nil
+	}
+	answer, err := access.Ask(ctx, b, body.Question{History: true})
+	if err != nil {
+		return err
+	}
+	for _, link := range slices.Backward(answer.History) {
+		var c record.Command
+		if link.Height <= p.height {
+			break
+		} else if err := json.Unmarshal(link.Record, &c); err != nil {
+			return err
+		} else if c.Grant != nil && c.Grant.Name == protocol.PersonPrefix+p.person {
+			return errSpent
+		} else if link.Height == p.height+1 {
+			return nil
+		}
+	}
+	return errLink // The chain is no longer kept that far back.
+}
+
+// isSpent is for a visit, which goes by what its host knows.
+func (p pass) isSpent(ctx context.Context) bool { return errors.Is(p.checkUnspent(ctx), errSpent) }
 
 // SendFromPage sends one value that a tile has permitted. Requests with the same Idempotency-Key enter once, at whichever members they arrive.
 func (s *Server) SendFromPage(r *Request, input string, content []byte) (client.Outcome, error) {

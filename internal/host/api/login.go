@@ -43,6 +43,8 @@ type pass struct {
 	role   protocol.Role
 	// person names the token, which then never makes way for another browser's.
 	person string
+	// height is that of the Body's chain when the link was made.
+	height uint64
 	visit  bool
 	// expires is by nonblock.Uptime, since Go's own clock stands still while the machine sleeps.
 	expires time.Duration
@@ -123,7 +125,7 @@ func (s *Server) routeLogin() {
 // asOwner returns the grant under which a browser may vouch. A visitor whose link was an owner's has that of its issuer,
 // since no token can be saved before the vouch.
 func (s *Server) asOwner(r *Request) (access.Grant, error) {
-	if visit, ok := s.passes.find(r.Context(), bearerOf(r.Request), true); ok && visit.role == protocol.Owner {
+	if visit, ok := s.passes.find(r.Context(), bearerOf(r.Request), true); ok && visit.role == protocol.Owner && !visit.isSpent(r.Context()) {
 		return visit.issuer, nil
 	}
 	return r.Grant, r.Grant.Allow(protocol.Owner)
@@ -152,7 +154,7 @@ func (s *Server) vouchOnPage(r *Request) (any, error) {
 func (s *Server) HandlePage(pattern string, role protocol.Role, handler Handler) {
 	s.Mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		grant, err := s.Authenticate(r)
-		if visit, ok := s.passes.find(r.Context(), bearerOf(r), true); ok {
+		if visit, ok := s.passes.find(r.Context(), bearerOf(r), true); ok && !visit.isSpent(r.Context()) {
 			grant = access.Grant{Body: visit.issuer.Body, Role: visit.visitorRole()}
 			err = s.seat(r, access.Grant{Body: grant.Body, Credential: access.Credential{Token: ident.Sum([]byte(bearerOf(r))), Here: s.host.Key()}})
 		}
@@ -179,7 +181,7 @@ func (s *Server) link(r *Request) (any, error) {
 	if err := checkLink(r, link.Role, request.For); err != nil {
 		return nil, err
 	}
-	secret, err := s.passes.add(pass{issuer: r.Grant, role: link.Role, person: request.For, expires: nonblock.Uptime() + linkLife})
+	secret, err := s.passes.add(pass{issuer: r.Grant, role: link.Role, person: request.For, height: r.Body.View().Height, expires: nonblock.Uptime() + linkLife})
 	if err != nil {
 		return nil, err
 	}
@@ -206,7 +208,7 @@ func (s *Server) login(r *http.Request) (protocol.Token, error) {
 		return s.stay(r)
 	}
 	token, err := enrolBrowser(r.Context(), link)
-	if awaitsMajority(err) {
+	if awaitsMajority(err) && !link.isSpent(r.Context()) {
 		token = protocol.Token{Name: "visitor", Role: link.visitorRole()}
 		link.visit, link.expires = true, nonblock.Uptime()+visitLife
 		token.Token, err = s.passes.add(link)
@@ -236,6 +238,13 @@ func enrolBrowser(ctx context.Context, link pass) (protocol.Token, error) {
 	defer cancel()
 	ctx = access.WithCaller(ctx, link.issuer.Caller(ctx))
 	if link.person != "" {
+		ctx, err := access.UpToDate(ctx, link.issuer.Body)
+		if err == nil {
+			err = link.checkUnspent(ctx)
+		}
+		if err != nil {
+			return protocol.Token{}, err
+		}
 		return issue(ctx, link.issuer, protocol.Token{Name: protocol.PersonPrefix + link.person, Role: link.role})
 	}
 	b := link.issuer.Body

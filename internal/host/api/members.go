@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"context"
 	"net/http"
 	"slices"
 	"time"
@@ -129,29 +128,6 @@ func offer(r *Request) (any, error) {
 	})
 }
 
-// wakeUp is how long a member that has slept may take to read what the others said meanwhile.
-const wakeUp = time.Second
-
-// confirmCaller has the leader judge a credential, if one turns up soon. It is for what must also work without one.
-func confirmCaller(r *Request) error {
-	judged, err := judgeCaller(r, wakeUp)
-	if !judged && !awaitsOwner(r) {
-		_, err = judgeCaller(r, access.CatchUp-wakeUp)
-	}
-	return err
-}
-
-func judgeCaller(r *Request, within time.Duration) (judged bool, _ error) {
-	ctx, cancel := context.WithTimeout(r.Context(), within)
-	defer cancel()
-	for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
-		if _, err := access.UpToDate(ctx, r.Body); err == nil || access.AsFailure(err).Code == protocol.Denied {
-			return true, err
-		}
-	}
-	return false, nil
-}
-
 // awaitsOwner reports whether a majority of the holders is in reach and waits, so that no leader will come before a vouch.
 func awaitsOwner(r *Request) bool {
 	s, err := access.OnLoop(r.Context(), r.Body, func(m *body.Member, finish func(body.Status, *body.Error)) { finish(m.Status(), nil) })
@@ -166,10 +142,8 @@ func vouch(r *Request) (any, error) {
 	if err := r.Decode(&request); err != nil {
 		return nil, err
 	}
-	if !access.IsOperator(r.Context(), r.Body) {
-		if err := confirmCaller(r); err != nil {
-			return nil, err
-		}
+	if err := access.Confirm(r.Context(), r.Body); err != nil {
+		return nil, err
 	}
 	return access.OnLoop(r.Context(), r.Body, func(m *body.Member, finish func(struct{}, *body.Error)) {
 		m.Vouch(request.Off, func(err error) {

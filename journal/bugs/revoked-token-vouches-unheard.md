@@ -1,0 +1,19 @@
+# A revoked token could vouch at a member that had heard no news
+
+**Found by** a review of the journal (by a model), which admitted it as [the cost of an earlier fix](token-vouch-waits.md). A test then showed it on real hosts.
+
+**How it showed.** A rebooted holder slept while the others served and revoked an owner's token. It woke alone, and that token vouched for its disk. A vouch for an old image can lose saved values.
+
+**Cause.** No leader judges a vouch, so the member waited 1 to 5 s for one and then took silence for consent. Setting a secret through the API had the same flaw.
+
+**Fix.** Both now need an answer in place of a silence. The member greets every peer in touch. Each sends its View if that is newer, and then echoes the greeting's probe on the same lane, so no new message is needed.
+The request goes ahead once all have echoed and they include most holders, and only if the credential is still good. The host's own key needs none of that.
+
+**What failed at first.** The test then showed a second hole. The member that had answered the revocation was killed at once, and came back without it, because a host stores its View a moment later
+and replays its log only under a leader. So a host now stores its View before it answers an owner's change.
+
+**Cost.** A token can no longer vouch or set a secret at a host that reaches only a minority; the error says to run the command there. An owner's change costs one more synced file. A token's vouch takes a round trip where it took a second.
+
+**What is left.** If the member that answered a revocation is away, and all the others crashed in the moment before they stored it, they do not know of it until there is a leader.
+
+**Test.** `TestARevokedTokenCannotVouchAtAMemberThatHearsNoNews`. Before the fix, its vouch exited 0.
