@@ -12,7 +12,11 @@ them. The others are given at once.
 
 **What failed.** Giving all keys would repeat the queued ones, and a new sum would count them twice.
 
-**Cost.** A deploy reads up to 32,768 queued values or 4 MiB; a key that is queued only further back is given twice. Keys still do not come through a
+**Cost.** A deploy reads up to 32,768 queued values or 4 MiB. Keys still do not come through a
 `delay` or `debounce` that is waiting, and the deploy now says so.
 
-**Test.** `TestABusyBodyGivesEachKeyOnce`, which failed before.
+**Longer queues.** A review of this journal (by a model) noted that a key which was queued only outside that stretch was still given twice, and nobody was told. A new sum then counted it twice.
+The leader now makes the same reading before it proposes the deploy. If it cannot reach the end, the deploy [waits for those values, or asks](deploy-joins-backlog.md). That reads up to 4 MiB more on each try.
+To read the whole queue lost on paper: every replica would go through a backlog of any length while it applies one record.
+
+**Tests.** `TestABusyBodyGivesEachKeyOnce` and `TestANewSumCountsOnceAKeyThatIsQueuedFarBack`, which each failed before its fix.
