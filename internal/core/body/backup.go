@@ -64,6 +64,14 @@ func (m *Member) Backup(done func(Image, *Error)) {
 	})
 }
 
+// StoredBytes is about the size of this member's copy of the Body, or 0 if it has none.
+func (m *Member) StoredBytes() int64 {
+	if saved := m.local.Saved(); saved != nil {
+		return saved.StoredBytes()
+	}
+	return 0
+}
+
 func (m *Member) pollBackups() {
 	if len(m.backups) > 0 && (m.local.Saved() == nil || m.View().Retired(m.local.Replica.ReplicaID())) {
 		m.failBackups("this host's copy of the Body is being replaced")

@@ -49,15 +49,17 @@ type Backups struct {
 	Failures []BackupAttempt `json:"failures,omitempty"`
 }
 
-// Age is that of the last good backup, or else of the schedule. A date in the future counts as old,
-// so that a wrong clock brings a backup sooner, and never puts one off.
+// Age is that of the last good backup, or else of the schedule. A date in the future counts as old.
 func (b *Backups) Age(now time.Time) time.Duration {
 	return now.Sub(time.Unix(0, cmp.Or(b.Last.At, b.Asked))).Abs()
 }
 
-// Due reports whether a backup should be taken.
+// backupSkew is how far ahead of this member's calendar another's may date a backup.
+const backupSkew = time.Minute
+
+// Due reports whether a backup should be taken. A wrong clock brings one sooner, and never puts one off.
 func (b *Backups) Due(now time.Time) bool {
-	return b.Schedule.Every > 0 && (b.Last.Round != b.Round || b.Age(now) >= b.Schedule.Every)
+	return b.Schedule.Every > 0 && (b.Last.Round != b.Round || b.Age(now) >= b.Schedule.Every || b.Last.At > now.Add(backupSkew).UnixNano())
 }
 
 // FailureOf returns a member's entry in Failures, or nil.
@@ -89,6 +91,10 @@ func (v *View) BackupTakers() (takers []MemberID, stuck bool) {
 // backupGrace is how long a backup may take, or wait for a host, before it counts as late.
 const backupGrace = time.Hour
 
+func (b *Backups) late(now time.Time) bool {
+	return b.Age(now) >= b.Schedule.Every+backupGrace || b.Last.Round != b.Round && now.Sub(time.Unix(0, b.Asked)) >= backupGrace
+}
+
 // BackupTrouble says what the owner should know of a backup that is late or cannot be taken, or is empty.
 // It leaves out the age, so that the text stays the same while the trouble lasts.
 func (v *View) BackupTrouble(now time.Time) string {
@@ -96,7 +102,7 @@ func (v *View) BackupTrouble(now time.Time) string {
 	if v.Held || !b.Due(now) {
 		return ""
 	}
-	if _, stuck := v.BackupTakers(); !stuck && b.Age(now) < b.Schedule.Every+backupGrace {
+	if _, stuck := v.BackupTakers(); !stuck && !b.late(now) {
 		return ""
 	}
 	text := "no scheduled backup has been made yet"

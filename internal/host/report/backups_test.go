@@ -42,3 +42,24 @@ func TestWhoTakesABackupAndWhenItIsATrouble(t *testing.T) {
 		}
 	}
 }
+
+func TestABackupThatWasAskedForIsOverdueAnHourLater(t *testing.T) {
+	last := time.Date(2030, 1, 1, 3, 0, 0, 0, time.UTC)
+	asked := last.Add(time.Hour)
+	v := &view.View{Backups: view.Backups{
+		Schedule: view.BackupSchedule{Every: 24 * time.Hour}, Round: 8, Asked: asked.UnixNano(), Last: view.BackupAttempt{Round: 7, At: last.UnixNano(), File: "f"},
+	}}
+	if soon, late := backupTroubles(v, asked.Add(time.Minute)), backupTroubles(v, asked.Add(time.Hour)); len(soon) != 0 || len(late) != 1 {
+		t.Errorf("after a minute: %v; after an hour: %v", soon, late)
+	}
+}
+
+func TestABackupDatedHoursAheadPutsNoOtherOff(t *testing.T) {
+	now := time.Date(2030, 1, 1, 3, 0, 0, 0, time.UTC)
+	for ahead, due := range map[time.Duration]bool{time.Second: false, 20 * time.Hour: true} {
+		b := view.Backups{Schedule: view.BackupSchedule{Every: 24 * time.Hour}, Round: 7, Last: view.BackupAttempt{Round: 7, At: now.Add(ahead).UnixNano()}}
+		if b.Due(now) != due {
+			t.Errorf("%v ahead: due is %v", ahead, !due)
+		}
+	}
+}

@@ -84,18 +84,12 @@ func (b *bucket) Locate(name string) string {
 }
 
 func (b *bucket) Put(ctx context.Context, name string, write func(io.Writer) error, check func(io.Reader) error) error {
-	r, w := io.Pipe()
-	written := make(chan struct{})
-	go func() {
-		defer close(written)
-		if err := write(w); err != nil {
-			w.CloseWithError(errors.New(err.Error())) // The library would take an unexpected EOF for the file's end.
-		}
-		w.Close()
-	}()
-	_, err := b.client.Client.PutObject(ctx, b.name, b.prefix+name, r, -1, minio.PutObjectOptions{PartSize: partBytes, SendContentMd5: true, DisableContentSha256: true})
-	r.Close()
-	<-written
+	// To Google the library streams the whole file in one request, and so has no sum to send ahead of it.
+	options := minio.PutObjectOptions{PartSize: partBytes, SendContentMd5: !s3utils.IsGoogleEndpoint(*b.url), DisableContentSha256: true}
+	err := piped(write, func(content io.Reader) error {
+		_, err := b.client.Client.PutObject(ctx, b.name, b.prefix+name, content, -1, options)
+		return err
+	})
 	if failed, is := errors.AsType[*url.Error](err); is { // Its file's name would make one fault look like many.
 		return fmt.Errorf("cannot reach %s: %w", b.url.Host, failed.Err)
 	} else if err != nil {

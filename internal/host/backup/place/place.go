@@ -18,6 +18,7 @@ import (
 // Place holds files, with no folders among them.
 type Place interface {
 	// Put stores what write writes, and has check read it back from there. It leaves no file if either fails.
+	// It returns soon after ctx ends, even if the place hangs, and write has returned by then.
 	Put(ctx context.Context, name string, write func(io.Writer) error, check func(io.Reader) error) error
 	Get(ctx context.Context, name string) (io.ReadCloser, error)
 	// List returns the names that start with prefix.
@@ -33,6 +34,8 @@ type Place interface {
 type Means struct {
 	// Path resolves a folder's name, or refuses it.
 	Path func(string) (string, error)
+	// Room fails unless a folder can spare so many more bytes. It may be nil.
+	Room func(folder string, bytes int) error
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// Keys returns the credentials for S3.
 	Keys func() (access, secret string, err error)
@@ -63,8 +66,28 @@ func Open(where string, means Means) (Place, error) {
 	if IsURL(where) {
 		return openBucket(where, means)
 	}
+	if means.Room == nil {
+		means.Room = func(string, int) error { return nil }
+	}
 	path, err := means.Path(where)
-	return folder(path), err
+	return folder{path, means.Room}, err
+}
+
+// piped has store read what write writes. It returns what store does, once write has returned too.
+func piped(write func(io.Writer) error, store func(io.Reader) error) error {
+	r, w := io.Pipe()
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		if err := write(w); err != nil {
+			w.CloseWithError(errors.New(err.Error())) // A reader might take an EOF in it for the file's end.
+		}
+		w.Close()
+	}()
+	err := store(r)
+	r.Close()
+	<-written
+	return err
 }
 
 // Split parts the URL of a file into its place and its name.

@@ -13,6 +13,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/host/backup/archive"
+	"github.com/hearthnet/bodyline/internal/host/backup/hung"
 	"github.com/hearthnet/bodyline/internal/host/backup/place"
 )
 
@@ -32,7 +33,7 @@ const (
 
 var errStalled = fmt.Errorf("nothing moved for %v", stallPatience)
 
-// attempt takes one backup under the schedule in v, and reports whether it is on record as good.
+// attempt takes one backup under the schedule in v, and reports whether it, or a newer one, is on record as good.
 func attempt(parent context.Context, b *host.Body, v *view.View) bool {
 	self, now := v.MemberByKey(b.Host().Key()), time.Now()
 	if self == nil {
@@ -41,29 +42,25 @@ func attempt(parent context.Context, b *host.Body, v *view.View) bool {
 	outcome, name := view.BackupAttempt{Round: v.Backups.Round, Member: self.ID, At: now.UnixNano()}, archive.NameFor(v, self.ID, now)
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
-	// A write to a lost network drive may never return, so the watchdog itself gives the turn to another member.
-	begun := outcome
-	watchdog := time.AfterFunc(stallPatience, func() {
-		cancel(errStalled)
-		noteFailure(parent, b, begun, errStalled)
-	})
+	watchdog := time.AfterFunc(stallPatience, func() { cancel(errStalled) })
 	defer watchdog.Stop()
-
-	in, err := place.Open(v.Backups.Schedule.To, meansOf(b.Resources()))
-	if err == nil {
-		outcome.File = in.Locate(name.String())
-		outcome.Bytes, err = take(ctx, b, in, name, v.Backups.Schedule.Recipients, func(int) error {
+	// A turn must end even if a drive never answers, or it would keep its slot, and no other member would hear of its failure.
+	stored, err := hung.Call(ctx, destination{b, v.Backups.Schedule.To}, func() (taken, error) {
+		return take(ctx, b, v.Backups.Schedule, name, func(int) error {
 			watchdog.Reset(stallPatience)
 			return context.Cause(ctx)
 		})
-	}
+	})
 	if err != nil {
-		if ctx.Err() == nil {
-			noteFailure(parent, b, begun, err)
+		if parent.Err() == nil {
+			noteFailure(parent, b, outcome, cmp.Or(context.Cause(ctx), err))
 		}
 		return false
 	}
-	watchdog.Stop()
+	outcome.File, outcome.Bytes = stored.in.Locate(name.String()), stored.bytes
+	if overtaken(parent, b, v) {
+		return true
+	}
 	// Nothing is thinned until the Body has agreed that this backup counts.
 	if err := save(parent, b, outcome); err != nil {
 		b.Logger().Warn("a backup was written, but could not be recorded", "file", outcome.File, "error", err)
@@ -71,24 +68,48 @@ func attempt(parent context.Context, b *host.Body, v *view.View) bool {
 	}
 	thinning, done := context.WithTimeout(parent, stallPatience)
 	defer done()
-	if err := archive.Thin(thinning, in, name, v.Backups.Schedule.Keep); err != nil {
+	if err := archive.Thin(thinning, stored.in, name, v.Backups.Schedule.Keep); err != nil {
 		b.Logger().Warn("old backups could not be removed", "error", explain(b.Resources(), err))
 	}
 	return true
 }
 
-func take(ctx context.Context, b *host.Body, in place.Place, name archive.Name, keys []string, step func(int) error) (int64, error) {
-	image, err := access.Image(ctx, b)
-	if err != nil {
-		return 0, err
-	}
-	defer image.Close()
-	return archive.Put(ctx, in, name, image, keys, step)
+// destination is one place as one Body names it.
+type destination struct {
+	body *host.Body
+	to   string
 }
 
-// meansOf holds a backup to what the host's operator allows the Body.
-func meansOf(resources host.Resources) place.Means {
-	return place.Means{Path: resources.Path, Dial: resources.Dial, Keys: func() (string, string, error) { return keysOf(resources) }}
+// taken is a backup that has been stored and checked.
+type taken struct {
+	in    place.Place
+	bytes int64
+}
+
+// take holds a backup to what the host's operator allows the Body.
+func take(ctx context.Context, b *host.Body, schedule view.BackupSchedule, name archive.Name, step func(int) error) (t taken, err error) {
+	resources := b.Resources()
+	t.in, err = place.Open(schedule.To, place.Means{
+		Path: resources.Path, Room: roomBeside(ctx, b.Host()), Dial: resources.Dial, Keys: func() (string, string, error) { return keysOf(resources) },
+	})
+	if err != nil {
+		return t, err
+	}
+	image, err := access.Image(ctx, b)
+	if err != nil {
+		return t, err
+	}
+	defer image.Close()
+	t.bytes, err = archive.Put(ctx, t.in, name, image, schedule.Recipients, step)
+	return t, err
+}
+
+// overtaken reports whether another member has recorded a backup since v, as one does while this host is paused.
+func overtaken(ctx context.Context, b *host.Body, v *view.View) bool {
+	ctx, cancel := context.WithTimeout(ctx, savePatience)
+	defer cancel()
+	_, _ = access.Submit(ctx, b, record.Command{Barrier: &struct{}{}}) // If it fails, so will the record.
+	return b.View().Backups.Last != v.Backups.Last
 }
 
 func keysOf(resources host.Resources) (id, secret string, _ error) {
