@@ -8,7 +8,7 @@ A member may have slept between reading a request and passing it on, or have bee
 ## The argument
 
 1. The member asks the leader where the log stands. The View comes down the same stream ahead of the answer, so it is up to date too.
-2. It asks the kernel whether the client has hung up, and checks that the machine has not been suspended since the request came. A client that gives up on a sleeping machine cannot say so.
+2. It asks the kernel whether the client has hung up, and checks that the host has not been asleep or [paused](bugs/request-outlasts-a-pause.md) since the request came. A client that gives up meanwhile may not be able to say so.
 3. It submits the command with that index. The leader remembers the index at which each subject last changed: the settings, the labels, the program, one member, one token's name, one output's reader, one sender's name. If that is later, the command is `stale`, and the member goes back to 1.
 
 A client that gave up before 2 is dropped there. If it gave up after 2, whatever it did next was saved after the index. A new leader knows nothing of earlier changes, so it calls every older index stale; a repeat that is already in the log is known by its nonce.
@@ -30,4 +30,5 @@ One more round trip to the leader, with no sync, for each owner's command and ea
 
 ## What is left
 
-The hang-up must reach the host. A client that is cut off from a host which is only paused, or whose unsent request fills the connection, looks as if it still waited. macOS does not say how long a connection has been silent, so there a webhook is never taken for abandoned.
+A host that keeps running must get the hang-up. If it is cut off from both the client and the Body, and returns within the request's own time, the client looks as if it still waited.
+macOS does not say how long a connection has been silent. There a webhook that hangs up is never taken for abandoned, nor is a request that arrives during a pause.

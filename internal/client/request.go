@@ -75,14 +75,18 @@ func (c *Client) request(ctx context.Context, who reach, method, path string, me
 		if err != nil {
 			return cmp.Or(refusal, err)
 		}
-		targets = slices.DeleteFunc(targets, func(t target) bool { return t.key == conn.target.key })
+		others := slices.DeleteFunc(slices.Clone(targets), func(t target) bool { return t.key == conn.target.key })
 		// Any member can answer a question, but only the one that was asked knows how a command went.
-		impatient := method == http.MethodGet && len(targets) > 0
+		impatient := method == http.MethodGet && len(others) > 0
 		err = c.requestOn(ctx, conn, impatient, method, path, content, read)
 		var failure *protocol.Error
 		if !errors.As(err, &failure) || failure.Unsure {
 			return err
 		}
+		if failure.Reason == service.Abandonment().Reason { // The host has woken, and could not tell that this client still waits.
+			continue
+		}
+		targets = others
 		// Another host may have slept through the credential's making, so its denial takes a second.
 		if failure.Code == protocol.Denied && !denied && !c.isHome(conn.target) {
 			denied, refusal = true, err

@@ -82,6 +82,7 @@ type Host struct {
 	storage   *storage
 	saver     *saver
 	workers   []*worker
+	pulse     pulse
 	// busy counts the Bodies that have much to do.
 	busy   atomic.Int64
 	budget budget

@@ -42,6 +42,7 @@ func (h *Host) watchWorkers() {
 	due := time.Now()
 	var job *loop.Job
 	job = h.loop.NewJob(func() {
+		h.pulse.beat()
 		at := time.Now()
 		for i, w := range h.workers {
 			if stuck := last[i].stuck(w.steps.Load(), at.Sub(due)); w.stuck.Swap(stuck) != stuck {

@@ -21,14 +21,6 @@ type (
 	deadlineKey struct{}
 )
 
-// Nap is the least time asleep that counts. A client that gives up meanwhile cannot say so.
-const Nap = time.Second
-
-var origin = time.Now()
-
-// Asleep grows by the time that the machine is suspended.
-func Asleep() time.Duration { return nonblock.Uptime() - time.Since(origin) }
-
 // WithConn notes the client's connection, so that its hanging up can be seen.
 func WithConn(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, ConnKey{}, conn)
@@ -65,19 +57,30 @@ func IsOperator(ctx context.Context, b *host.Body) bool {
 	return caller != nil && caller.Credential == view.Credential{Key: b.Host().Key()}
 }
 
-// Caller stands for the client on ctx's connection, from now until it hangs up, its deadline passes or the machine sleeps.
+// Arrival is when the client on ctx's connection last spoke, by nonblock.Uptime. The host may have read that much later.
+func Arrival(ctx context.Context) time.Duration {
+	conn, _ := ctx.Value(ConnKey{}).(net.Conn)
+	_, silence := nonblock.HungUp(conn)
+	return nonblock.Uptime() - silence
+}
+
+// hookGrace is for the devices that close their half of the connection once they have spoken, and then wait for the answer.
+const hookGrace = time.Second
+
+// Caller stands for the client on ctx's connection, until it hangs up or its deadline passes. It also ends if the host
+// has been away since the client spoke, because a hang-up may never have reached it.
 func (g Grant) Caller(ctx context.Context) *body.Caller {
 	conn, _ := ctx.Value(ConnKey{}).(net.Conn)
-	before := Asleep()
-	// Some devices close their half of the connection once they have spoken, and then wait for the answer.
-	grace := time.Duration(0)
-	if g.hook {
-		grace = time.Second
-	}
-	return &body.Caller{Credential: view.Credential{Token: g.Token, Key: g.Key}, Gone: func() bool {
+	arrived := Arrival(ctx)
+	return g.CallerUntil(func() bool {
 		closed, silence := nonblock.HungUp(conn)
-		return ctx.Err() != nil || closed && silence >= grace || Asleep()-before >= Nap || Overdue(ctx)
-	}}
+		return ctx.Err() != nil || closed && (!g.hook || silence >= hookGrace) || arrived < g.Body.Host().AwakeSince() || Overdue(ctx)
+	})
+}
+
+// CallerUntil stands for whoever has the credential, until gone reports true.
+func (g Grant) CallerUntil(gone func() bool) *body.Caller {
+	return &body.Caller{Credential: view.Credential{Token: g.Token, Key: g.Key}, Gone: gone}
 }
 
 // UpToDate brings this member's View up to the leader's. A command that is submitted with the context

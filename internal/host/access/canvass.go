@@ -35,7 +35,7 @@ func Confirm(ctx context.Context, b *host.Body) error {
 			return WithDoubt(err, false)
 		case !b.View().Admits(caller.Credential):
 			return ErrDenied
-		case caller.Gone():
+		case heard && caller.Gone():
 			return service.Abandonment()
 		case heard:
 			return nil

@@ -80,8 +80,8 @@ func (s *Server) deskOf(r *Request, program *body.Program) (_ *desk, leave func(
 
 // run opens the desk, and keeps it until retire says that no call will find it any more.
 func (d *desk) run(open context.Context, grant access.Grant, in stream.Intake, retire func(broken bool) bool) {
-	grant.Scope = nil // It reads errors too, of which each caller gets only its own.
-	c, ctx, done := sharedClient(open, grant, in)
+	grant.Scope = nil                                                           // It reads errors too, of which each caller gets only its own.
+	c, ctx, done := sharedClient(open, grant, in, func() bool { return false }) // It only watches.
 	defer done()
 	ctx, stop := whileInTouch(ctx, grant.Body)
 	defer stop()

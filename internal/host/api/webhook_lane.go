@@ -28,6 +28,18 @@ type lane struct {
 	err    error
 	// answered is by access.Clock, and is 0 until the lane is open.
 	answered atomic.Int64
+	// waiting has the *service.Caller of each value that has no outcome yet.
+	waiting sync.Map
+}
+
+// deserted reports whether one of those callers has gone. The sender must then send none of them again.
+func (l *lane) deserted() (gone bool) {
+	for caller := range l.waiting.Range {
+		if caller.(*service.Caller).Gone() {
+			return true
+		}
+	}
+	return false
 }
 
 func (l *lane) stale() bool {
@@ -43,10 +55,9 @@ type errand struct {
 
 func errandOf(r *Request) errand { return errand{r.Grant.Credential, r.PathValue("input")} }
 
-// sharedClient returns one that outlasts the request that has asked for it.
-func sharedClient(open context.Context, grant access.Grant, in stream.Intake) (c *client.Client, ctx context.Context, done func()) {
-	nobody := context.Background()
-	return stream.LocalClient(open, access.WithCaller(nobody, grant.Caller(nobody)), grant, in)
+// sharedClient returns one that outlasts the request that has asked for it. It opens nothing again while gone reports true.
+func sharedClient(open context.Context, grant access.Grant, in stream.Intake, gone func() bool) (c *client.Client, ctx context.Context, done func()) {
+	return stream.LocalClient(open, access.WithCaller(context.Background(), grant.CallerUntil(gone)), grant, in)
 }
 
 // lanes has a Body's.
@@ -76,7 +87,7 @@ func (s *Server) laneOf(r *Request) *lane {
 
 // run opens the lane, and closes it once it is stale, or the server or the token has ended.
 func (l *lane) run(open context.Context, grant access.Grant, in stream.Intake, input string, forget func()) {
-	c, ctx, done := sharedClient(open, grant, in)
+	c, ctx, done := sharedClient(open, grant, in, l.deserted)
 	defer done()
 	opening, cancel := context.WithTimeout(ctx, client.DefaultTimeout)
 	defer cancel()
@@ -101,6 +112,8 @@ func (l *lane) send(caller *service.Caller, read func(*value.Type) ([]byte, erro
 	if <-l.opened; l.err != nil {
 		return client.Outcome{Outcome: client.Refused, Reason: l.err.Error()}
 	}
+	l.waiting.Store(caller, nil)
+	defer l.waiting.Delete(caller)
 	o := l.funnel.Send(func(t *value.Type) ([]byte, error) {
 		if caller.Gone() {
 			return nil, service.Abandonment()

@@ -56,9 +56,9 @@ type session struct {
 	gathered []request
 	// omitted is what the next large frame leaves out.
 	omitted protocol.Stump
-	// caller is that of what has been read since the machine had been asleep for so long.
+	// caller is that of what has arrived since then, unless the host has been away.
 	caller *body.Caller
-	asleep time.Duration
+	since  time.Duration
 	// types holds those that the client has named, by graph.TypeTag.
 	types map[uint32]*value.Type
 
@@ -157,8 +157,8 @@ func (s *session) read(task *loop.Task) {
 		var err error
 		frames, done, err = s.readFrames(frames[:0], in)
 		s.gathered = make([]request, 0, len(frames))
-		if now := access.Asleep(); s.caller == nil || now-s.asleep >= access.Nap {
-			s.caller, s.asleep = s.grant.Caller(s.ctx), now
+		if s.caller == nil || s.since < s.grant.Body.Host().AwakeSince() {
+			s.since, s.caller = access.Arrival(s.ctx), s.callerNow()
 		}
 		for i := 0; i < len(frames) && err == nil; i++ {
 			err = s.take(frames[i], done)
@@ -168,6 +168,12 @@ func (s *session) read(task *loop.Task) {
 			return
 		}
 	}
+}
+
+// callerNow stands for the client of what has just been read.
+func (s *session) callerNow() *body.Caller {
+	own := s.grant.Caller(s.ctx)
+	return s.grant.CallerUntil(func() bool { return s.mayOpen != nil && !s.mayOpen() || own.Gone() })
 }
 
 func (s *session) handOver() {

@@ -1,0 +1,13 @@
+# A webhook that its device gave up overrode a later one
+
+**Found by** an independent tester (a model), on clients and connectors.
+
+**How it showed.** A host lost its peers just after one webhook. The device sent it `open`, gave up, and had `shut` saved at another host. When the cut healed, the variable became `open`.
+
+**Cause.** A token's webhooks [share a sender](../webhooks.md#a-lasting-sender), which belonged to no caller. It asked whether a device had gone only as it took the value, and then sent it again under every new leader.
+
+**Fix.** The shared sender counts as gone while any device with an unanswered value is. It then ends in place of sending again, and its other devices are told that their outcome is unknown.
+
+**Cost.** One device that gives up during a loss of the leader turns the waiting webhooks of its token into 504s.
+
+**Test.** `TestAWebhookThatWasGivenUpAtACutOffHostStaysOut`, which failed before.

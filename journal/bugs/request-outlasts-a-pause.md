@@ -1,0 +1,16 @@
+# A request that waited out its host's pause undid a later one
+
+**Found by** a review of the journal (by a model), which [admitted it](../callers.md). A test then showed it on real hosts.
+
+**How it showed.** A client asked a paused host to set a limit, and left without its hang-up arriving. The owner set another limit elsewhere. The host woke, answered 200, and put the old one back.
+
+**Cause.** A host knew that it had been away only if its machine had been suspended, and it timed a request from when it read it.
+
+**Fix.** The watchdog's checks now serve as a pulse, on a clock that runs during sleep. A gap of 1.5 s is an absence of any kind, which replaces the separate measure of sleep.
+A request is timed from when the kernel got its last byte, and one from before the host's return is refused with no effect. The Go client then asks again, which shows that it still waits.
+
+A deadline in each request, judged by the leader, was not built. It needs clocks that agree, and `curl` and devices send none.
+
+**Cost.** One more question to the kernel for each request. A plain HTTP client or a webhook that really does wait out such a pause gets 503 and must ask again, as it already did after a sleep.
+
+**Test.** `TestARequestThatWaitedOutAPauseDoesNotUndoALaterOne`, which failed before.
