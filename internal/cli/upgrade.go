@@ -38,6 +38,7 @@ func (u *upgradeFlags) define(cmd *cobra.Command) {
 	flags.DurationVar(&u.Wait, "wait", 24*time.Hour, "how long to watch for hosts that sleep or cannot be spared, after the others are done")
 	flags.IntVar(&u.Tolerate, "tolerate", 0, "how many `hosts` may fail before all go back")
 	flags.BoolVar(&u.Pause, "pause", false, "restart a holder even while its Body has no majority without it, which pauses that Body")
+	flags.BoolVar(&u.Retry, "retry", false, "try the release again on hosts where it has failed before")
 	flags.BoolVar(&u.back, "back", false, "take back each host that is on trial, and give no binary")
 }
 

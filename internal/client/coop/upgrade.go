@@ -25,6 +25,8 @@ import (
 const (
 	roundPause = 100 * time.Millisecond
 	idlePause  = 2 * time.Second
+	// listPause spaces the looks for newcomers while the command waits.
+	listPause = time.Minute
 	// maxDeclines keeps a host that answers, but takes no step, from holding the others up.
 	maxDeclines = 10
 	// piecePatience lets a piece of a binary through 128 kbit/s.
@@ -56,12 +58,21 @@ type target struct {
 
 // Upgrade upgrades each member of the selected Bodies.
 func (o *Operator) Upgrade(ctx context.Context, u Upgrade) error {
-	bodies, err := o.Survey(ctx, u.Selection)
+	members := func(ctx context.Context) ([]target, error) { return o.members(ctx, u.Selection) }
+	targets, err := members(ctx)
 	if err != nil {
 		return err
 	}
-	if len(bodies) == 0 {
+	if len(targets) == 0 {
 		return errors.New("no Body is selected")
+	}
+	return u.run(ctx, &o.certificate, targets, members)
+}
+
+func (o *Operator) members(ctx context.Context, selection Selection) ([]target, error) {
+	bodies, err := o.Survey(ctx, selection)
+	if err != nil {
+		return nil, err
 	}
 	// A host is asked through a Body that can vouch for the key, if it has one.
 	stale := slices.DeleteFunc(slices.Clone(bodies), Body.current)
@@ -74,27 +85,50 @@ func (o *Operator) Upgrade(ctx context.Context, u Upgrade) error {
 			}
 		}
 	}
-	return u.run(ctx, &o.certificate, targets)
+	return targets, nil
 }
 
 // UpgradeHome upgrades the host on this machine and the other members of its Bodies, with that host's key.
 func UpgradeHome(ctx context.Context, identity *hostdir.Identity, u Upgrade) error {
 	self := target{Contact: protocol.Contact{Name: "this host", Key: identity.Key, Addrs: []string{identity.Local}}}
 	var targets []target
+	owned := map[string]bool{}
 	for _, v := range identity.Views {
 		owner := v.Owner(identity.Key)
 		if owner == nil {
 			continue
 		}
-		self.Name = owner.Name
+		self.Name, owned[v.Body.String()] = owner.Name, true
 		for _, contact := range protocol.Contacts(v) {
 			if contact.Key != self.Key && !slices.ContainsFunc(targets, func(t target) bool { return t.Key == contact.Key }) {
 				targets = append(targets, target{Contact: contact, body: v.Body.String()})
 			}
 		}
 	}
+	// Later it asks the host, since this binary may not read the folder of a newer release.
+	members := func(ctx context.Context) (targets []target, _ error) {
+		if len(owned) == 0 {
+			return nil, nil
+		}
+		ctx, cancel := context.WithTimeout(ctx, u.Timeout)
+		defer cancel()
+		c := client.AsHost(identity, "")
+		defer c.Close()
+		census, err := c.Census(ctx)
+		if err != nil {
+			return nil, err
+		}
+		for _, b := range census.Bodies {
+			for _, m := range b.Members {
+				if owned[b.Body] {
+					targets = append(targets, target{Contact: m.Contact, body: b.Body})
+				}
+			}
+		}
+		return targets, nil
+	}
 	// The host that somebody is at goes first.
-	return u.run(ctx, &identity.Certificate, append([]target{self}, targets...))
+	return u.run(ctx, &identity.Certificate, append([]target{self}, targets...), members)
 }
 
 // parcel is a binary that has been checked against its signature.
@@ -108,6 +142,7 @@ type upgrading struct {
 	Upgrade
 	certificate *tls.Certificate
 	targets     []target
+	members     func(context.Context) ([]target, error)
 	parcels     map[string]parcel
 	plan        *waves.Plan
 	news        []*protocol.Installation
@@ -117,8 +152,9 @@ type upgrading struct {
 	declines map[int]int
 }
 
-func (u Upgrade) run(ctx context.Context, certificate *tls.Certificate, targets []target) error {
-	r := &upgrading{Upgrade: u, certificate: certificate, targets: targets, parcels: map[string]parcel{}, declines: map[int]int{}}
+// run begins with targets, and asks members for any that have joined since.
+func (u Upgrade) run(ctx context.Context, certificate *tls.Certificate, targets []target, members func(context.Context) ([]target, error)) error {
+	r := &upgrading{Upgrade: u, certificate: certificate, targets: targets, members: members, parcels: map[string]parcel{}, declines: map[int]int{}}
 	for _, path := range u.Paths {
 		b, err := signed.Read(path)
 		if err != nil {
@@ -135,7 +171,7 @@ func (u Upgrade) run(ctx context.Context, certificate *tls.Certificate, targets 
 		r.Release, r.parcels[b.Platform] = b.Release, parcel{b, file}
 	}
 	r.plan, r.news, r.told = waves.New(r.Options, len(targets)), make([]*protocol.Installation, len(targets)), make([]Result, len(targets))
-	began := time.Now()
+	began, listed := time.Now(), time.Now()
 	var deadline time.Time
 	for {
 		r.poll(ctx)
@@ -143,19 +179,53 @@ func (u Upgrade) run(ctx context.Context, certificate *tls.Certificate, targets 
 			return errors.New("interrupted; the same command resumes, and with --back the hosts on trial go back")
 		}
 		steps, idle := r.plan.Next(time.Since(began), r.news)
+		if slices.ContainsFunc(steps, func(s waves.Step) bool { return s.Action == waves.Keep }) || idle && time.Since(listed) >= listPause {
+			// A newcomer tries the binary while the others can still go back. If this look fails, the last one counts.
+			if joined, _ := r.takeInNewcomers(ctx); joined {
+				continue
+			}
+			listed = time.Now()
+		}
 		r.take(ctx, steps)
 		if idle && deadline.IsZero() {
 			deadline = time.Now().Add(r.Wait)
 		}
 		over := idle && (r.plan.Returning() || !time.Now().Before(deadline))
-		if r.report(idle, over); over || r.finished == len(targets) {
-			return r.verdict()
+		if r.report(idle, over); over || r.finished == len(r.targets) {
+			// Once the wait is over, a newcomer is only named among those that are left.
+			if joined, err := r.takeInNewcomers(ctx); !joined || over {
+				r.report(idle, over)
+				return errors.Join(r.verdict(), err)
+			}
 		}
 		select {
 		case <-time.After(map[bool]time.Duration{false: roundPause, true: idlePause}[idle]):
 		case <-ctx.Done():
 		}
 	}
+}
+
+// takeInNewcomers reports whether there were any.
+func (r *upgrading) takeInNewcomers(ctx context.Context) (joined bool, _ error) {
+	if r.plan.Returning() {
+		return false, nil
+	}
+	members, err := r.members(ctx)
+	if err != nil {
+		return false, fmt.Errorf("cannot tell whether a host has joined meanwhile: %w", err)
+	}
+	known := map[ident.Key]bool{}
+	for _, t := range r.targets {
+		known[t.Key] = true
+	}
+	for _, t := range members {
+		if !known[t.Key] {
+			known[t.Key], joined = true, true
+			r.targets, r.news, r.told = append(r.targets, t), append(r.news, nil), append(r.told, Result{})
+			r.plan.Add()
+		}
+	}
+	return joined, nil
 }
 
 func (r *upgrading) connect(i int) *client.Client {
@@ -244,7 +314,13 @@ func (r *upgrading) order(ctx context.Context, step waves.Step) (bool, error) {
 	if step.Action == waves.Try {
 		return true, c.Try(ctx, protocol.Trial{Release: r.Release, Patience: r.Patience, Pause: r.Pause})
 	}
-	return true, c.Judge(ctx, protocol.Verdict{Release: host.Release, Keep: step.Action == waves.Keep, Pause: r.Pause})
+	verdict := protocol.Verdict{Release: host.Release, Keep: step.Action == waves.Keep, Pause: r.Pause, Failure: r.plan.Failure(step.Host)}
+	err := c.Judge(ctx, verdict)
+	if reason, _ := refusal(err); reason != "" && verdict.Failure != "" { // A binary that does not know the field must go back all the same.
+		verdict.Failure = ""
+		err = c.Judge(ctx, verdict)
+	}
+	return true, err
 }
 
 // report tells what has changed.
@@ -292,19 +368,28 @@ func (r *upgrading) name(i int) string {
 }
 
 func (r *upgrading) verdict() error {
-	left, onTrial := 0, 0
+	left, onTrial, kept := 0, 0, 0
 	for i, result := range r.told {
 		if result.Outcome != Done && result.Outcome != Unchanged && result.Outcome != WentBack {
 			left++
 		}
 		if r.plan.Trying(i) {
 			onTrial++
+		} else if r.plan.Has(i) {
+			kept++
 		}
 	}
 	var stopped error
 	if failures := r.plan.Failures(); r.Release != "" && r.plan.Returning() {
 		i := failures[len(failures)-1]
-		stopped = fmt.Errorf("stopped and went back, because %s failed on %s: %s", r.Release, r.name(i), r.plan.Failure(i))
+		switch why := fmt.Sprintf("because %s failed on %s: %s", r.Release, r.name(i), r.plan.Failure(i)); {
+		case kept > 0:
+			stopped = fmt.Errorf("stopped, %s; %d of %d hosts had kept it or a later release, and cannot go back", why, kept, len(r.targets))
+		case onTrial > 0:
+			stopped = errors.New("stopped, " + why)
+		default:
+			stopped = errors.New("stopped and went back, " + why)
+		}
 	}
 	switch {
 	case r.plan.Returning() && onTrial > 0:

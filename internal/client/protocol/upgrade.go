@@ -27,8 +27,10 @@ type Installation struct {
 	Pause    string `json:"pause,omitempty"`
 	// Trouble has come since the trial began, and no member's absence explains it.
 	Trouble string `json:"trouble,omitempty"`
-	// Failure says why the host went back by itself from the binary that it was last offered.
+	// Failure says why the host went back from the binary that it was last offered, and Failed is that one's release.
+	// Hosts from before version 5 do not say which it was.
 	Failure string `json:"failure,omitempty"`
+	Failed  string `json:"failed,omitempty"`
 }
 
 // PieceBytes bounds one piece of a binary.
@@ -52,4 +54,6 @@ type Verdict struct {
 	Release string `json:"release"`
 	Keep    bool   `json:"keep"`
 	Pause   bool   `json:"pause,omitempty"`
+	// Failure is for the host to remember, if the release has failed there.
+	Failure string `json:"failure,omitempty"`
 }

@@ -15,6 +15,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/client/signed"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/news"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/access"
@@ -35,11 +37,14 @@ type Installer struct {
 	failure string
 	// leaving is set once the host has been told to stop for a restart.
 	leaving bool
+	// began is when the host started, and tallies has what it has seen since of each Body, by its tag.
+	began   time.Time
+	tallies map[string]*tally
 }
 
 // Attach makes the Installer of the host that the Process runs, until ctx ends.
 func (p *Process) Attach(ctx context.Context, h *host.Host) *Installer {
-	in := &Installer{process: p, host: h, stage: protocol.Steady, failure: p.failure}
+	in := &Installer{process: p, host: h, stage: protocol.Steady, failure: p.failure, began: time.Now(), tallies: map[string]*tally{}}
 	if p.ceiling != 0 {
 		in.stage = protocol.Restarting
 		go in.awaitRejoin(ctx)
@@ -66,7 +71,8 @@ func (in *Installer) look(ctx context.Context) (sights map[string]sight, failed 
 			status, err := access.MemberStatus(ctx, b)
 			s := sight{Status: status}
 			if err == nil {
-				for _, trouble := range report.Describe(status, b, b.Program()).Troubles {
+				s.program = b.Program()
+				for _, trouble := range report.Describe(status, b, s.program).Troubles {
 					s.troubles = append(s.troubles, trouble.Kind)
 				}
 			}
@@ -122,6 +128,9 @@ func (in *Installer) assess(ctx context.Context) (*protocol.Installation, map[st
 	found := &protocol.Installation{
 		Release: in.process.release, Platform: signed.Platform, Stage: in.stage, Failure: cmp.Or(in.failure, state.Failure), Sleeps: in.host.Portable(),
 	}
+	if found.Failure != "" && state.Offered != nil {
+		found.Failed = state.Offered.Release
+	}
 	for _, b := range in.host.Bodies() {
 		if v := b.View(); v.MemberByKey(in.host.Key()) != nil {
 			found.Bodies, found.Sleeps = append(found.Bodies, tag(b.ID())), found.Sleeps || v.MemberByKey(in.host.Key()).Sleeper
@@ -145,7 +154,10 @@ func (in *Installer) assess(ctx context.Context) (*protocol.Installation, map[st
 		}
 		if onTrial {
 			if before, known := state.Trial.Before[id]; known {
-				found.Trouble = cmp.Or(found.Trouble, s.trouble(before))
+				if in.tallies[id] == nil {
+					in.tallies[id] = newTally(in.began, before)
+				}
+				found.Trouble = cmp.Or(found.Trouble, s.trouble(before), in.tallies[id].rising(s, time.Now()))
 			}
 		}
 	}
@@ -253,6 +265,7 @@ func (in *Installer) Judge(ctx context.Context, verdict protocol.Verdict) error 
 			s.Kept, s.Offered = s.Offered, nil
 		} else {
 			_, err = in.mayRestart(ctx, verdict.Pause)
+			s.Failure = record.Clip(news.OneLine(verdict.Failure))
 		}
 		s.Trial = nil
 		return err

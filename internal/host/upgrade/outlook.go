@@ -21,6 +21,8 @@ type Outlook struct {
 type sight struct {
 	body.Status
 	troubles []protocol.TroubleKind
+	// program may be nil.
+	program *body.Program
 }
 
 func tag(id ident.Body) string {
@@ -59,6 +61,8 @@ func (s sight) hindrance(goingBack bool) (obstacle, pause string) {
 	switch {
 	case !s.Majority: // The host may be a keeper, whose memory another needs.
 		return "", "one of its Bodies has no majority"
+	case holders.Majority(othersFit) && !s.meetWithoutSelf(fit):
+		return "", "the other holders of one of its Bodies reach each other only through it"
 	case holders.Majority(othersFit):
 		return "", ""
 	case catchingUp || len(holders.Outgoing) > 0:
@@ -69,16 +73,36 @@ func (s sight) hindrance(goingBack bool) (obstacle, pause string) {
 	return "", "one of its Bodies would have no majority without it"
 }
 
-// trouble says what has gone wrong since before. If a member has left meanwhile, that may be why.
+// meetWithoutSelf reports whether one of the fit holders would still reach a majority of them.
+func (s sight) meetWithoutSelf(fit map[uint64]bool) bool {
+	var rest []*view.Member
+	for _, id := range s.Up {
+		if id != s.Self.Member {
+			rest = append(rest, s.View.Member(id))
+		}
+	}
+	return slices.ContainsFunc(rest, func(leader *view.Member) bool {
+		return fit[leader.ReplicaID] && s.View.Needed().Majority(func(replicaID uint64) bool {
+			return fit[replicaID] && s.Reaches.Meet(leader, s.View.MemberByReplica(replicaID), rest)
+		})
+	})
+}
+
+// deserted reports whether a member has left since before, which may explain any trouble.
+func (s sight) deserted(before Outlook) bool {
+	return s.Removed || slices.ContainsFunc(before.Up, func(id view.MemberID) bool { return !slices.Contains(s.Up, id) })
+}
+
+// trouble says what lasting condition has come about since before. Events are for a tally to judge.
 func (s sight) trouble(before Outlook) string {
-	if s.Removed || slices.ContainsFunc(before.Up, func(id view.MemberID) bool { return !slices.Contains(s.Up, id) }) {
+	if s.deserted(before) {
 		return ""
 	}
 	if !s.Majority {
 		return "one of its Bodies has lost its majority"
 	}
 	for _, kind := range s.troubles {
-		if !slices.Contains(before.Troubles, kind) {
+		if !isEvent(kind) && !slices.Contains(before.Troubles, kind) {
 			return "one of its Bodies has the trouble `" + string(kind) + "`"
 		}
 	}

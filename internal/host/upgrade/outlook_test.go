@@ -12,7 +12,7 @@ import (
 func seen(members string, majority bool) sight {
 	s := sight{Status: body.Status{View: &view.View{}, Self: view.Host{Member: 1}, Majority: majority}}
 	for i, state := range members {
-		m := view.Member{ID: view.MemberID(i + 1)}
+		m := view.Member{ID: view.MemberID(i + 1), Addrs: []string{"somewhere"}}
 		if state != 'm' {
 			m.ReplicaID = uint64(m.ID)
 			s.View.Holders.Voters = append(s.View.Holders.Voters, m.ReplicaID)
@@ -62,5 +62,13 @@ func TestOnlyANewTroubleThatNoAbsenceExplainsCounts(t *testing.T) {
 		if s.troubles = []protocol.TroubleKind{c.trouble}; (s.trouble(before) != "") != c.counts {
 			t.Errorf("%+v gave %q", c, s.trouble(before))
 		}
+	}
+}
+
+func TestAHolderThatAloneJoinsTheOthersCannotBeSpared(t *testing.T) {
+	s := seen("HHH", true)
+	s.View.Members[1].Addrs, s.View.Members[2].Addrs = nil, nil
+	if obstacle, pause := s.hindrance(false); obstacle != "" || pause == "" {
+		t.Errorf("it gave %q and %q", obstacle, pause)
 	}
 }

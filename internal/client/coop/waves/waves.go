@@ -34,6 +34,8 @@ type Options struct {
 	Tolerate int
 	// Pause restarts a host even if a Body has no majority without it.
 	Pause bool
+	// Retry overlooks the failures that hosts remember from before this Plan.
+	Retry bool
 }
 
 // Action is something for a host to do.
@@ -87,6 +89,9 @@ type Plan struct {
 func New(options Options, hosts int) *Plan {
 	return &Plan{Options: options, hosts: make([]host, hosts), waves: map[string]*wave{}}
 }
+
+// Add takes in one more host, which gets the next index.
+func (p *Plan) Add() { p.hosts = append(p.hosts, host{}) }
 
 // Returning reports whether all are to go back.
 func (p *Plan) Returning() bool { return p.Release == "" || len(p.failures) > p.Tolerate }
@@ -244,8 +249,15 @@ func (p *Plan) hear(now time.Duration, i int, news *protocol.Installation) {
 	h.last, h.silent, h.moving = *news, false, news.Stage == protocol.Restarting
 	switch news.Stage {
 	case protocol.Steady:
-		if h.trying && !h.returning && news.Failure != "" {
+		switch {
+		case news.Failure == "" || h.returning:
+		case h.trying:
 			p.fail(i, "it went back by itself, because "+news.Failure)
+		case p.Retry || p.Release == "" || !signed.Newer(p.Release, news.Release):
+		case news.Failed == p.Release:
+			p.fail(i, "it went back earlier, because "+news.Failure+" (--retry overlooks that)")
+		case news.Failed == "":
+			p.fail(i, "it went back earlier from a binary that may be this one, because "+news.Failure+" (--retry overlooks that)")
 		}
 		h.trying = false
 	case protocol.Restarting:

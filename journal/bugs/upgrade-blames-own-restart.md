@@ -1,0 +1,16 @@
+# An upgrade took a sound binary back for what its own restart did
+
+**Found by** an independent tester (a model), on the operator's tools.
+
+**How it showed.** A meter wrote to a serial port every 4 s, and the owner rolled out the very binary that was running. The first line after the restart went to `errors`, as it always does, and all hosts went back.
+
+**Cause.** Any new kind of trouble that outlasted the soak counted. But five kinds record past events, and last until they are dismissed. For the same reason, one old failure hid any number of new ones.
+
+**Fix.** Those kinds are counted for each component, from 2 s after the latest plan. One more is allowed, and four times the component's pace from before the trial. That pace comes from the trouble's own count and date, so the older binary need store nothing new.
+A Body's first failure in a component that touches no device still counts alone, since no restart causes one.
+
+The same tester read that a holder could restart although the others met only through it. It now waits for `--pause`.
+
+**Cost.** A binary that fails only one reading or action of each component during the soak passes. A device that happens to go wrong during a trial is still held against the binary.
+
+**Tests.** `TestEventsCountOnlyBeyondWhatRestartsAndThePastExplain` and `TestAHolderThatAloneJoinsTheOthersCannotBeSpared`, which fail under the old rules.
