@@ -9,7 +9,7 @@
 | Hosts do not lie, disks honour syncs, and components leave no trace outside their context | With three holders, one that lies makes a majority with each of the others. A sync that is not kept is an old image of every disk at once. |
 | A machine restored with its memory, old images of a majority, and a `vouch` for an old image can lose values | [They look like a sound history](disk-rules.md#what-no-rule-can-catch). |
 | A Body waits after a reboot while a holder is away | The same: that wait is the only alternative to [the loss](bugs/one-old-image.md). |
-| Damage to the very end of one log can pass for a write that was never acknowledged | A torn write and a damaged one have the same bytes. A second sync after each would move the question to that one. It takes a second lost disk to lose a value. |
+| A lone holder cannot tell damage to its last write from a power cut | A torn write and a damaged one have the same bytes. A second sync after each would move the question to that one. Among several holders, [the others decide](bugs/torn-end-votes.md). |
 | `recover` makes a new Body, on the owner's word that the old one has stopped | What only the lost holders had is gone, and silence does not show that they are. |
 | A paused host can act late | [The check and the action are two steps](bugs/late-action.md). |
 | An action is at most once and may be in doubt, or at least once | No device takes part in the Body's commit. |

@@ -18,11 +18,24 @@ type Storage struct {
 	Blobs   Blobs
 	Lineage Lineage
 	// Reboot is redrawn, as Lineage is, whenever the machine's memory cannot show that the files hold
-	// every sync: it has rebooted, or they are an image. A replica saves the one that it has cleared.
+	// every sync: it has rebooted, or they are an image. A replica saves the one that it has cleared. See NextReboot.
 	Reboot uint64
 	// Vouched, if set, is told that the owner has vouched for these files, so that it can cast doubt on their original.
 	Vouched func()
 }
+
+// NextReboot redraws a Storage's Reboot. Its low half counts the draws at which the log had a torn end,
+// so that no later reboot hides one from a replica that has yet to clear it.
+func NextReboot(last, random uint64, torn bool) uint64 {
+	tears := uint32(last)
+	if torn {
+		tears++
+	}
+	return random<<32 | uint64(tears)
+}
+
+// TornBetween reports whether the log's last write was found unreadable since an earlier Reboot. It may have been synced.
+func TornBetween(earlier, later uint64) bool { return uint32(earlier) != uint32(later) }
 
 // Lineage changes, durably and before anything else is written, each time a store
 // finds evidence against its own files. A replica saves the lineage that it trusts,

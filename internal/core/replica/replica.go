@@ -164,6 +164,9 @@ func (r *Replica) Rebooted() bool {
 	return r.meta.replicaID != 0 && r.Standing() == Sound && (r.meta.reboot != r.Storage.Reboot || r.meta.keeper != 0)
 }
 
+// Torn reports whether a Rebooted replica's last write is unreadable. That is what a power cut leaves, and what damage does.
+func (r *Replica) Torn() bool { return disk.TornBetween(r.meta.reboot, r.Storage.Reboot) }
+
 // Clear says that the disk lacks nothing that it had before its machine rebooted.
 func (r *Replica) Clear() {
 	r.meta.reboot, r.meta.keeper, r.voteGuard = r.Storage.Reboot, 0, Position{}

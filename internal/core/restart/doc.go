@@ -7,6 +7,7 @@
 //   - Rebooted: it may be an image of itself. It joins once the holders that have not answered could
 //     be no majority, even with its original. A holder answers by saving the new boot's mark, after
 //     which it refuses every other. Under the lax rule, holders that the plan records as away are left out of the count.
+//     If its log has a torn end, no setting leaves any out, and a holder that has lost its data cannot answer.
 //
 // A holder that has not answered may still count a vote or an acknowledgement that the disk has forgotten. So a
 // roll call that lacks any holder's answer takes a second round. The rebooted replica names a term above all that it

@@ -28,7 +28,7 @@ func (c *Check) Poll() {
 			r.RaiseTerm(p.Greeting.NewTerm)
 		}
 	}
-	if r.Standing() != replica.Sound || r.Synced() == 0 || r.ReplicaID() == 0 || r.Rebooted() && !c.guard(v) {
+	if r.Standing() != replica.Sound || r.Synced() == 0 || r.ReplicaID() == 0 || r.Rebooted() && !c.guard(c.rules()) {
 		return
 	}
 	if !r.Started() {
@@ -43,7 +43,7 @@ func (c *Check) guard(v *view.View) bool {
 	r := c.member.Replica
 	for _, p := range c.peers.All {
 		// A newer view may have fewer holders away, and is on its way.
-		if member := v.MemberByKey(p.Key); member != nil && p.Present() && p.Greeting.Kept && p.Greeting.View <= v.Height {
+		if member := v.MemberByKey(p.Key); member != nil && c.answers(p) && p.Greeting.View <= v.Height {
 			c.roll.hear(member.ID, &p.Greeting)
 		}
 	}
@@ -126,17 +126,17 @@ func (c *Check) clear() {
 
 // Awaits names the holders without which this member's replica cannot count, and that cannot answer just now.
 func (c *Check) Awaits() string {
-	r, v := c.member.Replica, c.member.View()
+	r := c.member.Replica
 	if r == nil || !r.Rebooted() {
 		return ""
 	}
-	longest := c.longestLog()
+	v, longest := c.rules(), c.longestLog()
 	if r.Started() && !longest.Before(r.VoteGuard()) {
 		return ""
 	}
 	present := func(id view.MemberID) bool {
 		p := c.peers.ByKey(v.Member(id).Key)
-		return p != nil && p.Present() && p.Greeting.Kept
+		return p != nil && c.answers(p)
 	}
 	answering := func(id view.MemberID) bool { return c.roll.first.upTo(longest)(id) || present(id) }
 	if standbys := silentStandbys(v, r.ReplicaID(), answering); len(standbys) > 0 {
@@ -148,7 +148,11 @@ func (c *Check) Awaits() string {
 		}
 		return keeper
 	}
-	return strings.Join(c.roll.awaits(v, r.ReplicaID(), longest, present), " or ")
+	names := strings.Join(c.roll.awaits(v, r.ReplicaID(), longest, present), " or ")
+	if names != "" && c.torn() {
+		names += " (with the data that it had, since the last write before the reboot is unreadable)"
+	}
+	return names
 }
 
 // Waiting says which rebooted members are waiting for whom, or nothing.

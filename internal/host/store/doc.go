@@ -29,7 +29,7 @@
 //
 // Every commit of the log and of the state carries the store's id, its own number and the other's latest.
 //
-//   - A torn last write was never acknowledged, and is ignored.
+//   - A torn last write is left out. Unless a marker shows that it was never acknowledged, Reboot tells of it.
 //   - Copied: the anchor has another inode, or another change time without a clean stop or a matching
 //     marker; the manifest is not the file of the last clean stop; a sign of the machine has changed;
 //     the owner has vouched for another copy on this machine;
@@ -41,7 +41,7 @@
 //   - A newer format, or a read that the system refuses, fails Open and changes nothing.
 //
 // Copied and behind change the lineage durably before any other write, so no restart clears them.
-// Without a marker, damage in the last frame passes for a torn write unless the state was written later.
+// A last frame that has vanished with its header makes the files an old image of themselves.
 //
 // # A full disk
 //

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/host/hardware"
 )
 
@@ -102,7 +103,10 @@ func (s *Store) settleLineage() error {
 	s.manifest.Format = format // before a frame is written that format 1 would take for damage
 	current := s.marker.matches(now)
 	if !current {
-		s.manifest.Reboot = rand.Uint64()
+		s.manifest.Reboot = disk.NextReboot(found.Reboot, rand.Uint64(), s.log.torn)
+		if s.log.torn {
+			s.opts.Logger.Warn("the log's last write is unreadable: it was cut short, or damaged since", "folder", s.dir)
+		}
 	}
 	doubt, err := s.judgeFiles(anchor, current)
 	if err != nil {

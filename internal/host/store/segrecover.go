@@ -2,6 +2,8 @@ package store
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -64,13 +66,28 @@ func (l *segmentLog) checkTail(segments []uint32, last *frame) error {
 			if segment == last.segment {
 				offset = last.offset + last.size()
 			}
-			return refuseLaterFrames(io.NewSectionReader(file, offset, length-offset), segment, last.stamp)
+			tail := io.NewSectionReader(file, offset, length-offset)
+			begun, err := beginsNextFrame(tail, segment, last.stamp)
+			l.torn = l.torn || begun
+			return cmp.Or(err, refuseLaterFrames(tail, segment, last.stamp))
 		})
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// beginsNextFrame reports whether a tail starts with the header of the frame after last, which may itself be damaged.
+// Two of its three known fields must agree, since the frames of a recycled file's earlier life share one.
+func beginsNextFrame(tail *io.SectionReader, segment uint32, last stamp) (bool, error) {
+	var header [frameHeaderSize]byte
+	if _, err := tail.ReadAt(header[:], 0); err != nil && !errors.Is(err, io.EOF) {
+		return false, err
+	}
+	found := parseStamp(header[4:])
+	store, number, place := found.Store == last.Store, found.Log == last.Log+1, little.Uint32(header[4+stampSize:]) == segment
+	return store && (number || place) || number && place, nil
 }
 
 // refuseLaterFrames looks for headers at any offset, by the store's id that they start with.

@@ -136,7 +136,7 @@ func (m *machine) start() {
 	} else {
 		m.drive.recognise(m.signs())
 		if !m.watched {
-			m.drive.reboot, m.watched, m.rebooted = m.random.Uint64(), true, true
+			m.drive.reboot, m.watched, m.rebooted = disk.NextReboot(m.drive.reboot, m.random.Uint64(), false), true, true
 		}
 		config.Storage = m.drive.storage()
 	}

@@ -1,0 +1,65 @@
+package main
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/host/store"
+)
+
+// damageLastWrite has a stopped device's log end in a write that was synced, and in which a bit has since flipped.
+func (d *device) damageLastWrite() {
+	data, text := filepath.Join(d.dir, "data"), []byte("the last write")
+	s, err := store.Open(data, store.Options{MarkerDir: d.conditions["marker_dir"].(string), MachineDir: d.conditions["machine_dir"].(string)})
+	must(d.t, err)
+	manifest := filepath.Join(data, "current", "manifest")
+	running := read(d.t, manifest)
+	s.Share(1).Log.Append(disk.Batch{Meta: text}, func(error) {})
+	must(d.t, s.Close())
+	must(d.t, os.WriteFile(manifest, []byte(running), 0o600)) // A power cut leaves no record of a clean stop.
+	segments, _ := filepath.Glob(filepath.Join(data, "current", "log", "*.seg"))
+	for _, path := range segments {
+		must(d.t, os.WriteFile(path, bytes.Replace([]byte(read(d.t, path)), text, []byte("The last write"), 1), 0o600))
+	}
+}
+
+// journal/bugs/torn-end-votes.md
+func TestATornLogVotesOnlyAfterTheHoldersThatCouldHaveItsEnd(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"another disk is lost", "reboots are trusted"} {
+		t.Run(name, func(t *testing.T) {
+			a, b, c := holdersWithSums(t)
+			if name == "reboots are trusted" {
+				a.do("set", "trust-reboots", "true")
+			}
+			sendNumbers(t, b.dir, 4, 6)
+			killTogether(a, b, c)
+			a.damageLastWrite()
+			if name == "another disk is lost" {
+				must(t, os.RemoveAll(filepath.Join(c.dir, "data")))
+				c.reboot()
+			}
+			b.reboot()
+			for range 2 { // A second reboot finds the log whole.
+				s := a.reboot().await("a majority, or a wait", func(s bodyline.Status) bool {
+					return s.Majority || strings.Contains(s.Reason, "a rebooted, so the Body waits for c (with the data that it had") && (c.host.hasEnded() || s.Members[2].Up)
+				})
+				if s.Majority {
+					t.Fatal("the torn log has made a majority")
+				}
+				a.kill()
+			}
+			a.run().await("advice", func(s bodyline.Status) bool {
+				return strings.Contains(s.Reason, "waits for c (") && strings.Contains(s.Advice, "bodyline vouch") && (c.host.hasEnded() || s.Members[2].Up)
+			})
+			a.do("vouch")
+			a.await("a majority", hasMajority)
+			receiveSums(t, a.dir, 1, 6)
+		})
+	}
+}
