@@ -36,13 +36,14 @@ type Check struct {
 	// patientUntil is when the roll call stops waiting for every holder to answer, or 0 until enough have.
 	patientUntil time.Duration
 
-	parting  parting
-	keepsake keepsake
+	parting parting
+	// keepsakes has the latest farewell of each peer that has left one here.
+	keepsakes map[ident.Key]*keepsake
 }
 
 // New returns a Check that has heard from nobody.
 func New(m *local.Member, set *peers.Set, owner Owner) *Check {
-	return &Check{Strays: map[ident.Key]msg.Stray{}, member: m, peers: set, owner: owner, roll: newRollCall()}
+	return &Check{Strays: map[ident.Key]msg.Stray{}, member: m, peers: set, owner: owner, roll: newRollCall(), keepsakes: map[ident.Key]*keepsake{}}
 }
 
 // Examine checks a peer's greeting against this member's history and disk, and the other way

@@ -94,22 +94,22 @@ func (c *Check) TakeFarewell(p *peers.Peer, content []byte) {
 	}
 	voters, member := c.threeSettled(), c.member.View().MemberByKey(p.Key)
 	if voters != nil && slices.Equal(voters, f.Voters) && member.ReplicaID == f.ReplicaID && f.Chain.Last().Boot == p.Boot && c.Witnesses.Current(f.ReplicaID, f.Chain) {
-		c.keepsake = keepsake{Witness: replica.Witness{ReplicaID: f.ReplicaID, Mark: f.Chain.Last()}, lastChange: c.lastChange()}
+		c.keepsakes[p.Key] = &keepsake{Witness: replica.Witness{ReplicaID: f.ReplicaID, Mark: f.Chain.Last()}, lastChange: c.lastChange()}
 	}
 	c.peers.Send(p, c.peers.Message(msg.KindFarewell, 0), wire.Control)
 }
 
 // noteHeir spends the keepsake on the first later boot of its replica, whatever that boot turns out to be.
 func (c *Check) noteHeir(p *peers.Peer) {
-	if k := &c.keepsake; k.ReplicaID != 0 && k.ReplicaID == p.Greeting.ReplicaID && p.Boot != k.Boot && k.heir == 0 {
+	if k := c.keepsakes[p.Key]; k != nil && k.ReplicaID == p.Greeting.ReplicaID && p.Boot != k.Boot && k.heir == 0 {
 		k.heir = p.Boot
 	}
 }
 
 // inherits reports whether a peer's boot is shown by the keepsake to lack nothing.
 func (c *Check) inherits(p *peers.Peer) bool {
-	k := &c.keepsake
-	return k.heir == p.Boot && p.Greeting.Chain.Lists(k.Mark) && c.lastChange() == k.lastChange
+	k := c.keepsakes[p.Key]
+	return k != nil && k.heir == p.Boot && p.Greeting.Chain.Lists(k.Mark) && c.lastChange() == k.lastChange
 }
 
 func (c *Check) lastChange() uint64 {
