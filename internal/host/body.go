@@ -170,7 +170,7 @@ func (b *Body) supervise() {
 				return
 			}
 		}
-		cause := b.live(m)
+		cause := b.live(b.keepOverruled(m))
 		b.started() // even if it could not
 		if errors.Is(cause, store.ErrNoRoom) {
 			b.host.measureDisk() // or the next Member would try the same write

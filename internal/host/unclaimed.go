@@ -91,7 +91,7 @@ func (h *Host) dropUnclaimed(from *store.Store) {
 				view = b.View()
 			}
 		}
-		if view != nil && replica.Superseded(from.Share(share).Log, view) {
+		if view != nil && replica.Superseded(from.Share(share).Log, view) && h.keepCopy(from, share) == nil {
 			shares = append(shares, share)
 		}
 	}

@@ -10,8 +10,9 @@ And a lone holder deleted its own as soon as another history said that it was re
 **Fix.** A start deletes a copy only if it met no other history, and no majority can need it. Nobody can remove a lone holder without it, so one that is told so stops as an old image.
 `recover` works on a removed host that has kept its copy.
 
-**What is left.** A history that several old images have made together is still deleted on those that the owner removed in the other.
+**A second fix.** A history that several old images had made together was still deleted on those that the owner had removed in the other. A view cannot show whether a copy is only old or has gone another way.
+So a removed host whose copy still has it as one of several holders writes that copy out as a backup before it deletes it.
 
-**Cost.** A host that was removed in the middle of a change of holders keeps its copy until it joins again.
+**Cost.** A host that was removed in the middle of a change of holders keeps its copy until it joins again. One that was removed in its absence keeps a backup until somebody deletes it.
 
-**Test.** `TestARemovedHostKeepsACopyThatMayBeNeeded` and `TestALoneHolderThatAnotherHistoryHasRemovedKeepsItsOwn`, which failed before.
+**Test.** `TestARemovedHostKeepsACopyThatMayBeNeeded` and `TestALoneHolderThatAnotherHistoryHasRemovedKeepsItsOwn`, which failed before. `TestAHolderThatWasRemovedInItsAbsenceSetsItsCopyAside` fails without the second fix.

@@ -4,7 +4,7 @@
 // only once a majority of holders has applied that entry, and a plan of the leader's, without dissent, so one wrong holder never replaces
 // sound ones. Until then it does not count, and a Body with no such majority stops and keeps every disk.
 //
-// The differences that format 2 could leave are settled another way, in upgrade.go.
+// contents.go finds the differences that change no verdict. Those that format 2 could leave are settled another way, in upgrade.go.
 package accord
 
 import (
@@ -41,6 +41,7 @@ func (a *Accord) Poll() (retire bool) {
 	if r == nil || !m.Active() {
 		return false
 	}
+	a.compareContents()
 	if dissent := r.Dissent(); dissent.Index != 0 {
 		if !a.told {
 			a.told = true
@@ -103,7 +104,7 @@ func (a *Accord) Announce(now *msg.Presence) {
 		return
 	}
 	dissent := r.Dissent()
-	now.Accord = msg.Accord{Dissent: dissent.Index, Overruled: dissent.Overruled, Asks: a.asked, Upholds: a.upholds, Refill: a.refill}
+	now.Accord = msg.Accord{Dissent: dissent.Index, Overruled: dissent.Overruled, Asks: a.asked, Upholds: a.upholds, Refill: a.refill, Finding: r.Inspected().Finding}
 	if !a.member.View().Mended() {
 		// A moved folder may yet be vouched for.
 		now.Mute = r.Standing() == replica.Copied

@@ -216,7 +216,7 @@ func (m *Member) advance() {
 		return
 	}
 	if m.accord.Poll() {
-		m.retireReplica("its state differs from that of the other holders")
+		m.retireOverruled()
 	}
 	m.followRole()
 	if saved := m.local.Saved(); saved != nil {

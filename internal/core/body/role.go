@@ -8,6 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/lag"
 	"github.com/hearthnet/bodyline/internal/core/leader"
 	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
@@ -90,11 +91,22 @@ func (m *Member) followRole() {
 }
 
 // retireReplica gives up a replica that has gone back in time. The next boot asks for a new replica id.
-func (m *Member) retireReplica(reason string) {
+func (m *Member) retireReplica(reason string) { m.retireAs(replica.Behind, reason) }
+
+// retireOverruled does the same for one whose state the others have overruled.
+func (m *Member) retireOverruled() {
+	standing := replica.Overruled
+	if m.View().Version < record.InspectVersion {
+		standing = replica.Behind
+	}
+	m.retireAs(standing, "its state differs from that of the other holders")
+}
+
+func (m *Member) retireAs(standing replica.Standing, reason string) {
 	if !m.local.Halting && !m.local.Forked {
 		m.local.Env.Log("retiring this disk's replica", "replica_id", m.local.Replica.ReplicaID(), "reason", reason)
 		m.local.Halting = true
-		m.local.Replica.Condemn(replica.Behind, func() { m.restart(nil) })
+		m.local.Replica.Condemn(standing, func() { m.restart(nil) })
 		m.followRole()
 	}
 }

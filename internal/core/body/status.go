@@ -174,6 +174,8 @@ func (m *Member) diskTrouble() string {
 		return "its data was copied or moved, or given a new owner, mode or link after a crash, so it may be old; it will be replaced, or if it is not old you can vouch for it on this host"
 	case standing == replica.Damaged:
 		return "its copy of the Body is damaged; it will be replaced"
+	case standing == replica.Overruled:
+		return "its state was not that of the other holders; it has been set aside, and will be replaced"
 	case standing == replica.Behind:
 		return "its data is older than what it had saved before; it will be replaced"
 	case m.accord.Dissent().Index != 0:

@@ -284,7 +284,7 @@ func (b *Metadata) applyFlowCommand(c *record.Command) (record.Result, *record.R
 		b.keepReports()
 		return record.Result{}, nil
 	case c.Barrier != nil:
-		return record.Result{}, nil
+		return record.Result{Inspect: c.Inspect}, nil
 	}
 	return record.Result{}, record.Reject(record.Invalid, "the command is empty")
 }

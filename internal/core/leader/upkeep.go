@@ -33,10 +33,22 @@ func (l *Leader) pollUpkeep() {
 	if l.sinceExpiry >= expiryBytes || l.sinceExpiry > 0 && now-l.expiredAt >= timing.ExpiryInterval {
 		l.expireAll()
 	}
-	if l.sinceAudit > 0 && now-l.auditedAt >= timing.AuditInterval {
+	if l.sinceAudit > 0 && now-l.auditedAt >= timing.AuditInterval || l.member.Disputed && l.member.Due(l.auditedAt+timing.AuditInterval) {
 		l.auditedAt, l.sinceAudit = now, 0
-		l.decide(record.Command{Barrier: &struct{}{}, Audit: true}, nil)
+		l.decide(record.Command{Barrier: &struct{}{}, Audit: true, Inspect: l.nextStretch()}, nil)
 	}
+}
+
+// nextStretch is the part of the state that an audit compares. One that is in dispute is compared again.
+func (l *Leader) nextStretch() *record.Inspect {
+	last := l.member.Replica.Inspected()
+	switch {
+	case l.saved.View.Version < record.InspectVersion:
+		return nil
+	case l.member.Disputed:
+		return &last.From
+	}
+	return &last.Next
 }
 
 // spareLogBytes of log that nobody needs are worth an entry to say so.

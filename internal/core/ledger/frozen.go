@@ -24,22 +24,34 @@ type Frozen struct {
 
 // Freeze copies and indexes nothing, so it takes no longer for a large state. The store must be the Ledger's own.
 func (l *Ledger) Freeze(c int, store disk.State) *Frozen {
+	return l.freeze(l.stateFolder(c, false), store)
+}
+
+func (l *Ledger) freeze(f folder, store disk.State) *Frozen {
 	snapshot := store.Snapshot()
 	return &Frozen{
-		snapshot: snapshot, folder: l.stateFolder(c, false), stored: keys{state: snapshot, area: l.area, pages: pages{paged: l.paged, next: l.next}},
+		snapshot: snapshot, folder: f, stored: keys{state: snapshot, area: l.area, pages: pages{paged: l.paged, next: l.next}},
 		blocks: slices.Concat(l.flushing.blocks, l.fresh.blocks), // They are only ever added to.
 	}
 }
 
 func (f *Frozen) index() {
-	f.latest = map[string][]byte{}
+	var runs [][]byte
 	for _, block := range f.blocks {
 		for r := wire.NewReader(block); r.More(); {
 			if number, writes := r.Uint(), r.Bytes(); number == f.folder.number() {
-				for key, value := range record.EachWrite(writes) {
-					f.latest[wire.View(key)] = value
-				}
+				runs = append(runs, writes)
 			}
+		}
+	}
+	f.indexRuns(runs)
+}
+
+func (f *Frozen) indexRuns(runs [][]byte) {
+	f.latest = map[string][]byte{}
+	for _, writes := range runs {
+		for key, value := range record.EachWrite(writes) {
+			f.latest[wire.View(key)] = value
 		}
 	}
 	for key, value := range f.latest {
@@ -54,6 +66,10 @@ func (f *Frozen) index() {
 // Scan visits the keys from one up to another, in order, until visit returns false. Its arguments are valid only during the call.
 func (f *Frozen) Scan(from, to string, visit func(key string, stored []byte) bool) error {
 	f.indexed.Do(f.index)
+	return f.scanFrom(from, func(key string, stored []byte) bool { return key < to && visit(key, stored) })
+}
+
+func (f *Frozen) scanFrom(from string, visit func(key string, stored []byte) bool) error {
 	names, changed := f.present, f.latest
 	next, _ := slices.BinarySearch(names, from)
 	more := true
@@ -65,16 +81,15 @@ func (f *Frozen) Scan(from, to string, visit func(key string, stored []byte) boo
 	stored := f.stored // Each scan has its own error.
 	stored.scanStored(f.folder, []byte(from), func(name, value []byte) bool {
 		key := wire.View(name)
-		if key >= to {
-			return false
-		}
 		visitChangesBefore(key)
 		if _, replaced := changed[key]; more && !replaced {
 			more = visit(key, value)
 		}
 		return more
 	})
-	visitChangesBefore(to)
+	for ; more && next < len(names); next++ {
+		more = visit(names[next], changed[names[next]])
+	}
 	return stored.err
 }
 

@@ -46,6 +46,8 @@ type Member struct {
 	Informed []ident.Key
 	// Outdone is set once another holder is known to have the right state, so that this one must not lead.
 	Outdone bool
+	// Disputed is set while another holder has other contents than this one, and neither has a majority.
+	Disputed bool
 	// Needs is the Body's version if that is too new for this member, which then takes no part. Otherwise it is 0.
 	Needs version.Number
 	// Each of these is final. A member is Halting from when it must restart until that is on disk.

@@ -139,6 +139,8 @@ type Accord struct {
 	// A leader that hears of a dissent Asks who has applied its log up to an index, and each that has Upholds it.
 	Asks    uint64 `json:"asks,omitempty"`
 	Upholds uint64 `json:"upholds,omitempty"`
+	// Finding is that of its latest inspection.
+	Finding ledger.Finding `json:"finding,omitzero"`
 	// Refill is the replica that a leader wants given up.
 	Refill uint64 `json:"refill,omitempty"`
 	// The rest is set only before the rules record. Stateless says that its disk works, and has no state to tally.

@@ -83,6 +83,18 @@ type Command struct {
 	// Barrier changes nothing. Once it is saved, so is everything before it. With Audit, it has a Sum.
 	Barrier *struct{} `json:"barrier,omitempty"`
 	Audit   bool      `json:"-"`
+	// Inspect, on a Barrier, has the replicas compare a stretch of the contents of their states.
+	Inspect *Inspect `json:"inspect,omitempty" since:"5"`
+}
+
+// InspectVersion is the first in which replicas compare their contents, and keep a copy that is overruled.
+const InspectVersion = 5
+
+// Inspect names the stored key at which a stretch of the state starts. Its zero value is the beginning.
+type Inspect struct {
+	Kind   byte   `json:"kind,omitempty" since:"5"`
+	Folder uint64 `json:"folder,omitempty" since:"5"`
+	Key    []byte `json:"key,omitempty" since:"5"`
 }
 
 // Found is the first record of a Body.
@@ -183,6 +195,8 @@ type Result struct {
 	Formerly *SourceName `json:"formerly,omitempty"`
 	// Changes answers Deploy, also when it is refused.
 	Changes []Change `json:"changes,omitempty"`
+	// Inspect is that of a Barrier.
+	Inspect *Inspect `json:"-"`
 	// Dismissed answers Dismiss.
 	Dismissed Troubles `json:"dismissed,omitempty"`
 }

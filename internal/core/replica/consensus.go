@@ -212,6 +212,9 @@ func (r *Replica) apply(entry *pb.Entry) {
 	}
 	r.ledger.ReplicaID = r.meta.replicaID
 	r.ledger.Apply(entry.GetIndex(), term, data, func(result record.Result, rejection *record.Rejection) {
+		if result.Inspect != nil {
+			r.inspect(*result.Inspect)
+		}
 		r.Owner.Applied(term, result, rejection)
 	})
 	// The ledger's verdict decides, so Raft never sees a change that it would panic on.

@@ -129,12 +129,13 @@ type Standing uint8
 
 // The standings.
 const (
-	Sound   Standing = iota
-	Copied           // its files are not the originals; the owner may vouch for them
-	Behind           // it has lost something that it had synced
-	Forked           // it met another history of its Body
-	Damaged          // what it has stored makes no sense, though its disk finds no fault
-	Strayed          // it is an old image that made a history alone, and then met the true one
+	Sound     Standing = iota
+	Copied             // its files are not the originals; the owner may vouch for them
+	Behind             // it has lost something that it had synced
+	Forked             // it met another history of its Body
+	Damaged            // what it has stored makes no sense, though its disk finds no fault
+	Strayed            // it is an old image that made a history alone, and then met the true one
+	Overruled          // its state differs from that of most holders; its host keeps a copy before it is refilled
 )
 
 // MetAnother reports whether the replica has met another history. It is then kept for good, since it may be all that is left of its own.

@@ -87,6 +87,9 @@ type Replica struct {
 	unloaded Position
 	// handing is set from the start of HandBack, and handedBack from its end.
 	handing, handedBack bool
+	inspected           Inspected
+	// inspecting counts the inspections that are under way.
+	inspecting int
 
 	err error
 }
@@ -272,7 +275,7 @@ func (r *Replica) halt() {
 	for i := range r.writes {
 		r.writes[i] = write{began: r.writes[i].began}
 	}
-	r.ledger, r.consensus = nil, consensus{}
+	r.ledger, r.consensus, r.inspected = nil, consensus{}, Inspected{}
 	r.abandonCheckpoints()
 }
 

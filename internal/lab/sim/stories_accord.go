@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
@@ -18,6 +19,7 @@ var accordStories = []story{
 	{"wrong-holder", 0, 3, (*world).wrongHolder},
 	{"wrong-holder-and-sleeper", 3, 3, (*world).wrongHolderAndSleeper},
 	{"outvoted-leader", 3, 3, (*world).outvotedLeader},
+	{"wrong-contents", 3, 3, (*world).wrongContents},
 }
 
 // checkpoints returns the records that make a drive's checkpoints whole.
@@ -88,6 +90,19 @@ func (w *world) wrongHolder() {
 	w.flurry()
 	on()
 	w.wait(history.RecoveryLimit)
+	w.settle()
+}
+
+// wrongContents gives one holder, which may lead, a key that no record wrote. No verdict depends on it.
+func (w *world) wrongContents() {
+	m := pick(&w.timeline, w.holders()...)
+	stray := func(area byte) []byte { return append([]byte{area, 'r', 0, 0, 0, 0, 0, 0, 0, 0}, "\xffstray"...) }
+	for _, checkpoint := range m.checkpoints() {
+		m.must(m.drive.Write([]disk.Change{{Key: stray(checkpoint.Key[0]), Value: []byte{1}}}))
+	}
+	m.suspect, m.sound = true, nil
+	first := w.newest.MemberByKey(m.key).ReplicaID
+	w.await("the holder to be replaced", 2*timing.AuditInterval, func() bool { return w.newest.MemberByKey(m.key).ReplicaID != first })
 	w.settle()
 }
 

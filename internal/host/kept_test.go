@@ -1,0 +1,80 @@
+package host
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/host/backup"
+)
+
+// keptCopy returns the one whole backup that a host has set aside.
+func keptCopy(t *testing.T, h *Host) []byte {
+	t.Helper()
+	paths, _ := filepath.Glob(filepath.Join(h.storage.dir, "kept-*"))
+	if len(paths) != 1 {
+		t.Fatalf("the host has kept %v", paths)
+	}
+	contents, err := os.ReadFile(paths[0])
+	must(t, err)
+	must(t, backup.Check(bytes.NewReader(contents)))
+	return contents
+}
+
+// journal/bugs/holders-differ-unnoticed.md
+func TestAnOverruledCopyIsKept(t *testing.T) {
+	t.Parallel()
+	hosts := runHosts(t, 3)
+	bodies := form(t, hosts)
+	h, b := hosts[2], bodies[2]
+	replicaID := func() uint64 { return bodies[0].View().MemberByKey(h.Key()).ReplicaID }
+	first, state := replicaID(), h.storage.peek().store.Share(b.share).State
+	var skewed []disk.Change
+	must(t, state.Scan(nil, nil, func(key, value []byte) bool {
+		if key[1] == 'b' {
+			skewed = append(skewed, disk.Change{Key: bytes.Clone(key), Value: bytes.Replace(value, []byte(`"last_id":`), []byte(`"last_id":999`), 1)})
+		}
+		return true
+	}))
+	must(t, state.Write(skewed))
+	b.Current().end(errRestart)
+	eventually(t, "a refill", func() bool { return replicaID() != first })
+	if !bytes.Contains(keptCopy(t, h), []byte(`"last_id":999`)) {
+		t.Error("the copy is not the one that was overruled")
+	}
+}
+
+// journal/bugs/removal-deletes-other-history.md
+func TestAHolderThatWasRemovedInItsAbsenceSetsItsCopyAside(t *testing.T) {
+	t.Parallel()
+	options := testOptions(t, "absent")
+	hosts := append(runHosts(t, 2), run(t, options))
+	bodies := form(t, hosts)
+	join(t, bodies[0], run(t, testOptions(t, "heir")), storageOnly)
+	b := bodies[2]
+	eventually(t, "its disk knows that it holds", func() bool {
+		image, err := replica.Salvage(hosts[2].storage.peek().store.Share(b.share))
+		if err != nil {
+			return false
+		}
+		defer image.Close()
+		return image.Votes(b.View().MemberByName("absent").ReplicaID)
+	})
+	must(t, hosts[2].Abort())
+	submit(t, bodies[0], record.Command{Retire: &record.Retire{Name: "absent", KeepThree: true}})
+	eventually(t, "the removal", func() bool {
+		v := bodies[0].View()
+		return v.MemberByName("absent") == nil && len(v.Needed().Outgoing) == 0
+	})
+	h := open(t, options)
+	must(t, h.identity.save(membership{Share: b.share, View: bodies[0].View()}))
+	must(t, h.Abort())
+	if h = open(t, options); holds(t, h, b.share) {
+		t.Error("the store still has the copy")
+	}
+	keptCopy(t, h)
+}
