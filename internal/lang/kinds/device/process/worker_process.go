@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"regexp"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -170,20 +169,6 @@ func (c *child) answer(ctx context.Context, call *exchange) ([]byte, error) {
 }
 
 var readiness = regexp.MustCompile(`\{\s*"ready"\s*:\s*true\s*\}`)
-
-// answerIn returns nil unless a line has the call's answer. That may follow a library's output that had no newline.
-// A line that only shows the request, as while debugging, has the field now after the id.
-func (call *exchange) answerIn(line []byte) []byte {
-	at := bytes.Index(line, strconv.AppendInt(nil, call.id, 10))
-	if at < 0 || bytes.HasPrefix(bytes.TrimLeft(line[at:], `0123456789, "'`), []byte("now")) {
-		return nil
-	}
-	line = line[bytes.LastIndexByte(line[:at], '\r')+1:]
-	if start := bytes.IndexByte(line, '{'); start >= 0 {
-		return line[start:]
-	}
-	return nil
-}
 
 func (c *child) await(ctx context.Context, limit time.Duration, duty string, find func(line []byte) []byte) ([]byte, error) {
 	for left := limit + tick; left > 0; { // The first tick may be due already.

@@ -1,0 +1,16 @@
+# A worker's log line was taken for its answer, and values vanished
+
+**Found by** an independent tester (a model), on clients and connectors.
+
+**How it showed.** A worker logged a line with the request's id and an empty `{}` before each true answer. None of 20 values had any effect, and nothing was reported.
+
+**Cause.** Any line with the id's digits counted as the answer, from its first brace on. The object's own `id` was never compared, and `{}` is an answer that does nothing.
+
+**Fix.** An answer is an outermost JSON object whose own `id` is the request's. A copy of the request is passed over, and so is a logger's record that has the id and no field of an answer. A line that starts as the answer but is no JSON still fails its value at once.
+Demanding a line of its own was rejected, since a progress bar without a newline would then cost a good value.
+
+**What is left.** A logged object that is itself a well-formed answer, such as `{"id": 4711}`, cannot be told from one.
+
+**Cost.** Each answer is parsed twice. That was not measured.
+
+**Test.** `TestOnlyAnObjectWithTheRequestsIDIsItsAnswer`, which failed before.
