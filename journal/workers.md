@@ -9,7 +9,7 @@
 A `worker` is an inner component, as `wasm` is, and not an effect. Its call runs apart from the loop, sends the value and its key's state down a pipe, and carries out the answer through its `Context`. So it runs ahead of the commit, needs no claim, and is never in doubt.
 The process belongs to the host's edges, which already know the operator's rules, probe commands, and withdraw a host that cannot run one. They keep it running through every plan that leaves the component there.
 
-The runner gained one line. A call that finds no process is *postponed*, which is what already happens to a call that has missed a key. So a call never outlives its plan by more than a quarter of a second, and a host's trouble is never blamed on a value.
+The runner gained one line. A call that finds no process is *postponed*, which is what already happens to a call that has missed a key. So a call that [has not begun](bugs/slow-worker-never-finishes.md) never outlives its plan by more than a quarter of a second, and a host's trouble is never blamed on a value.
 
 ## Options that lost
 

@@ -7,6 +7,7 @@ import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/keepsake"
+	"github.com/hearthnet/bodyline/internal/lang/resident"
 )
 
 func (e *errand) Now() time.Time {
@@ -17,6 +18,11 @@ func (e *errand) Now() time.Time {
 func (e *errand) Evaluator() *component.Evaluator {
 	e.sawTime = true
 	return e.scope.Evaluator()
+}
+
+// Place implements resident.Placed, for a call with a value. Only the errand's own goroutine changes what it reads.
+func (e *errand) Place() resident.Place {
+	return resident.Place{Edge: e.inlet.edge, Seq: e.firstSeq + uint64(e.started-1), Time: e.origin.Time}
 }
 
 // occasion is that of call number n, if it reads these keys and has changed nothing yet.

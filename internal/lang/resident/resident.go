@@ -21,6 +21,17 @@ type Postponer interface {
 	Postpone()
 }
 
+// Place is where a call's value stands among all that its component gets. It is the same under every plan of one program.
+type Place struct {
+	Edge int
+	Seq  uint64
+	// Time is when what the value stems from was saved.
+	Time int64
+}
+
+// Placed is the Context of a call that a new plan may make again.
+type Placed interface{ Place() Place }
+
 // Of returns nil unless a component is a Resident.
 func Of(instance *component.Instance) Resident {
 	processor := instance.Processor

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
@@ -31,12 +32,17 @@ type worker struct {
 	// code is the text of a file, if any, as the command's last argument.
 	code  []string
 	calls chan *exchange
+	// last is the latest call that a process has taken.
+	last atomic.Pointer[exchange]
 }
 
 // exchange is one call on its way to the process and back.
 type exchange struct {
 	id      int64
 	request []byte
+	// matter is the part of the request with the value and the state. place is zero in a trial, which has no plans.
+	matter []byte
+	place  resident.Place
 	// Once done is closed it has an answer or an error, or neither if it is to be postponed.
 	done   chan struct{}
 	answer []byte
@@ -72,18 +78,45 @@ func (w *worker) Process(ctx component.Context, _ int, v component.Value) error 
 		call.request = append(append(call.request, `,"state":`...), given.Saved...)
 	}
 	call.request = append(call.request, "}\n"...)
-	select {
-	case w.calls <- call:
-		<-call.done
-	case <-time.After(callPatience):
+	call.matter = call.request[len(head):]
+	if placed, is := wrapped.As[resident.Placed](ctx); is {
+		call.place = placed.Place()
 	}
-	if call.answer != nil {
-		return w.obey(ctx, given.Key, call.answer)
-	} else if call.err == nil {
+	answer, err := w.ask(call)
+	if answer != nil {
+		return w.obey(ctx, given.Key, answer)
+	} else if err == nil {
 		later, _ := wrapped.As[resident.Postponer](ctx)
 		later.Postpone()
 	}
-	return call.err
+	return err
+}
+
+// ask returns neither an answer nor an error if the call is to be postponed.
+// A new plan makes the call again that was under way. That one's outcome then stands, or a call longer than a plan would never count.
+func (w *worker) ask(call *exchange) ([]byte, error) {
+	patience := time.After(callPatience)
+	if last := w.last.Load(); last != nil && call.repeats(last) {
+		select {
+		case <-last.done:
+			if last.answer != nil || last.err != nil {
+				return last.answer, last.err
+			}
+		case <-patience:
+			return nil, nil
+		}
+	}
+	select {
+	case w.calls <- call:
+		w.last.Store(call)
+		<-call.done
+	case <-patience:
+	}
+	return call.answer, call.err
+}
+
+func (call *exchange) repeats(earlier *exchange) bool {
+	return call.place != resident.Place{} && call.place == earlier.place && bytes.Equal(call.matter, earlier.matter)
 }
 
 // obey carries out an answer.
