@@ -99,7 +99,7 @@ type task struct {
 	first      record.Attempt
 	handed     int64
 	value      []byte
-	// poll is nil unless the value is a poll, and skip is set if it was superseded when its round began.
+	// poll is nil unless the value is a poll, and skip is set if its round is to pass it over.
 	poll *newestPoll
 	skip bool
 	// release is set on the last value of a chunk, and makes room for another.
@@ -321,7 +321,7 @@ func (f *effect) ambition() uint64 {
 // With a save for each, values could expire faster than they were reported, and no fresh one would ever have its turn.
 func (f *effect) willAct(t task) bool {
 	v := f.edges.view
-	if t.isSuperseded() || f.ancestorMayHaveDone(v, t) {
+	if t.isSuperseded() && !f.polls.isOwed(t) || f.ancestorMayHaveDone(v, t) {
 		return false
 	}
 	return f.expiry() == 0 || f.edges.Member.Time().Add(2*f.lease.saving).Sub(t.handedAt(&v.Clock)) <= f.expiry()
@@ -343,7 +343,7 @@ func (f *effect) act() {
 		most = min(most, (f.window+1)/2)
 	}
 	for count < most && f.waiting[count].seq <= f.granted {
-		f.waiting[count].skip = f.waiting[count].isSuperseded()
+		f.waiting[count].skip = f.skips(f.waiting[count])
 		count++
 	}
 	if count == 0 {
@@ -370,6 +370,7 @@ func (f *effect) acted() {
 	count := len(r.outcomes)
 	for _, t := range r.tasks[:count] {
 		t.finish()
+		f.polls.noteTurn(t)
 		f.done = max(f.done, t.seq)
 	}
 	if count < len(r.tasks) {
@@ -385,6 +386,7 @@ func (f *effect) acted() {
 		f.restUntil, f.rest = r.restUntil, record.Rest{Until: f.edges.Member.Time().Add(wait).UnixNano(), Epoch: f.edges.Member.View().Plan.Epoch, Config: f.shape.Config}
 	}
 	if r.obstacle != nil {
+		f.polls.noteTurn(r.tasks[count])
 		if f.resting.retry.last == 0 {
 			f.log("an action will be tried again", "seq", r.tasks[count].seq, "reason", clipped(r.obstacle))
 		}

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -36,12 +37,16 @@ type polls struct {
 	program *local.Program
 	polling bool
 	newest  map[string]*newestPoll
+	// fresh is the last poll that was tried while nothing superseded it.
+	fresh uint64
 }
 
 // newestPoll is shared by the tasks that have one key.
 type newestPoll struct {
 	seq    uint64
 	handed int64
+	// passed is the first of them that was skipped since one was last tried, or 0. madeUp is the last that was chosen to make up for that.
+	passed, madeUp uint64
 }
 
 // notePoll returns what a new task shares with its equals, or nil if it is no poll.
@@ -71,12 +76,42 @@ func (f *effect) notePoll(t task) *newestPoll {
 	if p.newest[key] == nil {
 		p.newest[key] = new(newestPoll)
 	}
-	*p.newest[key] = newestPoll{t.seq, t.handed}
+	p.newest[key].seq, p.newest[key].handed = t.seq, t.handed
 	return p.newest[key]
 }
 
 // isSuperseded may be called only on the loop. A round goes by the task's field skip.
 func (t task) isSuperseded() bool { return t.poll != nil && t.poll.handed-t.handed >= int64(pileUp) }
+
+// isOwed reports whether a task's equal was skipped, and a later poll of another key has been tried since. A superseded poll is then made
+// after all. Its successor stands at the back of the queue, and would be skipped in turn if the device is slower than the ticks.
+// Polls that only make up put no others in debt, so a backlog still costs at most one poll of each key.
+func (p *polls) isOwed(t task) bool { return t.poll.passed != 0 && t.poll.passed < p.fresh }
+
+// skips decides whether a task is passed over, as its round begins.
+func (f *effect) skips(t task) bool {
+	if !t.isSuperseded() {
+		return false
+	}
+	if !f.polls.isOwed(t) || f.done < t.poll.madeUp && t.poll.madeUp < t.seq {
+		return true
+	}
+	t.poll.madeUp = t.seq
+	return false
+}
+
+// noteTurn follows a task's round, if it was skipped or tried in that.
+func (p *polls) noteTurn(t task) {
+	switch {
+	case t.poll == nil:
+	case t.skip:
+		t.poll.passed = cmp.Or(t.poll.passed, t.seq)
+	case t.seq == t.poll.madeUp:
+		t.poll.passed = 0
+	default:
+		t.poll.passed, p.fresh = 0, t.seq
+	}
+}
 
 // followsTicks reports whether a component has one path to it, from an interval, on which nothing counts ticks or waits.
 // To pass over its action is then like missing a tick. What opens a gate is no such path.

@@ -12,11 +12,11 @@ func (e *Effect[O]) PollKey(action component.Value) string {
 	if _, records := e.Actor.(recorder); originOf(&order) == nil || records {
 		return ""
 	}
-	sent, err := e.said.encode(order)
+	sent, err := e.orders.encode(order)
 	if err != nil {
 		return ""
 	}
-	key := e.said.saved.Append(nil, sent)
+	key := e.orders.saved.Append(nil, sent)
 	// A tick only dates its answer. Any other value may choose what is read from it.
 	if e.Answers != nil && e.Answers.usesRequest && e.From.Kind() != value.KindTime {
 		v, err := cause.value(e.From)

@@ -15,6 +15,7 @@ func TestOnlyAnActionThatAsksTheSameCanStandForAnother(t *testing.T) {
 		request + `}`: true,
 		`exec "it" { ; from = in ; command = ["date"] ; }`:          true,
 		request + `query = { since = value } ; }`:                   false,
+		request + `headers = { Since = value } ; }`:                 false,
 		request + `payload = map(int) ; emit = value[request] ; }`:  false,
 		`file "it" { ; from = in ; path = "a" ; line = "alive" ; }`: false,
 		`log "it" { ; from = in ; message = "alive" ; }`:            false,
