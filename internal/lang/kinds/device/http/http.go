@@ -293,7 +293,7 @@ func (e *endpoint) attempt(ctx context.Context, caller *caller, s *device.Secret
 	if err != nil {
 		return nil, component.NotDone(s.Clean(err))
 	}
-	request.Header.Set("Idempotency-Key", action.Token)
+	request.Header.Set("Idempotency-Key", cmp.Or(request.Header.Get("Idempotency-Key"), action.Token))
 	request.Header.Set("Bodyline-Token", action.Token)
 	request.Header.Set("Bodyline-Body", s.Site.Body())
 	request.Header.Set("Bodyline-Epoch", strconv.FormatUint(action.Epoch, 10))
