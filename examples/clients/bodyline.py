@@ -10,7 +10,7 @@ import contextlib
 import hashlib
 import itertools
 import json
-import select
+import selectors
 import socket
 import ssl
 import sys
@@ -68,11 +68,18 @@ def pin_of(certificate: bytes) -> str:
     return "sha256//" + base64.b64encode(hashlib.sha256(key).digest()).decode()
 
 
+def gets_ready(sock: ssl.SSLSocket, writing: bool) -> bool:
+    """Wait up to 10 seconds until a socket can be read, or written if that is wanted."""
+    with selectors.DefaultSelector() as selector:
+        selector.register(sock, selectors.EVENT_READ | (selectors.EVENT_WRITE if writing else 0))
+        return bool(selector.select(10))
+
+
 def exchange(sock: ssl.SSLSocket, request: bytes) -> Iterator[bytearray]:
     """Yield an answer's whole lines. It reads while it writes, since a host takes no more values until its outcomes are read."""
     sock.setblocking(False)
     unsent, rest = memoryview(request), bytearray()
-    while sock.pending() or any(select.select([sock], [sock] if unsent else [], [], 10)):
+    while sock.pending() or gets_ready(sock, writing=bool(unsent)):
         try:
             unsent = unsent[sock.send(unsent[:16384]) :] if unsent else unsent
         except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
