@@ -56,13 +56,18 @@ func TestAWebhookThatWasGivenUpAtACutOffHostStaysOut(t *testing.T) {
 		status, _ := bufio.NewReader(conn).ReadString('\n')
 		return strings.Contains(status, " 200 ")
 	}
-	eventually(t, "a webhook saved", func() bool { return tell(cut, "shut", patience) })
-	_, mend := h.lose(cut, "cut")
-	if tell(cut, "open", 2*time.Second) || !tell(first, "locked", patience) {
-		t.Fatal("only the majority should have saved a webhook")
+	// A short cut ends while the value waits in the member, and a long one while its sender waits to try again.
+	for _, longer := range []time.Duration{0, 3 * time.Second} {
+		eventually(t, "a webhook saved", func() bool { return tell(cut, "shut", patience) })
+		_, mend := h.lose(cut, "cut")
+		time.Sleep(longer / 10)
+		if tell(cut, "open", 2*time.Second) || !tell(first, "locked", patience) {
+			t.Fatal("only the majority should have saved a webhook")
+		}
+		time.Sleep(longer)
+		mend()
+		cut.awaitUp(hostNames[:2]...)
+		time.Sleep(2 * time.Second) // A sender that still had the value would have tried again by now.
+		first.expectDoor("locked")
 	}
-	mend()
-	cut.awaitUp(hostNames[:2]...)
-	time.Sleep(2 * time.Second) // A sender that still had the value would have tried again by now.
-	first.expectDoor("locked")
 }

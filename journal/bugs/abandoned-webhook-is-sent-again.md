@@ -8,6 +8,9 @@
 
 **Fix.** The shared sender counts as gone while any device with an unanswered value is. It then ends in place of sending again, and its other devices are told that their outcome is unknown.
 
+**What failed at first.** `051fd8e7` asked only when the member found a leader, or the sender opened again. That passed a test with a short cut, but the tester's script still showed the bug.
+In a longer cut the member refuses the value, and the sender offers it again once a leader is already there. Now each batch of an HTTP request asks first.
+
 **Cost.** One device that gives up during a loss of the leader turns the waiting webhooks of its token into 504s.
 
 **Test.** `TestAWebhookThatWasGivenUpAtACutOffHostStaysOut`, which failed before.

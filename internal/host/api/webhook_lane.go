@@ -33,7 +33,10 @@ type lane struct {
 }
 
 // deserted reports whether one of those callers has gone. The sender must then send none of them again.
-func (l *lane) deserted() (gone bool) {
+func (l *lane) deserted() bool {
+	if !l.stale() { // Asking costs a system call for each, and none has waited long.
+		return false
+	}
 	for caller := range l.waiting.Range {
 		if caller.(*service.Caller).Gone() {
 			return true
@@ -55,7 +58,7 @@ type errand struct {
 
 func errandOf(r *Request) errand { return errand{r.Grant.Credential, r.PathValue("input")} }
 
-// sharedClient returns one that outlasts the request that has asked for it. It opens nothing again while gone reports true.
+// sharedClient returns one that outlasts the request that has asked for it. It ends once gone reports true.
 func sharedClient(open context.Context, grant access.Grant, in stream.Intake, gone func() bool) (c *client.Client, ctx context.Context, done func()) {
 	return stream.LocalClient(open, access.WithCaller(context.Background(), grant.CallerUntil(gone)), grant, in)
 }

@@ -16,6 +16,10 @@ import (
 // It calls done once the frame's values need no more memory.
 func (s *session) take(frame protocol.Frame, done func()) error {
 	if frame.Kind == protocol.KindSend || frame.Kind == protocol.KindResend {
+		if s.abandoned() {
+			done()
+			return service.Abandonment()
+		}
 		s.grant.Body.Uses(int64(len(frame.Payload)))
 		return s.takeWave(frame, done)
 	}
@@ -59,7 +63,7 @@ func (s *session) take(frame protocol.Frame, done func()) error {
 }
 
 func (s *session) call(ctx context.Context, id uint64, call protocol.Call) {
-	if s.mayOpen != nil && (call.OpenSender != nil || call.OpenReader != nil) && !s.mayOpen() {
+	if (call.OpenSender != nil || call.OpenReader != nil) && s.abandoned() {
 		s.reply(id, protocol.Reply{Err: service.Abandonment()})
 		return
 	}

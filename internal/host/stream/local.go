@@ -10,11 +10,11 @@ import (
 )
 
 // LocalClient returns a client that is joined to a session on this host, and a context for its work.
-// That ends with parent or the credential, or if request's caller has gone when something is to be opened.
+// That ends with parent or the credential, or if request's caller has gone when something is to be opened or sent.
 func LocalClient(parent, request context.Context, grant access.Grant, in Intake) (c *client.Client, ctx context.Context, done func()) {
 	ctx, abandon := context.WithCancelCause(parent)
 	ctx, cancel := grant.While(ctx)
-	mayOpen := func() bool {
+	wanted := func() bool {
 		if access.CallerOf(request).Gone() {
 			abandon(service.Abandonment())
 		}
@@ -27,7 +27,7 @@ func LocalClient(parent, request context.Context, grant access.Grant, in Intake)
 			// It outlasts the request, for the last acknowledgement.
 			ctx := context.WithoutCancel(request)
 			if memberRun, err := access.Alive(ctx, grant.Body); err == nil {
-				Serve(ctx, grant, in, memberRun, far, mayOpen)
+				Serve(ctx, grant, in, memberRun, far, wanted)
 			}
 		}()
 		return near

@@ -44,8 +44,8 @@ type session struct {
 	wake func()
 	// roaming is set if the client can dial other members, and so is told of them.
 	roaming bool
-	// mayOpen, unless nil, says whether the HTTP request that the session serves is still wanted.
-	mayOpen func() bool
+	// wanted, unless nil, says whether the HTTP request that the session serves is still wanted.
+	wanted func() bool
 	number  uint32
 	source  *source
 
@@ -92,10 +92,10 @@ type following struct {
 }
 
 // Serve returns when the connection, the credential or the member's life ends.
-func Serve(ctx context.Context, grant access.Grant, in Intake, memberRun *host.MemberRun, conn net.Conn, mayOpen func() bool) {
+func Serve(ctx context.Context, grant access.Grant, in Intake, memberRun *host.MemberRun, conn net.Conn, wanted func() bool) {
 	ctx, cancel := grant.While(ctx)
 	s := &session{
-		roaming: mayOpen == nil, mayOpen: mayOpen, grant: grant, memberRun: memberRun, ctx: ctx, conn: conn, cork: nonblock.CorkOf(conn),
+		roaming: wanted == nil, wanted: wanted, grant: grant, memberRun: memberRun, ctx: ctx, conn: conn, cork: nonblock.CorkOf(conn),
 		intake: in, in: guardedReader{Reader: conn, cut: cancel},
 		number: connections.Add(1), types: map[uint32]*value.Type{}, follows: map[uint64]*following{},
 	}
@@ -173,8 +173,10 @@ func (s *session) read(task *loop.Task) {
 // callerNow stands for the client of what has just been read.
 func (s *session) callerNow() *body.Caller {
 	own := s.grant.Caller(s.ctx)
-	return s.grant.CallerUntil(func() bool { return s.mayOpen != nil && !s.mayOpen() || own.Gone() })
+	return s.grant.CallerUntil(func() bool { return s.abandoned() || own.Gone() })
 }
+
+func (s *session) abandoned() bool { return s.wanted != nil && !s.wanted() }
 
 func (s *session) handOver() {
 	work := s.gathered
