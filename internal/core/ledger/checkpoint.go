@@ -54,7 +54,13 @@ func OpenUpTo(newest version.Number, state disk.Reader, area byte) (*Ledger, err
 	if l.err != nil {
 		return nil, l.err
 	}
-	err := json.Unmarshal(text, &stored)
+	err := wire.StrictJSON(text, &stored)
+	if unknown := err; err != nil {
+		// Formats from before versions have fields that are no longer read.
+		if err = json.Unmarshal(text, &stored); err == nil && stored.Format > former.LastFormat && stored.Format <= newest {
+			return nil, fmt.Errorf("a later build of Bodyline wrote this checkpoint, so install that: %w", unknown)
+		}
+	}
 	if stored.Format > newest {
 		return nil, version.TooNew{Needed: stored.Format, Newest: newest}
 	}

@@ -2,81 +2,17 @@ package record
 
 import (
 	"bytes"
-	"cmp"
-	"encoding"
 	"encoding/hex"
-	"flag"
-	"fmt"
-	"os"
-	"reflect"
-	"slices"
-	"strings"
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/core/shape"
-	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lab/layouts"
 )
 
-var extend = flag.Bool("extend", false, "add new fields to testdata/fields.txt")
-
-// listFields gives a line for each field that a value of type t can hold in JSON, under its path.
-func listFields(t reflect.Type, path string, since version.Number, add func(string)) {
-	switch {
-	case t.Implements(reflect.TypeFor[encoding.TextMarshaler]()):
-		add(fmt.Sprint(path, " text ", since))
-	case t.Kind() == reflect.Pointer:
-		listFields(t.Elem(), path, since, add)
-	case t.Kind() == reflect.Slice || t.Kind() == reflect.Array:
-		listFields(t.Elem(), path+"[]", since, add)
-	case t.Kind() == reflect.Map:
-		listFields(t.Elem(), path+"{}", since, add)
-	case t.Kind() == reflect.Struct && t.NumField() > 0:
-		for field := range t.Fields() {
-			switch name, _, _ := strings.Cut(field.Tag.Get("json"), ","); {
-			case field.Anonymous && name == "":
-				listFields(field.Type, path, max(since, version.Since(field)), add)
-			case field.IsExported() && name != "-":
-				listFields(field.Type, path+"."+cmp.Or(name, field.Name), max(since, version.Since(field)), add)
-			}
-		}
-	default:
-		add(fmt.Sprint(path, " ", t.Kind(), " ", since))
-	}
-}
-
-// testdata/fields.txt has the name, type and first version of each field of a command or a program.
 func TestNoStoredFieldChangesAndEachNewOneNamesItsVersion(t *testing.T) {
-	const file = "testdata/fields.txt"
-	text, err := os.ReadFile(file)
-	if err != nil {
-		t.Fatal(err)
-	}
-	stored := strings.FieldsFunc(string(text), func(r rune) bool { return r == '\n' })
-	var present []string
-	add := func(line string) { present = append(present, line) }
-	listFields(reflect.TypeFor[Command](), "command", version.Oldest, add)
-	listFields(reflect.TypeFor[shape.Program](), "program", version.Oldest, add)
-	for _, line := range stored {
-		if !slices.Contains(present, line) {
-			t.Errorf("stored logs may hold %q, which has changed or gone", line)
-		}
-	}
-	for _, line := range present {
-		switch {
-		case slices.Contains(stored, line):
-		case !strings.HasSuffix(line, fmt.Sprint(" ", version.Newest)):
-			t.Errorf(`the new field %q needs the tag since:"%d"`, line, version.Newest)
-		case !*extend:
-			t.Errorf("%q is new: if version %d is released, begin the next; then run this test with -extend", line, version.Newest)
-		}
-	}
-	if slices.Sort(present); *extend && !t.Failed() {
-		if err := os.WriteFile(file, []byte(strings.Join(present, "\n")+"\n"), 0o644); err != nil {
-			t.Fatal(err)
-		}
-	}
+	layouts.Check(t, map[string]any{"command": Command{}, "program": shape.Program{}})
 }
 
 func fullStep() *Step {
