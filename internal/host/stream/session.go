@@ -46,8 +46,8 @@ type session struct {
 	roaming bool
 	// wanted, unless nil, says whether the HTTP request that the session serves is still wanted.
 	wanted func() bool
-	number  uint32
-	source  *source
+	number uint32
+	source *source
 
 	// The reader owns these. task is nil unless it runs on the process's loop.
 	task     *loop.Task
