@@ -59,7 +59,7 @@ A week of all sensors by 30 minutes reads a million values, and took 208 ms on a
 | Change | Its own gain |
 |---|---|
 | Keep each block's numbers beside its JSON, as differences of digits (`1ecfae2a`) | The search took 45 ms for 170. A reading costs 2.5 µs for 2.2, and about one more byte on disk. It replaced the comparison of texts above. |
-| Read the keys on several cores (`0889a349`) | On a loaded machine, a month by 90 minutes took 165 ms for 223 with eight readers, and the week gained nothing. They contend for the store's cache, so four remain. |
+| Read the keys on several cores (`0889a349`) | On a loaded machine, a month by 90 minutes took 165 ms for 223 with eight readers, and the week gained nothing. They contend for the store's cache, and [were removed](bugs/history-reader-panic.md). |
 | Pool a query's memory (`1b681400`) | Lost. Go's pool keeps a spare for each core, so on 32 cores it often missed. A query still allocated 3.3 MB for 6.5, and the host peaked at 560 MiB. |
 | Write points as they are made, and keep no list (`e661036c`) | Chosen instead. A query allocates 4.3 MB, the host peaked at 265 MiB, and the year of all sensors took 60 ms for 84. |
 | Pass a holder's JSON on unread (the same commit) | A member without a copy adds 16 ms to that year, where it added 57. |

@@ -171,7 +171,7 @@ func TestAQueryInEachFormAndForEachToken(t *testing.T) {
 	}) {
 		t.Errorf("%d notes came back, not as they were sent", len(kept))
 	}
-	if text := d.do("query", "notes", "--csv"); !strings.Contains(text, ",,'=1+1\n") || strings.Contains(text, "\x1b") {
+	if text := d.do("query", "notes", "--csv"); !strings.Contains(text, ",,'=1+1\n") || !strings.HasSuffix(text, ",,\x1b[2J\n") {
 		t.Errorf("as CSV: %.100q", text)
 	}
 	expect(t, 0, "MEAN", "", "query", "climate", "--step", "1h", "--dir", d.dir)

@@ -12,6 +12,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
@@ -46,6 +47,10 @@ func (a *app) query() *cobra.Command {
 			q.Key = &key
 		}
 		out, first := bufio.NewWriterSize(os.Stdout, 64<<10), true
+		var cells io.Writer = out
+		if term.IsTerminal(int(os.Stdout.Fd())) { // No reader of CSV would turn the escapes back.
+			cells = printable{out}
+		}
 		for part, err := range c.QueryAll(ctx, q, a.timeout) {
 			if err != nil {
 				return err
@@ -60,7 +65,7 @@ func (a *app) query() *cobra.Command {
 				if first {
 					_, _ = out.WriteString(q.CSVHeader())
 				}
-				_ = history.WriteCSV(printable{out}, history.Listed(part.Points))
+				_ = history.WriteCSV(cells, history.Listed(part.Points))
 			case first && len(part.Points) == 0:
 				remarkOnNothing(q)
 			default:

@@ -49,12 +49,22 @@ func (c *Client) query(ctx context.Context, q protocol.Query, ownCopy bool, read
 }
 
 // QueryAll gives the parts of an answer in turn, up to the last or an error. It waits so long for each.
+// The first part's Stale and KeptSince hold for the whole: it is an error if a later part lacks more than they say.
 func (c *Client) QueryAll(ctx context.Context, q protocol.Query, patience time.Duration) iter.Seq2[*protocol.Series, error] {
 	return func(yield func(*protocol.Series, error) bool) {
+		var first *protocol.Series
 		for rest := q; ; {
 			asking, cancel := context.WithTimeout(ctx, patience)
 			part, err := c.Query(asking, rest)
-			if cancel(); !yield(part, err) || err != nil || !part.More {
+			if cancel(); err == nil && first == nil {
+				first = new(*part)
+				first.Points = nil
+			} else if err == nil {
+				if err = part.Continues(first); err != nil {
+					part = nil
+				}
+			}
+			if !yield(part, err) || err != nil || !part.More {
 				return
 			}
 			rest = rest.After(part.Answer)

@@ -100,12 +100,14 @@ func writeCSV(r *Request, q protocol.Query, ownCopy bool) error {
 	}
 	_, err = io.WriteString(startAnswer(r, csv), q.CSVHeader())
 	// CSV cannot say that there is more, so it has every part, and a failure breaks the connection.
-	for err == nil {
+	for first := found.Series; err == nil; {
 		if err = history.WriteCSV(startAnswer(r, csv), found.Each); err == nil && !found.More {
 			return nil
 		} else if err == nil {
 			q = q.After(found.Answer)
-			found, err = findInTurn(r, q, ownCopy)
+			if found, err = findInTurn(r, q, ownCopy); err == nil {
+				err = found.Continues(&first)
+			}
 		}
 	}
 	panic(http.ErrAbortHandler)

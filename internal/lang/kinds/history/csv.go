@@ -41,6 +41,8 @@ func (p Point) cells() []string {
 	}
 	if strings.HasPrefix(text, `"`) {
 		_ = json.Unmarshal(p.Value, &text) // What is not JSON stays as it is.
+	} else {
+		text = payload.DefuseJSON(text)
 	}
 	return []string{at, p.Key, text}
 }

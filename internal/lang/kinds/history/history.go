@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -60,7 +61,7 @@ func Build(b component.Builder) component.Processor {
 	return r
 }
 
-func (r *recorder) Process(ctx component.Context, _ int, v component.Value) error {
+func (r *recorder) Process(ctx component.Context, input int, v component.Value) error {
 	var key component.Value
 	if r.key != nil {
 		var err error
@@ -75,9 +76,17 @@ func (r *recorder) Process(ctx component.Context, _ int, v component.Value) erro
 	}
 	w := writer{recorder: r, ctx: ctx, asOf: ctx.Now()}
 	if w.admit(len(text)) {
-		w.add(key.Text(), text)
+		w.add(key.Text(), entered(ctx, input), text)
 	}
 	return w.finish()
+}
+
+// entered is the time of a call's value. Only on a host can one have waited while others went ahead.
+func entered(ctx component.Context, input int) time.Time {
+	if host, onHost := ctx.(interface{ Entered(input int) time.Time }); onHost {
+		return host.Entered(input)
+	}
+	return ctx.Now()
 }
 
 // Begin applies a keep or a quota that a deploy has changed.
@@ -155,14 +164,14 @@ func (w *writer) finish() error {
 }
 
 // add puts a value at the end of its key's run.
-func (w *writer) add(key string, text []byte) {
+func (w *writer) add(key string, at time.Time, text []byte) {
 	name, now := folder(runs, key), w.ctx.Now()
 	open, found := w.loadRun(name)
 	if !found {
 		w.tally().tiers[runs].bytes += runWeight(name)
 		w.ctx.SetTimer(name, now.Add(min(w.keep, day)))
 	}
-	if open.add(now.UnixMilli(), text); len(open.tail) >= pieceBytes {
+	if open.add(at.UnixMilli(), text); len(open.tail) >= pieceBytes {
 		piece := pieceKey(key, open.pieces)
 		w.tally().tiers[runs].bytes += weight(piece, open.tail)
 		w.store(piece, open.tail)
@@ -200,6 +209,7 @@ func (w *writer) seal(key string, open run) {
 	}
 	readings, err := appendReadings(nil, append(rows, open.tail...))
 	w.check(err)
+	slices.SortStableFunc(readings, func(a, b reading) int { return cmp.Compare(a.at, b.at) })
 	w.ctx.Evaluator().Spent += min(sealSteps*int64(len(rows)), mostSealSteps)
 	var u unpacker
 	hourly := newTable(step{span: time.Hour}, w.zone)

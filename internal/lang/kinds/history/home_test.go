@@ -81,7 +81,7 @@ func (h *home) stepClock(by time.Duration) {
 }
 
 func (h *home) scan(from, to string, visit func(string, []byte) bool) error {
-	if h.names == nil { // A search makes its first call alone.
+	if h.names == nil {
 		h.names = slices.Sorted(maps.Keys(h.state))
 	}
 	i, _ := slices.BinarySearch(h.names, from)

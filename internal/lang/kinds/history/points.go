@@ -46,17 +46,16 @@ type moment struct {
 
 // sift ends the search at the first time for which an answer has no room, and gives the times before it their places.
 // Only the times are sorted, since a chart of many keys has far fewer of those than entries.
-func (r *reader) sift(found ...[]entry) map[int64]*moment {
+func (r *reader) sift() map[int64]*moment {
 	moments := map[int64]*moment{}
-	for _, part := range found {
-		for i := range part {
-			m := moments[part[i].start]
-			if m == nil {
-				m = &moment{}
-				moments[part[i].start] = m
-			}
-			m.count, m.bytes = m.count+1, m.bytes+len(part[i].text)
+	for i := range r.found {
+		e := &r.found[i]
+		m := moments[e.start]
+		if m == nil {
+			m = &moment{}
+			moments[e.start] = m
 		}
+		m.count, m.bytes = m.count+1, m.bytes+len(e.text)
 	}
 	r.sifted, r.bytes = 0, 0
 	for _, at := range slices.Sorted(maps.Keys(moments)) {
@@ -72,15 +71,14 @@ func (r *reader) sift(found ...[]entry) map[int64]*moment {
 }
 
 // points puts in order what the answer has room for.
-func (r *reader) points(found [][]entry) Points {
-	moments := r.sift(found...)
+func (r *reader) points() Points {
+	moments := r.sift()
 	ordered := make([]*entry, r.sifted)
-	for _, part := range found {
-		for i := range part {
-			if m := moments[part[i].start]; part[i].start < r.end {
-				ordered[m.next] = &part[i]
-				m.next++
-			}
+	for i := range r.found {
+		if e := &r.found[i]; e.start < r.end {
+			m := moments[e.start]
+			ordered[m.next] = e
+			m.next++
 		}
 	}
 	return func(yield func(*Point) bool) {

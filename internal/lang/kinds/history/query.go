@@ -151,17 +151,28 @@ func (s Search) Run(state State) (Answer, Points, error) {
 		answer.End = s.timeOf(s.end)
 	}
 	r.from = s.source(counts)
-	// One that is far ahead was noted by a wrong clock.
-	if complete := counts.tiers[r.from].complete; complete != 0 && complete > s.since && complete < s.now.Add(time.Minute).UnixMilli() {
-		if s.query.Step != "" { // A step of which a part is gone would have a wrong sum.
-			complete = s.ceiling(complete)
-			r.since = complete
-		}
-		answer.KeptSince = s.timeOf(complete)
+	if kept := &counts.tiers[r.from]; kept.complete != 0 && kept.complete > s.since {
+		answer.KeptSince = s.timeOf(r.leaveOutRagged(kept))
 	}
-	points := r.points(r.readKeys())
+	r.readKeys()
+	points := r.points()
 	if r.cut {
 		answer.More, answer.Next = true, s.timeOf(r.end)
 	}
 	return answer, points, r.err
+}
+
+// leaveOutRagged passes over the steps of which a part may be gone, since their sums would be wrong. It returns where they end.
+func (r *reader) leaveOutRagged(kept *queue) int64 {
+	if r.query.Step == "" {
+		return kept.complete
+	}
+	whole := r.ceiling(kept.complete)
+	if ragged := kept.ragged(r.from); ragged > r.now.UnixMilli() { // A wrong clock dated those. What has come since is whole.
+		r.gap[0], _ = r.calendar().around(ragged)
+		r.gap[1] = whole
+	} else {
+		r.since = whole
+	}
+	return whole
 }

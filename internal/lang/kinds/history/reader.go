@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"runtime"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/go-faster/jx"
 
@@ -16,22 +14,21 @@ import (
 )
 
 // State visits a history's keys from one up to another, in order, until visit returns false. It gives each
-// value in its binary form, and both only for the call. All its calls see the same moment, and several may run at once.
+// value in its binary form, and both only for the call. All its calls see the same moment.
 type State func(from, to string, visit func(name string, stored []byte) bool) error
 
 // answerBytes bounds the values in one answer, as Query.Limit does their number.
 const answerBytes = 4 << 20
 
-// A search has up to mostReaders at once, each with at least readerKeys.
-const mostReaders, readerKeys = 4, 2
-
-// reader is a run of a Search, or a part of one. It reads key after key, and brings its end forward whenever
+// reader is a run of a Search. It reads key after key, and brings its end forward whenever
 // it has more than an answer holds, so that it neither keeps nor unpacks much else.
 type reader struct {
 	Search
 	state State
 	from  tier
 	err   error
+	// The steps from the first time of gap up to its second are left out.
+	gap [2]int64
 
 	keys  []string
 	found []entry
@@ -97,8 +94,8 @@ func (r *reader) listKeys(in tier) {
 	}
 }
 
-// readKeys returns what was found, in parts. Some of it may be past the end.
-func (r *reader) readKeys() [][]entry {
+// readKeys finds the entries. Some of them may be past the end.
+func (r *reader) readKeys() {
 	if r.query.Key != nil {
 		r.keys = []string{*r.query.Key}
 	} else {
@@ -107,37 +104,15 @@ func (r *reader) readKeys() [][]entry {
 		slices.Sort(r.keys)
 		r.keys = slices.Compact(r.keys)
 	}
-	// Half of the cores are left to live values.
-	parts := max(min(runtime.GOMAXPROCS(0)/2, mostReaders, len(r.keys)/readerKeys), 1)
-	others := make([]reader, parts-1)
-	var reading sync.WaitGroup
-	for i := range others {
-		others[i] = reader{Search: r.Search, state: r.state, from: r.from, keys: r.keys}
-		reading.Go(func() { others[i].readPart(i+1, parts) })
-	}
-	r.readPart(0, parts)
-	reading.Wait()
-	found := [][]entry{r.found}
-	for i := range others {
-		other := &others[i]
-		found, r.end, r.cut = append(found, other.found), min(r.end, other.end), r.cut || other.cut
-		r.check(other.err)
-	}
-	return found
-}
-
-// readPart reads one of so many equal parts of the keys.
-func (r *reader) readPart(part, parts int) {
-	first, end := part*len(r.keys)/parts, (part+1)*len(r.keys)/parts
 	if r.query.Step != "" {
 		r.table = newTable(r.step, r.zone)
 		if r.table.only = r.query.Field; r.from != values {
 			r.table.known = map[int64][2]int64{}
 		}
 	}
-	for k := first; k < end; k++ {
-		if r.readKey(int32(k)); k == first { // Keys are mostly alike.
-			r.found = slices.Grow(r.found, min((len(r.found)+1)*(end-first), r.query.Limit))
+	for k := range r.keys {
+		if r.readKey(int32(k)); k == 0 { // Keys are mostly alike.
+			r.found = slices.Grow(r.found, min((len(r.found)+1)*len(r.keys), r.query.Limit))
 		}
 	}
 }
@@ -247,7 +222,9 @@ func (r *reader) takeTable(k int32) {
 	slices.SortFunc(columns, func(a, b column) int { return cmp.Compare(a.field, b.field) })
 	for _, c := range columns {
 		for i := 0; i < len(c.rows) && c.rows[i].start < r.end; i++ {
-			r.keep(entry{summary: c.rows[i], key: k, text: c.field})
+			if start := c.rows[i].start; start < r.gap[0] || start >= r.gap[1] {
+				r.keep(entry{summary: c.rows[i], key: k, text: c.field})
+			}
 		}
 		r.table.spare = append(r.table.spare, c.rows[:0])
 	}
@@ -259,7 +236,7 @@ var ErrTooManyFields = errors.New("a key has too many fields to sum up together,
 func (r *reader) keep(e entry) {
 	r.found, r.bytes = append(r.found, e), r.bytes+len(e.text)
 	if len(r.found) > 2*max(r.query.Limit, r.sifted) || r.bytes > 2*max(answerBytes, r.siftedBytes) {
-		r.sift(r.found)
+		r.sift()
 		r.found = slices.DeleteFunc(r.found, func(e entry) bool { return e.start >= r.end })
 	}
 }

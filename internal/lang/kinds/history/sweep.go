@@ -78,12 +78,17 @@ func (w *writer) crowded() (_ tier, over bool) {
 	return values, w.counts.ceiling != 0 && w.counts.bytes() > w.counts.ceiling && w.counts.tradable() > 0
 }
 
-// noteGone moves the time from which a tier is complete past a block. One that a wrong clock dated ahead says nothing of the past.
+// noteGone moves the time from which a tier is complete past a block. Blocks go in the order in which they were made,
+// so one that is dated before now ends the mark of a clock that was far ahead.
 func (q *queue) noteGone(in tier, block string, now time.Time) {
-	if q.complete > now.UnixMilli()+1 {
-		q.complete = 0
+	end := timeIn(block) + periodOf[in]
+	if timeIn(block) <= now.UnixMilli() {
+		if end = min(end, now.UnixMilli()+1); q.ragged(in) > now.UnixMilli() {
+			q.complete = 0
+		}
 	}
-	if at := timeIn(block); at <= now.UnixMilli() {
-		q.complete = max(q.complete, min(at+periodOf[in], now.UnixMilli()+1))
-	}
+	q.complete = max(q.complete, end)
 }
+
+// ragged is the time from which, up to complete, a tier may have only a part of what came. A run lasts a day at most.
+func (q *queue) ragged(in tier) int64 { return q.complete - periodOf[in] - dayMillis }
