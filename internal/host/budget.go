@@ -52,9 +52,12 @@ type budget struct {
 	countedAt time.Duration
 }
 
+func machineBytes() int64 { return min(hardware.Memory(), debug.SetMemoryLimit(-1)) }
+
+func laterBytes() int64 { return machineBytes() / laterShare }
+
 func (b *budget) open() {
-	machine := min(hardware.Memory(), debug.SetMemoryLimit(-1))
-	b.bytes, b.later = machine/budgetShare, machine/laterShare
+	b.bytes, b.later = machineBytes()/budgetShare, laterBytes()
 	b.look = make(chan struct{}, 1)
 	b.arrears = semaphore.NewWeighted(max(b.pooled()/arrearsShare, 2*shape.MaxValueBytes))
 }

@@ -41,8 +41,11 @@ func (p Resources) Confinement(argv []string) (*spawn.Confinement, error) {
 		Write:   slices.Concat(slices.DeleteFunc(slices.Clone(folders), nested), listedDevices(folders)),
 		Network: slices.Contains(a.Network, allow.Any),
 		Host:    scratchMark(p.host),
+		Body:    p.body.String(),
+
+		MemoryBytes: cmp.Or(a.MemoryBytes, laterBytes()),
 	}
-	if err := cmp.Or(p.checkApart(slices.Concat(c.Read, c.Write)), spawn.CheckConfinable(program)); err != nil {
+	if err := cmp.Or(p.checkApart(slices.Concat(c.Read, c.Write)), c.Check(program)); err != nil {
 		return nil, fmt.Errorf("the command cannot be confined, since %w, and %w", err, p.denial(nil, "run one otherwise", "allow unconfined"))
 	}
 	return c, nil

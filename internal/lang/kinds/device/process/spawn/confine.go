@@ -12,6 +12,7 @@ import (
 
 // Confinement lists what a command may use. Besides that it gets a few harmless devices, and a
 // temporary folder for as long as it runs. It can signal only the processes that it has started, and reach no Unix socket.
+// Its processors, memory and disk are bounded; journal/bugs/guest-command-is-unbounded.md says how.
 type Confinement struct {
 	// Read and Write hold files, and folders with all that is in them. What may be written may be read too.
 	Read, Write []string
@@ -19,7 +20,14 @@ type Confinement struct {
 	Network bool
 	// Host is a word that no other host on this machine has. It marks the temporary folder for Sweep.
 	Host string
+	// The commands of one Body on a Host may together take MemoryBytes, or leastMemory if that is more.
+	Body        string
+	MemoryBytes int64
 }
+
+const leastMemory = 32 << 20
+
+func (c *Confinement) memory() int64 { return max(c.MemoryBytes, leastMemory) }
 
 func scratchPrefix(host string) string { return "bodyline-command-" + host + "-" }
 
@@ -40,8 +48,8 @@ var SystemFolders = []string{
 	"/run/systemd/resolve", "/run/resolvconf", "/run/NetworkManager/resolv.conf",
 }
 
-// CheckConfinable says why a program cannot be confined on this host, if it cannot.
-func CheckConfinable(program string) error {
+// Check says why a program cannot be confined on this host, if it cannot.
+func (c *Confinement) Check(program string) error {
 	switch {
 	case !CanConfine():
 		return errors.New("that takes Linux 6.12 or later, with Landlock")
@@ -50,7 +58,7 @@ func CheckConfinable(program string) error {
 	case privileged(program):
 		return fmt.Errorf("%s gains rights as it starts", program)
 	}
-	return nil
+	return c.checkBounds()
 }
 
 // confinedEnv leaves out the ways to the user's session, and makes a temporary folder the command's home.

@@ -1,14 +1,17 @@
 package spawn
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/net/bpf"
@@ -26,7 +29,10 @@ const (
 	allRights = unix.LANDLOCK_ACCESS_FS_IOCTL_DEV<<1 - 1
 )
 
-var harmlessDevices = []string{"/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"}
+var harmlessDevices = []string{"/dev/null", "/dev/full", "/dev/random", "/dev/urandom"}
+
+// zeros may only be read. To map it for writing would give memory that no process's size shows.
+const zeros = "/dev/zero"
 
 // machineGauges returns the folders in /sys that give the machine's temperatures, fans, batteries and network counters.
 // The rest of /sys is withheld, since it has attached devices that may be offered to another Body.
@@ -44,6 +50,9 @@ var architecture = map[string]uint32{
 	"amd64": unix.AUDIT_ARCH_X86_64, "arm64": unix.AUDIT_ARCH_AARCH64, "arm": unix.AUDIT_ARCH_ARM, "riscv64": unix.AUDIT_ARCH_RISCV64,
 }[runtime.GOARCH]
 
+// mmapCall is the number of mmap, which on 32-bit ARM is called mmap2.
+var mmapCall = map[string]uint32{"amd64": 9, "arm64": 222, "arm": 192, "riscv64": 222}[runtime.GOARCH]
+
 var hasLandlock = sync.OnceValue(func() bool {
 	if _, err := os.Stat(androidShell); err == nil { // Android kills a process that asks.
 		return false
@@ -54,6 +63,38 @@ var hasLandlock = sync.OnceValue(func() bool {
 
 // CanConfine reports whether this system can confine the commands of an ordinary user.
 func CanConfine() bool { return architecture != 0 && hasWarden() && hasLandlock() }
+
+// isolates is set once a trial has shown that this system lets a warden do all that it must.
+var isolates atomic.Bool
+
+// checkBounds says why the command could not be kept within its bounds now.
+func (c *Confinement) checkBounds() error {
+	if !isolates.Load() {
+		if _, err := os.Stat("/proc/thread-self/children"); err != nil {
+			return errors.New("the kernel lists no process's children (CONFIG_PROC_CHILDREN)")
+		}
+		trial, err := start(Command{Confinement: &Confinement{}, Stdout: io.Discard, Stderr: io.Discard}, startWithWarden)
+		if err != nil {
+			return fmt.Errorf("that takes a temporary folder, and a user namespace with mounts of its own (%s)", cmp.Or(errors.Unwrap(err), err).Error())
+		}
+		trial.Kill()
+		trial.Stdout.Detach()
+		trial.Stderr.Detach()
+		isolates.Store(true)
+	}
+	return c.checkRoom()
+}
+
+// scratchBytes is the size of a command's temporary folder, which lies in memory.
+func (c *Confinement) scratchBytes() int64 { return c.memory() / 2 }
+
+// stores returns the files and folders that the command may change. A device can be written on a read-only mount too.
+func (c *Confinement) stores() []string {
+	return slices.DeleteFunc(slices.Clone(c.Write), func(path string) bool {
+		info, err := os.Stat(path)
+		return err != nil || !info.IsDir() && !info.Mode().IsRegular()
+	})
+}
 
 // privileged reports whether a program gains rights as it starts, as sudo does.
 func privileged(program string) bool {
@@ -72,7 +113,7 @@ func (c *Confinement) ruleset() (*os.File, error) {
 		return nil, errno
 	}
 	rules := os.NewFile(fd, "landlock")
-	for rights, paths := range map[uint64][]string{readRights: slices.Concat(c.Read, machineGauges()), allRights: slices.Concat(c.Write, harmlessDevices)} {
+	for rights, paths := range map[uint64][]string{readRights: slices.Concat(c.Read, machineGauges(), []string{zeros}), allRights: slices.Concat(c.Write, harmlessDevices)} {
 		for _, path := range paths {
 			if err := grant(fd, path, rights); err != nil {
 				return nil, errors.Join(fmt.Errorf("%s: %w", path, err), rules.Close())
@@ -100,22 +141,30 @@ func grant(rules uintptr, path string, rights uint64) error {
 }
 
 // filter returns the seccomp program that withholds sockets. Landlock would let datagrams through, and the user's
-// session bus, which runs anything that it is asked to.
+// session bus, which runs anything that it is asked to. It also withholds the ways around the command's bounds.
 func (c *Confinement) filter() []byte {
 	// These are offsets in struct seccomp_data, of the low halves of the arguments.
 	load := func(offset uint32) bpf.Instruction { return bpf.LoadAbsolute{Off: offset, Size: 4} }
-	call, arch, first, second := load(0), load(4), load(16), load(24)
+	call, arch, first, second, fourth := load(0), load(4), load(16), load(24), load(40)
 	allow, deny := bpf.RetConstant{Val: unix.SECCOMP_RET_ALLOW}, bpf.RetConstant{Val: unix.SECCOMP_RET_ERRNO | uint32(unix.EACCES)}
 	unknown := bpf.RetConstant{Val: unix.SECCOMP_RET_ERRNO | uint32(unix.ENOSYS)}
 	type code = []bpf.Instruction
 	when := func(test bpf.JumpTest, value uint32, then ...bpf.Instruction) code {
 		return append(code{bpf.JumpIf{Cond: test, Val: value, SkipFalse: uint8(len(then))}}, then...)
 	}
+	each := func(verdict bpf.Instruction, calls ...uint32) (tests code) {
+		for _, number := range calls {
+			tests = append(tests, when(bpf.JumpEqual, number, verdict)...)
+		}
+		return tests
+	}
+	noNewUsers := slices.Concat(code{first}, when(bpf.JumpBitsSet, unix.CLONE_NEWUSER, deny), code{allow})
 	internet := deny
 	if c.Network {
 		internet = allow
 	}
 	const x32Calls, typeMask = 0x40000000, 0xf
+	const sysMemfdSecret, sharedMemory = 447, unix.MAP_SHARED | unix.MAP_ANONYMOUS
 	program, err := bpf.Assemble(slices.Concat(
 		code{arch}, when(bpf.JumpNotEqual, architecture, bpf.RetConstant{Val: unix.SECCOMP_RET_KILL_PROCESS}),
 		code{call}, when(bpf.JumpGreaterOrEqual, x32Calls, unknown),
@@ -127,6 +176,16 @@ func (c *Confinement) filter() []byte {
 		when(bpf.JumpEqual, unix.SYS_SOCKETPAIR, slices.Concat(
 			code{second, bpf.ALUOpConstant{Op: bpf.ALUOpAnd, Val: typeMask}},
 			when(bpf.JumpEqual, unix.SOCK_STREAM, allow), when(bpf.JumpEqual, unix.SOCK_SEQPACKET, allow), code{deny})...),
+		// These give memory that the meter would not see. Programs take them for missing, and use files or clone.
+		each(unknown, unix.SYS_MEMFD_CREATE, sysMemfdSecret, unix.SYS_CLONE3, unix.SYS_ADD_KEY, unix.SYS_REQUEST_KEY),
+		when(bpf.JumpEqual, mmapCall, slices.Concat(
+			code{fourth, bpf.ALUOpConstant{Op: bpf.ALUOpAnd, Val: sharedMemory}}, when(bpf.JumpEqual, sharedMemory, deny), code{allow})...),
+		when(bpf.JumpEqual, unix.SYS_CLONE, noNewUsers...), when(bpf.JumpEqual, unix.SYS_UNSHARE, noNewUsers...),
+		// So do these, which also reach the user's other programs.
+		each(deny, unix.SYS_SHMGET, unix.SYS_SHMAT, unix.SYS_SHMCTL, unix.SYS_MSGGET, unix.SYS_MSGSND, unix.SYS_MSGRCV, unix.SYS_MSGCTL,
+			unix.SYS_SEMGET, unix.SYS_SEMOP, unix.SYS_SEMTIMEDOP, unix.SYS_SEMCTL, unix.SYS_MQ_OPEN, unix.SYS_MQ_UNLINK),
+		// These would take the command off its processors, or slow the host down.
+		each(deny, unix.SYS_SCHED_SETAFFINITY, unix.SYS_SCHED_SETSCHEDULER, unix.SYS_SCHED_SETPARAM, unix.SYS_SCHED_SETATTR, unix.SYS_SETPRIORITY, unix.SYS_IOPRIO_SET),
 		// To lower the host's limits would end it as surely as a signal. The first argument is 0 for the caller itself.
 		when(bpf.JumpEqual, unix.SYS_PRLIMIT64, slices.Concat(code{first}, when(bpf.JumpNotEqual, 0, deny))...),
 		code{allow},

@@ -40,10 +40,9 @@ type Process struct {
 	Exited chan struct{}
 	Status Status
 
-	tether  tether
-	stdin   *os.File
-	scratch string
-	over    sync.Once
+	tether tether
+	stdin  *os.File
+	over   sync.Once
 }
 
 // tether ties a command and its descendants to the host's life.
@@ -60,6 +59,11 @@ type tether interface {
 
 // Start starts a command. If it fails, the command has not run.
 func Start(c Command) (*Process, error) {
+	if c.Confinement != nil {
+		if err := c.Confinement.Check(c.Path); err != nil {
+			return nil, err
+		}
+	}
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	withholdPrivileges()
@@ -78,7 +82,7 @@ func start(c Command, launch func(c Command, stdio [3]*os.File) (tether, error))
 	defer func() {
 		if closeAll(theirs[:]...); err != nil {
 			closeAll(ours[:]...)
-			_ = os.RemoveAll(p.scratch)
+			_ = os.Remove(c.scratch)
 		}
 	}()
 	for i := range ours {
@@ -88,15 +92,10 @@ func start(c Command, launch func(c Command, stdio [3]*os.File) (tether, error))
 	}
 	ours[0], theirs[0] = theirs[0], ours[0]
 	if c.Confinement != nil {
-		if err = CheckConfinable(c.Path); err != nil {
+		if c.scratch, err = os.MkdirTemp("", scratchPrefix(c.Confinement.Host)); err != nil {
 			return nil, err
 		}
-		if p.scratch, err = os.MkdirTemp("", scratchPrefix(c.Confinement.Host)); err != nil {
-			return nil, err
-		}
-		widened := *c.Confinement
-		widened.Write = append(slices.Clip(widened.Write), p.scratch)
-		c.Env, c.Confinement, c.scratch = confinedEnv(c.Env, p.scratch), &widened, p.scratch
+		c.Env = confinedEnv(c.Env, c.scratch)
 	}
 	if p.tether, err = launch(c, theirs); err != nil {
 		return nil, err
@@ -128,6 +127,7 @@ func (p *Process) Write(data []byte) (int, error) { return p.stdin.Write(data) }
 func (p *Process) Kill() { p.end(p.tether.kill) }
 
 // Release lets the jobs that a command has left behind outlive the host. The command itself must have exited.
+// Confined jobs live only as long as the host, which keeps them within their bounds.
 func (p *Process) Release() { p.end(p.tether.release) }
 
 // ReleaseDaemons is Release for only those jobs that have left both their parent and their session. It kills the others.
@@ -143,7 +143,6 @@ func (p *Process) end(how func()) {
 		how()
 		<-p.Exited
 		_ = p.stdin.SetWriteDeadline(time.Now().Add(inputLinger))
-		_ = os.RemoveAll(p.scratch)
 		go func() {
 			<-p.Stdout.closed
 			<-p.Stderr.closed
@@ -156,10 +155,14 @@ func (p *Process) end(how func()) {
 const inputLinger = time.Minute
 
 // Status says how a process ended.
-type Status struct{ syscall.WaitStatus }
+type Status struct {
+	syscall.WaitStatus
+	// overrun names the bound for which the host has killed it.
+	overrun string
+}
 
 // lost is the status of a process whose end could not be seen.
-var lost = Status{syscall.WaitStatus(syscall.SIGKILL)}
+var lost = Status{WaitStatus: syscall.WaitStatus(syscall.SIGKILL)}
 
 // Success reports whether it exited with status 0.
 func (s Status) Success() bool { return s.WaitStatus == 0 }
@@ -175,6 +178,9 @@ func (s Status) Interrupted() bool {
 }
 
 func (s Status) String() string {
+	if s.overrun != "" {
+		return s.overrun
+	}
 	if s.Signaled() {
 		return "signal: " + s.Signal().String()
 	}

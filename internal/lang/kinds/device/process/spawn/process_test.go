@@ -178,7 +178,7 @@ func BenchmarkStart(b *testing.B) {
 	})
 	for name, confinement := range map[string]*Confinement{"tethered": nil, "confined": {Read: SystemFolders}} {
 		b.Run(name, func(b *testing.B) {
-			if err := CheckConfinable(path); err != nil && confinement != nil {
+			if err := new(Confinement).Check(path); err != nil && confinement != nil {
 				b.Skip(err)
 			}
 			for b.Loop() {

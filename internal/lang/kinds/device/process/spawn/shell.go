@@ -53,7 +53,7 @@ func (t shellTether) wait() Status {
 	if err != nil {
 		return lost
 	}
-	return Status{state.Sys().(syscall.WaitStatus)}
+	return Status{WaitStatus: state.Sys().(syscall.WaitStatus)}
 }
 
 func (t shellTether) kill() {

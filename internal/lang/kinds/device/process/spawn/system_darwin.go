@@ -15,6 +15,8 @@ func startWithWarden(Command, [3]*os.File) (tether, error) { return nil, errors.
 // CanConfine reports whether this system can confine the commands of an ordinary user.
 func CanConfine() bool { return false }
 
+func (*Confinement) checkBounds() error { return errors.ErrUnsupported }
+
 func privileged(string) bool { return false }
 
 func processes() (pids []int) {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -37,14 +38,17 @@ var hasWarden = sync.OnceValue(func() bool {
 
 // wardenTether is the host's end of warden.TetherFD.
 type wardenTether struct {
-	socket  *os.File
-	command int
+	socket          *os.File
+	warden, command int
+	confined        bool
+	// overrun is set once the meter has stopped the command.
+	overrun atomic.Pointer[string]
 	// gone is closed once the warden has exited.
 	gone chan struct{}
 }
 
 func startWithWarden(c Command, stdio [3]*os.File) (_ tether, err error) {
-	t := &wardenTether{gone: make(chan struct{})}
+	t := &wardenTether{gone: make(chan struct{}), confined: c.Confinement != nil}
 	var orders *os.File
 	theirs := make([]*os.File, 2, 3)
 	defer func() {
@@ -65,6 +69,8 @@ func startWithWarden(c Command, stdio [3]*os.File) (_ tether, err error) {
 			return nil, fmt.Errorf("cannot confine the command: %w", err)
 		}
 		order.Filter, role, theirs = string(c.Confinement.filter()), warden.Confined, append(theirs, rules)
+		size := c.Confinement.scratchBytes()
+		order.Writable, order.ScratchOptions = c.Confinement.stores(), fmt.Sprintf("mode=700,size=%d,nr_inodes=%d", size, size>>13)
 	}
 	cmd := &exec.Cmd{
 		Path: warden.Self, Args: []string{warden.Name},
@@ -77,8 +83,10 @@ func startWithWarden(c Command, stdio [3]*os.File) (_ tether, err error) {
 		return nil, fmt.Errorf("cannot start the command's warden: %s", err.Error()) // Its error number says nothing of the command.
 	}
 	closeAll(theirs...)
+	t.warden = cmd.Process.Pid
 	go func() {
 		_ = cmd.Wait()
+		_ = os.Remove(c.scratch) // The warden has done so, unless it failed or was killed.
 		close(t.gone)
 	}()
 
@@ -90,6 +98,9 @@ func startWithWarden(c Command, stdio [3]*os.File) (_ tether, err error) {
 		return nil, &fs.PathError{Op: "fork/exec", Path: c.Path, Err: syscall.Errno(errno)}
 	}
 	t.command, _ = readNumber(t.socket) // If the warden has been killed, the command may have run, and wait says so.
+	if t.confined {
+		meter(t, c)
+	}
 	return t, nil
 }
 
@@ -122,7 +133,26 @@ func (t *wardenTether) wait() Status {
 		killSession(t.command)
 		return lost
 	}
-	return Status{syscall.WaitStatus(status)}
+	ended := Status{WaitStatus: syscall.WaitStatus(status)}
+	if reason := t.overrun.Load(); reason != nil && ended.Interrupted() {
+		ended.overrun = *reason
+	}
+	return ended
+}
+
+// stop has the warden kill a command that has passed a bound.
+func (t *wardenTether) stop(reason string) {
+	t.overrun.CompareAndSwap(nil, &reason)
+	closeWrite(t.socket)
+}
+
+func (t *wardenTether) hasGone() bool {
+	select {
+	case <-t.gone:
+		return true
+	default:
+		return false
+	}
 }
 
 func (t *wardenTether) kill() {
@@ -130,9 +160,18 @@ func (t *wardenTether) kill() {
 	<-t.gone
 }
 
-func (t *wardenTether) release() { _, _ = t.socket.Write([]byte{0}) }
+func (t *wardenTether) release() {
+	if !t.confined {
+		_, _ = t.socket.Write([]byte{0})
+	}
+}
 
-func (t *wardenTether) close() { _ = t.socket.Close() }
+func (t *wardenTether) close() {
+	if t.confined {
+		<-t.gone
+	}
+	_ = t.socket.Close()
+}
 
 func processes() []int { return warden.Processes() }
 

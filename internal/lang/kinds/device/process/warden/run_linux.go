@@ -37,6 +37,13 @@ func init() {
 		refuse(becomeConfined(readOrder()))
 	}
 	watch(role)
+	leave()
+}
+
+func leave() {
+	if scratch, _ := syscall.Getenv(Scratch); scratch != "" {
+		_ = syscall.Rmdir(scratch) // or the host does, at its next start
+	}
 	syscall.Exit(0)
 }
 
@@ -47,7 +54,7 @@ func Permitted() bool {
 
 // watch starts the command, and returns once it and its descendants need no warden.
 func watch(role string) {
-	_, _, _ = syscall.RawSyscall(syscall.SYS_PRCTL, syscall.PR_SET_NAME, uintptr(unsafe.Pointer(unsafe.StringData(Name+"\x00"))), 0)
+	_, _, _ = syscall.RawSyscall(syscall.SYS_PRCTL, syscall.PR_SET_NAME, uintptr(cText(Name)), 0)
 	_ = prctl(prSetChildSubreaper, 1) // Under an emulator that lacks it, only orphans are missed.
 	command, err := start(role)
 	if err != nil {
@@ -62,7 +69,11 @@ func watch(role string) {
 	}
 
 	exited := make(chan struct{})
-	go reap(command, exited)
+	go func() {
+		if reap(command, exited); role == Confined {
+			leave()
+		}
+	}()
 	if read(TetherFD, make([]byte, 1)) == 0 {
 		select {
 		case <-exited:
@@ -71,9 +82,6 @@ func watch(role string) {
 		}
 		killDescendants()
 		<-exited
-		if scratch, _ := syscall.Getenv(Scratch); scratch != "" {
-			_ = syscall.Exec("/bin/rm", []string{"rm", "-rf", "--", scratch}, nil) // or the host does, at its next start
-		}
 		return
 	}
 
@@ -100,11 +108,21 @@ func start(role string) (pid int, err error) {
 		return 0, err
 	}
 	how.Env, how.Files = syscall.Environ(), append(how.Files, TetherFD, OrderFD, RulesFD)
+	inNamespaces(how.Sys)
 	return syscall.ForkExec(Self, []string{Name}, how)
 }
 
 // becomeConfined returns only if it fails. It restricts its own thread, which is the one that lives on in the command.
 func becomeConfined(order Order) error {
+	if err := giveWay(); err != nil {
+		return err
+	}
+	if err := protectFiles(order.Writable); err != nil {
+		return err
+	}
+	if err := mountScratch(order.ScratchOptions); err != nil {
+		return err
+	}
 	if err := prctl(prCapAmbient, prCapAmbientClearAll); err != nil {
 		return err
 	}
@@ -123,6 +141,9 @@ func becomeConfined(order Order) error {
 	filter := syscall.SockFprog{Len: uint16(len(code) / syscall.SizeofSockFilter), Filter: (*syscall.SockFilter)(unsafe.Pointer(&code[0]))}
 	if _, _, errno := syscall.RawSyscall(syscall.SYS_PRCTL, syscall.PR_SET_SECCOMP, seccompModeFilter, uintptr(unsafe.Pointer(&filter))); errno != 0 {
 		return errno
+	}
+	if order.Path == "" {
+		syscall.Exit(0)
 	}
 	return syscall.Exec(order.Path, order.Args, order.Env)
 }

@@ -13,14 +13,14 @@ const (
 	Confined = "confined"
 )
 
-// Scratch is the variable that names a confined command's temporary folder. A warden that kills the command deletes that too.
+// Scratch is the variable that names a confined command's temporary folder. Outside the command it stays empty, and the warden deletes it.
 const Scratch = "BODYLINE_SCRATCH"
 
 // A warden passes its descriptors 0 to 2 on to the command, and has these besides. It writes numbers as four bytes, lowest first.
 const (
 	// TetherFD is a socket on which it reports the command's process id, and later its wait status. If the host writes
 	// a byte, the command's descendants may live on, and the socket's end hands their outputs to the warden.
-	// If it ends without one, they are killed.
+	// If it ends without one, they are killed. The warden of a confined command gets none, and exits after the last descendant.
 	TetherFD = 3 + iota
 	// OrderFD is a socket from which it reads an Order, to the end. It answers with an error number if the command cannot start.
 	OrderFD
@@ -32,13 +32,16 @@ const (
 type Order struct {
 	Path      string
 	Args, Env []string
-	// Filter is the seccomp program of a confined command.
-	Filter string
+	// Filter is the seccomp program of a confined command, and ScratchOptions are those with which its temporary folder is mounted.
+	// Without a Path, the order only tries whether a command can be confined.
+	Filter, ScratchOptions string
+	// Writable holds the files and folders that it may change.
+	Writable []string
 }
 
-// Encode writes the order as three lists of texts. Each list and each text starts with its length.
+// Encode writes the order as four lists of texts. Each list and each text starts with its length.
 func (o Order) Encode() (data []byte) {
-	for _, list := range [][]string{{o.Path, o.Filter}, o.Args, o.Env} {
+	for _, list := range [][]string{{o.Path, o.Filter, o.ScratchOptions}, o.Args, o.Env, o.Writable} {
 		data = appendNumber(data, len(list))
 		for _, text := range list {
 			data = append(appendNumber(data, len(text)), text...)
@@ -53,13 +56,13 @@ func Decode(data []byte) Order {
 		part, data = data[:size], data[size:]
 		return part
 	}
-	var lists [3][]string
+	var lists [4][]string
 	for i := range lists {
 		for range Number(take(4)) {
 			lists[i] = append(lists[i], string(take(Number(take(4)))))
 		}
 	}
-	return Order{Path: lists[0][0], Filter: lists[0][1], Args: lists[1], Env: lists[2]}
+	return Order{Path: lists[0][0], Filter: lists[0][1], ScratchOptions: lists[0][2], Args: lists[1], Env: lists[2], Writable: lists[3]}
 }
 
 // appendNumber does without encoding/binary, which is initialised too late.
