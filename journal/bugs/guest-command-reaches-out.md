@@ -17,6 +17,6 @@ A seccomp filter denies it Unix sockets, and all others unless its Body may use 
 | Granting whichever program a command names | Under `allow command any`, a guest could name a link and change its target. |
 
 **Cost.** A guest's command that used other files needs `folder add`, and one that used the network needs `allow network any`. A program for another processor mode, such as a 32-bit one under a 64-bit host, cannot run confined.
-Landlock does not cover `stat`, `chmod` or `utimes`.
+Landlock does not cover `stat`, `chmod` or `utimes`; [read-only mounts](guest-command-is-unbounded.md) now cover the last two.
 
 **Test.** `TestALaterBodysCommandGetsOnlyWhatTheBodyIsAllowed`, `TestAConfinedCommandUsesOnlyWhatIsListed` and `TestAConfinedCommandGetsTheNetworkOnlyIfAllowedAndNoUnixSocket`.
