@@ -153,6 +153,9 @@ func (s *Server) answerCall(r *Request) (json.RawMessage, error) {
 	defer cancel()
 	select {
 	case first := <-result:
+		if saved.Epoch == 0 && first.err != nil && access.AsFailure(first.err).Code == protocol.Failed {
+			return d.answerOr(ctx, r.Body, id, first.err)
+		}
 		return first.answer, first.err
 	case <-ctx.Done():
 		return nil, access.WithDoubt(context.Cause(ctx), true)

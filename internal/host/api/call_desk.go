@@ -20,6 +20,9 @@ import (
 // deskLife is how long a desk stays open after its last call.
 const deskLife = time.Second
 
+// longestLook is the most that passes between two looks at how far a search has come.
+const longestLook = 200 * time.Millisecond
+
 // desk has the two watchers that one credential's calls to one input share while they keep coming.
 type desk struct {
 	deskKey
@@ -133,6 +136,39 @@ func (d *desk) isOnTheWay(ctx context.Context, b *host.Body, name string) bool {
 // expect gives a call's first answer or failure, from now on or among all that are kept. Any other error leaves it unknown.
 func (d *desk) expect(id string, kept bool) (_ <-chan callResult, stop func()) {
 	result := make(chan callResult, 1)
-	stopAnswers, stopFailures := d.answers.seek(id, kept, result), d.failures.seek(id, kept, result)
+	_, stopAnswers := d.answers.seek(id, kept, result)
+	_, stopFailures := d.failures.seek(id, kept, result)
 	return result, func() { stopAnswers(); stopFailures() }
+}
+
+// answerOr returns a call's answer if the output keeps one by now, and otherwise its failure.
+// A call can have both, and its first try may have been given the answer.
+func (d *desk) answerOr(ctx context.Context, b *host.Body, id string, failure error) (json.RawMessage, error) {
+	result := make(chan callResult, 1)
+	s, stop := d.answers.seek(id, true, result)
+	defer stop()
+	// A search is not told that it has seen all, or that nothing is kept. A new watcher's place and the output's counts say so.
+	watcher, err := d.answers.client.Receiver(ctx, d.output, client.ReceiverOptions{Watch: true})
+	if err != nil {
+		return nil, access.WithDoubt(err, true)
+	}
+	_, end := watcher.Place()
+	_ = watcher.Close(ctx) // A watcher has nothing to save.
+	for pause := time.Millisecond; ; pause = min(2*pause, longestLook) {
+		counts, err := access.Ask(ctx, b, body.Question{Traffic: true, Current: true})
+		if err != nil {
+			return nil, access.WithDoubt(err, true)
+		}
+		output, exists := counts.Traffic[d.output]
+		if s.dealt.Load() >= end || exists && output.Unacknowledged == 0 {
+			conclude([]chan<- callResult{result}, callResult{err: failure})
+		}
+		select {
+		case first := <-result:
+			return first.answer, first.err
+		case <-ctx.Done():
+			return nil, access.WithDoubt(context.Cause(ctx), true)
+		case <-time.After(pause):
+		}
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/host/access"
@@ -41,6 +42,8 @@ type search struct {
 	// cancel, if set, ends it once nobody waits. err says why it has ended.
 	cancel func()
 	err    error
+	// dealt is the last value that it has passed.
+	dealt atomic.Uint64
 }
 
 // openFinder watches an output from now on, and calls fail when it no longer can.
@@ -70,7 +73,7 @@ func follow(ctx context.Context, watcher *client.Receiver, take func(client.Deli
 }
 
 // seek offers result what it finds for an id, until stop is called. With kept, it begins at the oldest value.
-func (f *finder) seek(id string, kept bool, result chan<- callResult) (stop func()) {
+func (f *finder) seek(id string, kept bool, result chan<- callResult) (_ *search, stop func()) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	s := f.fresh
@@ -85,7 +88,7 @@ func (f *finder) seek(id string, kept bool, result chan<- callResult) (stop func
 	if s.waiting[id] = append(s.waiting[id], result); s.err != nil {
 		conclude(s.waiting[id], callResult{err: s.err})
 	}
-	return func() {
+	return s, func() {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		if s.waiting[id] = slices.DeleteFunc(s.waiting[id], func(other chan<- callResult) bool { return other == result }); len(s.waiting[id]) == 0 {
@@ -122,7 +125,8 @@ func (f *finder) readKept(ctx context.Context, s *search) error {
 			f.shutLocked(s)
 			f.mu.Unlock()
 		}
-		if f.deal(s, d.Value); d.Seq >= newest {
+		f.deal(s, d.Value)
+		if s.dealt.Store(d.Seq); d.Seq >= newest {
 			giveTurn()
 		}
 	})

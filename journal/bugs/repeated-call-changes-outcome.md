@@ -1,0 +1,16 @@
+# A repeated call got 422 after its first try had got 200
+
+**Found by** an independent tester (a model), on clients and connectors.
+
+**How it showed.** An order was answered at once, and a second path to the same output failed on it later. Of 60 repeats, 54 got the failure and 6 the answer.
+
+**Cause.** A repeat searched the output and `errors` side by side, and the quicker search won.
+
+**Fix.** A repeat that finds a failure first reads all that the output keeps, and an answer there wins.
+Giving whichever was saved first was rejected. Nothing stored orders two streams, since a checkpoint joins chunks under one time, and a first try would have to ask the leader about the other stream before each answer.
+
+**What is left.** A call that fails on one path, and is answered by another afterwards, gets 422 until that answer is there.
+
+**Cost.** A repeat of a failed call reads the kept answers to their end, and asks the leader a few more times.
+
+**Test.** `TestARepeatedCallGetsItsAnswerThoughItAlsoFailed`, which failed before.
