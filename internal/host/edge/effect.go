@@ -41,6 +41,8 @@ type effect struct {
 	next    uint64
 	waiting []task
 	polls   polls
+	// leave tells the device that the tenure is over.
+	leave func()
 
 	claiming lane
 	// asked is the furthest that the ledger may believe claimed. The lease covers values up to granted.
@@ -108,6 +110,7 @@ type task struct {
 
 func newEffect(t tenure) *effect {
 	f := &effect{tenure: t, next: 1, window: 1, early: map[uint64]outcome{}, unseen: map[string]time.Duration{}}
+	f.leave = t.attend()
 	if t.Wait {
 		f.resting.pause(t.edges, cmp.Or(t.Lease, timing.FirstLease), f)
 	}
@@ -136,6 +139,7 @@ func (f *effect) end() {
 		f.awaitAction()
 	}
 	f.ended = true
+	f.leave()
 	if f.outbox != nil {
 		f.outbox.Close()
 		f.outbox = nil

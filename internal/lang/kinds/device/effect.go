@@ -193,6 +193,15 @@ func Parallel(b component.Builder) int {
 	return n
 }
 
+// Attend begins a tenure, which lasts as long as ctx. Only a publisher needs to know.
+func (e *Effect[O]) Attend(ctx context.Context, site component.Site) {
+	if p, ok := e.Actor.(interface {
+		Attend(context.Context, component.Site)
+	}); ok {
+		p.Attend(ctx, site)
+	}
+}
+
 func (e *Effect[O]) Release(site component.Site) {
 	if releaser, ok := e.Actor.(component.Releaser); ok {
 		releaser.Release(site)

@@ -96,6 +96,7 @@ func (p *publisher) Perform(ctx context.Context, site component.Site, action com
 	client := p.unread.take(account)
 	unread := client != nil
 	if !unread {
+		vigilOf(account).inTurn(ctx, func() {}) // The tenure's first connection may be on its way.
 		if client, err = p.connection(ctx, site, account); err != nil {
 			return nil, component.NotDone(err)
 		}
@@ -132,6 +133,9 @@ func (p *publisher) Perform(ctx context.Context, site component.Site, action com
 		p.unread.put(account, client)
 	case err == nil:
 		idle.put(account, client)
+	case client.Err() == nil:
+		client.Close()
+		p.keepInTouch(ctx, site)
 	default:
 		client.Close()
 	}
@@ -219,13 +223,6 @@ func (p *publisher) request(client *mqttclient.Client, lease, ask func() error) 
 		return component.NotDone(err)
 	}
 	return err
-}
-
-// Release closes connections that other outputs may share. They dial again when they need to.
-func (p *publisher) Release(site component.Site) {
-	for client := idle.take(p.account(site)); client != nil; client = idle.take(p.account(site)) {
-		client.Close()
-	}
 }
 
 // account is one Body's login at one broker, from one host.
