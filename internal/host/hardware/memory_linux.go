@@ -11,10 +11,11 @@ import (
 )
 
 // Memory returns the bytes that this process may use: the machine's, or its control group's if those are fewer.
+// A 32-bit process counts on no more than half of its address space.
 func Memory() int64 {
-	least := int64(math.MaxInt64)
+	least := int64(math.MaxInt)
 	if info := new(unix.Sysinfo_t); unix.Sysinfo(info) == nil {
-		least = int64(info.Totalram) * int64(info.Unit)
+		least = min(least, int64(info.Totalram)*int64(info.Unit))
 	}
 	groups, _ := os.ReadFile("/proc/self/cgroup") // without one there is no limit
 	_, group, _ := strings.Cut(string(groups), "0::")
