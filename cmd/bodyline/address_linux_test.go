@@ -332,3 +332,26 @@ func TestALaterBodyHasAnAddressOnlyWithTheOperatorsLeave(t *testing.T) {
 	m.do("offer", "--add", "address", "--body", guest)
 	eventually(t, "the address taken", func() bool { return m.has(oneAddress) })
 }
+
+func TestAnotherHostAnswersForAnOwnerWithoutMulticast(t *testing.T) {
+	t.Parallel()
+	h := newThreeHosts(t, func(m machine) []string {
+		if m.name == hostNames[0] {
+			return append(servingMQTT(m), "--mdns=false")
+		}
+		m.runWith("-all")
+		return servingMQTT(m)
+	})
+	server, phone := h.hosts[0], h.plug("phone", "192.0.2.103")
+	server.do("set", "address", oneNetwork)
+	server.await("the name answered", func(s bodyline.Status) (right bool) {
+		must(t, phone.inside(func() error {
+			if a := s.Address; a != nil && a.Owner == server.name && a.Answers == hostNames[1] {
+				found, _ := mdns.Lookup(t.Context(), a.Name)
+				right = found.String() == oneAddress
+			}
+			return nil
+		}))
+		return right
+	})
+}

@@ -125,6 +125,16 @@ func (k *Keeper) drawbacks(f *Facts, c Candidate) []int {
 	return list
 }
 
+// Answerer returns the candidate that answers for the name, or none. That is the appointed one, unless it cannot.
+func Answerer(members []Candidate, appointed view.Host, setting view.Address) (chosen view.Host) {
+	for _, c := range members {
+		if c.Offer.For == setting && c.Offer.CanName() && (c.Host == appointed || chosen.Member == 0 && !c.Offer.Leaving) {
+			chosen = c.Host
+		}
+	}
+	return chosen
+}
+
 // watched returns the member that this one must keep asking for signs of life, or 0. Idle links beat too seldom
 // to notice a loss in time. The leader watches the owner, and one other member watches a leader that is the owner.
 func (k *Keeper) watched(f *Facts) view.MemberID {

@@ -61,6 +61,8 @@ type Duty struct {
 	// For is the setting. The host is to listen for ARP about its IP address, to have that address, and to answer for its name.
 	For                   view.Address
 	Listens, Holds, Names bool
+	// Elsewhere says that the name stands for the address although another host has that.
+	Elsewhere bool
 	// Renew gives the address another Lifetime. Probe asks by ARP who has it, and Announce says that this host does.
 	// Reset makes devices notice that their connections to a former owner are over, and List has it ask anew which those are.
 	Renew, Probe, Announce, Reset, List bool
@@ -68,7 +70,7 @@ type Duty struct {
 
 // Lasting leaves out what is done only once.
 func (d Duty) Lasting() Duty {
-	return Duty{For: d.For, Listens: d.Listens, Holds: d.Holds, Names: d.Names}
+	return Duty{For: d.For, Listens: d.Listens, Holds: d.Holds, Names: d.Names, Elsewhere: d.Elsewhere}
 }
 
 // After adds what is still of use in an earlier Duty, which the host has not got to.
@@ -225,10 +227,7 @@ func (k *Keeper) Poll(f *Facts) (wants Requests) {
 	told := k.observe(f)
 	ousted := !f.Majority || told != 0 && (k.appointed.Host != f.Self || k.offer.For != f.Setting)
 	mine := told != 0 && told == f.Led && !ousted
-	if mine {
-		k.nameUntil = now + Lifetime
-	}
-	duty := Duty{For: f.Setting, Names: !ousted && k.offer.CanName() && !f.Round.Due(k.nameUntil)}
+	duty := k.name(f, told)
 
 	// A leaving host lets go before it closes its connections, or their devices would come straight back to it.
 	yields := f.Leaving && slices.ContainsFunc(f.Members, func(c Candidate) bool { return c.Offer.use(f.Setting) > k.offer.use(f.Setting) })
@@ -249,6 +248,19 @@ func (k *Keeper) Poll(f *Facts) (wants Requests) {
 		f.Round.WakeAt(k.watchDue)
 	}
 	return wants
+}
+
+// name returns the member's duty toward the name. One that answers for it goes on through an election.
+func (k *Keeper) name(f *Facts, told uint64) Duty {
+	chosen := Answerer(f.Members, k.appointed.Host, f.Setting) == f.Self
+	if !f.Majority || told != 0 && !chosen || !k.offer.CanName() {
+		return Duty{For: f.Setting}
+	}
+	if told != 0 && told == f.Led {
+		k.nameUntil = f.Round.Now + Lifetime
+	}
+	owner := f.find(k.appointed.Host)
+	return Duty{For: f.Setting, Names: !f.Round.Due(k.nameUntil), Elsewhere: owner != nil && owner.Host != f.Self && owner.Offer.Holds}
 }
 
 func unfit(setting view.Address, reason string) Fitness {

@@ -73,8 +73,8 @@ func (m *Member) addressCandidates(list []address.Candidate) []address.Candidate
 
 // AddressStatus is what a member knows of who has the Body's address.
 type AddressStatus struct {
-	// Appointed is 0 if nobody in touch is.
-	Appointed view.MemberID
+	// Appointed is 0 if nobody in touch is, and so is Answers if nobody answers for the name.
+	Appointed, Answers view.MemberID
 	// Offers has those of the members in touch.
 	Offers map[view.MemberID]address.Offer
 }
@@ -84,9 +84,10 @@ func (m *Member) addressStatus() (s AddressStatus) {
 		return s
 	}
 	s.Offers = map[view.MemberID]address.Offer{}
-	for _, c := range m.addressCandidates(nil) {
+	members := m.addressCandidates(nil)
+	for _, c := range members {
 		if s.Offers[c.Host.Member] = *c.Offer; c.Host == m.address.keeper.Appointed() {
-			s.Appointed = c.Host.Member
+			s.Appointed, s.Answers = c.Host.Member, address.Answerer(members, c.Host, m.View().Address()).Member
 		}
 	}
 	return s

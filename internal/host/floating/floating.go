@@ -254,8 +254,8 @@ func (f *owner) performName(duty address.Duty) {
 		f.name.Survey()
 	}
 	var held netip.Addr
-	if f.post != nil && f.post.perch != nil {
-		held = f.post.ip
+	if duty.Elsewhere || f.post != nil && f.post.perch != nil {
+		held = duty.For.Prefix().Addr()
 	}
 	f.name.Point(held)
 }

@@ -33,9 +33,9 @@ func describeAddress(s body.Status) *protocol.Address {
 			if a.Stranger = offer.Stranger; offer.Holds {
 				a.Owner = m.Name
 			}
-			if offer.CanName() {
-				a.Answers = m.Name
-			}
+		}
+		if m.ID == s.Address.Answers && s.Majority {
+			a.Answers = m.Name
 		}
 		member.Able, member.Reason = member.Reason == "", news.OneLine(member.Reason)
 		a.Members = append(a.Members, member)
