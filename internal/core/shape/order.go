@@ -2,7 +2,7 @@ package shape
 
 import "slices"
 
-// Judged marks the components that compare their inputs, and those whose values can reach one that does.
+// Judged marks the components that judge one input by another, and those whose values can reach one that does.
 // The values of all sources keep their order there. An effect is the source of its own answers.
 func Judged(components []Component) []bool {
 	judged := make([]bool, len(components))
@@ -16,6 +16,16 @@ func Judged(components []Component) []bool {
 		}
 	}
 	return judged
+}
+
+// FollowsOnly reports whether the component is a clock whose inputs are the variables that it follows.
+func (c *Component) FollowsOnly() bool {
+	return c.Edge == Inner && !c.Plain && len(c.From) > 0 && len(c.Slots) == len(c.From) && !slices.Contains(c.Slots, "") && c.KindNeed() == ""
+}
+
+// IsSetting reports whether an input only decides what becomes of the others' values, as a gate's by or a block's variable does.
+func (c *Component) IsSetting(input int) bool {
+	return c.Slot(input) != "" && (c.Plain && !c.Presents || c.FollowsOnly())
 }
 
 // Written returns the link as the program's text has it, which knows no Twin.

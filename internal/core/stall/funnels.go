@@ -28,7 +28,7 @@ const (
 	plainFunnel
 	// A timedFunnel has timers that a value can move or cancel, or a component on its way has.
 	timedFunnel
-	// In a watchedFunnel, some of those are a watchdog's.
+	// In a watchedFunnel, some of those are a watchdog's or a clock's.
 	watchedFunnel
 )
 
@@ -39,7 +39,7 @@ func findFunnels(g *graph.Graph) []funnel {
 		switch spec := &g.Components[c]; {
 		case !judged:
 			way = noFunnel
-		case spec.Compares():
+		case spec.Compares() && spec.Plain:
 			way = plainFunnel
 		case spec.Kind == "watchdog":
 			way = watchedFunnel
@@ -49,7 +49,9 @@ func findFunnels(g *graph.Graph) []funnel {
 		for from := range g.Before(c) {
 			funnels[from] = max(funnels[from], way)
 		}
-		if funnels[c] = way; g.Nodes[c].Ins < 2 {
+		if funnels[c] = way; g.Components[c].FollowsOnly() {
+			funnels[c] = watchedFunnel
+		} else if g.Nodes[c].Ins < 2 {
 			funnels[c] = noFunnel
 		}
 	}

@@ -49,7 +49,7 @@ func (s Stops) holdsUp(c int) bool {
 	}
 	spec := &s.Graph.Components[c]
 	closesLoop := slices.ContainsFunc(spec.From, func(link shape.Link) bool { return link.Component >= c })
-	return spec.Edge == shape.Input || spec.Edge == shape.Inner && len(spec.From) > 0 && len(spec.Ports) > 0 && !closesLoop
+	return spec.Edge == shape.Input || spec.Edge == shape.Inner && len(spec.From) > 0 && len(spec.Ports) > 0 && !closesLoop && !spec.FollowsOnly()
 }
 
 // Downstream marks the components that a stopped one may hold up. It returns nil if there are none.
@@ -123,12 +123,14 @@ func (s Stops) Find(log *ledger.Speculative) Waits {
 	return f.Waits
 }
 
-// findSources counts an effect as the source of its answers.
+// findSources counts an effect as the source of its answers. No value stems from a setting.
 func (f *search) findSources(c int) {
 	sources := &f.sources[c]
-	if f.Graph.Components[c].Edge != shape.Effect {
-		for from := range f.Graph.Before(c) {
-			sources.Or(sources, &f.sources[from])
+	if spec := &f.Graph.Components[c]; spec.Edge != shape.Effect {
+		for input, link := range spec.From {
+			if link.Component < c && !spec.IsSetting(input) {
+				sources.Or(sources, &f.sources[link.Component])
+			}
 		}
 	}
 	if sources.Sign() == 0 {
@@ -243,7 +245,7 @@ func (f *search) shareASource(a, b int) bool {
 // the component has other sources to serve.
 func (f *search) holdTimers(c int, all []stuck) {
 	first := slices.IndexFunc(all, func(s stuck) bool {
-		return f.holdsUpTimers(s) && (f.holdsAll(c, s) && !f.Graph.Components[c].Compares() || s.behind != graph.None && f.sources[s.behind].Cmp(&f.sources[c]) == 0)
+		return f.holdsUpTimers(s) && (f.holdsAll(c, s) || s.behind != graph.None && f.sources[s.behind].Cmp(&f.sources[c]) == 0)
 	})
 	if first >= 0 {
 		timer, known := BeforeTimers(f.log, c)
