@@ -30,6 +30,10 @@ type draft struct {
 var spareDrafts = sync.Pool{New: func() any { return new(draft) }}
 
 func (d *draft) giveBack() {
+	wire.Spoil(d.buffer)
+	for _, rows := range d.wave.rows {
+		wire.Spoil(rows)
+	}
 	if cap(d.buffer) > 2*stepBytes {
 		d.buffer, d.wave.rows = nil, nil
 	}

@@ -46,7 +46,7 @@ func take(pool *sync.Pool, size int) []byte {
 
 // GiveBack takes a buffer that nothing refers to any more.
 func GiveBack(buffer []byte) {
-	spoil(buffer)
+	Spoil(buffer)
 	pool := &buffers
 	if class := bits.Len(uint(cap(buffer))); cap(buffer) == 1<<class-1 && class >= leastLargeBits && class <= mostLargeBits {
 		pool = &large[class]
@@ -67,7 +67,7 @@ func Keep(buffer *[]byte, b []byte) []byte {
 		*buffer = make([]byte, 0, 2*max(cap(*buffer), len(b)))
 	}
 	*buffer = append(*buffer, b...)
-	return (*buffer)[len(*buffer)-len(b):]
+	return slices.Clip((*buffer)[len(*buffer)-len(b):])
 }
 
 // Tighten exchanges a buffer that has much room to spare for a copy of the right size, and gives it back.

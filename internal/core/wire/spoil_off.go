@@ -2,4 +2,5 @@
 
 package wire
 
-func spoil([]byte) {}
+// Spoil does nothing but under -race and -tags spoil.
+func Spoil([]byte) {}
