@@ -78,7 +78,7 @@ func (c *call) close(err error, in *inlet, v *item) bool {
 	if c.charge(); !c.missed && (c.long || c.evaluator.Spent > quickSteps) {
 		c.unit.long, c.missed = true, true
 	}
-	if c.missed || err == nil && c.bytes > c.runner.LargeBytes && !c.runner.admitBulk(c.unit) {
+	if c.missed || err != nil && c.unit.noteDefect(err) || err == nil && c.bytes > c.runner.LargeBytes && !c.runner.admitBulk(c.unit) {
 		c.undo()
 		return false
 	}

@@ -171,7 +171,9 @@ func (e *errand) attempt(n int) bool {
 	e.evaluator.Made, e.evaluator.Room = quickBytes, e.callRoom-e.callRoom/8 // Go rounds sizes up by as much
 	err := guard(func() error { return e.call(n) })
 	if err != nil {
-		err = errors.New(fmt.Sprint(err)) // even an error's text is the kind's own code
+		if _, own := err.(panicked); !own { //nolint:errorlint // to unwrap would run a kind's code
+			err = errors.New(fmt.Sprint(err)) // even an error's text is the kind's own code
+		}
 		e.undo()
 	}
 	weight := weigh(e.acts[e.firstAct:], e.bytes)

@@ -17,7 +17,7 @@ type bequest struct {
 func (r *Runner) Leave() Estate {
 	estate := Estate{r.Plan.Epoch, map[int]bequest{}}
 	for c, u := range r.units {
-		if r.savedSteps > 0 && u != nil && u.Cells > 0 && u.chain != nil && u.parts >= 0 && u.errand == nil && u.converter == nil && len(u.stale) == 0 {
+		if r.savedSteps > 0 && r.defect == nil && u != nil && u.Cells > 0 && u.chain != nil && u.parts >= 0 && u.errand == nil && u.converter == nil && len(u.stale) == 0 {
 			estate.states[c] = bequest{u.state, u.version + uint64(u.parts)}
 			u.state = newState(u.instance.State)
 		}

@@ -253,6 +253,7 @@ func (w *world) correct(hosts int, by time.Duration) {
 		config.Link, config.Graph, config.Plan, config.Host, config.Clock = s, w.saved.Graph, plan, host, w.saved.View.Clock
 		start := briefing.AppendStart(nil, w.saved, &w.saved.View.Plan, host, w.random.IntN(3) == 0 && !w.far, w.now, w.down)
 		config.Earlier, config.Estate = map[int]handover.Built{}, estates[host]
+		config.Retries = config.Graph.Language != 0 // the components of a graph that was not compiled panic on purpose
 		for picture, encoded := range briefing.EarlierPrograms(start) {
 			config.Earlier[picture] = w.built(encoded)
 		}
@@ -356,6 +357,9 @@ func pass(queue *[]func(), count int) {
 
 func (s *site) pump() {
 	w := s.world
+	if s.Defect() != nil {
+		w.Fatal(s.Defect())
+	}
 	if len(s.aside) > 0 && w.random.IntN(2) == 0 {
 		s.up, s.aside = append(s.up, s.aside[0]), s.aside[1:]
 	}

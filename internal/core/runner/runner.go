@@ -71,6 +71,8 @@ type Config struct {
 	Tracer    *tracer.Tracer
 	// SpreadValues, unless it is zero, stands for spreadValues.
 	SpreadValues int
+	// Retries has a panic in a standard kind end the Runner, and not fail the value. See Defect.
+	Retries bool
 }
 
 const (
@@ -109,6 +111,7 @@ type Runner struct {
 	// callRoom bounds the memory of a call, and the components in cramped need more.
 	callRoom int64
 	cramped  []int
+	defect   error
 
 	round
 	ordering
@@ -224,7 +227,7 @@ func (r *Runner) countReady() (count int) {
 // Ready reports whether a Round at the Body's time now would do anything.
 func (r *Runner) Ready(now int64) bool {
 	due, set := r.NextTimer()
-	return r.unsavedBytes < r.StepCredit && (set && due <= now || r.nextReady(0) < len(r.units) || len(r.leaving) > 0 && r.hoard.hasRoom())
+	return r.defect == nil && r.unsavedBytes < r.StepCredit && (set && due <= now || r.nextReady(0) < len(r.units) || len(r.leaving) > 0 && r.hoard.hasRoom())
 }
 
 // NextTimer returns the Body's time at which there is next something to do.

@@ -1,7 +1,6 @@
 package runner
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
@@ -153,25 +152,5 @@ func (s *scope) spend(bytes int) {
 		refuse("one value led to more than %d MiB of output and state", callBytes>>20)
 	} else if s.large > largeCallBytes {
 		refuse("one value led to more than %d MiB of large values", largeCallBytes>>20)
-	}
-}
-
-func guard(f func() error) (err error) {
-	defer catch(&err)
-	return f()
-}
-
-// refusal is the panic by which a Context method stops a call that breaks a limit.
-type refusal struct{ error }
-
-func refuse(format string, args ...any) { panic(refusal{fmt.Errorf(format, args...)}) }
-
-func catch(err *error) {
-	switch cause := recover().(type) {
-	case nil:
-	case refusal:
-		*err = cause.error
-	default:
-		*err = fmt.Errorf("panic: %v", cause)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/bodytime"
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/handover"
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/keepsake"
 	"github.com/hearthnet/bodyline/internal/core/leaderstream"
 	"github.com/hearthnet/bodyline/internal/core/local"
@@ -39,6 +40,8 @@ type Worker struct {
 	cramp      cramp
 	keeping    keeping
 	tracer     tracer.Tracer
+	// retried is the last program whose runner had a defect. A second may well come on every host, and must not stop the Body.
+	retried ident.Hash
 	work
 }
 
@@ -191,7 +194,10 @@ func (w *Worker) Round() (err error) {
 	w.runner.Oversee(w.member.Now)
 	w.run()
 	w.awaitSteps()
-	return nil
+	if err = w.runner.Defect(); err != nil {
+		w.retried = w.plan.Program
+	}
+	return err
 }
 
 // entered counts the values that the saved program's inboxes have had.
@@ -232,7 +238,7 @@ func (w *Worker) startRunner() error {
 	}
 	w.tracer.Begin(program.Graph, program.Instances, tuning.ChunkBytes)
 	started, err := runner.New(runner.Config{
-		Link: runnerLink{w}, Estate: w.estate, Keepsakes: w.keeping.keepsakes, Tracer: &w.tracer,
+		Link: runnerLink{w}, Estate: w.estate, Keepsakes: w.keeping.keepsakes, Tracer: &w.tracer, Retries: w.retried != program.Hash,
 		Graph: program.Graph, Instances: program.Instances, Earlier: w.earlier, Plan: w.plan, Clock: w.member.View().Clock, Margin: w.clock.Margin(), Slack: timing.HoldTime, Host: w.member.Self,
 		CacheBytes: tuning.CacheBytes, WindowBytes: w.member.Condition.Memory.Of(tuning.WindowBytes), UnsavedBytes: tuning.UnsavedBytes, LargeBytes: tuning.LargeBytes(),
 	}, w.start)
