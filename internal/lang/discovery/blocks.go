@@ -2,10 +2,11 @@ package discovery
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
+	"time"
 	"unicode"
 
 	"github.com/hashicorp/hcl/v2/hclwrite"
@@ -14,6 +15,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/lang/expr"
 	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
 	"github.com/hearthnet/bodyline/internal/lang/pattern"
+	"github.com/hearthnet/bodyline/internal/lang/payload"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
@@ -22,7 +24,7 @@ func (d *Device) dropUnusable() {
 	usable := func(name, topic string) bool {
 		fits := mqtttopic.ValidTopic(topic) && !strings.HasPrefix(topic, "$")
 		if !fits {
-			d.LeftOut = append(d.LeftOut, fmt.Sprintf("%s: %.200q is not one plain topic", name, topic))
+			d.leaveOut("%s: %.200q is not one plain topic", name, topic)
 		}
 		return fits
 	}
@@ -34,11 +36,21 @@ func (d *Device) dropUnusable() {
 		if f.Command != nil && !usable(f.Name, f.Command.Topic) {
 			f.Command = nil
 		}
-		if f.Reading != nil && f.Type == value.BoolType && enumOf(f.Reading.Words[:]).Kind() != value.KindEnum || f.Type.WithinLimits() != nil {
+		if f.Reading != nil && f.Type == value.BoolType && asRead(f.Reading.Words[0]) == asRead(f.Reading.Words[1]) {
+			d.leaveOut("reading %s: it says the same for on and off", f.Name)
+			f.Reading = nil
+		}
+		if f.Type.WithinLimits() != nil {
 			d.LeftOut, f.Reading, f.Command = append(d.LeftOut, f.Name+": no type can hold its values"), nil, nil
 		}
 	}
 	d.Features = slices.DeleteFunc(d.Features, func(f Feature) bool { return f.Reading == nil && f.Command == nil })
+}
+
+// asRead returns the string that a block reads when a device sends this word.
+func asRead(word string) string {
+	read, _ := payload.Read(value.StringType, []byte(word), time.Time{}) // Any UTF-8 is a string.
+	return read.Text()
 }
 
 // Broker is an outside one.
@@ -69,11 +81,15 @@ func Blocks(devices []Device, broker *Broker) []byte {
 		}
 		w.printf("\n")
 		for _, f := range d.Features {
-			if f.Reading != nil {
+			if f.Reading != nil && f.Reading.SkipsEmpty {
+				text := w.name(d.Name, f.Name+" text")
+				w.source(text, f)
+				w.filter(w.name(d.Name, f.Name), text, `value != ""`)
+			} else if f.Reading != nil {
 				w.source(w.name(d.Name, f.Name), f)
 			}
 			if f.Command != nil {
-				w.effect(w.name(d.Name, "set "+f.Name), w.name(d.Name, "send "+f.Name), f)
+				w.effect(d.Name, f)
 			}
 		}
 	}
@@ -165,21 +181,54 @@ func (w *writer) source(name string, f Feature) {
 	if len(f.Reading.Path) > 0 {
 		w.printf("path = [%s]\n", quotedList(f.Reading.Path))
 	}
-	switch words := f.Reading.Words; {
-	case f.Type == value.BoolType && !slices.Contains([]string{"off on", "false true", "0 1"}, strings.ToLower(words[0]+" "+words[1])):
+	switch words, number := f.Reading.Words, f.Reading.Number; {
+	case f.Type != value.BoolType && number != "" && number != "value":
+		w.printf("payload = float\nemit = %s\ntype = float%s\n", number, unitOf(f))
+	case f.Type != value.BoolType && number != "":
+		w.printf("type = float%s\n", unitOf(f))
+	case number != "":
+		w.printf("payload = float\nemit = %s[string(%s)]\n", meanings(words), number)
+	case f.Type != value.BoolType || slices.Contains([]string{"off on", "false true", "0 1"}, strings.ToLower(words[0]+" "+words[1])):
+		w.printf("type = %s%s\n", spell(f.Type), unitOf(f))
+	case enumOf(words[:]).Kind() == value.KindEnum:
 		w.printf("payload = %s\nemit = value == %s\n", spell(enumOf(words[:])), expr.Quote(words[1]))
 	default:
-		w.printf("type = %s%s\n", spell(f.Type), unitOf(f))
+		w.printf("payload = string\nemit = %s[value]\n", meanings(words))
 	}
 	w.printf("skip_missing = true\n}\n\n")
 }
 
-func (w *writer) effect(input, name string, f Feature) {
-	c, sent := f.Command, "value"
+// meanings writes the map from a device's words to false and true, so that any other word goes to errors.
+func meanings(words [2]string) string {
+	return fmt.Sprintf("tomap({ %s = false, %s = true })", expr.Quote(asRead(words[0])), expr.Quote(asRead(words[1])))
+}
+
+func (w *writer) filter(name, from, when string) {
+	w.printf("filter %q {\nfrom = %s\nwhen = %s\n}\n\n", name, from, when)
+}
+
+func (w *writer) effect(device string, f Feature) {
+	from := w.name(device, "set "+f.Name)
+	w.printf("input %q { type = %s }%s\n\n", from, spell(f.Type), unitOf(f))
+	if f.Command.Button {
+		pressed := w.name(device, "press "+f.Name)
+		w.filter(pressed, from, "value")
+		from = pressed
+	}
+	w.printf("mqtt_out %q {\nfrom = %s\n%stopic = %s\npayload = %s\n", w.name(device, "send "+f.Name), from, w.broker, expr.Quote(f.Command.Topic), payloadOf(f))
+	if f.Command.Retain {
+		w.printf("retain = true\n")
+	}
+	w.printf("}\n\n")
+}
+
+// payloadOf writes the expression that a feature's command sends.
+func payloadOf(f Feature) string {
+	c, sent := f.Command, cmp.Or(f.Command.Number, "value")
 	if f.Type == value.BoolType {
 		// The two sides of a condition must have one type.
 		switch off, on := literal(c.Words[0]), literal(c.Words[1]); {
-		case c.Words[0] == nil:
+		case c.Button:
 			sent = on
 		case fmt.Sprintf("%T", c.Words[0]) != fmt.Sprintf("%T", c.Words[1]):
 			sent = fmt.Sprintf("value ? %s : %s", expr.Quote(fmt.Sprint(c.Words[1])), expr.Quote(fmt.Sprint(c.Words[0])))
@@ -190,6 +239,9 @@ func (w *writer) effect(input, name string, f Feature) {
 	for _, field := range slices.Backward(c.Path) {
 		sent = fmt.Sprintf("{ %s = %s }", key(field), sent)
 	}
+	if c.TurnsOn {
+		sent = `{ state = "ON",` + sent[1:]
+	}
 	if c.Around != [2]string{} {
 		before := c.Around[0]
 		if strings.HasSuffix(before, `"`) && strings.HasPrefix(c.Around[1], `"`) && f.Type == value.StringType { // Text stays text inside JSON.
@@ -198,17 +250,16 @@ func (w *writer) effect(input, name string, f Feature) {
 		}
 		sent = fmt.Sprintf(`join("", [%s, string(%s), %s])`, expr.Quote(before), sent, expr.Quote(c.Around[1]))
 	}
-	w.printf("input %q { type = %s }%s\n\n", input, spell(f.Type), unitOf(f))
-	w.printf("mqtt_out %q {\nfrom = %s\n%stopic = %s\npayload = %s\n}\n\n", name, input, w.broker, expr.Quote(c.Topic), sent)
+	return sent
 }
+
+// plainNumber is one that a program can hold exactly.
+var plainNumber = pattern.Lazy(`^-?(?:\d{1,18}|\d{1,9}\.\d{1,6})$`)
 
 // literal spells a bool or a number as itself, and anything else as text.
 func literal(v any) string {
-	switch v := v.(type) {
-	case bool:
-		return strconv.FormatBool(v)
-	case float64:
-		return strconv.FormatFloat(v, 'g', -1, 64)
+	if number, _ := v.(json.Number); v == true || v == false || plainNumber().MatchString(string(number)) {
+		return fmt.Sprint(v)
 	}
 	return expr.Quote(fmt.Sprint(v))
 }

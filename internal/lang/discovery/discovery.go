@@ -5,6 +5,7 @@ package discovery
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -23,6 +24,12 @@ type Device struct {
 	Features    []Feature
 	// LeftOut says what it has that no block could be written for, and why.
 	LeftOut []string
+	// unread has, for each key that was not followed, the entities that have it.
+	unread map[string][]string
+}
+
+func (d *Device) leaveOut(format string, args ...any) {
+	d.LeftOut = append(d.LeftOut, fmt.Sprintf(format, args...))
 }
 
 // Feature is one thing that a device reports, or can be told, or both.
@@ -41,6 +48,10 @@ type Reading struct {
 	Path  []string
 	// Words, for a bool, are what the device says for false and true.
 	Words [2]string
+	// Number, if it is set, is an expression that works the reading out from value, which is a float.
+	Number string
+	// SkipsEmpty is set for text that is empty when there is nothing to report.
+	SkipsEmpty bool
 }
 
 // Command says how a feature is set. The value is the whole payload, unless Path or Around is set.
@@ -51,6 +62,10 @@ type Command struct {
 	Around [2]string
 	// Words, for a bool, are the JSON values to send for false and true. A button has only the second.
 	Words [2]any
+	// Number, if it is set, is an expression over value that is sent in its place.
+	Number string
+	// TurnsOn adds the state that a JSON light needs in each command.
+	Button, Retain, TurnsOn bool
 }
 
 // Filters returns the topic filters of the announcements. prefix is Home Assistant's.
@@ -77,10 +92,15 @@ func Read(prefix string, messages []Message) (devices []Device) {
 // enumOf returns the type that has these words, or string if an enum cannot.
 func enumOf(words []string) *value.Type {
 	words = slices.Compact(slices.Sorted(slices.Values(words)))
-	if len(words) == 0 || len(words) > maxWords || slices.ContainsFunc(words, func(word string) bool { return word == "" || word != strings.TrimSpace(word) }) {
+	if len(words) == 0 || len(words) > maxWords || slices.ContainsFunc(words, isNoMember) {
 		return value.StringType
 	}
 	return value.EnumOf(words...)
+}
+
+// isNoMember reports whether an enum would refuse what a word stands for: it is padded, a pattern such as recall_*, or read as JSON.
+func isNoMember(word string) bool {
+	return word == "" || word != strings.TrimSpace(word) || strings.Contains(word, "*") || strings.ContainsAny(word[:1], `{["`)
 }
 
 // maxWords keeps a block readable.

@@ -39,7 +39,7 @@ const cases = `case "they work" {
   send "kuche_lampe_1_child_lock" { values = [for word in ["LOCK", "UNLOCK", "JAMMED"] : { payload = jsonencode({ child_lock = word }) }] }
   expect "kuche_lampe_1_child_lock" { values = [true, false] }
   expect "errors" { value = "JAMMED" }
-  send "kuche_lampe_1_action" { values = [for word in ["", "none"] : { payload = jsonencode({ action = word }) }] }
+  send "kuche_lampe_1_action_text" { values = [for word in ["", "none"] : { payload = jsonencode({ action = word }) }] }
   expect "kuche_lampe_1_action" { value = "none" }
   send "kuche_lampe_1_set_state" { value = false }
   expect "kuche_lampe_1_send_state" {

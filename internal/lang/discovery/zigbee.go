@@ -43,7 +43,7 @@ func readZigbee(base string, list []byte, described map[string]bool) (devices []
 				Exposes       []exposed
 			}
 		}
-		err := json.Unmarshal(text, &entry)
+		err := decode(text, &entry)
 		d := Device{Name: entry.Name, Model: strings.TrimSpace(entry.Definition.Vendor + " " + entry.Definition.Model)}
 		if err != nil {
 			d.LeftOut = []string{"some of its description: " + err.Error()}
@@ -68,11 +68,15 @@ func (d *Device) addExposed(topic string, e exposed) {
 	}
 	f := Feature{Name: e.Property, Unit: e.Unit, Type: e.typ(), Setting: e.Category == "config"}
 	if f.Type == nil || e.Property == "" {
-		d.LeftOut = append(d.LeftOut, fmt.Sprintf("%s: its type, %s, has parts that are not known", e.Property, e.Type))
+		d.leaveOut("%s: its type, %s, has parts that are not known", e.Property, e.Type)
 		return
+	}
+	if e.Type == "enum" && e.Property == "action" && e.Access&canBeSet == 0 { // Zigbee2MQTT does not list every action that a device has.
+		f.Type = value.StringType
 	}
 	if e.Access&isReported != 0 {
 		f.Reading = &Reading{Topic: topic, Path: []string{e.Property}, Words: [2]string{fmt.Sprint(e.ValueOff), fmt.Sprint(e.ValueOn)}}
+		f.Reading.SkipsEmpty = e.Type == "enum" && f.Type == value.StringType
 	}
 	if e.Access&canBeSet != 0 {
 		f.Command = &Command{Topic: topic + "/set", Path: []string{e.Property}, Words: [2]any{e.ValueOff, e.ValueOn}}
@@ -93,7 +97,9 @@ func (d *Device) addExposed(topic string, e exposed) {
 func (e exposed) typ() *value.Type {
 	switch e.Type {
 	case "binary":
-		return value.BoolType
+		if isScalar(e.ValueOn) && isScalar(e.ValueOff) {
+			return value.BoolType
+		}
 	case "numeric":
 		return value.FloatType
 	case "text":
@@ -128,7 +134,7 @@ func (e exposed) partType() *value.Type {
 func typeOfChoices(choices []any) *value.Type {
 	var words []string
 	for _, choice := range choices {
-		if _, isNumber := choice.(float64); !isNumber {
+		if _, isNumber := choice.(json.Number); !isNumber {
 			words = append(words, fmt.Sprint(choice))
 		}
 	}
