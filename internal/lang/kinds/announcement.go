@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -20,22 +21,16 @@ type announcement struct {
 	of           *component.Type
 	name, topic  string
 	descriptions []component.Value
+	// unit is that of a duration.
+	unit time.Duration
 }
 
-// Its state under lastState is the type and the text of the last value. Under lastTopics it is the name, and then the topics that it has retained messages on.
+// Its state under lastState is the type and the text of the last value, which for a duration is in seconds.
+// Under lastTopics it is the name, and then the topics that it has retained messages on.
 const lastState, lastTopics = "state", "topics"
 
 // meters are the device classes that Home Assistant takes only as totals.
 var meters = []string{"energy", "gas", "monetary", "volume", "water"}
-
-// announced is what a program may say of an entity.
-type announced struct {
-	Name, Unit, Icon, Prefix *string
-	DeviceClass              *string `json:"device_class"`
-	Min, Max, Step           *float64
-}
-
-const leastStep = 0.001
 
 var notInID = regexp.MustCompile(`[^A-Za-z0-9_]`)
 
@@ -45,7 +40,7 @@ func identifier(name string) string {
 }
 
 func buildAnnouncement(b component.Builder) component.Processor {
-	a := announcement{of: b.From(), topic: component.Required[string](b, "topic")}
+	a := announcement{of: b.From(), unit: time.Second, topic: component.Required[string](b, "topic")}
 	device, name, settable := component.Required[string](b, "device"), component.Required[string](b, "name"), component.Optional(b, "settable", false)
 	given := component.Optional(b, "entity", announced{})
 	prefix := *cmp.Or(given.Prefix, new("homeassistant"))
@@ -56,6 +51,11 @@ func buildAnnouncement(b component.Builder) component.Processor {
 		b.Fail("entity", "Home Assistant takes no step under %v", leastStep)
 	} else if given.Min != nil && given.Max != nil && *given.Min >= *given.Max {
 		b.Fail("entity", "min must be less than max")
+	}
+	follows := b.Language() >= followedSince
+	if follows {
+		given.check(b, a.of.Required(), settable)
+		a.unit = given.timeUnit()
 	}
 	if a.name = name; b.Has("broker") {
 		b.Expr("broker", nil) // so that a change of broker is an edit
@@ -83,7 +83,11 @@ func buildAnnouncement(b component.Builder) component.Processor {
 		settable = false
 		for _, field := range fields {
 			key, _ := json.Marshal(field.Name)
-			describe(identifier(name+"."+field.Name), label+" "+field.Name, field.Type, fieldOf(string(key), field.Type))
+			keys := fieldOf(string(key), field.Type)
+			if follows {
+				maps.Copy(keys, given.forField(field.Type).keys())
+			}
+			describe(identifier(name+"."+field.Name), label+" "+field.Name, field.Type, keys)
 		}
 	} else {
 		describe(identifier(name), label, a.of, given.keys())
@@ -98,21 +102,6 @@ func message(topic, payload string) component.Value {
 	return component.Record(component.String(payload), component.String(topic))
 }
 
-func (given announced) keys() map[string]any {
-	keys := map[string]any{}
-	for key, text := range map[string]*string{"unit_of_measurement": given.Unit, "icon": given.Icon, "device_class": given.DeviceClass} {
-		if text != nil {
-			keys[key] = *text
-		}
-	}
-	for key, number := range map[string]*float64{"min": given.Min, "max": given.Max, "step": given.Step} {
-		if number != nil {
-			keys[key] = *number
-		}
-	}
-	return keys
-}
-
 // fieldOf describes an entity that is one field of a record in JSON. Home Assistant's templates spell bools as Python does.
 func fieldOf(key string, of *component.Type) map[string]any {
 	keys := map[string]any{"value_template": "{{ value_json[" + key + "] }}"}
@@ -125,9 +114,11 @@ func fieldOf(key string, of *component.Type) map[string]any {
 	return keys
 }
 
+// farthest bounds a number that has no bounds of its own, since Home Assistant would give it 1 to 100.
+const farthest = 1e9
+
 // entityOf chooses the platform for a type, and says what its entity needs.
 func entityOf(of *component.Type, settable bool) (platform string, keys map[string]any) {
-	const far = 1e9 // A number must have bounds, and is otherwise given 1 to 100.
 	shown, set, keys := "sensor", "", map[string]any{}
 	switch of.Kind() {
 	case value.KindBool:
@@ -138,7 +129,7 @@ func entityOf(of *component.Type, settable bool) (platform string, keys map[stri
 	case value.KindInt, value.KindFloat:
 		if set = "number"; !settable {
 			keys["state_class"] = "measurement"
-		} else if keys["min"], keys["max"], keys["mode"] = -far, far, "box"; of.Kind() == value.KindFloat {
+		} else if keys["min"], keys["max"], keys["mode"] = -farthest, farthest, "box"; of.Kind() == value.KindFloat {
 			keys["step"] = leastStep
 		}
 	case value.KindEnum:
@@ -174,7 +165,7 @@ func (a announcement) Begin(ctx component.Context) error {
 		ctx.Emit(0, description)
 	}
 	if last, found := ctx.Load(lastState); found && last.Index(0).Text() == a.of.String() {
-		ctx.Emit(0, message(a.topic, last.Index(1).Text()))
+		ctx.Emit(0, a.stateMessage(last.Index(1).Text()))
 	}
 	return nil
 }
@@ -189,6 +180,16 @@ func (a announcement) Process(ctx component.Context, _ int, v component.Value) e
 		state = a.of.Format(v)
 	}
 	ctx.Store(lastState, component.List(component.String(a.of.String()), component.String(state)))
-	ctx.Emit(0, message(a.topic, state))
+	ctx.Emit(0, a.stateMessage(state))
 	return nil
+}
+
+// stateMessage puts a stored state into the unit that is announced now.
+func (a announcement) stateMessage(state string) component.Value {
+	if a.of.Required().Kind() == value.KindDuration && a.unit != time.Second {
+		if d, err := time.ParseDuration(state + "s"); err == nil {
+			state = strconv.FormatFloat(float64(d)/float64(a.unit), 'f', -1, 64)
+		}
+	}
+	return message(a.topic, state)
 }

@@ -30,6 +30,7 @@ var pure = []component.Kind{
 	{Name: "parse", Build: buildParse},
 	{Name: "format", Build: buildFormat},
 	{Name: "announcement", Build: buildAnnouncement},
+	{Name: "announced_setting", Build: buildAnnouncedSetting},
 	{Name: "changed", Build: buildChanged},
 	{Name: "threshold", Build: buildThreshold},
 	{Name: "gate", Build: buildGate},

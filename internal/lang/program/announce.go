@@ -13,6 +13,9 @@ import (
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
+// settingSince is the first language in which an announced variable is set in its unit and within its bounds.
+const settingSince = 5
+
 // announce declares the components that show a variable or an output in Home Assistant, and returns the block as its kind should see it.
 func (o *outline) announce(block *hclsyntax.Block, in *scope) *hclsyntax.Block {
 	attribute := block.Body.Attributes["announce"]
@@ -76,8 +79,14 @@ func (o *outline) announce(block *hclsyntax.Block, in *scope) *hclsyntax.Block {
 		} else {
 			return &own // Home Assistant only shows such a value.
 		}
+		setter := "set"
+		if o.language >= settingSince {
+			setter = "setting"
+			add("announced_setting", setter, map[string]*binding{"from": {term: term{pathTo("set"), parts}}, "entity": {term: entity}, "payload": set["type"]})
+			set["type"] = &binding{term: term{pathTo("bytes"), in}}
+		}
 		add("mqtt_in", "set", set)
-		setters := &hclsyntax.TupleConsExpr{Exprs: []hclsyntax.Expression{pathTo(" "+name, "set")}, SrcRange: at}
+		setters := &hclsyntax.TupleConsExpr{Exprs: []hclsyntax.Expression{pathTo(" "+name, setter)}, SrcRange: at}
 		if others := body.Attributes["set"]; others != nil {
 			setters.Exprs = append(setters.Exprs, others.Expr)
 		}
