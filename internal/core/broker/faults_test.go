@@ -60,14 +60,18 @@ func (d *device) read() bool {
 
 func TestNothingAcknowledgedIsLostReorderedOrDoubledUnderFaults(t *testing.T) {
 	seeds := map[bool]uint64{true: 20, false: 200}[testing.Short()]
-	for seed := range seeds + seeds/2 {
+	for seed := range 2 * seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			r, random := newRig(t), rand.New(rand.NewPCG(seed, 0))
-			if seed >= seeds { // These have little credit for waves.
+			roving := seed >= seeds+seeds/2
+			if seed >= seeds && !roving { // These have little credit for waves.
 				r.hosts[0].room, r.hosts[1].room = 1, 100
 			}
 			home := mqttmodel.NewHome(r, false, 1, 2, 1, 2)
+			if roving {
+				home.AddRovers(r.broker.isAtVersion5)
+			}
 			var devices []*device
 			for i, client := range home.Clients {
 				devices = append(devices, &device{Client: client})

@@ -7,6 +7,7 @@
 //   - A visitor keeps connecting with a clean session to read the retained messages.
 //   - A lamp has a clean session, and hears the counts at QoS 0.
 //   - Mayflies connect once, and vanish.
+//   - Rovers, if they are added, are a clean session at QoS 1, a shared subscription, a client with another's will, and one that works a gate.
 //
 // Nothing here is safe for concurrent use.
 package mqttmodel
@@ -81,6 +82,8 @@ type Home struct {
 	devices []*device
 	visitor *visitor
 	mayfly  *mayfly
+	// worker is nil in a home without rovers.
+	worker *worker
 }
 
 // NewHome returns one with a device for each QoS given, which is 1 or 2.
@@ -156,6 +159,11 @@ func (h *Home) Unfinished() (history.Rule, error) {
 			return history.Missing, err
 		}
 	}
+	if h.worker != nil {
+		if err := h.worker.lacks(); err != nil {
+			return history.Missing, err
+		}
+	}
 	return history.StaleRead, h.visitor.outdated()
 }
 
@@ -213,6 +221,7 @@ func encode(topic string, qos byte, retain bool, n int) []byte {
 }
 
 // Excuses reports whether faults may cause a report of the broker's: one about QoS 0, or about a client with a clean session.
+// Like some real clients, the devices do not mark their repeats, so the broker also doubts those.
 func Excuses(report string) bool { return excused.MatchString(report) }
 
-var excused = regexp.MustCompile(`^client "(lamp|visitor\d+)": |: may have missed \d+ messages? at QoS 0|because a host that was out of reach held them|^a host was lost with the connections of `)
+var excused = regexp.MustCompile(`^client "(lamp|plug|leaver\d+|visitor\d+)": |: may have missed (\d+|its last) messages? at QoS 0|because a host that was out of reach held them|^a host was lost with the connections of |though it was not marked as a repeat`)

@@ -79,9 +79,14 @@ func (m *mayfly) Connect(line Line) {
 	m.count, m.acts, m.mortal = m.count+1, 0, m.home.listening() && !m.home.Quiet
 	hello := brokerlink.Hello{Client: fmt.Sprint("mayfly", m.count), Clean: true}
 	if m.mortal {
-		hello.Will = encode(mayflyTopic, 2, false, m.count)
+		hello.Will = m.will()
 	}
 	m.connect(line, hello)
+}
+
+// will is sometimes retained in a home with rovers, one of which has it too.
+func (m *mayfly) will() []byte {
+	return encode(mayflyTopic, 2, m.home.worker != nil && m.count%2 == 0, m.count)
 }
 
 func (m *mayfly) Act() bool { m.acts++; return m.acts < lifespan }

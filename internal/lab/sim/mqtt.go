@@ -130,6 +130,9 @@ func (d *mqttClient) reconnect() {
 // withMQTT plays a story while a home's clients use the Body's broker, and then requires that they get all that they are owed.
 func (w *world) withMQTT(play func(*world)) {
 	home, listeners := mqttmodel.NewHome(w.checker, true, 1, 2, 2), map[*process]*listener{}
+	if !w.withoutRovers {
+		home.AddRovers(func() bool { return w.newest.Version >= 5 })
+	}
 	w.chores++
 	w.command(record.Command{BrokerAccess: &record.BrokerAccess{Put: []record.BrokerUser{{Name: mqttUser}}}}, func(record.Result) { w.chores-- })
 	w.usesBroker, w.revision = true, max(w.revision, 1)

@@ -14,7 +14,7 @@ func devicesOnLinksOf(rate int) func(seed uint64) Result {
 		w.outlast(all(w.kill(w.leader()), widen))
 	}
 	return func(seed uint64) Result {
-		config := Config{Seed: seed, MQTT: true, adjust: func(w *world) { w.widenWindows(); w.withDevices, w.pace = false, time.Second }}
+		config := Config{Seed: seed, MQTT: true, adjust: func(w *world) { w.widenWindows(); w.withDevices, w.withoutRovers, w.pace = false, true, time.Second }}
 		return runStory(config, func(*world) story { return story{"narrow-devices", 3, 3, play} })
 	}
 }

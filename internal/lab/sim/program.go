@@ -104,6 +104,9 @@ func (w *world) compile(revision int) *shape.Program {
 	}
 	if revision > 0 && w.usesBroker {
 		source += mqttmodel.Source
+		if !w.withoutRovers {
+			source += mqttmodel.RoverSource
+		}
 	}
 	compiled, err := dialect.Compile("sim.hcl", []byte(source), w.kinds, nil)
 	w.must(err)

@@ -115,6 +115,8 @@ type world struct {
 	refusals, shed int
 	// refusal is the reason for the last of them.
 	refusal string
+	// withoutRovers leaves out some of the MQTT clients, for a story that needs a known load.
+	withoutRovers bool
 	// busy is the last machine to have logged an event or taken part of a copy, and stirs counts those.
 	busy     *machine
 	stirs    int
