@@ -33,6 +33,6 @@ These were judged by reading, not by building.
 
 **A wrong guess.** A lasting session first kept that minute's QoS 0 messages for good, so a lock that returned days later was unlocked. A tester (a model) found it. They now go when the minute does.
 
-## What is left
+## Losses that went unreported
 
-A QoS 0 message is still lost unreported if the link between a live host and its device breaks, or if it has waited over 100 ms in a listener whose socket was full when the host failed.
+At first, some messages at QoS 0 were [still lost without a report](bugs/broker-qos0-losses-unreported.md).

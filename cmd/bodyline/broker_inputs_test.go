@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
-
-	"github.com/hearthnet/bodyline/internal/core/stall"
 )
 
 // journal/bugs/broker-group-member-swallows.md
@@ -61,6 +59,16 @@ func expectThieves(siren *wireClient, rounds int) {
 }
 
 // journal/bugs/broker-queues-have-no-time.md
+func TestMessagesThatComeTogetherKeepTheirOrderAcrossInputs(t *testing.T) {
+	t.Parallel()
+	h := openBrokerHosts(t, 1)[0]
+	succeed(t, "deploy", "--dir", h.dir, write(t, "siren.hcl", gatedSiren))
+	siren := connectWire(t, h.addr, &packets.Connect{})
+	siren.subscribe("siren", 1)
+	armAndDisarm(t, connectWire(t, h.addr, &packets.Connect{}), 200)
+	expectThieves(siren, 200)
+}
+
 func TestMessagesThatWaitedInAHeldBodyKeepTheirOrderAcrossInputs(t *testing.T) {
 	t.Parallel()
 	h := openBrokerHosts(t, 1)[0]
@@ -70,7 +78,6 @@ func TestMessagesThatWaitedInAHeldBodyKeepTheirOrderAcrossInputs(t *testing.T) {
 	siren.subscribe("siren", 1)
 	const rounds = 3000 // They take several steps to enter.
 	armAndDisarm(t, connectWire(t, heir.addr, &packets.Connect{}), rounds)
-	time.Sleep(stall.StaleAfter) // Newer values of different sources are taken as they arrive.
 	succeed(t, "release", "--yes", "--dir", heir.dir)
 	expectThieves(siren, rounds)
 }

@@ -11,3 +11,14 @@ it would have stored an empty one or written the key again, and later delivered 
 The broker's test rig also fails on a second write to any such key. None of these checks has fired, in the fault test's 300 seeds or in the simulator.
 
 **Test.** `TestALargeMessageThatIsNotHeldIsAnError`, which failed before.
+
+## A failed broker stayed in office
+
+If the leader could not decode some of the broker's state, it wrote one line to its log and passed no more messages for the rest of its term. `health` passed, and two sound holders stood by.
+
+**Fix.** The leader saves a report, lists the broker as paused, and steps down if another holder can lead. Each holder does that once a minute at most, so a fault that all of them have does not stop the rest of the program.
+
+**An option that lost.** The review proposed to treat the error as damage to the replica, which is then refilled. But the disk's own checks have passed, so the cause may well be in the log, and every holder in turn would give up its copy.
+The report tells the owner how to refill that holder instead.
+
+**Test.** `TestABrokerThatCannotReadItsStateIsReportedAndReplaced` spoils a session on one simulated holder's disk, and has that holder elected. It failed in three of three seeds before.

@@ -15,3 +15,14 @@ A host that stops in order has passed on all that it read, so it causes no such 
 **Cost.** Each loss of a host that had MQTT clients leaves one entry in `errors`, even if no message was on its way.
 
 **Tests.** `TestWhatAForgottenHostMayHaveHeldIsReported` and `TestALostDeliveryIsReportedThoughItHasTheRetainFlag`, which failed before, and `TestAHostThatHasStoppedInOrderHeldNothing`.
+
+## A device's own link breaks
+
+A review of the code (by a model) noted that a command at QoS 0 vanished without a report if the link between a live host and its device broke.
+
+**Fix.** When a connection ends without a DISCONNECT, the listener asks the kernel how many bytes the device has not acknowledged. If those reach back to a delivery at QoS 0, it tells the broker, from version 5 on.
+The broker also reports deliveries that it had ordered too recently for the listener to know.
+
+Reporting every such end of a connection that has ever had QoS 0 was rejected, since each lamp that is switched off at the wall would raise a trouble. Behind a proxy, the kernel knows only what the proxy has taken.
+
+**Test.** `TestDeliveriesAtQoS0ThatABrokenLinkNeverCarriedAreReported`, which failed before.

@@ -38,3 +38,4 @@ The program orders different inputs' values only by their times, and all values 
 **Cost.** Nine bytes for each run of one input's values in a step. A queue now also enters a full Body, since it only moves.
 
 **Tests.** `TestMessagesThatWaitedInAHeldBodyKeepTheirOrderAcrossInputs` and `TestAMessageThatWaitedInAHeldBodyKeepsItsAge`, which failed before.
+`TestMessagesThatComeTogetherKeepTheirOrderAcrossInputs` showed that a burst was misjudged with no fault at all. The distinct times did not mend that alone: a gate also had to wait for all of its sources.

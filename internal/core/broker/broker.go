@@ -42,8 +42,8 @@ type Broker struct {
 	facts Facts
 	// level is what the broker stored when the Body last had room, or when the term began.
 	level int64
-	// savedBytes is what it stored at the last saved step, and borrowed the sum of its sessions'.
-	savedBytes, borrowed int64
+	// savedBytes is what it stored at the last saved step, cutBytes at the last of all, and borrowed the sum of its sessions'.
+	savedBytes, cutBytes, borrowed int64
 	// moved counts the bytes that unsaved steps have taken from outboxes, and movedNow those of this step.
 	moved, movedNow int64
 	// If measured is set, others is what the rest of the Body stores in this step, and room what the whole may.
@@ -105,7 +105,7 @@ func New(saved Saved, program Program, facts Facts) *Broker {
 	totals := wire.NewReader(b.store.get(totalsTable, ""))
 	b.lastID, b.store.bytes = totals.Uint(), totals.Int()
 	b.sweep.first = view.Noted{At: totals.Int(), Epoch: totals.Uint()}
-	b.level, b.savedBytes = b.store.bytes, b.store.bytes
+	b.level, b.savedBytes, b.cutBytes = b.store.bytes, b.store.bytes, b.store.bytes
 	b.loadListeners()
 	b.loadSessions()
 	b.loadUnsure()
@@ -114,6 +114,11 @@ func New(saved Saved, program Program, facts Facts) *Broker {
 
 // Err reports that something stored could not be read. No later step may enter the log.
 func (b *Broker) Err() error { return b.store.failure() }
+
+// LastWords returns the one record that may follow an Err. It changes nothing, and only makes a report.
+func (b *Broker) LastWords(report string) []byte {
+	return (&record.BrokerStep{Stored: b.cutBytes, Reports: []string{report}}).Record()
+}
 
 // Due is when Step should next be called, unless a wave comes sooner.
 func (b *Broker) Due() time.Duration {
@@ -186,7 +191,7 @@ func (b *Broker) Step(facts Facts) *Proposal {
 		b.ready[0], b.ready, s.isReady = nil, b.ready[1:], false
 		b.tend(s)
 	}
-	if facts.Now < b.stepDue {
+	if facts.Now < b.stepDue || b.Err() != nil {
 		return nil
 	}
 	return b.cut()
@@ -219,6 +224,7 @@ func (b *Broker) cut() *Proposal {
 	totals := wire.AppendInt(wire.AppendInt(wire.AppendUints(make([]byte, 0, 40), b.lastID), b.store.bytes), b.sweep.first.At)
 	b.store.note(totalsTable, "", wire.AppendUints(totals, b.sweep.first.Epoch))
 	stored, moved := b.store.bytes, b.movedNow
+	b.cutBytes = stored
 	writes, keys := b.store.cut()
 	step := record.BrokerStep{Stored: b.store.bytes, Writes: writes, Reports: b.reports}
 	b.changed, b.reports, b.stepDue, b.unhurried, b.movedNow = nil, nil, timing.Never, 0, 0
@@ -276,6 +282,8 @@ func (b *Broker) handleFor(s *session, e brokerlink.Event) bool {
 		return b.eachFilter(s, e, brokerlink.UnsubAck, b.afresh(b.unsubscribe))
 	case brokerlink.Publish:
 		return b.takePublish(s, e)
+	case brokerlink.Duplicate:
+		s.duplicate = e.Packet
 	case brokerlink.Seed:
 		return b.seed(s, e)
 	case brokerlink.Release:

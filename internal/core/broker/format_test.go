@@ -13,12 +13,19 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-var rewrite = flag.Bool("rewrite", false, "renew testdata/tables.txt, which is allowed only while its version is unreleased")
+var rewrite = flag.Bool("rewrite", false, "renew the tables of the newest version in testdata, which is allowed only while that is unreleased")
 
-const tablesFile = "testdata/tables.txt"
+var tablesFiles = map[version.Number]string{4: "testdata/tables.txt", 5: "testdata/tables5.txt"}
+
+func atEachVersion(t *testing.T, test func(*testing.T, version.Number)) {
+	for at := version.Oldest; at <= version.Newest; at++ {
+		t.Run(fmt.Sprint("version ", at), func(t *testing.T) { test(t, at) })
+	}
+}
 
 var (
 	sleeper = hello{Client: "sleeper", Expiry: brokerlink.Forever, ReceiveMaximum: 2, Version5: true}
@@ -63,36 +70,40 @@ func (s *tables) String() string {
 	return text.String()
 }
 
-func readTables(t *testing.T) string {
-	text, err := os.ReadFile(tablesFile)
+func readTables(t *testing.T, at version.Number) string {
+	text, err := os.ReadFile(tablesFiles[at])
 	if err != nil {
 		t.Fatal(err)
 	}
 	return string(text)
 }
 
-func TestTheStoredTablesKeepTheirFormat(t *testing.T) {
+func TestTheStoredTablesKeepTheirFormat(t *testing.T) { atEachVersion(t, checkFormat) }
+
+func checkFormat(t *testing.T, at version.Number) {
 	r := newRig(t)
-	r.facts.View.Version = 4
+	r.facts.View.Version = at
 	fillEveryTable(r)
 	for table := waitingTable; table < tableCount; table++ {
 		if len(r.saved[table]) == 0 {
 			t.Errorf("table %d is not covered", table)
 		}
 	}
-	if *rewrite {
-		if err := os.WriteFile(tablesFile, []byte(r.saved.String()), 0o600); err != nil {
+	if *rewrite && at == version.Newest {
+		if err := os.WriteFile(tablesFiles[at], []byte(r.saved.String()), 0o600); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if got := r.saved.String(); got != readTables(t) {
-		t.Fatalf("the tables differ from %s:\n%s", tablesFile, got)
+	if got := r.saved.String(); got != readTables(t, at) {
+		t.Fatalf("the tables differ from %s:\n%s", tablesFiles[at], got)
 	}
 }
 
-func TestTablesThatWereStoredEarlierKeepTheirMeaning(t *testing.T) {
+func TestTablesThatWereStoredEarlierKeepTheirMeaning(t *testing.T) { atEachVersion(t, checkMeaning) }
+
+func checkMeaning(t *testing.T, at version.Number) {
 	r := newRig(t)
-	for line := range strings.Lines(readTables(t)) {
+	for line := range strings.Lines(readTables(t, at)) {
 		fields := strings.SplitN(strings.TrimSpace(line), " ", 3)
 		if table, err := strconv.Atoi(fields[0]); err == nil {
 			key, _ := hex.DecodeString(fields[1])

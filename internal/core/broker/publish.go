@@ -55,9 +55,13 @@ func (s *session) receiptFor(packet uint16) (at int, found bool) {
 func (b *Broker) publishOnce(s *session, message *brokerlink.Message, e brokerlink.Event) {
 	r := receipt{e.Packet, crc32.Update(crc32.ChecksumIEEE(wire.AppendBytes(nil, message.Topic)), crc32.IEEETable, message.Payload)}
 	at, used := s.receiptFor(e.Packet)
-	code := byte(brokerlink.Success)
-	switch {
+	code, marked := byte(brokerlink.Success), s.duplicate == e.Packet
+	switch s.duplicate = 0; {
 	case used && s.unreleased[at] == r:
+		if !marked && b.isAtVersion5() { // Some clients never mark a repeat, so to publish this could double it.
+			b.drop(s, fmt.Sprintf("from it, the last to %.200q, because it equalled an unfinished one at QoS 2, though it was not marked as a repeat; "+
+				"if the client had restarted, it may have been new", message.Topic))
+		}
 	case !used && s.Version5 && len(s.unreleased) >= brokerlink.MaxUnreleased:
 		b.expel(s, brokerlink.TooManyUnreleased)
 		return

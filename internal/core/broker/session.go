@@ -91,6 +91,8 @@ type session struct {
 	unwritten int
 	// unsure counts the fleeting deliveries in the batches that its listener has not settled.
 	unsure int
+	// duplicate is the identifier of the QoS 2 message that comes next, if the client has marked that as a repeat.
+	duplicate uint16
 	// outstanding counts the items in flight that this connection has been sent, and owed those that it has not.
 	outstanding, owed int
 

@@ -23,6 +23,7 @@ const (
 	Written                          // a varint: the Weight of deliveries that the socket has taken
 	Ping                             // a PINGREQ that follows events which are not saved yet
 	Seed                             // a Message to retain for the owner, unless its topic has one
+	Duplicate                        // the next Publish, at QoS 2, has the DUP flag; since version 5
 )
 
 // Event is one thing that a listener tells the broker.
@@ -88,6 +89,8 @@ type Farewell struct {
 	Expiry *uint32 `json:"expiry,omitempty"`
 	// Lost says that the host could no longer keep the connection, so that its client has as long to return as if the host had failed.
 	Lost bool `json:"lost,omitempty"`
+	// Stalled says that the client's end had not acknowledged all that was delivered at QoS 0.
+	Stalled bool `json:"stalled,omitempty" since:"5"`
 	// Fault says what was wrong with a packet at which the listener ended the connection.
 	Fault string `json:"fault,omitempty"`
 }

@@ -26,6 +26,8 @@ type Election struct {
 	peers  *peers.Set
 	router *tunnel.Router
 	reach  comparison
+	// brokerYieldsAt is when this holder may next give up the lead because its MQTT broker has failed.
+	brokerYieldsAt time.Duration
 	campaign
 }
 
@@ -53,6 +55,16 @@ func (e *Election) Reset() { e.campaign = campaign{} }
 
 // Wedged says that this member's links let it down as leader.
 func (e *Election) Wedged() { e.peers.Me.Stumble(e.member.Now) }
+
+// YieldsForBroker reports whether a leader whose MQTT broker has failed is to step down now. It says so once a minute at most,
+// since the next leader's may fail too.
+func (e *Election) YieldsForBroker() bool {
+	if !e.member.Due(e.brokerYieldsAt) {
+		return false
+	}
+	e.brokerYieldsAt = e.member.Now + time.Minute
+	return true
+}
 
 // Shaky reports whether the member doubts its own links.
 func (e *Election) Shaky() bool { return e.peers.Me.Shakiness(e.member.Now) > 0 }

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"fmt"
 	"math"
 	"time"
 
@@ -42,6 +43,10 @@ func (l *Leader) pollBroker() {
 		return
 	}
 	m, b := l.member, l.runningBroker()
+	if err := b.Err(); err != nil {
+		l.stopBroker(err)
+		return
+	}
 	if !m.Due(b.Due()) || !l.brokerHasCredit() {
 		return
 	}
@@ -114,9 +119,7 @@ func (l *Leader) stepBroker() {
 	l.keepStampFresh(nil)
 	step := b.Step(l.brokerFacts())
 	if err := b.Err(); err != nil {
-		// The replica deals with a failing disk. Anything else is the broker's own fault, and must not stop the program.
-		m.Env.Log("the MQTT broker has stopped", "reason", err.Error())
-		l.brokerFailed = true
+		l.stopBroker(err)
 		return
 	}
 	if m.WakeAt(b.Due()); step == nil {
@@ -132,6 +135,25 @@ func (l *Leader) stepBroker() {
 	} else {
 		l.awaited = true
 	}
+}
+
+// stopBroker follows a failure to read the broker's state. The replica deals with a failing disk. Anything else may be the same on every
+// holder, so it must neither stop the program nor cost a copy. See journal/bugs/broker-fails-unnoticed.md.
+func (l *Leader) stopBroker(err error) {
+	l.member.Env.Log("the MQTT broker has stopped", "reason", err.Error())
+	l.brokerFailed, l.awaited = true, true
+	report := fmt.Sprintf("%s (%v); if another holder can, remove this one and join it again from an empty folder", l.brokerFault(), err)
+	if _, rejection := l.append(l.broker.LastWords(report), waiter{then: func(record.Result) { l.brokerReported = true }}); rejection != nil {
+		l.fail(rejection.Reason)
+	}
+}
+
+func (l *Leader) brokerFault() string {
+	name := "the leader"
+	if self := l.saved.View.Member(l.member.Self.Member); self != nil {
+		name = self.Name
+	}
+	return name + " cannot read the broker's state"
 }
 
 // End lets go of what the leader holds of its member's.

@@ -54,10 +54,11 @@ type Leader struct {
 	// slowSpell is how long the member has been outpaced.
 	slowSpell lag.Spell
 	// broker is nil until the Body uses MQTT.
-	broker       *broker.Broker
-	brokerFailed bool
-	brokerSteps  []brokerStep
-	brokerCredit brokerCredit
+	broker *broker.Broker
+	// brokerReported follows brokerFailed, once the report of that is saved.
+	brokerFailed, brokerReported bool
+	brokerSteps                  []brokerStep
+	brokerCredit                 brokerCredit
 	// answering is set if this round has a batch for a listener.
 	answering bool
 

@@ -15,7 +15,9 @@ const successorLag = 64
 // ShouldResign reports whether the Body is better off with another leader, or with none.
 func (l *Leader) ShouldResign() bool {
 	m := l.member
-	if l.deaf() || l.wedged() || l.withholdsBlobs() || l.limping() && l.hasSuccessor(func(*peers.Peer) bool { return true }) {
+	anybody := func(*peers.Peer) bool { return true }
+	if l.deaf() || l.wedged() || l.withholdsBlobs() || l.limping() && l.hasSuccessor(anybody) ||
+		l.brokerReported && l.hasSuccessor(anybody) && l.election.YieldsForBroker() {
 		l.election.Wedged()
 		return true
 	}

@@ -41,7 +41,7 @@ func (l *Leader) pollTroubles() {
 }
 
 func (l *Leader) refuses() bool {
-	return len(l.storage.Blocked)+len(l.storage.Paused) > 0 || l.storage.CappedBy() != "" || l.overloadedSince != 0 || l.missingBlobs() > 0
+	return len(l.storage.Blocked)+len(l.storage.Paused) > 0 || l.storage.CappedBy() != "" || l.overloadedSince != 0 || l.missingBlobs() > 0 || l.brokerFailed
 }
 
 // missingBlobs counts the leader's own, since it is in touch with a majority.
@@ -84,6 +84,9 @@ func (l *Leader) refusals() (list record.Troubles) {
 		if reason := l.storage.Paused[component.Name]; reason != "" {
 			list = list.Add(record.Trouble{Kind: record.Paused, Component: component.Name, Count: 1, Cause: reason})
 		}
+	}
+	if l.brokerFailed {
+		list = append(list, record.Trouble{Kind: record.Paused, Component: record.BrokerName, Count: 1, Cause: l.brokerFault()})
 	}
 	if count := l.missingBlobs(); count > 0 {
 		list = append(list, record.Trouble{Kind: record.Missing, Count: count})

@@ -16,6 +16,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host/loop"
+	"github.com/hearthnet/bodyline/internal/host/nonblock"
 )
 
 const (
@@ -37,6 +38,8 @@ type conn struct {
 	foreign bool
 	// framed is set for a WebSocket, which stays off the loop because its library waits on locks of its own.
 	framed bool
+	// isAtVersion5 reports whether the Body is.
+	isAtVersion5 func() bool
 
 	// These come from the CONNECT. assigned is the client id, if the client left that to the broker.
 	version  byte
@@ -59,12 +62,14 @@ type conn struct {
 	yielding atomic.Pointer[time.Time]
 	// parting is set once writes have a deadline.
 	parting atomic.Bool
+	// sinceFleeting is 0 until a message is delivered at QoS 0. Then it is one more than the bytes of the writes after the last.
+	sinceFleeting atomic.Int64
 	// channel is set once the broker has been sent its CONNECT.
 	channel atomic.Pointer[channel]
 }
 
 func newConn(socket net.Conn) *conn {
-	return &conn{socket: socket, out: socket, unanswered: make(chan struct{}, maxUnanswered)}
+	return &conn{socket: socket, out: socket, isAtVersion5: func() bool { return false }, unanswered: make(chan struct{}, maxUnanswered)}
 }
 
 // timely is a client's socket, read within its keep-alive. It lies beneath TLS and WebSocket, which could not read on after a deadline.
@@ -116,6 +121,12 @@ func (c *conn) hangUp() {
 	}
 }
 
+// hasStalled reports whether the client's end has yet to acknowledge a delivery at QoS 0.
+func (c *conn) hasStalled() bool {
+	since := c.sinceFleeting.Load()
+	return since > 0 && int64(nonblock.CorkOf(c.socket).Unacknowledged()) >= since
+}
+
 // run serves an admitted client until its connection ends. It reports true if the broker must be asked again.
 func (c *conn) run(h *hub, hello *brokerlink.Hello, answered func()) (again bool) {
 	ch := h.open(c.part, c.yield)
@@ -157,6 +168,7 @@ func (c *conn) converse(ch *channel, first []brokerlink.Order) {
 		}
 		out = newOutlet(c, ch, first, end)
 		farewell, err = c.read(ctx, task, ch.senderFor(task))
+		farewell.Stalled = !farewell.Orderly && c.isAtVersion5() && c.hasStalled()
 	}
 	if c.framed {
 		read(nil)

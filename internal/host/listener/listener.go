@@ -83,6 +83,7 @@ func (l *Listener) serve(socket net.Conn, door hostdir.Door, answered func()) {
 		return
 	}
 	c := newConn(socket)
+	c.isAtVersion5 = func() bool { return l.body.View().Version >= 5 }
 	l.census.enter(c, l.body.View().Settings.Address.Prefix())
 	defer l.census.leave(c)
 	hello, err := l.greet(c, door)

@@ -110,6 +110,11 @@ func (c *conn) takePublish(pk *packets.Packet, send sender) error {
 	default:
 		pk.TopicName = c.aliases[alias-1]
 	}
+	if pk.FixedHeader.Dup && pk.FixedHeader.Qos == 2 && c.isAtVersion5() {
+		if err := send(brokerlink.Duplicate, pk.PacketID, nil); err != nil {
+			return err
+		}
+	}
 	return send(brokerlink.Publish, pk.PacketID, encodeMessage(pk.TopicName, pk.Payload, pk.FixedHeader.Qos, pk.FixedHeader.Retain, &pk.Properties))
 }
 

@@ -27,6 +27,8 @@ type writer struct {
 	out  bytes.Buffer
 	// unreported weighs the deliveries that the broker does not yet know to be written.
 	unreported int
+	// fleeting is set if the next write has a delivery at QoS 0.
+	fleeting bool
 }
 
 func (w *writer) obeyAll(orders []brokerlink.Order) (err error) {
@@ -45,6 +47,12 @@ func (w *writer) obeyAll(orders []brokerlink.Order) (err error) {
 
 // flush writes what has gathered, and then a payload.
 func (w *writer) flush(payload []byte) (err error) {
+	if w.fleeting {
+		w.sinceFleeting.Store(1)
+	} else if w.sinceFleeting.Load() > 0 {
+		w.sinceFleeting.Add(int64(w.out.Len() + len(payload)))
+	}
+	w.fleeting = false
 	for _, part := range [...][]byte{w.out.Bytes(), payload} {
 		if len(part) > 0 && err == nil { // WebSocket would make a message of an empty one.
 			_, err = w.conn.out.Write(part)
@@ -127,6 +135,7 @@ func (w *writer) deliver(o *brokerlink.Order) error {
 		return errors.Join(err, errEnded)
 	}
 	w.unreported += brokerlink.Weight(len(o.Message))
+	w.fleeting = w.fleeting || o.IsFleeting()
 	switch {
 	case w.largest > 0 && uint32(w.out.Len()-start+len(message.Payload)) > w.largest:
 		w.out.Truncate(start)

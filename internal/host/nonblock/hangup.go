@@ -5,6 +5,12 @@ import (
 	"time"
 )
 
+// Unacknowledged counts the bytes that the kernel has taken for the other end, and that this has not acknowledged.
+func (c *Cork) Unacknowledged() (bytes int) {
+	c.control(func(fd uintptr) { bytes, _ = sendQueue(int(fd)) })
+	return bytes
+}
+
 // HungUp asks the kernel whether the other end has closed a TCP connection, which a reader would
 // learn only after all that came before. It also says for how long no data has come, if that is known.
 func HungUp(conn net.Conn) (closed bool, silence time.Duration) {

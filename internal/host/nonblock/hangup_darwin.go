@@ -12,3 +12,5 @@ func tcpState(fd int) (closed bool, silence time.Duration) {
 	info, err := unix.GetsockoptTCPConnectionInfo(fd, unix.IPPROTO_TCP, unix.TCP_CONNECTION_INFO)
 	return err == nil && info.State != established, 0
 }
+
+func sendQueue(fd int) (int, error) { return unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_NWRITE) }

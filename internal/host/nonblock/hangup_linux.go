@@ -13,3 +13,5 @@ func tcpState(fd int) (closed bool, silence time.Duration) {
 	}
 	return info.State != unix.BPF_TCP_ESTABLISHED, time.Duration(info.Last_data_recv) * time.Millisecond
 }
+
+func sendQueue(fd int) (int, error) { return unix.IoctlGetInt(fd, unix.SIOCOUTQ) }

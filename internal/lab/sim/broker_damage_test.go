@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// spoilSession makes a session unreadable in one holder's checkpoint, without the disk noticing.
+func (w *world) spoilSession(m *machine) {
+	l := &listener{process: m.process}
+	l.conns = []*mqttConn{{listener: l, client: &mqttClient{}}}
+	m.process.do(func() { l.link = m.process.member.LinkToBroker(l) })
+	l.conns[0].send(brokerlink.Connect, 0, wire.MustJSON(brokerlink.Hello{Client: "spoilt", User: mqttUser, Expiry: brokerlink.Forever}))
+	w.await("the session", time.Minute, func() bool { return l.conns[0].accepted })
+	l.conns[0].hangUp()
+	w.wait(20 * time.Second)
+	defer w.kill(m)()
+	var changes []disk.Change
+	m.must(m.drive.Scan([]byte{0}, []byte{255}, func(key, value []byte) bool {
+		if spoilt := bytes.Replace(value, []byte(`{"client":"spoilt"`), []byte(`?"client":"spoilt"`), 1); !bytes.Equal(spoilt, value) {
+			changes = append(changes, disk.Change{Key: bytes.Clone(key), Value: spoilt})
+		}
+		return true
+	}))
+	if len(changes) == 0 {
+		w.fail("the session is not in a checkpoint")
+	}
+	m.must(m.drive.Write(changes))
+	m.suspect, m.sound = true, nil
+}
+
+// journal/bugs/broker-fails-unnoticed.md
+func TestABrokerThatCannotReadItsStateIsReportedAndReplaced(t *testing.T) {
+	t.Parallel()
+	play := func(w *world) {
+		spoilt := w.follower()
+		w.spoilSession(spoilt)
+		isReported := func() bool {
+			return slices.ContainsFunc(spoilt.process.member.Status().Troubles, func(t record.Trouble) bool { return strings.Contains(t.Cause, "cannot read the broker's state") })
+		}
+		for tries, reported := 0, false; !reported; tries++ {
+			if tries == 20 || w.leader() == spoilt {
+				w.fail("after %d elections, %s leads and nothing is reported", tries, w.leader().name)
+			}
+			on := w.kill(w.leader())
+			reported = w.watchFor(6*time.Second, isReported)
+			on()
+			w.wait(10 * time.Second)
+		}
+	}
+	requireSeeds(t, 3, func(seed uint64) Result {
+		config := Config{Seed: seed, MQTT: true, adjust: func(w *world) { w.tuning.CheckpointBytes = 16 << 10 }}
+		return runStory(config, func(*world) story { return story{"spoilt-broker", 3, 3, play} })
+	})
+}
