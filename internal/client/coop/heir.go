@@ -32,6 +32,13 @@ func (h *Heir) contact() protocol.Contact {
 // bequeath returns the Body with the heir in it, once that is at work there and offers what the old host did.
 // Any step may have been done before, or have been cut short.
 func (o *Operator) bequeath(ctx context.Context, s Swap, b Body, old protocol.MemberSummary) (_ Body, remark string, err error) {
+	switch {
+	case b.Remote == nil:
+	case b.Remote.Key == old.Key: // The heir would get a member's rights, which the old host never had.
+		return b, "", fmt.Errorf("%s is its remote holder; revoke it, and have the new host join with a code from `bodyline invite --remote`", old.Name)
+	case b.Remote.Key == s.Heir.Identity.Key:
+		return b, "", fmt.Errorf("the new host is its remote holder, and cannot take the place of %s too", old.Name)
+	}
 	offers, withheld := inheritance(old)
 	if len(withheld) > 0 {
 		remark = fmt.Sprintf("without %s, which %s was not seen to allow", strings.Join(withheld, ", "), old.Name)

@@ -42,7 +42,7 @@ func (o *Operator) Swap(ctx context.Context, s Swap) error {
 	}
 	small := found.before.Small[job]
 	for _, b := range bodies {
-		if s.Heir != nil && b.current() && b.member(heir.Key) == nil {
+		if s.Heir != nil && b.current() && b.host(heir.Key) == nil {
 			if small = slices.DeleteFunc(small, func(id string) bool { return id == b.Body }); b.small() {
 				small = append(small, b.Body)
 			}
@@ -52,10 +52,10 @@ func (o *Operator) Swap(ctx context.Context, s Swap) error {
 		return err
 	}
 	// The host may have joined a Body that cannot say so now.
-	bodies = slices.DeleteFunc(bodies, func(b Body) bool { return b.current() && b.member(old) == nil })
+	bodies = slices.DeleteFunc(bodies, func(b Body) bool { return b.current() && b.host(old) == nil })
 	t := s.count(len(bodies))
 	t.each(ctx, bodies, func(ctx context.Context, b Body) (remark string, err error) {
-		member := *b.member(old)
+		member := *b.host(old)
 		if s.Heir != nil {
 			if b, remark, err = o.bequeath(ctx, s, b, member); err != nil {
 				return "", err
@@ -91,19 +91,19 @@ func (o *Operator) Keep(ctx context.Context, job Job, name string) error {
 	if err != nil {
 		return err
 	}
-	bodies = slices.DeleteFunc(bodies, func(b Body) bool { return b.current() && b.member(key) == nil })
+	bodies = slices.DeleteFunc(bodies, func(b Body) bool { return b.current() && b.host(key) == nil })
 	t := job.count(len(bodies))
 	t.each(ctx, bodies, func(ctx context.Context, b Body) (string, error) {
 		c := o.connect(b, ident.Key{})
 		defer c.Close()
-		return "", c.Keep(ctx, b.member(key).Name)
+		return "", c.Keep(ctx, b.host(key).Name)
 	})
 	return t.verdict()
 }
 
 // small reports whether a Body has too few copies to survive a loss. An older version reports none.
 func (b Body) small() bool {
-	copies := len(slices.DeleteFunc(slices.Clone(b.Members), func(m protocol.MemberSummary) bool { return !m.Holds }))
+	copies := len(slices.DeleteFunc(slices.Clone(b.Everyone()), func(m protocol.MemberSummary) bool { return !m.Holds }))
 	return copies == 1 || copies == 2
 }
 
@@ -116,7 +116,7 @@ func findHost(bodies []Body, name string, meant ident.Key) (ident.Key, error) {
 		keys, short = append(keys, meant), append(short, meant.Short())
 	}
 	for _, b := range bodies {
-		for _, m := range b.Members {
+		for _, m := range b.Everyone() {
 			if (m.Name == name || len(name) >= shortestPrefix && strings.HasPrefix(m.Key.String(), name)) && !slices.Contains(keys, m.Key) {
 				keys, short = append(keys, m.Key), append(short, m.Key.Short())
 			}

@@ -23,6 +23,8 @@ type inventory struct {
 	Bodies map[string]protocol.Summary `json:"bodies"`
 	// Texts gives the program that each Body was last sent, or seen to take up.
 	Texts map[string]string `json:"texts"`
+	// Unsoaked has the Bodies that were sent a program, and have not been watched for a whole soak since.
+	Unsoaked map[string]bool `json:"unsoaked,omitempty"`
 	// Leaving gives the host that each unfinished Swap meant, whose name may be gone by now.
 	Leaving map[string]ident.Key `json:"leaving"`
 	// Small lists, for each such Swap, the Bodies that had under three copies before its heir came.
@@ -32,7 +34,10 @@ type inventory struct {
 }
 
 func (o *Operator) recall() (inventory, error) {
-	known := inventory{map[ident.Key][]string{}, map[string]protocol.Summary{}, map[string]string{}, map[string]ident.Key{}, map[string][]string{}, map[string]bool{}}
+	known := inventory{
+		Hosts: map[ident.Key][]string{}, Bodies: map[string]protocol.Summary{}, Texts: map[string]string{}, Unsoaked: map[string]bool{},
+		Leaving: map[string]ident.Key{}, Small: map[string][]string{}, Ended: map[string]bool{},
+	}
 	path := filepath.Join(o.dir, inventoryFile)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -76,6 +81,7 @@ func (o *Operator) Forget(ctx context.Context, selection Selection) (int, error)
 		for _, b := range bodies {
 			delete(known.Bodies, b.Body)
 			delete(known.Texts, b.Body)
+			delete(known.Unsoaked, b.Body)
 			known.Ended[b.Body] = true
 		}
 	})

@@ -42,36 +42,25 @@ func (o *Operator) Deploy(ctx context.Context, r Rollout) error {
 		return b.Text != text && (!silent || found.before.Texts[b.Body] != text)
 	})
 	waiting := r.sift(t, slices.Clone(bodies), text)
-	for size := r.First; ; size *= waveGrowth {
-		if trouble := r.check(bodies, changed); len(waiting) == 0 {
+	// An earlier run may have been interrupted in a wave, which is then watched from the start.
+	unsoaked := slices.ContainsFunc(changed, func(b Body) bool { return found.before.Unsoaked[b.Body] })
+	for size := r.First; ; size, unsoaked = size*waveGrowth, false {
+		if trouble := r.check(bodies, changed); len(waiting) == 0 && (trouble != nil || !unsoaked) {
 			return errors.Join(trouble, t.verdict())
 		} else if trouble != nil {
 			return fmt.Errorf("stopped with %d Bodies to go, because %w", len(waiting), trouble)
 		}
-		wave := waiting[:min(size, len(waiting))]
-		waiting, changed = waiting[len(wave):], append(changed, wave...)
-		if err := o.note(func(known *inventory) {
-			for _, b := range wave {
-				known.Texts[b.Body] = text
+		if !unsoaked {
+			wave := waiting[:min(size, len(waiting))]
+			waiting, changed = waiting[len(wave):], append(changed, wave...)
+			if err := o.give(ctx, r, t, wave, text); err != nil {
+				return err
 			}
-		}); err != nil {
-			return err
 		}
-		t.each(ctx, wave, func(ctx context.Context, b Body) (string, error) {
-			c := o.connect(b, ident.Key{})
-			defer c.Close()
-			_, err := c.Deploy(ctx, r.Request)
-			return "", err
-		})
 		if t.counts[Failed] > 0 && !r.DespiteTrouble {
 			return fmt.Errorf("stopped with %d Bodies to go, because a deploy failed", len(waiting))
 		}
-		select {
-		case <-time.After(r.Soak):
-		case <-ctx.Done():
-		}
-		// Labels may have changed meanwhile, and a Body that was given the program is watched whatever its are.
-		if bodies, err = o.Survey(ctx, nil); err != nil {
+		if bodies, err = o.soak(ctx, r, changed); err != nil {
 			return err
 		}
 		latest := byIdentity(bodies)
@@ -82,6 +71,42 @@ func (o *Operator) Deploy(ctx context.Context, r Rollout) error {
 		}
 		waiting = r.sift(t, waiting, text)
 	}
+}
+
+// give deploys the program to one wave.
+func (o *Operator) give(ctx context.Context, r Rollout, t *tally, wave []Body, text string) error {
+	if err := o.note(func(known *inventory) {
+		for _, b := range wave {
+			known.Texts[b.Body], known.Unsoaked[b.Body] = text, true
+		}
+	}); err != nil {
+		return err
+	}
+	t.each(ctx, wave, func(ctx context.Context, b Body) (string, error) {
+		c := o.connect(b, ident.Key{})
+		defer c.Close()
+		_, err := c.Deploy(ctx, r.Request)
+		return "", err
+	})
+	return nil
+}
+
+// soak lets the Bodies that have the program run for a while, and then surveys all.
+func (o *Operator) soak(ctx context.Context, r Rollout, changed []Body) ([]Body, error) {
+	select {
+	case <-time.After(r.Soak):
+	case <-ctx.Done():
+	}
+	// Labels may have changed meanwhile, and a Body that was given the program is watched whatever its are.
+	bodies, err := o.Survey(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	return bodies, o.note(func(known *inventory) {
+		for _, b := range changed {
+			delete(known.Unsoaked, b.Body)
+		}
+	})
 }
 
 // sift reports the Bodies that are not to be given the program, and returns the others.

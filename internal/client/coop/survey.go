@@ -72,9 +72,15 @@ func (b Body) Health() (summary string, needsAttention bool) {
 // current reports whether the Summary can be built on. Otherwise anything may have happened since.
 func (b Body) current() bool { return b.Reached && b.Majority }
 
-func (b Body) member(key ident.Key) *protocol.MemberSummary {
-	if i := slices.IndexFunc(b.Members, func(m protocol.MemberSummary) bool { return m.Key == key }); i >= 0 {
-		return &b.Members[i]
+// member finds a host that may speak for the Body, which its remote holder may not.
+func (b Body) member(key ident.Key) *protocol.MemberSummary { return withKey(b.Members, key) }
+
+// host finds any host that belongs to the Body.
+func (b Body) host(key ident.Key) *protocol.MemberSummary { return withKey(b.Everyone(), key) }
+
+func withKey(members []protocol.MemberSummary, key ident.Key) *protocol.MemberSummary {
+	if i := slices.IndexFunc(members, func(m protocol.MemberSummary) bool { return m.Key == key }); i >= 0 {
+		return &members[i]
 	}
 	return nil
 }
