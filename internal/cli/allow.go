@@ -88,6 +88,13 @@ func (a *app) editAllowance(use, short string, widen bool) *cobra.Command {
 			err := a.onResources(cmd.Context(), func(p host.Resources, offers []string) (err error) {
 				if len(args) > 0 {
 					err = p.Allow(func(allowed *allow.Allowance) error {
+						if args[0] == unconfined {
+							of, err := p.Version()
+							if err != nil {
+								return err
+							}
+							allowed.Trust(widen, of)
+						}
 						if widen {
 							return grantUse(allowed, args[0], args[1:])
 						}
@@ -119,8 +126,7 @@ func grantUse(allowed *allow.Allowance, what string, values []string) error {
 		allowed.Network = allow.With(allowed.Network, values...)
 	case what == "command":
 		allowed.Commands = append(slices.DeleteFunc(allowed.Commands, sameAs(values)), values)
-	case what == unconfined:
-		allowed.Unconfined, allowed.Trusted = new(true), true
+	case what == unconfined: // The caller has noted that.
 	case share != nil:
 		bytes, err := humanize.ParseBytes(strings.Join(values, " "))
 		if err != nil || bytes > math.MaxInt64 || bytes != 0 && bytes < 1<<20 {
@@ -153,8 +159,7 @@ func denyUse(allowed *allow.Allowance, what string, values, offers []string) err
 			return fmt.Errorf("%q is not among the commands that `bodyline allow` lists", values)
 		}
 		allowed.Commands = slices.DeleteFunc(allowed.Commands, sameAs(values))
-	case unconfined:
-		allowed.Unconfined, allowed.Trusted = new(false), false
+	case unconfined: // The caller has noted that.
 	default:
 		return usagef("deny takes network, command or unconfined, not %q", what)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/allow"
 	"github.com/hearthnet/bodyline/internal/host/durable"
@@ -73,7 +74,7 @@ func (id *identity) furnish(memberships []membership) error {
 		return nil
 	}
 	p := id.resources(memberships[0].View.Body)
-	if a, _ := p.Allowance(); !a.Open && !a.IsUnconfined() { // it came only ahead of the first
+	if a, _ := p.Allowance(); !a.Open && !a.IsFirst() { // it came only ahead of the first
 		return nil
 	}
 	for _, name := range []string{secretsFolder, foldersFile} {
@@ -144,7 +145,7 @@ func (h *Host) enrol(m membership, terms Terms) (*Body, error) {
 	}
 	first := len(all) == 0
 	if terms.Rank != nil { // Bodies are handed over in any order
-		first = terms.Rank.First && !slices.ContainsFunc(all, func(b *Body) bool { return b.Allowance().IsUnconfined() })
+		first = terms.Rank.First && !slices.ContainsFunc(all, func(b *Body) bool { return b.Allowance().IsFirst() })
 	}
 	p := h.identity.resources(m.View.Body)
 	// A host that joins the same Body again keeps what its operator has decided.
@@ -179,6 +180,18 @@ func (p Resources) Allowance() (a allow.Allowance, err error) {
 		err = nil
 	}
 	return a, err
+}
+
+// Version is that of the Body, as this host last saved it.
+func (p Resources) Version() (version.Number, error) {
+	var m membership
+	id := identity{dir: filepath.Join(p.host, identityFolder)}
+	if p.body.IsZero() {
+		return 0, nil
+	} else if err := hostdir.ReadJSON(id.pathOf(p.body), &m); err != nil {
+		return 0, err
+	}
+	return m.View.Version, nil
 }
 
 // Allow edits the allowance. The operator's commands and the running host take turns.
@@ -228,7 +241,7 @@ func (b *Body) keeps(view *view.View) bool {
 
 // Rank is the Body's place among this host's.
 func (b *Body) Rank() allow.Rank {
-	return allow.Rank{First: b.Allowance().IsUnconfined(), StandsIn: !b.Allowance().Guest || b.keeps(b.View())}
+	return allow.Rank{First: b.Allowance().IsFirst(), StandsIn: !b.Allowance().Guest || b.keeps(b.View())}
 }
 
 // Review follows a change to the Body's resources: what is no longer allowed stops, and what was

@@ -150,7 +150,7 @@ func (b *budget) review() {
 // memoryAllowance is the most that the Body may use, or 0 if it has no bound of its own.
 func (b *Body) memoryAllowance() int64 {
 	a := b.Allowance()
-	if a.MemoryBytes > 0 || a.Open || a.IsUnconfined() {
+	if a.MemoryBytes > 0 || a.Open || a.IsFirst() {
 		return a.MemoryBytes
 	}
 	return b.host.budget.later

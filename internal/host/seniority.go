@@ -19,7 +19,7 @@ func (id *identity) rank(memberships []membership) {
 	known, begun := false, false
 	for _, m := range memberships {
 		a, err := id.resources(m.View.Body).Allowance()
-		known, begun = known || a.IsUnconfined(), begun || a.Unconfined != nil
+		known, begun = known || a.IsFirst(), begun || a.Unconfined != nil
 		if err == nil && a.Unconfined == nil {
 			unranked = append(unranked, m.View)
 		}

@@ -5,7 +5,11 @@
 // network with the address that it will dial.
 package allow
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/version"
+)
 
 // Exec is the capability to run commands as the host's user. Only the operator ever grants it.
 const Exec = "exec"
@@ -26,6 +30,8 @@ type Allowance struct {
 	Unconfined *bool `json:"first,omitempty"`
 	// Trusted is set if the operator has asked for that. On a shared host, to have come first is not enough.
 	Trusted bool `json:"trusted,omitempty"`
+	// CameFirst keeps the Body's rank once the operator has decided on its commands. Until then, Unconfined gives the rank too.
+	CameFirst *bool `json:"came_first,omitempty"`
 	// Guest is set for a Body that the host joined when it had another. It keeps no data here without storage.
 	Guest bool `json:"guest,omitempty"`
 	// Kept is the replica that a Guest had here under an older version. The host goes on standing in for a Body that needs that.
@@ -50,7 +56,26 @@ type Rank struct {
 	StandsIn bool `json:"stands_in,omitempty"`
 }
 
-// IsUnconfined reports whether the Body is known to be the operator's own.
+// rankVersion is the first version of a Body whose allowance may have CameFirst.
+const rankVersion = 5
+
+// IsFirst reports whether the Body is known to be the host's first, and so the operator's own.
+func (a *Allowance) IsFirst() bool {
+	if a.CameFirst != nil {
+		return *a.CameFirst
+	}
+	return a.IsUnconfined()
+}
+
+// Trust notes whether the operator lets the commands of a Body, which has the given version, run unconfined.
+func (a *Allowance) Trust(trusted bool, of version.Number) {
+	if of >= rankVersion {
+		a.CameFirst = new(a.IsFirst())
+	}
+	a.Unconfined, a.Trusted = &trusted, trusted
+}
+
+// IsUnconfined reports whether the Body's commands may do all that the host's user can.
 func (a *Allowance) IsUnconfined() bool { return a.Unconfined != nil && *a.Unconfined }
 
 // Undecided reports whether the Body has commands that are unconfined only because it came first.

@@ -8,7 +8,7 @@ import (
 
 // DialsAnywhere reports whether the Body is the operator's own, so that its members may be looked for at any address.
 func (a *Allowance) DialsAnywhere() bool {
-	return a.Open || a.IsUnconfined() || slices.Contains(a.Network, Any)
+	return a.Open || a.IsFirst() || slices.Contains(a.Network, Any)
 }
 
 // Dials reports whether the host may look for one of the Body's members at addr, which it has found under name.

@@ -40,7 +40,7 @@ func (f *owner) survey(setting view.Address) (fitness address.Fitness, s *site) 
 	fitness.For, s = setting, &site{ip: prefix.Addr(), doors: f.doorsOn(prefix)}
 	fitness.Ports = address.Ports{MQTT: s.ports(mqtt), Webhooks: s.ports(webhooks), Page: s.ports(page)}
 	switch allowance := f.body.Allowance(); {
-	case !allowance.IsUnconfined() && !allowance.Offers(Capability):
+	case !allowance.IsFirst() && !allowance.Offers(Capability):
 		fitness.Unable = "the Body is not its first; its operator can run `bodyline offer --add " + Capability + "`"
 	case fitness.Ports.MQTT == "":
 		fitness.Unable = "its --mqtt does not listen on that network"
