@@ -265,14 +265,14 @@ func (a *app) recoverSurvivor(cmd *cobra.Command, e *enrolling, yes, keepDevices
 	if a.repeatsRecovery(identity) { // opening the host finishes it
 		return a.enrol(e, "Recovered", running, func(h *host.Host) (*protocol.Membership, error) { return api.Membership(identity.Heir, h.Key()), nil })
 	}
-	view, err := a.settleAsBefore(cmd, e, identity)
+	view, err := a.settleAsBefore(cmd, e, identity, view.Storage)
 	if err != nil {
 		return err
 	}
 	if host.Running(dir) {
 		return errStillRunning
 	}
-	survivors, err := a.checkGone(cmd.Context(), dir)
+	survivors, err := a.checkGone(cmd.Context(), dir, identity, view)
 	if err != nil {
 		return err
 	}
@@ -295,7 +295,8 @@ func (a *app) recoverSurvivor(cmd *cobra.Command, e *enrolling, yes, keepDevices
 }
 
 // settleAsBefore picks the Body that a survivor leaves, whose name and offers it keeps unless others are given.
-func (a *app) settleAsBefore(cmd *cobra.Command, e *enrolling, identity *hostdir.Identity) (*view.View, error) {
+// The offers that it keeps are joined by those that are needed.
+func (a *app) settleAsBefore(cmd *cobra.Command, e *enrolling, identity *hostdir.Identity, needed ...string) (*view.View, error) {
 	view, err := client.Pick(identity.Views, a.body)
 	if err != nil {
 		return nil, err
@@ -309,7 +310,7 @@ func (a *app) settleAsBefore(cmd *cobra.Command, e *enrolling, identity *hostdir
 			if err != nil {
 				return nil, err
 			}
-			e.Offers = append(e.Offers, offers...)
+			e.Offers = slices.Concat(needed, offers)
 		}
 	}
 	return view, e.settle()
@@ -339,22 +340,29 @@ func (a *app) foreseeGap(dir string, id ident.Body) (gap string, err error) {
 }
 
 // checkGone refuses to found a second Body beside one that is seen to work. It returns how far the survivors in reach go.
-func (a *app) checkGone(ctx context.Context, dir string) (map[string]replica.Position, error) {
+func (a *app) checkGone(ctx context.Context, dir string, identity *hostdir.Identity, old *view.View) (map[string]replica.Position, error) {
+	ctx, cancel := a.bounded(ctx)
+	defer cancel()
+	if key, _ := old.RemoteHolder(); key == identity.Key && client.HomeHasMajority(ctx, identity, old) {
+		return nil, errAlive("its home")
+	}
 	c, err := client.Connect(client.Options{Dir: dir, Body: a.body})
 	if err != nil {
 		return nil, err
 	}
 	defer c.Close()
-	ctx, cancel := a.bounded(ctx)
-	defer cancel()
 	status, err := c.Status(ctx)
 	if err != nil {
 		status = &protocol.Status{} // nobody is in reach
 	}
 	if status.Majority {
-		return nil, fmt.Errorf("the Body is alive: %s has a majority; start this host with `bodyline run` instead", status.Host)
+		return nil, errAlive(status.Host)
 	}
 	return logEnds(status), nil
+}
+
+func errAlive(where string) error {
+	return fmt.Errorf("the Body is alive: %s has a majority; start this host with `bodyline run` instead", where)
 }
 
 // succeed founds the new Body, and keeps the old one's data as a backup in the host's folder if there is room.

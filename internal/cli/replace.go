@@ -36,7 +36,7 @@ func (a *app) joinInstead(cmd *cobra.Command, e *enrolling) error {
 	if host.Running(dir) {
 		return errRunsOldBody
 	}
-	if _, err := a.checkGone(cmd.Context(), dir); err != nil {
+	if _, err := a.checkGone(cmd.Context(), dir, identity, old); err != nil {
 		return err
 	}
 	return a.enrol(e, "Joined", running, func(h *host.Host) (*protocol.Membership, error) {

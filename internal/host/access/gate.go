@@ -39,9 +39,10 @@ func (g *Gate) Admit(ctx context.Context, token *protocol.Bearer, key ident.Key,
 	candidates := g.Candidates(ctx, prefix)
 	views, err := c.admittedBy(candidates)
 	if errors.Is(err, ErrDenied) {
-		unsure := g.refresh(ctx, c.mayBeNewIn(candidates, bearer))
+		asked := c.mayBeNewIn(candidates, bearer)
+		unsure := g.refresh(ctx, asked)
 		if views, err = c.admittedBy(candidates); err != nil {
-			err = cmp.Or(unsure, err)
+			err = cmp.Or(unsure, c.remoteDenial(asked), err)
 		}
 	}
 	if err != nil {
@@ -62,6 +63,16 @@ func (g *Gate) Admit(ctx context.Context, token *protocol.Bearer, key ident.Key,
 	}
 	role, scope := c.RoleIn(view)
 	return Grant{Body: b, Role: role, Scope: scope, Credential: c, hook: role == protocol.Hook}, nil
+}
+
+// remoteDenial tells the remote holder of a Body that has just saved a record from a stranger, so that it does not recover that Body.
+func (c Credential) remoteDenial(refreshed []*host.Body) error {
+	for _, b := range refreshed {
+		if member := b.View().MemberByKey(c.Key); member != nil && member.Remote {
+			return protocol.Errorf(protocol.Denied, client.RemoteDenial)
+		}
+	}
+	return nil
 }
 
 // acting narrows down the Bodies that know one token, which they can only share through a recovery.

@@ -1,0 +1,40 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
+)
+
+// RemoteDenial is what a member says to its remote holder's key, and only after a majority has saved a record.
+const RemoteDenial = "this is the key of the Body's remote holder, which only keeps its data and votes"
+
+// homePatience is how long a home may be silent before it counts as gone.
+const homePatience = 5 * time.Second
+
+// HomeHasMajority asks, as a remote holder, whether the other members work without it. It may read no report, but their refusal tells.
+func HomeHasMajority(ctx context.Context, remote *hostdir.Identity, v *view.View) bool {
+	ctx, cancel := context.WithTimeout(ctx, homePatience)
+	defer cancel()
+	var alive atomic.Bool
+	var asking sync.WaitGroup
+	for _, member := range protocol.Contacts(v) {
+		asking.Go(func() {
+			c := WithKey(&remote.Certificate, v.Body.String(), member)
+			defer c.Close()
+			_, err := c.Status(ctx)
+			if refusal, ok := errors.AsType[*protocol.Error](err); ok && refusal.Reason == RemoteDenial {
+				alive.Store(true)
+				cancel()
+			}
+		})
+	}
+	asking.Wait()
+	return alive.Load()
+}
