@@ -70,5 +70,5 @@ The churn does not spare a Body's second holder, so some refusals are due; the r
 ## Not done
 
 - A sleeper is upgraded only while the command runs. Fetching from a peer would need a binary of its platform there, and a way for hosts to take turns without the command.
-- Two commands at once are kept apart only by each host's own check, so two holders that are told in the same instant could both restart.
+- Holders [take turns through the log](bugs/two-upgrades-take-a-majority.md), except for a remote holder, which writes nothing there.
 - The command asks every unfinished host in each round, and a round waits for its slowest delivery. It has not been run on more than 60 hosts.

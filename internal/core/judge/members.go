@@ -137,6 +137,9 @@ func applyUpdate(v *view.View, update *record.Update) *record.Rejection {
 	if update.DiskShare != nil {
 		member.DiskShare = *update.DiskShare
 	}
+	if update.Restarting != nil {
+		member.Restarting = *update.Restarting
+	}
 	if update.Cramped != nil {
 		member.Cramped = *update.Cramped
 	}

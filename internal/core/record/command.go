@@ -145,6 +145,8 @@ type Update struct {
 	Keep bool `json:"keep,omitempty"`
 	// MQTTKey comes from the member itself, once it serves MQTT.
 	MQTTKey []byte `json:"mqtt_key,omitempty"`
+	// Restarting comes from the member itself: the boot that it is about to end for an upgrade, or 0 if it stays after all.
+	Restarting *uint64 `json:"restarting,omitempty" since:"5"`
 }
 
 // Retire starts a member's removal. The member leaves the View once its replica is handed over.

@@ -85,6 +85,8 @@ type Member struct {
 	Newest version.Number `json:"newest,omitempty"`
 	// Forgone is the version up to which the owner lets the Body rise while this member is away.
 	Forgone version.Number `json:"forgone,omitempty"`
+	// Restarting is the boot that the member last said it would end for an upgrade, or 0. Ask View.Restarts.
+	Restarting uint64 `json:"restarting,omitempty" since:"5"`
 	// MQTTKey is the public key for the member's seals of MQTT passwords, if it has ever served MQTT.
 	MQTTKey []byte `json:"mqtt_key,omitempty"`
 	// Inviter made the invite by which the member joined.
@@ -266,6 +268,11 @@ func (v *View) find(match func(*Member) bool) *Member {
 		}
 	}
 	return nil
+}
+
+// Restarts reports whether a member has announced a restart, and the plan does not have it back.
+func (v *View) Restarts(m *Member) bool {
+	return m.Restarting != 0 && !slices.ContainsFunc(v.Plan.Hosts, func(h Host) bool { return h.Member == m.ID && h.Boot != m.Restarting })
 }
 
 // Retired reports whether a replica was given out and has since been given up.

@@ -117,6 +117,10 @@ func (names memberNames) summarize(link record.Link) (kind, summary string) {
 		return "update", fmt.Sprintf("version %d need not wait for %s", c.Update.Forgone, c.Update.Name)
 	case c.Update != nil && c.Update.MQTTKey != nil:
 		return "update", c.Update.Name + " serves MQTT"
+	case c.Update != nil && c.Update.Restarting != nil && *c.Update.Restarting != 0:
+		return "update", c.Update.Name + " is about to restart for an upgrade"
+	case c.Update != nil && c.Update.Restarting != nil:
+		return "update", c.Update.Name + " is no longer about to restart"
 	case c.Update != nil && c.Update.Keep:
 		return "keep", c.Update.Name
 	case c.Update != nil:

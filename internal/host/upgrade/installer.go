@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"os/exec"
 	"slices"
 	"sync"
 	"time"
@@ -116,6 +115,9 @@ func (in *Installer) awaitRejoin(ctx context.Context) {
 func (in *Installer) Installation(ctx context.Context) (*protocol.Installation, error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
+	if !in.leaving {
+		_ = in.announce(ctx, false) // An earlier withdrawal may have failed, and the next look tries again.
+	}
 	found, _, err := in.assess(ctx)
 	return found, err
 }
@@ -280,17 +282,6 @@ func (in *Installer) Judge(ctx context.Context, verdict protocol.Verdict) error 
 		in.restart("restarting to go back to the binary from before", verdict.Release)
 	}
 	return err
-}
-
-func (in *Installer) mayRestart(ctx context.Context, pause bool) (map[string]Outlook, error) {
-	if _, err := exec.LookPath(in.process.installed); err != nil {
-		return nil, fmt.Errorf("it could not start again, since its installed binary is gone: %w", err)
-	}
-	found, outlooks, err := in.assess(ctx)
-	if err == nil && (found.Obstacle != "" || found.Pause != "" && !pause) {
-		err = protocol.Errorf(body.Busy, "%s", cmp.Or(found.Obstacle, found.Pause))
-	}
-	return outlooks, err
 }
 
 func (in *Installer) restart(why, release string) {

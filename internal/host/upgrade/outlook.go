@@ -49,10 +49,11 @@ func (s sight) hindrance(goingBack bool) (obstacle, pause string) {
 	if !s.takesPart() || self == nil || !holders.Votes(self.ReplicaID) || goingBack && !s.Majority {
 		return "", ""
 	}
-	fit, catchingUp := map[uint64]bool{}, false
+	fit, catchingUp, leaving := map[uint64]bool{}, false, false
 	for _, m := range s.View.Members {
 		if holders.Votes(m.ReplicaID) && m.ID != self.ID {
-			fit[m.ReplicaID] = s.fit(m.ID)
+			fit[m.ReplicaID] = s.fit(m.ID) && !s.View.Restarts(&m)
+			leaving = leaving || s.fit(m.ID) && s.View.Restarts(&m)
 			catchingUp = catchingUp || slices.Contains(s.Unfit, m.ID)
 		}
 	}
@@ -65,6 +66,8 @@ func (s sight) hindrance(goingBack bool) (obstacle, pause string) {
 		return "", "the other holders of one of its Bodies reach each other only through it"
 	case holders.Majority(othersFit):
 		return "", ""
+	case leaving:
+		return "another holder of one of its Bodies is restarting", ""
 	case catchingUp || len(holders.Outgoing) > 0:
 		return "a holder of one of its Bodies is catching up", ""
 	case !holders.Majority(others):

@@ -1,0 +1,97 @@
+package upgrade
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os/exec"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/version"
+	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/access"
+)
+
+const (
+	// announcedSince is the first version whose log can say that a holder is about to restart.
+	announcedSince   version.Number = 5
+	announcePatience                = 3 * time.Second
+	// mostDither parts two hosts that have announced at the same moment, so that their next tries do not meet too.
+	mostDither = 300 * time.Millisecond
+)
+
+// mayRestart takes the host's turn to restart, and returns how its Bodies look.
+//
+// It announces the restart in each log, and only then looks for the last time. Of two holders that do so at once,
+// the later one in the log therefore sees the other.
+func (in *Installer) mayRestart(ctx context.Context, pause bool) (map[string]Outlook, error) {
+	if _, err := exec.LookPath(in.process.installed); err != nil {
+		return nil, fmt.Errorf("it could not start again, since its installed binary is gone: %w", err)
+	}
+	if _, err := in.spared(ctx, pause); err != nil {
+		return nil, err
+	}
+	// A binary on trial that can save nothing must still go back.
+	if err := in.announce(ctx, true); err != nil && !pause && in.stage != protocol.OnTrial {
+		return nil, protocol.Errorf(body.Busy, "it could not announce its restart in one of its Bodies")
+	}
+	outlooks, err := in.spared(ctx, pause)
+	if err != nil {
+		_ = in.announce(context.WithoutCancel(ctx), false) // Installation tries again.
+		time.Sleep(rand.N(mostDither))
+	}
+	return outlooks, err
+}
+
+func (in *Installer) spared(ctx context.Context, pause bool) (map[string]Outlook, error) {
+	found, outlooks, err := in.assess(ctx)
+	if err == nil && (found.Obstacle != "" || found.Pause != "" && !pause) {
+		err = protocol.Errorf(body.Busy, "%s", cmp.Or(found.Obstacle, found.Pause))
+	}
+	return outlooks, err
+}
+
+// announce says in each Body that this host holds with others whether it is about to restart.
+func (in *Installer) announce(ctx context.Context, restarting bool) error {
+	ctx, cancel := context.WithTimeout(ctx, announcePatience)
+	defer cancel()
+	var saving errgroup.Group
+	for _, b := range in.host.Bodies() {
+		v := b.View()
+		switch self := v.MemberByKey(in.host.Key()); {
+		case self == nil || self.Remote || v.Version < announcedSince: // A remote holder may write nothing.
+		case restarting && v.Needed().Votes(self.ReplicaID) && len(v.Members) > 1, !restarting && v.Restarts(self):
+			saving.Go(func() error { return announceIn(ctx, b, self.Name, restarting) })
+		}
+	}
+	return saving.Wait()
+}
+
+// announceIn returns once this member's View has the record, and so all before it.
+func announceIn(ctx context.Context, b *host.Body, name string, restarting bool) error {
+	status, err := access.MemberStatus(ctx, b)
+	if err != nil || !status.Majority && (!restarting || !(sight{Status: status}).takesPart()) {
+		return err
+	}
+	var boot uint64
+	if restarting {
+		boot = status.Self.Boot
+	}
+	// The host speaks for itself, since its caller may own only another of its Bodies.
+	_, err = access.OnLoop(ctx, b, func(m *body.Member, done func(record.Result, *body.Error)) {
+		m.Submit(record.Command{Update: &record.Update{Name: name, Restarting: &boot}}, done)
+	})
+	if err != nil {
+		return err
+	}
+	return access.Until(ctx, b, func() bool {
+		self := b.View().MemberByName(name)
+		return self == nil || self.Restarting == boot
+	})
+}
