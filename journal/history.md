@@ -74,6 +74,8 @@ Three runs with collection all but off were too noisy to say more.
 
 ## When a holder is short of room
 
+The ceiling that this section describes [was removed](bugs/history-drops-for-room.md), since it dropped saved values.
+
 A quota does not help on a disk that something else has filled, or under a share that is lowered later. The history was then the largest thing in a full Body, and [its inputs were refused](bugs/history-fills-a-lowered-share.md).
 
 | Option | Verdict |

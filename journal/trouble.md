@@ -68,10 +68,6 @@ Prometheus's own client, which Pebble links anyway, took its place. `promtool ch
 - An empty list was sent as `null`, and the page threw on every *healthy* Body. Its catch-all showed that as "not answering".
 - The first trial of a stuck effect was a message over Mosquitto's `max_packet_size`. That is now a failure for good, so the test uses HTTP 429.
 
-## Left
-
-An action that never returns has not failed, and is not listed: a long command looks the same. The page does show its values waiting.
-
 ## Actions that hang
 
 Only failures made an effect stuck, so an action that never returned held up its effect unseen. Claims are renewed while an action runs, and now

@@ -9,22 +9,21 @@ import (
 	"github.com/hearthnet/bodyline"
 )
 
-func TestAHistoryOnAFullDiskBlocksNoInput(t *testing.T) {
+func TestAHistoryOnAFullDiskDropsNothingAndBlocksNoOtherInput(t *testing.T) {
 	t.Parallel()
 	d, fill := withHistory(cramped(t, "small", 200), "16MiB")
-	before := fill(10, "")
+	fill(10, "")
 	d.leaveFree(60 << 20)
 	d.await("the news of a full disk", func(s bodyline.Status) bool { return s.Members[0].Disk != "" })
-	if bytes := fill(10, "still kept"); max(bytes-before, before-bytes) > 512<<10 {
-		t.Errorf("it went from %d to %d bytes", before, bytes)
-	}
+	d.refusesOnlyItsHistory(40)
 }
 
-// journal/bugs/history-cap-rises.md
-func TestHistoriesStayCappedUntilTheShortHolderHasRoom(t *testing.T) {
+// journal/bugs/history-drops-for-room.md
+func TestOneShortHolderCostsAHistoryNothing(t *testing.T) {
 	t.Parallel()
 	a, fill := withHistory(newDevice(t, "a"), "16MiB")
-	b, c := newDevice(t, "b").join(a, "storage"), cramped(t, "c", 200).join(a, "storage")
+	newDevice(t, "b").join(a, "storage")
+	c := cramped(t, "c", 200).join(a, "storage")
 	a.heldBy("a", "b", "c")
 	capped := func(s bodyline.Status) bool {
 		return slices.ContainsFunc(s.Troubles, func(t bodyline.Trouble) bool { return t.Kind == "capped" })
@@ -35,27 +34,15 @@ func TestHistoriesStayCappedUntilTheShortHolderHasRoom(t *testing.T) {
 		c.leaveFree(70 << 20) // A checkpoint may have made room.
 		return capped(s)
 	})
+	fill(10, "")
+	a.keeps(140)
 	c.kill()
-	before := fill(1, "still kept")
-
-	// No member remembers what c said, unless it was saved.
-	b.kill()
-	a.kill()
-	a.run()
-	b.run()
 	a.awaitAway("c")
-	if bytes := fill(10, "still kept"); bytes > before+1<<20 {
-		t.Fatalf("it grew from %d to %d bytes while c was away", before, bytes)
-	}
-	a.await("the cap's trouble again", capped)
+	fill(10, "")
+	a.keeps(180)
 
 	must(t, os.Remove(filepath.Join(c.smallDisk, "photos")))
 	c.run()
-	a.await("the end of the cap", func(s bodyline.Status) bool { return s.Settled && !capped(s) })
-	before = fill(1, "still kept")
-	c.kill()
-	a.awaitAway("c")
-	if bytes := fill(10, "still kept"); bytes < before+1<<20 {
-		t.Errorf("it went from %d to %d bytes, though c had room again", before, bytes)
-	}
+	a.await("the end of the warning", func(s bodyline.Status) bool { return s.Settled && s.Survives == 1 && !capped(s) })
+	c.keeps(180)
 }

@@ -217,34 +217,72 @@ func TestAHistoryThatOutgrowsTheBodysLimitBlocksNoInput(t *testing.T) {
 	}
 }
 
-func TestAHistoryGivesWayToAShareThatIsLoweredLater(t *testing.T) {
+// journal/bugs/history-drops-for-room.md
+func TestAHistoryKeepsAllAndStaysWithinAShareThatIsLoweredLater(t *testing.T) {
 	t.Parallel()
 	d, fill := withHistory(newDevice(t, "pi"), "16MiB")
 	d.do("allow", "disk", "2MiB")
-	first := fill(16, "still kept")
-	if first < 1<<20 || first > 2<<20 {
-		t.Errorf("it keeps %d bytes", first)
-	}
+	fill(9, "")
 	isTold := func() bool { return strings.Contains(d.do("status"), "kept cannot grow") }
-	eventually(t, "the trouble", isTold)
+	eventually(t, "the warning", isTold)
 
 	// A host's operator cannot make it shrink, and a restart does not let it grow.
 	d.do("allow", "disk", "1MiB")
 	d.kill()
-	d.run().await("a majority", func(s bodyline.Status) bool { return s.Majority })
-	if bytes := fill(8, "still kept"); max(bytes-first, first-bytes) > 128<<10 {
-		t.Errorf("it went from %d to %d bytes", first, bytes)
-	}
+	d.run().refusesOnlyItsHistory(36)
 	d.do("allow", "disk", "64MiB")
 	eventually(t, "the end of the trouble", func() bool { return !isTold() })
-	if bytes := fill(8, "still kept"); bytes < first+1<<19 {
-		t.Errorf("with room again, it went from %d to only %d bytes", first, bytes)
+	fill(8, "")
+	d.keeps(68)
+}
+
+// keeps counts the values in the history of withHistory.
+func (d *device) keeps(count int) {
+	d.t.Helper()
+	if got := strings.Count(d.do("query", "kept", "--json"), "\n"); got != count {
+		d.t.Errorf("the history keeps %d of %d saved values", got, count)
 	}
+}
+
+func (d *device) refusesOnlyItsHistory(saved int) {
+	d.t.Helper()
+	d.await("a full Body", func(s bodyline.Status) bool {
+		return slices.ContainsFunc(s.Troubles, func(t bodyline.Trouble) bool { return t.Kind == "full" })
+	})
+	if got := attempt(d.t, `"more"`, "send", "in", "--dir", d.dir); got.status == 0 {
+		d.t.Errorf("a value was taken for which there is no room: %+v", got)
+	}
+	d.send("other", "1")
+	d.keeps(saved)
+}
+
+// journal/bugs/history-shortened-unasked.md
+func TestNoQuotaThatADeployTakesUnaskedDropsAValue(t *testing.T) {
+	t.Parallel()
+	const source = "input \"in\" { type = { k = int, n = float } }\nhistory \"kept\" {\n from = in\n key = value.k\n quota = \"%dKiB\"\n}\n"
+	d, random, lines := newDevice(t, "pi").found("storage"), rand.New(rand.NewPCG(1, 2)), []string(nil)
+	d.deploy(fmt.Sprintf(source, 4096))
+	for n := range 6000 {
+		lines = append(lines, fmt.Sprintf(`{"k":%d,"n":%v}`, max(n-5700, 0), random.Float64()))
+	}
+	d.send("in", lines...)
+	eventually(t, "the values kept", func() bool { return d.traffic().Components["kept"].In == 6000 })
+	size := d.traffic().Components["kept"].StateBytes >> 10
+	quota := size + 1
+	for ; attempt(t, "", "deploy", write(t, "less.hcl", fmt.Sprintf(source, quota)), "--dir", d.dir).status != 0; quota += 4 {
+		if quota > 2*size {
+			t.Fatalf("%d KiB are refused for %d", quota, size)
+		}
+	}
+	d.await("the new program", settled)
+	d.send("in", `{"k":1,"n":0}`)
+	eventually(t, "a value under the new quota", func() bool { return strings.Count(d.do("query", "kept", "--key", "1", "--json"), "\n") == 2 })
+	d.keeps(6001)
 }
 
 // withHistory founds a Body that has one. Fill sends it rounds of 200 KB, checks that a query has the last value and makes a remark, and returns its size.
 func withHistory(d *device, quota string) (_ *device, fill func(rounds int, remark string) int64) {
-	d.found("storage").deploy(fmt.Sprintf("input \"in\" { type = string }\nhistory \"kept\" {\n from = in\n quota = %q\n}\n", quota))
+	d.found("storage").deploy(fmt.Sprintf("input \"in\" { type = string }\nhistory \"kept\" {\n from = in\n quota = %q\n}\ninput \"other\" { type = int }\noutput \"out\" { from = other }\n", quota))
 	t, noise, data, last, sent := d.t, rand.NewChaCha8([32]byte{}), make([]byte, 50_000), "", uint64(0)
 	return d, func(rounds int, remark string) int64 {
 		for range rounds {

@@ -29,3 +29,5 @@ Its first draft filled the disk only once, and in one run of five never saw a ca
 | Two of the three then run the new build | The Body serves again with its history, and needs no `recover`. |
 
 So whoever runs an earlier build of format 4 with a nearly full disk should upgrade all hosts together.
+
+**Since then** the cap [has been removed](history-drops-for-room.md), and these tests replaced.

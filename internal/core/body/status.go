@@ -48,6 +48,8 @@ type Status struct {
 	// Waits is set if rebooted holders are all that keeps the Body from a majority. To vouch then takes the owner's word that the SilentKeepers are off.
 	Waits         bool
 	SilentKeepers []string
+	// Stationary is set if this host has no battery, and so cannot have been carried out of the home.
+	Stationary bool
 	// Noticed is the highest Condition.Noticed of the others in Up.
 	Noticed uint64
 	// Rebooted is set until other holders have shown that the replica is not an old image.
@@ -73,7 +75,7 @@ type Status struct {
 // Status reports what this member knows now.
 func (m *Member) Status() Status {
 	v := m.View()
-	s := Status{View: v, Self: m.local.Self, Removed: m.local.Removed, Forked: m.local.Forked, Disk: m.config.NoStorage}
+	s := Status{View: v, Self: m.local.Self, Removed: m.local.Removed, Forked: m.local.Forked, Disk: m.config.NoStorage, Stationary: !m.local.Condition.Battery}
 	s.Disks, s.Via = map[view.MemberID]msg.Disk{}, map[view.MemberID]string{}
 	s.Rollout, s.Needs = rollout.Assess(v, m.peers.Newest), m.local.Needs
 	s.Reaches, s.Strays, s.Address = m.peers.Links(v), m.strays(), m.addressStatus()

@@ -10,7 +10,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/core/timing"
-	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // limiter gives package limits its facts, and carries out its decisions.
@@ -26,6 +25,7 @@ type limiter struct {
 
 // noteDisks must follow each change of the leader streams or their hellos, so that polls need not gather anything.
 func (l *Leader) noteDisks() {
+	l.noteHabits()
 	l.storage.Disks = l.storage.Disks[:0]
 	for _, link := range l.servers {
 		c := &link.hello.Condition
@@ -46,15 +46,6 @@ func (l *Leader) recordShares() {
 	}
 }
 
-// recordCramped puts in the log whose disk caps the histories, so that they stay capped while it is away.
-func (l *Leader) recordCramped() {
-	for _, member := range l.speculative.View.Members {
-		if cramped := l.storage.Cramped(&member); cramped != member.Cramped {
-			l.decide(record.Command{Update: &record.Update{Name: member.Name, Cramped: &cramped}}, nil)
-		}
-	}
-}
-
 func (l *Leader) pollStorage() {
 	if !l.storage.Outdated(l.saved.View) && (l.admissionDue == timing.Never || !l.member.Due(l.admissionDue)) {
 		return
@@ -71,7 +62,6 @@ func (l *Leader) pollStorage() {
 		l.admissionDue = l.member.Now + verdict.Recheck
 		l.member.WakeAt(l.admissionDue)
 	}
-	l.recordCramped()
 	if verdict.Marks != nil {
 		l.decide(record.Command{Overflow: verdict.Marks}, nil)
 	}
@@ -85,10 +75,6 @@ func (link *streamServer) tellHeld(again bool) {
 	l := link.leader
 	if l.running == 0 || link.epoch != l.running {
 		return
-	}
-	if capped := l.storage.CappedBy() != ""; link.capped != capped {
-		link.capped = capped
-		link.Put(msg.DownCapped, link.epoch, wire.AppendBool(nil, link.capped))
 	}
 	if !again && slices.Equal(link.held, l.storage.Held) {
 		return

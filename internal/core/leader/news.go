@@ -12,13 +12,31 @@ import (
 
 // newsDesk tells a program of troubles. Whatever changes one sets newsDue to 0, so a Body at peace sets no timer, except for its backups.
 type newsDesk struct {
-	teller  news.Teller
-	newsDue time.Duration
+	teller      news.Teller
+	newsDue     time.Duration
+	sleepHabits news.Habits
+}
+
+// noteHabits follows each hello, since a member that is away can no longer be asked.
+func (l *Leader) noteHabits() {
+	if l.sleepHabits == nil {
+		l.sleepHabits = news.Habits{}
+	}
+	for _, link := range l.servers {
+		if link.greeted {
+			c, member := &link.hello.Condition, l.saved.View.Member(link.host.Member)
+			l.sleepHabits[link.host.Member] = c.Sleeping || c.Battery && member != nil && !member.Wakeful
+		}
+	}
+}
+
+func (l *Leader) sleepsByHabit(m *view.Member) bool {
+	return l.sleepHabits.Sleeps(l.speculative.View, m, l.speculative.Told)
 }
 
 func (l *Leader) pollNews() {
 	if l.speculative.Graph.HearsTroubles == nil {
-		l.newsDesk = newsDesk{}
+		l.newsDesk = newsDesk{sleepHabits: l.sleepHabits}
 		return
 	}
 	v := l.speculative.View
@@ -47,7 +65,7 @@ func (l *Leader) troublesOfMembers() (list []news.Trouble) {
 	v := l.speculative.View
 	for i := range v.Members {
 		member := &v.Members[i]
-		p, t := l.peers.ByKey(member.Key), news.Trouble{Subject: member.Name, Sleeper: v.Sleeps(member)}
+		p, t := l.peers.ByKey(member.Key), news.Trouble{Subject: member.Name, Sleeper: l.sleepsByHabit(member)}
 		var disk msg.Disk
 		if member.ID == l.member.Self.Member {
 			if p = l.peers.Me; l.member.Condition.Full {
@@ -82,16 +100,16 @@ func (l *Leader) troublesOfComponents() (list []news.Trouble) {
 	for _, refusal := range v.Plan.Refusals {
 		for _, c := range refusal.Components {
 			component := &g.Components[c]
-			list = append(list, news.Trouble{Kind: record.Refused, Subject: component.Name, Cause: refusal.Reason, Sleeper: onlySleepersOffer(v, component.Needs)})
+			list = append(list, news.Trouble{Kind: record.Refused, Subject: component.Name, Cause: refusal.Reason, Sleeper: l.onlySleepersOffer(v, component.Needs)})
 		}
 	}
 	return slices.DeleteFunc(list, func(t news.Trouble) bool { return g.HearsTroubles.Deaf[t.Subject] })
 }
 
-func onlySleepersOffer(v *view.View, needs []string) (only bool) {
+func (l *Leader) onlySleepersOffer(v *view.View, needs []string) (only bool) {
 	for i := range v.Members {
 		if m := &v.Members[i]; m.Works() && !slices.ContainsFunc(needs, func(need string) bool { return !slices.Contains(m.Offers, need) }) {
-			if only = v.Sleeps(m); !only {
+			if only = l.sleepsByHabit(m); !only {
 				break
 			}
 		}

@@ -36,7 +36,7 @@ func (l *Leader) start(plan *view.Plan, links []*streamServer) {
 		if link.closed || !slices.Contains(plan.Placement, byte(i+1)) {
 			continue
 		}
-		link.epoch, link.savedSteps, link.awaitedSteps, link.untold, link.held, link.capped = plan.Epoch, 0, 0, 0, nil, false
+		link.epoch, link.savedSteps, link.awaitedSteps, link.untold, link.held = plan.Epoch, 0, 0, 0, nil
 		if l.saved.View.Plan.Epoch != plan.Epoch {
 			link.PutJSON(msg.DownPlan, plan.Epoch, plan)
 		}

@@ -41,9 +41,8 @@ type streamServer struct {
 	// fed is set from when values go to the runner until it sends a step.
 	fed bool
 
-	// held is what the runner was last told to hold, and capped what it was told of its histories.
-	held   []int
-	capped bool
+	// held is what the runner was last told to hold.
+	held []int
 
 	follows, runnerFeeds map[uint64]*feed
 	// travelling is the credit for values on their way down, and parked holds the feeds that wait for more.

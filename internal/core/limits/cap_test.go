@@ -6,8 +6,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
-// journal/bugs/history-cap-rises.md
-func TestHistoriesStayCappedWhileTheShortHolderRestarts(t *testing.T) {
+// journal/bugs/history-drops-for-room.md
+func TestHistoriesOutgrowOnlyADiskThatAMajorityCanDoWithout(t *testing.T) {
 	v := &view.View{Holders: view.Holders{Voters: []uint64{1, 2, 3}}, Members: []view.Member{
 		{ID: 1, Name: "a", ReplicaID: 1}, {ID: 2, Name: "b", ReplicaID: 2}, {ID: 3, Name: "c", ReplicaID: 3},
 	}}
@@ -19,18 +19,17 @@ func TestHistoriesStayCappedWhileTheShortHolderRestarts(t *testing.T) {
 	if s.limit = s.leastLimit(v); s.CappedBy() != "c" {
 		t.Fatalf("a nearly full disk gives the limit %+v", s.limit)
 	}
-	for i := range v.Members {
-		v.Members[i].Cramped = s.Cramped(&v.Members[i])
+	s.stored, s.histories = 20<<20, 20<<20
+	s.noteLevel(s.stored)
+	if s.limit = s.leastLimit(v); s.Full() || s.limit.own() != passingBytes {
+		t.Errorf("one short disk gives the limit %+v", s.limit)
 	}
-	s.Disks = s.Disks[:2]
-	if s.limit = s.leastLimit(v); s.CappedBy() != "c" {
-		t.Error("the cap is lifted, though c has no more room than before")
+	s.Disks[1].Room = 15 << 20
+	if s.limit = s.leastLimit(v); !s.Full() || s.CappedBy() != "b" {
+		t.Errorf("two short disks give the limit %+v", s.limit)
 	}
-	if s.limit.own() != view.DefaultLimitBytes {
-		t.Errorf("a disk that is away limits the rest of the Body to %d bytes", s.limit.own())
-	}
-	v.Members[2].ReplicaID = 0
-	if s.limit = s.leastLimit(v); s.CappedBy() != "" || s.Cramped(&v.Members[2]) {
-		t.Error("the cap stays, though c keeps no copy any more")
+	s.Disks[1].Room, s.Disks[0].Share = 0, 15<<20
+	if s.limit = s.leastLimit(v); !s.Full() || s.CappedBy() != "a" {
+		t.Errorf("an allowance gives the limit %+v", s.limit)
 	}
 }

@@ -28,12 +28,11 @@ type Disk struct {
 // limit is the most that a Body may store.
 type limit struct {
 	bytes int64
-	// histories is what they add to the owner's limit, since each has a quota of its own. A host's disk has no such room to add,
-	// so they count toward its limit until they are capped, which keeps each at its size.
+	// histories is what they add to the owner's limit, since each has a quota of its own, or to that of a disk which a majority
+	// can do without. Toward any other limit they count.
 	histories int64
-	capped    bool
-	// awaited names a member that was Cramped, and whose room is not known now. It keeps histories capped, but sets no limit.
-	awaited string
+	// cappedBy names a holder whose room they will soon have filled.
+	cappedBy string
 	// by names the member that sets it, unless the owner does.
 	by string
 	// If that member lacks room, host and stream are those of its Disk.
@@ -63,40 +62,23 @@ func (b limit) explain(format string) string {
 	return fmt.Sprintf(format, b.own()>>20)
 }
 
-// leastLimit is the leastBound, with room beside histories that would soon fill a host's. They are never made to shrink,
-// or a full disk, or a host's operator, could erase years at a stroke. See journal/history.md.
+// leastLimit is the leastBound, with a warning if histories are filling a host's. They never drop anything for its sake.
+// See journal/bugs/history-drops-for-room.md.
 func (s *Storage) leastLimit(v *view.View) limit {
 	least := s.leastBound(v)
-	if s.histories <= s.stored/blameShare {
-		return least
-	}
-	wereCapped := s.limit.capped
-	for i := range v.Members {
-		if member := &v.Members[i]; member.Cramped && member.ReplicaID != 0 {
-			if wereCapped = true; !s.knowsRoom(member) {
-				least.awaited = member.Name
-			}
-		}
-	}
 	spare := least.bytes / 4
-	if wereCapped { // so that they do not stop and start with each value
+	if s.limit.cappedBy != "" { // so that it does not come and go with each value
 		spare += least.bytes / 8
 	}
-	if least.by != "" && s.stored >= least.bytes-spare {
-		own := max(least.bytes-s.histories, min(least.bytes, passingBytes))
-		least.bytes, least.histories, least.capped = s.histories+own, s.histories, true
+	if s.histories > s.stored/blameShare && s.stored >= least.bytes-spare {
+		least.cappedBy = least.by
 	}
 	return least
 }
 
-// knowsRoom reports whether a member is in touch, and its disk takes new entries.
-func (s *Storage) knowsRoom(member *view.Member) bool {
-	return slices.ContainsFunc(s.Disks, func(d Disk) bool { return d.ReplicaID == member.ReplicaID && !d.Full })
-}
-
 // leastBound is the least of the owner's limit and of what each host that keeps the log allows,
 // or has room for. A disk that something else has filled is a fault, which a majority can do without.
-// One that is nearly so keeps the Body from growing, but not from passing values through.
+// One that is nearly so keeps the Body from growing, but not from passing values through, or keeping its histories.
 func (s *Storage) leastBound(v *view.View) limit {
 	least := limit{bytes: min(cmp.Or(v.Settings.LimitBytes, view.DefaultLimitBytes), math.MaxInt64/2) + s.histories, histories: s.histories}
 	if member := v.LeastShare(); member != nil && member.DiskShare < least.bytes {
@@ -107,9 +89,9 @@ func (s *Storage) leastBound(v *view.View) limit {
 		if member == nil || member.ReplicaID == 0 {
 			continue
 		}
-		room := d.Room
-		if room > 0 && room < s.level+passingBytes && s.majorityHasOver(v, room) {
-			room = s.level + passingBytes
+		room, histories := d.Room, int64(0)
+		if needed := s.level + s.histories + passingBytes; room > 0 && room < needed && s.majorityHasOver(v, room) {
+			room, histories = needed, s.histories
 		}
 		switch {
 		case d.Spent && v.Holders.Votes(d.ReplicaID) && !s.majorityCan(v, func(d Disk) bool { return !d.Spent }):
@@ -117,7 +99,7 @@ func (s *Storage) leastBound(v *view.View) limit {
 		case d.Full && v.Holders.Votes(d.ReplicaID) && !s.majorityHasOver(v, 0):
 			least = limit{bytes: min(least.bytes, passingBytes), by: member.Name, host: d.Host, stream: d.Stream}
 		case room > 0 && room < least.bytes && (d.Share == 0 || room < d.Share):
-			least = limit{bytes: room, by: member.Name, host: d.Host, stream: d.Stream}
+			least = limit{bytes: room, histories: histories, by: member.Name, host: d.Host, stream: d.Stream}
 		case d.Share > 0 && d.Share < least.bytes:
 			least = limit{bytes: d.Share, by: member.Name}
 		}

@@ -4,7 +4,7 @@
 // feeds, and Pace holds all inputs to that of the holders. Each takes facts and gives decisions. The package has no clock,
 // stream or replica, appends nothing, and changes no ledger that it is shown. It keeps these invariants:
 //
-//   - A limit only refuses, slows or pauses, or stops histories from growing. It never drops a value, and it always gives the reason.
+//   - A limit only refuses, slows or pauses. It never drops a value, and it always gives the reason.
 //   - A full Body can empty itself: no pauses wait only for each other, and runners always have some Room.
 //   - A slow component slows only the inputs that feed it.
 //   - A holder that is away or stuck sets no pace, and neither does a component that is paused or has no host.
@@ -46,7 +46,7 @@ type Storage struct {
 	stored, failures int64
 	// histories is their part of what is stored.
 	histories int64
-	// While the Body is squeezed, some disk has no room for what it stores, and level is the least that it has stored since.
+	// While the Body is squeezed, some disk has no room for what it stores, and level is the least that it has stored since, besides histories.
 	squeezed bool
 	level    int64
 	overflow overflow
@@ -92,7 +92,7 @@ func (s *Storage) Measure(saved *ledger.Ledger) {
 	s.noteLevel(s.stored)
 	s.limit = s.leastLimit(saved.View)
 	s.headroom = min(max(s.limit.bytes-s.stored, s.limit.own()/64, 1), 64<<20)
-	if hasHistory { // It must be capped before the Body is full.
+	if hasHistory { // The owner must be warned before the Body is full.
 		s.headroom = min(s.headroom, s.limit.own()/8+1)
 	}
 }
@@ -124,18 +124,8 @@ func (s *Storage) Reason() string { return s.limit.reached() }
 // Full reports whether the Body had reached its Limit at the last measurement.
 func (s *Storage) Full() bool { return s.stored >= s.limit.bytes }
 
-// CappedBy names the holder for whose want of room histories must keep their size, if there is one.
-func (s *Storage) CappedBy() string {
-	if !s.limit.capped {
-		return s.limit.awaited
-	}
-	return s.limit.by
-}
-
-// Cramped reports whether a member should have that mark. It gets it when its disk caps the histories, and keeps it until they may grow.
-func (s *Storage) Cramped(member *view.Member) bool {
-	return s.limit.capped && s.limit.host.Member == member.ID || member.Cramped && s.CappedBy() != ""
-}
+// CappedBy names the holder whose room histories will soon have filled, if there is one.
+func (s *Storage) CappedBy() string { return s.limit.cappedBy }
 
 // Room is about how much runners may emit before some would be paused. It is never none, since
 // the others are what empties a full Body.
@@ -156,8 +146,8 @@ func (s *Storage) TooLarge(send record.Send) bool {
 }
 
 func (s *Storage) noteLevel(stored int64) {
-	if !s.squeezed || stored < s.level {
-		s.level = stored
+	if own := stored - s.histories; !s.squeezed || own < s.level {
+		s.level = own
 	}
 	s.squeezed = slices.ContainsFunc(s.Disks, func(d Disk) bool {
 		return d.ReplicaID != 0 && d.Room > 0 && d.Room <= stored
@@ -170,7 +160,7 @@ func (r review) counts(c int) bool {
 }
 
 // block refuses the inputs that feed the components holding most of a full Body. Other branches
-// go on, unless they take it a quarter past its limit.
+// go on, unless they take it a quarter past its limit. Histories that are past it by themselves leave them room to pass values through.
 func (r review) block(limit, stored int64) {
 	graph := r.saved.Graph
 	held, largest := make([]int64, len(graph.Nodes)), make([]int, len(graph.Nodes))
@@ -184,7 +174,7 @@ func (r review) block(limit, stored int64) {
 	r.Blocked = map[string]string{}
 	for _, c := range largest {
 		bytes := held[c]
-		if bytes < held[largest[0]]/blameShare && stored < limit+limit/4 {
+		if bytes < held[largest[0]]/blameShare && stored < max(limit+limit/4, r.histories-r.limit.histories+min(limit, passingBytes)) {
 			continue
 		}
 		reason := fmt.Sprintf("%s, %d MiB of it at %s", r.limit.reached(), bytes>>20, graph.Components[c].Name)

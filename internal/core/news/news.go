@@ -15,8 +15,11 @@ import (
 )
 
 const (
-	// maxTold bounds the troubles of components that the log keeps at once. The others are told as those end.
+	// maxTold bounds the refusals that the log keeps at once: those of sleepers, and the others. The rest are told as those end.
+	// It also bounds the ended troubles that it remembers. Other kinds come bounded.
 	maxTold = 256
+	// subjectBytes bounds the names in one piece of news, so that a key of 1 KiB has room for them and for more.
+	subjectBytes = 768
 	// named is how many subjects a text spells out.
 	named = 8
 )
@@ -58,6 +61,7 @@ type Facts struct {
 func (t *Teller) Review(f Facts) (tell *record.Tell, due time.Duration) {
 	before, holds, news := t.differs, map[key]bool{}, []record.News(nil)
 	t.differs, due = map[key]time.Duration{}, timing.Never
+	untold := false
 	lasted := func(k key, wait time.Duration) bool {
 		since, known := before[k]
 		if !known {
@@ -72,15 +76,26 @@ func (t *Teller) Review(f Facts) (tell *record.Tell, due time.Duration) {
 	told := slices.DeleteFunc(slices.Clone(f.Told), func(old record.Told) bool {
 		return old.Over && time.Duration(f.Time-old.At).Abs() > timing.NewsMemory
 	})
-	places := make(map[key]int, len(told))
+	places, refusals := make(map[key]int, len(told)), map[bool]int{}
 	for i, old := range told {
-		places[key{old.Kind, old.Subject}] = i
+		if places[key{old.Kind, old.Subject}] = i; old.Kind == record.Refused && !old.Over {
+			refusals[old.Sleeper]++
+		}
 	}
 	for _, trouble := range f.Troubles {
 		k := key{trouble.Kind, trouble.Subject}
 		i, known := places[k]
-		if holds[k] = true; known && !told[i].Over || !known && len(told) >= maxTold && !ofMember(k.kind) || !lasted(k, timing.NewsPatience) {
+		if holds[k] = true; k.kind == record.Away { // Nobody knows whether its disk is mended.
+			holds[key{record.BadDisk, k.subject}] = true
+		}
+		if known && !told[i].Over || !lasted(k, timing.NewsPatience) {
 			continue
+		}
+		if k.kind == record.Refused {
+			if refusals[trouble.Sleeper]++; refusals[trouble.Sleeper] > maxTold {
+				t.differs[k], untold = before[k], true
+				continue
+			}
 		}
 		begun := record.Told{Kind: k.kind, Subject: k.subject, Sleeper: trouble.Sleeper, At: f.Time}
 		if known {
@@ -106,7 +121,26 @@ func (t *Teller) Review(f Facts) (tell *record.Tell, due time.Duration) {
 			news[i].Text = refusal(&news[i])
 		}
 	}
-	return &record.Tell{News: news, Told: told}, due
+	if untold { // This news may have made room.
+		due = min(due, f.Now+time.Second)
+	}
+	return &record.Tell{News: news, Told: forgetOldest(told)}, due
+}
+
+// forgetOldest leaves at most maxTold of the components' troubles that are over.
+func forgetOldest(told []record.Told) []record.Told {
+	var ends []int64
+	for _, old := range told {
+		if old.Over {
+			ends = append(ends, old.At)
+		}
+	}
+	if len(ends) <= maxTold {
+		return told
+	}
+	slices.Sort(ends)
+	last := ends[len(ends)-maxTold-1]
+	return slices.DeleteFunc(told, func(old record.Told) bool { return old.Over && old.At <= last && !ofMember(old.Kind) })
 }
 
 func ofMember(kind record.TroubleKind) bool { return kind == record.Away || kind == record.BadDisk }
@@ -119,10 +153,11 @@ func holdDown(relapses int) time.Duration {
 	return min(timing.NewsPatience<<(2*relapses), timing.NewsMemory)
 }
 
-// add puts refused components together, so that a host with fifty of them makes one piece of news.
+// add puts refused components together, so that a host with fifty of them makes one or two pieces of news.
 func add(list []record.News, told record.Told, cause, text string) []record.News {
 	if i := slices.IndexFunc(list, func(n record.News) bool {
-		return told.Kind == record.Refused && n.Kind == told.Kind && n.Over == told.Over && n.Sleeper == told.Sleeper && n.Text == text
+		return told.Kind == record.Refused && n.Kind == told.Kind && n.Over == told.Over && n.Sleeper == told.Sleeper && n.Text == text &&
+			len(strings.Join(n.Subjects, ", ")+", "+told.Subject) <= subjectBytes
 	}); i >= 0 {
 		list[i].Subjects = append(list[i].Subjects, told.Subject)
 		return list

@@ -91,7 +91,8 @@ func TestRefusedComponentsAreToldTogetherAndHideNoMember(t *testing.T) {
 	}
 	d.hold(time.Minute, refused...)
 	d.hold(time.Minute, append(refused, away)...)
-	d.expect(t, "c0, c1, c2, c3, c4, c5, c6, c7 and 248 more cannot run; for c0, no live member offers sensor", "pi is not answering")
+	d.expect(t, "c0, c1, c2, c3, c4, c5, c6, c7 and 138 more cannot run; for c0, no live member offers sensor",
+		"c146, c147, c148, c149, c150, c151, c152, c153 and 102 more cannot run; for c146, no live member offers sensor", "pi is not answering")
 }
 
 func TestAComponentThatIsDeployedAwayIsNotSaidToRunAgain(t *testing.T) {
@@ -101,4 +102,54 @@ func TestAComponentThatIsDeployedAwayIsNotSaidToRunAgain(t *testing.T) {
 	d.heard, d.dropped = nil, []string{"alarm", "fan"}
 	d.hold(time.Minute, refused("siren"))
 	d.expect(t, "siren cannot run: no host", "alarm, fan left the program", "lamp can run again")
+}
+
+func sensors(count int, sleeper bool) (refused []Trouble) {
+	for i := range count {
+		refused = append(refused, Trouble{Kind: record.Refused, Subject: fmt.Sprint("room_temperature_", i), Sleeper: sleeper})
+	}
+	return refused
+}
+
+// journal/bugs/alerts-miss-large-outages.md
+func TestEveryRefusalIsNamedInASubjectThatFitsAKey(t *testing.T) {
+	d, names := new(desk), 0
+	d.hold(time.Minute, sensors(200, false)...)
+	d.hold(time.Minute)
+	subject, _ := record.NewsType.FieldIndex("subject")
+	for _, n := range d.heard {
+		if names += len(n.Subjects); len("refused "+n.Value().Index(subject).Text()) > 1024 {
+			t.Errorf("a subject of %d names is too long for a key", len(n.Subjects))
+		}
+	}
+	if names != 2*200 {
+		t.Errorf("beginnings and ends have %d names", names)
+	}
+}
+
+func TestNoCrowdOfRefusalsSilencesOtherTroubles(t *testing.T) {
+	alarm, stuck := Trouble{Kind: record.Refused, Subject: "alarm", Cause: "no host"}, Trouble{Kind: record.Stuck, Subject: "siren", Text: "siren is stuck"}
+	for name, c := range map[string]struct {
+		before, after []Trouble
+		want          string
+	}{
+		"ended":       {sensors(260, false), []Trouble{alarm}, "alarm cannot run: no host"},
+		"lasting":     {sensors(260, false), append(sensors(260, false), stuck), stuck.Text},
+		"of sleepers": {sensors(260, true), append(sensors(260, true), alarm), "alarm cannot run: no host"},
+	} {
+		d := new(desk)
+		d.hold(time.Minute, c.before...)
+		if d.hold(time.Minute, c.after...); d.heard[len(d.heard)-1].Text != c.want {
+			t.Errorf("%s: the last news is %q", name, d.heard[len(d.heard)-1].Text)
+		}
+	}
+}
+
+func TestADiskIsNotMendedByItsHostsDeath(t *testing.T) {
+	d := new(desk)
+	d.hold(time.Minute, Trouble{Kind: record.BadDisk, Subject: "pi", Text: "the disk of pi is stalled"})
+	d.hold(3*time.Hour, away)
+	d.expect(t, "the disk of pi is stalled", "pi is not answering")
+	d.hold(time.Minute)
+	d.expect(t, "the disk of pi is in order again", "pi is back")
 }

@@ -44,7 +44,7 @@ func InWords(t record.Trouble) (summary, advice string) {
 	case record.Paused:
 		return fmt.Sprintf("%s is paused: %s", who, cause), ""
 	case record.Capped:
-		return fmt.Sprintf("%s cannot grow, so it drops its oldest values or skips new ones: %s is short of room", who, cause), "free that host's disk, or raise its `bodyline allow disk`; if it is gone for good, `bodyline remove` it"
+		return fmt.Sprintf("%s cannot grow much further: %s is short of room", who, cause), "free that host's disk, or raise its `bodyline allow disk`, or lower the history's quota"
 	case record.Waiting:
 		return fmt.Sprintf("%s must wait for earlier values from %s, which does not run", who, cause), fmt.Sprintf("`bodyline why %s` says what that one lacks", cause)
 	case record.Missing:

@@ -36,7 +36,8 @@ func CheckPreview(t *ledger.Speculative, program *shape.Program, changes []recor
 // carryToCheck spares the loop the work for a deploy that can upset nothing. Nobody can have made an Edit from a program that is not saved.
 func carryToCheck(t *ledger.Speculative, deploy *record.Deploy, queued Queued) *judge.Carry {
 	if deploy.Program == nil || t.Graph.Hash != t.Saved().Graph.Hash ||
-		len(queued) == 0 && !slices.Contains(t.Behind(), true) && !deploy.Program.TellsByKind() && !anyHoldsUncaused(&t.Metadata) {
+		len(queued) == 0 && !slices.Contains(t.Behind(), true) && !deploy.Program.TellsByKind() && !anyHoldsUncaused(&t.Metadata) &&
+			!slices.ContainsFunc(t.Graph.Components, isHistory) {
 		return nil
 	}
 	return carryFor(&t.Metadata, deploy)
@@ -71,6 +72,7 @@ func noteUpsets(t *ledger.Speculative, changes []record.Change, k *judge.Carry, 
 			change.Discards = append(change.Discards, "a present value, since no member in reach offers "+strings.Join(all, " and "))
 		}
 	}
+	noteTightQuotas(&t.Metadata, &listed, k)
 	return listed.changes
 }
 

@@ -9,7 +9,6 @@ package runner
 
 import (
 	"math/bits"
-	"sync/atomic"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
@@ -90,9 +89,7 @@ const (
 // Runner runs the components that one plan places on one member.
 type Runner struct {
 	Config
-	// Capped is set while histories must keep their size. Calls that are made apart read it too.
-	Capped atomic.Bool
-	graph  *graph.Graph
+	graph *graph.Graph
 
 	units  []*unit // by component; nil where placed elsewhere
 	ready  []uint64

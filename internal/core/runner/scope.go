@@ -56,9 +56,6 @@ func (s *scope) orderOf(due int64) int64 {
 
 func (s *scope) Now() time.Time { return time.Unix(0, s.now) }
 
-// Capped tells a history whether it must keep its size.
-func (s *scope) Capped() bool { return s.unit.runner.Capped.Load() }
-
 func (s *scope) Evaluator() *component.Evaluator {
 	s.evaluator.Now = s.now
 	return &s.evaluator

@@ -73,7 +73,6 @@ type work struct {
 	first   []firstValues
 	watches []watch
 	held    []int
-	capped  bool
 	runner  *runner.Runner
 	steps   steps
 	bulk
@@ -135,8 +134,8 @@ func (w *Worker) Take(kind, epoch uint64, in *wire.Reader) bool {
 		w.watches = append(w.watches, watch{in.Small(), in.Bool()})
 		return true
 	}
-	if kind == msg.DownCapped {
-		w.capped = in.Bool()
+	if kind == msg.DownCapped { // Only a leader of an earlier release sends it.
+		in.Bool()
 		return true
 	}
 	if kind == msg.DownHold {
@@ -189,7 +188,6 @@ func (w *Worker) Round() (err error) {
 	}
 	w.watches, w.held = nil, nil
 	w.runner.StepCredit, w.runner.CacheBytes = w.stepCredit(), w.member.Condition.Memory.Of(w.member.Tuning.CacheBytes)
-	w.runner.Capped.Store(w.capped)
 	w.runner.SetCallRoom(w.member.Condition.CallBytes)
 	w.runner.Oversee(w.member.Now)
 	w.run()

@@ -97,7 +97,7 @@ func isAtHome(s body.Status) bool {
 			return true
 		}
 	}
-	return false
+	return s.Stationary
 }
 
 func (e *Edges) sendOutageNotice(w *outageWatch, s body.Status) {

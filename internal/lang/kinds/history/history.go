@@ -75,9 +75,7 @@ func (r *recorder) Process(ctx component.Context, input int, v component.Value) 
 		return fmt.Errorf("this history keeps values of up to %s as JSON", humanize.IBytes(uint64(most)))
 	}
 	w := writer{recorder: r, ctx: ctx, asOf: ctx.Now()}
-	if w.admit(len(text)) {
-		w.add(key.Text(), entered(ctx, input), text)
-	}
+	w.add(key.Text(), entered(ctx, input), text)
 	return w.finish()
 }
 
@@ -156,11 +154,19 @@ func (w *writer) loadRun(name string) (open run, found bool) {
 
 func (w *writer) finish() error {
 	if w.counts != nil {
-		w.heedDisks()
+		w.liftCeiling()
 		w.sweep()
 		w.store(tallyKey, w.counts.encode())
 	}
 	return w.err
+}
+
+// liftCeiling ends the one that an earlier release set while a holder was short of room.
+func (w *writer) liftCeiling() {
+	if w.counts.skipped > 0 {
+		w.ctx.Report(fmt.Sprintf("this history has skipped %d of its values while a holder was short of room", w.counts.skipped))
+	}
+	w.counts.ceiling, w.counts.skipped = 0, 0
 }
 
 // add puts a value at the end of its key's run.

@@ -29,7 +29,6 @@ type home struct {
 	soonest time.Time
 	reports []string
 	logged  int
-	capped  bool
 }
 
 func newHome(t testing.TB, start string) *home {
@@ -118,7 +117,6 @@ func (h *home) bytes() int64 {
 	return bytes
 }
 
-func (h *home) Capped() bool                    { return h.capped }
 func (h *home) Now() time.Time                  { return h.now }
 func (h *home) Evaluator() *component.Evaluator { h.evaluator.Spent = 0; return &h.evaluator }
 func (h *home) Report(cause string)             { h.reports = append(h.reports, cause) }

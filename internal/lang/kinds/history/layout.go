@@ -94,7 +94,7 @@ type tally struct {
 	// zone is that of the latest summaries. Those from before rezoned, unless that is 0, had another.
 	zone    string
 	rezoned int64
-	// ceiling is its size when a holder ran short of room, or 0 while none is. It has skipped so many values since.
+	// Only earlier releases set these: its size when a holder ran short of room, and how many values it has skipped since.
 	ceiling, skipped int64
 }
 

@@ -66,7 +66,7 @@ func (w *writer) sweep() {
 	w.ctx.SetTimer(sweepTimer, now)
 }
 
-// crowded returns the finest tier that has more than its share, if the history is over its quota. Its ceiling takes only values.
+// crowded returns the finest tier that has more than its share, if the history is over its quota.
 func (w *writer) crowded() (_ tier, over bool) {
 	if w.counts.bytes() > w.quota {
 		for t := values; t <= days; t++ {
@@ -75,7 +75,7 @@ func (w *writer) crowded() (_ tier, over bool) {
 			}
 		}
 	}
-	return values, w.counts.ceiling != 0 && w.counts.bytes() > w.counts.ceiling && w.counts.tradable() > 0
+	return values, false
 }
 
 // noteGone moves the time from which a tier is complete past a block. Blocks go in the order in which they were made,
