@@ -42,7 +42,7 @@ func TestATimerThatFollowsAVariableWaitsForAValueThatMayCancelIt(t *testing.T) {
 }
 
 func TestAnEntryDelayWaitsForAStuckCancel(t *testing.T) {
-	for _, c := range []struct{ keypad, wait string }{{"door", "entry"}} {
+	for _, c := range []struct{ keypad, wait string }{{"door", "entry"}, {"keypad", "entry"}, {"keypad", `"30s"`}} {
 		t.Run(c.keypad+c.wait, func(t *testing.T) {
 			o := newOwner(t, `variable "entry" { start = duration("30s") }; input "door" { type = int }; input "keypad" { type = int };
 				filter "opens" {; from = door; when = value > 0;}; filter "far" {; from = `+c.keypad+`; when = value == 0;};

@@ -8,7 +8,7 @@ func Judged(components []Component) []bool {
 	judged := make([]bool, len(components))
 	for c := range slices.Backward(judged) {
 		component := &components[c]
-		judged[c] = component.Compares() || judged[c] && (component.Edge == Inner || component.Edge == Input)
+		judged[c] = component.Compares() || component.Steered || judged[c] && (component.Edge == Inner || component.Edge == Input)
 		for _, link := range component.From {
 			if judged[c] && link.Component < c {
 				judged[link.Component] = true

@@ -96,6 +96,8 @@ type Component struct {
 	Slots []string `json:"slots,omitempty"`
 	// Copies is set if its state only repeats that of others, so that nothing is lost with it.
 	Copies bool `json:"copies,omitempty"`
+	// Steered is set if one input, which has no slot, cancels or asks for what the others have brought.
+	Steered bool `json:"steered,omitempty" since:"5"`
 	// Twin is set if it repeats the component just before it, for readers that must not wait with that one. Only that one reports failures.
 	Twin bool `json:"twin,omitempty" since:"5"`
 	// Presents is set if its state tells what its main port stands at, and Passes if that port repeats

@@ -142,6 +142,7 @@ func buildVariable(b component.Builder) component.Processor {
 	v := variable{start: b.Constant("start", of)}
 	if b.Has("get") {
 		v.get = b.Link("get")
+		steer(b)
 	}
 	if b.Has("set") {
 		if given := b.Link("set").Type; b.Has("from") {

@@ -45,6 +45,7 @@ func buildSequence(b component.Builder) component.Processor {
 	step := component.RecordOf(component.Field{Name: "emit", Type: component.OptionalOf(of)}, component.Field{Name: "wait", Type: waits})
 	s := &sequence{steps: b.Expr("steps", component.ListOf(step), in), when: optionalExpr(b, "when", component.BoolType, in), restarts: component.Optional(b, "restart", true)}
 	if b.Has("cancel") {
+		steer(b)
 		if s.cancel = b.Link("cancel"); b.Has("key") && !s.cancel.Type.Equal(in.Type) {
 			b.Fail("cancel", "this emits %s; to have a key, it must emit %s, as from does", s.cancel.Type, in.Type)
 		}
