@@ -16,8 +16,15 @@ So it holds only where no later component reads several. Then the other source p
 **What stays.** If the first path runs, the smoke waits, even when that path has filtered the photo out. With the source in each stored origin, it would pass then. But if only the second map is away, a photo gets through the first and must wait, and the smoke is behind it on the same connection, which has one cursor.
 So ending the wait takes a cursor for each source, or a rule that lets the fold see that photo out of order. A program avoids it by giving `smoke` a connection of its own to the fold.
 
+Two more designs were worked out on paper, and not built:
+
+| Design | What it leaves |
+|---|---|
+| Hold the photo back before it enters the shared connection | One that entered just before the loss is still ahead of the smoke. The join must also wait for values on a path that does not lead to it, and today's proof that no wait is circular rules that out. |
+| Repeat the shared components for each source, as is done [before a gate](stuck-value-overtaken-before-a-gate.md) | It serves only those without state, and gives the fold more inputs than its text has. It is the likelier of the two. |
+
 **The record check** reported five late recoveries in two runs. Three went once it knew that paths of one source wait for each other, and that values wait behind those on a connection.
-It now also allows the wait above, since it cannot know whether a photo had passed its map just before the loss, and is ahead of the smoke.
+It now also allows the wait above, since it cannot know whether a photo had passed its map just before the loss, and is ahead of the smoke. Its summary counts those cases as `held_behind`.
 
 **Tests.** `TestAnotherSourceDoesNotWaitOnAConnectionThatItShares` and `TestAnotherSourcePassesOnAConnectionThatTheStuckOneCannotReach` failed before.
 `TestAValueThatPassedBeforeItsPathStoppedStillWaitsForItsSibling` and `TestAValueThatPassedByAFormerPathStillWaitsForItsSibling` fail without the rule's two conditions.

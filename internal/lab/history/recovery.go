@@ -58,8 +58,12 @@ func (c *Checker) follow(now time.Duration, live []string, limited bool) *Recove
 	// A lane has a copy of its route, whose first stage belongs to no other.
 	stopped := map[*workload.Stage]bool{}
 	for _, o := range c.outputs {
-		for route := range stoppedRoutes(o.oracle.Routes, unplaceable) {
+		routes := stoppedRoutes(o.oracle.Routes, unplaceable)
+		for route := range routes {
 			stopped[route.Stages[0]] = true
+		}
+		if limited && len(routes) == len(o.oracle.Routes) && anyInputRunsWhole(o.oracle.Routes, unplaceable) {
+			c.summary.HeldBehind++
 		}
 	}
 	for _, s := range c.senders {

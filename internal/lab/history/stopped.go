@@ -45,3 +45,12 @@ func stoppedRoutes(routes []*workload.Route, unplaceable func(*workload.Stage) b
 	}
 	return stopped
 }
+
+// anyInputRunsWhole reports whether some input has a host for all of its routes among these, and so waits for none of its own values.
+func anyInputRunsWhole(routes []*workload.Route, unplaceable func(*workload.Stage) bool) bool {
+	broken := map[int]bool{}
+	for _, r := range routes {
+		broken[r.Input()] = broken[r.Input()] || slices.ContainsFunc(r.Stages, unplaceable)
+	}
+	return slices.ContainsFunc(routes, func(r *workload.Route) bool { return !broken[r.Input()] })
+}
