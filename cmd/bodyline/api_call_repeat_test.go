@@ -48,3 +48,27 @@ output "news" {
 	succeed(t, "recv", "news", "--count", fmt.Sprint(len(earlier)+1), "--dir", d.dir)
 	expect(422)
 }
+
+func TestARepeatedCallGetsItsFailureAfterSeveralRenames(t *testing.T) {
+	t.Parallel()
+	const source = `input "order" { type = { call = string, seats = int } }
+map "priced%[1]d" {
+  from = order
+  to   = { call = value.call, each = 1 %% value.seats }
+  %[2]s
+}
+output "tickets" {
+  from = priced%[1]d
+  keep = "1h"
+}`
+	needCurl(t)
+	d := newDevice(t, "pi").found("storage")
+	app, former := issue(t, d.dir, "use"), ""
+	for n := range 4 {
+		d.deploy(fmt.Sprintf(source, n, former))
+		if status, _ := app.curlCall("a", 0); status != 422 {
+			t.Fatalf("after %d renames the call gave %d", n, status)
+		}
+		former = fmt.Sprintf(`renamed_from = "priced%d"`, n)
+	}
+}

@@ -6,8 +6,10 @@
 
 **Cause.** A failure names its component, and was judged only by the names in the program at the time of the call.
 
-**Fix.** A name that this program lacks is looked up in the newest one, and among its `renamed_from`.
+**Fix.** A name that this program lacks is judged by the newest kept program that has it. The first fix looked only at the present program and its `renamed_from`, so a second rename brought the 504 back.
 
-**What is left.** A name that neither knows could be that of a side branch, so its call's outcome stays unknown.
+**What is left.** The outcome stays unknown if the name is older than the 20 kept programs, or if the input had another name then.
 
-**Test.** `TestACallGetsItsFailureAcrossARename`, which failed in both ways.
+**Cost.** Such a failure takes a question for each program that is read, and the desk's other failures wait meanwhile.
+
+**Test.** `TestACallGetsItsFailureAcrossARename`, which failed in both ways, and `TestARepeatedCallGetsItsFailureAfterSeveralRenames`, which failed after the first fix.

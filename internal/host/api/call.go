@@ -78,14 +78,6 @@ func callPathOf(program *body.Program, input string) (callPath, error) {
 	return paths[0], nil
 }
 
-// passes reports whether a failure under this name, which may be from before a rename, is on the way.
-func (p callPath) passes(program *body.Program, name string) bool {
-	if _, known := program.Index(name); known {
-		return p.way[name]
-	}
-	return slices.ContainsFunc(program.Components, func(c shape.Component) bool { return c.RenamedFrom == name && p.way[c.Name] })
-}
-
 // callID is the same for each try under one key and credential, and no other caller can work it out.
 func callID(r *Request) string {
 	key := r.Header.Get("Idempotency-Key")

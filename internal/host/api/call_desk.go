@@ -10,6 +10,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/host"
@@ -120,17 +121,30 @@ func (d *desk) watch(ctx context.Context, c *client.Client, b *host.Body, fail f
 	return err
 }
 
-// isOnTheWay asks the newest program about a component that the desk's own lacks, since a call may outlast a deploy.
+// isOnTheWay asks the Body's other programs, newest first, about a component that the desk's own lacks. A call may outlast many deploys.
 func (d *desk) isOnTheWay(ctx context.Context, b *host.Body, name string) bool {
 	if _, known := d.program.Index(name); known {
 		return d.way[name]
 	}
-	program, err := stream.Latest(ctx, b)
+	kept, err := access.Ask(ctx, b, body.Question{Versions: true, Current: true})
 	if err != nil {
 		return false
 	}
-	path, err := callPathOf(program, d.input)
-	return err == nil && path.passes(program, name)
+	for _, version := range kept.Versions {
+		var other shape.Program
+		if readKept(ctx, b, version.Hash, &other) != nil {
+			return false
+		}
+		g, err := graph.Decode(graph.EncodeProgram(&other))
+		if err != nil {
+			return false
+		}
+		if _, known := g.Index(name); known {
+			path, err := callPathOf(&body.Program{Graph: g}, d.input)
+			return err == nil && path.way[name]
+		}
+	}
+	return false
 }
 
 // expect gives a call's first answer or failure, from now on or among all that are kept. Any other error leaves it unknown.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"encoding/json"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/access"
 )
 
@@ -78,11 +80,11 @@ func keptVersion(r *Request, name string) (kept ledger.Version, stale bool, err 
 
 func textOf(r *Request, kept ledger.Version, stale bool) (*protocol.Program, error) {
 	program := &protocol.Program{Version: describeVersion(kept), Stale: stale}
-	return program, readKept(r, kept.Hash, program)
+	return program, readKept(r.Context(), r.Body, kept.Hash, program)
 }
 
-func readKept(r *Request, hash ident.Hash, into any) error {
-	answer, err := access.Ask(r.Context(), r.Body, body.Question{Program: hash})
+func readKept(ctx context.Context, b *host.Body, hash ident.Hash, into any) error {
+	answer, err := access.Ask(ctx, b, body.Question{Program: hash})
 	if err != nil {
 		return err
 	} else if len(answer.Program) == 0 {
@@ -105,7 +107,7 @@ func lineageOf(r *Request, hash, running ident.Hash) (*shape.Lineage, error) {
 			return answer.Lineage, nil
 		}
 		var kept shape.Program
-		if err := readKept(r, hash, &kept); err != nil {
+		if err := readKept(r.Context(), r.Body, hash, &kept); err != nil {
 			return nil, err
 		}
 		if since = append(since, kept.Components); answer.Lineage != nil {
