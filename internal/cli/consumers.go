@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"syscall"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/service"
+	"github.com/hearthnet/bodyline/internal/host/durable"
 )
 
 // syncBytes of a backlog at most are written to a file between two syncs.
@@ -26,6 +28,8 @@ type filed struct {
 
 	last     uint64
 	unsynced int
+	// named is set once the file's name is on the disk.
+	named bool
 }
 
 func isRegular(file *os.File) bool {
@@ -46,12 +50,30 @@ func (f *filed) Flush() error {
 	if err := f.Writer.Flush(); err != nil {
 		return err
 	}
-	if err := f.file.Sync(); err != nil {
+	err := f.file.Sync()
+	if err == nil && !f.named {
+		err = syncName(f.file)
+	}
+	if err != nil {
 		return fmt.Errorf("%w; the next recv will get again the values that may not be on the disk", err)
 	}
 	f.ack(f.last)
-	f.unsynced = 0
+	f.unsynced, f.named = 0, true
 	return nil
+}
+
+// syncName saves the name of a file that the shell may just have made.
+func syncName(file *os.File) error {
+	path, err := pathOf(file)
+	if err == nil {
+		err = durable.SyncFolder(filepath.Dir(path))
+	}
+	// Whoever opened the file may see a folder that recv does not, and some file systems cannot sync one.
+	if errors.Is(err, os.ErrPermission) || errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		syscall.Sync()
+		return nil
+	}
+	return err
 }
 
 // unacknowledged prints to a pipe whose consumer keeps its own place. It waits for the pipe to be
