@@ -11,6 +11,10 @@ whole lines, and says so. A port is always read, since an overflow in the kernel
 
 **What failed.** Refusing the second sensor would forbid the plain way to take two fields. A file lock would let a paused host keep its successor out.
 
-**Cost.** Sensors that share a port must agree on `baud`. Two host processes on one machine are not kept apart.
+**Two host processes on one machine** still tore each other's lines, as a review of the journal (by a model) pointed out. A test then saved 1234679 for 123456789.
+On Linux, each reader now holds a shared lock on the port whose offsets are the times of its last read. A line is a failed reading if another has read since this one's last read, or has closed the port. A paused host reads nothing, and so costs its successor nothing, unless it was paused within a read or in the port's first second.
+Other programs, macOS and named pipes are not covered.
 
-**Test.** `TestTwoSensorsOnOnePortEachGetEveryLine`, which failed before.
+**Cost.** Sensors that share a port must agree on `baud`. Each read of a port takes seven more system calls.
+
+**Test.** `TestTwoSensorsOnOnePortEachGetEveryLine` and `TestTwoHostsOnOnePortSaveNoTornReading`, which failed before.

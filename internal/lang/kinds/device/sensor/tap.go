@@ -170,6 +170,7 @@ func (l *listener) notify() {
 
 var (
 	errHalfLine = errors.New("a writer left the pipe in mid-line")
+	errRival    = errors.New("another host on this machine reads the port too, and may have taken part of a line; offer the port to only one")
 	errBehind   = errors.New("the device sent lines faster than they could be saved, and some were dropped")
 )
 
@@ -216,9 +217,16 @@ func (t *tap) read() error {
 	if err != nil {
 		return err
 	}
-	port, first, err := joinPort(t.file, t.baud)
-	if err != nil {
-		return err
+	var others rivals
+	var port bool
+	var first []byte
+	if closed := raw.Control(func(fd uintptr) {
+		others.around(fd, func() bool {
+			port, first, err = joinPort(t.file, t.baud)
+			return len(first) > 0
+		})
+	}); closed != nil || err != nil {
+		return errors.Join(closed, err)
 	}
 	_ = t.file.SetReadDeadline(time.Time{})
 	output := &lines{ends: "\n", headless: len(first) > 0}
@@ -248,7 +256,19 @@ func (t *tap) read() error {
 		}
 		_, _ = output.Write(first)
 		first = nil
-		switch n, err := unix.Read(int(fd), data); {
+		var n int
+		var err error
+		read := func() bool {
+			n, err = unix.Read(int(fd), data)
+			return n > 0
+		}
+		if !port {
+			read()
+		} else if others.around(fd, read) && !output.headless {
+			output.headless = true
+			t.deliver(failedReading(errRival))
+		}
+		switch {
 		case n > 0:
 			if _, _ = output.Write(data[:n]); t.isPipe() && len(output.line) > 0 {
 				t.warn()

@@ -1,0 +1,9 @@
+package sensor
+
+// rivals knows nothing of a port's other readers here.
+type rivals struct{}
+
+func (*rivals) around(_ uintptr, read func() bool) (torn bool) {
+	read()
+	return false
+}

@@ -1,0 +1,52 @@
+package sensor
+
+import "golang.org/x/sys/unix"
+
+// Processes that read one port each get some of its bytes. Hosts tell each other of their reads by shared locks on the port,
+// which keep nobody out. Each locks byte 0, and the range whose offsets are the times, in nanoseconds, of its last read.
+
+// rivals is what one reader of a port knows of the others.
+type rivals struct {
+	// since is when its last read began, and present is set if another had the port open then.
+	since   int64
+	present bool
+}
+
+// around makes a read, which says whether it got bytes. It reports whether another host may have taken some just before those.
+func (r *rivals) around(fd uintptr, read func() bool) (torn bool) {
+	began := machineTime()
+	if r.since == 0 {
+		lock(fd, unix.F_RDLCK, 0, 1)
+		r.since, r.present = began, isLocked(fd, 0)
+	}
+	lock(fd, unix.F_RDLCK, began, 0)
+	if !read() {
+		lock(fd, unix.F_UNLCK, began, 0)
+		return false
+	}
+	lock(fd, unix.F_UNLCK, machineTime()+1, 0)
+	lock(fd, unix.F_UNLCK, 1, began-1)
+	torn = isLocked(fd, r.since)
+	present := isLocked(fd, 0)
+	torn = torn || r.present && !present // Its locks have gone with it.
+	r.since, r.present = began, present
+	return torn
+}
+
+// lock sets or lifts one, which has no end if its length is 0. A port that has no locks is read all the same.
+func lock(fd uintptr, kind int16, start, length int64) {
+	_ = unix.FcntlFlock(fd, unix.F_OFD_SETLK, &unix.Flock_t{Type: kind, Start: start, Len: length})
+}
+
+// isLocked reports whether another reader has a lock at or after an offset.
+func isLocked(fd uintptr, from int64) bool {
+	probe := unix.Flock_t{Type: unix.F_WRLCK, Start: from}
+	return unix.FcntlFlock(fd, unix.F_OFD_GETLK, &probe) == nil && probe.Type != unix.F_UNLCK
+}
+
+// machineTime is the same for all processes, unlike Go's monotonic time.
+func machineTime() int64 {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // Linux always has this clock.
+	return now.Nano()
+}
