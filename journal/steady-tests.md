@@ -62,7 +62,17 @@ Its groups of tests ran one after another, so each waited for its own slowest st
 
 ## A test that crawls on few cores
 
-`TestAppendsOutlastTheThreadsThatBeganThem` takes 0.5 s with `GOMAXPROCS` at 8, and over 20 s at 2, as it did at `c718c168`. Beside other packages on two cores, it once ran into the limit of 10 minutes.
-The guess is that its four goroutines, which end threads without a pause, starve the writer. That was not traced.
+`TestAppendsOutlastTheThreadsThatBeganThem` took 0.5 s with `GOMAXPROCS` at 8, and over 20 s at 2, as it did at `c718c168`. Beside other packages on two cores, it once ran into the limit of 10 minutes.
+Its stacks show no lost wake-up: the loop is runnable, and is not run. Each of the test's four goroutines starts another and waits for it, and Go lets such a pair keep a processor for a whole time slice.
+A goroutine that the poller has woken waits in the global queue, at which a busy processor looks only once in 61 slices. These are single runs on two cores:
 
-On two cores of a busy machine, `.ci/test` does not pass: this package and `internal/lab/sim` both reach the ten minutes that `go test` allows.
+| The pairs | Appends a second, on the loop | Without a loop |
+|---|---|---|
+| End a thread each time | 1.2 | 26 |
+| End none | 17 | 410 |
+| End a thread, and then yield | 98 | |
+
+So it takes no cancelled write. Deleting the ring would spare the log, but the loop waits for its sockets in the same way. The test's goroutines now yield, and still end 18,000 threads a second, against 20,000.
+Code that embeds a host, and keeps every core busy with such pairs, can slow it like this.
+
+On two cores of a busy machine, `.ci/test` did not pass: this package and `internal/lab/sim` both reached the ten minutes that `go test` allows.

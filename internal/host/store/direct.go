@@ -21,6 +21,9 @@ const (
 
 var padding [maxSector]byte
 
+// errRefused is a sectorWriter's error if the kernel would not take a write, as when it is short of memory. The disk may be sound.
+var errRefused = errors.New("the kernel has refused a direct write")
+
 // sectorWriter makes whole sectors durable with one call, past the kernel's cache, and blocks no thread.
 type sectorWriter interface {
 	// open turns to another file. It may block.
@@ -79,7 +82,12 @@ func (l *segmentLog) persist(f *frame) error {
 	for _, data := range l.data {
 		sectors = append(sectors, data...)
 	}
-	return l.files.fs.writeThrough(d.task, d.path, len(sectors), func() error { return d.writer.write(d.task, sectors, f.offset) })
+	return l.files.fs.writeThrough(d.task, d.path, len(sectors), func() error {
+		if err := d.writer.write(d.task, sectors, f.offset); !errors.Is(err, errRefused) {
+			return err
+		}
+		return l.aside(func() error { return l.writeCached(f) })
+	})
 }
 
 func (l *segmentLog) writeCached(f *frame) error {

@@ -123,6 +123,8 @@ func (r *ring) write(t *loop.Task, sectors []byte, offset int64) error {
 		// That says nothing about the disk, and the same bytes can go to the same place again.
 		if errors.Is(err, unix.ECANCELED) || errors.Is(err, unix.EINTR) {
 			continue
+		} else if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.ENOMEM) {
+			return errRefused
 		} else if err != nil {
 			return err
 		}
@@ -138,8 +140,9 @@ func (r *ring) writeSome(t *loop.Task, sectors []byte, offset int64) (int32, err
 	}
 	r.word(r.params.submit.tail).Add(1)
 	// The kernel starts the write here only if it need not wait, and otherwise on a thread of its own. So this call may be raw.
-	if _, _, errno := unix.RawSyscall6(unix.SYS_IO_URING_ENTER, uintptr(r.fd), 1, 0, 0, 0, 0); errno != 0 {
-		return 0, errno
+	_, _, _ = unix.RawSyscall6(unix.SYS_IO_URING_ENTER, uintptr(r.fd), 1, 0, 0, 0, 0)
+	if taken := r.word(r.params.submit.head).Load(); r.word(r.params.submit.tail).Swap(taken) != taken {
+		return 0, errRefused
 	}
 	queue := r.params.complete
 	head := r.word(queue.head)

@@ -22,10 +22,28 @@ func TestAppendsOutlastTheThreadsThatBeganThem(t *testing.T) {
 				var ended sync.WaitGroup
 				ended.Go(runtime.LockOSThread)
 				ended.Wait()
+				runtime.Gosched() // or on two cores Go runs little else; see journal/steady-tests.md
 			}
 		})
 	}
 	for i := range uint64(500) {
 		check(t, appendNow(s.Share(0).Log, batchOf(i+1, 1, 20_000)))
 	}
+}
+
+// journal/bugs/refused-write-fails-store.md
+func TestAWriteThatTheRingRefusesGoesThroughTheCache(t *testing.T) {
+	dir, opts := t.TempDir(), Options{MarkerDir: t.TempDir(), Loop: newLoop(t)}
+	s, steps := mustOpen(t, dir, opts), script(3, 30)
+	r, ok := s.log.direct.writer.(*ring)
+	if !ok {
+		t.Skip("this system has no direct writes")
+	}
+	for i, fd := range []int{r.fd, -1, r.fd} {
+		s.appends.flush()
+		r.fd = fd
+		runAll(t, s, steps[10*i+1:10*i+11])
+	}
+	check(t, s.Close())
+	check(t, holdsOneOf(mustOpen(t, dir, opts), steps[30:][:1]))
 }
