@@ -56,5 +56,4 @@ An upgrade stops every host, and from format 2 waits for every holder or a `vouc
 ## What is left
 
 - Two holders with the same wrong state outvote a sound one, whose host then [keeps its copy](bugs/holders-differ-unnoticed.md).
-- If the right holder crashes during a repair while the stale ones have more of the log than it has, none can be elected, and `recover` is left.
 - The sum does not cover the bytes of the state, which are [compared a stretch at a time](bugs/holders-differ-unnoticed.md).

@@ -67,8 +67,15 @@ func (a *Accord) Poll() (retire bool) {
 	r.HoldSnapshots(slices.ContainsFunc(a.peers.All, func(p *peers.Peer) bool {
 		return dissents(p) && m.View().Holders.Votes(p.ReplicaID) && !a.overruled(p)
 	}))
+	r.SyncBeforeSending(a.repairing())
 	a.chooseRefill()
 	return false
+}
+
+// repairing reports whether a holder votes that may never lead. If its log got longer than this one's, a crash here could leave nobody to elect.
+func (a *Accord) repairing() bool {
+	votes := a.member.View().Holders.Votes
+	return slices.ContainsFunc(a.stale, votes) || slices.ContainsFunc(a.peers.All, func(p *peers.Peer) bool { return p.Greeting.Overruled && votes(p.ReplicaID) })
 }
 
 func dissents(p *peers.Peer) bool { return p != nil && p.ReplicaID != 0 && p.Greeting.Dissent != 0 }

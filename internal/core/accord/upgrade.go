@@ -26,6 +26,8 @@ type comparison struct {
 	split    bool
 	// forgone has the members that were silent when the owner vouched.
 	forgone []ident.Key
+	// stale has the replicas that this leader has overruled, which may not know it yet.
+	stale []uint64
 }
 
 // holding is one holder's state.
@@ -68,6 +70,12 @@ func (a *Accord) MayOpen() (may, overrules bool) {
 		a.member.Outdone = true
 		a.member.WakeAt(a.member.Now)
 	default:
+		for _, p := range a.peers.All {
+			if tally := p.Greeting.Tally; tally.Index == a.own.Index && tally.Sum != right {
+				a.stale = append(a.stale, p.ReplicaID)
+			}
+		}
+		a.member.Replica.SyncBeforeSending(a.repairing())
 		return true, slices.ContainsFunc(states, func(h holding) bool { return h.Sum != right })
 	}
 	return false, false

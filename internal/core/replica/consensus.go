@@ -53,6 +53,8 @@ type consensus struct {
 	// postponed lists those that are sent no backlog, unless commits wait for them.
 	postponed []uint64
 	checks    leadChecks
+	// syncFirst is what SyncBeforeSending set.
+	syncFirst bool
 }
 
 // Start joins Raft. The replica must be Sound, and its boot synced.
@@ -177,18 +179,27 @@ func (r *Replica) Advance() {
 	for r.applyWaiting(); r.node != nil && r.Err() == nil && r.node.HasReady(); r.applyWaiting() {
 		ready := r.node.Ready()
 		r.checks.note(ready.ReadStates)
+		var unsynced []*pb.Message
 		for _, message := range ready.Messages {
-			switch message.GetTo() {
-			case raft.LocalAppendThread:
+			switch to := message.GetTo(); {
+			case to == raft.LocalAppendThread:
 				r.store(message)
-			case raft.LocalApplyThread:
+			case to == raft.LocalApplyThread:
 				r.applies = append(r.applies, message)
+			case r.syncFirst && message.GetType() == pb.MsgApp:
+				unsynced = append(unsynced, message)
 			default:
 				r.send(message)
 			}
 		}
+		if unsynced != nil {
+			r.store(&pb.Message{Responses: unsynced})
+		}
 	}
 }
+
+// SyncBeforeSending keeps a leader from sending entries that its own disk lacks, so that no follower's log gets longer than its own.
+func (r *Replica) SyncBeforeSending(first bool) { r.syncFirst = first }
 
 func (r *Replica) applyWaiting() {
 	for len(r.applies) > 0 && r.Dissent().Index == 0 && !r.Congested() && r.Err() == nil {
