@@ -11,3 +11,6 @@
 **Cost.** Some 30 bytes in a plan for each holder that is away.
 
 **Test.** The story `elections-before-stand-in` failed 20 of 20 seeds before, and none of 60 after.
+
+**The same mistake** was in the five minutes that make a member a sleeper, as another tester (a model) saw in the code. Those now go by the plan too, for the members that it dates.
+`TestANewLeaderGoesOnCountingAHoldersSleep` failed before.

@@ -21,10 +21,13 @@ func (s *Steward) Sleepers(f *Facts) (updates []record.Update) {
 		case member.Remote: // It is the uplink that comes and goes.
 		case host == nil && !sleeps:
 			since, known := s.missed[member.ID]
+			if !known && s.missed == nil { // A new leader goes by the plan.
+				since, known = s.Absent(member.ReplicaID)
+			}
 			if !known {
 				since = f.Now
 			}
-			missed[member.ID], sleeps = since, r.passed(since+timing.SleeperAfter)
+			missed[member.ID], sleeps = since, r.outlasted(since, timing.SleeperAfter)
 		case host == nil:
 		case host.Hello.Condition.Sleeping:
 			sleeps = true
