@@ -178,7 +178,7 @@ func (b *Body) supervise() {
 		if tooNew, is := errors.AsType[version.TooNew](cause); is {
 			b.needs = tooNew.Needed
 		} else if !errors.Is(cause, errRemount) { // the storage paces its own retries
-			retry.wait(b.ctx)
+			b.pauseAfter(cause, &retry)
 		}
 	}
 }

@@ -45,6 +45,10 @@ func (h *Host) keepCopy(from *store.Store, share uint64) error {
 		if standing != replica.Overruled && !whole.Votes(replicaID) {
 			return nil
 		}
+		unfinished, _ := filepath.Glob(path + ".*") // which a crash has left
+		for _, part := range unfinished {
+			_ = os.Remove(part)
+		}
 		err = durable.Replace(path, name+".*", func(file *os.File) error { return backup.Write(whileRoom{file, from}, whole) })
 	}
 	if err == nil {

@@ -1,7 +1,10 @@
 package host
 
 import (
+	"errors"
+	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
@@ -31,4 +34,24 @@ func (h *Host) givesUpStore(unreadable time.Duration) bool {
 			return replicaID != self.ReplicaID && (present || unreadable >= neededPatience)
 		})
 	})
+}
+
+// explainedPause is the pause between restarts from which a read error is no longer taken for a brief one.
+const explainedPause = 800 * time.Millisecond
+
+// pauseAfter waits until the next Member is due. If reads keep failing, one without a store runs meanwhile. It says
+// what is wrong, and hears which holders are back.
+func (b *Body) pauseAfter(cause error, retry *backoff) {
+	if !errors.Is(cause, syscall.EIO) || retry.pause < explainedPause {
+		retry.wait(b.ctx)
+		return
+	}
+	unreadable := &mount{gone: make(chan struct{}), reason: fmt.Sprintf("its disk keeps failing (%v), and it keeps trying; "+
+		"check the drive and bring back any other holders, or if there are none, restore a backup on another drive", cause)}
+	go func() {
+		retry.wait(b.ctx)
+		close(unreadable.gone)
+	}()
+	_ = b.live(unreadable) // The next Member meets whatever else has ended this one.
+	<-unreadable.gone
 }

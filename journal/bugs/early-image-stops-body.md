@@ -31,3 +31,6 @@ An image is not found out if the true Body has removed its member, since nobody 
 
 **Test.** `TestAnImageOfALoneHolderWaitsForItsStandbyAndForksNothing` and `TestALoneHolderThatRebootsWaitsForItsStandby` are for the first fix. `TestOnlyTheImageOfALoneHolderStopsWhenItMeetsTheBody` and
 `TestALoneHolderThatHasForgottenAJoinStopsAndSaysSo` are for the second. They replace a marked test that required no fork at all.
+
+**Still open.** `TestAnEarlyImageOfARemovedFounderIsFoundOut` is marked to fail. That image knows no other member, so only a call from the true Body could stop it. Members could keep dialling the last addresses of a removed founder,
+which a view does not keep. That has not been built.

@@ -20,6 +20,9 @@ which the unfixed code survived. A cure that gives up data must first know that 
 | Read the sector as zeros, and let the checksums judge | At the end of the log, zeros pass for a write that was never acknowledged. |
 | Give up only the Body that met it | The next compaction meets it too, and that way keeps no files. |
 
-**Cost.** A host that is one Body's only holder goes on restarting the member that meets the sector, as before.
+**A later fix.** A review of the journal (by a model) noted that a lone holder restarted its member without end, and that only its log said why. Between tries, a member without a store now runs, and gives the file and the remedy to `status`.
+Stopping for good was the other option, but a drive that comes back must then wait for its owner.
 
-**Test.** `TestOnlyALastingReadErrorOnAWorkingDriveIsDamageAndOnlyIfOthersCanRefill`, whose bad sector failed before, and `TestAStoreIsGivenUpForAReadErrorOnlyIfNoBodyNeedsIt`.
+**Cost.** A host that is one Body's only holder goes on trying the sector.
+
+**Test.** `TestOnlyALastingReadErrorOnAWorkingDriveIsDamageAndOnlyIfOthersCanRefill`, whose bad sector failed before, and `TestAStoreIsGivenUpForAReadErrorOnlyIfNoBodyNeedsIt`. `TestAMemberThatCannotReadItsDiskSaysWhatToDo` hands the member the error, and failed before the later fix.
