@@ -11,6 +11,8 @@ A snapshot from before a rename did the same.
 A start from the same files takes over the counts of their last marker, so the snapshot is behind. A vouch is noted too, and any other folder of that store then counts as a copy at its next start.
 That covers a move to another user, a lone holder and `trust-reboots`. After a reboot the notes are gone, and the roll call takes over.
 
+**What failed.** At first (`60523d45`) a vouch also cast doubt on an earlier copy of the same original, which has the newer data of the two. Tests that unpack one archive side by side showed that. Such copies now leave each other alone.
+
 | Option | Why it lost |
 |---|---|
 | One marker for each store id | A copy that was only opened, as by `recover`, would put its original behind, and nobody can vouch for that. An upgrade would also count as a reboot. |

@@ -88,3 +88,16 @@ func TestASnapshotFromBeforeARenameIsBehind(t *testing.T) {
 		}
 	})
 }
+
+func TestAVouchForAnOlderCopyLeavesTheNewerAlone(t *testing.T) {
+	original, newer, older, opts := t.TempDir(), t.TempDir(), t.TempDir(), Options{MarkerDir: t.TempDir()}
+	runOnce(t, original, opts, false)
+	check(t, os.CopyFS(newer, os.DirFS(original)))
+	heir := runOnce(t, newer, opts, true)
+	check(t, os.CopyFS(older, os.DirFS(original)))
+	runOnce(t, older, opts, false)
+	runOnce(t, older, opts, true)
+	if runOnce(t, newer, opts, false).Lineage != heir.Lineage {
+		t.Error("the folder that has come furthest is in doubt")
+	}
+}
