@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -73,5 +74,21 @@ func TestASharedTokenIsTheHomesUntilItsHeirIsReleased(t *testing.T) {
 		if got := home.do("recv", "readings", "--count", want.count, "--body", body); got != want.values {
 			t.Errorf("Body %.8s has %q, and should have %q", body, got, want.values)
 		}
+	}
+}
+
+func TestAWorkerCatchesUpWhileItsBodyIsHeld(t *testing.T) {
+	t.Parallel()
+	server, file := listen(t), filepath.Join(t.TempDir(), "backup")
+	home, heir := newDevice(t, "home").found("storage"), newDevice(t, "heir")
+	const answers = `echo '{"ready": true}'; while read -r line; do echo "$line" | sed 's/.*"id": *\([0-9]*\).*/{"id": \1, "emit": [1]}/'; done`
+	home.deploy(fmt.Sprintf("input \"in\" { type = int }\nworker \"judge\" {\n from = in\n type = int\n command = [\"sh\", \"-c\", %q]\n}\n", answers) + server.calling("call", "judge", ""))
+	home.send("in", "1")
+	home.do("backup", file)
+	heir.do("recover", file, "--offer", "storage,exec", "--listen", heir.listen)
+	heir.run().await("the hold", isHeld)
+	eventually(t, "the release", func() bool { return attempt(t, "", "release", "--yes", "--dir", heir.dir).status == 0 })
+	if doubts := fetch[bodyline.Losses](t, "losses", "--dir", heir.dir).Doubts; len(doubts) != 1 || len(server.keys) > 0 {
+		t.Fatalf("%d actions, and in doubt: %+v", len(server.keys), doubts)
 	}
 }

@@ -48,7 +48,7 @@ type offer struct {
 // reviewOffers starts probing each source, effect and resident that could be placed here, and forgets the rest.
 func (e *Edges) reviewOffers() {
 	self := e.view.Member(e.Member.Self().Member)
-	if self == nil || e.view.Held { // even a probe reaches the world
+	if self == nil {
 		return
 	}
 	lacks := func(need string) bool { return !slices.Contains(self.Offers, need) && !slices.Contains(e.Extra, need) }
@@ -57,6 +57,9 @@ func (e *Edges) reviewOffers() {
 	for c, placed := range e.program.Components {
 		instance := &e.program.Instances[c]
 		if placed.Edge != shape.Source && placed.Edge != shape.Effect && resident.Of(instance) == nil || placed.Broker != nil || instance.Err != nil || slices.ContainsFunc(placed.Needs, lacks) {
+			continue
+		}
+		if e.view.Held && placed.Edge != shape.Inner { // Even a probe reaches the world. A worker runs, since the release waits for it.
 			continue
 		}
 		if o := previous[placed.Name]; o != nil && o.config == placed.Config {
