@@ -47,6 +47,7 @@ Running the searches beside the hosts under `nice` would save the shorter turn, 
 | The same, with the reading forced | A backup had a reading that the sensor had yet to emit in 1 of 840 tries. So 393 recoveries began from one with a waiting value, at syncs of 0 to 100 ms. | Each had emitted it before the first count. The test now counts such a reading anyway. |
 | The old host repeats its action or probes as it stops | The count at the second action, after the stop, and after the heir's start, in 240 runs, 30 at once on 2 cores | Always five: three probes and two actions |
 | The heir has a moment in which it is not held | Reading: its first record sets `Held`, and both probes and drivers check that | It has none |
+| The Body does it under load, with no other program to blame | 200 runs in a network namespace, 20 at once on 4 cores, beside six homes under traffic | All passed |
 | Another test dials a port that the server has since been given | 38,700 listeners of 1.5 s beside the suite, in a network namespace | None was dialled |
 
 That leaves a connection from another program. The failing run shared loopback with some, whose hosts go on dialling dead peers at ports that the system hands out again, and the last trial left those out. The server now has a reserved port, which rules out most of them.
