@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -107,4 +108,16 @@ func TestAMessageThatWaitedInAHeldBodyKeepsItsAge(t *testing.T) {
 	succeed(t, "release", "--yes", "--dir", heir.dir)
 	watcher.expect("out/log", "pressed")
 	expect(t, 0, "because it expired", "", "recv", "errors", "--count", "1", "--dir", heir.dir)
+}
+
+func TestAGateWaitsForTheMessagesOfAnInputThatHasNoHost(t *testing.T) {
+	t.Parallel()
+	h := openBrokerHosts(t, 1)[0]
+	succeed(t, "offer", "storage", "--dir", h.dir)
+	succeed(t, "deploy", "--dir", h.dir, write(t, "siren.hcl", strings.Replace(gatedSiren, "payload = bool", "payload = bool\n needs = [\"sensor\"]", 1)))
+	siren := connectWire(t, h.addr, &packets.Connect{})
+	siren.subscribe("siren", 1)
+	armAndDisarm(t, connectWire(t, h.addr, &packets.Connect{}), 2)
+	succeed(t, "offer", "storage,sensor", "--dir", h.dir)
+	expectThieves(siren, 2)
 }

@@ -39,3 +39,6 @@ The program orders different inputs' values only by their times, and all values 
 
 **Tests.** `TestMessagesThatWaitedInAHeldBodyKeepTheirOrderAcrossInputs` and `TestAMessageThatWaitedInAHeldBodyKeepsItsAge`, which failed before.
 `TestMessagesThatComeTogetherKeepTheirOrderAcrossInputs` showed that a burst was misjudged with no fault at all. The distinct times did not mend that alone: a gate also had to wait for all of its sources.
+
+**An input without a host** was another way to the same wrong answer. An `mqtt_in` counted as a device, for which nothing waits, although the Body's own broker saves its messages in its inbox. It now holds up what an `input` would.
+`TestAGateWaitsForTheMessagesOfAnInputThatHasNoHost` failed before.

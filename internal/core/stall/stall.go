@@ -49,7 +49,8 @@ func (s Stops) holdsUp(c int) bool {
 	}
 	spec := &s.Graph.Components[c]
 	closesLoop := slices.ContainsFunc(spec.From, func(link shape.Link) bool { return link.Component >= c })
-	return spec.Edge == shape.Input || spec.Edge == shape.Inner && len(spec.From) > 0 && len(spec.Ports) > 0 && !closesLoop && !spec.FollowsOnly()
+	isInput := spec.Edge == shape.Input || spec.Edge == shape.Source && spec.Broker != nil // The broker's messages enter the order as they are saved.
+	return isInput || spec.Edge == shape.Inner && len(spec.From) > 0 && len(spec.Ports) > 0 && !closesLoop && !spec.FollowsOnly()
 }
 
 // Downstream marks the components that a stopped one may hold up. It returns nil if there are none.
