@@ -109,13 +109,32 @@ func (l *Ledger) glance(c int, look Look, room *int) (g Glance) {
 		g.Layouts = l.Layouts(c)
 	}
 	if account.Timers > 0 && *room > 0 {
-		for _, timer := range l.first(l.stateFolder(c, true), glancePairs) {
-			stored := wire.NewReader(timer.Value)
-			g.Timers = append(g.Timers, Alarm{Name: string(timer.Key), Due: stored.Int(), Epoch: stored.Uint()})
+		g.Timers = l.alarms(c, look, room)
+	}
+	return g
+}
+
+// alarms returns the timer of a Look's key, or else a page of them. An overview always has the time of the first that is due.
+func (l *Ledger) alarms(c int, look Look, room *int) (list []Alarm) {
+	from, most := []byte(nil), glancePairs
+	if look.Key != nil {
+		from, most = []byte(*look.Key), 1
+	} else if look.After != nil {
+		from = append([]byte(*look.After), 0)
+	}
+	timers, _ := l.page(l.stateFolder(c, true), from, most, glanceBytes)
+	for _, timer := range timers {
+		if stored := wire.NewReader(timer.Value); look.Key == nil || string(timer.Key) == *look.Key {
+			list = append(list, Alarm{Name: string(timer.Key), Due: stored.Int(), Epoch: stored.Uint()})
 			*room -= len(timer.Key) + len(timer.Value)
 		}
 	}
-	return g
+	// To find its name could take a million reads, on the loop.
+	if first, known := l.FirstDue(c); known && look.Component == "" && l.Accounts[c].Timers > int64(len(list)) &&
+		!slices.ContainsFunc(list, func(a Alarm) bool { return l.View.Clock.Corrected(a.Due, a.Epoch) <= first }) {
+		list = append(list[:min(len(list), most-1)], Alarm{Due: l.Accounts[c].Due, Epoch: l.Accounts[c].ClockEpoch})
+	}
+	return list
 }
 
 // listState returns a page of a component's state, and whether more follows.

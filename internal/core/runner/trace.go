@@ -3,6 +3,7 @@ package runner
 import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/keytable"
+	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/tracer"
 )
 
@@ -33,6 +34,9 @@ func (c *call) trace(err error, in *inlet, v *item) {
 		told.Input, told.Seq, told.Row, told.Value = in.input, in.cursor+1, v.row, v.value
 	} else if c.ringing {
 		told.Rang = &c.timer
+	} else if told.Primed = u.unprimed && len(u.inlets) > 0; told.Primed && len(c.emitted) == 1 && r.graph.Components[u.index].Edge == shape.Output {
+		made := c.emitted[0].made
+		told.Handed = &made[len(made)-1].value
 	}
 	if c.found != keytable.NoCell && u.Cell(c.found).Holds != keytable.Stale {
 		told.State, told.Packed, told.HasState = u.load(c.found, &r.arena)

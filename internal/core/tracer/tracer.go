@@ -68,6 +68,9 @@ type Call struct {
 	State    component.Value
 	Packed   []byte
 	HasState bool
+	// Primed is set if a deploy gave the call present values. Handed, unless nil, is the only one that an output then took.
+	Primed bool
+	Handed *component.Value
 
 	emitted []trace.Run
 	keys    []keyChange
@@ -131,7 +134,9 @@ func (t *Tracer) Note() int {
 	case c.Rang != nil:
 		n.Facts, c.Input = trace.Rang, component.Inbox
 	case c.Type == nil:
-		c.Input = component.Inbox
+		if c.Input = component.Inbox; c.Primed {
+			n.Facts |= trace.Orphan
+		}
 	case c.Input == component.Inbox && spec.Edge == shape.Effect:
 		n.Facts = trace.Entered | trace.Answered
 	case c.Input == component.Inbox:

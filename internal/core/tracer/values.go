@@ -37,6 +37,9 @@ func (t *Tracer) noteValues(n *trace.Note, spec *shape.Component) {
 		t.texts = fmt.Appendf(t.texts, "%.*v", textBytes, c.Err)
 		n.Failure = t.cutFrom(start)
 	}
+	if c.Handed != nil {
+		n.Took = show(instance.Outbox, *c.Handed, trace.TookIsCut)
+	}
 	if n.Facts.Has(trace.Linked) {
 		p, pairs := instance.Processor.(paired)
 		switch v, read := t.read(c.Type, c.Row, c.Value); {
