@@ -13,6 +13,7 @@
 | The origin's `Time` | It is moved on where paths part and meet again, to keep their order. |
 | The age alone | An effect's answer is as old as its question, for `expiry`. A reading from a slow command would be dated too early, so an input that hears answers takes the later of the two. |
 
-**Left.** By the code, a value is still dated late if it was overtaken before paths that meet again, and an effect's answers can reach the same input of the history. Telling those apart needs a new field in the origin.
+**Left.** A value is still dated late if it was overtaken before paths that meet again, and an effect's answers can reach the same input of the history. Telling those apart needs a new field in the origin.
 
 **Test.** `TestAHistoryKeepsAValueThatWaitedUnderItsOwnTime` failed before in all six cases. `TestAHistoryDatesAnAnswerByWhenItCame` and `TestAHistoryDatesWhatADelayHeldByItsEnd` guard what was right.
+`TestAHistoryKeepsALateValuesTimeWhereAnswersAndPathsMeet` shows what is left, and is marked to fail.

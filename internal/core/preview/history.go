@@ -22,7 +22,7 @@ func noteTightQuotas(b *judge.Metadata, listed *changeList, k *judge.Carry) {
 			continue
 		}
 		account := &b.Accounts[old]
-		if needs := account.Bytes + account.Bytes/tallyError + runReserve*int64(account.Timers); account.Bytes <= after.HistoryQuota && after.HistoryQuota < needs {
+		if needs := account.Bytes + account.Bytes/tallyError + runReserve*account.Timers; account.Bytes <= after.HistoryQuota && after.HistoryQuota < needs {
 			change := listed.of(after.Name)
 			change.Discards = append(change.Discards, fmt.Sprintf("perhaps its oldest values, since it needs up to %d KiB with the room that it reserves", (needs+1023)>>10))
 		}

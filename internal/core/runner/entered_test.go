@@ -8,6 +8,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/handover"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/history"
 )
 
@@ -74,4 +75,22 @@ func TestAHistoryDatesWhatADelayHeldByItsEnd(t *testing.T) {
 	o.tell("in", "1")
 	o.live(o.now + int64(time.Hour))
 	o.keeps(start, "1@10")
+}
+
+// journal/bugs/history-dates-late-values.md
+func TestAHistoryKeepsALateValuesTimeWhereAnswersAndPathsMeet(t *testing.T) {
+	if known.Bug(t, "the history has") {
+		return
+	}
+	o := newOwner(t, `input "gas" { type = int }; input "power" { type = int }; input "ask" { type = int }; map "far" {; from = gas; to = value;};
+		exec "look" {; from = ask; command = ["true"]; payload = int; emit = value;}; merge "it" { from = [far, power, look] };`+
+		lamp+`history "kept" { from = [lamp.on, lamp.other] }`)
+	o.without("far")
+	start := o.now
+	for n, input := range []string{"gas", "power"} {
+		o.now += int64(10 * time.Minute)
+		o.tell(input, fmt.Sprint(n))
+	}
+	o.planAfter(time.Hour)
+	o.keeps(start, "0@10 1@20")
 }
