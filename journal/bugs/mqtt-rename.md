@@ -9,7 +9,7 @@
 **Fix.** The bookmark holds the session's name: random for a new input, and for an old one [the name that it had at the upgrade](upgrade-drops-mqtt-session.md). The Body's identity
 that began the session still goes into the identifier, [also after a recovery](recovery-drops-brokers-queue.md).
 
-**Cost.** An input that is removed and put back leaves its old session on the broker until that expires.
+**Cost.** An input that is removed and put back leaves its old session on the broker until that expires. In a shared subscription, that [lost messages](mqtt-orphan-takes-its-share.md).
 
 **Test.** `TestASessionOutlivesItsInputsNameAndItsBrokersAddress`, which failed before, as did `TestNumberedMessagesComeOnceAndInOrderThroughEditsMovesAndStops`
 on real hosts.

@@ -12,6 +12,9 @@ const (
 )
 
 func (b *Metadata) bookmark(mark *record.Bookmark) (record.Result, *record.Rejection) {
+	if mark.Footprints != nil {
+		return b.footprints(mark.Footprints)
+	}
 	c, known := b.Graph.Index(mark.Component)
 	if tenure, held := b.View.Tenures[mark.Component]; !known || !held || tenure.ID != mark.Tenure {
 		return record.Result{}, record.Reject(record.Superseded, "tenure %d of %s is over", mark.Tenure, mark.Component)

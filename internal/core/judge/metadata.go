@@ -78,6 +78,8 @@ type Metadata struct {
 	SummedLosses record.Troubles `json:"summed_losses,omitempty"`
 	Unread       UnreadFailures  `json:"unread,omitzero"`
 	troubleEdits uint64
+	// Footprints has those of sources, oldest first. It is replaced, never modified.
+	Footprints []record.Footprint `json:"footprints,omitempty" since:"5"`
 	// Told is from the last record.Tell. It is replaced, never modified.
 	Told []record.Told `json:"told,omitempty"`
 

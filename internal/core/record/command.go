@@ -195,6 +195,8 @@ type Result struct {
 	// Bookmark and Formerly answer a Bookmark that has no Text.
 	Bookmark string      `json:"bookmark,omitempty"`
 	Formerly *SourceName `json:"formerly,omitempty"`
+	// Abandoned answers a Bookmark that has Footprints.
+	Abandoned []Footprint `json:"abandoned,omitempty"`
 	// Changes answers Deploy, also when it is refused.
 	Changes []Change `json:"changes,omitempty"`
 	// Inspect is that of a Barrier.
@@ -210,6 +212,8 @@ type Bookmark struct {
 	Tenure    uint64  `json:"tenure"`
 	Text      *string `json:"text,omitempty"`
 	Missed    string  `json:"missed,omitempty"`
+	// Footprints, if set, is all that the record is about. It needs no tenure.
+	Footprints *Footprints `json:"footprints,omitempty" since:"5"`
 }
 
 // Continues reports whether a command becomes a record of the chain.

@@ -47,6 +47,12 @@ func (b bookmarks) MayHaveMissed(ctx context.Context, cause string) error {
 	return err
 }
 
+// Footprints returns the abandoned ones, also after the tenure. A Body whose version keeps none has none.
+func (b bookmarks) Footprints(ctx context.Context, change record.Footprints) ([]record.Footprint, error) {
+	result, err := b.ask(ctx, record.Bookmark{Footprints: &change})
+	return result.Abandoned, err
+}
+
 func (b bookmarks) ask(ctx context.Context, mark record.Bookmark) (record.Result, error) {
 	s, answered := b.source, make(chan struct{})
 	mark.Component, mark.Tenure = s.shape.Name, s.ID
@@ -56,6 +62,10 @@ func (b bookmarks) ask(ctx context.Context, mark record.Bookmark) (record.Result
 	var submit func()
 	submit = func() {
 		if s.edges.stopped || ctx.Err() != nil {
+			return
+		}
+		if mark.Footprints != nil && s.edges.Member.View().Version < record.FootprintsSince {
+			close(answered)
 			return
 		}
 		s.edges.Member.Submit(record.Command{Bookmark: &mark}, func(r record.Result, err *body.Error) {

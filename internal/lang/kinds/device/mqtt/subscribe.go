@@ -44,6 +44,9 @@ func (c *connection) change(wanted []string) error {
 	if err := c.remember(slices.Concat(c.session.Filters, added)); err != nil {
 		return err
 	}
+	if err := c.joinGroups(); err != nil {
+		return err
+	}
 	if err := c.client.Unsubscribe(c.ctx, c.session.Former...); err != nil {
 		return err
 	}

@@ -117,6 +117,8 @@ type listening struct {
 	numbered bool
 	// hasReplayed is set once the broker's retained messages have been offered.
 	hasReplayed bool
+	// hasJoined is set once the session may be a member of the input's shared subscriptions.
+	hasJoined bool
 }
 
 func (s *subscriber) Run(ctx context.Context, site component.Site, offer func(component.Value, func(bool))) error {
@@ -131,6 +133,7 @@ func (s *subscriber) Run(ctx context.Context, site component.Site, offer func(co
 	if err != nil {
 		return err
 	}
+	defer l.leaveGroups()
 	watchUptime := sync.OnceFunc(func() { go l.watchUptime() })
 	for {
 		if err = c.begin(); err == nil {

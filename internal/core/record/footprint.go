@@ -1,0 +1,21 @@
+package record
+
+import "github.com/hearthnet/bodyline/internal/core/version"
+
+// FootprintsSince is the first version that keeps footprints.
+const FootprintsSince version.Number = 5
+
+// Footprint is something that a source has set up on a server, and that must be undone once the source is gone.
+// It is abandoned when no bookmark contains its Key.
+type Footprint struct {
+	Key string `json:"key"`
+	// Server has it under the name ID.
+	Server string `json:"server"`
+	ID     string `json:"id"`
+}
+
+// Footprints notes one that is Made, forgets those whose keys are Undone, and asks for the abandoned ones.
+type Footprints struct {
+	Made   *Footprint `json:"made,omitempty"`
+	Undone []string   `json:"undone,omitempty"`
+}

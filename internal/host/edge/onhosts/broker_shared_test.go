@@ -1,0 +1,83 @@
+package onhosts
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
+)
+
+const sharedMeter = `
+input "in" { type = int }
+mqtt_in %[1]q {
+  broker = %[2]q
+  topic  = "$share/home/meter"
+  type   = int
+}
+output "out" { from = %[1]s }`
+
+// replace deploys a program, whatever that discards.
+func (h *home) replace(source string, args ...any) {
+	h.t.Helper()
+	path := filepath.Join(h.dir, "program.hcl")
+	must(h.t, os.WriteFile(path, fmt.Appendf(nil, source, args...), 0o600))
+	h.on("", "", "deploy", path, "--yes")
+}
+
+// awaitMeter publishes zeros until the input has had one.
+func (h *home) awaitMeter(broker *testbroker.Broker) {
+	h.t.Helper()
+	h.eventually("the input has subscribed", func() bool {
+		broker.Publish("meter", "0", false)
+		return ask[bodyline.Traffic](h, "traffic").Components["out"].In > 0
+	})
+}
+
+func TestAnInputThatIsPutBackSharesNothingWithItsOldSession(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t)
+	var cut atomic.Bool
+	url := broker.Behind(func([]byte) ([]byte, bool) { return nil, !cut.Load() })
+	h := up(t, 1, sharedMeter, "meter", url)
+	h.awaitMeter(broker)
+	host := h.hostOf("meter")
+	cut.Store(true) // so that only the Body's records can lead to the old session
+	h.replace(`input "in" { type = int }`)
+	h.signal(host, syscall.SIGKILL)
+	h.restart(host)
+	cut.Store(false)
+	h.replace(sharedMeter, "gauge", url)
+	h.awaitMeter(broker)
+	broker.Burst("meter", 1, 20)
+	first := "0"
+	for first == "0" {
+		first = h.recv("out", 1)[0]
+	}
+	equal(t, append([]string{first}, h.recv("out", 9)...), counting(1, 10)...)
+}
+
+func TestARemovedInputLeavesItsGroup(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t)
+	h := up(t, 1, sharedMeter, "meter", broker.URL)
+	h.awaitMeter(broker)
+	h.replace(`input "in" { type = int }`)
+	other := broker.Subscribe("$share/home/meter")
+	h.eventually("the group's other member gets everything", func() bool {
+		for range 4 {
+			broker.Publish("meter", "1", false)
+			select {
+			case <-other:
+			case <-time.After(time.Second):
+				return false
+			}
+		}
+		return true
+	})
+}
