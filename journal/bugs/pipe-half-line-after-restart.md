@@ -13,4 +13,6 @@ Leaving half lines in the pipe needs Linux's `tee`, and fails when the writer dr
 
 **Cost.** One commit, once. Such a writer's first line may have been whole, and waits for the bookmark. A host that dies within a commit of the first part ever is not covered.
 
+**Still open.** `TestHalfALineIsNoReadingThoughItsFirstReaderDiedAtOnce` shows that case, and is marked to fail. Saving the mark before the first read would not do, since the first half line may come at any later read, and a mark that always stands is the option that lost.
+
 **Test.** `TestTheEndOfALineThatAnEarlierReaderBeganIsNoReading`, which failed before.
