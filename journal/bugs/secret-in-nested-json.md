@@ -8,6 +8,9 @@
 
 **Fix.** An escape may have several backslashes. Plain words count by themselves only after a scheme's name, or in errors.
 
-**Cost.** None measured. A secret that itself has a backslash is still known at one level only.
+**What that missed.** A secret's own backslash was known at one level only; it is now known at four. An independent tester (a model) also showed that the password `Sommer 21` hid every reading of 21, since a number is no plain word.
+A second word under six characters now counts by itself only after the exact name of a common scheme.
 
-**Test.** `TestASecretIsHiddenInNestedJSONButItsWordsAreNot`.
+**Cost.** None measured.
+
+**Test.** `TestASecretIsHiddenInNestedJSONButItsWordsAreNot`. `TestASecretWithABackslashIsHiddenAtEachDepthOfJSON` and `TestAShortSecondWordOfAPasswordHidesNoReading` failed before the second fix.

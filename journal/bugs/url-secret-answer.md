@@ -14,6 +14,8 @@ Taking only whole words for such names then let `dbpass` through, and sparing wh
 So any name with `pass` or the like in it counts again, but for a short list of ordinary words, and words joined by capitals are not random.
 Since no such list is complete, a name that the block's own `path` or type spells is never hidden. The program is no secret, and no guess can then turn a reading into null.
 
-**Cost.** A key that is made of plain words, and has no such name, stays in an answer. Nothing tells it from a place.
+**A URL of plain words.** A review of this journal (by a model) noted that a key of plain words, such as a push service's topic, still reached outputs. If no part of a secret URL looks like a key, each part of six characters or more is now hidden.
 
-**Test.** `TestOnlyTheKeysInASecretURLAreHiddenInAnswers`, `TestWordsOfASecretURLStayInAnswers` and `TestASecretURLNeverHidesANameThatTheProgramReads`, which failed before.
+**Cost.** Such a URL's words are hidden also where they are innocent, unless the block reads them as names. Beside a recognised key, plain words stay in an answer: the same URL and answer may mean a place to one owner and a second key to another.
+
+**Test.** `TestOnlyTheKeysInASecretURLAreHiddenInAnswers`, `TestWordsOfASecretURLStayInAnswers` and `TestASecretURLNeverHidesANameThatTheProgramReads`, which failed before, as did `TestTheWordsOfASecretURLAreItsKeyIfItHasNoOther`.

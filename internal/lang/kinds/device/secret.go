@@ -38,7 +38,7 @@ func (s *Secrets) Get(name string) (string, error) {
 	}
 	s.add(secret)
 	if !strings.Contains(secret, "\n") {
-		if scheme, credential, _ := strings.Cut(secret, " "); authScheme().MatchString(scheme) || !plainWords().MatchString(credential) {
+		if scheme, credential, _ := strings.Cut(secret, " "); isCredential(scheme, credential) {
 			s.add(credential)
 		} else if credential != "" {
 			s.suspect = append(s.suspect, credential)
@@ -53,11 +53,20 @@ func (s *Secrets) Get(name string) (string, error) {
 	return secret, nil
 }
 
+// isCredential reports whether what follows a secret's first word is a secret by itself.
+func isCredential(first, rest string) bool {
+	return commonScheme().MatchString(first) || len(rest) >= shortestDistinct && (authScheme().MatchString(first) || !plainWords().MatchString(rest))
+}
+
 func (s *Secrets) add(secret string) { s.known = withSecret(s.known, secret) }
 
 func withSecret(list []string, secret string) []string {
 	if secret != "" {
 		list = append(list, secret)
+	}
+	// Each level of JSON doubles a backslash, and spelling knows the last.
+	for n := 2; n < mostBackslashes && strings.Contains(secret, `\`); n *= 2 {
+		list = append(list, strings.ReplaceAll(secret, `\`, strings.Repeat(`\`, n)))
 	}
 	if len(secret) >= shortestDistinct { // JSON has bytes in this form
 		list = append(list, base64.StdEncoding.EncodeToString([]byte(secret)))
@@ -70,6 +79,8 @@ var (
 	// authScheme is a word before a credential, as in "Bearer ...". After any other, plainWords are not one by themselves.
 	authScheme = pattern.Lazy(`(?i)bearer|basic|token|key|auth`)
 	plainWords = pattern.Lazy(`^([A-Za-z][a-z]{0,14}( |$))*$`)
+	// commonScheme is one after which even a short word is a credential.
+	commonScheme = pattern.Lazy(`(?i)^(bearer|basic|token|(api[-_]?)?key|oauth)$`)
 	// lookalike is a word that only happens to have one of those in it.
 	lookalike = pattern.Lazy(`(?i)keyword|keyboard|signal|design|assign|sight|compass|passenger|authors?($|[^i])`)
 	// phrase is words that are joined by capitals, with one number at most.
@@ -80,7 +91,9 @@ var (
 )
 
 // AddURL takes the parts of a secret URL that a server may quote back. Most, such as the name of a place, are no secret.
+// But if none looks like a key, the ordinary words are all that the owner can have meant to hide.
 func (s *Secrets) AddURL(u *url.URL) {
+	keys, words := len(s.likely), len(s.suspect)
 	if password, _ := u.User.Password(); u.User != nil {
 		s.add(cmp.Or(password, u.User.Username())) // some servers take a key in place of a name
 		s.add(u.User.Username() + ":" + password)
@@ -110,6 +123,11 @@ func (s *Secrets) AddURL(u *url.URL) {
 			s.likely = withSecret(s.likely, part)
 		} else if len(part) >= shortestDistinct {
 			s.suspect = append(s.suspect, part)
+		}
+	}
+	if u.User == nil && len(s.likely) == keys {
+		for _, word := range s.suspect[words:] {
+			s.likely = withSecret(s.likely, word)
 		}
 	}
 }
