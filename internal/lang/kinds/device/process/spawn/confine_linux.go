@@ -181,9 +181,7 @@ func (c *Confinement) filter() []byte {
 		when(bpf.JumpEqual, mmapCall, slices.Concat(
 			code{fourth, bpf.ALUOpConstant{Op: bpf.ALUOpAnd, Val: sharedMemory}}, when(bpf.JumpEqual, sharedMemory, deny), code{allow})...),
 		when(bpf.JumpEqual, unix.SYS_CLONE, noNewUsers...), when(bpf.JumpEqual, unix.SYS_UNSHARE, noNewUsers...),
-		// So do these, which also reach the user's other programs.
-		each(deny, unix.SYS_SHMGET, unix.SYS_SHMAT, unix.SYS_SHMCTL, unix.SYS_MSGGET, unix.SYS_MSGSND, unix.SYS_MSGRCV, unix.SYS_MSGCTL,
-			unix.SYS_SEMGET, unix.SYS_SEMOP, unix.SYS_SEMTIMEDOP, unix.SYS_SEMCTL, unix.SYS_MQ_OPEN, unix.SYS_MQ_UNLINK),
+		each(deny, unix.SYS_SHMGET, unix.SYS_MSGGET, unix.SYS_SEMGET, unix.SYS_MQ_OPEN),
 		// These would take the command off its processors, or slow the host down.
 		each(deny, unix.SYS_SCHED_SETAFFINITY, unix.SYS_SCHED_SETSCHEDULER, unix.SYS_SCHED_SETPARAM, unix.SYS_SCHED_SETATTR, unix.SYS_SETPRIORITY, unix.SYS_IOPRIO_SET),
 		// To lower the host's limits would end it as surely as a signal. The first argument is 0 for the caller itself.

@@ -35,11 +35,12 @@ const (
 )
 
 // inNamespaces has a child start as the same user, but with a table of mounts of its own, which it may change.
+// It finds none of the queues or shared memory of the user's other programs.
 func inNamespaces(how *syscall.SysProcAttr) {
 	same := func(id int) []syscall.SysProcIDMap {
 		return []syscall.SysProcIDMap{{ContainerID: id, HostID: id, Size: 1}}
 	}
-	how.Cloneflags, how.AmbientCaps = syscall.CLONE_NEWUSER|syscall.CLONE_NEWNS, []uintptr{capSysAdmin}
+	how.Cloneflags, how.AmbientCaps = syscall.CLONE_NEWUSER|syscall.CLONE_NEWNS|syscall.CLONE_NEWIPC, []uintptr{capSysAdmin}
 	how.UidMappings, how.GidMappings = same(syscall.Getuid()), same(syscall.Getgid())
 }
 
