@@ -34,3 +34,17 @@ func TestARemoteHolderRecoversItsBodyOnlyOnceTheHomeIsGone(t *testing.T) {
 		t.Errorf("the new Body's only host has %s", allowed)
 	}
 }
+
+func TestASurvivorFollowsABodyThatWasRecoveredTwice(t *testing.T) {
+	t.Parallel()
+	lost := newDevice(t, "lost").found("storage")
+	board := newDevice(t, "board").join(lost, "sensor")
+	expect(t, 0, "", "sesame", "secret", "set", "door", "--dir", board.dir)
+	heir := lost.recoverElsewhere().recoverElsewhere()
+	lost.kill()
+	board.kill()
+	code := heir.invite()
+	expect(t, 1, "--replace", "", "join", code, "--name", "board", "--offer", "sensor", "--dir", board.dir)
+	board.do("join", code, "--replace")
+	expect(t, 0, "door", "", "secret", "list", "--dir", board.dir)
+}

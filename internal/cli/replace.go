@@ -52,7 +52,7 @@ func replace(ctx context.Context, h *host.Host, old ident.Body, enrolment protoc
 	if err != nil {
 		return nil, err
 	}
-	if welcome.Ancestor != old {
+	if !welcome.DescendsFrom(old) {
 		return nil, fmt.Errorf("this host is unchanged, since Body %s was not recovered from Body %s; give the same code without --replace, or with another --body", welcome.Body.Short(), old.Short())
 	}
 	if err := keepOldData(h, left); err != nil {

@@ -13,6 +13,8 @@ import (
 type View struct {
 	Body     ident.Body `json:"body"`
 	Ancestor ident.Body `json:"ancestor,omitzero"`
+	// Forebears holds the Bodies before the Ancestor, nearest first.
+	Forebears []ident.Body `json:"forebears,omitempty" since:"5"`
 	// Inherited is the ancestor's last epoch. Values up to it were written by none of these members.
 	Inherited uint64 `json:"inherited,omitempty"`
 	// Held is set from a recovery until its owner releases the sources and effects.

@@ -79,7 +79,7 @@ func (c Credential) remoteDenial(refreshed []*host.Body) error {
 // The token's device belongs to the ancestor until the heir is released, and to the heir from then on.
 func acting(kin []*view.View) []*view.View {
 	return slices.DeleteFunc(slices.Clone(kin), func(v *view.View) bool {
-		return v.Held || slices.ContainsFunc(kin, func(heir *view.View) bool { return heir.Ancestor == v.Body && !heir.Held })
+		return v.Held || slices.ContainsFunc(kin, func(heir *view.View) bool { return heir.DescendsFrom(v.Body) && !heir.Held })
 	})
 }
 

@@ -112,9 +112,11 @@ func Join(ctx context.Context, h *host.Host, enrolment protocol.Enrolment) (*pro
 	if err != nil {
 		return nil, err
 	}
-	if enrolment.UnlessSurvivor && h.Body(welcome.Ancestor) != nil && h.Body(welcome.Body) == nil {
-		return nil, protocol.Errorf(service.Rejected, "Body %s says that it was recovered from Body %s, to which this host belongs. "+
-			"If that is gone for good, stop this host and give the same code with --replace; to belong to both, add --beside", welcome.Body.Short(), welcome.Ancestor.Short())
+	for _, ancestor := range welcome.Ancestry() {
+		if enrolment.UnlessSurvivor && h.Body(ancestor) != nil && h.Body(welcome.Body) == nil {
+			return nil, protocol.Errorf(service.Rejected, "Body %s says that it was recovered from Body %s, to which this host belongs. "+
+				"If that is gone for good, stop this host and give the same code with --replace; to belong to both, add --beside", welcome.Body.Short(), ancestor.Short())
+		}
 	}
 	b, err := h.Add(&welcome.View, welcome.Admission, host.Terms{Offers: enrolment.Offers, Rank: enrolment.Rank})
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
@@ -51,7 +52,8 @@ func (d Door) Follow(views []*view.View) Door {
 	if slices.ContainsFunc(views, func(v *view.View) bool { return v.Body.String() == d.Pinned }) {
 		return d
 	}
-	if heir := slices.IndexFunc(views, func(v *view.View) bool { return v.Ancestor.String() == d.Pinned }); heir >= 0 {
+	pinned := func(id ident.Body) bool { return id.String() == d.Pinned }
+	if heir := slices.IndexFunc(views, func(v *view.View) bool { return slices.ContainsFunc(v.Ancestry(), pinned) }); heir >= 0 {
 		d.Pinned = views[heir].Body.String()
 	}
 	return d
