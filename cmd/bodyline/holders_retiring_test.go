@@ -84,7 +84,7 @@ func removesNoHub(t *testing.T, hide func(*device) (flags []string)) {
 	hub.await("that it is the hub", func(s bodyline.Status) bool { return len(s.Holders) == 3 && s.Survives == 0 })
 	expect(t, 1, "could not reach each other", "", "remove", "hub", "--shrink", "--dir", hub.dir)
 	newDevice(t, "heir").join(hub, "storage").awaitUp("p", "q", "r")
-	eventually(t, "the hub can go", func() bool { return attempt(t, "", "remove", "hub", "--dir", phones[0].dir).status == 0 })
+	eventually(t, "the hub can go", func() bool { return attempt(t, "", "remove", "hub", "--keep", "q", "--dir", phones[0].dir).status == 0 })
 	phones[1].deploy(passOn(1))
 }
 
@@ -238,7 +238,7 @@ func TestAStolenHubIsRemovedOnceAnotherMemberListens(t *testing.T) {
 	expect(t, 1, "--listen", "", "remove", "hub", "--shrink", "--dir", p.dir)
 	p.host.stop()
 	p.run("--listen", p.listen)
-	eventually(t, "the hub can go", func() bool { return attempt(t, "", "remove", "hub", "--shrink", "--dir", p.dir).status == 0 })
+	eventually(t, "the hub can go", func() bool { return attempt(t, "", "remove", "hub", "--shrink", "--keep", "q", "--dir", p.dir).status == 0 })
 	q.deploy(passOn(1))
 }
 

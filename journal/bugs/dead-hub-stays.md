@@ -14,4 +14,6 @@
 
 **Cost.** A stolen hub keeps its rights until another member listens, as the manual says and `TestAStolenHubIsRemovedOnceAnotherMemberListens` plays. The simulator's owner had not met the API's check, and now asks again while a hub's heir has yet to run. In a run with no fault and no member that only dials out, that refusal still fails the run.
 
+**Still open.** The owner should be able to remove a stolen hub, and accept that the Body stops. The request needs a field for that, which has not been built. `TestAStolenHubLosesItsRightsWhileNoOtherMemberListens` is marked to fail.
+
 **Test.** `TestADeadMemberIsRemovedThoughItHadTheLastAddress` failed before. `TestOnlyTheLastRunningHubIsKept` fails if the leader does not check, or overlooks a removal that is not yet saved.

@@ -26,10 +26,14 @@ Other rules were weighed later, and not built:
 | Removing only invitees that do not hold | A thief's device offers `storage` and may stay, while retiring a founder evicts its owner's phones and sensors |
 | Removing only invitees that are away | The thief leaves one running, and the owner's sleeping laptop goes |
 | Refusing `remove` until each invitee is kept or removed | The stolen device stays a member meanwhile, and scripts that retire a founder fail |
-| Taking an unconfirmed member's rights away | If the confirmed ones are then lost, the owner is locked out, and any way back in is the thief's too. A member that holds could not be bound by it anyway. |
 
 Two relatives need no change. A token of format 1 names no issuer, but ends at any `remove`, and when any owner's token of that format is revoked, which covers all who could have issued it. Devices on one input share its webhook token, which is good only for that input; a device that must be revoked alone gets an input of its own.
 
-**Cost.** A thief's member keeps its rights until the owner removes it. Retiring an honest inviter without `--keep-tokens` can leave the Body unhealthy until a `keep`.
+**Their rights.** At first an unconfirmed member kept an owner's rights, for fear of locking the owner out if the confirmed ones were then lost. A review (by a model) called that an unsafe default: the thief's member could deploy, take a backup or remove the owner's.
+Its key and its tokens are now refused, by the host that is asked and again by the leader, as long as a confirmed member is listed. The way back in is `recover`, which gives a thief nothing in the old Body.
+Its vote stays. Take a founder with two invitees that hold: without their votes, no majority could save the `keep`.
+
+**Cost.** A thief's member still gets the data that a holder or a component gets, and one with altered software is trusted like any member. Retiring an honest inviter without `--keep-tokens` or `--keep` stops the clients of its invitees until a `keep`.
 
 **Test.** `TestTheOwnerMustDecideOnEachMemberThatAStolenDeviceLetIn` and `TestMembersFromBeforeTheOneThatAsksAreNotInQuestion`. They replace a marked test that required the invitee to go unasked.
+`TestAnUnconfirmedMemberHasNoRightsUntilItIsKept` failed before the rights were taken. Three tests that removed a founder as if stolen, and then used an invitee, now name it in `--keep`.
