@@ -238,7 +238,9 @@ func TestAStolenHubIsRemovedOnceAnotherMemberListens(t *testing.T) {
 	expect(t, 1, "--listen", "", "remove", "hub", "--shrink", "--dir", p.dir)
 	p.host.stop()
 	p.run("--listen", p.listen)
-	eventually(t, "the hub can go", func() bool { return attempt(t, "", "remove", "hub", "--shrink", "--keep", "q", "--dir", p.dir).status == 0 })
+	eventually(t, "the hub can go", func() bool {
+		return attempt(t, "", "remove", "hub", "--shrink", "--keep", "q", "--dir", p.dir).status == 0
+	})
 	q.deploy(passOn(1))
 }
 
