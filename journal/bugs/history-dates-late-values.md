@@ -13,6 +13,9 @@
 | The origin's `Time` | It is moved on where paths part and meet again, to keep their order. |
 | The age alone | An effect's answer is as old as its question, for `expiry`. A reading from a slow command would be dated too early, so an input that hears answers takes the later of the two. |
 
+The first fix (`7e1d8222`) kept the 0.6 s by which a restart of all hosts moves waiting values. In a recorded run, five senders' next values were then kept before those, which the floor of `now` had hidden.
+That margin is now taken out again, as `TestTheMarginOfAnOutageIsNoPartOfAValuesTime` checks.
+
 **Left.** A value is still dated late if it was overtaken before paths that meet again, and an effect's answers can reach the same input of the history. Telling those apart needs a new field in the origin.
 
 **Test.** `TestAHistoryKeepsAValueThatWaitedUnderItsOwnTime` failed before in all six cases. `TestAHistoryDatesAnAnswerByWhenItCame` and `TestAHistoryDatesWhatADelayHeldByItsEnd` guard what was right.

@@ -8,6 +8,8 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/handover"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/history"
 )
@@ -93,4 +95,18 @@ func TestAHistoryKeepsALateValuesTimeWhereAnswersAndPathsMeet(t *testing.T) {
 	}
 	o.planAfter(time.Hour)
 	o.keeps(start, "0@10 1@20")
+}
+
+// Otherwise a sender's next value, which no outage has moved, would be kept before it.
+func TestTheMarginOfAnOutageIsNoPartOfAValuesTime(t *testing.T) {
+	const entered, margin = int64(time.Hour), int64(600 * time.Millisecond)
+	r := new(Runner)
+	s := scope{unit: &unit{turnState: turnState{runner: r}}, origin: record.Origin{Time: entered, Now: entered}}
+	for saved := uint64(1); saved <= 3; saved++ { // It moves on by one block between outages.
+		r.Clock.Since, r.Clock.Outages = saved+1, append(r.Clock.Outages, view.Outage{Before: saved + 1, Jumped: int64(time.Minute), Lag: margin})
+		s.origin = s.origin.Corrected(&r.Clock, saved)
+		if s.now = s.origin.Now; s.Entered(0).UnixNano() != entered {
+			t.Errorf("after %d outages, it is %v late", saved, s.Entered(0).Sub(time.Unix(0, entered)))
+		}
+	}
 }

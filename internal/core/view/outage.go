@@ -33,8 +33,15 @@ func (o Outage) moves() int64 {
 	if o.Unset {
 		return o.Jumped
 	}
-	stepped := max(o.Stepped, 0)
-	return o.Repaid + stepped + min(o.Jumped, 0) + min(o.Lag, max(o.Jumped-stepped, 0))
+	return o.Repaid + max(o.Stepped, 0) + min(o.Jumped, 0) + o.Caution()
+}
+
+// Caution is the part of what it moves times by that only keeps waits from ending early.
+func (o Outage) Caution() int64 {
+	if o.Unset {
+		return 0
+	}
+	return min(o.Lag, max(o.Jumped-max(o.Stepped, 0), 0))
 }
 
 // Offline reports whether the Body has run without its time service since an outage that its calendars
