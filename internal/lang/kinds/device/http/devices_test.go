@@ -129,7 +129,7 @@ type relay struct {
 }
 
 func (d *relay) sum(parts ...string) string {
-	if text := []byte(strings.Join(parts, ":")); d.algorithm == "MD5" {
+	if text := []byte(strings.Join(parts, ":")); strings.HasPrefix(d.algorithm, "MD5") {
 		return fmt.Sprintf("%x", md5.Sum(text))
 	} else {
 		return fmt.Sprintf("%x", sha256.Sum256(text))
@@ -148,13 +148,17 @@ func (d *relay) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if len(d.counts) == 3 {
 		d.nonce, d.counts = d.nonce+1, nil
 	}
-	if f["response"] == d.sum(d.sum("admin", "relay", "pear-tree-7"), fmt.Sprint(d.nonce), f["nc"], f["cnonce"], "auth", d.sum(r.Method, r.RequestURI)) && !slices.Contains(d.counts, f["nc"]) {
+	key := d.sum("admin", "relay", "pear-tree-7")
+	if strings.HasSuffix(d.algorithm, "-sess") {
+		key = d.sum(key, fmt.Sprint(d.nonce), f["cnonce"])
+	}
+	if f["algorithm"] == d.algorithm && f["response"] == d.sum(key, fmt.Sprint(d.nonce), f["nc"], f["cnonce"], "auth", d.sum(r.Method, r.RequestURI)) && !slices.Contains(d.counts, f["nc"]) {
 		body, _ := io.ReadAll(r.Body)
 		d.counts, d.switched = append(d.counts, f["nc"]), append(d.switched, string(body))
 		return
 	}
 	challenge := fmt.Sprintf(`Digest realm="relay", nonce="%d", qop="auth-conf, auth", algorithm=%s`, d.nonce, d.algorithm)
-	w.Header().Set("WWW-Authenticate", fmt.Sprintf(d.offers, challenge))
+	w.Header().Set("WWW-Authenticate", strings.NewReplacer("%s", challenge, "%d", fmt.Sprint(d.nonce)).Replace(d.offers))
 	w.WriteHeader(http.StatusUnauthorized)
 }
 
@@ -162,6 +166,10 @@ func TestDigest(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct{ algorithm, settings, first, offers string }{
 		{"SHA-256", `url_secret = "whole"`, "Basic", "%s"},
+		{"SHA-256-sess", `url_secret = "whole"`, "Basic", "%s"},
+		{"MD5-sess", `url_secret = "whole"`, "Basic", "%s"},
+		{"MD5", `url_secret = "whole"`, "Basic", `DIGEST Realm="re\lay", Nonce="%d", QOP="Auth", Algorithm="MD5"`},
+		{"MD5", `url_secret = "whole"`, "Basic", "Digest realm = relay,\tnonce=\"%d\", ,\tqop=auth ,algorithm=MD5"},
 		{"MD5", `url_secret = "whole"`, "Basic", `Negotiate, Bearer error="a\", Digest b", %s`},
 		{"MD5", `url_secret = "whole"`, "Basic", `%s, Basic realm="other"`},
 		{"MD5", `url = "URL" ; username = "admin" ; password_secret = "word" ; auth = "digest"`, "", "%s"},

@@ -3,11 +3,7 @@ package http
 import (
 	"net/http"
 	"net/url"
-	"regexp"
 	"strings"
-	"sync/atomic"
-
-	"github.com/icholy/digest"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
@@ -46,12 +42,6 @@ func (l login) user(s *device.Secrets, inURL *url.Userinfo) (*url.Userinfo, erro
 	return user, err
 }
 
-// challenge is a server's last demand for Digest authentication (RFC 7616). It is answered again until the server makes a new one.
-type challenge struct {
-	*digest.Challenge
-	answers atomic.Int64
-}
-
 // sign authorizes a request with the user in its URL. asked is nil if the server has made no challenge.
 func (l login) sign(request *http.Request, asked *challenge) error {
 	user := request.URL.User
@@ -59,14 +49,11 @@ func (l login) sign(request *http.Request, asked *challenge) error {
 	switch {
 	case user == nil || request.Header.Get("Authorization") != "":
 	case asked != nil:
-		answer, err := digest.Digest(asked.Challenge, digest.Options{
-			Method: request.Method, URI: request.URL.RequestURI(), GetBody: request.GetBody,
-			Count: int(asked.answers.Add(1)), Username: user.Username(), Password: password,
-		})
+		answer, err := asked.answer(request, user.Username(), password)
 		if err != nil {
 			return err
 		}
-		request.Header.Set("Authorization", answer.String())
+		request.Header.Set("Authorization", answer)
 	case !l.digestOnly:
 		request.SetBasicAuth(user.Username(), password)
 	}
@@ -104,26 +91,10 @@ func (c *caller) isChallenged(response *http.Response) bool {
 		return false
 	}
 	for _, offer := range challengesIn(strings.Join(response.Header.Values("WWW-Authenticate"), "\n")) {
-		asked, err := digest.ParseChallenge(offer)
-		if err != nil {
-			continue
-		}
-		for i, protection := range asked.QOP { // The library keeps the space in "auth-int, auth".
-			asked.QOP[i] = strings.TrimSpace(protection)
-		}
-		if digest.CanDigest(asked) {
-			c.challenge.Store(&challenge{Challenge: asked})
+		if asked := parseChallenge(offer); asked != nil {
+			c.challenge.Store(asked)
 			return true
 		}
 	}
 	return false
 }
-
-// One header may list several challenges (RFC 9110, section 11.6.1). A comma outside quotes
-// starts the next, unless a parameter's name and an equals sign follow it.
-const listItem = `(?:"(?:[^"\\\n]|\\.)*"|[^",\n])*`
-
-var oneChallenge = regexp.MustCompile(`\w` + listItem + `(?:,[ \t]*[\w-]+[ \t]*=` + listItem + `)*`)
-
-// challengesIn takes headers, one on each line.
-func challengesIn(headers string) []string { return oneChallenge.FindAllString(headers, -1) }
