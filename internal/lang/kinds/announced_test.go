@@ -80,3 +80,22 @@ func TestWhatCannotBeAnnouncedIsRefusedOnlyInNewPrograms(t *testing.T) {
 		}
 	}
 }
+
+// If it were kept, the retained state would stay in seconds until the next value.
+func TestTheFirstDeployInLanguage5EditsAnAnnouncement(t *testing.T) {
+	fingerprint := func(d program.Dialect) any {
+		p, err := d.Compile("v.hcl", announcedVariable("duration", `"2m"`, `unit = "min"`), Builtin(), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, c := range p.Components {
+			if c.Name == "v.announcement" {
+				return c.Config
+			}
+		}
+		return nil
+	}
+	if fingerprint(program.Dialect{Language: 4, AsWritten: true}) == fingerprint(program.Dialect{Language: 5, AsWritten: true}) {
+		t.Error("it is kept, and so publishes nothing anew")
+	}
+}

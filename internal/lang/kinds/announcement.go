@@ -56,6 +56,7 @@ func buildAnnouncement(b component.Builder) component.Processor {
 	if follows {
 		given.check(b, a.of.Required(), settable)
 		a.unit = given.timeUnit()
+		b.Expr("topic", nil) // so that the first deploy in this language is an edit, which publishes the state in its unit
 	}
 	if a.name = name; b.Has("broker") {
 		b.Expr("broker", nil) // so that a change of broker is an edit
