@@ -12,3 +12,5 @@ The first try stopped there, and an existing test caught that a `string` keeps t
 **Cost.** `check` no longer catches a misspelt action, and each action has two blocks.
 
 **Test.** `TestAZigbeeDeviceKeepsItsCodesAndAllItsActions` and `TestEachKeyIsFollowedOrNamed`, which failed before.
+Outside the test suite, the blocks for all 4,739 definitions of `zigbee2mqtt` 2.14.4 were fed once: 6,640 distinct features in its own format and 6,399 in Home Assistant's, with no failure. The stricter templates lost none of them.
+The messages were made from what `discover` had understood, so this shows that the blocks work, and not that devices speak so.

@@ -64,9 +64,10 @@ func TestEachKeyIsFollowedOrNamed(t *testing.T) {
 	}{
 		"codes": {"switch", both + `"val_tpl":"{{ value_json.v }}","pl_on":5592405,"pl_off":18446744073709551615`,
 			reads("state", "true, false", `{"v":5592405}`, `{"v":18446744073709551615}`) + sends("state", "true, false", "5592405", "18446744073709551615"), nil},
-		"codes as options": {"select", both + `"ops":[1315156,1.5]`, reads("state", `"1315156"`, "1315156") + sends("state", `"1315156"`, "1315156"), nil},
-		"bools as words":   {"switch", both + `"pl_on":true,"pl_off":false`, reads("state", "true, false", "True", "false") + sends("state", "true", "True"), nil},
-		"inverted":         {"binary_sensor", in + `"pl_on":0,"pl_off":1`, reads("state", "true, false", "0", "1"), nil},
+		"codes as options":      {"select", both + `"ops":[1315156,1.5]`, reads("state", `"1315156"`, "1315156") + sends("state", `"1315156"`, "1315156"), nil},
+		"options that are JSON": {"select", both + `"ops":["[1]"]`, reads("state", `"[1]"`, "[1]") + sends("state", `"[1]"`, "[1]"), []string{"ops"}},
+		"bools as words":        {"switch", both + `"pl_on":true,"pl_off":false`, reads("state", "true, false", "True", "false") + sends("state", "true", "True"), nil},
+		"inverted":              {"binary_sensor", in + `"pl_on":0,"pl_off":1`, reads("state", "true, false", "0", "1"), nil},
 		"JSON as words": {"binary_sensor", in + `"pl_on":"{\"on\": true}","pl_off":"{\"on\": false}"`,
 			reads("state", "true, false", `{"on": true}`, `{"on": false}`, "jammed") + "expect \"errors\" { value = \"jammed\" }\n", nil},
 		"quoted words":    {"binary_sensor", in + `"pl_on":"\"up\"","pl_off":"\"down\""`, reads("state", "true, false", `"up"`, `"down"`), nil},

@@ -42,7 +42,7 @@ func facetsOf(platform string, e entity) []facet {
 	case "number":
 		main.typ = value.FloatType
 	case "select":
-		main.typ = enumOf(e.texts("options"))
+		main.typ = e.choices("options")
 	case "button":
 		main.typ, main.state, main.button, main.accepts[1] = value.BoolType, "", true, e.word("payload_press", "PRESS")
 	case "scene":
@@ -76,12 +76,21 @@ func (f facet) switched(e entity) facet {
 	return f
 }
 
+// choices returns the type of the words under a key. If no enum can hold them, the key is not followed.
+func (e entity) choices(key string) *value.Type {
+	t := enumOf(e.texts(key))
+	if e[key] != nil {
+		e[key].read = t != value.StringType
+	}
+	return t
+}
+
 func typeOfSensor(e entity) *value.Type {
 	switch {
 	case e.text("device_class") == "timestamp":
 		return value.TimeType
 	case e.get("options") != nil:
-		return enumOf(e.texts("options"))
+		return e.choices("options")
 	case e.text("unit_of_measurement")+e.text("state_class") != "":
 		return value.FloatType
 	}
@@ -123,6 +132,9 @@ func coverFacets(main facet, e entity) []facet {
 		}
 	}
 	move := facet{name: "move", typ: enumOf(moves)}
+	if slices.Sort(moves); move.typ == value.StringType {
+		move.unit = "one of " + quotedList(moves)
+	}
 	if len(moves) > 0 {
 		move.command = main.command
 	}
@@ -137,7 +149,7 @@ func climateFacets(e entity) []facet {
 	unit := e.text("temperature_unit")
 	target, mode := usual("temperature", unit), usual("mode", "")
 	target.name, target.picks = "target", "temperature_state_template"
-	mode.typ, mode.picks = enumOf(e.texts("modes")), "mode_state_template"
+	mode.typ, mode.picks = e.choices("modes"), "mode_state_template"
 	facets := []facet{{name: "temperature", unit: unit, typ: value.FloatType, state: "current_temperature_topic", picks: "current_temperature_template"}, target, mode}
 	for i := range facets {
 		facets[i].otherwise = "value_template"
