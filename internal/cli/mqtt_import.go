@@ -47,11 +47,24 @@ func parseMQTTFile[T any](path string, parse func(string) (T, error)) (parsed T,
 	return parsed, nil
 }
 
+// importFile is parseMQTTFile for a file of Mosquitto's. It adds the lines that are passed over to result.
+func importFile[T any](path string, parse func(string) (T, []string, error), result *imported) (T, error) {
+	return parseMQTTFile(path, func(text string) (T, error) {
+		parsed, remarks, err := parse(text)
+		for _, remark := range remarks {
+			result.PassedOver = append(result.PassedOver, path+":"+remark)
+		}
+		return parsed, err
+	})
+}
+
 // imported is what `mqtt import` has done.
 type imported struct {
 	Users int `json:"users"`
 	// LeftOut names the users that have rules and no password.
 	LeftOut []string `json:"left_out,omitempty"`
+	// PassedOver names the lines that have no effect, and says why.
+	PassedOver []string `json:"passed_over,omitempty"`
 	// AnonymousRules is set if the rules give anonymous clients any topics of their own.
 	AnonymousRules bool `json:"anonymous_rules"`
 }
@@ -65,11 +78,12 @@ func (a *app) mqttImport() *cobra.Command {
 			if passwordPath+aclPath == "" {
 				return usagef("give --passwords, --acl or both")
 			}
-			users, err := parseMQTTFile(passwordPath, mosquitto.ParsePasswords)
+			var result imported
+			users, err := importFile(passwordPath, mosquitto.ParsePasswords, &result)
 			if err != nil {
 				return err
 			}
-			acl, err := parseMQTTFile(aclPath, mosquitto.ParseACL)
+			acl, err := importFile(aclPath, mosquitto.ParseACL, &result)
 			if err != nil {
 				return err
 			}
@@ -80,7 +94,7 @@ func (a *app) mqttImport() *cobra.Command {
 			if passwordPath == "" {
 				users = present.Users
 			}
-			result := imported{Users: len(users)}
+			result.Users = len(users)
 			if acl == nil {
 				keepRules(users, present.Users)
 			} else {
@@ -94,6 +108,9 @@ func (a *app) mqttImport() *cobra.Command {
 			}
 			return a.print(result, func(p *page) {
 				p.line("Imported %s.", counted(result.Users, "user", "users"))
+				for _, remark := range result.PassedOver {
+					p.line("Passed over %s.", remark)
+				}
 				if len(result.LeftOut) > 0 {
 					p.line("These have rules but no password, and were left out: %s.", list(result.LeftOut))
 				}

@@ -199,8 +199,6 @@ func (a *app) recover() *cobra.Command {
 	return cmd
 }
 
-const maxIdentityBytes = 32 << 10
-
 func (a *app) recoverBackup(ctx context.Context, e *enrolling, where, identity string, keepDevices bool) error {
 	if err := e.settle(); err != nil {
 		return err
@@ -211,8 +209,7 @@ func (a *app) recoverBackup(ctx context.Context, e *enrolling, where, identity s
 		if err != nil {
 			return err
 		}
-		text, err := io.ReadAll(io.LimitReader(file, maxIdentityBytes))
-		if keys.Identity = string(text); errors.Join(err, file.Close()) != nil {
+		if keys.Identity, err = archive.ReadIdentity(file); errors.Join(err, file.Close()) != nil {
 			return fmt.Errorf("cannot read %s: %w", identity, err)
 		}
 	}

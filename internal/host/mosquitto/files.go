@@ -2,6 +2,7 @@
 package mosquitto
 
 import (
+	"errors"
 	"fmt"
 	"iter"
 	"maps"
@@ -29,24 +30,47 @@ func lines(text string) iter.Seq2[int, string] {
 	}
 }
 
-// ParsePasswords reads a password_file. Its errors start with a line's number, and quote no password.
-func ParsePasswords(text string) (users []protocol.MQTTUser, _ error) {
-	seen := map[string]int{}
+// checkLineEnds refuses lines that end in a CR alone. Mosquitto takes them for one, so a comment would hide the rest.
+func checkLineEnds(text string) error {
+	for i, line := range strings.Split(text, "\n") {
+		if strings.Contains(strings.Trim(line, blanks), "\r") {
+			return fmt.Errorf("%d: a line ends in CR alone; save the file with LF or CRLF", i+1)
+		}
+	}
+	return nil
+}
+
+// ParsePasswords reads a password_file, and remarks on the lines that have no effect in Mosquitto.
+// Its remarks and errors start with a line's number, and quote no password.
+func ParsePasswords(text string) (users []protocol.MQTTUser, remarks []string, _ error) {
+	if err := checkLineEnds(text); err != nil {
+		return nil, nil, err
+	}
+	type place struct{ line, user int }
+	seen := map[string]place{}
 	for number, line := range lines(text) {
-		name, hash, found := strings.Cut(line, ":")
+		name, hash, _ := strings.Cut(line, ":")
 		name, hash = strings.Trim(name, blanks), strings.Trim(hash, blanks)
 		_, err := password.Parse(hash)
-		switch {
-		case !found || name == "" || !utf8.ValidString(name):
-			return nil, fmt.Errorf("%d: want NAME:HASH, in UTF-8", number)
+		switch earlier, twice := seen[name]; {
+		case !utf8.ValidString(name):
+			return nil, nil, fmt.Errorf("%d: want NAME:HASH, in UTF-8", number)
+		case name == "" || hash == "":
+			remarks = append(remarks, fmt.Sprintf("%d: want NAME:HASH", number))
 		case err != nil:
-			return nil, fmt.Errorf("%d: %w", number, err)
-		case seen[name] != 0:
-			return nil, fmt.Errorf("%d: %.100q is also on line %d", number, name, seen[name])
+			return nil, nil, fmt.Errorf("%d: %w", number, err)
+		case twice:
+			remarks = append(remarks, fmt.Sprintf("%d: %.100q is also on line %d", earlier.line, name, number))
+			seen[name], users[earlier.user].Hash = place{number, earlier.user}, hash
+		default:
+			seen[name] = place{number, len(users)}
+			users = append(users, protocol.MQTTUser{Name: name, Hash: hash})
 		}
-		seen[name], users = number, append(users, protocol.MQTTUser{Name: name, Hash: hash})
 	}
-	return users, nil
+	if len(users) == 0 && len(remarks) > 0 { // It is some other file.
+		return nil, nil, errors.New(remarks[0])
+	}
+	return users, remarks, nil
 }
 
 // ACL is an acl_file.
@@ -56,8 +80,11 @@ type ACL struct {
 	patterns []protocol.MQTTRule
 }
 
-// ParseACL reads an acl_file. Its errors start with a line's number.
-func ParseACL(text string) (*ACL, error) {
+// ParseACL reads an acl_file, and remarks on the rules that have no effect in Mosquitto. Its remarks and errors start with a line's number.
+func ParseACL(text string) (_ *ACL, remarks []string, _ error) {
+	if err := checkLineEnds(text); err != nil {
+		return nil, nil, err
+	}
 	acl, user := &ACL{byUser: map[string][]protocol.MQTTRule{}}, ""
 	for number, line := range lines(text) {
 		keyword, rest := firstWord(line)
@@ -69,16 +96,18 @@ func ParseACL(text string) (*ACL, error) {
 		case keyword == "user" && rest != "":
 			user = rest
 		case keyword != "topic" && keyword != "pattern" || rest == "":
-			return nil, fmt.Errorf("%d: want `user NAME`, `topic [ACCESS] FILTER` or `pattern [ACCESS] FILTER`", number)
+			return nil, nil, fmt.Errorf("%d: want `user NAME`, `topic [ACCESS] FILTER` or `pattern [ACCESS] FILTER`", number)
+		case mqtttopic.Shared(rule.Topic):
+			remarks = append(remarks, fmt.Sprintf("%d: a rule for $share has no effect, since a shared subscription goes by the rules for its topics", number))
 		case CheckRule(rule) != nil:
-			return nil, fmt.Errorf("%d: %w", number, CheckRule(rule))
+			return nil, nil, fmt.Errorf("%d: %w", number, CheckRule(rule))
 		case rule.Pattern:
 			acl.patterns = append(acl.patterns, rule)
 		default:
 			acl.byUser[user] = append(acl.byUser[user], rule)
 		}
 	}
-	return acl, nil
+	return acl, remarks, nil
 }
 
 func firstWord(text string) (word, rest string) {

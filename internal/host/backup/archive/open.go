@@ -113,9 +113,9 @@ func decrypt(stored *bufio.Reader, identity string) (io.Reader, error) {
 	if identity == "" {
 		return nil, errors.New("the backup is encrypted; give the file of its private key with --identity")
 	}
-	identities, err := age.ParseIdentities(strings.NewReader(strings.TrimPrefix(identity, "\ufeff")))
+	identities, err := parseIdentities(identity)
 	if err != nil {
-		return nil, errors.New("--identity takes a file of private keys, each on a line that starts with " + privatePrefix)
+		return nil, err
 	}
 	plain, err := age.Decrypt(stored, identities...)
 	if _, is := errors.AsType[*age.NoIdentityMatchError](err); is {
