@@ -15,7 +15,7 @@ import (
 type Inheritance struct {
 	Plan    handover.Plan             `json:"plan,omitempty"`
 	Layouts map[int][]handover.Layout `json:"layouts,omitempty"`
-	// Behind marks those that are due present values while other values wait for them, or further up.
+	// Behind marks those that are due present values while other values, or timers from before the deploy, wait there or further up.
 	Behind map[int]bool `json:"behind,omitempty"`
 }
 
@@ -35,7 +35,7 @@ func appendInheritance(dst []byte, saved *ledger.Ledger, placed *view.Plan, host
 	}
 	if len(due) > 0 {
 		left.Plan, left.Behind = plan.For(due), map[int]bool{}
-		behind := saved.Behind()
+		behind := findBehind(saved)
 		for _, c := range due {
 			left.Behind[c] = behind[c]
 		}
@@ -43,6 +43,16 @@ func appendInheritance(dst []byte, saved *ledger.Ledger, placed *view.Plan, host
 		return wire.AppendBytes(dst, "")
 	}
 	return wire.AppendBytes(dst, wire.MustJSON(left))
+}
+
+func findBehind(saved *ledger.Ledger) []bool {
+	behind := saved.Behind()
+	for c := range behind {
+		due, known := saved.FirstDue(c)
+		behind[c] = behind[c] || known && due < saved.Corrected(saved.Deployed)
+	}
+	saved.Graph.Spread(behind)
+	return behind
 }
 
 // Presents returns the stored forms of the present values in a start, and a function that makes the start anew with them as they then are.

@@ -37,7 +37,7 @@ func AppendStart(dst []byte, saved *ledger.Ledger, plan *view.Plan, host view.Ho
 			continue
 		}
 		account := saved.Accounts[c]
-		dst = wire.AppendBool(wire.AppendUints(dst, account.Version), account.Begun)
+		dst = wire.AppendBool(wire.AppendUints(dst, account.Version), account.Begun || pairsForAWait(saved, c))
 		dst = wire.AppendUints(account.Last.Append(wire.AppendInt(dst, account.Clock)), account.ClockEpoch)
 		dst = wire.AppendInt(dst, saved.Beginning(c))
 		for edge := node.In; edge < node.In+node.Ins; edge++ {
@@ -61,6 +61,20 @@ func AppendStart(dst []byte, saved *ledger.Ledger, plan *view.Plan, host view.Ho
 	}
 	dst, _ = appendTimers(dst, saved, new(wire.NewReader(timed)), firstPageBytes)
 	return dst
+}
+
+// pairsForAWait reports whether c is the pairer of a block that has a timer or state. A pairer begins only to start its block's first wait.
+func pairsForAWait(saved *ledger.Ledger, c int) bool {
+	g := saved.Graph
+	if len(g.Components[c].Variables()) == 0 {
+		return false
+	}
+	for _, edge := range g.ReadersOf(g.Nodes[c].Out) {
+		if block := &saved.Accounts[g.Edges[edge].Reader]; block.Timers == 0 && block.Bytes == 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // appendBranches leaves out how far the last one goes, which is to the end.

@@ -170,6 +170,20 @@ func (p *Primer) asPictured(picture int) *Primer {
 	return p.pictured
 }
 
+// payDebts gives component c the present values of all earlier pictures. Such a picture's own debts name
+// pictures by numbers that no longer hold, and so cannot be paid.
+func (p *Primer) payDebts(ctx component.Context, c int, act bool) error {
+	if p.picture != 0 {
+		return nil
+	}
+	for _, debt := range p.part(c).Debts {
+		if err := p.pay(ctx, c, debt, act); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // pay gives component c the present values of one earlier picture.
 func (p *Primer) pay(ctx component.Context, c int, debt Debt, act bool) error {
 	turn, _ := p.Turn(c)

@@ -2,6 +2,7 @@ package handover
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -57,22 +58,25 @@ func (p *Part) inDebt(input int) bool {
 // Prime gives component c its present values, within one call. Unless act is set, it only fills slots.
 // Nothing from before the deploy is left on the way to the inputs settled.
 func (p *Primer) Prime(ctx component.Context, c int, act bool, settled ...int) error {
-	part := p.Plan[c]
-	for _, debt := range part.Debts {
-		if err := p.pay(ctx, c, debt, act); err != nil {
-			return err
-		}
+	if err := p.payDebts(ctx, c, act); err != nil {
+		return err
 	}
-	// It has now followed those connections, so their slots need only what the edits since have changed.
-	primes := slices.Clone(part.Primes)
+	part := p.Plan[c]
+	remembered, acts := p.sort(ctx, c, part.afterDebts(settled))
+	return p.give(ctx, c, part, remembered, acts, act)
+}
+
+// afterDebts returns the Primes for a component whose debts are paid. It has then followed those
+// connections, so their slots need only what the edits since have changed.
+func (p *Part) afterDebts(settled []int) []Prime {
+	primes := slices.Clone(p.Primes)
 	for i, prime := range primes {
-		if part.inDebt(prime.Input) {
+		if p.inDebt(prime.Input) {
 			primes[i] = Prime{Input: prime.Input, Kept: true}
 		}
 		primes[i].settled = slices.Contains(settled, prime.Input)
 	}
-	remembered, acts := p.sort(ctx, c, primes)
-	return p.give(ctx, c, part, remembered, acts, act)
+	return primes
 }
 
 func (p *Primer) part(c int) *Part { return p.Plan[at(p.picture, c)] }
@@ -320,9 +324,9 @@ func (p *Primer) recall(s *scratch, c int) error {
 	if keyed {
 		return nil // it has no slots
 	}
-	remembered, acts := p.sort(s.Context, c, part.Primes)
+	remembered, acts := p.sort(s.Context, c, part.afterDebts(nil))
 	if p.Components[c].KindNeed() == "" { // a custom kind stands at what it last emitted
-		err = p.feed(unheard{s}, c, remembered)
+		err = cmp.Or(p.payDebts(s, c, false), p.feed(unheard{s}, c, remembered))
 	}
 	if state, found := s.Load(""); found {
 		v, is := tell("", state)

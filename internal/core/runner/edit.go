@@ -49,7 +49,8 @@ func (u *unit) returnPrimer(e *errand) {
 // inherit prepares a unit to read state in earlier layouts, and to be primed.
 func (u *unit) inherit(left briefing.Inheritance) (err error) {
 	if left.Plan.Due(u.index, u.version) {
-		if u.yielding = u.yields(left.Behind[u.index]); !u.yielding {
+		u.yielding = u.yields(left.Behind[u.index])
+		if u.spent = u.yielding || u.begun && u.isPairer(); !u.yielding {
 			u.unprimed, u.begun = true, false
 		}
 		if part := left.Plan[u.index]; part.LacksTimers() {
@@ -64,6 +65,8 @@ func (u *unit) inherit(left briefing.Inheritance) (err error) {
 	return err
 }
 
+func (u *unit) isPairer() bool { return len(u.runner.graph.Components[u.index].Variables()) > 0 }
+
 // firstCall returns a component's first call after an edit. Present values are part of it, so they
 // are given exactly once, and before any later value.
 func (u *unit) firstCall() func(component.Context) error {
@@ -74,7 +77,7 @@ func (u *unit) firstCall() func(component.Context) error {
 	if u.unprimed {
 		primer = u.runner.primer
 	}
-	act, settled, signed := !u.passive, u.settledInputs(), u.signed
+	act, settled, signed, spent := !u.passive, u.settledInputs(), u.signed, u.spent && u.unprimed
 	return func(ctx component.Context) error {
 		if signed {
 			handover.UnsignZero(ctx, u.instance)
@@ -84,7 +87,7 @@ func (u *unit) firstCall() func(component.Context) error {
 				return err
 			}
 		}
-		if beginner, begins := u.instance.Processor.(component.Beginner); begins {
+		if beginner, begins := u.instance.Processor.(component.Beginner); begins && !spent {
 			return beginner.Begin(ctx)
 		}
 		return nil
@@ -129,6 +132,8 @@ func (u *unit) beginWith(first func(*call) error) bool {
 			r.priming = priming{}
 		}
 	}
-	u.begun, u.unprimed = true, false
+	if u.begun, u.unprimed = true, false; u.yielding {
+		u.takePlace()
+	}
 	return true
 }

@@ -9,22 +9,27 @@ import (
 // The values that were on their way to a kept component at a deploy are older than its present values, and so go first.
 // Its steps say meanwhile that those are still owed.
 
-// yields reports whether the unit's first call can wait for such values.
+// yields reports whether the unit's present values can wait for such values. An edited unit begins before it takes any.
 func (u *unit) yields(behind bool) bool {
 	r := u.runner
 	u.settled = !behind
 	turn, yields := r.newPrimer().Turn(u.index)
-	if !yields || !u.begun && u.hasFirstCall() {
+	if !yields {
 		return false
 	}
-	if u.place = turn; turn.At != 0 {
-		u.deployed = min(r.Clock.Corrected(turn.At, turn.Epoch), r.planned)
+	if u.place = turn; turn.At != 0 && (u.begun || !u.hasFirstCall()) {
+		u.takePlace()
 	}
 	for i := range u.inlets {
 		u.inlets[i].ahead = turn.Ahead[i]
 		u.inlets[i].early = slices.Contains(turn.Early, i) || !r.handover.Owes(u.index, u.version, i)
 	}
 	return behind && turn.At != 0
+}
+
+// takePlace dates the unit's present values by the deploy that they are from.
+func (u *unit) takePlace() {
+	u.deployed = min(u.runner.Clock.Corrected(u.place.At, u.place.Epoch), u.runner.planned)
 }
 
 // deploy is after all that entered the Body before the unit's deploy, and before the rest.
@@ -52,8 +57,23 @@ func (u *unit) isStalled() bool {
 	})
 }
 
-// presentsAreNext reports whether the unit has no older value, or if the next one follows from a present value.
+// olderTimerIsNext reports whether the unit's next call is for a timer that was due before the deploy.
+func (u *unit) olderTimerIsNext() bool {
+	t := u.timerBeforeValues()
+	switch {
+	case t == nil || t.order >= u.deployed:
+		return false
+	case len(u.waiting) == 0:
+		return !u.isTimerParked()
+	}
+	return u.isOverdue(t.order, &u.waiting[0].head)
+}
+
+// presentsAreNext reports whether the unit has no older value or timer, or if the next value follows from a present one.
 func (u *unit) presentsAreNext() bool {
+	if u.olderTimerIsNext() {
+		return false
+	}
 	if len(u.waiting) > 0 {
 		if next := u.waiting[0]; !next.isBehind() && u.runner.handover.Owes(u.index, u.version, next.input) {
 			return true

@@ -26,6 +26,8 @@ type standing struct {
 	floor int64
 	// deployed is when the deploy was that its first call follows.
 	deployed int64
+	// spent is set if its present values come without another Begin. That of a pairer would bring the deploy's time to its block, ahead of older values.
+	spent bool
 	// branches counts what it has emitted for last. Timers that go just before a value share its origin.
 	branches int
 	// live is set if its calls see the present time instead.
@@ -172,7 +174,9 @@ func (u *unit) choose() (next choice, any bool) {
 		if t.firesAt > r.now {
 			return next, false
 		}
-		next.timer, next.inlet, next.limit = t, nil, first
+		if next.timer, next.inlet, next.limit = t, nil, first; u.yielding && t.order < u.deployed {
+			next.limit.Lower(u.deploy())
+		}
 		if first.Lower(u.originOf(t, &u.last)); u.instance.Paced {
 			return next, true
 		}

@@ -80,6 +80,7 @@ func loadOrNull(ctx component.Context) value.Value {
 	return value.Null()
 }
 
+// announcingPairer also emits them as it begins, for a block that starts a wait before any value.
 type announcingPairer struct{ pairer }
 
 func (p announcingPairer) Begin(ctx component.Context) error {

@@ -133,7 +133,8 @@ func (b *builder) connectVariables(processor component.Processor) component.Proc
 	case b.from.Count == 0:
 		return b.remember(processor)
 	default:
-		b.pair()
+		_, begins := processor.(component.Beginner)
+		b.pair(begins && !b.Has("key"))
 	}
 	return processor
 }
@@ -172,7 +173,8 @@ func (b *builder) remember(clock component.Processor) component.Processor {
 }
 
 // pair puts a component between a block and its from. Those are its first inputs, of which it keeps one.
-func (b *builder) pair() {
+// If the block waits from the start, it is told the variables before any value.
+func (b *builder) pair(waitsFromStart bool) {
 	d, count := b.d, b.from.Count
 	before := &declaration{Component: shape.Component{Name: d.Name + "." + PairKind, Kind: PairKind, Copies: true}, block: d.block, scope: d.scope, progress: built, pairs: d}
 	if d.RenamedFrom != "" {
@@ -199,10 +201,10 @@ func (b *builder) pair() {
 	before.starts = memoryOf(b.reads)
 	before.addPort(shape.Port{Type: text})
 	pb.instance.Ports = []*value.Type{paired}
-	if pb.note(b.follows); b.follows {
+	if pb.note(b.follows); b.follows && waitsFromStart {
 		pb.describe(announcingPairer{pairer{memoryOf(b.reads), count, true}})
 	} else {
-		pb.describe(pairer{memoryOf(b.reads), count, false})
+		pb.describe(pairer{memoryOf(b.reads), count, b.follows})
 	}
 
 	d.links = slices.Replace(d.links, 0, count, link{from: before, at: d.block.DefRange()})
