@@ -132,6 +132,20 @@ func (p *present) addKeyed(v component.Value, is component.Presence, queued bool
 	p.values, p.queued, p.is = append(p.values, v), append(p.queued, queued), is
 }
 
+// unpaired returns the values that a pairer stands at, without their variables.
+func (p present) unpaired() (bare present) {
+	for i, pair := range p.values {
+		switch v := pair.Index(shape.PairValue); {
+		case v.Len() == 0:
+		case p.keyed:
+			bare.addKeyed(v.Index(0), p.is, p.queued[i])
+		default:
+			bare = present{values: []component.Value{v.Index(0)}, is: p.is, coming: p.coming}
+		}
+	}
+	return bare
+}
+
 // read returns what one input of a component stands at. A key's present value is its last, so the key
 // has values queued there just if that one is among them.
 func (p *Primer) read(ctx component.Context, c, input int) present {
@@ -195,15 +209,39 @@ func (p *Primer) emitsFor(c, input int) bool {
 	return p.Components[c].Presents && p.Components[c].Slot(input) != ""
 }
 
+// feed gives values to a component. A key's value that fails is left out, and all of those make one report.
 func (p *Primer) feed(ctx component.Context, c int, deliveries []delivery) error {
 	s, rehearsed := ctx.(*scratch)
+	var first error
+	failed := 0
 	for _, d := range deliveries {
 		if rehearsed {
 			s.open(d.keyed, d.queued)
 		}
-		if err := p.Instances[c].Processor.Process(ctx, d.input, d.value); err != nil {
-			return fmt.Errorf("with the present value %s: %w", p.Instances[c].From[d.input].Excerpt(d.value, 1000), err)
+		if err := p.process(ctx, c, d); err != nil && !d.keyed {
+			return err
+		} else if err != nil {
+			first, failed = cmp.Or(first, err), failed+1
 		}
+	}
+	if failed > 1 {
+		first = fmt.Errorf("the values of %d keys failed, the first %w", failed, first)
+	}
+	if first != nil {
+		ctx.Report(first.Error())
+	}
+	return nil
+}
+
+func (p *Primer) process(ctx component.Context, c int, d delivery) (err error) {
+	instance := &p.Instances[c]
+	if d.keyed {
+		err = processAlone(ctx, instance.Processor, d.input, d.value)
+	} else {
+		err = instance.Processor.Process(ctx, d.input, d.value)
+	}
+	if err != nil {
+		return fmt.Errorf("with the present value %s: %w", instance.From[d.input].Excerpt(d.value, 1000), err)
 	}
 	return nil
 }
@@ -264,7 +302,9 @@ func (p *Primer) rehearse(s *scratch, c int) error {
 		return err
 	case !part.New && described.Passes && len(described.From) == 1:
 		if got := p.read(s.Context, c, 0); !part.Timed && (!part.Busy || got.keyed) {
-			s.ports[0] = got
+			if s.ports[0] = got; p.Components[described.From[0].Component].Variables() != nil {
+				s.ports[0] = got.unpaired()
+			}
 		}
 		return nil
 	case !part.New && described.Merges():

@@ -28,7 +28,8 @@ func edgesOf(g *graph.Graph, c int, paired bool) (edges []int) {
 	return slices.AppendSeq(edges, g.Nodes[c].Edges)
 }
 
-// Regrouped gives, for each variable of a kept pairer, its old position or None. It is nil unless those have changed.
+// Regrouped gives, for each variable of a kept pairer, its old position or None. It is nil unless those have changed,
+// or the edit has Starts because their names have.
 func (k *Carry) Regrouped(from *graph.Graph, c int) []int {
 	after := k.Graph.Components[c].Variables()
 	if len(after) == 0 {
@@ -45,7 +46,7 @@ func (k *Carry) Regrouped(from *graph.Graph, c int) []int {
 		}
 		same = same && was[i] == i
 	}
-	if same {
+	if same && k.Edit.Of(k.Graph.Components[c].Name).Starts == "" {
 		return nil
 	}
 	return was

@@ -104,6 +104,11 @@ func describeActions(l *ledger.Ledger, k *judge.Carry, plan handover.Plan) map[i
 	return notes
 }
 
+func hasEmitted(l *ledger.Ledger, c int) bool {
+	node := l.Graph.Nodes[c]
+	return slices.ContainsFunc(l.Flows[node.Out:][:node.Outs], func(flow judge.Flow) bool { return flow.Head > 0 })
+}
+
 // describeSilences warns, by component, of new connections to kept components whose present value may not be known.
 func describeSilences(l *ledger.Ledger, k *judge.Carry) map[int][]string {
 	// By kept component: those that keep a present value from it, and those that give one only if their sources agree.
@@ -117,7 +122,7 @@ func describeSilences(l *ledger.Ledger, k *judge.Carry) map[int][]string {
 			continue
 		}
 		if !component.Relays() && !component.Merges() {
-			if l.Accounts[old].Bytes > 0 && !component.Presents && component.Edge == shape.Inner {
+			if (l.Accounts[old].Bytes > 0 || hasEmitted(l, old)) && !component.Presents && component.Edge == shape.Inner {
 				silent[c] = []string{component.Name}
 			}
 			if inbox := l.Graph.Nodes[old].Inbox; inbox != graph.None && !component.Presents && component.Edge != shape.Effect && l.Flows[inbox].Head > 0 && len(l.LastValue(inbox, k.Edit)) == 0 ||

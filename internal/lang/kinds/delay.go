@@ -11,6 +11,18 @@ import (
 type delay struct {
 	wait    wait
 	spacing time.Duration
+	// marks is set if it keeps the unspacedKey.
+	marks bool
+}
+
+// unspacedKey is there while the timer keeps no spacing, so that a shorter wait may move it at will. unspacedSince is the first language with it.
+const unspacedKey, unspacedSince = "unspaced", 5
+
+// awaitOldest sets the timer when no spacing is under way.
+func (d delay) awaitOldest(ctx component.Context, q *queue, due time.Time) {
+	if ctx.SetTimer("", due); d.marks {
+		q.store(unspacedKey, nil, nil)
+	}
 }
 
 // movedKey has, while values wait, how much later than their stamps they are due, since the wait has followed a variable.
@@ -32,6 +44,7 @@ func buildDelay(b component.Builder) component.Processor {
 	if d.spacing == 0 || b.Has("for") {
 		d.wait = readWait(b, "for")
 	}
+	d.marks = d.spacing > 0 && d.wait.followed != nil && b.Language() >= unspacedSince
 	return d
 }
 
@@ -45,7 +58,7 @@ func (d delay) Process(ctx component.Context, _ int, v component.Value) error {
 	}
 	q, due := openQueue(ctx, ""), later(ctx.Now(), length)
 	if _, set := ctx.Timer(""); !set {
-		ctx.SetTimer("", due)
+		d.awaitOldest(ctx, &q, due)
 	}
 	q.pushLate(due.Add(-moved(ctx)), agesOf(ctx).Lateness(), v)
 	q.save()
@@ -73,8 +86,12 @@ func (d delay) Follow(ctx component.Context, before component.Value) error {
 			return nil
 		}
 	}
+	spacing := d.spacing
+	if _, unspaced := ctx.Load(unspacedKey); unspaced {
+		spacing = 0
+	}
 	next, _ := ctx.Timer("")
-	if soonest := later(ctx.Now(), max(q.oldest().Add(by).Sub(ctx.Now()), d.spacing)); soonest.Before(next) {
+	if soonest := later(ctx.Now(), max(q.oldest().Add(by).Sub(ctx.Now()), spacing)); soonest.Before(next) {
 		ctx.SetTimer("", soonest) // One that comes too early sets the next.
 	}
 	return nil
@@ -88,7 +105,7 @@ func (d delay) Wake(ctx component.Context, _ string, _ time.Time) error {
 	by := moved(ctx)
 	due := q.oldest().Add(by)
 	if due.After(now) {
-		ctx.SetTimer("", due)
+		d.awaitOldest(ctx, &q, due)
 		return nil
 	}
 	// A late timer holds up all that is spaced behind it, but none for longer than it has been due.
@@ -100,6 +117,9 @@ func (d delay) Wake(ctx component.Context, _ string, _ time.Time) error {
 	}
 	// The timer also keeps the spacing, so it is set even if nothing waits.
 	if d.spacing > 0 {
+		if _, unspaced := ctx.Load(unspacedKey); unspaced {
+			ctx.Delete(unspacedKey)
+		}
 		ctx.SetTimer("", later(now, d.spacing))
 		a.BackdateTimer("", heldUp.Truncate(time.Second)) // or each timer's own milliseconds would add up
 	} else if q.length() > 0 {

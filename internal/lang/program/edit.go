@@ -76,7 +76,8 @@ func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back b
 		o.attempt(func() {
 			state := e.withLegacy(e.state())
 			state.Holding, state.Hears = e.holding(), e.hears()
-			if !slices.EqualFunc(e.before.Variables(), after.Variables(), func(a, b shape.Link) bool { return a.Component == was[b.Component] }) {
+			renamed := next.Language >= pairsHandedSince && after.Variables() != nil && !slices.Equal(variableNames(e.before), variableNames(after))
+			if renamed || !slices.EqualFunc(e.before.Variables(), after.Variables(), func(a, b shape.Link) bool { return a.Component == was[b.Component] }) {
 				state.Starts = e.built().startsInJSON()
 			}
 			if state.Grown = e.grown(); state.Grown {

@@ -54,6 +54,16 @@ func (b *builder) Latest(links component.Links, slot string) {
 	b.instance.Slots = b.d.Slots
 }
 
+// pairsHandedSince is the first language in which a wait passes present values on from its pairer, and a pairer's values outlast a rename.
+const pairsHandedSince = 5
+
+func (b *builder) passedType() *component.Type {
+	if b.stated.paired > 0 && b.language >= pairsHandedSince {
+		return b.from.Type
+	}
+	return b.instance.From[0]
+}
+
 // describePresence says how the component can be run apart from the Body. Every host must
 // reach the same answer, so only standard kinds are. A custom one gives its present value from its state alone.
 func (b *builder) describePresence(processor component.Processor) {
@@ -61,7 +71,7 @@ func (b *builder) describePresence(processor component.Processor) {
 	main := len(b.d.Ports) > 0 && b.d.Ports[0].Name == ""
 	standard := b.kind.Standard && main
 	b.d.Plain = b.kind.Standard && !timed && b.d.Edge == shape.Inner
-	b.d.Passes = b.d.Passes && standard && b.instance.From[0].Equal(b.instance.Ports[0])
+	b.d.Passes = b.d.Passes && standard && b.passedType().Equal(b.instance.Ports[0])
 	b.d.Presents = main && b.instance.Present != nil && b.instance.State != nil
 	b.d.StateIsPresent = b.d.Presents && !standard && b.stated.emitted == nil && b.instance.State.Equal(b.instance.Ports[0]) &&
 		reflect.ValueOf(b.instance.Present).Pointer() == reflect.ValueOf(component.StateIsPresent).Pointer()

@@ -216,6 +216,11 @@ func (b *builder) pair(waitsFromStart bool) {
 	b.stated.paired = count
 }
 
+// variableNames returns those of a pairer's variables.
+func variableNames(pairer *shape.Component) []string {
+	return pairer.Slots[len(pairer.Slots)-len(pairer.Variables()):]
+}
+
 // startsInJSON returns a pairer's shape.StateEdit.Starts.
 func (d *declaration) startsInJSON() string {
 	if d.pairs == nil {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lang/wrapped"
 )
 
 const (
@@ -81,7 +82,7 @@ func (r *recorder) Process(ctx component.Context, input int, v component.Value) 
 
 // entered is the time of a call's value. Only on a host can one have waited while others went ahead.
 func entered(ctx component.Context, input int) time.Time {
-	if host, onHost := ctx.(interface{ Entered(input int) time.Time }); onHost {
+	if host, onHost := wrapped.As[interface{ Entered(input int) time.Time }](ctx); onHost {
 		return host.Entered(input)
 	}
 	return ctx.Now()
