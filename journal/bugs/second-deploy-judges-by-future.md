@@ -10,6 +10,8 @@
 
 An earlier picture's own debts cannot be paid, because each deploy numbers the pictures anew. A reader that is owed such a picture gets the slot as it was saved if values are on their way to it, and then follows those.
 
-**Cost.** A reader works through its source's debts once more. Nothing new is stored.
+**A fix that failed.** The first form, in `a548948f`, made a reader panic if its source was on another host or on none. A host was briefed only with the pictures of its own components' debts. The tester's random edits on real hosts showed that. The briefing now has the sources' pictures too, and a reader that an older leader has briefed leaves those debts unpaid.
 
-**Test.** `TestASecondDeployDoesNotLetAGateJudgeByALaterSetting`, which failed before.
+**Cost.** A reader's host is sent its sources' earlier pictures, and works through their debts once more. Nothing new is stored.
+
+**Tests.** `TestASecondDeployDoesNotLetAGateJudgeByALaterSetting`, which failed before, and `TestANewGateGetsWhatASourceWithoutAHostIsStillOwed`, which failed with the first form.

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -34,7 +35,7 @@ func appendInheritance(dst []byte, saved *ledger.Ledger, placed *view.Plan, host
 		}
 	}
 	if len(due) > 0 {
-		left.Plan, left.Behind = plan.For(due), map[int]bool{}
+		left.Plan, left.Behind = plan.For(withSources(saved.Graph, plan, due)), map[int]bool{}
 		behind := findBehind(saved)
 		for _, c := range due {
 			left.Behind[c] = behind[c]
@@ -43,6 +44,24 @@ func appendInheritance(dst []byte, saved *ledger.Ledger, placed *view.Plan, host
 		return wire.AppendBytes(dst, "")
 	}
 	return wire.AppendBytes(dst, wire.MustJSON(left))
+}
+
+// withSources adds to some components of a plan those that their present values are worked out from.
+func withSources(g *graph.Graph, plan handover.Plan, components []int) []int {
+	found := map[int]bool{}
+	var walk func(c int)
+	walk = func(c int) {
+		if plan[c] != nil && !found[c] {
+			found[c] = true
+			for _, link := range g.Components[c].From {
+				walk(link.Component)
+			}
+		}
+	}
+	for _, c := range components {
+		walk(c)
+	}
+	return slices.Sorted(maps.Keys(found))
 }
 
 func findBehind(saved *ledger.Ledger) []bool {

@@ -171,9 +171,9 @@ func (p *Primer) asPictured(picture int) *Primer {
 }
 
 // payDebts gives component c the present values of all earlier pictures. Such a picture's own debts name
-// pictures by numbers that no longer hold, and so cannot be paid.
+// pictures by numbers that no longer hold, and so cannot be paid. Nor can those of a source, if a leader of version 4 has left their pictures out.
 func (p *Primer) payDebts(ctx component.Context, c int, act bool) error {
-	if p.picture != 0 {
+	if p.picture != 0 || slices.ContainsFunc(p.part(c).Debts, func(debt Debt) bool { return p.Plan[programAt(debt.Picture)] == nil }) {
 		return nil
 	}
 	for _, debt := range p.part(c).Debts {

@@ -112,3 +112,29 @@ func (o *owner) putWithout(source string, names ...string) {
 	o.config.Instances = program.Load(o.running, o.kinds)
 	o.without(names...)
 }
+
+func TestANewGateGetsWhatASourceWithoutAHostIsStillOwed(t *testing.T) {
+	const source = `variable "mode" { start = 2 }; input "door" { type = int }; map "armed" {; from = mode; to = %s;};
+		variable "house" {; from = armed; start = false;}; map "near" {; from = house; to = value;};`
+	o := newOwner(t, fmt.Sprintf(source, "value == 1"))
+	edited := fmt.Sprintf(source, "value > 0")
+	o.putWithout(edited, "house")
+	o.putWithout(edited+`gate "breach" {; from = door; by = near;}; output "siren" { from = breach }`, "house")
+	o.tellApart("door", "1")
+	o.without()
+	if failures := o.failures(); len(failures) > 0 {
+		t.Errorf("the failures are %v", failures)
+	}
+	o.shows("siren", "1")
+}
+
+func TestARenameDoesNotWorkOutAKeptFieldAgainWithALaterVariable(t *testing.T) {
+	const source = `input %s; type = int;}; variable "v" { start = 10 }; input "ask" { type = int }; map "sum" {; from = %s; to = value + v;};
+		combine "both" { from = { a = sum, b = ask } }; map "a" {; from = both; to = value.a;}; output "out" { from = a }`
+	o := newOwner(t, fmt.Sprintf(source, `"in" {`, "in"))
+	o.tellLater("in", "1")
+	o.tellLater("v", "20")
+	o.put(fmt.Sprintf(source, `"reading" {; renamed_from = "in"`, "reading"))
+	o.tellLater("ask", "0")
+	o.shows("out", "11")
+}

@@ -83,10 +83,7 @@ func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back b
 			if state.Grown = e.grown(); state.Grown {
 				state.Fill = legacyFill(e.running)
 			}
-			readsRenamed := slices.ContainsFunc(after.From, func(l shape.Link) bool {
-				return edit.Was[next.Components[l.Written(next.Components).Component].Name] != ""
-			})
-			if state.Same = readsRenamed && e.built().Config == e.before.Config; state != (shape.StateEdit{}) {
+			if state.Same = readsRenamed(next.Components, after, edit.Was) && e.built().Config == e.before.Config; state != (shape.StateEdit{}) {
 				edit.States[after.Name] = state
 			}
 		})
@@ -118,6 +115,14 @@ func (o *outline) formerLink(l link) link {
 		l.from = &declaration{Component: shape.Component{Name: name}}
 	}
 	return l
+}
+
+// readsRenamed reports whether a component, or its pairer, reads one that has a former name.
+func readsRenamed(all []shape.Component, c *shape.Component, formerNames map[string]string) bool {
+	return slices.ContainsFunc(c.From, func(l shape.Link) bool {
+		from := &all[l.Written(all).Component]
+		return formerNames[from.Name] != "" || from.Kind == PairKind && readsRenamed(all, from, formerNames)
+	})
 }
 
 // slotSources maps each slot of component c to an old slot that held one of its connections: its own, if that did.
