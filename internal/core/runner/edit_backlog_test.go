@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
@@ -137,4 +138,26 @@ func TestARenameDoesNotWorkOutAKeptFieldAgainWithALaterVariable(t *testing.T) {
 	o.put(fmt.Sprintf(source, `"reading" {; renamed_from = "in"`, "reading"))
 	o.tellLater("ask", "0")
 	o.shows("out", "11")
+}
+
+func TestAFieldThatIsOwedAnEditGetsTheVariablesOfThatDeploy(t *testing.T) {
+	const source = `input "in" { type = int }; variable "v" { start = 10 }; input "ask" { type = int }; map "sum" {; from = in; to = value + v + %d;};
+		combine "both" { from = { a = sum, b = ask } }; map "a" {; from = both; to = value.a;}; output "out" { from = a };`
+	for _, twice := range []bool{false, true} {
+		t.Run(fmt.Sprint(twice), func(t *testing.T) {
+			if t.Parallel(); twice && known.Bug(t, "out has 121, not 111") {
+				return
+			}
+			o := newOwner(t, fmt.Sprintf(source, 0))
+			o.without("both")
+			o.tellApart("in", "1")
+			o.putWithout(fmt.Sprintf(source, 100), "both")
+			if o.tellApart("v", "20"); twice {
+				o.putWithout(fmt.Sprintf(source, 100)+`input "unrelated" { type = int }`, "both")
+			}
+			o.without()
+			o.tellApart("ask", "0")
+			o.shows("out", "111")
+		})
+	}
 }
