@@ -4,18 +4,23 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
-// switched lists the components that go over from a join to its twin, or back, while one of the two has yet to take
-// some values. They would miss those, or get them twice.
+// switched lists the components that get a new connection behind a join or its twin, while one of the two has yet to take
+// some values. It may lead to the other of the two, so they could miss those, or get them twice.
 func switched(b *judge.Metadata, k *judge.Carry) (components []int) {
 	before, after := b.Graph.Components, k.Graph.Components
 	// uneven is by the old position of a join that has a twin in either program.
 	uneven := make([]bool, len(before))
-	for old, c := range judge.Heirs(k.Components, len(before)) {
-		if !before[old].Twin && !b.Graph.HasTwin(old) && (c == graph.None || !k.Graph.HasTwin(c)) {
+	heirs := judge.Heirs(k.Components, len(before))
+	twinned := func(old int) bool {
+		return b.Graph.HasTwin(old) || heirs[old] != graph.None && k.Graph.HasTwin(heirs[old])
+	}
+	for old := range before {
+		if !before[old].Twin && !twinned(old) {
 			continue
 		}
 		join := shape.Link{Component: old}.Written(before).Component
@@ -23,15 +28,38 @@ func switched(b *judge.Metadata, k *judge.Carry) (components []int) {
 			uneven[join] = uneven[join] || b.HasWaiting(b.Graph.Nodes[old].In+input) || uneven[link.Written(before).Component]
 		}
 	}
+	// A gate takes its values a moment later than the twin's readers.
+	for old, judged := range shape.Judged(before) {
+		for input, link := range before[old].From {
+			if judged && twinned(link.Component) && b.HasWaiting(b.Graph.Nodes[old].In+input) {
+				uneven[link.Component] = true
+			}
+		}
+	}
+	followed := following(before, func(old int) bool { return uneven[old] })
+	follows := following(after, func(c int) bool { return k.Components[c] != graph.None && uneven[k.Components[c]] })
 	for c, old := range k.Components {
-		if old != graph.None && slices.ContainsFunc(after[c].From, func(is shape.Link) bool {
-			join := k.Components[is.Written(after).Component]
-			return join != graph.None && uneven[join] && slices.ContainsFunc(before[old].From, func(was shape.Link) bool {
-				return was.Written(before).Component == join && before[was.Component].Twin != after[is.Component].Twin
-			})
-		}) {
+		if old == graph.None || after[c].Twin || !followed[old] {
+			continue
+		}
+		// The original reports the twin's failures, so it must do the same with each value.
+		upset := b.Graph.HasTwin(old) && handover.Edited(&before[old], &after[c], k.Edit)
+		for input, link := range after[c].From {
+			upset = upset || follows[link.Component] && k.Edges[k.Graph.Nodes[c].In+input] == graph.None
+		}
+		if upset {
 			components = append(components, c)
 		}
 	}
 	return components
+}
+
+// following marks some joins, their twins, and all that they lead to.
+func following(components []shape.Component, isJoin func(int) bool) []bool {
+	marked := make([]bool, len(components))
+	for c := range components {
+		marked[c] = isJoin(shape.Link{Component: c}.Written(components).Component) ||
+			slices.ContainsFunc(components[c].From, func(link shape.Link) bool { return marked[link.Component] })
+	}
+	return marked
 }

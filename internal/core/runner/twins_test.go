@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // See journal/bugs/stuck-value-overtaken-before-a-gate.md.
@@ -104,4 +106,49 @@ func TestADisarmingInAnInputWithoutAHostIsNotOvertakenBeforeAWait(t *testing.T) 
 		o.without()
 		o.shows("alarm", "8")
 	}
+}
+
+func TestADeployThatMovesAnyPathToOrFromATwinWaitsUntilTheTwoAreLevel(t *testing.T) {
+	const base = twoDoors + doorAlarm + `variable "house" { start = 0 }; output "bell" { from = doors };`
+	text := func(to string) string {
+		return `map "text" {; from = doors; to = ` + to + `;}; output "chime" { from = text };`
+	}
+	const guarded = `gate "second" {; from = text; by = armed;};`
+	for name, c := range map[string]struct{ before, after, absent, upset string }{
+		"through a new component":    {text("value"), text("value + house"), "far", "text"},
+		"from behind the gate":       {`output "chime" { from = breach }`, doorChime, "far", "chime"},
+		"past a gate that is behind": {`output "chime" { from = breach }`, doorChime, "breach", "chime"},
+		"an edit of both":            {text("div(6, value)") + guarded, text("value") + guarded, "far", "text"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := newOwner(t, base+c.before)
+			o.without(c.absent)
+			o.tellLater("front", "2")
+			o.tellLater("back", "0")
+			o.asks(base+c.after, c.upset)
+			o.without()
+			o.asks(base+c.after, "")
+		})
+	}
+}
+
+func TestAPathThatMeetsTheGatesAgainKeepsItsOrder(t *testing.T) {
+	o := newOwner(t, twoDoors+doorChime+doorAlarm+
+		`map "opened" {; from = doors; to = value;}; map "warning" {; from = breach; to = -value;}; output "panel" { from = [opened, warning] }`)
+	o.without("far")
+	o.tellLater("front", "1")
+	o.tellLater("back", "2")
+	o.shows("chime", "2")
+	o.without()
+	o.shows("panel", "1 -1 2 -2")
+}
+
+func TestAddingAGateKeepsWhatWaitsForAnotherReaderOfItsJoin(t *testing.T) {
+	if known.Bug(t, `it asks about "chime"`) {
+		return
+	}
+	o := newOwner(t, twoDoors+doorChime)
+	o.without("chime")
+	o.tellLater("back", "1")
+	o.asks(twoDoors+doorChime+doorAlarm, "")
 }

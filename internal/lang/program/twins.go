@@ -22,12 +22,10 @@ func withTwins(components []shape.Component) []shape.Component {
 	judged := shape.Judged(components)
 	joins := repeatableJoins(components, judged)
 	// hurried marks those that lead to an output or effect by a way on which nothing waits for other sources, and so read twins.
-	hurried := make([]bool, len(components))
+	hurried := apartFromJudges(components, judged, joins)
 	for c := range slices.Backward(hurried) {
-		edge := components[c].Edge
-		hurried[c] = (hurried[c] || edge == shape.Output || edge == shape.Effect) && (joins[c] || !judged[c])
 		for _, link := range components[c].From {
-			if hurried[c] && link.Component < c {
+			if hurried[c] && link.Component < c && joins[link.Component] {
 				hurried[link.Component] = true
 			}
 		}
@@ -59,6 +57,40 @@ func withTwins(components []shape.Component) []shape.Component {
 		add(component, true)
 	}
 	return all
+}
+
+// apartFromJudges marks what follows the joins without being judged. It does so for each connected part of that which has
+// an output or effect, and which no value reaches through a gate or the like. Paths that meet again need one order.
+func apartFromJudges(components []shape.Component, judged, joins []bool) []bool {
+	follows, neighbours := slices.Clone(joins), make([][]int, len(components))
+	var acting, meeting []int
+	for c := range components {
+		for _, link := range components[c].From {
+			from := link.Component
+			follows[c] = follows[c] || follows[from]
+			switch {
+			case !follows[from] || judged[c] || joins[from] || components[from].Edge == shape.Effect:
+			case judged[from]:
+				meeting = append(meeting, c)
+			default:
+				neighbours[c], neighbours[from] = append(neighbours[c], from), append(neighbours[from], c)
+			}
+		}
+		if edge := components[c].Edge; follows[c] && !judged[c] && (edge == shape.Output || edge == shape.Effect) {
+			acting = append(acting, c)
+		}
+	}
+	apart := make([]bool, len(components))
+	spread := func(next []int, mark bool) {
+		for ; len(next) > 0; next = next[1:] {
+			if c := next[0]; apart[c] != mark {
+				apart[c], next = mark, append(next, neighbours[c]...)
+			}
+		}
+	}
+	spread(acting, true)
+	spread(meeting, false)
+	return apart
 }
 
 // repeatableJoins marks the judged components that join different sources, or read one that does, and give the same for a value in any order.

@@ -1,0 +1,20 @@
+# A join and its twin lost, repeated and swapped values
+
+**Found by** an independent tester (a model), on order, within minutes of reading [the fix that added twins](stuck-value-overtaken-before-a-gate.md#a-join-with-other-readers) in `32407bd3`. None of this was released.
+
+A join and its twin stand at different places in their sources, and the first fix allowed for that only where a kept component read the join directly.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| During an outage, a deploy moved an output from behind the gate to the join, and three values never came. Another made a `map` read a variable, and three came twice. | A path changed sides through another component. | While the two are not level, a deploy waits or asks before it gives any kept component a new connection behind them. |
+| With no fault, 30 such deploys under load lost 9 of 4,109 values, and repeated 10. | The same. After the first fix 4 were still lost, because the gate takes a value a moment after the join. | Values that wait for the gate count too. That run then lost and repeated none of 6,554. |
+| A value failed in a twin, a deploy mended the expression, and the value was in neither the output nor `errors`. | Only the original reports, and it took the value under the new program. | Such an edit waits or asks as well. |
+| A panel showed a door's alarm before its opening. | One of its paths came from the twin, and the other through the gate. | Readers whose paths meet the gate's again read the original. |
+
+Taking twins out again was weighed, since they are a second form of a join and all these came from that. It would have left smoke waiting for a photo whenever a screen combines the same alerts.
+
+**Cost.** More deploys wait or ask while a source is stuck. An output waits with the gate if it shares a component behind the join with such a panel.
+
+**What is left.** What waits *behind* a join is not carried to its twin. A deploy that adds or removes a gate therefore asks to discard the backlog of another reader, and the owner must wait until that has been taken. No fix has been tried.
+
+**Tests.** `TestADeployThatMovesAnyPathToOrFromATwinWaitsUntilTheTwoAreLevel` and `TestAPathThatMeetsTheGatesAgainKeepsItsOrder` failed before. `TestAddingAGateKeepsWhatWaitsForAnotherReaderOfItsJoin` is marked to fail.
