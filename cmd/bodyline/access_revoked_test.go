@@ -49,3 +49,17 @@ func TestAnUnusedLinkEndsWithItsNamesSignIn(t *testing.T) {
 	signedIn(t, atLaptop, another)
 	signedIn(t, atLaptop, homeLink(t, laptop.dir, "--for", "phone"))
 }
+
+func TestASpentLinkGivesNoVisitAtAMemberWithoutACopy(t *testing.T) {
+	t.Parallel()
+	pi := newDevice(t, "pi").found("storage")
+	phone := newDevice(t, "phone")
+	phone.join(pi, "", "--hold=false")
+	pi.deploy(read(t, family))
+	atPi, atPhone := issue(t, pi.dir, "watch"), issue(t, phone.dir, "use")
+	unused := withPass(t, atPhone, homeLink(t, phone.dir, "--for", "guest"))
+	signedIn(t, atPi, homeLink(t, pi.dir, "--for", "guest"))
+	phone.do("token", "revoke", "page:guest")
+	pi.kill()
+	unused.expect("POST /v1/page/login", "", 503, "unavailable")
+}

@@ -13,4 +13,7 @@ In a longer cut the member refuses the value, and the sender offers it again onc
 
 **Cost.** One device that gives up during a loss of the leader turns the waiting webhooks of its token into 504s.
 
-**Test.** `TestAWebhookThatWasGivenUpAtACutOffHostStaysOut`, which failed before.
+**What is left.** A second independent tester (a model) showed it again, with a cut of under a second and a device that gave up within it. For that second a hang-up is taken for a device that has closed only its own half, and still waits.
+A value that already lies in the socket to the leader cannot be called back either, so the leader would have to judge it. That has not been tried.
+
+**Tests.** `TestAWebhookThatWasGivenUpAtACutOffHostStaysOut` failed before. `TestALaneThatWasJustAnsweredSendsNothingAgainForACallerThatHasGone` is marked to fail, and shows only the sender's part of what is left.

@@ -62,7 +62,7 @@ func (p pass) checkUnspent(ctx context.Context) error {
 	return errLink // The chain is no longer kept that far back.
 }
 
-// isSpent is for a visit, which goes by what its host knows.
+// isSpent is for a visit that has begun, which a passing failure to read the chain must not end.
 func (p pass) isSpent(ctx context.Context) bool { return errors.Is(p.checkUnspent(ctx), errSpent) }
 
 // SendFromPage sends one value that a tile has permitted. Requests with the same Idempotency-Key enter once, at whichever members they arrive.

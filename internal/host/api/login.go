@@ -208,7 +208,7 @@ func (s *Server) login(r *http.Request) (protocol.Token, error) {
 		return s.stay(r)
 	}
 	token, err := enrolBrowser(r.Context(), link)
-	if awaitsMajority(err) && !link.isSpent(r.Context()) {
+	if awaitsMajority(err) && link.checkUnspent(r.Context()) == nil {
 		token = protocol.Token{Name: "visitor", Role: link.visitorRole()}
 		link.visit, link.expires = true, nonblock.Uptime()+visitLife
 		token.Token, err = s.passes.add(link)
