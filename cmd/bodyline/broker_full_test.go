@@ -40,3 +40,36 @@ func TestAnOutputInAFullBodyWaitsRatherThanLoseMessages(t *testing.T) {
 		}
 	}
 }
+
+// journal/bugs/broker-output-waits-for-itself.md
+func TestAFullBodyDrainsThoughItsInputReadsItsOutputsTopic(t *testing.T) {
+	t.Parallel()
+	h := openBrokerHosts(t, 1)[0]
+	succeed(t, "offer", "storage", "--dir", h.dir)
+	succeed(t, "deploy", "--dir", h.dir, write(t, "home.hcl", `mqtt_in "home" {
+		  topic   = "home/#"
+		  payload = string
+		}
+		filter "readings" {
+		  from  = home
+		  when  = startswith(value, "reading")
+		  needs = ["display"]
+		}
+		mqtt_out "lamp" {
+		  from    = readings
+		  topic   = "home/lamp"
+		  payload = upper(value)
+		}`))
+	lamp, sensor := connectWire(t, h.addr, lasting("lamp")), connectWire(t, h.addr, &packets.Connect{})
+	lamp.subscribe("home/lamp", 1)
+	readings := make([]string, 300)
+	for n := range readings {
+		readings[n] = fmt.Sprintf("reading %-8000d", n)
+		sensor.publish("home/hall", readings[n], false)
+	}
+	succeed(t, "set", "limit", "1MiB", "--dir", h.dir)
+	succeed(t, "offer", "storage,display", "--dir", h.dir)
+	for _, reading := range readings {
+		lamp.expect("home/lamp", strings.ToUpper(reading))
+	}
+}

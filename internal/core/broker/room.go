@@ -120,12 +120,18 @@ func (b *Broker) spaceOf(s *session) space {
 }
 
 // obstacleTo returns a session that must have a message, and for which the Body has no room. It is nil if there is none.
+// An input may be full of the very backlog that an output is publishing. A value only moves from the one to the other, so it needs no room.
 func (b *Broker) obstacleTo(from *session, message *brokerlink.Message) (full *session) {
 	if message.QoS == 0 || !b.facts.Full && !b.facts.View.Held {
 		return nil
 	}
+	var movesTo *session
 	consider := func(sub *subscription) {
-		if s := sub.session; sub.qosOf(message) > 0 && b.reaches(sub, from, message) && b.spaceOf(s) == bodyIsFull {
+		switch s := sub.session; {
+		case sub.qosOf(message) == 0 || !b.reaches(sub, from, message) || b.spaceOf(s) != bodyIsFull:
+		case from.Port != nil && s.Port != nil && (movesTo == nil || movesTo == s || b.mayCopy()):
+			movesTo = s
+		default:
 			full = s
 		}
 	}
@@ -142,6 +148,12 @@ func (b *Broker) obstacleTo(from *session, message *brokerlink.Message) (full *s
 		}
 	})
 	return full
+}
+
+// mayCopy reports whether an output's value may go to several inputs that are full. Without a bound, a loop could multiply it for ever.
+func (b *Broker) mayCopy() bool {
+	stored, room := b.bodyBytes()
+	return stored < room+room/2+chunkSlack
 }
 
 func (s *session) describeAsObstacle() string {
