@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 	"time"
@@ -120,4 +121,25 @@ func TestAGateWaitsForTheMessagesOfAnInputThatHasNoHost(t *testing.T) {
 	armAndDisarm(t, connectWire(t, h.addr, &packets.Connect{}), 2)
 	succeed(t, "offer", "storage,sensor", "--dir", h.dir)
 	expectThieves(siren, 2)
+}
+
+// journal/bugs/broker-misplaces-shares.md
+func TestAShareThatIsHandedBackDoesNotEnterAnInputAgain(t *testing.T) {
+	t.Parallel()
+	h := openBrokerHosts(t, 1)[0]
+	echoes(t, h, "in", `topics = ["job", "$share/workers/job"]`)
+	watcher, worker, phone := connectWire(t, h.addr, &packets.Connect{}), connectWire(t, h.addr, &packets.Connect{}), connectWire(t, h.addr, &packets.Connect{})
+	watcher.subscribe("echo/#", 1)
+	worker.subscribe("$share/workers/job", 1)
+	pass := func(payloads ...string) {
+		for _, payload := range payloads {
+			phone.publish("job", payload, false)
+			watcher.expect("echo/job", payload)
+		}
+	}
+	pass("1", "2", "3", "4")
+	worker.send(&packets.Disconnect{})
+	_, err := io.Copy(io.Discard, worker.conn)
+	must(t, err)
+	pass("5", "6")
 }

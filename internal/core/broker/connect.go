@@ -196,13 +196,13 @@ func (b *Broker) discard(s *session) {
 			return
 		}
 		if s.flight.count > 0 {
-			if it, _ := s.flight.front(); s.stages[0]&^owed == sent && (!mayPassOn(&it, s.stages[0]) || !b.passOn(s, &it)) {
+			if it, _ := s.flight.front(); s.stages[0]&^owed == sent && (!mayPassOn(&it, s.stages[0]) || !b.bequeath(s, &it)) {
 				b.abandon(s, &it)
 			}
 			s.popFlight()
 			continue
 		}
-		if it, _ := s.waiting.front(); it.replay == "" && !b.passOn(s, &it) {
+		if it, _ := s.waiting.front(); it.replay == "" && !b.bequeath(s, &it) {
 			b.abandon(s, &it)
 		}
 		s.waiting.pop()

@@ -59,6 +59,10 @@ func (b *Broker) advance(s *session) bool {
 	it, _ := s.waiting.front()
 	switch {
 	case b.lapsed(s, &it), it.replay != "" && it.id < s.Renewed:
+	case it.group != "" && b.isTooLate(s, &it):
+		if !b.bequeath(s, &it) {
+			b.drop(s, lateCause)
+		}
 	case !b.hasRoom(s, it.qos):
 		return false
 	case it.replay != "":

@@ -111,7 +111,7 @@ const unconfirmedCause = "for it, because it had not confirmed them and came bac
 // Its client has forgotten the others, and could not tell a repeat.
 func (b *Broker) renew(s *session) renewal {
 	for i, it := range s.flight.all() {
-		if st := s.stages[i]; st&^owed == sent && (!mayPassOn(&it, st) || !b.passOn(s, &it)) {
+		if st := s.stages[i]; st&^owed == sent && (!mayPassOn(&it, st) || !b.bequeath(s, &it)) {
 			b.drop(s, unconfirmedCause)
 		}
 		s.setStage(i, done)
@@ -198,7 +198,7 @@ func (b *Broker) giveUpKept(s *session, it *item) bool {
 	if len(s.Dormant) > 0 {
 		return false
 	}
-	if !b.passOn(s, it) {
+	if !b.bequeath(s, it) {
 		b.drop(s, "for it, because it did not subscribe to them again after its host was lost")
 	}
 	return true

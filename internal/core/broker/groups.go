@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"slices"
+
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
 )
@@ -32,13 +34,13 @@ func (b *Broker) fitnessOf(sub *subscription, message *brokerlink.Message) fitne
 	return keepsItAWhile
 }
 
-// choose gives a group's members turns, apart from one. It takes the fittest, and among those the one that has least waiting.
-func (b *Broker) choose(g *group, message *brokerlink.Message, except *session, least fitness) (best *subscription) {
+// choose gives a group's members turns, apart from any that are barred. It takes the fittest, and among those the one that has least waiting.
+func (b *Broker) choose(g *group, message *brokerlink.Message, barred func(*subscription) bool, least fitness) (best *subscription) {
 	start := g.turn
 	for i := range g.members {
 		at := (start + i) % len(g.members)
 		sub := g.members[at]
-		if sub.session == except || !b.mayRead(sub.session, message.Topic) {
+		if barred != nil && barred(sub) || !b.mayRead(sub.session, message.Topic) {
 			continue
 		}
 		if fit := b.fitnessOf(sub, message); fit > least || fit == least && (best == nil || sub.session.waiting.count < best.session.waiting.count) {
@@ -48,9 +50,18 @@ func (b *Broker) choose(g *group, message *brokerlink.Message, except *session, 
 	return best
 }
 
-// passOn gives an item that came by a shared subscription to another member, and reports whether it could.
-// That must be one in reach, unless the item has nowhere else to wait.
+// passOn gives an item that came by a shared subscription to another member that is in reach, and reports whether it could.
 func (b *Broker) passOn(from *session, it *item) bool {
+	if from.Overflowed {
+		return b.bequeath(from, it)
+	}
+	return b.reassign(from, it, takesIt)
+}
+
+// bequeath is passOn for an item that cannot stay where it is. An absent member that would keep it will do.
+func (b *Broker) bequeath(from *session, it *item) bool { return b.reassign(from, it, keepsIt) }
+
+func (b *Broker) reassign(from *session, it *item, least fitness) bool {
 	if it.group == "" || b.isHeld(from) || b.isStale(from, it) {
 		return false
 	}
@@ -59,19 +70,34 @@ func (b *Broker) passOn(from *session, it *item) bool {
 		return false
 	}
 	message := b.messageIn(it)
-	least := takesIt
-	if from.Ended || from.Overflowed {
-		least = keepsIt
+	shareOf := func(sub *subscription) *item {
+		share := *it
+		share.qos, share.retain, share.identifiers = 0, false, nil
+		share.widen(sub, &message)
+		return &share
 	}
-	sub := b.choose(g, &message, from, least)
-	if sub == nil {
+	sub := b.choose(g, &message, func(sub *subscription) bool {
+		return sub.session == from || b.isTooLate(sub.session, shareOf(sub)) || b.mayHaveEntered(sub, message.Topic)
+	}, least)
+	if sub != nil {
+		b.offer(sub.session, shareOf(sub))
+	}
+	return sub != nil
+}
+
+// mayHaveEntered reports whether a member is an input that another of its filters may have given a message on this topic.
+func (b *Broker) mayHaveEntered(member *subscription, topic string) (found bool) {
+	if member.session.Port == nil {
 		return false
 	}
-	share := *it
-	share.qos, share.retain, share.identifiers = 0, false, nil
-	share.widen(sub, &message)
-	b.offer(sub.session, &share)
-	return true
+	isOther := func(sub *subscription) bool { return sub != member && sub.session == member.session }
+	b.routes.match(topic, func(n *node) {
+		found = found || slices.ContainsFunc(n.subscriptions, isOther)
+		for _, g := range n.groups {
+			found = found || slices.ContainsFunc(g.members, isOther)
+		}
+	})
+	return found
 }
 
 // mayPassOn reports whether an item in flight may go to another member. At QoS 2 that could double it.

@@ -48,3 +48,37 @@ func TestAnAcknowledgedMessageThatNoMemberWouldKeepIsReported(t *testing.T) {
 	r.wait(reportGap)
 	r.expectReports(`client "phone": dropped 1 message for it, because it was away and had subscribed at QoS 0, and no other member of its group could take them`)
 }
+
+// journal/bugs/broker-misplaces-shares.md
+func TestWhatACleanMemberGivesUpAfterAFailoverWaitsWithAnAbsentOne(t *testing.T) {
+	r := newRig(t)
+	r.client(lasting("worker"), filter{Text: jobs, QoS: 1}).leave()
+	clean := hello{Client: "clean", Clean: true, ReceiveMaximum: 2}
+	r.hosts[1].client(clean, filter{Text: jobs, QoS: 1})
+	want := r.client(hello{Client: "source"}).flood("job", 5)
+	r.hosts[1].vanish()
+	r.client(clean)
+	r.wait(resubscribePatience)
+	r.client(lasting("worker")).expect(want...)
+}
+
+func TestAGroupsOldCommandGoesToNoMemberThatIsBackTooLate(t *testing.T) {
+	for _, order := range [][]string{{"front", "back"}, {"back", "front"}} {
+		r := newRig(t)
+		for _, id := range []string{"front", "back"} {
+			r.hosts[1].client(hello{Client: id, Clean: true}, filter{Text: jobs})
+		}
+		r.hosts[1].vanish()
+		r.client(hello{Client: "source"}).publish(message{Topic: "job", QoS: 1}, "unlock")
+		r.settle()
+		r.tick(100 * time.Second)
+		r.elect()
+		r.wait(10 * time.Second)
+		for _, id := range order {
+			r.client(hello{Client: id, Clean: true}, filter{Text: jobs}).expect()
+		}
+		if r.dropped("front")+r.dropped("back") != 1 {
+			t.Fatalf("the reports are %q", r.reports)
+		}
+	}
+}

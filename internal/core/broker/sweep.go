@@ -83,10 +83,12 @@ func (b *Broker) sweepQueue(s *session) {
 	}
 }
 
+const lateCause = "for it, because it stayed away for over a minute after its host was lost"
+
 // lapsed reports whether a queued item has expired. The owner hears of that unless its publisher asked for it.
 func (b *Broker) lapsed(s *session, it *item) bool {
 	if b.isStale(s, it) {
-		b.drop(s, "for it, because it stayed away for over a minute after its host was lost")
+		b.drop(s, lateCause)
 		return true
 	}
 	if !b.expired(it) {
@@ -98,8 +100,13 @@ func (b *Broker) lapsed(s *session, it *item) bool {
 	return true
 }
 
-// isStale reports whether an item that only a failover has kept is too old to act on.
+// isStale reports whether an item is too late for its session, and no other member of a group may take it either.
 func (b *Broker) isStale(s *session, it *item) bool {
+	return b.isTooLate(s, it) && (it.group == "" || b.messageIn(it).QoS == 0)
+}
+
+// isTooLate reports whether an item that only a failover has kept for a session is too old for that to act on.
+func (b *Broker) isTooLate(s *session, it *item) bool {
 	if it.replay != "" || it.qos > 0 && it.id > s.Renewed {
 		return false
 	}
@@ -107,7 +114,7 @@ func (b *Broker) isStale(s *session, it *item) bool {
 	if limit := b.tooOldFor(s); limit != (view.Noted{}) && it.arrived != (view.Noted{}) {
 		stale = stale || b.until(it.arrived) < b.until(limit)
 	}
-	return stale && (it.group == "" || b.messageIn(it).QoS == 0) // Another member may yet take it.
+	return stale
 }
 
 // tooOldFor is what TooOld would be if a session's client were back now. Stale would not do alone, since
