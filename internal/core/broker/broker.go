@@ -272,6 +272,7 @@ func (b *Broker) handle(l *listener, e brokerlink.Event) {
 
 // handleFor reports whether the event made sense.
 func (b *Broker) handleFor(s *session, e brokerlink.Event) bool {
+	b.noteAlive(s, e.Kind)
 	switch e.Kind {
 	case brokerlink.Close:
 		return b.farewell(s, e)

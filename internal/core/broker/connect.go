@@ -43,6 +43,7 @@ func (b *Broker) admit(next *successor, known bool) {
 	s.unwritten, s.unsure, s.movedAt, s.resubscribeBy = 0, 0, b.facts.Now, b.facts.Now+resubscribePatience
 	s.oweAll()
 	b.noteWill(s)
+	b.greetNewcomer(s)
 	b.rouseGroups(s)
 	b.order(l, &brokerlink.Order{Kind: brokerlink.ConnAck, Conn: next.Fence.Conn, Again: resumed})
 	b.touchTerms(s)

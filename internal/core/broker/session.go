@@ -80,6 +80,7 @@ type session struct {
 	id uint64
 	terms
 	progress
+	twinning
 	subscriptions map[string]*subscription
 	routeBytes    int
 	// hasGroups is set once it has had a shared subscription.
@@ -176,6 +177,7 @@ func (b *Broker) loadSessions() {
 		}
 		b.inherit(s)
 		b.noteWill(s)
+		b.greetNewcomer(s)
 		b.wake(s)
 	}
 	for _, pair := range b.store.allSaved(subscriptionTable) {

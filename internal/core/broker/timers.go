@@ -38,6 +38,7 @@ func (b *Broker) tend(s *session) {
 }
 
 func (b *Broker) tendClient(s *session) {
+	b.reviewNewcomer(s)
 	switch {
 	case !s.connected():
 		b.ageAbsent(s)
@@ -48,7 +49,6 @@ func (b *Broker) tendClient(s *session) {
 	case !b.admits(&s.Hello):
 		b.expel(s, brokerlink.NotAuthorized)
 	default:
-		b.reviewNewcomer(s)
 		b.awaitResubscription(s)
 		b.catchUp(s)
 	}

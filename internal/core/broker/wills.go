@@ -1,8 +1,10 @@
 package broker
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 )
@@ -13,7 +15,7 @@ func (b *Broker) publishWill(s *session) {
 	case !ok || !b.admits(&s.Hello):
 	case twin != nil:
 		b.drop(s, fmt.Sprintf("from it, its will, because %s came with the same will when its host was lost", twin.describe()))
-		b.settleIn(twin)
+		b.spendTwin(s, twin)
 	default:
 		b.publish(s, &message, s.Will)
 	}
@@ -27,8 +29,8 @@ func (b *Broker) withdrawWill(s *session) {
 }
 
 // Many clients take a new id for each connection. The only sign that such a device is back from a failover is
-// a twin: a newcomer with the very same will, which came while the old connection was cut off.
-// See journal/bugs/broker-guesses-failovers.md.
+// a twin: a newcomer with the very same will, which came while the old connection was cut off. It counts until that one speaks again.
+// See journal/bugs/broker-mistakes-twins.md.
 
 func willKey(s *session) string { return s.User + "\x00" + string(s.Will) }
 
@@ -55,31 +57,93 @@ func (b *Broker) sharers(s *session) []*session {
 	return all
 }
 
-// twinOf returns the session under which a stranded one's device seems to be back, or nil.
+// twinning is what one leader knows of twins. The next starts with every connection cut off, and so finds them again.
+type twinning struct {
+	// The newcomers with ids from firstTwin to lastTwin came while this connection was cut off, and it has not spoken since.
+	firstTwin, lastTwin uint64
+	// noticeBy, unless it is 0, is when the broker will have noticed any loss that made this newcomer come.
+	noticeBy time.Duration
+}
+
+func (s *session) addTwin(twin *session) {
+	s.firstTwin, s.lastTwin = min(cmp.Or(s.firstTwin, twin.id), twin.id), max(s.lastTwin, twin.id)
+}
+
+func (s *session) hasTwin(twin *session) bool {
+	return twin.Newcomer && s.firstTwin <= twin.id && twin.id <= s.lastTwin
+}
+
+// cameAfter reports whether a newcomer's connection is later than another session's, which may have been resumed.
+func (s *session) cameAfter(other *session) bool {
+	return other.id < s.id && other.SavedFrom <= s.SavedFrom
+}
+
+func (s *session) latestListener() uint64 { return cmp.Or(s.Fence.Listener, s.LastListener) }
+
+// twinOf returns the session under which another's device seems to be back, or nil. If that is lost too, its own will stands for both.
 func (b *Broker) twinOf(s *session) *session {
-	if s.Stranded {
-		for _, twin := range b.sharers(s) {
-			if twin.Newcomer && twin.listener != nil && twin.id > s.id {
-				return twin
-			}
+	for _, twin := range b.sharers(s) {
+		if s.hasTwin(twin) {
+			return twin
 		}
 	}
 	return nil
 }
 
-// reviewNewcomer finds out, soon after a client has come, that it is nobody's twin.
-func (b *Broker) reviewNewcomer(s *session) {
-	if !s.Newcomer || s.Will == nil {
+// greetNewcomer makes a session the twin of each earlier connection with its will that is cut off.
+func (b *Broker) greetNewcomer(s *session) {
+	if s.twinning = (twinning{}); !s.Newcomer || s.Will == nil {
 		return
 	}
-	sharers := b.sharers(s)
-	isOlder := func(other *session) bool { return other.id < s.id }
+	s.noticeBy = b.facts.Now + noticeTime
+	for _, other := range b.sharers(s) {
+		if s.cameAfter(other) && b.isCutOff(other) {
+			other.addTwin(s)
+		}
+	}
+}
+
+// reviewNewcomer does the same for other hosts that are missed soon afterwards, and finds out when a session is nobody's twin.
+func (b *Broker) reviewNewcomer(s *session) {
+	if !s.Newcomer || s.Will == nil || !slices.ContainsFunc(b.sharers(s), s.cameAfter) {
+		return
+	}
+	isTwin := false
+	for _, other := range b.sharers(s) {
+		if s.noticeBy != 0 && s.cameAfter(other) && b.isCutOff(other) && other.latestListener() != s.latestListener() {
+			other.addTwin(s)
+		}
+		isTwin = isTwin || other.hasTwin(s)
+	}
 	switch {
-	case !slices.ContainsFunc(sharers, isOlder):
-	case -b.until(s.Since) < noticeTime, slices.ContainsFunc(sharers, func(other *session) bool { return isOlder(other) && b.isCutOff(other) }):
+	case b.facts.Now < s.noticeBy:
+		b.setTimer(s, s.noticeBy)
+	case isTwin:
+		s.noticeBy = 0
 		b.setTimer(s, b.facts.Now+noticeTime)
 	default:
 		b.settleIn(s)
+	}
+}
+
+// noteAlive forgets a connection's twins once its client speaks. A host that has only just come back may be passing on old packets.
+func (b *Broker) noteAlive(s *session, kind brokerlink.EventKind) {
+	if s.lastTwin != 0 && kind != brokerlink.Close && kind != brokerlink.Written && kind != brokerlink.Skip && !b.isCutOff(s) {
+		s.firstTwin, s.lastTwin = 0, 0
+	}
+}
+
+// spendTwin lets a twin stand for one will. If that is itself the will of a twin, the later one takes its place.
+func (b *Broker) spendTwin(s, twin *session) {
+	spent := true
+	for _, other := range b.sharers(s) {
+		if other.hasTwin(s) {
+			other.addTwin(twin)
+			spent = false
+		}
+	}
+	if spent {
+		b.settleIn(twin)
 	}
 }
 

@@ -1,0 +1,73 @@
+package broker
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// See journal/bugs/broker-mistakes-twins.md.
+
+func (r *rig) waitSeconds(count int) {
+	for range count {
+		r.wait(time.Second)
+	}
+}
+
+func TestANeighbourThatCameBeforeASessionResumedIsNotItsTwin(t *testing.T) {
+	r := newRig(t)
+	watcher, attic := r.client(hello{Client: "watcher"}, filter{Text: "state"}), hello{Client: "attic", Expiry: brokerlink.Forever, Will: offline}
+	r.hosts[1].client(attic).leave()
+	r.settle()
+	r.client(hello{Client: "cellar", Will: offline})
+	r.hosts[1].client(attic)
+	r.hosts[1].vanish()
+	r.elect()
+	r.wait(ListenerGrace)
+	watcher.expect("state=offline q0")
+}
+
+func TestADeviceThatMovesTwiceUnderNewIdsGetsNoWill(t *testing.T) {
+	for _, firstDelay := range []uint32{0, 10} { // With a delay, the wills fall due in the other order.
+		r := newRig(t)
+		watcher := r.client(hello{Client: "watcher"}, filter{Text: "state"})
+		c := r.hosts[1].client(hello{Client: "first", Will: offline, WillDelay: firstDelay, Expiry: firstDelay})
+		for i, id := range []string{"second", "third"} {
+			c.send(brokerlink.Close, 0, wire.MustJSON(brokerlink.Farewell{Lost: true}))
+			r.settle()
+			c = r.hosts[2-i].client(hello{Client: id, Will: offline})
+			r.waitSeconds(3)
+		}
+		r.waitSeconds(10)
+		watcher.expect()
+		c.close()
+		watcher.expect("state=offline q0")
+	}
+}
+
+func TestAfterAShortOutageATwinCountsUntilTheOldConnectionSpeaks(t *testing.T) {
+	for speaks, want := range map[bool][]string{false: nil, true: {"state=offline q0"}} {
+		r := newRig(t)
+		watcher, old := r.client(hello{Client: "watcher"}, filter{Text: "state"}), r.hosts[1].client(hello{Client: "first", Will: offline})
+		r.hosts[1].vanish()
+		r.client(hello{Client: "second", Will: offline})
+		r.hosts[1].away = false
+		if r.waitSeconds(10); speaks {
+			old.send(brokerlink.Ping, 0, nil)
+		}
+		old.close()
+		watcher.expect(want...)
+	}
+}
+
+func TestClientsThatAreLostTogetherAreNotTwins(t *testing.T) {
+	r := newRig(t)
+	watcher := r.client(hello{Client: "watcher"}, filter{Text: "state"})
+	r.hosts[1].client(hello{Client: "door", Will: offline})
+	r.hosts[1].client(hello{Client: "window", Will: offline})
+	r.hosts[1].restart()
+	r.waitSeconds(6)
+	watcher.expect("state=offline q0", "state=offline q0")
+}
