@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -59,7 +60,9 @@ func TestWhatACleanMemberGivesUpAfterAFailoverWaitsWithAnAbsentOne(t *testing.T)
 	r.hosts[1].vanish()
 	r.client(clean)
 	r.wait(resubscribePatience)
-	r.client(lasting("worker")).expect(want...)
+	if got := r.client(lasting("worker")).drain(); !slices.Equal(slices.Sorted(slices.Values(got)), want) { // A group has no order.
+		t.Fatalf("the absent member got %q", got)
+	}
 }
 
 func TestAGroupsOldCommandGoesToNoMemberThatIsBackTooLate(t *testing.T) {
