@@ -64,7 +64,7 @@ func TestAFullBodyDrainsThoughItsInputReadsItsOutputsTopic(t *testing.T) {
 	lamp.subscribe("home/lamp", 1)
 	readings := make([]string, 300)
 	for n := range readings {
-		readings[n] = fmt.Sprintf("reading %-8000d", n)
+		readings[n] = fmt.Sprintf("reading %08000d", n)
 		sensor.publish("home/hall", readings[n], false)
 	}
 	succeed(t, "set", "limit", "1MiB", "--dir", h.dir)
