@@ -6,6 +6,7 @@ import (
 	"net"
 	"syscall"
 	"testing"
+	"time"
 )
 
 // The host is paused while each sensor speaks, so it always finds that the sensor has hung up.
@@ -36,4 +37,47 @@ func TestAMessageThatFollowsItsConnectAtOnceIsPublished(t *testing.T) {
 		panel.expect("t", c.arrives)
 	}
 	panel.expectNoMore()
+}
+
+// sayHastily has the lasting client "s" connect, publish two characters to "t" and hang up, all at once.
+func sayHastily(t *testing.T, addr, payload string) {
+	t.Helper()
+	conn, err := net.Dial("tcp", addr)
+	must(t, err)
+	_, err = io.WriteString(conn, "\x10\x0d\x00\x04MQTT\x04\x00\x00\x3c\x00\x01s"+"\x30\x05\x00\x01t"+payload+"\xe0\x00")
+	must(t, err)
+	must(t, conn.Close())
+}
+
+func TestAHastyClientsConnectionsToOneHostKeepTheirOrder(t *testing.T) {
+	t.Parallel()
+	h := openBrokerHosts(t, 1)[0]
+	panel := connectWire(t, h.addr, lasting("panel"))
+	panel.subscribe("t", 0)
+	const count = 60
+	h.signal(syscall.SIGSTOP)
+	for n := range count {
+		sayHastily(t, h.addr, fmt.Sprintf("%02d", n))
+	}
+	h.signal(syscall.SIGCONT)
+	for n := range count {
+		panel.expect("t", fmt.Sprintf("%02d", n))
+	}
+}
+
+func TestAHastyMessageAtAPausedHostDoesNotFollowALaterOne(t *testing.T) {
+	t.Parallel()
+	hosts := openBrokerHosts(t, 3)
+	hosts[2].signal(syscall.SIGSTOP)
+	panel := connectWire(t, hosts[0].addr, lasting("panel"))
+	panel.subscribe("t", 0)
+	sayHastily(t, hosts[2].addr, "on")
+	time.Sleep(2 * time.Second) // The device's patience.
+	device := connectWire(t, hosts[0].addr, lasting("s"))
+	device.publish("t", "off", false)
+	panel.expect("t", "off")
+	hosts[2].signal(syscall.SIGCONT)
+	expect(t, 0, "had connected again", "", "recv", "errors", "--count", "1", "--dir", hosts[0].dir)
+	device.publish("t", "still here", false)
+	panel.expect("t", "still here")
 }

@@ -143,3 +143,19 @@ func TestAShareThatIsHandedBackDoesNotEnterAnInputAgain(t *testing.T) {
 	must(t, err)
 	pass("5", "6")
 }
+
+// journal/bugs/broker-queues-have-no-time.md
+func TestAMessageThatWaitedInAHeldBodyIsJudgedBeforeALaterValueOfAVariable(t *testing.T) {
+	t.Parallel()
+	h := openBrokerHosts(t, 1)[0]
+	_, rest, _ := strings.Cut(gatedSiren, "}")
+	succeed(t, "deploy", "--dir", h.dir, write(t, "siren.hcl", `variable "armed" { start = false }`+rest))
+	heir := h.recovered(t)
+	siren, hub := connectWire(t, heir.addr, &packets.Connect{}), connectWire(t, heir.addr, &packets.Connect{})
+	siren.subscribe("siren", 1)
+	hub.publish("door", "owner", false)
+	expect(t, 0, "saved", "true\n", "send", "armed", "--dir", heir.dir)
+	hub.publish("door", "thief", false)
+	succeed(t, "release", "--yes", "--dir", heir.dir)
+	siren.expect("siren", "thief")
+}

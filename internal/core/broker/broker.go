@@ -57,6 +57,7 @@ type Broker struct {
 
 	listeners []*listener
 	sessions  map[sessionName]*session
+	departed  departures
 	// formers has each client's former sessions, oldest first, and wills the sessions that have each will.
 	formers map[sessionName][]*session
 	wills   map[string][]*session

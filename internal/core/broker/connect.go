@@ -15,9 +15,13 @@ func (b *Broker) connect(l *listener, e brokerlink.Event) {
 	if json.Unmarshal(e.Body, &next.Hello) == nil {
 		code = b.judgeHello(&next.Hello)
 	}
+	next.Came = b.arrivalOf(l, &next.Hello)
 	switch s := b.sessions[nameOf(&next.Hello)]; {
 	case code != brokerlink.Success:
 		b.order(l, &brokerlink.Order{Kind: brokerlink.ConnAck, Conn: e.Conn, Codes: []byte{code}})
+	case b.isSuperseded(&next):
+		b.reports = append(b.reports, describeClient(&next.Hello)+": "+supersededReport)
+		b.order(l, &brokerlink.Order{Kind: brokerlink.ConnAck, Conn: e.Conn, Codes: []byte{brokerlink.TakenOver}})
 	case s != nil && next.Hello.Asked < s.SavedFrom:
 		b.order(l, &brokerlink.Order{Kind: brokerlink.Overtaken, Conn: e.Conn})
 	case s != nil && s.connected():
@@ -37,7 +41,7 @@ func (b *Broker) admit(next *successor, known bool) {
 	b.forgetWill(s)
 	s.terms = terms{
 		heritage: heritage{Inherited: b.facts.View.Inherited, Held: b.isHeld(s)}, renewal: s.renewal, Overflowed: s.Overflowed,
-		Hello: next.Hello, Fence: next.Fence, Member: next.Member, Since: b.now(), SavedFrom: b.facts.Index + 1, Newcomer: !known,
+		Hello: next.Hello, Fence: next.Fence, Member: next.Member, Came: next.Came, Since: b.now(), SavedFrom: b.facts.Index + 1, Newcomer: !known,
 	}
 	s.listener, l.sessions[next.Fence.Conn], b.sessions[s.name()] = l, s, s
 	s.unwritten, s.unsure, s.movedAt, s.resubscribeBy = 0, 0, b.facts.Now, b.facts.Now+resubscribePatience
@@ -177,6 +181,7 @@ func (b *Broker) Forget(user, client string) {
 func (b *Broker) end(s *session) {
 	s.Ended = true
 	delete(b.sessions, s.name())
+	b.departed.note(s)
 	for _, text := range slices.Sorted(maps.Keys(s.subscriptions)) {
 		b.unsubscribe(s, brokerlink.Filter{Text: text})
 	}

@@ -29,6 +29,8 @@ type terms struct {
 	// Member has or last had the connection, which began or ended at Since.
 	Member view.MemberID `json:"member"`
 	Since  view.Noted    `json:"since"`
+	// Came is the arrival of the latest connection.
+	Came arrival `json:"came,omitzero"`
 	// Port is set if the session is a component's. Client is then its name.
 	Port *port `json:"port,omitempty"`
 	heritage

@@ -17,6 +17,7 @@ type successor struct {
 	Hello  brokerlink.Hello `json:"hello"`
 	Fence  fence            `json:"fence"`
 	Member view.MemberID    `json:"member"`
+	Came   arrival          `json:"came,omitzero"`
 }
 
 // former marks a session that has only a connection which was taken over, and has not been heard to end.

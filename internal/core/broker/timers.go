@@ -154,11 +154,15 @@ func messages[N int | uint64](count N) string {
 }
 
 func (s *session) describe() string {
-	switch {
-	case s.Port != nil:
+	if s.Port != nil {
 		return "component " + s.Client
-	case s.User != Anonymous:
-		return fmt.Sprintf("client %.100q of user %q", s.Client, s.User)
 	}
-	return fmt.Sprintf("client %.100q", s.Client)
+	return describeClient(&s.Hello)
+}
+
+func describeClient(hello *brokerlink.Hello) string {
+	if hello.User != Anonymous {
+		return fmt.Sprintf("client %.100q of user %q", hello.Client, hello.User)
+	}
+	return fmt.Sprintf("client %.100q", hello.Client)
 }

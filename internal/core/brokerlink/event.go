@@ -2,6 +2,7 @@ package brokerlink
 
 import (
 	"math"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -76,6 +77,8 @@ type Hello struct {
 	WillDelay uint32 `json:"will_delay,omitempty"`
 	// Asked is where the saved log ended when the listener had the CONNECT, and the client was still waiting.
 	Asked uint64 `json:"asked,omitempty"`
+	// Silence is how long ago the client's last byte came, if it has hung up and the kernel knows that.
+	Silence time.Duration `json:"silence,omitempty" since:"5"`
 	// Address is the client's end of the TCP connection, and Dialled the host's. Whoever takes over the Body's address resets it by these.
 	Address string `json:"address,omitempty"`
 	Dialled string `json:"dialled,omitempty"`

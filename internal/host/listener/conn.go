@@ -38,6 +38,8 @@ type conn struct {
 	foreign bool
 	// framed is set for a WebSocket, which stays off the loop because its library waits on locks of its own.
 	framed bool
+	// place is held until the broker has answered the CONNECT.
+	place *place
 	// isAtVersion5 reports whether the Body is.
 	isAtVersion5 func() bool
 
@@ -149,6 +151,7 @@ func (c *conn) run(h *hub, hello *brokerlink.Hello, answered func()) (again bool
 	if answered(); first[0].Kind == brokerlink.Overtaken {
 		return true
 	}
+	c.place.leave()
 	defer context.AfterFunc(h.ctx, func() { c.socket.Close() })()
 	c.converse(ch, first)
 	return false

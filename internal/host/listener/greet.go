@@ -41,6 +41,7 @@ func (l *Listener) greet(c *conn, door hostdir.Door) (*brokerlink.Hello, error) 
 		return nil, err
 	}
 	_ = c.socket.SetDeadline(time.Time{})
+	c.place.name(caller{string(pk.Connect.Username), string(pk.Connect.Password), hello.Client})
 	hello.Address, hello.Dialled = c.socket.RemoteAddr().String(), c.socket.LocalAddr().String()
 	answer, err := l.lookUp(c, string(pk.Connect.Username))
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"io"
+	"time"
 
 	"github.com/mochi-mqtt/server/v2/packets"
 
@@ -11,14 +12,24 @@ import (
 	"github.com/hearthnet/bodyline/internal/host/nonblock"
 )
 
+// hastyPatience is how long after its last byte a lasting client that has hung up is served by a broker of version 4, which cannot be told its age.
+const hastyPatience = 250 * time.Millisecond
+
 // abandoned reports whether a client has given up on its CONNECT, which must then not take over from a later one.
-// A client may also send its messages and hang up without waiting for an answer. That one is served.
+// A client may also send its messages and hang up without waiting for an answer. That one is served, unless the broker knows of a later one.
 func (c *conn) abandoned(hello *brokerlink.Hello) bool {
-	if gone, _ := nonblock.HungUp(c.socket); !gone {
+	gone, silence := nonblock.HungUp(c.socket)
+	transient := hello.Clean && hello.Expiry == 0
+	switch {
+	case !gone:
 		return false
+	case c.isAtVersion5():
+		hello.Silence = silence
+	case !transient && silence > hastyPatience:
+		return true
 	}
 	said, _ := io.ReadAll(c.in) // The kernel has it all by now, and so bounds it.
-	kept, publishes := lastWords(said, c.version, hello.Clean && hello.Expiry == 0)
+	kept, publishes := lastWords(said, c.version, transient)
 	c.in = bufio.NewReader(bytes.NewReader(kept))
 	return !publishes
 }

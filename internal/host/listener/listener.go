@@ -37,6 +37,7 @@ type Listener struct {
 	quickened, strengthening sync.Map
 	certificates             certificates
 	census                   census
+	line                     line
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -49,6 +50,7 @@ type Listener struct {
 
 func newListener(b *host.Body, strangers *lobby.Lobby, guests *lobby.Hall) *Listener {
 	l := &Listener{body: b, strangers: strangers, guests: guests, key: password.KeyOf(b.Host().Certificate().PrivateKey)}
+	l.line.last = map[caller]*place{}
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	return l
 }
@@ -67,13 +69,15 @@ func (l *Listener) accept(socket net.Listener, door hostdir.Door) {
 			default:
 				answered := crowd.enter()
 				l.strangers.Enter(conn)
-				l.running.Go(func() { l.serve(conn, door, answered) })
+				place := l.line.join()
+				l.running.Go(func() { l.serve(conn, door, place, answered) })
 			}
 		}
 	})
 }
 
-func (l *Listener) serve(socket net.Conn, door hostdir.Door, answered func()) {
+func (l *Listener) serve(socket net.Conn, door hostdir.Door, place *place, answered func()) {
+	defer place.leave()
 	defer answered()
 	defer l.guests.Leave(socket)
 	defer socket.Close()
@@ -83,6 +87,7 @@ func (l *Listener) serve(socket net.Conn, door hostdir.Door, answered func()) {
 		return
 	}
 	c := newConn(socket)
+	c.place = place
 	c.isAtVersion5 = func() bool { return l.body.View().Version >= 5 }
 	l.census.enter(c, l.body.View().Settings.Address.Prefix())
 	defer l.census.leave(c)
@@ -91,6 +96,7 @@ func (l *Listener) serve(socket net.Conn, door hostdir.Door, answered func()) {
 		c.refuse(err)
 		return
 	}
+	place.await()
 	// The hub may turn out to be over, or another CONNECT of this client may pass this one. Neither is a reason to refuse it.
 	for l.serves() && l.census.reaches(c) && !c.abandoned(hello) {
 		if h, err := l.currentHub(); err != nil || !c.run(h, hello, answered) {

@@ -1,0 +1,44 @@
+package broker
+
+import (
+	"testing"
+	"time"
+)
+
+// See journal/bugs/broker-hasty-publish.md.
+
+// findHasty has a host come upon a connection whose client published and hung up so long ago.
+func (h *host) findHasty(hello hello, ago time.Duration, payload string) {
+	hello.Silence = ago
+	c := h.connect(hello)
+	c.publish(message{Topic: "door"}, payload)
+	c.leave()
+	h.rig.settle()
+}
+
+func TestAConnectionThatHasHungUpDoesNotFollowItsClientsLaterOne(t *testing.T) {
+	for _, door := range []hello{lasting("door"), {Client: "door", Clean: true}} {
+		r := newRig(t)
+		watcher, later := r.client(hello{Client: "watcher"}, filter{Text: "door"}), r.client(door)
+		later.publish(message{Topic: "door"}, "shut")
+		r.wait(time.Second)
+		r.elect()
+		r.hosts[1].findHasty(door, 2*time.Second, "open")
+		later.publish(message{Topic: "door"}, "locked")
+		later.leave()
+		r.settle()
+		r.hosts[1].findHasty(door, 2*time.Second, "open")
+		watcher.expect("door=shut q0", "door=locked q0")
+		r.expectReports(`client "door": `+supersededReport, `client "door": `+supersededReport)
+	}
+}
+
+func TestConnectionsThatHaveHungUpCountIfTheyComeInOrder(t *testing.T) {
+	r := newRig(t)
+	watcher, earlier := r.client(hello{Client: "watcher"}, filter{Text: "door"}), r.client(lasting("door"))
+	r.wait(time.Minute)
+	earlier.close()
+	r.hosts[1].findHasty(lasting("door"), 3*time.Second, "open")
+	r.hosts[2].findHasty(lasting("door"), 2*time.Second, "shut")
+	watcher.expect("door=open q0", "door=shut q0")
+}
