@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // journal/bugs/broker-group-member-swallows.md
@@ -127,10 +129,10 @@ func TestAGateWaitsForTheMessagesOfAnInputThatHasNoHost(t *testing.T) {
 func TestAShareThatIsHandedBackDoesNotEnterAnInputAgain(t *testing.T) {
 	t.Parallel()
 	h := openBrokerHosts(t, 1)[0]
-	echoes(t, h, "in", `topics = ["job", "$share/workers/job"]`)
+	echoes(t, h, "in", `topics = ["job", "$share/workers/job/#"]`)
 	watcher, worker, phone := connectWire(t, h.addr, &packets.Connect{}), connectWire(t, h.addr, &packets.Connect{}), connectWire(t, h.addr, &packets.Connect{})
 	watcher.subscribe("echo/#", 1)
-	worker.subscribe("$share/workers/job", 1)
+	worker.subscribe("$share/workers/job/#", 1)
 	pass := func(payloads ...string) {
 		for _, payload := range payloads {
 			phone.publish("job", payload, false)
@@ -147,6 +149,9 @@ func TestAShareThatIsHandedBackDoesNotEnterAnInputAgain(t *testing.T) {
 // journal/bugs/broker-queues-have-no-time.md
 func TestAMessageThatWaitedInAHeldBodyIsJudgedBeforeALaterValueOfAVariable(t *testing.T) {
 	t.Parallel()
+	if known.Bug(t, `got "owner" on siren`) {
+		return
+	}
 	h := openBrokerHosts(t, 1)[0]
 	_, rest, _ := strings.Cut(gatedSiren, "}")
 	succeed(t, "deploy", "--dir", h.dir, write(t, "siren.hcl", `variable "armed" { start = false }`+rest))

@@ -14,7 +14,7 @@ Two hosts that were dialled at that very address show that it has moved, which c
 Even then, a clean session gets nothing that was already sent. That is reported instead, or goes to another member of its group. What had waited takes the new subscription's retain flag.
 
 A will is withheld only for a connection that was lost with its host, and only for a *twin*: a new client id with the same user and will.
-Two seconds after it connects, a client stops being a possible twin unless an older connection with its will is cut off. One twin stands for one will, and each will that is withheld is reported.
+The first rule for finding twins [had to be replaced](broker-mistakes-twins.md). One twin stands for one will, and each will that is withheld is reported.
 
 | Option | Why not |
 |---|---|

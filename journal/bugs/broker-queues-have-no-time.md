@@ -42,3 +42,13 @@ The program orders different inputs' values only by their times, and all values 
 
 **An input without a host** was another way to the same wrong answer. An `mqtt_in` counted as a device, for which nothing waits, although the Body's own broker saves its messages in its inbox. It now holds up what an `input` would.
 `TestAGateWaitsForTheMessagesOfAnInputThatHasNoHost` failed before.
+
+## Still open: other sources overtake a held queue
+
+**Found by** an independent tester (a model), on MQTT.
+
+**How it shows.** In a held Body, a door's message waits for the release. The owner then arms the alarm, which is a `variable`, and releases the Body. The siren sounds for that door.
+
+**Cause.** Only the broker's messages wait. The gate has taken the variable's later value by the time that the door's enters.
+
+**Test.** `TestAMessageThatWaitedInAHeldBodyIsJudgedBeforeALaterValueOfAVariable`, which is marked to fail.

@@ -3,6 +3,8 @@ package broker
 import (
 	"testing"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // See journal/bugs/broker-hasty-publish.md.
@@ -41,4 +43,16 @@ func TestConnectionsThatHaveHungUpCountIfTheyComeInOrder(t *testing.T) {
 	r.hosts[1].findHasty(lasting("door"), 3*time.Second, "open")
 	r.hosts[2].findHasty(lasting("door"), 2*time.Second, "shut")
 	watcher.expect("door=open q0", "door=shut q0")
+}
+
+func TestANewLeaderKnowsOfALaterConnectionWhoseSessionHasEnded(t *testing.T) {
+	if known.Bug(t, "door=open") {
+		return
+	}
+	r, door := newRig(t), hello{Client: "door", Clean: true}
+	watcher := r.client(hello{Client: "watcher"}, filter{Text: "door"})
+	r.hosts[0].findHasty(door, 0, "shut")
+	r.elect()
+	r.hosts[1].findHasty(door, time.Second, "open")
+	watcher.expect("door=shut q0")
 }
