@@ -22,8 +22,7 @@ func TestAHistoryOnAFullDiskDropsNothingAndBlocksNoOtherInput(t *testing.T) {
 func TestOneShortHolderCostsAHistoryNothing(t *testing.T) {
 	t.Parallel()
 	a, fill := withHistory(newDevice(t, "a"), "16MiB")
-	newDevice(t, "b").join(a, "storage")
-	c := cramped(t, "c", 200).join(a, "storage")
+	b, c := newDevice(t, "b").join(a, "storage"), cramped(t, "c", 200).join(a, "storage")
 	a.heldBy("a", "b", "c")
 	capped := func(s bodyline.Status) bool {
 		return slices.ContainsFunc(s.Troubles, func(t bodyline.Trouble) bool { return t.Kind == "capped" })
@@ -41,8 +40,20 @@ func TestOneShortHolderCostsAHistoryNothing(t *testing.T) {
 	fill(10, "")
 	a.keeps(180)
 
+	// No member remembers what c said, unless it was saved.
+	killTogether(a, b)
+	a.run()
+	b.run()
+	a.awaitAway("c")
+	fill(10, "")
+	a.keeps(220)
+
 	must(t, os.Remove(filepath.Join(c.smallDisk, "photos")))
 	c.run()
 	a.await("the end of the warning", func(s bodyline.Status) bool { return s.Settled && s.Survives == 1 && !capped(s) })
-	c.keeps(180)
+	c.keeps(220)
+	c.kill()
+	a.awaitAway("c")
+	fill(10, "")
+	a.keeps(260)
 }

@@ -36,9 +36,13 @@ func TestAReaderBorrowsRoomAndGivesItBackWhenTheBodyNeedsIt(t *testing.T) {
 	r.wait(readerPatience)
 	r.others = 4 << 20
 	r.wait(reclaimGap)
+	clients, _ := Clients(&r.saved)
 	got := stalled.expectPrefixAndEnd(want)
 	if r.wait(reportGap); r.stored > 1<<20 || got < 800 || got > 1000 || r.reportedFor("stalled") != len(want)-got {
 		t.Fatalf("it got %d of %d, and %d bytes are left, with the reports %q", got, len(want), r.stored, r.reports)
+	}
+	if int(clients[1].Dropped) != len(want)-got || !strings.Contains(r.reports[0], "its queue is full; its session will end") {
+		t.Fatalf("it got %d of %d, with %+v and the reports %q", got, len(want), clients[1], r.reports)
 	}
 }
 

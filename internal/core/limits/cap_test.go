@@ -24,6 +24,11 @@ func TestHistoriesOutgrowOnlyADiskThatAMajorityCanDoWithout(t *testing.T) {
 	if s.limit = s.leastLimit(v); s.Full() || s.limit.own() != passingBytes {
 		t.Errorf("one short disk gives the limit %+v", s.limit)
 	}
+	away := s
+	away.Disks = s.Disks[:2]
+	if own := away.leastLimit(v).own(); own != view.DefaultLimitBytes {
+		t.Errorf("a disk that is away limits the rest of the Body to %d bytes", own)
+	}
 	s.Disks[1].Room = 15 << 20
 	if s.limit = s.leastLimit(v); !s.Full() || s.CappedBy() != "b" {
 		t.Errorf("two short disks give the limit %+v", s.limit)
