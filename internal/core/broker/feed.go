@@ -62,7 +62,7 @@ func (b *Broker) FedThrough() (through int64) {
 		return through
 	}
 	for _, s := range b.ports {
-		if s.waiting.count == 0 || !b.mayAdvance(s) && !b.program.Metadata().View.Held {
+		if !b.mayAdvance(s) {
 			continue
 		}
 		if it, _ := s.waiting.front(); it.arrived != (view.Noted{}) {
