@@ -73,3 +73,29 @@ func TestAFullBodyDrainsThoughItsInputReadsItsOutputsTopic(t *testing.T) {
 		lamp.expect("home/lamp", strings.ToUpper(reading))
 	}
 }
+
+func TestALoopThatDoublesItsMessagesThroughTheBrokerStops(t *testing.T) {
+	t.Parallel()
+	h := openBrokerHosts(t, 1)[0]
+	succeed(t, "set", "limit", "1MiB", "--dir", h.dir)
+	succeed(t, "deploy", "--dir", h.dir, write(t, "loop.hcl", `mqtt_in "in" {
+		  topic   = "loop"
+		  payload = string
+		}
+		filter "young" {
+		  from = in
+		  when = !startswith(value, "++++++++++++")
+		}
+		mqtt_out "one" {
+		  from    = young
+		  topic   = "loop"
+		  payload = "+${value}"
+		}
+		mqtt_out "other" {
+		  from    = young
+		  topic   = "loop"
+		  payload = "+${value}"
+		}`))
+	connectWire(t, h.addr, &packets.Connect{}).publish("loop", strings.Repeat("x", 8000), false) // Twelve turns would make 31 MiB of it.
+	expect(t, 0, "its next message waits", "", "recv", "errors", "--count", "1", "--dir", h.dir)
+}

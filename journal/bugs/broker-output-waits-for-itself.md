@@ -7,14 +7,14 @@ There it stayed, with every host up: one of 1,085 readings got its answer.
 
 **Cause.** A full Body blocks the inputs that feed its largest backlog. The output waited for room in every subscriber, and that blocked input was one of them.
 
-**Fix.** A value that goes from an outbox to an inbox only moves within the Body, so it needs no room. Copies for further full inputs do add to the Body, and are made until it stores half as much again as it may.
+**Fix.** A value that goes from an outbox to an inbox only moves within the Body, so it needs no room. The output waits only if the Body has meanwhile grown by half of its limit.
 
 | Option | Why not |
 |---|---|
 | Dropping the input's copy, as the release does | It loses a saved value. |
 | Sparing only the inputs that are upstream of the output | Two branches that answer each other's topics would still wait for each other. |
-| No bound on copies | A loop through two inputs doubles its values at each turn. |
+| Bounding only the copies for further inputs, as commit e00f7f4c did | A loop of one input and two outputs doubles without any such copy. It stored 121 MiB after eight seconds, with a limit of 8 MiB. |
 
-**Cost.** An input that has no host can now gather an output's backlog. Past the bound, an output that several full inputs read still waits, which is reported, and the owner may have to raise the `limit`.
+**Cost.** An input that has no host can now gather an output's backlog. Past the bound, an output still waits, which is reported, and the owner may have to mend the program or raise the `limit`. Each new leader measures the growth afresh.
 
-**Test.** `TestAFullBodyDrainsThoughItsInputReadsItsOutputsTopic`, which failed before.
+**Tests.** `TestAFullBodyDrainsThoughItsInputReadsItsOutputsTopic`, which failed before, and `TestALoopThatDoublesItsMessagesThroughTheBrokerStops`.

@@ -42,6 +42,8 @@ type Broker struct {
 	facts Facts
 	// level is what the broker stored when the Body last had room, or when the term began.
 	level int64
+	// passingFrom is what the Body stored when an output first met a full input, or 0 if none has since then.
+	passingFrom int64
 	// savedBytes is what it stored at the last saved step, cutBytes at the last of all, and borrowed the sum of its sessions'.
 	savedBytes, cutBytes, borrowed int64
 	// moved counts the bytes that unsaved steps have taken from outboxes, and movedNow those of this step.
@@ -170,7 +172,7 @@ func (b *Broker) Step(facts Facts) *Proposal {
 		b.wakeEach(func(s *session) bool { return s.Held })
 	}
 	if b.facts, b.measured, b.equalPart = facts, false, 0; !facts.Full {
-		b.level = b.store.bytes
+		b.level, b.passingFrom = b.store.bytes, 0
 	}
 	if !b.isShort() {
 		b.lastEqualPart = 0

@@ -125,12 +125,10 @@ func (b *Broker) obstacleTo(from *session, message *brokerlink.Message) (full *s
 	if message.QoS == 0 || !b.facts.Full && !b.facts.View.Held {
 		return nil
 	}
-	var movesTo *session
 	consider := func(sub *subscription) {
 		switch s := sub.session; {
 		case sub.qosOf(message) == 0 || !b.reaches(sub, from, message) || b.spaceOf(s) != bodyIsFull:
-		case from.Port != nil && s.Port != nil && (movesTo == nil || movesTo == s || b.mayCopy()):
-			movesTo = s
+		case from.Port != nil && s.Port != nil && !b.isSwelling():
 		default:
 			full = s
 		}
@@ -150,10 +148,12 @@ func (b *Broker) obstacleTo(from *session, message *brokerlink.Message) (full *s
 	return full
 }
 
-// mayCopy reports whether an output's value may go to several inputs that are full. Without a bound, a loop could multiply it for ever.
-func (b *Broker) mayCopy() bool {
+// isSwelling reports whether a full Body has grown by half its room since outputs began to pass values to full inputs.
+// Those are then not just moving, but multiplying.
+func (b *Broker) isSwelling() bool {
 	stored, room := b.bodyBytes()
-	return stored < room+room/2+chunkSlack
+	b.passingFrom = cmp.Or(b.passingFrom, stored)
+	return stored >= max(b.passingFrom, room)+room/2+chunkSlack
 }
 
 func (s *session) describeAsObstacle() string {
