@@ -1,0 +1,51 @@
+package main
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/lab/known"
+)
+
+// See journal/bugs/members-outlive-their-inviter.md.
+func TestAnUnconfirmedMemberRunsNoComponent(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "the unconfirmed member runs") {
+		return
+	}
+	pi := newDevice(t, "pi").found("storage")
+	laptop := newDevice(t, "laptop").join(pi, "", "--hold=false")
+	laptop.awaitUp("pi")
+	newDevice(t, "stranger").join(laptop, "display", "--hold=false").awaitUp("pi")
+	laptop.kill()
+	pi.do("remove", "laptop", "--shrink")
+	pi.do("deploy", write(t, "program.hcl", "input \"in\" { type = int }\nlog \"shown\" {\nfrom = in\nneeds = [\"display\"]\n}\n"))
+	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(50 * time.Millisecond) {
+		for _, placed := range fetch[bodyline.Plan](t, "plan", "--dir", pi.dir).Components {
+			if placed.Host == "stranger" {
+				t.Fatalf("the unconfirmed member runs %s", placed.Name)
+			}
+		}
+	}
+}
+
+// See journal/bugs/program-passes-share.md.
+func TestAProgramAndItsValuesFitOneShareOfDisk(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "a share of 4 MiB holds") {
+		return
+	}
+	large := func(mib int) string {
+		return write(t, "large.hcl", "input \"in\" { type = string }\noutput \"out\" { from = in }\n# "+strings.Repeat("x", mib<<20)+"\n")
+	}
+	a := newDevice(t, "a").found("storage")
+	a.do("allow", "disk", "4MiB")
+	tooLarge := large(5)
+	eventually(t, "the share is in force", func() bool {
+		return strings.Contains(attempt(t, "", "deploy", tooLarge, "--dry-run", "--dir", a.dir).stderr, "`bodyline allow disk` on a")
+	})
+	a.do("deploy", large(3))
+	if sent := attempt(t, strings.Repeat(`"`+strings.Repeat("x", 64<<10)+"\"\n", 24), "send", "in", "--dir", a.dir); sent.status == 0 {
+		t.Error("a share of 4 MiB holds 3 MiB of program and 1.5 MiB of values")
+	}
+}

@@ -1,0 +1,50 @@
+package bodytime
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/judge"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/lab/known"
+)
+
+// runningBoards have run for an hour.
+func runningBoards(unserved, synced bool) *boards {
+	b := &boards{unserved: unserved, log: ledger.NewSpeculative(&ledger.Ledger{Metadata: judge.Metadata{View: &view.View{Members: make([]view.Member, 2)}}}, 1)}
+	b.boot(time.Duration(earliestWall)+time.Hour, synced)
+	b.run(time.Hour)
+	return b
+}
+
+// The machines restore the time of their shutdown. See journal/bugs/invite-outlives-ttl.md.
+func TestAnInviteEndsAtAnOutageThatNoCalendarMeasured(t *testing.T) {
+	for name, unserved := range map[string]bool{"boards": false, "others": true} {
+		t.Run(name, func(t *testing.T) {
+			if unserved && known.Bug(t, "the invite has") {
+				return
+			}
+			b := runningBoards(unserved, false)
+			invite := view.Invite{Expires: b.log.Time + int64(10*time.Minute), Epoch: b.log.View.Plan.Epoch}
+			b.boot(0, false)
+			if left := time.Duration(b.log.View.EndOf(invite) - b.log.Time); left > 0 {
+				t.Errorf("however long the power was off, the invite has %v left", left)
+			}
+		})
+	}
+}
+
+// An action's expiry goes by this age. See journal/bugs/small-step-early-timer.md.
+func TestARestartOfAllAgesAValueByItsWholeLength(t *testing.T) {
+	if known.Bug(t, "has aged by 9.4s") {
+		return
+	}
+	const off = 10 * time.Second
+	b := runningBoards(false, true)
+	at, epoch := b.log.Time, b.log.View.Plan.Epoch
+	b.boot(off, true)
+	if age := time.Duration(b.log.Time - b.log.View.Clock.Corrected(at, epoch)).Round(time.Millisecond); age < off {
+		t.Errorf("in %v, a value has aged by %v", off, age)
+	}
+}

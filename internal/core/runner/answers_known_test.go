@@ -1,0 +1,113 @@
+package runner
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lang/program"
+	"github.com/hearthnet/bodyline/internal/lang/zone"
+)
+
+// See journal/bugs/keyed-presents-busy.md.
+func TestANewSumCountsAKeyOnceAfterAConfirmedDeployBehindALongQueue(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "the sum went through") {
+		return
+	}
+	const rooms = `input "in" { type = { room = string, n = int } };
+		fold "latest" {; from = in; key = value.room; start = 0; next = value.n; emit = { room = value.room, n = state };}; map "far" {; from = latest; to = value;};`
+	const summed = rooms + `filter "some" {; from = far; when = value.n > 0;}; fold "sum" {; from = some; start = 0; next = state + value.n;}; output "out" { from = sum }`
+	o := newOwner(t, rooms)
+	o.sleep("far")
+	o.tell("in", `{"room":"attic","n":1}`)
+	o.tell("in", slices.Repeat([]string{fmt.Sprintf(`{"room":%q,"n":0}`, strings.Repeat("h", 1000))}, 4400)...)
+	o.tell("in", `{"room":"cellar","n":10}`)
+	o.put(summed)
+	o.sleep("")
+	if sums := o.printed("out"); !strings.HasSuffix(" "+sums, " 11") {
+		t.Errorf("the sum went through %s, and should end at 11", sums)
+	}
+}
+
+// Almaty's clocks were Dhaka's until 2024. See journal/bugs/zone-depends-on-host.md.
+func TestAProgramsZoneMeansTheSameOnABuildWithOlderRules(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "the two builds read") {
+		return
+	}
+	o := newOwner(t, `zone = "Asia/Almaty"; input "in" { type = time }; map "local" {; from = in; to = clock(value);}; output "out" { from = local }`)
+	o.tell("in", `"2026-01-01T07:15:00Z"`)
+	builtIn, err := zone.Load("Asia/Almaty")
+	o.must(err)
+	older, err := zone.Load("Asia/Dhaka")
+	o.must(err)
+	defer func(present time.Location) { *builtIn = present }(*builtIn)
+	*builtIn = *older
+	o.config.Instances = program.Load(o.running, o.kinds)
+	o.sleep("")
+	o.tell("in", `"2026-01-01T07:15:00Z"`)
+	if times := strings.Fields(o.printed("out")); times[0] != times[1] {
+		t.Errorf("the two builds read one minute as %s", times)
+	}
+}
+
+// See journal/bugs/short-window-unreported.md.
+func TestAWindowThatAnEarlierReleaseFilledEmitsNoShortList(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "out has 1 2 2 3, not 1 2 2") {
+		return
+	}
+	window := func(count int) string {
+		return fmt.Sprintf(countingWindow, "string", fmt.Sprint("sliding = true; count = ", count))
+	}
+	o := newOwner(t, `input "in" { type = string }`)
+	o.putFormer(window(4), false)
+	present := o.config.Instances
+	// That release kept the two values that fit and noted nothing, as a window of two does.
+	o.config.Instances = program.Load(o.checked(window(2), false), o.kinds)
+	o.sleep("")
+	for range 3 {
+		o.tell("in", `"`+strings.Repeat("x", 1500<<10)+`"`)
+	}
+	o.config.Instances = present
+	o.sleep("")
+	o.tell("in", `""`)
+	o.shows("out", "1 2 2")
+}
+
+// See journal/bugs/unstamped-payload.md.
+func TestAPayloadIsNotReadByABlockThatAnEarlierReleaseEdited(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "out has 0.0215") {
+		return
+	}
+	const source = `input "in" { type = int }; mqtt_in "it" {; broker = "mqtt://hub.example"; topic = %q; payload = float; emit = value / %d;}; output "out" { from = it }`
+	o := newOwner(t, `input "in" { type = int }`)
+	o.putFormer(fmt.Sprintf(source, "degrees", 1), true)
+	o.sleep("it")
+	o.hear("it", `{"payload":"21.5","topic":"degrees"}`)
+	o.putFormer(fmt.Sprintf(source, "milli", 1000), true)
+	o.put(fmt.Sprintf(source, "milli", 1000))
+	o.sleep("")
+	o.shows("out", "")
+}
+
+// See journal/bugs/large-value-fails-in-state.md.
+func TestTheLargestValueIsRoutedToSixPorts(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it copies much")
+	}
+	if t.Parallel(); known.Bug(t, "more than 96 MiB") {
+		return
+	}
+	w := startWorld(t, `input "in" { type = string }; route "by" {; from = in; all = true; ports = { a = true, b = true, c = true, d = true, e = true, f = true }; };
+		map "size" {; from = [by.a, by.b, by.c, by.d, by.e, by.f]; to = length(value) > 0; }; output "out" { from = size }`)
+	w.sendValues(component.String(strings.Repeat("x", shape.MaxValueBytes-4)))
+	w.live(w.now + 2e9)
+	if failures := w.outbox(shape.Errors); len(failures) > 0 {
+		t.Fatalf("errors has %.200q", failures)
+	}
+	w.expect("out", "true true true true true true")
+}
