@@ -11,3 +11,5 @@
 **Cost.** None. A member that a VPN joins from such a network is still not told apart, and the manual says so.
 
 **Test.** `TestTheChoiceOfAnOwner`, which failed before.
+
+**Still open.** No fix has been tried for the VPN. Another member could confirm that it hears a candidate's announcements. `TestTheAddressDoesNotGoToAMemberBehindAVPN` is marked to fail.

@@ -15,3 +15,5 @@ Sending without a name lost, since a retry could save a value twice. One name fo
 **Cost.** Up to 512 KiB more in a checkpoint. A retry that comes after 69,632 other brief names may save its values twice.
 
 **Test.** `TestBriefNamesNeverRunOutAndEvictNoOthers` and `TestThePythonClientSendsMoreThanASocketHolds`, which failed before.
+
+**Still open.** No fix has been tried for that late retry. Names could be kept for a stated time instead of by number. `TestARetryEntersOnceHoweverManyBriefNamesHavePassed` is marked to fail.

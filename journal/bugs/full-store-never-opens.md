@@ -21,3 +21,5 @@ Four disks of 200 MiB that `e2db8f3` had filled were tried: with large values, w
 **Test.** `TestAStoreOpensOnADiskWithNoByteFree`.
 A reviewer suspected that entries are emptied before the frame that trims them is synced. They are not, since opening the log syncs it:
 `TestAPowerCutWhileSegmentsAreThinnedEmptiesNoEntryThatIsRetained` passes, and fails without that sync.
+
+**Still open.** A store that has nothing left to free does not even open. No fix has been tried for that. It could keep a file in reserve. `TestAStoreThatNeedsEveryByteTakesTheRecordThatWouldFreeSome` is marked to fail.

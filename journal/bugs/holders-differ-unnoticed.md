@@ -22,3 +22,5 @@ One holder against another, with the third away, is only logged, and that stretc
 **Cost.** Each replica reads up to 8 MiB in a busy minute. A kept copy takes as much room as a backup, and its member starts only once it is written.
 
 **Test.** The story `wrong-contents` and `TestAnOverruledCopyIsKept` fail without the comparison and without the copy. `TestAnInspectionDoesNotDependOnHowStateIsStored` and `TestInspectionsReachEveryKeyOfALargeState` check the sum.
+
+**Still open.** No fix has been tried for waiting values. `TestAnInspectionTellsHoldersWhoseWaitingValuesDiffer` is marked to fail.

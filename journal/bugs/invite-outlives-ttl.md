@@ -11,3 +11,5 @@
 **Cost.** Such an invite must be made again. Invites from before the fix keep their dates. Calendars that only restore the time of their shutdown, in a Body that has never had a time service, still hide the outage.
 
 **Test.** `TestAnInviteKeepsItsLengthWhateverTheClocksDo`, which failed before.
+
+**Still open.** [A later fix](two-cold-starts-age-timers.md) ends the invite on boards, and on machines with `fake-hwclock` or `systemd-timesyncd`. No fix has been tried for other machines that restore their time. Every outage could end all invites. `TestAnInviteEndsAtAnOutageThatNoCalendarMeasured/others` is marked to fail.

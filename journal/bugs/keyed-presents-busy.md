@@ -20,3 +20,5 @@ The leader now makes the same reading before it proposes the deploy. If it canno
 To read the whole queue lost on paper: every replica would go through a backlog of any length while it applies one record.
 
 **Tests.** `TestABusyBodyGivesEachKeyOnce` and `TestANewSumCountsOnceAKeyThatIsQueuedFarBack`, which each failed before its fix.
+
+**Still open.** If the owner confirms the deploy, such a key is still given twice. No fix has been tried for that. `TestANewSumCountsAKeyOnceAfterAConfirmedDeployBehindALongQueue` is marked to fail.

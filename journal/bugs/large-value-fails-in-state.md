@@ -12,3 +12,5 @@ though a kind wraps the value in notes of its own.
 **Cost.** A call can hold four times as much memory. `route` with `all` still fails a value of 16 MiB that goes to six ports.
 
 **Test.** `TestTheLargestValuesPassTheKindsThatKeepThem`, which failed before.
+
+**Still open.** No fix has been tried for `route`. A value that several ports share could count once. `TestTheLargestValueIsRoutedToSixPorts` is marked to fail.

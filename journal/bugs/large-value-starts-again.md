@@ -23,3 +23,5 @@ The same three values now cross in 1.1 to 1.4 times their bytes, and come back i
 **What stays.** A send starts again if the client moves to another host, and so does an HTTP request. A reader goes on at any host.
 
 **Tests.** `TestLargeValuesCrossConnectionsThatKeepBreaking`, which failed before, `TestAValueGoesOnFromAnyByteButNotFromAnothersStart` and `TestBrokenUploadsAreKeptForTheirOwnClientWithinBounds`.
+
+**Still open.** No fix has been tried for HTTP, a change of host, or three clients. The test covers only the last. `TestThreeClientsEachKeepABrokenUpload` is marked to fail.

@@ -13,3 +13,5 @@
 **Cost.** A Body that logs more than that on a shared host fills up. It can still write 170 MiB a day, which the host's log must rotate.
 
 **Test.** `TestATenantCannotFloodItsHostsLog`.
+
+**Still open.** No fix has been tried for the daily amount. The rate could follow the Body's `allow disk`. `TestATenantLogsNoMoreInADayThanASmallShareOfDisk` is marked to fail.

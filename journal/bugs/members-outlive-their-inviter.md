@@ -37,3 +37,5 @@ Its vote stays. Take a founder with two invitees that hold: without their votes,
 
 **Test.** `TestTheOwnerMustDecideOnEachMemberThatAStolenDeviceLetIn` and `TestMembersFromBeforeTheOneThatAsksAreNotInQuestion`. They replace a marked test that required the invitee to go unasked.
 `TestAnUnconfirmedMemberHasNoRightsUntilItIsKept` failed before the rights were taken. Three tests that removed a founder as if stolen, and then used an invitee, now name it in `--keep`.
+
+**Still open.** No fix has been tried for the data that such a member gets. Plans could pass it over, which would also stop the owner's own devices until a `keep`. The test covers components, and not holding. `TestAnUnconfirmedMemberRunsNoComponent` is marked to fail.

@@ -32,3 +32,5 @@ A later Body's share is a quarter of the machine by default.
 **Cost.** Without a share, one comparison for each function call. `BenchmarkInput/reference` took 392 to 464 ns before and 309 to 429 after, in three runs each on a busy machine. It was not timed with a share.
 
 **Tests.** `TestACallStaysWithinTheBodysMemory`, `TestAValueThatHasNoRoomToBeReadWaits`, and on a real host `TestAValueThatNeedsMoreThanABodysMemoryWaitsForMore`.
+
+**Still open.** No fix has been tried for calls that run at once, which could draw on one budget. No test shows it.

@@ -12,3 +12,5 @@ cost.
 **Cost.** Until then, a drop that is no larger than the spared copies is not seen.
 
 **Test.** `TestChangingOverlappingFiltersLosesAndRepeatsNothing`, which failed before.
+
+**Still open.** No fix has been tried for the unseen drop, and no test shows it.

@@ -18,3 +18,5 @@ A retain flag means a replay only if the input has subscribed to that topic on t
 **Cost.** A ping and a saved notice for each batch of messages. One run took 39 µs of host CPU for each message, against 29 before.
 
 **Tests.** Those in `brokers_test.go`, against a stand-in with each mix of these habits. The tester's three cases failed before, and now also pass at both real brokers.
+
+**Still open.** No fix has been tried for the dropped twin. It could at least go to `errors` with its payload. `TestATwinCountsThoughTheFirstsAcknowledgementWasNeverConfirmed` is marked to fail.

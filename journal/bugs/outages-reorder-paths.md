@@ -23,3 +23,5 @@ An origin grows by a few bytes, and only if it is from before the last outage.
 **What is left.** Copies that an earlier release saved after an outage lack the first epoch, so they can still lose their place at the next.
 
 **Tests.** `TestPathsKeepTheirOrderThroughTwoOutages` on a real host, which failed before, and `TestACopyOfAnOriginKeepsItsPlaceThroughOutagesAndSteps`.
+
+**Still open.** No fix has been tried for an earlier release's copies. The upgrade could report that some wait. `TestACopyThatAnEarlierReleaseSavedKeepsItsPlaceThroughTheNextOutage` is marked to fail.

@@ -33,3 +33,5 @@ A member that has joined but never run is `barred` on shared hosts until it does
 A later Body's tokens, page and other members do not see that host's dial errors.
 
 **Test.** `TestOnlyItsOperatorLearnsWhyAHostCouldNotDialForALaterBody` and `TestALaterBodyCannotHaveItsHostDialAnAddress`, which failed before, `TestSharedHostsFindEachOtherAfterEitherHasMoved` and `TestAMembersAddressAllowsNothingElse`.
+
+**Still open.** No fix has been tried for addresses that are planted before the join. `join` could show them, and ask before the host dials any. `TestASharedHostDialsNoFalseAddressThatWasListedBeforeItJoined` is marked to fail.

@@ -13,3 +13,5 @@
 **Cost.** A Body can still take its share twice over: once in values and once in program.
 
 **Test.** `TestAProgramMustFitAHoldersShare`, which failed before.
+
+**Still open.** No further fix has been tried for the double share. `TestAProgramAndItsValuesFitOneShareOfDisk` is marked to fail.

@@ -11,3 +11,5 @@
 **Cost.** A rule with a public name for a neighbour's global address must become that address. Another subnet of the same home, and the router's outer address, still count as public.
 
 **Test.** `TestPublicLeavesOutTheMachinesOwnNetworks`, which failed before.
+
+**Still open.** No fix has been tried for the other subnets or the router's address. The host could leave out the whole prefix that the home was given. `TestPublicLeavesOutTheHomesOtherSubnets` is marked to fail.

@@ -8,3 +8,5 @@ That Body then lost its third holder, and refused values for 27 s. With no relay
 **Cause.** Two hosts have one session, and a relayed one carries only the Bodies that name a relay. `Transport.seekDirect` doubles its pause, up to 64 s, for each direct session that ended young, even while a Body has no channel.
 
 **No fix has been tried.** The pause could stay at a second while the session leaves out a Body that both hosts share.
+
+**Test.** `TestABodyWithoutARelayIsBackSoonAfterItsLinkHasDroppedFiveTimes` is marked to fail.

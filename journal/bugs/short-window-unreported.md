@@ -24,3 +24,5 @@ Such a window leaves out no value, so the report was taken out again.
 A window that was already full under an older version did not note that, so its first lists can still be short, unless the next value overfills it again.
 
 **Tests.** `TestASlidingWindowEmitsNoShortList`. `TestAWindowThatADeployHasWidenedStaysWithinTheLimit` expected short lists and no report, and now expects the opposite.
+
+**Still open.** No fix has been tried for a window that an earlier release filled. The upgrade could report each that is near its limit. `TestAWindowThatAnEarlierReleaseFilledEmitsNoShortList` is marked to fail.

@@ -7,3 +7,5 @@
 **Cause.** A round of dials ends only when every address has answered or timed out (`Transport.dialAll`). The server's own address refuses at once, and is not tried again during the 10 s that the relay's handshake may take.
 
 **No fix has been tried.** Each address could be retried on its own schedule.
+
+**Test.** `TestARelayThatHangsDelaysNoDirectSession` is marked to fail.

@@ -13,3 +13,5 @@
 **Left.** The request that meets the first 3 s still fails, with that reason, as do commands that make one request.
 
 **Test.** `TestAClientReachesAHostThatIsSlowToGreet`, which failed before.
+
+**Still open.** No fix has been tried for single requests, which could get the longer dial too. `TestASingleRequestWaitsForItsOnlyHostToGreet` is marked to fail.

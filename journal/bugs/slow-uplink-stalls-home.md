@@ -8,3 +8,6 @@ With larger values one took 12.8 s, and at 1 Mbit/s values were refused. With th
 **Cause.** The leader holds inputs to the pace of the slowest holder that still follows the log, so that the next loss need not wait for it. `Leader.replication` counts a remote holder among those.
 
 **No fix has been tried.** `Steward.Chasers` already spares a remote holder that is catching up while the home has a majority. The same exception could apply here, at the price of a longer wait if a holder at home is then lost.
+
+**Test.** `TestAHomeSavesAsFastWithASlowUplinkAsWithNone` is marked to fail.
+In that simulated home, a save took 8.8 s with the uplink slow, and 0.4 s with it cut.

@@ -20,3 +20,5 @@ A margin does: each restart of all now counts as 0.6 s shorter (`timing.OutageMa
 A wait across such a restart is up to 0.6 s late, and an action can outlive its `expiry` by as much. A greeting that takes over 0.4 s can still hide more than the margin.
 
 **Test.** `TestARestartOfAllDoesNotCountASmallStepOfTheCalendars` and `TestASmallStepOfTheCalendarsIsSaved`, which failed before, and `TestAPauseIsNoNudgeAndNudgesAddUpToAJump`.
+
+**Still open.** No fix has been tried for `expiry`, which could leave the margin out. `TestARestartOfAllAgesAValueByItsWholeLength` is marked to fail.

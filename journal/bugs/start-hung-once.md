@@ -23,3 +23,5 @@ Avoiding the two calls would not do, since a wait for a child, a pipe or a stall
 **Cost.** One wake-up a second. A program that embeds a host owns its runtime, and gets no such timer.
 
 **Test.** `TestACommandOutlastsAStopOfTheWorldThatMissesASystemCall` stops the world again and again inside the real command, while a goroutine enters a blocking call. Without the timer it printed nothing for a minute.
+
+**Still open.** No fix has been tried for an embedded host, though `StartHost` could set the same timer. No test shows it, since the race cannot be forced, and a marked test must fail every time.

@@ -8,3 +8,5 @@
 The slow hash has a price too: until a user has a quick one, a stranger's wrong guesses [take a part of one core](../broker-access.md).
 
 **No fix has been tried** beyond sealing the quick hashes for those hosts alone. An owner could be allowed to do without them, at 28 ms for each device that returns after a failover.
+
+**Test.** `TestAHostsFolderAllowsNoQuickGuessAtAPassword` is marked to fail.

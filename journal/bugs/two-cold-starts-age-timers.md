@@ -37,3 +37,5 @@ With the file of a time service that had not started, so did `bd767aa`, and the 
 **Test.** `TestOnlyAnOutageAgesWhatCameBeforeIt` and `TestARunWithoutTheTimeServiceIsNotAgedByTheOutageBeforeIt`, which failed with the old rules put back.
 `TestABoardKnowsWhetherAnyTimeServiceHasAnswered`, `TestTheKernelTellsOfAnyTimeService` and `TestAFilterDoesNotKillAHostForAskingTheKernel` each fail without their part of the third fix.
 `TestAHostAsksTheKernelThroughAFilterThatAllowsIt` and two more cases of the first failed before the fourth. They replace a marked test that gave the ledger the plans of a host that could not tell, which no host on a board writes any more.
+
+**Still open.** Late is the safe side for a timer, but not for `expiry`, which then lets an old action through. No fix has been tried for that. `expiry` could go by the greatest age that a value may have. `TestAnOutageAgesWhatAShortRunBegan` is marked to fail.

@@ -14,3 +14,5 @@ A stamp that format 3 folded into a message takes precedence.
 **Cost.** Such a value is decoded and encoded once more as it is read. If format 3 had already edited the block, the payload gets the edited block's stamp.
 
 **Test.** `TestAPayloadOfAnEarlierReleaseIsNotReadByAProgramForAnotherTopic`.
+
+**Still open.** No fix has been tried for a block that format 3 had already edited. `TestAPayloadIsNotReadByABlockThatAnEarlierReleaseEdited` is marked to fail.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestAPlanOfTheFirstBuildsOfFormat3KeepsWhatItOwes`, which fails without the fix.
+
+**Still open.** No fix has been tried for the rewired component, and no test shows it.

@@ -19,3 +19,5 @@ Since no such list is complete, a name that the block's own `path` or type spell
 **Cost.** Such a URL's words are hidden also where they are innocent, unless the block reads them as names. Beside a recognised key, plain words stay in an answer: the same URL and answer may mean a place to one owner and a second key to another.
 
 **Test.** `TestOnlyTheKeysInASecretURLAreHiddenInAnswers`, `TestWordsOfASecretURLStayInAnswers` and `TestASecretURLNeverHidesANameThatTheProgramReads`, which failed before, as did `TestTheWordsOfASecretURLAreItsKeyIfItHasNoOther`.
+
+**Still open.** No fix has been tried for a second key of plain words. The owner would have to mark which parts are secret, and the test would then do so. `TestAKeyOfPlainWordsIsHiddenBesideAnotherKey` is marked to fail.

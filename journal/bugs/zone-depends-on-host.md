@@ -15,3 +15,5 @@ and `bodyline test` on a laptop would differ. It would not help stored programs 
 **Cost.** A change of law now needs a new build, not a system update. Hosts of builds with different databases can still differ.
 
 **Test.** `TestAZoneIsNotTakenFromTheHost`, which failed before.
+
+**Still open.** No fix has been tried for builds that differ. A deploy could store its own build's rules with the program. `TestAProgramsZoneMeansTheSameOnABuildWithOlderRules` is marked to fail.
