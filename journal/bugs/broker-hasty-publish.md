@@ -36,3 +36,5 @@ A broker of version 4 cannot be told the age. There, a lasting client that has h
 
 **Still open.** If the later session has ended, only the leader's memory has its arrival, and an election loses that. The old messages are then published. `TestANewLeaderKnowsOfALaterConnectionWhoseSessionHasEnded` shows it.
 To store it, the broker would need a table of ended sessions, and a rule for emptying that. The same happens on macOS, whose kernel does not give the time of the last byte.
+
+**Also open.** Another independent tester (a model) showed it for a device that never closes the old connection, as after a reset. `conn.abandoned` notes a silence only after a hang-up. No fix has been tried, and no test shows it.
