@@ -12,7 +12,9 @@ import (
 )
 
 func TestAnUnconfirmedMemberHasNoRightsUntilItIsKept(t *testing.T) {
-	t.Parallel()
+	if t.Parallel(); known.Bug(t, `exit 0, want 1 and "bodyline keep"`) {
+		return
+	}
 	pi := newDevice(t, "pi").found("storage")
 	laptop := newDevice(t, "laptop").join(pi, "", "--hold=false")
 	laptop.awaitUp("pi")

@@ -1,7 +1,6 @@
 package view
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
@@ -51,22 +50,6 @@ func (v *View) Unconfirmed(issuer Issuer) bool {
 	return slices.ContainsFunc(v.Members, func(m Member) bool {
 		return m.Unconfirmed && slices.Contains(v.Line(Issuer{Member: m.ID}, false), issuer)
 	})
-}
-
-// Suspended reports whether a credential is an unconfirmed member's, while there is another member that could keep or remove that one.
-func (v *View) Suspended(c Credential) bool {
-	questioned, decider := false, false
-	for i := range v.Members {
-		m := &v.Members[i]
-		questioned, decider = questioned || m.Unconfirmed, decider || !m.Unconfirmed && m.Works()
-	}
-	if !questioned || !decider {
-		return false
-	}
-	if member := v.MemberByKey(c.Key); member != nil && c.Token.IsZero() {
-		return member.Unconfirmed
-	}
-	return v.Unconfirmed(Issuer{Token: cmp.Or(c.Token, c.Key)})
 }
 
 // Sparing returns a copy of the View, with tokens of its own, in which the ending cannot reach its Spare.

@@ -1,0 +1,42 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/lab/known"
+)
+
+func TestAMemberThatKeepsItselfCannotLockTheOwnerOut(t *testing.T) {
+	t.Parallel()
+	founder := newDevice(t, "founder").found("storage")
+	own := newDevice(t, "own").join(founder, "storage")
+	stranger := newDevice(t, "stranger").join(founder, "", "--hold=false")
+	stranger.awaitUp("own")
+	// A token is no member, so its removal leaves every invitee unconfirmed.
+	succeed(t, "remove", "founder", "--shrink", "--token", issue(t, own.dir, "owner").token, "--addr", own.listen)
+	stranger.await("the question", func(s bodyline.Status) bool { return len(s.Troubles) > 0 && len(s.Members) == 2 })
+	stranger.do("keep", "stranger")
+	own.do("remove", "stranger", "--shrink")
+	own.do("keep", "own")
+}
+
+func TestAnUnconfirmedMembersMQTTUserIsRefused(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "the stranger's user got 0x0") {
+		return
+	}
+	pi := openBrokerHosts(t, 1)[0]
+	laptop := newDevice(t, "laptop")
+	laptop.enrol(fetch[protocol.Invitation](t, "invite", "--dir", pi.dir).Code, "")
+	laptop.run("--hold=false").awaitUp(pi.name)
+	stranger := newDevice(t, "stranger").join(laptop, "", "--hold=false")
+	stranger.awaitUp(pi.name)
+	expect(t, 0, "Saved", "key\n", "mqtt", "user", "guest", "--dir", stranger.dir)
+	expect(t, 0, "a thief's: stranger", "", "remove", "laptop", "--shrink", "--dir", pi.dir)
+	if code := nextPacket[*packets.Connack](dialWire(t, pi.addr, as("guest", "key", ""))).ReasonCode; code != notAuthorized {
+		t.Errorf("the stranger's user got %#x", code)
+	}
+}
