@@ -29,13 +29,14 @@ Other rules were weighed later, and not built:
 
 Two relatives need no change. A token of format 1 names no issuer, but ends at any `remove`, and when any owner's token of that format is revoked, which covers all who could have issued it. Devices on one input share its webhook token, which is good only for that input; a device that must be revoked alone gets an input of its own.
 
-**Their rights.** At first an unconfirmed member kept an owner's rights, for fear of locking the owner out if the confirmed ones were then lost. A review (by a model) called that an unsafe default: the thief's member could deploy, take a backup or remove the owner's.
-Its key and its tokens are now refused, by the host that is asked and again by the leader, as long as a confirmed member is listed. The way back in is `recover`, which gives a thief nothing in the old Body.
-Its vote stays. Take a founder with two invitees that hold: without their votes, no majority could save the `keep`.
+**Taking their rights away failed.** A review (by a model) called it unsafe that a thief's member can deploy, take a backup or remove the owner's. Commit `7dce6ad0` refused an unconfirmed member's key and tokens, as long as a confirmed member was listed.
+An independent tester (a model), on access and connectors, then ran `coop revoke` on a founder. All the other members became unconfirmed, so none was refused. The thief's member kept itself, and from then on the owner's were refused, even for `keep` and `remove`. An honest `keep b,c,d` on `d` also shut out its own caller halfway.
+The commit was undone. Refusing even when nobody is confirmed would leave the owner dependent on an operator or on `recover`, and letting a refused member keep or remove gives the thief the same. A fix needs a proof of ownership that is no membership, such as a key that the owner stores apart.
+The tester also found that an MQTT user that such a member added could still publish, since the broker never asks whether a user's issuer is confirmed. That stays open with the rest: while the member has its rights, it can send values without any user.
 
-**Cost.** A thief's member still gets the data that a holder or a component gets, and one with altered software is trusted like any member. Retiring an honest inviter without `--keep-tokens` or `--keep` stops the clients of its invitees until a `keep`.
+**Cost.** A thief's member and its MQTT users keep their rights until the owner removes it. Retiring an honest inviter without `--keep-tokens` can leave the Body unhealthy until a `keep`.
 
 **Test.** `TestTheOwnerMustDecideOnEachMemberThatAStolenDeviceLetIn` and `TestMembersFromBeforeTheOneThatAsksAreNotInQuestion`. They replace a marked test that required the invitee to go unasked.
-`TestAnUnconfirmedMemberHasNoRightsUntilItIsKept` failed before the rights were taken. Three tests that removed a founder as if stolen, and then used an invitee, now name it in `--keep`.
+`TestAMemberThatKeepsItselfCannotLockTheOwnerOut` failed until the commit was undone. `TestAnUnconfirmedMemberHasNoRightsUntilItIsKept` and `TestAnUnconfirmedMembersMQTTUserIsRefused` are marked to fail.
 
 **Still open.** No fix has been tried for the data that such a member gets. Plans could pass it over, which would also stop the owner's own devices until a `keep`. The test covers components, and not holding. `TestAnUnconfirmedMemberRunsNoComponent` is marked to fail.
