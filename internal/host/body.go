@@ -172,6 +172,7 @@ func (b *Body) supervise() {
 		}
 		cause := b.live(b.keepOverruled(m))
 		b.started() // even if it could not
+		b.dropIfRemoved(m)
 		if errors.Is(cause, store.ErrNoRoom) {
 			b.host.measureDisk() // or the next Member would try the same write
 		}

@@ -74,7 +74,7 @@ func (h *Host) Add(view *view.View, admitted admission.Chain, terms Terms) (*Bod
 		if known := b.View(); known.MemberByKey(h.Key()) != nil && admitted.Verify(known, h.Key()) != nil {
 			return nil, fmt.Errorf("this host is a member of Body %s, and knows nobody who let it in again; join from a new folder", view.Body.Short())
 		}
-		if err := h.forget(b); err != nil {
+		if err := h.forget(b, true); err != nil {
 			return nil, err
 		}
 	}
@@ -136,7 +136,7 @@ func (h *Host) Forget(id ident.Body) error {
 	if b == nil {
 		return errNotJoined(id)
 	}
-	if err := h.forget(b); err != nil {
+	if err := h.forget(b, false); err != nil {
 		return err
 	}
 	return os.RemoveAll(b.Resources().dir)
@@ -160,12 +160,16 @@ func (h *Host) dismiss(b *Body) error {
 	return nil
 }
 
-func (h *Host) forget(b *Body) error {
+// forget ends a membership. A host that rejoins was removed, perhaps in its absence, and so first sets its copy aside.
+func (h *Host) forget(b *Body, rejoins bool) error {
 	if err := h.dismiss(b); err != nil {
 		return err
 	}
 	if !exists(h.storage.dir) && h.storage.peek() == nil {
 		return h.saver.remove(b.id)
+	}
+	if store, err := h.storage.working(h.ctx); rejoins && (err != nil || h.keepCopy(store, b.share) != nil) {
+		return h.saver.remove(b.id) // The next opening of the store tries again.
 	}
 	if err := h.identity.disclaim(b.share); err != nil {
 		return err

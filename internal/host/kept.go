@@ -31,6 +31,18 @@ func (b *Body) keepOverruled(m *mount) *mount {
 	return m
 }
 
+// dropIfRemoved follows a Member's end. What it cannot keep or delete is left to the next opening of the store.
+func (b *Body) dropIfRemoved(m *mount) {
+	view := b.View()
+	if m == nil || m.store == nil || b.ctx.Err() != nil || view.MemberByKey(b.host.Key()) != nil {
+		return
+	}
+	if replica.Superseded(m.store.Share(b.share).Log, view) && b.host.keepCopy(m.store, b.share) == nil &&
+		b.SaveView() == nil && b.host.identity.disclaim(b.share) == nil {
+		_ = b.host.dropShare(m.store, b.share)
+	}
+}
+
 // keepCopy writes out a stopped replica that was overruled, or still takes itself for a holder.
 func (h *Host) keepCopy(from *store.Store, share uint64) error {
 	replicaID, standing := replica.Stopped(from.Share(share).Log)

@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
+	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/backup"
 )
 
@@ -48,14 +51,13 @@ func TestAnOverruledCopyIsKept(t *testing.T) {
 	}
 }
 
-// journal/bugs/removal-deletes-other-history.md
-func TestAHolderThatWasRemovedInItsAbsenceSetsItsCopyAside(t *testing.T) {
-	t.Parallel()
-	options := testOptions(t, "absent")
+// removedInAbsence returns the options and the last membership of a holder that was stopped and then removed, and a member that stays.
+func removedInAbsence(t *testing.T) (options Options, b, stays *Body) {
+	options = testOptions(t, "absent")
 	hosts := append(runHosts(t, 2), run(t, options))
 	bodies := form(t, hosts)
 	join(t, bodies[0], run(t, testOptions(t, "heir")), storageOnly)
-	b := bodies[2]
+	b = bodies[2]
 	eventually(t, "its disk knows that it holds", func() bool {
 		image, err := replica.Salvage(hosts[2].storage.peek().store.Share(b.share))
 		if err != nil {
@@ -70,8 +72,42 @@ func TestAHolderThatWasRemovedInItsAbsenceSetsItsCopyAside(t *testing.T) {
 		v := bodies[0].View()
 		return v.MemberByName("absent") == nil && len(v.Needed().Outgoing) == 0
 	})
+	return options, b, bodies[0]
+}
+
+func TestAHolderThatLearnsOfItsRemovalSetsItsCopyAside(t *testing.T) {
+	t.Parallel()
+	options, b, _ := removedInAbsence(t)
+	h := run(t, options)
+	eventually(t, "the copy is gone", func() bool { return !holds(t, h, b.share) })
+	keptCopy(t, h)
+	await(t, h.Body(b.id), "it says that it was removed", func(s body.Status) bool { return s.Removed })
+}
+
+func TestARemovedHolderThatJoinsAgainSetsItsCopyAside(t *testing.T) {
+	t.Parallel()
+	options, b, stays := removedInAbsence(t)
 	h := open(t, options)
-	must(t, h.identity.save(membership{Share: b.share, View: bodies[0].View()}))
+	if !holds(t, h, b.share) {
+		t.Fatal("the copy went too soon")
+	}
+	h.Body(b.id).publish(stays.View(), nil, nil)
+	again := *stays.View()
+	again.Height++
+	again.Members = append(slices.Clone(again.Members), view.Member{ID: 999, Name: "absent", Key: h.Key()})
+	_, err := h.Add(&again, nil, Terms{})
+	if must(t, err); holds(t, h, b.share) {
+		t.Error("the store still has the copy")
+	}
+	keptCopy(t, h)
+}
+
+// journal/bugs/removal-deletes-other-history.md
+func TestAHolderThatWasRemovedInItsAbsenceSetsItsCopyAside(t *testing.T) {
+	t.Parallel()
+	options, b, stays := removedInAbsence(t)
+	h := open(t, options)
+	must(t, h.identity.save(membership{Share: b.share, View: stays.View()}))
 	must(t, h.Abort())
 	if h = open(t, options); holds(t, h, b.share) {
 		t.Error("the store still has the copy")

@@ -157,11 +157,12 @@ func (l *MemberRun) open() {
 	(*outages)(l).recall()
 	var self view.Host
 	config := body.Config{
-		Key:     h.Key(),
-		View:    l.body.View(),
-		Needs:   l.body.needs,
-		Arrears: &l.loans,
-		Load:    func(p *shape.Program) []component.Instance { return l.build(self, p) },
+		Key:       h.Key(),
+		View:      l.body.View(),
+		Needs:     l.body.needs,
+		Arrears:   &l.loans,
+		SetsAside: true,
+		Load:      func(p *shape.Program) []component.Instance { return l.build(self, p) },
 	}
 	config.Storage, config.NoStorage = l.mount.share(l.body.share)
 	member, err := body.New(config, env)

@@ -55,6 +55,9 @@ type Config struct {
 	NoStorage string
 	// Needs is that of the version.TooNew which ended an earlier Member, if one did. This one then takes no part, and does not touch Storage.
 	Needs version.Number
+	// SetsAside says that the host itself disposes of a holder's copy that was removed in its absence.
+	// The Member then leaves that whole and asks for a restart, after which it must get no Storage.
+	SetsAside bool
 	// Arrears, if set, is the host's memory for catching up on large values.
 	Arrears blob.Lender
 	// Load builds a program's components, one Instance each. It is called off the loop.

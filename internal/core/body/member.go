@@ -138,7 +138,9 @@ func (m *Member) Poll() (next time.Duration) {
 	m.watchWall()
 	m.router.Poll()
 	m.check.Poll()
-	m.handBack()
+	if m.handBack(); m.local.Stopped {
+		return m.local.Next
+	}
 	m.advance()
 	m.pollElection()
 	m.pollStreamClient()

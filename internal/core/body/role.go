@@ -117,7 +117,9 @@ func (m *Member) handBack() {
 	if r == nil || m.local.Halting || m.local.Forked || m.leader != nil || self != nil && (self.ReplicaID != 0 || self.Stores()) {
 		return
 	}
-	if r.HandBack(m.View()) {
+	if self == nil && m.config.SetsAside && r.LeftBehind(m.View()) {
+		m.restart(nil)
+	} else if r.HandBack(m.View()) {
 		m.streamClient.stale = true
 	}
 }

@@ -13,7 +13,7 @@ import (
 // It reports whether the replica's id has changed.
 func (r *Replica) HandBack(view *view.View) bool {
 	id := r.meta.replicaID
-	if r.handing || len(r.meta.chain.Boots) == 0 || id != 0 && (!view.Retired(id) || view.Needed().Has(id)) {
+	if r.handing || len(r.meta.chain.Boots) == 0 || id != 0 && !r.released(view) {
 		return false
 	}
 	state := r.Storage.State
@@ -34,6 +34,16 @@ func (r *Replica) HandBack(view *view.View) bool {
 	}
 	r.handing = true
 	return id != 0
+}
+
+func (r *Replica) released(view *view.View) bool {
+	return view.Retired(r.meta.replicaID) && !view.Needed().Has(r.meta.replicaID)
+}
+
+// LeftBehind reports whether a saved view has no more use for this replica, which may still be a voter in its own history.
+func (r *Replica) LeftBehind(view *view.View) bool {
+	id, l := r.meta.replicaID, r.Ledger()
+	return id != 0 && r.released(view) && (l == nil || !r.Replayed() || slices.Contains(l.View.Holders.Voters, id))
 }
 
 // HandedBack reports whether the disk has given up its replica, and needs none of its blobs.
