@@ -3,6 +3,7 @@ package main
 import (
 	"archive/zip"
 	"flag"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -56,6 +57,13 @@ func unpack(t *testing.T, path string) (root string) {
 	defer archive.Close()
 	root = t.TempDir()
 	must(t, os.CopyFS(root, archive))
+	// Each copy gets markers of its own, as on another machine, or a vouch in one test would put the others' copies in doubt.
+	conditions := write(t, "conditions.json", fmt.Sprintf(`{"marker_dir": %q}`, t.TempDir()))
+	folders, err := os.ReadDir(root)
+	must(t, err)
+	for _, folder := range folders {
+		launchers.Store(filepath.Join(root, folder.Name()), []string{"env", "BODYLINE_CONDITIONS=" + conditions, os.Args[0]})
+	}
 	return root
 }
 

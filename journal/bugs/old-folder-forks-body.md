@@ -11,7 +11,11 @@ A snapshot from before a rename did the same.
 A start from the same files takes over the counts of their last marker, so the snapshot is behind. A vouch is noted too, and any other folder of that store then counts as a copy at its next start.
 That covers a move to another user, a lone holder and `trust-reboots`. After a reboot the notes are gone, and the roll call takes over.
 
-**What failed.** At first (`60523d45`) a vouch also cast doubt on an earlier copy of the same original, which has the newer data of the two. Tests that unpack one archive side by side showed that. Such copies now leave each other alone.
+**What failed.** Tests that unpack one archive side by side put each other's copies in doubt, so `103abaa6` had copies of one original leave each other alone. It took the earlier copy to have the newer data.
+An independent tester (a model), on disks and upgrades, showed that this holds only until the later copy saves a value: the earlier then served without it.
+The exception is gone, and the owner's last vouch decides. The tests now give each unpacked archive its own markers, as if it were on a machine of its own.
+An independent tester (a model), on disks and upgrades, showed that this holds only until the later copy saves a value: the earlier then served without it.
+The exception is gone, and the owner's last vouch decides. The tests now give each unpacked archive its own markers, as if it were on a machine of its own.
 
 | Option | Why it lost |
 |---|---|
@@ -26,4 +30,6 @@ and refusing the vouch would leave only `recover`, which takes the same word fro
 **Cost.** An owner who vouches for a copy and then goes back to the original must have that refilled, or vouch again. A build from before this fix leaves no notes.
 
 **Test.** `TestAFolderDoesNotCountOnceItsCopyWasVouchedFor`, `TestAVouchForACopyPutsItsOriginalInDoubt` and `TestASnapshotFromBeforeARenameIsBehind` fail without the notes.
+`TestOfTwoCopiesOnlyTheLastThatWasVouchedForCounts` fails with the exception.
+`TestOfTwoCopiesOnlyTheLastThatWasVouchedForCounts` fails with the exception.
 `TestAFolderDoesNotCountOnceItsCopyWasVouchedForOnAnotherMachine` is marked to fail.

@@ -96,7 +96,7 @@ func (s *Store) settleLineage() error {
 		return err
 	}
 	now, found := s.stamp(), s.manifest
-	if s.findMarker(anchor, birth{anchor.Inode, files.Time}) {
+	if s.findMarker(birth{anchor.Inode, files.Time}) {
 		s.manifest.Lineage.Copied = rand.Uint64()
 		s.notices = append(s.notices, "The stored files may be old: the owner has vouched for another copy of them on this machine")
 	}

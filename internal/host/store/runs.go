@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -19,8 +18,6 @@ type runNote struct {
 	// Files is the birth of their anchor, which a rename or a snapshot keeps, and a copy does not.
 	Files  birth
 	Folder string
-	// CopyOf is the anchor of the files that they were copied from, if their first start here saw that.
-	CopyOf fileIdentity
 	// Started and Vouched number those events among all of this store's on this machine.
 	Started, Vouched uint64
 
@@ -31,18 +28,12 @@ type runNote struct {
 type runs struct {
 	// previous is the latest start from the same files.
 	previous runNote
-	// others are those from other files, and latest is the latest event of all.
-	others []runNote
-	latest uint64
+	// vouched is the latest vouch for other files, and latest is the latest event of all.
+	vouched, latest uint64
 }
 
-// superseded reports whether the owner has vouched for a copy since these files last started. Another copy of their own
-// original does not count, since it can have nothing of what they have saved.
-func (r runs) superseded() bool {
-	return slices.ContainsFunc(r.others, func(other runNote) bool {
-		return other.Vouched > r.previous.Started && (other.CopyOf != r.previous.CopyOf || other.CopyOf == fileIdentity{})
-	})
-}
+// superseded reports whether the owner has vouched for a copy since these files last started.
+func (r runs) superseded() bool { return r.vouched > r.previous.Started }
 
 // notesDir can be read by any user who knows the store's id, which only those who can read the store do.
 func notesDir(markerDir string, store uint64) string {
@@ -56,7 +47,7 @@ func readRuns(markerDir string, store uint64, files birth) (found runs) {
 		for _, note := range readNotes(dir, store) {
 			found.latest = max(found.latest, note.Started, note.Vouched)
 			if note.Files != files {
-				found.others = append(found.others, note)
+				found.vouched = max(found.vouched, note.Vouched)
 			} else if note.Started > found.previous.Started {
 				found.previous = note
 			}
@@ -108,14 +99,11 @@ func forgetRuns(markerDir, folder string, store uint64) {
 
 // findMarker opens the marker, and brings it up to date if these files last started under another path or user.
 // It reports whether a copy has taken their place.
-func (s *Store) findMarker(anchor fileIdentity, files birth) (superseded bool) {
+func (s *Store) findMarker(files birth) (superseded bool) {
 	store, dir := s.manifest.Floor.Store, filepath.Clean(s.opts.MarkerDir)
 	earlier := readRuns(dir, store, files)
 	last := earlier.previous
-	s.run = runNote{Files: files, Folder: s.dir, CopyOf: last.CopyOf, Started: earlier.latest + 1, Vouched: last.Vouched, markerDir: dir}
-	if last.Started == 0 && anchor != s.manifest.Anchor {
-		s.run.CopyOf = s.manifest.Anchor
-	}
+	s.run = runNote{Files: files, Folder: s.dir, Started: earlier.latest + 1, Vouched: last.Vouched, markerDir: dir}
 	var err error
 	if s.marker, err = openMarker(dir, s.dir, store); err != nil {
 		s.notices = append(s.notices, fmt.Sprintf("This host cannot check by itself whether its disk went back in time: %v", err))

@@ -89,15 +89,18 @@ func TestASnapshotFromBeforeARenameIsBehind(t *testing.T) {
 	})
 }
 
-func TestAVouchForAnOlderCopyLeavesTheNewerAlone(t *testing.T) {
-	original, newer, older, opts := t.TempDir(), t.TempDir(), t.TempDir(), Options{MarkerDir: t.TempDir()}
+func TestOfTwoCopiesOnlyTheLastThatWasVouchedForCounts(t *testing.T) {
+	original, first, second, opts := t.TempDir(), t.TempDir(), t.TempDir(), Options{MarkerDir: t.TempDir()}
 	runOnce(t, original, opts, false)
-	check(t, os.CopyFS(newer, os.DirFS(original)))
-	heir := runOnce(t, newer, opts, true)
-	check(t, os.CopyFS(older, os.DirFS(original)))
-	runOnce(t, older, opts, false)
-	runOnce(t, older, opts, true)
-	if runOnce(t, newer, opts, false).Lineage != heir.Lineage {
-		t.Error("the folder that has come furthest is in doubt")
+	check(t, os.CopyFS(first, os.DirFS(original)))
+	abandoned := runOnce(t, first, opts, true)
+	check(t, os.CopyFS(second, os.DirFS(original)))
+	runOnce(t, second, opts, false)
+	heir := runOnce(t, second, opts, true)
+	if runOnce(t, first, opts, false).Lineage.Copied == abandoned.Lineage.Copied {
+		t.Error("the first copy still counts, though it lacks what the second has saved")
+	}
+	if runOnce(t, second, opts, false).Lineage != heir.Lineage {
+		t.Error("the copy that the owner chose last is in doubt")
 	}
 }
