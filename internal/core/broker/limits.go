@@ -46,6 +46,8 @@ const (
 	ListenerGrace = 5 * time.Second
 	// reportGap is the least time between two reports about one session.
 	reportGap = 5 * time.Second
+	// Aftermath is how long after the loss of a host the broker goes on reporting what its clients may have missed.
+	Aftermath = staleAge + reportGap
 )
 
 // The bounds on one step, which keep the leader's loop free for other work.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/broker"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
@@ -61,10 +62,14 @@ func (t *tally) rising(s sight, now time.Time) (trouble string) {
 		if _, known := t.pace[of]; !known && old && since.Before(t.began) {
 			t.pace[of] = (float64(seen.Count) - 1) / now.Sub(since).Seconds()
 		}
-		if base[of] = min(t.base[of], seen.Count); now.Before(t.calm) {
+		calm := t.calm
+		if seen.Component == record.BrokerName {
+			calm = calm.Add(broker.Aftermath)
+		}
+		if base[of] = min(t.base[of], seen.Count); now.Before(calm) {
 			base[of] = seen.Count
 		}
-		usual := lateEvents + paceMargin*t.pace[of]*max(now.Sub(t.calm), 0).Seconds()
+		usual := lateEvents + paceMargin*t.pace[of]*max(now.Sub(calm), 0).Seconds()
 		if float64(seen.Count-base[of]) > usual || !old && !s.deserted(t.before) && s.failedWithin(seen) {
 			trouble = fmt.Sprintf("one of its Bodies has the trouble `%s`, more than a restart explains", seen.Kind)
 		}

@@ -43,3 +43,20 @@ func TestEventsCountOnlyBeyondWhatRestartsAndThePastExplain(t *testing.T) {
 		}
 	}
 }
+
+func TestTheBrokersReportsCountOnlyOnceItHasGivenUpOnLostDevices(t *testing.T) {
+	began, before := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), Outlook{Up: []view.MemberID{1, 2, 3}}
+	// Three devices lose their host and stay away. The reports after 100 s have another cause.
+	reports := map[int]uint64{5: 4, 10: 3, 65: 3, 100: 3}
+	tally, count := newTally(began, before), uint64(0)
+	for second := range 110 {
+		s := seen("HHH", true)
+		s.View.Plan.Epoch = 1
+		if count += reports[second]; count > 0 {
+			s.Troubles = record.Troubles{{Kind: record.Failed, Component: record.BrokerName, Count: count}}
+		}
+		if trouble := tally.rising(s, began.Add(time.Duration(second)*time.Second)); (trouble != "") != (second >= 100) {
+			t.Fatalf("second %d gave %q", second, trouble)
+		}
+	}
+}
