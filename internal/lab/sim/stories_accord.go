@@ -95,15 +95,19 @@ func (w *world) wrongHolder() {
 
 // wrongContents gives one holder, which may lead, a key that no record wrote. No verdict depends on it.
 func (w *world) wrongContents() {
-	m := pick(&w.timeline, w.holders()...)
+	w.await("the holder to be replaced", 2*timing.AuditInterval, w.addStrayKey(pick(&w.timeline, w.holders()...)))
+	w.settle()
+}
+
+// addStrayKey gives a holder a key that no record wrote.
+func (w *world) addStrayKey(m *machine) (replaced func() bool) {
 	stray := func(area byte) []byte { return append([]byte{area, 'r', 0, 0, 0, 0, 0, 0, 0, 0}, "\xffstray"...) }
 	for _, checkpoint := range m.checkpoints() {
 		m.must(m.drive.Write([]disk.Change{{Key: stray(checkpoint.Key[0]), Value: []byte{1}}}))
 	}
 	m.suspect, m.sound = true, nil
 	first := w.newest.MemberByKey(m.key).ReplicaID
-	w.await("the holder to be replaced", 2*timing.AuditInterval, func() bool { return w.newest.MemberByKey(m.key).ReplicaID != first })
-	w.settle()
+	return func() bool { return w.newest.MemberByKey(m.key).ReplicaID != first }
 }
 
 // wrongHolderAndSleeper leaves one state against another. Neither may win until the third holder has had its say.

@@ -1,0 +1,32 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/lab/known"
+)
+
+// journal/bugs/elections-put-off-comparison.md
+func TestHoldersCompareTheirContentsThoughTheLeadKeepsChanging(t *testing.T) {
+	const unnoticed = "the wrong contents have gone unnoticed"
+	if t.Parallel(); known.Bug(t, unnoticed) {
+		return
+	}
+	restless := story{"wrong-contents-amid-elections", 3, 3, func(w *world) {
+		wrong := w.follower()
+		replaced := w.addStrayKey(wrong)
+		for range 4 {
+			w.wait(timing.AuditInterval / 2)
+			wake := w.kill(w.leader())
+			wake()
+			w.await("a leader", settleLimit, w.settled)
+		}
+		if !replaced() {
+			w.fail(unnoticed)
+		}
+	}}
+	if result := runStory(Config{Seed: 1}, func(*world) story { return restless }); result.Failure != "" {
+		t.Error(result.Failure)
+	}
+}
