@@ -51,4 +51,7 @@ The program orders different inputs' values only by their times, and all values 
 
 **Cause.** Only the broker's messages wait. The gate has taken the variable's later value by the time that the door's enters.
 
+**A fix that failed.** Commit 0a0f2928 told runners that time had come only as far as the oldest held message. The gate then waited for the release, and `release` refused because the gate had yet to catch up.
+That refusal is needed, since a value that reaches an effect after the release passes for new, although the old Body may have acted on it. A fix must tell such values from those that only the new Body has seen.
+
 **Test.** `TestAMessageThatWaitedInAHeldBodyIsJudgedBeforeALaterValueOfAVariable`, which is marked to fail.
