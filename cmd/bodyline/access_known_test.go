@@ -32,6 +32,9 @@ func TestAnUnconfirmedMemberRunsNoComponent(t *testing.T) {
 
 // See journal/bugs/program-passes-share.md.
 func TestAProgramAndItsValuesFitOneShareOfDisk(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it parses megabytes")
+	}
 	if t.Parallel(); known.Bug(t, "a share of 4 MiB holds") {
 		return
 	}
