@@ -3,6 +3,7 @@ package device
 import (
 	"cmp"
 	"encoding/base64"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/url"
@@ -191,6 +192,30 @@ var shortEscapes = map[string]string{"/": `\/`, `"`: `\"`, `\`: `\\`, "\n": `\n`
 const mostBackslashes = 15
 
 func spellingOfOne(text, char string) int {
+	if char != `\` && (strings.HasPrefix(text, "%5C") || strings.HasPrefix(text, "%5c")) {
+		return spellingInURL(text, char)
+	}
+	return spellingInJSON(text, char)
+}
+
+// spellingInURL reads an escape of JSON that a URL has escaped again.
+func spellingInURL(text, char string) int {
+	var plain [mostBackslashes + len(`\ud83d\udd11`)]byte
+	var ends [len(plain) + 1]int // where in text so many plain bytes end
+	n := 0
+	for at := 0; n < len(plain) && at < len(text); n++ {
+		plain[n] = text[at]
+		if at++; plain[n] == '%' && at+2 <= len(text) {
+			if _, err := hex.Decode(plain[n:], []byte(text[at:at+2])); err == nil {
+				at += 2
+			}
+		}
+		ends[n+1] = at
+	}
+	return ends[spellingInJSON(string(plain[:n]), char)]
+}
+
+func spellingInJSON(text, char string) int {
 	// JSON inside JSON escapes the backslash of an escape.
 	if head := text[:min(len(text), mostBackslashes)]; char != `\` && strings.HasPrefix(head, `\\`) {
 		extra := len(head) - len(strings.TrimLeft(head, `\`)) - 1
