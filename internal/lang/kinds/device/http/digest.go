@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"crypto/sha512"
 	"encoding/hex"
+	"fmt"
 	"hash"
 	"net/http"
 	"regexp"
@@ -20,6 +21,7 @@ type challenge struct {
 	// plain has the algorithm without any -sess, which the library lacks.
 	plain     digest.Challenge
 	algorithm string
+	hasOpaque bool
 	// cnonce is set for a session. Servers make its key from the first cnonce or from each, so there is only one.
 	cnonce  string
 	answers atomic.Int64
@@ -30,6 +32,7 @@ var (
 
 	parameter  = regexp.MustCompile(`(` + token + `)[ \t]*=[ \t]*(?:"((?:[^"\\]|\\.)*)"|([^\s,]*))`)
 	quotedPair = regexp.MustCompile(`\\(.)`)
+	quotable   = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
 )
 
 // parseChallenge returns nil for one that cannot be answered. The library's own parser takes fewer spellings than RFC 9110 allows.
@@ -43,6 +46,7 @@ func parseChallenge(offer string) *challenge {
 		Realm: said["realm"], Nonce: said["nonce"], Opaque: said["opaque"], Algorithm: said["algorithm"],
 		QOP: strings.Fields(strings.ReplaceAll(strings.ToLower(said["qop"]), ",", " ")), Userhash: strings.EqualFold(said["userhash"], "true"),
 	}}
+	_, c.hasOpaque = said["opaque"]
 	if name := strings.ToUpper(c.algorithm); sessionHashes[name] != nil && len(c.plain.QOP) > 0 { // Without a qop, no cnonce may be sent.
 		c.plain.Algorithm, c.cnonce = strings.TrimSuffix(name, "-SESS"), rand.Text()
 	}
@@ -65,8 +69,26 @@ func (c *challenge) answer(request *http.Request, username, password string) (st
 	if err != nil {
 		return "", err
 	}
-	credentials.Algorithm = c.algorithm
-	return credentials.String(), nil
+	return c.header(credentials), nil
+}
+
+// header escapes as HTTP does. The library writes Go's escapes, which a server reads as other text.
+func (c *challenge) header(answer *digest.Credentials) string {
+	quote := func(text string) string { return `"` + quotable.Replace(text) + `"` }
+	list := []string{"username=" + quote(answer.Username), "realm=" + quote(answer.Realm), "nonce=" + quote(answer.Nonce), "uri=" + quote(answer.URI)}
+	if c.algorithm != "" {
+		list = append(list, "algorithm="+c.algorithm)
+	}
+	if answer.QOP != "" {
+		list = append(list, "cnonce="+quote(answer.Cnonce), "qop="+answer.QOP, fmt.Sprintf("nc=%08x", answer.Nc))
+	}
+	if c.hasOpaque {
+		list = append(list, "opaque="+quote(answer.Opaque))
+	}
+	if answer.Userhash {
+		list = append(list, "userhash=true")
+	}
+	return digest.Prefix + strings.Join(append(list, "response="+quote(answer.Response)), ", ") // Some servers need the response last.
 }
 
 func (c *challenge) sessionSum(parts ...string) string {
