@@ -20,6 +20,8 @@ const (
 	meterEvery = 50 * time.Millisecond
 	// descriptorBytes stands for the kernel's buffer of a pipe or socket, which no process's size shows.
 	descriptorBytes = 256 << 10
+	// fileBytes is generous for an open plain file, and so bounds how many of them one look examines.
+	fileBytes = 16 << 10
 	// Commands leave 1/freeShare of a disk free, and at most mostFree.
 	freeShare = 10
 	mostFree  = 1 << 30
@@ -66,25 +68,22 @@ func (a account) watch() {
 		if len(commands) == 0 {
 			return
 		}
-		var all []use
-		var total use
 		for t, c := range commands {
 			if err := c.Confinement.checkRoom(); err != nil {
 				t.stop(err.Error())
 			}
-			if t.overrun.Load() == nil {
-				u := measure(t, c)
-				all, total.bytes, total.tasks = append(all, u), total.bytes+u.bytes, total.tasks+u.tasks
-			}
 		}
+		all, total := measureAll(commands, 0)
 		if len(all) == 0 {
 			continue
 		}
-		largest := slices.MaxFunc(all, func(a, b use) int { return cmp.Compare(a.bytes, b.bytes) }).by
-		share := commands[largest].Confinement.memory()
+		share := commands[largestOf(all)].Confinement.memory()
+		if total.bytes > share && total.tasks <= warden.MostTasks {
+			all, total = measureAll(commands, share)
+		}
 		over := total.bytes > share
 		if over && wasOver {
-			largest.stop(fmt.Sprintf("the Body's commands took more than the %d MiB that this host allows them, which `bodyline allow memory` sets", share>>20))
+			largestOf(all).stop(fmt.Sprintf("the Body's commands took more than the %d MiB that this host allows them, which `bodyline allow memory` sets", share>>20))
 		} else if total.tasks > warden.MostTasks {
 			slices.MaxFunc(all, func(a, b use) int { return a.tasks - b.tasks }).by.
 				stop(fmt.Sprintf("the Body's commands had more than %d processes and threads", warden.MostTasks))
@@ -100,8 +99,23 @@ type use struct {
 	tasks int
 }
 
-// measure ignores errors, since processes end while it looks.
-func measure(t *wardenTether, c Command) use {
+func largestOf(all []use) *wardenTether {
+	return slices.MaxFunc(all, func(a, b use) int { return cmp.Compare(a.bytes, b.bytes) }).by
+}
+
+// measureAll leaves out the commands that are being stopped.
+func measureAll(commands map[*wardenTether]Command, closeUpTo int64) (all []use, total use) {
+	for t, c := range commands {
+		if t.overrun.Load() == nil {
+			u := measure(t, c, closeUpTo)
+			all, total.bytes, total.tasks = append(all, u), total.bytes+u.bytes, total.tasks+u.tasks
+		}
+	}
+	return all, total
+}
+
+// measure looks closely until it has found closeUpTo bytes. It ignores errors, since processes end while it looks.
+func measure(t *wardenTether, c Command, closeUpTo int64) use {
 	u := use{by: t}
 	var scratch int64
 	for family := []string{strconv.Itoa(t.warden)}; len(family) > 0; family = family[1:] {
@@ -116,7 +130,7 @@ func measure(t *wardenTether, c Command) use {
 				continue
 			}
 			stored := storedBytes(path+"/root"+c.scratch, c.Confinement.scratchBytes())
-			bytes := heldBytes(path)
+			bytes := heldBytes(path, closeUpTo-u.bytes)
 			if counted = bytes > 0; counted && !isWarden {
 				scratch = stored
 			}
@@ -137,20 +151,50 @@ func storedBytes(folder string, size int64) int64 {
 }
 
 // heldBytes is the memory of a thread's process that the kernel cannot take back.
-func heldBytes(thread string) (bytes int64) {
-	status, _ := os.ReadFile(thread + "/status")
-	for line := range strings.Lines(string(status)) {
-		switch name, value, _ := strings.Cut(line, ":"); name {
-		case "RssAnon", "VmSwap", "VmPTE", "HugetlbPages":
-			var kib int64
-			_, _ = fmt.Sscan(value, &kib)
-			bytes += kib << 10
+// A quick look is too high: it counts pages again in each fork, and takes every descriptor for a pipe.
+// A close one has the kernel walk the pages, and keeps the quick figure for whatever the process hides.
+func heldBytes(thread string, closeUpTo int64) int64 {
+	status := sizesIn(thread + "/status")
+	own, apart := status["RssAnon"]+status["VmSwap"], status["VmPTE"]+status["HugetlbPages"]
+	if own+apart == 0 {
+		return 0
+	}
+	var open, files int64
+	if descriptors, err := os.Stat(thread + "/fd"); err == nil {
+		open = descriptors.Size()
+	}
+	if closeUpTo > 0 {
+		if parts := sizesIn(thread + "/smaps_rollup"); parts["Pss_Anon"] > 0 {
+			own = parts["Pss_Anon"] + parts["SwapPss"]
+		}
+		if open*fileBytes < closeUpTo {
+			files = min(plainFiles(thread+"/fd/"), open)
 		}
 	}
-	if descriptors, err := os.Stat(thread + "/fd"); err == nil && bytes > 0 {
-		bytes += descriptors.Size() * descriptorBytes
+	return own + apart + files*fileBytes + (open-files)*descriptorBytes
+}
+
+// sizesIn returns the sizes that a file of /proc lists, in bytes.
+func sizesIn(path string) map[string]int64 {
+	sizes := map[string]int64{}
+	text, _ := os.ReadFile(path)
+	for line := range strings.Lines(string(text)) {
+		if words := strings.Fields(line); len(words) == 3 && words[2] == "kB" {
+			kib, _ := strconv.ParseInt(words[1], 10, 64)
+			sizes[strings.TrimSuffix(words[0], ":")] = kib << 10
+		}
 	}
-	return bytes
+	return sizes
+}
+
+func plainFiles(descriptors string) (n int64) {
+	entries, _ := os.ReadDir(descriptors)
+	for _, entry := range entries {
+		if file, err := os.Stat(descriptors + entry.Name()); err == nil && file.Mode().IsRegular() {
+			n++
+		}
+	}
+	return n
 }
 
 // checkRoom fails if a disk to which the command may write is nearly full.
