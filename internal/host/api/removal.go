@@ -34,8 +34,11 @@ func remove(r *Request) (any, error) {
 	if err := checkMembers(v, removal.Keep); err != nil {
 		return nil, err
 	}
-	if asker := r.Grant.Issuer().Member; !removal.KeepTokens && !removal.KeepAll && asker != member.ID {
-		retire.Question = &record.Question{Asker: asker, Keep: removal.Keep}
+	if !removal.KeepTokens && !removal.KeepAll && r.Grant.Issuer().Member != member.ID {
+		retire.Question = &record.Question{Keep: removal.Keep}
+		if asker := sponsor(v, r.Grant.Issuer()); asker != nil && asker.ID != member.ID {
+			retire.Question.Asker = asker.ID
+		}
 	}
 	answer, err := brokerUsers(r)
 	if err != nil {
@@ -100,6 +103,16 @@ func checkMembers(v *view.View, names []string) error {
 	return nil
 }
 
+// sponsor returns the member that an issuer is or descends from, or nil.
+func sponsor(v *view.View, issuer view.Issuer) *view.Member {
+	for i, m := range v.Members {
+		if slices.Contains(v.Line(view.Issuer{Member: m.ID}, false), issuer) {
+			return &v.Members[i]
+		}
+	}
+	return nil
+}
+
 // keep confirms members. One that is itself unconfirmed may do so only if no other is left to.
 func keep(r *Request) (any, error) {
 	var keeping protocol.Keeping
@@ -112,8 +125,16 @@ func keep(r *Request) (any, error) {
 	} else if err := checkMembers(v, keeping.Names); err != nil {
 		return nil, err
 	}
-	if i := slices.IndexFunc(v.Members, func(m view.Member) bool { return !m.Unconfirmed && !m.Retiring }); i >= 0 && v.Unconfirmed(r.Grant.Issuer()) {
-		return nil, protocol.Errorf(protocol.Forbidden, "an unconfirmed member cannot confirm any; run this on another, such as %s", v.Members[i].Name)
+	if own := sponsor(v, r.Grant.Issuer()); own != nil && own.Unconfirmed {
+		if i := slices.IndexFunc(v.Members, func(m view.Member) bool { return !m.Unconfirmed && m.Works() }); i >= 0 {
+			return nil, protocol.Errorf(protocol.Forbidden, "an unconfirmed member cannot confirm any; run this on another, such as %s", v.Members[i].Name)
+		}
+		// Once one member is kept, the unconfirmed can keep no more, so the first must be the caller's.
+		at := slices.Index(keeping.Names, own.Name)
+		if at < 0 {
+			return nil, protocol.Errorf(body.Rejected, "your rights come from %s, which is unconfirmed too; keep it first, or run this on a member that you keep", own.Name)
+		}
+		keeping.Names[0], keeping.Names[at] = own.Name, keeping.Names[0]
 	}
 	for _, name := range keeping.Names {
 		err := access.Save(r.Context(), r.Body, record.Command{Update: &record.Update{Name: name, Keep: true}}, func(v *view.View) bool {
