@@ -16,8 +16,8 @@ func TestAMemberThatKeepsItselfCannotLockTheOwnerOut(t *testing.T) {
 	own := newDevice(t, "own").join(founder, "storage")
 	stranger := newDevice(t, "stranger").join(founder, "", "--hold=false")
 	stranger.awaitUp("own")
-	// A token is no member, so its removal leaves every invitee unconfirmed.
-	succeed(t, "remove", "founder", "--shrink", "--token", issue(t, own.dir, "owner").token, "--addr", own.listen)
+	// A token of the founder vouches for nobody else, so every invitee becomes unconfirmed. It may end before it is answered.
+	start(t, "remove", "founder", "--shrink", "--token", issue(t, founder.dir, "owner").token, "--addr", founder.listen)
 	stranger.await("the question", func(s bodyline.Status) bool { return len(s.Troubles) > 0 && len(s.Members) == 2 })
 	stranger.do("keep", "stranger")
 	own.do("remove", "stranger", "--shrink")
