@@ -9,8 +9,11 @@
 **Fix.** An answer is an outermost JSON object whose own `id` is the request's. A copy of the request is passed over, and so is a logger's record that has the id and no field of an answer. A line that starts as the answer but is no JSON still fails its value at once.
 Demanding a line of its own was rejected, since a progress bar without a newline would then cost a good value.
 
-**What is left.** A logged object that is itself a well-formed answer, such as `{"id": 4711}`, cannot be told from one.
+**The first fix was too narrow.** An independent tester (a model), on access and connectors, logged `info: handling {"id": 4711}`, and the values vanished again. A logger's record with the id and a `state` of its own sent each value to `errors`.
+A bare id now counts only on a line of its own, and an object with unknown fields only if it has `emit`.
 
-**Cost.** Each answer is parsed twice. That was not measured.
+**What is left.** A logged object that is itself a well-formed answer, such as `{"id": 4711, "state": 1}`, cannot be told from one.
+
+**Cost.** Each answer is parsed twice. That was not measured. A bare id that follows unfinished output, or an answer with an unknown field and no `emit`, is passed over, so its value goes to `errors` at the timeout.
 
 **Test.** `TestOnlyAnObjectWithTheRequestsIDIsItsAnswer`, which failed before.

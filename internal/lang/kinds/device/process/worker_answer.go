@@ -34,6 +34,7 @@ func (call *exchange) answerIn(line []byte) []byte {
 
 // answerAmongText reads each outermost JSON object in a text once, until one is the answer.
 func answerAmongText(text, id []byte) []byte {
+	whole := int64(len(bytes.TrimSpace(text)))
 	for start := bytes.IndexByte(text, '{'); start >= 0; start = bytes.IndexByte(text, '{') {
 		text = text[start:]
 		var fields map[string]json.RawMessage
@@ -44,7 +45,7 @@ func answerAmongText(text, id []byte) []byte {
 			read = max(1, syntax.Offset-1)
 		} else if err != nil {
 			return nil
-		} else if isAnswer(fields, id) {
+		} else if isAnswer(fields, id, read == whole) {
 			return text[:read]
 		}
 		text = text[read:]
@@ -52,15 +53,23 @@ func answerAmongText(text, id []byte) []byte {
 	return nil
 }
 
-// isAnswer is false for a copy of the request, which has now, and for a logger's record, which has only fields of its own beside the id.
-func isAnswer(fields map[string]json.RawMessage, id []byte) bool {
-	return bytes.Equal(fields["id"], id) && fields["now"] == nil &&
-		(len(fields) == 1 || fields["emit"] != nil || fields["state"] != nil || fields["error"] != nil)
+// isAnswer is false for a copy of the request, which has now, and for a logger's record, which has fields of its own and no emit.
+// A bare id counts only alone on its line, since in a log line it would drop the value unnoticed.
+func isAnswer(fields map[string]json.RawMessage, id []byte, alone bool) bool {
+	if !bytes.Equal(fields["id"], id) || fields["now"] != nil {
+		return false
+	}
+	for name := range fields {
+		if name != "id" && name != "state" && name != "error" {
+			return fields["emit"] != nil
+		}
+	}
+	return alone || len(fields) > 1
 }
 
 // isBrokenAnswer reports whether a text is meant as the answer but is no JSON, as with a NaN. Its value then fails without a wait.
 func isBrokenAnswer(text, id []byte) bool {
-	if !answerStart.Match(text) || json.Valid(text) {
+	if !answerStart.Match(text) || json.NewDecoder(bytes.NewReader(text)).Decode(new(json.RawMessage)) == nil {
 		return false
 	}
 	for _, field := range idField.FindAllSubmatch(text, -1) {
