@@ -13,8 +13,11 @@
 | Name the session after the input, and start it clean | An input may come back under another name, and a new one could end the session of one that was renamed. |
 | Only end the session at the removal | The broker or the host may be away just then, and nobody would know the name afterwards. |
 
-**What is left.** A session that was abandoned before version 5 stays until it expires. If the broker or the input's host is away at the removal, the session stays until some input with a shared filter starts or stops.
+**A move to another broker.** An independent tester (a model), on access and connectors, edited one of a group's two inputs to use another broker, and the other got 50 of 100 messages. The old run looked for abandoned sessions once, before the new run had replaced the bookmark.
+A run that is stopped now looks up to six times in eight seconds. The new run cannot do this job, since it must not send the new broker's password to the old one.
 
-**Cost.** Two more records for each run of such an input. The ledger keeps the latest 256 footprints.
+**What is left.** A session that was abandoned before version 5 stays until it expires. If the broker or the input's host is away at the removal, the session stays until some input with a shared filter starts or stops. So does the session of a moved input that takes over eight seconds to reach its new broker. What the old broker gives a session before it is ended goes with it.
 
-**Tests.** `TestAnInputThatIsPutBackSharesNothingWithItsOldSession` and `TestARemovedInputLeavesItsGroup`, which failed before.
+**Cost.** Two more records for each run of such an input, and up to five more if it is stopped. The ledger keeps the latest 256 footprints.
+
+**Tests.** `TestAnInputThatIsPutBackSharesNothingWithItsOldSession` and `TestARemovedInputLeavesItsGroup`, which failed before. So did `TestAnInputThatMovesToAnotherBrokerLeavesItsGroup`.

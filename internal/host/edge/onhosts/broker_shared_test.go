@@ -68,6 +68,20 @@ func TestARemovedInputLeavesItsGroup(t *testing.T) {
 	h := up(t, 1, sharedMeter, "meter", broker.URL)
 	h.awaitMeter(broker)
 	h.replace(`input "in" { type = int }`)
+	h.awaitLeaving(broker)
+}
+
+func TestAnInputThatMovesToAnotherBrokerLeavesItsGroup(t *testing.T) {
+	t.Parallel()
+	old, next := testbroker.Start(t), testbroker.Start(t)
+	h := up(t, 1, sharedMeter, "meter", old.URL)
+	h.awaitMeter(old)
+	h.replace(sharedMeter, "meter", next.URL)
+	h.awaitLeaving(old)
+}
+
+func (h *home) awaitLeaving(broker *testbroker.Broker) {
+	h.t.Helper()
 	other := broker.Subscribe("$share/home/meter")
 	h.eventually("the group's other member gets everything", func() bool {
 		for range 4 {
