@@ -51,6 +51,7 @@ func TestAnInputThatIsPutBackSharesNothingWithItsOldSession(t *testing.T) {
 	h.replace(`input "in" { type = int }`)
 	h.signal(host, syscall.SIGKILL)
 	h.restart(host)
+	h.eventually("the host is back", func() bool { return h.status().Majority })
 	cut.Store(false)
 	h.replace(sharedMeter, "gauge", url)
 	h.awaitMeter(broker)
