@@ -1,14 +1,14 @@
 package sim
 
 import (
-	"bufio"
+	"context"
 	"flag"
 	"fmt"
 	"os/exec"
 	"testing"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/lab/mqttmodel"
-	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 var mqttSeeds = flag.Uint64("mqtt-seeds", 6, "how many seeds of each story to play with MQTT traffic")
@@ -46,20 +46,29 @@ func TestMutantsOfTheBroker(t *testing.T) {
 	for i, mutant := range mqttmodel.Mutants {
 		t.Run(mutant.Name, func(t *testing.T) {
 			t.Parallel()
-			cmd := exec.CommandContext(t.Context(), programs[i], "sim", "--mqtt", "--story", mutant.Story, "--seeds", fmt.Sprint("1-", *mutantSeeds), "--max-failures", "6")
-			cmd.Env = append(cmd.Environ(), "GOMAXPROCS=1") // The seeds then run in order.
-			failures, err := cmd.StderrPipe()
-			testkit.Must(t, err)
-			testkit.Must(t, cmd.Start())
-			defer func() { _, _ = cmd.Process.Kill(), cmd.Wait() }() // A later seed can make a mutant spin for minutes.
+			const mostOthers = 6
 			var others []string
-			for lines := bufio.NewScanner(failures); lines.Scan(); others = append(others, lines.Text()) {
-				if caught := mutant.CaughtIn(lines.Text()); caught != "" {
+			for seed := 1; seed <= *mutantSeeds && len(others) < mostOthers; seed++ {
+				failure := playMutant(t.Context(), programs[i], mutant.Story, seed)
+				if caught := mutant.CaughtIn(failure); caught != "" {
 					t.Logf("caught as %.200s", caught)
 					return
+				} else if failure != "" {
+					others = append(others, failure)
 				}
 			}
 			t.Fatalf("not caught; its other failures are %.300q", others)
 		})
 	}
+}
+
+// playMutant returns how one seed failed, if it did. A seed can make a mutant spin and fill the memory, which does not count as catching it.
+func playMutant(ctx context.Context, program, story string, seed int) (failure string) {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	printed, err := exec.CommandContext(ctx, program, "sim", "--mqtt", "--story", story, "--seeds", fmt.Sprint(seed, "-", seed)).CombinedOutput()
+	if err == nil {
+		return ""
+	}
+	return fmt.Sprintf("%s(seed %d: %v)", printed, seed, err)
 }
