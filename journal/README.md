@@ -109,6 +109,7 @@ today's are in [performance](../docs/performance.md).
 | [Apps](apps.md) | A token's names are a field of it, and an event's id is a place in a stream. |
 | [Workers](workers.md) | A process answers an inner component's calls, and a call that finds none is postponed. |
 | [The cost of features for devices and apps](feature-costs.md) | Only calls and sequences grew faster than their job. |
+| [The cost of version 5](cost-of-version-5.md) | Its fixes show no cost in CPU time, and a gate waits for a round trip. |
 
 | Checking | Decision |
 |---|---|

@@ -1,6 +1,7 @@
 package program
 
 import (
+	"math/big"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -21,15 +22,7 @@ const (
 func withTwins(components []shape.Component) []shape.Component {
 	judged := shape.Judged(components)
 	joins := repeatableJoins(components, judged)
-	// hurried marks those that lead to an output or effect by a way on which nothing waits for other sources, and so read twins.
-	hurried := apartFromJudges(components, judged, joins)
-	for c := range slices.Backward(hurried) {
-		for _, link := range components[c].From {
-			if hurried[c] && link.Component < c && joins[link.Component] {
-				hurried[link.Component] = true
-			}
-		}
-	}
+	hurried := findHurried(components, judged, joins)
 	hasTwin := func(c int) bool { return joins[c] && hurried[c] }
 	positions, count := make([]int, len(components)), 0
 	for c := range components {
@@ -59,38 +52,62 @@ func withTwins(components []shape.Component) []shape.Component {
 	return all
 }
 
-// apartFromJudges marks what follows the joins without being judged. It does so for each connected part of that which has
-// an output or effect, and which no value reaches through a gate or the like. Paths that meet again need one order.
-func apartFromJudges(components []shape.Component, judged, joins []bool) []bool {
-	follows, neighbours := slices.Clone(joins), make([][]int, len(components))
-	var acting, meeting []int
+// findHurried marks the components that read twins: those that lead to an output or effect by a way on which nothing waits for other sources.
+func findHurried(components []shape.Component, judged, joins []bool) []bool {
+	waits := make([]bool, len(components))
+	for c := range waits {
+		waits[c] = judged[c] && !joins[c]
+	}
+	for {
+		hurried := make([]bool, len(components))
+		for c := range slices.Backward(hurried) {
+			edge := components[c].Edge
+			hurried[c] = (hurried[c] || edge == shape.Output || edge == shape.Effect) && !waits[c]
+			for _, link := range components[c].From {
+				hurried[link.Component] = hurried[link.Component] || hurried[c] && link.Component < c
+			}
+		}
+		if !holdMeetings(components, joins, hurried, waits) {
+			return hurried
+		}
+	}
+}
+
+// holdMeetings finds where the values of one join would come in both its orders. It marks the ways there in waits, and reports whether it found any.
+func holdMeetings(components []shape.Component, joins, hurried, waits []bool) (found bool) {
+	// These are sets of joins: all before a component, those whose twins or originals a hurried one hears, and those that it must hear only as originals.
+	sets, count := make([]struct{ all, twins, originals, met big.Int }, len(components)), 0
 	for c := range components {
+		own := &sets[c]
 		for _, link := range components[c].From {
-			from := link.Component
-			follows[c] = follows[c] || follows[from]
-			switch {
-			case !follows[from] || judged[c] || joins[from] || components[from].Edge == shape.Effect:
-			case judged[from]:
-				meeting = append(meeting, c)
-			default:
-				neighbours[c], neighbours[from] = append(neighbours[c], from), append(neighbours[from], c)
+			from := &sets[link.Component]
+			if components[link.Component].Edge == shape.Effect { // It is the source of its answers.
+				continue
+			} else if own.all.Or(&own.all, &from.all); hurried[link.Component] {
+				own.twins.Or(&own.twins, &from.twins)
+				own.originals.Or(&own.originals, &from.originals)
+			} else {
+				own.originals.Or(&own.originals, &from.all)
 			}
 		}
-		if edge := components[c].Edge; follows[c] && !judged[c] && (edge == shape.Output || edge == shape.Effect) {
-			acting = append(acting, c)
+		if own.met.And(&own.twins, &own.originals); joins[c] && len(components[c].From) > 1 {
+			own.all.SetBit(&own.all, count, 1)
+			own.twins.SetBit(&own.twins, count, 1)
+			count++
 		}
 	}
-	apart := make([]bool, len(components))
-	spread := func(next []int, mark bool) {
-		for ; len(next) > 0; next = next[1:] {
-			if c := next[0]; apart[c] != mark {
-				apart[c], next = mark, append(next, neighbours[c]...)
+	for c := range slices.Backward(sets) {
+		if !hurried[c] || sets[c].met.Sign() == 0 {
+			continue
+		}
+		waits[c], found = true, true
+		for _, link := range components[c].From {
+			if from := &sets[link.Component]; !joins[link.Component] { // A join has an original to read.
+				from.met.Or(&from.met, new(big.Int).And(&from.twins, &sets[c].met))
 			}
 		}
 	}
-	spread(acting, true)
-	spread(meeting, false)
-	return apart
+	return found
 }
 
 // repeatableJoins marks the judged components that join different sources, or read one that does, and give the same for a value in any order.

@@ -1,17 +1,11 @@
 package runner
 
-import (
-	"testing"
-
-	"github.com/hearthnet/bodyline/internal/lab/known"
-)
+import "testing"
 
 // See journal/bugs/twins-misjudge-meetings.md for both.
 
 func TestAPathKeepsItsOrderWithTheGatesAtAJoinThatHasATwinItself(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "not 1 -1 2 -2") {
-		return
-	}
+	t.Parallel()
 	o := newOwner(t, twoDoors+doorAlarm+`map "opened" {; from = doors; to = value;}; map "warning" {; from = breach; to = -value;};
 		merge "news" { from = [opened, warning] }; output "panel" { from = news };
 		combine "state" { from = { news = news, armed = armed } }; output "screen" { from = state }`)
@@ -23,9 +17,7 @@ func TestAPathKeepsItsOrderWithTheGatesAtAJoinThatHasATwinItself(t *testing.T) {
 }
 
 func TestASirenGoesOnThoughItAlsoReadsAnUnrelatedGate(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "siren has , not 2") {
-		return
-	}
+	t.Parallel()
 	o := newOwner(t, twoDoors+doorAlarm+`input "cellar" { type = int }; input "bath" { type = int }; merge "leaks" { from = [cellar, bath] };
 		variable "watching" { start = true }; gate "flood" {; from = leaks; by = watching;}; output "siren" { from = [doors, flood] }`)
 	o.without("far")

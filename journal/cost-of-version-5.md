@@ -1,0 +1,31 @@
+# What the fixes of version 5 cost
+
+Several fixes touch every value or message: [order at gates](bugs/stuck-value-overtaken-before-a-gate.md), [the times of queued messages](bugs/broker-queues-have-no-time.md), the broker's reserve, and the check of each direct write.
+**Together they cost no CPU time that these runs can show.** The median latency of the `mixed` program was higher in each of three pairs, and that through a gate in two. They were not timed one by one.
+
+The two builds took turns, three times each, on an otherwise idle VM with 32 cores of an AMD EPYC. Every run is given, in its order.
+
+| Figure | `776ca872` | `fec2754b` |
+|---|---|---|
+| `reference`: p50, ms | 2.50, 2.62, 4.22 | 2.65, 2.65, 3.07 |
+| p99, ms | 5.18, 6.08, 7.81 | 5.50, 6.46, 6.85 |
+| CPU an input, µs | 147, 159, 115 | 150, 141, 123 |
+| `mixed`: p50, ms | 4.61, 6.59, 4.61 | 5.89, 7.36, 4.93 |
+| p99, ms | 8.70, 12.5, 9.09 | 12.3, 12.7, 8.83 |
+| CPU an input, µs | 185, 151, 186 | 181, 150, 214 |
+| MQTT, from device to device: p50, ms | 4.09, 4.06, 3.52 | 3.39, 3.87, 3.39 |
+| p99, ms | 13.2, 12.3, 8.70 | 7.87, 10.8, 7.87 |
+| CPU a message, µs | 248, 253, 248 | 244, 248, 241 |
+
+The programs ran at 5,000 inputs a second, by `bodylab bench --seed 1 --shape SHAPE --losses 0 --duration 5s`. MQTT ran by `go run ./devices --rates 5000`, in `bench`.
+
+A gate now asks the leader before each batch. To time that, `bodyline up` ran one gate, by a variable, on a host with `sensor`. Then 500 values went from `send` to `recv`, one at a time.
+
+| Figure | `776ca872` | `287609d8` |
+|---|---|---|
+| p50, ms | 1.44, 1.80, 1.57 | 1.92, 1.38, 1.99 |
+| p99, ms | 2.90, 2.86, 2.75 | 2.95, 2.46, 3.20 |
+
+That was on loopback. On a real network, a gate that is not beside the leader adds a round trip.
+
+Not timed are the peak, webhooks, workers, and history queries, which now use one core.
