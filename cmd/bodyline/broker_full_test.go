@@ -97,5 +97,5 @@ func TestALoopThatDoublesItsMessagesThroughTheBrokerStops(t *testing.T) {
 		  payload = "+${value}"
 		}`))
 	connectWire(t, h.addr, &packets.Connect{}).publish("loop", strings.Repeat("x", 8000), false) // Twelve turns would make 31 MiB of it.
-	expect(t, 0, "its next message waits", "", "recv", "errors", "--count", "1", "--dir", h.dir)
+	expect(t, 0, "an output that it leads back to", "", "recv", "errors", "--count", "1", "--dir", h.dir)
 }

@@ -42,7 +42,7 @@ type Broker struct {
 	facts Facts
 	// level is what the broker stored when the Body last had room, or when the term began.
 	level int64
-	// passingFrom is what the Body stored when an output first met a full input, or 0 if none has since then.
+	// passingFrom is what the Body stored when an output first met a full input in a loop, or 0 if none has since then.
 	passingFrom int64
 	// savedBytes is what it stored at the last saved step, cutBytes at the last of all, and borrowed the sum of its sessions'.
 	savedBytes, cutBytes, borrowed int64

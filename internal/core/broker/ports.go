@@ -17,6 +17,8 @@ type Program interface {
 	Metadata() *judge.Metadata
 	// Takes reports whether a component's inbox may have more values now.
 	Takes(c int) bool
+	// Fills reports whether an input feeds a component that holds much of a full Body.
+	Fills(c int) bool
 	// Behind reports whether the components that an input feeds have more work than they can soon do.
 	Behind(c int) bool
 	// Lagging reports whether a holder is falling behind the log.
@@ -49,6 +51,8 @@ type port struct {
 	deadline view.Noted
 	// retryAt, unless it is 0, is when an output that has found no room tries again.
 	retryAt time.Duration
+	// reached has the full inputs that an output has had messages for, since the view last changed.
+	reached []*port
 	// overdraft is what an input has been given since a full Body stopped it.
 	overdraft int
 }
@@ -62,7 +66,7 @@ func (b *Broker) followProgram() {
 	before := b.ports
 	b.followed, b.ports = meta.View, nil
 	for _, s := range before {
-		s.Port.component = graph.None
+		s.Port.component, s.Port.reached = graph.None, nil
 	}
 	for c := range meta.Graph.Components {
 		spec, node := &meta.Graph.Components[c], &meta.Graph.Nodes[c]

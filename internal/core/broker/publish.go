@@ -155,7 +155,9 @@ func (b *Broker) route(from *session, message *brokerlink.Message, it *item) {
 		}
 	})
 	for i, s := range b.matched {
-		if b.offer(s, &s.match); s.Port != nil {
+		if b.overruns(from, s) {
+			b.drop(s, loopCause)
+		} else if b.offer(s, &s.match); s.Port != nil {
 			b.pace(from, s, it)
 		}
 		s.match, b.matched[i] = item{}, nil

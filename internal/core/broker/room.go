@@ -120,7 +120,6 @@ func (b *Broker) spaceOf(s *session) space {
 }
 
 // obstacleTo returns a session that must have a message, and for which the Body has no room. It is nil if there is none.
-// An input may be full of the very backlog that an output is publishing. A value only moves from the one to the other, so it needs no room.
 func (b *Broker) obstacleTo(from *session, message *brokerlink.Message) (full *session) {
 	if message.QoS == 0 || !b.facts.Full && !b.facts.View.Held {
 		return nil
@@ -128,7 +127,7 @@ func (b *Broker) obstacleTo(from *session, message *brokerlink.Message) (full *s
 	consider := func(sub *subscription) {
 		switch s := sub.session; {
 		case sub.qosOf(message) == 0 || !b.reaches(sub, from, message) || b.spaceOf(s) != bodyIsFull:
-		case from.Port != nil && s.Port != nil && !b.isSwelling():
+		case from.Port != nil && s.Port != nil && !b.mayWait(from.Port, s.Port):
 		default:
 			full = s
 		}
@@ -146,14 +145,6 @@ func (b *Broker) obstacleTo(from *session, message *brokerlink.Message) (full *s
 		}
 	})
 	return full
-}
-
-// isSwelling reports whether a full Body has grown by half its room since outputs began to pass values to full inputs.
-// Those are then not just moving, but multiplying.
-func (b *Broker) isSwelling() bool {
-	stored, room := b.bodyBytes()
-	b.passingFrom = cmp.Or(b.passingFrom, stored)
-	return stored >= max(b.passingFrom, room)+room/2+chunkSlack
 }
 
 func (s *session) describeAsObstacle() string {

@@ -172,6 +172,10 @@ func (l brokerProgram) Takes(c int) bool {
 	return !l.speculative.View.Held && l.storage.Blocked[l.speculative.Graph.Components[c].Name] == ""
 }
 
+func (l brokerProgram) Fills(c int) bool {
+	return l.storage.Blamed[l.speculative.Graph.Components[c].Name]
+}
+
 func (l brokerProgram) Behind(c int) bool {
 	return l.paths.Slowed(&l.speculative.Metadata, c, math.MaxInt32) != ""
 }

@@ -37,6 +37,8 @@ type Storage struct {
 	Disks []Disk
 	// Blocked gives the reason for each component, by name, that feeds a full backlog. Inputs and sources among them are refused.
 	Blocked map[string]string
+	// Blamed has those of them that feed a large backlog, and are not just blocked because the Body is far past its limit.
+	Blamed map[string]bool
 	Pauses
 
 	// The Body is measured again once appliedBytes could have used up its headroom, or its limit changes.
@@ -100,7 +102,7 @@ func (s *Storage) Measure(saved *ledger.Ledger) {
 // Decide follows Measure, and sets Blocked and the Pauses.
 func (s *Storage) Decide(saved *ledger.Ledger, speculative *ledger.Speculative, now time.Duration) Verdict {
 	r := review{s, saved, speculative}
-	s.Blocked = nil
+	s.Blocked, s.Blamed = nil, nil
 	if s.Full() {
 		r.block(s.limit.own(), s.stored-s.limit.histories)
 	}
@@ -171,17 +173,20 @@ func (r review) block(limit, stored int64) {
 	}
 	// An input's reason names the largest that it feeds.
 	slices.SortStableFunc(largest, func(a, b int) int { return cmp.Compare(held[b], held[a]) })
-	r.Blocked = map[string]string{}
+	r.Blocked, r.Blamed = map[string]string{}, map[string]bool{}
 	for _, c := range largest {
 		bytes := held[c]
-		if bytes < held[largest[0]]/blameShare && stored < max(limit+limit/4, r.histories-r.limit.histories+min(limit, passingBytes)) {
+		large := bytes >= held[largest[0]]/blameShare
+		if !large && stored < max(limit+limit/4, r.histories-r.limit.histories+min(limit, passingBytes)) {
 			continue
 		}
 		reason := fmt.Sprintf("%s, %d MiB of it at %s", r.limit.reached(), bytes>>20, graph.Components[c].Name)
 		graph.Upstream(c, func(up int) bool {
 			name := graph.Components[up].Name
 			first := r.Blocked[name] == ""
-			r.Blocked[name] = cmp.Or(r.Blocked[name], reason)
+			if first {
+				r.Blocked[name], r.Blamed[name] = reason, large
+			}
 			return first
 		})
 	}

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/eclipse/paho.golang/packets"
+)
+
+// answering is a program that reads NAME/# and answers each reading at a topic, at four times its length.
+func answering(name, topic string) string {
+	return fmt.Sprintf(`mqtt_in "%[1]s" {
+		  topic   = "%[1]s/#"
+		  payload = string
+		}
+		filter "%[1]s_readings" {
+		  from  = %[1]s
+		  when  = startswith(value, "reading")
+		  needs = ["display"]
+		}
+		mqtt_out "%[1]s_answers" {
+		  from    = %[1]s_readings
+		  topic   = %[2]q
+		  payload = upper("${value}${value}${value}${value}")
+		}
+		`, name, topic)
+}
+
+// journal/bugs/broker-output-waits-for-itself.md
+func TestAFullBodyDrainsThoughItsAnswersAreLongerAndComeBack(t *testing.T) {
+	t.Parallel()
+	for name, routes := range map[string][][2]string{
+		"own topic":           {{"home", "home/lamp"}},
+		"each other's topics": {{"home", "shed/lamp"}, {"shed", "home/lamp"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := openBrokerHosts(t, 1)[0]
+			succeed(t, "offer", "storage", "--dir", h.dir)
+			var program strings.Builder
+			for _, r := range routes {
+				program.WriteString(answering(r[0], r[1]))
+			}
+			succeed(t, "deploy", "--dir", h.dir, write(t, "home.hcl", program.String()))
+			lamp, sensor := connectWire(t, h.addr, lasting("lamp")), connectWire(t, h.addr, &packets.Connect{})
+			lamp.subscribe("+/lamp", 1)
+			const count = 600
+			reading := "reading " + strings.Repeat("x", 8000)
+			for n := range count {
+				sensor.publish(routes[n%len(routes)][0]+"/hall", reading, false)
+			}
+			succeed(t, "set", "limit", "4MiB", "--dir", h.dir)
+			succeed(t, "offer", "storage,display", "--dir", h.dir)
+			for range count {
+				p := nextPacket[*packets.Publish](lamp)
+				if string(p.Payload) != strings.Repeat(strings.ToUpper(reading), 4) {
+					t.Fatalf("got %.100q on %s, want an answer", p.Payload, p.Topic)
+				}
+				lamp.send(&packets.Puback{PacketID: p.PacketID})
+			}
+		})
+	}
+}
+
+func TestAnOutputWaitsForAFullInputThatDoesNotLeadBackToIt(t *testing.T) {
+	t.Parallel()
+	h := openBrokerHosts(t, 1)[0]
+	succeed(t, "offer", "storage", "--dir", h.dir)
+	succeed(t, "deploy", "--dir", h.dir, write(t, "album.hcl", `input "photos" { type = string }
+		mqtt_out "publish" {
+		  from  = photos
+		  topic = "photos"
+		  needs = ["display"]
+		}
+		mqtt_in "heard" {
+		  topic   = "photos"
+		  payload = string
+		}
+		output "album" { from = heard }`))
+	photo, camera := strings.Repeat("x", 8000), connectWire(t, h.addr, &packets.Connect{})
+	for range 200 {
+		camera.publish("photos", photo, false)
+	}
+	expect(t, 0, "saved", strings.Repeat(fmt.Sprintf("%q\n", photo), 100), "send", "photos", "--dir", h.dir)
+	succeed(t, "set", "limit", "2MiB", "--dir", h.dir)
+	succeed(t, "offer", "storage,display", "--dir", h.dir)
+	expect(t, 0, "its next message waits", "", "recv", "errors", "--count", "1", "--dir", h.dir)
+}
