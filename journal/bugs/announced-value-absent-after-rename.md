@@ -6,4 +6,6 @@
 
 **Fix.** It [remembers its last value and its topics](../variables.md#announcing-a-variable), and the broker is part of its fingerprint.
 
+**What is left.** The old entity stays if a deploy removes `announce` or its block, renames the block, or moves it to another broker. No test shows that.
+
 **Test.** `TestAnAnnouncedValueFollowsItsProgramToANewNameAndBroker`, which failed at the rename before.

@@ -14,4 +14,6 @@ Skipping new values and marking the gap was rejected, since the sender has been 
 **Cost.** When a majority has no room, or an allowance is reached, rules that share an input with a history stop [again](history-fills-a-lowered-share.md), until the owner makes room or lowers the quota. One short holder can fill up sooner.
 Summaries that an earlier release spoiled stay unmarked, since it did not save when it skipped.
 
+**What is left.** A history can pass a host's allowance by one value. No test shows that.
+
 **Test.** `TestOneShortHolderCostsAHistoryNothing`, `TestAHistoryKeepsAllAndStaysWithinAShareThatIsLoweredLater` and `TestAHistoryOnAFullDiskDropsNothingAndBlocksNoOtherInput` play the faults of the three tests that required the drops, and count every value.

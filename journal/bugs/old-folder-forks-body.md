@@ -14,8 +14,6 @@ That covers a move to another user, a lone holder and `trust-reboots`. After a r
 **What failed.** Tests that unpack one archive side by side put each other's copies in doubt, so `103abaa6` had copies of one original leave each other alone. It took the earlier copy to have the newer data.
 An independent tester (a model), on disks and upgrades, showed that this holds only until the later copy saves a value: the earlier then served without it.
 The exception is gone, and the owner's last vouch decides. The tests now give each unpacked archive its own markers, as if it were on a machine of its own.
-An independent tester (a model), on disks and upgrades, showed that this holds only until the later copy saves a value: the earlier then served without it.
-The exception is gone, and the owner's last vouch decides. The tests now give each unpacked archive its own markers, as if it were on a machine of its own.
 
 | Option | Why it lost |
 |---|---|
@@ -30,6 +28,5 @@ and refusing the vouch would leave only `recover`, which takes the same word fro
 **Cost.** An owner who vouches for a copy and then goes back to the original must have that refilled, or vouch again. A build from before this fix leaves no notes.
 
 **Test.** `TestAFolderDoesNotCountOnceItsCopyWasVouchedFor`, `TestAVouchForACopyPutsItsOriginalInDoubt` and `TestASnapshotFromBeforeARenameIsBehind` fail without the notes.
-`TestOfTwoCopiesOnlyTheLastThatWasVouchedForCounts` fails with the exception.
 `TestOfTwoCopiesOnlyTheLastThatWasVouchedForCounts` fails with the exception.
 `TestAFolderDoesNotCountOnceItsCopyWasVouchedForOnAnotherMachine` is marked to fail.

@@ -17,12 +17,7 @@ So a removed host whose copy still has it as one of several holders writes that 
 The test had written the view into the folder by hand, and so had skipped the member. Now a member that may still be a voter in its own history leaves the copy whole and restarts. Before the next member begins, the host writes the backup and drops the copy.
 A second `join` deleted the copy too, and now writes the backup first. If the backup cannot be written, the copy stays until the next opening of the store.
 
-**A third fix.** An independent tester (a model), on disks and upgrades, found that real hosts never wrote that backup. Only the opening of the store did so, but a host learns of its removal while it runs, and its member erased the copy at once.
-The test had written the view into the folder by hand, and so had skipped the member. Now a member that may still be a voter in its own history leaves the copy whole and restarts. Before the next member begins, the host writes the backup and drops the copy.
-A second `join` deleted the copy too, and now writes the backup first. If the backup cannot be written, the copy stays until the next opening of the store.
-
 **Cost.** A host that was removed in the middle of a change of holders keeps its copy until it joins again. One that was removed in its absence keeps a backup until somebody deletes it.
 
 **Test.** `TestARemovedHostKeepsACopyThatMayBeNeeded` and `TestALoneHolderThatAnotherHistoryHasRemovedKeepsItsOwn`, which failed before. `TestAHolderThatWasRemovedInItsAbsenceSetsItsCopyAside` fails without the second fix.
-`TestAHolderThatLearnsOfItsRemovalSetsItsCopyAside` and `TestARemovedHolderThatJoinsAgainSetsItsCopyAside` fail without the third.
 `TestAHolderThatLearnsOfItsRemovalSetsItsCopyAside` and `TestARemovedHolderThatJoinsAgainSetsItsCopyAside` fail without the third.

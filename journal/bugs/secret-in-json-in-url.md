@@ -8,6 +8,8 @@
 
 **Fix.** Where the text has an escaped backslash, the next few bytes are decoded as a URL's, and then matched as JSON.
 
+**What is left.** A secret that is URL-escaped twice is not hidden. That comes from reading the code, and no test shows it.
+
 **Cost.** None measured.
 
 **Test.** `TestASecretIsHiddenInJSONInsideAURL`, which failed before.

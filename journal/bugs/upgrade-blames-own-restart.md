@@ -15,12 +15,7 @@ The same tester read that a holder could restart although the others met only th
 It reports each client separately, but all under one name, so three devices were enough. Its reports now count only from 72 s after the latest plan, a time that comes from the broker's own limits.
 Telling the reports apart by their text would not work, since a trouble keeps only its latest cause, and a restart can also fill an absent client's queue.
 
-**A second fix.** An independent tester (a model), on disks and upgrades, saw a sound binary go back where MQTT devices took 10 s to connect again. The broker gives up a host's connections after 5 s, and their sessions a minute later.
-It reports each client separately, but all under one name, so three devices were enough. Its reports now count only from 72 s after the latest plan, a time that comes from the broker's own limits.
-Telling the reports apart by their text would not work, since a trouble keeps only its latest cause, and a restart can also fill an absent client's queue.
-
-**Cost.** The broker's reports cannot fail a binary within the default soak. The broker's reports cannot fail a binary within the default soak. A binary that fails only one reading or action of each component during the soak passes. A device that happens to go wrong during a trial is still held against the binary.
+**Cost.** The broker's reports cannot fail a binary within the default soak. A binary that fails only one reading or action of each component during the soak passes. A device that happens to go wrong during a trial is still held against the binary.
 
 **Tests.** `TestEventsCountOnlyBeyondWhatRestartsAndThePastExplain` and `TestAHolderThatAloneJoinsTheOthersCannotBeSpared`, which fail under the old rules.
-`TestTheBrokersReportsCountOnlyOnceItHasGivenUpOnLostDevices` fails without the second fix.
 `TestTheBrokersReportsCountOnlyOnceItHasGivenUpOnLostDevices` fails without the second fix.
