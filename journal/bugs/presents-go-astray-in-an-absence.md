@@ -11,4 +11,4 @@
 
 **No fix has been tried.**
 
-**Tests.** The four in `internal/core/runner/presents_known_test.go` pass without the absence, and are marked to fail with it. They cover a `map`, a gate and a `debounce`.
+**Tests.** The four in `internal/core/runner/presents_known_test.go` pass without the absence, and are marked to fail with it. They cover a `map`, a gate and a `debounce`. `TestAPresentValueFollowsStuckValuesIntoAnEditedWindow` does the same for a `window`.
