@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/reckoner"
 	"github.com/hearthnet/bodyline/internal/lang/zone"
 )
@@ -234,6 +235,29 @@ func TestAHistoryKeepsAllAndStaysWithinAShareThatIsLoweredLater(t *testing.T) {
 	eventually(t, "the end of the trouble", func() bool { return !isTold() })
 	fill(8, "")
 	d.keeps(68)
+}
+
+func TestAHistoryThatIsSentMoreThanItsShareStaysWithinIt(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "it keeps 2") {
+		return
+	}
+	d, _ := withHistory(newDevice(t, "pi"), "16MiB")
+	d.do("allow", "disk", "2MiB")
+	noise, data, saved := rand.NewChaCha8([32]byte{}), make([]byte, 50_000), uint64(0)
+	for ; saved < 64; saved++ {
+		_, _ = noise.Read(data)
+		if got := attempt(t, fmt.Sprintf(`"%x"`, data), "send", "in", "--dir", d.dir); got.status != 0 {
+			if !strings.Contains(got.stdout+got.stderr, "allow disk") {
+				t.Fatalf("a send failed for another reason: %+v", got)
+			}
+			break
+		}
+		eventually(t, "the value taken", func() bool { return d.traffic().Components["kept"].In > saved })
+	}
+	if bytes := d.traffic().Components["kept"].StateBytes; bytes < 1<<20 || bytes > 2<<20 {
+		t.Errorf("it keeps %d bytes", bytes)
+	}
+	d.keeps(int(saved))
 }
 
 // keeps counts the values in the history of withHistory.

@@ -17,3 +17,5 @@ Summaries that an earlier release spoiled stay unmarked, since it did not save w
 **What is left.** A history can pass a host's allowance by one value. No test shows that.
 
 **Test.** `TestOneShortHolderCostsAHistoryNothing`, `TestAHistoryKeepsAllAndStaysWithinAShareThatIsLoweredLater` and `TestAHistoryOnAFullDiskDropsNothingAndBlocksNoOtherInput` play the faults of the three tests that required the drops, and count every value.
+
+The test of a lowered share had lost its upper bound in this fix, which a review of the changed tests (by a model) noticed. `TestAHistoryThatIsSentMoreThanItsShareStaysWithinIt` has it again, and is marked to fail: the history keeps 22,585 bytes too many.
