@@ -35,9 +35,12 @@ func TestADrillLeavesTheAddressAndTheNameOfAHomeThatIsOff(t *testing.T) {
 		return valid
 	}
 	time.Sleep(3 * time.Second)
-	if took := strings.Contains(laptop.host.stderr.String(), "taking the Body's address"); took || answered() {
+	named := answered()
+	laptop.host.stop() // Only then may its log be read.
+	if took := strings.Contains(laptop.host.stderr.String(), "taking the Body's address"); took || named {
 		t.Fatalf("the drill has answered for the name, or taken the address (%v)", took)
 	}
+	laptop.run(servingMQTT(laptop)...).await("the drill again", settled)
 	laptop.do("release", "--yes")
 	eventually(t, "the address and the name after the release", func() bool { return laptop.has(oneAddress) && answered() })
 }
