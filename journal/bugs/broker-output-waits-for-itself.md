@@ -21,3 +21,6 @@ A quarter past its limit, a Body blocks every input, perhaps because of this ver
 **Cost.** Past the bound, an input in a loop loses messages, even if the loop would have ended by itself. Each new leader measures the growth afresh. In a full Body, each message from an output to a full input takes a walk through the program.
 
 **Tests.** `TestAFullBodyDrainsThoughItsInputReadsItsOutputsTopic`, `TestAFullBodyDrainsThoughItsAnswersAreLongerAndComeBack` and `TestAnOutputWaitsForAFullInputThatDoesNotLeadBackToIt` each failed before their fixes. `TestALoopThatDoublesItsMessagesThroughTheBrokerStops` shows the bound.
+
+**What is left.** Another independent tester (a model) measured the drop. With messages that doubled in size at each of two topics, and did not circle, 39 of 1,081 acknowledged readings were answered. `776ca872` answered 958 in one run.
+The rule takes any way back for a loop, even one that a filter closes, and then drops the only copies. No further fix has been tried.
