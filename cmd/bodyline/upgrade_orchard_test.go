@@ -208,7 +208,7 @@ func (o *orchard) checkCredentials(d *device) {
 	expect(t, 0, "saved", numbers(1, 25), "send", "numbers", "--sender", "file", "--addr", d.listen, "--token", read(t, filepath.Join(o.root, "user.token")))
 	expect(t, 1, "token", "", "status", "--addr", d.listen, "--token", read(t, filepath.Join(o.root, "revoked.token")))
 	expect(t, 0, "elm", "", "label", "--dir", d.dir)
-	expect(t, 0, fmt.Sprint(3<<30), "", "set", "--json", "--dir", d.dir)
+	expect(t, 0, fmt.Sprint(int64(3<<30)), "", "set", "--json", "--dir", d.dir)
 	expect(t, 0, "porch", "", "history", "--dir", d.dir)
 }
 

@@ -50,6 +50,10 @@ func (o owner) Applied(term uint64, result record.Result, rejection *record.Reje
 	if l := o.leader; l != nil && l.Term() == term {
 		l.Applied(result, rejection)
 	}
+	if saved := o.local.Saved(); saved != nil && saved.Mishap != nil {
+		saved.Mishap.Tell(o.local.Env.Log)
+		saved.Mishap = nil
+	}
 }
 
 func (o owner) Fork()  { o.fork() }

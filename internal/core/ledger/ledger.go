@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/invariant"
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/shield"
 	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -26,6 +27,8 @@ type Ledger struct {
 	KeepFrom uint64
 	// Dissent is set once a committed record has shown that this state is not the leader's. No checkpoint has it.
 	Dissent Dissent
+	// Mishap is the last panic that has cost a step its traces. Whoever reports it clears it.
+	Mishap *shield.Panic
 	// ReplicaID is that of the replica which applies entries, if it has said.
 	ReplicaID uint64
 	// newest is the highest version whose records it may apply.

@@ -1,7 +1,10 @@
 package ledger
 
 import (
+	"errors"
+
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/shield"
 	"github.com/hearthnet/bodyline/internal/core/trace"
 )
 
@@ -15,12 +18,21 @@ func (l traceStore) Put(id uint64, key, value []byte) {
 	l.Implied += len(value)
 }
 
+// Trace first runs after the commit, and again at every replay, so a panic in it would stop all holders for good.
 func (l savedShelf) Trace(step *record.Step) {
-	if l.Remote() { // Nobody asks it, and it holds many homes.
-		trace.Forgo(&l.Metadata, traceStore(l), step.Notes)
-	} else {
-		trace.Keep(&l.Metadata, traceStore(l), step.Host.Member, step.Notes)
+	// Nobody asks a remote holder, and it holds many homes.
+	if l.Remote() || !l.survives(func() { trace.Keep(&l.Metadata, traceStore(l), step.Host.Member, step.Notes) }) {
+		l.survives(func() { trace.Forgo(&l.Metadata, traceStore(l), step.Notes) })
 	}
+}
+
+// survives does work on which no verdict rests, and reports false if that panics.
+func (l *Ledger) survives(work func()) bool {
+	err := shield.Call(func() error { work(); return nil })
+	if bug, is := errors.AsType[*shield.Panic](err); is {
+		l.Mishap = bug
+	}
+	return err == nil
 }
 
 func (unsavedShelf) Trace(*record.Step) {}

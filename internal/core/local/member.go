@@ -126,7 +126,7 @@ func (m *Member) Clogged() bool { return m.Replica.Clogged(m.Now) >= timing.Stal
 // Answer reports on this member's own ledger.
 func (m *Member) Answer(question query.Question) msg.Reply {
 	saved := m.Saved()
-	answer, err := question.Run(saved)
+	answer, err := question.Run(saved, m.Env.Log)
 	if err != nil {
 		return msg.Reply{Err: &service.Error{Code: service.Rejected, Reason: err.Error()}}
 	}

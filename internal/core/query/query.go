@@ -14,6 +14,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/preview"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/shield"
 	"github.com/hearthnet/bodyline/internal/core/trace"
 )
 
@@ -99,8 +100,13 @@ const (
 	historyBytes = 8 << 20
 )
 
-// Run answers from a ledger. The caller must then check the ledger's Err.
-func (q Question) Run(saved *ledger.Ledger) (answer *Answer, err error) {
+// Run answers from a ledger, or logs the panic that stops it. The caller must then check the ledger's Err.
+func (q Question) Run(saved *ledger.Ledger, log shield.Log) (answer *Answer, err error) {
+	err = shield.Logged(log, func() (err error) { answer, err = q.run(saved); return err })
+	return answer, err
+}
+
+func (q Question) run(saved *ledger.Ledger) (answer *Answer, err error) {
 	answer = &Answer{}
 	if q.History {
 		answer.History = record.Newest(saved.History(), historyBytes)

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/internal/core/shield"
 	"github.com/hearthnet/bodyline/internal/host/access"
 )
 
@@ -67,7 +68,9 @@ func follow(ctx context.Context, watcher *client.Receiver, take func(client.Deli
 		if err != nil {
 			return cmp.Or(context.Cause(ctx), err)
 		}
-		take(delivery)
+		if err := shield.Call(func() error { take(delivery); return nil }); err != nil {
+			return err
+		}
 	}
 	return context.Cause(ctx)
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/shield"
 )
 
 // flusher is an effect whose actions may still be on their way when Act returns.
@@ -20,7 +21,7 @@ func (r *round) flush(ctx context.Context) {
 	if !ok {
 		return
 	}
-	err := shielded(func() error { return device.Flush(ctx, r.site, r.lapsed) })
+	err := shield.Call(func() error { return device.Flush(ctx, r.site, r.lapsed) })
 	if err == nil {
 		return
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/shield"
 )
 
 const (
@@ -51,7 +52,7 @@ func (g *Goroutines) Read(instance *component.Instance, site component.Site, fee
 		time.AfterFunc(stopGrace, func() { p.end(context.Cause(ctx)) })
 	})
 	go func() {
-		err := shielded(func() error { return instance.Source.Run(ctx, g.withBookmarks(site, feed), p.offer) })
+		err := shield.Call(func() error { return instance.Source.Run(ctx, g.withBookmarks(site, feed), p.offer) })
 		if ctx.Err() != nil {
 			err = context.Cause(ctx)
 		}
@@ -160,19 +161,9 @@ func (p *pump) callBack() {
 			return
 		}
 		for _, callback := range callbacks {
-			if err := shielded(func() error { callback(); return nil }); err != nil {
+			if err := shield.Call(func() error { callback(); return nil }); err != nil {
 				p.fail(err)
 			}
 		}
 	}
-}
-
-// shielded calls a component's code, and turns its panic into an error.
-func shielded(f func() error) (err error) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("panic: %v", cause)
-		}
-	}()
-	return f()
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/shield"
 	"github.com/hearthnet/bodyline/internal/lang/resident"
 )
 
@@ -182,7 +183,7 @@ func (e *Edges) probe(o *offer) {
 		}
 	})
 	e.Devices.Go(func(context.Context) {
-		err = shielded(func() error { return o.prober.Probe(site) })
+		err = shield.Call(func() error { return o.prober.Probe(site) })
 	}, func() {
 		if answered = true; !e.stopped && e.offers[o.name] == o {
 			e.probed(o, err)

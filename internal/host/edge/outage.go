@@ -10,6 +10,7 @@ import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/shield"
 )
 
 // This file sends the notice that a program has for an outage. It is the one action that no log covers, since there
@@ -106,7 +107,7 @@ func (e *Edges) sendOutageNotice(w *outageWatch, s body.Status) {
 	w.sending = true
 	var err error
 	e.Devices.Go(func(ctx context.Context) {
-		err = shielded(func() error { return w.notice.Send(ctx, site, action) })
+		err = shield.Call(func() error { return w.notice.Send(ctx, site, action) })
 	}, func() {
 		if w.sending = false; e.stopped {
 			return

@@ -14,6 +14,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/shield"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lang/shown"
 )
@@ -196,7 +197,7 @@ func (r *round) attempt(ctx context.Context, t task) (a attempted) {
 	}
 	var results []component.Value
 	returned := false
-	err = shielded(func() (err error) {
+	err = shield.Call(func() (err error) {
 		results, err = r.instance.Effect.Act(ctx, &r.acting, action)
 		returned = true
 		return err

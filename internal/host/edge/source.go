@@ -9,6 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/shield"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -213,7 +214,7 @@ func (s *source) decide(count int, receipt body.Receipt, final uint64) {
 func (s *source) repeats(reading Reading) (repeats bool) {
 	if repeater, ok := s.instance.Source.(component.Repeater); ok {
 		if v, err := s.instance.Inbox.Decode(reading.Value); err == nil {
-			_ = shielded(func() error { repeats = repeater.Repeats(v); return nil })
+			_ = shield.Call(func() error { repeats = repeater.Repeats(v); return nil })
 		}
 	}
 	return repeats

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/shield"
 	"github.com/hearthnet/bodyline/internal/lang/resident"
 )
 
@@ -60,7 +61,7 @@ func (e *Edges) advanceStay(s *stay) {
 	var err error
 	site, started, ends := e.site(s.name), e.Env.Now(), s.ends
 	s.cancel = e.Devices.Go(func(ctx context.Context) {
-		err = shielded(func() error { return s.resident.Stay(ctx, site) })
+		err = shield.Call(func() error { return s.resident.Stay(ctx, site) })
 	}, func() {
 		if s.ends != ends {
 			return

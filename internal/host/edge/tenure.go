@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/shield"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
@@ -58,7 +59,7 @@ func (t *tenure) report(command record.Command) {
 func (t *tenure) closeDevice(device any) {
 	if releaser, ok := device.(component.Releaser); ok {
 		t.edges.Devices.Go(func(context.Context) {
-			_ = shielded(func() error { releaser.Release(t.site); return nil })
+			_ = shield.Call(func() error { releaser.Release(t.site); return nil })
 		}, func() {})
 	}
 }

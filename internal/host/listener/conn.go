@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"log/slog"
 	"net"
 	"os"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"github.com/mochi-mqtt/server/v2/packets"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/core/shield"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host/loop"
 	"github.com/hearthnet/bodyline/internal/host/nonblock"
@@ -38,6 +40,8 @@ type conn struct {
 	foreign bool
 	// framed is set for a WebSocket, which stays off the loop because its library waits on locks of its own.
 	framed bool
+	// log is told of a panic in reading or writing, which ends only this connection.
+	log shield.Log
 	// place is held until the broker has answered the CONNECT.
 	place *place
 	// isAtVersion5 reports whether the Body is.
@@ -71,7 +75,7 @@ type conn struct {
 }
 
 func newConn(socket net.Conn) *conn {
-	return &conn{socket: socket, out: socket, isAtVersion5: func() bool { return false }, unanswered: make(chan struct{}, maxUnanswered)}
+	return &conn{socket: socket, out: socket, log: slog.Error, isAtVersion5: func() bool { return false }, unanswered: make(chan struct{}, maxUnanswered)}
 }
 
 // timely is a client's socket, read within its keep-alive. It lies beneath TLS and WebSocket, which could not read on after a deadline.

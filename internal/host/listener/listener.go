@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/core/shield"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/descriptors"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
@@ -87,11 +89,12 @@ func (l *Listener) serve(socket net.Conn, door hostdir.Door, place *place, answe
 		return
 	}
 	c := newConn(socket)
-	c.place = place
+	c.place, c.log = place, l.body.Logger().Error
 	c.isAtVersion5 = func() bool { return l.body.View().Version >= 5 }
 	l.census.enter(c, l.body.View().Settings.Address.Prefix())
 	defer l.census.leave(c)
-	hello, err := l.greet(c, door)
+	var hello *brokerlink.Hello
+	err := shield.Logged(c.log, func() (err error) { hello, err = l.greet(c, door); return err })
 	if l.strangers.Leave(socket); err != nil {
 		c.refuse(err)
 		return

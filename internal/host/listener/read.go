@@ -8,6 +8,7 @@ import (
 	"github.com/mochi-mqtt/server/v2/packets"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/core/shield"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host/loop"
 	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
@@ -31,7 +32,7 @@ func (c *conn) read(ctx context.Context, task *loop.Task, send sender) (brokerli
 			c.oweReply(ctx, task)
 		}
 		if err == nil {
-			err = c.take(&pk, send)
+			err = shield.Logged(c.log, func() error { return c.take(&pk, send) })
 		}
 		if err != nil {
 			return brokerlink.Farewell{}, err

@@ -8,6 +8,7 @@ import (
 	"github.com/mochi-mqtt/server/v2/packets"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/core/shield"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -34,7 +35,7 @@ type writer struct {
 func (w *writer) obeyAll(orders []brokerlink.Order) (err error) {
 	w.out = *bytes.NewBuffer(wire.Borrow())
 	for i := 0; i < len(orders) && err == nil; i++ {
-		err = w.obey(&orders[i])
+		err = shield.Logged(w.log, func() error { return w.obey(&orders[i]) })
 	}
 	err = errors.Join(err, w.flush(nil))
 	wire.GiveBack(w.out.Bytes())

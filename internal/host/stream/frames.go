@@ -71,7 +71,11 @@ func (s *session) call(ctx context.Context, id uint64, call protocol.Call) {
 		s.reply(id, protocol.Reply{Err: access.ErrConfined})
 		return
 	}
-	s.reply(id, answer(ctx, s.grant, call))
+	var reply protocol.Reply
+	if err := s.shielded(func() error { reply = answer(ctx, s.grant, call); return nil }); err != nil {
+		reply.Err = access.AsFailure(access.WithDoubt(err, true))
+	}
+	s.reply(id, reply)
 }
 
 func (s *session) reply(id uint64, reply protocol.Reply) {

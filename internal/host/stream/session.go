@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/shield"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/access"
@@ -35,6 +36,7 @@ const (
 // session is the host's end of one stream connection. It keeps nothing that a client would miss
 // on another host.
 type session struct {
+	log       shield.Log
 	grant     access.Grant
 	memberRun *host.MemberRun
 	ctx       context.Context
@@ -96,7 +98,7 @@ func Serve(ctx context.Context, grant access.Grant, in Intake, memberRun *host.M
 	ctx, cancel := grant.While(ctx)
 	s := &session{
 		roaming: wanted == nil, wanted: wanted, grant: grant, memberRun: memberRun, ctx: ctx, conn: conn, cork: nonblock.CorkOf(conn),
-		intake: in, in: guardedReader{Reader: conn, cut: cancel},
+		intake: in, log: grant.Body.Logger().Error, in: guardedReader{Reader: conn, cut: cancel},
 		number: connections.Add(1), types: map[uint32]*value.Type{}, follows: map[uint64]*following{},
 	}
 	s.room = sync.NewCond(&s.mu)
@@ -161,7 +163,7 @@ func (s *session) read(task *loop.Task) {
 			s.since, s.caller = access.Arrival(s.ctx), s.callerNow()
 		}
 		for i := 0; i < len(frames) && err == nil; i++ {
-			err = s.take(frames[i], done)
+			err = s.shielded(func() error { return s.take(frames[i], done) })
 		}
 		clear(frames)
 		if s.handOver(); err != nil {
@@ -169,6 +171,9 @@ func (s *session) read(task *loop.Task) {
 		}
 	}
 }
+
+// shielded does work on what the client has sent.
+func (s *session) shielded(work func() error) error { return shield.Logged(s.log, work) }
 
 // callerNow stands for the client of what has just been read.
 func (s *session) callerNow() *body.Caller {

@@ -15,6 +15,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/shield"
 	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -347,6 +348,9 @@ func (p *process) Log(message string, attrs ...any) {
 	p.trace(p.name, message, attrs)
 	if message == accord.Differs && !p.suspect && !p.outsidePromises {
 		p.fail("%s rejected a committed record: %v", p.name, attrs)
+	}
+	if message == shield.Bug {
+		p.fail("%s panicked: %v", p.name, attrs)
 	}
 	p.stir(p.machine)
 	if strings.HasSuffix(message, "from the calendars") {

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
+	"github.com/hearthnet/bodyline/internal/core/shield"
 )
 
 const (
@@ -168,7 +169,7 @@ func connect(ctx context.Context, o Options, d dialect) (*Client, error) {
 	}
 	c.silence += interval
 	go c.ping(interval)
-	c.listener.Go(func() { c.end(fmt.Errorf("the connection was lost: %w", c.listen())) })
+	c.listener.Go(func() { c.end(fmt.Errorf("the connection was lost: %w", shield.Call(c.listen))) })
 	return c, nil
 }
 
@@ -228,7 +229,7 @@ func (c *Client) deadline(usual time.Duration) time.Time { return time.Now().Add
 func (c *Client) read() (packet *packets.ControlPacket, subscriptions []int, err error) {
 	frame, subscriptions, err := c.dialect.readFrame(c.reader, c.options.MaxPayload+maxHeaders)
 	if err == nil {
-		packet, err = c.dialect.decode(frame)
+		err = shield.Call(func() (err error) { packet, err = c.dialect.decode(frame); return err })
 	}
 	return packet, subscriptions, err
 }
