@@ -7,7 +7,6 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/internal/lab/history"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 func TestAnotherSourceDoesNotWaitOnAConnectionThatItShares(t *testing.T) {
@@ -17,9 +16,8 @@ func TestAnotherSourceDoesNotWaitOnAConnectionThatItShares(t *testing.T) {
 
 // journal/bugs/other-sources-wait-at-a-meeting.md
 func TestAnotherSourceDoesNotWaitForAValueThatWasFilteredOut(t *testing.T) {
-	if t.Parallel(); !known.Bug(t, "the smoke waits for a photo") {
-		smokeBesidePhotos(t, `filter "faces" {; from = photos; when = value > 1; }`)
-	}
+	t.Parallel()
+	smokeBesidePhotos(t, `filter "faces" {; from = photos; when = value > 1; }`)
 }
 
 func smokeBesidePhotos(t *testing.T, faces string) {

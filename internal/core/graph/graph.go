@@ -36,6 +36,8 @@ type Graph struct {
 	readers []int32
 	// branches, unless nil, has BranchOf each edge.
 	branches []int
+	// bypasses is nil unless some join is bypassed.
+	bypasses []shape.Bypass
 }
 
 // Node locates one component's streams and connections.
@@ -99,6 +101,7 @@ func decodeGraph(hash ident.Hash, data []byte) (*Graph, error) {
 		return nil, err
 	}
 	g.listPorts()
+	g.findBypasses()
 	g.HearsErrors, g.HearsTroubles = g.Listeners()
 	return g, nil
 }

@@ -2,6 +2,8 @@ package graph
 
 import (
 	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
 // Before gives the components that one reads, except round a loop.
@@ -36,6 +38,20 @@ func (g *Graph) Meetings() []bool {
 		}
 	}
 	return meets
+}
+
+func (g *Graph) findBypasses() {
+	if all := shape.Bypasses(g.Components); slices.ContainsFunc(all, func(b shape.Bypass) bool { return b.Strict || b.Open }) {
+		g.bypasses = all
+	}
+}
+
+// Bypass returns that of a component, or nothing if no join of the program is bypassed.
+func (g *Graph) Bypass(c int) shape.Bypass {
+	if g.bypasses == nil {
+		return shape.Bypass{}
+	}
+	return g.bypasses[c]
 }
 
 // Spread marks all that comes after a marked component.

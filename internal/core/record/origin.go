@@ -23,7 +23,7 @@ type Origin struct {
 	// Carried is set once Time has been corrected for an outage.
 	Carried Carried
 	// The rest is kept only on the way to where paths from one source meet again, and is otherwise zero.
-	// Seq is the value's number in its inbox, TimerSeq or BeginSeq. Tie orders timers.
+	// Seq is the value's number in its inbox, TimerSeq, BeginSeq or passingSeq. Tie orders timers.
 	Seq int64
 	Tie uint64
 	// Depth counts the steps since, and Path lists those that took a branch other than the first.
@@ -45,6 +45,19 @@ const (
 	TimerSeq = -1
 )
 
+// passingSeq marks a value that may have overtaken others on its way to where their paths meet. It goes before all that lack the mark.
+const passingSeq = -3
+
+// Passing returns the origin with that mark. Only a program of version 5 or later may give it.
+func (o Origin) Passing() Origin {
+	o = o.Coarse()
+	o.Seq = passingSeq
+	return o
+}
+
+// IsPassing reports whether the origin has that mark.
+func (o *Origin) IsPassing() bool { return o.Seq == passingSeq }
+
 // Born is the time from which a value's age counts.
 func (o *Origin) Born() int64 { return o.Time + o.Fresh }
 
@@ -59,6 +72,9 @@ var (
 
 // Compare orders two origins.
 func (o *Origin) Compare(other *Origin) int {
+	if o.IsPassing() != other.IsPassing() && min(o.Time, other.Time) > FirstOrigin.Time {
+		return cmp.Compare(o.Seq, other.Seq)
+	}
 	if o.Time != other.Time {
 		return cmp.Compare(o.Time, other.Time)
 	}

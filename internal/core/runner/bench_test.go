@@ -24,6 +24,9 @@ type alone struct {
 	record  []byte
 	now     int64
 	errands []func()
+	// hands is the most that a round of the last run had, and asked is set if it put a question.
+	hands int
+	asked bool
 }
 
 func (a *alone) Open(feed uint64, stream int, _ uint64, _ int) { a.feeds[stream] = feed }
@@ -36,6 +39,7 @@ func (a *alone) Read(int, string, uint64) ([]byte, bool) { return nil, true }
 
 // Ask is answered as if nothing else were on its way.
 func (a *alone) Ask(question []byte) {
+	a.asked = true
 	a.errands = append(a.errands, func() { nothingElse(a.runner, question) })
 }
 
@@ -56,8 +60,9 @@ func (a *alone) run(b testing.TB, wave []streamChunk) {
 			b.Fatal("the feed broke")
 		}
 	}
-	for r.Ready(a.now) {
+	for a.hands, a.asked = 0, false; r.Ready(a.now); {
 		r.Round(a.now)
+		a.hands = max(a.hands, len(r.hands))
 		pass(&a.errands, len(a.errands))
 		r.Saved(r.steps, 0)
 	}

@@ -83,11 +83,17 @@ func (c *call) close(err error, in *inlet, v *item) bool {
 		return false
 	}
 	origin := c.unit.inTurn(c.origin)
-	if origin.Compare(&c.unit.last) != 0 {
+	if in != nil && in.overtakes() {
+		origin = origin.Passing()
+	}
+	place := origin.Compare(&c.unit.last)
+	if place != 0 {
 		c.unit.branches = 0
 	}
 	if c.unit.touch(); c.origin.Seq != record.BeginSeq {
-		c.unit.last, c.unit.clock = origin, max(c.origin.Now, c.unit.clock)
+		if c.unit.clock = max(c.origin.Now, c.unit.clock); !origin.IsPassing() && (place > 0 || !c.unit.mixed || !c.unit.fine) {
+			c.unit.last = origin
+		}
 	}
 	if c.trace(err, in, v); err != nil {
 		c.undo()

@@ -140,7 +140,12 @@ func requireChains(t *testing.T, shape workload.Shape) {
 	for _, wave := range waves {
 		bodies[0].run(t, wave)
 	}
-	if each := testing.AllocsPerRun(10, func() { bodies[0].run(t, waves[0]) }); each > 20 && !testkit.Raced {
+	each := testing.AllocsPerRun(10, func() { bodies[0].run(t, waves[0]) })
+	if bodies[0].asked { // A question and the round that waits for it cost as much for a small wave.
+		_, small := manyAlone(t, shape, 0, 100)
+		each -= testing.AllocsPerRun(10, func() { bodies[0].run(t, small[0]) })
+	}
+	if each > 20 && !testkit.Raced {
 		t.Errorf("%s: a wave of 1,000 values took %v allocations", shape, each)
 	}
 	if slices.ContainsFunc(bodies[0].runner.units, func(u *unit) bool { return u.chain == nil || u.chain.code == nil }) {

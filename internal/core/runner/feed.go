@@ -89,7 +89,11 @@ func (r *Runner) Feed(number uint64, chunk record.Chunk) error {
 		}
 		w.runs.Note(seq, origin)
 		if news := max(seq, shared.promised+1); news < seq+uint64(count) && !shared.local {
-			r.surprise.Lower(origin.After(news - seq))
+			surprise := origin.After(news - seq)
+			if surprise.IsPassing() { // it would void every answer
+				surprise = record.Through(surprise.Time - 1)
+			}
+			r.surprise.Lower(surprise)
 		}
 		seq, r.seen = seq+uint64(count), max(r.seen, origin.Now)
 	}

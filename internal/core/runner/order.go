@@ -40,8 +40,11 @@ type standing struct {
 	meets, fine bool
 	// wary is set if its values may have to wait for a component that does not run. Only the leader can tell.
 	wary bool
-	// judged is set if it joins connections whose values are compared, there or further on.
+	// judged is set if it joins connections whose values are compared, there or further on, or is bypassed.
 	judged bool
+	// mixed is that of its shape.Bypass, and mayOvertake is set while it marks the values of its loose inlets.
+	// overtakes is that as of its last choice, which an errand can outlast.
+	mixed, mayOvertake, overtakes bool
 	// unseen is set if all that its timers emit goes into one further wait, which can so make up for their lateness.
 	unseen bool
 	// timersUntil, unless nil, is the last origin at which a timer may fire meanwhile.
@@ -75,7 +78,9 @@ func (r *Runner) findMeetings() {
 			fine[from] = fine[from] || fine[c] || meets[c]
 		}
 		if u := r.units[c]; u != nil {
-			u.meets, u.fine, u.judged = meets[c], fine[c], judged[c] && len(u.inlets) > 1
+			bypass := r.graph.Bypass(c)
+			u.meets, u.fine, u.mixed = meets[c], fine[c], bypass.Mixed
+			u.judged = judged[c] && len(u.inlets) > 1 || bypass.Strict || bypass.Open
 		}
 	}
 	r.fine = fine
@@ -112,13 +117,13 @@ func (u *unit) beginning() record.Origin {
 }
 
 // inTurn returns the origin for what a call emits. A unit may take a newer value before an older one, but
-// those after it must keep to the order that it chose.
+// those after it must keep to the order that it chose. A mixed one moves nothing, since paths that go round it would not follow.
 func (u *unit) inTurn(origin record.Origin) record.Origin {
 	if !u.fine || origin.Seq == record.BeginSeq {
 		return origin
 	}
 	origin.Seq = cmp.Or(origin.Seq, record.TimerSeq) // what comes round a loop may be coarse, and a feed would refine that
-	if origin.Compare(&u.last) < 0 && !stall.InFuture(u.last.Time, u.runner.now) {
+	if !u.mixed && origin.Compare(&u.last) < 0 && !stall.InFuture(u.last.Time, u.runner.now) {
 		return origin.Behind(&u.last)
 	}
 	return origin
@@ -166,6 +171,11 @@ func (u *unit) choose() (next choice, any bool) {
 	if next.limit = record.LastOrigin; len(u.waiting) > 0 {
 		next.inlet, first = u.waiting[0], u.waiting[0].head
 	}
+	u.overtakes = u.mayOvertake
+	beside := u.besidePassing()
+	if beside != nil && beside.head.Time < first.Time {
+		next.inlet, first = beside, beside.head.Passing()
+	}
 	if len(u.waiting) > 1 {
 		first.Now = stall.NowBefore(&first, &u.waiting[1].head)
 	}
@@ -194,7 +204,13 @@ func (u *unit) choose() (next choice, any bool) {
 		next.limit.Lower(*u.timersUntil)
 	}
 	careful := next.timer != nil || u.judged || u.yielding && u.isBehind() || first.Time < max(r.planned, r.now-int64(stall.StaleAfter))
-	return next, !careful && !u.meets && !u.wary || u.isFirst(&first, &next.limit, careful)
+	any = !careful && !u.meets && !u.wary || u.isFirst(&first, &next.limit, careful)
+	if beside != nil && next.inlet == beside {
+		next.limit = beside.head
+	} else if beside != nil && next.inlet != nil {
+		next.limit.Lower(record.Through(beside.head.Time + 1).Passing())
+	}
+	return next, any
 }
 
 // isFirst reports whether nothing can reach the unit that is earlier than first, and lowers limit to what can. Otherwise the unit is woken.

@@ -26,7 +26,7 @@ func requireSpreadRounds(t *testing.T, shape workload.Shape) {
 			bodies[n].runner.SpreadValues = 1
 			bodies[n].run(t, wave)
 		}
-		if spreads += min(len(bodies[1].runner.hands)/2, 1); !bytes.Equal(bodies[0].record, bodies[1].record) {
+		if spreads += min(bodies[1].hands/2, 1); !bytes.Equal(bodies[0].record, bodies[1].record) {
 			t.Fatalf("%s: the steps for wave %d differ", shape, i)
 		}
 	}

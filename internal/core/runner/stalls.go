@@ -31,7 +31,9 @@ func (r *Runner) Hold(components []int) {
 
 // noteStops forgets what the leader has said, which was true only while the same components stood still.
 func (r *Runner) noteStops(paused []int) {
-	mayWait := stall.Stops{Graph: r.graph, Plan: r.Plan, Paused: paused}.MayWait()
+	stops := stall.Stops{Graph: r.graph, Plan: r.Plan, Paused: paused}
+	mayWait := stops.MayWait()
+	r.noteOvertaking(stops.Downstream())
 	for c, u := range r.units {
 		if u == nil {
 			continue

@@ -117,8 +117,8 @@ func TestAValueThatPassedByAFormerPathStillWaitsForItsSibling(t *testing.T) {
 	o.shows("out", "22 12")
 }
 
-// If the smoke passed, the photo that waits at "all" would take a later turn there, and reach "last" behind its sibling.
-func TestAnotherSourceStillWaitsIfThePathsMeetOnceMore(t *testing.T) {
+// The photo that the smoke overtakes must not take a later turn, or it would reach "last" behind its sibling.
+func TestAnotherSourcePassesThoughThePathsMeetOnceMore(t *testing.T) {
 	o := newOwner(t, `input "photos" { type = int }; input "smoke" { type = int }; map "faces" {; from = photos; to = value + 10;};
 		map "cars" {; from = photos; to = value + 20;}; map "plates" {; from = cars; to = value;}; map "urgent" {; from = [faces, smoke]; to = value;};
 		map "all" {; from = [photos, urgent]; to = value;}; map "last" {; from = [all, plates]; to = value;}; output "out" { from = last }`)
@@ -126,6 +126,7 @@ func TestAnotherSourceStillWaitsIfThePathsMeetOnceMore(t *testing.T) {
 	o.tellLater("photos", "2")
 	o.tellLater("smoke", "99")
 	o.without("faces")
+	o.shows("out", "99")
 	o.without()
-	o.shows("out", "2 22 99 12")
+	o.shows("out", "99 2 22 12")
 }

@@ -1,0 +1,185 @@
+package runner
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+)
+
+// Programs of any shape, with several sources. See journal/bugs/join-and-bypass-swap.md.
+
+// A tracked value has the number of the value that was sent in its last two digits, and before those one hexadecimal digit for each block that it has passed.
+type tracked int
+
+const trackedStamp = `value % 100 + 100 * (div(value, 100) * 16 + DIGIT)`
+
+func (v tracked) sent() int   { return int(v) % 100 }
+func (v tracked) way() string { return strconv.FormatInt(int64(v)/100, 16) }
+
+func (v tracked) String() string { return fmt.Sprintf("%d by %s", v.sent(), v.way()) }
+
+var trackingBlocks = []string{
+	`map "NAME" {; from = [SOME]; to = STAMP;}`,
+	`map "NAME" {; from = [SOME]; to = STAMP;}`,
+	`map "NAME" {; from = ONE; to = STAMP;}`,
+	`fold "NAME" {; from = [SOME]; start = 0; next = STAMP;}`,
+	`filter "NAME_" {; from = [SOME]; when = (value % 100 + DIGIT) % 3 > 0;}; map "NAME" {; from = NAME_; to = STAMP;}`,
+	`route "NAME_" {; from = [SOME]; ports = { even = value % 2 == 0 };}; map "NAME" {; from = [NAME_.other, NAME_.even]; to = STAMP;}`,
+	`gate "NAME" {; from = [SOME]; by = ONE; when = latest % 100 % 4 > 0; emit = STAMP;}`,
+}
+
+// anyGraph is a random program whose blocks each read any of those before.
+type anyGraph struct {
+	source          string
+	inputs, outputs []string
+}
+
+func drawGraph(random *rand.Rand) (p anyGraph) {
+	var names []string
+	for _, name := range gatesInputs[:2+random.IntN(3)] {
+		p.source += fmt.Sprintf(`input %q { type = int }; map "far_%[1]s" {; from = %[1]s; to = value;};`, name)
+		p.inputs, names = append(p.inputs, name), append(names, "far_"+name)
+	}
+	draw := func() (some, one string) {
+		drawn := slices.Clone(names)
+		random.Shuffle(len(drawn), func(i, j int) { drawn[i], drawn[j] = drawn[j], drawn[i] })
+		return strings.Join(drawn[:min(len(drawn), 1+random.IntN(2)+random.IntN(2))], ", "), drawn[len(drawn)-1]
+	}
+	kinds := trackingBlocks[:len(trackingBlocks)-random.IntN(2)] // a gate puts all before it in order, and so hides much
+	for i := range 1 + random.IntN(6) {
+		name := fmt.Sprint("m", i+1)
+		some, one := draw()
+		block := strings.ReplaceAll(kinds[random.IntN(len(kinds))], "STAMP", trackedStamp)
+		p.source += strings.NewReplacer("NAME", name, "SOME", some, "ONE", one, "DIGIT", fmt.Sprint(i+1)).Replace(block) + ";"
+		names = append(names, name)
+	}
+	for i := range 1 + random.IntN(4) {
+		some, _ := draw()
+		p.outputs = append(p.outputs, fmt.Sprint("out", i))
+		p.source += fmt.Sprintf(`output %q { from = [%s] };`, p.outputs[i], some)
+	}
+	return p
+}
+
+// play sends value n to senders[n], with something to do after each, and returns what the outputs have got in the end.
+func (p anyGraph) play(o *owner, senders []string, between func()) (results [][]tracked) {
+	for n, input := range senders {
+		sites := o.sites
+		o.sites = nil // so that the value is only saved
+		o.tellLater(input, fmt.Sprint(n))
+		o.sites = sites
+		between()
+	}
+	o.away = 0
+	o.replan(len(o.sites))
+	o.rest()
+	for _, name := range p.outputs {
+		var got []tracked
+		for text := range strings.FieldsSeq(o.printed(name)) {
+			v, err := strconv.Atoi(text)
+			o.must(err)
+			got = append(got, tracked(v))
+		}
+		results = append(results, got)
+	}
+	return results
+}
+
+// mayFollowAJoin reports whether two results of one value both passed a block of several sources, first before second, and parted only after it.
+// Paths that meet behind such a block keep the order that it chose.
+func mayFollowAJoin(first, second tracked, joins func(digit rune) bool) bool {
+	for at, digit := range first.way() {
+		a, b := first.way(), second.way()
+		if other := strings.IndexRune(b, digit); first.sent() == second.sent() && other >= at && a[:at] != b[:other] && a[at:] != b[other:] && joins(digit) {
+			return true
+		}
+	}
+	return false
+}
+
+func TestEachSourceKeepsItsOrderInAProgramOfAnyShape(t *testing.T) {
+	for name, way := range map[string]struct{ away, paused, replans int }{
+		"under load": {}, "through plans": {replans: 5}, "while hosts are away": {away: 5, replans: 5},
+		"while components are paused": {paused: 5}, "through all of those": {away: 8, paused: 8, replans: 6},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			seeds := *modelSeeds
+			if testing.Short() {
+				seeds /= 10
+			}
+			for seed := range seeds {
+				random := rand.New(rand.NewPCG(seed, 2))
+				oneIn := func(n int) bool { return n > 0 && random.IntN(n) == 0 }
+				p, senders, steps := drawGraph(random), make([]string, 40), ""
+				for n := range senders {
+					senders[n] = p.inputs[random.IntN(len(p.inputs))]
+					steps += fmt.Sprintf("send %q { value = %d }\n", senders[n], n)
+				}
+				calm := newOwner(t, p.source)
+				want := p.play(calm, senders, calm.rest)
+				calm.agreeWithTrial(calm.running, steps)
+
+				o := newOwner(t, p.source)
+				for c := range o.config.Instances {
+					o.config.Instances[c].Apart = oneIn(6)
+				}
+				o.random, o.away, o.config.WindowBytes = random, way.away, []int{32, 1 << 20}[random.IntN(2)]
+				o.replan(1 + random.IntN(3))
+				got := p.play(o, senders, func() {
+					for range random.IntN(12) {
+						o.advance(o.sites[random.IntN(len(o.sites))])
+					}
+					if oneIn(10) {
+						o.now += int64(2 * time.Second)
+					}
+					if oneIn(way.replans) {
+						o.replan(len(o.sites))
+					}
+					if way.paused > 0 && oneIn(5) {
+						o.pause(slices.DeleteFunc(upTo(len(o.config.Instances)), func(int) bool { return !oneIn(way.paused) })...)
+					}
+				})
+				for i, output := range p.outputs {
+					if err := o.sameForEachSource(got[i], want[i], senders); err != nil {
+						t.Errorf("seed %d: at %s, %v, in %s", seed, output, err, p.source)
+						break
+					}
+				}
+			}
+		})
+	}
+}
+
+func (o *owner) sameForEachSource(got, want []tracked, senders []string) error {
+	if !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
+		return fmt.Errorf("the values are %v, not %v", got, want)
+	}
+	g, place := o.saved.Graph, map[tracked]int{}
+	for at, v := range want {
+		place[v] = at
+	}
+	joins := func(digit rune) bool {
+		c, _ := g.Index("m" + string(digit))
+		inputs := map[int]bool{}
+		g.Upstream(c, func(c int) bool {
+			if len(g.Components[c].From) == 0 {
+				inputs[c] = true
+			}
+			return true
+		})
+		return len(inputs) > 1
+	}
+	for at, first := range got {
+		for _, second := range got[at+1:] {
+			if senders[first.sent()] == senders[second.sent()] && place[second] < place[first] && !mayFollowAJoin(first, second, joins) {
+				return fmt.Errorf("%v came before %v", first, second)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,197 @@
+package shape
+
+import (
+	"iter"
+	"math/big"
+	"slices"
+)
+
+// A join of several sources may let one overtake another, and those behind it then keep to the order that it chose.
+// That fails if the join is bypassed: a path of one of its sources goes round it, and meets one that comes out of it.
+// See journal/bugs/join-and-bypass-swap.md.
+
+// Bypass says what a component must do so that the paths of each source keep their order further on.
+type Bypass struct {
+	// Strict is set for a bypassed join at which the values of all sources keep their order.
+	Strict bool
+	// Open is set for a bypassed join at which the values of Loose inputs may overtake, if they say so.
+	Open bool
+	// Mixed is set for an Open join and all behind it. The origins of one stream may go back there.
+	Mixed bool
+	// Tied is set if the paths of one of its sources meet further on.
+	Tied bool
+	// Inputs is nil unless it is Mixed. It has the links, and then the inbox.
+	Inputs []Freedom
+}
+
+// Freedom says where the sources of an input have paths that meet.
+type Freedom uint8
+
+// Those of a Bound input meet further on, those of a Loose one at most at its reader, and those of a Lone one not even there.
+const (
+	Bound Freedom = iota
+	Loose
+	Lone
+)
+
+// Bypasses returns those of a program's components.
+func Bypasses(components []Component) []Bypass {
+	found, ways := make([]Bypass, len(components)), traceWays(components)
+	bypassed, judged := ways.bypassed(), Judged(components)
+	beforeStrict := make([]bool, len(components))
+	for c := range slices.Backward(found) {
+		b := &found[c]
+		if b.Tied = overlap(&ways.sources[c], &ways.tied[c]); bypassed[c] {
+			loose, unlike := ways.compareInputs(c)
+			b.Strict = unlike || loose && (judged[c] || beforeStrict[c] || overlap(&ways.sources[c], &ways.timed[c]))
+			b.Open = loose && !b.Strict
+		}
+		for from := range ways.through(c) {
+			beforeStrict[from] = beforeStrict[from] || beforeStrict[c] || b.Strict
+		}
+	}
+	for c := range found {
+		b := &found[c]
+		b.Mixed = b.Open
+		for from := range ways.into(c) {
+			b.Mixed = b.Mixed || found[from].Mixed && components[from].Edge != Effect
+		}
+		if b.Mixed {
+			b.Inputs = ways.freedoms(c)
+		}
+	}
+	return found
+}
+
+// ways has sets of sources, by component. An effect is the source of its answers, and no value stems from a setting.
+type ways struct {
+	components []Component
+	// sources are those of its own values, and own is the one that it is itself, if any.
+	sources, own []big.Int
+	// met reach it by several inputs, and tied so reach a component behind it. Those in timed pass one with timers on that way.
+	met, tied, timed []big.Int
+}
+
+func overlap(a, b *big.Int) bool { return new(big.Int).And(a, b).Sign() != 0 }
+
+// into gives the components whose values one takes, except round a loop.
+func (w *ways) into(c int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for input, link := range w.components[c].From {
+			if link.Component < c && !w.components[c].IsSetting(input) && !yield(link.Component) {
+				return
+			}
+		}
+	}
+}
+
+// through gives the components whose values go on through one.
+func (w *ways) through(c int) iter.Seq[int] {
+	if w.components[c].Edge == Effect {
+		return func(func(int) bool) {}
+	}
+	return w.into(c)
+}
+
+func traceWays(components []Component) *ways {
+	sets := func() []big.Int { return make([]big.Int, len(components)) }
+	w, count := &ways{components, sets(), sets(), sets(), sets(), sets()}, 0
+	for c := range components {
+		sources := &w.sources[c]
+		for from := range w.into(c) {
+			w.met[c].Or(&w.met[c], new(big.Int).And(sources, &w.sources[from]))
+			sources.Or(sources, &w.sources[from])
+		}
+		if components[c].Edge == Effect {
+			sources.SetInt64(0)
+		}
+		if sources.Sign() == 0 || components[c].Inbox != "" {
+			sources.Or(sources, w.own[c].SetBit(&w.own[c], count, 1))
+			count++
+		}
+	}
+	for c := range slices.Backward(w.tied) {
+		if component := &components[c]; component.Edge == Inner && !component.Plain {
+			w.timed[c].Or(&w.timed[c], &w.tied[c])
+		}
+		for from := range w.into(c) {
+			w.tied[from].Or(&w.tied[from], &w.met[c])
+		}
+		for from := range w.through(c) {
+			w.tied[from].Or(&w.tied[from], &w.tied[c])
+			w.timed[from].Or(&w.timed[from], &w.timed[c])
+		}
+	}
+	return w
+}
+
+// bypassed marks the joins that a path of one of their sources goes round, to meet one that comes out of them.
+func (w *ways) bypassed() []bool {
+	// These are sets of joins: those that a component's values have passed, and those that share a source with it.
+	passed, related := make([]big.Int, len(w.components)), make([]big.Int, len(w.components))
+	var joins []int
+	for c := range slices.Backward(related) {
+		if inputs := len(w.components[c].From) + w.own[c].Sign(); inputs > 1 && overlap(&w.sources[c], &w.tied[c]) {
+			related[c].Or(&related[c], passed[c].SetBit(&passed[c], len(joins), 1))
+			joins = append(joins, c)
+		}
+		for from := range w.through(c) {
+			related[from].Or(&related[from], &related[c])
+		}
+	}
+	var found, reached, missed big.Int
+	for c := range w.components {
+		reached.SetInt64(0)
+		for from := range w.into(c) {
+			reached.Or(&reached, &passed[from])
+		}
+		for from := range w.into(c) {
+			found.Or(&found, missed.And(&reached, missed.AndNot(&related[from], &passed[from])))
+		}
+		for from := range w.through(c) {
+			passed[c].Or(&passed[c], &passed[from])
+			related[c].Or(&related[c], &related[from])
+		}
+	}
+	bypassed := make([]bool, len(w.components))
+	for bit, c := range joins {
+		bypassed[c] = found.Bit(bit) == 1
+	}
+	return bypassed
+}
+
+// compareInputs reports whether some input brings no source that is tied, and whether two others differ in those that they bring.
+func (w *ways) compareInputs(c int) (loose, unlike bool) {
+	all := new(big.Int).And(&w.sources[c], &w.tied[c])
+	compare := func(sources *big.Int) {
+		if tied := new(big.Int).And(sources, all); tied.Sign() == 0 {
+			loose = true
+		} else if tied.Cmp(all) != 0 {
+			unlike = true
+		}
+	}
+	for from := range w.through(c) {
+		compare(&w.sources[from])
+	}
+	if w.own[c].Sign() != 0 {
+		compare(&w.own[c])
+	}
+	return loose, unlike
+}
+
+func (w *ways) freedoms(c int) (inputs []Freedom) {
+	add := func(sources *big.Int) {
+		freedom := Lone
+		if overlap(sources, &w.tied[c]) {
+			freedom = Bound
+		} else if overlap(sources, &w.met[c]) {
+			freedom = Loose
+		}
+		inputs = append(inputs, freedom)
+	}
+	for _, link := range w.components[c].From {
+		add(&w.sources[link.Component])
+	}
+	add(&w.own[c])
+	return inputs
+}
