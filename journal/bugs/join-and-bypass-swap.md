@@ -1,13 +1,40 @@
-# Two paths of one source change places if only one passes a join
+# Two paths of one source changed places if only one passed a join
 
-**Found by** an independent tester (a model), with a record of requests. It is still open.
+**Found by** an independent tester (a model), with a record of requests.
 
-**How it shows.** One path of a door joins a second door, a longer path does not, and both reach one panel. After an outage of the first door's host, the longer path comes first. `776ca872` does that too.
-If the longer path is a gate that reads both doors itself, no fault is needed: 81 to 137 of 2,000 values swapped in four runs, and none did in `776ca872`.
+**How it showed.** One path of a door joined a second door, a longer path did not, and both reached one panel. After an outage of the first door's host, the longer path came first, as it did in `776ca872`.
+If the longer path was a gate that read both doors itself, no fault was needed: 81 to 137 of 2,000 values swapped. That form came with [the order at gates](stuck-value-overtaken-before-a-gate.md).
 
-**Cause, from reading.** A join that takes a newer value first moves the older one's origin behind it (`unit.inTurn`). The same value keeps its origin on the other path, and so wins where they meet.
-The form without a fault probably came with [the order at gates](stuck-value-overtaken-before-a-gate.md): a gate now sorts its sources, while another join still takes them as they come. That fix stays, since without it a disarmed alarm fires.
+Three earlier fixes had each mended one shape, so this one began with a test. It draws programs of two to four sources whose blocks read any earlier ones, and compares each source's order at each output with `bodyline test`.
 
-**No fix has been tried.** A join on the way to a meeting could ask the leader as a gate does, which should end the form without a fault.
+| Run | Wrong of 500, before | Wrong of 2,000, after |
+|---|---|---|
+| Under load, with no fault | 53 | 0 |
+| Through plans | 56 | 0 |
+| While hosts are away | 173 | 0 |
+| While components are paused | 182 | 0 |
+| All of those | 158 | 0 |
 
-**Test.** `TestAPathThroughAJoinStaysAheadOfALongerOneAroundIt` is marked to fail, and plays the outage.
+**Cause.** A join that takes a newer value first [moves the older one's origin behind it](two-sources-swap-on-and-off.md). That is right only if every path to a later meeting passes that join. On any other path the value keeps its origin, and wins.
+
+**Fix.** A join is *bypassed* if a path of one of its sources goes round it and meets one that comes out of it (`shape.Bypasses`). Such a join asks the leader before it takes a value, as a gate does, so nothing is overtaken while all runs. While something is stuck, there are two kinds.
+
+- At a *strict* join all sources wait. That is so if the paths of two different sources meet further on, or if a component with timers lies on the way to the meeting.
+- At an *open* join, a source whose own paths meet nowhere further on may pass. Its values are marked, the overtaken ones keep their origins, and a meeting takes marked values before those that it has to sort. Among other sources they keep their age.
+
+This is worked out from the compiled program, twins included, so a twin in the wrong place can now cost a wait, but no wrong order.
+
+| Other design | Why not (argued, not built) |
+|---|---|
+| Make every bypassed join strict | Smoke would wait for a photo, which [an earlier fix](other-sources-wait-at-a-meeting.md) had ended. |
+| Put the source in each origin, and sort each source by itself | Two joins can order two sources differently. Each connection's first value then waits for one behind the other's, for good. |
+| Give the value that passes the stuck one's time | The leader would have to tell that time, and all that reads an origin's time would have to know. |
+
+**What failed.** At first a call was marked if the join was still overtaking as the call ended. In 3 of 10,000 runs a pause ended while a call ran apart from the loop. The mark now goes by the moment of the choice.
+
+**Cost.** A bypassed join takes a question to the leader for each batch, and a slow source holds up the others there. At a strict join they wait for an absent host, where they used to go on and risk a swap.
+The mark needs a program that was deployed at version 5. In an older one, paths can still swap if a value that has passed is short of the meeting when the stuck one resumes.
+
+The test allows one difference. If two results of one value both pass a join of several sources, and part again behind it, they can keep that join's order where `bodyline test` would put the shorter path first.
+
+**Tests.** `TestEachSourceKeepsItsOrderInAProgramOfAnyShape` and `TestAPathThroughAJoinStaysAheadOfALongerOneAroundIt` failed before. The rest of `runner/bypass_test.go` guards the marked values.

@@ -11,9 +11,11 @@ A later value of `smoke` then waits at the fold until that host returns, though 
 The smoke above now passes. The rule is not used for a value from before the last deploy, whose sibling may have come by a path that is gone, or behind a component with timers.
 
 **What failed.** At first the rule held at every meeting. Of 4,000 random programs of two sources, it changed the order within one source in 16: a value that had been overtaken took a later turn, and its paths met again further on.
-So it holds only where no later component reads several. Then the other source passes in 188 of those programs, and no order within a source changes. `TestAnotherSourceStillWaitsIfThePathsMeetOnceMore` guards that.
+So it holds only where no later component reads several. Then the other source passes in 188 of those programs, and no order within a source changes.
 
-**What stays.** If the first path runs, the smoke waits, even when that path has filtered the photo out. With the source in each stored origin, it would pass then. But if only the second map is away, a photo gets through the first and must wait, and the smoke is behind it on the same connection, which has one cursor.
+**A second fix.** The join now [marks the smoke](join-and-bypass-swap.md) while anything behind it may have to wait, and a meeting never holds a marked value. So the smoke also passes if the photo was filtered out, if the component is only paused, or if the paths meet once more.
+
+**What stays.** If only the second map is away, a photo gets through the first and must wait, and the smoke is behind it on the same connection, which has one cursor. Smoke that passed the join before the loss was noticed has no mark, and waits too. So do all sources at a strict join.
 So ending the wait takes a cursor for each source, or a rule that lets the fold see that photo out of order. A program avoids it by giving `smoke` a connection of its own to the fold.
 
 Two more designs were worked out on paper, and not built:
@@ -28,4 +30,4 @@ It now also allows the wait above, since it cannot know whether a photo had pass
 
 **Tests.** `TestAnotherSourceDoesNotWaitOnAConnectionThatItShares` and `TestAnotherSourcePassesOnAConnectionThatTheStuckOneCannotReach` failed before.
 `TestAValueThatPassedBeforeItsPathStoppedStillWaitsForItsSibling` and `TestAValueThatPassedByAFormerPathStillWaitsForItsSibling` fail without the rule's two conditions.
-`TestAnotherSourceDoesNotWaitForAValueThatWasFilteredOut` is an expected failure. `TestOnlyRoutesThatMustKeepTheirOrderAreExcused` covers the record check.
+`TestAnotherSourceDoesNotWaitForAValueThatWasFilteredOut` and `TestAnotherSourcePassesThoughThePathsMeetOnceMore` show the second fix. `TestAnotherSourceDoesNotWaitBehindAValueThatWaitsForItsSibling` and `TestAnotherSourceDoesNotWaitThoughItsOwnPathsMeetToo` are marked to fail. `TestOnlyRoutesThatMustKeepTheirOrderAreExcused` covers the record check.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // See journal/bugs/join-and-bypass-swap.md and other-sources-wait-at-a-meeting.md.
@@ -67,4 +69,26 @@ func TestAnotherSourcePassesAMeetingWhoseBypassIsStuck(t *testing.T) {
 		o.rest()
 		o.shows("out", "2 1")
 	}
+}
+
+func TestAnotherSourceDoesNotWaitBehindAValueThatWaitsForItsSibling(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "out has , not 99") {
+		return
+	}
+	o := newOwner(t, sharedConnection)
+	o.without("cars")
+	o.tellLater("photos", "2")
+	o.tellLater("smoke", "99")
+	o.shows("out", "99")
+}
+
+func TestAnotherSourceDoesNotWaitThoughItsOwnPathsMeetToo(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "panel has , not 2 -2") {
+		return
+	}
+	o := newOwner(t, twoDoors+`map "warning" {; from = [far, back]; to = -value;}; output "panel" { from = [doors, warning] }`)
+	o.without("far")
+	o.tellLater("front", "1")
+	o.tellLater("back", "2")
+	o.shows("panel", "2 -2")
 }
