@@ -1,12 +1,14 @@
-# A device that only pings can lose its will to a neighbour
+# A device that only pings lost its will to a neighbour
 
-**Found by** an independent tester (a model), with a record of requests. It is still open, and `776ca872` does not have it.
+**Found by** an independent tester (a model), with a record of requests. It came with a fix after `776ca872`, and was never released.
 
-**How it shows.** Two detectors share a will. The second connects during an election. The first has its pings answered for 20 s, and then dies. Its will is withheld, and a report says falsely that its host was lost.
+**How it showed.** Two detectors shared a will. The second connected during an election. The first had its pings answered for 20 s, and then died. Its will was withheld, and a report said falsely that its host was lost.
 
-**Cause, from reading.** Since `62d35ddb`, a new client with the same will stands for each connection that was out of the leader's reach when it came, until that connection speaks again.
-But a host answers pings itself, so the leader never hears such a device speak.
+**Cause.** Since `62d35ddb`, a new client with the same will stands for each connection that was out of the leader's reach when it came, until that connection speaks again.
+But a host answered pings itself, so the leader never heard such a device speak.
 
-**No fix has been tried.** A host could pass on each connection's first ping after it has found a leader. The rule stays, since the one before it marked connected devices offline without a report.
+**Fix.** After it has found a leader, a host passes on each connection's pings until one has gone more than a second later. The very first would not do, since the broker takes what comes in that second for old packets.
 
-**Test.** None shows it yet.
+**Cost.** About one commit for each idle device after each election. A device that dies before its next ping still looks like one that came back under a new id.
+
+**Test.** `TestADeviceThatOnlyPingsKeepsItsWillThroughAnElection`, which failed before.

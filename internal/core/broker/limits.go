@@ -40,8 +40,6 @@ const (
 	staleAge = ListenerGrace + strandedSeconds*time.Second
 	// noticeTime is how much sooner than the broker a device may find that its host is lost.
 	noticeTime = 2 * time.Second
-	// shakyTime is how long after a listener's return a broken connection is put down to its absence.
-	shakyTime = time.Second
 	// ListenerGrace is how long a listener may be out of reach before its connections count as lost.
 	ListenerGrace = 5 * time.Second
 	// reportGap is the least time between two reports about one session.

@@ -111,7 +111,7 @@ func (b *Broker) Take(from Stream, id uint64, data []byte, now time.Duration) bo
 	if l.stream != from {
 		l.stream, l.told, l.changed = from, wave.Received, true
 		if wave.Known {
-			l.shakyUntil = now + shakyTime
+			l.shakyUntil = now + brokerlink.ShakyTime
 		}
 		b.wakeSessionsOf(l)
 		b.rouseGroups(slices.Collect(maps.Values(l.sessions))...)

@@ -51,6 +51,9 @@ type Link struct {
 	settleAt                          time.Duration
 }
 
+// ShakyTime is how long after a listener's return the broker puts a broken connection down to its absence, and takes packets for old ones.
+const ShakyTime = time.Second
+
 // settleDelay is ample time for a delivery to leave its host. If that fails sooner, the broker still has the batch, and reports what it held.
 const settleDelay = 100 * time.Millisecond
 

@@ -30,7 +30,8 @@ type hub struct {
 	ctx    context.Context
 	end    context.CancelFunc
 	credit *semaphore.Weighted
-	linked atomic.Bool
+	// linked is when the broker came in reach, or nil while it is not.
+	linked atomic.Pointer[time.Time]
 	// link is used only on the member's loop.
 	link *brokerlink.Link
 
@@ -73,6 +74,8 @@ type channel struct {
 	// orders are guarded by the hub's lock. The broker's window bounds the deliveries among them.
 	orders []brokerlink.Order
 	acks   acks
+	// pinged is when the client connected, or a ping last went on to the broker. Only the reader uses it.
+	pinged time.Time
 	// rest, while the broker holds the client's messages back, is closed when it no longer does.
 	rest atomic.Pointer[chan struct{}]
 }
@@ -81,7 +84,7 @@ func (h *hub) open(part, yield func()) *channel {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.lastConn++
-	ch := &channel{hub: h, number: h.lastConn, part: part, yield: yield, credit: semaphore.NewWeighted(connCredit), stirred: make(chan struct{}, 1)}
+	ch := &channel{hub: h, number: h.lastConn, part: part, yield: yield, pinged: time.Now(), credit: semaphore.NewWeighted(connCredit), stirred: make(chan struct{}, 1)}
 	h.channels[ch.number] = ch
 	return ch
 }
@@ -130,7 +133,7 @@ func (ch *channel) tryCredit(e brokerlink.Event) bool {
 func (ch *channel) trySend(kind brokerlink.EventKind, packet uint16, content []byte) bool {
 	h, e := ch.hub, brokerlink.Event{Kind: kind, Conn: ch.number, Packet: packet, Body: content}
 	switch {
-	case kind == brokerlink.Ping && ch.isSettled(): // Keep-alives must not cost a commit each.
+	case kind == brokerlink.Ping && ch.answersPing(): // Keep-alives must not cost a commit each.
 		h.Obey(brokerlink.Order{Kind: brokerlink.PingResp, Conn: ch.number})
 	case kind == brokerlink.Publish && ch.rest.Load() != nil, h.parent.Err() != nil, h.ctx.Err() != nil, !ch.tryCredit(e):
 		return false
@@ -168,9 +171,11 @@ func (ch *channel) resume() {
 	}
 }
 
-// isSettled reports whether the broker is in reach, and has saved and answered all of the connection's events.
-func (ch *channel) isSettled() bool {
-	if !ch.hub.linked.Load() || !ch.credit.TryAcquire(connCredit) {
+// answersPing reports whether the broker need not hear of a ping. It is in reach, has saved and answered all of the connection's events,
+// and knows that the client has outlived the last failover. See journal/bugs/broker-pings-keep-no-will.md.
+func (ch *channel) answersPing() bool {
+	if linked := ch.hub.linked.Load(); linked == nil || ch.pinged.Sub(*linked) <= brokerlink.ShakyTime || !ch.credit.TryAcquire(connCredit) {
+		ch.pinged = time.Now()
 		return false
 	}
 	ch.credit.Release(connCredit)
@@ -247,7 +252,13 @@ func (h *hub) Saved(e brokerlink.Event) {
 }
 
 // Linked implements brokerlink.Listener.
-func (h *hub) Linked(linked bool) { h.linked.Store(linked) }
+func (h *hub) Linked(linked bool) {
+	if linked {
+		h.linked.Store(new(time.Now()))
+	} else {
+		h.linked.Store(nil)
+	}
+}
 
 // Forgotten implements brokerlink.Listener.
 func (h *hub) Forgotten() { h.end() }
