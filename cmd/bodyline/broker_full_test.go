@@ -97,5 +97,6 @@ func TestALoopThatDoublesItsMessagesThroughTheBrokerStops(t *testing.T) {
 		  payload = "+${value}"
 		}`))
 	connectWire(t, h.addr, &packets.Connect{}).publish("loop", strings.Repeat("x", 8000), false) // Twelve turns would make 31 MiB of it.
-	expect(t, 0, "an output that it leads back to", "", "recv", "errors", "--count", "1", "--dir", h.dir)
+	expect(t, 0, "its next message waits, because component in reads that topic, and has no room for more from an output that it leads back to", "",
+		"recv", "errors", "--count", "1", "--dir", h.dir)
 }

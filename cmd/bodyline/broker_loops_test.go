@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hearthnet/bodyline"
 )
 
 // answering is a program that reads NAME/# and answers each reading at a topic, at four times its length.
@@ -86,4 +89,65 @@ func TestAnOutputWaitsForAFullInputThatDoesNotLeadBackToIt(t *testing.T) {
 	succeed(t, "set", "limit", "2MiB", "--dir", h.dir)
 	succeed(t, "offer", "storage,display", "--dir", h.dir)
 	expect(t, 0, "its next message waits", "", "recv", "errors", "--count", "1", "--dir", h.dir)
+}
+
+// Each reading grows at each of two topics, and its answer comes back to the first input, where the filter ends it.
+func TestAFullBodyLosesNothingInALoopThatEndsByItself(t *testing.T) {
+	t.Parallel()
+	h := openBrokerHosts(t, 1)[0]
+	succeed(t, "offer", "storage", "--dir", h.dir)
+	succeed(t, "deploy", "--dir", h.dir, write(t, "home.hcl", answering("home", "mid")+`mqtt_in "mid" {
+		  topic   = "mid"
+		  payload = string
+		}
+		mqtt_out "lamp" {
+		  from    = mid
+		  topic   = "home/lamp"
+		  payload = "${value}${value}"
+		}`))
+	lamp, sensor := connectWire(t, h.addr, lasting("lamp")), connectWire(t, h.addr, &packets.Connect{})
+	lamp.subscribe("home/lamp", 1)
+	const count = 600
+	reading := func(n int) string { return fmt.Sprintf("reading %4000d", n) }
+	for n := range count {
+		sensor.publish("home/hall", reading(n), false)
+	}
+	succeed(t, "set", "limit", "2MiB", "--dir", h.dir)
+	succeed(t, "offer", "storage,display", "--dir", h.dir)
+	for n := range count {
+		p := nextPacket[*packets.Publish](lamp)
+		if string(p.Payload) != strings.Repeat(strings.ToUpper(reading(n)), 8) {
+			t.Fatalf("got %.30q, want the answer to reading %d", strings.Fields(string(p.Payload)), n)
+		}
+		if n == 0 {
+			time.Sleep(time.Second) // The lamp falls behind by more than its own part.
+		}
+		lamp.send(&packets.Puback{PacketID: p.PacketID})
+	}
+}
+
+func TestANewLeaderGivesAGrowingLoopNoMoreRoom(t *testing.T) {
+	t.Parallel()
+	h := openBrokerHosts(t, 1)[0]
+	succeed(t, "set", "limit", "1MiB", "--dir", h.dir)
+	program := "mqtt_in \"in\" {\n topic = \"loop\"\n payload = string\n}\n"
+	for _, name := range []string{"one", "other"} {
+		program += fmt.Sprintf("mqtt_out %q {\n from = in\n topic = \"loop\"\n}\n", name)
+	}
+	succeed(t, "deploy", "--dir", h.dir, write(t, "loop.hcl", program))
+	connectWire(t, h.addr, &packets.Connect{}).publish("loop", strings.Repeat("x", 8000), false)
+	settled := func() (stored int64) {
+		for before := int64(-1); stored != before; {
+			time.Sleep(time.Second)
+			before, stored = stored, fetch[bodyline.Traffic](t, "traffic", "--dir", h.dir).StoredBytes
+		}
+		return stored
+	}
+	expect(t, 0, "keeps adding", "", "recv", "errors", "--count", "1", "--dir", h.dir)
+	first := settled()
+	h.kill()
+	h.serve(t)
+	if then := settled(); then > first+2<<20 {
+		t.Fatalf("a restart let the loop grow from %d to %d bytes", first, then)
+	}
 }

@@ -8,7 +8,6 @@ There it stayed, with every host up: one of 1,085 readings got its answer.
 **Cause.** A full Body blocks the inputs that feed its largest backlog. The output waited for room in every subscriber, and that blocked input was one of them.
 
 **Fix.** An output waits for a full input only if that input feeds a large backlog and does not lead back to the output. Topics are computed, so the broker notes which full inputs each output has reached, and follows those steps as well as the program's connections.
-In a loop the output never waits. Once the Body has grown by half of its limit and 2 MiB, the input's copies are dropped and reported.
 A quarter past its limit, a Body blocks every input, perhaps because of this very output's backlog. So an input that is blocked only for that reason holds up no output.
 
 | Option | Why not |
@@ -18,9 +17,30 @@ A quarter past its limit, a Body blocks every input, perhaps because of this ver
 | Bounding only the copies for further inputs, as commit e00f7f4c did | A loop of one input and two outputs doubles without any such copy. It stored 121 MiB after eight seconds, with a limit of 8 MiB. |
 | Letting every output pass until the Body has grown by half, and then wait, as commit 904fd14f did | An independent tester (a model), on deploys and MQTT, broke both halves. Answers twice as long as their readings reached the bound, and the deadlock was back after 762 of 1,080. And photos that went through the broker to an unread output never stayed in their outbox, so they were taken until the Body refused every input, a door's too. |
 
-**Cost.** Past the bound, an input in a loop loses messages, even if the loop would have ended by itself. Each new leader measures the growth afresh. In a full Body, each message from an output to a full input takes a walk through the program.
+**Cost.** In a full Body, each message from an output to a full input takes a walk through the program.
 
 **Tests.** `TestAFullBodyDrainsThoughItsInputReadsItsOutputsTopic`, `TestAFullBodyDrainsThoughItsAnswersAreLongerAndComeBack` and `TestAnOutputWaitsForAFullInputThatDoesNotLeadBackToIt` each failed before their fixes. `TestALoopThatDoublesItsMessagesThroughTheBrokerStops` shows the bound.
 
-**What is left.** Another independent tester (a model) measured the drop. With messages that doubled in size at each of two topics, and did not circle, 39 of 1,081 acknowledged readings were answered. `776ca872` answered 958 in one run.
-The rule takes any way back for a loop, even one that a filter closes, and then drops the only copies. No further fix has been tried.
+## A loop that ended by itself lost its backlog
+
+**Found by** another independent tester (a model), with a record of requests.
+
+**How it showed.** Messages doubled in size at each of two topics, and a filter ended them when they came back. Of 1,081 acknowledged readings, 39 were answered. `776ca872` answered 958 in one run.
+
+**Causes.** There were two, and the tester's reading had found only the lesser.
+
+1. The fix above took any way back for a loop, and dropped the inputs' copies once the Body had grown by half of its limit. That cost some 130 readings.
+2. The longer answers took the Body past 9/8 of its limit, where a subscriber may borrow nothing. The lamp was reading, but it overflowed after 1 MiB, and its session ended. That is where the 39 came from, as the error stream showed.
+
+**Fix.** The broker no longer drops in a loop. It waits, as the program's own loops do, and only if messages really go round. A value that entered the program before the jam began cannot be on its second turn,
+so a ring counts only if each of its outputs has had a newer one. Growth is measured from then. An output that is working off what fills the Body also waits for a subscriber that reads. The inputs of that backlog are refused, so the wait ends.
+
+| Option | Why not |
+|---|---|
+| A larger bound on bytes | Some program's answers are always longer. |
+| Counting messages in place of bytes | A block that splits a reading into ten looks like a loop. |
+| Keeping the jam's start only in the leader's memory | It was built first. One election took a doubling loop from 18 to 43 MiB, with a limit of 8. From version 5 on it is stored, and the same run went from 20 to 21. |
+
+**Cost.** A doubling loop stops at about 20 MiB where it stopped at 14, and a backlog may grow by as much as one turn makes of it. A loop that would end after several growing turns waits for the owner.
+
+**Tests.** `TestAFullBodyLosesNothingInALoopThatEndsByItself` and `TestANewLeaderGivesAGrowingLoopNoMoreRoom` failed before. The test of the doubling loop used to expect the report of a drop, and now expects that of the wait.

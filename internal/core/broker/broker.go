@@ -42,8 +42,7 @@ type Broker struct {
 	facts Facts
 	// level is what the broker stored when the Body last had room, or when the term began.
 	level int64
-	// passingFrom is what the Body stored when an output first met a full input in a loop, or 0 if none has since then.
-	passingFrom int64
+	jam   jam
 	// savedBytes is what it stored at the last saved step, cutBytes at the last of all, and borrowed the sum of its sessions'.
 	savedBytes, cutBytes, borrowed int64
 	// moved counts the bytes that unsaved steps have taken from outboxes, and movedNow those of this step.
@@ -108,6 +107,7 @@ func New(saved Saved, program Program, facts Facts) *Broker {
 	totals := wire.NewReader(b.store.get(totalsTable, ""))
 	b.lastID, b.store.bytes = totals.Uint(), totals.Int()
 	b.sweep.first = view.Noted{At: totals.Int(), Epoch: totals.Uint()}
+	b.jam.read(&totals)
 	b.level, b.savedBytes, b.cutBytes = b.store.bytes, b.store.bytes, b.store.bytes
 	b.loadListeners()
 	b.loadSessions()
@@ -172,7 +172,7 @@ func (b *Broker) Step(facts Facts) *Proposal {
 		b.wakeEach(func(s *session) bool { return s.Held })
 	}
 	if b.facts, b.measured, b.equalPart = facts, false, 0; !facts.Full {
-		b.level, b.passingFrom = b.store.bytes, 0
+		b.level, b.jam = b.store.bytes, jam{}
 	}
 	if !b.isShort() {
 		b.lastEqualPart = 0
@@ -225,7 +225,7 @@ func (b *Broker) cut() *Proposal {
 		news[i] = b.storeListener(l)
 	}
 	totals := wire.AppendInt(wire.AppendInt(wire.AppendUints(make([]byte, 0, 40), b.lastID), b.store.bytes), b.sweep.first.At)
-	b.store.note(totalsTable, "", wire.AppendUints(totals, b.sweep.first.Epoch))
+	b.store.note(totalsTable, "", b.appendJam(wire.AppendUints(totals, b.sweep.first.Epoch)))
 	stored, moved := b.store.bytes, b.movedNow
 	b.cutBytes = stored
 	writes, keys := b.store.cut()

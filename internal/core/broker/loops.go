@@ -3,24 +3,46 @@ package broker
 import (
 	"cmp"
 	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// An output waits for a full input, unless its own backlog may be what keeps that input full.
+// In a full Body an output waits for its subscribers, unless its own backlog may be what keeps one of them full.
 // See journal/bugs/broker-output-waits-for-itself.md.
 
-const loopCause = "for it, because they came from an output that it leads back to, and the Body is far past its limit"
-
-// mayWait reports whether a full input can get room while an output waits for it. It notes that the one publishes to the other.
-func (b *Broker) mayWait(output, input *port) bool {
-	if !slices.Contains(output.reached, input) {
-		output.reached = append(output.reached, input)
-	}
-	return b.program.Fills(input.component) && !b.leadsTo(input, output)
+// jam is what the broker has learnt since an output first met a full input. It ends when the Body has room.
+type jam struct {
+	since view.Noted
+	hops  []hop
+	// circlingFrom is what the Body stored when messages were first seen to go round, or 0.
+	circlingFrom int64
 }
 
-// leadsTo reports whether an input's values can reach an output, through the program and the broker. Topics are computed, so a
-// step through the broker is known only once it has been tried. Of outputs that wait in a ring, the last to try sees all of it.
-func (b *Broker) leadsTo(input, output *port) bool {
+// appendJam encodes what the next leader needs, so that an election does not give a growing loop another turn.
+func (b *Broker) appendJam(totals []byte) []byte {
+	if b.jam.since == (view.Noted{}) || !b.isAtVersion5() {
+		return totals
+	}
+	return wire.AppendInt(wire.AppendInt(wire.AppendUints(totals, b.jam.since.Epoch), b.jam.since.At), b.jam.circlingFrom)
+}
+
+func (j *jam) read(totals *wire.Reader) {
+	if totals.More() {
+		j.since, j.circlingFrom = view.Noted{Epoch: totals.Uint(), At: totals.Int()}, totals.Int()
+	}
+}
+
+// hop is a way from an output to a full input. Topics are computed, so one is known only once it has been tried.
+type hop struct {
+	output, input *port
+	// fresh is set for a value that has entered the program during the jam. Only such a one can be on its second turn of a loop.
+	fresh bool
+}
+
+// feedersOf marks the components whose values can reach an output, through the program and the broker.
+// Of outputs that wait in a ring, the last to try sees all of it.
+func (b *Broker) feedersOf(output *port, onlyFresh bool) map[int]bool {
 	seen := map[int]bool{}
 	for next := []*port{output}; len(next) > 0; next = next[1:] {
 		b.program.Metadata().Graph.Upstream(next[0].component, func(c int) bool {
@@ -28,23 +50,53 @@ func (b *Broker) leadsTo(input, output *port) bool {
 			seen[c] = true
 			return first
 		})
-		for _, s := range b.ports {
-			if p := s.Port; !seen[p.component] && slices.ContainsFunc(p.reached, func(in *port) bool { return seen[in.component] }) && !slices.Contains(next, p) {
-				next = append(next, p)
+		for _, h := range b.jam.hops {
+			if (h.fresh || !onlyFresh) && seen[h.input.component] && !seen[h.output.component] {
+				next = append(next, h.output)
 			}
 		}
 	}
-	return seen[input.component]
+	return seen
 }
 
-// overruns reports whether a message is an output's for a full input that it cannot wait for, in a Body that must grow no more.
-func (b *Broker) overruns(from, to *session) bool {
-	return b.facts.Full && from.Port != nil && to.Port != nil && b.spaceOf(to) == bodyIsFull && b.leadsTo(to.Port, from.Port) && b.isSwelling()
+// waitsForInput reports whether an output's value in hand must wait for a full input.
+func (b *Broker) waitsForInput(output, input *port) bool {
+	b.jam.since = cmp.Or(b.jam.since, b.now())
+	h := hop{output, input, b.until(output.born) >= b.until(b.jam.since)}
+	if !slices.Contains(b.jam.hops, h) {
+		b.jam.hops = append(b.jam.hops, h)
+	}
+	if !b.feedersOf(output, false)[input.component] {
+		return b.program.Fills(input.component)
+	}
+	output.circles = h.fresh && b.feedersOf(output, true)[input.component] && b.isSwelling()
+	return output.circles
 }
 
-// isSwelling reports whether a full Body has grown by half its room since outputs began to pass values to full inputs.
+// isSwelling reports whether a full Body has grown by half its room since messages began to go round.
 func (b *Broker) isSwelling() bool {
 	stored, room := b.bodyBytes()
-	b.passingFrom = cmp.Or(b.passingFrom, stored)
-	return stored >= max(b.passingFrom, room)+room/2+chunkSlack
+	b.jam.circlingFrom = cmp.Or(b.jam.circlingFrom, stored)
+	return stored >= max(b.jam.circlingFrom, room)+room/2+chunkSlack
+}
+
+// waitsForReader reports whether an output waits for a client that is past its part. It does while the client reads, and the output
+// is working off what fills the Body. The inputs of that are refused, so the wait has an end.
+func (b *Broker) waitsForReader(output *port, s *session) bool {
+	if s.Overflowed || !b.isReading(s) {
+		return false
+	}
+	for c := range b.feedersOf(output, false) {
+		if b.program.Fills(c) {
+			output.draining = true
+			return true
+		}
+	}
+	return false
+}
+
+// isDraining reports whether an output has waited for a reader, and the Body has had no room to lend since.
+func (b *Broker) isDraining(output *port) bool {
+	output.draining = output.draining && !b.hasRoomToLend()
+	return output.draining
 }

@@ -52,7 +52,11 @@ func (b *Broker) publishOutbox(s *session) {
 // holdOutput leaves an output's next value in its outbox for a while.
 func (b *Broker) holdOutput(s, obstacle *session) {
 	if s.Port.retryAt == 0 && b.facts.Now >= s.quietUntil {
-		b.reports = append(b.reports, s.describe()+": its next message waits, because "+obstacle.describeAsObstacle())
+		report := s.describe() + ": its next message waits, because " + obstacle.describeAsObstacle()
+		if s.Port.circles {
+			report += " from an output that it leads back to, since that loop keeps adding to a full Body; break the loop, or raise the limit"
+		}
+		b.reports = append(b.reports, report)
 		s.quietUntil = b.facts.Now + reportGap
 		b.hurry()
 	}
@@ -105,7 +109,7 @@ func (b *Broker) publishValue(s *session, seq uint64, born view.Noted, value []b
 		if p.deadline = (view.Noted{}); p.expiry > 0 {
 			p.deadline = view.Noted{At: born.At + int64(p.expiry), Epoch: born.Epoch}
 		}
-		b.movingBacklog = age >= backlogAge
+		p.born, p.circles, b.movingBacklog = born, false, b.isDraining(p) || age >= backlogAge
 		if obstacle = b.obstacleTo(s, &message); obstacle == nil {
 			b.publish(s, &message, message.Encode())
 		} else {

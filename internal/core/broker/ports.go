@@ -46,13 +46,13 @@ type port struct {
 	read, took uint64
 	fetching   *unpack.Queue
 	chunks     []record.Chunk
-	// expiry is an output's, or 0, and deadline is what that makes of the value in hand.
-	expiry   time.Duration
-	deadline view.Noted
+	// expiry is an output's, or 0, and deadline is what that makes of born, from which the age of the value in hand counts.
+	expiry         time.Duration
+	born, deadline view.Noted
 	// retryAt, unless it is 0, is when an output that has found no room tries again.
 	retryAt time.Duration
-	// reached has the full inputs that an output has had messages for, since the view last changed.
-	reached []*port
+	// circles is set if it waits because its loop keeps growing. draining is for isDraining.
+	circles, draining bool
 	// overdraft is what an input has been given since a full Body stopped it.
 	overdraft int
 }
@@ -64,9 +64,9 @@ func (b *Broker) followProgram() {
 		return
 	}
 	before := b.ports
-	b.followed, b.ports = meta.View, nil
+	b.followed, b.ports, b.jam.hops = meta.View, nil, nil
 	for _, s := range before {
-		s.Port.component, s.Port.reached = graph.None, nil
+		s.Port.component = graph.None
 	}
 	for c := range meta.Graph.Components {
 		spec, node := &meta.Graph.Components[c], &meta.Graph.Nodes[c]

@@ -105,8 +105,12 @@ func (b *Broker) publish(from *session, message *brokerlink.Message, encoded []b
 		return refuse(brokerlink.InvalidTopic, "that is not a valid topic")
 	case !b.mayWrite(from, message.Topic):
 		return refuse(brokerlink.NotAuthorized, "its user may not publish there")
-	case answerable && b.obstacleTo(from, message) != nil:
-		return refuse(brokerlink.QuotaExceeded, b.obstacleTo(from, message).describeAsObstacle())
+	case answerable:
+		if full := b.obstacleTo(from, message); full != nil {
+			return refuse(brokerlink.QuotaExceeded, full.describeAsObstacle())
+		}
+	}
+	switch {
 	case !message.Retain || b.retain(message, &it):
 	case answerable:
 		return refuse(brokerlink.QuotaExceeded, "the broker has no room to retain more")
@@ -127,42 +131,48 @@ func (b *Broker) publish(from *session, message *brokerlink.Message, encoded []b
 func (b *Broker) route(from *session, message *brokerlink.Message, it *item) {
 	blank := *it
 	blank.qos = 0
-	match := func(sub *subscription) {
+	b.eachReceiver(from, message, true, func(sub *subscription, g *group) {
 		s := sub.session
+		if g != nil && s.Port == nil {
+			share := blank
+			share.group = g.text
+			share.widen(sub, message)
+			b.offer(s, &share)
+			return
+		}
 		if s.match.id != it.id {
 			s.match, b.matched = blank, append(b.matched, s)
 		}
 		s.match.widen(sub, message)
-	}
-	b.routes.match(message.Topic, func(n *node) {
-		b.store.effort += len(n.subscriptions)
-		for _, sub := range n.subscriptions {
-			if b.reaches(sub, from, message) {
-				match(sub)
-			}
-		}
-		for _, g := range n.groups {
-			switch sub := b.choose(g, message, nil, losesIt); {
-			case sub == nil:
-			case sub.session.Port != nil:
-				match(sub)
-			default:
-				share := blank
-				share.group = g.text
-				share.widen(sub, message)
-				b.offer(sub.session, &share)
-			}
-		}
 	})
 	for i, s := range b.matched {
-		if b.overruns(from, s) {
-			b.drop(s, loopCause)
-		} else if b.offer(s, &s.match); s.Port != nil {
+		if b.offer(s, &s.match); s.Port != nil {
 			b.pace(from, s, it)
 		}
 		s.match, b.matched[i] = item{}, nil
 	}
 	b.matched = b.matched[:0]
+}
+
+// eachReceiver visits the subscriptions that get a message, each with its group if it has one. Groups move on only if it is to be sent.
+func (b *Broker) eachReceiver(from *session, message *brokerlink.Message, sending bool, visit func(*subscription, *group)) {
+	b.routes.match(message.Topic, func(n *node) {
+		b.store.effort += len(n.subscriptions)
+		for _, sub := range n.subscriptions {
+			if b.reaches(sub, from, message) {
+				visit(sub, nil)
+			}
+		}
+		for _, g := range n.groups {
+			turn := g.turn
+			if sub := b.choose(g, message, nil, losesIt); sub != nil {
+				visit(sub, g)
+			}
+			if !sending {
+				g.turn = turn
+			}
+		}
+	})
 }
 
 func (b *Broker) reaches(sub *subscription, from *session, message *brokerlink.Message) bool {

@@ -124,27 +124,24 @@ func (b *Broker) obstacleTo(from *session, message *brokerlink.Message) (full *s
 	if message.QoS == 0 || !b.facts.Full && !b.facts.View.Held {
 		return nil
 	}
-	consider := func(sub *subscription) {
-		switch s := sub.session; {
-		case sub.qosOf(message) == 0 || !b.reaches(sub, from, message) || b.spaceOf(s) != bodyIsFull:
-		case from.Port != nil && s.Port != nil && !b.mayWait(from.Port, s.Port):
-		default:
-			full = s
-		}
-	}
-	b.routes.match(message.Topic, func(n *node) {
-		for _, sub := range n.subscriptions {
-			consider(sub)
-		}
-		for _, g := range n.groups {
-			turn := g.turn
-			if sub := b.choose(g, message, nil, losesIt); sub != nil {
-				consider(sub)
-			}
-			g.turn = turn
+	b.eachReceiver(from, message, false, func(sub *subscription, _ *group) {
+		if sub.qosOf(message) > 0 && b.holdsUp(sub.session, from) {
+			full = sub.session
 		}
 	})
 	return full
+}
+
+// holdsUp reports whether a subscriber's lack of room stops a publisher.
+func (b *Broker) holdsUp(s, from *session) bool {
+	switch space := b.spaceOf(s); {
+	case space == pastItsPart:
+		return from.Port != nil && b.waitsForReader(from.Port, s)
+	case space == bodyIsFull && from.Port != nil && s.Port != nil:
+		return b.waitsForInput(from.Port, s.Port)
+	default:
+		return space == bodyIsFull
+	}
 }
 
 func (s *session) describeAsObstacle() string {
@@ -154,16 +151,21 @@ func (s *session) describeAsObstacle() string {
 	return s.describe() + " reads that topic, and the Body has no room to queue more; make room, or end that session with `bodyline mqtt forget`"
 }
 
+func (b *Broker) hasRoomToLend() bool {
+	stored, room := b.bodyBytes()
+	return stored < room-room/8
+}
+
 // borrows reports whether a session may have room beyond its own part. A program's backlog only moves from
 // one place in the Body to another, so it has room even in a Body that it has filled.
 func (b *Broker) borrows(s *session) bool {
 	if !b.isReading(s) {
 		return false
 	}
-	stored, room := b.bodyBytes()
-	if stored < room-room/8 {
+	if b.hasRoomToLend() {
 		return true
 	}
+	stored, room := b.bodyBytes()
 	fits := b.movingBacklog && stored < room+room/8+chunkSlack
 	s.hasBacklog = s.hasBacklog || fits
 	return fits
