@@ -127,4 +127,5 @@ today's are in [performance](../docs/performance.md).
 | [Plans that move nothing](idle-plans.md) | Among many busy Bodies they wait, and a runner keeps its credit. |
 | [The audit](audit.md) | A checker written from the manual alone, on separate machines. |
 | [Stored verdicts](stored-verdicts.md) | Folders, logs and verdicts are kept from each release. |
+| [Checking the shortcuts](checking-shortcuts.md) | Each second form is run beside the plain one, and altered records go through a real ledger. |
 | [Steady tests](steady-tests.md) | Real hosts do not share the cores with searches. |

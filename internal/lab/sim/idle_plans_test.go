@@ -47,3 +47,32 @@ func TestTheLaxRollCallPutsNoPlanOff(t *testing.T) {
 		w.await("a plan that has it away", 3*time.Second, func() bool { return len(w.newest.Plan.Away) == 1 })
 	})
 }
+
+// The checker compares what is delivered with the program's own results, and times the recovery, whether or not plans are put off.
+func TestASecondLossDoesNotWaitForAPlanThatWasPutOff(t *testing.T) {
+	t.Parallel()
+	unlessShort(t)
+	putOff := 0
+	for run := range uint64(24) {
+		seed, shared := run/2, run%2 == 1
+		requirePass(t, scripted(5, func(w *world) { w.widenWindows(); w.shared, w.lax = shared, false }, func(w *world) {
+			w.wait(3 * time.Second)
+			works := func(m *machine) bool { return w.newest.Plan.Employs(m.process.member.Self()) }
+			idle := filter(without(w.holders(), w.leader()), func(m *machine) bool { return !works(m) })
+			if len(idle) == 0 {
+				return
+			}
+			epoch, second := w.newest.Plan.Epoch, pick(&w.timeline, filter(w.machines, works)...)
+			defer w.kill(idle[0])()
+			if w.wait(2 * time.Second); w.newest.Plan.Epoch == epoch {
+				putOff++
+			}
+			defer w.kill(second)()
+			w.await("a plan without both", 5*time.Second, func() bool { return len(w.newest.Plan.Away) == 2 })
+			w.recover()
+		})(seed), seed)
+	}
+	if putOff == 0 {
+		t.Error("no plan was put off")
+	}
+}
