@@ -46,7 +46,7 @@ func (s Source) Answer(question []byte) (answer []byte, ok bool) {
 		}
 	}
 	answer = wire.AppendUints(wire.AppendUints(answer, uint64(len(heads)/2)), heads...)
-	answer = wire.AppendInt(answer, log.LastSent())
+	answer = wire.AppendInt(answer, log.LastEntered())
 	stops := stall.Stops{Graph: log.Graph, Plan: &log.View.Plan, Paused: s.Held, Lasting: s.Lasting}
 	upstream := survey{s, stops, stops.Find(log), map[int]record.Origin{}}
 	for in.More() {
@@ -93,14 +93,14 @@ func (s survey) elsewhere(c int) (earliest record.Origin, seen int64) {
 		}
 		for edge := node.In; edge < node.In+node.Ins; edge++ {
 			stream := log.Graph.Edges[edge].Stream
-			queued := log.Cursors[edge] < log.Flows[stream].Head
-			if log.Graph.ClosesLoop(edge) || s.waits.Values[edge].Begun || stopped && queued {
+			queued, stuck := log.Cursors[edge] < log.Flows[stream].Head, stopped || s.waits.Values[edge].Begun
+			if log.Graph.ClosesLoop(edge) || stuck && queued { // older values may yet come where only a present value is stuck
 				continue
 			}
 			if wait, found := s.waits.Values[edge]; found && queued { // some of those may be parked too
 				earliest.Lower(wait.After)
 			}
-			if origin, waits := s.waitingOn(edge, at.beyond); waits {
+			if origin, waits := s.waitingOn(edge, at.beyond && !stuck); waits {
 				seen = max(seen, origin.Now)
 				earliest.Lower(origin)
 			}

@@ -17,6 +17,7 @@ type Inheritance struct {
 	Plan    handover.Plan             `json:"plan,omitempty"`
 	Layouts map[int][]handover.Layout `json:"layouts,omitempty"`
 	// Behind marks those that are due present values while other values, or timers from before the deploy, wait there or further up.
+	// Present values that are due further up count too.
 	Behind map[int]bool `json:"behind,omitempty"`
 }
 
@@ -36,7 +37,7 @@ func appendInheritance(dst []byte, saved *ledger.Ledger, placed *view.Plan, host
 	}
 	if len(due) > 0 {
 		left.Plan, left.Behind = plan.For(withSources(saved.Graph, plan, due)), map[int]bool{}
-		behind := findBehind(saved)
+		behind := findBehind(saved, plan)
 		for _, c := range due {
 			left.Behind[c] = behind[c]
 		}
@@ -64,11 +65,16 @@ func withSources(g *graph.Graph, plan handover.Plan, components []int) []int {
 	return slices.Sorted(maps.Keys(found))
 }
 
-func findBehind(saved *ledger.Ledger) []bool {
+func findBehind(saved *ledger.Ledger, plan handover.Plan) []bool {
 	behind := saved.Behind()
 	for c := range behind {
 		due, known := saved.FirstDue(c)
 		behind[c] = behind[c] || known && due < saved.Corrected(saved.Deployed)
+	}
+	for _, edge := range saved.Graph.Edges {
+		if from := saved.Graph.Owner(edge.Stream); from != edge.Reader && plan.Due(from, saved.Accounts[from].Version) {
+			behind[edge.Reader] = true
+		}
 	}
 	saved.Graph.Spread(behind)
 	return behind

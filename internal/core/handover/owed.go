@@ -28,6 +28,8 @@ type Debt struct {
 	// Component is its position there, and Inputs maps the primed inputs that it had there to those that continue them.
 	Component int         `json:"component"`
 	Inputs    map[int]int `json:"inputs"`
+	// Ahead is the Part's there, by the inputs that continue its own.
+	Ahead map[int]uint64 `json:"ahead,omitempty" since:"5"`
 }
 
 func (d Debt) covers(input int) bool {
@@ -79,11 +81,23 @@ func (p Plan) For(components []int) Plan {
 
 func programPart(stored []byte) *Part { return &Part{Keys: []string{""}, States: [][]byte{stored}} }
 
-// primed maps each input that has a prime to itself.
+// prime returns that of an input, or nil. A nil Part has none.
+func (p *Part) prime(input int) *Prime {
+	for i := 0; p != nil && i < len(p.Primes); i++ {
+		if p.Primes[i].Input == input {
+			return &p.Primes[i]
+		}
+	}
+	return nil
+}
+
+// primed maps each input that has a prime of this picture's own to itself.
 func (p *Part) primed() map[int]int {
 	inputs := map[int]int{}
 	for _, prime := range p.Primes {
-		inputs[prime.Input] = prime.Input
+		if !prime.Again {
+			inputs[prime.Input] = prime.Input
+		}
 	}
 	return inputs
 }
@@ -94,16 +108,16 @@ type Built struct {
 	Instances  []component.Instance
 }
 
+// Inlet is one input of a component.
+type Inlet struct{ Component, Input int }
+
 // Carry adds to a plan, whose saved data is filled in, what is still due of the last one, which was made for the
-// stored program. Like queued values, present ones stay with a connection: continues gives the input of c that
-// takes over an old one, or None.
-func (change Change) Carry(plan, last Plan, program []byte, continues func(c, oldInput int) int) {
+// stored program. Like queued values, present ones stay with a connection: heirs has the Inlet that takes over each old one, if any does.
+func (change Change) Carry(plan, last Plan, program []byte, heirs map[Inlet]Inlet, version func(c int) uint64) {
 	debts, programs := map[int][]Debt{}, last.Programs()
 	programs[0] = program
-	for c, old := range change.Was {
-		if old != None && change.Unprimed[old] != nil {
-			debts[c] = change.debts(last, old, c, continues)
-		}
+	for _, old := range slices.Sorted(maps.Keys(change.Unprimed)) {
+		change.addDebts(debts, last, old, heirs)
 	}
 	numbers := carryPictures(plan, last, programs, debts)
 	for c, all := range debts {
@@ -111,33 +125,71 @@ func (change Change) Carry(plan, last Plan, program []byte, continues func(c, ol
 			if debt.Picture = numbers[debt.Picture]; debt.Picture == 0 {
 				continue
 			}
-			if due := last[change.Was[c]]; plan[c] == nil {
-				plan[c] = &Part{New: due.New, Version: due.Version}
+			if due := change.Unprimed[change.Was[c]]; plan[c] == nil {
+				plan[c] = &Part{New: change.Was[c] == None || due != nil && due.New, Version: version(c)}
 			}
 			plan[c].Debts = append(plan[c].Debts, debt)
+		}
+		if plan[c] != nil {
+			slices.SortStableFunc(plan[c].Debts, func(a, b Debt) int { return a.Picture - b.Picture })
 		}
 	}
 }
 
-// debts returns what a component is still owed, by the last plan's pictures and oldest first.
-func (change Change) debts(last Plan, old, c int, continues func(c, oldInput int) int) (kept []Debt) {
-	before, after, due := &change.Before[old], &change.After[c], last[old]
-	if !due.New && !KeepsState(before, after, change.Edit) {
-		return nil // it starts afresh, and its readers work out what it emits
-	}
-	latest, taken := Debt{Component: old, Inputs: due.primed()}, map[int]bool{}
-	for _, debt := range append(slices.Clone(due.Debts), latest) {
-		inputs := map[int]int{}
+// addDebts adds what a component is still owed, by the last plan's pictures and oldest first, for those that take over its connections.
+func (change Change) addDebts(debts map[int][]Debt, last Plan, old int, heirs map[Inlet]Inlet) {
+	before, c, due := &change.Before[old], slices.Index(change.Was, old), change.Unprimed[old]
+	afresh, taken := c != None && !due.New && !KeepsState(before, &change.After[c], change.Edit), map[Inlet]bool{}
+	for _, debt := range due.instalments(old) {
+		shares, starts := map[int]Debt{}, last[at(debt.Picture, debt.Component)].starts()
+		if afresh && (starts || !change.Edit.InTurn) {
+			continue // its readers work out what it emits
+		}
 		for first, was := range debt.Inputs {
-			if now := continues(c, was); now != None && !taken[now] && after.Slot(now) == before.Slot(was) {
-				inputs[first], taken[now] = now, true
+			heir, stays := heirs[Inlet{old, was}]
+			if change.Edit.InTurn && starts {
+				heir, stays = change.heirOfStart(Inlet{old, was}, c, heirs)
 			}
+			if !stays || change.After[heir.Component].Slot(heir.Input) != before.Slot(was) || !change.Edit.InTurn && (heir.Component != c || taken[heir]) {
+				continue
+			}
+			if shares[heir.Component].Inputs == nil {
+				shares[heir.Component] = Debt{debt.Picture, debt.Component, map[int]int{}, change.ahead(debt, old, heir.Component, heirs)}
+			}
+			shares[heir.Component].Inputs[first], taken[heir] = heir.Input, true
 		}
-		if debt.Inputs = inputs; len(inputs) > 0 {
-			kept = append(kept, debt)
+		for heir, share := range shares {
+			debts[heir] = append(debts[heir], share)
 		}
 	}
-	return kept
+}
+
+// heirOfStart is the heir for a value that component c has yet to begin with. Its readers may have worked out what comes
+// of that, so it stays with c, even if that gains or loses its pairer.
+func (change Change) heirOfStart(old Inlet, c int, heirs map[Inlet]Inlet) (heir Inlet, stays bool) {
+	if heir, stays = heirs[old]; c == None || stays && heir.Component == c {
+		return heir, c != None
+	}
+	if pairer, paired := shape.Pairer(change.Before, old.Component); paired && old.Input == 0 {
+		_, stays = heirs[Inlet{pairer, 0}]
+	}
+	return Inlet{c, 0}, stays && standsIn(&change.Before[old.Component], &change.After[c])
+}
+
+// standsIn reports whether a call of one component stores and emits what the other can have.
+func standsIn(before, after *shape.Component) bool {
+	return before.Kind == after.Kind && before.State == after.State && before.Outbox == after.Outbox && slices.Equal(before.Ports, after.Ports)
+}
+
+// ahead returns the Ahead of a debt that goes from the component old to c.
+func (change Change) ahead(debt Debt, old, c int, heirs map[Inlet]Inlet) map[int]uint64 {
+	var queued Part
+	for input, last := range debt.Ahead {
+		if heir, stays := heirs[Inlet{old, input}]; stays && heir.Component == c && change.Edit.InTurn {
+			queued.Queue(heir.Input, last)
+		}
+	}
+	return queued.Ahead
 }
 
 // carryPictures copies the pictures that debts name, and returns their new numbers.
@@ -163,6 +215,9 @@ func carryPictures(plan, last Plan, programs map[int][]byte, debts map[int][]Deb
 
 // asPictured returns a Primer for an earlier picture. Readers that were awake got what that program gave, so it runs unedited.
 func (p *Primer) asPictured(picture int) *Primer {
+	if picture == 0 {
+		return p
+	}
 	if p.pictured == nil || p.pictured.picture != picture { // one at a time, for the memory
 		then := p.Earlier[picture]
 		p.pictured = &Primer{Plan: p.Plan, Components: then.Components, Instances: then.Instances, picture: picture}
@@ -176,24 +231,46 @@ func (p *Primer) payDebts(ctx component.Context, c int, act bool) error {
 	if p.picture != 0 || slices.ContainsFunc(p.part(c).Debts, func(debt Debt) bool { return p.Plan[programAt(debt.Picture)] == nil }) {
 		return nil
 	}
+	latest := len(p.part(c).Debts) > 0 && p.onlyTurn(c).Settles
 	for _, debt := range p.part(c).Debts {
-		if err := p.pay(ctx, c, debt, act); err != nil {
+		primes := slices.DeleteFunc(p.Plan.primesOf(debt), func(prime Prime) bool { return latest && p.isOutdated(c, debt, prime) })
+		if err := p.pay(ctx, c, debt, primes, act); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// pay gives component c the present values of one earlier picture.
-func (p *Primer) pay(ctx component.Context, c int, debt Debt, act bool) error {
-	turn, _ := p.Turn(c)
-	earlier := p.asPictured(debt.Picture)
-	part := earlier.part(debt.Component)
-	primes := slices.DeleteFunc(slices.Clone(part.Primes), func(prime Prime) bool {
+// primesOf returns those that a debt is still for, by the inputs of its picture.
+func (p Plan) primesOf(debt Debt) []Prime {
+	then := p[at(debt.Picture, debt.Component)]
+	primes := slices.Clone(then.Primes)
+	if then.InTurn {
+		primes = then.afterDebts(nil)
+	}
+	return slices.DeleteFunc(primes, func(prime Prime) bool {
 		_, kept := debt.Inputs[prime.Input]
-		return !kept || turn.Latest && p.isOutdated(c, debt, prime)
+		return !kept
 	})
-	remembered, acts := earlier.sort(ctx, debt.Component, primes)
+}
+
+// variables names those that a component's values come with.
+func (p *Primer) variables(c int) []string {
+	pairer, paired := shape.Pairer(p.Components, c)
+	if !paired {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(p.Components[pairer].Slots), func(slot string) bool { return slot == "" })
+}
+
+// pay gives component c some present values of one picture.
+func (p *Primer) pay(ctx component.Context, c int, debt Debt, primes []Prime, act bool) error {
+	earlier, was := p.asPictured(debt.Picture), debt.Component
+	remembered, acts := earlier.sort(ctx, was, primes)
+	// A value that lacks the block's variables can be taken only by the block as it was.
+	if earlier == p || !slices.Equal(earlier.variables(was), p.variables(c)) && standsIn(&earlier.Components[was], &p.Components[c]) && earlier.Instances[was].Err == nil {
+		return earlier.give(ctx, was, earlier.manner(was, act), remembered, acts)
+	}
 	for _, deliveries := range [][]delivery{remembered, acts} {
 		for i := range deliveries {
 			d := &deliveries[i]
@@ -209,5 +286,5 @@ func (p *Primer) pay(ctx component.Context, c int, debt Debt, act bool) error {
 			}
 		}
 	}
-	return p.give(ctx, c, part, remembered, acts, act)
+	return p.give(ctx, c, earlier.manner(was, act), remembered, acts)
 }

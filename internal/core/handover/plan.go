@@ -16,13 +16,18 @@ type Plan map[int]*Part
 
 // Part is one component that is given present values, or that some come from or through.
 type Part struct {
-	// Primes are due until the component takes a step, which changes its Version.
+	// Primes are due until the component has made its Calls, each of which adds one to its Version.
 	Primes  []Prime `json:"primes,omitempty"`
 	Version uint64  `json:"version,omitempty"`
 	// Debts are primes in earlier pictures, which come first.
 	Debts []Debt `json:"debts,omitempty"`
 	// New is set if the component starts without state.
 	New bool `json:"new,omitempty"`
+	// Aloud is set if it is New, but stands where its readers already had a source. It then emits for its Primes itself.
+	Aloud bool `json:"aloud,omitempty" since:"5"`
+	// InTurn is the Edit's. Prepares is set if the component then needs a call ahead of older values, for new slots or for timers.
+	InTurn   bool `json:"in_turn,omitempty" since:"5"`
+	Prepares bool `json:"prepares,omitempty" since:"5"`
 	// Busy is set if values were queued for it, and Timed if it had timers.
 	Busy  bool `json:"busy,omitempty"`
 	Timed bool `json:"timed,omitempty"`
@@ -83,6 +88,8 @@ type Prime struct {
 	Acts bool `json:"acts,omitempty"`
 	// Kept is set if the slot has followed this connection, and so can be left to values that are on their way.
 	Kept bool `json:"kept,omitempty"`
+	// Again is set if it only repeats a debt. It then serves those that work out their present values through this component.
+	Again bool `json:"again,omitempty" since:"5"`
 	// settled is set once none of those is left.
 	settled bool
 }
@@ -268,7 +275,7 @@ func (p *planner) mayLack(old int, slot string) bool {
 		return before.Slots == nil || due != nil
 	}
 	for input := range before.From {
-		if before.Slot(input) == slot && p.Unprimed.Owes(old, due.Version, input) {
+		if before.Slot(input) == slot && p.Unprimed.Owes(old, due.Version, input) > 0 {
 			return true
 		}
 	}
@@ -292,7 +299,9 @@ func (p *planner) freshInputs(c int) (fresh, owed []bool) {
 	for input, link := range before.From {
 		read := connection{link.Written(p.Before).Component, p.Before[link.Component].Ports[link.Port].Name}
 		slots[read] = append(slots[read], before.Slot(input))
-		due[read] = due[read] || unprimed != nil && slices.Contains(unprimed.Primes, Prime{Input: input, Acts: true})
+		due[read] = due[read] || unprimed != nil && slices.ContainsFunc(unprimed.Primes, func(prime Prime) bool {
+			return prime.Input == input && prime.Acts && !prime.Kept
+		})
 	}
 	for input, link := range component.From {
 		read := connection{p.Was[link.Written(p.After).Component], p.After[link.Component].Ports[link.Port].Name}

@@ -41,29 +41,18 @@ type present struct {
 	coming bool
 }
 
-// Due reports whether a component, at this version, has yet to be primed.
-func (p Plan) Due(c int, version uint64) bool {
-	return p[c] != nil && (len(p[c].Primes) > 0 || len(p[c].Debts) > 0 || p[c].LacksTimers()) && p[c].Version == version
-}
-
-// Owes reports whether a component, at this version, has yet to be primed on one of its inputs.
-func (p Plan) Owes(c int, version uint64, input int) bool {
-	return p.Due(c, version) && (p[c].inDebt(input) || slices.ContainsFunc(p[c].Primes, func(prime Prime) bool { return prime.Input == input }))
-}
-
 func (p *Part) inDebt(input int) bool {
 	return slices.ContainsFunc(p.Debts, func(debt Debt) bool { return debt.covers(input) })
 }
 
-// Prime gives component c its present values, within one call. Unless act is set, it only fills slots.
+// Prime gives component c all its present values, within one call. Unless act is set, it only fills slots.
 // Nothing from before the deploy is left on the way to the inputs settled.
 func (p *Primer) Prime(ctx component.Context, c int, act bool, settled ...int) error {
 	if err := p.payDebts(ctx, c, act); err != nil {
 		return err
 	}
-	part := p.Plan[c]
-	remembered, acts := p.sort(ctx, c, part.afterDebts(settled))
-	return p.give(ctx, c, part, remembered, acts, act)
+	remembered, acts := p.sort(ctx, c, p.Plan[c].afterDebts(settled))
+	return p.give(ctx, c, p.manner(c, act), remembered, acts)
 }
 
 // afterDebts returns the Primes for a component whose debts are paid. It has then followed those
@@ -72,7 +61,7 @@ func (p *Part) afterDebts(settled []int) []Prime {
 	primes := slices.Clone(p.Primes)
 	for i, prime := range primes {
 		if p.inDebt(prime.Input) {
-			primes[i] = Prime{Input: prime.Input, Kept: true}
+			primes[i] = Prime{Input: prime.Input, Kept: true, Again: prime.Again}
 		}
 		primes[i].settled = slices.Contains(settled, prime.Input)
 	}
@@ -91,14 +80,28 @@ func (p *Primer) typeOf(c, input int) *component.Type {
 	return state
 }
 
-// give feeds component c, which stood as part in the picture that the values are from.
-func (p *Primer) give(ctx component.Context, c int, part *Part, remembered, acts []delivery, act bool) error {
+// manner is how a component takes the present values of one picture.
+type manner struct {
+	act bool
+	// quiet is set if its readers work out what it emits, and led if queued values lead up to the present ones, and will act themselves.
+	quiet, led bool
+}
+
+func (p *Primer) manner(c int, act bool) manner {
+	part := p.part(c)
+	return manner{act, part.starts() && p.Components[c].Plain, part.starts() && part.Busy}
+}
+
+// starts reports whether the Primes are what the component begins with, so that no value goes before them.
+func (p *Part) starts() bool { return p.New && !p.Aloud }
+
+// give feeds component c.
+func (p *Primer) give(ctx component.Context, c int, how manner, remembered, acts []delivery) error {
 	acting := ctx
-	if part.New && p.Components[c].Plain {
-		acting = unheard{ctx} // its readers work out what it emits
+	if how.quiet {
+		acting = unheard{ctx}
 	}
-	// Queued values lead up to the present one, and will act themselves.
-	acts = slices.DeleteFunc(acts, func(d delivery) bool { return !act || d.queued || !d.keyed && part.New && part.Busy })
+	acts = slices.DeleteFunc(acts, func(d delivery) bool { return !how.act || d.queued || !d.keyed && how.led })
 	if err := p.feed(unheard{ctx}, c, remembered); err != nil {
 		return err
 	}
@@ -399,13 +402,24 @@ func (p *Primer) relay(s *scratch, c int) error {
 	// A kept component that has values queued, or that acts, will emit its present value itself.
 	// With keys, it will emit only those that are queued.
 	allKeyed := len(acts) > 0 && !slices.ContainsFunc(acts, func(d delivery) bool { return !d.keyed })
-	if (!part.Busy || allKeyed) && (part.New || len(part.Primes) == 0 && len(part.Debts) == 0) {
+	if (!part.Busy || allKeyed) && (part.starts() || !p.mayEmit(c)) {
 		s.is = component.Lasting
 	}
 	if described.State != "" && s.is == component.Lasting {
 		acts = slices.DeleteFunc(acts, func(d delivery) bool { return d.queued })
 	}
 	return p.feed(s, c, acts)
+}
+
+// mayEmit reports whether a component is due a present value that it may emit for. One for a setting it only remembers.
+func (p *Primer) mayEmit(c int) bool {
+	part := p.part(c)
+	for input := range p.Components[c].From {
+		if !p.Components[c].IsSetting(input) && (part.inDebt(input) || part.prime(input) != nil) {
+			return true
+		}
+	}
+	return false
 }
 
 // merge runs a kept component without state on each of its sources alone, and keeps what all lead to.

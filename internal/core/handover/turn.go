@@ -1,71 +1,258 @@
 package handover
 
-import "slices"
+import (
+	"maps"
+	"slices"
 
-// Turn says which values a kept component takes before its present ones, since they are older.
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+)
+
+// Present values take their place in the order at the moment of their deploy, like any other value. So a component that has
+// missed several deploys makes a call for each, with the values and timers of those times in between. Each such call
+// adds one to the component's version and no other step does meanwhile, which tells how far it has got.
+// See journal/bugs/presents-go-astray-in-an-absence.md.
+
+// Turn is one of those calls, and says which values the component takes before it, since they are older.
 type Turn struct {
-	// At is the time of the first deploy that it is owed anything from, as of Epoch, or zero if that is not known.
+	// Yields is unset if the call goes before all values. Nothing else counts then.
+	Yields bool
+	// At is the time of the deploy, as of Epoch, or zero if that is not known.
 	At    int64
 	Epoch uint64
-	// Latest is set if that is the last deploy. Ahead is then the Part's.
-	Latest bool
-	Ahead  map[int]uint64
+	// Owed lists the inputs that get a present value.
+	Owed []int
+	// Ahead has, by input, the last value that was queued at the deploy. Settles is set if that is known.
+	Ahead   map[int]uint64
+	Settles bool
+	// Direct lists the primed inputs on whose way nothing else was queued.
+	Direct []int
 	// Early lists the primed inputs on which all that entered the Body before that time is older than the present value.
 	Early []int
-	// Awaits, if it is owed nothing but kept slots that values were on their way to, lists the components that those must pass.
-	Awaits []int
+	// Awaits, if it is owed nothing but kept slots that values were on their way to, names the components that those must pass.
+	Awaits []string
+	// Prepares is set if the call only gives what older values need.
+	Prepares bool
+
+	// number counts the calls before it.
+	number int
 }
 
-// Turn reports whether a component that is Due can take older values first. It cannot if they need what it is
-// given: a new slot, or timers.
-func (p *Primer) Turn(c int) (turn Turn, yields bool) {
-	part := p.Plan[c]
-	if part.New || part.LacksTimers() {
-		return turn, false
+// instalments lists what the component, which is at position c, is owed from each picture, oldest first.
+func (p *Part) instalments(c int) []Debt {
+	all := slices.Clone(p.Debts)
+	if own := p.primed(); len(own) > 0 {
+		all = append(all, Debt{Component: c, Inputs: own, Ahead: p.Ahead})
 	}
-	turn = Turn{At: part.At, Epoch: part.Epoch, Latest: true, Ahead: part.Ahead}
-	for _, debt := range slices.Backward(part.Debts) {
-		earlier := p.asPictured(debt.Picture)
-		then := earlier.part(debt.Component)
-		for _, prime := range then.Primes {
-			switch _, owed := debt.Inputs[prime.Input]; {
-			case !owed:
-			case prime.Kept && earlier.onTheirWay(debt.Component, prime.Input), p.isOutdated(c, debt, prime): // the last picture makes up for it
-			case then.At == 0 || !prime.Kept && earlier.Components[debt.Component].Slot(prime.Input) != "":
-				return Turn{}, false
-			default:
-				turn = Turn{At: then.At, Epoch: then.Epoch}
+	return all
+}
+
+// calls lists the instalments of each call.
+func (p *Part) calls(c int) (calls [][]Debt) {
+	all := p.instalments(c)
+	switch {
+	case !p.InTurn && len(all) > 0:
+		return [][]Debt{all}
+	case p.Prepares || len(all) == 0 && p.LacksTimers():
+		calls = append(calls, nil)
+	}
+	return slices.AppendSeq(calls, slices.Chunk(all, 1))
+}
+
+// left returns the calls that a component has yet to make at this version.
+func (p Plan) left(c int, version uint64) [][]Debt {
+	if p[c] == nil {
+		return nil
+	}
+	calls := p[c].calls(c)
+	return calls[min(version-p[c].Version, uint64(len(calls))):]
+}
+
+// Due reports whether a component, at this version, has yet to be primed.
+func (p Plan) Due(c int, version uint64) bool { return len(p.left(c, version)) > 0 }
+
+// Owes counts the calls that a component has yet to make, at this version, up to the last that primes an input.
+func (p Plan) Owes(c int, version uint64, input int) (calls int) {
+	for i, call := range p.left(c, version) {
+		if slices.ContainsFunc(call, func(debt Debt) bool { return debt.covers(input) }) {
+			calls = i + 1
+		}
+	}
+	return calls
+}
+
+// Act is a present value that a component is to emit for. Those behind it wait for that as for a value that is queued.
+type Act struct {
+	Inlet
+	// At is the time of its deploy, as of Epoch. It is taken in the call that ends the component's Version.
+	At             int64
+	Epoch, Version uint64
+}
+
+// Acts lists those of a plan's components, oldest first for each.
+func (p Plan) Acts(components []shape.Component) (acts []Act) {
+	for c := range components {
+		if p[c] == nil {
+			continue
+		}
+		for i, call := range p[c].calls(c) {
+			for _, debt := range call {
+				then := p[at(debt.Picture, debt.Component)]
+				for _, prime := range p.primesOf(debt) {
+					if input := debt.Inputs[prime.Input]; prime.Acts && then.At != 0 && !components[c].IsSetting(input) && (!then.starts() || !components[c].Plain) {
+						acts = append(acts, Act{Inlet{c, input}, then.At, then.Epoch, p[c].Version + uint64(i)})
+					}
+				}
 			}
 		}
 	}
-	awaits := turn.Latest
-	for _, prime := range part.Primes {
-		slot := p.Components[c].Slot(prime.Input) != ""
-		if slot && !prime.Kept && !part.inDebt(prime.Input) {
-			return Turn{}, false
+	return acts
+}
+
+// Advance takes out of the Part of a component that is Due what the calls up to this version have given it.
+func (p *Part) Advance(version uint64) {
+	made := int(version - p.Version)
+	if made == 0 {
+		return
+	}
+	if p.Prepares {
+		made--
+	}
+	for i, prime := range p.Primes {
+		if slices.ContainsFunc(p.Debts[:made], func(debt Debt) bool { return debt.covers(prime.Input) }) {
+			p.Primes[i] = Prime{Input: prime.Input, Kept: true, Again: prime.Again}
 		}
-		way := p.wayTo(c, prime.Input)
-		if turn.Latest && slot && way.busy && !way.stirred {
-			turn.Early = append(turn.Early, prime.Input)
+	}
+	p.Debts, p.Version, p.New, p.Aloud, p.Prepares, p.Holding = p.Debts[made:], version, false, false, false, nil
+}
+
+// TakeTurns completes the plan of an Edit with InTurn, once it has its debts and Holdings.
+func (change Change) TakeTurns(plan Plan) {
+	alone := change
+	alone.Unprimed = nil
+	own := alone.Plan()
+	for c := range change.After {
+		part := plan[c]
+		if part == nil {
+			continue
 		}
-		awaits, turn.Awaits = awaits && slot && way.busy, append(turn.Awaits, way.through...)
+		part.InTurn = true
+		for i, prime := range part.Primes {
+			part.Primes[i].Again = part.inDebt(prime.Input) && own[c].prime(prime.Input) == nil
+		}
+		isNews := func(prime Prime) bool {
+			mine := own[c].prime(prime.Input)
+			return prime.Acts && mine != nil && mine.Acts && !change.After[c].IsSetting(prime.Input)
+		}
+		isAloud := func(debt Debt) bool { return !plan[at(debt.Picture, debt.Component)].starts() }
+		if part.Aloud = part.New && (change.hadReaders(c) && slices.ContainsFunc(part.Primes, isNews) || slices.ContainsFunc(part.Debts, isAloud)); part.Aloud {
+			for i, prime := range part.Primes {
+				part.Primes[i].Acts = isNews(prime)
+			}
+		}
+		part.Prepares = change.prepares(plan, c)
+	}
+}
+
+// hadReaders reports whether a component, or the block that it is the pairer of, goes on from an earlier deploy.
+func (change Change) hadReaders(c int) bool {
+	for block := c + 1; len(change.After[c].Variables()) > 0 && block < len(change.After); block++ {
+		if from := change.After[block].From; len(from) > 0 && from[0].Component == c {
+			c = block
+		}
+	}
+	old := change.Was[c]
+	return old != None && (KeepsState(&change.Before[old], &change.After[c], change.Edit) || change.Edit.Of(change.After[c].Name).Void)
+}
+
+// prepares reports whether older values need something of a component's calls, while something else must follow them.
+func (change Change) prepares(plan Plan, c int) bool {
+	all := plan[c].instalments(c)
+	if len(all) == 0 || plan[at(all[0].Picture, all[0].Component)].starts() {
+		return false
+	}
+	needed, follows := plan[c].LacksTimers(), len(all) > 1
+	for _, debt := range all {
+		for _, prime := range plan.primesOf(debt) {
+			slot := change.After[c].Slot(debt.Inputs[prime.Input]) != ""
+			needed, follows = needed || slot && !prime.Kept, follows || !slot
+		}
+	}
+	return needed && follows
+}
+
+// Turns returns those that a component has yet to take at this version.
+func (p *Primer) Turns(c int, version uint64) (turns []Turn) {
+	part, left := p.Plan[c], p.Plan.left(c, version)
+	for i, call := range left {
+		turn, number := Turn{Prepares: true}, int(version-part.Version)+i
+		switch {
+		case !part.InTurn:
+			turn = p.onlyTurn(c)
+		case len(call) > 0:
+			first := call[0]
+			turn = p.turnOf(first)
+			turn.Yields = number > 0 || !p.Plan[at(first.Picture, first.Component)].starts() && !part.LacksTimers() && len(p.newSlots(c, first)) == 0
+		}
+		turn.number = number
+		for _, debt := range call {
+			turn.Owed = slices.AppendSeq(turn.Owed, maps.Values(debt.Inputs))
+		}
+		turns = append(turns, turn)
+	}
+	return turns
+}
+
+// turnOf says where one instalment belongs, as the picture of its deploy tells.
+func (p *Primer) turnOf(debt Debt) Turn {
+	earlier, c := p.asPictured(debt.Picture), debt.Component
+	turn, awaits := Turn{At: earlier.part(c).At, Epoch: earlier.part(c).Epoch, Ahead: debt.Ahead, Settles: true}, true
+	for _, prime := range p.Plan.primesOf(debt) {
+		slot, way := earlier.Components[c].Slot(prime.Input) != "", earlier.wayTo(c, prime.Input)
+		if slot && way.busy && !way.stirred {
+			turn.Early = append(turn.Early, debt.Inputs[prime.Input])
+		}
+		if !way.busy {
+			turn.Direct = append(turn.Direct, debt.Inputs[prime.Input])
+		}
+		awaits = awaits && slot && way.busy && (prime.Kept || earlier.part(c).inDebt(prime.Input))
+		for _, through := range way.through {
+			turn.Awaits = append(turn.Awaits, earlier.Components[through].Name)
+		}
 	}
 	if !awaits {
 		turn.Awaits = nil
 	}
-	return turn, true
+	return turn
 }
 
-// isOutdated reports whether a debt is for a kept slot whose way has been edited again, while values are on that.
-// Those would overwrite what was given at the time of the debt, so the slot must wait for the last picture.
-func (p *Primer) isOutdated(c int, debt Debt, prime Prime) bool {
-	earlier, input := p.asPictured(debt.Picture), debt.Inputs[prime.Input]
-	if !prime.Kept || p.part(c).At == 0 || !p.onTheirWay(c, input) {
-		return false
-	}
-	return !slices.EqualFunc(earlier.wayTo(debt.Component, prime.Input).through, p.wayTo(c, input).through, func(then, now int) bool {
-		return earlier.Components[then].Kind == p.Components[now].Kind && earlier.Components[then].Config == p.Components[now].Config
+// newSlots returns the primes of a debt that fill a slot for the first time.
+func (p *Primer) newSlots(c int, debt Debt) []Prime {
+	return slices.DeleteFunc(p.Plan.primesOf(debt), func(prime Prime) bool {
+		return prime.Kept || p.Components[c].Slot(debt.Inputs[prime.Input]) == ""
 	})
+}
+
+// Take is Prime for the call of one Turn. The first also fills the new slots of all later ones, since older values need those.
+func (p *Primer) Take(ctx component.Context, c int, turn Turn, act bool, settled ...int) error {
+	if !p.Plan[c].InTurn {
+		return p.Prime(ctx, c, act, settled...)
+	}
+	calls := p.Plan[c].calls(c)
+	for i := 1; turn.number == 0 && i < len(calls); i++ {
+		if err := p.pay(ctx, c, calls[i][0], p.newSlots(c, calls[i][0]), false); err != nil {
+			return err
+		}
+	}
+	if turn.Prepares {
+		return nil
+	}
+	debt := calls[turn.number][0]
+	primes := p.Plan.primesOf(debt)
+	for i, prime := range primes {
+		primes[i].settled = slices.Contains(settled, debt.Inputs[prime.Input])
+	}
+	return p.pay(ctx, c, debt, primes, act)
 }
 
 // way is the stretch from where a present value stems from up to an input, without what is queued on that.
@@ -100,6 +287,3 @@ func (p *Primer) wayTo(c, input int) (w way) {
 func (p *Primer) onTheirWay(c, input int) bool {
 	return slices.Contains(p.part(c).Waits, input) || p.wayTo(c, input).busy
 }
-
-// Direct reports whether all of those were queued on the input itself.
-func (p *Primer) Direct(c, input int) bool { return !p.wayTo(c, input).busy }

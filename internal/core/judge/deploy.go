@@ -76,7 +76,7 @@ func (k *Carry) matchComponent(b *Metadata, old, c int) {
 func (k *Carry) matchEdges(from *graph.Graph, old, c int) {
 	byStream := map[int][]int{}
 	// A block that gains or loses its pairer hands its connections to that, or takes them back.
-	moves := (pairerOf(from, old) == graph.None) != (pairerOf(k.Graph, c) == graph.None)
+	moves := isPaired(from, old) != isPaired(k.Graph, c)
 	for _, edge := range edgesOf(from, old, moves) {
 		byStream[from.Edges[edge].Stream] = append(byStream[from.Edges[edge].Stream], edge)
 	}

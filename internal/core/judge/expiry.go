@@ -38,7 +38,7 @@ func (b *Metadata) expireQueue(outbox int, e record.Expiry) {
 			b.Cursors[edge], flow.Head = b.Cursors[edge]+count, flow.Head+count
 			flow.Dropped = flow.Head
 			if b.Steps++; e.Presents {
-				b.Accounts[c].Version++
+				b.Accounts[c].Version += 1 + e.MoreCalls
 			}
 		}
 	}

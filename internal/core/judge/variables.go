@@ -11,17 +11,15 @@ import (
 // This file keeps the values that wait for a block through a change in which variables it reads.
 // See journal/bugs/new-variable-discards-backlog.md.
 
-// pairerOf returns the component that brings variables to c, or None.
-func pairerOf(g *graph.Graph, c int) int {
-	if from := g.Components[c].From; len(from) > 0 && len(g.Components[from[0].Component].Variables()) > 0 {
-		return from[0].Component
-	}
-	return graph.None
+// isPaired reports whether a component brings variables to c.
+func isPaired(g *graph.Graph, c int) bool {
+	_, paired := shape.Pairer(g.Components, c)
+	return paired
 }
 
 // edgesOf lists those of c. With paired, the ones by which values reach its pairer, if it has one, come first.
 func edgesOf(g *graph.Graph, c int, paired bool) (edges []int) {
-	if pairer := pairerOf(g, c); paired && pairer != graph.None {
+	if pairer, has := shape.Pairer(g.Components, c); paired && has {
 		edges = slices.Collect(g.Nodes[pairer].Edges)
 		edges = edges[:len(edges)-len(g.Components[pairer].Variables())]
 	}

@@ -86,6 +86,7 @@ func (l *Ledger) Unprimed() handover.Plan {
 	plan := l.Handover()
 	maps.DeleteFunc(plan, func(c int, _ *handover.Part) bool { return c >= len(l.Accounts) || !plan.Due(c, l.Accounts[c].Version) })
 	for c, part := range plan {
+		part.Advance(l.Accounts[c].Version)
 		for i, prime := range part.Primes {
 			edge := l.Graph.Nodes[c].In + prime.Input
 			part.Primes[i].Acts = prime.Acts && l.Cursors[edge] == l.Flows[l.Graph.Edges[edge].Stream].Head
@@ -134,11 +135,16 @@ func (l *Ledger) planHandover(k *judge.Carry) handover.Plan {
 	}
 	if k.Edit.Exact {
 		l.noteQueuedKeys(k, plan)
-		change.Carry(plan, l.Handover(), l.bareSource(), func(c, oldInput int) int {
-			node := k.Graph.Nodes[c]
-			return slices.Index(k.Edges[node.In:][:node.Ins], l.Graph.Nodes[k.Components[c]].In+oldInput)
+		change.Carry(plan, l.Handover(), l.bareSource(), l.heirsOfInlets(k), func(c int) uint64 {
+			if k.States[c] == graph.None {
+				return 0
+			}
+			return l.Accounts[k.States[c]].Version
 		})
 		l.noteUntimed(k, plan, change.Unprimed)
+	}
+	if k.Edit.InTurn {
+		change.TakeTurns(plan)
 	}
 	return plan
 }

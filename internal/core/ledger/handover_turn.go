@@ -1,9 +1,26 @@
 package ledger
 
 import (
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/judge"
 )
+
+// heirsOfInlets maps the end of each connection that a deploy keeps to its new one.
+func (l *Ledger) heirsOfInlets(k *judge.Carry) map[handover.Inlet]handover.Inlet {
+	heirs := map[handover.Inlet]handover.Inlet{}
+	for edge, old := range k.Edges {
+		if old != graph.None {
+			heirs[inletOf(l.Graph, old)] = inletOf(k.Graph, edge)
+		}
+	}
+	return heirs
+}
+
+func inletOf(g *graph.Graph, edge int) handover.Inlet {
+	reader := g.Edges[edge].Reader
+	return handover.Inlet{Component: reader, Input: edge - g.Nodes[reader].In}
+}
 
 // noteTurns adds what tells the values that are older than the present ones from those that follow from them.
 func (l *Ledger) noteTurns(k *judge.Carry, plan, unprimed handover.Plan) {

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
@@ -18,6 +20,47 @@ func (t *Speculative) PrimingNeeds() map[int][]string {
 	needs := plan.Needs(t.Graph.Components, func(c int) bool { return len(plan[c].Keys) > 0 })
 	maps.DeleteFunc(needs, func(c int, _ []string) bool { return !plan.Due(c, t.Accounts[c].Version) })
 	return needs
+}
+
+// acts returns, by edge, the present values of the last handover that act. They are known once the program is saved.
+func (t *Speculative) acts() map[int]handover.Act {
+	l := t.saved
+	if t.Graph.Hash != l.Graph.Hash {
+		return nil
+	}
+	if t.handed.to != l.Graph {
+		t.handed = handed{l.Graph, map[int]handover.Act{}}
+		for _, act := range l.Handover().Acts(l.Graph.Components) {
+			t.handed.acts[l.Graph.Nodes[act.Component].In+act.Input] = act
+		}
+	}
+	return t.handed.acts
+}
+
+// handed spares the leader the reading of a whole handover for each question.
+type handed struct {
+	to   *graph.Graph
+	acts map[int]handover.Act
+}
+
+// owedOn returns the last origin before the present value that an edge's reader has yet to take, if there is one.
+func (t *Speculative) owedOn(edge int) (origin record.Origin, owed bool) {
+	act, found := t.acts()[edge]
+	if !found || t.Accounts[act.Component].Version > act.Version {
+		return origin, false
+	}
+	return record.Through(t.View.Clock.Corrected(act.At, act.Epoch) - 1), true
+}
+
+// LastEntered is LastSent, but counts present values too.
+func (t *Speculative) LastEntered() int64 {
+	last := t.LastSent()
+	if last < t.Corrected(t.Deployed) {
+		for _, act := range t.acts() {
+			last = max(last, t.View.Clock.Corrected(act.At, act.Epoch))
+		}
+	}
+	return last
 }
 
 // Waived marks the components that are owed present values by a deploy in which the owner confirmed a loss of theirs.

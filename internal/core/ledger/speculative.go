@@ -17,6 +17,7 @@ import (
 // values of those records only until they are saved.
 type Speculative struct {
 	judge.Metadata
+	handed handed
 	// Handed is set from when a value enters an outbox until EndEntry.
 	Handed bool
 

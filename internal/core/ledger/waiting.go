@@ -7,8 +7,16 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
-// Waiting returns the origin of the first value that waits on an edge, as its reader will see that.
+// Waiting returns the origin of the first value that waits on an edge, as its reader will see that. It may be a present value.
 func (t *Speculative) Waiting(edge int) (origin record.Origin, waits bool) {
+	origin, waits = t.firstQueued(edge)
+	if present, owed := t.owedOn(edge); owed && (!waits || present.Compare(&origin) < 0) {
+		return present, true
+	}
+	return origin, waits
+}
+
+func (t *Speculative) firstQueued(edge int) (origin record.Origin, waits bool) {
 	stream, seq := t.Graph.Edges[edge].Stream, t.Cursors[edge]+1
 	var found []record.Chunk
 	if seq <= t.saved.Flows[stream].Head {

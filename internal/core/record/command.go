@@ -236,6 +236,8 @@ type Expiry struct {
 	Queue uint64 `json:"queue,omitempty"`
 	// Presents is set if the present values that the output is still owed are older, and so go too.
 	Presents bool `json:"presents,omitempty"`
+	// MoreCalls counts the calls, beyond the first, in which it would have taken those.
+	MoreCalls uint64 `json:"more_calls,omitempty" since:"5"`
 }
 
 // Overflow is how a Body stood when it went well past its limit, and is zero while it is not. The leader measures

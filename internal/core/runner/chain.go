@@ -103,7 +103,7 @@ type keyStore struct {
 
 // isRoutine reports whether a unit's behaviour can be part of a chain.
 func (u *unit) isRoutine() bool {
-	if u == nil || u.instance.Err != nil || u.instance.Unchecked || u.instance.Apart || u.live || u.yielding {
+	if u == nil || u.instance.Err != nil || u.instance.Unchecked || u.instance.Apart || u.live || u.yielding || len(u.turns) > 1 {
 		return false
 	}
 	switch u.instance.Processor.(type) {

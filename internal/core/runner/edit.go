@@ -48,12 +48,12 @@ func (u *unit) returnPrimer(e *errand) {
 
 // inherit prepares a unit to read state in earlier layouts, and to be primed.
 func (u *unit) inherit(left briefing.Inheritance) (err error) {
-	if left.Plan.Due(u.index, u.version) {
+	if u.turns = u.runner.newPrimer().Turns(u.index, u.version); len(u.turns) > 0 {
 		u.yielding = u.yields(left.Behind[u.index])
 		if u.spent = u.yielding || u.begun && u.isPairer(); !u.yielding {
 			u.unprimed, u.begun = true, false
 		}
-		if part := left.Plan[u.index]; part.LacksTimers() {
+		if part := left.Plan[u.index]; part.LacksTimers() && part.Version == u.version {
 			u.untimed = &untimed{holding: part.Holding, from: part.Holding.Prefix}
 		}
 		u.runner.unprimed++
@@ -77,13 +77,13 @@ func (u *unit) firstCall() func(component.Context) error {
 	if u.unprimed {
 		primer = u.runner.primer
 	}
-	act, settled, signed, spent := !u.passive, u.settledInputs(), u.signed, u.spent && u.unprimed
+	turn, act, settled, signed, spent := u.place, !u.passive, u.settledInputs(), u.signed, u.spent && u.unprimed
 	return func(ctx component.Context) error {
 		if signed {
 			handover.UnsignZero(ctx, u.instance)
 		}
 		if primer != nil {
-			if err := primer.Prime(ctx, u.index, act, settled...); err != nil {
+			if err := primer.Take(ctx, u.index, turn, act, settled...); err != nil {
 				return err
 			}
 		}
@@ -120,19 +120,17 @@ func (u *unit) beginWith(first func(*call) error) bool {
 		u.untimed.page = nil
 		return true
 	}
-	if (u.unprimed && acted || waits) && err == nil && !u.live { // values that entered earlier may follow
+	if (u.unprimed && acted || waits) && !u.prepares() && err == nil && !u.live { // values that entered earlier may follow
 		u.clock, u.floor = c.origin.Now, c.origin.Now
 	}
+	u.paid = u.paid || u.unprimed && !u.passive
 	if u.signed = false; err != nil && u.unprimed && !u.passive {
 		u.passive = true
 		return true
 	}
-	if r := u.runner; u.unprimed {
-		if r.unprimed--; r.unprimed == 0 {
-			r.priming = priming{}
-		}
-	}
-	if u.begun, u.unprimed = true, false; u.yielding {
+	if u.begun = true; u.unprimed {
+		u.endTurn()
+	} else if u.yielding {
 		u.takePlace()
 	}
 	return true

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/record"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
@@ -145,9 +144,7 @@ func TestAFieldThatIsOwedAnEditGetsTheVariablesOfThatDeploy(t *testing.T) {
 		combine "both" { from = { a = sum, b = ask } }; map "a" {; from = both; to = value.a;}; output "out" { from = a };`
 	for _, twice := range []bool{false, true} {
 		t.Run(fmt.Sprint(twice), func(t *testing.T) {
-			if t.Parallel(); twice && known.Bug(t, "out has 121, not 111") {
-				return
-			}
+			t.Parallel()
 			o := newOwner(t, fmt.Sprintf(source, 0))
 			o.without("both")
 			o.tellApart("in", "1")

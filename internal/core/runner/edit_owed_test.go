@@ -101,7 +101,7 @@ func TestEveryDeployLeavesItsOwnDebt(t *testing.T) {
 	}
 	o.put(strings.Join(variables, ";") + `;input "last" { type = int }` + fmt.Sprintf(reader, strings.Join(from, ", ")))
 	o.sleep("")
-	o.shows("out", "1 3 7 15 31 63 127 1127 2127 3127 4127 5127 6127 7127")
+	o.shows("out", "1 1001 1003 2003 2007 3007 3015 4015 4031 5031 5063 6063 6127 7127")
 }
 
 func TestASlotThatIsOwedFollowsAnEditOnItsWay(t *testing.T) {

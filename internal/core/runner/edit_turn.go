@@ -3,41 +3,73 @@ package runner
 import (
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 // The values that were on their way to a kept component at a deploy are older than its present values, and so go first.
 // Its steps say meanwhile that those are still owed.
 
-// yields reports whether the unit's present values can wait for such values. An edited unit begins before it takes any.
+// yields reports whether the unit's first present values can wait for such values. An edited unit begins before it takes any.
 func (u *unit) yields(behind bool) bool {
-	r := u.runner
-	u.settled = !behind
-	turn, yields := r.newPrimer().Turn(u.index)
-	if !yields {
+	u.nextTurn()
+	if u.settled = !behind; !u.place.Yields || u.place.At == 0 {
 		return false
 	}
-	if u.place = turn; turn.At != 0 && (u.begun || !u.hasFirstCall()) {
+	if u.begun || !u.hasFirstCall() {
 		u.takePlace()
 	}
-	for i := range u.inlets {
-		u.inlets[i].ahead = turn.Ahead[i]
-		u.inlets[i].early = slices.Contains(turn.Early, i) || !r.handover.Owes(u.index, u.version, i)
-	}
-	return behind && turn.At != 0
+	return behind || u.runner.timeOf(&u.place) < u.deployed
 }
 
-// takePlace dates the unit's present values by the deploy that they are from.
-func (u *unit) takePlace() {
-	u.deployed = min(u.runner.Clock.Corrected(u.place.At, u.place.Epoch), u.runner.planned)
+func (u *unit) nextTurn() {
+	u.place = u.turns[0]
+	for i := range u.inlets {
+		u.inlets[i].ahead = u.place.Ahead[i]
+	}
+}
+
+func (u *unit) prepares() bool { return u.unprimed && u.place.Prepares }
+
+// endTurn follows a call with present values. Those of the next deploy then wait for what is older in turn.
+func (u *unit) endTurn() {
+	r := u.runner
+	u.turns, u.unprimed, u.passive, u.spent = u.turns[1:], false, false, true
+	if u.yielding = len(u.turns) > 0; u.yielding {
+		u.nextTurn()
+		u.takePlace()
+		r.seen = max(r.seen, u.deployed) // like a value, they show that the Body was there
+	} else if r.unprimed--; r.unprimed == 0 {
+		r.priming = priming{}
+	}
+}
+
+// takePlace dates the unit's next present values by the deploy that they are from.
+func (u *unit) takePlace() { u.deployed = u.runner.timeOf(&u.place) }
+
+func (r *Runner) timeOf(turn *handover.Turn) int64 {
+	if turn.At == 0 {
+		return r.planned
+	}
+	return min(r.Clock.Corrected(turn.At, turn.Epoch), r.planned)
 }
 
 // deploy is after all that entered the Body before the unit's deploy, and before the rest.
 func (u *unit) deploy() record.Origin { return record.Through(u.deployed - 1) }
 
-// isBehind reports whether the inlet's next value goes before the present ones.
+func (in *inlet) position() int { return in.edge - in.unit.inlets[0].edge }
+
+// followsPresents reports whether the inlet's next value comes after a present value that it is still owed.
+func (in *inlet) followsPresents() bool {
+	r, i := in.unit.runner, in.position()
+	return slices.ContainsFunc(in.unit.turns, func(turn handover.Turn) bool {
+		return slices.Contains(turn.Owed, i) && in.cursor >= turn.Ahead[i] && (!slices.Contains(turn.Early, i) || in.head.Time >= r.timeOf(&turn))
+	})
+}
+
+// isBehind reports whether the inlet's next value goes before the unit's next present ones.
 func (in *inlet) isBehind() bool {
-	return in.cursor < in.ahead || in.early && in.queued && in.head.Time < in.unit.deployed
+	return in.cursor < in.ahead || in.queued && in.head.Time < in.unit.deployed && !in.followsPresents()
 }
 
 func (u *unit) isBehind() bool {
@@ -49,12 +81,37 @@ func (u *unit) isBehind() bool {
 	return false
 }
 
-// isStalled reports whether older values for its slots cannot come for now. Later ones on other inputs then go on.
+// isStalled reports whether the present values wait for a component that does not run: as any value would that came by
+// their connection, or since older ones for its slots are stuck there. Later ones on other inputs go on if they may.
 func (u *unit) isStalled() bool {
-	return slices.ContainsFunc(u.place.Awaits, func(c int) bool {
-		_, placed := u.runner.Plan.HostOf(c)
-		return !placed || u.runner.units[c] != nil && u.runner.units[c].held
+	r, deploy := u.runner, u.deploy()
+	return slices.ContainsFunc(u.place.Owed, func(input int) bool {
+		until := u.inlets[input].until
+		return until != nil && deploy.Compare(until) > 0
+	}) || slices.ContainsFunc(u.place.Awaits, func(name string) bool {
+		c, kept := r.graph.Index(name)
+		if !kept {
+			return false
+		}
+		_, placed := r.Plan.HostOf(c)
+		return !placed || r.units[c] != nil && r.units[c].held
 	})
+}
+
+// lookAtPresents lowers a horizon to the first call that the unit has yet to make, if it has any.
+func (h *horizon) lookAtPresents(u *unit) {
+	switch {
+	case !u.begun:
+		h.Lower(u.beginning())
+		if i := slices.IndexFunc(u.turns, func(turn handover.Turn) bool { return turn.Yields }); i >= 0 {
+			h.Lower(record.Origin{Time: u.runner.timeOf(&u.turns[i]), Seq: record.BeginSeq})
+		}
+	case !u.yielding || u.place.Awaits != nil:
+	case u.isStalled():
+		h.remote = true
+	default:
+		h.Lower(u.beginning())
+	}
 }
 
 // olderTimerIsNext reports whether the unit's next call is for a timer that was due before the deploy.
@@ -74,12 +131,7 @@ func (u *unit) presentsAreNext() bool {
 	if u.olderTimerIsNext() {
 		return false
 	}
-	if len(u.waiting) > 0 {
-		if next := u.waiting[0]; !next.isBehind() && u.runner.handover.Owes(u.index, u.version, next.input) {
-			return true
-		}
-	}
-	return !u.isBehind() && !u.isStalled()
+	return len(u.waiting) > 0 && u.waiting[0].followsPresents() || !u.isBehind() && !u.isStalled()
 }
 
 // stopYielding has the first call follow, unless something older is yet to come.
@@ -92,7 +144,7 @@ func (u *unit) stopYielding() bool {
 	if !u.isFirst(&first, &limit, true) {
 		return false
 	}
-	u.settled = u.place.Latest && !early && !u.isBehind() && !u.isStalled()
+	u.settled = u.place.Settles && !early && !u.isBehind() && !u.isStalled()
 	u.yielding, u.unprimed, u.begun = false, true, false
 	return true
 }
@@ -107,8 +159,8 @@ func (in *inlet) end() uint64 {
 
 // settledInputs lists the inputs whose older values the unit has taken.
 func (u *unit) settledInputs() (inputs []int) {
-	for i := range u.inlets {
-		if in := &u.inlets[i]; u.settled || in.ahead > 0 && in.cursor >= in.ahead && u.runner.newPrimer().Direct(u.index, i) {
+	for i := 0; u.unprimed && i < len(u.inlets); i++ {
+		if in := &u.inlets[i]; u.settled || in.ahead > 0 && in.cursor >= in.ahead && slices.Contains(u.place.Direct, i) {
 			inputs = append(inputs, i)
 		}
 	}

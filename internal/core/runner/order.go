@@ -304,9 +304,8 @@ func (h *horizon) look(in *inlet) {
 	case from.loading || from.instance.Err != nil: // the next plan moves one that could not be built
 		h.Origin = record.FirstOrigin
 	default:
-		if from.walk = r.walks; !from.begun || from.yielding && from.place.Awaits == nil {
-			h.Lower(from.beginning())
-		}
+		from.walk = r.walks
+		h.lookAtPresents(from)
 		if t := from.dueTimer(); t != nil {
 			h.Lower(from.originOf(t, &from.last))
 		}

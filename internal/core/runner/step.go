@@ -104,8 +104,8 @@ func (r *Runner) compose(units []*unit) *record.Step {
 				r.addEmission(w)
 			}
 		}
-		part := record.Part{Component: u.index, Owed: u.yielding || u.unprimed && !u.passive}
-		if u.parts++; part.Owed {
+		part := record.Part{Component: u.index, Owed: len(u.turns) > 0 && !u.paid}
+		if u.parts, u.paid = u.parts+1, false; part.Owed {
 			u.parts = math.MinInt64
 		}
 		if u.keepsClock || u.clock == u.floor {

@@ -45,7 +45,10 @@ type unit struct {
 	parts int64
 	// passive is set if acting on the primer's values has failed. They then only fill its slots.
 	passive bool
-	place   handover.Turn
+	// turns are the calls with present values that it has yet to make, and place is the first. paid is set from one of them until its step.
+	turns []handover.Turn
+	place handover.Turn
+	paid  bool
 	// untimed is set while it starts the timers that a deploy has left missing.
 	untimed *untimed
 	// settled is set once nothing from before the deploy can reach it.

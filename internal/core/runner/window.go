@@ -47,8 +47,6 @@ type inlet struct {
 	meter  tracer.Meter
 	// ahead, unless zero, is the last value that goes before its unit's present values.
 	ahead uint64
-	// early is set if all that entered the Body before the deploy does so too.
-	early bool
 	// branches has its place among the stream's readers.
 	branches graph.Branches
 	forks    record.Forks

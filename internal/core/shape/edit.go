@@ -23,6 +23,8 @@ type Edit struct {
 	Recalls bool `json:"recalls,omitempty"`
 	// Counted has the deploy hand over the last message that a source with Notices counted. Before format 4, it was the last one saved.
 	Counted bool `json:"counted,omitempty"`
+	// InTurn has each component take the present values of every deploy in a call of their own, at that deploy's place in the order.
+	InTurn bool `json:"in_turn,omitempty" since:"5"`
 	// States is by the component's name in the new program, or in the old one if it is removed.
 	States map[string]StateEdit `json:"states,omitempty"`
 }
@@ -130,6 +132,14 @@ func (c *Component) Variables() []Link {
 		}
 	}
 	return nil
+}
+
+// Pairer returns the position of the component that brings variables to c, if one does.
+func Pairer(components []Component, c int) (pairer int, paired bool) {
+	if from := components[c].From; len(from) > 0 && len(components[from[0].Component].Variables()) > 0 {
+		return from[0].Component, true
+	}
+	return 0, false
 }
 
 // Compares reports whether the component judges the values of one input by the latest of another, as a gate or a combine does.

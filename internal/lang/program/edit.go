@@ -19,6 +19,9 @@ import (
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
+// inTurnSince is the first language whose Bodies all know shape.Edit.InTurn.
+const inTurnSince = 5
+
 // Deployed is a program that is running, with the components that Load built for it.
 type Deployed struct {
 	Components []shape.Component
@@ -36,6 +39,7 @@ func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back b
 		}
 	}
 	edit, since := &shape.Edit{Exact: true, Spends: true, Ahead: true, Recalls: true, Counted: true, States: map[string]shape.StateEdit{}}, cmp.Or(from.Since, new(shape.Lineage))
+	edit.InTurn = next.Language >= inTurnSince
 	if edit.Was = since.Heirs; from.Since == nil {
 		edit.Was = handover.Renames(from.Components, next.Components, back)
 	}

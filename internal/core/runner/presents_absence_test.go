@@ -1,0 +1,139 @@
+package runner
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/record"
+)
+
+// withAndWithout plays a story as it is, and then while a component cannot run.
+// See journal/bugs/presents-go-astray-in-an-absence.md.
+func withAndWithout(t *testing.T, absent string, play func(t *testing.T, away string)) {
+	t.Parallel()
+	t.Run("present", func(t *testing.T) { play(t, "") })
+	t.Run("absent", func(t *testing.T) { play(t, absent) })
+}
+
+const besideSettings = `input "in" { type = int }; variable "other" { start = 99 }; variable "factor" { start = 1 }; output "out" { from = it };`
+
+func TestAnOwedPresentValueOutlastsItsReadersFirstVariable(t *testing.T) {
+	withAndWithout(t, "it", func(t *testing.T, away string) {
+		o := newOwner(t, besideSettings+`map "it" {; from = in; to = value * 1;}`)
+		o.sleep(away)
+		o.put(besideSettings + `map "it" {; from = [in, other]; to = value * 1;}`)
+		last := besideSettings + `map "it" {; from = [in, other]; to = value * factor;}`
+		o.asks(last, "")
+		o.put(last)
+		o.sleep("")
+		o.shows("out", "99")
+	})
+}
+
+func TestAPresentValueFollowsABacklogToAFirstVariable(t *testing.T) {
+	withAndWithout(t, "it", func(t *testing.T, away string) {
+		o := newOwner(t, besideSettings+`map "it" {; from = in; to = value * 1;}`)
+		o.sleep(away)
+		o.tell("in", "1")
+		last := besideSettings + `map "it" {; from = [in, other]; to = value * factor;}`
+		o.asks(last, "")
+		o.put(last)
+		o.sleep("")
+		o.shows("out", "1 99")
+	})
+}
+
+func TestAPresentValueFollowsStuckValuesThroughAGate(t *testing.T) {
+	withAndWithout(t, "far", func(t *testing.T, away string) {
+		const source = besideSettings + `variable "armed" { start = true }; map "far" {; from = in; to = value;}; gate "it" {; from = %s; by = armed;}`
+		o := newOwner(t, fmt.Sprintf(source, "far"))
+		o.sleep(away)
+		o.tell("in", "1")
+		o.asks(fmt.Sprintf(source, "[far, other]"), "")
+		o.put(fmt.Sprintf(source, "[far, other]"))
+		o.sleep("")
+		o.shows("out", "1 99")
+	})
+}
+
+func TestThePresentValuesOfTwoDeploysKeepTheirDistance(t *testing.T) {
+	withAndWithout(t, "it", func(t *testing.T, away string) {
+		const source = besideSettings + `debounce "it" {; from = %s; for = "1s";}`
+		o := newOwner(t, fmt.Sprintf(source, "in"))
+		o.sleep(away)
+		for _, from := range []string{"[in, other]", "[in, other, factor]"} {
+			o.asks(fmt.Sprintf(source, from), "")
+			o.put(fmt.Sprintf(source, from))
+			o.letPass(3 * time.Second)
+		}
+		o.sleep("")
+		o.letPass(time.Minute)
+		o.shows("out", "99 1")
+	})
+}
+
+func TestAPresentValueFollowsStuckValuesIntoAnEditedWindow(t *testing.T) {
+	withAndWithout(t, "it", func(t *testing.T, away string) {
+		const source = besideSettings + `map "far" {; from = in; to = value;}; window "it" {; from = %s; count = 1; for = %q;}`
+		o := newOwner(t, fmt.Sprintf(source, "far", "1h"))
+		o.sleep(away)
+		o.tell("in", "1")
+		o.asks(fmt.Sprintf(source, "[far, other]", "2h"), "")
+		o.put(fmt.Sprintf(source, "[far, other]", "2h"))
+		o.sleep("")
+		o.shows("out", "[1] [99]")
+	})
+}
+
+func TestABlockThatHasNeverRunGetsTheSourcesOfLaterDeploys(t *testing.T) {
+	for _, factor := range []string{"1", "factor"} {
+		t.Run(factor, func(t *testing.T) {
+			withAndWithout(t, "it", func(t *testing.T, away string) {
+				const source = besideSettings + `fold "it" {; from = %s; start = 0; next = state + value * %s;}`
+				o := newOwner(t, strings.Replace(besideSettings, "from = it", "from = in", 1))
+				o.sleep(away)
+				o.put(fmt.Sprintf(source, "other", "1"))
+				o.tell("other", "200")
+				o.put(fmt.Sprintf(source, "[other, factor]", factor))
+				o.sleep("")
+				o.shows("out", "99 299 300")
+			})
+		})
+	}
+}
+
+func TestANewReaderGetsAPresentValueThroughABlockThatGainsAVariable(t *testing.T) {
+	const source = besideSettings + `variable "offset" { start = 5 }; map "it" {; from = other; to = value * factor + %s;};`
+	o := newOwner(t, fmt.Sprintf(source, "0"))
+	o.put(fmt.Sprintf(source, "offset") + `output "added" { from = it }`)
+	o.shows("added", "104")
+}
+
+func TestAPresentValueThatWaitsAtAGateHoldsUpNoSiren(t *testing.T) {
+	const source = besideSettings + `variable "armed" { start = true }; input "smoke" { type = int }; map "far" {; from = in; to = value;};
+		gate "it" {; from = %s; by = armed;}; output "siren" { from = [it, smoke] }`
+	o := newOwner(t, fmt.Sprintf(source, "far"))
+	o.without("far")
+	o.tellApart("in", "1")
+	o.putWithout(fmt.Sprintf(source, "[far, other]"), "far")
+	o.without("far", "siren")
+	o.tellApart("smoke", "7")
+	o.without("far")
+	o.shows("siren", "7")
+}
+
+func TestAnOutputWithoutAHostDropsTheOutdatedPresentValuesOfEveryDeploy(t *testing.T) {
+	const source = `input "in" { type = int }; variable "a" { start = 1 }; variable "b" { start = 2 }; output "out" {; from = %s; keep = "1m";}`
+	o := newOwner(t, fmt.Sprintf(source, "in"))
+	o.putWithout(fmt.Sprintf(source, "[in, a]"), "out")
+	o.putWithout(fmt.Sprintf(source, "[in, a, b]"), "out")
+	o.tell("b", "3")
+	o.letPass(time.Hour)
+	o.command(record.Command{Expire: o.saved.OutlivedInQueues(o.now)})
+	o.without()
+	if stream := o.saved.Graph.Outbox("out"); o.saved.Gone(stream) != o.saved.Flows[stream].Head {
+		t.Error("the output keeps a present value that a later one had replaced")
+	}
+}
