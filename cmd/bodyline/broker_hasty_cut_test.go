@@ -6,16 +6,11 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // journal/bugs/broker-hasty-in-a-cut.md
 func TestAHastyMessageOutlastsItsHostsWaitForALeader(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, `got "later" on u, want "on" on t`) {
-		return
-	}
 	hosts := openBrokerHosts(t, 3)
 	for _, h := range hosts[:2] {
 		h.signal(syscall.SIGSTOP)

@@ -7,6 +7,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/eclipse/paho.golang/packets"
 )
 
 // The host is paused while each sensor speaks, so it always finds that the sensor has hung up.
@@ -24,8 +26,9 @@ func TestAMessageThatFollowsItsConnectAtOnceIsPublished(t *testing.T) {
 		{stays, "\x30\x04\x00\x01ta", "a"},
 		{stays, "\x32\x06\x00\x01t\x00\x01b", "b"},
 		{clean, subscribe + "\x30\x04\x00\x01tc", "c"},
-		// A lasting session still has its message of QoS 2, and may have sent it elsewhere since.
-		{stays, "\x34\x06\x00\x01t\x00\x01x" + "\x30\x04\x00\x01td", "d"},
+		{stays, "\x34\x06\x00\x01t\x00\x01x", "x"},
+		// It still has that message of QoS 2, and repeats it.
+		{stays, "\x3c\x06\x00\x01t\x00\x01x" + "\x30\x04\x00\x01td", "d"},
 	} {
 		h.signal(syscall.SIGSTOP)
 		conn, err := net.Dial("tcp", h.addr)
@@ -80,4 +83,45 @@ func TestAHastyMessageAtAPausedHostDoesNotFollowALaterOne(t *testing.T) {
 	expect(t, 0, "had connected again", "", "recv", "errors", "--count", "1", "--dir", hosts[0].dir)
 	device.publish("t", "still here", false)
 	panel.expect("t", "still here")
+}
+
+func TestAConnectionThatWasLeftOpenAtAPausedHostDoesNotFollowALaterOne(t *testing.T) {
+	t.Parallel()
+	hosts := openBrokerHosts(t, 3)
+	hosts[2].signal(syscall.SIGSTOP)
+	panel := connectWire(t, hosts[0].addr, lasting("panel"))
+	panel.subscribe("t", 0)
+	left := dialWire(t, hosts[2].addr, lasting("s"))
+	left.send(&packets.Publish{Topic: "t", Payload: []byte("on")})
+	time.Sleep(2 * time.Second) // The device restarts.
+	device := connectWire(t, hosts[0].addr, lasting("s"))
+	hosts[2].signal(syscall.SIGCONT)
+	if code := nextPacket[*packets.Connack](left).ReasonCode; code == 0 {
+		t.Fatal("the old connection took over")
+	}
+	device.publish("t", "off", false)
+	panel.expect("t", "off")
+	expect(t, 0, "had connected again", "", "recv", "errors", "--count", "1", "--dir", hosts[0].dir)
+}
+
+func TestAHastyMessageOfQoS2ThatWasAtOnceCompletedElsewhereCountsOnce(t *testing.T) {
+	t.Parallel()
+	hosts := openBrokerHosts(t, 3)
+	hosts[2].signal(syscall.SIGSTOP)
+	panel := connectWire(t, hosts[0].addr, lasting("panel"))
+	panel.subscribe("t", 0)
+	press := &packets.Publish{Topic: "t", QoS: 2, PacketID: 1, Payload: []byte("press")}
+	left := dialWire(t, hosts[2].addr, lasting("s"))
+	left.send(press)
+	must(t, left.conn.Close())
+	device := connectWire(t, hosts[0].addr, lasting("s"))
+	press.Duplicate = true
+	device.send(press)
+	nextPacket[*packets.Pubrec](device)
+	device.send(&packets.Pubrel{PacketID: 1})
+	nextPacket[*packets.Pubcomp](device)
+	panel.expect("t", "press")
+	hosts[2].signal(syscall.SIGCONT)
+	expect(t, 0, "had connected again", "", "recv", "errors", "--count", "1", "--dir", hosts[0].dir)
+	panel.expectNoMore()
 }

@@ -9,7 +9,7 @@ the session had to be clean, and the very next packet a PUBLISH.
 
 **Fix.** Once the client has hung up, the kernel has all that it said. The listener reads that, and serves the connection if a message is anywhere in it.
 
-A lasting session's messages of QoS 2 are left out. Its client keeps them until they are answered, so it may have completed them at another host while this one was paused, and they would then count twice.
+A lasting session's messages of QoS 2 were left out, as they still are at version 4. Its client keeps them until they are answered, so it may have completed them at another host, and they would then count twice.
 
 **Cost.** Such a connection's packets are decoded twice.
 
@@ -34,7 +34,30 @@ A broker of version 4 cannot be told the age. There, a lasting client that has h
 
 **Tests.** `TestAHastyMessageAtAPausedHostDoesNotFollowALaterOne` and `TestAHastyClientsConnectionsToOneHostKeepTheirOrder`, which failed before, and `internal/core/broker/hasty_test.go`.
 
-**Still open.** If the later session has ended, only the leader's memory has its arrival, and an election loses that. The old messages are then published. `TestANewLeaderKnowsOfALaterConnectionWhoseSessionHasEnded` shows it.
-To store it, the broker would need a table of ended sessions, and a rule for emptying that. The same happens on macOS, whose kernel does not give the time of the last byte.
+## One rule for every connection
 
-**Also open.** Another independent tester (a model) showed it for a device that never closes the old connection, as after a reset. `conn.abandoned` notes a silence only after a hang-up. No fix has been tried, and no test shows it.
+**Found by** two more independent testers (models), and a review of the code (by a model).
+
+| How it showed | Cause |
+|---|---|
+| A device that was reset left its connection open at a paused host. That later overrode its newer message, and ended its live connection. | Only a connection that had hung up was given an age. |
+| After an election, an old message followed the later ones of a clean session. | Ended sessions were only in the leader's memory. |
+| [A host without a leader lost hasty messages](broker-hasty-in-a-cut.md), and so did one that had lost the Body's address. A lasting client's hasty message of QoS 2 never arrived. Nothing reported these. | The host decided by itself, in three places, to give a connection up. |
+
+**Fix.** The host gives up only a connection that has gone without leaving a message. It passes on every other with its age, and the broker alone decides: a client's connections count in the order of their arrival, for 65 s.
+It reports each that it refuses. The limit is the one that a waiting command has, and it is what makes a table of ended sessions possible, since an entry can go after that time.
+
+Two hosts' times are compared with 50 ms of slack, in favour of serving. That could double a message of QoS 2 which was at once completed elsewhere, so a connection that has left one must be the later by a second.
+
+| Option | Why not |
+|---|---|
+| Refusing all that is older than the leader's term, with no table | Every election would lose the hasty messages that came during it. |
+| Dating a connection by the Body's time in the leader's answer about its user | A slow answer would make a new connection look old, so an ordinary client that moved quickly could be refused. An age can only make one look newer. |
+
+**Cost.** Each session that ends within 65 s of its connection writes and later deletes about 150 bytes, in commits that are made anyway. A client that waits over 65 s for its CONNACK must connect again.
+So must one whose earlier CONNECT was held up between its host and the leader, and got there first.
+
+**Tests.** `TestAConnectionThatWasLeftOpenAtAPausedHostDoesNotFollowALaterOne`, `TestAHastyMessageOfQoS2ThatWasAtOnceCompletedElsewhereCountsOnce` and `TestANewLeaderKnowsOfALaterConnectionWhoseSessionHasEnded` failed before.
+The first test on this page used to demand that the message of QoS 2 be dropped, and now demands it once.
+
+**Still open.** The kernel of macOS does not give the time of the last byte, so there a connection's age leaves out a pause of the host's process. No Mac was at hand, so no fix was tried and no test shows it.

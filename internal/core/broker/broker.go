@@ -112,6 +112,7 @@ func New(saved Saved, program Program, facts Facts) *Broker {
 	b.loadListeners()
 	b.loadSessions()
 	b.loadUnsure()
+	b.loadDepartures()
 	return b
 }
 
@@ -220,6 +221,7 @@ func (b *Broker) cut() *Proposal {
 	for _, s := range b.changed {
 		b.storeSession(s)
 	}
+	b.forgetDepartures()
 	news := make([]news, len(b.listeners))
 	for i, l := range b.listeners {
 		news[i] = b.storeListener(l)

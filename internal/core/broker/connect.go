@@ -2,6 +2,7 @@ package broker
 
 import (
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -15,14 +16,18 @@ func (b *Broker) connect(l *listener, e brokerlink.Event) {
 	if json.Unmarshal(e.Body, &next.Hello) == nil {
 		code = b.judgeHello(&next.Hello)
 	}
+	if n := next.Hello.Unkept; n > 0 {
+		b.reports = append(b.reports, fmt.Sprintf("a host that had no leader had no room for %d connections whose clients had published and hung up; their messages are lost", n))
+	}
 	next.Came = b.arrivalOf(l, &next.Hello)
-	switch s := b.sessions[nameOf(&next.Hello)]; {
+	s, last := b.sessions[nameOf(&next.Hello)], b.lastVisit(nameOf(&next.Hello))
+	switch tooLate := b.whyTooLate(&next, last.Came); {
 	case code != brokerlink.Success:
 		b.order(l, &brokerlink.Order{Kind: brokerlink.ConnAck, Conn: e.Conn, Codes: []byte{code}})
-	case b.isSuperseded(&next):
-		b.reports = append(b.reports, describeClient(&next.Hello)+": "+supersededReport)
-		b.order(l, &brokerlink.Order{Kind: brokerlink.ConnAck, Conn: e.Conn, Codes: []byte{brokerlink.TakenOver}})
-	case s != nil && next.Hello.Asked < s.SavedFrom:
+	case tooLate != "":
+		b.reports = append(b.reports, describeClient(&next.Hello)+": "+tooLate)
+		b.order(l, &brokerlink.Order{Kind: brokerlink.ConnAck, Conn: e.Conn, Codes: []byte{brokerlink.Busy}})
+	case next.Hello.Asked < last.SavedFrom:
 		b.order(l, &brokerlink.Order{Kind: brokerlink.Overtaken, Conn: e.Conn})
 	case s != nil && s.connected():
 		b.takeOver(s, &next)
@@ -181,7 +186,7 @@ func (b *Broker) Forget(user, client string) {
 func (b *Broker) end(s *session) {
 	s.Ended = true
 	delete(b.sessions, s.name())
-	b.departed.note(s)
+	b.noteDeparture(s)
 	for _, text := range slices.Sorted(maps.Keys(s.subscriptions)) {
 		b.unsubscribe(s, brokerlink.Filter{Text: text})
 	}

@@ -85,8 +85,8 @@ func checkFormat(t *testing.T, at version.Number) {
 	r.facts.View.Version = at
 	fillEveryTable(r)
 	for table := waitingTable; table < tableCount; table++ {
-		if len(r.saved[table]) == 0 {
-			t.Errorf("table %d is not covered", table)
+		if unused := table == departureTable && at < 5; (len(r.saved[table]) == 0) != unused {
+			t.Errorf("table %d has %d keys", table, len(r.saved[table]))
 		}
 	}
 	if *rewrite && at == version.Newest {

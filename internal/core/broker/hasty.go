@@ -1,20 +1,27 @@
 package broker
 
 import (
-	"cmp"
+	"crypto/sha256"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// A hasty client publishes and hangs up without waiting for its CONNACK. A host that was paused finds such a connection
-// long afterwards, when the client may have said more elsewhere. See journal/bugs/broker-hasty-publish.md.
+// A hasty client publishes without waiting for its CONNACK. A host that was paused or cut off passes such a connection on long
+// afterwards, when the client may have said more elsewhere. So a client's connections count only in the order in which they
+// reached their hosts, and only for staleAge. See journal/bugs/broker-hasty-publish.md.
 
-const supersededReport = "dropped the messages of a connection that it had closed, because a host held them until the client had connected again elsewhere"
+const (
+	heldReport       = "dropped a connection, and any messages that came with it, because a host held it "
+	supersededReport = heldReport + "until the client had connected again elsewhere"
+	staleReport      = heldReport + "for over a minute"
+)
 
 // arrivalSlack allows for the different times that two hosts take to pass on a CONNECT.
-const arrivalSlack = 50 * time.Millisecond
+// A connection whose message could count twice gets no such benefit, and must be the later one by repeatMargin.
+const arrivalSlack, repeatMargin = 50 * time.Millisecond, time.Second
 
 // arrival says where and when a client made a connection. It is zero before version 5.
 type arrival struct {
@@ -27,28 +34,102 @@ func (b *Broker) arrivalOf(l *listener, hello *brokerlink.Hello) arrival {
 		return arrival{}
 	}
 	came := arrival{l.id, b.now()}
-	came.At.At -= int64(hello.Silence)
+	came.At.At -= int64(hello.Age)
 	return came
 }
 
-// isSuperseded reports whether a connection's client has hung up, and then come to another listener. Each listener keeps its own in order.
-func (b *Broker) isSuperseded(next *successor) bool {
-	name := nameOf(&next.Hello)
-	latest := cmp.Or(b.departed.newer[name], b.departed.older[name])
-	if s := b.sessions[name]; s != nil {
-		if latest = s.Came; s.Successor != nil {
-			latest = s.Successor.Came
-		}
-	}
-	return next.Hello.Silence > 0 && latest != arrival{} && latest.Listener != next.Came.Listener && b.until(latest.At) > b.until(next.Came.At)+arrivalSlack
+// visit is what a new connection must know of its client's latest one.
+type visit struct {
+	Came      arrival `json:"came"`
+	SavedFrom uint64  `json:"saved_from"`
 }
 
-// departures has the last arrivals of the sessions that have ended in this term, or at least of the latest maxSessions.
-type departures struct{ newer, older map[sessionName]arrival }
-
-func (d *departures) note(s *session) {
-	if d.newer == nil || len(d.newer) >= maxSessions {
-		d.newer, d.older = map[sessionName]arrival{}, d.newer
+func (b *Broker) lastVisit(name sessionName) visit {
+	switch s := b.sessions[name]; {
+	case s == nil:
+		if d := b.departed.latest[name.digest()]; d != nil {
+			return d.visit
+		}
+		return visit{}
+	case s.Successor != nil:
+		return visit{s.Successor.Came, s.SavedFrom}
+	default:
+		return visit{s.Came, s.SavedFrom}
 	}
-	d.newer[s.name()] = s.Came
+}
+
+// whyTooLate returns the report for a connection that must not count, or nothing. Each listener keeps its own in order.
+func (b *Broker) whyTooLate(next *successor, latest arrival) string {
+	slack := arrivalSlack
+	if next.Hello.Repeatable {
+		slack = -repeatMargin
+	}
+	switch {
+	case latest != arrival{} && latest.Listener != next.Came.Listener && b.until(latest.At) > slack-next.Hello.Age:
+		return supersededReport
+	case next.Hello.Age > staleAge:
+		return staleReport
+	}
+	return ""
+}
+
+// departure is the last visit of a session that has ended. It is stored until any earlier connection would be stale.
+type departure struct {
+	key  string
+	Name []byte `json:"name"`
+	// Inherited is that of the session, since a recovered Body has a new log.
+	Inherited uint64 `json:"inherited,omitempty"`
+	visit
+}
+
+// departures has them in order, and the latest of each name.
+type departures struct {
+	all    []*departure
+	latest map[string]*departure
+}
+
+// maxDepartures is what over a thousand connections a second leave in staleAge.
+const maxDepartures = 100_000
+
+// digest is short, whatever the length of a client's id.
+func (n sessionName) digest() string {
+	sum := sha256.Sum256(wire.AppendBytes(wire.AppendBytes(nil, n.user), n.client))
+	return string(sum[:12])
+}
+
+func (ds *departures) add(d *departure) { ds.all, ds.latest[string(d.Name)] = append(ds.all, d), d }
+
+func (b *Broker) loadDepartures() {
+	b.departed.latest = map[string]*departure{}
+	for _, pair := range b.store.allSaved(departureTable) {
+		d := &departure{key: string(pair.Key)}
+		if b.store.decodeJSON(pair.Value, d); d.Inherited != b.facts.View.Inherited {
+			d.visit = visit{}
+		}
+		b.departed.add(d)
+	}
+}
+
+func (b *Broker) isRecent(came arrival) bool {
+	return came != arrival{} && -b.until(came.At) <= staleAge+repeatMargin
+}
+
+func (b *Broker) noteDeparture(s *session) {
+	if b.isRecent(s.Came) {
+		d := &departure{numberKey(s.id), []byte(s.name().digest()), s.Inherited, visit{s.Came, s.SavedFrom}}
+		b.store.note(departureTable, d.key, wire.MustJSON(d))
+		b.departed.add(d)
+	}
+}
+
+// forgetDepartures joins a step that is being saved anyway, so that an idle broker makes no commit for it.
+func (b *Broker) forgetDepartures() {
+	ds := &b.departed
+	for n := 0; len(ds.all) > maxDepartures || n < scanKeys && len(ds.all) > 0 && !b.isRecent(ds.all[0].Came); n++ {
+		d := ds.all[0]
+		if ds.all[0], ds.all = nil, ds.all[1:]; ds.latest[string(d.Name)] == d {
+			delete(ds.latest, string(d.Name))
+		}
+		b.store.note(departureTable, d.key, nil)
+	}
 }

@@ -3,15 +3,13 @@ package broker
 import (
 	"testing"
 	"time"
-
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // See journal/bugs/broker-hasty-publish.md.
 
 // findHasty has a host come upon a connection whose client published and hung up so long ago.
 func (h *host) findHasty(hello hello, ago time.Duration, payload string) {
-	hello.Silence = ago
+	hello.Age = ago
 	c := h.connect(hello)
 	c.publish(message{Topic: "door"}, payload)
 	c.leave()
@@ -46,13 +44,23 @@ func TestConnectionsThatHaveHungUpCountIfTheyComeInOrder(t *testing.T) {
 }
 
 func TestANewLeaderKnowsOfALaterConnectionWhoseSessionHasEnded(t *testing.T) {
-	if known.Bug(t, "door=open") {
-		return
-	}
 	r, door := newRig(t), hello{Client: "door", Clean: true}
 	watcher := r.client(hello{Client: "watcher"}, filter{Text: "door"})
 	r.hosts[0].findHasty(door, 0, "shut")
 	r.elect()
 	r.hosts[1].findHasty(door, time.Second, "open")
 	watcher.expect("door=shut q0")
+}
+
+func TestAConnectionThatIsOlderThanTheBrokersMemoryIsReported(t *testing.T) {
+	r, door := newRig(t), hello{Client: "door", Clean: true}
+	r.hosts[0].findHasty(door, 0, "shut")
+	r.wait(2 * time.Minute)
+	watcher := r.client(hello{Client: "watcher"}, filter{Text: "door"})
+	if len(r.saved[departureTable]) > 0 {
+		t.Error("the ended session is still stored")
+	}
+	r.hosts[1].findHasty(door, 3*time.Minute, "open")
+	watcher.expect()
+	r.expectReports(`client "door": ` + staleReport)
 }

@@ -28,7 +28,8 @@ const (
 	retainedTable     = record.BrokerTable(9)  // by topic: an item
 	largeTable        = record.BrokerLarge     // by message: one that is too large to copy
 	usesTable         = record.BrokerTable(11) // by message: how many items and batches name it
-	tableCount        = 12
+	departureTable    = record.BrokerTable(12) // by session: a departure, in JSON; since version 5
+	tableCount        = 13
 )
 
 // Saved is the part of a ledger.Ledger that the broker reads.

@@ -77,8 +77,12 @@ type Hello struct {
 	WillDelay uint32 `json:"will_delay,omitempty"`
 	// Asked is where the saved log ended when the listener had the CONNECT, and the client was still waiting.
 	Asked uint64 `json:"asked,omitempty"`
-	// Silence is how long ago the client's last byte came, if it has hung up and the kernel knows that.
-	Silence time.Duration `json:"silence,omitempty" since:"5"`
+	// Age is how long ago the connection reached its host.
+	Age time.Duration `json:"age,omitempty" since:"5"`
+	// Repeatable is set if the client has gone, and has left a message of QoS 2 that it may have completed elsewhere.
+	Repeatable bool `json:"repeatable,omitempty" since:"5"`
+	// Unkept counts other connections that had left messages, and that the host had no room for while it had no leader.
+	Unkept uint64 `json:"unkept,omitempty" since:"5"`
 	// Address is the client's end of the TCP connection, and Dialled the host's. Whoever takes over the Body's address resets it by these.
 	Address string `json:"address,omitempty"`
 	Dialled string `json:"dialled,omitempty"`

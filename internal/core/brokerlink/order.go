@@ -39,6 +39,7 @@ const (
 	FirstFailure      = 0x80
 	Malformed         = 0x81
 	NotAuthorized     = 0x87
+	Busy              = 0x89
 	TakenOver         = 0x8e
 	InvalidFilter     = 0x8f
 	InvalidTopic      = 0x90

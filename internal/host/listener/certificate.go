@@ -74,8 +74,8 @@ func (l *Listener) secure(c *conn, under net.Conn) *tls.Conn {
 		SessionTicketsDisabled: true, // The next connection may well be to another host.
 		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 			var stored []byte
-			err := l.persist(c, func() (err error) {
-				stored, err = Certificate(l.ctx, l.body)
+			err := l.persist(c, func(ctx context.Context) (err error) {
+				stored, err = Certificate(ctx, l.body)
 				return err
 			})
 			if err != nil {

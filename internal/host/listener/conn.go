@@ -44,6 +44,14 @@ type conn struct {
 	log shield.Log
 	// place is held until the broker has answered the CONNECT.
 	place *place
+	// came is when the CONNECT reached this machine, by nonblock.Uptime. It is 0 until that is read.
+	came time.Duration
+	// remains is set once the client has gone without an answer, and shelved is their cost if they have had to wait.
+	remains *remains
+	shelved int64
+	// reachable ends shortly before the socket is closed for the loss of its address.
+	reachable context.Context
+	giveUp    context.CancelFunc
 	// isAtVersion5 reports whether the Body is.
 	isAtVersion5 func() bool
 
@@ -57,6 +65,8 @@ type conn struct {
 	bridge bool
 	// transient is set if the session ends with the connection.
 	transient bool
+	// lasting is set unless it also began with it.
+	lasting bool
 	// keepAlive, unless it is 0, is what the client is told to use in place of its own.
 	keepAlive uint16
 

@@ -3,6 +3,7 @@ package listener
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"crypto/rand"
 	"errors"
 	"net"
@@ -41,6 +42,8 @@ func (l *Listener) greet(c *conn, door hostdir.Door) (*brokerlink.Hello, error) 
 		return nil, err
 	}
 	_ = c.socket.SetDeadline(time.Time{})
+	_, silence := nonblock.HungUp(c.socket)
+	c.came, c.lasting = nonblock.Uptime()-silence, !hello.Clean || !c.transient
 	c.place.name(caller{string(pk.Connect.Username), string(pk.Connect.Password), hello.Client})
 	hello.Address, hello.Dialled = c.socket.RemoteAddr().String(), c.socket.LocalAddr().String()
 	answer, err := l.lookUp(c, string(pk.Connect.Username))
@@ -134,22 +137,28 @@ func (l *Listener) lookUp(c *conn, user string) (answer body.Answer, _ error) {
 	if !utf8.ValidString(user) {
 		return answer, packets.ErrMalformedUsername
 	}
-	err := l.persist(c, func() (err error) {
-		answer, err = access.Ask(l.ctx, l.body, body.Question{Current: true, BrokerUser: &user})
+	err := l.persist(c, func(ctx context.Context) (err error) {
+		answer, err = access.Ask(ctx, l.body, body.Question{Current: true, BrokerUser: &user})
 		return err
 	})
 	return answer, err
 }
 
-// persist repeats what needs a leader for as long as the client waits. A refusal would cost some firmware ten seconds.
-func (l *Listener) persist(c *conn, attempt func() error) error {
-	for attempt() != nil {
-		if gone, _ := nonblock.HungUp(c.socket); gone || l.ctx.Err() != nil {
+// persist repeats what needs a leader for as long as the client or its messages wait. A refusal would cost some firmware ten seconds.
+func (l *Listener) persist(c *conn, attempt func(context.Context) error) error {
+	for {
+		ctx := c.reachable
+		if c.remains != nil {
+			ctx = l.ctx
+		}
+		if attempt(ctx) == nil {
+			return nil
+		}
+		if l.ctx.Err() != nil || !l.serves() || l.abandoned(c) || !l.shelf.keep(c) {
 			return net.ErrClosed
 		}
 		time.Sleep(retryPause)
 	}
-	return nil
 }
 
 // refuse tells a client why it cannot connect, if that is its own fault.

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/mochi-mqtt/server/v2/packets"
@@ -12,39 +13,88 @@ import (
 	"github.com/hearthnet/bodyline/internal/host/nonblock"
 )
 
-// hastyPatience is how long after its last byte a lasting client that has hung up is served by a broker of version 4, which cannot be told its age.
+// A client may send its messages and go, without waiting for an answer. Every such connection is passed on with its age,
+// and the broker either serves or reports it. See journal/bugs/broker-hasty-publish.md.
+
+// hastyPatience is the age up to which a lasting client that has gone is served by a broker of version 4, which cannot be told that age.
 const hastyPatience = 250 * time.Millisecond
 
-// abandoned reports whether a client has given up on its CONNECT, which must then not take over from a later one.
-// A client may also send its messages and hang up without waiting for an answer. That one is served, unless the broker knows of a later one.
-func (c *conn) abandoned(hello *brokerlink.Hello) bool {
-	gone, silence := nonblock.HungUp(c.socket)
-	transient := hello.Clean && hello.Expiry == 0
-	switch {
-	case !gone:
-		return false
-	case c.isAtVersion5():
-		hello.Silence = silence
-	case !transient && silence > hastyPatience:
-		return true
-	}
-	said, _ := io.ReadAll(c.in) // The kernel has it all by now, and so bounds it.
-	kept, publishes := lastWords(said, c.version, transient)
-	c.in = bufio.NewReader(bytes.NewReader(kept))
-	return !publishes
+// remains describes the packets of a client that has gone.
+type remains struct {
+	bytes int
+	// publishes is set if a message is among them, and exactly if one has QoS 2.
+	publishes, exactly bool
 }
 
-// lastWords returns the packets that still count of a client that has hung up, and whether a message is among them.
-// A lasting session keeps a message of QoS 2 until it is answered, and may have sent it elsewhere since.
-func lastWords(said []byte, version byte, transient bool) (kept []byte, publishes bool) {
+// abandoned reports whether a client has gone without leaving a message. Its CONNECT must then not take over from a later one.
+func (l *Listener) abandoned(c *conn) bool {
+	if c.remains == nil {
+		gone, _ := nonblock.HungUp(c.socket)
+		switch reached := l.census.reaches(c); {
+		case reached && !gone:
+			return false
+		case c.came == 0, !reached && !c.isAtVersion5():
+			return true
+		case !gone:
+			c.yield() // No more can come, and no end either.
+		}
+		c.readRemains()
+	}
+	return !c.remains.publishes || !c.isAtVersion5() && c.lasting && c.age() > hastyPatience
+}
+
+func (c *conn) age() time.Duration { return nonblock.Uptime() - c.came }
+
+// readRemains takes what the kernel has, which so bounds it. The connection then no longer needs its socket.
+func (c *conn) readRemains() {
+	said, _ := io.ReadAll(io.LimitReader(c.in, shelfBytes))
+	c.remains = &remains{bytes: len(said)}
+	var kept []byte
 	unread := bytes.NewReader(said)
 	in := bufio.NewReader(unread)
-	for pk := new(packets.Packet); readPacket(in, version, maxPacketBytes, pk) == nil; {
-		size := len(said) - unread.Len() - in.Buffered()
-		if isMessage := pk.FixedHeader.Type == packets.Publish; !isMessage || transient || pk.FixedHeader.Qos < 2 {
-			kept, publishes = append(kept, said[:size]...), publishes || isMessage
+	for pk := new(packets.Packet); readPacket(in, c.version, maxPacketBytes, pk) == nil; {
+		size, isMessage := len(said)-unread.Len()-in.Buffered(), pk.FixedHeader.Type == packets.Publish
+		// A lasting client keeps a message of QoS 2 until it is answered. A broker of version 4 cannot tell whether it has been, elsewhere.
+		if exactly := isMessage && pk.FixedHeader.Qos == 2; !exactly || !c.lasting || c.isAtVersion5() {
+			kept = append(kept, said[:size]...)
+			c.remains.publishes, c.remains.exactly = c.remains.publishes || isMessage, c.remains.exactly || exactly
 		}
 		said = said[size:]
 	}
-	return append(kept, said...), publishes // A faulty packet is reported when its turn comes.
+	c.in = bufio.NewReader(bytes.NewReader(append(kept, said...))) // A faulty packet is reported when its turn comes.
 }
+
+// date adds what the broker needs to judge a connection that has waited.
+func (l *Listener) date(c *conn, hello *brokerlink.Hello) {
+	if c.isAtVersion5() {
+		hello.Age, hello.Repeatable = c.age(), c.lasting && c.remains != nil && c.remains.exactly
+		hello.Unkept = l.shelf.unkept.Swap(0)
+	}
+}
+
+// The remains that wait for a leader may take shelfBytes. Each counts connBytes more than its size.
+const shelfBytes, connBytes = 32 << 20, 16 << 10
+
+// shelf bounds those remains, and counts the ones that it had no room for until the broker is told.
+type shelf struct {
+	bytes  atomic.Int64
+	unkept atomic.Uint64
+}
+
+// keep reports whether there is room for a connection that must wait.
+func (s *shelf) keep(c *conn) bool {
+	if c.remains == nil || c.shelved > 0 {
+		return true
+	}
+	if !c.isAtVersion5() {
+		return false
+	}
+	c.shelved = int64(c.remains.bytes + connBytes)
+	fits := s.bytes.Add(c.shelved) <= shelfBytes
+	if !fits {
+		s.unkept.Add(1)
+	}
+	return fits
+}
+
+func (s *shelf) release(c *conn) { s.bytes.Add(-c.shelved) }

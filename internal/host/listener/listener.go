@@ -40,6 +40,7 @@ type Listener struct {
 	certificates             certificates
 	census                   census
 	line                     line
+	shelf                    shelf
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -90,6 +91,9 @@ func (l *Listener) serve(socket net.Conn, door hostdir.Door, place *place, answe
 	}
 	c := newConn(socket)
 	c.place, c.log = place, l.body.Logger().Error
+	c.reachable, c.giveUp = context.WithCancel(l.ctx)
+	defer c.giveUp()
+	defer l.shelf.release(c)
 	c.isAtVersion5 = func() bool { return l.body.View().Version >= 5 }
 	l.census.enter(c, l.body.View().Settings.Address.Prefix())
 	defer l.census.leave(c)
@@ -101,9 +105,13 @@ func (l *Listener) serve(socket net.Conn, door hostdir.Door, place *place, answe
 	}
 	place.await()
 	// The hub may turn out to be over, or another CONNECT of this client may pass this one. Neither is a reason to refuse it.
-	for l.serves() && l.census.reaches(c) && !c.abandoned(hello) {
-		if h, err := l.currentHub(); err != nil || !c.run(h, hello, answered) {
+	for l.serves() && !l.abandoned(c) {
+		h, err := l.currentHub()
+		if l.date(c, hello); err != nil || !c.run(h, hello, answered) {
 			return
+		}
+		if h.ctx.Err() != nil { // The broker may not have heard the count.
+			l.shelf.unkept.Add(hello.Unkept)
 		}
 		answer, err := l.lookUp(c, hello.User)
 		if err != nil {

@@ -86,6 +86,7 @@ func (l *Listener) Holds(ip netip.Addr, holds bool) {
 }
 
 func (c *conn) lose() {
+	time.AfterFunc(partingPatience/2, c.giveUp)
 	time.AfterFunc(partingPatience, func() { c.socket.Close() }) // The device must not hear of this before the address has gone.
 	ch := c.channel.Load()
 	if ch == nil {

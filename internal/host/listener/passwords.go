@@ -61,7 +61,7 @@ func (l *Listener) matchInTurn(c *conn, user *record.BrokerUser, hash *password.
 	if matches, proved := l.recall(user, secret); proved {
 		return matches, 0
 	}
-	if gone, _ := nonblock.HungUp(c.socket); gone && c.in.Buffered() == 0 {
+	if gone, _ := nonblock.HungUp(c.socket); gone && c.remains == nil && c.in.Buffered() == 0 {
 		return false, 0
 	}
 	began := time.Now()
