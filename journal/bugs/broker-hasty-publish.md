@@ -54,6 +54,8 @@ Two hosts' times are compared with 50 ms of slack, in favour of serving. That co
 | Refusing all that is older than the leader's term, with no table | Every election would lose the hasty messages that came during it. |
 | Dating a connection by the Body's time in the leader's answer about its user | A slow answer would make a new connection look old, so an ordinary client that moved quickly could be refused. An age can only make one look newer. |
 
+**A mistake.** Commit 8f42950f refused a brand-new connection just after a power cut, because an outage moves earlier times forward a little, and the last arrival lay 73 ms in the future. The simulator showed that.
+
 **Cost.** Each session that ends within 65 s of its connection writes and later deletes about 150 bytes, in commits that are made anyway. A client that waits over 65 s for its CONNACK must connect again.
 So must one whose earlier CONNECT was held up between its host and the leader, and got there first.
 

@@ -60,12 +60,12 @@ func (b *Broker) lastVisit(name sessionName) visit {
 
 // whyTooLate returns the report for a connection that must not count, or nothing. Each listener keeps its own in order.
 func (b *Broker) whyTooLate(next *successor, latest arrival) string {
-	slack := arrivalSlack
+	slack, ago := arrivalSlack, max(-b.until(latest.At), 0) // An outage can move a time past the present.
 	if next.Hello.Repeatable {
 		slack = -repeatMargin
 	}
 	switch {
-	case latest != arrival{} && latest.Listener != next.Came.Listener && b.until(latest.At) > slack-next.Hello.Age:
+	case latest != arrival{} && latest.Listener != next.Came.Listener && next.Hello.Age > ago+slack:
 		return supersededReport
 	case next.Hello.Age > staleAge:
 		return staleReport

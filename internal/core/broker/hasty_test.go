@@ -64,3 +64,13 @@ func TestAConnectionThatIsOlderThanTheBrokersMemoryIsReported(t *testing.T) {
 	watcher.expect()
 	r.expectReports(`client "door": ` + staleReport)
 }
+
+func TestANewConnectionCountsThoughAnOutageHasDatedTheLastOneLater(t *testing.T) {
+	r := newRig(t)
+	watcher := r.client(hello{Client: "watcher"}, filter{Text: "door"})
+	r.hosts[0].findHasty(lasting("door"), 0, "shut")
+	r.facts.Time -= int64(time.Second / 2)
+	r.elect()
+	r.hosts[1].findHasty(lasting("door"), time.Millisecond, "open")
+	watcher.expect("door=shut q0", "door=open q0")
+}
