@@ -22,4 +22,8 @@ Four disks of 200 MiB that `e2db8f3` had filled were tried: with large values, w
 A reviewer suspected that entries are emptied before the frame that trims them is synced. They are not, since opening the log syncs it:
 `TestAPowerCutWhileSegmentsAreThinnedEmptiesNoEntryThatIsRetained` passes, and fails without that sync.
 
-**Still open.** A store that has nothing left to free does not even open. No fix has been tried for that. It could keep a file in reserve. `TestAStoreThatNeedsEveryByteTakesTheRecordThatWouldFreeSome` is marked to fail.
+**A second fix.** The reserve was claimed only by a checkpoint that found under 1 GiB free. So a quiet Body had none when another program filled a roomy disk, and its store could not open. It is now claimed on any disk that has room for it, which costs 16 MiB.
+`TestAStoreOpensOnARoomyDiskThatWasFilledAtOnce` failed before.
+
+**Still open.** If something else goes on taking whatever a start frees, the reserve is soon gone, and the store does not open. Giving it back in pieces would only put that off by a few starts, and leave each less room to compact in.
+Only a store that writes in place could go on, and Pebble does not. `TestAStoreThatNeedsEveryByteTakesTheRecordThatWouldFreeSome` is marked to fail.

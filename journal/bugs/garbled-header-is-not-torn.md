@@ -1,12 +1,25 @@
-# A log whose last write is garbled with its header passes for whole
+# A log whose last write was garbled with its header passed for whole
 
-**Found by** an independent tester (a model), on disks and upgrades. This bug is open.
+**Found by** an independent tester (a model), on disks and upgrades.
 
 **How it showed.** Under `trust-reboots`, two holders saved a value while the third was away, and then lost power. The last KiB of one log was overwritten. That holder and the third served without the value, and the other stopped with two histories when it returned.
 
 **Cause.** The store knows [a torn write](torn-end-votes.md) by its header, and a bad sector can take that too. The log then looks like an old image, so the default roll call waits for the other holders, but `trust-reboots` does not.
 
-**Why it is open.** Log files are reused, so arbitrary bytes follow the last frame of a sound log too. Counting those as torn would have most reboots wait, which undoes the setting.
-Each write could leave an end mark after itself, whose absence would show damage. That changes the log's format and every save, and has not been tried.
+Log files are reused, so arbitrary bytes followed the last frame of a sound log too.
 
-**Test.** `TestALastFrameThatIsGarbledWithItsHeaderIsToldAfterAReboot` is marked to fail.
+**Fix.** Each write ends with a mark, made from the store's id and the frame's number, which the next frame overwrites. Anything else in that place counts as a torn write, zeros included.
+A segment that has yet to be used must start with zeros, or with a header from its earlier life. Making room on a full disk used to cut the remains of a torn write off before they were judged, and now leaves them.
+
+The release before this one takes a mark for old bytes, so marks need not wait for a version. The manifest says from which frame on there are marks, and that release drops the field when it writes the manifest.
+
+| Option | Why it lost |
+|---|---|
+| Fill reused segments with zeros | Every byte would be written twice, and a sector that reads as zeros would pass. |
+| Have each frame sum the old bytes after it | Each reused segment would have to be read first. |
+
+**What is left.** A disk that gives back exactly what the place held before has not honoured a sync, and is an old image. Zeros in place of the first frame of a segment look the same, if that frame is the log's last.
+
+**Cost.** A direct write is one sector longer, which doubles the smallest. There are no more syncs.
+
+**Test.** `TestALastFrameThatIsGarbledWithItsHeaderIsToldAfterAReboot` fails if the marks are not checked. `TestALogFromBeforeEndMarksIsNotTakenForTorn` covers the upgrade.

@@ -246,7 +246,7 @@ func TestRoomAndReserve(t *testing.T) {
 	for _, c := range []struct {
 		free          uint64
 		room, reserve bool
-	}{{10 << 30, true, false}, {500 << 20, true, true}, {40 << 20, false, true}, {1 << 20, false, false}} {
+	}{{10 << 30, true, true}, {500 << 20, true, true}, {40 << 20, false, true}, {1 << 20, false, false}} {
 		files.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: c.free, TotalBytes: 20 << 30})
 		s := mustOpen(t, testDir, Options{FS: files, MarkerDir: t.TempDir()})
 		_, err := files.Stat(s.path(reserveName))

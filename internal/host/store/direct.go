@@ -75,13 +75,15 @@ func (l *segmentLog) persist(f *frame) error {
 			return err
 		}
 	}
-	if d.writer == nil || f.offset%d.sector != 0 || f.size() > maxDirectFrame {
+	if d.writer == nil || f.offset%d.sector != 0 || f.size()+d.sector > maxDirectFrame {
 		return l.aside(func() error { return l.writeCached(f) })
 	}
 	sectors := append(f.append(d.writer.buffer()), l.table...)
 	for _, data := range l.data {
 		sectors = append(sectors, data...)
 	}
+	mark := endMark(f.stamp)
+	sectors = append(append(sectors, mark[:]...), padding[len(mark):d.sector]...)
 	return l.files.fs.writeThrough(d.task, d.path, len(sectors), func() error {
 		if err := d.writer.write(d.task, sectors, f.offset); !errors.Is(err, errRefused) {
 			return err
@@ -101,6 +103,8 @@ func (l *segmentLog) writeCached(f *frame) error {
 	for _, data := range l.data {
 		_, _ = l.out.Write(data)
 	}
+	mark := endMark(f.stamp)
+	_, _ = l.out.Write(append(l.out.AvailableBuffer(), mark[:]...))
 	return inOrder(l.out.Flush, l.head.SyncData)
 }
 

@@ -73,13 +73,13 @@ func TestALogMayChangeBetweenCachedAndDirectWritesAtEachStart(t *testing.T) {
 	}
 }
 
-func TestASmallAppendWritesOneSector(t *testing.T) {
+func TestASmallAppendWritesOneSectorAndOneForItsEndMark(t *testing.T) {
 	withSmallFiles(t, func(t *testing.T, opts Options) {
 		s := mustOpen(t, testDir, inSectors(t, opts))
 		check(t, appendNow(s.Share(0).Log, batchOf(1, 1, 100)))
 		before := s.Stats()
 		check(t, appendNow(s.Share(0).Log, batchOf(2, 1, 100)))
-		if after := s.Stats(); after.BytesWritten != before.BytesWritten+512 || after.Syncs != before.Syncs+1 {
+		if after := s.Stats(); after.BytesWritten != before.BytesWritten+2*512 || after.Syncs != before.Syncs+1 {
 			t.Errorf("it went from %+v to %+v", before, after)
 		}
 	})

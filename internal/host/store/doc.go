@@ -18,7 +18,7 @@
 //	current/log/      every Body's Raft log
 //	current/state/    every Body's checkpoint and backlog, in Pebble
 //	current/blobs/    a file for each large value: its bytes, then a CRC-32C of each 64 KiB
-//	reserve           16 MiB, claimed when under 1 GiB is free and given back to open on a full disk
+//	reserve           16 MiB, given back to open on a full disk
 //	new/              a store being created, which becomes current by one rename
 //	damaged-*/        files that were set aside, and are never deleted
 //
@@ -41,7 +41,7 @@
 //   - A newer format, or a read that the system refuses, fails Open and changes nothing.
 //
 // Copied and behind change the lineage durably before any other write, so no restart clears them.
-// A last frame that has vanished with its header makes the files an old image of themselves.
+// A last frame whose place has gone back to what it held before makes the files an old image of themselves.
 //
 // # A full disk
 //
@@ -59,6 +59,7 @@
 //	table   for each record: log id 8, first and end index retained 8+8, first entry's index 8,
 //	        metadata size 4, entry count 4, metadata; for each entry: term 8, size 4, checksum 4, type 1
 //	data    the entries' bytes in table order, then any padding to the end of a sector
+//	mark    8 bytes made from the store id and the frame number, which the next frame overwrites
 //
 // A log is its newest record, with the newest copy of each entry that it retains. A record without
 // metadata drops the log. Segments are freed oldest first; once they hold over twice the retained

@@ -18,7 +18,7 @@ const (
 	spentRoom = headroom / 2
 	// reserveSize is what opening a store may need: it turns Pebble's journal into tables.
 	reserveSize = 16 << 20
-	// plenty is the free space above which no reserve is taken, so that it costs a roomy disk nothing.
+	// plenty is the free space of a roomy disk.
 	plenty = 1 << 30
 	// roomTTL is how long one reading of the free space is believed.
 	roomTTL = 20 * time.Millisecond
@@ -90,11 +90,12 @@ func (w *watchedFS) measure() {
 // spent goes by the last reading, and so does not block.
 func (w *watchedFS) spent() bool { return w.lastFree.Load() < spentRoom }
 
-// claimReserve takes a little space as the disk fills. It is given back only for opening on a full disk,
+// claimReserve takes a little space even on a roomy disk, which another program can fill between two writes.
+// It is given back only for opening on a full disk,
 // so that the write which filled the disk cannot take it too. Its errors change nothing.
 func (s *Store) claimReserve() {
 	files, path := s.opts.FS, s.path(reserveName)
-	if free := s.fs.freeSpace(); free <= headroom+reserveSize || free >= plenty {
+	if free := s.fs.freeSpace(); free <= headroom+reserveSize || free == math.MaxUint64 { // The latter would never get it back.
 		return
 	}
 	if _, err := files.Stat(path); err == nil {

@@ -99,10 +99,13 @@ func (s *Store) removeLeftovers(reads *notingFS) (journals []string) {
 	return journals
 }
 
-// cutSegments ends each at its last frame.
+// cutSegments ends each at its last frame, but leaves the remains of a torn one for Open to find.
 func (s *Store) cutSegments() error {
 	segments, err := s.log.files.list()
 	for _, segment := range segments {
+		if s.log.torn && segment >= s.log.headNumber() {
+			break
+		}
 		var used int64
 		if at := int(segment) - int(s.log.oldest); at >= 0 && at < len(s.log.used) {
 			used = s.log.used[at]

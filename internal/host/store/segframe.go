@@ -55,6 +55,13 @@ func parseFrameHeader(from []byte, segment uint32) (h frameHeader, ok bool) {
 	return h, h.segment == segment && h.size() <= maxFrameSize
 }
 
+// endMark follows a frame in the same write, and the next frame takes its place. Recycled segments
+// are full of old bytes, so without it a frame that has lost its header would look like the end of a sound log.
+func endMark(last stamp) (mark [8]byte) {
+	little.PutUint64(mark[:], ^(last.Store + last.Log))
+	return mark
+}
+
 // record states all of one log's metadata and span, and holds some of its entries. A log is
 // its newest record, with the newest copy of each entry in the span. So appending, trimming,
 // overwriting, dropping (no metadata) and moving entries to a newer segment are all alike.

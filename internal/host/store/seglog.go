@@ -34,8 +34,8 @@ type segmentLog struct {
 	used           []int64  // bytes of frames in each segment from oldest on
 	headFrames     int64
 	direct         direct
-	// torn is set if opening found the remains of a frame after the last whole one.
-	torn bool
+	// torn is set if opening found the remains of a frame after the last whole one, and garbled if it found anything there that a log with end marks would not have.
+	torn, garbled bool
 
 	// Scratch space of the committer.
 	staged map[uint64]record

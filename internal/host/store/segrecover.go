@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -67,9 +66,13 @@ func (l *segmentLog) checkTail(segments []uint32, last *frame) error {
 				offset = last.offset + last.size()
 			}
 			tail := io.NewSectionReader(file, offset, length-offset)
-			begun, err := beginsNextFrame(tail, segment, last.stamp)
-			l.torn = l.torn || begun
-			return cmp.Or(err, refuseLaterFrames(tail, segment, last.stamp))
+			var header [frameHeaderSize]byte
+			if _, err := tail.ReadAt(header[:], 0); err != nil && !errors.Is(err, io.EOF) {
+				return err
+			}
+			l.torn = l.torn || beginsNextFrame(header, segment, last.stamp)
+			l.garbled = l.garbled || tail.Size() > 0 && !awaitsNextFrame(header, segment, last)
+			return refuseLaterFrames(tail, segment, last.stamp)
 		})
 		if err != nil {
 			return err
@@ -78,16 +81,22 @@ func (l *segmentLog) checkTail(segments []uint32, last *frame) error {
 	return nil
 }
 
+// awaitsNextFrame reports whether a place where the frame after last would start is as it was before any such frame.
+// A segment that has yet to be used starts with zeros, or with a frame of its earlier life.
+func awaitsNextFrame(header [frameHeaderSize]byte, segment uint32, last *frame) bool {
+	if segment == last.segment {
+		mark := endMark(last.stamp)
+		return bytes.HasPrefix(header[:], mark[:])
+	}
+	return header == [frameHeaderSize]byte{} || little.Uint32(header[:]) == checksum(header[4:])
+}
+
 // beginsNextFrame reports whether a tail starts with the header of the frame after last, which may itself be damaged.
 // Two of its three known fields must agree, since the frames of a recycled file's earlier life share one.
-func beginsNextFrame(tail *io.SectionReader, segment uint32, last stamp) (bool, error) {
-	var header [frameHeaderSize]byte
-	if _, err := tail.ReadAt(header[:], 0); err != nil && !errors.Is(err, io.EOF) {
-		return false, err
-	}
+func beginsNextFrame(header [frameHeaderSize]byte, segment uint32, last stamp) bool {
 	found := parseStamp(header[4:])
 	store, number, place := found.Store == last.Store, found.Log == last.Log+1, little.Uint32(header[4+stampSize:]) == segment
-	return store && (number || place) || number && place, nil
+	return store && (number || place) || number && place
 }
 
 // refuseLaterFrames looks for headers at any offset, by the store's id that they start with.
