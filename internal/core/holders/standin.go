@@ -51,6 +51,8 @@ func (r review) chooseStandIns() {
 		}
 		if here {
 			candidate.Settled, candidate.Flaps = r.passed(host.SettledAt), host.Flaps
+		} else if votes && away && !slices.Contains(r.Starting, member.ID) {
+			candidate.Overdue = r.outlasted(since, timing.StandInAfter(r.Stored))
 		}
 		able = append(able, candidate)
 	}

@@ -80,16 +80,17 @@ func (w *world) shrinkBesideLaggards() {
 	w.excuseAll(false)
 }
 
-// electionsBeforeStandIn restarts the leader every two minutes while a holder is away.
+// electionsBeforeStandIn lets no leader last as long as a holder must be away before a member stands in.
 func (w *world) electionsBeforeStandIn() {
 	w.settle()
+	w.rest(timing.UnsteadyFor)
 	away := w.follower()
 	on := w.kill(away)
 	for range 2 {
-		w.rest(2 * time.Minute)
+		w.wait(timing.StandInAfter(0) * 2 / 5)
 		w.kill(w.leader())()
 	}
-	w.rest(timing.ShrinkAfter - 4*time.Minute)
+	w.await("a call for a stand-in", timing.StandInAfter(0)*4/5, func() bool { return len(w.newest.Holders.Learners) > 0 || !w.holds(away) })
 	w.await("a stand-in", settleLimit, func() bool { return !w.holds(away) })
 	on()
 	w.rest(timing.UnsteadyFor)
