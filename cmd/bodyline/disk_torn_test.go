@@ -63,3 +63,15 @@ func TestATornLogVotesOnlyAfterTheHoldersThatCouldHaveItsEnd(t *testing.T) {
 		})
 	}
 }
+
+func TestALoneHolderReportsItsUnreadableLastWrite(t *testing.T) {
+	t.Parallel()
+	a := mains(t, "a").found("storage,sensor,display")
+	a.do("deploy", sums)
+	sendNumbers(t, a.dir, 1, 3)
+	a.kill()
+	a.damageLastWrite()
+	a.reboot().await("a report", func(s bodyline.Status) bool { return len(s.Troubles) > 0 })
+	expect(t, 1, "last write before a reboot is unreadable", "", "health", "--dir", a.dir)
+	receiveSums(t, a.dir, 1, 3)
+}

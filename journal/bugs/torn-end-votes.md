@@ -11,8 +11,11 @@ Such a holder's roll call is the strict one, and an emptied disk cannot answer i
 
 Treating a torn log as stale was the other option. A power cut under load can tear all three, and would then leave only `recover`.
 
-**What is left.** A last write that has vanished together with its header leaves an old image, and the rules for those apply. A lone holder goes on, and logs what it found.
+**A lone holder** has the only copy, so nothing can bring the write back or say whether it was acknowledged. It used to go on and only log that. It now reports it in `errors`, and `health` fails until the owner dismisses that.
+Waiting for a `vouch` would save nothing, and a home with one machine must come back from a power cut unaided. The report is lost if the host dies again before its first commit.
+
+A write whose header is garbled too has [its own entry](garbled-header-is-not-torn.md).
 
 **Cost.** If one power cut tears a write on one holder and kills another's disk, the Body needs a `vouch`. So may one whose host is upgraded while it still waits after a reboot.
 
-**Test.** `TestATornLogVotesOnlyAfterTheHoldersThatCouldHaveItsEnd` and `TestDamageToTheLastFrameIsToldAfterAReboot`, which fail if the store does not tell.
+**Test.** `TestATornLogVotesOnlyAfterTheHoldersThatCouldHaveItsEnd` and `TestDamageToTheLastFrameIsToldAfterAReboot`, which fail if the store does not tell. `TestALoneHolderReportsItsUnreadableLastWrite` fails without the report.

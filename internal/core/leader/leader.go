@@ -111,7 +111,7 @@ func (l *Leader) Open(overrules bool) {
 	m := l.member
 	l.speculative, l.openedAt, l.told, l.placed = ledger.NewSpeculative(l.saved, l.term), m.Now, l.saved.View, l.saved.Graph
 	l.openedIndex, l.peers.Me.LastStream = l.saved.Index, 0
-	l.upkeep = upkeep{expiredAt: m.Now, auditedAt: m.Now}
+	l.upkeep = upkeep{expiredAt: m.Now, auditedAt: m.Now + timing.FirstAudit - timing.AuditInterval}
 	l.clock.Lead(l.speculative, l.term)
 	if !l.speculative.View.Mended() {
 		l.decide(record.Command{Rules: view.MendedRules, Overrules: overrules}, nil)

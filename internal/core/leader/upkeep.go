@@ -19,6 +19,8 @@ type upkeep struct {
 	sinceExpiry, sinceAudit int
 	// forgetting is set while a record that forgets senders is unsaved.
 	forgetting bool
+	// toldOfDispute is set once this term has reported one.
+	toldOfDispute bool
 }
 
 func (u *upkeep) count(w *waiter) {
@@ -34,9 +36,22 @@ func (l *Leader) pollUpkeep() {
 		l.expireAll()
 	}
 	if l.sinceAudit > 0 && now-l.auditedAt >= timing.AuditInterval || l.member.Disputed && l.member.Due(l.auditedAt+timing.AuditInterval) {
-		l.auditedAt, l.sinceAudit = now, 0
+		if l.auditedAt, l.sinceAudit = now, 0; l.member.Disputed && !l.toldOfDispute {
+			l.toldOfDispute = true
+			l.reportDisk("has other contents than another holder, and no majority has shown which is right, so the Body may be using wrong state; bring back the holders that are away")
+		}
 		l.decide(record.Command{Barrier: &struct{}{}, Audit: true, Inspect: l.nextStretch()}, nil)
 	}
+	if l.member.LostWrite {
+		l.member.LostWrite = false
+		l.reportDisk("is the only holder, and its last write before a reboot is unreadable; " +
+			"if a power cut interrupted that write, nothing that was saved is lost, but if the disk is damaged, the last values before the reboot may be")
+	}
+}
+
+// reportDisk tells the owner, through the error stream, of a doubt about this leader's data.
+func (l *Leader) reportDisk(doubt string) {
+	l.decide(record.Command{Refused: &record.Failure{Component: "disk", Cause: l.saved.View.NameOf(l.member.Self.Member) + " " + doubt}}, nil)
 }
 
 // nextStretch is the part of the state that an audit compares. One that is in dispute is compared again.

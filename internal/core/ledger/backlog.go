@@ -140,7 +140,7 @@ func (l *Ledger) ReadAsWritten(stream int, seq uint64, maxBytes int, into []reco
 		return s.recent.read(seq, maxBytes, into)
 	}
 	before, next := len(into), kept
-	l.scanChunks(stream, kept, func(chunk record.Chunk) bool {
+	l.scanChunks(l.streamFolder(stream), s.FormerThrough, kept, func(chunk record.Chunk) bool {
 		if chunk = chunk.From(kept); chunk.Count == 0 {
 			return true
 		}
@@ -168,20 +168,21 @@ func (l *Ledger) OnDisk(stream int, seq uint64) bool {
 	return stream < len(l.stocks) && l.stocks[stream] != nil && seq <= l.stocks[stream].Stored
 }
 
-func (l *Ledger) scanStream(stream int, seq uint64, visit func(last uint64, stored []byte) bool) {
-	f := folder{chunkKeys, l.Flows[stream].ID}
-	prefix := len(l.path(f, nil))
-	l.fail(l.state.Scan(l.path(f, numberKey(seq)), l.end(f), func(key, stored []byte) bool {
+func (l *Ledger) streamFolder(stream int) folder { return folder{chunkKeys, l.Flows[stream].ID} }
+
+func (k *keys) scanStream(f folder, seq uint64, visit func(last uint64, stored []byte) bool) {
+	prefix := len(k.path(f, nil))
+	k.fail(k.state.Scan(k.path(f, numberKey(seq)), k.end(f), func(key, stored []byte) bool {
 		return visit(binary.BigEndian.Uint64(key[prefix:]), stored)
 	}))
 }
 
 // scanChunks visits copies of what storeChunk wrote, from the chunk that holds seq on.
-func (l *Ledger) scanChunks(stream int, seq uint64, visit func(record.Chunk) bool) {
+func (k *keys) scanChunks(f folder, formerThrough, seq uint64, visit func(record.Chunk) bool) {
 	var chunk record.Chunk
 	missing := 0
-	l.scanStream(stream, seq, func(last uint64, stored []byte) bool {
-		r, isFormer := wire.NewReader(stored), last <= l.stockOf(stream).FormerThrough
+	k.scanStream(f, seq, func(last uint64, stored []byte) bool {
+		r, isFormer := wire.NewReader(stored), last <= formerThrough
 		if missing == 0 {
 			r.Int()
 			if isFormer {
@@ -203,7 +204,7 @@ func (l *Ledger) scanChunks(stream int, seq uint64, visit func(record.Chunk) boo
 		return missing > 0 || visit(chunk)
 	})
 	if missing != 0 {
-		l.fail(fmt.Errorf("%w: a stream's values are unreadable", disk.ErrDamaged))
+		k.fail(fmt.Errorf("%w: a stream's values are unreadable", disk.ErrDamaged))
 	}
 }
 
@@ -262,7 +263,7 @@ func (l *Ledger) filedBytesAfter(stream int, floor uint64) (total int64) {
 	}
 	if s.measuredAt != floor+1 {
 		s.measuredAt, s.measured = floor+1, s.Added-int64(s.recent.bytes)
-		l.scanStream(stream, floor+1, func(_ uint64, stored []byte) bool {
+		l.scanStream(l.streamFolder(stream), floor+1, func(_ uint64, stored []byte) bool {
 			r := wire.NewReader(stored)
 			s.measured = r.Int()
 			return false

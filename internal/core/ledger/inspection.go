@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"hash/crc64"
+	"maps"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
@@ -25,12 +26,13 @@ type Finding struct {
 	Sum   uint64 `json:"sum"`
 }
 
-// Inspection reads a stretch of the keys as they were at one record, however they are stored. It runs off the loop.
+// Inspection reads a stretch of the keys and the waiting values as they were at one record, however they are stored. It runs off the loop.
 type Inspection struct {
 	index   uint64
 	from    record.Inspect
 	folders []folder
 	moment  *Frozen
+	streams map[folder]frozenStream
 }
 
 // Inspect begins an Inspection. The store must be the Ledger's own.
@@ -42,7 +44,8 @@ func (l *Ledger) Inspect(from record.Inspect, store disk.State) *Inspection {
 	for c := range l.Accounts {
 		folders = append(folders, l.stateFolder(c, false), l.stateFolder(c, true))
 	}
-	return &Inspection{index: l.Index, from: from, folders: folders, moment: l.freeze(folder{}, store)}
+	streams := l.freezeStreams()
+	return &Inspection{index: l.Index, from: from, folders: slices.AppendSeq(folders, maps.Keys(streams)), streams: streams, moment: l.freeze(folder{}, store)}
 }
 
 func compareFolders(a, b folder) int {
@@ -58,11 +61,11 @@ func (i *Inspection) Run() (found Finding, next record.Inspect, err error) {
 	found.Index = i.index
 	var head []byte
 	for _, f := range i.folders[first:] {
-		part, from := Frozen{stored: i.moment.stored, folder: f}, ""
-		if part.indexRuns(runs[f.number()]); f == start {
+		from := ""
+		if f == start {
 			from = string(i.from.Key)
 		}
-		err = part.scanFrom(from, func(key string, value []byte) bool {
+		err = i.scan(f, runs[f.number()], from, func(key string, value []byte) bool {
 			if left <= 0 {
 				next = record.Inspect{Kind: f.kind, Folder: f.id, Key: []byte(key)}
 				return false
@@ -77,6 +80,15 @@ func (i *Inspection) Run() (found Finding, next record.Inspect, err error) {
 		}
 	}
 	return found, next, err
+}
+
+func (i *Inspection) scan(f folder, runs [][]byte, from string, visit func(key string, value []byte) bool) error {
+	if f.kind == chunkKeys {
+		return i.streams[f].scanFrom(i.moment.stored, f, from, visit)
+	}
+	part := Frozen{stored: i.moment.stored, folder: f}
+	part.indexRuns(runs)
+	return part.scanFrom(from, visit)
 }
 
 // Close lets the store forget the moment.

@@ -65,3 +65,36 @@ func TestInspectionsReachEveryKeyOfALargeState(t *testing.T) {
 		r.store(fmt.Sprint(key), value+"a")
 	}
 }
+
+func TestAnInspectionTellsHoldersWhoseWaitingValuesDiffer(t *testing.T) {
+	sound, wrong := newRig(t), newRig(t)
+	sound.accept(sound.send(sound.open("door", 1), 1, "shut"))
+	wrong.accept(wrong.send(wrong.open("door", 1), 1, "open"))
+	if slices.Equal(sound.inspectAll(), wrong.inspectAll()) {
+		t.Errorf("holders of %q and of %q have the same sums", sound.values(sound.Graph.Nodes[in].Inbox), wrong.values(wrong.Graph.Nodes[in].Inbox))
+	}
+}
+
+func TestAnInspectionDoesNotDependOnHowValuesAreStored(t *testing.T) {
+	stored, held, wrong := newRig(t), newRig(t), newRig(t)
+	const count = 500
+	for _, r := range []*rig{stored, held, wrong} {
+		sender := r.open("door", 1)
+		var underWay *Checkpoint
+		for n := range uint64(count) {
+			r.accept(r.send(sender, n+1, fmt.Sprint(strings.Repeat("x", 20<<10), n, r == wrong && n == count-1)))
+			switch {
+			case r != stored:
+			case n%7 == 0:
+				underWay = r.BeginCheckpoint()
+			case n%7 == 1:
+				testkit.Must(t, underWay.Write(r.disk))
+			case n%7 == 4:
+				r.EndCheckpoint(underWay)
+			}
+		}
+	}
+	if sums := stored.inspectAll(); len(sums) != 2 || !slices.Equal(sums, held.inspectAll()) || slices.Equal(sums, wrong.inspectAll()) {
+		t.Errorf("the sums are %x on disk, %x in memory, and %x with another last value", sums, held.inspectAll(), wrong.inspectAll())
+	}
+}

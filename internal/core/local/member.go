@@ -48,6 +48,8 @@ type Member struct {
 	Outdone bool
 	// Disputed is set while another holder has other contents than this one, and neither has a majority.
 	Disputed bool
+	// LostWrite is set from when a lone holder goes on without its torn last write until it has reported that.
+	LostWrite bool
 	// Needs is the Body's version if that is too new for this member, which then takes no part. Otherwise it is 0.
 	Needs version.Number
 	// Each of these is final. A member is Halting from when it must restart until that is on disk.

@@ -120,6 +120,7 @@ func (c *Check) NewTerm() uint64 {
 }
 
 func (c *Check) clear() {
+	c.member.LostWrite = c.member.Replica.Torn() && !c.torn()
 	c.member.Replica.Clear()
 	c.member.WakeAt(c.member.Now)
 }

@@ -4,15 +4,12 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/core/timing"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // journal/bugs/elections-put-off-comparison.md
 func TestHoldersCompareTheirContentsThoughTheLeadKeepsChanging(t *testing.T) {
 	const unnoticed = "the wrong contents have gone unnoticed"
-	if t.Parallel(); known.Bug(t, unnoticed) {
-		return
-	}
+	t.Parallel()
 	restless := story{"wrong-contents-amid-elections", 3, 3, func(w *world) {
 		wrong := w.follower()
 		replaced := w.addStrayKey(wrong)

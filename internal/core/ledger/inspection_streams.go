@@ -1,0 +1,64 @@
+package ledger
+
+import (
+	"math"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/blob"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// frozenStream is the values that waited in a stream at one moment, from first to head. Those up to stored were on disk.
+type frozenStream struct {
+	first, stored, head, formerThrough uint64
+	recent                             []record.Chunk
+}
+
+func (l *Ledger) freezeStreams() map[folder]frozenStream {
+	streams := map[folder]frozenStream{}
+	for stream := range l.Flows {
+		if gone, head := l.Gone(stream), l.Flows[stream].Head; gone < head {
+			s := l.stock(stream)
+			streams[l.streamFolder(stream)] = frozenStream{
+				first: gone + 1, stored: s.Stored, head: head, formerThrough: s.FormerThrough,
+				recent: slices.Clone(s.recent.from(max(gone, s.Stored) + 1)),
+			}
+		}
+	}
+	return streams
+}
+
+// scanFrom visits the values one by one, since each replica gathers them into chunks of its own. A key has the value's
+// number, and that of the last value to visit. So a stream that grows faster than it is read does not keep the inspections to itself.
+func (s frozenStream) scanFrom(stored keys, f folder, from string, visit func(key string, value []byte) bool) error {
+	next, last, more := uint64(0), uint64(math.MaxUint64), true
+	if r := wire.NewReader([]byte(from)); r.More() {
+		next, last = r.Uint(), r.Uint()
+	}
+	next, last = max(next, s.first), min(last, s.head)
+	var key []byte
+	take := func(chunk record.Chunk) bool {
+		chunk = chunk.From(next)
+		ref, large := blob.First(chunk.Values)
+		values := wire.NewReader(chunk.Values)
+		for seq := chunk.First; more && seq <= min(last, chunk.Last()); seq++ {
+			value := ref.Hash[:] // A blob's bytes are checked against this hash whenever they are read.
+			if !large {
+				value = values.Bytes()
+			}
+			key = wire.AppendUints(key[:0], seq, last)
+			more, next = visit(wire.View(key), value), seq+1
+		}
+		return more && next <= last
+	}
+	if next <= min(last, s.stored) {
+		stored.scanChunks(f, s.formerThrough, next, func(chunk record.Chunk) bool { return take(chunk) && next <= s.stored })
+	}
+	for _, chunk := range s.recent {
+		if !take(chunk) {
+			break
+		}
+	}
+	return stored.err
+}
