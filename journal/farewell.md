@@ -43,7 +43,7 @@ and four stories aim at the rules. Of 60 seeds, they catch a farewell that is us
 
 | Option | Verdict |
 |---|---|
-| A farewell at every clean stop | It would need no announcement. But a restart of the process would then wait for the keeper, and today waits for nobody. So the machine must say that it shuts down: through logind, by `SIGUSR2`, or by `Host.ShutDown`. |
+| A farewell at every clean stop | It would need no announcement. But a restart of the process would then wait for the keeper, and today waits for nobody. So the machine must say that it shuts down: through logind, by `SIGUSR2`, or by `Host.ShutDown`. We [later took this option](bugs/reboot-at-night.md) for the time when the third is away. |
 | Say it at logind's announcement | The host runs on until its signal, and a shutdown can be called off. The announcement only sets a flag, and the farewell is the last act of `Close`. |
 | Only while the third is away | **Also while it is awake, if it is a sleeper.** The keeper's answer is needed anyway, so this costs only the `--off` of a vouch, and covers a lid that closes during the reboot. |
 | A vote guard from the keeper's log | Not needed: the heir's own disk has all that it promised. It would make the heir wait if the keeper were lost just after answering. |
@@ -74,7 +74,7 @@ so the old demand stays as an expected failure, `TestAMajorityServesAfterAPowerC
 **A clean reboot** used to be a plain stop, which a host cannot tell from a restart of its process. The checks now announce the shutdown, as a machine does. `TestAHolderLearnsFromLogindThatItsMachineReboots` covers the announcement itself.
 
 **Two laptops that sleep beside two boards** used to be ordinary processes, which nothing marks as laptops before they have been away. They now have batteries (`TestLaptopsLeaveTheSeatsAndTheWorkToHostsThatStayOn`).
-Without those, two that stop 30 s apart on their first night still stop the Body. The flag after five minutes away is checked by the simulator's `laptops-and-boards` and by a unit test, and not by this test on real hosts.
+Laptops without those, and plain stops, were mended later: see [the one](bugs/laptops-take-the-majority.md) and [the other](bugs/reboot-at-night.md).
 
 ## What is left
 

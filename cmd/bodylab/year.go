@@ -57,7 +57,7 @@ func yearCommand() *cobra.Command {
 	flags.IntVar(&years, "years", 50, "how long each home lives")
 	flags.IntVar(&draws, "draws", 4, "how many schedules to draw for each")
 	flags.Uint64Var(&seed, "seed", 1, "the seed of the first schedule")
-	flags.BoolVar(&options.Unannounced, "unannounced", false, "no machine announces its shutdown, so that there are no farewells")
+	flags.BoolVar(&options.Unannounced, "unannounced", false, "no machine stops its host before a shutdown, so that there are no farewells")
 	flags.BoolVar(&options.Unrecognised, "unrecognised", false, "no machine tells of its battery or its sleep")
 	return cmd
 }

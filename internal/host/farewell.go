@@ -11,8 +11,8 @@ import (
 // farewellLimit bounds the wait for a sync and a keeper's answer. Without those, the next start may only have to wait.
 const farewellLimit = 3 * time.Second
 
-// ShuttingDown says whether the machine is about to shut down or reboot. If so, Close leaves farewells,
-// with which a holder can come back from the reboot while another sleeps.
+// ShuttingDown says whether the machine is about to shut down or reboot. If so, Close leaves farewells even while
+// the sleepers are awake. With one, a holder can come back from a reboot while another sleeps.
 func (h *Host) ShuttingDown(is bool) { h.shuttingDown.Store(is) }
 
 // IsShuttingDown returns what ShuttingDown last said.
@@ -25,7 +25,7 @@ func (h *Host) sayFarewells() {
 	for _, l := range h.lives() {
 		farewells.Go(func() {
 			said := make(chan struct{})
-			l.Do(func(m *body.Member) { m.Farewell(func() { close(said) }) })
+			l.Do(func(m *body.Member) { m.Farewell(h.IsShuttingDown(), func() { close(said) }) })
 			select {
 			case <-said:
 			case <-l.done:

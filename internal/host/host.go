@@ -245,9 +245,8 @@ const (
 func (h *Host) Close() error {
 	ctx, cancel := context.WithTimeout(h.ctx, handOverLimit)
 	defer cancel()
-	if h.Leave(ctx); h.shuttingDown.Load() {
-		h.sayFarewells()
-	}
+	h.Leave(ctx)
+	h.sayFarewells()
 	return h.Abort()
 }
 

@@ -124,10 +124,10 @@ func (m *Member) handBack() {
 	}
 }
 
-// Farewell is for a member whose machine is shutting down, and which has handed over. It may take no part afterwards.
+// Farewell is for a member that has handed over and is about to stop, perhaps with its machine. It may take no part afterwards.
 // It calls done when the host may stop. That can be never, so the caller bounds its wait.
-func (m *Member) Farewell(done func()) {
-	if !m.check.Farewell(done) {
+func (m *Member) Farewell(shuttingDown bool, done func()) {
+	if !m.check.Farewell(shuttingDown, done) {
 		done()
 		return
 	}

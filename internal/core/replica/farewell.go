@@ -20,6 +20,9 @@ func (r *Replica) Farewell(keeper uint64, then func(Chain)) {
 // Keeper is the replica that was given this one's Farewell, or 0.
 func (r *Replica) Keeper() uint64 { return r.meta.keeper }
 
+// Current reports whether the machine has kept running since the replica was last shown to lack nothing.
+func (r *Replica) Current() bool { return r.meta.reboot == r.Storage.Reboot }
+
 // LastChange is an index after which the log has no change of holders. It rises whenever another may have entered.
 // The change is settled if the replica has applied it, and is not one half of a joint state.
 func (r *Replica) LastChange() (index uint64, settled bool) {

@@ -13,10 +13,11 @@
 // roll call that lacks any holder's answer takes a second round. The rebooted replica names a term above all that it
 // has heard of, and the others save that term before they say again where their logs end. Only those answers count.
 //
-// One of three holders whose machine shuts down may leave Raft, sync a farewell, and give its last mark to one other, its
+// One of three holders that stops cleanly may leave Raft, sync a farewell, and give its last mark to one other, its
 // keeper. Every later start from that disk counts as rebooted, and nothing clears it behind the keeper's back. So the first
 // such boot that the keeper meets has no rival, and if its disk reaches the mark it lacks nothing: the keeper alone clears it.
-// The keeper holds the mark in memory only, and gives it up when the holders may change.
+// The keeper holds the mark in memory only, and gives it up when the holders may change. If it has lost the mark,
+// its answer still clears a disk whose machine did not reboot after all.
 //
 // Package model checks these rules, and journal/disk-rules.md, journal/new-term.md and journal/farewell.md say why they were chosen.
 package restart

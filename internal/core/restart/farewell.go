@@ -6,10 +6,11 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// farewell is a holder's last word before its machine shuts down.
+// farewell is a holder's last word before a stop that may be a reboot.
 type farewell struct {
 	ReplicaID uint64        `json:"seat"`
 	Chain     replica.Chain `json:"chain"`
@@ -66,12 +67,29 @@ func (c *Check) chooseKeeper(voters []uint64) *peers.Peer {
 	return running[0]
 }
 
+// anyStopVersion is the first in which every build that may start next knows that a restart of the process needs only the keeper's answer.
+const anyStopVersion = 5
+
+// staysAway reports whether a holder is out of touch, and is likelier to be asleep than to be restarting.
+func (c *Check) staysAway(replicaID uint64) bool {
+	v := c.member.View()
+	member := v.MemberByReplica(replicaID)
+	if member == nil {
+		return false
+	}
+	p := c.peers.ByKey(member.Key)
+	return p != nil && !p.Greeted && (v.Sleeps(member) || c.member.Now-max(p.LostAt, c.member.WokeAt) >= timing.SwapAfter)
+}
+
 // Farewell leaves Raft for good and tells a keeper, if that could spare the next boot a wait. It reports whether it has left.
 // If so, it calls done once the keeper has answered, which may be never.
-func (c *Check) Farewell(done func()) (left bool) {
+//
+// A farewell makes the next start depend on the keeper. So unless the machine is known to be
+// shutting down, it is left only if the Body depends on the keeper anyway.
+func (c *Check) Farewell(shuttingDown bool, done func()) (left bool) {
 	r, voters := c.member.Replica, c.threeSettled()
 	keeper := c.chooseKeeper(voters)
-	if keeper == nil {
+	if keeper == nil || !shuttingDown && (c.member.View().Version < anyStopVersion || !slices.ContainsFunc(voters, c.staysAway)) {
 		return false
 	}
 	c.member.Env.Log("leaving a farewell", "keeper", c.member.View().MemberByKey(keeper.Key).Name)
@@ -118,9 +136,11 @@ func (c *Check) lastChange() uint64 {
 }
 
 // clearedByKeeper reports whether the keeper of this disk's farewell has said that this boot inherits it.
+// If only the process has restarted, the disk is not in doubt. Then any answer will do, since it shows that the farewell is spent.
 func (c *Check) clearedByKeeper() bool {
-	p := c.peers.WithReplica(c.member.Replica.Keeper())
-	return p != nil && p.Greeting.Inherits
+	r := c.member.Replica
+	p := c.peers.WithReplica(r.Keeper())
+	return p != nil && (p.Greeting.Inherits || p.Greeting.Kept && r.Current())
 }
 
 // SilentKeeper names the holder that may still have this disk's farewell, and so could clear an image of it. Nothing

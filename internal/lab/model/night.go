@@ -115,7 +115,8 @@ type nightHolder struct {
 type nightBoot struct {
 	// marks has a bit for each farewell on the disk, and keeper is the machine that was given an unanswered one.
 	marks, keeper uint8
-	doubted       bool
+	// A boot that is doubted is still current if only the original's process has restarted since it was last cleared.
+	doubted, current bool
 	// first and second have, by machine, one more than the rank of its log when it answered.
 	first, second [fiveMachines]uint8
 	// early has those whose first answers came from below newTerm, and heardOfChange says that one knew the next holders.
@@ -292,7 +293,8 @@ func (w *nightWorld) farewell(m, keeper int) bool {
 // start boots m from its disk.
 func (w *nightWorld) start(m int, rebooted bool) {
 	self, boot := &w.holders[m], &w.boots[m]
-	*boot = nightBoot{marks: boot.marks, keeper: boot.keeper, doubted: rebooted || boot.doubted || boot.keeper != 0 && w.has(AlwaysDoubt)}
+	doubted := rebooted || boot.doubted || boot.keeper != 0 && w.has(AlwaysDoubt)
+	*boot = nightBoot{marks: boot.marks, keeper: boot.keeper, doubted: doubted, current: doubted && !rebooted && (boot.current || !boot.doubted)}
 	if self.phase, self.acked = follower, 0; boot.doubted {
 		self.phase = calling
 	}
@@ -361,7 +363,7 @@ func (w *nightWorld) answer(peer, m int) bool {
 	if boot.heardOfChange = boot.heardOfChange || self.log.changed(); boot.newTerm == 0 || self.term < boot.newTerm {
 		boot.early |= seatOf(peer)
 	}
-	if inherits {
+	if inherits || boot.current && int(boot.keeper) == peer {
 		w.clear(m)
 	}
 	return true

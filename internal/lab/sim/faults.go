@@ -109,12 +109,12 @@ func (w *world) leaveAndStop(m *machine, told, reboots bool) heal {
 	exit = func() {
 		if !p.condition.Leaving || !p.member.Status().Idle && w.now < deadline {
 			p.After(10*ms, exit)
-		} else if told {
-			p.After(3*time.Second, stop)
-			p.member.Farewell(func() { p.Post(stop) })
-			m.rebooted = m.rebooted || p.member.Status().Rebooted
 		} else {
-			stop()
+			p.After(3*time.Second, stop)
+			p.member.Farewell(told, func() { p.Post(stop) })
+			if status := p.member.Status(); status.Rebooted && !m.rebooted {
+				m.rebooted, m.partedFrom = true, status.Up
+			}
 		}
 	}
 	m.down++

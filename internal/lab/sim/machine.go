@@ -48,6 +48,8 @@ type machine struct {
 	// watched is set while the marker shows the drive to be current, and rebooted from when it did not
 	// until the host says that its replica is cleared.
 	watched, rebooted bool
+	// partedFrom has the members that were up at its last farewell, if nothing else makes it count as rebooted.
+	partedFrom []view.MemberID
 	// sound holds the boots since the drive last lost anything. Their replicas are intact.
 	sound []uint64
 	// suspect is set while the host has reason to give up its replica id, and restart for that.
@@ -138,6 +140,7 @@ func (m *machine) start() {
 		m.drive.recognise(m.signs())
 		if !m.watched {
 			m.drive.reboot, m.watched, m.rebooted = disk.NextReboot(m.drive.reboot, m.random.Uint64(), false), true, true
+			m.partedFrom = nil
 		}
 		config.Storage = m.drive.storage()
 	}

@@ -23,6 +23,11 @@ func (m *machine) mayWait(clique []*machine) bool {
 		member := view.MemberByReplica(replicaID)
 		return member != nil && !slices.ContainsFunc(clique, func(other *machine) bool { return other.key == member.Key })
 	}
+	if m.partedFrom != nil && !slices.ContainsFunc(slices.Concat(view.Holders.Voters, view.Holders.Outgoing, view.Holders.Learners), func(replicaID uint64) bool {
+		return absent(replicaID) && slices.Contains(m.partedFrom, view.MemberByReplica(replicaID).ID)
+	}) {
+		return false // Its keeper is here.
+	}
 	if holders := view.Holders; len(holders.Voters) == 1 && len(holders.Outgoing) == 0 && !view.Settings.LaxRollCall && !view.Settings.TrustReboots {
 		lone := view.MemberByReplica(holders.Voters[0])
 		return lone != nil && lone.Key == m.key && slices.ContainsFunc(holders.Learners, absent)

@@ -36,7 +36,7 @@ var Homes = []string{
 
 // Options choose what the hosts know of themselves.
 type Options struct {
-	// Unannounced has no machine tell its host that it shuts down, and Unrecognised has none tell of its battery or its sleep.
+	// Unannounced has no machine stop its host before it shuts down, and Unrecognised has none tell of its battery or its sleep.
 	Unannounced, Unrecognised bool
 }
 
