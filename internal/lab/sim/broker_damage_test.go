@@ -46,15 +46,18 @@ func TestABrokerThatCannotReadItsStateIsReportedAndReplaced(t *testing.T) {
 		isReported := func() bool {
 			return slices.ContainsFunc(spoilt.process.member.Status().Troubles, func(t record.Trouble) bool { return strings.Contains(t.Cause, "cannot read the broker's state") })
 		}
-		for tries, reported := 0, false; !reported; tries++ {
-			if tries == 20 || w.leader() == spoilt {
-				w.fail("after %d elections, %s leads and nothing is reported", tries, w.leader().name)
-			}
-			on := w.kill(w.leader())
-			reported = w.watchFor(6*time.Second, isReported)
-			on()
-			w.wait(10 * time.Second)
+		// It must lead before an audit has it refilled, so it is left with the longest log.
+		w.wait(time.Second)
+		leader := w.leader()
+		back := w.kill(without(w.holders(), spoilt, leader)[0])
+		w.wait(time.Second)
+		on := w.kill(leader)
+		back()
+		if !w.watchFor(6*time.Second, isReported) {
+			w.fail("nothing is reported")
 		}
+		on()
+		w.wait(10 * time.Second)
 	}
 	requireSeeds(t, 3, func(seed uint64) Result {
 		config := Config{Seed: seed, MQTT: true, adjust: func(w *world) { w.tuning.CheckpointBytes = 16 << 10 }}
