@@ -16,11 +16,16 @@ The host writes an overruled copy out as a backup before it lets the refill begi
 | Sum all of the state at each audit | That is 4 GiB a minute at the limit. |
 | Put the leader's sum in the log | It would have to read the state on the loop, and one wrong leader would stop two sound holders. |
 
-**What is left.** Waiting values are not summed. A state of 4 GiB takes at least 512 busy minutes to go round, and a holder works with its wrong contents until it is found.
-One holder against another, with the third away, is only logged, and that stretch is compared each minute until a majority decides. Stopping there was not built, since a sleeper that woke to a Body without a leader could be given no audit.
+**What is left.** A state of 4 GiB takes at least 512 busy minutes to go round, and a holder works with its wrong contents until it is found.
+Values' times and origins are not summed, nor are values in doubt.
 
 **Cost.** Each replica reads up to 8 MiB in a busy minute. A kept copy takes as much room as a backup, and its member starts only once it is written.
 
 **Test.** The story `wrong-contents` and `TestAnOverruledCopyIsKept` fail without the comparison and without the copy. `TestAnInspectionDoesNotDependOnHowStateIsStored` and `TestInspectionsReachEveryKeyOfALargeState` check the sum.
 
-**Still open.** No fix has been tried for waiting values. `TestAnInspectionTellsHoldersWhoseWaitingValuesDiffer` is marked to fail.
+**A second fix** adds waiting values. They are summed one by one, since each replica's checkpoints gather them into other chunks. A pass over a stream ends at the value that was last when it began, or a busy output would keep the audits to itself.
+To look for false alarms, 500 seeds of the simulator ran with an audit every 300 ms and a panic at any difference. Only the story that plants one tripped it.
+`TestAnInspectionTellsHoldersWhoseWaitingValuesDiffer` failed before, and `TestAnInspectionDoesNotDependOnHowValuesAreStored` checks the sum.
+
+**Still open.** With one holder against another and the third away, the Body goes on with the leader's state. That stretch is compared each minute until a majority decides, and the leader reports the dispute in `errors` (`TestADisputeIsReported`).
+Stopping there has not been built. A third holder that has slept for long can only be given a copy of one side, so it could not end the stop, and only `recover` would be left. `TestABodyStopsWhileItsOnlyTwoHoldersDiffer` is marked to fail.

@@ -1,9 +1,13 @@
 package sim
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // journal/bugs/elections-put-off-comparison.md
@@ -26,4 +30,37 @@ func TestHoldersCompareTheirContentsThoughTheLeadKeepsChanging(t *testing.T) {
 	if result := runStory(Config{Seed: 1}, func(*world) story { return restless }); result.Failure != "" {
 		t.Error(result.Failure)
 	}
+}
+
+// playDispute has two holders differ while the third is off, and calls then once that has been reported.
+func playDispute(t *testing.T, then func(*world)) {
+	play := scripted(3, nil, func(w *world) {
+		wrong := w.follower()
+		wake, replaced := w.kill(without(w.holders(), wrong, w.leader())[0]), w.addStrayKey(wrong)
+		w.await("a report", 2*timing.AuditInterval, func() bool {
+			return slices.ContainsFunc(wrong.process.member.Status().Troubles, func(t record.Trouble) bool { return strings.Contains(t.Cause, "other contents") })
+		})
+		then(w)
+		wake()
+		w.await("the holder to be replaced", 2*timing.AuditInterval, replaced)
+	})
+	requirePass(t, play(1), 1)
+}
+
+// journal/bugs/holders-differ-unnoticed.md
+func TestADisputeIsReported(t *testing.T) {
+	t.Parallel()
+	playDispute(t, func(*world) {})
+}
+
+func TestABodyStopsWhileItsOnlyTwoHoldersDiffer(t *testing.T) {
+	const goesOn = "the Body goes on with a state that may be wrong"
+	if t.Parallel(); known.Bug(t, goesOn) {
+		return
+	}
+	playDispute(t, func(w *world) {
+		if w.leader().process.member.Status().Majority {
+			w.fail(goesOn)
+		}
+	})
 }
