@@ -1,4 +1,4 @@
-# An edit of which variables a block reads could not keep its backlog (open in two forms)
+# An edit of which variables a block reads could not keep its backlog (open in one form)
 
 **Found by** an independent tester (a model), who made the same edits with constants and with variables.
 
@@ -16,8 +16,10 @@ are regrouped as they are read, as widened ones are. They keep each variable tha
 | Filling a new variable with its `start` | Values would be judged by a setting that the family had long since changed. |
 | A pairer before every block | It doubles the components, and no block would be fused. |
 
-**What stays.** The deploy still asks in two cases. If the block stops reading variables altogether, the pairer goes, and no stream is left to hold what it has emitted. And regrouping does not also widen,
-so one deploy cannot change both the variables and the type of the value or of a variable that stays; two deploys can. It also asks if the added variables take over 64 KiB.
+**Wider types.** At first regrouping did not also widen, so a deploy that changed both the variables and a type still asked. From language 5, a value is regrouped in its old types and then widened, which takes one more pass over it.
+
+**What stays.** The deploy still asks if the added variables take over 64 KiB, or if the block stops reading variables altogether. The pairer then goes, and no stream is left to hold what it has emitted.
+Its values cannot go back to their sources' streams, where other readers have passed them. So a fix needs a stream that outlives its program, and none has been tried.
 
 **Tests.** `TestValuesThatWaitForABlockStayWhenItReadsOtherVariables`, whose nine cases all failed before, `TestRandomEditsOfWhatBlocksReadKeepEveryValueInItsPlace`, and on running hosts `TestABacklogOutlastsEditsOfWhatItsBlockReadsAndALostHost`.
-One case of `TestValuesThatWaitForABlockStayWhenItReadsNoMoreVariables` is marked, as is `TestValuesThatWaitForABlockStayWhenBothTheirTypeAndItsVariablesChange`.
+`TestValuesThatWaitForABlockStayWhenBothTheirTypeAndItsVariablesChange` failed before the widening. One case of `TestValuesThatWaitForABlockStayWhenItReadsNoMoreVariables` is marked.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
@@ -59,6 +60,7 @@ func (b *Metadata) canRegroup(k *Carry, c int, was []int) bool {
 			added += b.Accounts[old].Bytes
 		}
 	}
+	fits := func(from, to string) bool { return from == to || k.Edit.Widens && handover.Wider(from, to) }
 	return added <= shape.MaxAddedBytes && k.Edit.Of(after.Name).Starts != "" && len(before.Variables()) > 0 &&
-		record.CanRegroup(before.Ports[0].Type, after.Ports[0].Type, was)
+		record.CanRegroup(before.Ports[0].Type, after.Ports[0].Type, was, fits)
 }

@@ -113,11 +113,19 @@ func CheckWidening(t *ledger.Speculative, deploy *record.Deploy) error {
 	}
 	g := k.Graph
 	for stream, old := range k.Streams {
-		if old == graph.None || t.Graph.Streams[old].Type == g.Streams[stream].Type || k.Regrouped(t.Graph, g.Owner(stream)) != nil {
+		if old == graph.None || t.Graph.Streams[old].Type == g.Streams[stream].Type {
 			continue
 		}
 		written, largest := t.LargestWaiting(old)
-		if types, err := record.ParseWidening(record.Stage{Type: written}, record.Stage{Type: g.Streams[stream].Type}); largest > 0 && err == nil && types[1].MostWidened(types[0].Type, largest) > record.MaxEncodedBytes {
+		types, err := record.ParseWidening(record.Stage{Type: written}, record.Stage{Type: t.Graph.Streams[old].Type}, record.Stage{Type: g.Streams[stream].Type})
+		if largest == 0 || err != nil {
+			continue
+		}
+		from, to := types[0].Type, types[2].Type
+		if was := k.Regrouped(t.Graph, g.Owner(stream)); was != nil {
+			from = record.Regrouped(types[1].Type, to, was)
+		}
+		if to.MostWidened(from, largest) > record.MaxEncodedBytes {
 			return fmt.Errorf("values that wait at %s might pass %d MiB in their new type, and be lost; deploy once they have been read or settled",
 				t.Graph.Components[t.Graph.Streams[old].Owner].Name, record.MaxEncodedBytes>>20)
 		}

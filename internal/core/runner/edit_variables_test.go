@@ -153,13 +153,30 @@ func TestValuesThatWaitForABlockStayWhenItReadsNoMoreVariables(t *testing.T) {
 	}
 }
 
-func TestADeployAsksIfWaitingValuesWouldChangeBothTheirTypeAndTheirVariables(t *testing.T) {
+func TestValuesThatWaitForABlockStayWhenBothTheirTypeAndItsVariablesChange(t *testing.T) {
+	const source = `input "in" { type = %s }; variable "a" {; type = %[1]s; start = 10;}; variable "b" { start = 100 };
+		map "it" {; from = in; to = value + %s;}; output "out" { from = it }`
+	o := newOwner(t, fmt.Sprintf(source, "int", "a"))
+	o.sleep("it")
+	o.tellLater("in", "1")
+	o.tellLater("a", "20")
+	o.tellLater("in", "2")
+	edited := fmt.Sprintf(source, "float", "a + b + 0.5")
+	o.asks(edited, "")
+	o.must(preview.CheckWidening(o.speculative, &record.Deploy{Program: o.checked(edited, false)}))
+	o.put(edited)
+	o.asks(strings.Replace(fmt.Sprintf(source, "float", "a + 0.5"), "float", "int", 1), "it")
+	o.restart()
+	o.sleep("")
+	o.shows("out", "111.5 122.5")
+}
+
+func TestWaitingValuesChangeTheirVariablesAndThenTheirType(t *testing.T) {
 	const source = `input "in" { type = %s }; variable "a" { start = 10 }; variable "b" {; type = optional(int); start = 100;};
 		map "it" {; from = in; to = value + %s;}; output "out" { from = it }`
 	o := newOwner(t, fmt.Sprintf(source, "int", "a"))
 	o.sleep("it")
 	o.tellLater("in", "1")
-	o.asks(fmt.Sprintf(source, "float", "a + coalesce(b, 0)"), "it")
 	o.put(fmt.Sprintf(source, "int", "coalesce(b, 0)"))
 	widened := fmt.Sprintf(source, "float", "coalesce(b, 0) + 0.5")
 	o.must(preview.CheckWidening(o.speculative, &record.Deploy{Program: o.checked(widened, false)}))

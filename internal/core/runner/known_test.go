@@ -125,19 +125,3 @@ func TestAGateCanBeRewiredOnPathsThatNeverEmpty(t *testing.T) {
 	}
 	t.Error("every try for 3 s was refused")
 }
-
-func TestValuesThatWaitForABlockStayWhenBothTheirTypeAndItsVariablesChange(t *testing.T) {
-	if t.Parallel(); known.Bug(t, `it asks about "it"`) {
-		return
-	}
-	const source = `input "in" { type = %s }; variable "a" { start = 10 }; variable "b" { start = 100 };
-		map "it" {; from = in; to = value + %s;}; output "out" { from = it }`
-	o := newOwner(t, fmt.Sprintf(source, "int", "a"))
-	o.sleep("it")
-	o.tellLater("in", "1")
-	edited := fmt.Sprintf(source, "float", "a + b + 0.5")
-	o.asks(edited, "")
-	o.put(edited)
-	o.sleep("")
-	o.shows("out", "111.5")
-}

@@ -25,6 +25,8 @@ type Edit struct {
 	Counted bool `json:"counted,omitempty"`
 	// InTurn has each component take the present values of every deploy in a call of their own, at that deploy's place in the order.
 	InTurn bool `json:"in_turn,omitempty" since:"5"`
+	// Widens lets the values that a pairer has emitted take wider types along with other variables.
+	Widens bool `json:"widens,omitempty" since:"5"`
 	// States is by the component's name in the new program, or in the old one if it is removed.
 	States map[string]StateEdit `json:"states,omitempty"`
 }

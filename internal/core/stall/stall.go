@@ -260,6 +260,12 @@ func (f *search) holdsUpTimers(s stuck) bool {
 	return !lasting || !f.IsPlaced(s.cause)
 }
 
+// isCutOff reports whether a component's only source is the input without a host in which something is stuck.
+// Only settings can then wait there, so its silence is that input's own.
+func (f *search) isCutOff(c int, s stuck) bool {
+	return !f.IsPlaced(s.cause) && len(f.Graph.Components[s.cause].From) == 0 && f.sources[c].Cmp(&f.sources[s.cause]) == 0
+}
+
 // passOn notes what a component's readers may have to wait for. Of those that would hold up the same, the earliest is enough.
 func (f *search) passOn(c int, all []stuck) {
 	type likeness struct {
@@ -269,7 +275,9 @@ func (f *search) passOn(c int, all []stuck) {
 	seen := map[likeness]bool{}
 	slices.SortStableFunc(all, earliestFirst)
 	for _, s := range all {
-		if f.holdsAll(c, s) { // all of its sources now wait
+		if f.isCutOff(c, s) {
+			s.behind = graph.None
+		} else if f.holdsAll(c, s) { // all of its sources now wait
 			s.behind = c
 		}
 		if like := (likeness{s.behind, f.holdsUpTimers(s)}); !seen[like] {

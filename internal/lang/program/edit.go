@@ -19,7 +19,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
-// inTurnSince is the first language whose Bodies all know shape.Edit.InTurn.
+// inTurnSince is the first language whose Bodies all know shape.Edit.InTurn and Widens.
 const inTurnSince = 5
 
 // Deployed is a program that is running, with the components that Load built for it.
@@ -39,7 +39,7 @@ func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back b
 		}
 	}
 	edit, since := &shape.Edit{Exact: true, Spends: true, Ahead: true, Recalls: true, Counted: true, States: map[string]shape.StateEdit{}}, cmp.Or(from.Since, new(shape.Lineage))
-	edit.InTurn = next.Language >= inTurnSince
+	edit.InTurn, edit.Widens = next.Language >= inTurnSince, next.Language >= inTurnSince
 	if edit.Was = since.Heirs; from.Since == nil {
 		edit.Was = handover.Renames(from.Components, next.Components, back)
 	}

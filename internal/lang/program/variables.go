@@ -21,6 +21,9 @@ import (
 // PairKind is the kind of that component, and the end of its name. No block can declare one.
 const PairKind = "variables"
 
+// beginningsNotedSince is the first language in which that component's configuration says whose first wait it starts.
+const beginningsNotedSince = 5
+
 // reading is a variable that a block reads.
 type reading struct {
 	link
@@ -202,6 +205,9 @@ func (b *builder) pair(waitsFromStart bool) {
 	before.addPort(shape.Port{Type: text})
 	pb.instance.Ports = []*value.Type{paired}
 	if pb.note(b.follows); b.follows && waitsFromStart {
+		if b.language >= beginningsNotedSince { // so that it begins again when its block becomes such a wait
+			pb.note(d.Kind)
+		}
 		pb.describe(announcingPairer{pairer{memoryOf(b.reads), count, true}})
 	} else {
 		pb.describe(pairer{memoryOf(b.reads), count, b.follows})
