@@ -53,8 +53,12 @@ type ticket struct {
 
 // curlCall gives the status 0 if no answer came.
 func (c caller) curlCall(key string, seats int) (status int, got ticket) {
+	return c.curlCallWithin("30s", key, seats)
+}
+
+func (c caller) curlCallWithin(timeout, key string, seats int) (status int, got ticket) {
 	out, _ := exec.CommandContext(c.t.Context(), "curl", "-sk", "--noproxy", "*", "--pinnedpubkey", c.host.Pin, "-w", "%{http_code}", "-H", "Authorization: Bearer "+c.token,
-		"-H", "Idempotency-Key: "+key, "https://"+c.host.Addrs[0]+"/v1/call/order", "--data-binary", fmt.Sprintf(`{"seats":%d}`, seats)).Output()
+		"-H", "Idempotency-Key: "+key, "https://"+c.host.Addrs[0]+"/v1/call/order?timeout="+timeout, "--data-binary", fmt.Sprintf(`{"seats":%d}`, seats)).Output()
 	if text, code, whole := strings.Cut(string(out), "\n"); whole && json.Unmarshal([]byte(text), &got) == nil {
 		status, _ = strconv.Atoi(code)
 	}

@@ -7,9 +7,11 @@
 **Cause.** A failure names its component, and was judged only by the names in the program at the time of the call.
 
 **Fix.** A name that this program lacks is judged by the newest kept program that has it. The first fix looked only at the present program and its `renamed_from`, so a second rename brought the 504 back.
+The second still looked for the input by its name there, and so missed a failure if that was renamed too. The call's id already shows the input, so now it only asks whether the block leads to an answer.
 
-**What is left.** The outcome stays unknown if the name is older than the 20 kept programs, or if the input had another name then.
+**What is left.** The outcome stays unknown if the name is older than the 20 kept programs. To count every such failure would give 422 for one on a side path, in a call that had been answered.
 
 **Cost.** Such a failure takes a question for each program that is read, and the desk's other failures wait meanwhile.
 
 **Test.** `TestACallGetsItsFailureAcrossARename`, which failed in both ways, and `TestARepeatedCallGetsItsFailureAfterSeveralRenames`, which failed after the first fix.
+`TestACallGetsItsFailureThoughItsInputWasRenamedToo` failed after the second. `TestARepeatedCallGetsItsFailureUnderANameThatNoKeptProgramHas` is marked.

@@ -9,8 +9,9 @@
 **Fix.** A repeat that finds a failure first reads all that the output keeps, and an answer there wins.
 Giving whichever was saved first was rejected. Nothing stored orders two streams, since a checkpoint joins chunks under one time, and a first try would have to ask the leader about the other stream before each answer.
 
-**What is left.** A call that fails on one path, and is answered by another afterwards, gets 422 until that answer is there.
+**What is left.** A call that fails on one path, and is answered by another afterwards, gets 422 until that answer is there. No fix has been tried, since nothing tells when the last value that stems from a call has ended.
+To withhold the failure wherever a second path exists would turn every failure on a branch of a `route` into a timeout.
 
 **Cost.** A repeat of a failed call reads the kept answers to their end, and asks the leader a few more times.
 
-**Test.** `TestARepeatedCallGetsItsAnswerThoughItAlsoFailed`, which failed before.
+**Test.** `TestARepeatedCallGetsItsAnswerThoughItAlsoFailed`, which failed before. `TestACallThatFailsAndIsThenAnsweredHasOneOutcome` is marked.

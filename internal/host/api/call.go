@@ -32,7 +32,8 @@ const (
 type callPath struct {
 	output string
 	// way has the components that lead to the output. The failure of any other is not the call's.
-	way map[string]bool
+	way   map[string]bool
+	keeps bool
 }
 
 func carriesCall(typeText string) bool {
@@ -51,31 +52,35 @@ func callPathOf(program *body.Program, input string) (callPath, error) {
 	} else if !carriesCall(c.Inbox) {
 		return callPath{}, protocol.Errorf(body.Rejected, "to be called, %s must be a record with the field %s = string", input, callField)
 	}
-	var paths []callPath
-	keeps := false
+	paths := callPathsThrough(program, input)
+	switch {
+	case len(paths) != 1:
+		return callPath{}, protocol.Errorf(body.Rejected, "to be called, %s must lead to one output whose values have the field %s = string, not %d", input, callField, len(paths))
+	case !paths[0].keeps: // or it would fill the Body, since calls acknowledge nothing
+		return callPath{}, protocol.Errorf(body.Rejected, `the output that answers %s must say how long it keeps answers, as in keep = "1h"`, input)
+	}
+	return paths[0], nil
+}
+
+// callPathsThrough lists those that have a component on their way.
+func callPathsThrough(program *body.Program, component string) (paths []callPath) {
 	for c := range program.Components {
 		output := &program.Components[c]
 		if output.Edge != shape.Output || output.Shown || !carriesCall(output.Outbox) {
 			continue
 		}
-		path := callPath{output.Name, map[string]bool{}}
+		path := callPath{output.Name, map[string]bool{}, output.KeepCount > 0 || output.KeepFor > 0}
 		program.Upstream(c, func(up int) bool {
 			name := program.Components[up].Name
 			first := !path.way[name]
 			path.way[name] = true
 			return first
 		})
-		if path.way[input] {
-			paths, keeps = append(paths, path), output.KeepCount > 0 || output.KeepFor > 0
+		if path.way[component] {
+			paths = append(paths, path)
 		}
 	}
-	switch {
-	case len(paths) != 1:
-		return callPath{}, protocol.Errorf(body.Rejected, "to be called, %s must lead to one output whose values have the field %s = string, not %d", input, callField, len(paths))
-	case !keeps: // or it would fill the Body, since calls acknowledge nothing
-		return callPath{}, protocol.Errorf(body.Rejected, `the output that answers %s must say how long it keeps answers, as in keep = "1h"`, input)
-	}
-	return paths[0], nil
+	return paths
 }
 
 // callID is the same for each try under one key and credential, and no other caller can work it out.

@@ -139,9 +139,8 @@ func (d *desk) isOnTheWay(ctx context.Context, b *host.Body, name string) bool {
 		if err != nil {
 			return false
 		}
-		if _, known := g.Index(name); known {
-			path, err := callPathOf(&body.Program{Graph: g}, d.input)
-			return err == nil && path.way[name]
+		if _, known := g.Index(name); known { // The call's id shows that the value came by its input, whatever that is called there.
+			return len(callPathsThrough(&body.Program{Graph: g}, name)) > 0
 		}
 	}
 	return false
