@@ -13,4 +13,4 @@ though a kind wraps the value in notes of its own.
 
 **Test.** `TestTheLargestValuesPassTheKindsThatKeepThem`, which failed before.
 
-**Still open.** No fix has been tried for `route`. A value that several ports share could count once. `TestTheLargestValueIsRoutedToSixPorts` is marked to fail.
+**Still open.** No fix has been tried for `route`. To count a shared value once is not enough: a step holds a copy for each port until it is cut into blobs, so a route with many ports could then exhaust its host. `TestTheLargestValueIsRoutedToSixPorts` is marked to fail.

@@ -21,8 +21,11 @@ One with only a `for` would do the same at 100,000 values.
 Such a window leaves out no value, so the report was taken out again.
 
 **Cost.** Two more numbers in the state of a window that is full.
-A window that was already full under an older version did not note that, so its first lists can still be short, unless the next value overfills it again.
 
 **Tests.** `TestASlidingWindowEmitsNoShortList`. `TestAWindowThatADeployHasWidenedStaysWithinTheLimit` expected short lists and no report, and now expects the opposite.
 
-**Still open.** No fix has been tried for a window that an earlier release filled. The upgrade could report each that is near its limit. `TestAWindowThatAnEarlierReleaseFilledEmitsNoShortList` is marked to fail.
+**Windows that an earlier release filled** noted nothing. In a program of such a release, one that has dropped values and has no room for another of its usual size now counts as having spilled.
+That can withhold, and report, a list that was whole, if the window is within one value of its limit. `TestAWindowThatAnEarlierReleaseFilledEmitsNoShortList` failed before.
+
+**Still open.** Nothing tells how large the dropped value was. So the lists are still short if it was much larger than the rest, or if the program is deployed again before the next value.
+The upgrade therefore reports, in `errors`, each window that has dropped values and is at least a quarter full. To withhold the lists of all those would stop healthy windows. `TestAWindowThatAnEarlierReleaseFilledUnevenlyEmitsNoShortList` is marked to fail.

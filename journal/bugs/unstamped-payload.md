@@ -15,4 +15,5 @@ A stamp that format 3 folded into a message takes precedence.
 
 **Test.** `TestAPayloadOfAnEarlierReleaseIsNotReadByAProgramForAnotherTopic`.
 
-**Still open.** No fix has been tried for a block that format 3 had already edited. `TestAPayloadIsNotReadByABlockThatAnEarlierReleaseEdited` is marked to fail.
+**Still open.** A block that format 3 had already edited reads such a payload as that release would have. Only the block before the edit knows its stamp, and the leader cannot build that.
+The upgrade now reports, in `errors`, each device that has payloads waiting and has not run since its last edit. `TestAPayloadIsNotReadByABlockThatAnEarlierReleaseEdited` is marked to fail.

@@ -12,4 +12,4 @@
 
 **Test.** `TestAPlanOfTheFirstBuildsOfFormat3KeepsWhatItOwes`, which fails without the fix.
 
-**Still open.** No fix has been tried for the rewired component, and no test shows it.
+**No release has the rest.** `be7120f` lies between the releases `e2db8f3`, which stores no debts, and `5e5ee99`, which stores them with their programs. So only data of an unreleased build can lack the value of a rewired component.

@@ -10,6 +10,7 @@
 That is an ordinary step, so the ledger is unchanged, and Bodies that were upgraded long ago are mended too.
 
 **Ties are not moved.** `21.2` is still reached by 21.2 and keeps all that it had. The manual of `e2db8f3` gives 21.25 to `21.3`, and the changelog has that as an upgrade step.
+If a program of format 1 uses `fixed`, the raise to version 4 reports each component that has numbers for keys (`TestTheUpgradeReportsKeysThatFixedHasMade`).
 
 | Option | Why not |
 |---|---|

@@ -57,9 +57,28 @@ func TestAProgramsZoneMeansTheSameOnABuildWithOlderRules(t *testing.T) {
 
 // See journal/bugs/short-window-unreported.md.
 func TestAWindowThatAnEarlierReleaseFilledEmitsNoShortList(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "out has 1 2 2 3, not 1 2 2") {
-		return
+	t.Parallel()
+	overfillFormerWindow(t, 1500, 1500, 1500)
+}
+
+func TestAWindowThatAnEarlierReleaseFilledUnevenlyEmitsNoShortList(t *testing.T) {
+	if t.Parallel(); !known.Bug(t, "out has 1 2 2 3, not 1 2 2") {
+		overfillFormerWindow(t, 3000, 700, 700)
 	}
+}
+
+// reportsAtUpgrade checks what the raise to version 4 would put in errors: one report with this text, or none for no text.
+func (o *owner) reportsAtUpgrade(want string) {
+	o.Helper()
+	version := o.saved.View.Version
+	o.saved.View.Version = 0
+	reports := o.saved.Legacy().Reports
+	if o.saved.View.Version = version; len(reports) != min(len(want), 1) || len(reports) == 1 && !strings.Contains(reports[0].Cause, want) {
+		o.Fatalf("the reports are %+v", reports)
+	}
+}
+
+func overfillFormerWindow(t *testing.T, sizesInKiB ...int) {
 	window := func(count int) string {
 		return fmt.Sprintf(countingWindow, "string", fmt.Sprint("sliding = true; count = ", count))
 	}
@@ -69,9 +88,11 @@ func TestAWindowThatAnEarlierReleaseFilledEmitsNoShortList(t *testing.T) {
 	// That release kept the two values that fit and noted nothing, as a window of two does.
 	o.config.Instances = program.Load(o.checked(window(2), false), o.kinds)
 	o.sleep("")
-	for range 3 {
-		o.tell("in", `"`+strings.Repeat("x", 1500<<10)+`"`)
+	for _, size := range sizesInKiB {
+		o.reportsAtUpgrade("")
+		o.tell("in", `"`+strings.Repeat("x", size<<10)+`"`)
 	}
+	o.reportsAtUpgrade("can lack values")
 	o.config.Instances = present
 	o.sleep("")
 	o.tell("in", `""`)
@@ -89,6 +110,7 @@ func TestAPayloadIsNotReadByABlockThatAnEarlierReleaseEdited(t *testing.T) {
 	o.sleep("it")
 	o.hear("it", `{"payload":"21.5","topic":"degrees"}`)
 	o.putFormer(fmt.Sprintf(source, "milli", 1000), true)
+	o.reportsAtUpgrade("its last edit")
 	o.put(fmt.Sprintf(source, "milli", 1000))
 	o.sleep("")
 	o.shows("out", "")

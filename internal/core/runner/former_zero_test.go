@@ -3,7 +3,6 @@ package runner
 import (
 	"fmt"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -78,11 +77,17 @@ func TestTheUpgradeReportsTheSignedZerosThatCannotBeMoved(t *testing.T) {
 		for _, key := range c.keys {
 			o.tell("in", strconv.Quote(key))
 		}
-		o.saved.View.Version = 0
-		reports := o.saved.Legacy().Reports
-		if len(reports) != min(len(c.want), 1) || len(reports) == 1 && !strings.Contains(reports[0].Cause, c.want) {
-			t.Errorf("%q: the reports are %+v", c.keys, reports)
-		}
+		o.reportsAtUpgrade(c.want)
+	}
+}
+
+func TestTheUpgradeReportsKeysThatFixedHasMade(t *testing.T) {
+	for key, want := range map[string]string{"fixed(value, 1)": `"21.2"`, "value": ""} {
+		o := newOwner(t, `input "in" { type = float }`)
+		o.putFormer(`input "in" { type = float }; `+counting+`; from = in; key = `+key+`;}`, false)
+		o.reportsAtUpgrade("")
+		o.tell("in", "21.2", "22.4")
+		o.reportsAtUpgrade(want)
 	}
 }
 

@@ -10,5 +10,11 @@ const markGathered = `{
 // that their values were yet to be emitted, and its next deploy may make it slide.
 type formerGathering struct{ holding }
 
+// wasFull reports whether a sliding window seems to have dropped values for want of room, which those releases did not note.
+// It has then dropped some, and has no room for another of the usual weight.
+func (window) wasFull(q *queue) bool {
+	return q.spilled == nil && q.first > 0 && q.length() > 0 && q.bytes+q.bytes/q.length() > maxWindowBytes
+}
+
 // LegacyMigration has that deploy mark the queues.
 func (formerGathering) LegacyMigration() string { return markGathered }

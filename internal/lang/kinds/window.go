@@ -25,11 +25,13 @@ type window struct {
 	span  time.Duration // or zero
 	// counted is set if the block gives the count. Otherwise that is the most that a window holds.
 	counted bool
+	// former is set in a program from before version 4.
+	former bool
 }
 
 func buildWindow(b component.Builder) component.Processor {
 	of := b.From()
-	w := window{positiveOr[int64](b, "count", maxWindowItems), positiveOr[time.Duration](b, "for", 0), b.Has("count")}
+	w := window{positiveOr[int64](b, "count", maxWindowItems), positiveOr[time.Duration](b, "for", 0), b.Has("count"), device.IsFormer(b)}
 	if !b.Has("count") && w.span == 0 {
 		b.Fail("", `say how large the window is, with count = 10 or for = "1m"`)
 	} else if w.count > maxWindowItems {
@@ -132,8 +134,11 @@ func (w window) slide(ctx component.Context, key string, v component.Value) erro
 		w.drain(&q, q.length())
 	}
 	q.gathered = false
+	first, full := q.first, w.former && w.wasFull(&q)
 	q.push(ctx.Now(), v)
-	w.evict(&q)
+	if w.evict(&q); full && q.first == first {
+		q.spilled = new(ctx.Stamp(q.oldest()))
+	}
 	if list := q.newest(maxWindowBytes); w.isWhole(&q) {
 		q.spilled = nil
 		ctx.Emit(0, list)
