@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
-
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // journal/bugs/broker-group-member-swallows.md
@@ -149,9 +147,6 @@ func TestAShareThatIsHandedBackDoesNotEnterAnInputAgain(t *testing.T) {
 // journal/bugs/broker-queues-have-no-time.md
 func TestAMessageThatWaitedInAHeldBodyIsJudgedBeforeALaterValueOfAVariable(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, `got "owner" on siren`) {
-		return
-	}
 	h := openBrokerHosts(t, 1)[0]
 	_, rest, _ := strings.Cut(gatedSiren, "}")
 	succeed(t, "deploy", "--dir", h.dir, write(t, "siren.hcl", `variable "armed" { start = false }`+rest))
@@ -163,4 +158,42 @@ func TestAMessageThatWaitedInAHeldBodyIsJudgedBeforeALaterValueOfAVariable(t *te
 	hub.publish("door", "thief", false)
 	succeed(t, "release", "--yes", "--dir", heir.dir)
 	siren.expect("siren", "thief")
+}
+
+func TestAHeldBodysQueueHoldsUpNoOtherTimerAndWaitsThoughThatFires(t *testing.T) {
+	t.Parallel()
+	h := openBrokerHosts(t, 1)[0]
+	succeed(t, "deploy", "--dir", h.dir, write(t, "bell.hcl", `mqtt_in "button" { topic = "button" }
+		mqtt_out "bell" {
+		  from  = button
+		  topic = "bell"
+		}
+		interval "clock" { every = "200ms" }
+		output "ticks" { from = clock }`))
+	heir := h.recovered(t)
+	bell := connectWire(t, heir.addr, &packets.Connect{})
+	bell.subscribe("bell", 1)
+	connectWire(t, heir.addr, &packets.Connect{}).publish("button", "ring", false)
+	succeed(t, "recv", "ticks", "--count", "15", "--dir", heir.dir)
+	succeed(t, "release", "--yes", "--dir", heir.dir)
+	bell.expect("bell", "ring")
+}
+
+func TestAMessageThatWaitsInAHeldBodyGoesBeforeALaterTimer(t *testing.T) {
+	t.Parallel()
+	h := openBrokerHosts(t, 1)[0]
+	const program = `mqtt_in "motion" { topic = "motion" }
+		input "keys" { type = string }
+		debounce "last" {
+		  from = [motion, keys]
+		  for  = "5s"
+		}
+		output "words" { from = last }`
+	succeed(t, "deploy", "--dir", h.dir, write(t, "hall.hcl", program))
+	heir := h.recovered(t)
+	sensor := connectWire(t, heir.addr, &packets.Connect{})
+	succeed(t, "deploy", "--yes", "--dir", heir.dir, write(t, "hall.hcl", strings.Replace(program, `topic = "motion"`, `topic = "hall"`, 1)))
+	expect(t, 0, "saved", "\"earlier\"\n", "send", "keys", "--dir", heir.dir)
+	sensor.publish("hall", "later", false)
+	expect(t, 0, "later", "", "recv", "words", "--count", "1", "--dir", heir.dir)
 }

@@ -16,5 +16,14 @@ An independent tester (a model) with a record of requests pressed such a button 
 The obvious fix is to take a PUBLISH without the DUP flag as new. It was not built, because the source of MQTT.js 5.10.1 never sets that flag when it sends a stored message again (5.18.1 does).
 When its PUBREC is lost, that client sends the broker exactly the packets that the button does. So no rule can serve both, and MQTT requires that the message is not passed on twice.
 
+That was then checked by running MQTT.js 5.10.1 against a recorder, twice, with its first identifier set to 1. In one run the connection broke before the PUBREC, and the library sent its one message again.
+In the other the client was made anew, and published a second, equal message. All four connections carried the same 35 bytes:
+
+    10 12 0004 4d515454 04 00 003c 0006 627574746f6e   CONNECT "button", not clean
+    34 0d 0004 62656c6c 0001 7072657373                PUBLISH "press" to "bell", QoS 2, no DUP
+
+One history must deliver one message and the other two, and a broker has nothing else to go by. Refusing the second packet does not help: the first client would hear that a delivered message had failed, and MQTT 3.1.1 has no refusal at all.
+Ending the session would make the first client's message new, and double it.
+
 From version 5 on, the listener tells the broker of the flag, and a repeat that lacks it is reported as possibly new. `TestAQoS2MessageThatMayNotBeARepeatIsReported` failed before.
 A client that never marks its repeats can now cause such a report in a failover. A device avoids the loss by starting clean after it has lost its own state.

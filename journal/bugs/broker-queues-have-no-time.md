@@ -43,15 +43,26 @@ The program orders different inputs' values only by their times, and all values 
 **An input without a host** was another way to the same wrong answer. An `mqtt_in` counted as a device, for which nothing waits, although the Body's own broker saves its messages in its inbox. It now holds up what an `input` would.
 `TestAGateWaitsForTheMessagesOfAnInputThatHasNoHost` failed before.
 
-## Still open: other sources overtake a held queue
+## Other sources overtook a held queue
 
 **Found by** an independent tester (a model), on MQTT.
 
-**How it shows.** In a held Body, a door's message waits for the release. The owner then arms the alarm, which is a `variable`, and releases the Body. The siren sounds for that door.
+**How it showed.** In a held Body, a door's message waited for the release. The owner then armed the alarm, which is a `variable`, and released the Body. The siren sounded for that door. A timer could pass a message in the same way.
 
-**Cause.** Only the broker's messages wait. The gate has taken the variable's later value by the time that the door's enters.
+**Cause.** Only the broker's messages waited. The gate had taken the variable's later value by the time that the door's entered.
 
 **A fix that failed.** Commit 0a0f2928 told runners that time had come only as far as the oldest held message. The gate then waited for the release, and `release` refused because the gate had yet to catch up.
-That refusal is needed, since a value that reaches an effect after the release passes for new, although the old Body may have acted on it. A fix must tell such values from those that only the new Body has seen.
+That refusal is needed, since a value that reaches an effect after the release passes for new, although the old Body may have acted on it.
 
-**Test.** `TestAMessageThatWaitedInAHeldBodyIsJudgedBeforeALaterValueOfAVariable`, which is marked to fail.
+**Fix.** Time is held back only for components behind an input that has a queue. When such a component asks the leader whether it may go on, the broker lets in all that came before its value or timer.
+So nothing passes a message, the gate catches up, and `release` is unchanged. A message that nothing would pass still waits, and acts after the release. This needs the arrivals that version 5 stores.
+
+| Option | Why not |
+|---|---|
+| Having `release` overlook whatever is later than the oldest message | A schedule that fell due meanwhile would act after the release, though the old Body may have run it. |
+| Letting every message in at once | It is simpler, but every press of a button in a held Body would end as a doubt. |
+
+**Cost.** The actions of a message that enters early are put in doubt, as those of a value sent to a held Body are. That includes earlier messages for other inputs, since all enter in one order.
+
+**Tests.** `TestAMessageThatWaitedInAHeldBodyIsJudgedBeforeALaterValueOfAVariable` and `TestAMessageThatWaitsInAHeldBodyGoesBeforeALaterTimer` failed before.
+On three real hosts, a gate passed exactly the right 2,912 messages through seven settings, a killed host, a deploy and a release under load.

@@ -27,6 +27,8 @@ type Source struct {
 	Lasting []int
 	// Now is the Body's time.
 	Now int64
+	// Await, unless it is nil, hears that a component waits. It returns a time up to which all that is queued for that outside the program has entered.
+	Await func(c int) int64
 }
 
 // Answer reports whether the question made sense.
@@ -55,6 +57,9 @@ func (s Source) Answer(question []byte) (answer []byte, ok bool) {
 			return nil, false
 		}
 		told, seen := upstream.elsewhere(c)
+		if s.Await != nil {
+			told.Lower(record.Through(s.Await(c)))
+		}
 		answer = wire.AppendInt(told.Append(wire.AppendUints(answer, uint64(c))), seen)
 		answer = appendWaits(answer, upstream.waits, c, log.Graph.Nodes[c])
 	}

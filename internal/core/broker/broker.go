@@ -80,7 +80,9 @@ type Broker struct {
 	fedAt view.Noted
 	// inputsWait is set if any input may have a queue, which no message for another may pass.
 	inputsWait bool
-	rests      []rest
+	// admitted is for Admit.
+	admitted int64
+	rests    []rest
 	// movingBacklog is set while the message in hand is one that has waited in the program.
 	movingBacklog bool
 

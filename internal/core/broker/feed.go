@@ -2,7 +2,6 @@ package broker
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"unicode/utf8"
 
@@ -18,10 +17,13 @@ import (
 // mayAdvance reports whether an input has a first item that may enter now. A message that has waited only moves
 // within the Body, so it needs no room. Retained ones are copied, and do.
 func (b *Broker) mayAdvance(s *session) bool {
-	if s.waiting.count == 0 || b.program.Metadata().View.Held {
+	if s.waiting.count == 0 {
 		return false
 	}
 	it, _ := s.waiting.front()
+	if b.program.Metadata().View.Held {
+		return b.isAdmitted(&it)
+	}
 	return it.replay == "" || b.followed != b.program.Metadata().View || b.takes(s.Port) // Until the next step, the port may name another component.
 }
 
@@ -57,20 +59,7 @@ func (b *Broker) feedInputs() {
 }
 
 // FedThrough is a time up to which every message has entered that is about to. Timers after it must wait for the rest.
-func (b *Broker) FedThrough() (through int64) {
-	if through = math.MaxInt64; !b.inputsWait {
-		return through
-	}
-	for _, s := range b.ports {
-		if !b.mayAdvance(s) {
-			continue
-		}
-		if it, _ := s.waiting.front(); it.arrived != (view.Noted{}) {
-			through = min(through, b.program.Metadata().Corrected(it.arrived)-1)
-		}
-	}
-	return through
-}
+func (b *Broker) FedThrough() int64 { return b.enteredThrough(b.mayAdvance) }
 
 // feedFor returns the step's feed that an item joins. The program orders the values of different inputs only by their times,
 // so each change of input takes at least a nanosecond.

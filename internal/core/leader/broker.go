@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/preview"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/stall"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/unpack"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -112,6 +113,28 @@ func (l *Leader) enteredThrough() int64 {
 		return now
 	}
 	return min(now, l.runningBroker().FedThrough())
+}
+
+// awaitHeldMessages has the broker of a held Body let in the messages that must go before a component's next value or timer.
+func (l *Leader) awaitHeldMessages(c int) (through int64) {
+	log, b, now := l.speculative, l.runningBroker(), l.clock.BodyTime(l.speculative)
+	if through = b.HeldThrough(c); through >= now {
+		return now
+	}
+	next, node := int64(0), log.Graph.Nodes[c]
+	for edge := node.In; edge < node.In+node.Ins; edge++ {
+		if origin, waits := log.Waiting(edge); waits {
+			next = max(next, origin.Time)
+		}
+	}
+	if due, has := log.FirstDue(c); has && due <= now {
+		next = now
+	} else if next == 0 { // The log does not show what it waits with, such as a deploy's present value. It must still get its turn.
+		next = now - int64(stall.StaleAfter)
+	}
+	b.Admit(min(next, now))
+	l.member.WakeAt(b.Due())
+	return through
 }
 
 func (l *Leader) stepBroker() {

@@ -71,6 +71,9 @@ func (link *streamServer) answerRunner(question []byte) bool {
 		return false
 	}
 	source := briefing.Source{Saved: l.saved, Speculative: l.speculative, Host: link.host, Held: link.held, Lasting: l.storage.Lasting, Now: l.enteredThrough()}
+	if l.speculative.View.Held && l.speculative.Graph.UsesBroker && !l.brokerFailed {
+		source.Await = l.awaitHeldMessages
+	}
 	answer, ok := source.Answer(question)
 	if ok {
 		link.Put(msg.DownInquired, link.epoch, answer)
