@@ -57,7 +57,7 @@ Two hosts' times are compared with 50 ms of slack, in favour of serving. That co
 **A mistake.** Commit 8f42950f refused a brand-new connection just after a power cut, because an outage moves earlier times forward a little, and the last arrival lay 73 ms in the future. The simulator showed that.
 
 **Cost.** Each session that ends within 65 s of its connection writes and later deletes about 150 bytes, in commits that are made anyway. A client that waits over 65 s for its CONNACK must connect again.
-So must one whose earlier CONNECT was held up between its host and the leader, and got there first.
+So must one whose earlier CONNECT was held up between its host and the leader, and got there first. An election does not cause that, since a new leader has such a CONNECT dated again.
 
 **Tests.** `TestAConnectionThatWasLeftOpenAtAPausedHostDoesNotFollowALaterOne`, `TestAHastyMessageOfQoS2ThatWasAtOnceCompletedElsewhereCountsOnce` and `TestANewLeaderKnowsOfALaterConnectionWhoseSessionHasEnded` failed before.
 The first test on this page used to demand that the message of QoS 2 be dropped, and now demands it once.

@@ -40,6 +40,8 @@ type Facts struct {
 type Broker struct {
 	store store
 	facts Facts
+	// firstIndex is where the saved log ended when this broker began.
+	firstIndex uint64
 	// level is what the broker stored when the Body last had room, or when the term began.
 	level int64
 	jam   jam
@@ -102,7 +104,7 @@ type Broker struct {
 // New reads the sessions and subscriptions from a ledger that has applied all earlier terms.
 func New(saved Saved, program Program, facts Facts) *Broker {
 	b := &Broker{
-		store: store{saved: saved}, program: program, facts: facts, timersDue: timing.Never, stepDue: timing.Never, inputsWait: true,
+		store: store{saved: saved}, program: program, facts: facts, firstIndex: facts.Index, timersDue: timing.Never, stepDue: timing.Never, inputsWait: true,
 		sessions: map[sessionName]*session{}, users: map[string]*record.BrokerUser{},
 		formers: map[sessionName][]*session{}, wills: map[string][]*session{},
 	}

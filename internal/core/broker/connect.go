@@ -24,11 +24,11 @@ func (b *Broker) connect(l *listener, e brokerlink.Event) {
 	switch tooLate := b.whyTooLate(&next, last.Came); {
 	case code != brokerlink.Success:
 		b.order(l, &brokerlink.Order{Kind: brokerlink.ConnAck, Conn: e.Conn, Codes: []byte{code}})
+	case next.Hello.Asked < last.SavedFrom, next.Hello.Age > 0 && next.Hello.Asked < b.firstIndex: // That age leaves out the election.
+		b.order(l, &brokerlink.Order{Kind: brokerlink.Overtaken, Conn: e.Conn})
 	case tooLate != "":
 		b.reports = append(b.reports, describeClient(&next.Hello)+": "+tooLate)
 		b.order(l, &brokerlink.Order{Kind: brokerlink.ConnAck, Conn: e.Conn, Codes: []byte{brokerlink.Busy}})
-	case next.Hello.Asked < last.SavedFrom:
-		b.order(l, &brokerlink.Order{Kind: brokerlink.Overtaken, Conn: e.Conn})
 	case s != nil && s.connected():
 		b.takeOver(s, &next)
 	default:

@@ -74,3 +74,17 @@ func TestANewConnectionCountsThoughAnOutageHasDatedTheLastOneLater(t *testing.T)
 	r.hosts[1].findHasty(lasting("door"), time.Millisecond, "open")
 	watcher.expect("door=shut q0", "door=open q0")
 }
+
+func TestAConnectThatHasWaitedOutAnElectionIsDatedAgain(t *testing.T) {
+	r, door := newRig(t), lasting("door")
+	r.client(hello{Client: "other"})
+	door.Asked, door.Age = r.facts.Index, time.Millisecond
+	r.tick(3 * time.Second)
+	r.facts.Index++ // Each term begins with an entry.
+	r.elect()
+	watcher := r.client(hello{Client: "watcher"}, filter{Text: "door"})
+	r.hosts[1].connect(door) // Its client has given it up.
+	r.settle()
+	r.hosts[2].findHasty(lasting("door"), time.Second, "open")
+	watcher.expect("door=open q0")
+}
