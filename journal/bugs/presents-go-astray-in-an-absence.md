@@ -31,6 +31,7 @@
 
 **What failed on the way.** The calls alone left 22 of 300 random stories wrong, and the leader's view brought that to 8. Then an edited `variable` did not wait at all, unless values were queued.
 And the leader stopped looking upstream at an owed present value, though older values could still come from there. With those mended, 10 of 3,000 showed the table's last row. Now none of 3,000 differs.
+That version, `f9c53ad0`, paid a debt twice if a deploy in language 4 had repeated it and one in language 5 followed. `TestDebtsArePaidOnceThroughDeploysOfEitherLanguage` found that.
 
 **Cost.** A gate now also waits for an absent component that is only owed a present value, as it does for a queued one. Each missed deploy takes a step. The leader reads a deploy's picture once more.
 The separate calls need a program of language 5, and `former_turn.go` has the one call of earlier ones.

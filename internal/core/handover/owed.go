@@ -243,12 +243,7 @@ func (p *Primer) payDebts(ctx component.Context, c int, act bool) error {
 
 // primesOf returns those that a debt is still for, by the inputs of its picture.
 func (p Plan) primesOf(debt Debt) []Prime {
-	then := p[at(debt.Picture, debt.Component)]
-	primes := slices.Clone(then.Primes)
-	if then.InTurn {
-		primes = then.afterDebts(nil)
-	}
-	return slices.DeleteFunc(primes, func(prime Prime) bool {
+	return slices.DeleteFunc(p[at(debt.Picture, debt.Component)].afterDebts(nil), func(prime Prime) bool {
 		_, kept := debt.Inputs[prime.Input]
 		return !kept
 	})

@@ -215,7 +215,7 @@ func (p *Primer) turnOf(debt Debt) Turn {
 		if !way.busy {
 			turn.Direct = append(turn.Direct, debt.Inputs[prime.Input])
 		}
-		awaits = awaits && slot && way.busy && (prime.Kept || earlier.part(c).inDebt(prime.Input))
+		awaits = awaits && slot && way.busy && prime.Kept
 		for _, through := range way.through {
 			turn.Awaits = append(turn.Awaits, earlier.Components[through].Name)
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
 // withAndWithout plays a story as it is, and then while a component cannot run.
@@ -135,5 +136,30 @@ func TestAnOutputWithoutAHostDropsTheOutdatedPresentValuesOfEveryDeploy(t *testi
 	o.without()
 	if stream := o.saved.Graph.Outbox("out"); o.saved.Gone(stream) != o.saved.Flows[stream].Head {
 		t.Error("the output keeps a present value that a later one had replaced")
+	}
+}
+
+// A Body at version 4, or a rollback to one of its programs, has a component take all its debts in one call.
+func TestDebtsArePaidOnceThroughDeploysOfEitherLanguage(t *testing.T) {
+	const source = `input "in" { type = int }; variable "a" { start = 1 }; variable "b" { start = 10 }; variable "c" { start = 100 };
+		fold "it" {; from = [%s]; start = 0; next = state + value;}; output "out" { from = it }; input "extra%d" { type = int }`
+	for languages := range 1 << 4 {
+		for rounds := range 12 {
+			o := newOwner(t, fmt.Sprintf(source, "in", 9))
+			for i, from := range []string{"in, a", "in, a, b", "in, a, b, c", "in, a, b, c"} {
+				if i == 3 {
+					o.replan(1)
+					o.runRounds(rounds)
+					o.save(o.last())
+				}
+				o.running = o.checked(fmt.Sprintf(source, from, i), false)
+				o.running.Edit.InTurn = languages>>i&1 == 1
+				o.command(record.Command{Deploy: &record.Deploy{Program: o.running}})
+				o.config.Instances = program.Load(o.running, o.kinds)
+				o.without("it")
+			}
+			o.without()
+			o.shows("out", "1 11 111")
+		}
 	}
 }

@@ -43,8 +43,26 @@ func (p *pipeline) text() string {
 	return text + fmt.Sprintf(`gate "last" {; from = s%d; by = armed;}; output "out" { from = last }; input "extra%d" { type = int }`, len(p.kinds)-1, p.extras)
 }
 
-// playEdits returns what a random pipeline gives through random edits, and the story.
-func playEdits(t *testing.T, seed uint64, absences bool) (out, story string) {
+// runRounds lets the hosts do only a little work.
+func (w *world) runRounds(count int) {
+	for range count {
+		for _, s := range w.sites {
+			s.pump()
+			pass(&s.down, len(s.down))
+			s.Round(w.now)
+			pass(&s.up, len(s.up))
+		}
+	}
+}
+
+// playEdits returns what a random pipeline gives through random edits, and the story. In a lively one,
+// there are more kinds, variables change, and absent blocks may be paused instead.
+func playEdits(t *testing.T, seed uint64, lively, absences bool) (out, story string) {
+	stages := stages
+	if lively {
+		stages = append(slices.Clone(stages), `delay %q {; from = [%s]; for = "3s";}%.0s`, `rate_limit %q {; from = [%s]; every = "1s";}%.0s`,
+			`changed %q { from = [%s] }%.0s`, `filter %q {; from = [%s]; when = value > %s;}`)
+	}
 	random, faults, p := rand.New(rand.NewPCG(seed, 1)), rand.New(rand.NewPCG(seed, 2)), new(pipeline)
 	for from := "in"; len(p.kinds) == 0 || len(p.kinds) < 3 && random.IntN(3) > 0; from = fmt.Sprint("s", len(p.kinds)-1) {
 		p.kinds, p.terms, p.sources = append(p.kinds, stages[random.IntN(len(stages))]), append(p.terms, "0"), append(p.sources, []string{from})
@@ -59,10 +77,30 @@ func playEdits(t *testing.T, seed uint64, absences bool) (out, story string) {
 				o.placement[len(o.placement)-1] = 0
 			}
 		}
+		if !lively || faults.IntN(2) == 0 {
+			o.replan(hosts)
+			return
+		}
+		var paused []int
+		for c, host := range o.placement {
+			if host == 0 {
+				o.placement[c], paused = 1, append(paused, c)
+			}
+		}
 		o.replan(hosts)
+		o.pause(paused...)
 	}
 	for step := range pipelineSettings {
 		o.live(o.now + int64(10*time.Second))
+		if lively {
+			name, to := fmt.Sprint("v", random.IntN(step+1)), fmt.Sprint(200+step)
+			if random.IntN(4) == 0 {
+				name, to = "armed", fmt.Sprint(random.IntN(3) > 0)
+			}
+			story += fmt.Sprintln("set:", name, to)
+			o.tell(name, to)
+			o.live(o.now + int64(20*time.Second))
+		}
 		if absences && faults.IntN(3) == 0 {
 			away = nil
 			for i := range p.kinds {
@@ -97,14 +135,7 @@ func playEdits(t *testing.T, seed uint64, absences bool) (out, story string) {
 	o.live(o.now + int64(10*time.Second))
 	away = nil
 	for plan(); absences && faults.IntN(4) > 0; plan() { // new plans cut the catching up short
-		for range faults.IntN(12) {
-			for _, s := range o.sites {
-				s.pump()
-				pass(&s.down, len(s.down))
-				s.Round(o.now)
-				pass(&s.up, len(s.up))
-			}
-		}
+		o.runRounds(faults.IntN(12))
 	}
 	o.live(o.now + int64(time.Minute))
 	if failures := o.failures(); len(failures) > 0 {
@@ -114,11 +145,11 @@ func playEdits(t *testing.T, seed uint64, absences bool) (out, story string) {
 }
 
 func TestAbsencesChangeNothingThatRandomDeploysHandOver(t *testing.T) {
-	for seed := range uint64(300) {
+	for seed := range uint64(450) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			want, _ := playEdits(t, seed, false)
-			if got, story := playEdits(t, seed, true); got != want {
+			want, _ := playEdits(t, seed, seed >= 300, false)
+			if got, story := playEdits(t, seed, seed >= 300, true); got != want {
 				t.Errorf("out has %s, not %s, after\n%s", got, want, story)
 			}
 		})
