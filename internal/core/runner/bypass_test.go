@@ -71,6 +71,21 @@ func TestAnotherSourcePassesAMeetingWhoseBypassIsStuck(t *testing.T) {
 	}
 }
 
+func TestASirenDoesNotWaitWithAStrictJoin(t *testing.T) {
+	t.Parallel()
+	const text = `map "text" {; from = doors; to = value;}; output "chime" { from = text }; output "panel" { from = [text, warning] };
+		map "warning" {; from = it; to = -value;};`
+	for _, second := range []string{`merge "it" { from = [far, back] }`, `variable "armed" { start = true }; gate "it" {; from = [far, back]; by = armed;}`} {
+		o := newOwner(t, twoDoors+text+second)
+		o.without("far")
+		o.tellLater("front", "1")
+		o.tellLater("back", "2")
+		o.shows("chime", "2")
+		o.without()
+		o.shows("panel", "1 -1 2 -2")
+	}
+}
+
 func TestAnotherSourceDoesNotWaitBehindAValueThatWaitsForItsSibling(t *testing.T) {
 	if t.Parallel(); known.Bug(t, "out has , not 99") {
 		return
