@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // Entered tells a history when the value of this call, which came by one of its inputs, entered the Body or left a wait.
@@ -15,23 +16,7 @@ func (s *scope) Entered(input int) time.Time {
 	if at < s.origin.Time && s.unit.hearsAnswers(input) {
 		at = s.origin.Time
 	}
-	return time.Unix(0, min(at-s.caution(), s.now))
-}
-
-// caution is by how much outages have made the origin younger than it is. The first has moved its Time, and later ones only its age.
-func (s *scope) caution() (by int64) {
-	first, fresh := true, max(s.origin.Fresh, 0)
-	for _, outage := range s.unit.runner.Clock.Outages {
-		if noted := s.origin.Carried.Epoch; noted == 0 || noted >= outage.Before {
-			continue
-		} else if first {
-			first, by = false, outage.Caution()
-			continue
-		}
-		more := min(outage.Caution(), fresh)
-		by, fresh = by+more, fresh-more
-	}
-	return by
+	return time.Unix(0, min(at-s.origin.Spared(&s.unit.runner.Clock, view.Outage.Caution), s.now))
 }
 
 // hearsAnswers reports whether the values of an input can stem from the answers of an effect.

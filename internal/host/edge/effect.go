@@ -9,7 +9,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
-	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -96,10 +95,10 @@ type effect struct {
 
 // task is a value in the outbox.
 type task struct {
-	// epoch is that of the step that handed the value, and handed is when what it stems from was saved.
+	// epoch is that of the step that handed the value, and origin is what it stems from.
 	seq, epoch uint64
 	first      record.Attempt
-	handed     int64
+	origin     *record.Origin
 	value      []byte
 	// poll is nil unless the value is a poll, and skip is set if its round is to pass it over.
 	poll *newestPoll
@@ -188,7 +187,7 @@ func (f *effect) delivered(chunk record.Chunk) {
 	}
 	for value := range wire.Each(chunk.Values) {
 		origin := origins[seq-chunk.First]
-		t := task{seq: seq, epoch: chunk.Epoch, first: chunk.FirstAttempt(seq), handed: origin.Born(), value: value}
+		t := task{seq: seq, epoch: chunk.Epoch, first: chunk.FirstAttempt(seq), origin: origin, value: value}
 		if seq == chunk.Last() {
 			t.release = func() {
 				if f.outbox == outbox {
@@ -328,7 +327,7 @@ func (f *effect) willAct(t task) bool {
 	if t.isSuperseded() && !f.polls.isOwed(t) || f.ancestorMayHaveDone(v, t) {
 		return false
 	}
-	return f.expiry() == 0 || f.edges.Member.Time().Add(2*f.lease.saving).Sub(t.handedAt(&v.Clock)) <= f.expiry()
+	return f.expiredAt(t, &v.Clock, f.edges.Member.Time().Add(2*f.lease.saving)) == nil
 }
 
 // widestWindow is how many values may be claimed ahead on the present link.
@@ -421,11 +420,6 @@ func (f *effect) windowAfter(count int, took time.Duration) int {
 		return max(window, 2*width)
 	}
 	return window
-}
-
-// handedAt is when what the value stems from was saved, after the corrections of a clock.
-func (t task) handedAt(clock *view.Clock) time.Time {
-	return time.Unix(0, clock.Corrected(t.handed, t.epoch))
 }
 
 func (t task) finish() {

@@ -179,11 +179,11 @@ func (r *round) attempt(ctx context.Context, t task) (a attempted) {
 	if r.ancestorMayHaveDone(r.view, t) {
 		return over(r.doubted(t, errors.New("the Body that this one was recovered from may have done it")))
 	}
-	handed := t.handedAt(&r.bodyClock)
+	handed, _ := t.origin.EarliestBorn(&r.bodyClock, t.epoch)
 	action := component.Action{
-		Value: v, Token: r.token(t), Epoch: r.view.Plan.Epoch, Seq: t.seq, Handed: handed, Now: r.now(), Lease: r.leaseFor(handed),
+		Value: v, Token: r.token(t), Epoch: r.view.Plan.Epoch, Seq: t.seq, Handed: time.Unix(0, handed), Now: r.now(), Lease: r.leaseFor(t),
 	}
-	if err := r.expired(handed); err != nil {
+	if err := r.expired(t); err != nil {
 		return over(r.givenUp(t, err))
 	}
 
@@ -230,13 +230,13 @@ var errLapsed = component.NotDone(errors.New("the lease ran out before the devic
 
 // leaseFor gives an action's last check. A value that has expired meanwhile is not done, and its next attempt reports it.
 // Once the check has passed, the device may have the action, so only the lease still counts.
-func (r *round) leaseFor(handed time.Time) func() error {
+func (r *round) leaseFor(t task) func() error {
 	var passed atomic.Bool
 	return func() error {
 		if err := r.lapsed(); err != nil || passed.Load() {
 			return err
 		}
-		if err := r.expired(handed); err != nil {
+		if err := r.expired(t); err != nil {
 			return component.NotDone(err)
 		}
 		passed.Store(true)
@@ -261,11 +261,19 @@ func (t *tenure) expiry() time.Duration {
 	return 0
 }
 
-func (r *round) expired(handed time.Time) error {
-	if expiry := r.expiry(); expiry > 0 {
-		if waited := r.now().Sub(handed); waited > expiry {
-			return fmt.Errorf("expired: it waited %v, and its expiry is %v", waited.Round(time.Millisecond), expiry)
-		}
+func (r *round) expired(t task) error { return r.expiredAt(t, &r.bodyClock, r.now()) }
+
+// expiredAt goes by the greatest age that the value may have.
+func (t *tenure) expiredAt(value task, clock *view.Clock, now time.Time) error {
+	expiry := t.expiry()
+	if expiry == 0 {
+		return nil
+	}
+	born, sure := value.origin.EarliestBorn(clock, value.epoch)
+	if waited := now.Sub(time.Unix(0, born)); waited > expiry {
+		return fmt.Errorf("expired: it waited %v, and its expiry is %v", waited.Round(time.Millisecond), expiry)
+	} else if !sure {
+		return fmt.Errorf("expired: it waited through an outage whose length no calendar has shown, and its expiry is %v", expiry)
 	}
 	return nil
 }

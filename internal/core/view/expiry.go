@@ -1,0 +1,18 @@
+package view
+
+// An outage of doubtful length counts as short for a wait, which must not end early, and as long for an action's
+// expiry, which must not come late. See journal/bugs/two-cold-starts-age-timers.md.
+
+// Allowance is how much longer the outage may have been than it counts for a wait.
+func (o Outage) Allowance() int64 { return max(o.moves(), 0) }
+
+// Earliest is Corrected without the allowance of the next outage. It is not sure if the calendars have yet to show how long an outage since was.
+func (c *Clock) Earliest(n Noted) (at int64, sure bool) {
+	at = c.Corrected(n.At, n.Epoch)
+	for _, outage := range c.Outages {
+		if n.Epoch < outage.Before {
+			return at - outage.Allowance(), !c.untimedSince(n.Epoch)
+		}
+	}
+	return at, true
+}

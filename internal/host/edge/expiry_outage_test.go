@@ -1,0 +1,44 @@
+package edge
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
+)
+
+// See journal/bugs/two-cold-starts-age-timers.md and small-step-early-timer.md.
+func TestAnActionExpiresIfAnOutageMayHaveOutlastedIt(t *testing.T) {
+	const hour, margin = int64(time.Hour), int64(timing.OutageMargin)
+	for name, c := range map[string]struct {
+		plans   []view.Retiming
+		expires bool
+	}{
+		"just too long":            {[]view.Retiming{{Fresh: true, Gap: hour, Margin: margin}}, true},
+		"short enough":             {[]view.Retiming{{Fresh: true, Gap: hour - int64(time.Minute), Margin: margin}}, false},
+		"after a short run":        {[]view.Retiming{{Fresh: true, Gap: 1, Soon: true}, {By: 48 * hour}}, true},
+		"before the date has come": {[]view.Retiming{{Fresh: true, Gap: 1, Unsynced: true}}, true},
+		"confirmed to be short":    {[]view.Retiming{{Fresh: true, Gap: 1, Unsynced: true}, {Synced: true}}, false},
+		"only a step":              {[]view.Retiming{{By: 48 * hour}}, false},
+	} {
+		w, l := newLamp(t, false)
+		l.expiry, l.during = time.Hour, func(uint64) error { return component.NotDone(errors.New("refused")) }
+		w.place()
+		w.hand(1)
+		w.run(50 * time.Millisecond)
+		for _, retiming := range c.plans {
+			w.view.Clock = w.view.Clock.After(&view.Plan{Epoch: w.view.Plan.Epoch + 1, Retiming: &retiming})
+			w.view.Clock.Skew += retiming.Gap // This world's steady time never starts again.
+			w.place()
+		}
+		l.during = nil
+		w.run(10 * time.Second)
+		if expired := len(l.acted) == 0 && strings.HasPrefix(w.acks[0].Failures[0].Cause, "expired"); expired != c.expires {
+			t.Errorf("%s: it acted on %v", name, l.acted)
+		}
+	}
+}
