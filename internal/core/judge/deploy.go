@@ -29,7 +29,7 @@ func (b *Metadata) CarryTo(g *graph.Graph, edit *shape.Edit) *Carry {
 	unmatched := func(n int) []int { return slices.Repeat([]int{graph.None}, n) }
 	k := &Carry{
 		Graph: g, Edit: edit, Components: handover.Match(b.Graph.Components, g.Components, edit), States: unmatched(len(g.Nodes)),
-		Numbering: unmatched(len(g.Streams)), Streams: unmatched(len(g.Streams)), Edges: unmatched(len(g.Edges)),
+		Numbering: unmatched(len(g.Streams)), Streams: unmatched(len(g.Streams)),
 	}
 	k.Numbering[graph.ErrorStream], k.Streams[graph.ErrorStream] = graph.ErrorStream, graph.ErrorStream
 	for c, old := range k.Components {
@@ -37,12 +37,18 @@ func (b *Metadata) CarryTo(g *graph.Graph, edit *shape.Edit) *Carry {
 			k.matchComponent(b, old, c)
 		}
 	}
+	k.matchAllEdges(b.Graph)
+	k.crossTwins(b)
+	return k
+}
+
+func (k *Carry) matchAllEdges(from *graph.Graph) {
+	k.Edges = slices.Repeat([]int{graph.None}, len(k.Graph.Edges))
 	for c, old := range k.Components {
 		if old != graph.None {
-			k.matchEdges(b.Graph, old, c)
+			k.matchEdges(from, old, c)
 		}
 	}
-	return k
 }
 
 func (k *Carry) matchComponent(b *Metadata, old, c int) {

@@ -45,7 +45,7 @@ func switched(b *judge.Metadata, k *judge.Carry) (components []int) {
 		// The original reports the twin's failures, so it must do the same with each value.
 		upset := b.Graph.HasTwin(old) && handover.Edited(&before[old], &after[c], k.Edit)
 		for input, link := range after[c].From {
-			upset = upset || follows[link.Component] && k.Edges[k.Graph.Nodes[c].In+input] == graph.None
+			upset = upset || follows[link.Component] && !k.KeepsWriter(b.Graph, k.Graph.Nodes[c].In+input)
 		}
 		if upset {
 			components = append(components, c)

@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -144,11 +145,48 @@ func TestAPathThatMeetsTheGatesAgainKeepsItsOrder(t *testing.T) {
 }
 
 func TestAddingAGateKeepsWhatWaitsForAnotherReaderOfItsJoin(t *testing.T) {
-	if known.Bug(t, `it asks about "chime"`) {
-		return
+	o := newOwner(t, twoDoors+doorChime)
+	o.sleep("chime")
+	for n, alarm := range []string{doorAlarm, strings.Replace(doorAlarm, "from = doors", "from = back", 1), doorAlarm} {
+		o.tellLater("back", fmt.Sprint(n))
+		o.asks(twoDoors+doorChime+alarm, "")
+		o.put(twoDoors + doorChime + alarm)
 	}
+	o.tellLater("front", "3")
+	o.restart()
+	o.sleep("")
+	o.shows("chime", "0 1 2 3")
+	o.shows("alarm", "1 2 3")
+}
+
+func TestAStreamThatWouldGoToATwinWaitsUntilTheJoinHasTakenAll(t *testing.T) {
 	o := newOwner(t, twoDoors+doorChime)
 	o.without("chime")
 	o.tellLater("back", "1")
-	o.asks(twoDoors+doorChime+doorAlarm, "")
+	o.without("chime", "doors")
+	o.tellLater("back", "2")
+	o.asks(twoDoors+doorChime+doorAlarm, "chime")
+}
+
+// See journal/bugs/twins-lose-values.md.
+func TestAddingAGateKeepsWhatWaitsForReadersThatPartWays(t *testing.T) {
+	if known.Bug(t, `it asks about "chime"`) {
+		return
+	}
+	const counted = twoDoors + doorChime + `fold "count" {; from = doors; start = 0; next = state + 1;};`
+	o := newOwner(t, counted)
+	o.without("chime", "count")
+	o.tellLater("back", "1")
+	o.asks(counted+strings.Replace(doorAlarm, "doors", "count", 1), "")
+}
+
+func TestASirenDoesNotWaitWithAGateThatSharesAState(t *testing.T) {
+	if known.Bug(t, "chime has , not 1") {
+		return
+	}
+	o := newOwner(t, twoDoors+strings.ReplaceAll(doorChime+doorAlarm, "doors", "count")+`fold "count" {; from = doors; start = 0; next = state + 1;}`)
+	o.without("far")
+	o.tellLater("front", "1")
+	o.tellLater("back", "2")
+	o.shows("chime", "1")
 }

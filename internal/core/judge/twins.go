@@ -1,0 +1,81 @@
+package judge
+
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/graph"
+)
+
+// A deploy that adds or removes a gate moves a join's other readers to its twin, or back. The two have emitted the
+// same values, so the stream goes with the readers that have yet to take them. See journal/bugs/twins-lose-values.md.
+
+// twinPort is one port of a join that has a twin in either program. Each pair has the join's stream and then its twin's, or None.
+type twinPort struct{ before, after [2]int }
+
+func (k *Carry) twinPorts(from *graph.Graph) (ports []twinPort) {
+	pair := func(g *graph.Graph, stream int) [2]int {
+		if c := g.Owner(stream); g.HasTwin(c) {
+			return [2]int{stream, stream - g.Nodes[c].Out + g.Nodes[c+1].Out}
+		}
+		return [2]int{stream, graph.None}
+	}
+	for c, old := range k.Components {
+		if old == graph.None || !from.HasTwin(old) && !k.Graph.HasTwin(c) {
+			continue
+		}
+		for p := range k.Graph.Components[c].Ports {
+			if stream := k.Graph.Nodes[c].Out + p; k.Streams[stream] != graph.None {
+				ports = append(ports, twinPort{pair(from, k.Streams[stream]), pair(k.Graph, stream)})
+			}
+		}
+	}
+	return ports
+}
+
+// cross gives the join its twin's stream, and the twin the join's.
+func (p twinPort) cross(streams []int) {
+	for side, stream := range p.after {
+		if stream != graph.None {
+			streams[stream] = p.before[1-side]
+		}
+	}
+}
+
+// crossTwins crosses the ports at which that keeps more waiting values. The edges must have been matched, and are again.
+func (k *Carry) crossTwins(b *Metadata) {
+	ports := k.twinPorts(b.Graph)
+	if len(ports) == 0 {
+		return
+	}
+	crossed := *k
+	crossed.Streams = slices.Clone(k.Streams)
+	for _, port := range ports {
+		port.cross(crossed.Streams)
+	}
+	crossed.matchAllEdges(b.Graph)
+	with, without := crossed.waitingKept(b), k.waitingKept(b)
+	for _, port := range ports {
+		if join, twin := port.before[0], port.before[1]; with[join]+with[twin] > without[join]+without[twin] {
+			port.cross(k.Streams)
+		}
+	}
+	k.matchAllEdges(b.Graph)
+}
+
+// waitingKept counts, by old stream, the values that wait on the edges which stay.
+func (k *Carry) waitingKept(b *Metadata) map[int]uint64 {
+	counts := map[int]uint64{}
+	for _, old := range k.Edges {
+		if old != graph.None {
+			stream := b.Graph.Edges[old].Stream
+			counts[stream] += b.Flows[stream].Head - b.Cursors[old]
+		}
+	}
+	return counts
+}
+
+// KeepsWriter reports whether an edge stays, and its stream is still written by the same component.
+func (k *Carry) KeepsWriter(from *graph.Graph, edge int) bool {
+	old := k.Edges[edge]
+	return old != graph.None && from.Owner(from.Edges[old].Stream) == k.Components[k.Graph.Owner(k.Graph.Edges[edge].Stream)]
+}
