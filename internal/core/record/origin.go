@@ -20,6 +20,8 @@ type Origin struct {
 	Time, Now int64
 	// Fresh is how long after Time a clock has said this of the present. What stems from that ages only from then.
 	Fresh int64
+	// Deferred is how far Behind has moved Time. Only a program of version 5 or later may give it.
+	Deferred int64
 	// Carried is set once Time has been corrected for an outage.
 	Carried Carried
 	// The rest is kept only on the way to where paths from one source meet again, and is otherwise zero.
@@ -146,7 +148,8 @@ func (t Turn) Origin() Origin {
 
 // Behind moves an origin to the turn after that of last. It keeps its age and the time that components see.
 func (o Origin) Behind(last *Origin) Origin {
-	return Origin{Time: last.Time, Now: o.Now, Fresh: o.Born() - last.Time, Carried: last.Carried, Seq: last.Seq, Tie: last.Tie + 1}
+	by := last.Time - o.Time
+	return Origin{Time: last.Time, Now: o.Now, Fresh: o.Fresh - by, Deferred: o.Deferred + by, Carried: last.Carried, Seq: last.Seq, Tie: last.Tie + 1}
 }
 
 // Refined gives a Coarse origin a turn of its own, by its number in a stream. That is before any which
@@ -160,7 +163,7 @@ func (o Origin) Refined(seq uint64) Origin {
 
 // Coarse leaves only the times.
 func (o Origin) Coarse() Origin {
-	return Origin{Time: o.Time, Now: o.Now, Fresh: o.Fresh, Carried: o.Carried}
+	return Origin{Time: o.Time, Now: o.Now, Fresh: o.Fresh, Deferred: o.Deferred, Carried: o.Carried}
 }
 
 // Corrected is Clock.Corrected, for an origin that was saved in an epoch. Its place in the order goes by the

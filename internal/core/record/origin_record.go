@@ -10,6 +10,7 @@ const (
 	hasTie
 	hasPath
 	hasCarried
+	hasDeferred
 	unknownOriginFields
 )
 
@@ -34,6 +35,9 @@ func (o *Origin) Append(dst []byte) []byte {
 	}
 	if o.Carried.Epoch != 0 {
 		dst, fields = wire.AppendInt(wire.AppendUints(dst, o.Carried.Epoch), o.Carried.Moved), fields|hasCarried
+	}
+	if o.Deferred != 0 {
+		dst, fields = wire.AppendInt(dst, o.Deferred), fields|hasDeferred
 	}
 	dst[at] = fields
 	return dst
@@ -63,6 +67,9 @@ func ReadOrigin(r *wire.Reader) (o Origin) {
 	}
 	if fields&hasCarried != 0 {
 		o.Carried = Carried{r.Uint(), r.Int()}
+	}
+	if fields&hasDeferred != 0 {
+		o.Deferred = r.Int()
 	}
 	return o
 }

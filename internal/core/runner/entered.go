@@ -13,8 +13,8 @@ import (
 func (s *scope) Entered(input int) time.Time {
 	at := s.origin.Born()
 	// An answer has the age of its question, but tells of the time at which it came.
-	if at < s.origin.Time && s.unit.hearsAnswers(input) {
-		at = s.origin.Time
+	if came := s.origin.Time - s.origin.Deferred; at < came && s.unit.hearsAnswers(input) {
+		at = came
 	}
 	return time.Unix(0, min(at-s.origin.Spared(&s.unit.runner.Clock, view.Outage.Caution), s.now))
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/history"
 )
 
@@ -81,9 +80,6 @@ func TestAHistoryDatesWhatADelayHeldByItsEnd(t *testing.T) {
 
 // journal/bugs/history-dates-late-values.md
 func TestAHistoryKeepsALateValuesTimeWhereAnswersAndPathsMeet(t *testing.T) {
-	if known.Bug(t, "the history has") {
-		return
-	}
 	o := newOwner(t, `input "gas" { type = int }; input "power" { type = int }; input "ask" { type = int }; map "far" {; from = gas; to = value;};
 		exec "look" {; from = ask; command = ["true"]; payload = int; emit = value;}; merge "it" { from = [far, power, look] };`+
 		lamp+`history "kept" { from = [lamp.on, lamp.other] }`)

@@ -124,7 +124,9 @@ func (u *unit) inTurn(origin record.Origin) record.Origin {
 	}
 	origin.Seq = cmp.Or(origin.Seq, record.TimerSeq) // what comes round a loop may be coarse, and a feed would refine that
 	if !u.mixed && origin.Compare(&u.last) < 0 && !stall.InFuture(u.last.Time, u.runner.now) {
-		return origin.Behind(&u.last)
+		if origin = origin.Behind(&u.last); u.runner.graph.Language < passingSince {
+			origin.Deferred = 0
+		}
 	}
 	return origin
 }
