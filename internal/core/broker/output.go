@@ -35,7 +35,7 @@ func (b *Broker) publishOutbox(s *session) {
 		}
 		chunk := &p.chunks[0]
 		r := wire.NewReader(chunk.Values)
-		if obstacle := b.publishValue(s, chunk.First, bornOf(chunk), r.Bytes()); obstacle != nil {
+		if obstacle := b.publishValue(s, chunk, r.Bytes()); obstacle != nil {
 			b.holdOutput(s, obstacle)
 			return
 		}
@@ -76,16 +76,15 @@ func (b *Broker) readOutbox(p *port) {
 	}
 }
 
-// bornOf is the time from which the age of a chunk's first value counts.
-func bornOf(chunk *record.Chunk) view.Noted {
+func firstOrigin(chunk *record.Chunk) record.Origin {
 	for _, origin := range chunk.Runs() {
-		return view.Noted{At: origin.Born(), Epoch: chunk.Epoch}
+		return origin
 	}
-	return view.Noted{At: chunk.Time, Epoch: chunk.Epoch}
+	return record.Origin{Time: chunk.Time}
 }
 
-// publishValue publishes a value of the type shape.BrokerOutbox, unless it returns an obstacle.
-func (b *Broker) publishValue(s *session, seq uint64, born view.Noted, value []byte) (obstacle *session) {
+// publishValue publishes a chunk's first value, of the type shape.BrokerOutbox, unless it returns an obstacle.
+func (b *Broker) publishValue(s *session, chunk *record.Chunk, value []byte) (obstacle *session) {
 	b.store.effort += brokerlink.Weight(len(value))
 	b.noteMoved(len(value))
 	var message brokerlink.Message
@@ -96,20 +95,26 @@ func (b *Broker) publishValue(s *session, seq uint64, born view.Noted, value []b
 		message.Payload = r.Bytes()
 	}
 	message.QoS, message.Retain, message.Topic = byte(r.Int()), r.Bool(), string(r.Bytes())
-	p, age := s.Port, -b.until(born)
+	p, origin := s.Port, firstOrigin(chunk)
+	born := view.Noted{At: origin.Born(), Epoch: chunk.Epoch}
+	earliest, sure := origin.EarliestBorn(&b.facts.View.Clock, chunk.Epoch)
+	age := time.Duration(b.facts.Time - earliest)
 	switch {
 	case r.Err() != nil || message.QoS > 2:
 		b.drop(s, "from it, because the saved value was lost or cannot be read")
-	case seq <= b.program.Metadata().Flows[s.Port.stream].Doubtful: // These were too many for the release to put in doubt.
+	case chunk.First <= b.program.Metadata().Flows[s.Port.stream].Doubtful: // These were too many for the release to put in doubt.
 		b.drop(s, "from it, because the Body that this one was recovered from may have published them")
 	case p.expiry > 0 && age > p.expiry:
 		b.drop(s, fmt.Sprintf("from it, the last %.100q to %.200q, because it expired: it waited %v, and its expiry is %v",
 			message.Payload, message.Topic, age.Round(time.Millisecond), p.expiry))
+	case p.expiry > 0 && !sure:
+		b.drop(s, fmt.Sprintf("from it, the last %.100q to %.200q, because it expired: it waited through an outage whose length no calendar has shown",
+			message.Payload, message.Topic))
 	default:
 		if p.deadline = (view.Noted{}); p.expiry > 0 {
-			p.deadline = view.Noted{At: born.At + int64(p.expiry), Epoch: born.Epoch}
+			p.deadline = view.Noted{At: earliest + int64(p.expiry), Epoch: b.now().Epoch}
 		}
-		p.born, p.circles, b.movingBacklog = born, false, b.isDraining(p) || age >= backlogAge
+		p.born, p.circles, b.movingBacklog = born, false, b.isDraining(p) || -b.until(born) >= backlogAge
 		if obstacle = b.obstacleTo(s, &message); obstacle == nil {
 			b.publish(s, &message, message.Encode())
 		} else {

@@ -76,7 +76,7 @@ func (b *Broker) sweepQueue(s *session) {
 			b.wake(s)
 			return
 		case !b.lapsed(s, &it):
-			b.setTimer(s, b.facts.Now+b.until(it.expires))
+			b.setTimer(s, b.facts.Now+b.timeLeft(&it))
 			return
 		}
 		b.touch(s)
@@ -129,5 +129,16 @@ func (b *Broker) tooOldFor(s *session) view.Noted {
 }
 
 func (b *Broker) expired(it *item) bool {
-	return it.expires != view.Noted{} && b.until(it.expires) <= 0
+	return it.expires != view.Noted{} && b.timeLeft(it) <= 0
+}
+
+// timeLeft is that of an item that expires. An mqtt_out's goes by the greatest age that it may have.
+func (b *Broker) timeLeft(it *item) time.Duration {
+	if !it.commanded {
+		return b.until(it.expires)
+	}
+	if at, sure := b.facts.View.Clock.Earliest(it.expires); sure {
+		return time.Duration(at - b.facts.Time)
+	}
+	return 0
 }
