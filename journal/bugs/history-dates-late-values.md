@@ -16,7 +16,8 @@
 The first fix (`7e1d8222`) kept the 0.6 s by which a restart of all hosts moves waiting values. In a recorded run, five senders' next values were then kept before those, which the floor of `now` had hidden.
 That margin is now taken out again, as `TestTheMarginOfAnOutageIsNoPartOfAValuesTime` checks.
 
-**Left.** A value is still dated late if it was overtaken before paths that meet again, and an effect's answers can reach the same input of the history. Telling those apart needs a new field in the origin.
+**A second fix.** A value was still dated late if it was overtaken before paths that meet again, and an effect's answers could reach the same input of the history. Its moved `Time` then looked like an answer's.
+An origin now says how far it was moved (`Deferred`). That costs 8 bytes in memory, and a few in the log for a value that was overtaken. It needs a program that was deployed at version 5.
 
 **Test.** `TestAHistoryKeepsAValueThatWaitedUnderItsOwnTime` failed before in all six cases. `TestAHistoryDatesAnAnswerByWhenItCame` and `TestAHistoryDatesWhatADelayHeldByItsEnd` guard what was right.
-`TestAHistoryKeepsALateValuesTimeWhereAnswersAndPathsMeet` shows what is left, and is marked to fail.
+`TestAHistoryKeepsALateValuesTimeWhereAnswersAndPathsMeet` failed before the second fix.

@@ -22,7 +22,8 @@ Three earlier fixes had each mended one shape, so this one began with a test. It
 - At a *strict* join all sources wait. That is so if the paths of two different sources meet further on, or if a component with timers lies on the way to the meeting.
 - At an *open* join, a source whose own paths meet nowhere further on may pass. Its values are marked, the overtaken ones keep their origins, and a meeting takes marked values before those that it has to sort. Among other sources they keep their age.
 
-This is worked out from the compiled program, twins included, so a twin in the wrong place can now cost a wait, but no wrong order.
+A strict join without state gets [a twin](stuck-value-overtaken-before-a-gate.md#a-join-with-other-readers) for the readers that do not lead to the meeting, so a siren goes on.
+The kinds are worked out from the compiled program, twins included, so a twin in the wrong place can now cost a wait, but no wrong order.
 
 | Other design | Why not (argued, not built) |
 |---|---|
@@ -37,4 +38,4 @@ The mark needs a program that was deployed at version 5. In an older one, paths 
 
 The test allows one difference. If two results of one value both pass a join of several sources, and part again behind it, they can keep that join's order where `bodyline test` would put the shorter path first.
 
-**Tests.** `TestEachSourceKeepsItsOrderInAProgramOfAnyShape` and `TestAPathThroughAJoinStaysAheadOfALongerOneAroundIt` failed before. The rest of `runner/bypass_test.go` guards the marked values.
+**Tests.** `TestEachSourceKeepsItsOrderInAProgramOfAnyShape` and `TestAPathThroughAJoinStaysAheadOfALongerOneAroundIt` failed before. `TestASirenDoesNotWaitWithAStrictJoin` covers the twins, and the rest of `runner/bypass_test.go` guards the marked values.

@@ -18,6 +18,8 @@ So it holds only where no later component reads several. Then the other source p
 **What stays.** If only the second map is away, a photo gets through the first and must wait, and the smoke is behind it on the same connection, which has one cursor. Smoke that passed the join before the loss was noticed has no mark, and waits too. So do all sources at a strict join.
 So ending the wait takes a cursor for each source, or a rule that lets the fold see that photo out of order. A program avoids it by giving `smoke` a connection of its own to the fold.
 
+If the shared component has state, even that would be wrong: the result for the smoke includes the photo, and the stale result for the photo would have the last word.
+
 Two more designs were worked out on paper, and not built:
 
 | Design | What it leaves |

@@ -17,8 +17,8 @@ If the calendars are put back again, a wait across the restart is that much late
 
 **A second fix.** Up to 0.2 s and a message's delay could still go unrecorded, and a timer was then that much early. No threshold removes that, since calendars are compared over the network.
 A margin does: each restart of all now counts as 0.6 s shorter (`timing.OutageMargin`), and never as less than nothing. The plan carries the margin, so old logs keep their meaning.
-A wait across such a restart is up to 0.6 s late, and an action can outlive its `expiry` by as much. A greeting that takes over 0.4 s can still hide more than the margin.
+A wait across such a restart is up to 0.6 s late. A greeting that takes over 0.4 s can still hide more than the margin.
 
 **Test.** `TestARestartOfAllDoesNotCountASmallStepOfTheCalendars` and `TestASmallStepOfTheCalendarsIsSaved`, which failed before, and `TestAPauseIsNoNudgeAndNudgesAddUpToAJump`.
 
-**Still open.** No fix has been tried for `expiry`, which could leave the margin out. `TestARestartOfAllAgesAValueByItsWholeLength` is marked to fail.
+**A third fix.** An `expiry` now [leaves the margin out](two-cold-starts-age-timers.md#expiry), so it can come up to 0.6 s early, and no longer late. `TestAnOutputsExpiryCountsTheWholeOfARestart` failed before on a real host.

@@ -55,3 +55,5 @@ Timers still go on in a full Body whose pause will not end, and a `watchdog` for
 
 **Tests.** `TestOutagesChangeNothingThatAGateOfManySourcesPasses` demands the answer of a run without outages, and no report. It failed before, as did `TestAGateJudgesInTurnValuesThatAlsoGoElsewhere`, `TestAGateWaitsForAHostThatHasNotYetBeenMissed` and `TestAGateWaitsForAnEarlierValueThatIsFedLater`.
 `runner/twins_test.go` has the deploys. `TestAnAlarmThatWasDisarmedTwiceStaysSilentWhenAHostReturns` and `TestAChimeGoesOnWhileTheAlarmOfTheSameDoorsWaits` run on real hosts.
+
+**Still open.** One state can take two values in only one order, so either the siren waits or the gate is given results in the wrong order. `TestASirenDoesNotWaitWithAGateThatSharesAState` is marked to fail.

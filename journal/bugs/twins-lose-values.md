@@ -15,6 +15,15 @@ Taking twins out again was weighed, since they are a second form of a join and a
 
 **Cost.** More deploys wait or ask while a source is stuck. An output waits with the gate if it shares a component behind the join with such a panel.
 
-**What is left.** What waits *behind* a join is not carried to its twin. A deploy that adds or removes a gate therefore asks to discard the backlog of another reader, and the owner must wait until that has been taken. No fix has been tried.
+## The backlog behind a join
 
-**Tests.** `TestADeployThatMovesAnyPathToOrFromATwinWaitsUntilTheTwoAreLevel` and `TestAPathThatMeetsTheGatesAgainKeepsItsOrder` failed before. `TestAddingAGateKeepsWhatWaitsForAnotherReaderOfItsJoin` is marked to fail.
+What waited *behind* a join was not carried to its twin, so a deploy that added or removed a gate asked to discard the backlog of another reader. `776ca872` kept it.
+
+**Fix.** While a join and its twin are level, their streams have had the same values. A deploy now exchanges the two streams if that keeps more waiting values (`judge/twins.go`), so nothing is copied. It still waits until the two are level.
+
+Naming the gate's copy as the twin would keep the backlog too, but would lose the gate's whenever an output is added. That was only argued.
+
+**What is left.** A stream has one heir. If values wait for two readers, and one deploy sends one of them to the twin and keeps the other, it asks about the shorter backlog. So does a deploy that brings both back to one join.
+That takes a copy of a backlog of any size within one record, and has not been tried.
+
+**Tests.** `TestADeployThatMovesAnyPathToOrFromATwinWaitsUntilTheTwoAreLevel` and `TestAPathThatMeetsTheGatesAgainKeepsItsOrder` failed before. So did `TestAddingAGateKeepsWhatWaitsForAnotherReaderOfItsJoin`. `TestAddingAGateKeepsWhatWaitsForReadersThatPartWays` is marked to fail.

@@ -38,4 +38,18 @@ With the file of a time service that had not started, so did `bd767aa`, and the 
 `TestABoardKnowsWhetherAnyTimeServiceHasAnswered`, `TestTheKernelTellsOfAnyTimeService` and `TestAFilterDoesNotKillAHostForAskingTheKernel` each fail without their part of the third fix.
 `TestAHostAsksTheKernelThroughAFilterThatAllowsIt` and two more cases of the first failed before the fourth. They replace a marked test that gave the ledger the plans of a host that could not tell, which no host on a board writes any more.
 
-**Still open.** Late is the safe side for a timer, but not for `expiry`, which then lets an old action through. No fix has been tried for that. `expiry` could go by the greatest age that a value may have. `TestAnOutageAgesWhatAShortRunBegan` is marked to fail.
+**Still open.** Such a timer stays late. Two histories give the hosts the same readings, and in one of them the earlier time would be early. `TestAnOutageAgesWhatAShortRunBegan` is marked to fail.
+
+## Expiry
+
+Late is the safe side for a timer, but `expiry` went by the same reading, and so let an action through that might be days old. It did so as well in the moments between a board's start and its time service's answer.
+
+**Fix.** An expiry goes by the greatest age that the value may have (`Origin.EarliestBorn`). It counts all of a doubtful outage, also for a copy that a component saved afterwards. While no calendar has shown an outage's length, a value from before it has expired, as an invite has.
+The same holds for the Body's own `mqtt_out`, in its outbox and in queues. Nothing new is stored.
+
+Holding the action until the date comes would spare some, but would hold up every newer action behind it while the internet is down. That was only argued.
+
+**Cost.** On boards, an action with an `expiry` that waits through even a short outage can go to `errors`. An action behind a late timer is still late, since its age starts when that was due.
+From reading, so is one that a newer value has overtaken before paths that meet again, since it then forgets its first epoch.
+
+**Tests.** `TestAnActionExpiresIfAnOutageMayHaveOutlastedIt` and `TestOnlyAnOutputsQueuedMessageExpiresAtAnOutageOfDoubtfulLength` failed before. `TestAnExpiryCountsTheWholeOfEachOutage` covers copies.
