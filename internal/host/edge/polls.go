@@ -81,7 +81,9 @@ func (f *effect) notePoll(t task) *newestPoll {
 }
 
 // isSuperseded may be called only on the loop. A round goes by the task's field skip.
-func (t task) isSuperseded() bool { return t.poll != nil && t.poll.handed-t.origin.Born() >= int64(pileUp) }
+func (t task) isSuperseded() bool {
+	return t.poll != nil && t.poll.handed-t.origin.Born() >= int64(pileUp)
+}
 
 // isOwed reports whether a task's equal was skipped, and a later poll of another key has been tried since. A superseded poll is then made
 // after all. Its successor stands at the back of the queue, and would be skipped in turn if the device is slower than the ticks.
