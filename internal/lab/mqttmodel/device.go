@@ -137,6 +137,7 @@ func (d *device) takeAnswer(o brokerlink.Order) {
 	}
 	if d.acknowledged = max(d.acknowledged, p.n); o.Kind == brokerlink.PubRec {
 		p.receipted = true
+		d.home.lock.noteSaved(d.topic, p.n)
 		d.transmit(p)
 	} else {
 		d.unacknowledged = slices.Delete(d.unacknowledged, i, i+1)

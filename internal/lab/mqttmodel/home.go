@@ -8,6 +8,7 @@
 //   - A lamp has a clean session, and hears the counts at QoS 0.
 //   - Mayflies connect once, and vanish.
 //   - Rovers, if they are added, are a clean session at QoS 1, a shared subscription, a client with another's will, and one that works a gate.
+//   - Auditors, if they are added, check that no message comes stale, and that losses at QoS 0 are reported.
 //
 // Nothing here is safe for concurrent use.
 package mqttmodel
@@ -84,6 +85,9 @@ type Home struct {
 	mayfly  *mayfly
 	// worker is nil in a home without rovers.
 	worker *worker
+	// lock and meter are nil in one without auditors.
+	lock  *lock
+	meter *meter
 }
 
 // NewHome returns one with a device for each QoS given, which is 1 or 2.

@@ -130,8 +130,10 @@ func (d *mqttClient) reconnect() {
 // withMQTT plays a story while a home's clients use the Body's broker, and then requires that they get all that they are owed.
 func (w *world) withMQTT(play func(*world)) {
 	home, listeners := mqttmodel.NewHome(w.checker, true, 1, 2, 2), map[*process]*listener{}
+	audit := &mqttAudit{world: w, home: home}
 	if !w.withoutRovers {
-		home.AddRovers(func() bool { return w.newest.Version >= 5 })
+		home.AddRovers(w.isAtVersion5)
+		audit.begin()
 	}
 	w.chores++
 	w.command(record.Command{BrokerAccess: &record.BrokerAccess{Put: []record.BrokerUser{{Name: mqttUser}}}}, func(record.Result) { w.chores-- })
@@ -146,6 +148,7 @@ func (w *world) withMQTT(play func(*world)) {
 	}
 	w.await("the first MQTT messages", time.Minute, func() bool { return home.Acknowledged() > 0 })
 	play(w)
+	audit.darkenLock()
 	home.Quiet = true
 	wait := func(limit time.Duration) bool {
 		return w.watchFor(limit, func() bool { _, err := home.Unfinished(); return err == nil })
@@ -154,4 +157,5 @@ func (w *world) withMQTT(play func(*world)) {
 		rule, err := home.Unfinished()
 		w.checker.Report(rule, "mqtt: %v", err)
 	}
+	audit.checkReports()
 }

@@ -105,7 +105,7 @@ func (w *world) compile(revision int) *shape.Program {
 	if revision > 0 && w.usesBroker {
 		source += mqttmodel.Source
 		if !w.withoutRovers {
-			source += mqttmodel.RoverSource
+			source += mqttmodel.RoverSource + mqttmodel.AuditorSource
 		}
 	}
 	compiled, err := dialect.Compile("sim.hcl", []byte(source), w.kinds, nil)
