@@ -1,6 +1,7 @@
 package client
 
 import (
+	"sync/atomic"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -61,8 +62,8 @@ type Receiver struct {
 
 	// taking orders the consumers, and guards the fields up to the next gap.
 	taking sync.Mutex
-	// expected is the next sequence number.
-	expected uint64
+	// expected is the next sequence number. Place reads it without the lock, which a callback's caller holds.
+	expected atomic.Uint64
 	// last is the chunk that the consumer has. Its credit goes back when it comes for the next.
 	last struct {
 		id   uint64
@@ -139,7 +140,7 @@ func (c *Client) receiver(ctx context.Context, call protocol.Call, connection st
 	if options.After != nil {
 		r.follow.Next = *options.After + 1
 	}
-	r.expected = r.follow.Next
+	r.expected.Store(r.follow.Next)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.ctx.Err() != nil {
@@ -202,14 +203,16 @@ func (r *Receiver) Next(ctx context.Context) (Delivery, error) {
 }
 
 // Place returns the Stream and After with which a watcher or a tap would resume. It holds before the first value, and whenever none is Buffered.
+// Within Handle, it lies just before the value in hand.
 func (r *Receiver) Place() (stream string, after uint64) {
-	r.taking.Lock()
-	defer r.taking.Unlock()
-	return r.stream, r.expected - 1
+	return r.stream, r.expected.Load() - 1
 }
 
 // Buffered reports whether more values came with the last, so that Next would not wait.
 func (r *Receiver) Buffered() bool {
+	if r.callsBack() {
+		return false
+	}
 	r.taking.Lock()
 	defer r.taking.Unlock()
 	return r.taken < len(r.ready)
@@ -272,10 +275,10 @@ func (r *Receiver) unpack(chunk arrival, give func(Delivery)) {
 		}
 		text := texts[start:len(texts):len(texts)]
 		delivery := Delivery{Seq: seq, Epoch: chunk.Epoch, Host: chunk.host, Body: r.body, Connection: r.connection, Stream: r.stream, Value: text}
-		delivery.Missed = seq - r.expected
+		delivery.Missed = seq - r.expected.Load()
 		give(delivery)
 		seq++
-		r.expected = seq
+		r.expected.Store(seq)
 	}
 }
 
@@ -285,7 +288,7 @@ func (r *Receiver) dequeue(wanted bool) (arrival, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if r.last.size > 0 && r.callsBack() {
-		r.acknowledge(r.expected - 1)
+		r.acknowledge(r.expected.Load() - 1)
 	}
 	if r.last.size > 0 && r.last.id == r.id {
 		if r.credit += r.last.size; r.credit >= creditBytes {
@@ -346,8 +349,8 @@ func (r *Receiver) announce() {
 			r.unpack(chunk, r.handle)
 			continue
 		}
-		r.handleAll(Deliveries{chunk.First, chunk.Last(), chunk.Epoch, chunk.host, chunk.First - r.expected, chunk.Values, r.typ})
-		r.expected = chunk.Last() + 1
+		r.handleAll(Deliveries{chunk.First, chunk.Last(), chunk.Epoch, chunk.host, chunk.First - r.expected.Load(), chunk.Values, r.typ})
+		r.expected.Store(chunk.Last() + 1)
 	}
 }
 

@@ -124,12 +124,12 @@ var errTooManyHooks = &protocol.Error{Code: body.Unavailable, RetryAfter: time.S
 
 // hookSender names the sender after the request's Idempotency-Key, so that a repeat finds its value saved.
 // Without that header, the sender has no name.
-func hookSender(r *Request, input string) client.SenderOptions {
+func hookSender(r *Request, route string) client.SenderOptions {
 	key := r.Header.Get("Idempotency-Key")
 	if key == "" {
 		return client.SenderOptions{}
 	}
-	return client.SenderOptions{Name: fmt.Sprintf("~hook-%.32s", ident.Sum([]byte(input+" "+key)))}
+	return client.SenderOptions{Name: fmt.Sprintf("~hook-%.32s", ident.Sum([]byte(route+" "+key)))}
 }
 
 // sendHook reads a webhook's value in the program's zone, and sends it.
@@ -148,8 +148,9 @@ func (s *Server) sendHook(r *Request, call payload.Call) (client.Outcome, error)
 // has refused at once, since the lane may know the input's type only as it was before a deploy.
 func (s *Server) sendOne(r *Request, size int, read func(*value.Type) ([]byte, error)) (client.Outcome, error) {
 	input, began := r.PathValue("input"), time.Now()
-	if hookSender(r, input).Name != "" || size >= maxRequestBytes {
-		return s.sendAlone(r, input, read)
+	sender := hookSender(r, input)
+	if sender.Name != "" || size >= maxRequestBytes {
+		return s.sendAlone(r, input, sender, read)
 	}
 	switch o := s.laneOf(r).send(access.CallerOf(r.Context()), read); {
 	case o.Outcome == client.Saved:
@@ -159,11 +160,11 @@ func (s *Server) sendOne(r *Request, size int, read func(*value.Type) ([]byte, e
 	case time.Since(began) > laneLife:
 		return o, protocol.Errorf(body.Unavailable, "%s: %s", o.Outcome, o.Reason)
 	}
-	return s.sendAlone(r, input, read)
+	return s.sendAlone(r, input, sender, read)
 }
 
 // sendAlone waits for a place, and opens a sender for one value.
-func (s *Server) sendAlone(r *Request, input string, read func(*value.Type) ([]byte, error)) (client.Outcome, error) {
+func (s *Server) sendAlone(r *Request, input string, sender client.SenderOptions, read func(*value.Type) ([]byte, error)) (client.Outcome, error) {
 	waiting, cancel := context.WithTimeout(s.open, client.DefaultTimeout)
 	defer cancel()
 	if r.places.hooks.Acquire(waiting, 1) != nil {
@@ -172,7 +173,7 @@ func (s *Server) sendAlone(r *Request, input string, read func(*value.Type) ([]b
 	defer r.places.hooks.Release(1)
 	c, ctx, done := stream.LocalClient(s.open, r.Context(), r.Grant, r.intake)
 	defer done()
-	o, misfit, err := client.SendLoose(ctx, c, input, hookSender(r, input), read)
+	o, misfit, err := client.SendLoose(ctx, c, input, sender, read)
 	switch {
 	case o.Outcome == client.Saved:
 		return o, nil

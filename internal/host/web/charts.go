@@ -17,6 +17,8 @@ var spans = map[string]protocol.Query{
 	"year":  {Since: "365d", Step: "1d"},
 }
 
+var coarser = map[string]string{"1m": "1h", "10m": "1h", "1h": "1d", "4h": "1d"}
+
 func chart(r *api.Request, _ *home, t *boardTile) (any, error) {
 	query, known := spans[r.URL.Query().Get("span")]
 	if t.As != shape.Chart {
@@ -28,6 +30,10 @@ func chart(r *api.Request, _ *home, t *boardTile) (any, error) {
 		query.Key = &t.Key
 	}
 	found, err := report.Series(r.Context(), r.Body, query)
+	// Summaries outlast the values, and those of days outlast those of hours.
+	if query.Step = coarser[query.Step]; err == nil && !found.KeptSince.IsZero() && query.Step != "" {
+		found, err = report.Series(r.Context(), r.Body, query)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -54,7 +54,7 @@ func mountFamily(server *api.Server, scenes *stage) {
 			return nil, err
 		}
 		defer h.expire()
-		return server.SendFromPage(r, t.Set, content)
+		return server.SendFromPage(r, &t.Tile, content)
 	})
 	onTile("GET /v1/page/tiles/{tile}/chart", chart, "span")
 	onTile("GET /v1/page/tiles/{tile}/why", func(r *api.Request, _ *home, t *boardTile) (any, error) {

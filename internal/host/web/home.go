@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -32,6 +34,8 @@ type home struct {
 	board *board
 	now   moment
 	stale time.Time
+	// large has the last field that was fetched for each of the board's tiles.
+	large map[*boardTile]fetchedField
 }
 
 // board is the tiles of one program. It is never modified.
@@ -136,7 +140,7 @@ func (h *home) tiles() *board {
 
 func (h *home) tilesLocked() *board {
 	if program := h.body.Program(); h.board == nil || h.board.program != program {
-		h.board = boardOf(program)
+		h.board, h.large = boardOf(program), map[*boardTile]fetchedField{}
 	}
 	return h.board
 }
@@ -162,7 +166,7 @@ func (h *home) current() moment {
 	if !access.Stranded(ctx, h.body) {
 		if values, _, err := report.Values(ctx, h.body, ledger.Look{}); err == nil {
 			b = h.tilesLocked() // That has waited for the newest program.
-			next.Values = b.show(values, h.stopped(b.program))
+			next.Values = h.show(ctx, b, values)
 		}
 	}
 	// A tab rests for a whole pace, and must not then get the same moment again.
@@ -194,7 +198,7 @@ func (h *home) entrances() []entrance {
 	return list
 }
 
-// stopped marks the components that run on no host, and those that nothing else feeds.
+// stopped marks the components that run on no host, and those that rest on them.
 func (h *home) stopped(program *body.Program) map[string]bool {
 	marks, v := map[string]bool{}, h.body.View()
 	if program == nil || v.Plan.Program != program.Hash {
@@ -202,16 +206,26 @@ func (h *home) stopped(program *body.Program) map[string]bool {
 	}
 	for i := range program.Components {
 		c := &program.Components[i]
-		starved := len(c.From) > 0 && !c.TakesSends()
-		for _, link := range c.From {
-			starved = starved && marks[program.Components[link.Component].Name]
-		}
+		starved := !c.TakesSends() && isStarved(c, func(link shape.Link) bool { return marks[program.Components[link.Component].Name] })
 		marks[c.Name] = starved || v.Plan.Reason(i) != "" || v.Held && c.Edge == shape.Source
 	}
 	return marks
 }
 
-func (b *board) show(values *protocol.Values, stopped map[string]bool) map[string]tileValue {
+// isStarved reports whether all inputs of one role have stopped. Those that share a slot, or have none, can stand in for each other.
+func isStarved(c *shape.Component, stopped func(shape.Link) bool) bool {
+	if c.Steered {
+		return slices.ContainsFunc(c.From, stopped)
+	}
+	fed := map[string]bool{}
+	for input, link := range c.From {
+		fed[c.Slot(input)] = fed[c.Slot(input)] || !stopped(link)
+	}
+	return slices.Contains(slices.Collect(maps.Values(fed)), false)
+}
+
+func (h *home) show(ctx context.Context, b *board, values *protocol.Values) map[string]tileValue {
+	stopped := h.stopped(b.program)
 	byName := make(map[string]*protocol.Standing, len(values.Components))
 	for i := range values.Components {
 		byName[values.Components[i].Name] = &values.Components[i]
@@ -227,7 +241,11 @@ func (b *board) show(values *protocol.Values, stopped map[string]bool) map[strin
 			v.ReadAt = s.ReadAt.UnixMilli()
 		}
 		var fields map[string]json.RawMessage
-		switch part := partOf(s.Value, t.Field); {
+		part := partOf(s.Value, t.Field)
+		if len(part) == 0 && t.Field != "" && t.As != shape.Picture {
+			part = h.fieldOfLarge(ctx, t, cmp.Or(byName[t.From+tiles.KeeperSuffix], s))
+		}
+		switch {
 		case len(part) == 0 || t.As == shape.Picture:
 		case json.Unmarshal(part, &fields) != nil || len(fields) == 0 || len(fields) > maxFields || t.As == shape.Buttons:
 			v.JSON = string(part)

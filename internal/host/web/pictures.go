@@ -9,9 +9,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
-	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/host/report"
@@ -49,11 +47,11 @@ func (p *pictures) newest(ctx context.Context, b *host.Body, t *boardTile) ([]by
 	case flow.Unacknowledged == 0:
 		return nil, protocol.Errorf(body.Rejected, "the last picture is not kept")
 	default:
-		encoded, err := valueFrom(ctx, b, output, flow.Out)
+		v, _, err := fieldFrom(ctx, b, output, flow.Out, t.Field)
 		if err != nil {
 			return nil, err
 		}
-		data, err := pictureIn(output.Outbox, encoded, t.Field)
+		data, err := pictureIn(v)
 		if err != nil {
 			return nil, err
 		}
@@ -62,49 +60,8 @@ func (p *pictures) newest(ctx context.Context, b *host.Body, t *boardTile) ([]by
 	return p.data, nil
 }
 
-// valueFrom returns an output's value with that number, or a later one, and acknowledges nothing.
-func valueFrom(ctx context.Context, b *host.Body, output *shape.Component, seq uint64) ([]byte, error) {
-	run, err := access.Alive(ctx, b)
-	if err != nil {
-		return nil, err
-	}
-	ctx, end := context.WithCancelCause(ctx)
-	defer end(nil)
-	values := make(chan []byte, 1)
-	var following body.Subscription // The loop owns it.
-	run.Do(func(m *body.Member) {
-		following = m.Follow(body.Follow{Component: output.Name, Outbox: true, Next: seq, Type: output.Outbox}, func(chunk record.Chunk) {
-			for encoded := range wire.Each(chunk.Values) {
-				if len(values) == 0 {
-					values <- append([]byte{}, encoded...)
-				}
-			}
-		}, func(err *body.Error) { end(err) })
-	})
-	defer run.Do(func(*body.Member) { following.Close() })
-	select {
-	case encoded := <-values:
-		return encoded, nil
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	}
-}
-
 // pictureIn passes only bytes that a browser will draw, and so never a document or a script.
-func pictureIn(typeText string, encoded []byte, field string) ([]byte, error) {
-	of, err := value.ParseType(typeText)
-	if err != nil {
-		return nil, err
-	}
-	v, err := of.Decode(encoded)
-	if err != nil {
-		return nil, err
-	}
-	for name := range strings.SplitSeq(field, ".") {
-		if i, found := of.Required().FieldIndex(name); found && !v.IsNull() {
-			v, of = v.Index(i), of.Required().Fields()[i].Type
-		}
-	}
+func pictureIn(v value.Value) ([]byte, error) {
 	if v.Kind() != value.KindBytes || !strings.HasPrefix(http.DetectContentType(v.Bytes()), "image/") {
 		return nil, protocol.Errorf(body.Rejected, "the last value is not a JPEG, PNG, GIF or WebP picture")
 	}

@@ -54,6 +54,7 @@ export interface Series {
   end: string;
   points: { time: string; key?: string; field?: string; value: number; min: number; max: number }[];
   more?: boolean;
+  kept_since?: string;
 }
 
 // A face is the part of a tile that shows its value. beside goes next to the label, and below under it.

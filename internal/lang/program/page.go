@@ -95,7 +95,7 @@ func (o *outline) checkTiles() {
 
 // keeperOf returns the output that keeps the last value of a connection, and declares it if it is new.
 func (o *outline) keeperOf(l link) *declaration {
-	name := l.String() + "." + tileBlock
+	name := l.String() + tiles.KeeperSuffix
 	if known := o.page.keepers[name]; known != nil {
 		return known
 	}

@@ -174,7 +174,11 @@ func (r *tileReader) connect() {
 func (r *tileReader) typeShown() (of *value.Type) {
 	switch from := r.source.from; {
 	case from.History && r.source.port == "":
-		if kept := r.part(from.instance.From[0]); !tiles.HasNumbers(kept) {
+		taker := from
+		if before := from.links[0].from; before.pairs == from {
+			taker = before
+		}
+		if kept := r.part(taker.instance.From[0]); !tiles.HasNumbers(kept) {
 			r.fail("from", "a chart draws numbers, and %s keeps %s", from.Name, kept)
 		} else if r.has("key") && from.block.Body.Attributes["key"] == nil {
 			r.fail("key", "the history %s has no key", from.Name)
@@ -336,10 +340,15 @@ func (r *tileReader) checkFace() {
 func (r *tileReader) keepValue() {
 	from := r.source.from
 	stands := from.TakesSends() || from.Edge == shape.Source || from.Kind == "variable" || from.Presents && from.Plain && !from.Keyed
-	if r.source.port == "" && (from.Edge == shape.Output || stands && r.tile.As != shape.Picture) {
+	stands = stands && r.source.port == "" && r.tile.As != shape.Picture
+	if r.source.port == "" && from.Edge == shape.Output {
+		return
+	} else if _, whole := r.port(r.source); stands && (r.tile.Field == "" || !tiles.CanGrow(whole)) {
 		return
 	}
 	keeper := r.keeperOf(r.source)
 	r.ensure(keeper)
-	keeper.Shown, r.tile.From = true, keeper.Name
+	if keeper.Shown = true; !stands { // Otherwise the page turns to it only for a large record.
+		r.tile.From = keeper.Name
+	}
 }

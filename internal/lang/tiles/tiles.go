@@ -12,6 +12,9 @@ import (
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
+// KeeperSuffix ends the name of the output that keeps a component's last value for its tiles.
+const KeeperSuffix = ".tile"
+
 // Title makes "Living room" of living_room.
 func Title(name string) string {
 	first, size := utf8.DecodeRuneInString(name)
@@ -33,6 +36,15 @@ func HasNumbers(of *value.Type) bool {
 		return HasNumbers(of.Elem())
 	}
 	return slices.ContainsFunc(of.Fields(), func(f value.Field) bool { return HasNumbers(f.Type) })
+}
+
+// CanGrow reports whether values of a type have no bound on their size.
+func CanGrow(of *value.Type) bool {
+	switch of = of.Required(); of.Kind() {
+	case value.KindString, value.KindBytes, value.KindList, value.KindMap:
+		return true
+	}
+	return slices.ContainsFunc(of.Fields(), func(f value.Field) bool { return CanGrow(f.Type) })
 }
 
 // Face returns the one that suits a tile which shows or, if it has Set, sends values of a type.
@@ -117,7 +129,11 @@ func unasked(p *shape.Program, c *shape.Component) (shape.Tile, bool) {
 	switch {
 	case c.History:
 		t.As = shape.Chart
-		of, err := value.ParseType(p.Components[c.From[0].Component].Ports[c.From[0].Port].Type)
+		from := c.From[0]
+		if pairer := &p.Components[from.Component]; pairer.Variables() != nil {
+			from = pairer.From[0]
+		}
+		of, err := value.ParseType(p.Components[from.Component].Ports[from.Port].Type)
 		return t, err == nil && HasNumbers(of)
 	case c.TakesSends():
 		t.Set, t.Type = c.Name, c.Inbox

@@ -37,6 +37,22 @@ function tabulate({ points, more }) {
   };
 }
 
+// A line is drawn as flat if the four digits of an axis could not tell its ends apart.
+/** @param {number} min @param {number} max @returns {import("uplot").Range.MinMax} */
+function around(min, max) {
+  const margin = Math.max(1, Math.abs(max) / 1000);
+  return max - min <= Math.abs(max) * 1e-4 ? [min - margin, max + margin] : window.uPlot.rangeNum(min, max, 0.1, true);
+}
+
+// uPlot would add up steps, and never ends if its rounding takes one back.
+/** @param {number} min @param {number} max @param {number} step */
+function ticksWithin(min, max, step) {
+  const first = Math.ceil(min / step);
+  return Array.from({ length: Math.min(Math.floor(max / step) - first + 1, height) }, (_, i) => (first + i) * step);
+}
+
+const keptSince = (/** @type {Series} */ { kept_since: time }) => (time ? `, but what came before ${moment(Date.parse(time))} is no longer kept` : "");
+
 const seconds = (/** @type {string} */ time) => Date.parse(time) / 1000;
 
 /** @param {Tile} tile @param {Series} series @param {HTMLElement} area @param {HTMLElement} caption */
@@ -49,7 +65,7 @@ function plot(tile, series, area, caption) {
       dot.style.background = colour(line);
       return (names.length > 1 || value !== null) && el("span", dot, names.length > 1 && el("bdi", name), " ", value !== null && el("b", withUnit(tile, number(tile, value))));
     });
-    const summary = `${number(tile, low)} to ${withUnit(tile, number(tile, high))}${partial ? ", of the part that fits" : ""}`;
+    const summary = `${number(tile, low)} to ${withUnit(tile, number(tile, high))}${partial ? ", of the part that fits" : ""}${keptSince(series)}`;
     caption.replaceChildren(el("p", el("span", picked ? moment(times[row] * 1000) : summary), lines));
   };
   const axis = { stroke: themed("--quiet"), font: `11px ${getComputedStyle(document.body).fontFamily}`, ticks: { show: false }, gap: 4 };
@@ -62,10 +78,10 @@ function plot(tile, series, area, caption) {
       padding: [8, 24, 0, 0], // The last time may stand at the very edge.
       legend: { show: false },
       cursor: { y: false, drag: { x: false, y: false } },
-      scales: { x: { range: [Math.min(seconds(series.since), times[0]), seconds(series.end)] }, y: { range: (_, min, max) => (min === max ? [min - 1, max + 1] : window.uPlot.rangeNum(min, max, 0.1, true)) } },
+      scales: { x: { range: [Math.min(seconds(series.since), times[0]), seconds(series.end)] }, y: { range: (_, min, max) => around(min, max) } },
       axes: [
         { ...axis, size: 22, space: 70, grid: { show: false }, values: (_, ticks, _axis, _space, step) => ticks.map((tick) => new Date(tick * 1000).toLocaleString(undefined, format(step))) },
-        { ...axis, size: 40, space: 28, grid: { stroke: themed("--line"), width: 1 }, values: (_, ticks) => ticks.map((tick) => tick.toLocaleString(undefined, { notation: "compact", maximumSignificantDigits: 4 })) },
+        { ...axis, size: 40, space: 28, splits: (_, _axis, min, max, step) => ticksWithin(min, max, step), grid: { stroke: themed("--line"), width: 1 }, values: (_, ticks) => ticks.map((tick) => tick.toLocaleString(undefined, { notation: "compact", maximumSignificantDigits: 4 })) },
       ],
       series: [{}, ...names.map((_, line) => ({ stroke: () => colour(line), fill: () => colour(line, names.length > 1 ? 0 : 0.12), width: 2, spanGaps: true, points: { show: times.length < 3, size: 6, fill: () => colour(line) } }))],
       hooks: { setCursor: [(chart) => describe(chart.cursor.idx)] },
@@ -105,7 +121,7 @@ export function chart(tile) {
     if (request !== requests) return;
     if (series instanceof Refusal && !series.passing) clear(series.message);
     else if (series instanceof Error) due = 0;
-    else if (!series.points.length) clear(`Nothing in the last ${span}`);
+    else if (!series.points.length) clear(`Nothing in the last ${span}${keptSince(series)}`);
     else {
       clear();
       drawn = plot(tile, series, area, caption);

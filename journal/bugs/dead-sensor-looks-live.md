@@ -1,0 +1,13 @@
+# A dead sensor's tile looked current if its block read a variable
+
+**Found by** an independent tester (a model), on the page in a real browser.
+
+**How it showed.** A freezer's `threshold` compared its readings with a variable. Ten seconds after the sensor's host was lost, the tile still said "Fine", undimmed. With a constant it was dimmed.
+
+**Cause.** A component counted as stopped only if all its inputs had. A variable or a gate's `by` is an input too, and those run anywhere.
+
+**Fix.** Inputs are grouped by their role, which is their slot. A component is stopped once all inputs of any one role are. So a `combine` with a dead field is dimmed too, and a `merge` with one live source is not.
+
+**Cost.** None.
+
+**Test.** `TestATileIsDimmedWhenAnythingThatItRestsOnHasStopped`.
