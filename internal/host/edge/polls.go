@@ -53,7 +53,7 @@ type newestPoll struct {
 func (f *effect) notePoll(t task) *newestPoll {
 	p := &f.polls
 	if program := f.site.program(); program != p.program {
-		repeatable, read := f.shape.Repeatable, !f.site.Unread()
+		repeatable, read := f.shape.Repeatable, f.site.hasReader(func(c *shape.Component) bool { return !c.Shown })
 		p.program, p.polling = program, (repeatable || read) && followsTicks(program.Components, f.shape.Name, repeatable && read)
 	}
 	device, compares := f.instance.Effect.(poller)

@@ -131,11 +131,14 @@ func (s site) AdmitLog(ctx context.Context, line string) (string, error) {
 }
 
 // Unread reports whether nothing reads the component. A deploy may change that during a tenure.
-func (s site) Unread() bool {
+func (s site) Unread() bool { return !s.hasReader(func(*shape.Component) bool { return true }) }
+
+// hasReader reports whether a component that counts reads this one. It does if a deploy has just removed this one.
+func (s site) hasReader(counts func(*shape.Component) bool) bool {
 	all := s.program().Components
 	own := slices.IndexFunc(all, func(c shape.Component) bool { return c.Name == s.component })
-	return own >= 0 && !slices.ContainsFunc(all, func(c shape.Component) bool {
-		return slices.ContainsFunc(c.From, func(link shape.Link) bool { return link.Component == own })
+	return own < 0 || slices.ContainsFunc(all, func(c shape.Component) bool {
+		return counts(&c) && slices.ContainsFunc(c.From, func(link shape.Link) bool { return link.Component == own })
 	})
 }
 
