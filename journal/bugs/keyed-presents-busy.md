@@ -21,4 +21,4 @@ To read the whole queue lost on paper: every replica would go through a backlog 
 
 **Tests.** `TestABusyBodyGivesEachKeyOnce` and `TestANewSumCountsOnceAKeyThatIsQueuedFarBack`, which each failed before its fix.
 
-**Still open.** If the owner confirms the deploy, such a key is still given twice. No fix has been tried for that. `TestANewSumCountsAKeyOnceAfterAConfirmedDeployBehindALongQueue` is marked to fail.
+**Still open.** If the owner confirms the deploy, such a key is still given twice. No fix has been tried for that. The new reader could get every key and pass over the older values, but it would then lose those that had yet to reach the keyed state. `TestANewSumCountsAKeyOnceAfterAConfirmedDeployBehindALongQueue` is marked to fail.

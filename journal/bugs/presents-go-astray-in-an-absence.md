@@ -19,6 +19,7 @@
 
 - A component makes one call for each deploy that it has missed, with the values and timers of those times in between. Only those calls raise its version meanwhile, so the log shows how far it has got, and steps need no new field.
 - What older values need, a new slot or the timers of keys, comes in a call of its own before them.
+- So a deploy no longer asks because a component has yet to take the present values of the last.
 - A debt goes wherever the connection's queue goes.
 - The leader's view of what waits on a connection includes an owed present value. So all the rules of order apply to it, and none was written twice.
 
@@ -36,6 +37,6 @@ That version, `f9c53ad0`, paid a debt twice if a deploy in language 4 had repeat
 **Cost.** A gate now also waits for an absent component that is only owed a present value, as it does for a queued one. Each missed deploy takes a step. The leader reads a deploy's picture once more.
 The separate calls need a program of language 5, and `former_turn.go` has the one call of earlier ones.
 
-**Tests.** `TestAbsencesChangeNothingThatRandomDeploysHandOver` plays random edits with and without absences and interrupting plans. `presents_absence_test.go` has the cases.
+**Tests.** `TestAbsencesChangeNothingThatRandomDeploysHandOver` plays random edits with and without absences and interrupting plans. `presents_absence_test.go` has the cases, and `TestAbsencesLeaveEverySlotAtItsPresentValue` guards what already held.
 Two tests were wrong. That of the window had stopped the component before it, where a present value passes by right, with or without the edit; it now stops the window, as the tester did.
 `TestEveryDeployLeavesItsOwnDebt` expected all debts at once, and now expects the order of a run without the absence.

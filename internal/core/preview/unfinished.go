@@ -29,7 +29,7 @@ func unfinished(t *ledger.Speculative, k *judge.Carry, plan, unprimed handover.P
 	note(t.Overqueued(k, plan), "the list of keys among its many waiting values, so that new readers may get a key twice")
 	note(uncaused(t, k), "the meaning of any actions from before the upgrade that wait or are in doubt")
 	for c, old := range k.States {
-		if behind[c] && unprimed[old] != nil && plan[c] != nil && len(plan[c].Primes) > 0 {
+		if !k.Edit.InTurn && behind[c] && unprimed[old] != nil && plan[c] != nil && len(plan[c].Primes) > 0 {
 			upset[c] = append(upset[c], "the order of waiting values and the present values of two deploys")
 		}
 	}

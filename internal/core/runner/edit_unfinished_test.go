@@ -164,7 +164,7 @@ func TestAKeptSlotWhoseSourceHasABacklogDoesNotEndOnAValueOfTheOldProgram(t *tes
 	o.shows("alarm", "2")
 }
 
-func TestADeployWaitsForAComponentThatIsOwedAnothersPresentValues(t *testing.T) {
+func TestAValueBetweenTwoDeploysIsJudgedByThePresentValueOfTheFirst(t *testing.T) {
 	gate := func(plus string) string {
 		return `input "ask" { type = int }; variable "temp" { start = 0 }; map "level" {; from = temp; to = value + ` + plus + `;};
 			gate "g" {; from = ask; by = level; when = true; emit = latest;}; output "out" { from = g };`
@@ -175,7 +175,14 @@ func TestADeployWaitsForAComponentThatIsOwedAnothersPresentValues(t *testing.T) 
 	o.asks(gate("30"), "")
 	o.tell("ask", "0")
 	o.asks(gate("20")+unrelated, "")
-	o.waitsFor(gate("30"), "g")
+	former := o.checked(gate("30"), false)
+	former.Edit.InTurn = false
+	if _, rejection := preview.CheckDeploy(o.speculative, &record.Deploy{Program: former}, nil, nil); rejection == nil {
+		t.Error("a deploy in language 4 does not wait")
+	}
+	o.asks(gate("30"), "")
+	o.put(gate("30"))
+	o.sleep("")
 	o.tell("ask", "0")
 	o.shows("out", "20 30")
 }
