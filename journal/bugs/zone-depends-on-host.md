@@ -16,4 +16,5 @@ and `bodyline test` on a laptop would differ. It would not help stored programs 
 
 **Test.** `TestAZoneIsNotTakenFromTheHost`, which failed before.
 
-**Still open.** No fix has been tried for builds that differ. A deploy could store its own build's rules with the program. `TestAProgramsZoneMeansTheSameOnABuildWithOlderRules` is marked to fail.
+**Still open.** No fix has been tried for builds that differ. None do yet, since the data is still that of `776ca872`. A deploy could store its own build's rules with the program, but an upgrade would then leave every program on the old law until it was deployed again.
+The better design has the Body store the rules, and the first leader with newer ones replace them. `TestAProgramsZoneMeansTheSameOnABuildWithOlderRules` is marked to fail.

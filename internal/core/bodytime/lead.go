@@ -59,7 +59,8 @@ func (c *Clock) Prepared(v *view.View, elected time.Duration) bool {
 		return member.Key != c.member.Key && (p == nil || !p.Greeted)
 	}
 	_, _, found := c.keptOffset(v)
-	return found || !slices.ContainsFunc(v.Members, absent) || c.member.Due(min(elected, max(c.member.Started, c.peers.LastGreeted()))+timing.KeeperWait)
+	until := max(c.member.Started+timing.FarDial, min(elected, c.peers.LastGreeted())+timing.KeeperWait)
+	return found || !slices.ContainsFunc(v.Members, absent) || c.member.Due(until)
 }
 
 // keptOffset returns the best earliest bound in reach. Each leader may be a little behind the one

@@ -20,6 +20,9 @@ func Campaign(backoff, trip time.Duration) time.Duration { return backoff + 3*tr
 // It allows for a dial, a greeting and a sync.
 func RollCallWait(trip time.Duration) time.Duration { return DialBeat + Slack + 2*trip }
 
+// FarDial is how long after its start a member may first hear a distant one: a wait for its dial, the three round trips of a session, and a greeting.
+const FarDial = DialBeat + 4*FarTrip
+
 // OpenWait is how long a member keeps its leader stream to a new leader that has yet to save its first entry.
 func OpenWait(trip time.Duration) time.Duration { return KeeperWait + 2*trip }
 

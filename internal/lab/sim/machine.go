@@ -110,8 +110,7 @@ type process struct {
 	// shown is the last view whose plan the checker has seen from here.
 	shown *view.View
 	// keptTime is the Clock.Term of the last plan that it took part in.
-	keptTime  uint64
-	startedAt time.Duration
+	keptTime uint64
 	// copied is how much of a copy of the state it had at the last survey.
 	copied int64
 
@@ -129,7 +128,7 @@ func (m *machine) start() {
 	if m.process != nil || m.down > 0 || m.gone || m.view == nil {
 		return
 	}
-	p := &process{machine: m, startedAt: m.now, diskless: m.cannotOpen(), proofs: map[*machine]proving{}, channels: map[ident.Key]*end{}}
+	p := &process{machine: m, diskless: m.cannotOpen(), proofs: map[*machine]proving{}, channels: map[ident.Key]*end{}}
 	p.task.Owner = p
 	config := body.Config{Key: m.key, View: m.view, Load: m.load, Tuning: m.tuning}
 	m.drawRelease()

@@ -30,11 +30,7 @@ func (p *process) noteGuess() {
 	keeps := func(m *machine) bool {
 		return m.process != nil && !m.cloned && m.process.keptTime >= max(1, p.newest.Clock.Term) && p.member.View().MemberByKey(m.key) != nil
 	}
-	// A host that has restarted waits one second for the others, and a dial over a long distance can take longer.
-	stillDialling := func(m *machine) bool {
-		return m != p.machine && p.now-p.startedAt >= time.Second && max(p.link(p.machine, m).dialled, p.link(m, p.machine).dialled) > p.now
-	}
-	if p.result.Guesses++; slices.ContainsFunc(p.machines, func(m *machine) bool { return keeps(m) && !stillDialling(m) }) {
+	if p.result.Guesses++; slices.ContainsFunc(p.machines, keeps) {
 		p.result.GuessesDespiteKeeper++
 	}
 	up := p.member.Status().Up
