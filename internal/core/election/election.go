@@ -128,10 +128,23 @@ func (e *Election) eligible() bool {
 
 // free reports whether no campaign is under way that this member knows of, and that another would spoil.
 func (e *Election) free() bool {
-	return e.standing == 0 && !slices.ContainsFunc(e.peers.All, func(p *peers.Peer) bool {
+	return e.standing == 0 && !e.savesVote() && !slices.ContainsFunc(e.peers.All, func(p *peers.Peer) bool {
 		ballot := &p.Greeting.Ballot
 		return p.ReplicaID != 0 && ballot.Standing >= max(e.member.Replica.Term(), 1) && !e.member.Due(p.StoodAt+e.patience(ballot.Failed))
 	})
+}
+
+// savesVote reports whether a disk that still counts as working has yet to store this member's term.
+func (e *Election) savesVote() bool {
+	return e.member.Replica.SavedTerm() < e.member.Replica.Term() && !e.member.Stalled()
+}
+
+// awaitsSaves reports whether a majority has voted for this member, and some of them may still be saving that.
+func (e *Election) awaitsSaves(holders view.Holders) bool {
+	self := e.member.Replica.ReplicaID()
+	backs := func(p *peers.Peer) bool { return p != nil && p.Greeting.Term == e.standing && p.Greeting.Vote == self }
+	return holders.Majority(func(replicaID uint64) bool { return replicaID == self || backs(e.peers.WithReplica(replicaID)) }) &&
+		(e.savesVote() || slices.ContainsFunc(e.peers.All, func(p *peers.Peer) bool { return backs(p) && !p.Greeting.Free }))
 }
 
 // patience is how long a campaign is given, after so many that failed.
@@ -155,7 +168,7 @@ func (e *Election) Poll() (stood bool) {
 		e.standing = 0
 	case slices.ContainsFunc(e.peers.All, e.rival) && m.Due(e.stoodAt+e.patience(e.failed)/2): // the vote is split
 		e.standing = 0
-	case m.Due(e.stoodAt+e.patience(e.failed)) && !e.awaitsYielder(holders):
+	case m.Due(e.stoodAt+e.patience(e.failed)) && !e.awaitsYielder(holders) && !e.awaitsSaves(holders):
 		e.standing, e.failed = 0, e.failed+1
 	}
 	if !e.free() {

@@ -14,6 +14,8 @@ import (
 // write is a batch on its way to the disk, with everything that must wait for it.
 type write struct {
 	began time.Duration
+	// firstAt is when the write before it was done, if it had to wait for that.
+	firstAt time.Duration
 	// outrunAt is when the others had saved its first entry without it, or 0.
 	outrunAt  time.Duration
 	count     uint64
@@ -43,6 +45,9 @@ func (r *Replica) write(batch disk.Batch, then func()) *write {
 func (r *Replica) written(err error) {
 	w := r.writes[0]
 	r.writes = slices.Delete(r.writes, 0, 1)
+	if len(r.writes) > 0 {
+		r.writes[0].firstAt = r.Owner.Now()
+	}
 	r.log.finished.Add(-1)
 	if r.fail(err); r.err != nil {
 		return
@@ -63,11 +68,11 @@ func (r *Replica) WriteTime(now time.Duration) time.Duration {
 	return min(max(r.writeTime, r.Stalled(now)), timing.MaxBackoff)
 }
 
-// Stalled reports for how long the oldest write has been waiting for the disk. One that only
-// waits for a busy loop to hear of it does not count.
+// Stalled reports for how long the disk has had a write to do, and finished none. One that only
+// waits for a busy loop to hear of it is finished.
 func (r *Replica) Stalled(now time.Duration) time.Duration {
-	if waiting := r.writes[r.log.finished.Load():]; len(waiting) > 0 {
-		return now - waiting[0].began
+	if len(r.writes) > 0 && r.log.finished.Load() == 0 {
+		return now - max(r.writes[0].began, r.writes[0].firstAt)
 	}
 	return 0
 }
