@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -32,7 +33,12 @@ func startOnAFullDisk(t *testing.T, times uint64) {
 	opts.FS = reservingFS{files}
 	s := mustOpen(t, files.dir, opts)
 	fill(t, s, 1, 0, 20)
-	check(t, errors.Join(s.state.Flush(), s.Close()))
+	check(t, s.state.Flush())
+	fill(t, s, 2, 0, 6) // stays in the journal
+	check(t, s.Close())
+	for _, journal := range obsoleteJournals(t, files.dir) {
+		check(t, os.Remove(journal))
+	}
 	for n := range times {
 		files.leave(0)
 		s = mustOpen(t, files.dir, opts)

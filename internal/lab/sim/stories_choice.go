@@ -60,6 +60,7 @@ func (w *world) loseAnyOne() {
 // handBack has a member without storage stand in for one that is long away, and not for one that naps.
 // The replica goes back only once its owner has settled.
 func (w *world) handBack() {
+	w.wait(timing.SteadyTime) // An absence that begins sooner is dated from before the holder arrived.
 	away := w.follower()
 	holds := func() bool { return slices.Contains(w.holders(), away) }
 	on := w.powerCut(away)
