@@ -57,4 +57,5 @@ drops proposals while it runs and needs ticks to time out. A hand-over costs one
 ## Left as it is
 
 If the only holder that can reach a majority has a shorter log than the others, nobody can win
-until a link returns. That is Raft's known limit under partial connectivity.
+until a link returns. That is Raft's known limit under partial connectivity. Tunnels have since removed it, because the others reach each other through that holder:
+`TestHoldersElectThroughAHubWithTheShortestLog` has a new plan within 5 s in each of 40 seeds.

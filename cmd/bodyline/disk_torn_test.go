@@ -3,8 +3,10 @@ package main
 import (
 	"bytes"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/hearthnet/bodyline"
@@ -62,6 +64,24 @@ func TestATornLogVotesOnlyAfterTheHoldersThatCouldHaveItsEnd(t *testing.T) {
 			receiveSums(t, a.dir, 1, 6)
 		})
 	}
+}
+
+// journal/bugs/lost-last-write-runs-nothing.md
+func TestALoneHolderRunsAfterLosingAViewThatItsHostHasSaved(t *testing.T) {
+	t.Parallel()
+	a := mains(t, "a").found("storage,sensor,display")
+	a.do("deploy", sums)
+	sendNumbers(t, a.dir, 1, 3)
+	a.signal(syscall.SIGSTOP)
+	loseLaterWrites := a.takeImage()
+	a.signal(syscall.SIGCONT)
+	a.do("token", "issue", "lost-token", "--role", "watch")
+	eventually(t, "the view is saved", func() bool {
+		return exec.Command("grep", "-rq", "lost-token", filepath.Join(a.dir, "identity")).Run() == nil
+	})
+	loseLaterWrites()
+	sendNumbers(t, a.reboot().dir, 4, 6)
+	receiveSums(t, a.dir, 1, 6)
 }
 
 func TestALoneHolderReportsItsUnreadableLastWrite(t *testing.T) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -68,5 +69,25 @@ func TestBoardsStandInForLaptopsThatNothingMarksAsSleepers(t *testing.T) {
 	laptop2.host.stop()
 	server.await("a majority", hasMajority)
 	sendNumbers(t, server.dir, 4, 6)
+	receiveSums(t, server.dir, 1, 6)
+}
+
+// journal/bugs/swap-spoils-clean-reboot.md
+func TestAShutdownAmidASwapLeavesAFarewell(t *testing.T) {
+	server, pi, _ := nightfall(t)
+	portable(t, "laptop2").join(server, "storage")
+	follower := pi
+	if server.await("a standby", func(s bodyline.Status) bool { return len(s.Standbys) == 1 }).Leader == "pi" {
+		follower = server
+	}
+	for _, d := range []*device{server, pi} {
+		d.impose("link", "100ms")
+	}
+	eventually(t, "the swap is proposed", func() bool {
+		return strings.Contains(server.host.stderr.String()+pi.host.stderr.String(), "to server, pi, laptop2")
+	})
+	follower.shutDown()
+	follower.reboot().await("a majority", hasMajority)
+	sendNumbers(t, pi.dir, 4, 6)
 	receiveSums(t, server.dir, 1, 6)
 }

@@ -83,7 +83,7 @@ func (a *app) vouch() *cobra.Command {
 			if err := c.VouchWithout(ctx, off...); err != nil {
 				return err
 			}
-			return a.say(map[string]bool{"vouched": true}, "Vouched. `bodyline status` shows whether anything is still awaited.\nIf this folder was copied from another machine, delete the original there.")
+			return a.say(map[string]bool{"vouched": true}, "Vouched. `bodyline status` shows whether anything is still awaited.\nIf this folder is a copy, delete the original.")
 		}),
 	}
 	cmd.Flags().StringSliceVar(&off, "off", nil, "confirm that this `member` is switched off, not asleep, or has restarted; vouch says when that is needed")

@@ -18,12 +18,25 @@ func (h *Host) ShuttingDown(is bool) { h.shuttingDown.Store(is) }
 // IsShuttingDown returns what ShuttingDown last said.
 func (h *Host) IsShuttingDown() bool { return h.shuttingDown.Load() }
 
+// outlastChange gives a change of holders a second to end. Most take a few round trips.
+func (l *MemberRun) outlastChange(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	for {
+		var changing bool
+		if l.Call(ctx, func(m *body.Member) { changing = m.ChangesHolders() }) != nil || !changing || within(ctx.Done(), 5*time.Millisecond) {
+			return
+		}
+	}
+}
+
 func (h *Host) sayFarewells() {
 	ctx, cancel := context.WithTimeout(h.ctx, farewellLimit)
 	defer cancel()
 	var farewells sync.WaitGroup
 	for _, l := range h.lives() {
 		farewells.Go(func() {
+			l.outlastChange(ctx)
 			said := make(chan struct{})
 			l.Do(func(m *body.Member) { m.Farewell(h.IsShuttingDown(), func() { close(said) }) })
 			select {

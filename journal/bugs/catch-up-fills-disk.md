@@ -11,3 +11,6 @@
 **Cost.** Such a holder stays behind, and counts as unfit, until there is room.
 
 **Test.** `TestACopyThatDoesNotFitHarmsNoOtherBody`, on a small filesystem.
+
+**Still open.** A replica whose disk has room for one copy, but not for two, stays behind. Deleting the old copy first has not been built: if the others were lost meanwhile, `recover` would have nothing to start from.
+`TestAReplicaWithRoomForOneCopyCatchesUp` is marked to fail.

@@ -25,8 +25,11 @@ The exception is gone, and the owner's last vouch decides. The tests now give ea
 as if the original's process had restarted and the third holder had died. No rule can stop one case and serve the other. Stopping both would make every restart of a process wait for a sleeping laptop,
 and refusing the vouch would leave only `recover`, which takes the same word from the owner. So `vouch` and the manual say to delete the original.
 
+Another tester (a model) showed the same on one machine, when a second user vouches and then logs out. logind deletes that user's files in `/dev/shm`, the note among them, while the original's marker stays.
+That user can write neither to the original nor to its marker, and a service with a private `/tmp` would see no note there. No other place has been tried. So the advice to delete the original now holds for every copy.
+
 **Cost.** An owner who vouches for a copy and then goes back to the original must have that refilled, or vouch again. A build from before this fix leaves no notes.
 
 **Test.** `TestAFolderDoesNotCountOnceItsCopyWasVouchedFor`, `TestAVouchForACopyPutsItsOriginalInDoubt` and `TestASnapshotFromBeforeARenameIsBehind` fail without the notes.
 `TestOfTwoCopiesOnlyTheLastThatWasVouchedForCounts` fails with the exception.
-`TestAFolderDoesNotCountOnceItsCopyWasVouchedForOnAnotherMachine` is marked to fail.
+`TestAFolderDoesNotCountOnceItsCopyWasVouchedForOnAnotherMachine` and `TestAFolderDoesNotCountOnceItsCopyWasVouchedForByAUserWhoLoggedOut` are marked to fail.

@@ -124,6 +124,15 @@ func (m *Member) handBack() {
 	}
 }
 
+// ChangesHolders reports whether this member's replica is amid a change of holders that a leader can end. It can leave no farewell meanwhile.
+func (m *Member) ChangesHolders() bool {
+	if m.local.Saved() == nil || !m.Led() {
+		return false
+	}
+	_, settled := m.local.Replica.LastChange()
+	return !settled
+}
+
 // Farewell is for a member that has handed over and is about to stop, perhaps with its machine. It may take no part afterwards.
 // It calls done when the host may stop. That can be never, so the caller bounds its wait.
 func (m *Member) Farewell(shuttingDown bool, done func()) {

@@ -23,10 +23,18 @@ func (m *Member) Learn(view *view.View) {
 // After a loss, a new value follows what had queued up in the sender, the gate, the entrance, the paths and the log.
 const mendingQueues = 5
 
+// replacesLostView reports whether a lone holder has made v in place of the view that its host remembers,
+// which was in a write that its log has lost.
+func (m *Member) replacesLostView(v *view.View) bool {
+	r, known := m.local.Replica, m.View()
+	return m.leader != nil && m.local.Saved() != nil && v.Head != known.Head && v.Plan.Term == m.leader.Term() && r.Alone() &&
+		v == r.Ledger().View && slices.Equal(known.Holders.Voters, []uint64{r.ReplicaID()})
+}
+
 // adopt takes a saved view if it is newer.
 func (m *Member) adopt(v *view.View) {
 	known := m.View()
-	if v.Body != known.Body || v.Height <= known.Height || m.local.Forked {
+	if v.Body != known.Body || v.Height <= known.Height && !m.replacesLostView(v) || m.local.Forked {
 		return
 	}
 	if v.Version > m.local.Tuning.Newest {

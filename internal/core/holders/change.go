@@ -50,7 +50,7 @@ func (r review) swapVoters() *record.Reconfiguration {
 	v := r.View
 	voters := ChooseVoters(r.rated, r.storers(), r.eligible, r.Own)
 	next := view.Holders{Voters: voters, Outgoing: v.Holders.Voters}
-	if slices.Equal(voters, v.Holders.Voters) || !v.Holders.Majority(r.canSave) {
+	if slices.Equal(voters, v.Holders.Voters) || !v.Holders.Majority(r.seesItThrough) {
 		return nil
 	}
 	if !r.couldHandOver(next) {
@@ -63,6 +63,13 @@ func (r review) swapVoters() *record.Reconfiguration {
 		}
 	}
 	return &record.Reconfiguration{Holders: next}
+}
+
+// seesItThrough reports whether a change can count on a replica. One that is stopping would leave it half done, and lose its farewell by that.
+func (r review) seesItThrough(replicaID uint64) bool {
+	return r.canSave(replicaID) && !slices.ContainsFunc(r.Hosts, func(host Host) bool {
+		return host.Hello.ReplicaID == replicaID && host.Hello.Condition.Leaving && !host.Hello.Condition.Sleeping
+	})
 }
 
 func (r review) dropLearner() *record.Reconfiguration {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
@@ -68,6 +69,33 @@ func TestAHolderThatIsStartingKeepsItsSeatForMinutes(t *testing.T) {
 	f.Now++
 	if change, _ := s.decide(f); change == nil {
 		t.Error("a start that never ends keeps the seat")
+	}
+}
+
+// journal/bugs/reboot-gives-laptops-the-majority.md
+func TestABoardTakesItsSeatBackFromSleepersAtOnce(t *testing.T) {
+	for _, both := range []bool{false, true} {
+		var s Steward
+		f := household(3)
+		f.View.Members[1].Sleeper, f.View.Members[2].Sleeper = true, both
+		f.View.Members = append(f.View.Members, view.Member{ID: 4, Addrs: []string{"here"}})
+		f.Hosts = append(f.Hosts, Host{Host: view.Host{Member: 4}, Greeted: true, Hello: msg.Hello{Stores: true}, SettledAt: f.Now + timing.UnsteadyFor})
+		if change, _ := s.decide(f); (change != nil) != both {
+			t.Errorf("if it is %v that sleepers are the majority, the change is %+v", both, change)
+		}
+	}
+}
+
+// journal/bugs/swap-spoils-clean-reboot.md
+func TestNoSwapBeginsThatNeedsAHolderWhichIsStopping(t *testing.T) {
+	var s Steward
+	f := household(4)
+	f.lose(3)
+	s.Review(f)
+	f.Now += timing.SwapAfter
+	f.Hosts[1].Hello.Condition.Leaving = true
+	if change, _ := s.decide(f); change != nil {
+		t.Errorf("the change is %+v", change)
 	}
 }
 

@@ -24,6 +24,7 @@ func (s *Steward) TooSmall() msg.IDSet { return s.tooSmall }
 func (r review) chooseStandIns() {
 	v, now := r.View, r.Now
 	holders := v.Roster().Holders
+	sleepersHold := len(v.Holders.Voters) > 1 && v.Holders.Majority(func(id uint64) bool { return v.Sleeps(v.MemberByReplica(id)) })
 	var able []Member
 	var small []*view.Member
 	for i := range v.Members {
@@ -51,6 +52,8 @@ func (r review) chooseStandIns() {
 		}
 		if here {
 			candidate.Settled, candidate.Flaps = r.passed(host.SettledAt), host.Flaps
+			// While the next night would stop the Body, one that stays on need not prove itself first.
+			candidate.Settled = candidate.Settled || sleepersHold && !candidate.Sleeper && !host.Flaps
 		} else if votes && away && !slices.Contains(r.Starting, member.ID) {
 			candidate.Overdue = r.outlasted(since, timing.StandInAfter(r.Stored))
 		}
