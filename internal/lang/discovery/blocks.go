@@ -81,10 +81,10 @@ func Blocks(devices []Device, broker *Broker) []byte {
 		}
 		w.printf("\n")
 		for _, f := range d.Features {
-			if f.Reading != nil && f.Reading.SkipsEmpty {
+			if f.Reading != nil && f.Reading.condition() != "" {
 				text := w.name(d.Name, f.Name+" text")
 				w.source(text, f)
-				w.filter(w.name(d.Name, f.Name), text, `value != ""`)
+				w.filter(w.name(d.Name, f.Name), text, f.Reading.condition())
 			} else if f.Reading != nil {
 				w.source(w.name(d.Name, f.Name), f)
 			}
@@ -94,6 +94,17 @@ func Blocks(devices []Device, broker *Broker) []byte {
 		}
 	}
 	return hclwrite.Format([]byte(strings.TrimSuffix(w.text.String(), "\n")))
+}
+
+// condition returns what a text must meet to count, if anything.
+func (r *Reading) condition() string {
+	switch {
+	case r.Only != nil:
+		return fmt.Sprintf("contains([%s], value)", quotedList(r.Only))
+	case r.SkipsEmpty:
+		return `value != ""`
+	}
+	return ""
 }
 
 type writer struct {

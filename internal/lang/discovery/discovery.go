@@ -52,6 +52,8 @@ type Reading struct {
 	Number string
 	// SkipsEmpty is set for text that is empty when there is nothing to report.
 	SkipsEmpty bool
+	// Only, unless it is nil, lists the texts that are this device's.
+	Only []string
 }
 
 // Command says how a feature is set. The value is the whole payload, unless Path or Around is set.

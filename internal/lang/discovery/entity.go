@@ -76,18 +76,37 @@ func (d *Device) addEntity(platform, id string, e entity) {
 		if f.Command = d.commandOf(f.Name, part, e); f.Command != nil {
 			f.Command.Retain = retain
 		}
-		// Triggers that differ only in their payload and subtype share a topic, whose text tells them apart.
 		if platform == "device_automation" {
-			e.get("payload")
-			e.get("subtype")
-			if f.Name = cmp.Or(e.text("type"), "trigger"); slices.ContainsFunc(d.Features, func(other Feature) bool { return other.Reading.equal(f.Reading) }) {
-				continue
-			}
+			d.addTrigger(f, e)
+		} else {
+			d.Features = append(d.Features, f)
 		}
-		d.Features = append(d.Features, f)
 	}
 	for _, key := range e.unread() {
 		d.unread[key] = append(d.unread[key], cmp.Or(name, id))
+	}
+}
+
+// addTrigger gives one feature to all of a device's triggers that read the same text, which tells them apart.
+// Other devices may share that text, so only the announced payloads count.
+func (d *Device) addTrigger(f Feature, e entity) {
+	e.get("subtype")
+	f.Name = cmp.Or(e.text("type"), "trigger")
+	if given := e["payload"]; f.Reading == nil {
+		e.get("payload") // The whole trigger is named as left out.
+	} else if given != nil && isScalar(given.value) && f.Reading.Number == "" {
+		word := asRead(e.text("payload"))
+		if f.Reading.Only = []string{word}; len(f.Reading.Path) > 0 && (word == "True" || word == "False") { // as a template spells JSON's bools
+			f.Reading.Only = append(f.Reading.Only, strings.ToLower(word))
+		}
+	}
+	i := slices.IndexFunc(d.Features, func(other Feature) bool { return other.Reading.equal(f.Reading) })
+	if i < 0 {
+		d.Features = append(d.Features, f)
+	} else if shared := d.Features[i].Reading; shared.Only != nil && f.Reading.Only != nil {
+		shared.Only = append(shared.Only, f.Reading.Only...)
+	} else {
+		shared.Only = nil
 	}
 }
 
