@@ -33,6 +33,8 @@ const (
 	pieceBytes, runPieces, runBytes = 96, 64, 16 << 10
 	// sweepTimer is due when the oldest block expires. Every other timer is named as the run that it seals.
 	sweepTimer = ""
+	// aheadSince is the first language whose histories keep a mark that is ahead of the clock.
+	aheadSince = 5
 )
 
 // recorder is the Processor of a history block.
@@ -42,11 +44,13 @@ type recorder struct {
 	keep  time.Duration
 	quota int64
 	zone  *time.Location
+	// keepsAhead is set if the tally may hold a queue's ahead.
+	keepsAhead bool
 }
 
 // Build reads a history block. Its state depends on neither its type nor its key, so no edit discards that.
 func Build(b component.Builder) component.Processor {
-	r := &recorder{of: b.From(), keep: component.Optional(b, "keep", defaultKeep), zone: b.Zone()}
+	r := &recorder{of: b.From(), keep: component.Optional(b, "keep", defaultKeep), zone: b.Zone(), keepsAhead: b.Language() >= aheadSince}
 	if r.keep < time.Second {
 		b.Fail("keep", "keep must be at least a second")
 	}
@@ -156,6 +160,7 @@ func (w *writer) loadRun(name string) (open run, found bool) {
 func (w *writer) finish() error {
 	if w.counts != nil {
 		w.liftCeiling()
+		w.counts.reviewAhead(w.ctx.Now())
 		w.sweep()
 		w.store(tallyKey, w.counts.encode())
 	}

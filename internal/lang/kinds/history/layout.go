@@ -103,6 +103,8 @@ type queue struct {
 	first, next, bytes int64
 	// Nothing has been dropped from complete on.
 	complete int64
+	// ahead, unless it is 0, is what complete was before the clock went far back. It counts again if the clock leaps past it.
+	ahead int64
 }
 
 func (t *tally) bytes() (total int64) {
@@ -120,6 +122,11 @@ func (t *tally) encode() []byte {
 			data = wire.AppendInt(data, n)
 		}
 	}
+	if slices.ContainsFunc(t.tiers[:], func(q queue) bool { return q.ahead != 0 }) {
+		for _, q := range t.tiers {
+			data = wire.AppendInt(data, q.ahead)
+		}
+	}
 	return data
 }
 
@@ -130,7 +137,12 @@ func readTally(data []byte) (t tally, err error) {
 	in := wire.NewReader(data)
 	t.zone, t.rezoned, t.ceiling, t.skipped = wire.View(in.Bytes()), in.Int(), in.Int(), in.Int()
 	for i := range t.tiers {
-		t.tiers[i] = queue{in.Int(), in.Int(), in.Int(), in.Int()}
+		t.tiers[i] = queue{first: in.Int(), next: in.Int(), bytes: in.Int(), complete: in.Int()}
+	}
+	if in.More() {
+		for i := range t.tiers {
+			t.tiers[i].ahead = in.Int()
+		}
 	}
 	return t, in.Err()
 }

@@ -143,6 +143,7 @@ func (s Search) Run(state State) (Answer, Points, error) {
 	r := reader{Search: s, state: state}
 	counts, err := readTally(r.get(tallyKey))
 	r.check(err)
+	counts.reviewAhead(s.now)
 	answer := Answer{End: s.timeOf(s.now.UnixMilli()), Zone: s.zone.String()}
 	if s.query.Since != "" {
 		answer.Since = s.timeOf(s.since)

@@ -59,7 +59,7 @@ func (w *writer) sweep() {
 			return
 		}
 		q.first, q.bytes = q.first+1, q.bytes-weight(place, data)-weight(oldest.block, w.load(oldest.block))
-		q.noteGone(from, oldest.block, now)
+		q.noteGone(from, oldest.block, now, w.keepsAhead)
 		w.ctx.Delete(place)
 		w.ctx.Delete(oldest.block)
 	}
@@ -79,15 +79,31 @@ func (w *writer) crowded() (_ tier, over bool) {
 }
 
 // noteGone moves the time from which a tier is complete past a block. Blocks go in the order in which they were made,
-// so one that is dated before now ends the mark of a clock that was far ahead.
-func (q *queue) noteGone(in tier, block string, now time.Time) {
+// so one that is dated before now sets aside a mark that is far ahead. Either of the two clocks may be the wrong one.
+func (q *queue) noteGone(in tier, block string, now time.Time, keepsAhead bool) {
 	end := timeIn(block) + periodOf[in]
 	if timeIn(block) <= now.UnixMilli() {
 		if end = min(end, now.UnixMilli()+1); q.ragged(in) > now.UnixMilli() {
+			if keepsAhead {
+				q.ahead = max(q.ahead, q.complete)
+			}
 			q.complete = 0
 		}
 	}
 	q.complete = max(q.complete, end)
+}
+
+// reviewAhead decides the marks that were set aside. A clock that leaps past one was slow, and one that runs up to it is right.
+func (t *tally) reviewAhead(now time.Time) {
+	for in := range tiers {
+		switch q := &t.tiers[in]; {
+		case q.ahead == 0:
+		case q.ahead <= now.UnixMilli():
+			q.complete, q.ahead = max(q.complete, q.ahead), 0
+		case q.ahead-dayMillis <= now.UnixMilli():
+			q.ahead = 0
+		}
+	}
 }
 
 // ragged is the time from which, up to complete, a tier may have only a part of what came. A run lasts a day at most.
