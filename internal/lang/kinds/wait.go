@@ -97,14 +97,28 @@ func (w wait) move(ctx component.Context, before component.Value, waker componen
 		}
 	}
 	slices.SortStableFunc(over, func(a, b end) int { return cmp.Compare(a.left, b.left) })
+	scales := &weighing{Context: ctx}
 	for _, ended := range over[:min(len(over), endedAtOnce)] {
 		ctx.CancelTimer(ended.timer)
-		if err := waker.Wake(ctx, ended.timer, ctx.Now()); err != nil {
+		if err := waker.Wake(scales, ended.timer, ctx.Now()); err != nil || scales.emitted >= maxWindowBytes {
 			return err
 		}
 	}
 	return nil
 }
+
+// weighing is a Context that adds up what is emitted, since one call may emit only so much.
+type weighing struct {
+	component.Context
+	emitted int64
+}
+
+func (w *weighing) Emit(port int, v component.Value) {
+	w.emitted += weight(v)
+	w.Context.Emit(port, v)
+}
+
+func (w *weighing) Unwrap() component.Context { return w.Context }
 
 // waiting is timed, where each timer is the end of the same wait.
 type waiting struct {

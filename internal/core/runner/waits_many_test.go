@@ -1,0 +1,23 @@
+package runner
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+// See journal/bugs/many-waits-ignore-their-variable.md.
+func TestAShorterWaitEndsTheWaitsOfLargeValues(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, `variable "linger" {; type = duration; start = "1h";}; input "in" { type = int };
+		map "picture" {; from = in; to = { camera = value, data = "`+strings.Repeat("x", 300_000)+`" };};
+		debounce "still" {; from = picture; key = value.camera; for = linger;}; map "seen" {; from = still; to = 1;}; output "out" { from = seen }`)
+	for camera := range 100 {
+		o.tellLater("in", fmt.Sprint(camera))
+	}
+	o.live(o.now + int64(time.Minute))
+	o.tellLater("linger", `"1s"`)
+	o.live(o.now + int64(time.Second))
+	o.shows("out", strings.TrimSpace(strings.Repeat("1 ", 100)))
+}
