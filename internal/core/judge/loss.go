@@ -2,6 +2,7 @@ package judge
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -71,7 +72,7 @@ func (b *Metadata) dropOldestLoss() {
 
 // LossOf returns the report on a source's ended tenure, or nil.
 func (b *Metadata) LossOf(tenure uint64) *record.Loss {
-	if i := slices.IndexFunc(b.Losses, func(l record.Loss) bool { return l.Tenure == tenure && l.Unseen == "" }); i >= 0 {
+	if i := slices.IndexFunc(b.Losses, func(l record.Loss) bool { return l.Tenure == tenure && l.Unseen == "" && !l.Refused }); i >= 0 {
 		return &b.Losses[i]
 	}
 	return nil
@@ -79,6 +80,9 @@ func (b *Metadata) LossOf(tenure uint64) *record.Loss {
 
 // countLoss makes a report exact. One that was dismissed as possible is news once it is certain.
 func (b *Metadata) countLoss(report *record.LossReport, hold bool) *record.Rejection {
+	if report.Refused {
+		return b.giveUpReadings(report)
+	}
 	loss := b.LossOf(report.Tenure)
 	if loss == nil {
 		return record.Reject(record.Invalid, "tenure %d has not ended, or ended long ago", report.Tenure)
@@ -88,5 +92,36 @@ func (b *Metadata) countLoss(report *record.LossReport, hold bool) *record.Rejec
 		loss.Held, loss.Dismissed = hold, false
 		b.troubleEdits++
 	}
+	return nil
+}
+
+// giveUpReadings moves a source's cursor past its refused readings, so that no attempt that is on its way can save them.
+// However long a refusal lasts, it makes one report.
+func (b *Metadata) giveUpReadings(report *record.LossReport) *record.Rejection {
+	sender := b.Senders[report.Tenure]
+	switch {
+	case report.Last >= math.MaxInt64:
+		return record.ErrMalformed
+	case sender == nil || !sender.Source:
+		return record.Reject(record.Superseded, "tenure %d is over", report.Tenure)
+	case report.Last <= sender.Cursor:
+		return nil
+	}
+	i := slices.IndexFunc(b.Losses, func(l record.Loss) bool {
+		return l.Refused && l.Tenure == report.Tenure && l.Last == sender.Cursor && !l.Dismissed
+	})
+	if i >= 0 {
+		b.Losses[i].Last, b.Losses[i].Epoch = report.Last, b.View.Plan.Epoch+1
+	} else {
+		b.AddLoss(record.Loss{
+			Component: sender.Input, Host: b.View.NameOf(b.View.Tenures[sender.Input].Host.Member), Tenure: report.Tenure,
+			Epoch: b.View.Plan.Epoch + 1, Time: b.Time, First: sender.Cursor + 1, Last: report.Last, Exact: true, Held: true, Refused: true,
+		})
+	}
+	if n := len(sender.Skipped) - 1; n >= 0 && sender.Skipped[n].Last == sender.Cursor { // which makes one range of the two
+		sender.Cursor, sender.Skipped = sender.Skipped[n].First-1, slices.Clip(sender.Skipped[:n])
+	}
+	sender.skipTo(report.Last)
+	b.troubleEdits++
 	return nil
 }

@@ -1,5 +1,10 @@
 package record
 
+import "github.com/hearthnet/bodyline/internal/core/version"
+
+// RefusedLossesSince is the first version in which a source can give up readings that were refused.
+const RefusedLossesSince version.Number = 5
+
 // Loss reports readings that a source took, or may have taken, and the Body never saved.
 type Loss struct {
 	Component string `json:"component"`
@@ -15,6 +20,8 @@ type Loss struct {
 	Exact bool   `json:"exact,omitempty"`
 	// Unseen says why the source may have missed readings altogether. Such a report has no tenure or numbers.
 	Unseen string `json:"unseen,omitempty"`
+	// Refused is set if the source gave the readings up and went on. Epoch is then the next plan's.
+	Refused bool `json:"refused,omitempty" since:"5"`
 	// Held keeps a certain loss from being pushed out by possible ones, until it is Dismissed.
 	Held      bool `json:"held,omitempty"`
 	Dismissed bool `json:"dismissed,omitempty"`
@@ -24,6 +31,8 @@ type Loss struct {
 type LossReport struct {
 	Tenure uint64 `json:"tenure"`
 	Last   uint64 `json:"last"`
+	// Refused says instead that the tenure goes on, and gives up those readings up to Last that are not saved.
+	Refused bool `json:"refused,omitempty" since:"5"`
 }
 
 // Certain reports whether readings are known to be lost.

@@ -20,6 +20,8 @@ const (
 	// election and about when a successor starts. The host looks every isolationCheck.
 	isolation      = 2 * time.Second
 	isolationCheck = 500 * time.Millisecond
+	// Readings that the Body has refused for refusalPatience are given up. They have no time of their own, and would enter as new.
+	refusalPatience = 2 * time.Second
 )
 
 // source drives one tenure of a source. Its readings are numbered from 1.
@@ -36,6 +38,9 @@ type source struct {
 	sending lane
 	// unanswered is set while an earlier attempt at the first unsaved reading may yet count.
 	unanswered bool
+	// giveUpAt is 0 until the first unsaved reading is refused. The source has asked to give up those up to givenUp.
+	giveUpAt time.Duration
+	givenUp  uint64
 
 	starting lane
 	// stopDevice is set from when the device starts until its feed ends.
@@ -164,14 +169,14 @@ func (s *source) End(err error) {
 func (s *source) send() {
 	batch := record.Send{Sender: s.ID, TypeTag: graph.TypeTag(s.shape.Inbox), First: s.decided + 1}
 	for _, reading := range s.unsaved {
-		if batch.Count > 0 && len(batch.Values)+len(reading.Value) > batchBytes {
+		if batch.Count > 0 && (len(batch.Values)+len(reading.Value) > batchBytes || batch.Last() == s.givenUp) {
 			break
 		}
 		batch.Values = wire.AppendBytes(batch.Values, reading.Value)
 		batch.Count++
 	}
 	s.sending.busy = true
-	s.edges.Member.Send(body.Wave{Retry: s.unanswered}.Add(batch), func(_, _ int, receipt body.Receipt) {
+	s.edges.Member.Send(body.Wave{Retry: s.unanswered || s.giveUpAt != 0}.Add(batch), func(_, _ int, receipt body.Receipt) {
 		s.received(batch.Count, receipt)
 		s.advance()
 	})
@@ -182,7 +187,7 @@ func (s *source) received(count int, receipt body.Receipt) {
 	case err == nil:
 		s.decide(count, receipt, s.decided+uint64(count))
 	case receipt.Final != nil:
-		s.ended = true
+		s.ended, receipt.Forgotten = true, max(receipt.Forgotten, s.givenUp) // Final counts those too.
 		s.decide(len(s.unsaved), receipt, *receipt.Final)
 	case err.Code == body.Closed || s.ended && !passing(err):
 		// The ledger no longer knows the tenure, so nothing more can be shown to be saved.
@@ -190,8 +195,39 @@ func (s *source) received(count int, receipt body.Receipt) {
 		s.decide(len(s.unsaved), receipt, s.decided)
 	default:
 		s.unanswered = s.unanswered || err.Unsure
-		s.sending.failed(s.edges, requestRetry, s)
+		if err.Code == body.Busy && s.outOfPatience() {
+			s.giveUp()
+		} else {
+			s.sending.failed(s.edges, requestRetry, s)
+		}
 	}
+}
+
+// outOfPatience follows a refusal. A host that is leaving cannot wait, and a Repeater's device would only give its readings again.
+func (s *source) outOfPatience() bool {
+	if _, repeater := s.instance.Source.(component.Repeater); repeater || s.edges.Member.View().Version < record.RefusedLossesSince {
+		return false
+	}
+	now := s.edges.Env.Now()
+	if s.giveUpAt == 0 { // Slow disks refuse a first attempt too. Only a limit refuses a Retry.
+		s.giveUpAt = now + refusalPatience
+		return false
+	}
+	return now >= s.giveUpAt || s.edges.draining.Load()
+}
+
+// giveUp has the unsaved readings reported as lost. They are then sent once more, which
+// is never refused, and whose receipt says which of them an earlier attempt had saved.
+func (s *source) giveUp() {
+	s.givenUp = s.decided + uint64(len(s.unsaved))
+	s.edges.Member.Submit(record.Command{Counted: &record.LossReport{Tenure: s.ID, Last: s.givenUp, Refused: true}}, func(_ record.Result, err *body.Error) {
+		if err != nil {
+			s.sending.failed(s.edges, requestRetry, s)
+			return
+		}
+		s.sending.succeeded()
+		s.advance()
+	})
 }
 
 // decide settles the first count unsaved readings. Those after final are lost.
@@ -207,7 +243,7 @@ func (s *source) decide(count int, receipt body.Receipt, final uint64) {
 		}
 		s.unsaved[i] = Reading{}
 	}
-	s.unsaved, s.unanswered = s.unsaved[count:], false
+	s.unsaved, s.unanswered, s.giveUpAt = s.unsaved[count:], false, 0
 	s.sending.succeeded()
 }
 

@@ -34,6 +34,8 @@ type world struct {
 	flaky float64
 	// While cut is set, requests fail without effect.
 	cut bool
+	// While full is set, new readings are refused. While slow is, so are those that are no Retry.
+	full, slow bool
 	// far is added to each half of a commit.
 	far time.Duration
 
@@ -45,6 +47,8 @@ type world struct {
 	starts, stops int
 	saved         []int64
 	losses        []record.LossReport
+	// givenUp has a range for each such reading, which is 0 in saved.
+	givenUp []record.Range
 
 	outbox          []int64
 	deliver         func(record.Chunk)
@@ -192,6 +196,9 @@ func (w *world) Submit(c record.Command, done func(record.Result, *body.Error)) 
 			return w.ack(*c.Ack)
 		case c.Counted != nil:
 			w.losses = append(w.losses, *c.Counted)
+			for seq := uint64(len(w.saved)) + 1; c.Counted.Refused && seq <= c.Counted.Last; seq++ {
+				w.saved, w.givenUp = append(w.saved, 0), append(w.givenUp, record.Range{First: seq, Last: seq})
+			}
 		}
 		return nil
 	}, func(err *body.Error) { done(record.Result{Cursor: w.cursor, Duty: new(w.duty)}, err) })
@@ -248,6 +255,9 @@ func (w *world) Send(wave body.Wave, done service.Answered) {
 		if err := w.fence(batch.Sender); err != nil {
 			return err
 		}
+		if (w.full || w.slow && !wave.Retry) && batch.Last() > uint64(len(w.saved)) {
+			return &body.Error{Code: body.Busy}
+		}
 		if batch.First > uint64(len(w.saved))+1 {
 			w.t.Errorf("reading %d was sent when only %d were saved", batch.First, len(w.saved))
 		}
@@ -261,7 +271,9 @@ func (w *world) Send(wave body.Wave, done service.Answered) {
 		return nil
 	}, func(err *body.Error) {
 		receipt := body.Receipt{Err: err}
-		if err != nil && err.Code == body.Closed {
+		if err == nil {
+			receipt.Lost = w.givenUp
+		} else if err.Code == body.Closed {
 			receipt.Final = new(uint64(len(w.saved)))
 		}
 		done(0, 1, receipt)
