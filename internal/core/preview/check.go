@@ -37,7 +37,7 @@ func CheckPreview(t *ledger.Speculative, program *shape.Program, changes []recor
 func carryToCheck(t *ledger.Speculative, deploy *record.Deploy, queued Queued) *judge.Carry {
 	if deploy.Program == nil || t.Graph.Hash != t.Saved().Graph.Hash ||
 		len(queued) == 0 && !slices.Contains(t.Behind(), true) && !deploy.Program.TellsByKind() && !anyHoldsUncaused(&t.Metadata) &&
-			!slices.ContainsFunc(t.Graph.Components, isHistory) {
+			!slices.ContainsFunc(t.Graph.Components, isHistory) && !widensState(deploy.Program) {
 		return nil
 	}
 	return carryFor(&t.Metadata, deploy)
@@ -73,6 +73,7 @@ func noteUpsets(t *ledger.Speculative, changes []record.Change, k *judge.Carry, 
 		}
 	}
 	noteTightQuotas(&t.Metadata, &listed, k)
+	noteWideStates(t.Saved(), &listed, k)
 	return listed.changes
 }
 

@@ -35,6 +35,8 @@ type Edit struct {
 type StateEdit struct {
 	// Type is the state's type under the old program.
 	Type string `json:"type,omitempty"`
+	// To is its type under the new one, if the state is Converted by widening.
+	To string `json:"to,omitempty" since:"5"`
 	// Converted keeps the state though its layout changes: by the expression Migrate, or else by widening.
 	Converted bool   `json:"converted,omitempty"`
 	Migrate   string `json:"migrate,omitempty"`

@@ -250,6 +250,9 @@ func (e editor) rewired() bool {
 	return slices.ContainsFunc(e.after.Slots, func(slot string) bool { return sources[slot] != slot })
 }
 
+// widenedTypeSince is the first language that sets shape.StateEdit.To.
+const widenedTypeSince = 5
+
 func (e editor) convert(edit shape.StateEdit, migrates bool) shape.StateEdit {
 	fresh, saved := e.built(), e.running.State
 	to := fresh.instance.State
@@ -276,6 +279,8 @@ func (e editor) convert(edit shape.StateEdit, migrates bool) shape.StateEdit {
 		reject(fresh.block.Body.Attributes["migrate"].Expr.Range(), "%v (the saved state is %.200s)", err, saved)
 	} else if err != nil {
 		edit.Migrate, edit.Language, edit.Note = "", 0, fmt.Sprintf("its state was %.200s and is now %.200s; say how to convert it with migrate", saved, to)
+	} else if !migrates && e.language >= widenedTypeSince {
+		edit.To = to.String()
 	}
 	return edit
 }

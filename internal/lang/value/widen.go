@@ -122,3 +122,48 @@ func growth(from, to *Type) (once, each int64) {
 	}
 	return once, each
 }
+
+// MayPassItems reports whether widening may take a value that has so many bytes in the type from past MaxItems.
+func (t *Type) MayPassItems(from *Type, bytes int64) bool {
+	d := densityOf(from, t)
+	return d.adds && float64(d.items)+float64(bytes)*d.perByte > MaxItems
+}
+
+// density bounds the items of a widened value by the bytes that it had.
+type density struct {
+	// Beside the contents of its lists and maps, it has at most items, and had at least bytes.
+	items, bytes int
+	// perByte is the most items that a byte of those contents becomes.
+	perByte float64
+	// adds is set if it can have more items than before.
+	adds bool
+}
+
+func densityOf(from, to *Type) (d density) {
+	nullable := from.Nullable()
+	switch from, to = from.Required(), to.Required(); from.kind {
+	case KindList, KindMap:
+		each := densityOf(from.elem, to.elem)
+		if from.kind == KindMap {
+			each.items, each.bytes = each.items+1, each.bytes+1
+		}
+		d.perByte, d.adds = max(each.perByte, float64(each.items+1)/float64(each.bytes)), each.adds
+	case KindRecord, KindString:
+		if d.items = len(to.fields); to.kind == KindMap {
+			d.items = 2 * len(from.fields)
+		}
+		d.adds = d.items > len(from.fields)
+		for _, field := range from.fields {
+			wider := to.elem
+			if i, found := to.FieldIndex(field.Name); found {
+				wider = to.fields[i].Type
+			}
+			inner := densityOf(field.Type, wider)
+			d = density{d.items + inner.items, d.bytes + inner.bytes, max(d.perByte, inner.perByte), d.adds || inner.adds}
+		}
+	}
+	if nullable || d.bytes == 0 {
+		d.bytes = 1
+	}
+	return d
+}
