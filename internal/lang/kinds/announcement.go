@@ -23,6 +23,8 @@ type announcement struct {
 	descriptions []component.Value
 	// unit is that of a duration.
 	unit time.Duration
+	// again has it repeat the descriptions and the last state.
+	again component.Links
 }
 
 // Its state under lastState is the type and the text of the last value, which for a duration is in seconds.
@@ -60,6 +62,9 @@ func buildAnnouncement(b component.Builder) component.Processor {
 	}
 	if a.name = name; b.Has("broker") {
 		b.Expr("broker", nil) // so that a change of broker is an edit
+	}
+	if b.Has("again") {
+		a.again = b.Link("again")
 	}
 	describe := func(object, label string, of *component.Type, extra map[string]any) {
 		platform, description := entityOf(of.Required(), settable)
@@ -162,16 +167,24 @@ func (a announcement) Begin(ctx component.Context) error {
 		}
 	}
 	ctx.Store(lastTopics, component.List(topics...))
+	a.repeat(ctx)
+	return nil
+}
+
+func (a announcement) repeat(ctx component.Context) {
 	for _, description := range a.descriptions {
 		ctx.Emit(0, description)
 	}
 	if last, found := ctx.Load(lastState); found && last.Index(0).Text() == a.of.String() {
 		ctx.Emit(0, a.stateMessage(last.Index(1).Text()))
 	}
-	return nil
 }
 
-func (a announcement) Process(ctx component.Context, _ int, v component.Value) error {
+func (a announcement) Process(ctx component.Context, input int, v component.Value) error {
+	if a.again.Has(input) {
+		a.repeat(ctx)
+		return nil
+	}
 	state := "None" // which Home Assistant takes for unknown
 	switch {
 	case v.IsNull():

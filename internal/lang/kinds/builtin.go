@@ -56,6 +56,7 @@ var devices = []component.Kind{
 	{Name: "sensor", Build: sensor.Build},
 	{Name: "mqtt_in", Build: mqtt.BuildIn},
 	{Name: "mqtt_out", Build: mqtt.BuildOut},
+	{Name: "announced_broker", Build: mqtt.BuildLookout},
 	{Name: "http", Build: http.Build},
 	{Name: "request", Build: http.BuildRequest},
 	{Name: "notify", Build: http.BuildNotify},

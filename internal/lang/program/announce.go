@@ -13,7 +13,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
 
-// settingSince is the first language in which an announced variable is set in its unit and within its bounds.
+// settingSince is the first language in which an announced variable is set in its unit and within its bounds,
+// and in which an outside broker is told everything again at each connection.
 const settingSince = 5
 
 // announce declares the components that show a variable or an output in Home Assistant, and returns the block as its kind should see it.
@@ -64,6 +65,10 @@ func (o *outline) announce(block *hclsyntax.Block, in *scope) *hclsyntax.Block {
 	if broker, outside := entryOf(entity, "broker"); outside {
 		named := &binding{term: broker}
 		messages["broker"], out["broker"], set["broker"], out["repeatable"] = named, named, named, truth(true)
+		if o.language >= settingSince {
+			add("announced_broker", "broker", map[string]*binding{"broker": named})
+			messages["again"] = &binding{term: term{pathTo("broker"), parts}}
+		}
 		rest := *entity.Expression.(*hclsyntax.ObjectConsExpr)
 		rest.Items = slices.DeleteFunc(slices.Clone(rest.Items), func(item hclsyntax.ObjectConsItem) bool { return item.ValueExpr == broker.Expression })
 		entity.Expression = &rest
