@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // See journal/bugs/many-waits-ignore-their-variable.md.
@@ -20,4 +22,21 @@ func TestAShorterWaitEndsTheWaitsOfLargeValues(t *testing.T) {
 	o.tellLater("linger", `"1s"`)
 	o.live(o.now + int64(time.Second))
 	o.shows("out", strings.TrimSpace(strings.Repeat("1 ", 100)))
+}
+
+func TestAShorterWaitMovesMoreTimersThanOneCallMaySet(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "out has , not 1") {
+		return
+	}
+	o := newOwner(t, `variable "linger" {; type = duration; start = "1h";}; input "in" { type = int };
+		debounce "still" {; from = in; key = "${value}`+strings.Repeat("x", 4000)+`"; for = linger;};
+		filter "one" {; from = still; when = value == 1;}; output "out" { from = one }`)
+	for key := range 6400 {
+		o.tellLater("in", fmt.Sprint(key))
+	}
+	o.live(o.now + int64(time.Minute))
+	o.tellLater("linger", `"1s"`)
+	o.live(o.now + int64(time.Second))
+	o.shows("out", "1")
 }
