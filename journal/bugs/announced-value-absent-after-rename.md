@@ -6,6 +6,7 @@
 
 **Fix.** It [remembers its last value and its topics](../variables.md#announcing-a-variable), and the broker is part of its fingerprint.
 
-**What is left.** The old entity stays if a deploy removes `announce` or its block, renames the block, or moves it to another broker. No test shows that.
+**What is left.** The old entity stays if a deploy removes `announce` or its block, renames the block, or moves it to another broker. The parts that could withdraw it go in that same deploy, and a program is built from its text alone, so it cannot keep them.
+The Body would have to remember retained topics, and a broker's login, past their program. That has not been built. `TestAnEntityGoesWithItsAnnounce` is marked to fail.
 
 **Test.** `TestAnAnnouncedValueFollowsItsProgramToANewNameAndBroker`, which failed at the rename before.

@@ -76,13 +76,14 @@ func (l *Ledger) largestWaiting(stream int) (written string, largest int64) {
 	return l.Graph.Streams[stream].Type, largest
 }
 
-// LargestState returns the size of the largest saved state of one key. Of those that are no blobs, it reads only one page.
+// LargestState bounds the size of the saved state of any one key. Of those that are no blobs, it reads only one page.
 func (l *Ledger) LargestState(c int) (largest int64) {
 	for _, id := range l.uses[l.stateFolder(c, false)] {
 		largest = max(largest, int64(id.Size))
 	}
+	unread := l.Accounts[c].Bytes
 	for _, pair := range l.StateFrom(c, nil, 4096, 2*inlineBytes) {
-		largest = max(largest, int64(len(pair.Value)))
+		largest, unread = max(largest, int64(len(pair.Value))), unread-int64(len(pair.Key)+len(pair.Value))
 	}
-	return largest
+	return max(largest, min(unread, inlineBytes))
 }

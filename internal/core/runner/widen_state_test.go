@@ -29,3 +29,16 @@ func TestADeployAsksBeforeItWidensStatePastTheLimit(t *testing.T) {
 		})
 	}
 }
+
+func TestADeployAsksAboutAWideningStateBehindManyOthers(t *testing.T) {
+	t.Parallel()
+	const source = `input "in" { type = { key = string, items = list({ a = int, %s }) } };
+		changed "it" {; from = in; key = value.key;}; output "out" { from = it }`
+	o := newOwner(t, fmt.Sprintf(source, ""))
+	for key := range 5000 {
+		o.tellLater("in", fmt.Sprintf(`{"key":"%d","items":[]}`, key))
+	}
+	o.tellLater("in", `{"key":"last","items":[`+strings.Repeat(`{"a":1},`, 49_999)+`{"a":1}]}`)
+	o.live(o.now + int64(time.Second))
+	o.asks(fmt.Sprintf(source, repeated("b%d = optional(int),", 19)), "it")
+}

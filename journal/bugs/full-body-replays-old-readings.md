@@ -1,0 +1,20 @@
+# A full Body replayed a sensor's old readings, or lost them uncounted
+
+**Found by** an independent tester (a model), on limits.
+
+**How it showed.** `status` said that a motion sensor was refused. Once the limit was raised, its readings of the last twenty seconds entered as new: a gate judged them by a later arming, a siren sounded in spite of its `expiry`, and a history gave them all one time.
+If the host was restarted first, 5,000 such readings vanished, while `health` passed and `losses` had only a possible loss.
+
+**Cause.** The source's host kept refused readings in memory and tried them for ever. A reading has no time but that of its save. The host counted its losses only once it had nothing unsaved, which a refusal prevented.
+
+**Fix.** After 2 s of refusal, or at once if it is leaving, the host gives its unsaved readings up by a record. The judge moves the sender's cursor past them and lists them as lost, in one report that grows.
+The host then sends them once more, and the receipt says which of them an earlier attempt had saved. Slow disks also refuse a first attempt, so later ones are marked as retries, which only a limit refuses.
+
+Two other fixes were weighed, and not built. Stopping the device leaves the old lines in its pipe or port, to be read as new. Giving each reading its time does not put it ahead of an arming that is already saved.
+
+**Cost.** A refusal of over 2 s now loses readings, with a report, where up to 1 MiB of them used to arrive late. That includes a pipe whose writer could have waited. A source that is refused writes one small record every 2 s or so. The record needs version 5.
+
+**What is left.** An `mqtt_in` at an outside broker still holds its messages. Those of QoS 1 must not be given up, since the broker would send them again. Those of QoS 0 lie between them and the session's own notices, and the cursor can only skip a whole range.
+`TestAFullBodyDoesNotReplayWhatABrokerSentOnlyOnce` is marked to fail.
+
+**Test.** `TestReadingsThatAFullBodyRefusesAreReportedAndNeverEnter` and `TestAHostThatLeavesAFullBodyFirstReportsItsReadings` failed before. `TestReadingsOutlastOtherRefusals` and `TestALongRefusalOfASourceMakesOneExactReport` guard the fix.
