@@ -86,7 +86,7 @@ func TestEachKeyIsFollowedOrNamed(t *testing.T) {
 		"text":                    {"text", both + `"cmd_tpl":"{# note #}{{ value }}"`, reads("state", `"hi"`, "hi"), []string{"setting state"}},
 		"lock": {"lock", both + `"pl_unlk":"U","stat_locked":"L","pl_open":"O"`,
 			reads("locked", "true, false", "L", "UNLOCKED") + sends("locked", "true, false", "LOCK", "U"), []string{"pl_open"}},
-		"alarm":   {"alarm_control_panel", both + `"pl_disarm":"D"`, reads("state", `"pending"`, "pending") + sends("state", `"D"`, "D"), []string{"pl_disarm"}},
+		"alarm": {"alarm_control_panel", both + `"pl_disarm":"D"`, reads("state", `"pending"`, "pending") + sends("state", `"D"`, "D"), []string{"pl_disarm"}},
 		"trigger": {"device_automation", `"atype":"trigger","t":"in","type":"action","stype":"single","pl":"single"`,
 			strings.ReplaceAll(reads("action", `"single"`, "double", "single"), `send "d_action"`, `send "d_action_text"`), nil},
 		"light": {"light", both + `"bri_stat_t":"b","bri_cmd_t":"b/set","bri_scl":100,"clr_temp_cmd_t":"c","rgb_cmd_t":"rgb"`,
