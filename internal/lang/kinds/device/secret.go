@@ -3,7 +3,6 @@ package device
 import (
 	"cmp"
 	"encoding/base64"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/url"
@@ -93,6 +92,7 @@ var (
 
 // AddURL takes the parts of a secret URL that a server may quote back. Most, such as the name of a place, are no secret.
 // But if none looks like a key, the ordinary words are all that the owner can have meant to hide.
+// The fragment, which is never sent, lists any further keys.
 func (s *Secrets) AddURL(u *url.URL) {
 	keys, words := len(s.likely), len(s.suspect)
 	if password, _ := u.User.Password(); u.User != nil {
@@ -131,6 +131,9 @@ func (s *Secrets) AddURL(u *url.URL) {
 			s.likely = withSecret(s.likely, word)
 		}
 	}
+	for marked := range strings.SplitSeq(u.Fragment, ",") {
+		s.add(marked)
+	}
 }
 
 func looksRandom(part string) bool {
@@ -147,27 +150,40 @@ func maskEverywhere(string, string) func(int, int) string {
 
 // hide replaces secrets, however they are spelt.
 func hide(text string, known []string, masks masker) string {
+	levels := unescapings(text)
 	for _, secret := range slices.SortedFunc(slices.Values(known), func(a, b string) int { return len(b) - len(a) }) {
-		maskAt := masks(text, secret)
-		var hidden strings.Builder
-		copied := 0
-		for at := 0; at < len(text); at++ {
-			if b := text[at]; b != secret[0] && b != '\\' && b != '%' {
+		// The deepest goes first, since the escape of a percent sign begins with one.
+		for depth := mostUnescapes; depth >= 0; depth-- {
+			if depth >= len(levels) {
 				continue
 			}
-			if size := spelling(text[at:], secret); size > 0 {
-				if with := maskAt(at, at+size); with != "" {
-					hidden.WriteString(text[copied:at] + with)
-					copied = at + size
-				}
-				at += size - 1
+			if hidden := hideAt(levels[:depth+1], secret, masks(text, secret)); hidden != text {
+				text, levels = hidden, unescapings(hidden)
 			}
-		}
-		if copied > 0 {
-			text = hidden.String() + text[copied:]
 		}
 	}
 	return text
+}
+
+// hideAt returns the first of a text's unescapings, without the places where the last spells a secret.
+func hideAt(levels []string, secret string, maskAt func(from, to int) string) string {
+	text, plain, inText := levels[0], levels[len(levels)-1], positions(levels)
+	var hidden strings.Builder
+	copied := 0
+	for at := 0; at < len(plain); at++ {
+		if b := plain[at]; b != secret[0] && b != '\\' && b != '%' {
+			continue
+		}
+		if size := spelling(plain[at:], secret); size > 0 {
+			from, to := inText(at), inText(at+size)
+			if with := maskAt(from, to); with != "" {
+				hidden.WriteString(text[copied:from] + with)
+				copied = to
+			}
+			at += size - 1
+		}
+	}
+	return hidden.String() + text[copied:]
 }
 
 // spelling returns how many bytes at the start of text spell secret, each character as it is or as JSON or a URL escapes it.
@@ -192,30 +208,6 @@ var shortEscapes = map[string]string{"/": `\/`, `"`: `\"`, `\`: `\\`, "\n": `\n`
 const mostBackslashes = 15
 
 func spellingOfOne(text, char string) int {
-	if char != `\` && (strings.HasPrefix(text, "%5C") || strings.HasPrefix(text, "%5c")) {
-		return spellingInURL(text, char)
-	}
-	return spellingInJSON(text, char)
-}
-
-// spellingInURL reads an escape of JSON that a URL has escaped again.
-func spellingInURL(text, char string) int {
-	var plain [mostBackslashes + len(`\ud83d\udd11`)]byte
-	var ends [len(plain) + 1]int // where in text so many plain bytes end
-	n := 0
-	for at := 0; n < len(plain) && at < len(text); n++ {
-		plain[n] = text[at]
-		if at++; plain[n] == '%' && at+2 <= len(text) {
-			if _, err := hex.Decode(plain[n:], []byte(text[at:at+2])); err == nil {
-				at += 2
-			}
-		}
-		ends[n+1] = at
-	}
-	return ends[spellingInJSON(string(plain[:n]), char)]
-}
-
-func spellingInJSON(text, char string) int {
 	// JSON inside JSON escapes the backslash of an escape.
 	if head := text[:min(len(text), mostBackslashes)]; char != `\` && strings.HasPrefix(head, `\\`) {
 		extra := len(head) - len(strings.TrimLeft(head, `\`)) - 1

@@ -69,9 +69,9 @@ func maskInAnswer(text, secret string) func(from, to int) string {
 var (
 	startsAsJSON = pattern.Lazy(`^\x{feff}?\s*(\{\s*"|\[\s*([-\d"\[{]|true|false|null))`)
 	// reading finds dates with their times, and numbers. It also finds escapes, whose digits belong to neither.
-	reading = pattern.Lazy(`\\u[[:xdigit:]]{4}|%[[:xdigit:]]{2}|\d{4}-\d\d-\d\d(?:[T ]\d\d:[\d:.]+ ?(?:[+-][\d:]+)?)?|\d{8}T\d{4,6}|(?:\B-)?\d+(?:\.\d+)*(?:[eE][+-]?\d+)?`)
+	reading = pattern.Lazy(`\\u[[:xdigit:]]{4}|%(?:25)*[[:xdigit:]]{2}|\d{4}-\d\d-\d\d(?:[T ]\d\d:[\d:.]+ ?(?:[+-][\d:]+)?)?|\d{8}T\d{4,6}|(?:\B-)?\d+(?:\.\d+)*(?:[eE][+-]?\d+)?`)
 	// An escape ends in a letter or digit, but is no part of the word that follows it.
-	endsInEscape = pattern.Lazy(`(\\[bfnrt]|\\u[[:xdigit:]]{4}|%[[:xdigit:]]{2})$`)
+	endsInEscape = pattern.Lazy(`(\\[bfnrt]|\\u[[:xdigit:]]{4}|%(?:25)*[[:xdigit:]]{2})$`)
 )
 
 // readingReach is how far around some digits the rest of their number or date is looked for.
@@ -90,5 +90,5 @@ func withinWord(text string, from, to int) bool {
 	before, _ := utf8.DecodeLastRuneInString(text[:from])
 	after, _ := utf8.DecodeRuneInString(text[to:])
 	inWord := func(r rune) bool { return unicode.In(r, unicode.Latin, unicode.Digit) }
-	return inWord(after) || inWord(before) && !endsInEscape().MatchString(text[max(from-len(`\u0000`), 0):from])
+	return inWord(after) || inWord(before) && !endsInEscape().MatchString(text[max(from-len("%252520"), 0):from])
 }
