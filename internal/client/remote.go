@@ -8,12 +8,10 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
 )
-
-// RemoteDenial is what a member says to its remote holder's key, and only after a majority has saved a record.
-const RemoteDenial = "this is the key of the Body's remote holder, which only keeps its data and votes"
 
 // homePatience is how long a home may be silent before it counts as gone.
 const homePatience = 5 * time.Second
@@ -29,7 +27,7 @@ func HomeHasMajority(ctx context.Context, remote *hostdir.Identity, v *view.View
 			c := WithKey(&remote.Certificate, v.Body.String(), member)
 			defer c.Close()
 			_, err := c.Status(ctx)
-			if refusal, ok := errors.AsType[*protocol.Error](err); ok && refusal.Reason == RemoteDenial {
+			if refusal, ok := errors.AsType[*protocol.Error](err); ok && refusal.Case == service.RemoteHolder {
 				alive.Store(true)
 				cancel()
 			}

@@ -83,7 +83,7 @@ func (c *Client) request(ctx context.Context, who reach, method, path string, me
 		if !errors.As(err, &failure) || failure.Unsure {
 			return err
 		}
-		if failure.Reason == service.Abandonment().Reason { // The host has woken, and could not tell that this client still waits.
+		if failure.Case == service.Abandoned { // The host has woken, and could not tell that this client still waits.
 			continue
 		}
 		targets = others

@@ -22,5 +22,5 @@ func Denial() *Error {
 
 // Abandonment is the answer to a request whose Caller is Gone.
 func Abandonment() *Error {
-	return &Error{Code: Unavailable, Reason: "the request waited while this host slept or was paused, or its client hung up"}
+	return &Error{Code: Unavailable, Case: Abandoned, Reason: "the request waited while this host slept or was paused, or its client hung up"}
 }

@@ -35,11 +35,23 @@ const (
 type Error struct {
 	Code   Code   `json:"code"`
 	Reason string `json:"reason"`
+	// Case, if set, singles out a refusal on which a client acts in another way than on the rest of its Code.
+	Case Case `json:"case,omitempty"`
 	// Unsure is set if an attempt went unanswered, so the request may yet take effect.
 	Unsure bool `json:"unsure,omitempty"`
 	// RetryAfter comes with a refusal of values, and says when another attempt may do better.
 	RetryAfter time.Duration `json:"retry_after,omitempty"`
 }
+
+// Case narrows a Code, which stays as older clients know it. It passes only from a host to a client.
+type Case string
+
+const (
+	// Abandoned comes with Unavailable. The host could not tell that the client still waited, and may be asked again.
+	Abandoned Case = "abandoned"
+	// RemoteHolder comes with Denied. A member says it to its remote holder's key, and only after a majority has saved a record.
+	RemoteHolder Case = "remote-holder"
+)
 
 // Overload refuses a send for now.
 func Overload(reason string, retryAfter time.Duration) *Error {

@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/transport"
@@ -69,7 +70,7 @@ func (g *Gate) Admit(ctx context.Context, token *protocol.Bearer, key ident.Key,
 func (c Credential) remoteDenial(refreshed []*host.Body) error {
 	for _, b := range refreshed {
 		if member := b.View().MemberByKey(c.Key); member != nil && member.Remote {
-			return protocol.Errorf(protocol.Denied, client.RemoteDenial)
+			return &protocol.Error{Code: protocol.Denied, Case: service.RemoteHolder, Reason: "this is the key of the Body's remote holder, which only keeps its data and votes"}
 		}
 	}
 	return nil
