@@ -13,8 +13,9 @@ func (a *Allowance) DialsAnywhere() bool {
 
 // Dials reports whether the host may look for one of the Body's members at addr, which it has found under name.
 func (a *Allowance) Dials(name string, addr netip.AddrPort, near Near) bool {
-	places := Allowance{Network: slices.Concat([]string{Public}, a.Network, a.Members)}
-	return a.DialsAnywhere() || places.Reaches(name, addr, near)
+	places := Allowance{Network: slices.Concat(a.Network, a.Members)}
+	// A member may well be in a neighbour's home, which the rule Public leaves out with this one.
+	return a.DialsAnywhere() || near.isOutside(bare(addr.Addr()), networkBits) || places.Reaches(name, addr, near)
 }
 
 // NoteMembers adds addresses to Members. Past a bound, the oldest go.

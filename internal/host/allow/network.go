@@ -90,11 +90,17 @@ func (n Near) standsFor(name string, ip netip.Addr) bool {
 		slices.ContainsFunc(localEndings, func(ending string) bool { return strings.HasSuffix(name, ending) })
 }
 
-// IsPublic reports whether an address lies outside both the private ranges and these networks.
-func (n Near) IsPublic(ip netip.Addr) bool {
+// An IPv6 address tells neither the length of its network's prefix, if it came by DHCPv6, nor that of its home's.
+// These are the shortest in use.
+const networkBits, homeBits = 64, 48
+
+// IsPublic reports whether an address lies outside both the private ranges and the homes that these networks are in.
+func (n Near) IsPublic(ip netip.Addr) bool { return n.isOutside(ip, homeBits) }
+
+func (n Near) isOutside(ip netip.Addr, siteBits int) bool {
 	return ip.IsGlobalUnicast() && !ip.IsPrivate() && !slices.ContainsFunc(slices.Concat(inner, n), func(p netip.Prefix) bool {
-		if p.Addr().Is6() { // DHCPv6 gives an address without its network, which is a /64.
-			p = netip.PrefixFrom(p.Addr(), min(p.Bits(), 64))
+		if p.Addr().Is6() {
+			p = netip.PrefixFrom(p.Addr(), min(p.Bits(), siteBits))
 		}
 		return p.Contains(ip)
 	})
