@@ -96,12 +96,15 @@ func TestTheOwnerMustDecideOnEachMemberThatAStolenDeviceLetIn(t *testing.T) {
 	pi.await("no trouble", func(s bodyline.Status) bool { return len(s.Troubles) == 0 && len(s.Members) == 3 })
 }
 
-func TestMembersFromBeforeTheOneThatAsksAreNotInQuestion(t *testing.T) {
+// The heir's invite is from before the theft, so its joining says nothing of who had the device by then.
+func TestMembersFromBeforeTheOneThatAsksAreInQuestionToo(t *testing.T) {
 	t.Parallel()
 	old := newDevice(t, "old").found("storage")
+	heir, invite := newDevice(t, "heir"), old.invite()
 	newDevice(t, "earlier").enrol(old.invite(), "")
-	heir := newDevice(t, "heir").join(old, "storage")
+	heir.enrol(invite, "storage")
 	newDevice(t, "later").enrol(old.invite(), "")
-	heir.awaitUp("old")
-	expect(t, 0, "a thief's: later.", "", "remove", "old", "--shrink", "--dir", heir.dir)
+	heir.run().awaitUp("old")
+	expect(t, 0, "a thief's: earlier, later.", "", "remove", "old", "--shrink", "--dir", heir.dir)
+	expect(t, 1, "earlier", "", "health", "--dir", heir.dir)
 }

@@ -37,7 +37,7 @@ func remove(r *Request) (any, error) {
 	if !removal.KeepTokens && !removal.KeepAll && r.Grant.Issuer().Member != member.ID {
 		retire.Question = &record.Question{Keep: removal.Keep}
 		if asker := sponsor(v, r.Grant.Issuer()); asker != nil && asker.ID != member.ID {
-			retire.Question.Asker = asker.ID
+			retire.Question.Keep = append(retire.Question.Keep, asker.Name)
 		}
 	}
 	answer, err := brokerUsers(r)
