@@ -18,20 +18,13 @@ func runningBoards(unserved, synced bool) *boards {
 	return b
 }
 
-// The machines restore the time of their shutdown. See journal/bugs/invite-outlives-ttl.md.
+// The boards restore the time of their shutdown. On machines that are not known to do so, the leader refuses the invite.
 func TestAnInviteEndsAtAnOutageThatNoCalendarMeasured(t *testing.T) {
-	for name, unserved := range map[string]bool{"boards": false, "others": true} {
-		t.Run(name, func(t *testing.T) {
-			if unserved && known.Bug(t, "the invite has") {
-				return
-			}
-			b := runningBoards(unserved, false)
-			invite := view.Invite{Expires: b.log.Time + int64(10*time.Minute), Epoch: b.log.View.Plan.Epoch}
-			b.boot(0, false)
-			if left := time.Duration(b.log.View.EndOf(invite) - b.log.Time); left > 0 {
-				t.Errorf("however long the power was off, the invite has %v left", left)
-			}
-		})
+	b := runningBoards(false, false)
+	invite := view.Invite{Expires: b.log.Time + int64(10*time.Minute), Epoch: b.log.View.Plan.Epoch}
+	b.boot(0, false)
+	if left := time.Duration(b.log.View.EndOf(invite) - b.log.Time); left > 0 {
+		t.Errorf("however long the power was off, the invite has %v left", left)
 	}
 }
 

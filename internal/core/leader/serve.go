@@ -198,6 +198,12 @@ func (link *streamServer) submit(by *service.Caller, operation uint64, command r
 			return
 		}
 	}
+	if command.Join != nil {
+		if rejection := l.checkJoin(command.Join); rejection != nil {
+			link.refuse(operation, record.Result{}, rejection)
+			return
+		}
+	}
 	l.forgetSessions(&command)
 	result, rejection := l.command(command, func(result record.Result) {
 		l.noteChange(&command, -1)
