@@ -41,9 +41,7 @@ func TestAnUnconfirmedMemberHasNoRightsUntilItIsKept(t *testing.T) {
 }
 
 func TestARemovedMemberLosesItsHomesRelay(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "the relay still serves the removed member") {
-		return
-	}
+	t.Parallel()
 	operator, hub := newDevice(t, "relay"), newDevice(t, "hub").found("storage")
 	at := relayOn(operator)
 	operator.do("relay", "admit", fetch[bodyline.Relays](t, "set", "relay", at.Relay, "--dir", hub.dir).Relays[0].Home)
@@ -55,13 +53,15 @@ func TestARemovedMemberLosesItsHomesRelay(t *testing.T) {
 	hub.awaitRelays()
 
 	last := identity.Views[0]
-	line, err := tls.Dial("tcp", at.Listen, &tls.Config{Certificates: []tls.Certificate{identity.Certificate}, NextProtos: []string{relay.Protocol}, InsecureSkipVerify: true})
-	must(t, err)
-	defer line.Close()
-	must(t, binary.Write(line, binary.BigEndian, relay.Hello{Body: last.Body, Pass: relay.Pass(last.Settings.RelaySecret, relay.Of(last)[0])}))
-	if signal, err := relay.ReadSignal(line); err == nil && signal.Kind == relay.Welcome {
-		t.Error("the relay still serves the removed member")
-	}
+	eventually(t, "the relay turns the removed member away", func() bool {
+		line, err := tls.Dial("tcp", at.Listen, &tls.Config{Certificates: []tls.Certificate{identity.Certificate}, NextProtos: []string{relay.Protocol}, InsecureSkipVerify: true})
+		must(t, err)
+		defer line.Close()
+		must(t, binary.Write(line, binary.BigEndian, relay.Hello{Body: last.Body, Pass: relay.Pass(last.Settings.RelaySecret, relay.Of(last)[0])}))
+		signal, err := relay.ReadSignal(line)
+		return err == nil && signal.Kind == relay.Unadmitted
+	})
+	newDevice(t, "new-phone").join(hub, "").awaitRelays()
 }
 
 func TestAStolenHubLosesItsRightsWhileNoOtherMemberListens(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -29,6 +30,9 @@ type home struct {
 	vouched            map[*call]bool
 	strangers          []*call
 	rate, strangerRate *rate.Limiter
+	// following is held while its roll is replaced, and rollRate bounds how often that is.
+	following sync.Mutex
+	rollRate  *rate.Limiter
 }
 
 // newHome needs s.mu.
@@ -37,6 +41,7 @@ func (s *Server) newHome(name string) *home {
 		name: name, lines: map[*line]bool{}, vouched: map[*call]bool{},
 		rate:         rate.NewLimiter(rate.Limit(s.config.Rate), max(s.config.Rate/4, chunkBytes)),
 		strangerRate: rate.NewLimiter(rate.Limit(s.config.Rate)/strangerShare, strangerBurst),
+		rollRate:     rate.NewLimiter(1, 16),
 	}
 	s.homes[name] = h
 	return h
@@ -91,18 +96,23 @@ func (s *Server) review() {
 	}
 	for _, h := range served {
 		if _, found := slices.BinarySearch(admitted, h.name); !found {
-			s.evict(h)
+			s.evict(h, func(relay.Ticket) bool { return true })
 		}
 	}
 }
 
-func (s *Server) evict(h *home) {
+// evict ends the lines of some of a home's hosts, and the calls to them.
+func (s *Server) evict(h *home, goes func(host relay.Ticket) bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for l := range h.lines {
-		s.dropLine(l)
+		if goes(l.host) {
+			s.dropLine(l)
+		}
 	}
 	for _, c := range slices.AppendSeq(slices.Clone(h.strangers), maps.Keys(h.vouched)) {
-		s.dropCall(c)
+		if goes(c.host) {
+			s.dropCall(c)
+		}
 	}
 }
