@@ -55,6 +55,8 @@ type Presence struct {
 	SilentKeeper string `json:"silent_keeper,omitempty"`
 	// NewTerm is the term that a rebooted replica asks the others to save, in the second round of its roll call.
 	NewTerm uint64 `json:"new_term,omitempty"`
+	// Revocation is its replica's, from version 5 on, until its View has that height.
+	Revocation uint64 `json:"revocation,omitempty"`
 	Ballot
 	Accord
 	// Leading is the term that the member leads, and Open says that it takes leader streams.

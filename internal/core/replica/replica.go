@@ -81,6 +81,8 @@ type Replica struct {
 	appended map[uint64]Position
 	// loaded is the index of the last entry that this boot found.
 	loaded uint64
+	// revocation is what findRevocation found among those entries.
+	revocation uint64
 	// lastChange is the highest index at which this boot has logged a change of holders, or a snapshot.
 	lastChange uint64
 	// unloaded is the end of a log that may not be used, but could be salvaged.
@@ -146,6 +148,9 @@ func (r *Replica) load(extents []disk.Extent) (err error) {
 			return err
 		}
 		r.ledger.Tidy()
+	}
+	if r.Ledger() != nil {
+		r.revocation = r.findRevocation()
 	}
 	return nil
 }
