@@ -14,11 +14,15 @@ func TestASharedHostThatOnlyDialsOutMeetsALaterMember(t *testing.T) {
 	if t.Parallel(); known.Bug(t, "b may not dial c") {
 		return
 	}
-	a, b := newDevice(t, "a").found("storage"), newDevice(t, "b")
+	meetsALaterMember(t, newDevice(t, "a"), newDevice(t, "b"), newDevice(t, "c"))
+}
+
+func meetsALaterMember(t *testing.T, a, b, c *device) {
+	a.found("storage", "--mdns=false")
 	b.listen = "none"
 	b.do("init", "--name", b.name, "--listen", b.listen)
-	b.join(a, "storage")
-	c := newDevice(t, "c").join(a, "storage")
+	b.join(a, "storage", "--mdns=false")
+	c.join(a, "storage", "--mdns=false")
 	body := a.awaitUp("b", "c").Body
 	a.await("b and c to meet", func(s bodyline.Status) bool {
 		troubles := fetch[bodyline.Status](t, "status", "--body", body, "--dir", b.dir).Troubles
