@@ -61,6 +61,9 @@ func New(m *local.Member, set *peers.Set) *Clock {
 // Checked reports whether the time is near enough to the leader's to run components by.
 func (c *Clock) Checked() bool { return c.checked }
 
+// Term is that of the leader which started the steady time.
+func (c *Clock) Term() uint64 { return c.term }
+
 // Announce fills in what a member's presence says of its time.
 func (c *Clock) Announce(p *msg.Presence) {
 	p.WallJumps, p.TimeTerm, p.Calendar = c.jumps, c.term, c.service

@@ -14,10 +14,27 @@ func (l *Leader) checkJoin(join *record.Join) *record.Rejection {
 	v := l.speculative.View
 	i := slices.IndexFunc(v.Invites, func(invite view.Invite) bool { return invite.Secret == join.Secret })
 	switch {
-	case i < 0 || v.Invites[i].Epoch == 0 || v.Invites[i].Epoch >= v.Clock.Since:
+	case i < 0 || v.Invites[i].Epoch == 0 || v.Invites[i].Epoch >= l.timedSince():
 		return nil
 	case l.member.Condition.Calendar == msg.CalendarSynced && l.member.Env.Wall().UnixNano() <= v.EndOf(v.Invites[i]):
 		return nil
 	}
 	return record.Reject(record.Invalid, "the invite may have expired while all of the Body's hosts were off; make another")
+}
+
+// timedSince is the first epoch after the last outage. Its plan may be yet to come.
+func (l *Leader) timedSince() uint64 {
+	v := l.speculative.View
+	if l.clock.Term() != v.Clock.Term {
+		return v.Plan.Epoch + 1
+	}
+	return v.Clock.Since
+}
+
+// datedNow corrects an invite whose member had yet to see the plan that followed an outage.
+func (l *Leader) datedNow(invite view.Invite) *view.Invite {
+	if invite.Epoch != 0 {
+		invite.Epoch = max(invite.Epoch, l.timedSince())
+	}
+	return &invite
 }

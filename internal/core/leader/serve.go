@@ -198,6 +198,9 @@ func (link *streamServer) submit(by *service.Caller, operation uint64, command r
 			return
 		}
 	}
+	if command.Invite != nil {
+		command.Invite = l.datedNow(*command.Invite)
+	}
 	if command.Join != nil {
 		if rejection := l.checkJoin(command.Join); rejection != nil {
 			link.refuse(operation, record.Result{}, rejection)

@@ -48,7 +48,9 @@ func (s *Server) invite(r *Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = access.Save(r.Context(), r.Body, record.Command{Invite: &rec}, func(v *view.View) bool { return slices.Contains(v.Invites, rec) })
+	err = access.Save(r.Context(), r.Body, record.Command{Invite: &rec}, func(v *view.View) bool {
+		return slices.ContainsFunc(v.Invites, func(saved view.Invite) bool { return saved.Secret == rec.Secret })
+	})
 	if issuer := r.Body.View().Member(rec.Issuer.Member); err != nil && access.AsFailure(err).Code == body.Rejected && issuer != nil && issuer.Retiring {
 		return nil, protocol.Errorf(body.Rejected, "%s is being removed; invite from another running member", issuer.Name)
 	}
