@@ -65,16 +65,26 @@ func TestARemovedMemberLosesItsHomesRelay(t *testing.T) {
 }
 
 func TestAStolenHubLosesItsRightsWhileNoOtherMemberListens(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "the hub is still an owner") {
-		return
-	}
+	t.Parallel()
 	hub := newDevice(t, "hub").found("storage")
 	p := dialOnly(t, "p").join(hub, "storage")
-	dialOnly(t, "q").join(hub, "storage")
+	q := dialOnly(t, "q").join(hub, "storage")
 	hub.heldBy("hub", "p", "q")
 	p.awaitUp("q")
-	attempt(t, "", "remove", "hub", "--shrink", "--dir", p.dir)
+	p.deploy("input \"in\" { type = int }\noutput \"out\" { from = in }\n")
+	p.send("in", "1")
+	expect(t, 1, "--strand", "", "remove", "hub", "--shrink", "--dir", p.dir)
+	p.do("remove", "hub", "--shrink", "--strand", "--keep", "q")
 	if attempt(t, "", "invite", "--dir", hub.dir, "--timeout", "20s").status == 0 {
 		t.Error("the hub is still an owner")
 	}
+
+	hub.kill()
+	p.host.stop()
+	addr := vacantAddr(t)
+	p.run("--listen", addr)
+	q.do("locate", "p", addr)
+	q.awaitUp("p")
+	q.send("in", "2")
+	values(t, p.dir, "out", "1", "2")
 }

@@ -49,13 +49,13 @@ func (a *app) invite() *cobra.Command {
 }
 
 func (a *app) remove() *cobra.Command {
-	var shrink, keep bool
+	var shrink, strand, keep bool
 	var known []string
 	cmd := &cobra.Command{
 		Use: "remove NAME", Short: "Retire a member, and end the tokens and invites that it issued", Args: takes(1, 1),
 		ValidArgsFunction: a.completeMembers(),
 		RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) error {
-			ended, err := c.Retire(ctx, protocol.Removal{Name: args[0], Shrink: shrink, KeepTokens: keep, Keep: tidy(known)})
+			ended, err := c.Retire(ctx, protocol.Removal{Name: args[0], Shrink: shrink, Strand: strand, KeepTokens: keep, Keep: tidy(known)})
 			if err != nil {
 				if strings.Contains(err.Error(), "accept the shrink") {
 					return fmt.Errorf("%w with --shrink", err)
@@ -68,6 +68,7 @@ func (a *app) remove() *cobra.Command {
 	keepTokensFlag(cmd, &keep)
 	cmd.Flags().StringSliceVar(&known, "keep", nil, "the `members` that it let in and that you know; any others stay unconfirmed")
 	cmd.Flags().BoolVar(&shrink, "shrink", false, "accept that fewer than three holders remain, so that the Body survives no loss")
+	cmd.Flags().BoolVar(&strand, "strand", false, "accept that the others meet only through it, so that the Body stops until one listens")
 	return cmd
 }
 

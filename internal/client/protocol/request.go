@@ -103,6 +103,8 @@ type Membership struct {
 type Removal struct {
 	Name   string `json:"name"`
 	Shrink bool   `json:"shrink,omitempty"`
+	// Strand accepts that the other members meet only through this one, so that the Body stops until they have another way.
+	Strand bool `json:"strand,omitempty"`
 	// KeepTokens passes the tokens and invites that the member issued to whoever asks. Otherwise they end.
 	// It also says that the member was not stolen. Otherwise those that it let in become unconfirmed, unless Keep names them.
 	KeepTokens bool     `json:"keep_tokens,omitempty"`

@@ -36,7 +36,8 @@ func (l *Leader) checkRetire(name string) *record.Rejection {
 		return nil
 	}
 	return &record.Rejection{Kind: kind, Reason: "without " + name + " the other members could not reach each other; " +
-		"first give one an address that they all reach, with --listen or --advertise, or add such a member"}
+		"first give one an address that they all reach, with --listen or --advertise, or add such a member; " +
+		"if it is stolen, remove it with --strand, which stops the Body until they meet"}
 }
 
 // joins reports whether most of the rest of a group meet only through one of it.

@@ -192,7 +192,7 @@ func (link *streamServer) submit(by *service.Caller, operation uint64, command r
 	if command.OpenSender != nil {
 		command.OpenSender.Shelved = true
 	}
-	if command.Retire != nil {
+	if command.Retire != nil && !command.Retire.Strand {
 		if rejection := l.checkRetire(command.Retire.Name); rejection != nil {
 			link.refuse(operation, record.Result{}, rejection)
 			return

@@ -154,6 +154,8 @@ type Retire struct {
 	Name string `json:"name"`
 	// KeepThree refuses the removal if it would leave too few members for three holders.
 	KeepThree bool `json:"keep_three,omitempty"`
+	// Strand has the leader accept that the other members may meet only through this one.
+	Strand bool `json:"strand,omitempty" since:"5"`
 	// Ending says what becomes of all that the member issued.
 	Ending *view.Ending `json:"ending,omitempty"`
 	// Question, if set, makes the members that it let in Unconfirmed.

@@ -30,7 +30,7 @@ func remove(r *Request) (any, error) {
 		return nil, protocol.Errorf(body.Rejected, "no member is named %q", removal.Name)
 	}
 	ending := view.Ending{Unnamed: true, Keep: removal.KeepTokens, Heir: r.Grant.Issuer(), Spare: r.Grant.Key}
-	retire := record.Retire{Name: removal.Name, KeepThree: !removal.Shrink, Ending: &ending}
+	retire := record.Retire{Name: removal.Name, KeepThree: !removal.Shrink, Strand: removal.Strand, Ending: &ending}
 	if err := checkMembers(v, removal.Keep); err != nil {
 		return nil, err
 	}
