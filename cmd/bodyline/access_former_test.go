@@ -8,13 +8,10 @@ import (
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/host/relay"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 func TestAnUnconfirmedMemberHasNoRightsUntilItIsKept(t *testing.T) {
-	if t.Parallel(); known.Bug(t, `exit 0, want 1 and "bodyline keep"`) {
-		return
-	}
+	t.Parallel()
 	pi := newDevice(t, "pi").found("storage")
 	laptop := newDevice(t, "laptop").join(pi, "", "--hold=false")
 	laptop.awaitUp("pi")

@@ -7,7 +7,6 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 func TestAMemberThatKeepsItselfCannotLockTheOwnerOut(t *testing.T) {
@@ -25,9 +24,7 @@ func TestAMemberThatKeepsItselfCannotLockTheOwnerOut(t *testing.T) {
 }
 
 func TestAnUnconfirmedMembersMQTTUserIsRefused(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "the stranger's user got 0x0") {
-		return
-	}
+	t.Parallel()
 	pi := openBrokerHosts(t, 1)[0]
 	laptop := newDevice(t, "laptop")
 	laptop.enrol(fetch[protocol.Invitation](t, "invite", "--dir", pi.dir).Code, "")
@@ -39,4 +36,23 @@ func TestAnUnconfirmedMembersMQTTUserIsRefused(t *testing.T) {
 	if code := nextPacket[*packets.Connack](dialWire(t, pi.addr, as("guest", "key", ""))).ReasonCode; code != notAuthorized {
 		t.Errorf("the stranger's user got %#x", code)
 	}
+	succeed(t, "keep", "stranger", "--dir", pi.dir)
+	if code := nextPacket[*packets.Connack](dialWire(t, pi.addr, as("guest", "key", ""))).ReasonCode; code != 0 {
+		t.Errorf("once the member is kept, its user gets %#x", code)
+	}
+}
+
+func TestTheOwnerIsNotLockedOutIfTheOnlyConfirmedMemberDies(t *testing.T) {
+	t.Parallel()
+	founder := newDevice(t, "founder").found("storage")
+	a, b := newDevice(t, "a").join(founder, "storage"), newDevice(t, "b").join(founder, "storage")
+	newDevice(t, "c").join(founder, "storage").awaitUp("a", "b")
+	a.awaitUp("b", "c")
+	a.do("remove", "founder")
+	b.heldBy("a", "b", "c")
+	expect(t, 1, "bodyline keep", "", "remove", "a", "--shrink", "--dir", b.dir)
+	a.kill()
+	eventually(t, "b has its rights back", func() bool { return attempt(t, "", "label", "works=yes", "--dir", b.dir).status == 0 })
+	b.do("remove", "a", "--shrink")
+	b.do("keep", "b,c")
 }

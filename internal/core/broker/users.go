@@ -52,7 +52,7 @@ func (b *Broker) userOf(s *session) *record.BrokerUser {
 // admits reports whether the credential that a listener has checked is still good.
 func (b *Broker) admits(hello *brokerlink.Hello) bool {
 	user := b.user(hello.User)
-	return user != nil && !user.Suspended && bytes.Equal(user.Stamp, hello.Salt)
+	return user != nil && !user.Suspended && (user.Name == Anonymous || !b.facts.View.Suspended(user.Issuer)) && bytes.Equal(user.Stamp, hello.Salt)
 }
 
 func unlimited(user *record.BrokerUser) bool { return user != nil && len(user.Rules) == 0 }

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -28,7 +29,7 @@ func questionInvitees(v *view.View, removed view.MemberID, question *record.Ques
 		case m.ID <= trustedUntil || fromElsewhere || m.ID == question.Asker || slices.Contains(question.Keep, m.Name):
 			trusted = append(trusted, lineOf(m.ID)...)
 		default:
-			m.Unconfirmed = true
+			m.Unconfirmed, m.Decider = true, cmp.Or(question.Decider, m.Decider)
 		}
 	}
 }

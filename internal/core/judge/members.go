@@ -113,6 +113,9 @@ func applyJoin(v *view.View, join *record.Join, now int64) *record.Rejection {
 	joiner, inviter := &v.Members[len(v.Members)-1], v.Invites[i].Issuer
 	joiner.Remote = v.Invites[i].Remote
 	joiner.Inviter, joiner.Unconfirmed = inviter, v.Unconfirmed(inviter)
+	if sponsor := v.Sponsor(inviter); sponsor != nil {
+		joiner.Decider = sponsor.Decider
+	}
 	v.Invites = slices.Delete(slices.Clone(v.Invites), i, i+1)
 	return nil
 }
@@ -123,7 +126,7 @@ func applyUpdate(v *view.View, update *record.Update) *record.Rejection {
 		return record.Reject(record.Invalid, "no member is named %q", update.Name)
 	}
 	if update.Keep {
-		member.Unconfirmed = false
+		member.Unconfirmed, member.Decider = false, 0
 	}
 	if update.MQTTKey != nil {
 		member.MQTTKey = update.MQTTKey

@@ -82,7 +82,7 @@ func (l *Leader) objection(by *service.Caller, command *record.Command) *service
 }
 
 func (l *Leader) denies(by *service.Caller) bool {
-	return by != nil && !l.speculative.View.Admits(by.Credential)
+	return by != nil && (!l.speculative.View.Admits(by.Credential) || l.speculative.View.Suspends(by.Credential))
 }
 
 // turnDown answers once all that the refusal rests on is saved.

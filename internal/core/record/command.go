@@ -164,9 +164,11 @@ type Retire struct {
 
 // Question says which of a removed member's invitees the owner need not be asked about.
 type Question struct {
-	// Asker is the member whose own key asked for the removal, or 0.
+	// Asker is the member whose own key asked for the removal, or 0. Only earlier releases wrote it.
 	Asker view.MemberID `json:"asker,omitempty"`
 	Keep  []string      `json:"keep,omitempty"`
+	// Decider, unless 0, is a confirmed member that has asked. The others in question are suspended while that runs.
+	Decider view.MemberID `json:"decider,omitempty" since:"5"`
 }
 
 // OpenReader makes Reader, which is random and not zero, the one reader of an output.

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
@@ -50,6 +51,39 @@ func (v *View) Unconfirmed(issuer Issuer) bool {
 	return slices.ContainsFunc(v.Members, func(m Member) bool {
 		return m.Unconfirmed && slices.Contains(v.Line(Issuer{Member: m.ID}, false), issuer)
 	})
+}
+
+// Sponsor returns the member that an issuer is or descends from, or nil.
+func (v *View) Sponsor(issuer Issuer) *Member {
+	for range len(v.Tokens) + 1 { // An operator's key can be its own issuer.
+		i := slices.IndexFunc(v.Tokens, func(t Token) bool { return issuer == Issuer{Token: t.Secret} })
+		if i < 0 {
+			break
+		}
+		issuer = v.Tokens[i].Issuer
+	}
+	return v.Member(issuer.Member)
+}
+
+// Suspended reports whether an issuer has no rights, because its Sponsor is unconfirmed. That holds only while the member's Decider
+// is in the plan and can settle the question, so no fault and no unconfirmed member can leave the owner without a way in.
+func (v *View) Suspended(issuer Issuer) bool {
+	for i := range v.Members {
+		if m := &v.Members[i]; m.Decider != 0 && m == v.Sponsor(issuer) {
+			decider := v.Member(m.Decider)
+			return decider != nil && decider.Works() && !decider.Unconfirmed &&
+				slices.ContainsFunc(v.Plan.Hosts, func(h Host) bool { return h.Member == decider.ID })
+		}
+	}
+	return false
+}
+
+// Suspends is Suspended for whoever shows a credential.
+func (v *View) Suspends(c Credential) bool {
+	if member := v.MemberByKey(c.Key); member != nil {
+		return v.Suspended(Issuer{Member: member.ID})
+	}
+	return v.Suspended(Issuer{Token: cmp.Or(c.Token, c.Key)})
 }
 
 // Sparing returns a copy of the View, with tokens of its own, in which the ending cannot reach its Spare.

@@ -95,6 +95,8 @@ type Member struct {
 	Inviter Issuer `json:"inviter,omitzero"`
 	// Unconfirmed marks a member that was let in by a device which has since been removed as if stolen, until the owner keeps it.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
+	// Decider is the confirmed member that had it questioned, or 0. Ask View.Suspended.
+	Decider MemberID `json:"decider,omitempty" since:"5"`
 	// Retiring marks a member that is removed as soon as its replica has been handed over.
 	Retiring bool `json:"retiring,omitempty"`
 	// Hasty lets a retiring holder go even if no member is there to take its place.

@@ -35,6 +35,8 @@ func Confirm(ctx context.Context, b *host.Body) error {
 			return WithDoubt(err, false)
 		case !b.View().Admits(caller.Credential):
 			return ErrDenied
+		case b.View().Suspends(caller.Credential):
+			return errSuspended
 		case heard && caller.Gone():
 			return service.Abandonment()
 		case heard:

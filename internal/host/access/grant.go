@@ -36,6 +36,7 @@ var (
 	// errElsewhere is for a credential that may well be good, which a removed host cannot know.
 	errElsewhere = protocol.Errorf(body.Unavailable, "this host has been removed from the Body, or is only its remote holder; ask another member")
 	errRemote    = protocol.Errorf(protocol.Forbidden, "this host is the Body's remote holder, which only keeps its data and votes")
+	errSuspended = protocol.Errorf(protocol.Forbidden, "an unconfirmed member and its tokens cannot confirm any member, or do anything else, until the owner runs `bodyline keep` on another")
 	Ranks        = []protocol.Role{protocol.Watch, protocol.Use, protocol.Owner}
 )
 
@@ -54,9 +55,11 @@ func (c Credential) KnownTo(v *view.View) bool {
 	return role != ""
 }
 
-// Allow fails unless the grant covers role. The owner of a removed host may still read its reports.
+// Allow fails unless the grant covers role. The owner of a removed or suspended host may still read its reports.
 func (g Grant) Allow(role protocol.Role) error {
 	switch {
+	case g.suspended() && (role != protocol.Watch || g.Key != g.Here):
+		return errSuspended
 	case g.Role == protocol.Family && role != protocol.Family:
 		return ErrFamily
 	case g.Role != protocol.Family && role == protocol.Family:
@@ -73,11 +76,15 @@ func (g Grant) Allow(role protocol.Role) error {
 	return nil
 }
 
-// While returns a context that also ends when the credential is revoked or its member removed.
+func (g Grant) suspended() bool {
+	return g.Body != nil && g.Body.View().Suspends(view.Credential{Token: g.Token, Key: g.Key})
+}
+
+// While returns a context that also ends when the credential is revoked or suspended, or its member removed.
 func (g Grant) While(parent context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(parent)
 	go func() {
-		if Until(ctx, g.Body, func() bool { return !g.KnownTo(g.Body.View()) }) == nil {
+		if Until(ctx, g.Body, func() bool { return !g.KnownTo(g.Body.View()) || g.suspended() }) == nil {
 			cancel(ErrDenied)
 		}
 	}()

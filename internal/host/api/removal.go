@@ -19,6 +19,9 @@ import (
 	"github.com/hearthnet/bodyline/internal/host/report"
 )
 
+// suspensionVersion is the first whose Question has a Decider.
+const suspensionVersion = 5
+
 func remove(r *Request) (any, error) {
 	var removal protocol.Removal
 	if err := r.Decode(&removal); err != nil {
@@ -36,8 +39,11 @@ func remove(r *Request) (any, error) {
 	}
 	if !removal.KeepTokens && !removal.KeepAll && r.Grant.Issuer().Member != member.ID {
 		retire.Question = &record.Question{Keep: removal.Keep}
-		if asker := sponsor(v, r.Grant.Issuer()); asker != nil && asker.ID != member.ID {
+		if asker := v.Sponsor(r.Grant.Issuer()); asker != nil && asker.ID != member.ID {
 			retire.Question.Keep = append(retire.Question.Keep, asker.Name)
+			if !asker.Unconfirmed && v.Version >= suspensionVersion {
+				retire.Question.Decider = asker.ID
+			}
 		}
 	}
 	answer, err := brokerUsers(r)
@@ -103,16 +109,6 @@ func checkMembers(v *view.View, names []string) error {
 	return nil
 }
 
-// sponsor returns the member that an issuer is or descends from, or nil.
-func sponsor(v *view.View, issuer view.Issuer) *view.Member {
-	for i, m := range v.Members {
-		if slices.Contains(v.Line(view.Issuer{Member: m.ID}, false), issuer) {
-			return &v.Members[i]
-		}
-	}
-	return nil
-}
-
 // keep confirms members. One that is itself unconfirmed may do so only if no other is left to.
 func keep(r *Request) (any, error) {
 	var keeping protocol.Keeping
@@ -125,7 +121,7 @@ func keep(r *Request) (any, error) {
 	} else if err := checkMembers(v, keeping.Names); err != nil {
 		return nil, err
 	}
-	if own := sponsor(v, r.Grant.Issuer()); own != nil && own.Unconfirmed {
+	if own := v.Sponsor(r.Grant.Issuer()); own != nil && own.Unconfirmed {
 		if i := slices.IndexFunc(v.Members, func(m view.Member) bool { return !m.Unconfirmed && m.Works() }); i >= 0 {
 			return nil, protocol.Errorf(protocol.Forbidden, "an unconfirmed member cannot confirm any; run this on another, such as %s", v.Members[i].Name)
 		}
