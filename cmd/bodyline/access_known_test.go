@@ -35,9 +35,7 @@ func TestAProgramAndItsValuesFitOneShareOfDisk(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it parses megabytes")
 	}
-	if t.Parallel(); known.Bug(t, "a share of 4 MiB holds") {
-		return
-	}
+	t.Parallel()
 	large := func(mib int) string {
 		return write(t, "large.hcl", "input \"in\" { type = string }\noutput \"out\" { from = in }\n# "+strings.Repeat("x", mib<<20)+"\n")
 	}

@@ -47,6 +47,7 @@ func (l *Leader) recordShares() {
 }
 
 func (l *Leader) pollStorage() {
+	l.storage.NotePrograms(l.saved)
 	if !l.storage.Outdated(l.saved.View) && (l.admissionDue == timing.Never || !l.member.Due(l.admissionDue)) {
 		return
 	}

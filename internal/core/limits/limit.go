@@ -31,6 +31,8 @@ type limit struct {
 	// histories is what they add to the owner's limit, since each has a quota of its own, or to that of a disk which a majority
 	// can do without. Toward any other limit they count.
 	histories int64
+	// share is the host's allowance that sets it, if one does.
+	share int64
 	// cappedBy names a holder whose room they will soon have filled.
 	cappedBy string
 	// by names the member that sets it, unless the owner does.
@@ -57,7 +59,7 @@ func (b limit) explain(format string) string {
 		return "the disk of " + b.by + " has no room for more of this Body's state and backlog"
 	}
 	if b.by != "" {
-		return fmt.Sprintf(format+" (`bodyline allow disk` on %s)", b.bytes>>20, b.by)
+		return fmt.Sprintf(format+" (`bodyline allow disk` on %s)", b.share>>20, b.by)
 	}
 	return fmt.Sprintf(format, b.own()>>20)
 }
@@ -81,8 +83,8 @@ func (s *Storage) leastLimit(v *view.View) limit {
 // One that is nearly so keeps the Body from growing, but not from passing values through, or keeping its histories.
 func (s *Storage) leastBound(v *view.View) limit {
 	least := limit{bytes: min(cmp.Or(v.Settings.LimitBytes, view.DefaultLimitBytes), math.MaxInt64/2) + s.histories, histories: s.histories}
-	if member := v.LeastShare(); member != nil && member.DiskShare < least.bytes {
-		least = limit{bytes: member.DiskShare, by: member.Name}
+	if member := v.LeastShare(); member != nil && s.besidePrograms(member.DiskShare) < least.bytes {
+		least = limit{bytes: s.besidePrograms(member.DiskShare), share: member.DiskShare, by: member.Name}
 	}
 	for _, d := range s.Disks {
 		member := v.Member(d.Host.Member)
@@ -98,14 +100,17 @@ func (s *Storage) leastBound(v *view.View) limit {
 			return limit{by: member.Name, host: d.Host, stream: d.Stream}
 		case d.Full && v.Holders.Votes(d.ReplicaID) && !s.majorityHasOver(v, 0):
 			least = limit{bytes: min(least.bytes, passingBytes), by: member.Name, host: d.Host, stream: d.Stream}
-		case room > 0 && room < least.bytes && (d.Share == 0 || room < d.Share):
+		case room > 0 && room < least.bytes && (d.Share == 0 || room < s.besidePrograms(d.Share)):
 			least = limit{bytes: room, histories: histories, by: member.Name, host: d.Host, stream: d.Stream}
-		case d.Share > 0 && d.Share < least.bytes:
-			least = limit{bytes: d.Share, by: member.Name}
+		case d.Share > 0 && s.besidePrograms(d.Share) < least.bytes:
+			least = limit{bytes: s.besidePrograms(d.Share), share: d.Share, by: member.Name}
 		}
 	}
 	return least
 }
+
+// besidePrograms is what a share leaves for state and backlog. That is never none, since no reader could empty such a Body.
+func (s *Storage) besidePrograms(share int64) int64 { return max(share-s.programs, share/8) }
 
 // majorityHasOver reports whether a majority of holders has room for more than so many bytes.
 func (s *Storage) majorityHasOver(v *view.View, bytes int64) bool {

@@ -22,6 +22,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
@@ -48,6 +49,9 @@ type Storage struct {
 	stored, failures int64
 	// histories is their part of what is stored.
 	histories int64
+	// programs is the size of the deployed program and the kept ones, as of the last NotePrograms.
+	programs int64
+	deployed ident.Hash
 	// While the Body is squeezed, some disk has no room for what it stores, and level is the least that it has stored since, besides histories.
 	squeezed bool
 	level    int64
@@ -73,6 +77,17 @@ type Verdict struct {
 
 // Applied counts the bytes of a record that has been saved.
 func (s *Storage) Applied(bytes int) { s.appliedBytes += int64(bytes) }
+
+// NotePrograms follows a deploy, since programs count toward a host's share. It is cheap if there has been none.
+func (s *Storage) NotePrograms(saved *ledger.Ledger) {
+	if s.deployed == saved.View.Program {
+		return
+	}
+	s.programs, s.deployed = 0, saved.View.Program
+	for _, kept := range saved.Versions() {
+		s.programs += int64(kept.Bytes)
+	}
+}
 
 // Outdated reports whether the Body must be measured again.
 func (s *Storage) Outdated(saved *view.View) bool {
