@@ -12,8 +12,10 @@
 
 **What lost.** Letting a running hub go with `--shrink`, in case it is stolen. The Body would stop, and the remedy is the same before as after: another member needs an address. The refusal now says so.
 
-**Cost.** A stolen hub keeps its rights until another member listens, as the manual says and `TestAStolenHubIsRemovedOnceAnotherMemberListens` plays. The simulator's owner had not met the API's check, and now asks again while a hub's heir has yet to run. In a run with no fault and no member that only dials out, that refusal still fails the run.
+**Cost.** The simulator's owner had not met the API's check, and now asks again while a hub's heir has yet to run. In a run with no fault and no member that only dials out, that refusal still fails the run.
 
-**Still open.** The owner should be able to remove a stolen hub, and accept that the Body stops. The request needs a field for that, which has not been built. `TestAStolenHubLosesItsRightsWhileNoOtherMemberListens` is marked to fail.
+**A stolen hub.** That refusal left a stolen hub its rights until another member listened, which the owner may be unable to arrange. `remove --strand` now goes ahead. It has a flag of its own because only the owner knows whether a stopped Body is the lesser harm, and the refusal names it.
+The hub loses its rights with the first record, and carries the handover. The Body then stops until the others meet, which can take `--listen` on one and `locate` on another. The flag needs version 5. A hub that its thief has switched off needs no flag, but then the others have no majority either.
+`TestAStolenHubLosesItsRightsWhileNoOtherMemberListens` failed before. It now gives the flag, and goes on to bring the Body back with its saved value.
 
 **Test.** `TestADeadMemberIsRemovedThoughItHadTheLastAddress` failed before. `TestOnlyTheLastRunningHubIsKept` fails if the leader does not check, or overlooks a removal that is not yet saved.

@@ -8,8 +8,12 @@
 
 **Fix.** An invite notes its epoch, and its end is corrected as a timer's is. Where a timer errs late, after an outage that no calendar has measured, an invite is refused.
 
-**Cost.** Such an invite must be made again. Invites from before the fix keep their dates. Calendars that only restore the time of their shutdown, in a Body that has never had a time service, still hide the outage.
+**Cost.** Such an invite must be made again. Invites from before the fix keep their dates.
 
 **Test.** `TestAnInviteKeepsItsLengthWhateverTheClocksDo`, which failed before.
 
-**Still open.** [A later fix](two-cold-starts-age-timers.md) ends the invite on boards, and on machines with `fake-hwclock` or `systemd-timesyncd`. No fix has been tried for other machines that restore their time. Every outage could end all invites. `TestAnInviteEndsAtAnOutageThatNoCalendarMeasured/others` is marked to fail.
+**Calendars that are restored.** [A later fix](two-cold-starts-age-timers.md) ended the invite on machines that are known to restore their time, which left the unknown ones. The leader now refuses every invite from before an outage, unless a time service has set its own calendar and the invite is young by that.
+So on a machine without one, a restart of all hosts ends the open invites. The check is the leader's, since stored records must keep their verdicts.
+
+**What failed.** At first that also refused invites made just after a start, which had the epoch from before it. Two older tests showed that, and the leader now dates them.
+`TestAnInviteOutlastsAnOutageOnlyIfATimeServiceMeasuredThat` replaces the marked test, which asked only the View. `TestAnInviteThatIsMadeJustAfterAnOutageIsGood` covers the mistake.

@@ -10,8 +10,9 @@
 
 **What lost.** Dropping lines, as system loggers do: an effect must not skip saved values. Making `log` a capability: an operator who granted it would still have no bound.
 
-**Cost.** A Body that logs more than that on a shared host fills up. It can still write 170 MiB a day, which the host's log must rotate.
+**Cost.** A Body that logs more than that on a shared host fills up.
 
 **Test.** `TestATenantCannotFloodItsHostsLog`.
 
-**Still open.** No fix has been tried for the daily amount. The rate could follow the Body's `allow disk`. `TestATenantLogsNoMoreInADayThanASmallShareOfDisk` is marked to fail.
+**The daily amount.** That rate allows 170 MiB a day, whatever the Body's `allow disk`. With such a share, the rate is now at most half of it a day. The log itself is the system's, which must rotate it.
+`TestATenantLogsNoMoreInADayThanASmallShareOfDisk` failed before.

@@ -12,7 +12,7 @@ Even that list rests on records that the stolen member wrote, and members are tr
 
 **Fix.** The Body asks its owner, and saves the question. A removal without `--keep-tokens` marks as *unconfirmed* each member that the device let in, directly, through its tokens or through another such member, and any that those let in later.
 That is a trouble, which fails `health` until each is kept or removed. `--keep` answers in the same call, and `keep` later. An unconfirmed member cannot confirm any, unless no other is left.
-If the device also let in the member that asks, it was its owner's until then, so earlier invitees are not in question. That spares most who retire a founder from its heir.
+At first, members that had joined before the one that asks were not in question, if the device had let that one in too. A tester (a model) had the asker join by an invite from before the theft, and the thief's member stayed confirmed. That guess is no longer made.
 We first followed invites down from the device. A tester (a model) removed the member in between, or revoked the token, and the Body was called healthy with the thief's guest in it. So each later member is now in question
 unless its invite is known to have come from elsewhere (`TestAMemberIsInQuestionUnlessItsInviteLeadsElsewhere`). That sometimes asks needlessly, but also covers members that joined under older versions.
 `coop revoke` asks too, and `coop keep` answers for many Bodies. `coop replace` is for a broken host, and keeps all.
@@ -31,12 +31,16 @@ Two relatives need no change. A token of format 1 names no issuer, but ends at a
 
 **Taking their rights away failed.** A review (by a model) called it unsafe that a thief's member can deploy, take a backup or remove the owner's. Commit `7dce6ad0` refused an unconfirmed member's key and tokens, as long as a confirmed member was listed.
 An independent tester (a model), on access and connectors, then ran `coop revoke` on a founder. All the other members became unconfirmed, so none was refused. The thief's member kept itself, and from then on the owner's were refused, even for `keep` and `remove`. An honest `keep b,c,d` on `d` also shut out its own caller halfway.
-The commit was undone. Refusing even when nobody is confirmed would leave the owner dependent on an operator or on `recover`, and letting a refused member keep or remove gives the thief the same. A fix needs a proof of ownership that is no membership, such as a key that the owner stores apart.
-The tester also found that an MQTT user that such a member added could still publish, since the broker never asks whether a user's issuer is confirmed. That stays open with the rest: while the member has its rights, it can send values without any user.
+The commit was undone. Refusing even when nobody is confirmed would leave the owner dependent on an operator or on `recover`, and letting a refused member keep or remove gives the thief the same. A whole fix needs a proof of ownership that is no membership, such as a key that the owner stores apart.
+The tester also found that an MQTT user that such a member added could still publish, since the broker never asked whether a user's issuer was confirmed.
 
-**Cost.** A thief's member and its MQTT users keep their rights until the owner removes it. Retiring an honest inviter without `--keep-tokens` can leave the Body unhealthy until a `keep`.
+**A narrower suspension.** That attempt let *any* confirmed member suspend the rest, even one that had confirmed itself. Now a removal notes the confirmed member that asked for it, the *decider*, on each member that it puts in question.
+Such a member, its tokens and its MQTT users are refused while that decider is confirmed and in the plan. A thief that keeps itself is nobody's decider, and a decider that dies locks nobody out. This needs version 5.
+Suspending also while the decider is away was rejected: its death would leave a running majority that only `recover` could free.
 
-**Test.** `TestTheOwnerMustDecideOnEachMemberThatAStolenDeviceLetIn` and `TestMembersFromBeforeTheOneThatAsksAreNotInQuestion`. They replace a marked test that required the invitee to go unasked.
-`TestAMemberThatKeepsItselfCannotLockTheOwnerOut` failed until the commit was undone. `TestAnUnconfirmedMemberHasNoRightsUntilItIsKept` and `TestAnUnconfirmedMembersMQTTUserIsRefused` are marked to fail.
+**Cost.** Retiring an honest inviter without `--keep-tokens` or `--keep` shuts out its invitees' commands, tokens and MQTT users until a `keep`. For a founder, that is usually every other member. Each request and MQTT packet costs one pass over the members.
 
-**Still open.** No fix has been tried for the data that such a member gets. Plans could pass it over, which would also stop the owner's own devices until a `keep`. The test covers components, and not holding. `TestAnUnconfirmedMemberRunsNoComponent` is marked to fail.
+**Test.** `TestTheOwnerMustDecideOnEachMemberThatAStolenDeviceLetIn` and `TestMembersFromBeforeTheOneThatAsksAreInQuestionToo`. They replace a marked test that required the invitee to go unasked.
+`TestAMemberThatKeepsItselfCannotLockTheOwnerOut` failed until the commit was undone. `TestAnUnconfirmedMemberHasNoRightsUntilItIsKept` and `TestAnUnconfirmedMembersMQTTUserIsRefused` failed before the narrower suspension, and `TestTheOwnerIsNotLockedOutIfTheOnlyConfirmedMemberDies` guards its limit.
+
+**Still open.** Such a member has its rights while its decider is away, or if it has none, as after `coop revoke` of the founder. No fix has been tried for the data that such a member gets. Plans could pass it over, which would also stop the owner's own devices until a `keep`. The test covers components, and not holding. `TestAnUnconfirmedMemberRunsNoComponent` is marked to fail.

@@ -8,10 +8,8 @@
 
 **Fix.** A deploy is refused if the program alone passes the least share.
 
-**What lost.** Counting it with the values would let a deploy make a Body full, with nothing that could be read to empty it.
+**A second fix.** A Body could still take its share twice, once in values and once in program. The running program and the kept ones now come off the share. They leave the values an eighth at least, or a deploy could make a Body full with nothing that could be read to empty it.
 
-**Cost.** A Body can still take its share twice over: once in values and once in program.
+**Cost.** A Body with large programs is full sooner. Programs that take over seven eighths of a share still take the Body past it, by up to three eighths.
 
-**Test.** `TestAProgramMustFitAHoldersShare`, which failed before.
-
-**Still open.** No further fix has been tried for the double share. `TestAProgramAndItsValuesFitOneShareOfDisk` is marked to fail.
+**Test.** `TestAProgramMustFitAHoldersShare` and `TestAProgramAndItsValuesFitOneShareOfDisk`, which failed before.

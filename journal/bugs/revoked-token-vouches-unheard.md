@@ -14,6 +14,9 @@ and replays its log only under a leader. So a host now stores its View before it
 
 **Cost.** A token can no longer vouch or set a secret at a host that reaches only a minority; the error says to run the command there. An owner's change costs one more synced file. A token's vouch takes a round trip where it took a second.
 
-**What is left.** If the member that answered a revocation is away, and all the others crashed in the moment before they stored it, they do not know of it until there is a leader.
+**A third hole.** The member that answered could be away, and the others have crashed before they stored their Views. One of any majority still has the record in its log, though it cannot know whether that was saved.
+So a replica now reads the unapplied end of its log as it starts, and from version 5 announces the height of any revocation there. No token passes until the View has that height, which takes a leader or a member that knows more.
+Having every holder store its View before it acknowledges would not do, since it does not know then that the record is saved. The cost is that honest tokens are refused in that state too.
+`TestARevokedTokenCannotVouchAtMembersThatHaveOnlyLoggedThat` failed in 4 of 4 runs before.
 
 **Test.** `TestARevokedTokenCannotVouchAtAMemberThatHearsNoNews`. Before the fix, its vouch exited 0.

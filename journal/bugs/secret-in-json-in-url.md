@@ -6,10 +6,10 @@
 
 **Cause.** Each character could have JSON's escape or a URL's, but not one inside the other.
 
-**Fix.** Where the text has an escaped backslash, the next few bytes are decoded as a URL's, and then matched as JSON.
+**Fix.** The whole text is decoded as a URL's, up to twice, and each level is searched. What is found there is hidden at its place in the original. That covers three levels of a URL's escapes, with JSON inside two.
 
-**What is left.** A secret that is URL-escaped twice is not hidden. That comes from reading the code, and no test shows it.
+**What failed.** Decoding only the few bytes after an escaped backslash. That missed a URL inside a URL, as a login page's `next` has.
 
-**Cost.** None measured.
+**Cost.** An answer with escapes is copied up to twice, and searched up to three times for each secret.
 
-**Test.** `TestASecretIsHiddenInJSONInsideAURL`, which failed before.
+**Test.** `TestASecretIsHiddenInJSONInsideAURL` and `TestASecretIsHiddenInAURLInsideAURL`, which failed before.

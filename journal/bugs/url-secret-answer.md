@@ -20,4 +20,5 @@ Since no such list is complete, a name that the block's own `path` or type spell
 
 **Test.** `TestOnlyTheKeysInASecretURLAreHiddenInAnswers`, `TestWordsOfASecretURLStayInAnswers` and `TestASecretURLNeverHidesANameThatTheProgramReads`, which failed before, as did `TestTheWordsOfASecretURLAreItsKeyIfItHasNoOther`.
 
-**Still open.** No fix has been tried for a second key of plain words. The owner would have to mark which parts are secret, and the test would then do so. `TestAKeyOfPlainWordsIsHiddenBesideAnotherKey` is marked to fail.
+**A second key of plain words.** No rule can find one: `/purple-kitchen?key=K` and `/berlin-tempelhof?key=K` have the same form, and hiding both brings back the first bug. So the owner names such keys in the URL's fragment, which is never sent, and which earlier releases ignore.
+An attribute would have put the secret, or its place, into the program. `TestAKeyOfPlainWordsIsHiddenBesideAnotherKeyIfTheFragmentNamesIt` replaces a marked test that contradicted `TestTheWordsOfASecretURLAreItsKeyIfItHasNoOther`.
