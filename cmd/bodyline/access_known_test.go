@@ -30,23 +30,36 @@ func TestAnUnconfirmedMemberRunsNoComponent(t *testing.T) {
 	}
 }
 
-// See journal/bugs/program-passes-share.md.
 func TestAProgramAndItsValuesFitOneShareOfDisk(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it parses megabytes")
 	}
 	t.Parallel()
-	large := func(mib int) string {
-		return write(t, "large.hcl", "input \"in\" { type = string }\noutput \"out\" { from = in }\n# "+strings.Repeat("x", mib<<20)+"\n")
+	fitsOneShare(t, 3<<10, 24)
+}
+
+// See journal/bugs/program-passes-share.md.
+func TestAProgramThatFillsItsShareLeavesNoRoomForValues(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it parses megabytes")
+	}
+	if t.Parallel(); !known.Bug(t, "a share of 4 MiB holds") {
+		fitsOneShare(t, 4<<10-1, 4)
+	}
+}
+
+func fitsOneShare(t *testing.T, programKiB, values int) {
+	large := func(kib int) string {
+		return write(t, "large.hcl", "input \"in\" { type = string }\noutput \"out\" { from = in }\n# "+strings.Repeat("x", kib<<10)+"\n")
 	}
 	a := newDevice(t, "a").found("storage")
 	a.do("allow", "disk", "4MiB")
-	tooLarge := large(5)
+	tooLarge := large(5 << 10)
 	eventually(t, "the share is in force", func() bool {
 		return strings.Contains(attempt(t, "", "deploy", tooLarge, "--dry-run", "--dir", a.dir).stderr, "`bodyline allow disk` on a")
 	})
-	a.do("deploy", large(3))
-	if sent := attempt(t, strings.Repeat(`"`+strings.Repeat("x", 64<<10)+"\"\n", 24), "send", "in", "--dir", a.dir); sent.status == 0 {
-		t.Error("a share of 4 MiB holds 3 MiB of program and 1.5 MiB of values")
+	a.do("deploy", large(programKiB))
+	if sent := attempt(t, strings.Repeat(`"`+strings.Repeat("x", 64<<10)+"\"\n", values), "send", "in", "--dir", a.dir); sent.status == 0 {
+		t.Errorf("a share of 4 MiB holds %d KiB of program and %d KiB of values", programKiB, 64*values)
 	}
 }

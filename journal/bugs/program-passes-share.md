@@ -13,3 +13,4 @@
 **Cost.** A Body with large programs is full sooner. Programs that take over seven eighths of a share still take the Body past it, by up to three eighths.
 
 **Test.** `TestAProgramMustFitAHoldersShare` and `TestAProgramAndItsValuesFitOneShareOfDisk`, which failed before.
+`TestAProgramThatFillsItsShareLeavesNoRoomForValues` is marked to fail.
