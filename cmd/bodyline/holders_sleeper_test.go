@@ -89,7 +89,7 @@ func TestADialOutMemberThatMissedEveryJoinFindsTheNewcomer(t *testing.T) {
 		second.await("a replica", func(s bodyline.Status) bool {
 			return slices.Contains(s.Standbys, "second") || slices.Contains(s.Holders, "second")
 		})
-		second.do("remove", "first")
+		second.do("remove", "first", "--keep", "sleeper")
 		first.kill()
 		if inherits {
 			second.kill()

@@ -31,7 +31,7 @@ func TestAHomeOutlivesItsOnlyStorageHost(t *testing.T) {
 	server.kill()
 	must(t, os.RemoveAll(server.dir))
 	nas := newDevice(t, "nas").join(laptop, "storage")
-	laptop.do("remove", "server")
+	laptop.do("remove", "server", "--keep", "board")
 	nas.heldBy("laptop", "board", "nas")
 	sendNumbers(t, board.dir, 51, 60)
 	receiveSums(t, laptop.dir, 1, 60)
