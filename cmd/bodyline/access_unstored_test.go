@@ -25,7 +25,9 @@ func TestARevokedTokenCannotVouchAtMembersThatHaveOnlyLoggedThat(t *testing.T) {
 	must(t, os.Rename(earlier, views))
 
 	c.run()
-	waits := func(s bodyline.Status) bool { return strings.HasPrefix(s.Reason, "a rebooted, so the Body waits for b") }
+	waits := func(s bodyline.Status) bool {
+		return strings.HasPrefix(s.Reason, "a rebooted, so the Body waits for b")
+	}
 	a.reboot().await("a wait", waits)
 	expect(t, 1, "revoked", "", "vouch", "--token", stolen.token, "--addr", stolen.host.Addrs[0])
 	a.await("the same wait", waits)
