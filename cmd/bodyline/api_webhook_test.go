@@ -5,6 +5,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/hearthnet/bodyline"
 )
@@ -18,18 +19,30 @@ func hookAt(d *device) caller {
 
 func TestAWebhookIsServedToADeviceThatClosesItsHalfOfTheConnection(t *testing.T) {
 	t.Parallel()
-	pi := newDevice(t, "pi").found("storage")
+	pi := labDevice(t, "pi", 0).found("storage")
 	pi.deploy(passOn(1))
 	hook := hookAt(pi)
-	for n := range 5 {
-		// Only a host that is held up for a second takes such a device for gone.
-		if status, content := hook.dial().ask(fmt.Sprint("GET /v1/hook/in?value=", n), "").hangUp().answer(); status != 200 && status != 503 {
-			t.Errorf("a good value was answered %d: %s", status, content)
-		} else if status == 200 {
-			return
+	pi.impose("sync_delay", "4ms") // so that a device closes before, during and after its save
+	const atOnce, later = 40, 40
+	answers, began := map[int64]int{}, time.Now()
+	for n := int64(1); n <= atOnce+later; n++ {
+		asked := hook.dial().ask(fmt.Sprint("GET /v1/hook/in?value=", n), "")
+		time.Sleep(time.Duration(n-atOnce) * time.Millisecond)
+		answers[n], _ = asked.hangUp().answer()
+	}
+	pi.send("in", "0")
+	entered, refusals := numbersBeforeZero(pi), 0
+	for n, status := range answers {
+		if status != 200 && status != 503 || entered[n] != (status == 200) {
+			t.Errorf("value %d was answered %d, and entered: %v", n, status, entered[n])
+		} else if status == 503 {
+			refusals++
 		}
 	}
-	t.Error("no value was saved")
+	// Only a host that is held up for a second takes such a device for gone.
+	if took := time.Since(began); refusals > int(took/time.Second) || refusals == len(answers) {
+		t.Errorf("%d values were refused in %v", refusals, took)
+	}
 }
 
 func TestAWebhookThatMayHaveBeenSavedIsNotAnsweredAsOneToSendAgain(t *testing.T) {
