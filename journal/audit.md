@@ -133,12 +133,12 @@ A restart moved the times of 17 values. No missed message had to be excused.
 | `upgrade-orphans-keys` | The bug is open. | [Known issues](../docs/known-issues.md) |
 | `known-21-reboot-wait` | The bug is open. | Known issues |
 | `known-19-late-action` | One action was late, in 25 pauses. | An exception to [promise 1](../docs/promises.md#1-a-body-never-forks) |
-| `label-blocks-deny` | A second Body now needs the operator's word on unconfined commands. | `TestANameCannotHideAnIdentity` |
+| `label-blocks-deny` | A second Body now needs the operator's word on unconfined commands. | `TestADeniedCommandStopsThoughAnotherBodyIsNamedAfterItsBody` |
 | `blob-failed-sync` | Its holder now waits for the sleeper after the power cut. | `TestAFileWhoseSyncFailedIsWrittenAgain` |
-| `after-readded-output` | It expects `recv --after` to acknowledge what it prints. | `TestAnOutputThatComesBackGoesOnFromItsLastNumber` |
-| `webhook-4xx-but-saved` | It ran out of time. Its devices go on while they get 503, which a removed host gives for good. | `TestWebhooksAreAnsweredTrulyWhileTheirHostOrTokenEnds` |
+| `after-readded-output` | It expects `recv --after` to acknowledge what it prints. | `TestAReadersNumberSkipsNothingOfAnOutputThatWasRemovedAndBroughtBack` |
+| `webhook-4xx-but-saved` | It ran out of time. Its devices go on while they get 503, which a removed host gives for good. | `TestAWebhookAnswersTrulyWhileItsHostStopsOrLosesItsRights` |
 | `no-device-certificates` | Its block has no `pin`. | `TestADevicesOwnCertificateIsTrustedOnlyAsTheBlockSays` |
-| `mqtt-broker-forgets` | It waits 3 s for a report that takes up to 10. | `TestABrokerThatForgetsItsQueueInACrashIsReported` |
+| `mqtt-broker-forgets` | It waits 3 s for a report that takes up to 10. | `TestACrashIsReportedAtTheBrokersDefaultInterval` |
 | `reboot-at-night` | It stops the host with SIGTERM, which announces no shutdown. | `TestACleanRebootAtNightWaitsForNobody` |
 | `laptops-take-the-majority` | SIGTERM announces no sleep either. | `TestLaptopsLeaveTheSeatsAndTheWorkToHostsThatStayOn` |
 | `highest-epoch-picks-wrong-survivor` | `recover` now refuses that survivor. | `TestRecoverRefusesOnASurvivorThatHasSeenOneWithMore` |
@@ -149,3 +149,16 @@ A restart moved the times of 17 values. No missed message had to be excused.
 
 Each row of the known issues has a marked test. From a fresh clone, a second tester (a model) ran the README's `up` and its example.
 With the binary from the built package for linux/amd64, it passed 6,000 device messages once and in order through six lost hosts.
+
+## Eased checks that were put back
+
+A review of the tests (by a model) listed checks that had been eased, or were narrower than the scripts that they replaced. None of these changes touches the product.
+
+| What was not checked | What is checked now | How we know that it can fail |
+|---|---|---|
+| That a denied command stops, where another Body has taken its Body's identity for a name | On real hosts, the command's process must end. | It fails if a name goes before an identity. |
+| That a half-closed webhook which got 503 stayed out. The test ended at its first 200. | Each of 80 answers is held against what entered. The devices close at once, or after 1 to 40 ms. | It fails if one saved value is answered 503. |
+| A broker's crash at Mosquitto's default `sys_interval`, with three hosts | The report must come. The test takes 18 s. | With one host and a crash after half a second, no report comes. That is [an open bug](bugs/mqtt-quick-second-crash.md), with a marked test. |
+| A host that dies while a running rollout checks it | Of five holders, the one on trial is killed while the next is held in its start. The rollout must go on, wait for it, and finish. | It fails if the rollout gives up on a silent host at once. |
+
+Two of the review's gaps were only wrong names in the table of scripts above. Tests on real hosts already rolled back a removed output under `recv --after`, and stopped the founder of four storing hosts six times under webhooks.
