@@ -38,6 +38,7 @@ type Host struct{ node *node.Node }
 
 // StartHost runs every Body that the folder has joined, and serves the HTTP API.
 func StartHost(options HostOptions) (*Host, error) {
+	node.KeepMonitorAwake()
 	registry, err := node.Registry(options.Kinds...)
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"runtime"
 	"strconv"
 	"sync/atomic"
@@ -12,11 +13,19 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/hearthnet/bodyline"
 )
 
-const stopsVariable = "BODYLINE_TEST_STOPS"
+// embeddedVariable names the folder of a host that the process embeds, in place of being the command.
+const stopsVariable, embeddedVariable = "BODYLINE_TEST_STOPS", "BODYLINE_TEST_EMBEDDED"
 
 func init() {
+	if dir := os.Getenv(embeddedVariable); dir != "" {
+		_, _ = bodyline.StartHost(bodyline.HostOptions{Dir: dir})
+		go stopTheWorldAsCallsBegin()
+		select {}
+	}
 	if os.Getenv(stopsVariable) != "" {
 		go stopTheWorldAsCallsBegin()
 	}
@@ -48,7 +57,16 @@ func stopTheWorldAsCallsBegin() {
 }
 
 // The command waits for its program, and so has as few timers of its own as a host that is starting.
-func TestACommandOutlastsAStopOfTheWorldThatMissesASystemCall(t *testing.T) {
+func TestACommandOutlastsAStopOfTheWorldThatMissesASystemCall(t *testing.T) { outlastStops(t, "") }
+
+// The host gets no further than its folder, and so has yet to set any other timer.
+func TestAnEmbeddedHostOutlastsAStopOfTheWorldThatMissesASystemCall(t *testing.T) {
+	notAFolder := filepath.Join(t.TempDir(), "file")
+	must(t, os.WriteFile(notAFolder, nil, 0o600))
+	outlastStops(t, notAFolder)
+}
+
+func outlastStops(t *testing.T, embedded string) {
 	t.Parallel()
 	var allowed unix.CPUSet
 	must(t, unix.SchedGetaffinity(0, &allowed))
@@ -56,6 +74,6 @@ func TestACommandOutlastsAStopOfTheWorldThatMissesASystemCall(t *testing.T) {
 	for !allowed.IsSet(core) {
 		core++
 	}
-	d := newDevice(t, "pi", "taskset", "-c", strconv.Itoa(core), "env", "GOMAXPROCS=3", stopsVariable+"=1")
+	d := newDevice(t, "pi", "taskset", "-c", strconv.Itoa(core), "env", "GOMAXPROCS=3", stopsVariable+"=1", embeddedVariable+"="+embedded)
 	start(t, "check", "/dev/stdin", "--dir", d.dir).lineWith("every stop ended")
 }

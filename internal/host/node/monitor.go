@@ -1,6 +1,9 @@
 package node
 
-import "time"
+import (
+	"sync"
+	"time"
+)
 
 // longestStop bounds a stop of the world that the runtime has lost track of.
 const longestStop = time.Second
@@ -9,4 +12,6 @@ const longestStop = time.Second
 //
 // Go 1.26 can miss a goroutine that enters a blocking system call just as a collection stops the world. Everything then
 // stands still until the runtime's monitor wakes, at the next timer or after a minute. See journal/bugs/start-hung-once.md.
-func KeepMonitorAwake() { time.AfterFunc(longestStop, KeepMonitorAwake) }
+var KeepMonitorAwake = sync.OnceFunc(wakeMonitor)
+
+func wakeMonitor() { time.AfterFunc(longestStop, wakeMonitor) }
