@@ -163,7 +163,9 @@ func (d *deviceFile) follow(ctx context.Context, site component.Site, t *tap, ta
 			leaves = true
 		}
 		for _, m := range t.take(l, leaves) {
-			take(m)
+			if take(m); device.OrZero(m.Notice) == linesComeInParts && ctx.Err() == nil {
+				t.heed(l)
+			}
 		}
 	}
 	if err := t.failure(); err != nil && d.leadsTo(site, t.info) {

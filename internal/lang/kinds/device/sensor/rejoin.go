@@ -27,14 +27,21 @@ type rejoining struct {
 	inParts bool
 	known   chan struct{}
 	warned  chan struct{}
+	// noted is closed once the bookmark has the warning, or the run is over.
+	noted   <-chan struct{}
 	doubted bool
 }
 
 func rejoin(ctx context.Context, site component.Site, offer func(device.Message)) *rejoining {
-	r := &rejoining{offer: offer, known: make(chan struct{}), warned: make(chan struct{}, 1)}
+	noting, noted := context.WithCancel(ctx)
+	r := &rejoining{offer: offer, known: make(chan struct{}), warned: make(chan struct{}, 1), noted: noting.Done()}
 	if marks, ok := site.(component.Bookmarks); ok {
-		go r.keepBookmark(ctx, marks) // listening does not wait for the Body
+		go func() { // listening does not wait for the Body
+			defer noted()
+			r.keepBookmark(ctx, marks)
+		}()
 	} else {
+		noted()
 		close(r.known)
 	}
 	return r
@@ -67,6 +74,7 @@ func (r *rejoining) take(m device.Message) {
 		case r.warned <- struct{}{}:
 		default:
 		}
+		<-r.noted
 	case what == writerWasThere:
 		<-r.known
 		r.doubted = r.inParts

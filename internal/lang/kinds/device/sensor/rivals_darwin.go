@@ -7,3 +7,8 @@ func (*rivals) around(_ uintptr, read func() bool) (torn bool) {
 	read()
 	return false
 }
+
+func (*rivals) aroundPipe(_ uintptr, read func() (got, inParts bool)) (torn bool) {
+	read()
+	return false
+}

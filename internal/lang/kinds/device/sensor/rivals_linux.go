@@ -5,11 +5,16 @@ import "golang.org/x/sys/unix"
 // Processes that read one port each get some of its bytes. Hosts tell each other of their reads by shared locks on the port,
 // which keep nobody out. Each locks byte 0, and the range whose offsets are the times, in nanoseconds, of its last read.
 
+// partsByte is locked by the reader of a pipe during each read, and for good once it has met part of a line.
+const partsByte = 1
+
 // rivals is what one reader of a port knows of the others.
 type rivals struct {
 	// since is when its last read began, and present is set if another had the port open then.
 	since   int64
 	present bool
+	// inParts is set once another has been seen to hold partsByte.
+	inParts bool
 }
 
 // around makes a read, which says whether it got bytes. It reports whether another host may have taken some just before those.
@@ -17,7 +22,7 @@ func (r *rivals) around(fd uintptr, read func() bool) (torn bool) {
 	began := machineTime()
 	if r.since == 0 {
 		lock(fd, unix.F_RDLCK, 0, 1)
-		r.since, r.present = began, isLocked(fd, 0)
+		r.since, r.present = began, isLocked(fd, 0, 0)
 	}
 	lock(fd, unix.F_RDLCK, began, 0)
 	if !read() {
@@ -25,12 +30,27 @@ func (r *rivals) around(fd uintptr, read func() bool) (torn bool) {
 		return false
 	}
 	lock(fd, unix.F_UNLCK, machineTime()+1, 0)
-	lock(fd, unix.F_UNLCK, 1, began-1)
-	torn = isLocked(fd, r.since)
-	present := isLocked(fd, 0)
+	lock(fd, unix.F_UNLCK, partsByte+1, began-partsByte-1)
+	torn = isLocked(fd, r.since, 0)
+	present := isLocked(fd, 0, 0)
 	torn = torn || r.present && !present // Its locks have gone with it.
 	r.since, r.present = began, present
 	return torn
+}
+
+// aroundPipe is around for a pipe, whose readers tear nothing for as long as all of them take whole lines.
+func (r *rivals) aroundPipe(fd uintptr, read func() (got, inParts bool)) (torn bool) {
+	lock(fd, unix.F_RDLCK, partsByte, 1)
+	var inParts bool
+	torn = r.around(fd, func() (got bool) {
+		got, inParts = read()
+		return got
+	})
+	if !inParts {
+		lock(fd, unix.F_UNLCK, partsByte, 1)
+	}
+	r.inParts = r.inParts || isLocked(fd, partsByte, 1)
+	return torn && (inParts || r.inParts)
 }
 
 // lock sets or lifts one, which has no end if its length is 0. A port that has no locks is read all the same.
@@ -38,9 +58,9 @@ func lock(fd uintptr, kind int16, start, length int64) {
 	_ = unix.FcntlFlock(fd, unix.F_OFD_SETLK, &unix.Flock_t{Type: kind, Start: start, Len: length})
 }
 
-// isLocked reports whether another reader has a lock at or after an offset.
-func isLocked(fd uintptr, from int64) bool {
-	probe := unix.Flock_t{Type: unix.F_WRLCK, Start: from}
+// isLocked reports whether another reader has a lock in such a range.
+func isLocked(fd uintptr, start, length int64) bool {
+	probe := unix.Flock_t{Type: unix.F_WRLCK, Start: start, Len: length}
 	return unix.FcntlFlock(fd, unix.F_OFD_GETLK, &probe) == nil && probe.Type != unix.F_UNLCK
 }
 

@@ -36,7 +36,9 @@ type tap struct {
 	early *listener
 	// A port cannot make its device wait, so it is read even if no listener has room.
 	port bool
-	err  error
+	// inParts is set once a pipe has had part of a line.
+	inParts bool
+	err     error
 }
 
 // listener is one run of a sensor at a tap, whose lock guards it.
@@ -45,9 +47,9 @@ type listener struct {
 	bytes int
 	// skipping is set from a line that did not fit until the queue is taken.
 	skipping bool
-	// warned is set once it has been told that lines come in parts.
-	warned bool
-	news   chan struct{}
+	// warned is set once it has been told that lines come in parts, and heeded once it has saved that.
+	warned, heeded bool
+	news           chan struct{}
 }
 
 var taps struct {
@@ -128,7 +130,9 @@ func (t *tap) join() *listener {
 	} else if len(t.listeners) == 0 && t.isPipe() {
 		t.gather()
 	}
-	t.listeners = append(t.listeners, l)
+	if t.listeners = append(t.listeners, l); t.inParts {
+		t.warn()
+	}
 	t.changed.Broadcast()
 	l.notify()
 	return l
@@ -170,7 +174,7 @@ func (l *listener) notify() {
 
 var (
 	errHalfLine = errors.New("a writer left the pipe in mid-line")
-	errRival    = errors.New("another host on this machine reads the port too, and may have taken part of a line; offer the port to only one")
+	errRival    = errors.New("another host on this machine reads the port or pipe too, and may have taken part of a line; offer it to only one")
 	errBehind   = errors.New("the device sent lines faster than they could be saved, and some were dropped")
 )
 
@@ -192,16 +196,6 @@ func (l *listener) add(m device.Message) {
 		l.queue, l.bytes = append(l.queue, m), l.bytes+len(m.Data())+lineOverhead
 	}
 	l.notify()
-}
-
-// warn says that a process which opened the file now would miss the start of a line, and not know.
-func (t *tap) warn() {
-	for _, l := range t.listeners {
-		if !l.warned {
-			l.queue, l.warned = append(l.queue, device.Notice(linesComeInParts)), true
-			l.notify()
-		}
-	}
 }
 
 func (t *tap) wanted() bool {
@@ -258,13 +252,22 @@ func (t *tap) read() error {
 		first = nil
 		var n int
 		var err error
-		read := func() bool {
+		var torn bool
+		switch {
+		case port:
+			torn = others.around(fd, func() bool {
+				n, err = unix.Read(int(fd), data)
+				return n > 0
+			})
+		case t.isPipe():
+			torn = others.aroundPipe(fd, func() (got, inParts bool) {
+				n, err = t.readPipe(int(fd), data)
+				return n > 0, t.inParts || n > 0 && data[n-1] != '\n'
+			})
+		default:
 			n, err = unix.Read(int(fd), data)
-			return n > 0
 		}
-		if !port {
-			read()
-		} else if others.around(fd, read) && !output.headless {
+		if torn && !output.headless {
 			output.headless = true
 			t.deliver(failedReading(errRival))
 		}
@@ -273,6 +276,9 @@ func (t *tap) read() error {
 			if _, _ = output.Write(data[:n]); t.isPipe() && len(output.line) > 0 {
 				t.warn()
 			}
+		case errors.Is(err, errOnlyPart):
+			t.warn()
+			t.changed.Wait()
 		case errors.Is(err, unix.EINTR):
 		case errors.Is(err, unix.EAGAIN):
 			return false
@@ -281,7 +287,7 @@ func (t *tap) read() error {
 		case !t.isPipe():
 			failure = errors.New("its output ended")
 		default: // no writer has it open
-			if output.breakOff() {
+			if output.headless = false; output.breakOff() {
 				t.deliver(failedReading(errHalfLine))
 			}
 			return false
