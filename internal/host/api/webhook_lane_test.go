@@ -5,13 +5,9 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/host/access"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 func TestALaneThatWasJustAnsweredSendsNothingAgainForACallerThatHasGone(t *testing.T) {
-	if known.Bug(t, "would send its value again") {
-		return
-	}
 	var l lane
 	l.answered.Store(access.Clock() + 60_000) // It stays fresh however slowly this runs.
 	l.waiting.Store(&service.Caller{Gone: func() bool { return true }}, nil)
