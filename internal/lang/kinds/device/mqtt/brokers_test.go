@@ -141,7 +141,21 @@ func TestAMessageThatIsSentAgainCountsOnceWhateverItsFlags(t *testing.T) {
 		}
 		b.publish("2")
 		s.SaveUntil("2")
-		rig.Equal(t, s.Emitted, "1", "2")
+		rig.Equal(t, s.Emitted, "1", takenForARepeat, takenForARepeat, takenForARepeat, "2")
+	})
+}
+
+const takenForARepeat = `error: the message "1" on "a" is not delivered, since it equals one that the broker may not have seen acknowledged; it is probably a repeat`
+
+func TestATwinIsReportedIfTheFirstsAcknowledgementWasNeverConfirmed(t *testing.T) {
+	withEachQuirk(t, func(t *testing.T, b *otherBroker, s *rig.Run) {
+		b.publish("1")
+		s.SaveUntil("1")
+		rig.Receive(t, s.Readings) // The broker has freed the number, and the host dies before it saves that.
+		s.Stop()
+		b.publish("1", "2")
+		s.Start().SaveUntil("2")
+		rig.Equal(t, s.Emitted, "1", takenForARepeat, "2")
 	})
 }
 
