@@ -141,21 +141,7 @@ func TestAMessageThatIsSentAgainCountsOnceWhateverItsFlags(t *testing.T) {
 		}
 		b.publish("2")
 		s.SaveUntil("2")
-		rig.Equal(t, s.Emitted, "1", takenForARepeat, takenForARepeat, takenForARepeat, "2")
-	})
-}
-
-const takenForARepeat = `error: the message "1" on "a" is not delivered, since it equals one that the broker may not have seen acknowledged; it is probably a repeat`
-
-func TestATwinIsReportedIfTheFirstsAcknowledgementWasNeverConfirmed(t *testing.T) {
-	withEachQuirk(t, func(t *testing.T, b *otherBroker, s *rig.Run) {
-		b.publish("1")
-		s.SaveUntil("1")
-		rig.Receive(t, s.Readings) // The broker has freed the number, and the host dies before it saves that.
-		s.Stop()
-		b.publish("1", "2")
-		s.Start().SaveUntil("2")
-		rig.Equal(t, s.Emitted, "1", takenForARepeat, "2")
+		rig.Equal(t, s.Emitted, "1", "2")
 	})
 }
 
@@ -170,5 +156,20 @@ func TestATwinCountsOnceAQueueWithoutTheFirstHasEmptied(t *testing.T) {
 		b.publish("1", "2")
 		s.SaveUntil("2")
 		rig.Equal(t, s.Emitted, "1", "1", "2")
+	})
+}
+
+// These are the same bytes as in TestAMessageThatIsSentAgainCountsOnceWhateverItsFlags.
+func TestATwinOfAMessageWhoseAcknowledgementWasNeverConfirmedIsAPossibleLoss(t *testing.T) {
+	withEachQuirk(t, func(t *testing.T, b *otherBroker, s *rig.Run) {
+		b.publish("1")
+		s.SaveUntil("1")
+		rig.Receive(t, s.Readings) // The broker has freed the number, and the host dies before it saves that.
+		s.Stop()
+		b.publish("1", "2")
+		s.Start().SaveUntil("2")
+		if rig.Equal(t, s.Emitted, "1", "2"); !s.HasMissed("which messages it repeats") {
+			t.Error("no possible loss is listed")
+		}
 	})
 }

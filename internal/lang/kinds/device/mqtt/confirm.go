@@ -2,7 +2,6 @@ package mqtt
 
 import (
 	"encoding/json"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -88,9 +87,6 @@ func isNewUnnumbered(ctx component.Context, m device.Message) bool {
 	repeat := fits(receipt, printOf(ctx, m)) && mayBeOwed(ctx, receipt, duplicate)
 	if duplicate && load(ctx, "flags repeats") == 0 {
 		ctx.Store("flags repeats", value.Int(1))
-	}
-	if repeat && m.Notice == nil { // A new and equal message can have the same number.
-		ctx.Report(fmt.Sprintf("the message %.1000q on %q is not delivered, since it equals one that the broker may not have seen acknowledged; it is probably a repeat", m.Data(), device.OrZero(m.Topic)))
 	}
 	keepReceipt(ctx, m, 0)
 	return !repeat
