@@ -19,7 +19,7 @@ func (b *Metadata) footprints(change *record.Footprints) (record.Result, *record
 		return slices.Contains(change.Undone, f.Key) || made != nil && made.Key == f.Key
 	})
 	if made != nil {
-		if size := len(made.Key) + len(made.Server) + len(made.ID); size > maxFootprintBytes {
+		if size := len(made.Key) + len(made.Server) + len(made.ID) + len(made.Login); size > maxFootprintBytes {
 			return record.Result{}, record.Reject(record.Invalid, "the server's address and the session's name have %d bytes, and the limit is %d", size, maxFootprintBytes)
 		}
 		all = append(all, *made)

@@ -12,6 +12,8 @@ type Footprint struct {
 	// Server has it under the name ID.
 	Server string `json:"server"`
 	ID     string `json:"id"`
+	// Login is what another source needs to reach the server. It has the names of secrets, and never their values.
+	Login string `json:"login,omitempty"`
 }
 
 // Footprints notes one that is Made, forgets those whose keys are Undone, and asks for the abandoned ones.

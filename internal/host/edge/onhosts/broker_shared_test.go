@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
@@ -81,18 +82,55 @@ func TestAnInputThatMovesToAnotherBrokerLeavesItsGroup(t *testing.T) {
 	h.awaitLeaving(old)
 }
 
+func TestAMovedInputLeavesItsGroupThoughItsOldRunCouldNot(t *testing.T) {
+	t.Parallel()
+	h, old := replacedUnseen(t, sharedMeter, "meter", testbroker.Start(t).URL)
+	h.awaitLeaving(old)
+}
+
+// See journal/bugs/mqtt-orphan-takes-its-share.md.
+func TestARemovedInputLeavesItsGroupThoughItsOldRunCouldNot(t *testing.T) {
+	t.Parallel()
+	if testbroker.Start(t); known.Bug(t, "the removed input still takes its turns") { // Without Mosquitto, it is skipped.
+		return
+	}
+	_, old := replacedUnseen(t, `input "in" { type = int }`)
+	time.Sleep(5 * time.Second)
+	if !getsEverything(old, old.Subscribe("$share/home/meter")) {
+		t.Error("the removed input still takes its turns")
+	}
+}
+
+// replacedUnseen replaces an input while its broker is out of reach, and restarts its host before that is back.
+func replacedUnseen(t *testing.T, source string, args ...any) (*home, *testbroker.Broker) {
+	broker := testbroker.Start(t)
+	var cut atomic.Bool
+	h := up(t, 1, sharedMeter, "meter", broker.Behind(func([]byte) ([]byte, bool) { return nil, !cut.Load() }))
+	h.awaitMeter(broker)
+	host := h.hostOf("meter")
+	cut.Store(true)
+	h.replace(source, args...)
+	h.signal(host, syscall.SIGKILL)
+	h.restart(host)
+	h.eventually("the host is back", func() bool { return h.status().Majority })
+	cut.Store(false)
+	return h, broker
+}
+
 func (h *home) awaitLeaving(broker *testbroker.Broker) {
 	h.t.Helper()
 	other := broker.Subscribe("$share/home/meter")
-	h.eventually("the group's other member gets everything", func() bool {
-		for range 4 {
-			broker.Publish("meter", "1", false)
-			select {
-			case <-other:
-			case <-time.After(time.Second):
-				return false
-			}
+	h.eventually("the group's other member gets everything", func() bool { return getsEverything(broker, other) })
+}
+
+func getsEverything(broker *testbroker.Broker, member <-chan string) bool {
+	for range 4 {
+		broker.Publish("meter", "1", false)
+		select {
+		case <-member:
+		case <-time.After(time.Second):
+			return false
 		}
-		return true
-	})
+	}
+	return true
 }

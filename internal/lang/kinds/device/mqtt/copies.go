@@ -47,14 +47,18 @@ func (c *connection) sortCopies(received mqttclient.Received, m device.Message) 
 	if copies < 2 {
 		return nil, 0
 	}
-	if !c.client.Identifies() && !c.overlapping {
-		return nil, copies - 1
-	}
 	last, now := &c.runs[received.QoS], run{print: fingerprint(received.Topic, m), packet: int(received.PacketID)}
 	if now.print == last.print && (received.QoS == 0 || gapAfter(last.packet, now.packet) == 0) {
 		now.place = (last.place + 1) % copies
 	}
-	if *last = now; received.QoS > 0 {
+	// Only an edit has made these overlap. Its queue is from before that, so an equal message is far likelier a new one.
+	if *last = now; !c.client.Identifies() && !c.overlapping {
+		if now.place > 0 {
+			notice = new(noticeOf(mayBeDoubled, fmt.Sprintf("%.1000q on %q", m.Data(), received.Topic)))
+		}
+		return notice, copies - 1
+	}
+	if received.QoS > 0 {
 		c.afterSkip = now.packet + copies
 	}
 	about := overlapped{Subscription: unidentified, Copies: countMatches(c.held, received.Topic), Unsure: !c.client.Identifies()}

@@ -46,6 +46,8 @@ const (
 	// These tell copies for overlapping filters from equal messages.
 	nextOverlaps = "next overlaps"
 	runsEnded    = "runs ended"
+	// This quotes a message that counts, though it may be such a copy.
+	mayBeDoubled = "may be doubled"
 	// A stray message has a topic that an edit has dropped. The new program was not written for it.
 	strayMessage = "stray message"
 	// A copied message is a retained one that the broker has already sent, for another subscription.
@@ -98,6 +100,8 @@ func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) er
 		noteOverlap(ctx, m)
 	case runsEnded:
 		endRuns(ctx)
+	case mayBeDoubled:
+		ctx.Report("the message " + m.Payload + " came twice during an edit between overlapping topics, and counts twice; MQTT 3.1.1 does not tell whether the second was a copy")
 	case overtakenMessage:
 		s.noteOvertaken(ctx, m)
 	case acksConfirmed:

@@ -3,9 +3,11 @@ package mqtt
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt/mqttclient"
@@ -20,61 +22,108 @@ type tracker interface {
 	Footprints(ctx context.Context, change record.Footprints) (abandoned []record.Footprint, err error)
 }
 
+const (
+	// A broker that is away is tried every chasePause, for chaseTime. It may have been retired, and its address given to another.
+	chasePause, chaseTime = time.Second, 10 * time.Minute
+	// A longer login, as with a bundle of authorities, does not fit in a footprint.
+	maxLoginBytes = 6 << 10
+)
+
+// storedLogin is the Login of a footprint.
+type storedLogin struct {
+	Username, PasswordSecret string
+	Trust                    device.TrustParts
+}
+
 // footprint is that of the input's own session.
 func (l *listening) footprint() record.Footprint {
 	key, _ := json.Marshal(l.session.Name) // as the bookmark spells it
-	return record.Footprint{Key: string(key), Server: l.url.String(), ID: l.session.clientID()}
+	f := record.Footprint{Key: string(key), Server: l.url.String(), ID: l.session.clientID()}
+	if login, _ := json.Marshal(storedLogin{l.username, l.passwordSecret, l.trust.Parts()}); len(login) <= maxLoginBytes { // it has only text
+		f.Login = string(login)
+	}
+	return f
 }
 
-// endOrphans first notes the footprint that was made, if any. It reports whether the input's own session was an orphan.
-func (l *listening) endOrphans(ctx context.Context, made *record.Footprint) (endedOwn bool, err error) {
-	body := l.site.(tracker)
-	orphans, err := body.Footprints(ctx, record.Footprints{Made: made})
-	if err != nil {
-		return false, err
+// brokerOf returns the broker that has a footprint, with the login that made it.
+func brokerOf(f record.Footprint) (m broker, known bool) {
+	var login storedLogin
+	u, err := ParseURL(f.Server)
+	if err != nil || json.Unmarshal([]byte(f.Login), &login) != nil {
+		return m, false
 	}
-	var ended []string
-	for _, orphan := range orphans { // One from another address may be at this broker too.
-		client, err := l.connect(ctx, l.site, mqttclient.Options{ID: orphan.ID})
-		if err != nil {
-			return false, err
-		}
-		if client.Close(); orphan.Server == l.url.String() {
-			ended = append(ended, orphan.Key)
-		}
-	}
-	if ended != nil {
-		_, err = body.Footprints(ctx, record.Footprints{Undone: ended})
-	}
-	return slices.Contains(ended, l.footprint().Key), err
+	return broker{url: u, username: login.Username, passwordSecret: login.PasswordSecret, trust: login.Trust.Trust()}, true
 }
 
-// joinGroups comes between the saving of a run's bookmark and its first subscription.
-func (l *listening) joinGroups() error {
-	if _, tracks := l.site.(tracker); l.hasJoined || !tracks || !slices.ContainsFunc(l.filters, mqtttopic.Shared) {
-		return nil
+func (m broker) endSession(ctx context.Context, site component.Site, id string) error {
+	client, err := m.connect(ctx, site, mqttclient.Options{ID: id})
+	if err == nil {
+		client.Close()
 	}
-	l.hasJoined = true
-	_, err := l.endOrphans(l.ctx, new(l.footprint()))
 	return err
 }
 
-// leaveGroups follows a run, which may have ended because a deploy removed the input or gave it another broker.
-// In that last case the bookmark names the session until the next run has reached its broker, so a run that was stopped looks several times.
+func sharesAny(filters []string) bool { return slices.ContainsFunc(filters, mqtttopic.Shared) }
+
+// joinGroups comes between the saving of a run's bookmark and its first subscription.
+func (l *listening) joinGroups() error {
+	body, tracks := l.site.(tracker)
+	if !tracks || l.hasJoined || !l.wasInGroup && !sharesAny(l.filters) {
+		return nil
+	}
+	var change record.Footprints
+	if l.hasJoined, l.wasInGroup = sharesAny(l.filters), false; l.hasJoined {
+		change.Made = new(l.footprint())
+	}
+	orphans, err := body.Footprints(l.ctx, change)
+	if err != nil {
+		return err
+	}
+	var ended []string
+	for _, orphan := range orphans { // One from another address may be at this broker too.
+		if err := l.endSession(l.ctx, l.site, orphan.ID); err != nil {
+			return err
+		}
+		if orphan.Server == l.url.String() {
+			ended = append(ended, orphan.Key)
+		} else if other, known := brokerOf(orphan); known {
+			go l.chase(l.ctx, other, orphan)
+		}
+	}
+	if ended != nil {
+		_, err = body.Footprints(l.ctx, record.Footprints{Undone: ended})
+	}
+	return err
+}
+
+// chase ends an orphan, or else lists it as a possible loss and leaves it to the next input at its broker.
+// If ctx ends first, or a record is not saved, the next input to join any group tries again.
+func (l *listening) chase(ctx context.Context, at broker, orphan record.Footprint) {
+	err := at.endSession(ctx, l.site, orphan.ID)
+	for began := time.Now(); errors.As(err, new(absent)) && time.Since(began) < chaseTime; {
+		time.Sleep(chasePause)
+		err = at.endSession(ctx, l.site, orphan.ID)
+	}
+	change := record.Footprints{Undone: []string{orphan.Key}}
+	if orphan.Login = ""; err != nil {
+		change = record.Footprints{Made: &orphan}
+		_ = l.marks.MayHaveMissed(l.ctx, mayMissOrphan)
+	}
+	_, _ = l.site.(tracker).Footprints(ctx, change)
+}
+
+// leaveGroups follows a run, which may have ended because a deploy removed the input.
 func (l *listening) leaveGroups() {
 	if !l.hasJoined {
 		return
 	}
-	stopped := l.ctx.Err() != nil
 	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), device.DefaultTimeout)
+		ctx, cancel := context.WithTimeout(context.Background(), chaseTime)
 		defer cancel()
-		made := new(l.footprint()) // The version may have risen during the run.
-		for pause := 250 * time.Millisecond; ctx.Err() == nil; pause, made = 2*pause, nil {
-			if ended, _ := l.endOrphans(ctx, made); ended || !stopped { // The next input to join a group tries again.
-				return
-			}
-			time.Sleep(pause)
+		own := l.footprint()
+		// It is noted again, since the version may have risen during the run.
+		if orphans, _ := l.site.(tracker).Footprints(ctx, record.Footprints{Made: &own}); slices.Contains(orphans, own) {
+			l.chase(ctx, l.broker, own)
 		}
 	}()
 }

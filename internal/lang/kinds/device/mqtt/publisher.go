@@ -155,6 +155,7 @@ func (p *publisher) connection(ctx context.Context, site component.Site, account
 		}
 		contact.lost()
 	}
+	p.lookBack(ctx, site, vigilOf(account))
 	return p.dial(ctx, site)
 }
 

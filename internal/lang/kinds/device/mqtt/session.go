@@ -58,6 +58,7 @@ func (l *listening) resume() (*connection, error) {
 		return nil, err
 	}
 	begins := json.Unmarshal([]byte(mark), &l.session) != nil
+	l.wasInGroup = sharesAny(l.session.Filters)
 	if l.bookmark = mark; begins {
 		l.beginSession()
 	} else if err := l.marks.MayHaveMissed(l.ctx, mayMissAway); err != nil {

@@ -14,6 +14,11 @@ import (
 
 // subscribe gives the session the input's filters and no others, and returns once its queue has emptied.
 func (c *connection) subscribe() error {
+	if c.numbered && slices.ContainsFunc(without(c.session.Filters, c.filters), func(dropped string) bool { return matches(c.filters, dropped) }) {
+		if err := c.marks.MayHaveMissed(c.ctx, mayMissOverlap); err != nil {
+			return err
+		}
+	}
 	if err := c.change(c.filters); err != nil {
 		return err
 	}

@@ -119,6 +119,8 @@ type listening struct {
 	hasReplayed bool
 	// hasJoined is set once the session may be a member of the input's shared subscriptions.
 	hasJoined bool
+	// wasInGroup is set if the bookmark that the run found had a shared subscription.
+	wasInGroup bool
 }
 
 func (s *subscriber) Run(ctx context.Context, site component.Site, offer func(component.Value, func(bool))) error {

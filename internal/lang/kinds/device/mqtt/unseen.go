@@ -18,6 +18,8 @@ const (
 	mayMissAny      = "its broker does not tell what it drops or which messages it repeats; Mosquitto does, if the input may read " + versionTopic
 	mayMissCrash    = "its broker does not tell when it has crashed; Mosquitto does, if the input may read " + uptimeTopic
 	mayMissRetained = "it could not read its broker's retained messages, and tries again each minute"
+	mayMissOverlap  = "an edit took out an overlapping topic, and until its queue had emptied, a few drops by its broker looked like copies that it had spared"
+	mayMissOrphan   = "it could not end an abandoned session at another broker, which may go on taking turns in a shared subscription there"
 	mayMissRenewal  = "it had to subscribe anew after an upgrade, and its broker kept nothing for that moment"
 
 	// Mosquitto always has a retained message on versionTopic.
@@ -50,8 +52,12 @@ func (s *subscriber) numbersDrops(ctx context.Context, site component.Site) (boo
 
 // askVersion returns after the broker has sent or queued its version, unless it refuses.
 func askVersion(ctx context.Context, client *mqttclient.Client, qos byte) {
-	if client.Subscribe(ctx, mqttclient.Subscription{QoS: qos}, versionTopic) == nil {
-		_ = client.Unsubscribe(ctx, versionTopic) // a lost connection shows at its next use
+	askRetained(ctx, client, versionTopic, qos)
+}
+
+func askRetained(ctx context.Context, client *mqttclient.Client, topic string, qos byte) {
+	if client.Subscribe(ctx, mqttclient.Subscription{QoS: qos}, topic) == nil {
+		_ = client.Unsubscribe(ctx, topic) // a lost connection shows at its next use
 	}
 }
 

@@ -85,14 +85,20 @@ func (l *listening) tellUptime(m *mqttclient.Message, after time.Time) bool {
 	return age <= timelyUptime
 }
 
+func parseUptime(text string) (uptime time.Duration, ok bool) {
+	var seconds int32
+	_, err := fmt.Sscanf(text, "%d seconds", &seconds)
+	return time.Duration(seconds) * time.Second, err == nil
+}
+
 // noteUptime keeps the latest time at which the broker can have started. It seems later by as long as the uptime has waited.
 func noteUptime(ctx component.Context, m device.Message) {
-	var seconds int32
-	if _, err := fmt.Sscanf(m.Payload, "%d seconds", &seconds); err != nil {
+	uptime, ok := parseUptime(m.Payload)
+	if !ok {
 		ctx.Delete("seems started")
 		return
 	}
-	started := ctx.Now().Add(-time.Duration(seconds) * time.Second)
+	started := ctx.Now().Add(-uptime)
 	if storeTime(ctx, "seems started", started); load(ctx, "started") == 0 {
 		storeTime(ctx, "started", started)
 	}

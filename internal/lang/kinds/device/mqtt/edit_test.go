@@ -8,17 +8,13 @@ import (
 
 	old "github.com/eclipse/paho.mqtt.golang/packets"
 
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
-func TestAnEditBetweenOverlappingTopicsDoublesNothingAtAnOldBroker(t *testing.T) {
+func TestAnEditBetweenOverlappingTopicsReportsWhatAnOldBrokerMayHaveDoubled(t *testing.T) {
 	t.Parallel()
 	broker := testbroker.Start(t, "allow_duplicate_messages true")
-	if known.Bug(t, `got ["0" "1" "1" "2"]`) {
-		return
-	}
 	// A message is published once the new filter stands, and before the input can drop the old one.
 	var editing atomic.Bool
 	url := relay(t, &testbroker.Broker{URL: broker.Old()}, func(to io.Writer, from io.Reader) {
@@ -37,5 +33,21 @@ func TestAnEditBetweenOverlappingTopicsDoublesNothingAtAnOldBroker(t *testing.T)
 	saveUntilMarked(s, `"Filters":["a","b/+"]`)
 	broker.Publish("b/c", "2", false)
 	s.SaveUntil("2")
-	rig.Equal(t, s.Emitted, "0", "1", "2")
+	rig.Equal(t, s.Emitted, "0", "1",
+		`error: the message "1" on "b/c" came twice during an edit between overlapping topics, and counts twice; MQTT 3.1.1 does not tell whether the second was a copy`,
+		"1", "2")
+}
+
+func TestTakingOutAnOverlappingFilterIsListedAsAPossibleLoss(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t)
+	s := listen(t, broker, broker.URL, `"+/c", "b/+", "d"`)
+	for i, filters := range []string{`"+/c","a","b/+"`, `"a","b/+"`} {
+		s.Stop()
+		s = s.Edited(intInput, broker.URL, filters).Start()
+		saveUntilMarked(s, `"Filters":[`+filters+`]`)
+		if listed := s.HasMissed("overlapping"); listed != (i == 1) {
+			t.Errorf("after the edit to %s, a possible loss is listed: %v", filters, listed)
+		}
+	}
 }
