@@ -31,4 +31,4 @@ One more round trip to the leader, with no sync, for each owner's command and ea
 ## What is left
 
 A host that keeps running must get the hang-up. If it is cut off from both the client and the Body, and returns within the request's own time, the client looks as if it still waited.
-macOS does not say how long a connection has been silent. There a webhook that hangs up is never taken for abandoned, nor is a request that arrives during a pause.
+macOS does not say how long a connection has been silent. There a request that arrives during a pause is never taken for abandoned.

@@ -17,13 +17,13 @@ A device reads only the status, so two more defaults gave wrong results. A JSON 
 after the value is refused, on every route. And every refusal was a 400, on which senders give up; now only a value that does not fit its input is, and the rest are 503.
 
 A value whose fate is unknown is 504, since 503 invites a repeat ([the bug](bugs/webhook-503-repeats.md)). A device may close its half of the connection before the answer,
-so that counts as giving up only once the connection has also been silent for a second.
+so a close within 100 ms of the request counts as giving up only after a second ([the bug](bugs/abandoned-webhook-is-sent-again.md)).
 
 ## A lasting sender
 
 Each webhook opened and closed a sender of its own, which is three commits, and only 256 could be under way. **Now the webhooks of one token share a sender while they keep coming, and the rest wait for a place.**
 
-Three hosts and the load shared three cores of a busy machine. Each device kept one request of 64 bytes in flight, into a keyed `fold`. Cells are single runs, or two runs of 2 s.
+Three hosts and the load shared three cores of a busy machine. Each device kept one request of 64 bytes in flight, into a keyed `fold`. Cells are single runs, or two runs of 2 s. They are from before each webhook [asked the leader first](bugs/abandoned-webhook-is-sent-again.md).
 
 | | A sender each | A shared one |
 |---|---|---|

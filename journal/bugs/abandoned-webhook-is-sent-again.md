@@ -13,7 +13,19 @@ In a longer cut the member refuses the value, and the sender offers it again onc
 
 **Cost.** One device that gives up during a loss of the leader turns the waiting webhooks of its token into 504s.
 
-**What is left.** A second independent tester (a model) showed it again, with a cut of under a second and a device that gave up within it. For that second a hang-up is taken for a device that has closed only its own half, and still waits.
-A value that already lies in the socket to the leader cannot be called back either, so the leader would have to judge it. That has not been tried.
+**A short cut.** A second independent tester (a model) showed it again, with a cut of under a second and a device that gave up within it. That had three causes.
 
-**Tests.** `TestAWebhookThatWasGivenUpAtACutOffHostStaysOut` failed before. `TestALaneThatWasJustAnsweredSendsNothingAgainForACallerThatHasGone` is marked to fail, and shows only the sender's part of what is left.
+| Cause | Fix |
+|---|---|
+| For a second, any hang-up was taken for a device that had closed only its own half. | Such a device closes as soon as it has spoken. One whose connection was still open after 100 ms has given up when it closes. |
+| The shared sender looked for devices that had gone only once it had been unanswered for a second. | It always looks. |
+| The value already lay in the socket to the leader, which had not noticed the cut, and took the value when the link returned. | A webhook or call first asks the leader where the log stands, and passes its value on only if its device still waits after the answer. |
+
+The first two fixes were not enough: the tester's script still showed the bug in 4 of 8 tries. `/v1/send` never had it, since opening a sender is such a question.
+Having the leader refuse a value that is older than the input's latest was not built, since the devices of a busy input would then refuse each other.
+The fix costs a timer and a round trip to the leader, with no sync, for each webhook, and the round trip for each call.
+
+**What is left.** A cut can still begin between the answer and the value's arrival, which is one round trip. That is [open for all requests](request-outlasts-a-pause.md).
+A device that hangs up within 100 ms sends the same bytes as one that waits, or that never reads answers, so its value may enter for a second.
+
+**Tests.** `TestAWebhookThatWasGivenUpAtACutOffHostStaysOut`, `TestAWebhookThatWasGivenUpBeforeAnyoneNoticedTheCutStaysOut` and `TestALaneThatWasJustAnsweredSendsNothingAgainForACallerThatHasGone`, which failed before.

@@ -13,4 +13,5 @@ cost.
 
 **Test.** `TestChangingOverlappingFiltersLosesAndRepeatsNothing`, which failed before.
 
-**Still open.** No fix has been tried for the unseen drop, and no test shows it.
+**The unseen drop.** After a message that was queued under both filters, a skipped number is a spared copy. After one that was queued later, it is a drop. Only a marker in the queue could show where the edit fell, and a queue that drops messages drops the marker too.
+So such an edit now lists a possible loss. `TestTakingOutAnOverlappingFilterIsListedAsAPossibleLoss` failed before.

@@ -1,11 +1,16 @@
 # An edit between overlapping topics can double a message at a broker of MQTT 3.1.1
 
-**Found by** a review of the manual (by a model). It is still open.
+**Found by** a review of the manual (by a model).
 
-**How it shows.** An edit changes an input's topic from `b/c` to `b/+`. A message that is published while both subscriptions stand counts twice, and nothing is reported.
+**How it showed.** An edit changed an input's topic from `b/c` to `b/+`. A message that was published while both subscriptions stood counted twice, and nothing was reported.
 
 **Cause.** The new filter is added before the old one goes, so that nothing is missed. A broker may send a copy for each, and MQTT 3.1.1 does not say for which filter a message came.
 
-**No fix has been built.** Dropping the old filter first would lose such a message instead. Taking the second of two equal messages for a copy would drop true pulses at brokers that send only one. What is left to try is to report the possible repeat in `errors`.
+**Why no design can prevent it.** MQTT has no request that swaps filters, so for a moment both stand or neither does. With neither, a message is lost. With both, one message that is copied is the same bytes as two equal pulses that were queued just before.
+Sending both requests in one write would shorten that moment, but a broker may serve a publisher between them.
 
-**Test.** `TestAnEditBetweenOverlappingTopicsDoublesNothingAtAnOldBroker`, which is marked to fail.
+**What was done.** Both count, since the queue is far longer than that moment. An equal message that directly follows another, on a topic of both filters, is reported in `errors` with its payload.
+
+**Cost.** True equal pulses are reported too, until the queue has emptied after such an edit.
+
+**Test.** `TestAnEditBetweenOverlappingTopicsReportsWhatAnOldBrokerMayHaveDoubled`, which failed before. It has the trigger of the marked test that it replaces, which demanded a single delivery.

@@ -14,10 +14,14 @@
 | Only end the session at the removal | The broker or the host may be away just then, and nobody would know the name afterwards. |
 
 **A move to another broker.** An independent tester (a model), on access and connectors, edited one of a group's two inputs to use another broker, and the other got 50 of 100 messages. The old run looked for abandoned sessions once, before the new run had replaced the bookmark.
-A run that is stopped now looks up to six times in eight seconds. The new run cannot do this job, since it must not send the new broker's password to the old one.
+The first fix had a stopped run look six times in eight seconds. That failed if its host died, or either broker was away for so long.
+A footprint now has the login that made it, with the names of its secrets. So the new run ends the old session itself, on any host, and sends no password to a broker that it was not meant for.
+It tries a broker that is away each second for ten minutes, as does the last run of a removed input. It then lists a possible loss and forgets the login, since a retired broker's address may go to another.
 
-**What is left.** A session that was abandoned before version 5 stays until it expires. If the broker or the input's host is away at the removal, the session stays until some input with a shared filter starts or stops. So does the session of a moved input that takes over eight seconds to reach its new broker. What the old broker gives a session before it is ended goes with it.
+**Still open.** If a removed input's host dies before it has ended the session, that stays until some input with a shared filter starts. No component is left that could do it, so it needs a duty of the leader's, which has not been built.
+`TestARemovedInputLeavesItsGroupThoughItsOldRunCouldNot` is marked to fail. A session that was abandoned before version 5 has no footprint, and stays until it expires.
+What the old broker gives a session before it is ended goes with it.
 
-**Cost.** Two more records for each run of such an input, and up to five more if it is stopped. The ledger keeps the latest 256 footprints.
+**Cost.** Two more records for each run of such an input. The ledger keeps the latest 256 footprints. A login of over 6 KiB, as with a bundle of authorities, is not kept, so only an input at the old broker ends that session.
 
-**Tests.** `TestAnInputThatIsPutBackSharesNothingWithItsOldSession` and `TestARemovedInputLeavesItsGroup`, which failed before. So did `TestAnInputThatMovesToAnotherBrokerLeavesItsGroup`.
+**Tests.** `TestAnInputThatIsPutBackSharesNothingWithItsOldSession`, `TestARemovedInputLeavesItsGroup`, `TestAnInputThatMovesToAnotherBrokerLeavesItsGroup` and `TestAMovedInputLeavesItsGroupThoughItsOldRunCouldNot`, which failed before.

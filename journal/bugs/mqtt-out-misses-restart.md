@@ -7,10 +7,14 @@
 **Cause.** A host learns of a restart by losing a connection, and had none until its first publish. It also had none after a refused publish, or after another output with the same login had left.
 
 **Fix.** An output connects when its tenure begins, and again after it has closed a working connection. Shared connections are closed only with the last such output.
-Treating every first contact as a return would have sent a message for a topic that nobody reads to `errors` after each move. The broker's own uptime is not offered by all brokers or to all logins.
+Treating every first contact as a return would have sent a message for a topic that nobody reads to `errors` after each move.
 
-**What is left.** A restart that is over before the host takes the output up, and that none of its probes met, goes unseen. An unheard message is then listed only as a possible loss.
+**A restart just before.** One that was over before the host took the output up still went unseen, as when both return from a power cut. An account's first connection now follows a guest's, which reads `$SYS/broker/uptime`. Under a minute counts as a return.
+It is a guest because some brokers hang up on that question, and it goes first because some give a login only one connection.
 
-**Cost.** One idle connection for each host and login, from the start instead of from the first publish.
+**What cannot be mended.** A broker that does not tell its uptime shows a new client nothing of a restart. An unheard message is then listed as a possible loss.
 
-**Test.** `TestAnOutputThatHasYetToPublishNoticesItsBrokersRestart`, which failed before.
+**Cost.** One idle connection for each host and login, and one brief one, which can delay the first message by up to 2 s. In the first minute of a broker that is new, a message that nobody reads waits, and then goes to `errors`.
+The uptime is as old as Mosquitto's `sys_interval`, so a long one stretches that minute.
+
+**Tests.** `TestAnOutputThatHasYetToPublishNoticesItsBrokersRestart` and `TestAnOutputThatStartsJustAfterItsBrokerWaitsForSubscribers`, which failed before.

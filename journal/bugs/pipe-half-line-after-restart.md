@@ -9,10 +9,16 @@
 **Fix.** The sensor's bookmark notes that a read has once ended in mid-line. From then on, if a writer is there when the pipe is opened, its first line is a failed reading, with its text.
 
 **What lost.** Always doubting that line would cost `echo 1 > pipe` a reading at each restart, since a writer that waits in `open` looks like an old one.
-Leaving half lines in the pipe needs Linux's `tee`, and fails when the writer drops a block while nobody reads.
+Leaving every half line in the pipe needs Linux's `tee`, and fails when the writer drops a block while nobody reads.
 
-**Cost.** One commit, once. Such a writer's first line may have been whole, and waits for the bookmark. A host that dies within a commit of the first part ever is not covered.
+**Cost.** One commit, once. Such a writer's first line may have been whole, and waits for the bookmark.
 
-**Still open.** `TestHalfALineIsNoReadingThoughItsFirstReaderDiedAtOnce` shows that case, and is marked to fail. Saving the mark before the first read would not do, since the first half line may come at any later read, and a mark that always stands is the option that lost.
+**A death before the bookmark.** A host could still take the first half line ever, and die before the mark was saved. Saving it before the first read would be the option that lost.
+Until its mark is saved, a reader on Linux now looks into the pipe with `tee`, and takes only whole lines. A half stays in the pipe, where the next reader finds it.
 
-**Test.** `TestTheEndOfALineThatAnEarlierReaderBeganIsNoReading`, which failed before.
+That costs five more system calls for each read of a pipe whose lines come whole. The first half line waits for a commit. If its writer leaves and another writes within that time, their text is joined, as it is whenever nobody reads.
+
+**Still open.** macOS has no way to look into a pipe, so the second test is marked to fail there. It has not been run there.
+
+**Tests.** `TestTheEndOfALineThatAnEarlierReaderBeganIsNoReading` and `TestHalfALineIsNoReadingThoughItsFirstReaderDiedAtOnce`, which failed before.
+The second used to start from a pipe that already lacked the half, which no reader could mend. It now has a first reader, which dies as it saves the mark.

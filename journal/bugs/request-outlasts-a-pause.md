@@ -14,3 +14,12 @@ A deadline in each request, judged by the leader, was not built. It needs clocks
 **Cost.** One more question to the kernel for each request. A plain HTTP client or a webhook that really does wait out such a pause gets 503 and must ask again, as it already did after a sleep.
 
 **Test.** `TestARequestThatWaitedOutAPauseDoesNotUndoALaterOne`, which failed before.
+
+**Still open.** A cut can deliver a request late and its hang-up later still. The host then sees just what a slow client would show it, and `TestARequestWhoseHangUpIsLostDoesNotUndoALaterOne` is marked to fail.
+A value that is on its way to the leader when a short cut begins also arrives late. Only a new word from the client could settle the first case. These ways to get one were weighed, and none was built:
+
+| Way | Why not, on paper |
+|---|---|
+| A keep-alive probe of TCP | The client's kernel answers it though the program has closed the connection. |
+| An interim HTTP response, which a closed connection answers with a reset | Small devices take it for the final one, and a proxy hides the reset. |
+| A redirect or refusal that the client must follow | `curl` and most devices would fail on every request. |

@@ -17,11 +17,10 @@ A starting host collects garbage once or twice and may have no timer yet. It als
 | This race, with `SetMemoryLimit` as the stop | No hang in 62,298 starts of a small program, nor with the gap widened. That call does not stop the world, so the right guess was wrongly dropped. |
 | This race, with a collection as the stop | On one core, with the runtime unchanged, a small program hung at its 156th collection, for 2 minutes. |
 
-**Fix.** Every `bodyline` process keeps a timer of one second pending (`node.KeepMonitorAwake`). With such a timer, the small program was caught 15 times in about 16,000 stops, for 0.96 s at most.
+**Fix.** Every `bodyline` process, and every program that has called `StartHost`, keeps a timer of one second pending (`node.KeepMonitorAwake`). With such a timer, the small program was caught 15 times in about 16,000 stops, for 0.96 s at most.
 Avoiding the two calls would not do, since a wait for a child, a pipe or a stalled disk blocks in the same way.
 
-**Cost.** One wake-up a second. A program that embeds a host owns its runtime, and gets no such timer.
+**Cost.** One wake-up a second. In a program that embeds a host, that goes on after the host is closed.
 
 **Test.** `TestACommandOutlastsAStopOfTheWorldThatMissesASystemCall` stops the world again and again inside the real command, while a goroutine enters a blocking call. Without the timer it printed nothing for a minute.
-
-**Still open.** No fix has been tried for an embedded host, though `StartHost` could set the same timer. No test shows it, since the race cannot be forced, and a marked test must fail every time.
+`TestAnEmbeddedHostOutlastsAStopOfTheWorldThatMissesASystemCall` does the same after `StartHost`, and hung for a minute too.

@@ -13,8 +13,13 @@ whole lines, and says so. A port is always read, since an overflow in the kernel
 
 **Two host processes on one machine** still tore each other's lines, as a review of the journal (by a model) pointed out. A test then saved 1234679 for 123456789.
 On Linux, each reader now holds a shared lock on the port whose offsets are the times of its last read. A line is a failed reading if another has read since this one's last read, or has closed the port. A paused host reads nothing, and so costs its successor nothing, unless it was paused within a read or in the port's first second.
-Other programs, macOS and named pipes are not covered.
+Other programs are not covered.
 
-**Cost.** Sensors that share a port must agree on `baud`. Each read of a port takes seven more system calls.
+**Two hosts on one named pipe** saved 108 for the ends of two lines. The port's rule would not do, since hosts that take turns at whole lines, as from `echo`, tear nothing and would lose good readings.
+So a reader of a pipe also locks one byte while it reads, and keeps that lock once it has met part of a line. A line is doubted only if another host has read in between, and one of them has met such a part.
 
-**Test.** `TestTwoSensorsOnOnePortEachGetEveryLine` and `TestTwoHostsOnOnePortSaveNoTornReading`, which failed before.
+**Still open.** macOS has none of these locks, so the pipe's test is marked to fail there. It has not been run there.
+
+**Cost.** Sensors that share a port must agree on `baud`. Each read of a port takes seven more system calls, and each of a pipe ten.
+
+**Test.** `TestTwoSensorsOnOnePortEachGetEveryLine`, `TestTwoHostsOnOnePortSaveNoTornReading` and `TestTwoHostsOnOnePipeDoubtOnlyLinesThatTheyMayHaveTorn`, which failed before.
