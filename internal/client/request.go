@@ -70,8 +70,8 @@ func (c *Client) request(ctx context.Context, who reach, method, path string, me
 	targets = slices.DeleteFunc(targets, func(t target) bool { return t.addr == "" })
 	var refusal error
 	denied := false
-	for {
-		conn, err := c.dialAny(ctx, targets)
+	for dial := c.dialPatiently; ; dial = c.dialAny {
+		conn, err := dial(ctx, targets)
 		if err != nil {
 			return cmp.Or(refusal, err)
 		}

@@ -10,8 +10,7 @@
 
 **Cost.** One more pending connection to each member that does not answer, while a client is searching.
 
-**Left.** The request that meets the first 3 s still fails, with that reason, as do commands that make one request.
+**Single requests** still failed after 3 s. One that has reached no host, and met a silent one, now dials for 20 s more. Meanwhile it tries each address that refuses once a second, so a host that returns is not missed.
+Once some host has answered, the others get only the short dial, so a minority's refusal is as quick as before. The cost is that a command whose hosts are all paused or out of reach fails after 23 s, or its `--timeout`, where it took 3 s.
 
-**Test.** `TestAClientReachesAHostThatIsSlowToGreet`, which failed before.
-
-**Still open.** No fix has been tried for single requests, which could get the longer dial too. `TestASingleRequestWaitsForItsOnlyHostToGreet` is marked to fail.
+**Tests.** `TestAClientReachesAHostThatIsSlowToGreet` and `TestASingleRequestWaitsForItsOnlyHostToGreet`, which failed before. The second now demands an answer, where its marked form only demanded a wait.
