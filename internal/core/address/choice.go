@@ -20,6 +20,8 @@ type Fitness struct {
 	Nameless string `json:"nameless,omitempty"`
 	// Hardware lists its MAC addresses on that network, with spaces between.
 	Hardware string `json:"hardware,omitempty"`
+	// Router is the MAC address of that network's default gateway, if the host knows it. It tells two houses apart.
+	Router string `json:"router,omitempty" since:"5"`
 	// Own says that its machine has the address for itself, and so counts as a stranger.
 	Own   bool  `json:"own,omitempty"`
 	Ports Ports `json:"ports,omitzero"`
@@ -65,13 +67,48 @@ type Candidate struct {
 	Sleeps, Shaky bool
 }
 
-// use ranks how much of a setting an offer would serve. 0 is none.
-func (o *Offer) use(setting view.Address) (rank int) {
+// noteRouters starts afresh if a member's has changed, so that absent members do not vouch for a router that was replaced.
+func (k *Keeper) noteRouters(f *Facts) {
+	for _, c := range f.Members {
+		if before := k.routers[c.Host.Member]; before != "" && c.Offer.Router != "" && before != c.Offer.Router {
+			clear(k.routers)
+		}
+	}
+	for _, c := range f.Members {
+		if c.Offer.For == f.Setting && c.Offer.Router != "" {
+			k.routers[c.Host.Member] = c.Offer.Router
+		}
+	}
+}
+
+// isElsewhere reports whether more members are known to be behind another router than behind an offer's.
+func (k *Keeper) isElsewhere(o *Offer) bool {
+	same := func(router string) (members int) {
+		for _, other := range k.routers {
+			if other == router {
+				members++
+			}
+		}
+		return members
+	}
+	for _, router := range k.routers {
+		if o.Router != "" && router != o.Router && same(router) > same(o.Router) {
+			return true
+		}
+	}
+	return false
+}
+
+// use ranks how much of the setting an offer would serve. 0 is none. A host that seems to be in another house comes last.
+// It is not ruled out, since a Wi-Fi repeater can make the home's own router look like another.
+func (k *Keeper) use(o *Offer) (rank int) {
 	switch {
-	case o.For != setting:
+	case o.For != k.setting:
 		return 0
-	case o.CanHold():
+	case o.CanHold() && k.isElsewhere(o):
 		rank = 3
+	case o.CanHold():
+		rank = 5
 	case o.CanName():
 		rank = 1
 	default:
@@ -87,10 +124,10 @@ func (o *Offer) use(setting view.Address) (rank int) {
 func (k *Keeper) appoint(f *Facts) {
 	best, unheard := 0, false
 	for _, c := range f.Members {
-		best, unheard = max(best, c.Offer.use(f.Setting)), unheard || c.Offer.For != f.Setting
+		best, unheard = max(best, k.use(c.Offer)), unheard || c.Offer.For != f.Setting
 	}
 	made := &k.offer.Appoints
-	if now := f.find(made.Host); made.Term == f.Leads && (now == nil && best == 0 && made.Host.Member == 0 || now != nil && best > 0 && now.Offer.use(f.Setting) == best) {
+	if now := f.find(made.Host); made.Term == f.Leads && (now == nil && best == 0 && made.Host.Member == 0 || now != nil && best > 0 && k.use(now.Offer) == best) {
 		return
 	}
 	if unheard && !f.Round.Due(k.setAt+offerPatience) && k.appointed.Host.Member == 0 {
@@ -99,7 +136,7 @@ func (k *Keeper) appoint(f *Facts) {
 	k.appointments++
 	*made = Appointment{Term: f.Leads, Number: k.appointments}
 	if best > 0 {
-		fit := slices.DeleteFunc(slices.Clone(f.Members), func(c Candidate) bool { return c.Offer.use(f.Setting) != best })
+		fit := slices.DeleteFunc(slices.Clone(f.Members), func(c Candidate) bool { return k.use(c.Offer) != best })
 		made.Host = slices.MinFunc(fit, func(a, b Candidate) int {
 			return cmp.Or(slices.Compare(k.drawbacks(f, a), k.drawbacks(f, b)), cmp.Compare(a.Host.Member, b.Host.Member))
 		}).Host

@@ -123,10 +123,10 @@ type knowledge struct {
 	appointed Appointment
 	ports     Ports
 	heldUntil time.Duration
-	// hardware outlasts a member's loss, which is when it is needed.
-	hardware  map[view.MemberID]string
-	watchDue  time.Duration
-	nameUntil time.Duration
+	// hardware and routers outlast a member's loss, which is when they are needed.
+	hardware, routers map[view.MemberID]string
+	watchDue          time.Duration
+	nameUntil         time.Duration
 	claim
 	tenure
 }
@@ -206,7 +206,7 @@ func (k *Keeper) Claimed(hardware string) {
 func (k *Keeper) Poll(f *Facts) (wants Requests) {
 	now := f.Round.Now
 	if f.Setting != k.setting {
-		k.knowledge = knowledge{setting: f.Setting, setAt: now, hardware: map[view.MemberID]string{}}
+		k.knowledge = knowledge{setting: f.Setting, setAt: now, hardware: map[view.MemberID]string{}, routers: map[view.MemberID]string{}}
 	}
 	k.offer.Fitness, k.offer.Leaving = k.fitness, f.Leaving
 	if f.Outside {
@@ -219,6 +219,7 @@ func (k *Keeper) Poll(f *Facts) (wants Requests) {
 		k.perform(Duty{})
 		return wants
 	}
+	k.noteRouters(f)
 	if f.Leads != 0 && f.Majority {
 		k.appoint(f)
 	} else {
@@ -230,7 +231,7 @@ func (k *Keeper) Poll(f *Facts) (wants Requests) {
 	duty := k.name(f, told)
 
 	// A leaving host lets go before it closes its connections, or their devices would come straight back to it.
-	yields := f.Leaving && slices.ContainsFunc(f.Members, func(c Candidate) bool { return c.Offer.use(f.Setting) > k.offer.use(f.Setting) })
+	yields := f.Leaving && slices.ContainsFunc(f.Members, func(c Candidate) bool { return k.use(c.Offer) > k.use(&k.offer) })
 	if k.offer.Holds && (ousted || yields || !k.offer.CanHold() || k.open && k.under.Term == 0 || f.Round.Due(k.renewedAt+Lifetime)) {
 		k.offer.Holds, k.claim = false, claim{}
 	}

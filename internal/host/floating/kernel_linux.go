@@ -138,3 +138,15 @@ func listenAhead(at netip.AddrPort) (net.Listener, error) {
 	}}
 	return config.Listen(context.Background(), "tcp4", at.String())
 }
+
+// routerOn returns the MAC address of an interface's default gateway, or nothing if the kernel does not give one.
+func routerOn(device int) string {
+	routes, _ := netlink.RouteListFiltered(netlink.FAMILY_V4, &netlink.Route{LinkIndex: device}, netlink.RT_FILTER_OIF|netlink.RT_FILTER_DST)
+	neighbours, _ := netlink.NeighList(device, netlink.FAMILY_V4)
+	for _, n := range neighbours {
+		if len(routes) > 0 && n.IP.Equal(routes[0].Gw) {
+			return n.HardwareAddr.String()
+		}
+	}
+	return ""
+}
