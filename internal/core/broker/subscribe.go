@@ -43,7 +43,7 @@ func (b *Broker) subscribe(s *session, filter brokerlink.Filter) (code byte) {
 		return b.permit(s, filter.Text, false)
 	case earlier != nil:
 		earlier.Filter = filter
-	case s.routeBytes+size > maxSessionRouteBytes || b.routeBytes+size > maxRouteBytes:
+	case s.routeBytes+size > maxSessionRouteBytes || s.Port == nil && b.routeBytes+size > maxRouteBytes: // Clients must not deafen the program.
 		return brokerlink.QuotaExceeded
 	default:
 		b.addRoute(s, filter)

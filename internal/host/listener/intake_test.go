@@ -1,0 +1,39 @@
+package listener
+
+import (
+	"bufio"
+	"bytes"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/mochi-mqtt/server/v2/packets"
+
+	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+)
+
+func TestLargePacketsWaitInTheKernelWhileOthersAreUnsaved(t *testing.T) {
+	var picture bytes.Buffer
+	pk := packets.Packet{FixedHeader: packets.FixedHeader{Type: packets.Publish}, TopicName: "camera", Payload: make([]byte, 2_000_000)}
+	if err := pk.PublishEncode(&picture); err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		const cameras = 30
+		var read atomic.Int32
+		saved := make(chan struct{})
+		for range cameras {
+			c := newConn(nil)
+			c.version, c.in = 4, bufio.NewReader(bytes.NewReader(picture.Bytes()))
+			go c.read(t.Context(), nil, func(brokerlink.EventKind, uint16, []byte) error { read.Add(1); <-saved; return nil }) //nolint:errcheck // It ends at EOF.
+		}
+		synctest.Wait()
+		if n := read.Load(); n != 8 {
+			t.Errorf("%d pictures are in memory, want 8", n)
+		}
+		close(saved)
+		if synctest.Wait(); read.Load() != cameras {
+			t.Errorf("only %d pictures were read in the end", read.Load())
+		}
+	})
+}
