@@ -1,6 +1,8 @@
 package main
 
 import (
+	"errors"
+	"os"
 	"testing"
 	"time"
 
@@ -25,5 +27,23 @@ func TestTheAddressDoesNotGoToAMemberBehindAVPN(t *testing.T) {
 		if cottage.has(oneAddress) {
 			t.Fatal("the cottage has taken the home's address")
 		}
+	}
+}
+
+// journal/bugs/address-client-on-the-owner.md
+func TestAContainerBesideAPausedOwnerHearsOfAMove(t *testing.T) {
+	t.Parallel()
+	newLAN(t) // A skip must come before the mark.
+	if needTUN(t); known.Bug(t, "the container still has its connection") {
+		return
+	}
+	h := newThreeHosts(t, servingMQTT)
+	h.hosts[0].do("set", "address", oneNetwork)
+	owner, _ := h.awaitOwner()
+	bridge := listenAtTheAddress(t, newContainer(t, owner, "bridge", 0), "bridge")
+	at, _ := h.lose(owner, "pause")
+	must(t, bridge.conn.SetReadDeadline(at.Add(5*time.Second)))
+	if _, err := bridge.conn.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatal("the container still has its connection")
 	}
 }

@@ -39,13 +39,18 @@ func TestAContainerOnTheOwnersMachineHearsOfAMove(t *testing.T) {
 	h.hosts[0].do("set", "address", oneNetwork)
 	for i, fault := range []string{"stop", "kill", "cut"} {
 		owner, _ := h.awaitOwner()
-		container, pid := newNamespace(t)
-		network := fmt.Sprintf("198.18.%d.", i)
-		owner.ip(t, "link add name "+fault+" type veth peer name eth0 netns "+pid, "address add "+network+"1/24 dev "+fault, "link set dev "+fault+" up")
-		container.ip(t, "address add "+network+"2/24 dev eth0", "link set eth0 up", "route add default via "+network+"1")
-		bridge := listenAtTheAddress(t, container, "bridge")
+		bridge := listenAtTheAddress(t, newContainer(t, owner, fault, i), "bridge")
 		_, mend := h.lose(owner, fault)
 		bridge.expectClosed()
 		mend()
 	}
+}
+
+// newContainer gives a machine its container number i, behind a device with this name.
+func newContainer(t *testing.T, owner machine, device string, i int) namespace {
+	container, pid := newNamespace(t)
+	network := fmt.Sprintf("198.18.%d.", i)
+	owner.ip(t, "link add name "+device+" type veth peer name eth0 netns "+pid, "address add "+network+"1/24 dev "+device, "link set dev "+device+" up")
+	container.ip(t, "address add "+network+"2/24 dev eth0", "link set eth0 up", "route add default via "+network+"1")
+	return container
 }

@@ -18,5 +18,6 @@ Setting that option on every socket would be simpler, but devices would then hea
 **Cost.** One more request to the kernel each second, and about five more small packets for each device at a move. A device in another subnet can now hear of a kill that early.
 
 **What is left.** A container beside a *paused* host hears of the move only when that host wakes, or at its own keep-alive. No running member can reach it.
+`TestAContainerBesideAPausedOwnerHearsOfAMove` is marked to fail. Quick TCP keep-alives would have the paused host's kernel reset it a few seconds after the lease. That has not been tried, since it would also end the connections of dozing devices in other subnets.
 
 **Tests.** `TestAClientOnTheOwnersMachineHearsOfAMove` and `TestAContainerOnTheOwnersMachineHearsOfAMove`, which both failed before.
