@@ -64,6 +64,9 @@ func (unsavedShelf) BrokerCertificate() []byte                { return nil }
 // HasBrokerState reports whether the broker has stored anything, and so may have timers.
 func (l *Ledger) HasBrokerState() bool { return l.broker.State > 0 }
 
+// BrokerBytes is the size of the broker's sessions, queues and retained messages.
+func (l *Ledger) BrokerBytes() int64 { return l.broker.State }
+
 // BrokerValue returns one of the broker's values, which must not be modified, or nil.
 func (l *Ledger) BrokerValue(table record.BrokerTable, key []byte) []byte {
 	if value := l.fresh.changed(brokerFolder(table))[string(key)]; len(value) >= mostBlockBytes { // It has its block to itself.

@@ -32,6 +32,9 @@ import (
 // A component is to blame for a full Body if it holds 1/blameShare of the most that any does.
 const blameShare = 8
 
+// One that holds less than trifleBytes is also compared with the MQTT broker, whose queues may be what fills the Body.
+const trifleBytes = 256 << 10
+
 // Storage keeps the Body's state and backlog within its limit, for one term. Its zero value is ready to use.
 type Storage struct {
 	// Disks has each member in touch, in the order in which they came. The caller keeps it up to date.
@@ -191,7 +194,7 @@ func (r review) block(limit, stored int64) {
 	r.Blocked, r.Blamed = map[string]string{}, map[string]bool{}
 	for _, c := range largest {
 		bytes := held[c]
-		large := bytes >= held[largest[0]]/blameShare
+		large := bytes >= max(held[largest[0]]/blameShare, min(r.saved.BrokerBytes()/blameShare, trifleBytes))
 		if !large && stored < max(limit+limit/4, r.histories-r.limit.histories+min(limit, passingBytes)) {
 			continue
 		}
