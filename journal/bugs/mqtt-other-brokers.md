@@ -21,5 +21,5 @@ A retain flag means a replay only if the input has subscribed to that topic on t
 
 **Why no design can mend the twin.** In one history the acknowledgement is lost, and the broker repeats. In the other it arrives, and an equal message takes the freed number. The client has sent and received the same bytes in both, and MQTT has no question that tells them apart. A subscription at QoS 2 does not raise a message that was published at QoS 1.
 
-**A report that was taken back.** One attempt put each such message in `errors`, with its payload. But nearly all are true repeats, which any move or edit can cause: `TestAnOldReplayHidesNoNewOneAfterAnOverlappingFilterIsAdded` got a false error in all four of its cases. An owner who entered those messages again would double them.
+**A report that was taken back.** `0fd7e317` put each such message in `errors`, with its payload. But nearly all are true repeats, which any move or edit can cause: `TestAnOldReplayHidesNoNewOneAfterAnOverlappingFilterIsAdded` got a false error in all four of its cases. An owner who entered those messages again would double them.
 `TestATwinOfAMessageWhoseAcknowledgementWasNeverConfirmedIsAPossibleLoss` shows the limit.
