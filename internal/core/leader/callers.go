@@ -74,6 +74,9 @@ func (l *Leader) objection(by *service.Caller, command *record.Command) *service
 			return &service.Error{Code: service.Rejected, Reason: err.Error()}
 		}
 	}
+	if err := preview.CheckRetry(&l.speculative.Metadata, command.Settle); err != nil {
+		return &service.Error{Code: service.Rejected, Reason: err.Error()}
+	}
 	s, replaces := subjectOf(command)
 	if last := l.changed[s]; replaces && by.Since != 0 && (last.unsaved > 0 || by.Since < max(last.index, l.forgotten, l.openedIndex)) {
 		return &service.Error{Code: service.Stale, Reason: "the Body has changed since this request was made"}

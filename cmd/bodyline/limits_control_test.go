@@ -1,0 +1,55 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/hearthnet/bodyline"
+)
+
+// See journal/bugs/settle-claims-unlisted-doubts.md.
+func TestARangeThatHasWaitingValuesIsNotRetried(t *testing.T) {
+	t.Parallel()
+	var calls atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if calls.Add(1) == 1 {
+			panic(http.ErrAbortHandler)
+		}
+		w.WriteHeader(http.StatusTooManyRequests)
+	}))
+	t.Cleanup(server.Close)
+	dir, _ := alone(t)
+	succeed(t, "deploy", write(t, "calling.hcl", fmt.Sprintf("input \"numbers\" { type = int }\nhttp \"call\" {\n from = numbers\n url = %q\n}\n", server.URL)), "--dir", dir)
+	sendNumbers(t, dir, 1, 3)
+	eventually(t, "one value in doubt, and two behind it", func() bool {
+		return fetch[bodyline.Traffic](t, "traffic", "--dir", dir).Components["call"].In == 3 && len(fetch[bodyline.Losses](t, "losses", "--dir", dir).Doubts) == 1
+	})
+	expect(t, 1, "waits for its turn", "", "settle", "call", "1-3", "retry", "--dir", dir)
+	succeed(t, "settle", "call", "1", "retry", "--dir", dir)
+}
+
+// See journal/bugs/full-body-cannot-be-disarmed.md.
+func TestAGateThatFillsTheBodyCanBeShut(t *testing.T) {
+	t.Parallel()
+	dir, _ := alone(t)
+	succeed(t, "deploy", write(t, "camera.hcl", `variable "armed" { start = true }
+		input "camera" { type = string }
+		gate "watching" {
+			from = camera
+			by   = armed
+		}
+		output "clips" { from = watching }
+		output "panel" { from = armed }`), "--dir", dir)
+	clip := fmt.Sprintf("%q\n", strings.Repeat("x", 10_000))
+	expect(t, 0, "saved", strings.Repeat(clip, 115), "send", "camera", "--dir", dir)
+	eventually(t, "the clips at the output", func() bool { return fetch[bodyline.Traffic](t, "traffic", "--dir", dir).Components["clips"].In == 115 })
+	succeed(t, "set", "limit", "1MiB", "--dir", dir)
+	eventually(t, "the refusal", func() bool { return strings.Contains(attempt(t, "", "status", "--dir", dir).stdout, "are refused") })
+	expect(t, 0, "new values for camera are refused", "", "status", "--dir", dir)
+	expect(t, 0, "saved", "false", "send", "armed", "--dir", dir)
+	values(t, dir, "panel", "true", "false")
+}

@@ -1,0 +1,12 @@
+# A full Body could not be disarmed
+
+**Found by** an independent tester (a model), on limits.
+
+**How it showed.** One variable opened a gate for a camera's clips, and another for a siren. The clips filled the Body. Disarming was then refused, while the door still sounded the siren.
+
+**Cause.** A full Body refused every input upstream of a large backlog, even one that only steers a gate.
+
+**Fix.** That search no longer follows a gate's `by`. Such an input is still refused if it has a large backlog of its own, or once the Body is a quarter over its limit.
+Other links that are only remembered are still followed, since a `combine`, a wait that follows a variable, or a custom kind may emit for each of their values.
+
+**Test.** `TestAGateThatFillsTheBodyCanBeShut` failed before.
