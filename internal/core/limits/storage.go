@@ -199,7 +199,7 @@ func (r review) block(limit, stored int64) {
 			continue
 		}
 		reason := fmt.Sprintf("%s, %d MiB of it at %s", r.limit.reached(), bytes>>20, graph.Components[c].Name)
-		graph.Upstream(c, func(up int) bool {
+		feeders(graph, c, func(up int) bool {
 			name := graph.Components[up].Name
 			first := r.Blocked[name] == ""
 			if first {
