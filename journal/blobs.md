@@ -106,14 +106,22 @@ A member now keeps such a call's result as a *keepsake*, by the program, the val
 It costs a copy of each large result of a custom kind until that has landed, and 32 MiB at most. We first also required the same time, which never matched: a custom kind sees the present.
 
 A maker with state was left out at first. Its keepsake now also has what the call stored, and a hash of what it loaded. It is repeated only if that is the same again, since an earlier call may have drawn otherwise this time.
-`TestSuchAValueIsSavedIfItsMakerHasState` failed before, and `TestALargeCallIsRepeatedOnlyOnTheStateThatItSaw` guards the rule. A call that read the time is never repeated, or a component's time could go back.
+`TestSuchAValueIsSavedIfItsMakerHasState` failed before, and `TestALargeCallIsRepeatedOnlyOnTheStateThatItSaw` guards the rule.
+
+A call that read the time, or whose component has timers, was left out for longer. Repeating it could make the component's time go back, if another call had been saved in between.
+Such a call is now kept if it was the component's first in its runner. It is repeated only as the first again, and from the same version of the component's account, which proves that nothing came between.
+It must also be under ten minutes old, with no deploy and no step of the Body's time since. That covers the calls of timers too.
+
+Small calls just before a large one would share its step, and be lost with it at each plan, so it would never be first. A runner's first errand therefore drops such a large result, and makes that call again after the others.
+That costs one more call for each plan. `TestSuchAValueIsSavedIfItsMakerReadsTheTime` and `TestSuchAValueIsSavedIfATimerMakesItAfterASmallCall` failed before,
+and `TestALargeCallThatReadTheTimeIsRepeatedOnlyIfNothingCameBetween` guards the rule.
 
 Two others were argued and not built. Putting plans off while a value travels cannot apply to a loss. Letting the leader carry a step into the next epoch would cover state too, but it ends with the leader, and weakens the seal of a plan.
 
 ## What is left
 
 - A component that has made a new blob stands still until that is saved: three round trips and two syncs, where a parcel took about half of that.
-- A value that differs throughout each time that it is made starts again with each plan, if its maker has timers, reads the time, or moves. `TestSuchAValueIsSavedIfItsMakerReadsTheTime` is marked for that.
+- A value that differs throughout each time that it is made starts again with each plan, if its maker moves, or its call also writes to the error stream. One that depends on the time also does after ten minutes.
 - A client [carries on after a broken connection](bugs/large-value-starts-again.md), but sends a value from its start to another host.
 - Large values of format 1 that still wait in a backlog or as state reach their readers whole, on the line. So do a program's outline, and one call's many small keys, though those are [folded](bugs/small-keys-travel-whole.md).
 - The maker's link still carries about 1.4 times each value.

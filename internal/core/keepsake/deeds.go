@@ -2,6 +2,7 @@ package keepsake
 
 import (
 	"strings"
+	"time"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/ident"
@@ -40,10 +41,20 @@ func (r *Result) Store(key string, t *component.Type, v component.Value) {
 }
 
 // Delete notes a key's removal.
-func (r *Result) Delete(key string) {
-	key, r.Bytes = strings.Clone(key), r.Bytes+len(key)+deedBytes
+func (r *Result) Delete(key string) { r.noteName(key, component.Context.Delete) }
+
+// SetTimer notes when a timer is to fire.
+func (r *Result) SetTimer(name string, at time.Time) {
+	r.noteName(name, func(ctx component.Context, name string) { ctx.SetTimer(name, at) })
+}
+
+// CancelTimer notes a timer's end.
+func (r *Result) CancelTimer(name string) { r.noteName(name, component.Context.CancelTimer) }
+
+func (r *Result) noteName(name string, use func(component.Context, string)) {
+	name, r.Bytes = strings.Clone(name), r.Bytes+len(name)+deedBytes
 	r.deeds = append(r.deeds, func(ctx component.Context) error {
-		ctx.Delete(key)
+		use(ctx, name)
 		return nil
 	})
 }

@@ -5,28 +5,42 @@
 package keepsake
 
 import (
+	"time"
+
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
-// Box has the last large result of each component that runs apart, has no timers, and did not
-// read the time. On the same state, any one result of such a call is as good as another, if none has been saved.
+// Box has the last large result of each component that runs apart.
+// On the same Occasion, any one result of a call is as good as another, if none has been saved.
 type Box map[int]*Result
 
 // MostBytes bounds them all.
 const MostBytes = 2 * shape.MaxValueBytes
 
+// MostAge is how long a result that depends on the time may be repeated. In that time the largest value crosses a link of 0.25 Mbit/s.
+const MostAge = 10 * time.Minute
+
 // Result never changes once it is made, since an errand reads it.
 type Result struct {
 	Occasion
+	// Moment is nil unless the call read the time, or its component has timers.
+	Moment *Moment
 	// Read lists the keys that the call loaded.
 	Read  []string
 	Bytes int
 	deeds []func(component.Context) error
 }
 
-// Occasion is all that the call depended on.
+// Moment places a call that was its component's first in a runner, and so followed only saved ones. If a later runner
+// starts from the same Version of the account, no call has come between: the timers are the same, and none has seen a later time.
+type Moment struct {
+	Version, Epoch uint64
+	Now            int64
+}
+
+// Occasion is what any call depends on. For a timer's, Value is the hash of its name, and Seq is 0.
 type Occasion struct {
 	Program, Value, State ident.Hash
 	Edge                  int

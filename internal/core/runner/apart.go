@@ -153,6 +153,7 @@ func (u *unit) planErrand() *errand {
 	if !any || !u.begun { // for its present values it must first take the Primer
 		return nil
 	}
+	e.kept, e.opens = u.runner.Keepsakes[u.index], u.parts == 0 && !u.inStep && len(u.turns) == 0
 	if next.timer != nil {
 		e.alarms = u.dueAlarms(&next.limit)
 		e.count = len(e.alarms)
@@ -163,7 +164,7 @@ func (u *unit) planErrand() *errand {
 	}
 	in := next.inlet
 	e.inlet, e.input, e.from, e.values, e.origins = in, in.input, in.window.valueType, in.window.after(in.cursor), in.origins(next.limit)
-	e.firstSeq, e.kept = in.cursor+1, u.runner.Keepsakes[u.index]
+	e.firstSeq = in.cursor + 1
 	e.origins.last, e.origins.forks = min(in.end(), in.cursor+errandCalls), nil
 	for ahead := e.origins; ; {
 		origin, count := ahead.peek()

@@ -36,6 +36,8 @@ type errand struct {
 	firstSeq     uint64
 	kept, toKeep *keepsake.Result
 	sawTime      bool
+	// opens is set if the unit has made no call in this Runner.
+	opens bool
 	// present is the time at which it left, and soonest the order of the first timer that it has set for then or before.
 	present, soonest int64
 	count            int
@@ -167,7 +169,7 @@ func (e *errand) attempt(n int) bool {
 	e.mu.Lock()
 	e.started, e.running = e.started+1, true
 	e.mu.Unlock()
-	e.firstAct, e.keys = len(e.acts), e.keys[:0]
+	e.firstAct, e.keys, e.sawTime = len(e.acts), e.keys[:0], false
 	e.evaluator.Made, e.evaluator.Room = quickBytes, e.callRoom-e.callRoom/8 // Go rounds sizes up by as much
 	err := guard(func() error { return e.call(n) })
 	if err != nil {
@@ -193,6 +195,9 @@ func (e *errand) attempt(n int) bool {
 		e.drop()
 		e.cramped = true
 		return false
+	case n > 0 && e.opens && err == nil && e.worthKeeping() && e.timed():
+		e.drop() // The calls before it are then saved without it, so it is the first after another plan, and can be kept.
+		return false
 	}
 	if e.long = e.evaluator.Spent > quickSteps; !e.admit(weight) {
 		e.drop()
@@ -210,20 +215,16 @@ func (e *errand) call(n int) error {
 	case e.alarms != nil:
 		e.do(act{verb: fired, name: e.alarms[n].name})
 		e.firstAct++ // whatever becomes of the call
-		return e.unit.wakeUp(e, e.alarms[n].name, e.alarms[n].due)
+		return e.once(n, []byte(e.alarms[n].name), func() error { return e.unit.wakeUp(e, e.alarms[n].name, e.alarms[n].due) })
 	}
 	row := e.values.next().row
-	if e.repeat(n, row) {
-		return nil
-	}
-	v, err := e.decode(row)
-	if err != nil {
-		return unreadable(err)
-	}
-	if err = e.unit.instance.Processor.Process(e, e.input, v); err == nil {
-		e.commemorate(n, row)
-	}
-	return err
+	return e.once(n, row, func() error {
+		v, err := e.decode(row)
+		if err != nil {
+			return unreadable(err)
+		}
+		return e.unit.instance.Processor.Process(e, e.input, v)
+	})
 }
 
 // replay carries out a result.

@@ -29,12 +29,46 @@ func (e *errand) Place() resident.Place {
 func (e *errand) occasion(n int, row []byte, keys []string) keepsake.Occasion {
 	defer func(made int64) { e.evaluator.Made = made }(e.evaluator.Made) // The call does not pay for this.
 	state := keepsake.SumOfState(e.unit.instance.State, keys, e.Load)
-	return keepsake.Occasion{Program: e.unit.runner.Graph.Hash, Value: ident.Sum(row), State: state, Edge: e.inlet.edge, Seq: e.firstSeq + uint64(n)}
+	occasion := keepsake.Occasion{Program: e.unit.runner.Graph.Hash, Value: ident.Sum(row), State: state}
+	if e.inlet != nil {
+		occasion.Edge, occasion.Seq = e.inlet.edge, e.firstSeq+uint64(n)
+	}
+	return occasion
+}
+
+// once makes call number n, for a value or a timer's name, unless its result is kept.
+func (e *errand) once(n int, row []byte, call func() error) error {
+	if e.repeat(n, row) {
+		return nil
+	}
+	err := call()
+	if err == nil {
+		e.commemorate(n, row)
+	}
+	return err
+}
+
+// worthKeeping and timed are about the call that has just been made.
+func (e *errand) worthKeeping() bool {
+	return e.bytes > e.unit.runner.LargeBytes && e.bytes <= keepsake.MostBytes && e.unit.instance.Apart && !e.missed &&
+		!slices.ContainsFunc(e.acts[e.firstAct:], func(a act) bool { return a.verb > cancels })
+}
+
+func (e *errand) timed() bool {
+	_, wakes := e.unit.instance.Processor.(component.Waker)
+	return wakes || e.sawTime
+}
+
+// standsAt reports whether call number n could have been made at that moment, and been on its way ever since.
+func (e *errand) standsAt(n int, m *keepsake.Moment) bool {
+	age := time.Duration(e.now - m.Now)
+	return n == 0 && e.opens && m.Version == e.unit.version && m.Now >= e.unit.deployed &&
+		age >= 0 && age <= keepsake.MostAge && e.unit.runner.Clock.Corrected(m.Now, m.Epoch) == m.Now
 }
 
 // repeat does what call number n did under an earlier plan, and reports false if that is not known.
 func (e *errand) repeat(n int, row []byte) bool {
-	if k := e.kept; k == nil || k.Seq != e.firstSeq+uint64(n) || k.Occasion != e.occasion(n, row, k.Read) {
+	if k := e.kept; k == nil || e.inlet != nil && k.Seq != e.firstSeq+uint64(n) || k.Moment != nil && !e.standsAt(n, k.Moment) || k.Occasion != e.occasion(n, row, k.Read) {
 		return false
 	} else if err := k.Repeat(e); err != nil {
 		refuse("%w", unreadable(err))
@@ -45,13 +79,13 @@ func (e *errand) repeat(n int, row []byte) bool {
 // commemorate follows call number n, which has succeeded.
 func (e *errand) commemorate(n int, row []byte) {
 	u, acts := e.unit, e.acts[e.firstAct:]
-	if e.bytes <= u.runner.LargeBytes || e.bytes > keepsake.MostBytes || !u.instance.Apart || e.sawTime || e.missed {
-		return
-	}
-	if _, wakes := u.instance.Processor.(component.Waker); wakes || slices.ContainsFunc(acts, func(a act) bool { return a.verb > deletes }) {
+	if !e.worthKeeping() || e.timed() && (n > 0 || !e.opens) {
 		return
 	}
 	acts, made := slices.Clone(acts), &keepsake.Result{Read: slices.Clone(e.keys)}
+	if e.timed() {
+		made.Moment = &keepsake.Moment{Version: u.version, Epoch: u.runner.Plan.Epoch, Now: e.now}
+	}
 	e.undo()
 	made.Occasion, e.toKeep = e.occasion(n, row, made.Read), made
 	for _, a := range acts {
@@ -60,6 +94,10 @@ func (e *errand) commemorate(n int, row []byte) {
 			made.Emit(u.instance, slices.Index(u.outlets, a.window), a.window.valueType, a.value)
 		case stores:
 			made.Store(a.name, u.instance.State, a.value)
+		case sets:
+			made.SetTimer(a.name, time.Unix(0, a.number))
+		case cancels:
+			made.CancelTimer(a.name)
 		default:
 			made.Delete(a.name)
 		}

@@ -9,7 +9,6 @@ import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 const sealedBranch = `
@@ -44,9 +43,13 @@ func (w *world) sealerKind(counts, dates bool) component.Kind {
 
 // sealUnderPlans has a plan come every second, while the value needs three to cross a link.
 func sealUnderPlans(counts, dates bool) func(uint64) Result {
+	return makeUnderPlans(func(w *world) component.Kind { return w.sealerKind(counts, dates) })
+}
+
+func makeUnderPlans(kind func(*world) component.Kind) func(uint64) Result {
 	adjust := func(w *world) { w.widenWindows(); w.tuning.PieceBytes = 1 << 10 }
 	return scripted(3, adjust, func(w *world) {
-		w.must(w.kinds.Add(w.sealerKind(counts, dates)))
+		w.must(w.kinds.Add(kind(w)))
 		sealing, err := dialect.Compile("sim.hcl", []byte(w.first.Source+sealedBranch), w.kinds, nil)
 		w.must(err)
 		w.draining, w.outsidePromises, w.linkRate = true, true, thinRate
@@ -73,10 +76,34 @@ func TestSuchAValueIsSavedIfItsMakerHasState(t *testing.T) {
 	requireSeeds(t, 3, sealUnderPlans(true, false))
 }
 
-// See journal/blobs.md.
 func TestSuchAValueIsSavedIfItsMakerReadsTheTime(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "has not been saved") {
-		return
-	}
+	t.Parallel()
 	requireSeeds(t, 3, sealUnderPlans(false, true))
+}
+
+// lateSealer seals at the second of two timers that are due together.
+type lateSealer struct{ seal component.Processor }
+
+func (lateSealer) Process(ctx component.Context, _ int, _ component.Value) error {
+	ctx.SetTimer("aim", ctx.Now().Add(time.Second))
+	ctx.SetTimer("seal", ctx.Now().Add(time.Second))
+	return nil
+}
+
+func (l lateSealer) Wake(ctx component.Context, name string, _ time.Time) error {
+	if name != "seal" {
+		return nil
+	}
+	ctx.SetTimer("aim", ctx.Now().Add(time.Second))
+	return l.seal.Process(ctx, 0, component.Value{})
+}
+
+func TestSuchAValueIsSavedIfATimerMakesItAfterASmallCall(t *testing.T) {
+	t.Parallel()
+	requireSeeds(t, 3, makeUnderPlans(func(w *world) component.Kind {
+		kind := w.sealerKind(false, true)
+		build := kind.Build
+		kind.Build = func(b component.Builder) component.Processor { return lateSealer{build(b)} }
+		return kind
+	}))
 }
