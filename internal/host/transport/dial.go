@@ -10,19 +10,14 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/host/relay"
 )
 
-const (
-	// stagger is the head start that each of a peer's addresses has over the next.
-	stagger = 100 * time.Millisecond
-	// briskAttempts is how many are made at most a second apart.
-	briskAttempts = 100
-)
+// briskAttempts is how many are made at most a second apart.
+const briskAttempts = 100
 
 // redialAfter is the pause after some failed attempts in a row. It can grow long, because a host
 // that returns dials everyone itself; the retries are for links that heal.
@@ -96,16 +91,21 @@ func (t *Transport) hasMet(p *peer) bool {
 func (t *Transport) targets(p *peer, hangUp context.CancelFunc) []string {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	var addrs []string
-	if p.session == nil && len(p.wanted) > 0 {
-		addrs = p.addresses()
-	}
+	addrs := p.toDial()
 	p.dialling, p.hangUp = len(addrs) > 0, hangUp
 	select {
 	case <-p.nudge:
 	default:
 	}
 	return addrs
+}
+
+// toDial lists the peer's addresses, unless it has a session or is no longer wanted.
+func (p *peer) toDial() []string {
+	if p.session != nil || len(p.wanted) == 0 {
+		return nil
+	}
+	return p.addresses()
 }
 
 // addresses lists where the peer may be, likeliest first and relays last.
@@ -143,56 +143,31 @@ func (p *peer) whereSeen() (seen []string) {
 	return slices.Compact(seen)
 }
 
-// sideBySide tries the addresses at once, so that one that swallows packets delays no other. Each direct one has a head start
-// over the next, and over the relays. Those wait only for the first if the peer is far, as its last session showed.
-func sideBySide(ctx context.Context, addrs []string, far bool, relayLag time.Duration, try func(addr string)) {
-	var direct, relayed sync.WaitGroup
-	failed := make(chan struct{})
-	var lag time.Duration
-	for i, addr := range addrs {
-		group, wait, cue := &relayed, lag, failed
-		if isDirect(addr) {
-			group, wait, cue = &direct, time.Duration(i)*stagger, nil
-			if lag = relayLag; !far {
-				lag += wait
-			}
-		}
-		group.Go(func() {
-			select {
-			case <-ctx.Done():
-			case <-cue:
-			case <-time.After(wait):
-			}
-			if ctx.Err() == nil {
-				try(addr)
-			}
-		})
-	}
-	direct.Wait()
-	close(failed)
-	relayed.Wait()
-}
-
 // dialAll tries every address, and reports whether there were any.
 func (t *Transport) dialAll(p *peer) bool {
 	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
 	defer cancel()
 	addrs := t.targets(p, cancel)
-	var barred atomic.Int64
+	var barred sync.Map
+	hopeful := func() []string {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		return slices.DeleteFunc(p.toDial(), p.absentFrom)
+	}
 	t.mu.Lock()
-	hopeful, far, lag := slices.DeleteFunc(slices.Clone(addrs), p.absentFrom), p.far, RelayLag
-	began := now()
+	far, lag := p.far, RelayLag
 	if !far && p.met && p.heldBy(p.key) {
 		lag = remoteLag
 	}
 	t.mu.Unlock()
-	sideBySide(ctx, hopeful, far, lag, func(addr string) {
+	dialRound(ctx, hopeful, far, lag, func(addr string) {
+		began := now()
 		if reached, err := t.dial(ctx, p, addr); err != nil {
 			t.noteFailure(p, addr, reached, err)
 			if stranger, met := errors.AsType[wrongKey](err); met && isDirect(addr) {
 				t.inquire(ctx, p, addr, stranger.key)
 			} else if errors.Is(err, ErrBarred) {
-				barred.Add(1)
+				barred.Store(addr, true)
 			} else if errors.Is(err, ErrNotAtRelay) {
 				t.noteAbsence(p, addr, began)
 			}
@@ -200,7 +175,10 @@ func (t *Transport) dialAll(p *peer) bool {
 	})
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	p.barred = p.session == nil && len(addrs) > 0 && barred.Load() == int64(len(addrs))
+	p.barred = p.session == nil && len(addrs) > 0 && !slices.ContainsFunc(addrs, func(addr string) bool {
+		_, refused := barred.Load(addr)
+		return !refused
+	})
 	return len(addrs) > 0
 }
 

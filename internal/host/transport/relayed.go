@@ -210,22 +210,38 @@ func (s *session) carries(e *Endpoint) bool {
 // Relayed reports whether the channel crosses a relay.
 func (c *Channel) Relayed() bool { return c.session.socket.relayed }
 
+// pauseBeforeSeeking is the shortest while the session leaves out a Body, to which a bad way is better than none.
+func (t *Transport) pauseBeforeSeeking(p *peer, s *session, round int) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for e := range p.wanted {
+		if !e.hidden && !s.carries(e) {
+			return seekPause
+		}
+	}
+	return seekPause << max(p.relapses, min(round/briskAttempts, 2))
+}
+
 // seekDirect dials a peer's own addresses for as long as its session is relayed. One that answers replaces the session.
 func (t *Transport) seekDirect(p *peer, s *session) {
-	for round := 0; ; round++ {
+	addrs := func() []string {
 		t.mu.Lock()
-		pause := seekPause << max(p.relapses, min(round/briskAttempts, 2))
-		t.mu.Unlock()
-		select {
-		case <-s.ended:
-			return
-		case <-time.After(pause):
+		defer t.mu.Unlock()
+		if p.session != s {
+			return nil
 		}
-		t.mu.Lock()
-		addrs := slices.DeleteFunc(p.addresses(), relay.IsAddr)
-		t.mu.Unlock()
+		return slices.DeleteFunc(p.addresses(), relay.IsAddr)
+	}
+	for round := 0; ; round++ {
+		for waited := time.Duration(0); waited < t.pauseBeforeSeeking(p, s, round); waited += seekPause {
+			select {
+			case <-s.ended:
+				return
+			case <-time.After(seekPause):
+			}
+		}
 		ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
-		sideBySide(ctx, addrs, true, 0, func(addr string) {
+		dialRound(ctx, addrs, true, 0, func(addr string) {
 			if reached, err := t.dial(ctx, p, addr); reached && err == nil {
 				cancel()
 			}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/host/relay"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // expectBackInTime allows a member the time that a recovery may take.
@@ -27,9 +26,7 @@ const stillApart = "they are still apart 5 s after the direct way opened"
 
 // See journal/bugs/silent-relay-delays-home.md.
 func TestARelayThatHangsDelaysNoDirectSession(t *testing.T) {
-	if t.Parallel(); known.Bug(t, stillApart) {
-		return
-	}
+	t.Parallel()
 	silent, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	defer silent.Close()
@@ -45,9 +42,7 @@ func TestARelayThatHangsDelaysNoDirectSession(t *testing.T) {
 
 // See journal/bugs/relayed-session-strands-other-body.md.
 func TestABodyWithoutARelayIsBackSoonAfterItsLinkHasDroppedFiveTimes(t *testing.T) {
-	if t.Parallel(); known.Bug(t, stillApart) {
-		return
-	}
+	t.Parallel()
 	at, _ := startRelay(t)
 	a, b, open := apart(t, at)
 	inGarden, _ := a.run(t, garden, true, b), b.run(t, garden, true, a)
