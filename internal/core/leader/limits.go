@@ -118,7 +118,7 @@ func (l *Leader) replication() limits.Replication {
 	m.Replica.Progress(func(id, match uint64, flowing bool) {
 		r := limits.Replica{ID: id, Match: match, Copied: m.Replica.CopiedTo(id)}
 		if p, member := l.peers.WithReplica(id), v.MemberByReplica(id); p != nil && member != nil && p.Greeting.Ready && flowing && v.Holders.Votes(id) {
-			r.Follows, r.Name, r.Trip = true, member.Name, l.peers.PlausibleTrip(p)
+			r.Follows, r.Name, r.Trip, r.Spare = true, member.Name, l.peers.PlausibleTrip(p), l.peers.Spare(p)
 		}
 		l.replicas = append(l.replicas, r)
 	})

@@ -45,6 +45,8 @@ type Replica struct {
 	Follows bool
 	Name    string
 	Trip    time.Duration
+	// Spare marks a remote holder whose home has a majority without it. It sets no pace, or a slow uplink would be worse than none.
+	Spare bool
 }
 
 // LogBytes gives the size of the entries after one index and up to another.
@@ -61,11 +63,17 @@ func (p *Pace) Slowed(count, bytes int) string {
 	if count <= p.spared && bytes <= credit.LeastGrant {
 		return ""
 	}
+	if p.lagging == "" && p.spent() {
+		return catchingUp
+	}
 	return p.lagging
 }
 
 // Admit counts values that have entered.
-func (p *Pace) Admit(count int) { p.spared -= count }
+func (p *Pace) Admit(count, bytes int) {
+	p.spared -= count
+	p.entered += int64(bytes)
+}
 
 // Review decides whether the inputs wait for a replica until the next one.
 func (p *Pace) Review(f Replication, logBytes LogBytes) {
@@ -74,7 +82,7 @@ func (p *Pace) Review(f Replication, logBytes LogBytes) {
 	}
 	p.pacedAt, p.lagging, p.spared = f.Now, "", trickle
 	if p.outruns(f, logBytes) {
-		p.lagging = "a holder is catching up"
+		p.lagging = catchingUp
 	}
 	for _, r := range f.Replicas {
 		switch pace := p.paces[r.ID]; {
@@ -84,7 +92,7 @@ func (p *Pace) Review(f Replication, logBytes LogBytes) {
 			p.paces[r.ID] = &holderPace{target: f.Saved, since: f.Now}
 		default:
 			pace.review(r.Match, f.Saved, logBytes(r.Match, f.Saved) > f.FarBytes, f.Now, lagQueues*timing.QueueTime+r.Trip)
-			if pace.slow || pace.far {
+			if (pace.slow || pace.far) && !r.Spare {
 				p.lagging, p.LaggedAt = r.Name+" is not keeping up with the log", f.Now
 			}
 		}

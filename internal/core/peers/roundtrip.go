@@ -58,8 +58,8 @@ func (p *Peer) RoundTrip(now time.Duration) time.Duration {
 // Queue is how much longer the last round trip took than the quickest.
 func (p *Peer) Queue() time.Duration { return p.probe.took - p.probe.quickest }
 
-// spare reports whether a peer is a remote holder that the home can do without just now, so that no wait need allow for it.
-func (s *Set) spare(p *Peer) bool {
+// Spare reports whether a peer is a remote holder that the home can do without just now, so that no wait need allow for it.
+func (s *Set) Spare(p *Peer) bool {
 	v := s.member.View()
 	member := v.MemberByKey(p.Key)
 	return member != nil && member.Remote && s.member.Replica != nil && v.MajorityAtHome(s.Ready)
@@ -70,7 +70,7 @@ func (s *Set) Distance() time.Duration {
 	if s.member.Now >= s.distanceDue {
 		s.distance, s.distanceDue = 0, s.member.Now+timing.QueueTime
 		for _, p := range s.All {
-			if p.Greeted && !s.spare(p) {
+			if p.Greeted && !s.Spare(p) {
 				s.distance = max(s.distance, min(cmp.Or(s.member.Env.RoundTrip(p.Key), p.probe.quickest), timing.MaxRoundTrip))
 			}
 		}
@@ -81,7 +81,7 @@ func (s *Set) Distance() time.Duration {
 // LongestTrip is the round trip to the farthest holder that can vote.
 func (s *Set) LongestTrip(holders view.Holders) (trip time.Duration) {
 	for _, p := range s.All {
-		if p.ReplicaID != 0 && p.Greeting.Ready && holders.Votes(p.ReplicaID) && !s.spare(p) {
+		if p.ReplicaID != 0 && p.Greeting.Ready && holders.Votes(p.ReplicaID) && !s.Spare(p) {
 			trip = max(trip, p.RoundTrip(s.member.Now))
 		}
 	}

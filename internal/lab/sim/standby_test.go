@@ -18,7 +18,7 @@ func TestAnIdleHolderCatchesUpOnALinkThatTheLoadKeepsFull(t *testing.T) {
 	unlessShort(t)
 	t.Parallel()
 	requireSeeds(t, 5, scripted(3, settings["catch-up-under-load"], func(w *world) {
-		w.returnToAFullLink(func() *machine {
+		w.returnToAFullLink(5*time.Second, 2*settleLimit, func() *machine {
 			for _, m := range without(w.holders(), w.leader()) {
 				if !w.newest.Plan.Employs(m.process.member.Status().Self) {
 					return m

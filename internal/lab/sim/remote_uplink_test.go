@@ -6,15 +6,12 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/lab/history"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // See journal/bugs/slow-uplink-stalls-home.md.
 func TestAHomeSavesAsFastWithASlowUplinkAsWithNone(t *testing.T) {
 	unlessShort(t)
-	if t.Parallel(); known.Bug(t, "with the uplink slow") {
-		return
-	}
+	t.Parallel()
 	for seed := range uint64(10) {
 		longestWith := func(fault func(*link) *int) (longest time.Duration) {
 			result := scripted(3, func(w *world) { w.lax, w.largeState = false, true }, func(w *world) {
