@@ -121,7 +121,7 @@ Two others were argued and not built. Putting plans off while a value travels ca
 ## What is left
 
 - A component that has made a new blob stands still until that is saved: three round trips and two syncs, where a parcel took about half of that.
-- A value that differs throughout each time that it is made starts again with each plan, if its maker moves, or its call also writes to the error stream. One that depends on the time also does after ten minutes.
+- A value that differs throughout each time that it is made starts again with each plan, if its maker moves. One that depends on the time also does after ten minutes.
 - A client [carries on after a broken connection](bugs/large-value-starts-again.md), but sends a value from its start to another host.
 - Large values of format 1 that still wait in a backlog or as state reach their readers whole, on the line. So do a program's outline, and one call's many small keys, though those are [folded](bugs/small-keys-travel-whole.md).
 - The maker's link still carries about 1.4 times each value.

@@ -48,10 +48,28 @@ The test now has it miss 5 s. The one that failed longest was a holder that also
 Of 147 holders that run nothing, 9 stayed behind before, and now none (`TestAnIdleHolderCatchesUpOnALinkThatTheLoadKeepsFull`).
 With all of these and [fair turns for feeds](busy-feed-starves-another.md), each of 1,000 runs of `narrow-large-state` settled under load, and 99 recovered late.
 
-**Left.** In those last, the log keeps growing while the large values are held back, and the copy gets under half of the holder's link. A tenth of the runs of `narrow-large-state` still miss the 5 s, as before: 125 of 1,200 failed, and now 191 of 2,000.
+**A holder that runs components** still stayed behind now and then. A trace of each spell showed the log growing by 20 to 30 kB at a pace of 4 kB.
+All waiting sends entered whenever any allowance was left, and most of the overdraft was forgiven. So the halvings seemed not to help, and the holder was left alone, and lost a megabyte.
+
+| Change | Behind, of seeds 0 to 499 | Of 500 to 1,499 |
+|---|---|---|
+| None | 5 | 6 |
+| A whole spell's overdraft is repaid, instead of a quarter | 0 | 3 |
+| Also, a send counts against the allowance as it enters | 0 | 0 |
+| Never giving up while the log is over twice its pace (not kept) | 1 alone | 1 with the first change |
+
+The last could have shut out large values for good, beside small ones and a holder that is slow by itself. Just under half of the seeds have such a holder at all.
+With the two changes, one of 1,000 fresh seeds failed. Its commits were still queueing after the last halving, and its copy moved only a few small pieces in each round trip.
+A needed replica now has 12 spells, not 3, while commits queue. That seed passes. Waiting only while `Paths.Draining` did not help it.
+The cost is that a flood yields for about 30 s in 60 to a holder that is slow by itself, if commits queue even so.
+
+The absence of 15 s is tested again. A holder then misses up to 3.8 MB, and the link carries 31 kB a second, so even the whole link needs two minutes.
+Nine of 68 holders took longer than that; of five that were traced, four took about 25 to 30 kB a second. The limit for that absence is therefore four minutes, or half of the link.
+
+**Left.** Before these last changes, a tenth of the runs of `narrow-large-state` still missed the 5 s: 125 of 1,200 failed, and then 191 of 2,000.
 In the dozen that were read, most were working off older values, in batches that each need about a second of the link.
 
 Two more attempts were not kept. Of 150 seeds, 10 were late before; 14 with connections that hold half as much; and 11 with a first window of 16 KiB and steps from 8 KiB, which also saved 11% fewer values.
 
 **Tests.** The story `catch-up-under-load`. `TestAStandbyCatchesUpOnLinksThatTheLoadKeepsFull` and `TestAChaserIsCreditedWithEntriesThatAreTrimmedBehindIt` failed before, and `TestAStandbyThatIsSlowByItselfCostsLittle` bounds the cost.
-`TestAHolderCatchesUpOnALinkThatTheLoadKeepsFull` is marked for what is left, and `TestKnownMisses` shows the late recoveries.
+`TestAHolderCatchesUpOnALinkThatTheLoadKeepsFull` failed before too, and `TestKnownMisses` shows the late recoveries.

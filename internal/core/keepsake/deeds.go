@@ -51,6 +51,9 @@ func (r *Result) SetTimer(name string, at time.Time) {
 // CancelTimer notes a timer's end.
 func (r *Result) CancelTimer(name string) { r.noteName(name, component.Context.CancelTimer) }
 
+// Report notes a cause for the error stream.
+func (r *Result) Report(cause string) { r.noteName(cause, component.Context.Report) }
+
 func (r *Result) noteName(name string, use func(component.Context, string)) {
 	name, r.Bytes = strings.Clone(name), r.Bytes+len(name)+deedBytes
 	r.deeds = append(r.deeds, func(ctx component.Context) error {

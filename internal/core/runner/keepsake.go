@@ -51,7 +51,7 @@ func (e *errand) once(n int, row []byte, call func() error) error {
 // worthKeeping and timed are about the call that has just been made.
 func (e *errand) worthKeeping() bool {
 	return e.bytes > e.unit.runner.LargeBytes && e.bytes <= keepsake.MostBytes && e.unit.instance.Apart && !e.missed &&
-		!slices.ContainsFunc(e.acts[e.firstAct:], func(a act) bool { return a.verb > cancels })
+		!slices.ContainsFunc(e.acts[e.firstAct:], func(a act) bool { return a.verb > cancels && a.verb != reports })
 }
 
 func (e *errand) timed() bool {
@@ -98,6 +98,8 @@ func (e *errand) commemorate(n int, row []byte) {
 			made.SetTimer(a.name, time.Unix(0, a.number))
 		case cancels:
 			made.CancelTimer(a.name)
+		case reports:
+			made.Report(a.name)
 		default:
 			made.Delete(a.name)
 		}

@@ -3,7 +3,6 @@ package sim
 import (
 	"testing"
 	"time"
-
 )
 
 const staysBehind = "the holder stayed behind for as long as its link was full"

@@ -95,6 +95,7 @@ func (l lateSealer) Wake(ctx component.Context, name string, _ time.Time) error 
 		return nil
 	}
 	ctx.SetTimer("aim", ctx.Now().Add(time.Second))
+	ctx.Report("the light was poor")
 	return l.seal.Process(ctx, 0, component.Value{})
 }
 
