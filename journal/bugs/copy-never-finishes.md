@@ -60,7 +60,7 @@ All waiting sends entered whenever any allowance was left, and most of the overd
 
 The last could have shut out large values for good, beside small ones and a holder that is slow by itself. Just under half of the seeds have such a holder at all.
 With the two changes, one of 1,000 fresh seeds failed. Its commits were still queueing after the last halving, and its copy moved only a few small pieces in each round trip.
-A needed replica now has 12 spells, not 3, while commits queue. That seed passes. Waiting only while `Paths.Draining` did not help it.
+A needed replica now has 12 spells, not 3, while commits queue. That seed passes, and so do 1,000 further ones. Waiting only while `Paths.Draining` did not help.
 The cost is that a flood yields for about 30 s in 60 to a holder that is slow by itself, if commits queue even so.
 
 The absence of 15 s is tested again. A holder then misses up to 3.8 MB, and the link carries 31 kB a second, so even the whole link needs two minutes.

@@ -32,3 +32,4 @@ On a virtual clock, with 2 MiB (`TestALargePublicationTellsADeadPathFromASlowOne
 
 **Still open.** The long wait remains while no second connection is quick, as at a broker that admits only one client identifier, or no filter that long.
 `TestALargePublicationGivesUpOnAPathThatDiesBeyondAProxy` is marked.
+The client then has no sign that tells a dead path from a slow one. To give up on 2 MiB within that test's minute would also fail every such publish on a live path of under 34 KiB/s.
