@@ -67,8 +67,9 @@ type Summary struct {
 	// Requests counts the calls and webhooks that were answered with success.
 	Requests int64 `json:"requests"`
 	// HeldBehind counts the outputs that were excused from a recovery only because a source may wait behind another's stuck values.
-	// That is a known bug: see journal/bugs/other-sources-wait-at-a-meeting.md.
 	HeldBehind int64 `json:"held_behind,omitempty"`
+	// HeldLate counts those of them that were then seen to be late. That is a known miss: see journal/bugs/other-sources-wait-at-a-meeting.md.
+	HeldLate int64 `json:"held_late,omitempty"`
 
 	Violations int64 `json:"violations"`
 	// ByRule counts them all, of which First lists some.
@@ -199,6 +200,7 @@ func (s *Summary) Add(other Summary) {
 	s.Reads += other.Reads
 	s.Requests += other.Requests
 	s.HeldBehind += other.HeldBehind
+	s.HeldLate += other.HeldLate
 	s.Violations += other.Violations
 	for rule, n := range other.ByRule {
 		s.count(rule, n)

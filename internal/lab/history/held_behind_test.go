@@ -2,7 +2,9 @@ package history_test
 
 import (
 	"testing"
+	"time"
 
+	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
 
@@ -18,5 +20,35 @@ func TestRecoveriesThatAreExcusedForAnotherSourceAreCounted(t *testing.T) {
 	some, whole, apart := count(workload.Mixed, "disk"), count(workload.Mixed, "all"), count(workload.Reference, "disk")
 	if t.Log(some, "in mixed programs"); some == 0 || whole != 0 || apart != 0 {
 		t.Errorf("it counts %d where every component has a host, and %d where no paths meet", whole, apart)
+	}
+}
+
+func TestAWaitBehindAnotherSourceIsAKnownMissOnlyIfItIsLate(t *testing.T) {
+	count := func(flowing bool) (total history.Summary) {
+		for seed := range uint64(300) {
+			s := newStory(t, workload.Mixed, seed, 40)
+			if s.Disturbed(0, []string{"disk"}); s.Summary().HeldBehind == 0 {
+				continue
+			}
+			s.now = history.RecoveryLimit - time.Second
+			for range 100 { // so that some pass every filter
+				for sender := range s.senders {
+					if v := s.send(sender, history.Saved); flowing {
+						for _, output := range s.program.Outputs {
+							s.deliver(output, v)
+						}
+					}
+				}
+			}
+			s.Tick(history.RecoveryLimit + time.Millisecond)
+			total.Add(s.Summary())
+		}
+		return total
+	}
+	if stuck := count(false); stuck.HeldLate == 0 || stuck.HeldLate != stuck.HeldBehind {
+		t.Errorf("%d of %d outputs that delivered nothing count as late", stuck.HeldLate, stuck.HeldBehind)
+	}
+	if flowing := count(true); flowing.HeldLate != 0 {
+		t.Errorf("%d outputs that delivered in time count as late", flowing.HeldLate)
 	}
 }

@@ -33,6 +33,10 @@ type Recovery struct {
 	// sent holds when the first value for each output was sent, and net is the longest from then until it flowed.
 	sent map[*output]time.Duration
 	net  time.Duration
+	// held, unless nil, follows the outputs that only another source's stuck values can hold up. It has knownMiss set,
+	// so a late one is counted, and is no violation.
+	held      *Recovery
+	knownMiss bool
 }
 
 // Disturbed records that the Body changed just now, that a majority is left, and that the hosts
@@ -47,10 +51,14 @@ func (c *Checker) Measure(now time.Duration, live []string) *Recovery {
 	return c.follow(now, live, false)
 }
 
+func (c *Checker) newRecovery(now time.Duration, limited bool) *Recovery {
+	return &Recovery{checker: c, since: now, limited: limited, waiting: map[*output]time.Duration{}, grace: map[*output]time.Duration{}, way: map[*output]time.Duration{}, sent: map[*output]time.Duration{}, drained: map[*output]int{}}
+}
+
 func (c *Checker) follow(now time.Duration, live []string, limited bool) *Recovery {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	r := &Recovery{checker: c, since: now, limited: limited, waiting: map[*output]time.Duration{}, grace: map[*output]time.Duration{}, way: map[*output]time.Duration{}, sent: map[*output]time.Duration{}, drained: map[*output]int{}}
+	r := c.newRecovery(now, limited)
 	unplaceable := func(s *workload.Stage) bool {
 		needs := c.program.Components[s.Component].Needs
 		return !slices.ContainsFunc(live, func(host string) bool { return c.able(host, needs) })
@@ -63,7 +71,7 @@ func (c *Checker) follow(now time.Duration, live []string, limited bool) *Recove
 			stopped[route.Stages[0]] = true
 		}
 		if limited && len(routes) == len(o.oracle.Routes) && anyInputRunsWhole(o.oracle.Routes, unplaceable) {
-			c.summary.HeldBehind++
+			r.followHeld(o)
 		}
 	}
 	for _, s := range c.senders {
@@ -78,6 +86,16 @@ func (c *Checker) follow(now time.Duration, live []string, limited bool) *Recove
 	return r
 }
 
+func (r *Recovery) followHeld(o *output) {
+	if r.held == nil {
+		r.held = r.checker.newRecovery(r.since, true)
+		r.held.knownMiss = true
+	}
+	if r.checker.summary.HeldBehind++; !o.stalled {
+		r.held.waiting[o] = 0
+	}
+}
+
 // Excuse ends the current Recovery without a verdict, because its majority is about to go.
 func (c *Checker) Excuse() {
 	c.mutex.Lock()
@@ -90,8 +108,9 @@ func (c *Checker) Stalled(name string, stalled bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	o := c.outputAt[c.position(name)]
-	if o.stalled = stalled; stalled && c.watch != nil {
-		delete(c.watch.waiting, o)
+	o.stalled = stalled
+	for r := c.watch; stalled && r != nil; r = r.held {
+		delete(r.waiting, o)
 	}
 }
 
@@ -99,11 +118,10 @@ func (c *Checker) Stalled(name string, stalled bool) {
 func (c *Checker) Tick(now time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.watch == nil {
-		return
-	}
-	for _, o := range c.outputs {
-		c.watch.judge(o, now)
+	for r := c.watch; r != nil; r = r.held {
+		for _, o := range c.outputs {
+			r.judge(o, now)
+		}
 	}
 }
 
@@ -195,12 +213,19 @@ func (r *Recovery) judge(o *output, now time.Duration) {
 
 func (r *Recovery) miss(o *output, now time.Duration) {
 	r.waiting[o], r.missed = judged, true
+	if r.knownMiss {
+		r.checker.summary.HeldLate++
+		return
+	}
 	r.checker.violate(SlowRecovery, "%s had delivered nothing new %v after the disturbance at %v",
 		o.name, (now - r.since).Round(time.Millisecond), r.since.Round(time.Millisecond))
 }
 
 func (r *Recovery) offered(s *Sender, n int64, now time.Duration) {
-	if r == nil || len(r.waiting) == 0 || s.barredFrom != 0 {
+	if r == nil {
+		return
+	}
+	if r.held.offered(s, n, now); len(r.waiting) == 0 || s.barredFrom != 0 {
 		return
 	}
 	for _, l := range s.lanes {
@@ -218,7 +243,10 @@ func (r *Recovery) offered(s *Sender, n int64, now time.Duration) {
 }
 
 func (r *Recovery) delivered(l *lane, n int64, now time.Duration) {
-	if r == nil || len(r.waiting) == 0 {
+	if r == nil {
+		return
+	}
+	if r.held.delivered(l, n, now); len(r.waiting) == 0 {
 		return
 	}
 	if _, waiting := r.waiting[l.output]; waiting && n < l.sender.afterLoss {
