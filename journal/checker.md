@@ -84,8 +84,10 @@ A third effect has `claim_ahead`.
 
 Asking only ten more actions of an effect that has not caught up (`6a00cb0f`) lost too. Its backlog, which holds the values from the faults, then went unjudged: on a busy machine, builds that stuck at number 750, skipped it, or took 2 s an action passed in six runs of six.
 
-Now every effect must work off its whole backlog. It gets another 40 s for as long as it makes an action for every eight saves of a client that saves one value after another, so the speed that is demanded follows the machine and the links.
+Now every effect must work off its whole backlog. It gets another 40 s for as long as it makes an action for every four saves of a client that saves one value after another, so the speed that is demanded follows the machine and the links.
 Sound builds made 0.6 to 1.2 actions a save, at a load average of 180, on loopback and at 60 ms. `TestChaosCatchesTheMutantsOfEffects` plants a stuck, a skipping and a crawling effect. The price is a longer run where saves are slow.
+
+A bug that slowed the saves too would still have passed, at up to 5 s an action. So the whole wait is also capped: 40 s, and for each action two round trips and a third of a second, which is the slowest pace that overloaded machines showed.
 
 ## Buffers that are read too late
 

@@ -43,12 +43,13 @@ func catch(t *testing.T, chaos string, all map[string]mutant) {
 
 func TestChaosCatchesTheMutantsOfEffects(t *testing.T) {
 	const (
-		chaos = "chaos --seed 1 --hosts 3 --shape merges --size 5 --rate 100 --brief --alone --faults kill,pause --duration 20s"
+		chaos = "chaos --seed 1 --hosts 3 --shape merges --size 5 --rate 100 --brief --alone --faults kill,pause"
 		file  = "host/edge/round.go"
 		act   = "results, err = r.instance.Effect.Act(ctx, &r.acting, action)"
 	)
-	// The source has made 800 readings by the end. Over the slow links, the effect is short of 750 after the first wait.
-	for links, flags := range map[string]string{"near": "", "far": " --conditions 60ms"} {
+	// The source makes 40 readings a second, except while a fault has its host, and must get past 750.
+	// Over the slow links, the effect is short of 750 after the first wait.
+	for links, flags := range map[string]string{"near": " --duration 40s", "far": " --duration 20s --conditions 60ms"} {
 		t.Run(links, func(t *testing.T) {
 			t.Parallel()
 			catch(t, chaos+flags, map[string]mutant{

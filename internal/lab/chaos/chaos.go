@@ -106,7 +106,7 @@ func Run(ctx context.Context, cluster *hosts.Cluster, config Config) (*Report, e
 		r.report.MQTT = r.home.finish()
 	}
 	r.till.finish()
-	if err := r.edges.finish(); err != nil {
+	if err := r.edges.finish(longestAction(cluster.Conditions)); err != nil {
 		r.checker.Report(history.Stuck, "%v", err)
 	}
 	r.drain()

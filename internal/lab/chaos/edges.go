@@ -19,6 +19,7 @@ import (
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/internal/lab"
 	"github.com/hearthnet/bodyline/internal/lab/history"
+	"github.com/hearthnet/bodyline/internal/lab/hosts"
 )
 
 // edges adds a source and three effects to the program, and plays the device that they act on.
@@ -46,9 +47,17 @@ const (
 	againName    = "again" // one that may repeat
 	pacerName    = "pacer" // a variable, for timing saves
 
-	// An action has its host's way to the leader and the device's answer beside its save, so it may take as long as several.
-	savesPerAction = 8
+	// An action has its host's way to the leader beside its save, so it takes as long as two. This allows twice that.
+	savesPerAction = 4
+	// starvedAction is the longest that actions have taken on an overloaded machine, on average. See journal/checker.md.
+	starvedAction = time.Second / 3
 )
+
+// longestAction adds an action's two round trips, to the leader and from there to a majority.
+func longestAction(conditions hosts.Conditions) time.Duration {
+	oneWay, _ := time.ParseDuration(conditions.Link) // A link with a name typically takes a few milliseconds, and counts as 0.
+	return starvedAction + 4*oneWay
+}
 
 func newEdges(o *observer, log *log.Logger) *edges {
 	e := &edges{observer: o, log: log, acted: map[string]uint64{}, values: map[uint64]reading{}}
@@ -133,7 +142,7 @@ func (e *edges) compare(who string, seq uint64, r reading) {
 
 // finish holds what arrived against the Body's reports. The source never stops, so it waits for
 // a reading that is newer than the reports of its losses to reach every reader.
-func (e *edges) finish() error {
+func (e *edges) finish(perAction time.Duration) error {
 	losses, err := e.entrance().Losses(e.ctx)
 	if err != nil {
 		return fmt.Errorf("asking for the losses: %w", err)
@@ -142,7 +151,7 @@ func (e *edges) finish() error {
 		e.checker.ReadingTaken(loss.Component, loss.Tenure, loss.First-1)
 		e.checker.ReadingsLost(loss.Component, loss.Tenure, loss.First, math.MaxUint64)
 	}
-	stuck := e.await(e.progress()[readingsName] + 10)
+	stuck := e.await(e.progress()[readingsName]+10, perAction)
 	e.mutex.Lock()
 	e.frozen = true
 	e.mutex.Unlock()
@@ -169,13 +178,15 @@ func (e *edges) progress() map[string]uint64 {
 
 // await gives the output and the effects lab.Patience to reach a number. An action may take a save, so where saves
 // are slow, an effect gets that time again for as long as it keeps pace with a client that makes one save after another.
-func (e *edges) await(goal uint64) error {
+// Saves that a bug has slowed would stretch that without end, so the whole wait is capped by the time that each action may take.
+func (e *edges) await(goal uint64, perAction time.Duration) error {
 	ctx, cancel := context.WithCancel(e.ctx)
 	defer cancel()
 	var saves atomic.Uint64
 	if err := e.setPace(ctx, &saves); err != nil {
 		return err
 	}
+	began, first := lab.Now(), e.progress()
 	for {
 		before, behind := e.progress(), []string{readingsName, onceName, aheadName, againName}
 		var reached map[string]uint64
@@ -192,6 +203,9 @@ func (e *edges) await(goal uint64) error {
 			lag := fmt.Sprintf("%s is at %d, short of %d, after %d values in %v and %d saves", name, reached[name], goal, made, lab.Patience, saved)
 			if name == readingsName || made < max(saved/savesPerAction, uint64(lab.Patience/history.RecoveryLimit)) {
 				return errors.New(lag)
+			}
+			if limit := lab.Patience + time.Duration(goal-first[name])*perAction; lab.Now()-began > limit {
+				return fmt.Errorf("%s; its whole backlog should have taken under %v", lag, limit.Round(time.Second))
 			}
 			e.log.Print(lag)
 		}
