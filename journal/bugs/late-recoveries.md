@@ -49,16 +49,16 @@ All three once counted as lateness, so that an excuse for the first covered the 
 | `far-large-values` | 2 of 120 | 71 s | 1 of 180 | 49 s | 5 of 60, 2 min |
 | `narrow-large-state` | 96 of 1,000 | 54 s | 13 of 180 | 17.5 s | 14 of 60, 1 min; 2 may settle only without load |
 
-With large values put back, at `5e5ee99`. No recovery may take over 45 s.
+With large values put back, at `5e5ee99`. No recovery may take over 30 s, and only two of a sample over 10 s. [A larger survey](../audit.md#bounds-on-known-misses) gave those limits.
 
 | Story | Late runs | Longest | Bound, of 12 |
 |---|---|---|---|
-| `far-flapping` | 17 of 100 | 10.7 s | 7 |
+| `far-flapping` | 17 of 100 | 10.7 s | 6 |
 | `far-hosts` | 17 of 150 | 9.2 s | 6 |
 | `far-restart` | 10 of 100 | 8.1 s | 6 |
 | `harsh-far`; `far-hub` | 1 of 48 each | 5.6 s | 4; 3 |
 | `far-hosts-300`; `far-link` | 0 of 48 each | | 3; 2 |
-| `far-senders` | 0 of 48, but 27 saved too little, at worst 21% of their load | | 2; 11 may save too little, down to 10% |
+| `far-senders` | 0 of 48, but 27 saved too little, at worst 21% of their load | | 2; 11 may save too little, down to 10%, but 45% in all |
 | `all-hosts-slow`, `flapping-disk` | 0 of 48 each | | 0 |
 
 The bounds are well above the means, because every change to the core draws a new sample.
@@ -70,6 +70,7 @@ The bounds are well above the means, because every change to the core draws a ne
 | A value's way, behind older values | 4 min | 20.5 s | 30 s |
 | Time that does not count while a majority waits for a copy | Unlimited | 4.6 s | 20 s |
 | Senders slowed without a break, on narrow links | Unlimited | 9.9 s | 2 min, which is twice the bound on a late recovery there |
+| An effect's backlog at the end of a run, beyond 60 s (from [a later survey](../audit.md#bounds-on-known-misses)) | Unlimited | 121 s at a distance, and 146 s on starved hosts | 4 min |
 
 **Two stuck runs of `narrow-large-state` come from the model.** They are seed 1240 on `bd767aa`, and later 2856, the only one among seeds 1001 to 4000. In both, a clone and its original take each other's sessions
 without end, and the run holds the clone's removal until the outputs flow. A real host refuses the second process. With that refusal in the simulator (`refusesClones`), neither is stuck.

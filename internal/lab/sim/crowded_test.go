@@ -16,13 +16,26 @@ func crowded(neighbours, slowness int) func(*world) {
 	return func(w *world) { w.slowDown(); w.crowd, w.slowness = neighbours, slowness }
 }
 
+// starved has hosts so slow that an effect falls behind its source, and may need minutes to catch up.
+func starved(w *world) { crowded(11, 500)(w); w.slowAction = 2 * time.Second }
+
+func storm(w *world) { w.outlast(w.powerCut(w.leader())) }
+
+// The samples are small, since each seed plays up to twelve Bodies. Two of the stories are late too often for a count to tell.
+func TestMissesOfCrowdedHostsStayBounded(t *testing.T) {
+	boundMisses(t, map[string]survey{
+		"loss-after-a-return": {scripted(3, crowded(7, 150), (*world).loseAfterAReturn), 6, bound{worst: Miss{Late: 90 * time.Second}, usual: 25 * time.Second, late: 5}},
+		"overload":            {scripted(3, crowded(11, 200), (*world).loseUnderOverload), 6, bound{worst: Miss{Late: 45 * time.Second}, usual: 15 * time.Second, late: 6}},
+		"storm":               {scripted(3, func(w *world) { starved(w); w.withDevices = false }, storm), 6, bound{worst: Miss{Late: time.Minute}, usual: 25 * time.Second, late: 6}},
+	})
+}
+
 // This test and the next show what is left of journal/bugs/crowded-hosts.md.
 func TestCrowdedHosts(t *testing.T) {
-	storm := func(w *world) { w.outlast(w.powerCut(w.leader())) }
 	showMisses(t, map[string]trigger{
 		"loss-after-a-return": {scripted(3, crowded(7, 150), (*world).loseAfterAReturn), 80, Miss{Late: 45 * time.Second}},
 		"overload":            {scripted(3, crowded(11, 200), (*world).loseUnderOverload), 60, Miss{Late: 45 * time.Second}},
-		"storm":               {scripted(3, crowded(11, 500), storm), 12, Miss{Late: 30 * time.Second}},
+		"storm":               {scripted(3, starved, storm), 12, Miss{Late: 30 * time.Second}},
 	})
 }
 

@@ -144,13 +144,13 @@ func (w *world) watchDevices() {
 	})
 }
 
-// savesOwed is the time that distance adds to the valve's backlog. Unless it claims ahead, each action
+// savesOwed is the time that distance and slow hosts add to the valve's backlog. Unless it claims ahead, each action
 // waits for a save: a round trip to the leader, and one from there to a majority.
 func (w *world) savesOwed(answer body.Answer) time.Duration {
 	if (actuator{world: w}).ClaimsAhead() {
 		return 0
 	}
-	return time.Duration(answer.Traffic["valve"].Unacknowledged) * 2 * w.farthest
+	return min(time.Duration(answer.Traffic["valve"].Unacknowledged)*(2*w.farthest+w.slowAction), longestActing)
 }
 
 // devicesIdle reports whether every reading has had all its consequences.

@@ -95,6 +95,8 @@ type rigours struct {
 	linkRate int
 	// slowness multiplies the cost of a turn, and crowd counts the other Bodies on the hosts.
 	slowness, crowd int
+	// slowAction is what such hosts may add to each action of an effect, which waits for a save.
+	slowAction time.Duration
 	// shared has the hosts say that they have many busy Bodies.
 	shared bool
 	// moreFaults are in the repertoire of chaos.

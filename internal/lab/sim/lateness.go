@@ -11,6 +11,7 @@ const (
 	longestWay      = 30 * time.Second
 	longestCopyWait = 20 * time.Second
 	longestSlowing  = 2 * time.Minute
+	longestActing   = 4 * time.Minute
 )
 
 // Miss measures the ways in which a run was too slow. Tests bound each apart, so that an excuse for one covers no other.

@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
@@ -20,9 +23,15 @@ type bound struct {
 	worst Miss
 	// These limit how many seeds of a sample have each kind.
 	late, unsettled, unsaved int
+	// Lateness has a long tail, so worst must be wide. Unless usual is zero, only the outliers of a sample may take longer than that.
+	usual time.Duration
+	// meanUnsaved limits the percentage of a whole sample's load that is not saved.
+	meanUnsaved int
 	// excused is set if a miss is so common that the story's seeds in TestStories may show it.
 	excused bool
 }
+
+const outliers = 2
 
 // covers reports whether a run has missed within the bound, and has failed in no other way.
 func (b bound) covers(result Result) bool {
@@ -31,18 +40,32 @@ func (b bound) covers(result Result) bool {
 
 // requireRare plays a sample of seeds, so that an excuse cannot cover a miss that has become common.
 func (b bound) requireRare(t *testing.T, config Config, sample uint64) {
-	var late, unsettled, unsaved int
-	for config.Seed = range sample {
-		result := Run(config)
+	b.requireOf(t, func(seed uint64) Result { config.Seed = seed; return Run(config) }, sample)
+}
+
+func (b bound) requireOf(t *testing.T, play func(seed uint64) Result, sample uint64) {
+	if err := b.judge(play, sample); err != nil {
+		t.Error(err)
+	}
+}
+
+func (b bound) judge(play func(seed uint64) Result, sample uint64) (err error) {
+	var late, unusual, unsettled, unsaved, allUnsaved int
+	for seed := range sample {
+		result := play(seed)
+		if allUnsaved += result.Unsaved; b.usual > 0 && result.Late > b.usual {
+			unusual++
+		}
 		if result.Failure != "" && !b.covers(result) {
-			t.Errorf("seed %d of %s: %s", config.Seed, config.Story, result.Failure)
+			err = errors.Join(err, fmt.Errorf("seed %d of %s: %s", seed, result.Story, result.Failure))
 		}
 		late, unsettled, unsaved = late+int(min(result.Late, 1)), unsettled+int(min(result.Unsettled, 1)), unsaved+min(result.Unsaved, 1)
 	}
-	if late > b.late || unsettled > b.unsettled || unsaved > b.unsaved {
-		t.Errorf("of %d seeds, %d recover late, %d settle only without load and %d save too little; the bound is %+v",
-			sample, late, unsettled, unsaved, b)
+	if late > b.late || unsettled > b.unsettled || unsaved > b.unsaved || unusual > outliers || allUnsaved > b.meanUnsaved*int(sample) {
+		err = errors.Join(err, fmt.Errorf("of %d seeds, %d recover late, %d unusually so, %d settle only without load and %d save too little, by %d%% of all the load; the bound is %+v",
+			sample, late, unusual, unsettled, unsaved, allUnsaved/int(sample), b))
 	}
+	return err
 }
 
 // misses has the stories that miss in a few seeds, with their bounds for a sample of 60.
@@ -85,7 +108,8 @@ func scripted(hosts int, adjust, play func(*world)) func(uint64) Result {
 	}
 }
 
-// showMisses has a marked test for each trigger. It fails if the miss is gone, or has grown beyond its bound.
+// showMisses has a marked test for each trigger. It fails if the miss is gone, or its first showing is beyond its bound.
+// It sees no later seed, so each trigger also needs a bounded sample.
 func showMisses(t *testing.T, triggers map[string]trigger) {
 	unlessShort(t)
 	t.Parallel()
@@ -105,13 +129,35 @@ func showMisses(t *testing.T, triggers map[string]trigger) {
 	}
 }
 
+// survey is a sample of a scripted story's seeds, and its bound.
+type survey struct {
+	play  func(seed uint64) Result
+	seeds uint64
+	bound bound
+}
+
+func boundMisses(t *testing.T, surveys map[string]survey) {
+	unlessShort(t)
+	t.Parallel()
+	for name, s := range surveys {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s.bound.requireOf(t, s.play, s.seeds)
+		})
+	}
+}
+
+// secondTry is the time for a recovery that has to start over once.
+const secondTry = 2 * history.RecoveryLimit
+
+func amongBlobs(w *world) { w.heavy, w.latency, w.slowness = true, 5*ms, 150 }
+
 func withLargeValues(w *world) { w.light = false }
 
 // farAndLarge is the worst that large values may do to a recovery at a distance.
-var farAndLarge = Miss{Late: 45 * time.Second}
+var farAndLarge = Miss{Late: longestWay}
 
 func TestKnownMisses(t *testing.T) {
-	amongBlobs := func(w *world) { w.heavy, w.latency, w.slowness = true, 5*ms, 150 }
 	showMisses(t, map[string]trigger{
 		"flapping links":               {named("far-flapping", nil), 1000, misses["far-flapping"].worst},
 		"narrow links":                 {named("narrow-large-state", nil), 300, misses["narrow-large-state"].worst},
@@ -121,6 +167,37 @@ func TestKnownMisses(t *testing.T) {
 		"cold starts at a distance":    {scripted(3, (*world).widenWindows, (*world).farRestarts), 600, Miss{Late: 10 * time.Second}},
 		"a stalled disk among blobs":   {scripted(3, amongBlobs, (*world).stallInAFlood), 200, Miss{Late: 15 * time.Second}},
 	})
+}
+
+func TestScriptedMissesStayBounded(t *testing.T) {
+	boundMisses(t, map[string]survey{
+		"several faults at a distance": {scripted(5, (*world).widenWindows, (*world).farLossBesideFlapping), 30, bound{worst: Miss{Late: 15 * time.Second}, usual: secondTry, late: 12}},
+		"cold starts at a distance":    {scripted(3, (*world).widenWindows, (*world).farRestarts), 12, bound{worst: Miss{Late: secondTry}, late: 3}},
+		"a stalled disk among blobs":   {scripted(3, amongBlobs, (*world).stallInAFlood), 20, bound{worst: Miss{Late: longestWay}, usual: secondTry, late: 7}},
+	})
+}
+
+func TestASampleIsJudgedAsAWhole(t *testing.T) {
+	b := bound{worst: Miss{Late: time.Minute, Unsaved: 90}, usual: secondTry, late: 3, unsaved: 4, meanUnsaved: 50}
+	late, later, slowed := Miss{Late: secondTry}, Miss{Late: time.Minute}, Miss{Unsaved: 90}
+	for sample, want := range map[[4]Miss]bool{
+		{late, later, later}:      true,
+		{later, later, later}:     false,
+		{late, late, late, late}:  false,
+		{late, {Late: time.Hour}}: false,
+		{slowed, slowed}:          true,
+		{slowed, slowed, slowed}:  false,
+	} {
+		err := b.judge(func(seed uint64) (result Result) {
+			if result.Miss = sample[seed]; result.Miss != (Miss{}) {
+				result.Failure = "something"
+			}
+			return result
+		}, uint64(len(sample)))
+		if (err == nil) != want {
+			t.Errorf("%+v: got %v", sample, err)
+		}
+	}
 }
 
 // farLossBesideFlapping loses a distant leader while the links of a possible successor flap.
@@ -172,14 +249,14 @@ func TestFarStoriesWithLargeValues(t *testing.T) {
 	unlessShort(t)
 	t.Parallel()
 	for story, bound := range map[string]bound{
-		"far-hosts-300":  {worst: farAndLarge, late: 3},
-		"far-hosts":      {worst: farAndLarge, late: 6},
-		"far-hub":        {worst: farAndLarge, late: 3},
-		"far-link":       {worst: farAndLarge, late: 2},
-		"far-restart":    {worst: farAndLarge, late: 6},
-		"far-flapping":   {worst: farAndLarge, late: 7},
-		"harsh-far":      {worst: farAndLarge, late: 4},
-		"far-senders":    {worst: Miss{Late: farAndLarge.Late, Unsaved: 90}, late: 2, unsaved: 11},
+		"far-hosts-300":  {worst: farAndLarge, usual: secondTry, late: 3},
+		"far-hosts":      {worst: farAndLarge, usual: secondTry, late: 6},
+		"far-hub":        {worst: farAndLarge, usual: secondTry, late: 3},
+		"far-link":       {worst: farAndLarge, usual: secondTry, late: 2},
+		"far-restart":    {worst: farAndLarge, usual: secondTry, late: 6},
+		"far-flapping":   {worst: farAndLarge, usual: secondTry, late: 6},
+		"harsh-far":      {worst: farAndLarge, usual: secondTry, late: 4},
+		"far-senders":    {worst: Miss{Late: farAndLarge.Late, Unsaved: 90}, usual: secondTry, late: 2, unsaved: 11, meanUnsaved: 55},
 		"all-hosts-slow": {},
 		"flapping-disk":  {},
 	} {

@@ -22,17 +22,20 @@ func devicesOnLinksOf(rate int) func(seed uint64) Result {
 // journal/bugs/broker-fills-narrow-links.md
 func TestBusyDevicesLeaveRoomForARecoveryOnNarrowLinks(t *testing.T) {
 	t.Parallel()
-	tooSlow := bound{worst: Miss{Late: 8 * time.Second}} // Links that are too slow for their load are a known miss.
-	for seed := range *mqttSeeds {
-		if result := devicesOnLinksOf(32 << 10)(seed); result.Failure != "" && !tooSlow.covers(result) {
-			t.Errorf("seed %d: %s", seed, result.Failure)
-		}
-		if testing.Short() {
-			return
-		}
+	sample := *mqttSeeds
+	if testing.Short() {
+		sample = 1
 	}
+	// Links that are too slow for their load are a known miss, which about one seed in 300 has here.
+	bound{worst: Miss{Late: 8 * time.Second}, late: 1 + int(sample/30)}.requireOf(t, devicesOnLinksOf(32<<10), sample)
+}
+
+func TestMissesOfTheBrokerStayBounded(t *testing.T) {
+	boundMisses(t, map[string]survey{
+		"links that carry half the load": {devicesOnLinksOf(18 << 10), 12, bound{worst: Miss{Late: longestWay}, usual: 15 * time.Second, late: 9}},
+	})
 }
 
 func TestKnownMissesOfTheBroker(t *testing.T) {
-	showMisses(t, map[string]trigger{"links that carry half the load": {devicesOnLinksOf(18 << 10), 200, Miss{Late: time.Minute}}})
+	showMisses(t, map[string]trigger{"links that carry half the load": {devicesOnLinksOf(18 << 10), 200, Miss{Late: longestWay}}})
 }
