@@ -15,7 +15,7 @@ func TestAHomeKeepsItsSendersPaceWithoutItsUplink(t *testing.T) {
 	for name, fault := range map[string]func(*link) *int{"cut": cutting, "small packets only": narrowing, "choked": choking} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			// In a few seeds most senders need the laptop, which is off. Those are judged too, but prove little.
+			// In about one seed of ten, the inputs need the laptop, which is off. Such a home has no steady load to compare.
 			loaded := 0
 			play := steadyLoadThrough(fault, func() { loaded++ })
 			for seed := uint64(0); loaded < 3; seed++ {
@@ -32,7 +32,8 @@ func TestAHomeKeepsItsSendersPaceWithoutItsUplink(t *testing.T) {
 
 // steadyLoadThrough compares what a home saves before and after a fault of its uplink, which may cost it one recovery.
 func steadyLoadThrough(fault func(*link) *int, loaded func()) func(seed uint64) Result {
-	const perSecond, span = 200, 4 * history.RecoveryLimit
+	// Inputs that wait for a holder still pass 320 values a second, so the load must be well above that.
+	const perSecond, span = 1000, 4 * history.RecoveryLimit
 	return scripted(3, (*world).widenWindows, func(w *world) {
 		remote, laptop := w.addRemote()
 		wake := w.powerCut(laptop)
@@ -44,12 +45,13 @@ func steadyLoadThrough(fault func(*link) *int, loaded func()) func(seed uint64) 
 			return w.checker.Summary().Saved - before
 		}
 		usual := saved()
-		if offered := int64(perSecond * span / time.Second); usual >= offered/2 {
+		steady := usual >= int64(perSecond*span/time.Second)/2
+		if steady {
 			loaded()
 		}
 		mend := remote.unreliable(w.impairBothWays([]*machine{remote}, slices.Clone(w.machines), fault))
 		w.review()
-		if now := saved(); now < usual*int64(span-history.RecoveryLimit)/int64(span) {
+		if now := saved(); steady && now < usual*int64(span-history.RecoveryLimit)/int64(span) {
 			w.fail("the home saved %d values without its uplink, and %d with it", now, usual)
 		}
 		end()
