@@ -162,3 +162,42 @@ A review of the tests (by a model) listed checks that had been eased, or were na
 | A host that dies while a running rollout checks it | Of five holders, the one on trial is killed while the next is held in its start. The rollout must go on, wait for it, and finish. | It fails if the rollout gives up on a silent host at once. |
 
 Two of the review's gaps were only wrong names in the table of scripts above. Tests on real hosts already rolled back a removed output under `recv --after`, and stopped the founder of four storing hosts six times under webhooks.
+
+### The lab's judges
+
+| What was not checked | What is checked now | How we know that it can fail |
+|---|---|---|
+| Whether senders slow down without a remote holder. `thin-uplink` times only saves at the leader. | Under 1,000 values a second, 20 s without the uplink must save three quarters of what 20 s with it did, which allows for one recovery. | It fails if inputs wait for the absent holder. At 200 a second that build passed, since such inputs still pass 320. |
+| The whole wait for an effect's backlog | [The fault run](checker.md#a-source-that-outran-its-effect) caps it, and wants an action for every four saves, not eight. The simulator adds at most 4 min, about twice the most that distance has needed. | With the comparison to saves turned off, the fault run's cap catches the crawling effect. The simulator's cap has no such trial. |
+| Outputs that [wait behind another source](bugs/other-sources-wait-at-a-meeting.md). They were counted only in the JSON, and not timed. | Each is timed, and a late one is printed as a known miss. It fails no run. An output whose recovery is cut short by the next fault is not counted as late. | `TestAWaitBehindAnotherSourceIsAKnownMissOnlyIfItIsLate` |
+
+The steady load is compared only where the home saved half of it before the fault. All 307 such runs passed, of 340. Three of the others fell short on counts of 8 to 64, since their only sensor was on the laptop.
+
+**The mutants of `cmd/bodylab` stay out of CI.** The six of effects alone took three minutes on four busy cores, and a stuck effect cannot be told in under one. Running them showed that two were no longer caught:
+their runs ended after about 650 readings, and the mutants harm number 750. Those runs are now twice as long, and catch both.
+
+### Bounds on known misses
+
+A marked test stops at its first miss, so each scripted story now has a bounded sample too. Lateness has a long tail, and one tight limit on every seed would fail by chance after any change to the core.
+So a sample has a wide limit for each seed, and a usual one that only two of its seeds may exceed. Mostly that is 10 s, the time of a recovery that starts over once.
+At the rates below, chance alone exceeds each count in about one build of a thousand, or fewer.
+
+| Story | Late runs | Longest | Late seeds allowed | Usual; widest limit |
+|---|---|---|---|---|
+| The eight far stories with large values | Up to 10% of each, in about 2,500 | 19.9 s | As before, but 6 of 12 for `far-flapping` | 10 s; 30 s, which was 45 |
+| Several faults at a distance | 100 of 741 | 8.9 s | 12 of 30 | 10 s; 15 s |
+| Cold starts at a distance | 5 of 133 | 5.7 s | 3 of 12 | 10 s |
+| A stalled disk among blobs | 28 of 393 | 17.2 s | 7 of 20 | 10 s; 30 s |
+| MQTT devices on links of 32 KiB/s | 1 of 182 | 5.0 s | 1 of 6, which was all | 8 s |
+| The same at 18 KiB/s | 61 of 249 | 13.0 s | 9 of 12 | 15 s; 30 s, which was 60 |
+| Crowded hosts: a loss after a return | 24 of 118 | 24.6 s | 5 of 6 | 25 s; 90 s |
+| Crowded hosts: overload | 28 of 81 | 17.3 s | All 6 | 15 s; 45 s |
+| Crowded hosts: a storm | Nearly all | 23.9 s | All 6 | 25 s; 60 s |
+
+`far-senders` left a quarter of its load unsaved on average, so a sample may now leave at most 55%.
+
+The survey showed three old limits that a change to the core can fail by chance:
+
+- In about one storm of ten, an effect was called stuck while it was still working off its backlog, which took up to 206 s. That story now allows it 2 s an action, within the cap of 4 min, and its sample plays without devices.
+- One of 146 seeds of `far-senders` left 93% unsaved, where 90% is allowed. That is a real miss, and the limit stays.
+- One of the 28 late runs among blobs exceeded the 15 s that its marked test allows for the first. That limit stays too.

@@ -26,7 +26,7 @@ func TestBusyDevicesLeaveRoomForARecoveryOnNarrowLinks(t *testing.T) {
 	if testing.Short() {
 		sample = 1
 	}
-	// Links that are too slow for their load are a known miss, which about one seed in 300 has here.
+	// Links that are too slow for their load are a known miss, which about one seed in 200 has here.
 	bound{worst: Miss{Late: 8 * time.Second}, late: 1 + int(sample/30)}.requireOf(t, devicesOnLinksOf(32<<10), sample)
 }
 
