@@ -22,7 +22,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/graph"
-	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
@@ -54,7 +53,7 @@ type Storage struct {
 	histories int64
 	// programs is the size of the deployed program and the kept ones, as of the last NotePrograms.
 	programs int64
-	deployed ident.Hash
+	deployed *graph.Graph
 	// While the Body is squeezed, some disk has no room for what it stores, and level is the least that it has stored since, besides histories.
 	squeezed bool
 	level    int64
@@ -83,10 +82,10 @@ func (s *Storage) Applied(bytes int) { s.appliedBytes += int64(bytes) }
 
 // NotePrograms follows a deploy, since programs count toward a host's share. It is cheap if there has been none.
 func (s *Storage) NotePrograms(saved *ledger.Ledger) {
-	if s.deployed == saved.View.Program {
+	if s.deployed == saved.Graph {
 		return
 	}
-	s.programs, s.deployed = 0, saved.View.Program
+	s.programs, s.deployed = 0, saved.Graph
 	for _, kept := range saved.Versions() {
 		s.programs += int64(kept.Bytes)
 	}
