@@ -156,11 +156,19 @@ func (s *Server) sendOne(r *Request, size int, read func(*value.Type) ([]byte, e
 		return s.sendAlone(r, input, sender, read)
 	}
 	// A value cannot be called back from a link that has just been cut, so a question goes first.
-	if _, err := access.UpToDate(r.Context(), r.Body); err != nil {
+	pass, err := r.places.turns.after(errandOf(r), func() error {
+		_, err := access.UpToDate(r.Context(), r.Body)
+		return err
+	})
+	if err != nil {
 		return client.Outcome{}, err
 	}
 	began := time.Now()
-	switch o := s.laneOf(r).send(access.CallerOf(r.Context()), read); {
+	o := s.laneOf(r).send(access.CallerOf(r.Context()), func(t *value.Type) ([]byte, error) {
+		pass() // The value has its place in the lane.
+		return read(t)
+	})
+	switch pass(); {
 	case o.Outcome == client.Saved:
 		return o, nil
 	case o.Outcome == client.Unknown:

@@ -34,6 +34,9 @@ type lane struct {
 
 // deserted reports whether one of those callers has gone. The sender must then send none of them again.
 func (l *lane) deserted() bool {
+	if !l.stale() { // Asking costs a system call for each, and none has waited long.
+		return false
+	}
 	for caller := range l.waiting.Range {
 		if caller.(*service.Caller).Gone() {
 			return true
