@@ -16,7 +16,10 @@ Leaving every half line in the pipe needs Linux's `tee`, and fails when the writ
 **A death before the bookmark.** A host could still take the first half line ever, and die before the mark was saved. Saving it before the first read would be the option that lost.
 Until its mark is saved, a reader on Linux now looks into the pipe with `tee`, and takes only whole lines. A half stays in the pipe, where the next reader finds it.
 
-That costs five more system calls for each read of a pipe whose lines come whole. The first half line waits for a commit. If its writer leaves and another writes within that time, their text is joined, as it is whenever nobody reads.
+That costs five more system calls for each read of a pipe whose lines come whole. The first half line waits for a commit.
+
+**What that fix broke.** Another independent tester (a model) had a writer leave `2`, and the next write `21` during that commit. The reader missed the leaving, and saved 221. It now watches for the last writer to leave while it waits, and then takes the half at once, as a failed reading. That is safe, since no rest can follow.
+`TestAWriterThatLeavesHalfALineIsNoticedBeforeTheBookmarkIsSaved` failed before.
 
 **Still open.** macOS has no way to look into a pipe, so the second test is marked to fail there. It has not been run there.
 

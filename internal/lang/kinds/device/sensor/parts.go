@@ -2,8 +2,10 @@ package sensor
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -16,7 +18,7 @@ import (
 // errOnlyPart is the result of a read that has left such a half where it was.
 var errOnlyPart = errors.New("the pipe has only part of a line")
 
-// readPipe takes only whole lines, unless every listener has heeded the warning.
+// readPipe takes only whole lines, unless every listener has heeded the warning or the writer has left.
 func (t *tap) readPipe(fd int, data []byte) (int, error) {
 	if !slices.ContainsFunc(t.listeners, func(l *listener) bool { return !l.heeded }) {
 		return unix.Read(fd, data)
@@ -28,10 +30,20 @@ func (t *tap) readPipe(fd int, data []byte) (int, error) {
 		return 0, err
 	}
 	whole := bytes.LastIndexByte(data[:n], '\n') + 1
-	if whole == 0 {
+	if whole == 0 && !writersLeave(fd, 0) {
 		return 0, errOnlyPart
 	}
-	return unix.Read(fd, data[:whole])
+	return unix.Read(fd, data[:cmp.Or(whole, n)])
+}
+
+// partCheck is how often a half that was left in the pipe is looked at again.
+const partCheck = 10 * time.Millisecond
+
+// writersLeave reports whether a pipe has no writer, or loses its last within a time. No rest can then follow a half.
+func writersLeave(fd int, within time.Duration) bool {
+	pipe := []unix.PollFd{{Fd: int32(fd)}}
+	_, err := unix.Poll(pipe, int(within.Milliseconds()))
+	return err == nil && pipe[0].Revents&unix.POLLHUP != 0
 }
 
 // warn tells each listener, once, that lines come in parts.
@@ -50,5 +62,4 @@ func (t *tap) heed(l *listener) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	l.heeded = true
-	t.changed.Broadcast()
 }

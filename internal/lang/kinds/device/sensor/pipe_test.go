@@ -1,6 +1,7 @@
 package sensor_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -72,4 +73,32 @@ func TestTwoHostsOnOnePipeDoubtOnlyLinesThatTheyMayHaveTorn(t *testing.T) {
 	}
 	rig.Equal(t, hosts[0].Emitted, "1001", "1003", "1005", "error", "1009")
 	rig.Equal(t, hosts[1].Emitted, "1002", "1004", "error", "1007")
+}
+
+func TestAWriterThatLeavesHalfALineIsNoticedBeforeTheBookmarkIsSaved(t *testing.T) {
+	r := rig.New(t, pipeSensor)
+	path := filepath.Join(r.Folder, "pipe")
+	must(t, syscall.Mkfifo(path, 0o600))
+	writer, err := os.OpenFile(path, os.O_RDWR, 0)
+	must(t, err)
+	slow, finish := context.WithCancel(t.Context())
+	defer finish()
+	saving := make(chan struct{})
+	r.OnBookmark = func(text string) {
+		if strings.Contains(text, "parts") {
+			close(saving)
+			<-slow.Done()
+		}
+	}
+	_, err = writer.WriteString("2")
+	must(t, err)
+	s := r.Start()
+	rig.Receive(t, saving)
+	must(t, writer.Close())
+	r.Eventually("the half is out of the next writer's way", sensor.PipeIsEmpty)
+	finish()
+	s.Save(1)
+	must(t, os.WriteFile(path, []byte("21\n"), 0o600))
+	s.Save(1)
+	rig.Equal(t, r.Emitted, "error", "21")
 }

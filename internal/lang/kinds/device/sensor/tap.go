@@ -278,7 +278,9 @@ func (t *tap) read() error {
 			}
 		case errors.Is(err, errOnlyPart):
 			t.warn()
-			t.changed.Wait()
+			t.mu.Unlock()
+			writersLeave(int(fd), partCheck)
+			t.mu.Lock()
 		case errors.Is(err, unix.EINTR):
 		case errors.Is(err, unix.EAGAIN):
 			return false
