@@ -53,3 +53,38 @@ func TestAGateThatFillsTheBodyCanBeShut(t *testing.T) {
 	expect(t, 0, "saved", "false", "send", "armed", "--dir", dir)
 	values(t, dir, "panel", "true", "false")
 }
+
+func TestAVariableThatIsSetInAnOverfullBodyStillSteersItsOtherGates(t *testing.T) {
+	t.Parallel()
+	dir, _ := alone(t)
+	succeed(t, "deploy", write(t, "camera.hcl", `variable "armed" { start = true }
+		input "camera" { type = string }
+		input "door" { type = int }
+		gate "watching" {
+			from = camera
+			by   = armed
+		}
+		gate "breach" {
+			from = door
+			by   = armed
+		}
+		map "nowhere" {
+			from = watching
+			to   = value
+			needs = ["recorder"]
+		}
+		output "clips" { from = nowhere }
+		output "siren" { from = breach }`), "--dir", dir)
+	clip := fmt.Sprintf("%q\n", strings.Repeat("x", 10_000))
+	expect(t, 0, "saved", strings.Repeat(clip, 124), "send", "camera", "--dir", dir) // between an eighth and a quarter over
+	eventually(t, "the clips past the gate", func() bool {
+		return fetch[bodyline.Traffic](t, "traffic", "--dir", dir).Components["watching"].In >= 124
+	})
+	succeed(t, "set", "limit", "1MiB", "--dir", dir)
+	eventually(t, "the pause", func() bool {
+		return strings.Contains(attempt(t, "", "status", "--dir", dir).stdout, "feeds what fills it")
+	})
+	expect(t, 0, "saved", "true", "send", "armed", "--dir", dir)
+	expect(t, 0, "saved", "1", "send", "door", "--dir", dir)
+	values(t, dir, "siren", "1")
+}

@@ -9,4 +9,6 @@
 **Fix.** That search no longer follows a gate's `by`. Such an input is still refused if it has a large backlog of its own, or once the Body is a quarter over its limit.
 Other links that are only remembered are still followed, since a `combine`, a wait that follows a variable, or a custom kind may emit for each of their values.
 
-**Test.** `TestAGateThatFillsTheBodyCanBeShut` failed before.
+**What that fix broke.** Another independent tester (a model) found that the pauses, which begin an eighth over the limit, still followed `by`. The variable's value was saved, but the variable did not run, so every gate that it steered waited for it, even the siren's. Refusals and pauses now use one search.
+
+**Tests.** `TestAGateThatFillsTheBodyCanBeShut` and `TestAVariableThatIsSetInAnOverfullBodyStillSteersItsOtherGates` failed before.

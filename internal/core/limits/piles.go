@@ -123,9 +123,9 @@ func (r review) spread(piles []pile, marked map[int]bool, counts func(pile) bool
 	return rest
 }
 
-// markUpstream marks a component and all whose values can reach it.
+// markUpstream marks a component and all that feed it.
 func (r review) markUpstream(c int, marked map[int]bool) {
-	r.saved.Graph.Upstream(c, func(up int) (first bool) {
+	feeders(r.saved.Graph, c, func(up int) (first bool) {
 		first, marked[up] = !marked[up], true
 		return first
 	})
