@@ -11,10 +11,11 @@ Treating every first contact as a return would have sent a message for a topic t
 
 **A restart just before.** One that was over before the host took the output up still went unseen, as when both return from a power cut. An account's first connection now follows a guest's, which reads `$SYS/broker/uptime`. Under a minute counts as a return.
 It is a guest because some brokers hang up on that question, and it goes first because some give a login only one connection.
+At first the minute counted from that question. Another independent tester (a model) saw a siren wait 53 s behind an unheard message, at a broker that was already 65 s old. The minute now counts from the broker's start.
 
 **What cannot be mended.** A broker that does not tell its uptime shows a new client nothing of a restart. An unheard message is then listed as a possible loss.
 
 **Cost.** One idle connection for each host and login, and one brief one, which can delay the first message by up to 2 s. In the first minute of a broker that is new, a message that nobody reads waits, and then goes to `errors`.
 The uptime is as old as Mosquitto's `sys_interval`, so a long one stretches that minute.
 
-**Tests.** `TestAnOutputThatHasYetToPublishNoticesItsBrokersRestart` and `TestAnOutputThatStartsJustAfterItsBrokerWaitsForSubscribers`, which failed before.
+**Tests.** `TestAnOutputThatHasYetToPublishNoticesItsBrokersRestart`, `TestTheWaitForSubscribersCountsFromTheBrokersStart` and `TestAnOutputThatStartsJustAfterItsBrokerWaitsForSubscribers`, which failed before.

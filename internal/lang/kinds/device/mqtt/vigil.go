@@ -93,7 +93,7 @@ func (p *publisher) lookBack(ctx context.Context, site component.Site, v *vigil)
 	options := guest()
 	options.Receive = func(m mqttclient.Received, _ func()) {
 		if uptime, ok := parseUptime(string(m.Payload)); ok && uptime < devicesReturn {
-			p.contact(site).lost()
+			p.contact(site).returned(time.Now().Add(-uptime))
 		}
 	}
 	if client, err := p.connect(asking, site, options); err == nil {
