@@ -8,9 +8,11 @@
 
 **Fix.** The call stops ending waits once it has emitted 4 MiB, as a `delay` already did. Timers that are due at once end the rest.
 
+**What that fix broke.** Another independent tester (a model) saw the rest leave in the order of their keys, since their timers were all due at the same time. They are now due a nanosecond apart, oldest first.
+
 **Cost.** Those values take a timer's place in the order, and not that of the change.
 
 **What is left.** Each timer that moves counts 17 bytes and its name, so the call still fails with about 950,000 short keys, or 6,300 of 4 KB. The call's limit cannot simply rise, since timers' names may have 64 MiB, which is all that a message carries.
 Moving them over several calls needs a stored place among the keys, and values that are held back meanwhile. That has not been built.
 
-**Test.** `TestAShorterWaitEndsTheWaitsOfLargeValues` failed before. `TestAShorterWaitMovesMoreTimersThanOneCallMaySet` is marked to fail.
+**Test.** `TestAShorterWaitEndsTheWaitsOfLargeValues` and `TestAShorterWaitReleasesLargeValuesOldestFirst` failed before. `TestAShorterWaitMovesMoreTimersThanOneCallMaySet` is marked to fail.

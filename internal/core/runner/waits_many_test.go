@@ -40,3 +40,19 @@ func TestAShorterWaitMovesMoreTimersThanOneCallMaySet(t *testing.T) {
 	o.live(o.now + int64(time.Second))
 	o.shows("out", "1")
 }
+
+func TestAShorterWaitReleasesLargeValuesOldestFirst(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, `variable "linger" {; type = duration; start = "1h";}; input "in" { type = int };
+		map "picture" {; from = in; to = { camera = value, data = "`+strings.Repeat("x", 300_000)+`" };};
+		debounce "still" {; from = picture; key = value.camera; for = linger;}; map "seen" {; from = still; to = value.camera;}; output "out" { from = seen }`)
+	var cameras []string
+	for camera := 40; camera > 10; camera-- {
+		cameras = append(cameras, fmt.Sprint(camera))
+		o.tellLater("in", fmt.Sprint(camera))
+	}
+	o.live(o.now + int64(time.Minute))
+	o.tellLater("linger", `"1s"`)
+	o.live(o.now + int64(time.Second))
+	o.shows("out", strings.Join(cameras, " "))
+}

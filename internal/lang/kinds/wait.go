@@ -90,13 +90,17 @@ func (w wait) move(ctx component.Context, before component.Value, waker componen
 	var over []end
 	for _, timer := range lister.Timers() {
 		if due, set := ctx.Timer(timer); set {
-			left := due.Sub(ctx.Now()) + by
-			if ctx.SetTimer(timer, later(ctx.Now(), max(left, 0))); left <= 0 {
+			if left := due.Sub(ctx.Now()) + by; left > 0 {
+				ctx.SetTimer(timer, later(ctx.Now(), left))
+			} else {
 				over = append(over, end{timer, left})
 			}
 		}
 	}
 	slices.SortStableFunc(over, func(a, b end) int { return cmp.Compare(a.left, b.left) })
+	for i, ended := range over { // All are due, but a nanosecond apart, since equals would fire by name.
+		ctx.SetTimer(ended.timer, ctx.Now().Add(time.Duration(i+1-len(over))))
+	}
 	scales := &weighing{Context: ctx}
 	for _, ended := range over[:min(len(over), endedAtOnce)] {
 		ctx.CancelTimer(ended.timer)
