@@ -19,7 +19,7 @@ Taking twins out again was weighed, since they are a second form of a join and a
 
 What waited *behind* a join was not carried to its twin, so a deploy that added or removed a gate asked to discard the backlog of another reader. `776ca872` kept it.
 
-**Fix.** While a join and its twin are level, their streams have had the same values. A deploy now exchanges the two streams if that keeps more waiting values (`judge/twins.go`), so nothing is copied. It still waits until the two are level.
+**Fix.** While a join and its twin are level, their streams have had the same values. A deploy now exchanges the two streams if that keeps more waiting values (`judge/twins.go`), so nothing is copied. A [new twin is level from the start](new-twin-starts-empty.md), and for any other the deploy still waits.
 
 Naming the gate's copy as the twin would keep the backlog too, but would lose the gate's whenever an output is added. That was only argued.
 

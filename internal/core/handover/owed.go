@@ -119,6 +119,12 @@ func (change Change) Carry(plan, last Plan, program []byte, heirs map[Inlet]Inle
 	for _, old := range slices.Sorted(maps.Keys(change.Unprimed)) {
 		change.addDebts(debts, last, old, heirs)
 	}
+	for c := range change.After {
+		if IsNewTwin(change.After, change.Was, c) && debts[c-1] != nil {
+			debts[c] = debts[c-1]
+		}
+	}
+	change.Was = WithTwins(change.After, change.Was)
 	numbers := carryPictures(plan, last, programs, debts)
 	for c, all := range debts {
 		for _, debt := range all {

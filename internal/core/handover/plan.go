@@ -125,6 +125,7 @@ type planner struct {
 // A connection is primed if it is new, or if it fills a slot and the deploy has changed what it would
 // hold. The value acts only if it stems from an origin that nothing downstream has heard from before.
 func (change Change) Plan() Plan {
+	change.Was = WithTwins(change.After, change.Was)
 	n := len(change.After)
 	p := &planner{
 		Change: change, plan: Plan{}, isNew: make([]bool, n), differs: make([]bool, n), gives: make([]bool, n), timely: make([]bool, n),

@@ -161,6 +161,7 @@ func (change Change) hadReaders(c int) bool {
 			c = block
 		}
 	}
+	c = shape.Link{Component: c}.Written(change.After).Component
 	old := change.Was[c]
 	return old != None && (KeepsState(&change.Before[old], &change.After[c], change.Edit) || change.Edit.Of(change.After[c].Name).Void)
 }

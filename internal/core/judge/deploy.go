@@ -22,7 +22,8 @@ type Carry struct {
 	Components, States []int
 	// Numbering has the same name, so sequence numbers go on; Streams also keep their values.
 	Numbering, Streams []int
-	Edges              []int
+	// Edges go on from the same cursor. A new twin's start from those of its join.
+	Edges []int
 }
 
 func (b *Metadata) CarryTo(g *graph.Graph, edit *shape.Edit) *Carry {
@@ -44,7 +45,7 @@ func (b *Metadata) CarryTo(g *graph.Graph, edit *shape.Edit) *Carry {
 
 func (k *Carry) matchAllEdges(from *graph.Graph) {
 	k.Edges = slices.Repeat([]int{graph.None}, len(k.Graph.Edges))
-	for c, old := range k.Components {
+	for c, old := range handover.WithTwins(k.Graph.Components, k.Components) {
 		if old != graph.None {
 			k.matchEdges(from, old, c)
 		}

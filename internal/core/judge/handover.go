@@ -68,7 +68,7 @@ func (b *Metadata) ChangeFor(k *Carry, unprimed handover.Plan) handover.Change {
 // Stirred marks, by new position, the components that something from before a deploy may yet reach.
 func (b *Metadata) Stirred(k *Carry, unprimed handover.Plan) []bool {
 	stirred := make([]bool, len(k.Graph.Nodes))
-	for c, old := range k.Components {
+	for c, old := range handover.WithTwins(k.Graph.Components, k.Components) {
 		for edge := range k.Graph.Nodes[c].Edges {
 			stirred[c] = stirred[c] || b.WaitsOn(k, edge)
 		}

@@ -4,10 +4,11 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/handover"
 )
 
-// A deploy that adds or removes a gate moves a join's other readers to its twin, or back. The two have emitted the
-// same values, so the stream goes with the readers that have yet to take them. See journal/bugs/twins-lose-values.md.
+// A deploy that adds or removes a gate moves a join's other readers to its twin, or back. If the two have emitted the
+// same values, the stream goes with the readers that have yet to take them. See journal/bugs/twins-lose-values.md.
 
 // twinPort is one port of a join that has a twin in either program. Each pair has the join's stream and then its twin's, or None.
 type twinPort struct{ before, after [2]int }
@@ -47,6 +48,13 @@ func (k *Carry) crossTwins(b *Metadata) {
 	if len(ports) == 0 {
 		return
 	}
+	for _, port := range ports {
+		if port.before[1] == graph.None { // What a join is owed names values by their numbers, which must hold for its new twin too.
+			k.Numbering[port.after[1]] = port.before[0]
+		}
+	}
+	apart := b.apartFromTwins()
+	ports = slices.DeleteFunc(ports, func(port twinPort) bool { return apart[b.Graph.Owner(port.before[0])] })
 	crossed := *k
 	crossed.Streams = slices.Clone(k.Streams)
 	for _, port := range ports {
@@ -60,6 +68,36 @@ func (k *Carry) crossTwins(b *Metadata) {
 		}
 	}
 	k.matchAllEdges(b.Graph)
+}
+
+// apartFromTwins marks the joins that may have taken other values than their twins.
+func (b *Metadata) apartFromTwins() []bool {
+	g := b.Graph
+	apart := make([]bool, len(g.Nodes))
+	for c := range apart {
+		if !g.HasTwin(c) {
+			continue
+		}
+		for input, link := range g.Components[c].From {
+			if own, twins := g.Nodes[c].In+input, g.Nodes[c+1].In+input; g.Edges[own].Stream == g.Edges[twins].Stream {
+				apart[c] = apart[c] || b.Cursors[own] != b.Cursors[twins]
+			} else {
+				apart[c] = apart[c] || apart[link.Component] || b.HasWaiting(own) || b.HasWaiting(twins)
+			}
+		}
+	}
+	return apart
+}
+
+// OwnEdges is Edges without those of new twins, so that no old edge is named twice.
+func (k *Carry) OwnEdges() []int {
+	own := slices.Clone(k.Edges)
+	for edge := range own {
+		if handover.IsNewTwin(k.Graph.Components, k.Components, k.Graph.Edges[edge].Reader) {
+			own[edge] = graph.None
+		}
+	}
+	return own
 }
 
 // waitingKept counts, by old stream, the values that wait on the edges which stay.

@@ -9,7 +9,7 @@ import (
 // heirsOfInlets maps the end of each connection that a deploy keeps to its new one.
 func (l *Ledger) heirsOfInlets(k *judge.Carry) map[handover.Inlet]handover.Inlet {
 	heirs := map[handover.Inlet]handover.Inlet{}
-	for edge, old := range k.Edges {
+	for edge, old := range k.OwnEdges() {
 		if old != graph.None {
 			heirs[inletOf(l.Graph, old)] = inletOf(k.Graph, edge)
 		}

@@ -19,13 +19,19 @@ func switched(b *judge.Metadata, k *judge.Carry) (components []int) {
 	twinned := func(old int) bool {
 		return b.Graph.HasTwin(old) || heirs[old] != graph.None && k.Graph.HasTwin(heirs[old])
 	}
+	takers := map[int]int{}
+	for _, edge := range k.Edges {
+		takers[edge]++
+	}
+	// What waits for both a join and its new twin leaves them level.
+	parts := func(edge int) bool { return b.HasWaiting(edge) && takers[edge] < 2 }
 	for old := range before {
 		if !before[old].Twin && !twinned(old) {
 			continue
 		}
 		join := shape.Link{Component: old}.Written(before).Component
 		for input, link := range before[old].From {
-			uneven[join] = uneven[join] || b.HasWaiting(b.Graph.Nodes[old].In+input) || uneven[link.Written(before).Component]
+			uneven[join] = uneven[join] || parts(b.Graph.Nodes[old].In+input) || uneven[link.Written(before).Component]
 		}
 	}
 	// A gate takes its values a moment later than the twin's readers.

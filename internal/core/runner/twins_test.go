@@ -41,15 +41,14 @@ func TestAJoinWithStateHasOneOrderForAllItsReaders(t *testing.T) {
 	o.shows("chime", "1 12")
 }
 
-func TestADeployThatAddsOrRemovesATwinWaitsUntilTheTwoAreLevel(t *testing.T) {
+func TestATwinComesAtOnceButGoesOnlyWhenLevelWithItsJoin(t *testing.T) {
 	without, with := twoDoors+doorChime, twoDoors+doorChime+doorAlarm
 	o := newOwner(t, without)
 	o.sleep("doors")
 	o.tellLater("back", "1")
-	o.asks(with, "chime")
-	o.sleep("")
 	o.asks(with, "")
 	o.put(with)
+	o.sleep("")
 
 	o.without("far")
 	o.tellLater("front", "2")
@@ -159,13 +158,17 @@ func TestAddingAGateKeepsWhatWaitsForAnotherReaderOfItsJoin(t *testing.T) {
 	o.shows("alarm", "1 2 3")
 }
 
-func TestAStreamThatWouldGoToATwinWaitsUntilTheJoinHasTakenAll(t *testing.T) {
+func TestAStreamGoesToANewTwinThoughTheJoinHasNotTakenAll(t *testing.T) {
 	o := newOwner(t, twoDoors+doorChime)
 	o.without("chime")
 	o.tellLater("back", "1")
 	o.without("chime", "doors")
 	o.tellLater("back", "2")
-	o.asks(twoDoors+doorChime+doorAlarm, "chime")
+	o.asks(twoDoors+doorChime+doorAlarm, "")
+	o.put(twoDoors + doorChime + doorAlarm)
+	o.without()
+	o.shows("chime", "1 2")
+	o.shows("alarm", "2")
 }
 
 // See journal/bugs/twins-lose-values.md.

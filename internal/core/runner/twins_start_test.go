@@ -1,0 +1,90 @@
+package runner
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/lab/known"
+)
+
+// See journal/bugs/new-twin-starts-empty.md.
+
+const (
+	plainDoors = `input "front" { type = int }; input "back" { type = int }; variable "window" { start = 7 }; merge "doors" { from = [front, back] };`
+	doorPanel  = `output "panel" { from = [doors, front, back] };`
+)
+
+// eachTwinMaker gives the readers of a join, and an addition that moves the chime among them to a twin.
+func eachTwinMaker(t *testing.T, test func(t *testing.T, readers, more string)) {
+	behind := func(text string) string { return strings.ReplaceAll(text, "doors", "text") }
+	for name, c := range map[string][2]string{
+		"panel":        {doorChime, doorPanel},
+		"gate":         {doorChime, doorAlarm},
+		"behind a map": {`map "text" {; from = doors; to = value;};` + behind(doorChime), behind(doorAlarm)},
+	} {
+		t.Run(name, func(t *testing.T) { test(t, c[0], c[1]) })
+	}
+}
+
+func withWindow(source string) string {
+	return strings.Replace(source, "[front, back]", "[front, back, window]", 1)
+}
+
+func TestANewTwinTakesWhatWaitsForItsJoin(t *testing.T) {
+	eachTwinMaker(t, func(t *testing.T, readers, more string) {
+		o := newOwner(t, plainDoors+readers)
+		o.without("chime")
+		o.tellLater("back", "1")
+		o.without("chime", "doors")
+		o.tellLater("front", "2", "3")
+		o.asks(plainDoors+readers+more, "")
+		o.put(plainDoors + readers + more)
+		o.restart()
+		o.without()
+		o.tellLater("front", "4")
+		o.shows("chime", "1 2 3 4")
+	})
+}
+
+func TestANewTwinIsOwedWhatItsJoinIsOwed(t *testing.T) {
+	eachTwinMaker(t, func(t *testing.T, readers, more string) {
+		o := newOwner(t, plainDoors+readers)
+		o.sleep("doors")
+		o.put(withWindow(plainDoors) + readers)
+		o.tellLater("window", "8")
+		o.put(withWindow(plainDoors) + readers + more)
+		o.sleep("")
+		o.shows("chime", "7 8")
+	})
+}
+
+func TestANewTwinGetsThePresentValueOfANewSource(t *testing.T) {
+	eachTwinMaker(t, func(t *testing.T, readers, more string) {
+		o := newOwner(t, plainDoors+readers)
+		o.put(withWindow(plainDoors) + readers + more)
+		o.shows("chime", "7")
+	})
+}
+
+func TestAReaderThatLeavesATwinWhichIsAheadGetsNoValueTwice(t *testing.T) {
+	o := newOwner(t, twoDoors+doorChime+doorAlarm)
+	o.without("far", "chime")
+	o.tellLater("front", "1")
+	o.tellLater("back", "2", "3")
+	o.replace(o.checked(twoDoors+doorChime, true), "chime", "armed", "breach", "alarm")
+	o.without()
+	if got := o.printed("chime"); got != "1 2 3" && got != "2 3 1" {
+		t.Errorf("chime has %s", got)
+	}
+}
+
+func TestANewTwinTakesWhatWaitsBehindAnotherJoin(t *testing.T) {
+	if known.Bug(t, `it asks about "chime"`) {
+		return
+	}
+	const source = plainDoors + `map "text" {; from = doors; to = value;}; output "chime" { from = text };`
+	o := newOwner(t, source)
+	o.without("text")
+	o.tellLater("back", "1")
+	o.asks(source+strings.Replace(doorAlarm, "doors", "text", 1), "")
+}
