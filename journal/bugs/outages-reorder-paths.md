@@ -17,7 +17,7 @@ One outage and a later step of the clock do the same, since the step moves only 
 | Move all times alike | Argued, not built. The step that shows how long an outage was must not move the timers from before it. |
 | **An origin that outlasts an outage keeps its first epoch, and how far it has moved** | Kept, as `record.Carried`. Every copy is then corrected as the original is. |
 
-Only the order goes by the first epoch. A value's age, and the time that components see, may stem from a later present, so they are corrected as before and make no timer early.
+The order goes by the first epoch, and [so does a value's own age](expiry-forgets-outage-behind-a-map.md). An age that stems from a later present, and the time that components see, are corrected as before and make no timer early.
 An origin grows by a few bytes, and only if it is from before the last outage.
 
 **What is left.** Copies that an earlier release saved after an outage lack the first epoch, so they can still lose their place at the next.

@@ -167,11 +167,11 @@ func (o Origin) Coarse() Origin {
 }
 
 // Corrected is Clock.Corrected, for an origin that was saved in an epoch. Its place in the order goes by the
-// epoch that first noted it. Its age and the time that components see may have been taken from a later present.
+// epoch that first noted it. So does its age, unless that was taken from a later present, as the time that components see may have been.
 func (o Origin) Corrected(clock *view.Clock, epoch uint64) Origin {
 	noted, first, born := o.Time-o.Carried.Moved, cmp.Or(o.Carried.Epoch, epoch), o.Born()
 	o.Time, o.Now = clock.Corrected(noted, first), clock.Corrected(o.Now, epoch)
-	if o.Carried.Epoch != 0 {
+	if o.Carried.Epoch != 0 && o.Fresh > 1 { // Refined adds one
 		o.Fresh = clock.Corrected(born, epoch) - o.Time
 	}
 	if 0 < first && first < clock.Since {
