@@ -6,9 +6,12 @@
 
 **Cause.** A connection read its whole packet before it asked for credit, so only the number of connections bounded what a host held.
 
-**Fix.** A packet of over 64 KiB first takes its size from 16 MiB that the process shares, and otherwise waits in the kernel. The same run then peaked at 173 MiB, with all 100 acknowledged.
+**A fix that failed.** In commit 2ff9130f, a packet of over 64 KiB first took its size from 16 MiB that the process shared, and otherwise waited in the kernel for up to 20 s. The same run then peaked at 173 MiB.
+Another independent tester (a model) found two worse bugs in that, so it was taken back.
 
-**Cost.** Large packets can wait for each other. So that a stalled client cannot stop the rest, one that takes over two seconds to arrive loses its share, and none waits over 20 s.
-The bound therefore does not hold for many slow senders at once, or through a longer outage.
+- Sixteen slow cameras used up the allowance of an idle host. A doorbell's picture waited, the doorbell connected again, and the two seconds in which its old connection is still read ran out. The picture was lost.
+- The cameras of a Body without a leader kept the allowance, so a healthy Body on the same host took 20 s over each large message.
 
-**Test.** `TestLargePacketsWaitInTheKernelWhileOthersAreUnsaved`, which failed before.
+**Still open.** A next attempt needs an allowance for each Body, charged for bytes that have come, and no wait for a connection that is being taken over.
+
+**Test.** `TestLargePacketsWaitInTheKernelWhileOthersAreUnsaved` is marked to fail.

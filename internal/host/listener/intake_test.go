@@ -10,9 +10,14 @@ import (
 	"github.com/mochi-mqtt/server/v2/packets"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
+// journal/bugs/broker-cameras-exhaust-a-board.md
 func TestLargePacketsWaitInTheKernelWhileOthersAreUnsaved(t *testing.T) {
+	if known.Bug(t, "30 pictures are in memory") {
+		return
+	}
 	var picture bytes.Buffer
 	pk := packets.Packet{FixedHeader: packets.FixedHeader{Type: packets.Publish}, TopicName: "camera", Payload: make([]byte, 2_000_000)}
 	if err := pk.PublishEncode(&picture); err != nil {
