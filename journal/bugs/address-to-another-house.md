@@ -23,8 +23,12 @@
 | Ruling such a host out | A repeater that rewrites MAC addresses would cost a home its only spare. As a preference, a wrong guess loses nothing. |
 | Having another member confirm that it hears the candidate | The last host that is left at home has no witness, just when it is needed. |
 
-**Cost.** Two more requests to the kernel every two seconds. A new router can cause a move or two.
+**Cost.** Two more requests to the kernel every two seconds.
 
 **Test.** `TestTheAddressStaysBehindTheRouterThatMostHostsHave`, which failed before.
+
+**A mistake.** An independent tester (a model) found that commit 603a8929 moved the address when a home's router was replaced, since the first host to learn of that seemed to be elsewhere.
+A router that no member has had now counts as the replacement of its member's last one. `TestANewRouterDoesNotMoveTheAddress` failed before.
+Members keep that only in memory, so a leader that started during the change can still make a needless move. And a host that is carried to a house with the same numbers, and no other member, still counts as at home.
 
 **Still open.** Nothing says which house is the home if it has no more hosts that serve MQTT than the other, or if the routers are unknown. `TestTheAddressDoesNotGoToAMemberBehindAVPN` shows that, and is marked to fail.

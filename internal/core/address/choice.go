@@ -67,32 +67,30 @@ type Candidate struct {
 	Sleeps, Shaky bool
 }
 
-// noteRouters starts afresh if a member's has changed, so that absent members do not vouch for a router that was replaced.
-func (k *Keeper) noteRouters(f *Facts) {
+// noteHouses names each member's house by the first router that was seen there. A router that is new to all is taken
+// for the replacement of its member's last, since the hosts of one house learn of a replacement at different times.
+func (k *Keeper) noteHouses(f *Facts) {
 	for _, c := range f.Members {
-		if before := k.routers[c.Host.Member]; before != "" && c.Offer.Router != "" && before != c.Offer.Router {
-			clear(k.routers)
-		}
-	}
-	for _, c := range f.Members {
-		if c.Offer.For == f.Setting && c.Offer.Router != "" {
-			k.routers[c.Host.Member] = c.Offer.Router
+		if router := c.Offer.Router; c.Offer.For == f.Setting && router != "" {
+			house := cmp.Or(k.houseOf[router], k.houses[c.Host.Member], router)
+			k.houseOf[router], k.houses[c.Host.Member] = house, house
 		}
 	}
 }
 
-// isElsewhere reports whether more members are known to be behind another router than behind an offer's.
+// isElsewhere reports whether more members are known to be in another house than in an offer's.
 func (k *Keeper) isElsewhere(o *Offer) bool {
-	same := func(router string) (members int) {
-		for _, other := range k.routers {
-			if other == router {
+	in := func(house string) (members int) {
+		for _, other := range k.houses {
+			if other == house {
 				members++
 			}
 		}
 		return members
 	}
-	for _, router := range k.routers {
-		if o.Router != "" && router != o.Router && same(router) > same(o.Router) {
+	own := k.houseOf[o.Router]
+	for _, house := range k.houses {
+		if own != "" && house != own && in(house) > in(own) {
 			return true
 		}
 	}

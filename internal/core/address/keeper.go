@@ -123,10 +123,12 @@ type knowledge struct {
 	appointed Appointment
 	ports     Ports
 	heldUntil time.Duration
-	// hardware and routers outlast a member's loss, which is when they are needed.
-	hardware, routers map[view.MemberID]string
-	watchDue          time.Duration
-	nameUntil         time.Duration
+	// hardware and houses outlast a member's loss, which is when they are needed.
+	hardware, houses map[view.MemberID]string
+	// houseOf gives the house of each router that has been seen.
+	houseOf   map[string]string
+	watchDue  time.Duration
+	nameUntil time.Duration
 	claim
 	tenure
 }
@@ -206,7 +208,7 @@ func (k *Keeper) Claimed(hardware string) {
 func (k *Keeper) Poll(f *Facts) (wants Requests) {
 	now := f.Round.Now
 	if f.Setting != k.setting {
-		k.knowledge = knowledge{setting: f.Setting, setAt: now, hardware: map[view.MemberID]string{}, routers: map[view.MemberID]string{}}
+		k.knowledge = knowledge{setting: f.Setting, setAt: now, hardware: map[view.MemberID]string{}, houses: map[view.MemberID]string{}, houseOf: map[string]string{}}
 	}
 	k.offer.Fitness, k.offer.Leaving = k.fitness, f.Leaving
 	if f.Outside {
@@ -219,7 +221,7 @@ func (k *Keeper) Poll(f *Facts) (wants Requests) {
 		k.perform(Duty{})
 		return wants
 	}
-	k.noteRouters(f)
+	k.noteHouses(f)
 	if f.Leads != 0 && f.Majority {
 		k.appoint(f)
 	} else {
