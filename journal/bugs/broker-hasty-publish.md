@@ -56,6 +56,10 @@ Two hosts' times are compared with 50 ms of slack, in favour of serving. That co
 
 **A mistake.** Commit 8f42950f refused a brand-new connection just after a power cut, because an outage moves earlier times forward a little, and the last arrival lay 73 ms in the future. The simulator showed that.
 
+**Another mistake.** An independent tester (a model) had a device send DISCONNECT to the paused host after it had connected elsewhere. Commit c972549e dated a connection by its last byte, so the old one took over, with its old message.
+If anything follows a CONNECT, that is now dated by the connection's opening, or by the host's last bytes of a TLS or WebSocket greeting. `TestALateGoodbyeDoesNotMakeAnOldConnectionNew` failed before.
+So a hasty client that opens a connection, uses another host, and only then speaks on the first is refused and reported.
+
 **Cost.** Each session that ends within 65 s of its connection writes and later deletes about 150 bytes, in commits that are made anyway. A client that waits over 65 s for its CONNACK must connect again.
 So must one whose earlier CONNECT was held up between its host and the leader, and got there first. An election does not cause that, since a new leader has such a CONNECT dated again.
 

@@ -42,8 +42,7 @@ func (l *Listener) greet(c *conn, door hostdir.Door) (*brokerlink.Hello, error) 
 		return nil, err
 	}
 	_ = c.socket.SetDeadline(time.Time{})
-	_, silence := nonblock.HungUp(c.socket)
-	c.came, c.lasting = nonblock.Uptime()-silence, !hello.Clean || !c.transient
+	c.came, c.lasting = c.arrival(), !hello.Clean || !c.transient
 	c.place.name(caller{string(pk.Connect.Username), string(pk.Connect.Password), hello.Client})
 	hello.Address, hello.Dialled = c.socket.RemoteAddr().String(), c.socket.LocalAddr().String()
 	answer, err := l.lookUp(c, string(pk.Connect.Username))
@@ -62,6 +61,16 @@ func (l *Listener) greet(c *conn, door hostdir.Door) (*brokerlink.Hello, error) 
 		return nil, packets.ErrServerBusy
 	}
 	return hello, nil
+}
+
+// arrival dates the CONNECT that has just been read. The kernel dates only the last byte. So if more may have followed,
+// the CONNECT is taken to be as old as it can be. At version 4 that would lose a slow client's messages unreported.
+func (c *conn) arrival() time.Duration {
+	gone, age := nonblock.HungUp(c.socket)
+	if (gone || c.in.Buffered() > 0) && c.isAtVersion5() {
+		age = max(age, nonblock.Unanswered(c.socket))
+	}
+	return nonblock.Uptime() - age
 }
 
 // layer puts what a door speaks between the socket and MQTT.

@@ -15,13 +15,25 @@ func (c *Cork) Unacknowledged() (bytes int) {
 // learn only after all that came before. It also says for how long no data has come, if that is known.
 func HungUp(conn net.Conn) (closed bool, silence time.Duration) {
 	closed = true // if this end has closed it
-	look := func(fd uintptr) { closed, silence = tcpState(int(fd)) }
+	isTCP := inspect(conn, func(fd uintptr) { closed, silence = tcpState(int(fd)) })
+	return closed && isTCP, silence
+}
+
+// Unanswered says for how long this end of a TCP connection has sent no data, or 0 if that is unknown.
+// If it has never sent any, that is the connection's age.
+func Unanswered(conn net.Conn) (span time.Duration) {
+	inspect(conn, func(fd uintptr) { span = sinceSent(int(fd)) })
+	return span
+}
+
+// inspect calls look with a connection's descriptor, unless that is closed.
+func inspect(conn net.Conn, look func(fd uintptr)) (isTCP bool) {
 	if cork := CorkOf(conn); cork != nil {
 		cork.control(look)
 	} else if tcp, ok := conn.(*net.TCPConn); !ok {
-		return false, 0
+		return false
 	} else if raw, err := tcp.SyscallConn(); err == nil {
 		_ = raw.Control(look)
 	}
-	return closed, silence
+	return true
 }

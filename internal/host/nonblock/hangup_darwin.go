@@ -14,3 +14,5 @@ func tcpState(fd int) (closed bool, silence time.Duration) {
 }
 
 func sendQueue(fd int) (int, error) { return unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_NWRITE) }
+
+func sinceSent(int) time.Duration { return 0 }

@@ -15,3 +15,11 @@ func tcpState(fd int) (closed bool, silence time.Duration) {
 }
 
 func sendQueue(fd int) (int, error) { return unix.IoctlGetInt(fd, unix.SIOCOUTQ) }
+
+func sinceSent(fd int) time.Duration {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(info.Last_data_sent) * time.Millisecond
+}
