@@ -44,3 +44,21 @@ so a ring counts only if each of its outputs has had a newer one. Growth is meas
 **Cost.** A doubling loop stops at about 20 MiB where it stopped at 14, and a backlog may grow by as much as one turn makes of it. A loop that would end after several growing turns waits for the owner.
 
 **Tests.** `TestAFullBodyLosesNothingInALoopThatEndsByItself` and `TestANewLeaderGivesAGrowingLoopNoMoreRoom` failed before. The test of the doubling loop used to expect the report of a drop, and now expects that of the wait.
+
+## A chain was taken for a loop
+
+**Found by** an independent tester (a model), on the fix above, commit 760c5c1f.
+
+**How it showed.** One input read `home/#`, and each reading passed it three times, at twice the length each time. No value passed an output twice, but the second output waited for good in a full Body.
+
+**Cause.** That output had values newer than the jam, and led back to its own input, which was all that a ring needed.
+
+**Fix.** An output does not count as going round until it has published one and a half times as many values as another has sent towards it from before the jam.
+An exact count was tried first, and stranded 16 of 300 readings, which had been under way when the jam began.
+
+**Cost.** A true loop runs a little longer. With a limit of 8 MiB, the host's folder ended at 80 MiB in place of 76 for a loop of two outputs, and at 152 in place of 140 for one of ten.
+
+**Test.** `TestAFullBodyDrainsAChainThatPassesOneInputAtEachStep`, which failed before.
+
+**Still open.** The count is a guess, and a new leader starts it again. A chain whose messages grow in both number and size still waits until the owner raises the limit. It loses nothing, which is better than the drop that came before.
+An exact answer needs each value to carry its number of turns through the program. `TestAChainThatForksIsNotTakenForALoop` is marked to fail.

@@ -17,6 +17,35 @@ type jam struct {
 	hops  []hop
 	// circlingFrom is what the Body stored when messages were first seen to go round, or 0.
 	circlingFrom int64
+	passed       map[*port]passed
+}
+
+// passed counts the values that an output has published during a jam, and those of them that are older than it.
+type passed struct{ all, old int }
+
+func (b *Broker) isFresh(output *port) bool { return b.until(output.born) >= b.until(b.jam.since) }
+
+// notePassed counts an output's value in hand, if there is a jam.
+func (b *Broker) notePassed(output *port) {
+	if len(b.jam.hops) == 0 {
+		return
+	}
+	if b.jam.passed == nil {
+		b.jam.passed = map[*port]passed{}
+	}
+	count := b.jam.passed[output]
+	if count.all++; !b.isFresh(output) {
+		count.old++
+	}
+	b.jam.passed[output] = count
+}
+
+// followsBacklog reports whether an output may be only a later step on the way of a backlog that has been published towards it.
+// Such a step has about as many values as the backlog. Half as many again allows for those that were under way when the jam began.
+func (b *Broker) followsBacklog(output *port, feeders map[int]bool) bool {
+	return slices.ContainsFunc(b.jam.hops, func(h hop) bool {
+		return feeders[h.input.component] && b.jam.passed[h.output].old*3/2 > b.jam.passed[output].all
+	})
 }
 
 // appendJam encodes what the next leader needs, so that an election does not give a growing loop another turn.
@@ -62,14 +91,15 @@ func (b *Broker) feedersOf(output *port, onlyFresh bool) map[int]bool {
 // waitsForInput reports whether an output's value in hand must wait for a full input.
 func (b *Broker) waitsForInput(output, input *port) bool {
 	b.jam.since = cmp.Or(b.jam.since, b.now())
-	h := hop{output, input, b.until(output.born) >= b.until(b.jam.since)}
+	h := hop{output, input, b.isFresh(output)}
 	if !slices.Contains(b.jam.hops, h) {
 		b.jam.hops = append(b.jam.hops, h)
 	}
-	if !b.feedersOf(output, false)[input.component] {
+	feeders := b.feedersOf(output, false)
+	if !feeders[input.component] {
 		return b.program.Fills(input.component)
 	}
-	output.circles = h.fresh && b.feedersOf(output, true)[input.component] && b.isSwelling()
+	output.circles = h.fresh && !b.followsBacklog(output, feeders) && b.feedersOf(output, true)[input.component] && b.isSwelling()
 	return output.circles
 }
 

@@ -117,6 +117,7 @@ func (b *Broker) publishValue(s *session, chunk *record.Chunk, value []byte) (ob
 		p.born, p.circles, b.movingBacklog = born, false, b.isDraining(p) || -b.until(born) >= backlogAge
 		if obstacle = b.obstacleTo(s, &message); obstacle == nil {
 			b.publish(s, &message, message.Encode())
+			b.notePassed(p)
 		} else {
 			b.noteMoved(-len(value))
 		}
