@@ -9,6 +9,9 @@
 **Fix.** From version 5 on, the host reads what such a client has left, and goes on asking. The broker then judges the connection [by its age](broker-hasty-publish.md#one-rule-for-every-connection).
 
 **Cost.** Nobody has checked these clients' passwords yet, so a host keeps at most 32 MiB for them, and counts the rest. Of 2,500 connections in one cut, 2,046 were published in order within 0.5 s of its end, and 454 were reported.
-When the cut-off host had the Body's address, three messages had been overtaken at the next owner, and each was reported. What a host keeps is lost unreported if it dies before it has a leader.
+When the cut-off host had the Body's address, three messages had been overtaken at the next owner, and each was reported.
 
 **Test.** `TestAHastyMessageOutlastsItsHostsWaitForALeader`, which failed before.
+
+**Still open.** What a host keeps is only in its memory, and is lost unreported if it dies before it has a leader. None of it was acknowledged. No fix has been tried; a note in the host's folder could at least bring a report.
+`TestAHastyMessageOutlastsTheDeathOfAHostWithoutALeader` is marked to fail.

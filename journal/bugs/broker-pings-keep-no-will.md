@@ -9,6 +9,8 @@ But a host answered pings itself, so the leader never heard such a device speak.
 
 **Fix.** After it has found a leader, a host passes on each connection's pings until one has gone more than a second later. The very first would not do, since the broker takes what comes in that second for old packets.
 
-**Cost.** About one commit for each idle device after each election. A device that dies before its next ping still looks like one that came back under a new id.
+**Cost.** About one commit for each idle device after each election.
 
 **Test.** `TestADeviceThatOnlyPingsKeepsItsWillThroughAnElection`, which failed before.
+
+**Still open.** A device that dies before its next ping looks like one that came back under a new id, so its will is withheld and reported. No fix has been tried. `TestADeviceThatDiesBeforeItsNextPingKeepsItsWill` is marked to fail.
