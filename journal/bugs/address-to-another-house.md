@@ -31,4 +31,6 @@
 A router that no member has had now counts as the replacement of its member's last one. `TestANewRouterDoesNotMoveTheAddress` failed before.
 Members keep that only in memory, so a leader that started during the change can still make a needless move. And a host that is carried to a house with the same numbers, and no other member, still counts as at home.
 
+The same commit ranked a stopping owner above a spare that seemed to be elsewhere, so devices were refused for a second. A host that stays now comes first. `TestAStoppingOwnerYieldsToAHostThatSeemsToBeElsewhere` failed before.
+
 **Still open.** Nothing says which house is the home if it has no more hosts that serve MQTT than the other, or if the routers are unknown. `TestTheAddressDoesNotGoToAMemberBehindAVPN` shows that, and is marked to fail.

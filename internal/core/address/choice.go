@@ -97,23 +97,25 @@ func (k *Keeper) isElsewhere(o *Offer) bool {
 	return false
 }
 
-// use ranks how much of the setting an offer would serve. 0 is none. A host that seems to be in another house comes last.
+// use ranks how much of the setting an offer would serve. 0 is none. A host that seems to be in another house comes after others that stay.
 // It is not ruled out, since a Wi-Fi repeater can make the home's own router look like another.
 func (k *Keeper) use(o *Offer) (rank int) {
 	switch {
 	case o.For != k.setting:
 		return 0
-	case o.CanHold() && k.isElsewhere(o):
-		rank = 3
+	case o.CanHold() && o.Leaving:
+		rank = 4
 	case o.CanHold():
-		rank = 5
+		rank = 6
+	case o.CanName() && o.Leaving:
+		return 1
 	case o.CanName():
-		rank = 1
+		return 2
 	default:
 		return 0
 	}
-	if !o.Leaving {
-		rank++
+	if k.isElsewhere(o) {
+		rank--
 	}
 	return rank
 }

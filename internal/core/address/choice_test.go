@@ -20,3 +20,14 @@ func TestANewRouterDoesNotMoveTheAddress(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoppingOwnerYieldsToAHostThatSeemsToBeElsewhere(t *testing.T) {
+	r := newRig()
+	owner, spare := r.facts.Members[1].Offer, r.facts.Members[2].Offer
+	r.fitness.Unable, r.fitness.Router, owner.Router, spare.Router = "no", "home", "home", "repeater"
+	r.pass(2 * time.Second)
+	owner.Leaving = true
+	if r.pass(time.Second); r.Appointed().Member != 3 {
+		t.Fatalf("member %d was chosen", r.Appointed().Member)
+	}
+}
