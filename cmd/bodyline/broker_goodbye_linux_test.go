@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // journal/bugs/broker-hasty-publish.md
@@ -26,4 +28,28 @@ func TestALateGoodbyeDoesNotMakeAnOldConnectionNew(t *testing.T) {
 	}
 	device.expectNoMore()
 	panel.expectNoMore()
+}
+
+// The burst is far more than a host reads before it answers, so its end is then still in the sender's kernel.
+func TestALargeHastyBurstIsPublishedToItsEnd(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, `got "later" on t`) {
+		return
+	}
+	h := openBrokerHosts(t, 1)[0]
+	panel := connectWire(t, h.addr, lasting("panel"))
+	panel.subscribe("t", 0)
+	h.signal(syscall.SIGSTOP)
+	time.Sleep(time.Second)
+	camera := dialWire(t, h.addr, lasting("camera"))
+	must(t, camera.conn.SetWriteDeadline(time.Now().Add(patience)))
+	for range 100 {
+		camera.send(&packets.Publish{Topic: "picture", Payload: make([]byte, 8000)})
+	}
+	camera.send(&packets.Publish{Topic: "t", Payload: []byte("done")})
+	must(t, camera.conn.Close())
+	h.signal(syscall.SIGCONT)
+	time.Sleep(time.Second)
+	connectWire(t, h.addr, lasting("camera")).publish("t", "later", false)
+	panel.expect("t", "done")
 }
