@@ -121,13 +121,30 @@ func settled(s bodyline.Status) bool { return s.Settled }
 
 // process is a command that is running.
 type process struct {
-	t     *testing.T
-	cmd   *exec.Cmd
-	stdin io.WriteCloser
-	lines chan string
-	ended chan struct{}
-	// stderr may be read once the process has ended.
-	stderr bytes.Buffer
+	t      *testing.T
+	cmd    *exec.Cmd
+	stdin  io.WriteCloser
+	lines  chan string
+	ended  chan struct{}
+	stderr liveLog
+}
+
+// liveLog may be read while its process runs.
+type liveLog struct {
+	mu   sync.Mutex
+	text strings.Builder
+}
+
+func (l *liveLog) Write(p []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.text.Write(p)
+}
+
+func (l *liveLog) String() string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.text.String()
 }
 
 func start(t *testing.T, args ...string) *process {
@@ -150,7 +167,7 @@ func start(t *testing.T, args ...string) *process {
 	t.Cleanup(func() {
 		p.stop()
 		if t.Failed() {
-			t.Logf("bodyline %s said:\n%s", strings.Join(args, " "), tail(p.stderr.Bytes()))
+			t.Logf("bodyline %s said:\n%s", strings.Join(args, " "), tail([]byte(p.stderr.String())))
 		}
 	})
 	return p

@@ -27,6 +27,9 @@ sensor "freezer" { simulate = n % 10 }
 map "margin" {; from = freezer; to = limit - value;}
 gate "watched" {; from = freezer; by = wanted;}
 merge "either" { from = [freezer, hand] }
+input "stop" { type = int }
+sequence "blink" {; from = [freezer, hand]; cancel = stop; type = int; steps = [{ emit = value }];}
+tile "blink" {}
 tile "margin" {}
 tile "watched" {}
 tile "either" {}`)

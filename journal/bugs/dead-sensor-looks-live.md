@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `TestATileIsDimmedWhenAnythingThatItRestsOnHasStopped`.
+
+**A part that failed.** The first fix, `899edd5c`, also dimmed a block with `cancel` or `get` if any input had stopped, since those inputs have no slot. A second tester showed a `sequence` with one live source
+that said "Not running" while it changed. That part is gone, so such an input again counts as one of the block's sources.

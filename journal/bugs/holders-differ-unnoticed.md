@@ -29,3 +29,8 @@ To look for false alarms, 500 seeds of the simulator ran with an audit every 300
 
 **Still open.** With one holder against another and the third away, the Body goes on with the leader's state. That stretch is compared each minute until a majority decides, and the leader reports the dispute in `errors` (`TestADisputeIsReported`).
 Stopping there has not been built. A third holder that has slept for long can only be given a copy of one side, so it could not end the stop, and only `recover` would be left. `TestABodyStopsWhileItsOnlyTwoHoldersDiffer` is marked to fail.
+
+## A lone holder
+
+Once the comparison read waiting values, a later tester (a model) spoiled 16 bytes of an output that nobody read. The Body's only holder found that within 12 s, and set its whole store aside.
+A lone holder now reads nothing for a comparison, since it has nobody to compare with or to be mended by. `TestALoneHolderReadsNothingForAComparison` failed before.

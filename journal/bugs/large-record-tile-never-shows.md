@@ -12,3 +12,7 @@ A user's own output gives the value only until a reader takes it, which the manu
 **Cost.** Those tiles' values are written once more.
 
 **Test.** `TestATileShowsAFieldOfALargeRecord`.
+
+**What is left.** A second tester sent one record that was larger than the Body's whole limit. The new output kept it, so the Body refused the input that would have replaced it.
+Any output with `keep = 1` does that, and so does a picture's tile. The fix stays, since records of over 1 KiB are common and such limits are not. Raising the limit ends the wait.
+The limit should let a value in if it replaces a kept one, which has not been tried. `TestAKeptValueThatFillsTheBodyCanBeReplaced` is marked to fail.

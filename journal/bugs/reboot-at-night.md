@@ -23,3 +23,6 @@ The case that now waits takes a stop, a loss and a return at once, and the one t
 
 **Test.** `TestARebootAfterAPlainStopWaitsForNoSleeper` fails without the farewell, and `TestARestartOfBothProcessesAtNightWaitsForNobody` without the keeper's plain answer.
 `TestAProcessThatWasStoppedAtNightServesBesideTheSleeperAlone` is marked to fail. After such a stop the simulator excuses a wait only for a holder that was up at the time.
+
+**A second stop.** A later tester (a model) found that only a night's first stop left a farewell. The next process had never met the sleeper, and did not count it as away. It now does.
+`TestASecondStopInOneNightLeavesAFarewellToo` failed before.

@@ -60,6 +60,8 @@ func (l *Leader) nextStretch() *record.Inspect {
 	switch {
 	case l.saved.View.Version < record.InspectVersion:
 		return nil
+	case len(l.saved.View.Holders.Voters) == 1: // It could only find damage that nobody can mend, and stop for that.
+		return nil
 	case l.member.Disputed:
 		return &last.From
 	}

@@ -1,6 +1,7 @@
 package restart
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/msg"
@@ -77,8 +78,8 @@ func (c *Check) staysAway(replicaID uint64) bool {
 	if member == nil {
 		return false
 	}
-	p := c.peers.ByKey(member.Key)
-	return p != nil && !p.Greeted && (v.Sleeps(member) || c.member.Now-max(p.LostAt, c.member.WokeAt) >= timing.SwapAfter)
+	p := cmp.Or(c.peers.ByKey(member.Key), new(peers.Peer)) // This process may never have met it.
+	return !p.Greeted && (v.Sleeps(member) || c.member.Now-max(p.LostAt, c.member.WokeAt) >= timing.SwapAfter)
 }
 
 // Farewell leaves Raft for good and tells a keeper, if that could spare the next boot a wait. It reports whether it has left.

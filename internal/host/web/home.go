@@ -214,9 +214,6 @@ func (h *home) stopped(program *body.Program) map[string]bool {
 
 // isStarved reports whether all inputs of one role have stopped. Those that share a slot, or have none, can stand in for each other.
 func isStarved(c *shape.Component, stopped func(shape.Link) bool) bool {
-	if c.Steered {
-		return slices.ContainsFunc(c.From, stopped)
-	}
 	fed := map[string]bool{}
 	for input, link := range c.From {
 		fed[c.Slot(input)] = fed[c.Slot(input)] || !stopped(link)
