@@ -42,16 +42,6 @@ func TestARequestThatWaitedOutAPauseDoesNotUndoALaterOne(t *testing.T) {
 }
 
 func TestAWebhookThatWasGivenUpAtACutOffHostStaysOut(t *testing.T) {
-	// A short cut ends while the value waits in the member, and a long one while its sender waits to try again.
-	giveUpWebhooks(t, 2*time.Second, 0, 3*time.Second)
-}
-
-func TestAWebhookThatWasGivenUpBeforeAnyoneNoticedTheCutStaysOut(t *testing.T) {
-	giveUpWebhooks(t, 500*time.Millisecond, 0, 0, 0)
-}
-
-// giveUpWebhooks has a device hang up after a time, in cuts that each last so much longer.
-func giveUpWebhooks(t *testing.T, after time.Duration, cuts ...time.Duration) {
 	t.Parallel()
 	h := newThreeHosts(t, func(machine) []string { return []string{"--webhooks", ":8080"} })
 	first, cut, sensor := h.hosts[0], h.hosts[2], h.plug("sensor", "192.0.2.101")
@@ -66,11 +56,12 @@ func giveUpWebhooks(t *testing.T, after time.Duration, cuts ...time.Duration) {
 		status, _ := bufio.NewReader(conn).ReadString('\n')
 		return strings.Contains(status, " 200 ")
 	}
-	for _, longer := range cuts {
+	// A short cut ends while the value waits in the member, and a long one while its sender waits to try again.
+	for _, longer := range []time.Duration{0, 3 * time.Second} {
 		eventually(t, "a webhook saved", func() bool { return tell(cut, "shut", patience) })
 		_, mend := h.lose(cut, "cut")
 		time.Sleep(longer / 10)
-		if tell(cut, "open", after) || !tell(first, "locked", patience) {
+		if tell(cut, "open", 2*time.Second) || !tell(first, "locked", patience) {
 			t.Fatal("only the majority should have saved a webhook")
 		}
 		time.Sleep(longer)

@@ -3,7 +3,6 @@ package access
 import (
 	"context"
 	"net"
-	"sync/atomic"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
@@ -65,34 +64,18 @@ func Arrival(ctx context.Context) time.Duration {
 	return nonblock.Uptime() - silence
 }
 
+// hookGrace is for the devices that close their half of the connection once they have spoken, and then wait for the answer.
+const hookGrace = time.Second
+
 // Caller stands for the client on ctx's connection, until it hangs up or its deadline passes. It also ends if the host
-// has been away since the client spoke, because a hang-up may never have reached it. A webhook's hang-up is left to HookSpoken.
+// has been away since the client spoke, because a hang-up may never have reached it.
 func (g Grant) Caller(ctx context.Context) *body.Caller {
 	conn, _ := ctx.Value(ConnKey{}).(net.Conn)
 	arrived := Arrival(ctx)
 	return g.CallerUntil(func() bool {
-		return ctx.Err() != nil || !g.hook && hungUp(conn) || arrived < g.Body.Host().AwakeSince() || Overdue(ctx)
+		closed, silence := nonblock.HungUp(conn)
+		return ctx.Err() != nil || closed && (!g.hook || silence >= hookGrace) || arrived < g.Body.Host().AwakeSince() || Overdue(ctx)
 	})
-}
-
-func hungUp(conn net.Conn) bool {
-	closed, _ := nonblock.HungUp(conn)
-	return closed
-}
-
-// Some devices close their half of the connection as soon as they have spoken, which is within promptClose.
-// Those have not given up, and are taken to wait for hookGrace.
-const promptClose, hookGrace = 100 * time.Millisecond, time.Second
-
-// HookSpoken follows the last byte of a webhook. The caller in the context that it returns also ends when the device gives up.
-func HookSpoken(ctx context.Context) (_ context.Context, done func() bool) {
-	conn, _ := ctx.Value(ConnKey{}).(net.Conn)
-	spoke, speaker := Arrival(ctx), CallerOf(ctx)
-	var stayed atomic.Bool
-	look := time.AfterFunc(promptClose, func() { stayed.Store(!hungUp(conn)) })
-	return WithCaller(ctx, &body.Caller{Credential: speaker.Credential, Gone: func() bool {
-		return speaker.Gone() || (stayed.Load() || nonblock.Uptime()-spoke >= hookGrace) && hungUp(conn)
-	}}), look.Stop
 }
 
 // CallerUntil stands for whoever has the credential, until gone reports true.

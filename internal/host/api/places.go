@@ -22,7 +22,6 @@ const (
 type places struct {
 	streams, hooks, largeHooks, reports *semaphore.Weighted
 	lanes                               lanes
-	turns                               turns
 	desks                               desks
 	// refusalLogged is when a refused webhook was last logged, by access.Clock.
 	refusalLogged atomic.Int64

@@ -95,9 +95,6 @@ func (s *Server) takeHook(r *Request, owned string, call *payload.Call) (any, er
 		return nil, err
 	}
 	r.Grant.Role = protocol.Use // for this one value
-	ctx, done := access.HookSpoken(r.Context())
-	defer done()
-	r.Request = r.WithContext(ctx)
 	return s.sendHook(r, *call)
 }
 
@@ -150,25 +147,12 @@ func (s *Server) sendHook(r *Request, call payload.Call) (client.Outcome, error)
 // Most values take their credential's lane. One that is large, or has a key, gets a sender of its own. So does one that the lane
 // has refused at once, since the lane may know the input's type only as it was before a deploy.
 func (s *Server) sendOne(r *Request, size int, read func(*value.Type) ([]byte, error)) (client.Outcome, error) {
-	input := r.PathValue("input")
+	input, began := r.PathValue("input"), time.Now()
 	sender := hookSender(r, input)
 	if sender.Name != "" || size >= maxRequestBytes {
 		return s.sendAlone(r, input, sender, read)
 	}
-	// A value cannot be called back from a link that has just been cut, so a question goes first.
-	pass, err := r.places.turns.after(errandOf(r), func() error {
-		_, err := access.UpToDate(r.Context(), r.Body)
-		return err
-	})
-	if err != nil {
-		return client.Outcome{}, err
-	}
-	began := time.Now()
-	o := s.laneOf(r).send(access.CallerOf(r.Context()), func(t *value.Type) ([]byte, error) {
-		pass() // The value has its place in the lane.
-		return read(t)
-	})
-	switch pass(); {
+	switch o := s.laneOf(r).send(access.CallerOf(r.Context()), read); {
 	case o.Outcome == client.Saved:
 		return o, nil
 	case o.Outcome == client.Unknown:
