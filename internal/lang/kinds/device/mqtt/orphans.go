@@ -113,17 +113,25 @@ func (l *listening) chase(ctx context.Context, at broker, orphan record.Footprin
 }
 
 // leaveGroups follows a run, which may have ended because a deploy removed the input.
+// One that was stopped looks several times, since its successor may be removed without ever reaching a broker.
 func (l *listening) leaveGroups() {
 	if !l.hasJoined {
 		return
 	}
+	stopped := l.ctx.Err() != nil
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), chaseTime)
 		defer cancel()
 		own := l.footprint()
-		// It is noted again, since the version may have risen during the run.
-		if orphans, _ := l.site.(tracker).Footprints(ctx, record.Footprints{Made: &own}); slices.Contains(orphans, own) {
-			l.chase(ctx, l.broker, own)
+		made := &own // The version may have risen during the run.
+		for pause := 250 * time.Millisecond; ; pause, made = 2*pause, nil {
+			if orphans, _ := l.site.(tracker).Footprints(ctx, record.Footprints{Made: made}); slices.Contains(orphans, own) {
+				l.chase(ctx, l.broker, own)
+				return
+			} else if !stopped || pause > device.DefaultTimeout {
+				return
+			}
+			time.Sleep(pause)
 		}
 	}()
 }
