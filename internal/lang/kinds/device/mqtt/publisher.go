@@ -155,7 +155,6 @@ func (p *publisher) connection(ctx context.Context, site component.Site, account
 		}
 		contact.lost()
 	}
-	p.lookBack(ctx, site, vigilOf(account))
 	return p.dial(ctx, site)
 }
 

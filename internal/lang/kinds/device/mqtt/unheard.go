@@ -68,13 +68,6 @@ func (c *contact) lost() {
 	c.since, c.wasAway = time.Time{}, true
 }
 
-// returned notes a return that no connection saw.
-func (c *contact) returned(at time.Time) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.since, c.wasAway = at, true
-}
-
 func (c *contact) made() {
 	c.mu.Lock()
 	defer c.mu.Unlock()

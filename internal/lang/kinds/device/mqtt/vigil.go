@@ -4,13 +4,11 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt/mqttclient"
 )
 
-// A host learns of a broker's restart by losing a connection. So it keeps one for as long as it runs an output, however rarely that publishes.
+// A host learns of a broker's restart only by losing a connection. So it keeps one for as long as it runs an output, however rarely that publishes.
 
 // vigil is the tenures of one account's outputs, which share its idle connections.
 type vigil struct {
@@ -19,10 +17,6 @@ type vigil struct {
 
 	mu      sync.Mutex
 	tenures []context.Context
-
-	// looking guards lookedBack, which is set from when the broker was asked for its uptime until the last tenure is over.
-	looking    sync.Mutex
-	lookedBack bool
 }
 
 var vigils sync.Map
@@ -77,32 +71,6 @@ func (p *publisher) keepInTouch(ctx context.Context, site component.Site) {
 	})
 }
 
-// lookBackTime bounds the delay of an output's first message by a broker that ignores the question.
-const lookBackTime = 2 * time.Second
-
-// lookBack notes a restart from just before the vigil. It asks as a guest, since some brokers hang up on the question,
-// and ahead of the account's first connection, since some give a login only one.
-func (p *publisher) lookBack(ctx context.Context, site component.Site, v *vigil) {
-	v.looking.Lock()
-	defer v.looking.Unlock()
-	if v.lookedBack || v.count() == 0 {
-		return
-	}
-	asking, cancel := context.WithTimeout(ctx, lookBackTime)
-	defer cancel()
-	options := guest()
-	options.Receive = func(m mqttclient.Received, _ func()) {
-		if uptime, ok := parseUptime(string(m.Payload)); ok && uptime < devicesReturn {
-			p.contact(site).returned(time.Now().Add(-uptime))
-		}
-	}
-	if client, err := p.connect(asking, site, options); err == nil {
-		askRetained(asking, client, uptimeTopic, 0)
-		client.Close()
-	}
-	v.lookedBack = ctx.Err() == nil
-}
-
 // Release closes the account's connections, unless another output relies on them.
 func (p *publisher) Release(site component.Site) {
 	account := p.account(site)
@@ -111,9 +79,6 @@ func (p *publisher) Release(site component.Site) {
 		if v.count() > 0 {
 			return
 		}
-		v.looking.Lock()
-		v.lookedBack = false
-		v.looking.Unlock()
 		for client := idle.take(account); client != nil; client = idle.take(account) {
 			client.Close()
 		}
