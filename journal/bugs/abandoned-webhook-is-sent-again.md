@@ -15,24 +15,21 @@ In a longer cut the member refuses the value, and the sender offers it again onc
 
 **A short cut.** A second independent tester (a model) showed it again, with a cut of under a second and a device that gave up within it. That had three causes.
 
-| Cause | Fix |
+| Cause | What `19e1e5fb` tried |
 |---|---|
 | For a second, any hang-up was taken for a device that had closed only its own half. | Such a device closes as soon as it has spoken. One whose connection was still open after 100 ms has given up when it closes. |
-| The shared sender looked for devices that had gone only once it had been unanswered for a second. | It always looked, which was undone, as told below. |
+| The shared sender looked for devices that had gone only once it had been unanswered for a second. | It always looks. |
 | The value already lay in the socket to the leader, which had not noticed the cut, and took the value when the link returned. | A webhook or call first asks the leader where the log stands, and passes its value on only if its device still waits after the answer. |
 
 The first two fixes were not enough: the tester's script still showed the bug in 4 of 8 tries. `/v1/send` never had it, since opening a sender is such a question.
 Having the leader refuse a value that is older than the input's latest was not built, since the devices of a busy input would then refuse each other.
-The fix costs a timer and a round trip to the leader, with no sync, for each webhook, and the round trip for each call.
 
-**What that fix broke.** A third independent tester (a model) found two faults in `19e1e5fb`.
+**Why all three were undone.** A third independent tester (a model) found that they broke plain use, which was worse.
 
-- Webhooks that reached one host 100 ms apart raced for the sender once a stalled leader answered their questions, so `on`, `off` could end as `on`. Each now takes a place in line before it asks. The questions still overlap, and the values follow in the order of their places.
-- With no fault at all, one device that hung up ended the shared sender, and the others got 504 for values that often never entered. That was worse than what it prevented, so the sender again looks only after a second without an answer. It cannot leave out just one value, since its values are numbered.
+- Webhooks that reached one host 100 ms apart raced for the sender once a stalled leader answered their questions, so `on`, `off` could end as `on`. `50fe8500` mended that with a place in line, and went with the question.
+- One device that hung up ended the shared sender, and the others got 504 for values that often never entered. The sender cannot leave out just one value, since its values are numbered.
+- At round trips of 300 ms, the question used up the second that is given to a device that closes its own half, so such a device always got 503.
 
-`TestWebhooksKeepTheirOrderThoughTheLastIsAnsweredFirst` fails without the wait for a turn, and `TestOneHangUpDoesNotEndAWorkingLaneForOthers` failed before.
+**Still open.** A webhook that is given up within a cut of under a second can enter after a later one, like [other requests](request-outlasts-a-pause.md). `TestALaneThatWasJustAnsweredSendsNothingAgainForACallerThatHasGone` is marked to fail.
 
-**What is left.** A cut can still begin between the answer and the value's arrival, which is one round trip. The value then arrives late, or is sent again within that second, and `TestALaneThatWasJustAnsweredSendsNothingAgainForACallerThatHasGone` is marked to fail. That is [open for all requests](request-outlasts-a-pause.md).
-A device that hangs up within 100 ms sends the same bytes as one that waits, or that never reads answers, so its value may enter for a second.
-
-**Tests.** `TestAWebhookThatWasGivenUpAtACutOffHostStaysOut` and `TestAWebhookThatWasGivenUpBeforeAnyoneNoticedTheCutStaysOut`, which failed before.
+**Tests.** `TestAWebhookThatWasGivenUpAtACutOffHostStaysOut` failed before the first fix, and `TestOneHangUpDoesNotEndAWorkingLaneForOthers` with the one that was undone.

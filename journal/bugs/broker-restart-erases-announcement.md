@@ -12,4 +12,6 @@ A timer was rejected, since it would be either slow or never idle. So was having
 
 **Cost.** Each such block has one more connection, and publishes twice when it is first deployed. A crash of its host lists a possible loss for `NAME.broker`. A broker that allows one connection for each login is refused for that part, as for an `mqtt_in`. The program must be deployed at version 5.
 
+**Still open.** An independent tester (a model) found that this refusal makes `health` fail for good, though values still go out. `TestAnnouncingNeedsOnlyOneConnection` is marked to fail. No fix has been tried.
+
 **Test.** `TestAValueIsAnnouncedAgainToABrokerThatHasForgottenIt` failed before.

@@ -9,13 +9,11 @@
 **Fix.** An output connects when its tenure begins, and again after it has closed a working connection. Shared connections are closed only with the last such output.
 Treating every first contact as a return would have sent a message for a topic that nobody reads to `errors` after each move.
 
-**A restart just before.** One that was over before the host took the output up still went unseen, as when both return from a power cut. An account's first connection now follows a guest's, which reads `$SYS/broker/uptime`. Under a minute counts as a return.
-It is a guest because some brokers hang up on that question, and it goes first because some give a login only one connection.
-At first the minute counted from that question. Another independent tester (a model) saw a siren wait 53 s behind an unheard message, at a broker that was already 65 s old. The minute now counts from the broker's start.
+**Still open.** A restart that was over before the host took the output up goes unseen, as when both return from a power cut. An unheard message is then listed as a possible loss. `TestAnOutputThatStartsJustAfterItsBrokerWaitsForSubscribers` is marked to fail.
 
-**What cannot be mended.** A broker that does not tell its uptime shows a new client nothing of a restart. An unheard message is then listed as a possible loss.
+**What failed.** In `ce9e72b0` a guest first read `$SYS/broker/uptime`, and under a minute counted as a return. Another independent tester (a model) saw a siren wait 53 s behind an unheard message, at a broker that was 65 s old. `ae529e8e` mended that by counting from the broker's start.
+But a host that has just started does not know which topics never had a subscriber. After a power cut, one such topic held up the siren behind it until that expired. That was worse, so both were undone. A fix needs those topics in stored state.
 
-**Cost.** One idle connection for each host and login, and one brief one, which can delay the first message by up to 2 s. In the first minute of a broker that is new, a message that nobody reads waits, and then goes to `errors`.
-The uptime is as old as Mosquitto's `sys_interval`, so a long one stretches that minute.
+**Cost.** One idle connection for each host and login.
 
-**Tests.** `TestAnOutputThatHasYetToPublishNoticesItsBrokersRestart`, `TestTheWaitForSubscribersCountsFromTheBrokersStart` and `TestAnOutputThatStartsJustAfterItsBrokerWaitsForSubscribers`, which failed before.
+**Test.** `TestAnOutputThatHasYetToPublishNoticesItsBrokersRestart`, which failed before.

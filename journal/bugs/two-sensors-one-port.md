@@ -19,6 +19,8 @@ Other programs are not covered.
 So a reader of a pipe also locks one byte while it reads, and keeps that lock once it has met part of a line. A line is doubted only if another host has read in between, and one of them has met such a part.
 
 **Still open.** macOS has none of these locks, so the pipe's test is marked to fail there. It has not been run there.
+An independent tester (a model) also found that a move between two hosts of one machine costs a good line of a pipe whose lines come in parts. That is reported. The old host closes the pipe 30 s later, and its locks go with it, so its successor cannot tell whether it read first.
+Trusting it could save a torn reading, which is worse. `TestAHostThatOnlyClosesAPipeCostsItsSuccessorNoLine` is marked to fail.
 
 **Cost.** Sensors that share a port must agree on `baud`. Each read of a port takes seven more system calls, and each of a pipe ten.
 

@@ -84,7 +84,9 @@ func TestAnInputThatMovesToAnotherBrokerLeavesItsGroup(t *testing.T) {
 
 func TestAMovedInputLeavesItsGroupThoughItsOldRunCouldNot(t *testing.T) {
 	t.Parallel()
-	h, old := replacedUnseen(t, sharedMeter, "meter", testbroker.Start(t).URL)
+	var reachable atomic.Bool // so that the host always dies before it has met the new broker
+	h, old := replacedUnseen(t, sharedMeter, "meter", testbroker.Start(t).Behind(func([]byte) ([]byte, bool) { return nil, reachable.Load() }))
+	reachable.Store(true)
 	h.awaitLeaving(old)
 }
 
@@ -133,4 +135,15 @@ func getsEverything(broker *testbroker.Broker, member <-chan string) bool {
 		}
 	}
 	return true
+}
+
+func TestAnInputThatIsRemovedAfterAWrongAddressLeavesItsGroup(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t)
+	h := up(t, 1, sharedMeter, "meter", broker.URL)
+	h.awaitMeter(broker)
+	h.replace(sharedMeter, "meter", broker.Behind(func([]byte) ([]byte, bool) { return nil, false }))
+	time.Sleep(time.Second) // The old run's first look is over.
+	h.replace(`input "in" { type = int }`)
+	h.awaitLeaving(broker)
 }

@@ -1,6 +1,8 @@
 package sensor
 
 import (
+	"os"
+
 	"golang.org/x/sys/unix"
 
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
@@ -30,4 +32,13 @@ func PipeIsEmpty() bool {
 		return err
 	})
 	return err == nil && waiting[0].Revents&unix.POLLIN == 0
+}
+
+// CloseLast closes the file that was opened last, as its host does a while after the sensor has left.
+func CloseLast() {
+	taps.Lock()
+	last := taps.open[len(taps.open)-1]
+	taps.Unlock()
+	last.fail(os.ErrClosed)
+	_ = last.file.Close()
 }

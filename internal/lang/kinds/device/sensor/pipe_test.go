@@ -102,3 +102,29 @@ func TestAWriterThatLeavesHalfALineIsNoticedBeforeTheBookmarkIsSaved(t *testing.
 	s.Save(1)
 	rig.Equal(t, r.Emitted, "error", "21")
 }
+
+// See journal/bugs/two-sensors-one-port.md.
+func TestAHostThatOnlyClosesAPipeCostsItsSuccessorNoLine(t *testing.T) {
+	if runtime.GOOS != "darwin" && known.Bug(t, `"error"`) {
+		return
+	}
+	first, write := withWriter(t)
+	second, swap := first.Edited(pipeSensor), sensor.TwoProcesses()
+	s := first.Start()
+	write("1\n")
+	s.Save(1)
+	s.Stop()
+	swap()
+	s = second.Start()
+	write("2\n3")
+	s.Save(1)
+	second.Eventually("the pipe is empty", sensor.PipeIsEmpty)
+	write("\n")
+	s.Save(1)
+	swap()
+	sensor.CloseLast()
+	swap()
+	write("4\n5\n")
+	s.SaveUntil("5")
+	rig.Equal(t, second.Emitted, "2", "3", "4", "5")
+}
