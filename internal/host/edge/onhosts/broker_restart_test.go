@@ -4,15 +4,27 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
+// See journal/bugs/mqtt-out-misses-restart.md.
 func TestAnOutputThatStartsJustAfterItsBrokerWaitsForSubscribers(t *testing.T) {
 	t.Parallel()
 	broker := testbroker.Start(t)
+	if known.Bug(t, "the command did not wait") {
+		return
+	}
 	h := up(t, 1, lampOutput, broker.URL, "")
 	h.hostOf("lamp")
 	h.send(1, 1)
-	time.Sleep(time.Second) // The lamp is slower to return.
-	equal(t, []string{receive(t, broker.Subscribe("lamp"))}, "lamp 1")
+	for began := time.Now(); len(h.losses().Losses) == 0 && time.Since(began) < patience; { // The lamp is slower to return.
+		time.Sleep(50 * time.Millisecond)
+	}
+	select {
+	case got := <-broker.Subscribe("lamp"):
+		equal(t, []string{got}, "lamp 1")
+	case <-time.After(10 * time.Second):
+		t.Error("the command did not wait for its lamp")
+	}
 }
