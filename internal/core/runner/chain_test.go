@@ -143,7 +143,8 @@ func requireChains(t *testing.T, shape workload.Shape) {
 	each := testing.AllocsPerRun(10, func() { bodies[0].run(t, waves[0]) })
 	if bodies[0].asked { // A question and the round that waits for it cost as much for a small wave.
 		_, small := manyAlone(t, shape, 0, 100)
-		each -= testing.AllocsPerRun(10, func() { bodies[0].run(t, small[0]) })
+		const mostForAQuestion = 60
+		each -= min(testing.AllocsPerRun(10, func() { bodies[0].run(t, small[0]) }), mostForAQuestion)
 	}
 	if each > 20 && !testkit.Raced {
 		t.Errorf("%s: a wave of 1,000 values took %v allocations", shape, each)

@@ -163,3 +163,19 @@ func TestDebtsArePaidOnceThroughDeploysOfEitherLanguage(t *testing.T) {
 		}
 	}
 }
+
+// Other sources pass values that are stuck before a window, and an edit of the window changes nothing about that.
+func TestAPresentValuePassesValuesThatAreStuckBeforeAWindow(t *testing.T) {
+	t.Parallel()
+	const source = besideSettings + `map "far" {; from = in; to = value;}; window "it" {; from = %s; count = 1; for = %q;}`
+	for _, span := range []string{"1h", "2h"} {
+		o := newOwner(t, fmt.Sprintf(source, "far", "1h"))
+		o.sleep("far")
+		o.tell("in", "1")
+		o.asks(fmt.Sprintf(source, "[far, other]", span), "")
+		o.put(fmt.Sprintf(source, "[far, other]", span))
+		o.shows("out", "[99]")
+		o.sleep("")
+		o.shows("out", "[99] [1]")
+	}
+}

@@ -1,0 +1,35 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/lab/known"
+)
+
+// The worker's logger prints to standard output. It answers there too, since it is given no other channel.
+// See journal/bugs/worker-log-line-taken-for-answer.md.
+func TestADraftThatAWorkerLogsIsNotItsAnswer(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "the answer is 0, not 7") {
+		return
+	}
+	const script = `echo '{"ready":true}'
+		while IFS=',:}' read -r _ id _
+		do
+			echo "draft: {\"id\":$id,\"emit\":[0]}"
+			echo "{\"id\":$id,\"emit\":[7]}"
+		done`
+	d := newDevice(t, "pi").found("storage,exec")
+	d.deploy(fmt.Sprintf(`input "in" { type = int }
+worker "it" {
+  from    = in
+  command = ["sh", "-c", %q]
+  type    = int
+}
+output "out" { from = it }`, script))
+	d.send("in", "1")
+	if got := strings.TrimSpace(attempt(t, "", "recv", "out", "--count", "1", "--dir", d.dir).stdout); got != "7" {
+		t.Errorf("the answer is %s, not 7", got)
+	}
+}
