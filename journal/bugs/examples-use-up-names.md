@@ -18,4 +18,7 @@ Sending without a name lost, since a retry could save a value twice. One name fo
 
 **Why no design can remember them all.** A key is any text that a client chooses, so nothing in it shows its age. To know every repeat, a Body must keep something of every key, and its room is finite. It must therefore either forget old keys or refuse new ones.
 Lasting names take the second way, and stop at a million. For a device that sends a key each second, that would be the twelfth day. Keeping keys for a stated time is the same choice: it forgets sooner in a quiet home, and must refuse in a busy one.
-So the bound is now a stated limit, and the marked test that demanded none is gone.
+So for keys the bound is a stated limit.
+
+**Still open for `~` names.** A review of the tests (by a model) noted that Bodyline defines their form. One could carry the place in the log at which its client began, and a Body could refuse an unknown name from before the last that it forgot. That stores one number, and would cost a change to the clients. It has not been tried.
+`TestARetryEntersOnceHoweverManyBriefNamesHavePassed` is marked to fail.

@@ -13,5 +13,8 @@ cost.
 
 **Test.** `TestChangingOverlappingFiltersLosesAndRepeatsNothing`, which failed before.
 
-**The unseen drop.** After a message that was queued under both filters, a skipped number is a spared copy. After one that was queued later, it is a drop. Only a marker in the queue could show where the edit fell, and a queue that drops messages drops the marker too.
+**The unseen drop.** After a message that was queued under both filters, a skipped number is a spared copy. After one that was queued later, it is a drop. A marker in the queue could show where the edit fell, but a queue that drops messages drops the marker too.
 So such an edit now lists a possible loss. `TestTakingOutAnOverlappingFilterIsListedAsAPossibleLoss` failed before.
+
+**Still open.** A review of the tests (by a model) saw two designs that need no marker, and neither has been tried. The filter that stays could get a new subscription identifier, which would date every later message. Or the old filter could stay, with the input ignoring what only it brings, so that the number of copies never changes.
+`TestADropShowsJustAfterAnOverlappingFilterIsTakenOut` is marked to fail. A relay plays the drop there.

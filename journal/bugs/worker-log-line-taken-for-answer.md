@@ -12,8 +12,10 @@ Demanding a line of its own was rejected, since a progress bar without a newline
 **The first fix was too narrow.** An independent tester (a model), on access and connectors, logged `info: handling {"id": 4711}`, and the values vanished again. A logger's record with the id and a `state` of its own sent each value to `errors`.
 A bare id now counts only on a line of its own, and an object with unknown fields only if it has `emit`.
 
-**What no design can mend.** A logged object that is itself a well-formed answer, such as `{"id": 4711, "state": 1}`, cannot be told from one. Up to that line, a worker that has finished and one that will answer again have printed the same bytes.
-Only waiting out the timeout for every value would tell them apart. A mark or a checksum would be copied with the rest. A channel of its own for logs is the remedy, and standard error is that already.
+**Still open.** A logged object that is itself a well-formed answer, such as `{"id": 4711, "state": 1}`, cannot be told from one. Up to that line, a worker that has finished and one that will answer again have printed the same bytes.
+Only waiting out the timeout for every value would tell them apart. A mark or a checksum would be copied with the rest. Logging to standard error avoids it.
+A review of the tests (by a model) noted that the doubt comes from Bodyline's own protocol: answers could have a descriptor of their own, which no logger uses. That has not been tried, and workers would have to change to gain from it.
+`TestADraftThatAWorkerLogsIsNotItsAnswer` is marked to fail.
 
 **Cost.** Each answer is parsed twice. That was not measured. A bare id that follows unfinished output, or an answer with an unknown field and no `emit`, is passed over, so its value goes to `errors` at the timeout.
 
