@@ -46,6 +46,9 @@ func (g *Graph) findBypasses() {
 	}
 }
 
+// HasBypass reports whether any join of the program is bypassed.
+func (g *Graph) HasBypass() bool { return g.bypasses != nil }
+
 // Bypass returns that of a component, or nothing if no join of the program is bypassed.
 func (g *Graph) Bypass(c int) shape.Bypass {
 	if g.bypasses == nil {

@@ -29,6 +29,8 @@ type proposer struct {
 	// awaited is set if the entry holds a command that someone waits for, and flowing if it holds values.
 	awaited, flowing bool
 	keepFrom         uint64
+	// stampSpent is set once a join that a path goes round may have been told that nothing more enters at the present time.
+	stampSpent bool
 	// waiters stand for the records that are proposed but not applied. Of the first one's sends, applied are.
 	waiters      []waiter
 	applied      uint64
@@ -101,9 +103,11 @@ func (l *Leader) keepStampFresh(rec []byte) {
 	if l.entry.size > 0 {
 		stamped = l.entryBegan
 	}
-	if now := l.member.Env.Now(); now-stamped > timing.HoldTime {
+	seen := len(rec) == 0 || rec[0] != record.KindStep && rec[0] != record.KindAcks
+	if now := l.member.Env.Now(); now-stamped > timing.HoldTime || seen && l.stampSpent {
 		l.member.Now = now
-		if l.ProposeIfRipe(); len(rec) == 0 || rec[0] != record.KindStep && rec[0] != record.KindAcks {
+		if l.ProposeIfRipe(); seen {
+			l.stampSpent = false
 			l.close()
 		}
 	}
