@@ -39,3 +39,17 @@ The mark needs a program that was deployed at version 5. In an older one, paths 
 The test allows one difference. If two results of one value both pass a join of several sources, and part again behind it, they can keep that join's order where `bodyline test` would put the shorter path first.
 
 **Tests.** `TestEachSourceKeepsItsOrderInAProgramOfAnyShape` and `TestAPathThroughAJoinStaysAheadOfALongerOneAroundIt` failed before. `TestASirenDoesNotWaitWithAStrictJoin` covers the twins, and the rest of `runner/bypass_test.go` guards the marked values.
+
+## A swap under load
+
+An independent tester (a model) then saw two busy sources swap with no fault, now and then. With the join on another host than the leader, 6 of 10 runs showed it, each with 8 to 36 of 12,000 values out of place.
+
+**Cause.** The leader told the join that all had entered up to the present, while its log entry was still open. A value that then joined that entry got the entry's earlier time, and could sort before one that the join had already taken.
+The runner's tests missed it, since their leader keeps no entry open.
+
+**Fix.** In a program with a bypassed join, the first value after such an answer starts a new entry. None of 16 runs then swapped any.
+Closing the entry with each answer would give every step a second commit, even with one sender. That was only argued.
+
+**Cost.** Under load such a program can make one more commit for each question. That has not been timed.
+
+**Test.** `TestNothingEntersAtATimeThatABypassedJoinWasToldIsOver` failed before.
