@@ -17,7 +17,7 @@ Reverting `db68b482` was weighed, but would have left the same losses with a gat
 
 **Cost.** A backlog in front of the join is worked through twice, once by each. A confirmed deploy that removes a twin which is ahead discards what the twin had queued, as it says. A reader that had already taken those values gets them again from the join.
 
-**What is left.** Values that wait between two components which both get a twin can go to only one side, since [a stream has one heir](twins-lose-values.md#the-backlog-behind-a-join). That deploy still asks.
-`TestANewTwinTakesWhatWaitsBehindAnotherJoin` is marked to fail.
+**What is left.** Values that wait between two components which both get a twin can go to only one side, since [a stream has one heir](twins-lose-values.md#the-backlog-behind-a-join).
+They go to the twins if only new components hear the originals, so a new gate there starts without them. If kept readers are on both sides, the deploy still asks.
 
-**Tests.** The other tests in `runner/twins_start_test.go` failed before. Two older tests expected the question, and now check that every value arrives without one.
+**Tests.** `runner/twins_start_test.go` has one for each row above, which failed before, and more for values between two components. Two older tests expected the question, and now check that every value arrives without one.

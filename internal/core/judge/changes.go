@@ -11,7 +11,7 @@ import (
 
 // Changes lists what a deploy does. state describes the saved state of a component that loses it.
 func (b *Metadata) Changes(k *Carry, state func(c int, of string) string) []record.Change {
-	states, streams, edges := Heirs(k.States, len(b.Accounts)), Heirs(k.Streams, len(b.Flows)), Heirs(k.OwnEdges(), len(b.Cursors))
+	states, streams, edges := Heirs(k.States, len(b.Accounts)), Heirs(k.Streams, len(b.Flows)), Heirs(k.NeededEdges(), len(b.Cursors))
 	var changes []record.Change
 	coming := b.coming(k)
 	for old, c := range Heirs(k.Components, len(b.Accounts)) {

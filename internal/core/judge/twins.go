@@ -89,21 +89,38 @@ func (b *Metadata) apartFromTwins() []bool {
 	return apart
 }
 
-// OwnEdges is Edges without those of new twins, so that no old edge is named twice.
-func (k *Carry) OwnEdges() []int {
-	own := slices.Clone(k.Edges)
-	for edge := range own {
-		if handover.IsNewTwin(k.Graph.Components, k.Components, k.Graph.Edges[edge].Reader) {
-			own[edge] = graph.None
+// NeededEdges is Edges, but of a join and its new twin only one has any: the join, unless no kept component still hears it.
+func (k *Carry) NeededEdges() []int {
+	components, needed := k.Graph.Components, slices.Clone(k.Edges)
+	heard := make([]bool, len(components))
+	for edge := range k.Edges {
+		if k.Graph.ClosesLoop(edge) {
+			heard[k.Graph.Owner(k.Graph.Edges[edge].Stream)] = true
 		}
 	}
-	return own
+	for c, old := range slices.Backward(k.Components) {
+		if !k.Graph.HasTwin(c) || !handover.IsNewTwin(components, k.Components, c+1) {
+			heard[c] = heard[c] || old != graph.None
+		} else {
+			spare := c
+			if heard[c] {
+				spare++
+			}
+			for edge := range k.Graph.Nodes[spare].Edges {
+				needed[edge] = graph.None
+			}
+		}
+		for _, link := range components[c].From {
+			heard[link.Component] = heard[link.Component] || heard[c]
+		}
+	}
+	return needed
 }
 
 // waitingKept counts, by old stream, the values that wait on the edges which stay.
 func (k *Carry) waitingKept(b *Metadata) map[int]uint64 {
 	counts := map[int]uint64{}
-	for _, old := range k.Edges {
+	for _, old := range k.NeededEdges() {
 		if old != graph.None {
 			stream := b.Graph.Edges[old].Stream
 			counts[stream] += b.Flows[stream].Head - b.Cursors[old]

@@ -9,9 +9,13 @@ import (
 // heirsOfInlets maps the end of each connection that a deploy keeps to its new one.
 func (l *Ledger) heirsOfInlets(k *judge.Carry) map[handover.Inlet]handover.Inlet {
 	heirs := map[handover.Inlet]handover.Inlet{}
-	for edge, old := range k.OwnEdges() {
+	for edge, old := range k.Edges {
 		if old != graph.None {
-			heirs[inletOf(l.Graph, old)] = inletOf(k.Graph, edge)
+			heir := inletOf(k.Graph, edge)
+			if handover.IsNewTwin(k.Graph.Components, k.Components, heir.Component) {
+				heir.Component-- // it gets a copy of what its join is owed
+			}
+			heirs[inletOf(l.Graph, old)] = heir
 		}
 	}
 	return heirs

@@ -19,12 +19,14 @@ func switched(b *judge.Metadata, k *judge.Carry) (components []int) {
 	twinned := func(old int) bool {
 		return b.Graph.HasTwin(old) || heirs[old] != graph.None && k.Graph.HasTwin(heirs[old])
 	}
-	takers := map[int]int{}
-	for _, edge := range k.Edges {
-		takers[edge]++
+	// No reader misses what waits for a new twin, and for its join too if that is needed.
+	copied, needed := map[int]bool{}, judge.Heirs(k.NeededEdges(), len(b.Cursors))
+	for edge, old := range k.Edges {
+		if old != graph.None && handover.IsNewTwin(after, k.Components, k.Graph.Edges[edge].Reader) {
+			copied[old] = needed[old] != graph.None
+		}
 	}
-	// What waits for both a join and its new twin leaves them level.
-	parts := func(edge int) bool { return b.HasWaiting(edge) && takers[edge] < 2 }
+	parts := func(edge int) bool { return b.HasWaiting(edge) && !copied[edge] }
 	for old := range before {
 		if !before[old].Twin && !twinned(old) {
 			continue

@@ -3,8 +3,6 @@ package runner
 import (
 	"strings"
 	"testing"
-
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // See journal/bugs/new-twin-starts-empty.md.
@@ -79,12 +77,43 @@ func TestAReaderThatLeavesATwinWhichIsAheadGetsNoValueTwice(t *testing.T) {
 }
 
 func TestANewTwinTakesWhatWaitsBehindAnotherJoin(t *testing.T) {
-	if known.Bug(t, `it asks about "chime"`) {
-		return
-	}
 	const source = plainDoors + `map "text" {; from = doors; to = value;}; output "chime" { from = text };`
+	for _, more := range []string{doorAlarm, doorPanel} {
+		o, next := newOwner(t, source), source+strings.Replace(more, "doors", "text", 1)
+		o.without("chime")
+		o.tellLater("back", "1")
+		o.without("chime", "text")
+		o.tellLater("back", "2")
+		o.without("chime", "text", "doors")
+		o.tellLater("front", "3")
+		o.asks(next, "")
+		o.put(next)
+		o.without()
+		o.shows("chime", "1 2 3")
+	}
+}
+
+func TestADeployAsksIfBothSidesOfANewTwinNeedWhatWaitsBehindAnotherJoin(t *testing.T) {
+	const source = plainDoors + `map "text" {; from = doors; to = value;}; output "chime" { from = text };
+		fold "count" {; from = text; start = 0; next = state + 1;};`
 	o := newOwner(t, source)
 	o.without("text")
 	o.tellLater("back", "1")
-	o.asks(source+strings.Replace(doorAlarm, "doors", "text", 1), "")
+	o.asks(source+strings.Replace(doorAlarm, "doors", "count", 1), "chime")
+}
+
+func TestANewTwinIsOwedAPresentValueFromAStreamThatItTakesOver(t *testing.T) {
+	const (
+		both = `variable "app" { start = 7 }; variable "dial" { start = 7 }; merge "doors" { from = [app, dial] }; output "bell" { from = doors };`
+		more = both + `map "text" {; from = doors; to = value;}; output "chime" { from = text };`
+	)
+	o := newOwner(t, both+`input "back" { type = int };`+strings.Replace(more[len(both):], "doors", "back", 1))
+	o.sleep("text")
+	o.put(more)
+	o.tellLater("app", "8")
+	next := more + strings.Replace(doorAlarm, "doors", "text", 1)
+	o.asks(next, "")
+	o.put(next)
+	o.sleep("")
+	o.shows("chime", "7 8")
 }
