@@ -88,3 +88,24 @@ func TestAVariableThatIsSetInAnOverfullBodyStillSteersItsOtherGates(t *testing.T
 	expect(t, 0, "saved", "1", "send", "door", "--dir", dir)
 	values(t, dir, "siren", "1")
 }
+
+func TestAByThatPilesUpInAnOverfullBodyIsRefused(t *testing.T) {
+	t.Parallel()
+	dir, _ := alone(t)
+	succeed(t, "deploy", write(t, "camera.hcl", `input "frames" { type = string }
+		input "bell" { type = string }
+		gate "nowhere" {
+			from  = bell
+			by    = frames
+			when  = true
+			needs = ["recorder"]
+		}
+		output "clips" { from = nowhere }`), "--dir", dir)
+	large := fmt.Sprintf("%q\n", strings.Repeat("x", 10_000))
+	expect(t, 0, "saved", strings.Repeat(large, 120), "send", "bell", "--dir", dir)
+	expect(t, 0, "saved", strings.Repeat(large, 4), "send", "frames", "--dir", dir)
+	succeed(t, "set", "limit", "1MiB", "--dir", dir)
+	eventually(t, "the refusal of frames", func() bool {
+		return strings.Contains(attempt(t, "", "status", "--dir", dir).stdout, "for frames are refused")
+	})
+}

@@ -10,5 +10,6 @@
 Other links that are only remembered are still followed, since a `combine`, a wait that follows a variable, or a custom kind may emit for each of their values.
 
 **What that fix broke.** Another independent tester (a model) found that the pauses, which begin an eighth over the limit, still followed `by`. The variable's value was saved, but the variable did not run, so every gate that it steered waited for it, even the siren's. Refusals and pauses now use one search.
+A busy `by` also piled up before its paused gate, until every input was refused. A paused component that holds a 64th of the limit now has its inputs refused. `TestAByThatPilesUpInAnOverfullBodyIsRefused` shows that.
 
 **Tests.** `TestAGateThatFillsTheBodyCanBeShut` and `TestAVariableThatIsSetInAnOverfullBodyStillSteersItsOtherGates` failed before.

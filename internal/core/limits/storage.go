@@ -194,6 +194,8 @@ func (r review) block(limit, stored int64) {
 	for _, c := range largest {
 		bytes := held[c]
 		large := bytes >= max(held[largest[0]]/blameShare, min(r.saved.BrokerBytes()/blameShare, trifleBytes))
+		// What is paused passes nothing on, so its values would pile up until every input is refused.
+		large = large || r.Paused[graph.Components[c].Name] != "" && bytes > limit/loopShare && stored >= limit+limit/8
 		if !large && stored < max(limit+limit/4, r.histories-r.limit.histories+min(limit, passingBytes)) {
 			continue
 		}

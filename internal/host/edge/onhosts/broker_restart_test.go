@@ -18,9 +18,7 @@ func TestAnOutputThatStartsJustAfterItsBrokerWaitsForSubscribers(t *testing.T) {
 	h := up(t, 1, lampOutput, broker.URL, "")
 	h.hostOf("lamp")
 	h.send(1, 1)
-	for began := time.Now(); len(h.losses().Losses) == 0 && time.Since(began) < patience; { // The lamp is slower to return.
-		time.Sleep(50 * time.Millisecond)
-	}
+	time.Sleep(10 * time.Second) // The lamp is slower to return.
 	select {
 	case got := <-broker.Subscribe("lamp"):
 		equal(t, []string{got}, "lamp 1")
