@@ -27,7 +27,7 @@ back, and `status` says what it costs. It is the host's setting and not the owne
 A new stand-in costs a copy of the state, and two plans.
 
 - A standby replaces a silent holder after 10 s, since it has the data already. A stand-in is recruited after 5 minutes, or at once
-  if a disk is full or a holder retires. Otherwise every nap of a laptop would copy the state to a board. A small Body now [waits less](bugs/laptops-take-the-majority.md).
+  if a disk is full or a holder retires. Otherwise every nap of a laptop would copy the state to a board.
 - A holder gives way only to a member of a better kind that has been in touch for 30 s. The clock runs from its return. The old
   score ran from its loss, by which a laptop that woke for a few seconds in the night was steady at once.
 - Stand-ins never count toward five. Two of them beside three returning members would otherwise have grown the set.

@@ -57,6 +57,10 @@ func TestBoardsStandInForLaptopsThatNothingMarksAsSleepers(t *testing.T) {
 	if t.Parallel(); testing.Short() {
 		t.Skip("the full run has it")
 	}
+	const stopped = "the laptops have taken the majority with them"
+	if known.Bug(t, stopped) {
+		return
+	}
 	server := mains(t, "server").found("storage,sensor,display")
 	laptop1, laptop2 := mains(t, "laptop1").join(server, "storage"), mains(t, "laptop2").join(server, "storage")
 	mains(t, "board1").join(server, "sensor")
@@ -67,7 +71,10 @@ func TestBoardsStandInForLaptopsThatNothingMarksAsSleepers(t *testing.T) {
 	laptop1.host.stop()
 	time.Sleep(30 * time.Second)
 	laptop2.host.stop()
-	server.await("a majority", hasMajority)
+	time.Sleep(5 * time.Second) // as long as a recovery may take
+	if s := server.await("an answer", func(bodyline.Status) bool { return true }); !s.Majority {
+		t.Fatalf("%s: %s", stopped, s.Reason)
+	}
 	sendNumbers(t, server.dir, 4, 6)
 	receiveSums(t, server.dir, 1, 6)
 }

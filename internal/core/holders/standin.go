@@ -54,8 +54,6 @@ func (r review) chooseStandIns() {
 			candidate.Settled, candidate.Flaps = r.passed(host.SettledAt), host.Flaps
 			// While the next night would stop the Body, one that stays on need not prove itself first.
 			candidate.Settled = candidate.Settled || sleepersHold && !candidate.Sleeper && !host.Flaps
-		} else if votes && away && !slices.Contains(r.Starting, member.ID) {
-			candidate.Overdue = r.outlasted(since, timing.StandInAfter(r.Stored))
 		}
 		able = append(able, candidate)
 	}

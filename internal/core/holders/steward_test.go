@@ -66,30 +66,6 @@ func TestAStandbyReplacesASilentHolderOnlyAfterAWhile(t *testing.T) {
 	}
 }
 
-// journal/bugs/laptops-take-the-majority.md
-func TestAMemberAtHomeStandsInOnceTheAbsenceIsWorthACopy(t *testing.T) {
-	for _, c := range []struct {
-		stored int64
-		remote bool
-		after  time.Duration
-	}{{0, false, 10 * time.Second}, {50 << 20, false, time.Minute}, {1 << 30, false, 5 * time.Minute}, {0, true, 5 * time.Minute}} {
-		var s Steward
-		f := household(3)
-		f.Stored, f.View.Members = c.stored, append(f.View.Members, view.Member{ID: 4, Addrs: []string{"here"}, Remote: c.remote})
-		f.Hosts = append(f.Hosts, Host{Host: view.Host{Member: 4}, Greeted: true, Hello: msg.Hello{Stores: true}})
-		f.lose(3)
-		s.Review(f)
-		f.Now += c.after - 1
-		if change, _ := s.decide(f); change != nil {
-			t.Errorf("%+v: just before its time, the change is %+v", c, change)
-		}
-		f.Now++
-		if change, _ := s.decide(f); change == nil || change.For.Member != 4 {
-			t.Errorf("%+v: the change is %+v", c, change)
-		}
-	}
-}
-
 func TestANewcomerGetsAReplicaOnlyIfItHasRoom(t *testing.T) {
 	var s Steward
 	f := household(3)

@@ -16,8 +16,6 @@ type Member struct {
 	HasReplica, Votes bool
 	// Away marks one that is out of touch, and Settled one that has been in touch for a good while.
 	Away, Settled bool
-	// Overdue marks a holder that has been away for long enough to give its seat to a member at home.
-	Overdue bool
 	// Flaps marks one that keeps dropping out.
 	Flaps bool
 	// Sleeper marks one that is away for hours at a time. Its storage puts it before one that stays on only for a sole seat.
@@ -44,11 +42,10 @@ func StandIns(members []Member, voters, eligible int) (chosen []view.MemberID) {
 	members = slices.SortedFunc(slices.Values(members), func(a, b Member) int {
 		return cmp.Or(
 			first(a.Votes || a.Settled, b.Votes || b.Settled),
-			first(a.Stores && !a.Overdue && (!a.Sleeper || size == 1), b.Stores && !b.Overdue && (!b.Sleeper || size == 1)),
+			first(a.Stores && (!a.Sleeper || size == 1), b.Stores && (!b.Sleeper || size == 1)),
 			first(!a.Tight, !b.Tight),
 			first(!a.Sleeper, !b.Sleeper),
 			first(!a.Remote, !b.Remote),
-			first(!a.Overdue, !b.Overdue),
 			first(a.Stores, b.Stores),
 			first(!a.DialOnly, !b.DialOnly),
 			first(!a.Flaps, !b.Flaps),

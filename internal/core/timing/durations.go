@@ -70,16 +70,10 @@ const (
 	MaxLease    = 10 * time.Second
 )
 
-// StandInAfter is how long a holder must be silent before a member without storage is asked to take its seat.
-// That costs a copy of what the Body stores, so a larger Body waits longer: a second for each MiB.
-func StandInAfter(stored int64) time.Duration {
-	return min(SwapAfter+time.Duration(stored>>20)*time.Second, ShrinkAfter)
-}
-
 // Changes of holders.
 const (
 	// A holder is swapped after SwapAfter of silence, if there is a standby. After ShrinkAfter
-	// five become three, or any member stands in. One that is as good is asked sooner; see StandInAfter.
+	// five become three, or a member without storage stands in, which costs a copy of the state.
 	SwapAfter   = 10 * time.Second
 	ShrinkAfter = 5 * time.Minute
 	// A member that is missed for SleeperAfter is a sleeper, until it has had no such absence for WakefulAfter.

@@ -64,12 +64,11 @@ func (w *world) handBack() {
 	away := w.follower()
 	holds := func() bool { return slices.Contains(w.holders(), away) }
 	on := w.powerCut(away)
-	if w.rest(timing.StandInAfter(0) - time.Second); len(w.newest.Holders.Learners) > 0 || !holds() {
+	if w.rest(timing.ShrinkAfter - 10*time.Second); len(w.newest.Holders.Learners) > 0 || !holds() {
 		w.fail("%s was replaced during a nap", away.name)
 	}
 	w.await("a stand-in", settleLimit, func() bool { return !holds() && len(w.newest.Needed().Outgoing) == 0 })
 	w.wait(history.RecoveryLimit)
-	w.rest(timing.SleeperAfter)
 	on()
 	w.proveWakeful(away)
 	if w.wait(timing.UnsteadyFor / 2); holds() {

@@ -80,17 +80,16 @@ func (w *world) shrinkBesideLaggards() {
 	w.excuseAll(false)
 }
 
-// electionsBeforeStandIn lets no leader last as long as a holder must be away before a member stands in.
+// electionsBeforeStandIn restarts the leader every two minutes while a holder is away.
 func (w *world) electionsBeforeStandIn() {
 	w.settle()
-	w.rest(timing.UnsteadyFor)
 	away := w.follower()
 	on := w.kill(away)
 	for range 2 {
-		w.wait(timing.StandInAfter(0) * 2 / 5)
+		w.rest(2 * time.Minute)
 		w.kill(w.leader())()
 	}
-	w.await("a call for a stand-in", timing.StandInAfter(0)*4/5, func() bool { return len(w.newest.Holders.Learners) > 0 || !w.holds(away) })
+	w.rest(timing.ShrinkAfter - 4*time.Minute)
 	w.await("a stand-in", settleLimit, func() bool { return !w.holds(away) })
 	on()
 	w.rest(timing.UnsteadyFor)
