@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -102,7 +101,6 @@ func (s *Store) settleLineage() error {
 		s.notices = append(s.notices, "The stored files may be old: the owner has vouched for another copy of them on this machine")
 	}
 	s.manifest.Format = format // before a frame is written that format 1 would take for damage
-	s.manifest.MarkedFrom = cmp.Or(found.MarkedFrom, now.Log+2)
 	current := s.marker.matches(now)
 	if !current {
 		s.manifest.Reboot = disk.NextReboot(found.Reboot, rand.Uint64(), s.log.torn)

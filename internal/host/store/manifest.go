@@ -35,8 +35,6 @@ type manifest struct {
 	Mount hardware.Mount `json:",omitzero"`
 	// Floor is the stamp at the last clean Close.
 	Floor stamp
-	// MarkedFrom is the first frame that takes the place of an end mark. A release that writes none drops this field.
-	MarkedFrom uint64 `json:",omitempty"`
 }
 
 func (m manifest) write(files vfs.FS, dir string) error { return m.replace(files, dir, false) }

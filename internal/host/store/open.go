@@ -100,7 +100,7 @@ func (s *Store) createIfAbsent() error {
 	}
 	staging := s.path(stagingName)
 	first := manifest{
-		Format: format, MarkedFrom: 1, Floor: stamp{Store: rand.Uint64()},
+		Format: format, Floor: stamp{Store: rand.Uint64()},
 		Lineage: disk.Lineage{Copied: rand.Uint64(), Behind: rand.Uint64()},
 	}
 	return inOrder(
@@ -152,9 +152,6 @@ func (s *Store) openFiles(adjust func(*pebble.Options)) (err error) {
 	var log, state stamp
 	if s.log, log, err = openSegmentLog(s.fs, s.path(currentName, logName), s.opts); err != nil {
 		return fmt.Errorf("log: %w", err)
-	}
-	if from := s.manifest.MarkedFrom; from != 0 && from <= log.Log+1 && s.log.garbled {
-		s.log.torn = true
 	}
 	if s.state, state, err = openDatabase(s.fs, s.path(currentName, stateName), s.opts, adjust); err != nil {
 		return fmt.Errorf("state: %w", err)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"io"
+	"math"
 )
 
 // A frame is one commit of the segment log: a header, a table of records, and the data of
@@ -61,6 +62,13 @@ func endMark(last stamp) (mark [8]byte) {
 	little.PutUint64(mark[:], ^(last.Store + last.Log))
 	return mark
 }
+
+// markNotice is the first record of a frame that has an end mark. A release that writes no marks reads it as dropping a log that it does not have.
+var markNotice = record{id: math.MaxUint64, index: math.MaxUint64}
+
+func (r record) isMarkNotice() bool { return r.id == markNotice.id && r.index == markNotice.index }
+
+func (f *frame) marked() bool { return len(f.records) > 0 && f.records[0].isMarkNotice() }
 
 // record states all of one log's metadata and span, and holds some of its entries. A log is
 // its newest record, with the newest copy of each entry in the span. So appending, trimming,

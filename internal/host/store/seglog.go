@@ -34,8 +34,8 @@ type segmentLog struct {
 	used           []int64  // bytes of frames in each segment from oldest on
 	headFrames     int64
 	direct         direct
-	// torn is set if opening found the remains of a frame after the last whole one, and garbled if it found anything there that a log with end marks would not have.
-	torn, garbled bool
+	// torn is set if opening found the remains of a frame after the last whole one, or missed that one's end mark.
+	torn bool
 
 	// Scratch space of the committer.
 	staged map[uint64]record
@@ -171,7 +171,7 @@ func (l *segmentLog) stage(f *frame, op logOp) (err error) {
 
 // write completes the header of a staged frame, and makes the frame durable.
 func (l *segmentLog) write(f *frame) error {
-	l.table = l.table[:0]
+	l.table = markNotice.append(l.table[:0])
 	for _, r := range f.records {
 		l.table = r.append(l.table)
 	}

@@ -70,8 +70,7 @@ func (l *segmentLog) checkTail(segments []uint32, last *frame) error {
 			if _, err := tail.ReadAt(header[:], 0); err != nil && !errors.Is(err, io.EOF) {
 				return err
 			}
-			l.torn = l.torn || beginsNextFrame(header, segment, last.stamp)
-			l.garbled = l.garbled || tail.Size() > 0 && !awaitsNextFrame(header, segment, last)
+			l.torn = l.torn || beginsNextFrame(header, segment, last.stamp) || last.marked() && tail.Size() > 0 && !awaitsNextFrame(header, segment, last)
 			return refuseLaterFrames(tail, segment, last.stamp)
 		})
 		if err != nil {
@@ -177,6 +176,9 @@ func (l *segmentLog) framesOf(first, last uint32) ([][]*frame, error) {
 
 func gather(logs map[uint64]*replayedLog, f *frame) {
 	for _, r := range f.records {
+		if r.isMarkNotice() {
+			continue
+		}
 		if len(r.meta) == 0 {
 			delete(logs, r.id)
 			continue

@@ -63,6 +63,7 @@ func TestALastFrameThatIsGarbledWithItsHeaderIsToldAfterAReboot(t *testing.T) {
 	}
 }
 
+// journal/bugs/going-back-makes-log-torn.md
 func TestALogFromBeforeEndMarksIsNotTakenForTorn(t *testing.T) {
 	dir := t.TempDir()
 	s := mustOpen(t, dir, Options{MarkerDir: t.TempDir()})
@@ -70,9 +71,12 @@ func TestALogFromBeforeEndMarksIsNotTakenForTorn(t *testing.T) {
 	check(t, errors.Join(appendNow(s.Share(0).Log, batchOf(1, 1, 1000)), s.Close()))
 	path := log.files.path(log.last.segment)
 	contents, err := os.ReadFile(path)
-	clear(contents[log.last.offset+log.last.size():])
-	s.manifest.MarkedFrom = 0
-	check(t, errors.Join(err, os.WriteFile(path, contents, 0o600), s.manifest.write(s.opts.FS, s.path(currentName))))
+	end, unmarked := log.last.offset+log.last.size(), log.last.frameHeader
+	clear(contents[end:])
+	unmarked.stamp.Log++
+	unmarked.tableSize, unmarked.dataSize, unmarked.tableSum = 0, 0, checksum(nil)
+	copy(contents[end:], unmarked.append(nil))
+	check(t, errors.Join(err, os.WriteFile(path, contents, 0o600)))
 	for range 2 {
 		next := mustOpen(t, dir, Options{MarkerDir: t.TempDir()})
 		if disk.TornBetween(s.manifest.Reboot, next.manifest.Reboot) {
