@@ -59,7 +59,7 @@
 //	table   for each record: log id 8, first and end index retained 8+8, first entry's index 8,
 //	        metadata size 4, entry count 4, metadata; for each entry: term 8, size 4, checksum 4, type 1
 //	data    the entries' bytes in table order, then any padding to the end of a sector
-//	mark    8 bytes made from the store id and the frame number, which the next frame overwrites
+//	mark    8 bytes made from the store id and the frame number, which the next frame overwrites, or has erased if it begins a segment
 //
 // A frame with a mark begins with a record whose log id and first entry's index are all ones.
 // A log is its newest record, with the newest copy of each entry that it retains. A record without

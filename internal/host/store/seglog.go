@@ -193,7 +193,21 @@ func (l *segmentLog) write(f *frame) error {
 	pad := l.direct.paddingAfter(f.offset + size)
 	f.dataSize, l.data = uint32(size+pad)-frameHeaderSize-f.tableSize, append(l.data, padding[:pad])
 	f.locate()
-	return l.persist(f)
+	if err := l.persist(f); err != nil || f.offset > 0 || l.last.segment == 0 {
+		return err
+	}
+	return l.aside(l.eraseMark)
+}
+
+// eraseMark removes the end mark that a frame in a new segment has not overwritten.
+// If that frame were lost to zeros, the log would otherwise look as it did before it.
+func (l *segmentLog) eraseMark() error {
+	file, err := l.files.fs.OpenReadWrite(l.files.path(l.last.segment), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(make([]byte, len(endMark(l.last.stamp))), l.last.offset+l.last.size())
+	return errors.Join(err, file.SyncData(), file.Close())
 }
 
 // makeRoom turns to the next segment if this one is half used and the frame does not fit.

@@ -47,9 +47,6 @@ func TestALastFrameThatIsGarbledWithItsHeaderIsToldAfterAReboot(t *testing.T) {
 			log := s.log
 			check(t, s.Close())
 			path, start := log.files.path(log.last.segment), log.last.offset
-			if start == 0 && bytes.HasPrefix(sector, []byte{0}) {
-				continue // That is how a new segment starts.
-			}
 			contents, err := os.ReadFile(path)
 			copy(contents[start:], sector)
 			check(t, errors.Join(err, os.WriteFile(path, contents, 0o600)))
