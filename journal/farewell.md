@@ -74,7 +74,7 @@ so the old demand stays as an expected failure, `TestAMajorityServesAfterAPowerC
 **A clean reboot** used to be a plain stop, which a host cannot tell from a restart of its process. The checks now announce the shutdown, as a machine does. `TestAHolderLearnsFromLogindThatItsMachineReboots` covers the announcement itself.
 
 **Two laptops that sleep beside two boards** used to be ordinary processes, which nothing marks as laptops before they have been away. They now have batteries (`TestLaptopsLeaveTheSeatsAndTheWorkToHostsThatStayOn`).
-Laptops without those, and plain stops, were mended later: see [the one](bugs/laptops-take-the-majority.md) and [the other](bugs/reboot-at-night.md).
+Plain stops were [mended later](bugs/reboot-at-night.md). A fix for laptops without those was [tried and undone](bugs/laptops-take-the-majority.md).
 
 ## What is left
 

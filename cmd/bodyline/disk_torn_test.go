@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -84,6 +85,11 @@ func TestALoneHolderRunsAfterLosingAViewThatItsHostHasSaved(t *testing.T) {
 	receiveSums(t, a.dir, 1, 6)
 }
 
+// Not any trouble will do, since a host that has just started lists its lack of a majority.
+func reportsLostWrite(s bodyline.Status) bool {
+	return strings.Contains(fmt.Sprint(s.Troubles), "last write before a reboot is unreadable")
+}
+
 func TestALoneHolderReportsItsUnreadableLastWrite(t *testing.T) {
 	t.Parallel()
 	a := mains(t, "a").found("storage,sensor,display")
@@ -91,7 +97,7 @@ func TestALoneHolderReportsItsUnreadableLastWrite(t *testing.T) {
 	sendNumbers(t, a.dir, 1, 3)
 	a.kill()
 	a.damageLastWrite()
-	a.reboot().await("a report", func(s bodyline.Status) bool { return len(s.Troubles) > 0 })
+	a.reboot().await("a report", reportsLostWrite)
 	expect(t, 1, "last write before a reboot is unreadable", "", "health", "--dir", a.dir)
 	receiveSums(t, a.dir, 1, 3)
 }

@@ -11,14 +11,14 @@ Log files are reused, so arbitrary bytes followed the last frame of a sound log 
 **Fix.** Each write ends with a mark, made from the store's id and the frame's number, which the next frame overwrites. Anything else in that place counts as a torn write, zeros included.
 A segment that has yet to be used must start with zeros, or with a header from its earlier life. Making room on a full disk used to cut the remains of a torn write off before they were judged, and now leaves them.
 
-The release before this one takes a mark for old bytes, so marks need not wait for a version. The manifest says from which frame on there are marks, and that release drops the field when it writes the manifest.
+The release before this one takes a mark for old bytes, so marks need not wait for a version. Each frame [says whether it has one](going-back-makes-log-torn.md).
 
 | Option | Why it lost |
 |---|---|
 | Fill reused segments with zeros | Every byte would be written twice, and a sector that reads as zeros would pass. |
 | Have each frame sum the old bytes after it | Each reused segment would have to be read first. |
 
-**What is left.** A disk that gives back exactly what the place held before has not honoured a sync, and is an old image. Zeros in place of the first frame of a segment look the same, if that frame is the log's last.
+**What is left.** A disk that gives back exactly what the place held before has not honoured a sync, and is an old image. Zeros in place of a segment's first frame needed [a second fix](zeroed-first-write-loses-value.md).
 
 **Cost.** A direct write is one sector longer, which doubles the smallest. There are no more syncs.
 

@@ -6,17 +6,21 @@
 
 **Cause.** A board was asked only after five minutes, so that a nap would not cost a copy of the state. That price was assumed for every Body, though a small one is copied in a moment.
 
-**Fix.** The wait goes by the price: 10 s, as for a standby, and a second more for each MiB stored, up to the five minutes. That also covers a holder that dies, and a sleep that nobody announces.
-A remote holder, a sleeper in place of a member that stays on, and a member with little room are still asked only after five minutes. So a reboot at home sends nothing to a co-op.
+**Still open** for laptops whose batteries the host cannot see, until their first long absence marks them as sleepers.
+
+**What failed.** In `2d9c3364`, a member stood in after 10 s and a second for each MiB stored. That mended this case, but an independent tester (a model), on the fixes to disks and holders, found three that it brought in.
+
+- One of three servers lost power 15 s before the rest. A TV had its seat by then, so when all three servers were back, they waited for the TV.
+- A minute's absence was enough for [a copy of a wrong leader to outvote sound holders](stand-in-outvotes-sound-holders.md).
+- One laptop stood in for another within 20 s.
+
+**Why it was undone.** The last of these needs only another order among candidates, but the first is the fix itself, since an unmarked laptop that stops looks just like a server that loses power.
+So one of the two waits had to stay. We have no figures from homes, and judged by the triggers. This one needs two unrecognised laptops as holders, and comes once, on their first night.
+The other can come at every power cut in a home where only some hosts have a battery that lasts a minute or two. The quick stand-in also wrote a copy to a board at each reboot of a holder, and made a wrong answer likelier, whereas this bug is only a wait.
 
 | Option | Why it lost |
 |---|---|
-| 10 s for every Body | Each reboot of a server would write gigabytes to a board's card. |
+| 10 s for every Body | It has the same faults, and each reboot of a server would write gigabytes to a board's card. |
 | A stopping holder waits until a board has its seat | It covers only clean stops, and a lid does not wait for a copy. |
 
-**What is left.** Two of three holders that go within that wait are two losses at once, which three holders do not survive.
-
-**Cost.** In a small Body with a spare board, a reboot of a holder now costs a copy and two changes of holders.
-
-**Test.** `TestBoardsStandInForLaptopsThatNothingMarksAsSleepers` and `TestAMemberAtHomeStandsInOnceTheAbsenceIsWorthACopy` fail with the old wait.
-The stories `hand-back` and `elections-before-stand-in` had the five minutes built in, and now go by the new wait. The yearly model's story `laptops-close` was played again on real hosts, which now serve throughout, as the model does.
+**Test.** `TestBoardsStandInForLaptopsThatNothingMarksAsSleepers` is marked to fail. The story `hand-back` requires that nobody stands in before the five minutes.

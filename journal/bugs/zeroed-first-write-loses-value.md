@@ -1,0 +1,15 @@
+# Zeros in place of the first write of a segment lost a value unreported
+
+**Found by** an independent tester (a model), on the fixes to disks and holders.
+
+**How it showed.** A lone holder lost power, and the block with its last saved value then read as zeros. That write had begun a segment. The value was gone, and neither the log nor `errors` said so.
+
+**Cause.** A frame overwrites the [end mark](garbled-header-is-not-torn.md) before it, unless it begins a segment. The old segment then still ended in a mark, and the new one looked unused.
+
+**Fix.** Once such a frame is durable, and before it is acknowledged, the old mark is erased. Erasing it first would make a sound log count as torn if the frame were never begun.
+
+**What is left.** A process that is killed between the two writes leaves the mark, so the gap is open until its successor has written one more frame.
+
+**Cost.** The first commit of each segment, which is up to 4 MiB long, takes a second sync.
+
+**Test.** `TestALastFrameThatIsGarbledWithItsHeaderIsToldAfterAReboot` no longer skips this case, and fails without the fix.
