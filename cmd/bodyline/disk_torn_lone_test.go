@@ -12,6 +12,23 @@ import (
 	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
+// journal/bugs/second-cut-hides-lost-write.md
+func TestALoneHolderReportsItsLostWriteAfterASecondPowerCut(t *testing.T) {
+	t.Parallel()
+	a := mains(t, "a").found("storage,sensor,display")
+	a.do("deploy", sums)
+	sendNumbers(t, a.dir, 1, 3)
+	a.kill()
+	a.damageLastWrite()
+	a.impose("sync_delay", "200ms") // so that the power fails between the election and the report
+	a.reboot()
+	eventually(t, "an election is won", func() bool { return strings.Contains(a.host.stderr.String(), "leading") })
+	a.kill()
+	a.impose("sync_delay", "0s")
+	a.reboot().await("a report", reportsLostWrite)
+	expect(t, 1, "last write before a reboot is unreadable", "", "health", "--dir", a.dir)
+}
+
 // journal/bugs/lone-holder-stops-for-good.md
 func TestALoneHolderRunsAfterLosingAViewThatABoardHasSaved(t *testing.T) {
 	const stopped = "the lone holder has stopped"

@@ -21,6 +21,8 @@ type upkeep struct {
 	forgetting bool
 	// toldOfDispute is set once this term has reported one.
 	toldOfDispute bool
+	// toldOfLoss is set once this term has reported a lost write.
+	toldOfLoss bool
 }
 
 func (u *upkeep) count(w *waiter) {
@@ -42,10 +44,14 @@ func (l *Leader) pollUpkeep() {
 		}
 		l.decide(record.Command{Barrier: &struct{}{}, Audit: true, Inspect: l.nextStretch()}, nil)
 	}
-	if l.member.LostWrite {
-		l.member.LostWrite = false
+	if l.member.LostWrite && !l.toldOfLoss {
+		l.toldOfLoss = true
 		l.reportDisk("is the only holder, and its last write before a reboot is unreadable; " +
 			"if a power cut interrupted that write, nothing that was saved is lost, but if the disk is damaged, the last values before the reboot may be")
+		l.confirm(func() {
+			l.member.LostWrite = false
+			l.member.Replica.Clear()
+		})
 	}
 }
 

@@ -76,7 +76,11 @@ func (c *Check) guard(v *view.View) bool {
 	} else if !r.Started() {
 		return false
 	}
-	if !r.Last().Before(r.VoteGuard()) {
+	switch {
+	case r.Last().Before(r.VoteGuard()):
+	case r.Torn() && !c.torn():
+		c.member.LostWrite = true // Its leader clears it once the report is saved, so that another power cut cannot hide the loss.
+	default:
 		c.clear()
 	}
 	return true
