@@ -18,3 +18,6 @@ With 1.35 s on average, six simulated runs had their plan after 5.0 to 7.7 s.
 **Cost.** A disk with syncs of 1 to 2 s stays in the majority, and is no longer named as stalled.
 
 **Tests.** `TestAnElectionWaitsForAVoteThatIsSlowToBeSaved`, which failed before. `TestALeaderIsReplacedSoonBesideAVerySlowDisk` is an expected failure.
+
+**A bug of this fix.** A second tester (a model) gave one of five holders such a disk. It no longer counted as stalled, so it could win the election, and recovery took 5.9 to 10.9 s in place of 1.2.
+A follower whose writes take a second is now unwilling to lead. That run takes 1.2 s again, and `TestAHolderWithAVerySlowDiskLetsAnotherLead` failed before.

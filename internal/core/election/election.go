@@ -84,7 +84,7 @@ func (e *Election) Priority() msg.Priority {
 	switch {
 	case e.member.Clogged():
 		return msg.Unable
-	case !fit || member.Remote || e.Shaky() && e.member.Now-e.peers.Me.LostAt < timing.FreshDoubt:
+	case !fit || member.Remote || e.crawls() || e.Shaky() && e.member.Now-e.peers.Me.LostAt < timing.FreshDoubt:
 		return msg.Unwilling
 	case e.Shaky() || e.member.Replica.Slow() || e.member.Condition.Full || e.member.Condition.Outside || e.reach.outreached || !member.MayHold() || e.member.View().Sleeps(member):
 		return msg.Wary
@@ -92,6 +92,11 @@ func (e *Election) Priority() msg.Priority {
 		return msg.Modest
 	}
 	return msg.Willing
+}
+
+// crawls reports whether this follower's writes take so long that its own would hold up a new term.
+func (e *Election) crawls() bool {
+	return !e.member.Leads && e.member.Replica.WriteTime(e.member.Now) >= timing.MaxBackoff
 }
 
 // Ballot is what the member announces of its part, which is nothing while it has a leader.

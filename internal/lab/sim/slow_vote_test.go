@@ -37,3 +37,21 @@ func TestALeaderIsReplacedSoonBesideAVerySlowDisk(t *testing.T) {
 	}
 	loseLeaderBesideSlowDisk(t, 6*time.Second)
 }
+
+func TestAHolderWithAVerySlowDiskLetsAnotherLead(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(16) {
+		requirePass(t, scripted(5, func(w *world) { w.widenWindows() }, func(w *world) {
+			leader, term := w.leader(), w.newest.Plan.Term
+			slow := without(w.holders(), leader)[seed%2]
+			slow.drive.steady = 1500 * ms
+			defer w.bring("very slow disk", slow.unreliable(func() { slow.drive.steady = 0 }), slow)()
+			w.wait(5 * time.Second)
+			defer w.kill(leader)()
+			w.await("a quick leader", 5*time.Second, func() bool { return w.leader() != leader && w.leader() != slow })
+			if w.newest.Plan.Term != term+1 {
+				w.fail("it took %d terms", w.newest.Plan.Term-term)
+			}
+		})(seed), seed)
+	}
+}
