@@ -68,7 +68,7 @@ func (l *Leader) enter(w *waitingSend) bool {
 			case shortage == "":
 				l.paths.Admit(&l.speculative.Metadata, input, w.send.Count)
 				l.company.Note(w.send.Sender, credit.Weight(w.send.Count, len(w.send.Values)), l.member.Now)
-				l.pace.Admit(w.send.Count, len(w.send.Values))
+				l.pace.Admit(w.send.Count)
 				// The log would reject a gap too, but only after a large value had travelled.
 				if gap := w.send.Gap(max(sender.Cursor, w.link.lastPending(w.send.Sender))); gap != nil {
 					refusal = errorOf(gap)

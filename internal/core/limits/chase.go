@@ -23,8 +23,8 @@ type chase struct {
 	countedAt time.Duration
 	// strained is set if a commit has had to queue in the spell.
 	strained bool
-	// Unless pace is 0, the log may grow by that in a spell, and by allowance just now. Sends of entered bytes have come in since countedAt.
-	pace, allowance, entered int64
+	// Unless pace is 0, the log may grow by that in a spell, and by allowance just now.
+	pace, allowance int64
 	// least is the pace that the halvings have left, or 0. taken is what the slowest took in the spell before.
 	least, taken int64
 	// vain counts the paced spells in a row in which a chaser did not gain.
@@ -41,14 +41,6 @@ type intake struct {
 // vainSpells is how often the pace is halved again.
 const vainSpells = 3
 
-// A needed replica has queuedSpells to gain while commits still queue, since older work may be filling the link.
-const queuedSpells = 12
-
-const catchingUp = "a holder is catching up"
-
-// spent reports whether sends have used up the allowance, which the log shows only once they are saved.
-func (c *chase) spent() bool { return c.pace != 0 && c.entered > c.allowance }
-
 // outruns reports whether the log has had its share for now.
 func (c *chase) outruns(f Replication, logBytes LogBytes) bool {
 	if len(c.chasers) == 0 {
@@ -57,8 +49,7 @@ func (c *chase) outruns(f Replication, logBytes LogBytes) bool {
 	grown := logBytes(c.index, f.Saved)
 	earned := c.pace * (f.Now - c.countedAt).Milliseconds() / timing.ChaseSpell.Milliseconds()
 	c.grown, c.index, c.countedAt = c.grown+grown, f.Saved, f.Now
-	// A debt is forgiven only beyond a spell's worth, which a send can still wait out.
-	c.allowance, c.entered = min(max(c.allowance+earned-grown, -c.pace), c.pace/4), 0
+	c.allowance = min(max(c.allowance+earned-grown, -c.pace/4), c.pace/4)
 	c.strained = c.strained || f.Awaited > 2*f.Quickest+timing.QueueTime/4
 	if f.Now >= c.spellAt+timing.ChaseSpell {
 		c.endSpell(f, logBytes)
@@ -100,8 +91,6 @@ func (c *chase) endSpell(f Replication, logBytes LogBytes) {
 		if c.vain++; c.needed {
 			c.least = c.least/2 + 1
 		}
-	case c.needed && c.strained && c.vain < queuedSpells:
-		c.vain++
 	default:
 		c.least, c.vain, c.retryAt = 0, 0, f.Now+timing.ChaseRetry
 	}

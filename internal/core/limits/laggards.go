@@ -63,17 +63,11 @@ func (p *Pace) Slowed(count, bytes int) string {
 	if count <= p.spared && bytes <= credit.LeastGrant {
 		return ""
 	}
-	if p.lagging == "" && p.spent() {
-		return catchingUp
-	}
 	return p.lagging
 }
 
 // Admit counts values that have entered.
-func (p *Pace) Admit(count, bytes int) {
-	p.spared -= count
-	p.entered += int64(bytes)
-}
+func (p *Pace) Admit(count int) { p.spared -= count }
 
 // Review decides whether the inputs wait for a replica until the next one.
 func (p *Pace) Review(f Replication, logBytes LogBytes) {
@@ -82,7 +76,7 @@ func (p *Pace) Review(f Replication, logBytes LogBytes) {
 	}
 	p.pacedAt, p.lagging, p.spared = f.Now, "", trickle
 	if p.outruns(f, logBytes) {
-		p.lagging = catchingUp
+		p.lagging = "a holder is catching up"
 	}
 	for _, r := range f.Replicas {
 		switch pace := p.paces[r.ID]; {

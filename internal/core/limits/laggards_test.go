@@ -39,7 +39,7 @@ func TestAHolderFarBehindSlowsAFloodButNotATrickle(t *testing.T) {
 	if flood, few := pace.Slowed(1000, 1000), pace.Slowed(trickle, 100); flood != "shed is not keeping up with the log" || few != "" {
 		t.Errorf("a flood is slowed for %q, and a trickle for %q", flood, few)
 	}
-	if pace.Admit(trickle, 100); pace.Slowed(1, 1) == "" {
+	if pace.Admit(trickle); pace.Slowed(1, 1) == "" {
 		t.Error("the trickle has no end")
 	}
 	f.Now, f.Replicas[0].Follows = pace.Due(), false
