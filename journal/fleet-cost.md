@@ -130,3 +130,17 @@ In the last, a write to the disk took about 1 ms in the calm and 4 to 8 ms in so
 So the whole fleet's machines, at 74%, may have been fuller than they looked. A next run should record both.
 
 **A wrong guess.** We took six cores for a fair slice of a machine. They have the whole disk, and perhaps more than their share of its caches.
+
+## 15 Bodies a core
+
+    bodylab fleet --bodies 480 --full 480 --hit 80 --processes 47 --tick 100ms --threads 4 --warm-up 10s --calm 10s --scenario storm,churn --duration 50s
+
+Three runs of `084e37e4`, on a VM with 32 cores, were meant to show whether this density keeps the promises. **Two failed.** Their lists of violations were not kept, so how many recoveries were late is unknown.
+
+| Seed | Verdict | The VM's cores waited for their host, s in all | Not served in churn, with a majority up |
+|---|---|---|---|
+| 238966557 | Failed | 2,513 | 92% |
+| 847978734 | Passed | 368 | 0.31% |
+| 389948295 | Failed | 9 | 0.37% |
+
+The first was starved from outside. The third had about 18 cores busy, and is the one to trace.
