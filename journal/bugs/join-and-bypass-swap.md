@@ -22,7 +22,7 @@ Three earlier fixes had each mended one shape, so this one began with a test. It
 - At a *strict* join all sources wait. That is so if the paths of two different sources meet further on, or if a component with timers lies on the way to the meeting.
 - At an *open* join, a source whose own paths meet nowhere further on may pass. Its values are marked, the overtaken ones keep their origins, and a meeting takes marked values before those that it has to sort. Among other sources they keep their age.
 
-A strict join without state gets [a twin](stuck-value-overtaken-before-a-gate.md#a-join-with-other-readers) for the readers that do not lead to the meeting, so a siren goes on.
+In `db68b482` a strict join without state got [a twin](stuck-value-overtaken-before-a-gate.md#a-join-with-other-readers) for the readers that do not lead to the meeting, so a siren went on. That was undone, since it added components to programs without a gate, and the fleet benchmark never formed. The siren waits again.
 The kinds are worked out from the compiled program, twins included, so a twin in the wrong place can now cost a wait, but no wrong order.
 
 | Other design | Why not (argued, not built) |
@@ -38,7 +38,7 @@ The mark needs a program that was deployed at version 5. In an older one, paths 
 
 The test allows one difference. If two results of one value both pass a join of several sources, and part again behind it, they can keep that join's order where `bodyline test` would put the shorter path first.
 
-**Tests.** `TestEachSourceKeepsItsOrderInAProgramOfAnyShape` and `TestAPathThroughAJoinStaysAheadOfALongerOneAroundIt` failed before. `TestASirenDoesNotWaitWithAStrictJoin` covers the twins, and the rest of `runner/bypass_test.go` guards the marked values.
+**Tests.** `TestEachSourceKeepsItsOrderInAProgramOfAnyShape` and `TestAPathThroughAJoinStaysAheadOfALongerOneAroundIt` failed before. `TestASirenDoesNotWaitWithAStrictJoin` is marked to fail, and the rest of `runner/bypass_test.go` guards the marked values.
 
 ## A swap under load
 

@@ -13,7 +13,7 @@ The first two were possible with a gate before. `db68b482` made them likelier, s
 **Fix.** A new twin starts as a copy of its join. It has the same cursors and stream numbers, is planned as a kept component, and is owed the same present values (`handover/twins.go`).
 The two are thus level from the start, and such a deploy no longer waits or asks. A join and an existing twin exchange streams only if they have taken the same values.
 
-Reverting `db68b482` was weighed, but would have left the same losses with a gate.
+`db68b482` was later [undone](join-and-bypass-swap.md), but that alone would have left the same losses with a gate.
 
 **Cost.** A backlog in front of the join is worked through twice, once by each. A confirmed deploy that removes a twin which is ahead discards what the twin had queued, as it says. A reader that had already taken those values gets them again from the join.
 

@@ -72,7 +72,9 @@ func TestAnotherSourcePassesAMeetingWhoseBypassIsStuck(t *testing.T) {
 }
 
 func TestASirenDoesNotWaitWithAStrictJoin(t *testing.T) {
-	t.Parallel()
+	if t.Parallel(); known.Bug(t, "chime has , not 2") {
+		return
+	}
 	const text = `map "text" {; from = doors; to = value;}; output "chime" { from = text }; output "panel" { from = [text, warning] };
 		map "warning" {; from = it; to = -value;};`
 	for _, second := range []string{`merge "it" { from = [far, back] }`, `variable "armed" { start = true }; gate "it" {; from = [far, back]; by = armed;}`} {

@@ -43,8 +43,8 @@ func Bypasses(components []Component) []Bypass {
 		b := &found[c]
 		if b.Tied = overlap(&ways.sources[c], &ways.tied[c]); bypassed[c] {
 			loose, unlike := ways.compareInputs(c)
-			b.Strict = unlike || loose && (beforeStrict[c] || overlap(&ways.sources[c], &ways.timed[c]))
-			b.Open = loose && !b.Strict && !judged[c]
+			b.Strict = unlike || loose && (judged[c] || beforeStrict[c] || overlap(&ways.sources[c], &ways.timed[c]))
+			b.Open = loose && !b.Strict
 		}
 		for from := range ways.through(c) {
 			beforeStrict[from] = beforeStrict[from] || beforeStrict[c] || b.Strict

@@ -8,7 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/version"
 )
 
-// A join in front of a gate, or a strict one, waits for a source whose values are stuck, but a siren that reads the same join must not.
+// A join in front of a gate waits for a source whose values are stuck, but a siren that reads the same join must not.
 // A stream has only one order, so the join runs twice, and the siren reads its twin.
 // See journal/bugs/stuck-value-overtaken-before-a-gate.md.
 
@@ -21,26 +21,8 @@ const (
 // withTwins adds the twins that a program needs, and connects their readers to them.
 func withTwins(components []shape.Component) []shape.Component {
 	judged := shape.Judged(components)
-	joins, strict := repeatableJoins(components, orderedWays(components, judged)), make([]bool, len(components))
-	if !slices.Contains(joins, true) {
-		return components
-	}
-	// A twin that would be strict too is of no use. The paths that make it so must read the original.
-	draft, positions := connect(components, joins, findHurried(components, judged, joins, strict))
-	bypasses := shape.Bypasses(draft)
-	for c, at := range positions {
-		strict[c] = at+1 < len(draft) && draft[at+1].Twin && bypasses[at+1].Strict
-	}
-	// If that leaves it no reader, they need not give up the twins of other joins.
-	for c, hurried := range findHurried(components, judged, joins, strict) {
-		joins[c], strict[c] = joins[c] && (hurried || judged[c]), strict[c] && hurried
-	}
-	all, _ := connect(components, joins, findHurried(components, judged, joins, strict))
-	return all
-}
-
-// connect gives each hurried join a twin, and also returns the new positions of the components.
-func connect(components []shape.Component, joins, hurried []bool) ([]shape.Component, []int) {
+	joins := repeatableJoins(components, judged)
+	hurried := findHurried(components, judged, joins)
 	hasTwin := func(c int) bool { return joins[c] && hurried[c] }
 	positions, count := make([]int, len(components)), 0
 	for c := range components {
@@ -59,7 +41,7 @@ func connect(components []shape.Component, joins, hurried []bool) ([]shape.Compo
 		all = append(all, component)
 	}
 	for c, component := range components {
-		if add(component, hurried[c] && !joins[c]); !hasTwin(c) {
+		if add(component, hurried[c] && !judged[c]); !hasTwin(c) {
 			continue
 		}
 		if component.Twin, component.Name = true, component.Name+twinSuffix; component.RenamedFrom != "" {
@@ -67,12 +49,12 @@ func connect(components []shape.Component, joins, hurried []bool) ([]shape.Compo
 		}
 		add(component, true)
 	}
-	return all, positions
+	return all
 }
 
 // findHurried marks the components that read twins: those that lead to an output or effect by a way on which nothing waits for other sources.
-func findHurried(components []shape.Component, judged, joins, strict []bool) []bool {
-	waits, ahead := make([]bool, len(components)), joinsAhead(components, strict)
+func findHurried(components []shape.Component, judged, joins []bool) []bool {
+	waits := make([]bool, len(components))
 	for c := range waits {
 		waits[c] = judged[c] && !joins[c]
 	}
@@ -85,16 +67,16 @@ func findHurried(components []shape.Component, judged, joins, strict []bool) []b
 				hurried[link.Component] = hurried[link.Component] || hurried[c] && link.Component < c
 			}
 		}
-		if !holdMeetings(components, joins, hurried, waits, ahead) {
+		if !holdMeetings(components, joins, hurried, waits) {
 			return hurried
 		}
 	}
 }
 
 // holdMeetings finds where the values of one join would come in both its orders. It marks the ways there in waits, and reports whether it found any.
-func holdMeetings(components []shape.Component, joins, hurried, waits []bool, ahead []big.Int) (found bool) {
+func holdMeetings(components []shape.Component, joins, hurried, waits []bool) (found bool) {
 	// These are sets of joins: all before a component, those whose twins or originals a hurried one hears, and those that it must hear only as originals.
-	sets := make([]struct{ all, twins, originals, met big.Int }, len(components))
+	sets, count := make([]struct{ all, twins, originals, met big.Int }, len(components)), 0
 	for c := range components {
 		own := &sets[c]
 		for _, link := range components[c].From {
@@ -103,18 +85,15 @@ func holdMeetings(components []shape.Component, joins, hurried, waits []bool, ah
 				continue
 			} else if own.all.Or(&own.all, &from.all); hurried[link.Component] {
 				own.twins.Or(&own.twins, &from.twins)
+				own.originals.Or(&own.originals, &from.originals)
 			} else {
 				own.originals.Or(&own.originals, &from.all)
 			}
-			own.originals.Or(&own.originals, &from.originals)
-		}
-		if components[c].Inbox != "" || len(components[c].From) == 0 { // A path that goes round a strict join has the original's order.
-			own.originals.Or(&own.originals, &ahead[c])
 		}
 		if own.met.And(&own.twins, &own.originals); joins[c] && len(components[c].From) > 1 {
-			own.all.SetBit(&own.all, c, 1)
-			own.twins.SetBit(&own.twins, c, 1)
-			own.originals.SetBit(&own.originals, c, 0)
+			own.all.SetBit(&own.all, count, 1)
+			own.twins.SetBit(&own.twins, count, 1)
+			count++
 		}
 	}
 	for c := range slices.Backward(sets) {
@@ -131,34 +110,8 @@ func holdMeetings(components []shape.Component, joins, hurried, waits []bool, ah
 	return found
 }
 
-// joinsAhead gives, for each component, the set of the marked joins that its values can reach.
-func joinsAhead(components []shape.Component, marked []bool) []big.Int {
-	ahead := make([]big.Int, len(components))
-	for c := range slices.Backward(ahead) {
-		if marked[c] {
-			ahead[c].SetBit(&ahead[c], c, 1)
-		}
-		for input, link := range components[c].From {
-			if from := link.Component; from < c && components[c].Edge != shape.Effect && !components[c].IsSetting(input) {
-				ahead[from].Or(&ahead[from], &ahead[c])
-			}
-		}
-	}
-	return ahead
-}
-
-// orderedWays marks the judged components, the strict joins, and what lies between those and a meeting.
-func orderedWays(components []shape.Component, judged []bool) []bool {
-	ordered, behindStrict := slices.Clone(judged), make([]bool, len(components))
-	for c, bypass := range shape.Bypasses(components) {
-		behindStrict[c] = bypass.Strict || bypass.Tied && slices.ContainsFunc(components[c].From, func(link shape.Link) bool { return behindStrict[link.Component] })
-		ordered[c] = ordered[c] || behindStrict[c]
-	}
-	return ordered
-}
-
-// repeatableJoins marks the ordered components that join different sources, or read one that does, and give the same for a value in any order.
-func repeatableJoins(components []shape.Component, ordered []bool) []bool {
+// repeatableJoins marks the judged components that join different sources, or read one that does, and give the same for a value in any order.
+func repeatableJoins(components []shape.Component, judged []bool) []bool {
 	const several = -1
 	joins, source := make([]bool, len(components)), make([]int, len(components))
 	for c := range components {
@@ -175,7 +128,7 @@ func repeatableJoins(components []shape.Component, ordered []bool) []bool {
 			follows = follows || joins[link.Component]
 		}
 		repeatable := component.Plain && component.State == "" && !component.Timely
-		joins[c] = ordered[c] && repeatable && (follows || len(component.From) > 1 && source[c] == several)
+		joins[c] = judged[c] && repeatable && (follows || len(component.From) > 1 && source[c] == several)
 	}
 	return joins
 }
