@@ -110,7 +110,6 @@ linters:
             - github.com/hearthnet/bodyline/internal/core/blob
             - github.com/hearthnet/bodyline/internal/core/credit
             - github.com/hearthnet/bodyline/internal/core/graph
-            - github.com/hearthnet/bodyline/internal/core/ident
             - github.com/hearthnet/bodyline/internal/core/judge
             - github.com/hearthnet/bodyline/internal/core/ledger
             - github.com/hearthnet/bodyline/internal/core/record
