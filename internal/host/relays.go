@@ -20,9 +20,6 @@ func (l *MemberRun) followRelays(v *view.View) {
 		l.followed = settings
 		l.endpoint.SetRelays(relay.Of(&view.View{Settings: settings}), settings.RelaySecret)
 	}
-	if settings.Relays != "" {
-		l.endpoint.ReportMembers(relay.RollOf(v))
-	}
 }
 
 // reviewReach follows a change in which members this one has sessions with.

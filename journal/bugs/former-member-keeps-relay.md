@@ -1,4 +1,4 @@
-# A removed member kept its home's admission to the relay
+# A removed member keeps its home's admission to the relay
 
 **Found by** a review of this journal (by a model).
 
@@ -6,7 +6,7 @@
 
 **Cause.** The operator admits the hash of a pass that every member has, and the relay never heard of a removal.
 
-**Fix.** Once a Body has removed a member or been recovered, each host tells its relays the members' keys, the *roll*. The relay stores that, serves only the hosts on it, and takes a later one only from those.
+**The fix that was tried** is commit `20d27cbf`. In it, once a Body has removed a member or been recovered, each host tells its relays the members' keys, the *roll*. The relay stores that, serves only the hosts on it, and takes a later one only from those.
 Rolls are ordered by the number of recoveries and then by height, so neither a sleeper nor an old Body undoes one. A held Body reports none, since it may be a drill. The roll travels as signals that an older relay passes over, and waits for version 5.
 
 | Option | Why it lost, on paper |
@@ -15,10 +15,13 @@ Rolls are ordered by the number of recoveries and then by height, so neither a s
 | A new pass at each removal, admitted by the operator | Every honest removal would cut the home off, and the old pass works until it is revoked. |
 | Handing the admission on to a new pass | That needs a secret which is written only after the member has gone, and all earlier ones for a relay that was down. It is no safer. |
 
-**What is left.** Until the relay has heard of the removal, the thief is a member, and a changed program could report a roll of its own. No relay can tell that from an owner who has removed all the others.
-The home's `health` then fails, and the owner renews the admission. A relay of `776ca872` follows no roll.
+**Why it was undone.** An independent tester (a model), on the latest fixes, showed three ways in which plain use shut true members out of the relay.
 
-**Cost.** The relay stores a small file for each such home, and reads it for each line. If none of the hosts on the roll is left, as after a recovery on new machines, the operator must admit the home again: a backup holds nothing that a stolen holder lacks.
-A newcomer's line can be turned away until another member has reported it, and is dialled again within 4 s.
+- A second `relay admit` deleted the roll, and open lines did not repeat it. A host that had been removed while it was off then reported its old roll, which evicted later members.
+- Two recoveries of one backup have the same count, so the second Body's rolls were refused as older.
+- A host that joined a held, recovered Body was turned away until `release`.
 
-**Test.** `TestARemovedMemberLosesItsHomesRelay` failed before. It now waits for the news to reach the relay. `TestARelayServesOnlyTheHostsOnAHomesRoll` and `TestOnlyAMemberReplacesARollAndOnlyByALaterOne` cover the relay's side.
+That is worse than a share that only a thief would use up. The relay could mend the first by remembering the roll of each open line, but the others need a better order of rolls, and a way to tell a drill from a recovery.
+The design also needed a new admission after a recovery on new machines, and let a thief report a false roll before the removal.
+
+**Still open.** The owner [renews the admission by hand](../../docs/relay.md#for-an-owner). `TestARemovedMemberLosesItsHomesRelay` is marked to fail.

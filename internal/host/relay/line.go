@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"slices"
 	"sync"
 	"time"
 )
@@ -50,9 +49,6 @@ type Line struct {
 	conn      net.Conn
 	problem   error
 	unvouched int
-	// roll is the last that was given to Report, and news wakes whoever writes it to conn.
-	roll *Roll
-	news chan struct{}
 }
 
 // Problem says why the line is down, or is nil.
@@ -116,7 +112,7 @@ func (l *Line) hold(ctx context.Context, rung func(Ticket)) (served bool, _ erro
 		case signal.Kind == Welcome && !served:
 			served = true
 			l.note(conn, nil)
-			go l.speak(ctx, conn, l.freshNews())
+			go ping(ctx, conn)
 			if l.Opened != nil {
 				l.Opened()
 			}
@@ -126,47 +122,15 @@ func (l *Line) hold(ctx context.Context, rung func(Ticket)) (served bool, _ erro
 	}
 }
 
-// Report tells the relay who the members are, now and each time that the line opens. A nil Roll says nothing.
-func (l *Line) Report(roll *Roll) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if roll == nil || l.roll != nil && slices.Equal(roll.Members, l.roll.Members) {
-		return
-	}
-	l.roll = roll
-	select {
-	case l.news <- struct{}{}:
-	default:
-	}
-}
-
-// speak sends pings, and the Roll as it changes. The reader sees any failure.
-func (l *Line) speak(ctx context.Context, conn net.Conn, news <-chan struct{}) {
-	for ping := time.After(rand.N(PingEvery)); ; {
+func ping(ctx context.Context, conn net.Conn) {
+	for pause := rand.N(PingEvery); ; pause = PingEvery {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ping:
-			ping = time.After(PingEvery)
-			_ = Signal{Kind: Ping}.Write(conn)
-		case <-news:
-			l.mu.Lock()
-			roll := l.roll
-			l.mu.Unlock()
-			if roll != nil {
-				_ = roll.write(conn)
-			}
+		case <-time.After(pause):
+			_ = Signal{Kind: Ping}.Write(conn) // The reader sees a failure.
 		}
 	}
-}
-
-// freshNews is for a new connection, to which any Roll is news.
-func (l *Line) freshNews() <-chan struct{} {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.news = make(chan struct{}, 1)
-	l.news <- struct{}{}
-	return l.news
 }
 
 func (l *Line) seat() bool {

@@ -28,7 +28,7 @@ const (
 // Hello is a host's first word on a line.
 type Hello struct{ Body, Pass ident.Hash }
 
-// Ticket names a call. Only the relay and the host that it rang know it, until that answers. In a Roll, it names a host.
+// Ticket names a call. Only the relay and the host that it rang know it, until that answers.
 type Ticket [16]byte
 
 // Kind says what a Signal means.
@@ -47,9 +47,6 @@ const (
 	Answer
 	// Vouch says that a caller has shown the host a credential.
 	Vouch
-	// A host reports a Roll as one Member for each, and then EndOfRoll.
-	Member
-	EndOfRoll
 )
 
 // Signal is all that is said after the Hello.

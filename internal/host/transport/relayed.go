@@ -68,15 +68,6 @@ func (e *Endpoint) SetRelays(relays []relay.Relay, secret ident.Hash) {
 	})
 }
 
-// ReportMembers passes the Body's roll to the relays that were last set.
-func (e *Endpoint) ReportMembers(roll *relay.Roll) {
-	e.transport.mu.Lock()
-	defer e.transport.mu.Unlock()
-	for _, l := range e.lines {
-		l.Report(roll)
-	}
-}
-
 func (e *Endpoint) setRelays(relays []relay.Relay, secret ident.Hash) {
 	t := e.transport
 	for _, l := range e.lines {

@@ -28,7 +28,6 @@ const (
 type call struct {
 	ticket relay.Ticket
 	home   *home
-	host   relay.Ticket
 	source netip.Prefix
 	began  time.Time
 	guest  bool
@@ -92,7 +91,7 @@ func (s *Server) addCall(c *call, label string) (*line, error) {
 	case !s.hasRoom(!l.guest):
 		return nil, relayFull
 	}
-	c.home, c.host, c.began, c.guest, c.expiry = l.home, l.host, time.Now(), l.guest, time.AfterFunc(strangerLife, c.hangUp)
+	c.home, c.began, c.guest, c.expiry = l.home, time.Now(), l.guest, time.AfterFunc(strangerLife, c.hangUp)
 	s.calls[c.ticket], c.home.strangers = c, append(c.home.strangers, c)
 	if c.guest {
 		s.guests += 2

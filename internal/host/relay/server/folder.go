@@ -16,7 +16,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
-// Folder holds a relay's key, a file for each home that it serves, and the rolls that they have reported. A running relay follows changes to those.
+// Folder holds a relay's key, and a file for each home that it serves. A running relay follows changes to those.
 type Folder string
 
 func (f Folder) homes() string { return filepath.Join(string(f), "homes") }
@@ -52,13 +52,10 @@ type Admission struct {
 	Note string `json:"note,omitempty"`
 }
 
-// Admit lets a home use the relay. It forgets who the members were, so that a home whose hosts are all new gets in again.
+// Admit lets a home use the relay.
 func (f Folder) Admit(a Admission) error {
 	if !relay.IsName(a.Home) {
 		return fmt.Errorf("%q is no home; give the 24 characters that `bodyline set relay` shows its owner", a.Home)
-	}
-	if err := os.RemoveAll(f.rollFile(a.Home)); err != nil {
-		return err
 	}
 	return write(filepath.Join(f.homes(), a.Home), []byte(a.Note))
 }
@@ -68,7 +65,7 @@ func (f Folder) Revoke(home string) error {
 	if !relay.IsName(home) || !f.admits(home) {
 		return fmt.Errorf("no admitted home is named %q", home)
 	}
-	return errors.Join(os.Remove(filepath.Join(f.homes(), home)), os.RemoveAll(f.rollFile(home)))
+	return os.Remove(filepath.Join(f.homes(), home))
 }
 
 // Admissions lists the admitted homes.

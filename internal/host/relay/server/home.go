@@ -5,7 +5,6 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -30,9 +29,6 @@ type home struct {
 	vouched            map[*call]bool
 	strangers          []*call
 	rate, strangerRate *rate.Limiter
-	// following is held while its roll is replaced, and rollRate bounds how often that is.
-	following sync.Mutex
-	rollRate  *rate.Limiter
 }
 
 // newHome needs s.mu.
@@ -41,7 +37,6 @@ func (s *Server) newHome(name string) *home {
 		name: name, lines: map[*line]bool{}, vouched: map[*call]bool{},
 		rate:         rate.NewLimiter(rate.Limit(s.config.Rate), max(s.config.Rate/4, chunkBytes)),
 		strangerRate: rate.NewLimiter(rate.Limit(s.config.Rate)/strangerShare, strangerBurst),
-		rollRate:     rate.NewLimiter(1, 16),
 	}
 	s.homes[name] = h
 	return h
@@ -96,23 +91,18 @@ func (s *Server) review() {
 	}
 	for _, h := range served {
 		if _, found := slices.BinarySearch(admitted, h.name); !found {
-			s.evict(h, func(relay.Ticket) bool { return true })
+			s.evict(h)
 		}
 	}
 }
 
-// evict ends the lines of some of a home's hosts, and the calls to them.
-func (s *Server) evict(h *home, goes func(host relay.Ticket) bool) {
+func (s *Server) evict(h *home) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for l := range h.lines {
-		if goes(l.host) {
-			s.dropLine(l)
-		}
+		s.dropLine(l)
 	}
 	for _, c := range slices.AppendSeq(slices.Clone(h.strangers), maps.Keys(h.vouched)) {
-		if goes(c.host) {
-			s.dropCall(c)
-		}
+		s.dropCall(c)
 	}
 }

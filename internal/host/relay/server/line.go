@@ -22,8 +22,6 @@ const (
 	maxGuestLines = 256
 	// lineBufferBytes is what the kernel keeps of a line, each way. Signals are tiny.
 	lineBufferBytes = 16 << 10
-	// excessPause follows each signal that a host should seldom send.
-	excessPause = 10 * time.Millisecond
 )
 
 // line is a host that waits for calls.
@@ -31,7 +29,6 @@ type line struct {
 	conn   *tls.Conn
 	home   *home
 	label  string
-	host   relay.Ticket
 	source netip.Prefix
 	// guest says that its home had not been admitted when it came.
 	guest bool
@@ -50,8 +47,8 @@ func (s *Server) openLine(raw *net.TCPConn, opening []byte) (serve func(), _ err
 	_, _ = raw.SetReadBuffer(lineBufferBytes), raw.SetWriteBuffer(lineBufferBytes)
 	key, _ := transport.KeyOf(new(conn.ConnectionState()))
 	name := relay.Home(hello.Pass)
-	l := &line{conn: conn, label: relay.Label(hello.Body, key), host: relay.OnRoll(key), source: sourceOf(raw), guest: !s.config.Folder.admits(name)}
-	if l.guest && !s.config.Open || !l.guest && !s.isMember(name, l.host) {
+	l := &line{conn: conn, label: relay.Label(hello.Body, key), source: sourceOf(raw), guest: !s.config.Folder.admits(name)}
+	if l.guest && !s.config.Open {
 		_ = relay.Signal{Kind: relay.Unadmitted}.Write(conn)
 		return nil, unadmitted
 	}
@@ -110,7 +107,6 @@ func (s *Server) serveLine(l *line) {
 	}()
 	// A host has no reason to send more than a Ping now and then, so a line is no way around its home's Rate.
 	pings := rate.NewLimiter(1, 8)
-	var members []relay.Ticket
 	for err := (relay.Signal{Kind: relay.Welcome}).Write(l.conn); err == nil; {
 		_ = l.conn.SetDeadline(time.Now().Add(relay.LineSilence))
 		var signal relay.Signal
@@ -119,16 +115,8 @@ func (s *Server) serveLine(l *line) {
 		}
 		switch {
 		case signal.Kind == relay.Vouch && s.vouch(l, signal.Ticket):
-		case signal.Kind == relay.Member && len(members) < maxLines:
-			members = append(members, signal.Ticket)
-		case signal.Kind == relay.EndOfRoll:
-			if err := s.follow(l, relay.RollFrom(members, signal.Ticket)); err != nil {
-				s.config.Logger.Warn("cannot note a home's members", "home", l.home.name, "error", err)
-			}
-			members = nil
-			time.Sleep(excessPause)
 		case !pings.Allow():
-			time.Sleep(excessPause)
+			time.Sleep(10 * time.Millisecond)
 		case signal.Kind == relay.Ping:
 			err = signal.Write(l.conn)
 		}

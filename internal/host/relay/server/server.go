@@ -1,4 +1,4 @@
-// Package server is what `bodyline relay` runs. It is no member of any Body, and keeps nothing but its key and the names of the homes that it serves, and of their hosts.
+// Package server is what `bodyline relay` runs. It is no member of any Body, and keeps nothing but its key and the names of the homes that it serves.
 //
 // Package relay has the protocol. Server.mu guards all that the Server knows of homes, lines and calls, and is never held while bytes move.
 package server
