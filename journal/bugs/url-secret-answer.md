@@ -20,8 +20,9 @@ Since no such list is complete, a name that the block's own `path` or type spell
 
 **Test.** `TestOnlyTheKeysInASecretURLAreHiddenInAnswers`, `TestWordsOfASecretURLStayInAnswers` and `TestASecretURLNeverHidesANameThatTheProgramReads`, which failed before, as did `TestTheWordsOfASecretURLAreItsKeyIfItHasNoOther`.
 
-**A second key of plain words.** No rule can find one: `/purple-kitchen?key=K` and `/berlin-tempelhof?key=K` have the same form, and hiding both brings back the first bug. So the owner names such keys in the URL's fragment, which is never sent, and which earlier releases ignore.
-An attribute would have put the secret, or its place, into the program. `TestAKeyOfPlainWordsIsHiddenBesideAnotherKeyIfTheFragmentNamesIt` covers the fragment.
+**A second key of plain words.** No rule can find one: `/purple-kitchen?key=K` and `/berlin-tempelhof?key=K` have the same form, and hiding both brings back the first bug. Commit `c0183d69` let the owner name such keys in the URL's fragment, which is never sent.
+An independent tester (a model), on the latest fixes, showed that an ordinary anchor then spoiled readings: with `#kitchen`, a path through that name failed, and the word was saved as `[secret]`.
+That rule was undone. `TestTheFragmentOfASecretURLHidesNothing` failed with it.
 
 **Still open.** A review of the tests (by a model) noted that the default still lets such a key out. No rule can find the key, but the doubt could fall on the safe side: plain words could be hidden, or the URL refused, until the owner says which are public.
 `TestAKeyOfPlainWordsIsHiddenBesideAnotherKey` is marked to fail. Two cases of `TestTheWordsOfASecretURLAreItsKeyIfItHasNoOther` pin today's default, and would change with it.

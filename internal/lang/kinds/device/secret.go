@@ -92,7 +92,6 @@ var (
 
 // AddURL takes the parts of a secret URL that a server may quote back. Most, such as the name of a place, are no secret.
 // But if none looks like a key, the ordinary words are all that the owner can have meant to hide.
-// The fragment, which is never sent, lists any further keys.
 func (s *Secrets) AddURL(u *url.URL) {
 	keys, words := len(s.likely), len(s.suspect)
 	if password, _ := u.User.Password(); u.User != nil {
@@ -130,9 +129,6 @@ func (s *Secrets) AddURL(u *url.URL) {
 		for _, word := range s.suspect[words:] {
 			s.likely = withSecret(s.likely, word)
 		}
-	}
-	for marked := range strings.SplitSeq(u.Fragment, ",") {
-		s.add(marked)
 	}
 }
 

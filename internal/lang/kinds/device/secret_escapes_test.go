@@ -5,12 +5,12 @@ import (
 	"testing"
 )
 
-func TestAKeyOfPlainWordsIsHiddenBesideAnotherKeyIfTheFragmentNamesIt(t *testing.T) {
+func TestTheFragmentOfASecretURLHidesNothing(t *testing.T) {
 	t.Parallel()
-	address := &url.URL{Scheme: "https", Host: "push.example", Path: "/berlin/purple-kitchen/owl", RawQuery: "key=hunter2", Fragment: "purple-kitchen,owl"}
+	address := &url.URL{Scheme: "https", Host: "push.example", RawQuery: "key=hunter2", Fragment: "kitchen"}
 	s := knowing(t, address.String())
 	s.AddURL(address)
-	if got := string(s.Masked([]byte("berlin purple-kitchen owl hunter2"))); got != "berlin [secret] [secret] [secret]" {
+	if got := string(s.Masked([]byte("smoke in the kitchen hunter2"))); got != "smoke in the kitchen [secret]" {
 		t.Errorf("the answer is %s", got)
 	}
 }
