@@ -1,12 +1,14 @@
 package main
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 func TestAMemberThatKeepsItselfCannotLockTheOwnerOut(t *testing.T) {
@@ -23,8 +25,8 @@ func TestAMemberThatKeepsItselfCannotLockTheOwnerOut(t *testing.T) {
 	own.do("keep", "own")
 }
 
-func TestAnUnconfirmedMembersMQTTUserIsRefused(t *testing.T) {
-	t.Parallel()
+// withAStrangersUser returns a broker's host whose user "guest" was added by the unconfirmed member "stranger".
+func withAStrangersUser(t *testing.T) *brokerHost {
 	pi := openBrokerHosts(t, 1)[0]
 	laptop := newDevice(t, "laptop")
 	laptop.enrol(fetch[protocol.Invitation](t, "invite", "--dir", pi.dir).Code, "")
@@ -33,6 +35,23 @@ func TestAnUnconfirmedMembersMQTTUserIsRefused(t *testing.T) {
 	stranger.awaitUp(pi.name)
 	expect(t, 0, "Saved", "key\n", "mqtt", "user", "guest", "--dir", stranger.dir)
 	expect(t, 0, "a thief's: stranger", "", "remove", "laptop", "--shrink", "--dir", pi.dir)
+	return pi
+}
+
+func TestAnUnconfirmedMembersMQTTUserIsListedAsSuspended(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "the refused user looks fine") {
+		return
+	}
+	for _, user := range fetch[protocol.MQTTUsers](t, "mqtt", "users", "--dir", withAStrangersUser(t).dir).Users {
+		if user.Name == "guest" && !user.Suspended {
+			t.Error("the refused user looks fine")
+		}
+	}
+}
+
+func TestAnUnconfirmedMembersMQTTUserIsRefused(t *testing.T) {
+	t.Parallel()
+	pi := withAStrangersUser(t)
 	if code := nextPacket[*packets.Connack](dialWire(t, pi.addr, as("guest", "key", ""))).ReasonCode; code != notAuthorized {
 		t.Errorf("the stranger's user got %#x", code)
 	}
@@ -55,4 +74,30 @@ func TestTheOwnerIsNotLockedOutIfTheOnlyConfirmedMemberDies(t *testing.T) {
 	eventually(t, "b has its rights back", func() bool { return attempt(t, "", "label", "works=yes", "--dir", b.dir).status == 0 })
 	b.do("remove", "a", "--shrink")
 	b.do("keep", "b,c")
+}
+
+func TestASuspendedMemberCanVouchWhenItsDeciderIsDead(t *testing.T) {
+	t.Parallel()
+	founder := labDevice(t, "founder", 0).onBoard("").found("storage")
+	join := func(name string) *device { return labDevice(t, name, 0).onBoard("").join(founder, "storage") }
+	a, b, c := join("a"), join("b"), join("c")
+	a.awaitUp("b", "c")
+	a.do("remove", "founder")
+	b.heldBy("a", "b", "c")
+	c.heldBy("a", "b", "c")
+	killTogether(founder, a, b, c)
+	c.reboot()
+	b.reboot().await("a wait", func(s bodyline.Status) bool {
+		return strings.HasPrefix(s.Reason, "b and c rebooted, so the Body waits for a")
+	})
+	b.do("vouch")
+	eventually(t, "b has its rights back", func() bool { return attempt(t, "", "label", "works=yes", "--dir", b.dir).status == 0 })
+}
+
+func TestOnlyAnOwnerMayVouch(t *testing.T) {
+	t.Parallel()
+	a := newDevice(t, "a").found("storage")
+	for _, role := range []string{"watch", "use"} {
+		expect(t, 1, "that takes owner", "", "vouch", "--token", issue(t, a.dir, role).token, "--addr", a.listen)
+	}
 }

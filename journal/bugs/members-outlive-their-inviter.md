@@ -38,9 +38,16 @@ The tester also found that an MQTT user that such a member added could still pub
 Such a member, its tokens and its MQTT users are refused while that decider is confirmed and in the plan. A thief that keeps itself is nobody's decider, and a decider that dies locks nobody out. This needs version 5.
 Suspending also while the decider is away was rejected: its death would leave a running majority that only `recover` could free.
 
+**A dead decider locked the owner out.** An independent tester (a model), on the latest fixes, cut the power and left the decider dead. The other two holders waited for a `vouch`, and refused it as suspended: the last plan still had the decider, and without a leader no plan follows.
+Now a suspended member may `vouch` on its own host, with that host's key. Its tokens still may not. So a thief's member can vouch too, as it could before there were suspensions.
+`TestASuspendedMemberCanVouchWhenItsDeciderIsDead` failed before, and `TestOnlyAnOwnerMayVouch` guards the role.
+
 **Cost.** Retiring an honest inviter without `--keep-tokens` or `--keep` shuts out its invitees' commands, tokens and MQTT users until a `keep`. For a founder, that is usually every other member. Each request and MQTT packet costs one pass over the members.
 
 **Test.** `TestTheOwnerMustDecideOnEachMemberThatAStolenDeviceLetIn` and `TestMembersFromBeforeTheOneThatAsksAreInQuestionToo`. They replace a marked test that required the invitee to go unasked.
 `TestAMemberThatKeepsItselfCannotLockTheOwnerOut` failed until the commit was undone. `TestAnUnconfirmedMemberHasNoRightsUntilItIsKept` and `TestAnUnconfirmedMembersMQTTUserIsRefused` failed before the narrower suspension, and `TestTheOwnerIsNotLockedOutIfTheOnlyConfirmedMemberDies` guards its limit.
 
 **Still open.** Such a member has its rights while its decider is away, or if it has none, as after `coop revoke` of the founder. No fix has been tried for the data that such a member gets. Plans could pass it over, which would also stop the owner's own devices until a `keep`. The test covers components, and not holding. `TestAnUnconfirmedMemberRunsNoComponent` is marked to fail.
+
+The last tester also found that `mqtt users` lists a suspended member's user as working, since it does not ask `View.Suspended`. No fix has been tried. The present mark would not do, since its advice is `mqtt keep`, and this user needs `keep`.
+`TestAnUnconfirmedMembersMQTTUserIsListedAsSuspended` is marked to fail.

@@ -139,7 +139,11 @@ func awaitsOwner(r *Request) bool {
 	})
 }
 
+// vouch is for an owner. The host's own key will do even while it is suspended, since without a leader no plan can lift that.
 func vouch(r *Request) (any, error) {
+	if r.Grant.Role != protocol.Owner {
+		return nil, r.Grant.Allow(protocol.Owner)
+	}
 	var request protocol.Vouch
 	if err := r.Decode(&request); err != nil {
 		return nil, err

@@ -133,7 +133,7 @@ func (s *Server) route() {
 	s.Handle("POST /v1/dismiss", protocol.Owner, changing(dismiss))
 	s.Handle("POST /v1/settings", protocol.Owner, changing(set))
 	s.Handle("POST /v1/forgo", protocol.Owner, forgo)
-	s.Handle("POST /v1/vouch", protocol.Owner, vouch)
+	s.Handle("POST /v1/vouch", protocol.Watch, vouch) // It requires an owner itself.
 	s.Handle("POST /v1/secrets", protocol.Owner, setSecret)
 	s.Handle("GET /v1/backup", protocol.Owner, writeBackup)
 
