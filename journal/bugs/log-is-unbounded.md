@@ -16,3 +16,4 @@
 
 **The daily amount.** That rate allows 170 MiB a day, whatever the Body's `allow disk`. With such a share, the rate is now at most half of it a day. The log itself is the system's, which must rotate it.
 `TestATenantLogsNoMoreInADayThanASmallShareOfDisk` failed before.
+An independent tester (a model), on the latest fixes, found that the manual still promised 2 KiB a second, while a share of 64 MiB gets 388 bytes. The manual now gives that rate.
