@@ -29,3 +29,20 @@ A gate now asks the leader before each batch. To time that, `bodyline up` ran on
 That was on loopback. On a real network, a gate that is not beside the leader adds a round trip.
 
 Not timed are the peak, webhooks, workers, and history queries, which now use one core.
+
+## The later fixes
+
+**The `mixed` program's latency rose by about 3 ms.** The likely cause is [the order at joins that a path goes round](bugs/join-and-bypass-swap.md), since such a join asks the leader before each batch. That was not timed by itself.
+[The log's end marks](bugs/garbled-header-is-not-torn.md) add a sector to each direct write, and a small append was slower in each pair. The method and the kind of machine were the same.
+
+| Figure | `5a251886` | `07621e87` |
+|---|---|---|
+| `reference`: p50, ms | 2.11, 2.11, 2.21 | 2.05, 2.37, 2.27 |
+| p99, ms | 4.35, 4.29, 4.61 | 4.22, 5.25, 4.09 |
+| CPU an input, µs | 122, 118, 119 | 119, 138, 125 |
+| `mixed`: p50, ms | 4.22, 4.42, 4.16 | 7.55, 7.36, 7.36 |
+| p99, ms | 7.23, 8.06, 7.04 | 13.1, 12.8, 12.8 |
+| CPU an input, µs | 158, 184, 161 | 180, 164, 173 |
+| An append of 300 bytes, in the store's `BenchmarkPaced`: p50, ms | 0.21, 0.27, 0.25 | 0.24, 0.29, 0.28 |
+
+MQTT's latency and the peak were not measured.
