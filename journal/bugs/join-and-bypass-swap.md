@@ -53,3 +53,12 @@ Closing the entry with each answer would give every step a second commit, even w
 **Cost.** Under load such a program can make one more commit for each question. That has not been timed.
 
 **Test.** `TestNothingEntersAtATimeThatABypassedJoinWasToldIsOver` failed before.
+
+## The wait is undone
+
+**A strict join no longer waits for a source that is stuck.** That part of `1e056f22` failed the fleet's fault run, with seed 1424099708. Two of 60 Bodies had no outputs for 10.8 s, from the loss of one host until its return.
+The same wait could hold a siren for as long as a laptop slept, which is worse than the old bug.
+
+A strict join still sorts its sources while all components run, and an open one keeps the order through outages. So the swap remains at a strict join while values are stuck.
+The three modes of `TestEachSourceKeepsItsOrderInAProgramOfAnyShape` that stop components are marked to fail, and `TestASirenDoesNotWaitWithAStrictJoin` is now marked for the swap.
+The marked modes no longer guard open joins. A whole fix would let each source overtake and say so, as a loose one does at an open join.

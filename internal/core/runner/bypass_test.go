@@ -72,7 +72,7 @@ func TestAnotherSourcePassesAMeetingWhoseBypassIsStuck(t *testing.T) {
 }
 
 func TestASirenDoesNotWaitWithAStrictJoin(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "chime has , not 2") {
+	if t.Parallel(); known.Bug(t, "panel has") {
 		return
 	}
 	const text = `map "text" {; from = doors; to = value;}; output "chime" { from = text }; output "panel" { from = [text, warning] };
@@ -100,9 +100,7 @@ func TestAnotherSourceDoesNotWaitBehindAValueThatWaitsForItsSibling(t *testing.T
 }
 
 func TestAnotherSourceDoesNotWaitThoughItsOwnPathsMeetToo(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "panel has , not 2 -2") {
-		return
-	}
+	t.Parallel()
 	o := newOwner(t, twoDoors+`map "warning" {; from = [far, back]; to = -value;}; output "panel" { from = [doors, warning] }`)
 	o.without("far")
 	o.tellLater("front", "1")

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // Programs of any shape, with several sources. See journal/bugs/join-and-bypass-swap.md.
@@ -107,9 +109,12 @@ func TestEachSourceKeepsItsOrderInAProgramOfAnyShape(t *testing.T) {
 		"while components are paused": {paused: 5}, "through all of those": {away: 8, paused: 8, replans: 6},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+			stops := way.away+way.paused > 0
+			if t.Parallel(); stops && known.Bug(t, "came before") {
+				return
+			}
 			seeds := *modelSeeds
-			if testing.Short() {
+			if testing.Short() && !stops {
 				seeds /= 10
 			}
 			for seed := range seeds {

@@ -19,7 +19,7 @@ func (s Stops) MayWait() func(c int, meets bool) bool {
 	}
 }
 
-// A funnel joins several connections, or one and its clients, whose values are compared there or further on, or is a strict join.
+// A funnel joins several connections, or one and its clients, whose values are compared there or further on.
 // A value that overtook another there would stay ahead of it, and the two would be judged out of turn.
 type funnel uint8
 
@@ -33,23 +33,8 @@ const (
 )
 
 func findFunnels(g *graph.Graph) []funnel {
-	funnels, behindStrict := funnelsAmong(g, shape.Judged(g.Components)), make([]bool, len(g.Nodes))
-	for c := range behindStrict {
-		behindStrict[c] = g.Bypass(c).Strict
-	}
-	g.Spread(behindStrict)
-	for c, kind := range funnelsAmong(g, behindStrict) {
-		if funnels[c] == noFunnel && g.Bypass(c).Strict {
-			funnels[c] = kind
-		}
-	}
-	return funnels
-}
-
-// funnelsAmong takes the marked joins for funnels, and goes by the timers of the marked components behind them.
-func funnelsAmong(g *graph.Graph, marked []bool) []funnel {
 	funnels := make([]funnel, len(g.Nodes))
-	for c, judged := range slices.Backward(marked) {
+	for c, judged := range slices.Backward(shape.Judged(g.Components)) {
 		way := max(funnels[c], plainFunnel)
 		switch spec := &g.Components[c]; {
 		case !judged:
