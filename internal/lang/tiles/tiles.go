@@ -103,7 +103,7 @@ func Of(p *shape.Program) []shape.Tile {
 	// within counts the tiles in each use of a group, and in each block with for_each.
 	within := map[string]int{}
 	for i := range p.Components {
-		if t, ok := unasked(p, &p.Components[i]); ok && len(all) < shape.MaxTiles {
+		if t, ok := unasked(p, i); ok && len(all) < shape.MaxTiles {
 			all = append(all, t)
 			within[parent(t.Name)]++
 		}
@@ -124,14 +124,15 @@ func Of(p *shape.Program) []shape.Tile {
 
 func parent(name string) string { return name[:max(0, strings.LastIndexByte(name, '.'))] }
 
-func unasked(p *shape.Program, c *shape.Component) (shape.Tile, bool) {
+func unasked(p *shape.Program, position int) (shape.Tile, bool) {
+	c := &p.Components[position]
 	t := shape.Tile{Name: c.Name, From: c.Name}
 	switch {
 	case c.History:
 		t.As = shape.Chart
 		from := c.From[0]
-		if pairer := &p.Components[from.Component]; pairer.Variables() != nil {
-			from = pairer.From[0]
+		if pairer, paired := shape.Pairer(p.Components, position); paired {
+			from = p.Components[pairer].From[0]
 		}
 		of, err := value.ParseType(p.Components[from.Component].Ports[from.Port].Type)
 		return t, err == nil && HasNumbers(of)
