@@ -12,3 +12,7 @@ func (*rivals) aroundPipe(_ uintptr, read func() (got, inParts bool)) (torn bool
 	read()
 	return false
 }
+
+func (*rivals) look(uintptr) {}
+
+func markIdle(uintptr, bool) {}
