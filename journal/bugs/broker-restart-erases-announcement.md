@@ -10,8 +10,12 @@
 
 A timer was rejected, since it would be either slow or never idle. So was having the publisher remember its messages, since that memory does not move with it, and does not mend [a restore](restore-leaves-announced-value-wrong.md).
 
-**Cost.** Each such block has one more connection, and publishes twice when it is first deployed. A crash of its host lists a possible loss for `NAME.broker`. A broker that allows one connection for each login is refused for that part, as for an `mqtt_in`. The program must be deployed at version 5.
+**What failed.** At first each block kept a connection of its own, and refused a broker that gives a login only one. An independent tester (a model) found that this made `health` fail for good, though values still went out.
+The blocks of one login now share a connection. If a second connection ends it or is refused, they keep none, and repeat their announcements every 30 to 60 seconds.
 
-**Still open.** An independent tester (a model) found that this refusal makes `health` fail for good, though values still go out. `TestAnnouncingNeedsOnlyOneConnection` is marked to fail. No fix has been tried.
+To watch the publisher's own connection would be quicker. But a client cannot always tell a restart from another connection of its login, so two blocks that published at once could set each other off for ever.
 
-**Test.** `TestAValueIsAnnouncedAgainToABrokerThatHasForgottenIt` failed before.
+**Cost.** A host has one more connection for each login, and each block publishes twice when it is first deployed. A crash of its host lists a possible loss for `NAME.broker`. The program must be deployed at version 5.
+At a broker that gives a login one connection, an entity can be missing for a minute after a restart.
+
+**Tests.** `TestAValueIsAnnouncedAgainToABrokerThatHasForgottenIt` and `TestAnnouncingNeedsOnlyOneConnection` failed before.

@@ -20,9 +20,6 @@ func TestAnnouncingNeedsOnlyOneConnection(t *testing.T) {
 	defer reservation.Close()
 	ip, port, _ := strings.Cut(addr, ":")
 	testbroker.Start(t, "listener "+port+" "+ip, "use_username_as_clientid true")
-	if known.Bug(t, "a part is refused") {
-		return
-	}
 	h := up(t, 1, `input "in" { type = int }`)
 	h.replace(`input "in" { type = int }
 		output "out" {
