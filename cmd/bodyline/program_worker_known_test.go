@@ -8,17 +8,27 @@ import (
 	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
-// The worker's logger prints to standard output. It answers there too, since it is given no other channel.
+// The worker's logger prints to standard output. It answers there too, as the first workers had to.
 // See journal/bugs/worker-log-line-taken-for-answer.md.
 func TestADraftThatAWorkerLogsIsNotItsAnswer(t *testing.T) {
 	if t.Parallel(); known.Bug(t, "the answer is 0, not 7") {
 		return
 	}
-	const script = `echo '{"ready":true}'
+	answerAfterADraft(t, "exec 3>&1")
+}
+
+func TestNothingThatAWorkerPrintsIsTakenForAnAnswerOnItsOwnDescriptor(t *testing.T) {
+	t.Parallel()
+	answerAfterADraft(t, "echo loading")
+	answerAfterADraft(t, "exec >/dev/null")
+}
+
+func answerAfterADraft(t *testing.T, first string) {
+	script := first + `; echo '{"ready":true}' >&3
 		while IFS=',:}' read -r _ id _
 		do
 			echo "draft: {\"id\":$id,\"emit\":[0]}"
-			echo "{\"id\":$id,\"emit\":[7]}"
+			echo "{\"id\":$id,\"emit\":[7]}" >&3
 		done`
 	d := newDevice(t, "pi").found("storage,exec")
 	d.deploy(fmt.Sprintf(`input "in" { type = int }

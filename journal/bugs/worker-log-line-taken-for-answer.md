@@ -12,11 +12,12 @@ Demanding a line of its own was rejected, since a progress bar without a newline
 **The first fix was too narrow.** An independent tester (a model), on access and connectors, logged `info: handling {"id": 4711}`, and the values vanished again. A logger's record with the id and a `state` of its own sent each value to `errors`.
 A bare id now counts only on a line of its own, and an object with unknown fields only if it has `emit`.
 
-**Still open.** A logged object that is itself a well-formed answer, such as `{"id": 4711, "state": 1}`, cannot be told from one. Up to that line, a worker that has finished and one that will answer again have printed the same bytes.
-Only waiting out the timeout for every value would tell them apart. A mark or a checksum would be copied with the rest. Logging to standard error avoids it.
-A review of the tests (by a model) noted that the doubt comes from Bodyline's own protocol: answers could have a descriptor of their own, which no logger uses. That has not been tried, and workers would have to change to gain from it.
-`TestADraftThatAWorkerLogsIsNotItsAnswer` is marked to fail.
+**A logged draft.** An object that is itself a well-formed answer, such as `{"id": 4711, "state": 1}`, cannot be told from one. A mark or a checksum would be copied with the rest.
+A review of the tests (by a model) noted that the doubt comes from Bodyline's own protocol, which put answers where loggers print. Workers now answer on descriptor 3, which is what the manual and the example teach, and all that they print is ignored.
+
+**Still open for workers that answer on standard output,** as the manual of `776ca872` told them to. Up to the draft, one that has finished and one that will answer again have printed the same bytes.
+Only waiting out the timeout for every value would tell them apart, and to refuse them would stop every sound worker of that release. `TestADraftThatAWorkerLogsIsNotItsAnswer` is marked to fail.
 
 **Cost.** Each answer is parsed twice. That was not measured. A bare id that follows unfinished output, or an answer with an unknown field and no `emit`, is passed over, so its value goes to `errors` at the timeout.
 
-**Test.** `TestOnlyAnObjectWithTheRequestsIDIsItsAnswer`, which failed before.
+**Test.** `TestOnlyAnObjectWithTheRequestsIDIsItsAnswer` and `TestNothingThatAWorkerPrintsIsTakenForAnAnswerOnItsOwnDescriptor`, which failed before.

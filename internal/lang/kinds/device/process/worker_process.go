@@ -1,12 +1,9 @@
 package process
 
 import (
-	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"regexp"
 	"strings"
 	"sync"
@@ -83,54 +80,53 @@ type child struct {
 	ticks, looks *time.Ticker
 	requests     chan []byte
 	stopped      bool
-	// lines is closed after the last, and overlong is set by then if that is why.
-	lines    chan []byte
-	overlong bool
-	chatter  tail
+	// output is where it has said that it is ready, and so where it answers. Until then it is descriptor 3, and other is standard output.
+	*output
+	other       *output
+	overhearing sync.WaitGroup
+	chatter     tail
 }
 
 // start returns a process that has said that it is ready.
 func (w *worker) start(ctx context.Context, site component.Site) (*child, error) {
-	c := &child{worker: w, secrets: &device.Secrets{Site: site, Public: fmt.Sprint("id emit state error ", w.Out, w.State)}, requests: make(chan []byte, 1), lines: make(chan []byte)}
+	c := &child{worker: w, secrets: &device.Secrets{Site: site, Public: fmt.Sprint("id emit state error ", w.Out, w.State)}, requests: make(chan []byte, 1)}
 	cmd, err := w.Prepare(c.secrets, w.code...)
 	if err != nil {
 		return nil, err
 	}
-	printed, output := io.Pipe()
-	cmd.Converses, cmd.Stdout, cmd.Stderr = true, output, &c.chatter
+	c.output, c.other = newOutput(), newOutput()
+	cmd.Converses, cmd.Answers, cmd.Stdout, cmd.Stderr = true, c.writer, c.other.writer, &c.chatter
 	cmd.Env = append(cmd.Env, "PYTHONUNBUFFERED=1") // or an answer that is not flushed would never come
 	if c.process, err = spawn.Start(cmd); err != nil {
 		return nil, err
 	}
 	c.confinement, c.ticks, c.looks = cmd.Confinement, time.NewTicker(tick), time.NewTicker(ConfinementCheck)
-	go c.read(printed)
+	c.follow(c.process.Answers, c.process.Exited)
+	c.other.follow(c.process.Stdout, c.process.Exited)
 	go func() {
 		for request := range c.requests {
 			_, _ = c.process.Write(request) // The end of its output shows that it has gone.
 		}
 	}()
-	go func() {
-		select {
-		case <-c.process.Exited:
-		case <-c.process.Stdout.Ended:
-		}
-		c.process.Stdout.Detach()
-		_ = output.Close()
-	}()
 	if _, err := c.await(ctx, max(leastStart, w.timeout), `print {"ready": true}`, readiness.Find); err != nil {
 		return nil, c.explain(err)
 	}
+	c.overhearOther()
 	return c, nil
 }
 
-func (c *child) read(printed io.Reader) {
-	scanner := bufio.NewScanner(printed)
-	for scanner.Buffer(nil, maxLineBytes); scanner.Scan(); {
-		c.lines <- bytes.Clone(scanner.Bytes())
+// overhearOther takes all that comes on the other output for chatter.
+func (c *child) overhearOther() {
+	if other := c.other; other != nil {
+		c.other = nil
+		c.overhearing.Go(func() { c.overhear(other) })
 	}
-	c.overlong = scanner.Err() != nil
-	close(c.lines)
-	_, _ = io.Copy(io.Discard, printed)
+}
+
+func (c *child) overhear(o *output) {
+	for line := range o.lines {
+		_, _ = c.chatter.Write(append(line, '\n'))
+	}
 }
 
 // idle waits for a call.
@@ -172,18 +168,30 @@ var readiness = regexp.MustCompile(`\{\s*"ready"\s*:\s*true\s*\}`)
 
 func (c *child) await(ctx context.Context, limit time.Duration, duty string, find func(line []byte) []byte) ([]byte, error) {
 	for left := limit + tick; left > 0; { // The first tick may be due already.
+		var line []byte
+		var more bool
+		var others chan []byte
+		if c.other != nil {
+			others = c.other.lines
+		}
 		select {
-		case line, more := <-c.lines:
-			if !more {
-				return nil, c.silence()
-			} else if found := find(line); found != nil {
-				return found, nil
-			}
-			_, _ = c.chatter.Write(append(line, '\n'))
+		case line, more = <-c.lines:
+		case line, more = <-others:
+			c.output, c.other = c.other, c.output
 		case <-c.ticks.C:
 			left -= tick
+			continue
 		case <-ctx.Done():
 			return nil, ctx.Err()
+		}
+		if !more && (c.other == nil || c.overlong) {
+			return nil, c.silence()
+		} else if !more {
+			c.output, c.other = c.other, nil
+		} else if found := find(line); found != nil {
+			return found, nil
+		} else {
+			_, _ = c.chatter.Write(append(line, '\n'))
 		}
 	}
 	return nil, fmt.Errorf("did not %s, in a line of JSON, within %v", duty, limit)
@@ -218,9 +226,9 @@ func (c *child) stop() *child {
 		c.stopped = true
 		c.process.Kill()
 		close(c.requests)
-		for line := range c.lines {
-			_, _ = c.chatter.Write(append(line, '\n'))
-		}
+		c.overhearOther()
+		c.overhear(c.output)
+		c.overhearing.Wait()
 		c.process.Stderr.DetachAfter(ChildGrace)
 	}
 	return nil

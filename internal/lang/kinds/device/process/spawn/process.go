@@ -26,6 +26,8 @@ type Command struct {
 	Converses bool
 	// Stdout and Stderr are each written from one goroutine, and must not fail.
 	Stdout, Stderr io.Writer
+	// Answers, if set, likewise gets what the command writes to its descriptor 3.
+	Answers io.Writer
 	// Confinement is nil if the command may do all that the host's user can.
 	Confinement *Confinement
 
@@ -35,7 +37,8 @@ type Command struct {
 
 // Process is a command that has been started.
 type Process struct {
-	Stdout, Stderr *Outlet
+	// Answers is nil unless the Command has them.
+	Stdout, Stderr, Answers *Outlet
 	// Exited is closed once the command's own process has ended. Status may be read from then on.
 	Exited chan struct{}
 	Status Status
@@ -73,15 +76,18 @@ func Start(c Command) (*Process, error) {
 	return start(c, startWithShell)
 }
 
-func start(c Command, launch func(c Command, stdio [3]*os.File) (tether, error)) (_ *Process, err error) {
+func start(c Command, launch func(c Command, stdio []*os.File) (tether, error)) (_ *Process, err error) {
 	if slices.ContainsFunc(c.Env, func(entry string) bool { return strings.ContainsRune(entry, 0) }) {
 		return nil, errors.New("an environment variable cannot contain a NUL character")
 	}
 	p := &Process{Exited: make(chan struct{})}
-	var ours, theirs [3]*os.File
+	ours, theirs := make([]*os.File, 3, 4), make([]*os.File, 3, 4)
+	if c.Answers != nil {
+		ours, theirs = ours[:4], theirs[:4]
+	}
 	defer func() {
-		if closeAll(theirs[:]...); err != nil {
-			closeAll(ours[:]...)
+		if closeAll(theirs...); err != nil {
+			closeAll(ours...)
 			_ = os.Remove(c.scratch)
 		}
 	}()
@@ -101,6 +107,9 @@ func start(c Command, launch func(c Command, stdio [3]*os.File) (tether, error))
 		return nil, err
 	}
 	p.stdin, p.Stdout, p.Stderr = ours[0], newOutlet(ours[1], c.Stdout), newOutlet(ours[2], c.Stderr)
+	if c.Answers != nil {
+		p.Answers = newOutlet(ours[3], c.Answers)
+	}
 	if !c.Converses {
 		go func() {
 			_, _ = p.stdin.WriteString(c.Stdin) // A command need not read its input.

@@ -17,7 +17,7 @@ type shellTether struct {
 
 const tetherScript = `trap '' HUP INT TERM; read -r group && { read -r released || kill -s KILL -- "-$group"; }`
 
-func startWithShell(c Command, stdio [3]*os.File) (tether, error) {
+func startWithShell(c Command, stdio []*os.File) (tether, error) {
 	if c.Confinement != nil {
 		return nil, errors.ErrUnsupported
 	}
@@ -36,7 +36,7 @@ func startWithShell(c Command, stdio [3]*os.File) (tether, error) {
 		return nil, errors.Join(err, pipe.Close())
 	}
 	go func() { _ = shell.Wait() }()
-	command, err := os.StartProcess(c.Path, c.Args, &os.ProcAttr{Env: c.Env, Files: stdio[:], Sys: &syscall.SysProcAttr{Setsid: true}})
+	command, err := os.StartProcess(c.Path, c.Args, &os.ProcAttr{Env: c.Env, Files: stdio, Sys: &syscall.SysProcAttr{Setsid: true}})
 	if err != nil {
 		return nil, errors.Join(err, pipe.Close())
 	}

@@ -10,7 +10,7 @@ import (
 // hasWarden is false, since no process can adopt orphans on macOS.
 func hasWarden() bool { return false }
 
-func startWithWarden(Command, [3]*os.File) (tether, error) { return nil, errors.ErrUnsupported }
+func startWithWarden(Command, []*os.File) (tether, error) { return nil, errors.ErrUnsupported }
 
 // CanConfine reports whether this system can confine the commands of an ordinary user.
 func CanConfine() bool { return false }

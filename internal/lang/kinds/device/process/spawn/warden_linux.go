@@ -47,7 +47,7 @@ type wardenTether struct {
 	gone chan struct{}
 }
 
-func startWithWarden(c Command, stdio [3]*os.File) (_ tether, err error) {
+func startWithWarden(c Command, stdio []*os.File) (_ tether, err error) {
 	t := &wardenTether{gone: make(chan struct{}), confined: c.Confinement != nil}
 	var orders *os.File
 	theirs := make([]*os.File, 2, 3)
@@ -72,11 +72,12 @@ func startWithWarden(c Command, stdio [3]*os.File) (_ tether, err error) {
 		size := c.Confinement.scratchBytes()
 		order.Writable, order.ScratchOptions = c.Confinement.stores(), fmt.Sprintf("mode=700,size=%d,nr_inodes=%d", size, size>>13)
 	}
+	answers := stdio[len(stdio)-1] // Without any, standard error holds the place.
 	cmd := &exec.Cmd{
 		Path: warden.Self, Args: []string{warden.Name},
 		// The host's environment may be needed to load its program, but the runtime must print nothing on the command's outputs.
-		Env:   append(os.Environ(), warden.Variable+"="+role, warden.Scratch+"="+c.scratch, "GOMAXPROCS=4", "GODEBUG="),
-		Stdin: stdio[0], Stdout: stdio[1], Stderr: stdio[2], ExtraFiles: theirs,
+		Env:   append(os.Environ(), warden.Variable+"="+role, warden.Scratch+"="+c.scratch, fmt.Sprint(warden.Answers, "=", c.Answers != nil), "GOMAXPROCS=4", "GODEBUG="),
+		Stdin: stdio[0], Stdout: stdio[1], Stderr: stdio[2], ExtraFiles: append([]*os.File{answers}, theirs...),
 		SysProcAttr: &syscall.SysProcAttr{Setsid: true},
 	}
 	if err := cmd.Start(); err != nil {

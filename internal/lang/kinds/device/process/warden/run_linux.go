@@ -33,11 +33,19 @@ func init() {
 	for fd := TetherFD; fd <= RulesFD; fd++ {
 		syscall.CloseOnExec(fd)
 	}
+	if !answers() {
+		syscall.CloseOnExec(AnswersFD)
+	}
 	if role == confining {
 		refuse(becomeConfined(readOrder()))
 	}
 	watch(role)
 	leave()
+}
+
+func answers() bool {
+	text, _ := syscall.Getenv(Answers)
+	return text == "true"
 }
 
 func leave() {
@@ -64,7 +72,7 @@ func watch(role string) {
 	// The command's outputs must end with its own use of them, so the warden keeps them only for reading.
 	stdout, _ := syscall.Open("/proc/self/fd/1", syscall.O_RDONLY, 0)
 	stderr, _ := syscall.Open("/proc/self/fd/2", syscall.O_RDONLY, 0)
-	for _, fd := range []int{0, 1, 2, OrderFD} {
+	for _, fd := range []int{0, 1, 2, AnswersFD, OrderFD} {
 		_ = syscall.Close(fd)
 	}
 
@@ -99,6 +107,9 @@ func watch(role string) {
 // start runs on the main thread, as all of init does, so the kernel kills the command only when the warden itself dies.
 func start(role string) (pid int, err error) {
 	how := &syscall.ProcAttr{Files: []uintptr{0, 1, 2}, Sys: &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}}
+	if role != Plain || answers() {
+		how.Files = append(how.Files, AnswersFD)
+	}
 	if role == Plain {
 		order := readOrder()
 		how.Env = order.Env

@@ -16,12 +16,16 @@ const (
 // Scratch is the variable that names a confined command's temporary folder. Outside the command it stays empty, and the warden deletes it.
 const Scratch = "BODYLINE_SCRATCH"
 
+// Answers is the variable that is "true" if the command is to have AnswersFD.
+const Answers = "BODYLINE_WARDEN_ANSWERS"
+
 // A warden passes its descriptors 0 to 2 on to the command, and has these besides. It writes numbers as four bytes, lowest first.
 const (
+	AnswersFD = 3 + iota
 	// TetherFD is a socket on which it reports the command's process id, and later its wait status. If the host writes
 	// a byte, the command's descendants may live on, and the socket's end hands their outputs to the warden.
 	// If it ends without one, they are killed. The warden of a confined command gets none, and exits after the last descendant.
-	TetherFD = 3 + iota
+	TetherFD
 	// OrderFD is a socket from which it reads an Order, to the end. It answers with an error number if the command cannot start.
 	OrderFD
 	// RulesFD is the Landlock ruleset of a confined command.
