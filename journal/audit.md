@@ -120,6 +120,20 @@ It does not judge the reasons for a refused placement, early timers, wrong clock
 | A host logged that its broker had stopped | The checker was wrong, since it had filled that host's disk. Any other reason still fails. |
 | One run had capped histories and refused values | The machine's real disk had filled, and `errors` said that a holder was short of room. |
 
+### The record check in the project
+
+A review of the tests (by a model) objected that nobody could check that checker's excuses, since it was not in the repository. There were two ways to mend that.
+
+- Commit it as it was: 3,100 lines of Go and Python, with a second way to start hosts, a second list of faults and a second judge of delivery.
+- Give `bodylab chaos` the rows of the table above that it lacked, which were histories, traces and backups. That took about 400 lines, and CI runs them.
+
+We chose the second. The outside checker keeps its worth by being independent, and testers go on writing their own. [The lab](../docs/lab.md#what-chaos-excuses) lists each excuse of the project's checker.
+It needs none of the three that were questioned, except that it does not compare a restored Body's times with the old one's.
+
+The judge is tested on 18 told stories, and four broken builds are caught: a history that skips values, a wrong sum, a trace step about another value, and a backup that is served again.
+The trace's mutant was at first put in the input's note and was not caught. It is caught in the fold's note, where a step's `took` is written.
+A first run of 29 episodes, with 697 queries, 2,965 traces and eight restores, found no violation at `ddc003c0`.
+
 ## Results at `3b9212d0`
 
 **The record check found no violation** in its ten runs (seeds 148723 to 148732), each with 100 s of faults on three cores of a busy machine. None was repeated.

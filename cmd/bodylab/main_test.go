@@ -74,7 +74,8 @@ func TestChaos(t *testing.T) {
 	t.Parallel()
 	result := bodylab(t, "chaos --seed 1 --hosts 4 --shape merges --size 20 --rate 500 --brief --episodes 3 --faults isolate,power-cut-all,empty-disk",
 		"--binary", binary)
-	if len(result.Episodes) != 3 || result.Tapped == 0 || result.Compared == 0 || result.Readings == 0 || result.Effects == 0 || result.Reads == 0 || result.Requests == 0 {
+	if len(result.Episodes) != 3 || result.Tapped == 0 || result.Compared == 0 || result.Readings == 0 || result.Effects == 0 || result.Reads == 0 || result.Requests == 0 ||
+		result.Queries == 0 || result.Traces == 0 || result.Restores == 0 {
 		t.Errorf("too little was checked: %+v", result)
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/lab/mqttmodel"
 )
 
-var mutants = flag.Bool("mutants", false, "build each broken variant of the broker and the HTTP API, and require that chaos catches it")
+var mutants = flag.Bool("mutants", false, "build each broken variant of the product, and require that chaos catches it")
 
 const mqttChaos = "chaos --mqtt --seed 1 --hosts 3 --shape merges --size 5 --rate 100 --brief --alone --faults kill,pause,isolate,power-cut-all"
 

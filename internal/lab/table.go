@@ -23,6 +23,9 @@ func (t *Table) Verdict(s history.Summary) {
 	t.Row("inputs", "%d sent: %d saved, %d refused, %d lost, %d unknown", s.Sent, s.Saved, s.Refused, s.Lost, s.Unknown)
 	t.Row("checked", "%d deliveries, %d tapped values, %d claims, %d plans, %d readings, %d effects, %d reads, %d HTTP requests",
 		s.Delivered, s.Tapped, s.Claims, s.Plans, s.Readings, s.Effects, s.Reads, s.Requests)
+	if s.Queries > 0 {
+		t.Row("", "%d queries of a history, %d traces, %d restored backups", s.Queries, s.Traces, s.Restores)
+	}
 	if s.HeldBehind > 0 {
 		t.Row("known misses", "%d outputs were late, of %d that could wait behind another source's stuck values", s.HeldLate, s.HeldBehind)
 	}

@@ -56,6 +56,8 @@ type run struct {
 	edges   *edges
 	dial    *dial
 	till    *till
+	diary   *diary
+	backups *backups
 	home    *mqttHome
 	report  *Report
 
@@ -106,6 +108,8 @@ func Run(ctx context.Context, cluster *hosts.Cluster, config Config) (*Report, e
 		r.report.MQTT = r.home.finish()
 	}
 	r.till.finish()
+	r.diary.finish()
+	r.backups.finish(cluster)
 	if err := r.edges.finish(longestAction(cluster.Conditions)); err != nil {
 		r.checker.Report(history.Stuck, "%v", err)
 	}
@@ -152,15 +156,18 @@ func (r *run) found(ctx context.Context, program *workload.Program) (err error) 
 	}
 	r.observer, r.vigil.checker = newObserver(ctx, program, checker, token.Token), checker
 	r.edges, r.dial, r.till = newEdges(r.observer, r.Log), newDial(r.observer), newTill(r.observer)
+	r.diary = newDiary(r.observer)
+	r.backups = &backups{diary: r.diary}
 	return nil
 }
 
 // additions is the source that follows each revision of the workload's.
 func (r *run) additions() string {
+	source := r.edges.source() + dialSource + tillSource + diarySource
 	if r.MQTT {
-		return r.edges.source() + dialSource + tillSource + mqttmodel.Source
+		source += mqttmodel.Source
 	}
-	return r.edges.source() + dialSource + tillSource
+	return source
 }
 
 func (r *run) begin() error {
@@ -180,7 +187,8 @@ func (r *run) begin() error {
 		return err
 	}
 	r.edges.begin()
-	if err := errors.Join(r.dial.begin(), r.till.begin()); err != nil {
+	r.backups.begin()
+	if err := errors.Join(r.dial.begin(), r.till.begin(), r.diary.begin()); err != nil {
 		return err
 	}
 	if r.MQTT {
@@ -216,6 +224,7 @@ func (r *run) watchMember(m *hosts.Member, status *bodyline.Status) error {
 	}
 	ctx, stop := context.WithCancel(r.ctx)
 	r.dial.ask(ctx, m.Name, pinned)
+	r.diary.ask(ctx, m.Name, pinned)
 	r.till.open(ctx, contactOf(m, status))
 	r.unwatch[m.Name] = func() { unwatch(); stop() }
 	return nil

@@ -33,27 +33,34 @@ func newDial(o *observer) *dial {
 
 // begin starts the writer. A value is confirmed for the variable once it is saved, and for the output once it is delivered.
 func (d *dial) begin() error {
-	sender, err := d.entrance().Sender(d.ctx, dialName, bodyline.SenderOptions{RefuseWhenFull: true, OnOutcome: func(out bodyline.Outcome) {
+	d.read(&reader{output: dialledName}, func(delivery bodyline.Delivery) {
+		d.parse(dialledName, delivery.Value, func(n uint64) { d.variable.Confirmed(n); d.output.Confirmed(n) })
+	})
+	return d.count(dialName, "%d", turnEvery, d.variable.Confirmed, d.variable, d.output)
+}
+
+// count sends 1, 2, 3 and so on to an input, each in the given JSON, and tells the registers what may and may not show.
+func (o *observer) count(input, format string, interval time.Duration, saved func(uint64), registers ...*history.Register) error {
+	sender, err := o.entrance().Sender(o.ctx, input, bodyline.SenderOptions{RefuseWhenFull: true, OnOutcome: func(out bodyline.Outcome) {
 		switch history.Outcome(out.Outcome) {
 		case history.Saved:
-			d.variable.Confirmed(out.N)
+			saved(out.N)
 		case history.Refused, history.Lost:
-			d.variable.Never(out.N)
-			d.output.Never(out.N)
+			for _, r := range registers {
+				r.Never(out.N)
+			}
 		}
 	}})
 	if err != nil {
-		return fmt.Errorf("opening %s: %w", dialName, err)
+		return fmt.Errorf("opening %s: %w", input, err)
 	}
 	var n uint64
-	d.every(d.ctx, turnEvery, func() {
+	o.every(o.ctx, interval, func() {
 		n++
-		d.variable.Writing(n)
-		d.output.Writing(n)
-		sender.SendJSON(strconv.AppendUint(nil, n, 10))
-	})
-	d.read(&reader{output: dialledName}, func(delivery bodyline.Delivery) {
-		d.parse(dialledName, delivery.Value, func(n uint64) { d.variable.Confirmed(n); d.output.Confirmed(n) })
+		for _, r := range registers {
+			r.Writing(n)
+		}
+		sender.SendJSON(fmt.Appendf(nil, format, n))
 	})
 	return nil
 }

@@ -22,7 +22,8 @@
 //	intruders                             a removed member, wrong tokens and a used invite are tried
 //	clock-jump, stalled-reader, reconnecting-reader, deploy   nuisances, which take no host away
 //
-// Beside the load, a source and effects (edges.go), a variable (dial.go) and HTTP clients (till.go) run throughout.
+// Beside the load, a source and effects (edges.go), a variable (dial.go), HTTP clients (till.go), a history with its
+// traces (diary.go) and backups (backups.go) run throughout.
 // With Config.MQTT, the clients of package mqttmodel use the Body's broker throughout, and judge it as they do in the simulator.
 //
 // Only the simulator freezes a steady clock, replays old messages, or crashes at one exact write.

@@ -66,6 +66,10 @@ type Summary struct {
 	Reads int64 `json:"reads"`
 	// Requests counts the calls and webhooks that were answered with success.
 	Requests int64 `json:"requests"`
+	// Queries counts the whole answers of a history block, and Restores the backups that were recovered.
+	Queries  int64 `json:"queries,omitempty"`
+	Traces   int64 `json:"traces,omitempty"`
+	Restores int64 `json:"restores,omitempty"`
 	// HeldBehind counts the outputs that were excused from a recovery only because a source may wait behind another's stuck values.
 	HeldBehind int64 `json:"held_behind,omitempty"`
 	// HeldLate counts those of them that were then seen to be late. That is a known miss: see journal/bugs/other-sources-wait-at-a-meeting.md.
@@ -199,6 +203,9 @@ func (s *Summary) Add(other Summary) {
 	s.Effects += other.Effects
 	s.Reads += other.Reads
 	s.Requests += other.Requests
+	s.Queries += other.Queries
+	s.Traces += other.Traces
+	s.Restores += other.Restores
 	s.HeldBehind += other.HeldBehind
 	s.HeldLate += other.HeldLate
 	s.Violations += other.Violations
