@@ -1,6 +1,7 @@
 package main
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -8,7 +9,6 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 func TestAMemberThatKeepsItselfCannotLockTheOwnerOut(t *testing.T) {
@@ -39,13 +39,20 @@ func withAStrangersUser(t *testing.T) *brokerHost {
 }
 
 func TestAnUnconfirmedMembersMQTTUserIsListedAsSuspended(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "the refused user looks fine") {
-		return
+	t.Parallel()
+	pi := withAStrangersUser(t)
+	suspended := func() bool {
+		return slices.ContainsFunc(fetch[protocol.MQTTUsers](t, "mqtt", "users", "--dir", pi.dir).Users, func(user protocol.MQTTUser) bool {
+			return user.Name == "guest" && user.Suspended
+		})
 	}
-	for _, user := range fetch[protocol.MQTTUsers](t, "mqtt", "users", "--dir", withAStrangersUser(t).dir).Users {
-		if user.Name == "guest" && !user.Suspended {
-			t.Error("the refused user looks fine")
-		}
+	if !suspended() {
+		t.Error("the refused user looks fine")
+	}
+	succeed(t, "mqtt", "keep", "--dir", pi.dir) // That is for the removed laptop's users, and must not let the stranger's in.
+	expect(t, 0, "suspended until `bodyline keep stranger`", "", "mqtt", "users", "--dir", pi.dir)
+	if succeed(t, "keep", "stranger", "--dir", pi.dir); suspended() {
+		t.Error("the user of a kept member looks suspended")
 	}
 }
 

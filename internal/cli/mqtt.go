@@ -105,7 +105,7 @@ func (a *app) mqttKeep() *cobra.Command {
 			}
 			kept, names := []protocol.MQTTUser{}, []string{}
 			for _, user := range report.Users {
-				if slices.Contains(named, user.Name) || len(named) == 0 && user.Suspended {
+				if slices.Contains(named, user.Name) || len(named) == 0 && user.Suspended && user.Awaits == "" {
 					kept, names = append(kept, protocol.MQTTUser{Name: user.Name, Rules: user.Rules}), append(names, user.Name)
 				}
 			}
@@ -168,7 +168,9 @@ func (a *app) listMQTTUsers(ctx context.Context, c *client.Client, _ []string) e
 	return a.print(report, func(p *page) {
 		for _, user := range report.Users {
 			standing := "by " + user.Issuer
-			if user.Suspended {
+			if user.Awaits != "" {
+				standing = "suspended until `bodyline keep " + user.Awaits + "`"
+			} else if user.Suspended {
 				standing = "suspended until `bodyline mqtt keep`"
 			}
 			p.line("%s\t%s\t%s", user.Name, standing, topicsOf(user.Rules))

@@ -49,5 +49,5 @@ Now a suspended member may `vouch` on its own host, with that host's key. Its to
 
 **Still open.** Such a member has its rights while its decider is away, or if it has none, as after `coop revoke` of the founder. No fix has been tried for the data that such a member gets. Plans could pass it over, which would also stop the owner's own devices until a `keep`. The test covers components, and not holding. `TestAnUnconfirmedMemberRunsNoComponent` is marked to fail.
 
-The last tester also found that `mqtt users` lists a suspended member's user as working, since it does not ask `View.Suspended`. No fix has been tried. The present mark would not do, since its advice is `mqtt keep`, and this user needs `keep`.
-`TestAnUnconfirmedMembersMQTTUserIsListedAsSuspended` is marked to fail.
+**A refused user was listed as working.** The last tester also found that `mqtt users` did not ask `View.Suspended`. It now marks such a user, and names the member to `keep`. A bare `mqtt keep` passes it over, or the usual step after a removal would let a thief's user in.
+`TestAnUnconfirmedMembersMQTTUserIsListedAsSuspended` failed before.

@@ -13,6 +13,8 @@ type MQTTUser struct {
 	// Issuer is as a Token's. Once that has ended, the user is Suspended until it is set again.
 	Issuer    string `json:"issuer,omitempty"`
 	Suspended bool   `json:"suspended,omitempty"`
+	// Awaits names the unconfirmed member that a user came from, if it is Suspended only until that member is kept.
+	Awaits string `json:"awaits,omitempty"`
 }
 
 // MQTTRule gives or denies access to the topics that a filter matches.

@@ -52,10 +52,18 @@ func mqttUsers(r *Request) (any, error) {
 		if user.Name == "" {
 			report.AnonymousRules = rules
 		} else {
-			report.Users = append(report.Users, protocol.MQTTUser{Name: user.Name, Rules: rules, Issuer: issuerName(r.Body.View(), user.Issuer), Suspended: user.Suspended})
+			report.Users = append(report.Users, listedUser(r.Body.View(), user, rules))
 		}
 	}
 	return report, err
+}
+
+func listedUser(v *view.View, user record.BrokerUser, rules []protocol.MQTTRule) protocol.MQTTUser {
+	listed := protocol.MQTTUser{Name: user.Name, Rules: rules, Issuer: issuerName(v, user.Issuer), Suspended: user.Suspended}
+	if !user.Suspended && v.Suspended(user.Issuer) {
+		listed.Suspended, listed.Awaits = true, v.Sponsor(user.Issuer).Name
+	}
+	return listed
 }
 
 // storedUser checks a user, and hashes its password. If it has none, it keeps that of the user whom it replaces.
