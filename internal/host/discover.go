@@ -8,6 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/host/mdns"
+	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
 // Missing peers are asked for at pauses that double up to this. A host that moves asks by itself,
@@ -17,7 +18,7 @@ const longestAskingPause = time.Minute
 // discover asks the local networks for missing peers, and answers those that miss this host.
 // Until it has a peer on another machine it does not so much as open the socket.
 func (h *Host) discover() {
-	for !h.hasDistantPeer() {
+	for h.onlyAsks() && !slices.ContainsFunc(h.Links(), func(l transport.Link) bool { return l.Barred }) || !h.hasDistantPeer() {
 		if within(h.ctx.Done(), surveyEvery) {
 			return
 		}
@@ -46,13 +47,25 @@ func (h *Host) discover() {
 }
 
 // Discovers reports whether this host may use multicast at all.
-func (h *Host) Discovers() bool {
+func (h *Host) Discovers() bool { return h.Announces() || h.onlyAsks() }
+
+// Announces reports whether this host may answer by multicast.
+func (h *Host) Announces() bool {
 	return h.options.MDNS && h.lab == nil && !h.identity.settings.Bound.Addr().IsLoopback()
+}
+
+// onlyAsks reports whether this host only dials out, and so uses multicast just to find a member that it may not dial on its Body's word.
+// That member cannot call it, so the two would never meet.
+func (h *Host) onlyAsks() bool {
+	return h.options.MDNS && h.lab == nil && h.identity.settings.Listen == None
 }
 
 func (h *Host) discovery() mdns.Config {
 	settings := h.identity.settings
 	config := mdns.Config{Key: h.Key(), Found: h.transport.Suggest}
+	if h.onlyAsks() {
+		return config
+	}
 	if !slices.Contains(settings.Advertise, None) {
 		config.Port = settings.Bound.Port()
 	}

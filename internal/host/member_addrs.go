@@ -14,12 +14,11 @@ import (
 
 // A Body chooses its members' addresses. So that a later Body cannot have its host probe the operator's network, its members
 // are dialled at a private address only if that was listed when the operator joined it, or a member has called from there.
-// Bodyline's own port needs neither, since what listens there is a host, which expects greetings from strangers.
 
 // mayDial reports whether the host may look for a Body's member at an address.
 func (h *Host) mayDial(id ident.Body, name string, addr netip.AddrPort) bool {
 	b := h.Body(id)
-	return b != nil && !h.lab.bars(addr) && (addr.Port() == DefaultPort || b.Allowance().DialsAnywhere() ||
+	return b != nil && !h.lab.bars(addr) && (b.Allowance().DialsAnywhere() ||
 		slices.Contains(b.Allowance().Members, addr.String()) || b.Allowance().Dials(name, addr, ownNetworks()))
 }
 

@@ -34,4 +34,4 @@ A later Body's tokens, page and other members do not see that host's dial errors
 
 **Test.** `TestOnlyItsOperatorLearnsWhyAHostCouldNotDialForALaterBody` and `TestALaterBodyCannotHaveItsHostDialAnAddress`, which failed before, `TestSharedHostsFindEachOtherAfterEitherHasMoved` and `TestAMembersAddressAllowsNothingElse`.
 
-**Still open.** No fix has been tried for addresses that are planted before the join. Dropping that list would not be enough, since `join` itself dials the addresses in the tenant's invite. So `join` would have to show both and ask first, which stops every script that joins a Body on other ports than [the usual one](shared-dialler-misses-newcomer.md). `TestASharedHostDialsNoFalseAddressThatWasListedBeforeItJoined` is marked to fail.
+**Still open.** No fix has been tried for addresses that are planted before the join. Dropping that list would not be enough, since `join` itself dials the addresses in the tenant's invite. So `join` would have to show both and ask first, which stops every script that joins a Body at private addresses. `TestASharedHostDialsNoFalseAddressThatWasListedBeforeItJoined` is marked to fail.

@@ -48,7 +48,7 @@ func (f *owner) survey(setting view.Address) (fitness address.Fitness, s *site) 
 	if fitness.Nameless = fitness.Unable; fitness.Unable != "" {
 		return fitness, s
 	}
-	if !f.body.Host().Discovers() {
+	if !f.body.Host().Announces() {
 		fitness.Nameless = "it uses no multicast DNS"
 	}
 	if !prefix.IsValid() {
