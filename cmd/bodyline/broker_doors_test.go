@@ -209,3 +209,16 @@ func TestTheBrokerShortensKeepAlivesAndTopics(t *testing.T) {
 		t.Fatalf("%d topics were left out", bare)
 	}
 }
+
+func TestARunningHostThatJoinsAgainServesMQTT(t *testing.T) {
+	t.Parallel()
+	hosts := openBrokerHosts(t, 3)
+	home, h := hosts[0], hosts[2]
+	succeed(t, "remove", h.name, "--shrink", "--dir", home.dir)
+	succeed(t, "join", fetch[struct{ Code string }](t, "invite", "--dir", home.dir).Code, "--name", h.name, "--dir", h.dir)
+	awaitWhole(t, hosts)
+	lamp := connectWire(t, home.addr, &packets.Connect{})
+	lamp.subscribe("light", 1)
+	connectWire(t, h.addr, &packets.Connect{}).publish("light", "on", false)
+	lamp.expect("light", "on")
+}

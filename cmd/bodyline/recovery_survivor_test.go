@@ -3,8 +3,12 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
 // recoverElsewhere runs a new Body from a backup of this one, which goes on.
@@ -87,5 +91,25 @@ func TestOnlyItsHeirReplacesABodyAndOnlyADeadOne(t *testing.T) {
 	expect(t, 1, "was not recovered from", "", "join", stranger, "--replace", "--dir", member.dir)
 	if said := member.do("join", drill, "--beside", "--name", "member"); !strings.Contains(said, "belongs to 2 Bodies") {
 		t.Errorf("the join says %q", said)
+	}
+}
+
+func TestAJoinThatIsRefusedEnrolsNobody(t *testing.T) {
+	t.Parallel()
+	lost := newDevice(t, "lost").found("storage")
+	panel := newDevice(t, "panel").join(lost, "display")
+	heir, stranger := lost.recoverElsewhere(), newDevice(t, "stranger").found("storage")
+	lost.kill()
+	panel.host.stop()
+	code := heir.invite()
+	expect(t, 1, "--replace", "", "join", code, "--dir", panel.dir)
+	expect(t, 1, "was not recovered from", "", "join", stranger.invite(), "--replace", "--dir", panel.dir)
+	for _, inviter := range []*device{heir, stranger} {
+		if members := fetch[bodyline.Status](t, "status", "--dir", inviter.dir).Members; len(members) != 1 {
+			t.Errorf("%s has %d members", inviter.name, len(members))
+		}
+	}
+	if joined := fetch[protocol.Membership](t, "join", code, "--replace", "--dir", panel.dir); joined.Name != "panel" || !slices.Equal(joined.Offers, []string{"display"}) {
+		t.Errorf("it joined as %+v", joined)
 	}
 }

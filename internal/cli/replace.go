@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/api"
 )
@@ -48,12 +49,14 @@ func (a *app) joinInstead(cmd *cobra.Command, e *enrolling) error {
 
 func replace(ctx context.Context, h *host.Host, old ident.Body, enrolment protocol.Enrolment) (*protocol.Membership, error) {
 	left := h.Body(old)
-	_, welcome, err := api.Apply(ctx, h, enrolment, left.Allowance().Guest)
+	_, welcome, err := api.Apply(ctx, h, enrolment, left.Allowance().Guest, func(v *view.View) error {
+		if !v.DescendsFrom(old) {
+			return fmt.Errorf("this host is unchanged, since Body %s was not recovered from Body %s; give the same code without --replace, or with another --body", v.Body.Short(), old.Short())
+		}
+		return nil
+	})
 	if err != nil {
 		return nil, err
-	}
-	if !welcome.DescendsFrom(old) {
-		return nil, fmt.Errorf("this host is unchanged, since Body %s was not recovered from Body %s; give the same code without --replace, or with another --body", welcome.Body.Short(), old.Short())
 	}
 	if err := keepOldData(h, left); err != nil {
 		return nil, fmt.Errorf("this host is unchanged, since it cannot keep its old data as a backup: %w; join from a new folder", err)

@@ -180,7 +180,7 @@ func (c *Client) enrol(ctx context.Context, path string, request any) (*protocol
 }
 
 // Apply shows an invite to its inviter, proving the joiner's key, and returns the Body as it is
-// with the joiner in it.
+// with the joiner in it. An application that OnlyAsks enrols nobody, except at an inviter of format 4.
 func Apply(ctx context.Context, certificate tls.Certificate, invite protocol.Invite, application protocol.Application) (*protocol.Welcome, error) {
 	application.Version = version.Newest
 	welcome, err := apply(ctx, certificate, invite, application)
@@ -202,7 +202,7 @@ func apply(ctx context.Context, certificate tls.Certificate, invite protocol.Inv
 	defer c.Close()
 	c.certificate = &certificate
 	c.members = []protocol.Contact{{Key: invite.Inviter, Addrs: invite.Addrs}}
-	return fetch[protocol.Welcome](ctx, c, http.MethodPost, "/v1/join", application)
+	return fetch[protocol.Welcome](ctx, c, http.MethodPost, fmt.Sprint("/v1/join?only_ask=", application.OnlyAsks), application)
 }
 
 func isRejected(err error) bool {

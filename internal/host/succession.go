@@ -94,6 +94,9 @@ func (id *identity) finishSuccession() ([]membership, error) {
 				return nil, err
 			}
 		}
+		if err := id.bequeathDoors(heir.Succeeds, heir.View.Body); err != nil {
+			return nil, err
+		}
 		if err := id.disclaim(all[old].Share); err != nil {
 			return nil, err
 		}

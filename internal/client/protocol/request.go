@@ -62,6 +62,8 @@ type Application struct {
 	Addrs   []string       `json:"addrs,omitempty"`
 	// Declines says that the host does not want to hold.
 	Declines bool `json:"declines,omitempty"`
+	// OnlyAsks wants just the Body's ancestry. It goes in the query, which an inviter of format 4 passes over.
+	OnlyAsks bool `json:"-"`
 }
 
 // ErrOtherVersion means that a joiner and its inviter have no version in common.

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -58,6 +59,10 @@ func (g *Gate) Admit(ctx context.Context, token *protocol.Bearer, key ident.Key,
 	if err != nil {
 		return Grant{}, err
 	}
+	if home := g.homeBeside(view, prefix); home != nil && token != nil && (len(bearer.Body) == 0 || !bytes.HasPrefix(view.Body[:], bearer.Body)) {
+		_, err := c.admittedBy([]*host.Body{home})
+		return Grant{}, cmp.Or[error](err, ErrDenied)
+	}
 	b := g.host.Body(view.Body)
 	if b == nil {
 		return Grant{}, ErrDenied
@@ -82,6 +87,19 @@ func acting(kin []*view.View) []*view.View {
 	return slices.DeleteFunc(slices.Clone(kin), func(v *view.View) bool {
 		return v.Held || slices.ContainsFunc(kin, func(heir *view.View) bool { return heir.DescendsFrom(v.Body) && !heir.Held })
 	})
+}
+
+// homeBeside returns the ancestor of a held Body, if this host has it and prefix does not tell the two apart.
+// An inherited token is that one's alone, even if it turns the token away.
+func (g *Gate) homeBeside(v *view.View, prefix string) *host.Body {
+	for _, id := range v.Ancestry() {
+		if home := g.host.Body(id); home != nil && v.Held {
+			if _, err := client.Pick([]*view.View{v, home.View()}, prefix); err != nil {
+				return home
+			}
+		}
+	}
+	return nil
 }
 
 // admittedBy returns the Views that know the credential. The host's own key is good for all, even if there are none.

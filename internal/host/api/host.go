@@ -108,15 +108,17 @@ func Join(ctx context.Context, h *host.Host, enrolment protocol.Enrolment) (*pro
 	if err != nil {
 		return nil, err
 	}
-	inviter, welcome, err := Apply(ctx, h, enrolment, h.Guest(enrolment.Rank))
+	inviter, welcome, err := Apply(ctx, h, enrolment, h.Guest(enrolment.Rank), func(v *view.View) error {
+		for _, ancestor := range v.Ancestry() {
+			if enrolment.UnlessSurvivor && h.Body(ancestor) != nil && h.Body(v.Body) == nil {
+				return protocol.Errorf(service.Rejected, "Body %s says that it was recovered from Body %s, to which this host belongs. "+
+					"If that is gone for good, stop this host and give the same code with --replace; to belong to both, add --beside", v.Body.Short(), ancestor.Short())
+			}
+		}
+		return nil
+	})
 	if err != nil {
 		return nil, err
-	}
-	for _, ancestor := range welcome.Ancestry() {
-		if enrolment.UnlessSurvivor && h.Body(ancestor) != nil && h.Body(welcome.Body) == nil {
-			return nil, protocol.Errorf(service.Rejected, "Body %s says that it was recovered from Body %s, to which this host belongs. "+
-				"If that is gone for good, stop this host and give the same code with --replace; to belong to both, add --beside", welcome.Body.Short(), ancestor.Short())
-		}
 	}
 	b, err := h.Add(&welcome.View, welcome.Admission, host.Terms{Offers: enrolment.Offers, Rank: enrolment.Rank})
 	if err != nil {
@@ -126,13 +128,24 @@ func Join(ctx context.Context, h *host.Host, enrolment protocol.Enrolment) (*pro
 }
 
 // Apply has a Body let h in, and changes nothing on h. It can be repeated.
-func Apply(ctx context.Context, h *host.Host, enrolment protocol.Enrolment, guest bool) (inviter ident.Key, welcome *protocol.Welcome, err error) {
+// If h has a Body already, suits first judges the new one's ancestry, so that a refusal changes nothing there either.
+func Apply(ctx context.Context, h *host.Host, enrolment protocol.Enrolment, guest bool, suits func(*view.View) error) (inviter ident.Key, welcome *protocol.Welcome, err error) {
 	invite, err := protocol.ParseInvite(enrolment.Code)
 	if err != nil {
 		return inviter, nil, err
 	}
 	declines := h.Declines() || guest && !slices.Contains(enrolment.Offers, view.Storage)
 	application := protocol.Application{Secret: invite.Secret, Name: enrolment.Name, Offers: enrolment.Offers, Addrs: h.Addrs(), Declines: declines}
+	if len(h.Bodies()) > 0 {
+		question := application
+		question.OnlyAsks = true
+		if welcome, err = client.Apply(ctx, h.Certificate(), invite, question); err == nil {
+			err = suits(&welcome.View)
+		}
+		if err != nil {
+			return inviter, nil, err
+		}
+	}
 	welcome, err = client.Apply(ctx, h.Certificate(), invite, application)
 	return invite.Inviter, welcome, err
 }

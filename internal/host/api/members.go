@@ -85,6 +85,9 @@ func (s *Server) admitted(r *Request) (*protocol.Welcome, error) {
 		return nil, protocol.ErrOtherVersion
 	}
 	b := bodies[0]
+	if v := b.View(); r.URL.Query().Get("only_ask") == "true" {
+		return &protocol.Welcome{View: view.View{Body: v.Body, Ancestor: v.Ancestor, Forebears: v.Forebears}}, nil
+	}
 	joined := func(v *view.View) bool { return v.MemberByKey(key) != nil }
 	member := view.Member{Name: application.Name, Key: key, Offers: application.Offers, Addrs: application.Addrs, Declines: application.Declines, Newest: application.Version}
 	if err := access.Save(r.Context(), b, record.Command{Join: &record.Join{Secret: secret, Member: member}}, joined); err != nil {

@@ -64,6 +64,17 @@ func (s *Set) add(d door) net.Listener {
 	return d.Listener
 }
 
+// Drop undoes MQTT for a Body that has ended on this host.
+func (s *Set) Drop(b *host.Body) {
+	s.mu.Lock()
+	f := s.owners[b]
+	delete(s.owners, b)
+	s.doors = slices.DeleteFunc(s.doors, func(d door) bool { return d.body == b })
+	if s.mu.Unlock(); f != nil {
+		f.close()
+	}
+}
+
 func (s *Set) doorsOf(b *host.Body) []door {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -47,14 +47,16 @@ func (d Door) Asked() Door {
 	return d
 }
 
-// Follow moves a door's pin to the heir of a Body that is gone.
+// Follow moves a pin that a recovery under format 4 left on the lost Body, unless it could mean a drill.
 func (d Door) Follow(views []*view.View) Door {
 	if slices.ContainsFunc(views, func(v *view.View) bool { return v.Body.String() == d.Pinned }) {
 		return d
 	}
-	pinned := func(id ident.Body) bool { return id.String() == d.Pinned }
-	if heir := slices.IndexFunc(views, func(v *view.View) bool { return slices.ContainsFunc(v.Ancestry(), pinned) }); heir >= 0 {
-		d.Pinned = views[heir].Body.String()
+	heirs := slices.DeleteFunc(slices.Clone(views), func(v *view.View) bool {
+		return !slices.ContainsFunc(v.Ancestry(), func(id ident.Body) bool { return id.String() == d.Pinned })
+	})
+	if len(heirs) == 1 {
+		d.Pinned = heirs[0].Body.String()
 	}
 	return d
 }

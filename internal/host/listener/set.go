@@ -49,6 +49,17 @@ func (s *Set) Serve(b *host.Body, socket net.Listener, door hostdir.Door) {
 	}
 }
 
+// Drop closes the sockets of a Body that has ended on this host.
+func (s *Set) Drop(b *host.Body) {
+	s.mu.Lock()
+	l := s.byBody[b]
+	delete(s.byBody, b)
+	s.served = slices.DeleteFunc(s.served, func(other *host.Body) bool { return other == b })
+	if s.mu.Unlock(); l != nil {
+		l.close()
+	}
+}
+
 // Served lists the Bodies that have a socket.
 func (s *Set) Served() []*host.Body {
 	s.mu.Lock()

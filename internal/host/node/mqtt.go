@@ -63,19 +63,32 @@ func (n *Node) open(door hostdir.Door) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	go func() {
-		served := n.retry(func() error {
-			b, err := n.bodyAt(door)
-			if err == nil {
-				n.listeners.Serve(b, n.addresses.MQTT(b, socket), door)
-			}
-			return err
-		})
-		if !served {
-			socket.Close()
+	door.Addr = socket.Addr().String()
+	go n.serve(door, socket)
+	return door.Addr, nil
+}
+
+// serve gives a socket to the door's Body, and opens the door anew if the host joins that Body afresh.
+func (n *Node) serve(door hostdir.Door, socket net.Listener) {
+	var b *host.Body
+	if !n.retry(func() (err error) { b, err = n.bodyAt(door); return err }) {
+		socket.Close()
+		return
+	}
+	n.listeners.Serve(b, n.addresses.MQTT(b, socket), door)
+	if <-b.Ended(); n.listeners.Closed() {
+		return
+	}
+	n.addresses.Drop(b)
+	n.listeners.Drop(b)
+	door.Pinned = b.ID().String()
+	n.retry(func() (err error) {
+		if n.Body(b.ID()) == b {
+			return host.ErrStopped
 		}
-	}()
-	return socket.Addr().String(), nil
+		_, err = n.open(door)
+		return err
+	})
 }
 
 // retry reports whether an attempt succeeded before the host was closed.

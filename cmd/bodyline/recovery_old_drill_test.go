@@ -1,0 +1,63 @@
+package main
+
+import (
+	"net/http"
+	"path/filepath"
+	"testing"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+)
+
+// drill restores a backup of a Body on the device's own host, and returns the new one.
+func (d *device) drill(body string) string {
+	backup := filepath.Join(d.t.TempDir(), "backup")
+	d.do("backup", backup, "--body", body)
+	return fetch[protocol.Membership](d.t, "recover", backup, "--keep-devices", "--name", d.name, "--dir", d.dir).Body
+}
+
+func TestAnOldDrillDoesNotGetTheSurvivorsMQTTPort(t *testing.T) {
+	t.Parallel()
+	home, port := newDevice(t, "home").found("storage"), vacantAddr(t)
+	home.host.stop()
+	old := home.run("--mqtt", port).await("the home", settled).Body
+	for range 6 { // so that the heir's identity is unlikely to be the first or the last
+		home.drill(old)
+	}
+	home.do("set", "mqtt-anonymous", "true", "--body", old)
+	home.host.stop()
+	home.do("recover", "--yes", "--keep-devices", "--body", old)
+	home.run()
+	connectWire(t, port, &packets.Connect{}) // which the drills would refuse
+}
+
+func TestADrillGetsNothingThatTheHomeTurnsAway(t *testing.T) {
+	t.Parallel()
+	home, webhooks := newDevice(t, "home").found("storage"), vacantAddr(t)
+	board := newDevice(t, "board").join(home, "storage")
+	board.host.stop()
+	old := board.run("--webhooks", webhooks).await("the board", settled).Body
+	home.deploy("input \"kept\" { type = int }\ninput \"revoked\" { type = int }\ninput \"new\" { type = int }\noutput \"all\" { from = [kept, revoked, new] }\n")
+	issue := func(at *device, name, body string) string {
+		return name + "?value=1&token=" + fetch[protocol.Token](t, "token", "issue", name, "--role", "hook", "--dir", at.dir, "--body", body).Token
+	}
+	awaitAnswer := func(what, hook string, want int) {
+		t.Helper()
+		eventually(t, what, func() bool {
+			response, err := http.Get("http://" + webhooks + "/v1/hook/" + hook)
+			must(t, err)
+			response.Body.Close()
+			return response.StatusCode == want
+		})
+	}
+	kept, revoked := issue(home, "kept", old), issue(home, "revoked", old)
+	drill := board.drill(old)
+
+	home.do("token", "revoke", "revoked")
+	awaitAnswer("a revoked token denied", revoked, http.StatusUnauthorized)
+	home.do("remove", "board", "--shrink")
+	awaitAnswer("a removed host send the device elsewhere", kept, http.StatusServiceUnavailable)
+	awaitAnswer("the drill take what is meant for it", kept+"&body="+drill, http.StatusOK)
+	awaitAnswer("the drill know its own token", issue(board, "new", drill), http.StatusOK)
+}
