@@ -53,8 +53,12 @@ func TestAnOverruledCopyIsKept(t *testing.T) {
 
 // removedInAbsence returns the options and the last membership of a holder that was stopped and then removed, and a member that stays.
 func removedInAbsence(t *testing.T) (options Options, b, stays *Body) {
+	return removedBeside(t, runHosts(t, 2))
+}
+
+func removedBeside(t *testing.T, hosts []*Host) (options Options, b, stays *Body) {
 	options = testOptions(t, "absent")
-	hosts := append(runHosts(t, 2), run(t, options))
+	hosts = append(hosts, run(t, options))
 	bodies := form(t, hosts)
 	join(t, bodies[0], run(t, testOptions(t, "heir")), storageOnly)
 	b = bodies[2]

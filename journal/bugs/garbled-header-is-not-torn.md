@@ -11,7 +11,7 @@ Log files are reused, so arbitrary bytes followed the last frame of a sound log 
 **Fix.** Each write ends with a mark, made from the store's id and the frame's number, which the next frame overwrites. Anything else in that place counts as a torn write, zeros included.
 A segment that has yet to be used must start with zeros, or with a header from its earlier life. Making room on a full disk used to cut the remains of a torn write off before they were judged, and now leaves them.
 
-The release before this one takes a mark for old bytes, so marks need not wait for a version. Each frame [says whether it has one](going-back-makes-log-torn.md).
+Marks [wait for version 5](end-marks-before-version-5.md), and each frame [says whether it has one](going-back-makes-log-torn.md).
 
 | Option | Why it lost |
 |---|---|

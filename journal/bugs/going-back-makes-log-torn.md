@@ -6,7 +6,7 @@
 
 **Cause.** The manifest said that all frames from some number on had [end marks](garbled-header-is-not-torn.md). The release writes none, and was expected to drop that field. But after a kill in the same boot it finds nothing to change in the manifest, and leaves it.
 
-**Fix.** The field is gone. A frame with a mark says so itself, in its first record. The release reads that record as dropping a log that it does not have, so it need not wait for a version.
+**Fix.** The field is gone. A frame with a mark says so itself, in its first record. The release reads that record as dropping a log that it does not have. Both now [wait for version 5](end-marks-before-version-5.md) all the same.
 
 **Cost.** Each frame has 40 more bytes, which mostly take the place of padding.
 

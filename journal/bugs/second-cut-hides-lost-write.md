@@ -8,7 +8,9 @@
 
 **Fix.** The replica starts as before, but stays marked as torn until its leader has saved the report.
 
-**What is left.** `vouch` still clears the mark at once, but by then the owner has been asked about the disk.
+**A second fix.** `vouch` still cleared the mark at once, so a kill just after it lost the report. A vouch for a moved folder lost it every time.
+The number that a store draws at a reboot has a random half and a count of tears. A vouch now saves only the random half, so the replica waits for nobody and is still torn.
+`TestALostWriteIsReportedAfterAVouchAndAKill` and `TestALostWriteIsReportedAfterAVouchForAMovedFolder` fail without that.
 
 **Cost.** A power cut between the report and the clearing repeats the report.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Once such a frame is durable, and before it is acknowledged, the old mark is erased. Erasing it first would make a sound log count as torn if the frame were never begun.
 
-**What is left.** A process that is killed between the two writes leaves the mark, so the gap is open until its successor has written one more frame.
+**A second fix.** A process that was killed between the two writes left the mark, so the gap stayed open until its successor had written one more frame. Opening the log now finishes the erasing, as it already synced the last frame. `TestAMarkThatAKillLeftIsErasedAtTheNextStart` fails without that.
 
 **Cost.** The first commit of each segment, which is up to 4 MiB long, takes a second sync.
 

@@ -37,6 +37,9 @@ func NextReboot(last, random uint64, torn bool) uint64 {
 // TornBetween reports whether the log's last write was found unreadable since an earlier Reboot. It may have been synced.
 func TornBetween(earlier, later uint64) bool { return uint32(earlier) != uint32(later) }
 
+// ClearedButForTears is what a replica saves in place of a later Reboot, while it has yet to account for a torn end since the earlier one.
+func ClearedButForTears(earlier, later uint64) uint64 { return later>>32<<32 | uint64(uint32(earlier)) }
+
 // Lineage changes, durably and before anything else is written, each time a store
 // finds evidence against its own files. A replica saves the lineage that it trusts,
 // so no restart can wash the doubt away.

@@ -181,6 +181,19 @@ func (r *Replica) Clear() {
 	r.write(disk.Batch{}, nil)
 }
 
+// Excuse is like Clear, but a replica that is Torn stays so, and Rebooted, until Clear.
+func (r *Replica) Excuse() {
+	r.meta.reboot, r.meta.keeper, r.voteGuard = r.excusedReboot(), 0, Position{}
+	r.write(disk.Batch{}, nil)
+}
+
+// Excused reports whether a Rebooted replica need wait for nobody, and is only Torn.
+func (r *Replica) Excused() bool { return r.meta.keeper == 0 && r.meta.reboot == r.excusedReboot() }
+
+func (r *Replica) excusedReboot() uint64 {
+	return disk.ClearedButForTears(r.meta.reboot, r.Storage.Reboot)
+}
+
 // Synced is the count that may be announced: that of the last completed write of this boot.
 func (r *Replica) Synced() uint64 { return r.synced }
 
@@ -259,7 +272,7 @@ func (r *Replica) Vouch(then func()) {
 	if r.Storage.Vouched != nil {
 		r.Storage.Vouched()
 	}
-	r.meta.lineage.Copied, r.meta.reboot = r.Storage.Lineage.Copied, r.Storage.Reboot
+	r.meta.lineage.Copied, r.meta.reboot = r.Storage.Lineage.Copied, r.excusedReboot()
 	r.write(disk.Batch{}, then)
 }
 

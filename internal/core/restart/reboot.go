@@ -41,6 +41,10 @@ func (c *Check) Poll() {
 // supports no candidate below the vote guard, however long the holder with that log stays away.
 func (c *Check) guard(v *view.View) bool {
 	r := c.member.Replica
+	if r.Excused() {
+		c.clear()
+		return true
+	}
 	for _, p := range c.peers.All {
 		// A newer view may have fewer holders away, and is on its way.
 		if member := v.MemberByKey(p.Key); member != nil && c.answers(p) && p.Greeting.View <= v.Height {
@@ -76,11 +80,7 @@ func (c *Check) guard(v *view.View) bool {
 	} else if !r.Started() {
 		return false
 	}
-	switch {
-	case r.Last().Before(r.VoteGuard()):
-	case r.Torn() && !c.torn():
-		c.member.LostWrite = true // Its leader clears it once the report is saved, so that another power cut cannot hide the loss.
-	default:
+	if !r.Last().Before(r.VoteGuard()) {
 		c.clear()
 	}
 	return true
@@ -123,9 +123,17 @@ func (c *Check) NewTerm() uint64 {
 	return c.roll.newTerm
 }
 
+// clear ends the wait after a reboot. A lone holder stays torn until its leader has saved the report, so that no restart can hide the loss.
 func (c *Check) clear() {
-	c.member.LostWrite = c.member.Replica.Torn() && !c.torn()
-	c.member.Replica.Clear()
+	r := c.member.Replica
+	switch c.member.LostWrite = r.Torn() && !c.torn(); {
+	case !c.member.LostWrite:
+		r.Clear()
+	case r.Excused():
+		return
+	default:
+		r.Excuse()
+	}
 	c.member.WakeAt(c.member.Now)
 }
 

@@ -82,8 +82,9 @@ func (l *segmentLog) persist(f *frame) error {
 	for _, data := range l.data {
 		sectors = append(sectors, data...)
 	}
-	mark := endMark(f.stamp)
-	sectors = append(append(sectors, mark[:]...), padding[len(mark):d.sector]...)
+	if mark := endMark(f.stamp); f.marked {
+		sectors = append(append(sectors, mark[:]...), padding[len(mark):d.sector]...)
+	}
 	return l.files.fs.writeThrough(d.task, d.path, len(sectors), func() error {
 		if err := d.writer.write(d.task, sectors, f.offset); !errors.Is(err, errRefused) {
 			return err
@@ -103,8 +104,9 @@ func (l *segmentLog) writeCached(f *frame) error {
 	for _, data := range l.data {
 		_, _ = l.out.Write(data)
 	}
-	mark := endMark(f.stamp)
-	_, _ = l.out.Write(append(l.out.AvailableBuffer(), mark[:]...))
+	if mark := endMark(f.stamp); f.marked {
+		_, _ = l.out.Write(append(l.out.AvailableBuffer(), mark[:]...))
+	}
 	return inOrder(l.out.Flush, l.head.SyncData)
 }
 

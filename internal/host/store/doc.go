@@ -61,7 +61,7 @@
 //	data    the entries' bytes in table order, then any padding to the end of a sector
 //	mark    8 bytes made from the store id and the frame number, which the next frame overwrites, or has erased if it begins a segment
 //
-// A frame with a mark begins with a record whose log id and first entry's index are all ones.
+// Marks are written once one of the host's Bodies is at version 5. A frame with a mark begins with a record whose log id and first entry's index are all ones.
 // A log is its newest record, with the newest copy of each entry that it retains. A record without
 // metadata drops the log. Segments are freed oldest first; once they hold over twice the retained
 // bytes plus 8 MiB, or three times on a disk with ample room, what is still needed from the oldest is copied forward.

@@ -56,6 +56,9 @@ func parseFrameHeader(from []byte, segment uint32) (h frameHeader, ok bool) {
 	return h, h.segment == segment && h.size() <= maxFrameSize
 }
 
+// markVersion is the first version in which frames have end marks.
+const markVersion = 5
+
 // endMark follows a frame in the same write, and the next frame takes its place. Recycled segments
 // are full of old bytes, so without it a frame that has lost its header would look like the end of a sound log.
 func endMark(last stamp) (mark [8]byte) {
@@ -67,8 +70,6 @@ func endMark(last stamp) (mark [8]byte) {
 var markNotice = record{id: math.MaxUint64, index: math.MaxUint64}
 
 func (r record) isMarkNotice() bool { return r.id == markNotice.id && r.index == markNotice.index }
-
-func (f *frame) marked() bool { return len(f.records) > 0 && f.records[0].isMarkNotice() }
 
 // record states all of one log's metadata and span, and holds some of its entries. A log is
 // its newest record, with the newest copy of each entry in the span. So appending, trimming,
@@ -130,6 +131,12 @@ type frame struct {
 	frameHeader
 	offset  int64
 	records []record
+	// marked says that an end mark was written with it.
+	marked bool
+}
+
+func (f *frame) withoutRecords() frame {
+	return frame{frameHeader: f.frameHeader, offset: f.offset, marked: f.marked}
 }
 
 // locate fills in the segment and offset of each entry.
@@ -199,7 +206,7 @@ func readFrame(in *bufio.Reader, left int64, segment uint32) (*frame, error) {
 	if _, err := in.Discard(int(data)); err != nil {
 		return nil, err
 	}
-	return &frame{frameHeader: header, records: records}, nil
+	return &frame{frameHeader: header, records: records, marked: len(records) > 0 && records[0].isMarkNotice()}, nil
 }
 
 // sumNext consumes size bytes without holding them all.

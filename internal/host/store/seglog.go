@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/version"
 )
 
 // segmentLog writes every share's log into one sequence of numbered files. A commit is one
@@ -22,7 +23,8 @@ import (
 // Segments are freed oldest first. What a quiet log still needs from the oldest is
 // copied forward once the segments hold more than two or three times what is needed.
 type segmentLog struct {
-	files segmentFiles
+	files   segmentFiles
+	version func() version.Number
 
 	// mu guards index and last, which only the committer changes, and only after a sync.
 	mu    sync.Mutex
@@ -46,9 +48,10 @@ type segmentLog struct {
 
 func newSegmentLog(files *watchedFS, dir string, opts Options) *segmentLog {
 	return &segmentLog{
-		files:  segmentFiles{fs: files, dir: dir, fullSize: int64(opts.segmentSize)},
-		index:  newSegmentIndex(),
-		staged: map[uint64]record{},
+		files:   segmentFiles{fs: files, dir: dir, fullSize: int64(opts.segmentSize)},
+		version: opts.Version,
+		index:   newSegmentIndex(),
+		staged:  map[uint64]record{},
 	}
 }
 
@@ -171,7 +174,9 @@ func (l *segmentLog) stage(f *frame, op logOp) (err error) {
 
 // write completes the header of a staged frame, and makes the frame durable.
 func (l *segmentLog) write(f *frame) error {
-	l.table = markNotice.append(l.table[:0])
+	if l.table, f.marked = l.table[:0], l.version() >= markVersion; f.marked {
+		l.table = markNotice.append(l.table)
+	}
 	for _, r := range f.records {
 		l.table = r.append(l.table)
 	}
@@ -193,20 +198,20 @@ func (l *segmentLog) write(f *frame) error {
 	pad := l.direct.paddingAfter(f.offset + size)
 	f.dataSize, l.data = uint32(size+pad)-frameHeaderSize-f.tableSize, append(l.data, padding[:pad])
 	f.locate()
-	if err := l.persist(f); err != nil || f.offset > 0 || l.last.segment == 0 {
+	if err := l.persist(f); err != nil || f.offset > 0 || !l.last.marked {
 		return err
 	}
-	return l.aside(l.eraseMark)
+	return l.aside(func() error { return l.eraseMark(&l.last) })
 }
 
 // eraseMark removes the end mark that a frame in a new segment has not overwritten.
 // If that frame were lost to zeros, the log would otherwise look as it did before it.
-func (l *segmentLog) eraseMark() error {
-	file, err := l.files.fs.OpenReadWrite(l.files.path(l.last.segment), vfs.WriteCategoryUnspecified)
+func (l *segmentLog) eraseMark(of *frame) error {
+	file, err := l.files.fs.OpenReadWrite(l.files.path(of.segment), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt(make([]byte, len(endMark(l.last.stamp))), l.last.offset+l.last.size())
+	_, err = file.WriteAt(make([]byte, len(endMark(of.stamp))), of.offset+of.size())
 	return errors.Join(err, file.SyncData(), file.Close())
 }
 
@@ -241,7 +246,7 @@ func (l *segmentLog) adopt(f *frame) {
 	for _, r := range f.records {
 		l.index.apply(r, f.segment)
 	}
-	l.last = frame{frameHeader: f.frameHeader, offset: f.offset}
+	l.last = f.withoutRecords()
 	l.mu.Unlock()
 	for l.newest = f.newest; l.oldest < f.oldest; l.oldest, l.used = l.oldest+1, l.used[1:] {
 		l.direct.task.Aside(func() { l.files.retire(l.oldest) })

@@ -24,15 +24,18 @@ func openSegmentLog(files *watchedFS, dir string, opts Options) (*segmentLog, st
 	if err != nil {
 		return nil, stamp{}, err
 	}
+	var frames [][]*frame
 	err = inOrder(
 		func() error { return l.checkTail(segments, last) },
-		func() error { return l.replay(last) },
+		func() (err error) { frames, err = l.framesUpTo(last); return err },
+		func() error { return l.replay(frames, last) },
+		func() error { return l.finishTurn(frames, last) },
 		func() error { return l.resume(segments, last) },
 	)
 	if err != nil {
 		return nil, stamp{}, err
 	}
-	l.last = frame{frameHeader: last.frameHeader, offset: last.offset}
+	l.last = last.withoutRecords()
 	return l, last.stamp, nil
 }
 
@@ -70,7 +73,7 @@ func (l *segmentLog) checkTail(segments []uint32, last *frame) error {
 			if _, err := tail.ReadAt(header[:], 0); err != nil && !errors.Is(err, io.EOF) {
 				return err
 			}
-			l.torn = l.torn || beginsNextFrame(header, segment, last.stamp) || last.marked() && tail.Size() > 0 && !awaitsNextFrame(header, segment, last)
+			l.torn = l.torn || beginsNextFrame(header, segment, last.stamp) || last.marked && tail.Size() > 0 && !awaitsNextFrame(header, segment, last)
 			return refuseLaterFrames(tail, segment, last.stamp)
 		})
 		if err != nil {
@@ -130,17 +133,10 @@ type replayedLog struct {
 }
 
 // replay builds the index from the frames up to last, which must be consecutive.
-func (l *segmentLog) replay(last *frame) error {
-	if last.oldest == 0 || last.oldest > last.segment {
-		return damaged("frame %d starts the log at segment %d", last.stamp.Log, last.oldest)
-	}
+func (l *segmentLog) replay(frames [][]*frame, last *frame) error {
 	logs := map[uint64]*replayedLog{}
 	var previous *frame
 	l.oldest, l.newest = last.oldest, last.newest
-	frames, err := l.framesOf(last.oldest, last.segment)
-	if err != nil {
-		return err
-	}
 	for _, segment := range frames {
 		if l.used, l.headFrames = append(l.used, 0), int64(len(segment)); len(segment) == 0 {
 			return damaged("%s holds no whole frame", l.files.path(l.headNumber()))
@@ -160,10 +156,14 @@ func (l *segmentLog) replay(last *frame) error {
 	return l.indexAll(logs)
 }
 
-// framesOf reads and checks segments, several at a time. Sixty busy Bodies have hundreds, and none is in the kernel's cache.
-func (l *segmentLog) framesOf(first, last uint32) ([][]*frame, error) {
+// framesUpTo reads and checks segments, several at a time. Sixty busy Bodies have hundreds, and none is in the kernel's cache.
+func (l *segmentLog) framesUpTo(last *frame) ([][]*frame, error) {
 	const atOnce = 8
-	frames := make([][]*frame, last-first+1)
+	first := last.oldest
+	if first == 0 || first > last.segment {
+		return nil, damaged("frame %d starts the log at segment %d", last.stamp.Log, first)
+	}
+	frames := make([][]*frame, last.segment-first+1)
 	var group errgroup.Group
 	group.SetLimit(atOnce)
 	for i := range frames {
@@ -209,6 +209,20 @@ func (l *segmentLog) indexAll(logs map[uint64]*replayedLog) error {
 		l.index.apply(whole, log.segment)
 	}
 	return nil
+}
+
+// finishTurn erases the mark before a last frame that begins a segment, since its writer may have been killed first.
+func (l *segmentLog) finishTurn(frames [][]*frame, last *frame) error {
+	if last.offset > 0 || len(frames) < 2 {
+		return nil
+	}
+	earlier := frames[len(frames)-2]
+	before := earlier[len(earlier)-1]
+	info, err := l.files.fs.Stat(l.files.path(before.segment))
+	if err != nil || !before.marked || info.Size() == before.offset+before.size() { // A full disk had it cut off, and may not let it grow.
+		return err
+	}
+	return l.eraseMark(before)
 }
 
 // resume makes the last frame durable before anything relies on it. It may be only in the
