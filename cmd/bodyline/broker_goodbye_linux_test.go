@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
-
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // journal/bugs/broker-hasty-publish.md
@@ -33,9 +31,6 @@ func TestALateGoodbyeDoesNotMakeAnOldConnectionNew(t *testing.T) {
 // The burst is far more than a host reads before it answers, so its end is then still in the sender's kernel.
 func TestALargeHastyBurstIsPublishedToItsEnd(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, `got "later" on t`) {
-		return
-	}
 	h := openBrokerHosts(t, 1)[0]
 	panel := connectWire(t, h.addr, lasting("panel"))
 	panel.subscribe("t", 0)
@@ -52,4 +47,29 @@ func TestALargeHastyBurstIsPublishedToItsEnd(t *testing.T) {
 	time.Sleep(time.Second)
 	connectWire(t, h.addr, lasting("camera")).publish("t", "later", false)
 	panel.expect("t", "done")
+}
+
+// journal/bugs/broker-large-hasty-message.md
+func TestAHastyClientThatStaysIsAnswered(t *testing.T) {
+	t.Parallel()
+	h := openBrokerHosts(t, 1)[0]
+	for _, gap := range []time.Duration{time.Hour, 20 * time.Millisecond, 0} {
+		h.signal(syscall.SIGSTOP)
+		camera := dialWire(t, h.addr, &packets.Connect{})
+		picture := &packets.Publish{Topic: "picture", Payload: make([]byte, 8000), Properties: &packets.Properties{}}
+		camera.send(picture)
+		h.signal(syscall.SIGCONT)
+		go func() {
+			for err := error(nil); err == nil; _, err = picture.WriteTo(camera.conn) {
+				select {
+				case <-time.After(gap):
+				case <-t.Context().Done():
+				}
+			}
+		}()
+		if code := nextPacket[*packets.Connack](camera).ReasonCode; code != 0 {
+			t.Fatalf("with pictures every %v, the camera was refused with %d", gap, code)
+		}
+		must(t, camera.conn.Close())
+	}
 }

@@ -49,6 +49,7 @@ type conn struct {
 	// remains is set once the client has gone without an answer, and shelved is their cost if they have had to wait.
 	remains *remains
 	shelved int64
+	hush    hush
 	// reachable ends shortly before the socket is closed for the loss of its address.
 	reachable context.Context
 	giveUp    context.CancelFunc
@@ -85,7 +86,9 @@ type conn struct {
 }
 
 func newConn(socket net.Conn) *conn {
-	return &conn{socket: socket, out: socket, log: slog.Error, isAtVersion5: func() bool { return false }, unanswered: make(chan struct{}, maxUnanswered)}
+	c := &conn{socket: socket, out: socket, log: slog.Error, isAtVersion5: func() bool { return false }, unanswered: make(chan struct{}, maxUnanswered)}
+	c.hush.over, c.hush.end = context.WithCancel(context.Background())
+	return c
 }
 
 // timely is a client's socket, read within its keep-alive. It lies beneath TLS and WebSocket, which could not read on after a deadline.
@@ -123,6 +126,7 @@ func (c *conn) expect(patience time.Duration) {
 // part bounds the wait for the last writes, so that a client that reads nothing cannot keep its connection.
 func (c *conn) part() {
 	c.parting.Store(true)
+	c.hush.end()
 	_ = c.socket.SetWriteDeadline(time.Now().Add(partingPatience))
 }
 

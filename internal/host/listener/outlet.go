@@ -1,6 +1,7 @@
 package listener
 
 import (
+	"context"
 	"errors"
 	"sync"
 
@@ -36,7 +37,11 @@ func newOutlet(c *conn, ch *channel, first []brokerlink.Order, failed func()) *o
 	o := &outlet{ch: ch, cork: nonblock.CorkOf(c.socket), orders: first, failed: failed}
 	o.writer = writer{conn: c, send: o.sendSoon}
 	o.job = ch.hub.loop.NewLateJob(o.step)
-	ch.passTo(o.job)
+	if first[0].Code() == brokerlink.Success && c.hushIfHasty() {
+		context.AfterFunc(c.hush.over, func() { ch.passTo(o.job) })
+	} else {
+		ch.passTo(o.job)
+	}
 	return o
 }
 

@@ -24,7 +24,10 @@ type sender func(kind brokerlink.EventKind, packet uint16, content []byte) error
 func (c *conn) read(ctx context.Context, task *loop.Task, send sender) (brokerlink.Farewell, error) {
 	var pk packets.Packet
 	for {
-		err := readPacket(c.in, c.version, maxPacketBytes, &pk)
+		err := c.betweenPackets()
+		if err == nil {
+			err = readPacket(c.in, c.version, maxPacketBytes, &pk)
+		}
 		if err == nil && pk.FixedHeader.Type == packets.Disconnect {
 			return c.farewell(&pk)
 		}
@@ -45,6 +48,7 @@ func (c *conn) oweReply(ctx context.Context, task *loop.Task) {
 	select {
 	case c.unanswered <- struct{}{}:
 	default:
+		c.hush.end()
 		task.Aside(func() {
 			select {
 			case c.unanswered <- struct{}{}:

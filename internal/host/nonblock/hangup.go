@@ -11,6 +11,12 @@ func (c *Cork) Unacknowledged() (bytes int) {
 	return bytes
 }
 
+// Arrived counts the bytes that the kernel has from the other end, and that are not read yet.
+func (c *Cork) Arrived() (bytes int) {
+	c.control(func(fd uintptr) { bytes, _ = receiveQueue(int(fd)) })
+	return bytes
+}
+
 // HungUp asks the kernel whether the other end has closed a TCP connection, which a reader would
 // learn only after all that came before. It also says for how long no data has come, if that is known.
 func HungUp(conn net.Conn) (closed bool, silence time.Duration) {

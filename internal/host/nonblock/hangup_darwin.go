@@ -15,4 +15,6 @@ func tcpState(fd int) (closed bool, silence time.Duration) {
 
 func sendQueue(fd int) (int, error) { return unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_NWRITE) }
 
+func receiveQueue(fd int) (int, error) { return unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_NREAD) }
+
 func sinceSent(int) time.Duration { return 0 }

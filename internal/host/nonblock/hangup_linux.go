@@ -16,6 +16,8 @@ func tcpState(fd int) (closed bool, silence time.Duration) {
 
 func sendQueue(fd int) (int, error) { return unix.IoctlGetInt(fd, unix.SIOCOUTQ) }
 
+func receiveQueue(fd int) (int, error) { return unix.IoctlGetInt(fd, unix.SIOCINQ) }
+
 func sinceSent(fd int) time.Duration {
 	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
