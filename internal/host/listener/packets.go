@@ -22,26 +22,39 @@ const bridgeBit = 0x80
 
 // readPacket reads one packet from a client. If the client is at fault, the error is a packets.Code.
 func readPacket(in *bufio.Reader, version byte, limit int, pk *packets.Packet) error {
+	size, err := readHead(in, version, limit, pk)
+	if err != nil {
+		return err
+	}
+	return readContent(in, size, pk)
+}
+
+// readHead reads a packet's fixed header, and returns the size of the rest.
+func readHead(in *bufio.Reader, version byte, limit int, pk *packets.Packet) (int, error) {
 	*pk = packets.Packet{ProtocolVersion: version}
 	first, err := in.ReadByte()
 	if err != nil {
-		return err
+		return 0, err
 	}
 	if kind := first >> 4; version == version31 && (kind == packets.Pubrel || kind == packets.Subscribe || kind == packets.Unsubscribe) {
 		first = kind<<4 | 2 // MQTT 3.1 marks a repeat of these, where later versions have fixed flags.
 	}
 	if err := pk.FixedHeader.Decode(first); err != nil {
-		return err
+		return 0, err
 	}
 	size, width, err := packets.DecodeLength(in)
 	switch {
 	case err != nil:
-		return err
+		return 0, err
 	case width > 4:
-		return packets.ErrMalformedVariableByteInteger
+		return 0, packets.ErrMalformedVariableByteInteger
 	case size > limit:
-		return packets.ErrPacketTooLarge
+		return 0, packets.ErrPacketTooLarge
 	}
+	return size, nil
+}
+
+func readContent(in io.Reader, size int, pk *packets.Packet) error {
 	// The buffer grows as the bytes come, so that a claim alone costs little memory.
 	var content []byte
 	for len(content) < size {

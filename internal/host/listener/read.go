@@ -24,31 +24,34 @@ type sender func(kind brokerlink.EventKind, packet uint16, content []byte) error
 func (c *conn) read(ctx context.Context, task *loop.Task, send sender) (brokerlink.Farewell, error) {
 	var pk packets.Packet
 	for {
-		err := c.betweenPackets()
-		if err == nil {
-			err = readPacket(c.in, c.version, maxPacketBytes, &pk)
-		}
-		if err == nil && pk.FixedHeader.Type == packets.Disconnect {
-			return c.farewell(&pk)
-		}
+		passed, err := c.nextPacket(ctx, task, &pk)
+		parts := pk.FixedHeader.Type == packets.Disconnect
 		if err == nil && asksForReply(&pk) {
-			c.oweReply(ctx, task)
+			c.oweReply(ctx, task, passed)
 		}
-		if err == nil {
+		if err == nil && !parts {
 			err = shield.Logged(c.log, func() error { return c.take(&pk, send) })
+		}
+		if passed != nil {
+			passed()
 		}
 		if err != nil {
 			return brokerlink.Farewell{}, err
 		}
+		if parts {
+			return c.farewell(&pk)
+		}
 	}
 }
 
-// oweReply waits while the client has too many replies to take.
-func (c *conn) oweReply(ctx context.Context, task *loop.Task) {
+// oweReply waits while the client has too many replies to take. That may be for ever, so its packet first frees any room that it has.
+func (c *conn) oweReply(ctx context.Context, task *loop.Task, free func()) {
 	select {
 	case c.unanswered <- struct{}{}:
 	default:
-		c.hush.end()
+		if c.hush.end(); free != nil {
+			free()
+		}
 		task.Aside(func() {
 			select {
 			case c.unanswered <- struct{}{}:
