@@ -37,9 +37,6 @@ func TestAHastyMessageOutlastsTheDeathOfAHostWithoutALeader(t *testing.T) {
 // journal/bugs/broker-replay-skips-replaced-topic.md
 func TestAnInputHearsOfARetainedTopicThatIsReplacedInAFullBody(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "the input never heard of the door") {
-		return
-	}
 	h := openBrokerHosts(t, 1)[0]
 	sensor := connectWire(t, h.addr, &packets.Connect{})
 	const others = 600
@@ -61,8 +58,15 @@ func TestAnInputHearsOfARetainedTopicThatIsReplacedInAFullBody(t *testing.T) {
 	for range others {
 		seen.line()
 	}
-	sensor.publish("r/probe", "probe", false)
-	if line := seen.line(); !strings.Contains(line, "door") {
+	sensor.publish("r/probe", "last", false)
+	line := seen.line()
+	for line == `"probe"` { // These were taken before the Body was full.
+		line = seen.line()
+	}
+	if line != `"door shut"` {
 		t.Fatalf("the input never heard of the door, and went on to %.100s", line)
+	}
+	if line = seen.line(); line != `"last"` {
+		t.Fatalf("the door was followed by %.100s", line)
 	}
 }

@@ -33,6 +33,8 @@ type item struct {
 	commanded bool
 	// arrived is when the message first had to wait. It is zero if it has not, or if that was before version 5.
 	arrived view.Noted
+	// replaces is the id of the retained message that this one has replaced, or 0. It is not stored.
+	replaces uint64
 
 	// replay, if set, is a filter. The item then has no message, and stands for the retained ones that match and are older than id.
 	replay string

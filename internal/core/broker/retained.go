@@ -22,6 +22,7 @@ func (b *Broker) retain(message *brokerlink.Message, it *item, mark ...byte) boo
 		b.forgetRetained(message.Topic, stored, &old)
 	}
 	if len(message.Payload) > 0 {
+		it.replaces = old.id
 		b.store.hold(it)
 		b.noteExpiry(it)
 		b.store.insert(retainedTable, message.Topic, append(it.append(nil), mark...))
@@ -87,4 +88,13 @@ func (b *Broker) sendRetained(s *session, marker *item, topic string, stored []b
 		it.arrived = marker.arrived
 		b.send(s, &it)
 	}
+}
+
+// standsForRetained reports whether a message has replaced one that a replay may have yet to send. That happens once for each topic.
+func (s *session) standsForRetained(it *item) bool {
+	if it.replaces == 0 || it.replaces > s.lastReplay || s.waiting.count == 0 {
+		return false
+	}
+	first, _ := s.waiting.front()
+	return first.id <= s.lastReplay
 }

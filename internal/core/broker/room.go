@@ -174,13 +174,16 @@ func (b *Broker) borrows(s *session) bool {
 // enqueue has an item wait, if there is room. A subscription's marker is small, and always has room among a
 // bounded number of its kind, so that a client that returns to a full queue still gets its retained messages.
 // A message above QoS 0 that has come this far could not be refused, so it has room in a full Body.
+// So has one that takes the place of a retained message, since the replay will pass over its topic.
 func (b *Broker) enqueue(s *session, it *item) {
-	switch space := b.spaceOf(s); {
-	case it.replay != "" && !s.Overflowed && s.waiting.weight-s.borrowed < 2*b.fullPart():
+	space := b.spaceOf(s)
+	standsIn := space != hasSpace && it.qos == 0 && s.standsForRetained(it)
+	switch {
+	case (it.replay != "" || standsIn) && !s.Overflowed && s.waiting.weight-s.borrowed < 2*b.fullPart():
 	case space == pastItsPart:
 		b.overflow(s, it)
 		return
-	case space == bodyIsFull && it.qos == 0:
+	case space == bodyIsFull && it.qos == 0 && !standsIn:
 		b.drop(s, "for it, because the Body has no room for more")
 		return
 	}
@@ -190,7 +193,9 @@ func (b *Broker) enqueue(s *session, it *item) {
 	if it.arrived == (view.Noted{}) && b.isAtVersion5() {
 		it.arrived = b.now()
 	}
-	s.waiting.push(it)
+	if s.waiting.push(it); it.replay != "" {
+		s.lastReplay = it.id
+	}
 	b.inputsWait = b.inputsWait || s.Port != nil
 	b.touch(s)
 	b.wakeIfOwed(s)

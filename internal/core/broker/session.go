@@ -87,6 +87,8 @@ type session struct {
 	routeBytes    int
 	// hasGroups is set once it has had a shared subscription.
 	hasGroups bool
+	// lastReplay is at least the id of the last item in its queue that stands for retained messages.
+	lastReplay uint64
 
 	// listener has the connection. It is nil if there is none, or if the broker has forgotten that listener.
 	listener *listener
@@ -174,6 +176,7 @@ func (b *Broker) loadSessions() {
 			s.listener.sessions[s.Fence.Conn] = s
 		}
 		s.movedAt, s.resubscribeBy, s.hasBacklog = b.facts.Now, b.facts.Now+resubscribePatience, true
+		s.lastReplay = b.lastID
 		if s.countStages(); s.Port == nil && !s.Ended {
 			b.reviewBorrowed(s)
 		}
