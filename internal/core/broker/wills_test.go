@@ -71,3 +71,17 @@ func TestClientsThatAreLostTogetherAreNotTwins(t *testing.T) {
 	r.waitSeconds(6)
 	watcher.expect("state=offline q0", "state=offline q0")
 }
+
+// journal/bugs/broker-pings-keep-no-will.md
+func TestADeviceThatDiesBeforeItsNextPingKeepsItsWill(t *testing.T) {
+	for seconds, want := range map[int][]string{0: nil, 10: {"state=offline q0"}} {
+		r := newRig(t)
+		watcher, attic := r.client(hello{Client: "watcher"}, filter{Text: "state"}), r.hosts[1].client(hello{Client: "attic", Will: offline})
+		r.waitSeconds(10)
+		r.elect()
+		r.client(hello{Client: "cellar", Will: offline})
+		r.waitSeconds(seconds)
+		attic.send(brokerlink.Close, 0, wire.MustJSON(brokerlink.Farewell{Attended: true}))
+		watcher.expect(want...)
+	}
+}

@@ -98,6 +98,8 @@ type Farewell struct {
 	Lost bool `json:"lost,omitempty"`
 	// Stalled says that the client's end had not acknowledged all that was delivered at QoS 0.
 	Stalled bool `json:"stalled,omitempty" since:"5"`
+	// Attended says that the host has been without the broker for no longer than an election since it last passed on a ping.
+	Attended bool `json:"attended,omitempty" since:"5"`
 	// Fault says what was wrong with a packet at which the listener ended the connection.
 	Fault string `json:"fault,omitempty"`
 }

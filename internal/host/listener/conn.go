@@ -195,6 +195,7 @@ func (c *conn) converse(ch *channel, first []brokerlink.Order) {
 		out = newOutlet(c, ch, first, end)
 		farewell, err = c.read(ctx, task, ch.senderFor(task))
 		farewell.Stalled = !farewell.Orderly && c.isAtVersion5() && c.hasStalled()
+		farewell.Attended = !farewell.Orderly && c.isAtVersion5() && ch.wasAttended()
 	}
 	if c.framed {
 		read(nil)

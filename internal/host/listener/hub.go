@@ -32,8 +32,11 @@ type hub struct {
 	credit *semaphore.Weighted
 	// linked is when the broker came in reach, or nil while it is not.
 	linked atomic.Pointer[time.Time]
-	// link is used only on the member's loop.
-	link *brokerlink.Link
+	// returned is when it last did so after more than an election takes, or nil.
+	returned atomic.Pointer[time.Time]
+	// These are used only on the member's loop. unlinked is when the broker went out of reach.
+	link     *brokerlink.Link
+	unlinked time.Time
 
 	mu       sync.Mutex
 	channels map[uint64]*channel
@@ -253,11 +256,20 @@ func (h *hub) Saved(e brokerlink.Event) {
 
 // Linked implements brokerlink.Listener.
 func (h *hub) Linked(linked bool) {
-	if linked {
-		h.linked.Store(new(time.Now()))
-	} else {
-		h.linked.Store(nil)
+	switch now := time.Now(); {
+	case linked:
+		if h.linked.Swap(&now) == nil && !h.unlinked.IsZero() && now.Sub(h.unlinked) > brokerlink.ShakyTime {
+			h.returned.Store(&now)
+		}
+	case h.linked.Swap(nil) != nil:
+		h.unlinked = now
 	}
+}
+
+// wasAttended reports whether the client has been heard since the host's last long absence, if there was one.
+func (ch *channel) wasAttended() bool {
+	returned := ch.hub.returned.Load()
+	return ch.hub.linked.Load() != nil && (returned == nil || ch.pinged.Sub(*returned) > brokerlink.ShakyTime)
 }
 
 // Forgotten implements brokerlink.Listener.
