@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/eclipse/paho.golang/packets"
-
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 const chainReadings = 300
@@ -59,9 +57,6 @@ func TestAFullBodyDrainsAChainThatPassesOneInputAtEachStep(t *testing.T) {
 
 func TestAChainThatForksIsNotTakenForALoop(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "it was taken for a loop") {
-		return
-	}
 	h, lamp := fillChain(t, "ab", "bc", "bc", "cd", "dz")
 	reports := start(t, "recv", "errors", "--dir", h.dir)
 	go func() {

@@ -42,6 +42,7 @@ type Broker struct {
 	facts Facts
 	// firstIndex is where the saved log ended when this broker began.
 	firstIndex uint64
+	began      view.Noted
 	// level is what the broker stored when the Body last had room, or when the term began.
 	level int64
 	jam   jam
@@ -113,6 +114,7 @@ func New(saved Saved, program Program, facts Facts) *Broker {
 	b.sweep.first = view.Noted{At: totals.Int(), Epoch: totals.Uint()}
 	b.jam.read(&totals)
 	b.level, b.savedBytes, b.cutBytes = b.store.bytes, b.store.bytes, b.store.bytes
+	b.began = b.now()
 	b.loadListeners()
 	b.loadSessions()
 	b.loadUnsure()

@@ -73,7 +73,7 @@ func (b *Broker) feedFor(p *port, it *item) *record.BrokerFeed {
 		if p != b.fedTo {
 			least++
 		}
-		next.Time = max(next.Time, least)
+		next.Time = b.enterTrail(it, max(next.Time, least))
 		b.fedTo, b.fedAt = p, view.Noted{At: next.Time, Epoch: meta.View.Plan.Epoch}
 	}
 	if n := len(b.feeds); n == 0 || b.feeds[n-1].Inbox != next.Inbox || b.feeds[n-1].Time != next.Time {

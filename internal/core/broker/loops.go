@@ -18,6 +18,7 @@ type jam struct {
 	// circlingFrom is what the Body stored when messages were first seen to go round, or 0.
 	circlingFrom int64
 	passed       map[*port]passed
+	trails
 }
 
 // passed counts the values that an output has published during a jam, and those of them that are older than it.
@@ -99,7 +100,7 @@ func (b *Broker) waitsForInput(output, input *port) bool {
 	if !feeders[input.component] {
 		return b.program.Fills(input.component)
 	}
-	output.circles = h.fresh && !b.followsBacklog(output, feeders) && b.feedersOf(output, true)[input.component] && b.isSwelling()
+	output.circles = h.fresh && !b.isFirstVisit(output) && !b.followsBacklog(output, feeders) && b.feedersOf(output, true)[input.component] && b.isSwelling()
 	return output.circles
 }
 

@@ -146,6 +146,9 @@ func (b *Broker) route(from *session, message *brokerlink.Message, it *item) {
 		s.match.widen(sub, message)
 	})
 	for i, s := range b.matched {
+		if s.Port != nil {
+			b.noteTrail(from, it)
+		}
 		if b.offer(s, &s.match); s.Port != nil {
 			b.pace(from, s, it)
 		}
