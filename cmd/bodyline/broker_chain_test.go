@@ -6,12 +6,15 @@ import (
 	"testing"
 
 	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 const chainReadings = 300
 
 // fillChain has a full Body begin to work off readings that start with "a". Its one input hears every step's answers.
 // A step such as "ab" answers each message that starts with "a" at home/b, with one twice as long that starts with "b".
+// One such as "ab." first waits for a moment.
 func fillChain(t *testing.T, steps ...string) (*brokerHost, *wireClient) {
 	t.Helper()
 	h := openBrokerHosts(t, 1)[0]
@@ -19,8 +22,13 @@ func fillChain(t *testing.T, steps ...string) (*brokerHost, *wireClient) {
 	var program strings.Builder
 	program.WriteString("mqtt_in \"home\" {\n topic = \"home/#\"\n payload = string\n}\n")
 	for n, step := range steps {
+		from := "home"
+		if strings.HasSuffix(step, ".") {
+			from = fmt.Sprint("d", n)
+			fmt.Fprintf(&program, "delay %q {\n from = home\n for = \"1ms\"\n}\n", from)
+		}
 		fmt.Fprintf(&program, `filter "f%[1]d" {
-		  from  = home
+		  from  = %[4]s
 		  when  = startswith(value, "%[2]c")
 		  needs = ["display"]
 		}
@@ -29,7 +37,7 @@ func fillChain(t *testing.T, steps ...string) (*brokerHost, *wireClient) {
 		  topic   = "home/%[3]c"
 		  payload = "%[3]c${value}${value}"
 		}
-		`, n, step[0], step[1])
+		`, n, step[0], step[1], from)
 	}
 	succeed(t, "deploy", "--dir", h.dir, write(t, "chain.hcl", program.String()))
 	lamp, sensor := connectWire(t, h.addr, lasting("lamp")), connectWire(t, h.addr, &packets.Connect{})
@@ -57,7 +65,17 @@ func TestAFullBodyDrainsAChainThatPassesOneInputAtEachStep(t *testing.T) {
 
 func TestAChainThatForksIsNotTakenForALoop(t *testing.T) {
 	t.Parallel()
-	h, lamp := fillChain(t, "ab", "bc", "bc", "cd", "dz")
+	drainFork(t, "ab", "bc", "bc", "cd", "dz")
+}
+
+func TestAChainThatForksBehindATimerIsNotTakenForALoop(t *testing.T) {
+	if t.Parallel(); !known.Bug(t, "it was taken for a loop") {
+		drainFork(t, "ab", "bc", "bc", "cd.", "dz")
+	}
+}
+
+func drainFork(t *testing.T, steps ...string) {
+	h, lamp := fillChain(t, steps...)
 	reports := start(t, "recv", "errors", "--dir", h.dir)
 	go func() {
 		for line := range reports.lines {

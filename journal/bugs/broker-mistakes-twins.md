@@ -20,6 +20,6 @@ Nothing new is stored. A new leader starts with every connection cut off, and so
 | Withdrawing the old will as soon as a twin comes | An election cuts everybody off for a moment, so a living neighbour would lose its will for good. |
 | Tying a twin to just one connection | For the same reason, it could be tied to a living neighbour instead of the lost connection. |
 
-**Cost.** If a new neighbour connects during an outage or election, and a device with the same will dies before its next packet, that will is withheld and reported. The broker cannot tell this from the third case above.
+**Cost.** If a new neighbour connects while a host is away for [over a second](broker-pings-keep-no-will.md), and a device with the same will dies before its next packet, that will is withheld and reported. The broker cannot tell this from the third case above.
 
 **Tests.** The first three in `internal/core/broker/wills_test.go`, which failed before.

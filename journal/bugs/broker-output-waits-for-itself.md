@@ -60,5 +60,16 @@ An exact count was tried first, and stranded 16 of 300 readings, which had been 
 
 **Test.** `TestAFullBodyDrainsAChainThatPassesOneInputAtEachStep`, which failed before.
 
-**Still open.** The count is a guess, and a new leader starts it again. A chain whose messages grow in both number and size still waits until the owner raises the limit. It loses nothing, which is better than the drop that came before.
-An exact answer needs each value to carry its number of turns through the program. `TestAChainThatForksIsNotTakenForALoop` is marked to fail.
+### A chain that forked
+
+That count is a guess, and a new leader starts it again. So a chain whose messages grew in both number and size still waited until the owner raised the limit.
+
+**Fix.** A value keeps the time at which it entered the program, and the broker chooses that time. During a jam it notes, by that time, which outputs each message has passed. A value whose *trail* lacks an output is not going round at that output.
+A new leader begins the trails anew, unless messages had been seen to go round. Having each value carry its turns would have changed the format of every value for the sake of this rare case.
+
+**Cost.** During a jam the leader keeps up to 131,072 trails in memory. A ring of several outputs is stopped only on its second turn.
+
+**Test.** `TestAChainThatForksIsNotTakenForALoop`, which failed before.
+
+**Still open.** A timer, as in `delay`, gives a value a new time, and only the latest trails are kept. The count still decides for such values, so a chain that forks behind a timer can wait until the owner raises the limit. It loses nothing.
+`TestAChainThatForksBehindATimerIsNotTakenForALoop` is marked to fail.

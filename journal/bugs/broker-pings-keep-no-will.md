@@ -13,4 +13,19 @@ But a host answered pings itself, so the leader never heard such a device speak.
 
 **Test.** `TestADeviceThatOnlyPingsKeepsItsWillThroughAnElection`, which failed before.
 
-**Still open.** A device that dies before its next ping looks like one that came back under a new id, so its will is withheld and reported. No fix has been tried. `TestADeviceThatDiesBeforeItsNextPingKeepsItsWill` is marked to fail.
+## A device that died before its next ping
+
+The leader cannot tell an election from a long absence of the host, since it starts with every host out of reach. But the host knows.
+
+**Fix.** From version 5, a host says at the end of a connection whether it has been without the broker for over a second since it last passed on a ping. If not, no failover can have made the device leave, and its will is published.
+A connection that ends in the first second after the election still counts as lost in it.
+
+| Option | Why not, on paper |
+|---|---|
+| Asking how soon the host reached the new leader | After an outage of the whole network every host is prompt, though devices have had time to give up. |
+| Probing the old connection with TCP keep-alives | A proxy answers those, and so does a socket whose closing packet was lost in the cut. |
+
+**Tests.** `TestASilentDeviceKeepsItsWillThroughAnElection` failed before. `TestADeviceThatDiesBeforeItsNextPingKeepsItsWill` has the broker's half.
+
+**What no broker can do.** A host is cut off for three seconds. In one run its device gives the connection up and comes to another host under a new id. In another the device loses power, and a neighbour with the same will connects.
+Each shows one silent connection and one new one, but only the second calls for the will. The broker withholds it, and reports that. It does the same if the device dies after such an absence and before its next ping, since it has then heard no more.
