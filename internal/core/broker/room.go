@@ -183,7 +183,8 @@ func (b *Broker) enqueue(s *session, it *item) {
 	case space == pastItsPart:
 		b.overflow(s, it)
 		return
-	case space == bodyIsFull && it.qos == 0 && !standsIn:
+	case standsIn:
+	case space == bodyIsFull && it.qos == 0:
 		b.drop(s, "for it, because the Body has no room for more")
 		return
 	}
