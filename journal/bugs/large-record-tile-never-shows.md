@@ -13,6 +13,23 @@ A user's own output gives the value only until a reader takes it, which the manu
 
 **Test.** `TestATileShowsAFieldOfALargeRecord`.
 
-**What is left.** A second tester sent one record that was larger than the Body's whole limit. The new output kept it, so the Body refused the input that would have replaced it.
-Any output with `keep = 1` does that, and so does a picture's tile. The fix stays, since records of over 1 KiB are common and such limits are not. Raising the limit ends the wait.
-The limit should let a value in if it replaces a kept one, which has not been tried. `TestAKeptValueThatFillsTheBodyCanBeReplaced` is marked to fail.
+## A kept value blocked its own replacement
+
+**How it showed.** A second tester sent one record that was larger than the Body's whole limit. The new output kept it, so the Body refused the input that would have replaced it.
+Any output with a count for its `keep` did that, and so did a picture's tile.
+
+**Cause.** The limit took every output for a backlog, which each new value makes longer. One that has reached its count drops a value for each that it gets.
+
+**Fix.** Such an output blocks none of its inputs (`limits/kept.go`). While it fills the Body, a send to them may be an eighth larger than the mean of the kept values, and a larger one is refused.
+The Body has both values for a moment, so that much does not count as growth that pauses a component.
+
+| Option, all argued | Why not |
+|---|---|
+| Leave kept values out of the limit | An output that keeps 100,000 values could fill the disk. |
+| Leave out 16 MiB of them | That only moves the size at which the input is blocked. |
+| Compare with the oldest value | Behind one tiny value, the large one that fills the Body could never leave. |
+
+**Cost.** Values that keep growing can take the Body up to 16 MiB further past its limit, before what feeds the output is paused. That pause also bounds what the send's size does not show: a component that enlarges values, and messages from the Body's own broker.
+It ends when the output is read or the limit is raised, as for any state that outgrows the limit.
+
+**Tests.** `TestAKeptValueThatFillsTheBodyCanBeReplaced` and `TestKeptValuesThatFillTheBodyAreReplacedByTheirLikeButNotByLarger`, which failed before.

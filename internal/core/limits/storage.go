@@ -44,6 +44,8 @@ type Storage struct {
 	Blamed map[string]bool
 	Pauses
 
+	// replaces has the largest value that each input may send in place of a kept one, while those fill the Body.
+	replaces map[string]int64
 	// The Body is measured again once appliedBytes could have used up its headroom, or its limit changes.
 	appliedBytes, headroom int64
 	limit                  limit
@@ -119,7 +121,7 @@ func (s *Storage) Measure(saved *ledger.Ledger) {
 // Decide follows Measure, and sets Blocked and the Pauses.
 func (s *Storage) Decide(saved *ledger.Ledger, speculative *ledger.Speculative, now time.Duration) Verdict {
 	r := review{s, saved, speculative}
-	s.Blocked, s.Blamed = nil, nil
+	s.Blocked, s.Blamed, s.replaces = nil, nil, nil
 	if s.Full() {
 		r.block(s.limit.own(), s.stored-s.limit.histories)
 	}
@@ -152,16 +154,17 @@ func (s *Storage) Room() int64 {
 	return min(max(s.limit.bytes+s.limit.own()/8-s.stored-s.appliedBytes, credit.Initial), 1<<30)
 }
 
-// TooLarge reports whether a send would take the Body far past what its disks have room for.
-func (s *Storage) TooLarge(send record.Send) bool {
-	if !s.limit.lacksRoom() {
+// TooLarge reports whether a send would take the Body far past what its disks have room for, or would replace kept values that fill it by larger ones.
+func (s *Storage) TooLarge(input string, send record.Send) bool {
+	most, replaces := s.replaces[input]
+	if !replaces && !s.limit.lacksRoom() {
 		return false
 	}
 	var size int64
 	for _, id := range blob.AppendIDs(nil, send.Values) {
 		size += int64(id.Size)
 	}
-	return size > max(s.limit.bytes-s.stored, passingBytes)
+	return s.limit.lacksRoom() && size > max(s.limit.bytes-s.stored, passingBytes) || replaces && size+int64(len(send.Values)) > most*int64(send.Count)
 }
 
 func (s *Storage) noteLevel(stored int64) {
@@ -179,24 +182,35 @@ func (r review) counts(c int) bool {
 }
 
 // block refuses the inputs that feed the components holding most of a full Body. Other branches
-// go on, unless they take it a quarter past its limit. Histories that are past it by themselves leave them room to pass values through.
+// go on, unless they take it a quarter past its limit. Histories that are past it by themselves leave them room to pass values through,
+// and so do kept values, whose inputs may also replace them.
 func (r review) block(limit, stored int64) {
 	graph := r.saved.Graph
 	held, largest := make([]int64, len(graph.Nodes)), make([]int, len(graph.Nodes))
+	replaceable, kept := make([]int64, len(graph.Nodes)), int64(0)
 	for c := range held {
 		if largest[c] = c; r.counts(c) {
 			held[c] = r.saved.Holding(c)
 		}
+		if limit > 0 { // or else the disks take no value at all
+			replaceable[c] = r.replaceable(c)
+		}
+		if replaceable[c] > 0 {
+			kept += held[c]
+		}
 	}
 	// An input's reason names the largest that it feeds.
 	slices.SortStableFunc(largest, func(a, b int) int { return cmp.Compare(held[b], held[a]) })
-	r.Blocked, r.Blamed = map[string]string{}, map[string]bool{}
+	r.Blocked, r.Blamed, r.replaces = map[string]string{}, map[string]bool{}, map[string]int64{}
 	for _, c := range largest {
 		bytes := held[c]
 		large := bytes >= max(held[largest[0]]/blameShare, min(r.saved.BrokerBytes()/blameShare, trifleBytes))
 		// What is paused passes nothing on, so its values would pile up until every input is refused.
 		large = large || r.Paused[graph.Components[c].Name] != "" && bytes > limit/loopShare && stored >= limit+limit/8
-		if !large && stored < max(limit+limit/4, r.histories-r.limit.histories+min(limit, passingBytes)) {
+		if stored < max(limit+limit/4, kept+r.histories-r.limit.histories+min(limit, passingBytes)) && (!large || replaceable[c] > 0) {
+			if large {
+				r.letReplace(c, replaceable[c])
+			}
 			continue
 		}
 		reason := fmt.Sprintf("%s, %d MiB of it at %s", r.limit.reached(), bytes>>20, graph.Components[c].Name)
