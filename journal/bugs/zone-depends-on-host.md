@@ -12,9 +12,13 @@ ran twice in a day.
 **What failed.** Sending the deploying host's rules with the program would make all hosts agree, but on the rules of a board that may be years old,
 and `bodyline test` on a laptop would differ. It would not help stored programs either.
 
-**Cost.** A change of law now needs a new build, not a system update. Hosts of builds with different databases can still differ.
+**Builds with different databases** could still differ, as they do in any upgrade that renews it. From version 5, each plan carries the rules of the program's zone. A leader passes on those of the last plan, unless its own are of a later release.
+A host that has built the program with other rules builds it again, and starts no runner until then. So all hosts change to a new law at one place in the log, and none changes back.
 
-**Test.** `TestAZoneIsNotTakenFromTheHost`, which failed before.
+To store the rules with the program was simpler, but an upgrade would then leave every program on the old law until it was deployed again. To refuse a host with older rules would stop its devices over a law that may be months away.
 
-**Still open.** No fix has been tried for builds that differ. None do yet, since the data is still that of `776ca872`. A deploy could store its own build's rules with the program, but an upgrade would then leave every program on the old law until it was deployed again.
-The better design has the Body store the rules, and the first leader with newer ones replace them. `TestAProgramsZoneMeansTheSameOnABuildWithOlderRules` is marked to fail.
+**Cost.** A change of law needs a new build, not a system update, and counts once that build has led. Each plan of a program with a zone is about 1 KB larger, and a host with other rules restarts its workers once.
+
+**What it does not cover.** A timer that a schedule set under the old rules keeps its moment. If the new rules come only after the law has changed, that day's run can therefore be off, or happen twice. A deploy's `migrate` reads the zone by its host's own rules.
+
+**Tests.** `TestAZoneIsNotTakenFromTheHost` and `TestAHostReadsTheZoneByTheNewestRulesThatAnyLeaderHasHad`, which failed before.

@@ -81,7 +81,7 @@ func New(config Config, env Env) (*Member, error) {
 	self.Env = m.router
 	m.clock, m.election = bodytime.New(self, m.peers), election.New(self, m.peers, m.router)
 	m.check, m.accord = restart.New(self, m.peers, owner{m}), accord.New(self, m.peers)
-	m.gateway, m.worker = gateway.New(self, m.peers, owner{m}), worker.New(self, m.clock, m.config.load)
+	m.gateway, m.worker = gateway.New(self, m.peers, owner{m}), worker.New(self, m.clock, m.load)
 	m.streamClient.streams = self.Self.Boot >> 16 // so that no message to an earlier boot fits a line of this one
 
 	m.custody, m.address.keeper = custody.New(self), address.New(env.Now)

@@ -7,6 +7,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/lang/zone"
 )
 
 var errUnbuilt = errors.New("its components were not built")
@@ -14,7 +15,7 @@ var errUnbuilt = errors.New("its components were not built")
 // lacks reports whether a program is neither built nor being built.
 func (m *Member) lacks(hash ident.Hash) bool {
 	program := m.Program()
-	return !hash.IsZero() && hash != m.loading && (program == nil || program.Hash != hash || !m.loading.IsZero())
+	return !hash.IsZero() && hash != m.loading && (program == nil || program.Hash != hash || !program.Fits(&m.View().Plan) || !m.loading.IsZero())
 }
 
 // fetchProgram builds a stored program, once its blob is here if it is one.
@@ -29,7 +30,7 @@ func (m *Member) fetchProgram(hash ident.Hash, stored []byte) {
 func (m *Member) build(hash ident.Hash, encoded []byte) {
 	var program Program
 	var err error
-	load := m.config.load
+	load := m.load
 	if m.remote() {
 		load = outline
 	}
@@ -78,7 +79,8 @@ func outline(encoded []byte) (Program, error) {
 	return Program{Graph: graph}, err
 }
 
-func (c *Config) load(encoded []byte) (Program, error) {
+// load may run on any goroutine.
+func (m *Member) load(encoded []byte) (Program, error) {
 	graph, err := graph.Decode(encoded)
 	if err != nil {
 		return Program{}, err
@@ -87,7 +89,16 @@ func (c *Config) load(encoded []byte) (Program, error) {
 	if err != nil {
 		return Program{}, err
 	}
-	program := Program{Graph: graph, Instances: c.Load(whole)}
+	plan := &m.View().Plan
+	if plan.Zone != nil {
+		whole.ZoneRules = map[string][]byte{plan.Zone.Name: plan.Zone.TZif}
+	}
+	program := Program{Graph: graph, Instances: m.config.Load(whole)}
+	if plan.Zone != nil && (plan.Program == graph.Hash || plan.Zone.Name == program.ZoneName()) {
+		program.TZif = plan.Zone.TZif
+	} else if name := program.ZoneName(); name != "UTC" {
+		program.TZif, _ = zone.Rules(name) // If this build lacks them, the components say so.
+	}
 	if len(program.Instances) != len(graph.Nodes) {
 		return Program{}, errUnbuilt
 	}

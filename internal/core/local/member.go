@@ -3,6 +3,7 @@
 package local
 
 import (
+	"bytes"
 	"sync/atomic"
 	"time"
 
@@ -66,6 +67,23 @@ type Program struct {
 	*graph.Graph
 	// Instances is nil on a remote holder.
 	Instances []component.Instance
+	// TZif has the rules of its zone that those were built with.
+	TZif []byte
+}
+
+// Fits reports whether the program was built with a plan's rules for its zone.
+func (p *Program) Fits(plan *view.Plan) bool {
+	return plan.Zone == nil || plan.Program != p.Hash || p.Instances == nil || bytes.Equal(p.TZif, plan.Zone.TZif)
+}
+
+// ZoneName also knows that of a program from before version 5.
+func (p *Program) ZoneName() string {
+	for i := range p.Instances {
+		if zone := p.Instances[i].Zone; zone != nil {
+			return zone.String()
+		}
+	}
+	return p.Zone
 }
 
 // View is the newest that this member knows. It may be read from any goroutine.

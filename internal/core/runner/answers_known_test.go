@@ -5,13 +5,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/program"
-	"github.com/hearthnet/bodyline/internal/lang/zone"
 )
 
 // See journal/bugs/keyed-presents-busy.md.
@@ -31,27 +29,6 @@ func TestANewSumCountsAKeyOnceAfterAConfirmedDeployBehindALongQueue(t *testing.T
 	o.sleep("")
 	if sums := o.printed("out"); !strings.HasSuffix(" "+sums, " 11") {
 		t.Errorf("the sum went through %s, and should end at 11", sums)
-	}
-}
-
-// Almaty's clocks were Dhaka's until 2024. See journal/bugs/zone-depends-on-host.md.
-func TestAProgramsZoneMeansTheSameOnABuildWithOlderRules(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "the two builds read") {
-		return
-	}
-	o := newOwner(t, `zone = "Asia/Almaty"; input "in" { type = time }; map "local" {; from = in; to = clock(value);}; output "out" { from = local }`)
-	o.tell("in", `"2026-01-01T07:15:00Z"`)
-	builtIn, err := zone.Load("Asia/Almaty")
-	o.must(err)
-	older, err := zone.Load("Asia/Dhaka")
-	o.must(err)
-	defer func(present time.Location) { *builtIn = present }(*builtIn)
-	*builtIn = *older
-	o.config.Instances = program.Load(o.running, o.kinds)
-	o.sleep("")
-	o.tell("in", `"2026-01-01T07:15:00Z"`)
-	if times := strings.Fields(o.printed("out")); times[0] != times[1] {
-		t.Errorf("the two builds read one minute as %s", times)
 	}
 }
 

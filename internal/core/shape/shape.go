@@ -41,6 +41,10 @@ type Program struct {
 	Tiles []Tile `json:"tiles,omitempty"`
 	// Enums has the members of each enum as they were written, where that is not their alphabetical order.
 	Enums [][]string `json:"enums,omitempty"`
+	// Zone is the name of its time zone, if it has one.
+	Zone string `json:"zone,omitempty" since:"5"`
+	// ZoneRules has TZif files, by name, that replace the built-in ones when the program is built. They are not stored with it.
+	ZoneRules map[string][]byte `json:"-"`
 	// Edit goes with the program to a deploy or a preview. It is not stored with it.
 	Edit *Edit `json:"edit,omitempty"`
 }

@@ -184,6 +184,8 @@ type Plan struct {
 	Cause string `json:"cause,omitempty"`
 	// Retiming is set if the Body's time starts afresh, is set back or takes a step with this epoch.
 	Retiming *Retiming `json:"retiming,omitempty"`
+	// Zone has the rules by which every host reads the program's zone, whatever its own build has.
+	Zone *ZoneRules `json:"zone,omitempty" since:"5"`
 }
 
 // Host is one boot of a member.

@@ -231,7 +231,7 @@ func (w *Worker) run() {
 
 func (w *Worker) startRunner() error {
 	program, tuning := w.member.Program(), w.member.Tuning
-	if w.start == nil || program == nil || program.Hash != w.plan.Program || !w.clock.Checked() {
+	if w.start == nil || program == nil || program.Hash != w.plan.Program || !program.Fits(w.plan) || !w.clock.Checked() {
 		return nil
 	}
 	w.tracer.Begin(program.Graph, program.Instances, tuning.ChunkBytes)

@@ -31,6 +31,8 @@ type outline struct {
 	fingerprints bool
 	// formerNames has those that the fingerprints are to use for renamed components.
 	formerNames map[string]string
+	// zoneRules are the Body's, if it has any.
+	zoneRules map[string][]byte
 	// unknownZone is the name of the program's zone, if that is not built in.
 	unknownZone string
 	// anyZone lets UTC stand in for that, in a program that will not run.
@@ -188,12 +190,19 @@ func (o *outline) setting(attribute *hclsyntax.Attribute) {
 		return
 	}
 	var err error
-	if o.zone, err = zone.Load(v.Text()); err != nil && o.anyZone {
+	if o.zone, err = o.loadZone(v.Text()); err != nil && o.anyZone {
 		o.zone = time.FixedZone(v.Text(), 0)
 	} else if err != nil {
 		o.unknownZone = v.Text()
 		reject(attribute.Expr.Range(), `unknown time zone %q; use a name such as "Europe/Berlin" or "UTC"`, v.Text())
 	}
+}
+
+func (o *outline) loadZone(name string) (*time.Location, error) {
+	if rules, given := o.zoneRules[name]; given {
+		return time.LoadLocationFromTZData(name, rules)
+	}
+	return zone.Load(name)
 }
 
 // declare adds a component, or all those of a group, to the scope into. It sees the names of the scope in.

@@ -17,6 +17,7 @@ import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/version"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lang/expr"
 )
 
@@ -56,6 +57,9 @@ func (d Dialect) Compile(filename string, src []byte, kinds *component.Registry,
 		if p.Components = withTwins(p.Components); len(p.Components) > shape.MaxComponents {
 			return nil, Mistakes{expr.Mistakef(startOf(filename), "a program may have %d components at most, and a join that serves both a gate and an output counts twice", shape.MaxComponents)}
 		}
+	}
+	if o.zone != nil && d.Language >= view.ZoneRulesSince {
+		p.Zone = o.zone.String()
 	}
 	if len(o.files) > 0 {
 		p.Files = o.files
@@ -149,7 +153,7 @@ func Load(p *shape.Program, kinds *component.Registry) []component.Instance {
 
 func load(p *shape.Program, kinds *component.Registry, anyZone bool) []component.Instance {
 	instances := make([]component.Instance, len(p.Components))
-	o := &outline{source: []byte(p.Source), language: p.Language, kinds: kinds, readFile: Among(p.Files), files: map[string][]byte{}, anyZone: anyZone}
+	o := &outline{source: []byte(p.Source), language: p.Language, kinds: kinds, readFile: Among(p.Files), files: map[string][]byte{}, anyZone: anyZone, zoneRules: p.ZoneRules}
 	declared, err := o.restore(p)
 	if o.unknownZone != "" {
 		err = zoneError{err, o.unknownZone, load(p, kinds, true)}

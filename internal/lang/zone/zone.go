@@ -17,6 +17,25 @@ import (
 //go:embed zoneinfo.zip
 var database string
 
+//go:embed release.txt
+var release string
+
+// Release is that of the built-in rules, such as "2026f". A later one sorts after it.
+func Release() string { return strings.Fields(release)[0] }
+
+// Rules returns a zone's in the form of a TZif file.
+func Rules(name string) ([]byte, error) {
+	files, err := archive()
+	if err != nil {
+		return nil, err
+	}
+	return fs.ReadFile(files, name)
+}
+
+var archive = sync.OnceValues(func() (*zip.Reader, error) {
+	return zip.NewReader(strings.NewReader(database), int64(len(database)))
+})
+
 // loaded lets all programs share one copy of each zone's rules.
 var loaded sync.Map
 
@@ -28,11 +47,7 @@ func Load(name string) (*time.Location, error) {
 	if zone, known := loaded.Load(name); known {
 		return zone.(*time.Location), nil
 	}
-	files, err := zip.NewReader(strings.NewReader(database), int64(len(database)))
-	if err != nil {
-		return nil, err
-	}
-	rules, err := fs.ReadFile(files, name)
+	rules, err := Rules(name)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,13 @@
+package view
+
+import "github.com/hearthnet/bodyline/internal/core/version"
+
+// ZoneRulesSince is the first version whose plans have them.
+const ZoneRulesSince version.Number = 5
+
+// ZoneRules are those of one time zone, as a TZif file from one release of the IANA database.
+type ZoneRules struct {
+	Name    string `json:"name"`
+	Release string `json:"release"`
+	TZif    []byte `json:"tzif"`
+}
