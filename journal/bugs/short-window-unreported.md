@@ -27,5 +27,13 @@ Such a window leaves out no value, so the report was taken out again.
 **Windows that an earlier release filled** noted nothing. In a program of such a release, one that has dropped values and has no room for another of its usual size now counts as having spilled.
 That can withhold, and report, a list that was whole, if the window is within one value of its limit. `TestAWindowThatAnEarlierReleaseFilledEmitsNoShortList` failed before.
 
-**Still open.** Nothing tells how large the dropped value was. So the lists are still short if it was much larger than the rest, or if the program is deployed again before the next value.
-The upgrade therefore reports, in `errors`, each window that has dropped values and is at least a quarter full. To withhold the lists of all those would stop healthy windows. `TestAWindowThatAnEarlierReleaseFilledUnevenlyEmitsNoShortList` is marked to fail.
+That missed a window whose dropped value was much larger than the rest, and any whose program was deployed again before its next value. A window without `for` drops values only by count or for room.
+So one that has dropped some, is under its count and is a quarter full now counts as having spilled too. If its count was only raised, that withholds its lists, with a report, until it has reached the new one.
+A deploy at version 5 marks all such windows in their state, as it does those that gather. `TestAWindowThatAnEarlierReleaseFilledUnevenlyEmitsNoShortList` failed before, and both tests now also deploy.
+
+**Still open, above all for a window with `for`.** No design can always tell there. Take two runs of the earlier release, with `for = "1h"` and the same three values, the first of them large.
+In one, the first came two hours before the others, and left by age. In the other, it came a minute before, and left for want of room. Nothing of a dropped value is kept, so both windows store the same counts and the same two values with the same times.
+The next list is whole in the first run and must be emitted, and short in the second. To withhold it in both would stop every healthy window for its whole length.
+
+The upgrade therefore reports, in `errors`, each window that has dropped values and is at least a quarter full. That also covers a deploy at version 4, which cannot mark anything.
+`TestATimedWindowThatAnEarlierReleaseFilledUnevenlyEmitsNoShortList` is marked to fail.

@@ -15,5 +15,9 @@ A stamp that format 3 folded into a message takes precedence.
 
 **Test.** `TestAPayloadOfAnEarlierReleaseIsNotReadByAProgramForAnotherTopic`.
 
-**Still open.** A block that format 3 had already edited reads such a payload as that release would have. Only the block before the edit knows its stamp, and the leader cannot build that.
-The upgrade now reports, in `errors`, each device that has payloads waiting and has not run since its last edit. `TestAPayloadIsNotReadByABlockThatAnEarlierReleaseEdited` is marked to fail.
+**A block that format 3 had already edited** read such a payload as that release would have. An MQTT message names its topic, so one without a stamp now goes to `errors` if the input no longer reads that topic.
+A stamp that the deploy has filled in has its reading inverted, and counts as none for that. The cost is that such a message goes to `errors` even if only the topic was edited.
+`TestAPayloadIsNotReadByABlockThatAnEarlierReleaseEdited` failed before.
+
+**Still open for other addresses,** such as a broker, a URL or a file, which the payload does not name. Only the block before the edit knows its stamp, and the leader cannot build that. The Body may still keep that program, so a fix is not ruled out.
+The upgrade reports, in `errors`, each device that has payloads waiting and has not run since its last edit. `TestAPayloadIsNotReadByABlockThatAnEarlierReleaseGaveAnotherServer` is marked to fail.

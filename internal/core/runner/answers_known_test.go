@@ -39,9 +39,8 @@ func TestAWindowThatAnEarlierReleaseFilledEmitsNoShortList(t *testing.T) {
 }
 
 func TestAWindowThatAnEarlierReleaseFilledUnevenlyEmitsNoShortList(t *testing.T) {
-	if t.Parallel(); !known.Bug(t, "out has 1 2 2 3, not 1 2 2") {
-		overfillFormerWindow(t, 3000, 700, 700)
-	}
+	t.Parallel()
+	overfillFormerWindow(t, 3000, 700, 700)
 }
 
 // reportsAtUpgrade checks what the raise to version 4 would put in errors: one report with this text, or none for no text.
@@ -56,8 +55,19 @@ func (o *owner) reportsAtUpgrade(want string) {
 }
 
 func overfillFormerWindow(t *testing.T, sizesInKiB ...int) {
+	overfillThenUpgrade(t, "", false, sizesInKiB...)
+	overfillThenUpgrade(t, "", true, sizesInKiB...)
+}
+
+func TestATimedWindowThatAnEarlierReleaseFilledUnevenlyEmitsNoShortList(t *testing.T) {
+	if t.Parallel(); !known.Bug(t, "out has 1 2 2 3, not 1 2 2") {
+		overfillThenUpgrade(t, `for = "1h"; `, false, 3000, 700, 700)
+	}
+}
+
+func overfillThenUpgrade(t *testing.T, span string, deploys bool, sizesInKiB ...int) {
 	window := func(count int) string {
-		return fmt.Sprintf(countingWindow, "string", fmt.Sprint("sliding = true; count = ", count))
+		return fmt.Sprintf(countingWindow, "string", fmt.Sprint(span, "sliding = true; count = ", count))
 	}
 	o := newOwner(t, `input "in" { type = string }`)
 	o.putFormer(window(4), false)
@@ -70,7 +80,9 @@ func overfillFormerWindow(t *testing.T, sizesInKiB ...int) {
 		o.tell("in", `"`+strings.Repeat("x", size<<10)+`"`)
 	}
 	o.reportsAtUpgrade("can lack values")
-	o.config.Instances = present
+	if o.config.Instances = present; deploys {
+		o.put(window(4))
+	}
 	o.sleep("")
 	o.tell("in", `""`)
 	o.shows("out", "1 2 2")
@@ -78,17 +90,29 @@ func overfillFormerWindow(t *testing.T, sizesInKiB ...int) {
 
 // See journal/bugs/unstamped-payload.md.
 func TestAPayloadIsNotReadByABlockThatAnEarlierReleaseEdited(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "out has 0.0215") {
-		return
+	t.Parallel()
+	for _, deploys := range []bool{false, true} {
+		editBeforeUpgrade(t, `broker = "mqtt://hub.example"; topic = %q`, deploys)
 	}
-	const source = `input "in" { type = int }; mqtt_in "it" {; broker = "mqtt://hub.example"; topic = %q; payload = float; emit = value / %d;}; output "out" { from = it }`
+}
+
+func TestAPayloadIsNotReadByABlockThatAnEarlierReleaseGaveAnotherServer(t *testing.T) {
+	if t.Parallel(); !known.Bug(t, "out has 0.0215") {
+		editBeforeUpgrade(t, `broker = "mqtt://%s.example"; topic = "degrees"`, true)
+	}
+}
+
+func editBeforeUpgrade(t *testing.T, address string, deploys bool) {
+	source := `input "in" { type = int }; mqtt_in "it" {; ` + address + `; payload = float; emit = value / %d;}; output "out" { from = it }`
 	o := newOwner(t, `input "in" { type = int }`)
 	o.putFormer(fmt.Sprintf(source, "degrees", 1), true)
 	o.sleep("it")
 	o.hear("it", `{"payload":"21.5","topic":"degrees"}`)
 	o.putFormer(fmt.Sprintf(source, "milli", 1000), true)
 	o.reportsAtUpgrade("its last edit")
-	o.put(fmt.Sprintf(source, "milli", 1000))
+	if deploys {
+		o.put(fmt.Sprintf(source, "milli", 1000))
+	}
 	o.sleep("")
 	o.shows("out", "")
 }

@@ -40,7 +40,11 @@ func buildWindow(b component.Builder) component.Processor {
 	b.Port("", component.ListOf(of))
 	b.State(queueType(of))
 	if component.Optional(b, "sliding", false) {
-		return holding{byKeyTimed(b, of, w.slide, w.forget), w.span}
+		sliding := holding{byKeyTimed(b, of, w.slide, w.forget), w.span}
+		if w.former {
+			return formerSliding{sliding, w}
+		}
+		return sliding
 	}
 	gathering := holding{byKeyTimed(b, of, w.gather, w.close), w.span}
 	if device.IsFormer(b) {
@@ -128,13 +132,13 @@ func (w window) drain(q *queue, due int64) {
 }
 
 func (w window) slide(ctx component.Context, key string, v component.Value) error {
-	q := openQueue(ctx, key)
+	q, marked := w.openSliding(ctx, key)
 	// What was gathered before a deploy made the window slide must not leave unseen.
 	if q.gathered && (q.length() >= w.count || w.isOld(&q) || q.bytes+weight(v) > maxWindowBytes) {
 		w.drain(&q, q.length())
 	}
 	q.gathered = false
-	first, full := q.first, w.former && w.wasFull(&q)
+	first, full := q.first, marked || w.former && w.wasFull(&q)
 	q.push(ctx.Now(), v)
 	if w.evict(&q); full && q.first == first {
 		q.spilled = new(ctx.Stamp(q.oldest()))
@@ -156,7 +160,7 @@ func (w window) slide(ctx component.Context, key string, v component.Value) erro
 
 // forget frees the state of a key that has had no value for the length of the window.
 func (w window) forget(ctx component.Context, key string) error {
-	q := openQueue(ctx, key)
+	q, _ := w.openSliding(ctx, key)
 	if q.gathered {
 		return w.close(ctx, key)
 	}

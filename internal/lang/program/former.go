@@ -11,18 +11,18 @@ import (
 // withLegacy adds the migration that the running component leaves for its state, if that is kept and has no other.
 func (e editor) withLegacy(edit shape.StateEdit) shape.StateEdit {
 	kept := e.before.Kind == e.after.Kind && !edit.Dropped && (e.before.State == e.after.State || edit.Converted)
-	if migrate := legacyMigration(e.running.Processor); migrate != "" && kept && edit.Migrate == "" {
+	if migrate := e.legacyMigration(e.running.Processor); migrate != "" && kept && edit.Migrate == "" {
 		edit.Type, edit.Converted, edit.Migrate, edit.Language = e.running.State.String(), true, migrate, e.language
 	}
 	return edit
 }
 
-func legacyMigration(processor component.Processor) string {
+func (e editor) legacyMigration(processor component.Processor) string {
 	switch p := processor.(type) {
 	case *stated:
-		return legacyMigration(p.inner)
-	case interface{ LegacyMigration() string }:
-		return p.LegacyMigration()
+		return e.legacyMigration(p.inner)
+	case interface{ LegacyMigration(language int) string }:
+		return p.LegacyMigration(int(e.language))
 	}
 	return ""
 }

@@ -48,12 +48,12 @@ func orderForm[O any](b component.Builder) form[O] {
 }
 
 // LegacyFill has the next deploy give the block's stamp to the messages that it has saved. Those of format 2 have none,
-// and one that is folded into a message takes precedence.
+// and one that is folded into a message takes precedence. Its reading is inverted, to show that it is only presumed.
 func (r *Reader) LegacyFill() string {
 	if !r.former {
 		return ""
 	}
-	return fmt.Sprintf(`{"stamp":{"address":%d,"reading":%d}}`, r.Address, r.Reading)
+	return fmt.Sprintf(`{"stamp":{"address":%d,"reading":%d}}`, r.Address, ^r.Reading)
 }
 
 // LegacyFill is that of the effect's Reader.

@@ -29,7 +29,11 @@ func (r *Reader) Stamped(m Message) component.Value {
 // Open undoes Stamped. A message without a stamp counts as the block's own.
 func (r *Reader) Open(v component.Value) (Message, Stamp) {
 	m := r.messages.decode(v).unfolded(r.answers)
-	return m, *cmp.Or(m.Stamp, &r.Stamp)
+	taken := *cmp.Or(m.Stamp, &r.Stamp)
+	if taken.Reading == ^r.Reading { // See LegacyFill.
+		m.Stamp, taken.Reading = nil, r.Reading
+	}
+	return m, taken
 }
 
 // Check refuses a message from another address that was to be read in another way: neither program gives that value.

@@ -128,8 +128,9 @@ func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) er
 	if m.Notice != nil {
 		return nil
 	}
-	if taken.Reading != s.reader.Reading && !matches(s.filters, device.OrZero(m.Topic)) {
-		taken.Address = ^s.reader.Address // a dropped topic is another address on the same broker
+	// Without a stamp, nothing shows how the block that had its topic would have read it.
+	if (taken.Reading != s.reader.Reading || m.Stamp == nil && m.Topic != nil) && !matches(s.filters, device.OrZero(m.Topic)) {
+		taken = device.Stamp{Address: ^s.reader.Address, Reading: ^s.reader.Reading} // a dropped topic is another address on the same broker
 	}
 	err := s.reader.Check(m, taken)
 	if err == nil && s.replayed(ctx, m) {
