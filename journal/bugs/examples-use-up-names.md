@@ -20,5 +20,9 @@ Sending without a name lost, since a retry could save a value twice. One name fo
 Lasting names take the second way, and stop at a million. For a device that sends a key each second, that would be the twelfth day. Keeping keys for a stated time is the same choice: it forgets sooner in a quiet home, and must refuse in a busy one.
 So for keys the bound is a stated limit.
 
-**Still open for `~` names.** A review of the tests (by a model) noted that Bodyline defines their form. One could carry the place in the log at which its client began, and a Body could refuse an unknown name from before the last that it forgot. That stores one number, and would cost a change to the clients. It has not been tried.
+**The same holds for `~` names.** The manual of `776ca872` lets a client choose any text after the mark. A Body has finitely many states, so there are two runs, with different sets of names, that leave it in the same one.
+Take a name that only the first run has used. A request under it is a repeat in that run, and must not enter, but is new in the second, and must.
+
+A review of the tests (by a model) noted that a new form of name could carry the place in the log at which its client began. A Body could then refuse an unknown name from before the last that it forgot.
+That would protect only clients that adopt it, at the price of a question before each send, and it has not been built. The example clients stop retrying after 30 seconds without progress, so they are exposed only above 2,300 such names a second.
 `TestARetryEntersOnceHoweverManyBriefNamesHavePassed` is marked to fail.

@@ -16,7 +16,10 @@ A deadline in each request, judged by the leader, was not built. It needs clocks
 **Test.** `TestARequestThatWaitedOutAPauseDoesNotUndoALaterOne`, which failed before.
 
 **Still open.** A cut can deliver a request late and its hang-up later still. The host then sees just what a slow client would show it, and `TestARequestWhoseHangUpIsLostDoesNotUndoALaterOne` is marked to fail.
-A value that is on its way to the leader when a short cut begins also arrives late. Only a new word from the client could settle the first case. These ways to get one were weighed, and none was built:
+No design can tell the two apart while it serves clients that send one request and only read its answer. In one run, a client sends a request and gives up, the owner then sets another value, and the network delivers the request and loses the hang-up.
+In the other, the client sends the same request only after the owner's, and waits. Every host gets the same bytes at the same times, since the connection can have been open before. The first request must have no effect, and the second must.
+
+A value that is on its way to the leader when a short cut begins also arrives late. Only a new word from the client could settle a lost hang-up. These ways to get one were weighed, and none was built:
 
 | Way | Why not, on paper |
 |---|---|

@@ -12,6 +12,9 @@ That is an ordinary step, so the ledger is unchanged, and Bodies that were upgra
 **Ties are not moved.** `21.2` is still reached by 21.2 and keeps all that it had. The manual of `e2db8f3` gives 21.25 to `21.3`, and the changelog has that as an upgrade step.
 If a program of format 1 uses `fixed`, the raise to version 4 reports each component that has numbers for keys (`TestTheUpgradeReportsKeysThatFixedHasMade`).
 
+**Why no design can move them.** Take two runs of the first release, with a fold that counts by `fixed(value, 1)`. One gets 21.25 twice, and the other 21.2 twice. Values that have been taken are not kept, so both store just a count of 2 under `21.2`.
+After the upgrade each gets 21.25, whose key is `21.3` by every later manual. The count of that key's readings is then 3 in the first run and 1 in the second. Only the old rounding gives both the same answer, and the second row says why that cannot stay.
+
 | Option | Why not |
 |---|---|
 | Move the state to the new key | `21.2` also holds the readings of 21.2, and nothing tells which part is whose. |
