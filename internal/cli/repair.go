@@ -234,7 +234,7 @@ func (a *app) recoverBackup(ctx context.Context, e *enrolling, where, identity s
 			return c.RecoverWith(ctx, recovery)
 		},
 		func(h *host.Host) (*protocol.Membership, error) {
-			return api.Recover(h, e.Enrolment, body.WithDevices(file, keepDevices))
+			return api.Recover(ctx, h, e.Enrolment, file, keepDevices)
 		})
 	return a.tellOfDevices(err, keepDevices)
 }

@@ -85,10 +85,18 @@ func (g Grant) While(parent context.Context) (context.Context, context.CancelFun
 	ctx, cancel := context.WithCancelCause(parent)
 	go func() {
 		if Until(ctx, g.Body, func() bool { return !g.KnownTo(g.Body.View()) || g.suspended() }) == nil {
-			cancel(ErrDenied)
+			cancel(g.Denial())
 		}
 	}()
 	return ctx, func() { cancel(nil) }
+}
+
+// Denial says why a grant has ended. If it is the host that was removed, the credential may well be good.
+func (g Grant) Denial() error {
+	if g.Body.View().Owner(g.Here) == nil && g.Key != g.Here {
+		return errElsewhere
+	}
+	return ErrDenied
 }
 
 // Name is what the Body calls the host that answers.

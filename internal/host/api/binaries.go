@@ -27,7 +27,7 @@ func (s *Server) ServeUpgrades(in *upgrade.Installer) {
 		})
 	}
 	handle("GET /v1/upgrade", func(r *Request) (any, error) { return in.Installation(r.Context()) })
-	handle("POST /v1/upgrade/offer", taking(func(_ context.Context, b signed.Binary) (any, error) { return in.Offer(b) }))
+	handle("POST /v1/upgrade/offer", taking(func(ctx context.Context, b signed.Binary) (any, error) { return in.Offer(ctx, b) }))
 	handle("POST /v1/upgrade/trial", taking(func(ctx context.Context, t protocol.Trial) (any, error) { return done, in.Try(ctx, t) }))
 	handle("POST /v1/upgrade/verdict", taking(func(ctx context.Context, v protocol.Verdict) (any, error) { return done, in.Judge(ctx, v) }))
 	handle("PUT /v1/upgrade/binary/{digest}/{offset}", func(r *Request) (any, error) {

@@ -49,7 +49,7 @@ func (s *Server) routeHost() {
 		if err != nil {
 			return nil, err
 		}
-		return Recover(h, r.Enrolment, body.WithDevices(file, r.KeepDevices))
+		return Recover(ctx, h, r.Enrolment, file, r.KeepDevices)
 	}))
 	s.HandleHost("POST /v1/host/locate", taking(func(_ context.Context, l protocol.Location) (any, error) { return done, h.Locate(l.Member, l.Addr) }))
 	s.routeResources()
@@ -78,11 +78,10 @@ func Membership(view *view.View, key ident.Key) *protocol.Membership {
 
 // Found makes h, which need not have started, the founder of a new Body.
 func Found(h *host.Host, enrolment protocol.Enrolment) (*protocol.Membership, error) {
-	return Recover(h, enrolment, nil)
+	return found(h, enrolment, nil)
 }
 
-// Recover is Found for a Body that starts from what another had saved.
-func Recover(h *host.Host, enrolment protocol.Enrolment, ancestor body.Image) (*protocol.Membership, error) {
+func found(h *host.Host, enrolment protocol.Enrolment, ancestor body.Image) (*protocol.Membership, error) {
 	b, err := h.Recover(enrolment.Name, enrolment.Offers, ancestor)
 	if err != nil {
 		return nil, err

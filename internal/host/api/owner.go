@@ -67,7 +67,7 @@ func writeBackup(r *Request) (any, error) {
 	}
 	defer image.Close()
 	if !r.Grant.KnownTo(r.Body.View()) { // This member may only now have caught up.
-		return nil, access.ErrDenied
+		return nil, r.Grant.Denial()
 	}
 	ctx, cancel := r.Grant.While(r.Context())
 	defer cancel()

@@ -185,10 +185,14 @@ func (in *Installer) admit(s *State, b signed.Binary) error {
 }
 
 // Offer readies the host for the pieces of a binary. It keeps those that it has from an earlier offer of the same.
-func (in *Installer) Offer(b signed.Binary) (has protocol.Received, err error) {
+func (in *Installer) Offer(ctx context.Context, b signed.Binary) (has protocol.Received, err error) {
+	largest := access.LargestBody(ctx, in.host)
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	folder := in.process.folder
+	if file, err := os.Stat(folder.path(&b)); err == nil {
+		has.Bytes = min(file.Size(), b.Size)
+	}
 	err = folder.edit(func(s *State) error {
 		if err := in.admit(s, b); err != nil {
 			return err
@@ -196,12 +200,12 @@ func (in *Installer) Offer(b signed.Binary) (has protocol.Received, err error) {
 		if trouble := in.host.Health().Storage; trouble != "" {
 			return fmt.Errorf("its disk can take no binary: %s", trouble)
 		}
+		if has.Bytes < b.Size && access.Cramps(b.Size-has.Bytes, in.host.DiskFree(), largest) {
+			return errors.New("its disk can take no binary: that would leave too little room for its Bodies")
+		}
 		s.Offered, s.Trial, s.Failure, in.failure = &b, nil, "", ""
 		return nil
 	})
-	if file, missing := os.Stat(folder.path(&b)); err == nil && missing == nil {
-		has.Bytes = min(file.Size(), b.Size)
-	}
 	return has, err
 }
 
@@ -264,12 +268,10 @@ func (in *Installer) Judge(ctx context.Context, verdict protocol.Verdict) error 
 	}
 	err := in.process.folder.edit(func(s *State) (err error) {
 		if verdict.Keep {
-			s.Kept, s.Offered = s.Offered, nil
-		} else {
-			_, err = in.mayRestart(ctx, verdict.Pause)
-			s.Failure = record.Clip(news.OneLine(verdict.Failure))
+			s.Kept, s.Offered, s.Trial = s.Offered, nil, nil
+		} else if _, err = in.mayRestart(ctx, verdict.Pause); err == nil {
+			in.process.folder.withdraw(s, record.Clip(news.OneLine(verdict.Failure)))
 		}
-		s.Trial = nil
 		return err
 	})
 	switch {

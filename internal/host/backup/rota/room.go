@@ -7,29 +7,18 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/access"
 )
 
-// margin is left free on any disk, since even a network drive may be another holder's. It is well above what a store needs to take values.
-const margin = 2 * credit.Headroom
-
-// roomBeside returns a place.Means.Room that keeps a backup from cramping the host's Bodies.
+// roomBeside returns a place.Means.Room that keeps a backup from cramping the host's Bodies. Even a network drive may be another holder's.
 //
-// What a Body may store falls with the free space, so its disk must also keep as much free as the largest Body has.
-// Subvolumes and datasets share space under different device numbers, so a folder counts as on that disk whenever both are short.
+// Subvolumes and datasets share space under different device numbers, so a folder counts as on the host's disk whenever both are short.
 func roomBeside(ctx context.Context, h *host.Host) func(string, int) error {
-	var largest int64
-	for _, b := range h.Bodies() {
-		// A Body that does not run takes no values anyway.
-		stored, _ := access.OnLoop(ctx, b, func(m *body.Member, done func(int64, *body.Error)) { done(m.StoredBytes(), nil) })
-		largest = max(largest, stored)
-	}
+	largest := access.LargestBody(ctx, h)
 	return func(folder string, bytes int) error {
-		needed := int64(margin)
-		if h.DiskFree()-int64(bytes) < margin+largest {
+		needed := int64(access.Margin)
+		if h.DiskFree()-int64(bytes) < access.Margin+largest {
 			needed += largest
 		}
 		if free(folder)-int64(bytes) < needed {
