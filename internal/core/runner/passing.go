@@ -23,7 +23,7 @@ func (r *Runner) noteOvertaking(heldUp []bool) {
 	}
 	for c, u := range r.units {
 		if u != nil {
-			u.mayOvertake = heldUp != nil && heldUp[c] && u.mixed && (r.graph.Bypass(c).Open || r.graph.Bypass(c).Strict) && r.graph.Language >= passingSince
+			u.mayOvertake = heldUp != nil && heldUp[c] && r.graph.Bypass(c).Open && r.graph.Language >= passingSince
 		}
 	}
 }
@@ -35,9 +35,7 @@ func (in *inlet) freedom() shape.Freedom {
 }
 
 // overtakes reports whether what the inlet's next value leads to must be marked.
-func (in *inlet) overtakes() bool {
-	return in.unit.marks() && (in.freedom() != shape.Bound || in.unit.runner.graph.Bypass(in.unit.index).Strict)
-}
+func (in *inlet) overtakes() bool { return in.unit.marks() && in.freedom() != shape.Bound }
 
 // marks reports whether what the unit takes next may be ahead of an earlier value that is on its way to a meeting.
 func (u *unit) marks() bool { return u.mixed && u.fine && (u.overtakes || u.hasPassing()) }

@@ -52,7 +52,7 @@ func Bypasses(components []Component) []Bypass {
 	}
 	for c := range found {
 		b := &found[c]
-		b.Mixed = b.Open || b.Strict && !judged[c]
+		b.Mixed = b.Open
 		for from := range ways.into(c) {
 			b.Mixed = b.Mixed || found[from].Mixed && components[from].Edge != Effect
 		}
