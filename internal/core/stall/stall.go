@@ -121,6 +121,7 @@ func (s Stops) Find(log *ledger.Speculative) Waits {
 			f.visit(c)
 		}
 	}
+	f.holdStrictJoins(downstream)
 	return f.Waits
 }
 
