@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/graph"
-	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
@@ -16,7 +15,7 @@ func (s Stops) MayWait() func(c int, meets bool) bool {
 	}
 	funnels := findFunnels(s.Graph)
 	return func(c int, meets bool) bool {
-		return downstream[c] && (meets || funnels[c] != noFunnel || s.Graph.Bypass(c).Strict)
+		return downstream[c] && (meets || funnels[c] != noFunnel)
 	}
 }
 
@@ -66,43 +65,4 @@ func (f *search) holdsAll(c int, s stuck) bool {
 		return f.funnels[c] == plainFunnel
 	}
 	return f.holdsUpTimers(s) && (s.behind != graph.None || f.funnels[c] != watchedFunnel)
-}
-
-// holdStrictJoins has values wait at a strict join if they would only wait further on.
-func (f *search) holdStrictJoins(downstream []bool) {
-	futile := make([]*Wait, len(downstream))
-	for c := range slices.Backward(futile) {
-		node, spec := f.Graph.Nodes[c], &f.Graph.Components[c]
-		if spec.Edge != shape.Inner || !spec.Plain {
-			continue
-		}
-		latest := &Wait{After: record.FirstOrigin}
-		for _, stream := range f.Graph.Streams[node.Out : node.Out+node.Outs] {
-			for _, edge := range stream.Readers {
-				wait := futile[f.Graph.Edges[edge].Reader]
-				if own, waits := f.Values[edge]; waits {
-					wait = &own
-				}
-				if wait == nil || latest != nil && wait.After.Compare(&latest.After) > 0 {
-					latest = wait
-				}
-			}
-		}
-		if futile[c] = latest; latest == nil || !downstream[c] || f.Has(c) || !f.Graph.Bypass(c).Strict {
-			continue
-		}
-		for _, stuckOn := range f.links(c) {
-			for _, s := range f.owed[f.writer(stuckOn)] {
-				wait := Wait{After: s.origin, For: s.cause}
-				if latest.After.Compare(&wait.After) > 0 {
-					wait.After = latest.After
-				}
-				for _, edge := range f.links(c) {
-					if own, waits := f.Values[edge]; edge != stuckOn && (!waits || wait.After.Compare(&own.After) < 0) {
-						f.Values[edge] = wait
-					}
-				}
-			}
-		}
-	}
 }

@@ -121,7 +121,6 @@ func (s Stops) Find(log *ledger.Speculative) Waits {
 			f.visit(c)
 		}
 	}
-	f.holdStrictJoins(downstream)
 	return f.Waits
 }
 
