@@ -71,20 +71,30 @@ func TestAnotherSourcePassesAMeetingWhoseBypassIsStuck(t *testing.T) {
 	}
 }
 
+// passStrictJoin has the back door pass the front one, where both also reach the panel through the component it.
+func passStrictJoin(t *testing.T, it string) *owner {
+	o := newOwner(t, twoDoors+`map "text" {; from = doors; to = value;}; output "chime" { from = text }; output "panel" { from = [text, warning] };
+		map "warning" {; from = it; to = -value;};`+it)
+	o.without("far")
+	o.tellLater("front", "1")
+	o.tellLater("back", "2")
+	o.shows("chime", "2")
+	o.without()
+	return o
+}
+
+const secondJoin = `merge "it" { from = [far, back] }`
+
 func TestASirenDoesNotWaitWithAStrictJoin(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "panel has") {
-		return
+	t.Parallel()
+	for _, it := range []string{secondJoin, `variable "armed" { start = true }; gate "it" {; from = [far, back]; by = armed;}`} {
+		passStrictJoin(t, it).shows("chime", "2 1")
 	}
-	const text = `map "text" {; from = doors; to = value;}; output "chime" { from = text }; output "panel" { from = [text, warning] };
-		map "warning" {; from = it; to = -value;};`
-	for _, second := range []string{`merge "it" { from = [far, back] }`, `variable "armed" { start = true }; gate "it" {; from = [far, back]; by = armed;}`} {
-		o := newOwner(t, twoDoors+text+second)
-		o.without("far")
-		o.tellLater("front", "1")
-		o.tellLater("back", "2")
-		o.shows("chime", "2")
-		o.without()
-		o.shows("panel", "1 -1 2 -2")
+}
+
+func TestPathsKeepTheirOrderThoughAStrictJoinLetsAnotherSourcePass(t *testing.T) {
+	if t.Parallel(); !known.Bug(t, "panel has 2 -2 -1 1, not") {
+		passStrictJoin(t, secondJoin).shows("panel", "2 -2 1 -1")
 	}
 }
 

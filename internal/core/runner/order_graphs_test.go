@@ -2,6 +2,7 @@ package runner
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -9,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
 // Programs of any shape, with several sources. See journal/bugs/join-and-bypass-swap.md.
@@ -109,12 +110,9 @@ func TestEachSourceKeepsItsOrderInAProgramOfAnyShape(t *testing.T) {
 		"while components are paused": {paused: 5}, "through all of those": {away: 8, paused: 8, replans: 6},
 	} {
 		t.Run(name, func(t *testing.T) {
-			stops := way.away+way.paused > 0
-			if t.Parallel(); stops && known.Bug(t, "came before") {
-				return
-			}
-			seeds := *modelSeeds
-			if testing.Short() && !stops {
+			t.Parallel()
+			seeds, stops := *modelSeeds, way.away+way.paused > 0
+			if testing.Short() {
 				seeds /= 10
 			}
 			for seed := range seeds {
@@ -150,7 +148,7 @@ func TestEachSourceKeepsItsOrderInAProgramOfAnyShape(t *testing.T) {
 					}
 				})
 				for i, output := range p.outputs {
-					if err := o.sameForEachSource(got[i], want[i], senders); err != nil {
+					if err := o.sameForEachSource(got[i], want[i], senders, o.maySwap(output, stops)); err != nil {
 						t.Errorf("seed %d: at %s, %v, in %s", seed, output, err, p.source)
 						break
 					}
@@ -160,7 +158,37 @@ func TestEachSourceKeepsItsOrderInAProgramOfAnyShape(t *testing.T) {
 	}
 }
 
-func (o *owner) sameForEachSource(got, want []tracked, senders []string) error {
+// inputsOf names those that lead to a component.
+func (o *owner) inputsOf(c int) map[string]bool {
+	g, inputs := o.saved.Graph, map[string]bool{}
+	g.Upstream(c, func(c int) bool {
+		if len(g.Components[c].From) == 0 {
+			inputs[g.Components[c].Name] = true
+		}
+		return true
+	})
+	return inputs
+}
+
+// maySwap names the inputs whose order at an output the open bug can change if components stop: those of a strict join that
+// leads to no gate, if a meeting lies between it and the output. TestPathsKeepTheirOrderThoughAStrictJoinLetsAnotherSourcePass shows that bug.
+func (o *owner) maySwap(output string, stops bool) map[string]bool {
+	g, inputs := o.saved.Graph, map[string]bool{}
+	meets, judged := g.Meetings(), shape.Judged(g.Components)
+	c, _ := g.Index(output)
+	g.Upstream(c, func(meeting int) bool {
+		g.Upstream(meeting, func(join int) bool {
+			if stops && meets[meeting] && join != meeting && g.Bypass(join).Strict && !judged[join] {
+				maps.Copy(inputs, o.inputsOf(join))
+			}
+			return true
+		})
+		return true
+	})
+	return inputs
+}
+
+func (o *owner) sameForEachSource(got, want []tracked, senders []string, maySwap map[string]bool) error {
 	if !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
 		return fmt.Errorf("the values are %v, not %v", got, want)
 	}
@@ -170,18 +198,15 @@ func (o *owner) sameForEachSource(got, want []tracked, senders []string) error {
 	}
 	joins := func(digit rune) bool {
 		c, _ := g.Index("m" + string(digit))
-		inputs := map[int]bool{}
-		g.Upstream(c, func(c int) bool {
-			if len(g.Components[c].From) == 0 {
-				inputs[c] = true
-			}
-			return true
-		})
-		return len(inputs) > 1
+		return len(o.inputsOf(c)) > 1
 	}
 	for at, first := range got {
 		for _, second := range got[at+1:] {
-			if senders[first.sent()] == senders[second.sent()] && place[second] < place[first] && !mayFollowAJoin(first, second, joins) {
+			source := senders[first.sent()]
+			if maySwap[source] && first.way() != second.way() {
+				continue
+			}
+			if source == senders[second.sent()] && place[second] < place[first] && !mayFollowAJoin(first, second, joins) {
 				return fmt.Errorf("%v came before %v", first, second)
 			}
 		}
