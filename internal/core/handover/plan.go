@@ -42,6 +42,10 @@ type Part struct {
 	Stirred bool `json:"stirred,omitempty"`
 	// Queued has, by input, the Fingerprints of the values that were queued, if they stem from keys.
 	Queued map[int][]uint64 `json:"queued,omitempty"`
+	// Unread lists the inputs that had more of those than a deploy reads. Any key may be among them, so none acts.
+	Unread []int `json:"unread,omitempty" since:"5"`
+	// Withheld are the primes that it goes without, since some of its readers have had their values.
+	Withheld []Prime `json:"withheld,omitempty" since:"5"`
 	// States holds the stored forms under Keys, and Earlier the layouts that they may have.
 	Keys    []string `json:"keys,omitempty"`
 	States  [][]byte `json:"states,omitempty"`
@@ -90,6 +94,8 @@ type Prime struct {
 	Kept bool `json:"kept,omitempty"`
 	// Again is set if it only repeats a debt. It then serves those that work out their present values through this component.
 	Again bool `json:"again,omitempty" since:"5"`
+	// Only, if it is set, limits it to what has been Withheld on the way, of the present values of these components.
+	Only []int `json:"only,omitempty" since:"5"`
 	// settled is set once none of those is left.
 	settled bool
 }
@@ -118,6 +124,10 @@ type planner struct {
 	// origins are those that a component's present value stems from. heard are those that reached it, or
 	// anything after it, under the old program.
 	origins, heard []big.Int
+	// reached is heard without what comes after it.
+	reached []big.Int
+	// withheld has each component's Withheld.
+	withheld [][]Prime
 }
 
 // Plan decides which inputs are primed. The caller fills in the saved data of each Part.
@@ -129,7 +139,7 @@ func (change Change) Plan() Plan {
 	n := len(change.After)
 	p := &planner{
 		Change: change, plan: Plan{}, isNew: make([]bool, n), differs: make([]bool, n), gives: make([]bool, n), timely: make([]bool, n),
-		origins: make([]big.Int, n), heard: make([]big.Int, n),
+		origins: make([]big.Int, n), heard: make([]big.Int, n), reached: make([]big.Int, n), withheld: make([][]Prime, n),
 	}
 	for c, old := range p.Was {
 		p.isNew[c] = old == None || !KeepsState(&p.Before[old], &p.After[c], p.Edit) || p.Unprimed[old] != nil && p.Unprimed[old].New
@@ -141,6 +151,9 @@ func (change Change) Plan() Plan {
 	p.includeSources()
 	if p.exact() {
 		p.closeLoops()
+	}
+	for c, part := range p.plan {
+		part.Withheld = p.withheld[c]
 	}
 	return p.plan
 }
@@ -195,7 +208,7 @@ func (p *planner) findHeard() {
 	}
 	for c, old := range p.Was {
 		if old != None && (p.Unprimed[old] == nil || !p.Unprimed[old].New) {
-			p.heard[c].Set(&reached[old])
+			p.heard[c].Set(p.reached[c].Set(&reached[old]))
 		}
 		if like := removed[likeness(&p.After[c])]; like != nil && p.isNew[c] {
 			p.heard[c].Or(&p.heard[c], like)
@@ -229,6 +242,7 @@ func (p *planner) visit(c int) {
 	hears := !p.isNew[c] && (component.Edge == shape.Input || component.Edge == shape.Source && !p.differs[c])
 	p.gives[c] = component.Presents || hears
 	primes := p.primes(c)
+	p.withhold(c, primes)
 	for input, link := range component.From {
 		from := link.Component
 		// What a gate remembers decides which values pass, but none stems from it.
@@ -261,8 +275,12 @@ func (p *planner) primes(c int) (primes []Prime) {
 		}
 		acts := owed[input] || fresh[input] && new(big.Int).AndNot(&p.origins[from], &p.heard[c]).Sign() != 0
 		lacks := slot != "" && !fresh[input] && p.mayLack(p.Was[c], slot)
-		if acts || slot != "" && (fresh[input] || p.differs[from] && !p.timely[from] || lacks) {
-			primes = append(primes, Prime{Input: input, Acts: acts, Kept: p.exact() && !fresh[input] && !lacks})
+		var only []int
+		if !p.isNew[c] && (!fresh[input] || owed[input]) {
+			only = without(p.withheldBy(from), &p.heard[c])
+		}
+		if acts = acts || only != nil; acts || slot != "" && (fresh[input] || p.differs[from] && !p.timely[from] || lacks) {
+			primes = append(primes, Prime{Input: input, Acts: acts, Kept: p.exact() && !fresh[input] && !lacks, Only: only})
 		}
 	}
 	return primes
@@ -301,7 +319,7 @@ func (p *planner) freshInputs(c int) (fresh, owed []bool) {
 		read := connection{link.Written(p.Before).Component, p.Before[link.Component].Ports[link.Port].Name}
 		slots[read] = append(slots[read], before.Slot(input))
 		due[read] = due[read] || unprimed != nil && slices.ContainsFunc(unprimed.Primes, func(prime Prime) bool {
-			return prime.Input == input && prime.Acts && !prime.Kept
+			return prime.Input == input && prime.Acts && !prime.Kept && prime.Only == nil
 		})
 	}
 	for input, link := range component.From {

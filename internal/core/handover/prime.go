@@ -60,7 +60,7 @@ func (p *Primer) Prime(ctx component.Context, c int, act bool, settled ...int) e
 func (p *Part) afterDebts(settled []int) []Prime {
 	primes := slices.Clone(p.Primes)
 	for i, prime := range primes {
-		if p.inDebt(prime.Input) {
+		if p.inDebt(prime.Input) && prime.Only == nil {
 			primes[i] = Prime{Input: prime.Input, Kept: true, Again: prime.Again}
 		}
 		primes[i].settled = slices.Contains(settled, prime.Input)
@@ -154,6 +154,9 @@ func (p present) unpaired() (bare present) {
 func (p *Primer) read(ctx component.Context, c, input int) present {
 	link := p.Components[c].From[input]
 	got, queued := p.ports(ctx, link.Component)[link.Port], p.part(c).Queued[input]
+	if got.keyed && slices.Contains(p.part(c).Unread, input) {
+		got.queued = slices.Repeat([]bool{true}, len(got.values))
+	}
 	if !got.keyed || len(queued) == 0 {
 		return got
 	}
@@ -181,6 +184,18 @@ func (p *Primer) sort(ctx component.Context, c int, primes []Prime) (remembered,
 			continue
 		}
 		got := p.read(ctx, c, prime.Input)
+		switch news := p.withheld(ctx, c, prime); {
+		case prime.Only == nil:
+		case p.Components[c].Slot(prime.Input) == "":
+			for _, one := range news {
+				acts = one.deliver(acts, prime.Input)
+			}
+			continue
+		case len(news) > 0:
+			got = news[len(news)-1]
+		default:
+			prime.Acts = false
+		}
 		// One that emits for its slots would go back from it to those. What waits may be of other keys, though.
 		if !prime.settled && p.emitsFor(c, prime.Input) && (!got.keyed || slices.Contains(got.queued, true)) && p.wayTo(c, prime.Input).busy {
 			continue

@@ -119,7 +119,7 @@ func (p *Part) Advance(version uint64) {
 		made--
 	}
 	for i, prime := range p.Primes {
-		if slices.ContainsFunc(p.Debts[:made], func(debt Debt) bool { return debt.covers(prime.Input) }) {
+		if prime.Only == nil && slices.ContainsFunc(p.Debts[:made], func(debt Debt) bool { return debt.covers(prime.Input) }) {
 			p.Primes[i] = Prime{Input: prime.Input, Kept: true, Again: prime.Again}
 		}
 	}
@@ -210,7 +210,7 @@ func (p *Primer) turnOf(debt Debt) Turn {
 	turn, awaits := Turn{At: earlier.part(c).At, Epoch: earlier.part(c).Epoch, Ahead: debt.Ahead, Settles: true}, true
 	for _, prime := range p.Plan.primesOf(debt) {
 		slot, way := earlier.Components[c].Slot(prime.Input) != "", earlier.wayTo(c, prime.Input)
-		if slot && way.busy && !way.stirred {
+		if (slot || prime.Only != nil) && way.busy && !way.stirred {
 			turn.Early = append(turn.Early, debt.Inputs[prime.Input])
 		}
 		if !way.busy {

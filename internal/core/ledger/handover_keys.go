@@ -11,7 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// The queued values that one deploy reads, to tell which keys they are of. A key that is missed is given twice, so such a deploy waits, or asks.
+// The queued values that one deploy reads, to tell which keys they are of. Behind more it hands over no key, so it waits, or asks.
 const maxQueuedValues, maxQueuedBytes = 1 << 15, 4 << 20
 
 // keyedInput is one that keyed present values come through. Its edge is that of the old program.
@@ -72,7 +72,11 @@ func (l *Ledger) noteQueuedKeys(k *judge.Carry, plan handover.Plan) {
 		}
 		var queued []uint64
 		widen := l.widenerTo(k, k.Graph.Edges[k.Graph.Nodes[in.component].In+in.input].Stream)
-		queues.each(in.edge, func(data []byte) { queued = append(queued, handover.Fingerprint(widen(data))) })
+		all := queues.each(in.edge, func(data []byte) { queued = append(queued, handover.Fingerprint(widen(data))) })
+		if !all && k.Edit.InTurn {
+			part.Unread = append(part.Unread, in.input)
+			continue
+		}
 		if part.Queued == nil {
 			part.Queued = map[int][]uint64{}
 		}

@@ -26,7 +26,11 @@ func unfinished(t *ledger.Speculative, k *judge.Carry, plan, unprimed handover.P
 	note(rewired(&t.Metadata, k, behind), "the latest value that those which wait for it should be judged by")
 	note(switched(&t.Metadata, k), "its place among the values that wait in front of a join")
 	note(overwritten(t, k, plan, unprimed), "a present value, which a waiting result of the old program would overwrite")
-	note(t.Overqueued(k, plan), "the list of keys among its many waiting values, so that new readers may get a key twice")
+	if overqueued := t.Overqueued(k, plan); k.Edit.InTurn {
+		note(overqueued, "the present values of its keys, so that new readers get only the keys among its many waiting values")
+	} else {
+		note(overqueued, "the list of keys among its many waiting values, so that new readers may get a key twice")
+	}
 	note(uncaused(t, k), "the meaning of any actions from before the upgrade that wait or are in doubt")
 	for c, old := range k.States {
 		if !k.Edit.InTurn && behind[c] && unprimed[old] != nil && plan[c] != nil && len(plan[c].Primes) > 0 {
