@@ -16,6 +16,9 @@ import (
 // earliestWall is before any Body. A clock that reads less has not been set.
 var earliestWall = time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano()
 
+// trustedSince is the first version with view.Retiming.Trusted.
+const trustedSince = 5
+
 // Lead carries on the steady time that this member or a peer has kept. Only if there is none
 // does it go by calendars. Either way the time is not before the log's last entry.
 func (c *Clock) Lead(speculative *ledger.Speculative, term uint64) {
@@ -151,9 +154,12 @@ func (c *Clock) Retiming(speculative *ledger.Speculative) (r view.Retiming) {
 	reading := steady + kept.Skew + r.By - r.Ease
 	r.Lag = max(0, c.lag(speculative, reading)-kept.KeptLag(&r))
 	if confirmed := c.confirms(reading); r.Fresh {
-		r.Unsynced = !confirmed && c.mostUnsynced()
+		if r.Unsynced = !confirmed && c.mostUnsynced(); confirmed {
+			r.Began = 0
+		}
 	} else {
 		r.Synced = confirmed && kept.Unsynced
+		r.Trusted = r.Synced && speculative.View.Version >= trustedSince
 	}
 	return r
 }

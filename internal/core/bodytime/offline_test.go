@@ -9,6 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
@@ -93,6 +94,29 @@ func TestARunWithoutTheTimeServiceIsNotAgedByTheOutageBeforeIt(t *testing.T) {
 		fits := func(age, want time.Duration) bool { return want-timing.OutageMargin <= age && age <= want }
 		if c.second(b); !fits(older(), c.older+time.Hour) || !fits(younger(), c.younger) {
 			t.Errorf("%s: the ages are %v and %v, not %v and %v", name, older(), younger(), c.older+time.Hour, c.younger)
+		}
+	}
+}
+
+// See journal/bugs/two-cold-starts-age-timers.md.
+func TestAnOutageAgesWhatAShortRunBeganWithAConfirmedTime(t *testing.T) {
+	const long = 48 * time.Hour
+	for name, start := range map[string]func(*boards){
+		"at the start":   func(b *boards) { b.boot(time.Minute, true) },
+		"without a step": func(b *boards) { b.boot(0, false); b.sync(0) },
+		"by a step":      func(b *boards) { b.boot(0, false); b.sync(time.Hour) },
+	} {
+		v := &view.View{Version: version.Newest, Members: make([]view.Member, 2)}
+		b := &boards{log: ledger.NewSpeculative(&ledger.Ledger{Metadata: judge.Metadata{View: v}}, 1)}
+		b.boot(time.Duration(earliestWall)+long, true)
+		b.run(time.Hour)
+		start(b)
+		b.run(time.Minute)
+		at, epoch := b.log.Time, b.log.View.Plan.Epoch
+		b.boot(0, false)
+		b.sync(long)
+		if age := time.Duration(b.log.Time - b.log.View.Clock.Corrected(at, epoch)); age.Round(time.Minute) != long {
+			t.Errorf("confirmed %s: after two days without power, its age is %v", name, age)
 		}
 	}
 }

@@ -21,7 +21,7 @@ type Clock struct {
 	// Term is that of the leader which last had to start the steady time, and Since its first epoch.
 	Term  uint64 `json:"term,omitempty"`
 	Since uint64 `json:"since,omitempty"`
-	// Began is the Body's time as of that start, or 0 if it was the founding or has been stepped forward since.
+	// Began is the Body's time as of that start, or 0 if it was the founding, if a time service has confirmed it, or if it has been stepped forward since.
 	Began int64 `json:"began,omitempty"`
 	// Unset says that no calendar has had a say since then.
 	Unset bool `json:"unset,omitempty"`
@@ -67,6 +67,8 @@ type Retiming struct {
 	Unsynced bool  `json:"unsynced,omitempty"`
 	Synced   bool  `json:"synced,omitempty"`
 	Began    int64 `json:"began,omitempty"`
+	// Trusted comes with Synced. However soon the next outage follows, this run had the right time.
+	Trusted bool `json:"trusted,omitempty" since:"5"`
 	// Setbacks and Lag are added to the Clock's.
 	Setbacks uint64 `json:"setbacks,omitempty"`
 	Lag      int64  `json:"lag,omitempty"`
@@ -101,7 +103,7 @@ func (c Clock) After(plan *Plan) Clock {
 	if c.Unset = r.Unset; r.Fresh {
 		c.Term, c.Since, c.Began = plan.Term, plan.Epoch, r.Began
 	}
-	if r.By > 0 {
+	if r.By > 0 || r.Trusted {
 		c.Began = 0
 	}
 	if r.Ease != 0 {
