@@ -24,6 +24,8 @@ type Origin struct {
 	Deferred int64
 	// Carried is set once Time has been corrected for an outage.
 	Carried Carried
+	// Birth is Carried for its age, if that is from before an outage and its turn is another's. Only a program of version 5 or later may give it.
+	Birth Carried
 	// The rest is kept only on the way to where paths from one source meet again, and is otherwise zero.
 	// Seq is the value's number in its inbox, TimerSeq, BeginSeq or passingSeq. Tie orders timers.
 	Seq int64
@@ -149,7 +151,7 @@ func (t Turn) Origin() Origin {
 // Behind moves an origin to the turn after that of last. It keeps its age and the time that components see.
 func (o Origin) Behind(last *Origin) Origin {
 	by := last.Time - o.Time
-	return Origin{Time: last.Time, Now: o.Now, Fresh: o.Fresh - by, Deferred: o.Deferred + by, Carried: last.Carried, Seq: last.Seq, Tie: last.Tie + 1}
+	return Origin{Time: last.Time, Now: o.Now, Fresh: o.Fresh - by, Deferred: o.Deferred + by, Carried: last.Carried, Birth: o.FirstBirth(), Seq: last.Seq, Tie: last.Tie + 1}
 }
 
 // Refined gives a Coarse origin a turn of its own, by its number in a stream. That is before any which
@@ -163,7 +165,7 @@ func (o Origin) Refined(seq uint64) Origin {
 
 // Coarse leaves only the times.
 func (o Origin) Coarse() Origin {
-	return Origin{Time: o.Time, Now: o.Now, Fresh: o.Fresh, Deferred: o.Deferred, Carried: o.Carried}
+	return Origin{Time: o.Time, Now: o.Now, Fresh: o.Fresh, Deferred: o.Deferred, Carried: o.Carried, Birth: o.Birth}
 }
 
 // Corrected is Clock.Corrected, for an origin that was saved in an epoch. Its place in the order goes by the
@@ -171,7 +173,9 @@ func (o Origin) Coarse() Origin {
 func (o Origin) Corrected(clock *view.Clock, epoch uint64) Origin {
 	noted, first, born := o.Time-o.Carried.Moved, cmp.Or(o.Carried.Epoch, epoch), o.Born()
 	o.Time, o.Now = clock.Corrected(noted, first), clock.Corrected(o.Now, epoch)
-	if o.Carried.Epoch != 0 && o.Fresh > 1 { // Refined adds one
+	if o.Birth.Epoch != 0 {
+		o.AgeFrom(clock, view.Noted{At: born - o.Birth.Moved, Epoch: o.Birth.Epoch})
+	} else if o.Carried != o.FirstBirth() {
 		o.Fresh = clock.Corrected(born, epoch) - o.Time
 	}
 	if 0 < first && first < clock.Since {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/view"
-	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // See journal/bugs/expiry-forgets-outage-behind-a-map.md.
@@ -39,10 +39,12 @@ func TestACopyAgesThroughAnOutageThatShowsOnlyLater(t *testing.T) {
 
 // An answer, or a value that a newer one has overtaken, has a turn after the outage and an age from before it.
 func TestAValueWithALaterTurnAgesThroughAnOutageThatShowsOnlyLater(t *testing.T) {
-	if known.Bug(t, "it seems 3h0m1s younger") {
-		return
-	}
 	started, set := hiddenOutage()
 	old := Origin{Time: shutdown, Now: shutdown}.Corrected(&started, 1)
-	wantBornAtShutdown(t, old.Behind(&Origin{Time: shutdown + int64(5*time.Second), Seq: 1}), &set, 2)
+	behind := old.Behind(&Origin{Time: shutdown + int64(5*time.Second), Seq: 1})
+	wantBornAtShutdown(t, behind, &set, 2)
+	wantBornAtShutdown(t, behind.Corrected(&set, 2).Coarse(), &set, 3)
+	if read := ReadOrigin(new(wire.NewReader(behind.Append(nil)))); read != behind {
+		t.Errorf("%+v is read as %+v", behind, read)
+	}
 }

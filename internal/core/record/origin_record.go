@@ -11,6 +11,7 @@ const (
 	hasPath
 	hasCarried
 	hasDeferred
+	hasBirth // which takes the set into a second byte
 	unknownOriginFields
 )
 
@@ -18,8 +19,11 @@ const (
 func (o *Origin) Append(dst []byte) []byte {
 	dst = append(wire.AppendInt(dst, o.Time), 0)
 	at, fields := len(dst)-1, byte(0)
+	if o.Birth.Epoch != 0 {
+		dst, fields = append(dst, 1), hasBirth
+	}
 	if o.Seq != 0 {
-		dst, fields = wire.AppendUints(wire.AppendInt(dst, o.Seq), o.Depth), hasSeq
+		dst, fields = wire.AppendUints(wire.AppendInt(dst, o.Seq), o.Depth), fields|hasSeq
 	}
 	if o.Now != o.Time {
 		dst, fields = wire.AppendInt(dst, o.Now-o.Time), fields|hasNow
@@ -38,6 +42,9 @@ func (o *Origin) Append(dst []byte) []byte {
 	}
 	if o.Deferred != 0 {
 		dst, fields = wire.AppendInt(dst, o.Deferred), fields|hasDeferred
+	}
+	if o.Birth.Epoch != 0 {
+		dst = wire.AppendInt(wire.AppendUints(dst, o.Birth.Epoch), o.Birth.Moved)
 	}
 	dst[at] = fields
 	return dst
@@ -70,6 +77,9 @@ func ReadOrigin(r *wire.Reader) (o Origin) {
 	}
 	if fields&hasDeferred != 0 {
 		o.Deferred = r.Int()
+	}
+	if fields&hasBirth != 0 {
+		o.Birth = Carried{r.Uint(), r.Int()}
 	}
 	return o
 }

@@ -3,6 +3,7 @@ package runner
 import (
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
@@ -11,12 +12,12 @@ import (
 // Now may be later, since it never goes back, and so has moved on with whatever has overtaken the value.
 // See journal/bugs/history-dates-late-values.md.
 func (s *scope) Entered(input int) time.Time {
-	at := s.origin.Born()
+	origin, at := s.origin, s.origin.Born()
 	// An answer has the age of its question, but tells of the time at which it came.
-	if came := s.origin.Time - s.origin.Deferred; at < came && s.unit.hearsAnswers(input) {
-		at = came
+	if came := origin.Time - origin.Deferred; at < came && s.unit.hearsAnswers(input) {
+		at, origin.Birth = came, record.Carried{}
 	}
-	return time.Unix(0, min(at-s.origin.Spared(&s.unit.runner.Clock, view.Outage.Caution), s.now))
+	return time.Unix(0, min(at-origin.Spared(&s.unit.runner.Clock, view.Outage.Caution), s.now))
 }
 
 // hearsAnswers reports whether the values of an input can stem from the answers of an effect.

@@ -229,7 +229,7 @@ func (e *errand) call(n int) error {
 
 // replay carries out a result.
 func (o result) replay(c *call) error {
-	if c.now, c.origin.Fresh = o.now, o.origin.Fresh; o.err != nil {
+	if c.now, c.origin.Fresh, c.origin.Birth = o.now, o.origin.Fresh, o.origin.Birth; o.err != nil {
 		return o.err
 	}
 	return guard(func() error {

@@ -125,7 +125,7 @@ func (u *unit) inTurn(origin record.Origin) record.Origin {
 	origin.Seq = cmp.Or(origin.Seq, record.TimerSeq) // what comes round a loop may be coarse, and a feed would refine that
 	if !u.mixed && origin.Compare(&u.last) < 0 && !stall.InFuture(u.last.Time, u.runner.now) {
 		if origin = origin.Behind(&u.last); u.runner.graph.Language < passingSince {
-			origin.Deferred = 0
+			origin.Deferred, origin.Birth = 0, record.Carried{}
 		}
 	}
 	return origin

@@ -234,11 +234,14 @@ func (r *Runner) addCells(u *unit, part *record.Part) {
 func (r *Runner) addTimers(u *unit, part *record.Part) {
 	start := len(r.buffer)
 	for _, t := range u.dirtyTimers {
-		var room [3 * binary.MaxVarintLen64]byte
+		var room [5 * binary.MaxVarintLen64]byte
 		stored := room[:0]
 		if t.set {
-			if stored = wire.AppendUints(wire.AppendInt(stored, t.due), r.Plan.Epoch); t.late != 0 {
+			if stored = wire.AppendUints(wire.AppendInt(stored, t.due), r.Plan.Epoch); t.late != 0 || t.born != nil {
 				stored = wire.AppendInt(stored, t.late)
+			}
+			if t.born != nil {
+				stored = wire.AppendUints(wire.AppendInt(stored, t.born.At), t.born.Epoch)
 			}
 			part.Timers, part.Bytes = part.Timers+1, part.Bytes+int64(t.size())
 		}

@@ -40,6 +40,8 @@ type setting struct {
 	set        bool
 	// late is how much older than the timer its call is.
 	late int64
+	// born, unless nil, says that instead, from before an outage.
+	born *view.Noted
 }
 
 func (t *timer) size() int { return len(t.name) + timerOverhead }
@@ -134,10 +136,12 @@ func (u *unit) ringOf(t *timer, last, next *record.Origin) ring {
 	origin := u.originOf(t, last)
 	now := max(origin.Now, last.Now, u.clock)
 	origin.Lower(*next)
-	if origin.Now = now; u.live && !u.instance.Paced {
+	if origin.Now, origin.Birth = now, (record.Carried{}); u.live && !u.instance.Paced {
 		origin.Fresh = now - origin.Time
 	}
-	origin.Fresh -= t.late
+	if origin.Fresh -= t.late; t.born != nil {
+		origin.AgeFrom(&u.runner.Clock, *t.born)
+	}
 	return ring{t.name, t.due, t.earliest(), origin}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/briefing"
 	"github.com/hearthnet/bodyline/internal/core/stall"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -66,8 +67,12 @@ func (u *unit) inheritTimer(name string, stored *wire.Reader) {
 	if stored.More() {
 		late = stored.Int()
 	}
+	var born *view.Noted
+	if stored.More() {
+		born = &view.Noted{At: stored.Int(), Epoch: stored.Uint()}
+	}
 	t.stored, t.asked, t.inherited, u.lastLoaded = true, saved, u.corrected(saved, epoch), t
-	u.pending.set(t, setting{due: t.inherited, order: t.inherited, set: true, late: late})
+	u.pending.set(t, setting{due: t.inherited, order: t.inherited, set: true, late: late, born: born})
 }
 
 // checkDue takes a step if the leader does not know the first timer, or expects it much too soon, since others wait for that.

@@ -29,6 +29,8 @@ type lamp struct {
 	during func(seq uint64) error
 	// lease is that of the latest attempt.
 	lease func() error
+	// beforeOutage is too.
+	beforeOutage component.Stamp
 }
 
 func (l *lamp) Expiry() time.Duration { return l.expiry }
@@ -42,7 +44,7 @@ func (l *lamp) Act(_ context.Context, _ component.Site, action component.Action)
 	if l.w.now >= l.w.leased {
 		l.w.t.Errorf("acted on %d at %v, but the recorded lease ended at %v", action.Seq, l.w.now, l.w.leased)
 	}
-	l.tokens, l.lease = append(l.tokens, action.Token), action.Lease
+	l.tokens, l.lease, l.beforeOutage = append(l.tokens, action.Token), action.Lease, action.BeforeOutage
 	if l.during != nil {
 		if err := l.during(action.Seq); err != nil {
 			return nil, err

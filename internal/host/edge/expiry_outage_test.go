@@ -42,3 +42,19 @@ func TestAnActionExpiresIfAnOutageMayHaveOutlastedIt(t *testing.T) {
 		}
 	}
 }
+
+// See journal/bugs/expiry-forgets-outage-behind-a-map.md.
+func TestAnActionFromBeforeAnOutageNamesItsFirstEpoch(t *testing.T) {
+	w, l := newLamp(t, false)
+	l.during = func(uint64) error { return component.NotDone(errors.New("refused")) }
+	w.place()
+	w.hand(1)
+	if w.run(50 * time.Millisecond); l.beforeOutage.Epoch != 0 {
+		t.Errorf("without an outage, it has %+v", l.beforeOutage)
+	}
+	w.view.Clock = w.view.Clock.After(&view.Plan{Epoch: 2, Retiming: &view.Retiming{Fresh: true, Gap: 1}})
+	w.place()
+	if w.run(10 * time.Second); l.beforeOutage.Epoch != 1 {
+		t.Errorf("it has %+v, and is from epoch 1", l.beforeOutage)
+	}
+}

@@ -183,6 +183,9 @@ func (r *round) attempt(ctx context.Context, t task) (a attempted) {
 	action := component.Action{
 		Value: v, Token: r.token(t), Epoch: r.view.Plan.Epoch, Seq: t.seq, Handed: time.Unix(0, handed), Now: r.now(), Lease: r.leaseFor(t),
 	}
+	if born, outage := t.origin.BornBefore(&r.bodyClock, t.epoch); outage {
+		action.BeforeOutage = component.Stamp{Nanos: born.At, Epoch: int64(born.Epoch)}
+	}
 	if err := r.expired(t); err != nil {
 		return over(r.givenUp(t, err))
 	}

@@ -302,7 +302,7 @@ func (w *world) hand(count int) {
 }
 
 func (w *world) publish(first uint64) {
-	chunk := record.Chunk{First: first, Time: int64(w.now)}
+	chunk := record.Chunk{First: first, Epoch: 1, Time: int64(w.now)}
 	for _, n := range w.outbox[first-1:] {
 		chunk.Values = wire.AppendBytes(chunk.Values, value.IntType.Append(nil, value.Int(n)))
 		chunk.Count++

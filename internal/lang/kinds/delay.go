@@ -60,7 +60,8 @@ func (d delay) Process(ctx component.Context, _ int, v component.Value) error {
 	if _, set := ctx.Timer(""); !set {
 		d.awaitOldest(ctx, &q, due)
 	}
-	q.pushLate(due.Add(-moved(ctx)), agesOf(ctx).Lateness(), v)
+	a, at := agesOf(ctx), due.Add(-moved(ctx))
+	q.pushLate(at, a.Lateness(), a.BornAt(at.Add(-a.Lateness())), v)
 	q.save()
 	return nil
 }
@@ -111,7 +112,12 @@ func (d delay) Wake(ctx component.Context, _ string, _ time.Time) error {
 	// A late timer holds up all that is spaced behind it, but none for longer than it has been due.
 	a := agesOf(ctx)
 	heldUp := min(a.Lateness(), now.Sub(due))
-	a.Backdate(q.lateness() + heldUp - a.Lateness())
+	if late, born := q.lateness(); born.Epoch == 0 {
+		a.Backdate(late + heldUp - a.Lateness())
+	} else {
+		born.Nanos += int64(now.Sub(q.oldest()) - heldUp)
+		a.AgeFrom(born)
+	}
 	if v, found := q.pop(); found {
 		ctx.Emit(0, v)
 	}

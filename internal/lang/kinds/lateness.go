@@ -10,6 +10,8 @@ import (
 // ages is a Context whose values have ages, by which their actions expire.
 type ages interface {
 	Lateness() time.Duration
+	BornAt(at time.Time) component.Stamp
+	AgeFrom(born component.Stamp)
 	Backdate(by time.Duration)
 	BackdateTimer(name string, by time.Duration)
 }
@@ -17,6 +19,8 @@ type ages interface {
 type ageless struct{}
 
 func (ageless) Lateness() time.Duration             { return 0 }
+func (ageless) BornAt(time.Time) component.Stamp    { return component.Stamp{} }
+func (ageless) AgeFrom(component.Stamp)             {}
 func (ageless) Backdate(time.Duration)              {}
 func (ageless) BackdateTimer(string, time.Duration) {}
 

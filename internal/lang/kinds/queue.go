@@ -155,25 +155,31 @@ func weight(v component.Value) int64 {
 	return max(int64(v.Size()), int64(1+v.CountItems())*maxWindowBytes/value.MaxItems+1)
 }
 
-func (q *queue) push(at time.Time, v component.Value) { q.pushLate(at, 0, v) }
+func (q *queue) push(at time.Time, v component.Value) { q.pushLate(at, 0, component.Stamp{}, v) }
 
-// pushLate keeps any lateness as a third number, so it is not for a queue that packs.
-func (q *queue) pushLate(at time.Time, late time.Duration, v component.Value) {
+// pushLate keeps any lateness as a third number, and any birth before an outage as two more, so it is not for a queue that packs.
+func (q *queue) pushLate(at time.Time, late time.Duration, born component.Stamp, v component.Value) {
 	stamp, numbers := q.ctx.Stamp(at), 2
-	if late != 0 {
-		numbers++
+	if born.Epoch != 0 {
+		numbers = 5
+	} else if late != 0 {
+		numbers = 3
 	}
-	item := []component.Value{component.Int(stamp.Nanos), component.Int(stamp.Epoch), component.Int(int64(late)), v}
-	q.store(q.itemKey(q.next), item[:numbers], item[3:])
+	item := []component.Value{component.Int(stamp.Nanos), component.Int(stamp.Epoch), component.Int(int64(late)), component.Int(born.Nanos), component.Int(born.Epoch), v}
+	q.store(q.itemKey(q.next), item[:numbers], item[5:])
 	q.next, q.bytes = q.next+1, q.bytes+weight(v)
 }
 
 // lateness is that of the oldest item.
-func (q *queue) lateness() time.Duration {
-	if stamps, _ := q.run(q.first); len(stamps) == 3 {
-		return time.Duration(stamps[2].Int())
+func (q *queue) lateness() (late time.Duration, born component.Stamp) {
+	stamps, _ := q.run(q.first)
+	if len(stamps) > 2 {
+		late = time.Duration(stamps[2].Int())
 	}
-	return 0
+	if len(stamps) == 5 {
+		born = stampOf(stamps[3:])
+	}
+	return late, born
 }
 
 // peek returns the oldest item, unless that is missing.

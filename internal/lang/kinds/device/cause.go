@@ -7,7 +7,6 @@ import (
 	"hash"
 	"hash/crc32"
 	"io"
-	"time"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/lang/expr"
@@ -119,7 +118,7 @@ type Sent struct {
 
 // keepAge makes what an answer leads to as old as its action, for their expiry.
 func (s *Sent) keepAge(ctx component.Context) {
-	if ages, ok := wrapped.As[interface{ Backdate(time.Duration) }](ctx); ok && s != nil {
-		ages.Backdate(max(ctx.Now().Sub(ctx.When(s.Handed)), 0))
+	if ages, ok := wrapped.As[interface{ AgeFrom(component.Stamp) }](ctx); ok && s != nil {
+		ages.AgeFrom(s.Handed)
 	}
 }

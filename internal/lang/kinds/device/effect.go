@@ -2,6 +2,7 @@ package device
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"hash/crc32"
@@ -128,7 +129,7 @@ func (e *Effect[O]) Act(ctx context.Context, site component.Site, action compone
 	if err != nil || e.Answers == nil {
 		return nil, err
 	}
-	handed := component.Stamp{Nanos: action.Handed.UnixNano(), Epoch: int64(action.Epoch)}
+	handed := cmp.Or(action.BeforeOutage, component.Stamp{Nanos: action.Handed.UnixNano(), Epoch: int64(action.Epoch)})
 	answer.Cause, answer.Sent = cause, &Sent{Handed: handed, Address: &address}
 	return []component.Value{e.Answers.Reader.Stamped(*answer)}, nil
 }

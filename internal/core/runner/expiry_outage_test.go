@@ -1,0 +1,103 @@
+package runner
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
+)
+
+// See journal/bugs/expiry-forgets-outage-behind-a-map.md.
+
+// retime saves a plan that places nothing, and changes the clock.
+func (o *owner) retime(r view.Retiming) {
+	o.now += r.Gap + r.By
+	v := o.speculative.View
+	o.command(record.Command{Plan: &view.Plan{
+		Epoch: v.Plan.Epoch + 1, Term: term, Program: v.Program, Retiming: &r, Placement: make([]byte, len(o.speculative.Graph.Nodes)),
+	}})
+	o.save(o.last())
+}
+
+// ageThroughHiddenOutage has a value wait at "far" while boards are off for three hours, and go on before they learn of that.
+// It returns the ages of the actions of "act" once they have.
+func ageThroughHiddenOutage(t *testing.T, rest string, meanwhile ...func(*owner)) (hours []int) {
+	o := newOwner(t, twoDoors+rest)
+	o.retime(view.Retiming{Fresh: true, Gap: 1})
+	o.without("far")
+	o.tellLater("front", "1")
+	o.retime(view.Retiming{Fresh: true, Gap: int64(2 * time.Second), Margin: int64(time.Second)})
+	o.without("far")
+	o.tellLater("back", "2")
+	o.without()
+	o.live(o.now + int64(5*time.Second))
+	for _, do := range meanwhile {
+		do(o)
+	}
+	o.retime(view.Retiming{By: int64(3 * time.Hour), Joins: true})
+	o.without()
+	for i := 0; i < 130 && o.saved.Flows[o.saved.Graph.Outbox("act")].Head == 0; i++ { // A wait that began on the wrong date ends late.
+		o.live(o.now + int64(time.Minute))
+	}
+	for _, chunk := range o.saved.Read(o.saved.Graph.Outbox("act"), 1, 1<<20, nil) {
+		for count, origin := range chunk.Runs() {
+			born, _ := origin.EarliestBorn(&o.saved.View.Clock, chunk.Epoch)
+			hours = append(hours, slices.Repeat([]int{int(time.Duration(o.now-born) / time.Hour)}, count)...)
+		}
+	}
+	return hours
+}
+
+func TestAnOvertakenValueAgesThroughAnOutageThatShowsOnlyLater(t *testing.T) {
+	t.Parallel()
+	if got := ageThroughHiddenOutage(t, `map "it" {; from = doors; to = value;}; exec "act" {; command = ["true"]; from = [doors, it];}`); !slices.Equal(got, []int{0, 0, 3, 3}) {
+		t.Errorf("the actions are %v hours old", got)
+	}
+}
+
+func TestADelayedValueAgesThroughAnOutageThatShowsOnlyLater(t *testing.T) {
+	t.Parallel()
+	for it, want := range map[string][]int{
+		`delay "it" {; from = far; for = "9s";}`:                                   {3},
+		`delay "it" {; from = far; for = "2h";}`:                                   {3},
+		`debounce "it" {; from = far; for = "9s";}`:                                {3},
+		`debounce "it" {; from = far; for = "2h";}`:                                {3},
+		`delay "it" {; from = [far, back]; spacing = "3s";}`:                       {0, 3},
+		`rate_limit "it" {; from = [far, back]; every = "5s"; excess = "latest";}`: {0, 3},
+	} {
+		if got := ageThroughHiddenOutage(t, it+`; exec "act" {; command = ["true"]; from = it;}`, func(o *owner) { o.without() }); !slices.Equal(got, want) {
+			t.Errorf("behind %s, the actions are %v hours old", it, got)
+		}
+	}
+}
+
+func TestAnAnswerAgesThroughAnOutageThatShowsOnlyLater(t *testing.T) {
+	t.Parallel()
+	const source = `exec "it" {; from = far; command = ["echo", "1"]; payload = int; emit = value;}; exec "act" {; command = ["true"]; from = it;}`
+	got := ageThroughHiddenOutage(t, source, func(o *owner) { // as the effect's host does
+		v, chunk := o.saved.View, o.saved.Read(o.saved.Graph.Outbox("it"), 1, 1<<20, nil)[0]
+		c, _ := o.saved.Graph.Index("it")
+		it, action := &o.config.Instances[c], component.Action{Epoch: v.Plan.Epoch, Lease: func() error { return nil }}
+		for _, origin := range chunk.Runs() {
+			handed, _ := origin.EarliestBorn(&v.Clock, chunk.Epoch)
+			born, _ := origin.BornBefore(&v.Clock, chunk.Epoch)
+			action.Handed, action.BeforeOutage = time.Unix(0, handed), component.Stamp{Nanos: born.At, Epoch: int64(born.Epoch)}
+		}
+		var err error
+		action.Value, err = it.Outbox.Decode(new(wire.NewReader(chunk.Values)).Bytes())
+		o.must(err)
+		answers, err := it.Effect.Act(t.Context(), rig.New(t, `exec "it" { ; from = in ; command = ["true"] ; }`), action)
+		o.must(err)
+		o.command(record.Command{Claim: &record.Claim{Component: "it", Tenure: v.Tenures["it"].ID, Seq: 1}})
+		o.command(record.Command{Ack: &record.Ack{Component: "it", Reader: v.Tenures["it"].ID, Seq: 1, Results: [][]byte{it.Inbox.Append(nil, answers[0])}}})
+		o.live(o.now + int64(time.Second))
+	})
+	if !slices.Equal(got, []int{3}) {
+		t.Errorf("the actions are %v hours old", got)
+	}
+}
