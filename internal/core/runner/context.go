@@ -1,10 +1,12 @@
 package runner
 
 import (
+	"strings"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/keytable"
+	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
 // A call is the component.Context that a component works through on the loop.
@@ -92,7 +94,7 @@ func (c *call) find(key string) int32 {
 func (c *call) SetTimer(name string, at time.Time) {
 	checkKey(name)
 	switch u := c.unit; {
-	case u.timers[name] != nil:
+	case u.timers[name] != nil, strings.HasPrefix(name, shape.Sequel) && !u.instance.Unchecked:
 	case len(u.timers) >= maxTimers:
 		refuse("the component is at the limit of %d timers", maxTimers)
 	case u.timerBytes+len(name) > maxTimerBytes:

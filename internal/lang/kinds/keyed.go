@@ -1,9 +1,11 @@
 package kinds
 
 import (
+	"strings"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
 // keyedFunc handles a value whose key has been computed.
@@ -37,7 +39,12 @@ func byKeyTimed(b component.Builder, of *component.Type, take keyedFunc, expire 
 	return timed{byKey(b, of, take), expire}
 }
 
-func (t timed) Wake(ctx component.Context, key string, _ time.Time) error { return t.expire(ctx, key) }
+func (t timed) Wake(ctx component.Context, key string, _ time.Time) error {
+	if rest, moves := strings.CutPrefix(key, shape.Sequel); moves {
+		return moveOn(ctx, rest)
+	}
+	return t.expire(ctx, key)
+}
 
 // later returns the time d from now, or the last one that a value can hold.
 func later(from time.Time, d time.Duration) time.Time {

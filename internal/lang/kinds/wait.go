@@ -9,7 +9,6 @@ import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/lang/expr"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
-	"github.com/hearthnet/bodyline/internal/lang/wrapped"
 )
 
 // longestWait bounds a wait that follows a variable, so that moving a timer cannot overflow.
@@ -19,6 +18,8 @@ const longestWait = 100 * 365 * day
 type wait struct {
 	constant time.Duration
 	followed *component.Expr
+	// pages is set if it may move its timers in several calls.
+	pages bool
 }
 
 func readWait(b component.Builder, attribute string) wait {
@@ -30,7 +31,7 @@ func readWait(b component.Builder, attribute string) wait {
 	if of := followed.Type(); !of.Equal(component.DurationType) {
 		b.Fail(attribute, "this is %s, not a duration; give the variable type = duration", of)
 	}
-	return wait{followed: followed}
+	return wait{followed: followed, pages: b.Language() >= pagedSince}
 }
 
 // length returns the wait as it is now.
@@ -79,16 +80,20 @@ const endedAtOnce = 100
 // change, oldest first, which gives them a place in the order of values.
 func (w wait) move(ctx component.Context, before component.Value, waker component.Waker) error {
 	by, err := w.growth(ctx, before)
-	lister, lists := wrapped.As[interface{ Timers() []string }](ctx)
-	if !lists || by == 0 {
+	if by == 0 {
 		return err
+	}
+	timers := timersOf(ctx)
+	if w.pages && pageOf(timers) < len(timers) {
+		movePage(ctx, timers, 0, by)
+		return nil
 	}
 	type end struct {
 		timer string
 		left  time.Duration
 	}
 	var over []end
-	for _, timer := range lister.Timers() {
+	for _, timer := range timers {
 		if due, set := ctx.Timer(timer); set {
 			if left := due.Sub(ctx.Now()) + by; left > 0 {
 				ctx.SetTimer(timer, later(ctx.Now(), left))
