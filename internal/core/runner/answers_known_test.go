@@ -14,9 +14,7 @@ import (
 
 // See journal/bugs/keyed-presents-busy.md.
 func TestANewSumCountsAKeyOnceAfterAConfirmedDeployBehindALongQueue(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "the sum went through") {
-		return
-	}
+	t.Parallel()
 	const rooms = `input "in" { type = { room = string, n = int } };
 		fold "latest" {; from = in; key = value.room; start = 0; next = value.n; emit = { room = value.room, n = state };}; map "far" {; from = latest; to = value;};`
 	const summed = rooms + `filter "some" {; from = far; when = value.n > 0;}; fold "sum" {; from = some; start = 0; next = state + value.n;}; output "out" { from = sum }`
