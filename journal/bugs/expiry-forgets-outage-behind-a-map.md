@@ -9,9 +9,13 @@ The calendars were then set right, and only after that did the lock's host start
 
 **Fix.** A copy's age now moves as its original's does, unless it was taken from a later present, as a clock's is (`Origin.Corrected`).
 
-**Cost.** None. Nothing new is stored.
+**Values with a later turn.** An origin had one first epoch, that of its turn. The answer of a `request`, a value that was overtaken on the way to a meeting, and one that began a `delay`, `debounce` or `rate_limit` after the outage all have a later turn, and so still forgot it.
+Giving them the old epoch would move them in the order. So in a program of version 5 an origin can have a second one, for its age (`Origin.Birth`). An answer, a timer and a delayed value keep that birth as it was first noted.
 
-**What is left.** An origin has one first epoch, which is that of its turn. The answer of a `request`, and a value that a newer one has overtaken on the way to a meeting, have a turn after the outage and an age from before it.
-If they are saved before the calendars are set, the outage still does not count for them. Giving them the old epoch would move them in the order, so it takes a second epoch in each origin. That was argued, and not built.
+**Cost.** Each origin takes 16 bytes more in memory. Only those from before an outage take more in the log. Such actions now also expire while no calendar has shown how long the outage was.
 
-**Tests.** `TestACopyAgesThroughAnOutageThatShowsOnlyLater` failed before. `TestAValueWithALaterTurnAgesThroughAnOutageThatShowsOnlyLater` is marked to fail.
+**What is left.** A wait that began before the outage, and ends before the date is set, gives a value whose age starts at that end. The outage then does not count for it.
+It could be given a birth too. But on a board without a time service, each restart would then expire the action behind every wait under way, such as the one that shuts a valve. That was only argued.
+
+**Tests.** `TestACopyAgesThroughAnOutageThatShowsOnlyLater`, `TestAValueWithALaterTurnAgesThroughAnOutageThatShowsOnlyLater` and those of an overtaken and a delayed value in `runner/expiry_outage_test.go` failed before.
+`TestAWaitFromBeforeAnOutageAgesThroughItThoughItEndsBeforeTheDateIsSet` is marked to fail.

@@ -38,7 +38,7 @@ The mark needs a program that was deployed at version 5. In an older one, paths 
 
 The test allows one difference. If two results of one value both pass a join of several sources, and part again behind it, they can keep that join's order where `bodyline test` would put the shorter path first.
 
-**Tests.** `TestEachSourceKeepsItsOrderInAProgramOfAnyShape` and `TestAPathThroughAJoinStaysAheadOfALongerOneAroundIt` failed before. `TestASirenDoesNotWaitWithAStrictJoin` is marked to fail, and the rest of `runner/bypass_test.go` guards the marked values.
+**Tests.** `TestEachSourceKeepsItsOrderInAProgramOfAnyShape` and `TestAPathThroughAJoinStaysAheadOfALongerOneAroundIt` failed before. `runner/bypass_test.go` guards the marked values.
 
 ## A swap under load
 
@@ -60,5 +60,34 @@ Closing the entry with each answer would give every step a second commit, even w
 The same wait could hold a siren for as long as a laptop slept, which is worse than the old bug.
 
 A strict join still sorts its sources while all components run, and an open one keeps the order through outages. So the swap remains at a strict join while values are stuck.
-The three modes of `TestEachSourceKeepsItsOrderInAProgramOfAnyShape` that stop components are marked to fail, and `TestASirenDoesNotWaitWithAStrictJoin` is now marked for the swap.
-The marked modes no longer guard open joins. A whole fix would let each source overtake and say so, as a loose one does at an open join.
+
+## No design keeps every promise here
+
+Let doors A and B both feed two folds, each with a siren, and let a panel read both folds. Only A's way to the first fold is stuck. A sends 1 and 2, and then B sends 3 and 4.
+The sirens must not wait, so the first fold emits 3, 4 and later 1, 2, while the second emits 1, 2, 3, 4.
+
+At the panel, B's order puts the second fold's 3 before the first's 4. A's order puts the first's 1 before the second's 2. With each connection's own order, that is a circle: second's 3, first's 4, first's 1, second's 2, second's 3.
+So a siren waits, or a fold's results change places and an old total has the last word, or one source's paths swap. Bodyline does the last.
+This covers only joins with state and readers of their own. Where the joins have no state, or the stuck value is in front of all its forks, a right order exists, and the swap is an open bug.
+
+## Three more attempts
+
+The table counts the programs, of 500, in which a source's order changed.
+
+| Design | Hosts away | Pauses | Both |
+|---|---|---|---|
+| Today's | 125 | 116 | 111 |
+| A strict join leaves the origins of overtaken values as they are | 113 | 127 | 107 |
+| It also marks every value that may have overtaken, as an open join does ("Try marking every value that overtakes at a strict join") | 200 | 202 | 200 |
+| It waits only while all its readers would hold its values anyway ("Try holding a strict join only where all its values would wait anyway") | 100 | 62 | 83 |
+
+We had taken the marks for the whole fix. But a marked value goes before its own siblings on the other paths, so it swaps the source that passes, where before only the stuck one swapped.
+The last design adds no wait that anyone can see, but it does nothing for a value that is stuck in front of its forks. So it makes no shape of program safe, and it was taken out too.
+
+## What the tests guard meanwhile
+
+The undoing had marked three whole modes of the random test, which then guarded nothing, not even against a lost value. Its marked case of the siren expected an order that only the undone wait could give, so no fix could have passed it.
+
+All modes now run unmarked. In an outage they excuse only the order between different paths of a source that passes a strict join, at outputs behind a later meeting. That is 194 of the 541 pairs of a source and an output in 100 programs.
+None of 2,000 programs fails in any of the three modes. With the marks of open joins switched off, 2, 7 and 3 of 100 do.
+`TestASirenDoesNotWaitWithAStrictJoin` passes, and `TestPathsKeepTheirOrderThoughAStrictJoinLetsAnotherSourcePass` is marked to fail.

@@ -21,4 +21,8 @@ To read the whole queue lost on paper: every replica would go through a backlog 
 
 **Tests.** `TestABusyBodyGivesEachKeyOnce` and `TestANewSumCountsOnceAKeyThatIsQueuedFarBack`, which each failed before its fix.
 
-**Still open.** If the owner confirms the deploy, such a key is still given twice. No fix has been tried for that. The new reader could get every key and pass over the older values, but it would then lose those that had yet to reach the keyed state. `TestANewSumCountsAKeyOnceAfterAConfirmedDeployBehindALongQueue` is marked to fail.
+**A confirmed deploy** still gave such a key twice. At version 5 it now hands over no key through a queue that it could not read, as it does with over 1 MiB of keyed state, and its question says so.
+The new reader gets each waiting value once, and every other key when that next changes. So the owner gives up something that was named, and nothing is counted twice.
+
+The reader could instead get every key and pass over the older values, but it would then lose those that had yet to reach the keyed state. That was only argued.
+`TestANewSumCountsAKeyOnceAfterAConfirmedDeployBehindALongQueue` failed before.

@@ -12,7 +12,13 @@
 
 **Cost.** Those values take a timer's place in the order, and not that of the change.
 
-**What is left.** Each timer that moves counts 17 bytes and its name, so the call still fails with about 950,000 short keys, or 6,300 of 4 KB. The call's limit cannot simply rise, since timers' names may have 64 MiB, which is all that a message carries.
-Moving them over several calls needs a stored place among the keys, and values that are held back meanwhile. That has not been built.
+**Very many keys.** Each timer that moves counts 17 bytes and its name, so the call still failed with about 950,000 short keys, or 25,000 of 1 KB. The call's limit cannot simply rise, since timers' names may have 64 MiB, which is all that a message carries.
 
-**Test.** `TestAShorterWaitEndsTheWaitsOfLargeValues` and `TestAShorterWaitReleasesLargeValuesOldestFirst` failed before. `TestAShorterWaitMovesMoreTimersThanOneCallMaySet` is marked to fail.
+In a program of version 5, a call now moves 20 MiB of timers, and leaves the rest to one more timer, whose name says how far it has got (`kinds/wait_pages.go`).
+That one is due a century ago, so the ordinary order holds back every value and timer until it has fired, even across a plan. Nothing else is stored.
+
+**Its cost.** With that many keys, timers end all the waits that are over, and those that began within a millisecond of each other may end in the order of their keys.
+On three real hosts of a busy machine, the first of a million values left 8 s after the change, and the last after 28 s. Another run had 893,000 out after 30 s.
+
+**Tests.** `TestAShorterWaitEndsTheWaitsOfLargeValues`, `TestAShorterWaitReleasesLargeValuesOldestFirst` and `TestAShorterWaitMovesMoreTimersThanOneCallMaySet` failed before.
+The last had at first been marked with keys of 4 KB, which are over the limit, so it had failed without setting any timer. `TestEachOfManyTimersMovesOnceThoughAPlanAndAValueComeBetweenTheCalls` interrupts the work.

@@ -40,6 +40,10 @@ It is the commit "Try keeping a wait's place when its timer was only briefly lat
 
 Saving each timer's place would mend the third row, and perhaps the fourth. The last row is the design itself: whatever lateness it forgives, it adds to a live command. So this was taken out too.
 
+**No design keeps all three promises.** Let A open a valve 8 hours late, let B shut it an hour after, and let C and the owner's commands go to the same valve. C fell due during the absence, after B's place. The owner sends a command a minute after A fires.
+`bodyline test` has B, then C, then the command. The command must act within seconds, since every host runs. So B fires within that minute, and its hour is cut short, or B comes after C, or C comes after a value that was saved hours later.
+Nothing is hidden from the Body here, so no further knowledge helps. The two attempts chose to hold up the command, and today's rule puts B after C.
+
 **Fix where nobody sees A fire.** The argument above needs a valve that A opens. If all of A's values go into B, and B emits nothing as it begins, there is none. A then sees the time at which it was due, and B ends on time (`graph.NextWaits`).
 That is not done if A leads to two waits, which could open and shut a valve at once, or if A sets timers from timers, which would replay a whole absence. It costs nothing, and stores nothing.
 

@@ -38,7 +38,12 @@ With the file of a time service that had not started, so did `bd767aa`, and the 
 `TestABoardKnowsWhetherAnyTimeServiceHasAnswered`, `TestTheKernelTellsOfAnyTimeService` and `TestAFilterDoesNotKillAHostForAskingTheKernel` each fail without their part of the third fix.
 `TestAHostAsksTheKernelThroughAFilterThatAllowsIt` and two more cases of the first failed before the fourth. They replace a marked test that gave the ledger the plans of a host that could not tell, which no host on a board writes any more.
 
-**Still open.** Such a timer stays late. Two histories give the hosts the same readings, and in one of them the earlier time would be early. `TestAnOutageAgesWhatAShortRunBegan` is marked to fail.
+**A fifth fix.** A short run was doubted even if a time service had confirmed its time, unless that took a step forward. So a flicker, or a restart of every host, followed within ten minutes by a real power cut, made timers late for nothing.
+A confirmed run is now never doubted. A confirmation after the start needs version 5 (`Retiming.Trusted`). `TestAnOutageAgesWhatAShortRunBeganWithAConfirmedTime` failed before.
+
+**What no design can mend.** Take boards that are off twice, and run for a minute in between without a time service. A wait of a day begins in that minute. Afterwards the date comes, and is two days ahead.
+In one history the first outage took the two days, and in the other the second did. Every clock, file and message reads the same in both. The wait has a day to go in the first, and is overdue in the second.
+So a timer is early in one or late in the other, and Bodyline takes late. `TestAnOutageAgesWhatAShortRunBegan` is marked to fail.
 
 ## Expiry
 

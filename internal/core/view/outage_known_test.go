@@ -7,7 +7,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
-// The boards get the true date for a short run, and restore the time of its end after the next outage.
+// The boards have the true date for a short run, which nothing confirms, and restore the time of its end after the next outage.
 // See journal/bugs/two-cold-starts-age-timers.md.
 func TestAnOutageAgesWhatAShortRunBegan(t *testing.T) {
 	if known.Bug(t, "its age is 0s") {
