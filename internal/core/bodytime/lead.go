@@ -129,10 +129,16 @@ func (c *Clock) calendar(speculative *ledger.Speculative, guess bool) (reading i
 	return speculative.Time, false
 }
 
+// Unrecorded reports whether the leader has started the time afresh, and no plan says so yet. A time that is noted
+// meanwhile passes for one from before the outage, and is moved with those.
+func (c *Clock) Unrecorded(speculative *ledger.Speculative) bool {
+	return c.term != speculative.View.Clock.Term
+}
+
 // Retiming returns what the next plan must say of the time.
 func (c *Clock) Retiming(speculative *ledger.Speculative) (r view.Retiming) {
 	kept := speculative.View.Clock
-	r.Fresh, r.Setbacks = c.term != kept.Term, max(c.setbacks, kept.Setbacks)-kept.Setbacks
+	r.Fresh, r.Setbacks = c.Unrecorded(speculative), max(c.setbacks, kept.Setbacks)-kept.Setbacks
 	steady := c.Steady(c.member.Now)
 	if r.Fresh {
 		r.Gap, r.Soon = c.gap, kept.Began != 0 && c.began-kept.Began < int64(timing.LoneJumpDelay) || kept.Offline()

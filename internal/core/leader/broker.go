@@ -38,7 +38,7 @@ func (l *Leader) brokerFacts() broker.Facts {
 	}
 }
 
-// pollBroker lets the broker take one step, unless the holders' disks are behind.
+// pollBroker lets the broker take one step, unless the holders' disks are behind, or an outage has yet to be recorded.
 func (l *Leader) pollBroker() {
 	if l.broker == nil && !l.saved.HasBrokerState() && !l.speculative.Graph.UsesBroker || l.brokerFailed {
 		return
@@ -48,7 +48,7 @@ func (l *Leader) pollBroker() {
 		l.stopBroker(err)
 		return
 	}
-	if !m.Due(b.Due()) || !l.brokerHasCredit() {
+	if l.clock.Unrecorded(l.speculative) || !m.Due(b.Due()) || !l.brokerHasCredit() {
 		return
 	}
 	if l.unsavedBytes >= m.Condition.Memory.Of(m.Tuning.UnsavedBytes) || m.Replica.Congested() {

@@ -65,6 +65,8 @@ func (l *Leader) enter(w *waitingSend) bool {
 		refusal := l.obstacle(sender, w.send, input, w.again)
 		if refusal == nil {
 			switch shortage := l.shortage(w.send, input); {
+			case l.clock.Unrecorded(l.speculative):
+				return false
 			case shortage == "":
 				l.paths.Admit(&l.speculative.Metadata, input, w.send.Count)
 				l.company.Note(w.send.Sender, credit.Weight(w.send.Count, len(w.send.Values)), l.member.Now)
