@@ -38,6 +38,8 @@ type Graph struct {
 	branches []int
 	// bypasses is nil unless some join is bypassed.
 	bypasses []shape.Bypass
+	// compared, unless nil, marks the components whose values are judged by those of others.
+	compared []bool
 }
 
 // Node locates one component's streams and connections.
@@ -102,6 +104,7 @@ func decodeGraph(hash ident.Hash, data []byte) (*Graph, error) {
 	}
 	g.listPorts()
 	g.findBypasses()
+	g.findCompared()
 	g.HearsErrors, g.HearsTroubles = g.Listeners()
 	return g, nil
 }

@@ -46,8 +46,22 @@ func (g *Graph) findBypasses() {
 	}
 }
 
-// HasBypass reports whether any join of the program is bypassed.
-func (g *Graph) HasBypass() bool { return g.bypasses != nil }
+func (g *Graph) findCompared() {
+	if judged := shape.Judged(g.Components); slices.Contains(judged, true) {
+		g.compared = slices.Clone(judged)
+		for c := range judged {
+			for from := range g.Before(c) {
+				g.compared[from] = g.compared[from] || judged[c]
+			}
+		}
+	}
+}
+
+// IsCompared reports whether a component's values can reach one that judges one input by another.
+func (g *Graph) IsCompared(c int) bool { return g.compared != nil && g.compared[c] }
+
+// SortsSources reports whether any component takes all its sources' values in the order of their saving.
+func (g *Graph) SortsSources() bool { return g.bypasses != nil || g.compared != nil }
 
 // Bypass returns that of a component, or nothing if no join of the program is bypassed.
 func (g *Graph) Bypass(c int) shape.Bypass {

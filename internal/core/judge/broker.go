@@ -23,6 +23,7 @@ func (b *Metadata) applyBrokerStep(r *wire.Reader) *record.Rejection {
 		for count, values := range blob.Stretches(feed.Values) {
 			chunk := b.nextChunk(feed.Inbox, count, values)
 			chunk.Time = cmp.Or(feed.Time, chunk.Time)
+			b.noteTurn(feed.Inbox, chunk.Time)
 			b.shelf.AddChunk(feed.Inbox, chunk, nil)
 		}
 	}

@@ -24,6 +24,8 @@ type Metadata struct {
 	// SentAt is when a value last entered an inbox, in the epoch SentIn.
 	SentAt int64  `json:"sent_at,omitempty"`
 	SentIn uint64 `json:"sent_in,omitempty"`
+	// LastTurn orders the values of one entry.
+	LastTurn Turn `json:"last_turn,omitzero" since:"5"`
 	// Deployed is when the program was.
 	Deployed view.Noted `json:"deployed,omitzero"`
 	// LastID is the last id given to an account, flow, sender or tenure.
@@ -314,7 +316,7 @@ func (b *Metadata) appendChecked(stream, count int, values, last []byte) {
 
 func (b *Metadata) nextChunk(stream, count int, values []byte) record.Chunk {
 	flow := &b.Flows[stream]
-	chunk := record.Chunk{First: flow.Head + 1, Count: count, Epoch: b.View.Plan.Epoch, Time: b.Time, Values: values}
+	chunk := record.Chunk{First: flow.Head + 1, Count: count, Epoch: b.View.Plan.Epoch, Time: b.takeTurn(stream), Values: values}
 	if owner := b.Graph.Owner(stream); owner != graph.None {
 		host, _ := b.View.Plan.HostOf(owner)
 		chunk.Member = host.Member

@@ -33,7 +33,7 @@ func (l *Leader) brokerFacts() broker.Facts {
 		stamp = l.speculative.Time
 	}
 	return broker.Facts{
-		Now: l.member.Now, Time: now, Stamp: stamp, View: l.speculative.View,
+		Now: l.member.Now, Time: now, Stamp: l.speculative.LastTurn.After(stamp), View: l.speculative.View,
 		Index: l.saved.Index, Full: l.storage.Full(), Credit: l.brokerCredit.window.Size(),
 	}
 }
@@ -109,6 +109,7 @@ func (l *Leader) queuedForInputs() preview.Queued {
 // enteredThrough is the time up to which all values have entered the program. That is the present, unless the broker is working off a queue.
 func (l *Leader) enteredThrough() int64 {
 	now := l.clock.BodyTime(l.speculative)
+	now = max(now, l.speculative.LastTurn.After(now)-1)
 	if !l.speculative.Graph.UsesBroker || l.brokerFailed {
 		return now
 	}

@@ -14,11 +14,24 @@ import (
 
 // See journal/bugs/join-and-bypass-swap.md.
 func TestNothingEntersAtATimeThatABypassedJoinWasToldIsOver(t *testing.T) {
+	askAndEnter(t, `merge "doors" { from = [a, b] }
+		output "panel" { from = [a, b, doors] }`)
+}
+
+// See journal/bugs/gates-disagree.md.
+func TestNothingEntersAtATimeThatAGateWasToldIsOver(t *testing.T) {
+	askAndEnter(t, `gate "alarm" {
+		from = a
+		by   = b
+		when = latest > 0
+	}`)
+}
+
+func askAndEnter(t *testing.T, join string) {
 	compiled, err := program.Compile("test.hcl", []byte(`
 		input "a" { type = int }
 		input "b" { type = int }
-		merge "doors" { from = [a, b] }
-		output "panel" { from = [a, b, doors] }`), kinds.Builtin(), nil)
+		`+join), kinds.Builtin(), nil)
 	if err != nil {
 		t.Fatal(err)
 	}

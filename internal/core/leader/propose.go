@@ -29,7 +29,7 @@ type proposer struct {
 	// awaited is set if the entry holds a command that someone waits for, and flowing if it holds values.
 	awaited, flowing bool
 	keepFrom         uint64
-	// stampSpent is set once a join that a path goes round may have been told that nothing more enters at the present time.
+	// stampSpent is set once a component that sorts its sources may have been told that nothing more enters at the present time.
 	stampSpent bool
 	// waiters stand for the records that are proposed but not applied. Of the first one's sends, applied are.
 	waiters      []waiter

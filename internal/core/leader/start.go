@@ -75,7 +75,7 @@ func (link *streamServer) answerRunner(question []byte) bool {
 		source.Await = l.awaitHeldMessages
 	}
 	answer, ok := source.Answer(question)
-	l.stampSpent = l.speculative.Graph.HasBypass()
+	l.stampSpent = l.speculative.Graph.SortsSources()
 	if ok {
 		link.Put(msg.DownInquired, link.epoch, answer)
 	}

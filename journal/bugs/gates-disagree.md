@@ -1,0 +1,25 @@
+# With no fault, a gate judged values out of the order of their saving
+
+**Found by** an independent tester (a model), with a record of requests.
+
+**How it showed.** In two ways.
+
+1. A door fed two gates on two hosts, one open while armed and one while not. Of 200 door events that were sent together with a change of `armed`, 65 passed both gates and 68 neither.
+2. One MQTT connection published "disarm" and then "door", to inputs on different hosts. One door in 1,500 raised the alarm.
+
+**Cause.** Values of different sources are ordered only by their times, and all records of a log entry have the time at which it began. So in the first case the two were tied, and each gate took the one that came first.
+In the second, the leader had told the gate that all had entered up to the present, while its entry was still open. Both messages then joined that entry with an earlier time, so the gate saw no reason to ask again. That had been [mended](join-and-bypass-swap.md#a-swap-under-load) only for a bypassed join.
+The runner's tests let a millisecond pass between any two sends, and so missed both.
+
+**Fix.** In front of a gate or the like, each change of inbox within an entry now takes a nanosecond (`judge/turns.go`), as it already did among the broker's own inputs. So the times give the order of the records.
+That changes what a record does, so it holds only in a program of version 5. And in any program with such a component, the first value after an answer starts a new entry.
+
+| Other design | Why not (argued, not built) |
+|---|---|
+| Wait for all values of one time, and take them by the position of their connection | Two components can list the same sources in different orders. |
+| An entry for each change of inbox | Two busy senders would make an entry for each batch. |
+| Full origins, with a source, in front of every gate | Those components would leave their chains, which has made others nearly three times slower. |
+
+**Cost.** Under load, a program with a gate, a combine or a block that reads variables can make one more commit for each question. Sends that alternate between its inputs no longer share a run of origins. Neither has been timed.
+
+**Tests.** `TestGatesTakeTheValuesOfOneEntryInTheOrderOfItsRecords` and `TestNothingEntersAtATimeThatAGateWasToldIsOver` failed before. On real hosts, no event of the 200 or the 1,500 was then misjudged.

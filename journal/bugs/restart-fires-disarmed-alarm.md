@@ -1,0 +1,15 @@
+# After a restart of all hosts, a disarmed alarm fired
+
+**Found by** an independent tester (a model), with a record of requests.
+
+**How it showed.** A keypad sent "disarm" while all hosts were restarting, and was told that it was saved. A door opened 0.2 s later, and the gate raised the alarm.
+
+**Cause.** A leader takes values as soon as it is open, but its first plan waits a moment for the other members. After an outage, that plan is also what records the new start of the time.
+A value in between had the new time and the old epoch. So it passed for one from before the outage, and was moved by the outage's margin of 0.6 s, behind the door.
+
+**Fix.** Until that plan is in the log, sends wait at the leader, and the broker takes no step (`bodytime.Clock.Unrecorded`). An ordinary election carries the time on, and so holds nothing back.
+To make the plan at once would leave out the members that have yet to open their streams, and move their components for nothing. That was only argued.
+
+**Cost.** After an outage, the first values are confirmed only with the first plan. Nothing could have processed them before it.
+
+**Test.** `TestAfterAnOutageAValueWaitsForThePlanThatRecordsIt` failed before.
