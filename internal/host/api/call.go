@@ -150,7 +150,11 @@ func (s *Server) answerCall(r *Request) (json.RawMessage, error) {
 	defer cancel()
 	select {
 	case first := <-result:
-		if saved.Epoch == 0 && first.err != nil && access.AsFailure(first.err).Code == protocol.Failed {
+		others := otherWays(program, input, d.output, first.failed)
+		if err := awaitPassage(ctx, r.Body, others); err != nil {
+			return nil, access.WithDoubt(err, true)
+		}
+		if first.failed != "" && (saved.Epoch == 0 || others != nil) {
 			return d.answerOr(ctx, r.Body, id, first.err)
 		}
 		return first.answer, first.err
