@@ -349,7 +349,9 @@ func (a *app) checkGone(ctx context.Context, dir string, identity *hostdir.Ident
 	}
 	defer c.Close()
 	status, err := c.Status(ctx)
-	if err != nil {
+	if refusal, ok := errors.AsType[*protocol.Error](err); ok && refusal.Code == protocol.Forbidden {
+		return nil, fmt.Errorf("the Body may be alive, since another member answers; do this there, or stop that one first. It says: %w", err)
+	} else if err != nil {
 		status = &protocol.Status{} // nobody is in reach
 	}
 	if status.Majority {

@@ -23,11 +23,26 @@ func (v *View) Ancestry() []ident.Body {
 // DescendsFrom reports whether a Body is in the Ancestry.
 func (v *View) DescendsFrom(id ident.Body) bool { return slices.Contains(v.Ancestry(), id) }
 
-// HeirsForebears returns the Forebears of a Body that is recovered from this one, and starts at the given version.
-func (v *View) HeirsForebears(at version.Number) []ident.Body {
-	if at < forebearsVersion {
-		return nil
+// BodyAt returns this Body or the one in its Ancestry that had an epoch.
+func (v *View) BodyAt(epoch uint64) ident.Body {
+	if v.Inherited == 0 || epoch > v.Inherited {
+		return v.Body
 	}
+	id := v.Ancestor
+	for i, last := range v.ForebearsEpochs {
+		if epoch <= last {
+			id = v.Forebears[i]
+		}
+	}
+	return id
+}
+
+// HeirsForebears returns the Forebears and ForebearsEpochs of a Body that is recovered from this one, and starts at the given version.
+func (v *View) HeirsForebears(at version.Number) ([]ident.Body, []uint64) {
 	ancestry := v.Ancestry()
-	return ancestry[:min(len(ancestry), maxForebears)]
+	if at < forebearsVersion || ancestry == nil {
+		return nil, nil
+	}
+	epochs := slices.Concat([]uint64{v.Inherited}, v.ForebearsEpochs)
+	return ancestry[:min(len(ancestry), maxForebears)], epochs[:min(len(epochs), maxForebears)]
 }

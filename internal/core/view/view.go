@@ -15,6 +15,8 @@ type View struct {
 	Ancestor ident.Body `json:"ancestor,omitzero"`
 	// Forebears holds the Bodies before the Ancestor, nearest first.
 	Forebears []ident.Body `json:"forebears,omitempty" since:"5"`
+	// ForebearsEpochs has the last epoch of each of those.
+	ForebearsEpochs []uint64 `json:"forebears_epochs,omitempty" since:"5"`
 	// Inherited is the ancestor's last epoch. Values up to it were written by none of these members.
 	Inherited uint64 `json:"inherited,omitempty"`
 	// Held is set from a recovery until its owner releases the sources and effects.

@@ -283,10 +283,7 @@ func (t *tenure) expiredAt(value task, clock *view.Clock, now time.Time) error {
 
 // token names a value for all time. Its time would not do for the epoch: stored chunks merge and share one.
 func (r *round) token(t task) string {
-	body := r.site.Body()
-	if r.view.Inherited != 0 && t.first.Epoch <= r.view.Inherited {
-		body = r.view.Ancestor.String()
-	}
+	body := r.view.BodyAt(t.first.Epoch)
 	return ident.Sum(fmt.Appendf(nil, "%s %q %d %d", body, cmp.Or(r.Origin, r.shape.Name), t.first.Epoch, t.first.Seq)).String()[:32]
 }
 

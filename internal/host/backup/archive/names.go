@@ -83,10 +83,15 @@ func Thin(ctx context.Context, in place.Place, good Name, keep view.Retention) e
 	for _, name := range surplus(good, names, keep) {
 		err = errors.Join(err, in.Remove(ctx, name.String()))
 	}
-	return errors.Join(err, in.Sweep(ctx, good.Body, func(file string) bool {
+	return errors.Join(err, Sweep(ctx, in, good.Body, earlier))
+}
+
+// Sweep removes what a Body's unfinished backups have left, if nobody will finish them.
+func Sweep(ctx context.Context, in place.Place, body string, abandoned func(Name) bool) error {
+	return in.Sweep(ctx, body, func(file string) bool {
 		name, ok := parseName(file)
-		return ok && earlier(name)
-	}))
+		return ok && name.Body == body && abandoned(name)
+	})
 }
 
 // surplus returns those of earlier, which has the newest first, that no rule keeps. The rules count periods that

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -95,6 +96,11 @@ func take(ctx context.Context, b *host.Body, schedule view.BackupSchedule, name 
 	if err != nil {
 		return t, err
 	}
+	// What cannot be removed now is tried again, and reported, after a good backup.
+	_ = archive.Sweep(ctx, t.in, name.Body, func(left archive.Name) bool {
+		lives := slices.ContainsFunc(b.View().Plan.Hosts, func(h view.Host) bool { return h.Member == left.Member })
+		return left.Member == name.Member || !lives && left.Height < name.Height
+	})
 	image, err := access.Image(ctx, b)
 	if err != nil {
 		return t, err

@@ -1,0 +1,15 @@
+# A token that the home turned away led to a drill
+
+**Found by** an independent tester (a model), on the operator's tools.
+
+**How it showed.** A host had a held drill that was restored with `--keep-devices`. Once that host was removed from the home, `send` printed `saved` and webhooks got 200, but the values went to the drill. A token that the home had revoked still read the backup's values there.
+
+**Cause.** The rule that a shared token belongs to the ancestor was applied only when both Bodies accepted it.
+
+**Fix.** An inherited token reaches a held Body only if the request tells it from its ancestor, or the host does not have that ancestor. Otherwise the client gets the ancestor's answer, which is 401 or 503.
+
+**Not chosen.** The same rule the other way round, for a released heir. Any Body can name any ancestor, so a tenant could then have shut out another's tokens.
+
+**Cost.** A token from before tokens named their Body needs `--body` to reach a drill, even if the drill issued it.
+
+**Test.** `TestADrillGetsNothingThatTheHomeTurnsAway`, which failed before.
