@@ -19,6 +19,8 @@ To store the rules with the program was simpler, but an upgrade would then leave
 
 **Cost.** A change of law needs a new build, not a system update, and counts once that build has led. Each plan of a program with a zone is about 1 KB larger, and a host with other rules restarts its workers once.
 
-**What it does not cover.** A timer that a schedule set under the old rules keeps its moment. If the new rules come only after the law has changed, that day's run can therefore be off, or happen twice. A deploy's `migrate` reads the zone by its host's own rules.
+**A timer from the old rules** kept its moment. If the new ones came only after the law had changed, a schedule ran then, and again an hour later. From version 5 it saves the local time with its timer, and waits on if that has not come yet.
 
-**Tests.** `TestAZoneIsNotTakenFromTheHost` and `TestAHostReadsTheZoneByTheNewestRulesThatAnyLeaderHasHad`, which failed before.
+**What it does not cover.** If the new rules make that one run earlier, it still comes when the old ones said. A deploy's `migrate` reads the zone by its host's own rules.
+
+**Tests.** `TestAZoneIsNotTakenFromTheHost`, `TestAHostReadsTheZoneByTheNewestRulesThatAnyLeaderHasHad` and `TestAScheduleRunsOnceOnTheDayThatItsZoneGetsNewRules`, which failed before.

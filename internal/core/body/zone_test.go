@@ -38,3 +38,21 @@ func TestAHostReadsTheZoneByTheNewestRulesThatAnyLeaderHasHad(t *testing.T) {
 		}
 	}
 }
+
+func TestAScheduleRunsOnceOnTheDayThatItsZoneGetsNewRules(t *testing.T) {
+	anHourBehind, err := zone.Rules("Asia/Almaty")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := newSolo(t, `zone = "Asia/Dhaka"
+		schedule "tea" { at = "15:01" }
+		output "out" { from = tea }`) // It is 15:00 there.
+	saved := s.member.local.Saved()
+	*saved.View.Plan.Zone = view.ZoneRules{Name: "Asia/Dhaka", Release: "9999a", TZif: anHourBehind}
+	s.member.lead(nil)
+	for _, want := range []uint64{0, 1} {
+		if s.run(35 * time.Minute); saved.Flows[saved.Graph.Outbox("out")].Head != want {
+			t.Fatalf("it has run %d times, not %d", saved.Flows[saved.Graph.Outbox("out")].Head, want)
+		}
+	}
+}

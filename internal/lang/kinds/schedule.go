@@ -29,10 +29,12 @@ type schedule struct {
 	moments []moment
 	runLate bool
 	grace   time.Duration
+	// notesOffset is set if it saves the zone's offset with its timer.
+	notesOffset bool
 }
 
 func buildSchedule(b component.Builder) component.Processor {
-	s := &schedule{runLate: choice(b, "late", "skip", "run") == "run", grace: positiveOr(b, "grace", defaultGrace)}
+	s := &schedule{runLate: choice(b, "late", "skip", "run") == "run", grace: positiveOr(b, "grace", defaultGrace), notesOffset: b.Language() >= offsetSince}
 	var given *component.Expr
 	if variables := b.(device.Variables); variables.NamesVariable("at") {
 		given, _ = variables.Follow("at", nil)
@@ -95,6 +97,7 @@ func (s *schedule) arm(ctx component.Context) {
 	ctx.CancelTimer("")
 	if at, found := s.next(ctx.Now()); found {
 		ctx.SetTimer("", at)
+		s.noteOffset(ctx, at)
 	} else if len(s.moments) > 0 {
 		ctx.Report("the sun does not do that here within a year, so this schedule has stopped")
 	}
@@ -123,6 +126,12 @@ func (s *schedule) Follow(ctx component.Context, _ component.Value) error { retu
 func (s *schedule) Wake(ctx component.Context, _ string, due time.Time) (err error) {
 	if s, err = s.current(ctx); err != nil {
 		return err
+	}
+	if later := s.byPresentRules(ctx, due); later.After(ctx.Now()) && later.After(due) {
+		s.arm(ctx)
+		return nil
+	} else if later.After(due) {
+		due = later
 	}
 	now, ran := ctx.Now(), loadRuns(ctx, due)
 	passed := append([]time.Time{due}, slices.DeleteFunc(s.between(due, s.dateOf(now).Add(day)), now.Before)...)

@@ -1,0 +1,36 @@
+package kinds
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
+)
+
+// An upgrade can change a zone's rules while a schedule's timer is set. See journal/bugs/zone-depends-on-host.md.
+
+const (
+	// offsetSince is the first language in which a schedule notices that.
+	offsetSince = 5
+	// offsetKey has runs whose only field, since, is the timer's moment plus the zone's offset at it.
+	offsetKey = "local"
+)
+
+func (s *schedule) offsetAt(at time.Time) time.Duration {
+	_, seconds := at.In(s.zone).Zone()
+	return time.Duration(seconds) * time.Second
+}
+
+func (s *schedule) noteOffset(ctx component.Context, at time.Time) {
+	if s.notesOffset {
+		ctx.Store(offsetKey, component.Record(component.List(), component.Time(at.Add(s.offsetAt(at)))))
+	}
+}
+
+// byPresentRules returns the moment at which clocks show what they were to show at due, unless due is still one of the schedule's, as a sunrise is.
+func (s *schedule) byPresentRules(ctx component.Context, due time.Time) time.Time {
+	local, noted := ctx.Load(offsetKey)
+	if next, _ := s.next(due.Add(-time.Nanosecond)); !noted || next.Equal(due) {
+		return due
+	}
+	return local.Index(1).Time().Add(-s.offsetAt(due))
+}
