@@ -108,6 +108,8 @@ type Edges struct {
 	offers map[string]*offer
 	unable map[string]string
 	outage *outageWatch
+	// announced has what the last placed program retains at outside brokers through this host.
+	announced []announced
 
 	draining atomic.Bool
 	drained  func()
@@ -146,10 +148,12 @@ func (e *Edges) Changed() {
 	if program != nil && program.Instances != nil && program.Hash == view.Program {
 		e.reviewOffers()
 		e.reviewOutageWatch()
+		e.withdrawAnnounced()
 		// Until the new program is placed, the tenures are those of the old one.
 		if view.Plan.Program == view.Program {
 			e.beginTenures()
 			e.reviewStays()
+			e.noteAnnounced()
 		}
 	}
 	e.advance()
