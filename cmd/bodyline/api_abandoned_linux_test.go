@@ -71,3 +71,25 @@ func TestAWebhookThatWasGivenUpAtACutOffHostStaysOut(t *testing.T) {
 		first.expectDoor("locked")
 	}
 }
+
+func TestAWebhookStaysOutThoughItsDeviceSaidGoodbye(t *testing.T) {
+	t.Parallel()
+	pi, laptop := withLaptop(t)
+	pi.deploy(passOn(1) + "\nvariable \"hook\" { start = \"ajar\" }")
+	device := issue(t, laptop.dir, "hook")
+	eventually(t, "a webhook saved", func() bool {
+		status, _ := device.dial().ask("POST /v1/hook/hook", "shut").answer()
+		return status == http.StatusOK
+	})
+	time.Sleep(1100 * time.Millisecond) // Its lane is then stale, so the next value waits in the host.
+	w := device.dial()
+	pi.signal(syscall.SIGSTOP)
+	w.ask("POST /v1/hook/hook", "open")
+	time.Sleep(1200 * time.Millisecond)
+	must(t, w.CloseWrite()) // which sends TLS's closing alert
+	w.hangUp()
+	pi.signal(syscall.SIGCONT)
+	if status, content := w.answer(); status == http.StatusOK {
+		t.Errorf("the value that was given up got %s", content)
+	}
+}

@@ -30,6 +30,9 @@ Having the leader refuse a value that is older than the input's latest was not b
 - One device that hung up ended the shared sender, and the others got 504 for values that often never entered. The sender cannot leave out just one value, since its values are numbered.
 - At round trips of 300 ms, the question used up the second that is given to a device that closes its own half, so such a device always got 503.
 
+**A goodbye renewed the grace.** A fourth independent tester (a model) showed it with a cut of two seconds, over HTTPS. The second that a half-closed device gets was counted from the last byte on its connection, and TLS's closing alert is one.
+It now counts from the request's own last byte. `TestAWebhookStaysOutThoughItsDeviceSaidGoodbye` failed before.
+
 **Still open.** A webhook that is given up within a cut of under a second can enter after a later one, like [other requests](request-outlasts-a-pause.md). `TestALaneThatWasJustAnsweredSendsNothingAgainForACallerThatHasGone` is marked to fail.
 
 **Tests.** `TestAWebhookThatWasGivenUpAtACutOffHostStaysOut` failed before the first fix, and `TestOneHangUpDoesNotEndAWorkingLaneForOthers` with the one that was undone.

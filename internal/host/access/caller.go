@@ -64,18 +64,34 @@ func Arrival(ctx context.Context) time.Duration {
 	return nonblock.Uptime() - silence
 }
 
-// hookGrace is for the devices that close their half of the connection once they have spoken, and then wait for the answer.
-const hookGrace = time.Second
-
 // Caller stands for the client on ctx's connection, until it hangs up or its deadline passes. It also ends if the host
-// has been away since the client spoke, because a hang-up may never have reached it.
+// has been away since the client spoke, because a hang-up may never have reached it. A webhook's hang-up is left to HookSpoken.
 func (g Grant) Caller(ctx context.Context) *body.Caller {
 	conn, _ := ctx.Value(ConnKey{}).(net.Conn)
 	arrived := Arrival(ctx)
 	return g.CallerUntil(func() bool {
-		closed, silence := nonblock.HungUp(conn)
-		return ctx.Err() != nil || closed && (!g.hook || silence >= hookGrace) || arrived < g.Body.Host().AwakeSince() || Overdue(ctx)
+		closed, _ := nonblock.HungUp(conn)
+		return ctx.Err() != nil || closed && !g.hook || arrived < g.Body.Host().AwakeSince() || Overdue(ctx)
 	})
+}
+
+// hookGrace is for the devices that close their half of the connection once they have spoken, and then wait for the answer.
+const hookGrace = time.Second
+
+// HookSpoken follows the last byte of a webhook, and returns a context whose caller also ends with a hang-up after the grace.
+// Later bytes, such as TLS's closing alert, do not renew that.
+func HookSpoken(ctx context.Context) context.Context {
+	conn, _ := ctx.Value(ConnKey{}).(net.Conn)
+	spoke, caller := Arrival(ctx), *CallerOf(ctx)
+	gone := caller.Gone
+	caller.Gone = func() bool {
+		if nonblock.Uptime()-spoke < hookGrace {
+			return gone()
+		}
+		closed, _ := nonblock.HungUp(conn)
+		return closed || gone()
+	}
+	return WithCaller(ctx, &caller)
 }
 
 // CallerUntil stands for whoever has the credential, until gone reports true.

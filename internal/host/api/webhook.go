@@ -95,6 +95,7 @@ func (s *Server) takeHook(r *Request, owned string, call *payload.Call) (any, er
 		return nil, err
 	}
 	r.Grant.Role = protocol.Use // for this one value
+	r.Request = r.WithContext(access.HookSpoken(r.Context()))
 	return s.sendHook(r, *call)
 }
 
