@@ -12,4 +12,11 @@ To make the plan at once would leave out the members that have yet to open their
 
 **Cost.** After an outage, the first values are confirmed only with the first plan. Nothing could have processed them before it.
 
-**Test.** `TestAfterAnOutageAValueWaitsForThePlanThatRecordsIt` failed before.
+## Ages in the same gap
+
+The tester then showed two more harms. The broker expired sessions and messages by an outage that was not to count for them, and it delivered a command whose `expiry` the outage should have ended. Both went with the fix above.
+
+An output's `keep` also dropped values by such an outage. To skip that check until the plan would hand days of old values to an output that gets its host in that very plan.
+So the leader now works out what the plan will make of the outage, and leaves out what will not count (`bodytime.Clock.TimeFor`).
+
+**Tests.** `TestAfterAnOutageAValueWaitsForThePlanThatRecordsIt` and `TestAValueIsAsOldBeforeAnOutageIsRecordedAsAfter` failed before.

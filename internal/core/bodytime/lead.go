@@ -223,6 +223,25 @@ func (c *Clock) BodyTime(speculative *ledger.Speculative) int64 {
 	return speculative.View.Clock.At(c.Steady(c.member.Now))
 }
 
+// TimeFor is the Body's time, to be set against the times that an earlier Clock corrects. If that has yet to hear
+// of an outage, it leaves out as much of that as will not count toward some of them.
+func (c *Clock) TimeFor(earlier *view.Clock, speculative *ledger.Speculative) int64 {
+	v, steady := speculative.View, c.Steady(c.member.Now)
+	now, next := earlier.At(steady), v.Clock
+	if earlier.Term == c.term {
+		return now
+	}
+	if c.Unrecorded(speculative) {
+		next = next.After(&view.Plan{Epoch: v.Plan.Epoch + 1, Term: c.term, Retiming: new(c.Retiming(speculative))})
+	}
+	for _, outage := range next.Outages {
+		if epoch := outage.Before - 1; epoch > 0 {
+			now = min(now, next.At(steady)-next.Corrected(0, epoch)+earlier.Corrected(0, epoch))
+		}
+	}
+	return now
+}
+
 // Tell answers a member's question about the time, which has waited here for so long.
 func (c *Clock) Tell(to *leaderstream.Stream, held time.Duration) {
 	to.Put(msg.DownTimeAnswer, c.term, wire.AppendUints(wire.AppendInt(nil, c.Steady(c.member.Env.Now())), c.setbacks, uint64(held)))

@@ -25,14 +25,17 @@ type boards struct {
 }
 
 // boot starts both with calendars that have moved by so much since the power went.
-func (b *boards) boot(moved time.Duration, synced bool) {
-	term := b.log.View.Clock.Term + 1
+func (b *boards) boot(moved time.Duration, synced bool) { b.plan(b.lead(moved, synced)) }
+
+// lead is boot without the plan.
+func (b *boards) lead(moved time.Duration, synced bool) (term uint64) {
+	term = b.log.View.Clock.Term + 1
 	b.Clock = newClock()
 	b.peers.All = append(b.peers.All, &peers.Peer{Greeted: true})
 	b.peers.All[0].Greeting.WallJumps = b.jumped
 	b.set(b.calendar+moved-b.member.Now-b.wallOffset, synced)
 	b.Lead(b.log, term)
-	b.plan(term)
+	return term
 }
 
 func (b *boards) set(by time.Duration, synced bool) {
@@ -118,5 +121,27 @@ func TestAnOutageAgesWhatAShortRunBeganWithAConfirmedTime(t *testing.T) {
 		if age := time.Duration(b.log.Time - b.log.View.Clock.Corrected(at, epoch)); age.Round(time.Minute) != long {
 			t.Errorf("confirmed %s: after two days without power, its age is %v", name, age)
 		}
+	}
+}
+
+// See journal/bugs/restart-fires-disarmed-alarm.md.
+func TestAValueIsAsOldBeforeAnOutageIsRecordedAsAfter(t *testing.T) {
+	const long = 48 * time.Hour
+	for synced, want := range map[bool]time.Duration{true: long, false: 0} {
+		b := &boards{log: ledger.NewSpeculative(&ledger.Ledger{Metadata: judge.Metadata{View: &view.View{Members: make([]view.Member, 2)}}}, 1)}
+		b.boot(time.Duration(earliestWall)+long, true)
+		b.run(time.Hour)
+		b.boot(0, synced)
+		b.run(time.Hour)
+		at, saved := b.log.Time, b.log.View.Clock
+		check := func(when string) {
+			if age := time.Duration(b.TimeFor(&saved, b.log) - at); age.Round(time.Minute) != want {
+				t.Errorf("%s the plan, its age is %v, not %v", when, age, want)
+			}
+		}
+		term := b.lead(long, true)
+		check("before")
+		b.plan(term)
+		check("after")
 	}
 }

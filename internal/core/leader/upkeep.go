@@ -103,7 +103,7 @@ func (l *Leader) expireQueues() {
 }
 
 // savedTime has taken the same steps as the ages in the saved ledger.
-func (l *Leader) savedTime() int64 { return l.saved.View.Clock.At(l.clock.Steady(l.member.Now)) }
+func (l *Leader) savedTime() int64 { return l.clock.TimeFor(&l.saved.View.Clock, l.speculative) }
 
 // expire has the log drop what a saved stream no longer keeps, and returns the last such value.
 func (l *Leader) expire(stream int) uint64 {
