@@ -78,8 +78,8 @@ The table counts the programs, of 500, in which a source's order changed.
 |---|---|---|---|
 | Today's | 125 | 116 | 111 |
 | A strict join leaves the origins of overtaken values as they are | 113 | 127 | 107 |
-| It also marks every value that may have overtaken, as an open join does ("Try marking every value that overtakes at a strict join") | 200 | 202 | 200 |
-| It waits only while all its readers would hold its values anyway ("Try holding a strict join only where all its values would wait anyway") | 100 | 62 | 83 |
+| It also marks every value that may have overtaken, as an open join does (`b3d27ecb`) | 200 | 202 | 200 |
+| It waits only while all its readers would hold its values anyway (`a2cd1c58`) | 100 | 62 | 83 |
 
 We had taken the marks for the whole fix. But a marked value goes before its own siblings on the other paths, so it swaps the source that passes, where before only the stuck one swapped.
 The last design adds no wait that anyone can see, but it does nothing for a value that is stuck in front of its forks. So it makes no shape of program safe, and it was taken out too.
