@@ -9,12 +9,13 @@
 **Fix.** A repeat that finds a failure first reads all that the output keeps, and an answer there wins.
 Giving whichever was saved first was rejected. Nothing stored orders two streams, since a checkpoint joins chunks under one time, and a first try would have to ask the leader about the other stream before each answer.
 
-**A failure first.** A call that failed on one path, and was answered by another afterwards, still got 422 until that answer was there.
-Now the host first waits until each component on the other paths has taken what waited for it, and then looks for an answer (`api/call_ways.go`). If one of them has no host, the call gets 504, as an answer that waits for it at the output would.
+**What is left.** A call that fails on one path, and is answered by another afterwards, gets 422 until that answer is there. Nothing tells when the last value that stems from a call has ended.
 To withhold the failure wherever a second path exists would turn every failure on a branch of a `route` into a timeout.
 
-**What is left.** A path through a wait or an effect is not awaited, and nor is a call that a component keeps in its state. Counts do not tell whose values are there, so one busy `delay` would withhold every failure beside it. That was only argued.
+**A fix that was undone.** In `0a1a2424` the host first waited until each component on the other paths had taken what waited for it, and then looked for an answer. The marked test passed.
+We thought that this added no wait, since a later answer waits for those values at the output too. But an independent tester (a model) showed that every failed call behind a `route` got 504, even on a repeat, while another caller's value waited on the other branch.
+Each failed first try also read all kept answers, which took 479 ms against 10 ms behind a million. Counts do not tell whose values wait, so a fix must follow the call's own.
 
-**Cost.** A repeat of a failed call reads the kept answers to their end, and asks the leader a few more times. So does a first try that fails beside another path.
+**Cost.** A repeat of a failed call reads the kept answers to their end, and asks the leader a few more times.
 
-**Tests.** `TestARepeatedCallGetsItsAnswerThoughItAlsoFailed` and `TestACallThatFailsAndIsThenAnsweredHasOneOutcome` failed before. `TestACallThatFailsAndIsAnsweredAfterAWaitHasOneOutcome` is marked.
+**Test.** `TestARepeatedCallGetsItsAnswerThoughItAlsoFailed`, which failed before. `TestACallThatFailsAndIsThenAnsweredHasOneOutcome` is marked.

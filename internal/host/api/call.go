@@ -150,11 +150,7 @@ func (s *Server) answerCall(r *Request) (json.RawMessage, error) {
 	defer cancel()
 	select {
 	case first := <-result:
-		others := otherWays(program, input, d.output, first.failed)
-		if err := awaitPassage(ctx, r.Body, others); err != nil {
-			return nil, access.WithDoubt(err, true)
-		}
-		if first.failed != "" && (saved.Epoch == 0 || others != nil) {
+		if saved.Epoch == 0 && first.err != nil && access.AsFailure(first.err).Code == protocol.Failed {
 			return d.answerOr(ctx, r.Body, id, first.err)
 		}
 		return first.answer, first.err

@@ -116,7 +116,7 @@ func (d *desk) watch(ctx context.Context, c *client.Client, b *host.Body, fail f
 		var f record.Failure
 		ours := json.Unmarshal(text, &f) == nil && isOfCall(f.Value, id, "request") && // An effect's failure has its value there.
 			d.isOnTheWay(ctx, b, f.Component)
-		return callResult{failed: f.Component, err: protocol.Errorf(protocol.Failed, "%s: %s", f.Component, strings.TrimSpace(f.Cause))}, ours
+		return callResult{err: protocol.Errorf(protocol.Failed, "%s: %s", f.Component, strings.TrimSpace(f.Cause))}, ours
 	})
 	return err
 }

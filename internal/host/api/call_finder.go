@@ -17,8 +17,6 @@ import (
 type callResult struct {
 	answer json.RawMessage
 	err    error
-	// failed names the component, if err is its failure.
-	failed string
 }
 
 // finder reads one output for many calls, and hands each the value that has its id.
