@@ -33,7 +33,7 @@ func (a *app) sayEnded(verb, sentence, name string, ended *protocol.Ended) error
 			p.line("These members joined by its invites, and stay: %s. Remove any that you do not know.", list(ended.Admitted))
 		}
 		if len(ended.Unconfirmed) > 0 {
-			p.line("These may be a thief's: %s. They, their tokens and their MQTT users may be refused, and the Body is unhealthy, until you `bodyline keep` or `bodyline remove` each.", list(ended.Unconfirmed))
+			p.line("These may be a thief's: %s. They may run no component, their commands, tokens and MQTT users may be refused, and the Body is unhealthy, until you `bodyline keep` or `bodyline remove` each.", list(ended.Unconfirmed))
 		}
 	})
 }

@@ -47,7 +47,16 @@ Now a suspended member may `vouch` on its own host, with that host's key. Its to
 **Test.** `TestTheOwnerMustDecideOnEachMemberThatAStolenDeviceLetIn` and `TestMembersFromBeforeTheOneThatAsksAreInQuestionToo`. They replace a marked test that required the invitee to go unasked.
 `TestAMemberThatKeepsItselfCannotLockTheOwnerOut` failed until the commit was undone. `TestAnUnconfirmedMemberHasNoRightsUntilItIsKept` and `TestAnUnconfirmedMembersMQTTUserIsRefused` failed before the narrower suspension, and `TestTheOwnerIsNotLockedOutIfTheOnlyConfirmedMemberDies` guards its limit.
 
-**Still open.** Such a member has its rights while its decider is away, or if it has none, as after `coop revoke` of the founder. No fix has been tried for the data that such a member gets. Plans could pass it over, which would also stop the owner's own devices until a `keep`. The test covers components, and not holding. `TestAnUnconfirmedMemberRunsNoComponent` is marked to fail.
+**It ran components.** A suspended member could still be given a siren to sound, or a lock's sensor to read. The leader now tells the planner that such a member can run nothing, with `bodyline keep` in the reason.
+It goes by the plan that it is making, so the plan that follows the decider's loss or shutdown gives the others their work back.
+The cost is that what only the owner's unconfirmed devices can run waits for the `keep`, and their sensors do not read meanwhile. `remove` says so, and `--keep` avoids it.
+`TestAnUnconfirmedMemberRunsNoComponent` failed before, and `TestUnconfirmedMembersRunTheProgramIfTheirDeciderDies` guards the limit.
+
+**What no design can do.** Take a founder that let in the holders `a`, `b` and `c`. On `a`, the owner removes the founder, and then `a` dies. In one run `b` and `c` are the owner's, and in the other a thief's. The records are the same.
+In the first, they are a majority that is promised to go on with every saved value, so they must have held the data, and must now take the owner's commands. In the second they must have neither. The same holds when no confirmed member asked.
+Only a secret that the owner keeps outside every member could tell the runs apart, and then its loss would lock the owner out. So `health` fails and the owner is asked.
+
+**Still open.** That argument does not cover an unconfirmed member that the majority can do without. It goes on getting the Body's data, as a standby or a spare holder. No fix has been built for that, since taking its copy would leave an honest Body less able to survive a loss until the `keep`. No test shows it.
 
 **A refused user was listed as working.** The last tester also found that `mqtt users` did not ask `View.Suspended`. It now marks such a user, and names the member to `keep`. A bare `mqtt keep` passes it over, or the usual step after a removal would let a thief's user in.
 `TestAnUnconfirmedMembersMQTTUserIsListedAsSuspended` failed before.

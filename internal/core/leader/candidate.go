@@ -27,10 +27,25 @@ func (link *streamServer) abilities(member *view.Member) planner.Candidate {
 		}
 		return is
 	})
+	if link.leader.suspends(member) {
+		condition.Unable = map[string]string{}
+		reason := "it is unconfirmed until `bodyline keep " + member.Name + "`"
+		for c := range link.leader.speculative.Graph.Components {
+			condition.Unable[link.leader.speculative.Graph.Components[c].Name] = reason
+		}
+	}
 	return planner.Candidate{
 		Name: member.Name, Offers: offers, Withdrawn: withdrawn, Unable: condition.Unable, Capacity: condition.Capacity,
 		Leaving: condition.Leaving,
 	}
+}
+
+// suspends is View.Suspended as it will be under the next plan.
+func (l *Leader) suspends(member *view.Member) bool {
+	decider := l.speculative.View.DeciderOf(member)
+	return decider != nil && slices.ContainsFunc(l.employable(), func(link *streamServer) bool {
+		return link.host.Member == decider.ID && !link.hello.Condition.Leaving
+	})
 }
 
 // hasReplica reports whether the member has a replica that is kept up to date. One that has handed its replica back is not.

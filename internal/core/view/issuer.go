@@ -70,12 +70,19 @@ func (v *View) Sponsor(issuer Issuer) *Member {
 func (v *View) Suspended(issuer Issuer) bool {
 	for i := range v.Members {
 		if m := &v.Members[i]; m.Decider != 0 && m == v.Sponsor(issuer) {
-			decider := v.Member(m.Decider)
-			return decider != nil && decider.Works() && !decider.Unconfirmed &&
-				slices.ContainsFunc(v.Plan.Hosts, func(h Host) bool { return h.Member == decider.ID })
+			decider := v.DeciderOf(m)
+			return decider != nil && slices.ContainsFunc(v.Plan.Hosts, func(h Host) bool { return h.Member == decider.ID })
 		}
 	}
 	return false
+}
+
+// DeciderOf returns the member that has had another questioned, as long as it could keep that one, or else nil.
+func (v *View) DeciderOf(m *Member) *Member {
+	if decider := v.Member(m.Decider); decider != nil && decider.Works() && !decider.Unconfirmed {
+		return decider
+	}
+	return nil
 }
 
 // Suspends is Suspended for whoever shows a credential.
