@@ -10,7 +10,10 @@
 
 **A second fix.** A Body could still take its share twice, once in values and once in program. The running program and the kept ones now come off the share. They leave the values an eighth at least, or a deploy could make a Body full with nothing that could be read to empty it.
 
-**Cost.** A Body with large programs is full sooner. Programs that take over seven eighths of a share still take the Body past it, by up to three eighths.
+**A third fix.** That eighth came on top of a program that filled the share, and of the quarter for kept ones. A deploy or rollback is now refused unless the program and those that would be kept fit in the other seven eighths.
+Dropping kept programs to make room would refuse less, but it changes what a released record means.
 
-**Test.** `TestAProgramMustFitAHoldersShare` and `TestAProgramAndItsValuesFitOneShareOfDisk`, which failed before.
-`TestAProgramThatFillsItsShareLeavesNoRoomForValues` is marked to fail.
+**Cost.** A Body with large programs is full sooner, and a program of over five eighths of a share can be refused. An operator who lowers a share below what is stored deletes nothing by that.
+
+**Test.** `TestAProgramMustFitAHoldersShare`, `TestAProgramAndItsValuesFitOneShareOfDisk` and `TestProgramsMustLeaveAnEighthOfAShareForValues`, which failed before.
+The last replaces a marked test that deployed such a program and wanted its values refused, which would have left a Body that takes nothing.

@@ -13,8 +13,8 @@ import (
 const (
 	keptPrograms     = 20
 	keptProgramBytes = 64 << 20
-	// They take at most 1/programShare of what a host allows.
-	programShare = 4
+	// They take at most 1/ProgramShare of what a host allows.
+	ProgramShare = 4
 )
 
 // archived holds those programs by hash, and their list under the empty key.
@@ -58,7 +58,7 @@ func (l *Ledger) archive(k *judge.Carry) {
 	l.put(archived, versions[0].Hash[:], l.Source())
 	count, bytes, most := 0, 0, int64(keptProgramBytes)
 	if member := l.View.LeastShare(); member != nil {
-		most = min(most, member.DiskShare/programShare)
+		most = min(most, member.DiskShare/ProgramShare)
 	}
 	versions = slices.DeleteFunc(versions, func(v Version) bool {
 		if v.Hash != next {

@@ -110,7 +110,12 @@ func (s *Storage) leastBound(v *view.View) limit {
 }
 
 // besidePrograms is what a share leaves for state and backlog. That is never none, since no reader could empty such a Body.
-func (s *Storage) besidePrograms(share int64) int64 { return max(share-s.programs, share/8) }
+func (s *Storage) besidePrograms(share int64) int64 {
+	return share - min(s.programs, ForPrograms(share))
+}
+
+// ForPrograms is the most of a share that a deploy may give to programs. They have more only if it is lowered afterwards.
+func ForPrograms(share int64) int64 { return share - share/8 }
 
 // majorityHasOver reports whether a majority of holders has room for more than so many bytes.
 func (s *Storage) majorityHasOver(v *view.View, bytes int64) bool {

@@ -15,10 +15,11 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/limits"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/version"
-	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/host/stream"
 	"github.com/hearthnet/bodyline/internal/lang/program"
@@ -96,7 +97,7 @@ func (s *Server) deployRequest(r *Request, request protocol.DeployRequest) (*pro
 
 // deployText deploys a program, which in a rollback is the kept one named back. It starts again if this host's program turns out to be behind.
 func (s *Server) deployText(r *Request, request protocol.DeployRequest, asWritten bool, back ident.Hash) (*protocol.Deployment, error) {
-	if err := checkShare(r.Body.View(), request); err != nil {
+	if err := checkShare(r, request); err != nil {
 		return nil, err
 	}
 	// Every member must be able to build the program, so its language is the Body's version, and not this build's.
@@ -124,15 +125,31 @@ func (s *Server) deployText(r *Request, request protocol.DeployRequest, asWritte
 	}
 }
 
-// checkShare refuses a program that alone would pass what a holder allows the Body.
-func checkShare(view *view.View, request protocol.DeployRequest) error {
-	size := len(request.Source)
+// checkShare refuses a program that, with those kept for a rollback, would not leave the values their part of what a holder allows the Body.
+func checkShare(r *Request, request protocol.DeployRequest) error {
+	size := int64(len(request.Source))
 	for _, file := range request.Files {
-		size += len(file)
+		size += int64(len(file))
 	}
-	if least := view.LeastShare(); least != nil && int64(size) > least.DiskShare {
-		return protocol.Errorf(body.Rejected, "the program takes %s, and the Body may store %s (`bodyline allow disk` on %s)",
-			humanize.IBytes(uint64(size)), humanize.IBytes(uint64(least.DiskShare)), least.Name)
+	least := r.Body.View().LeastShare()
+	if least == nil {
+		return nil
+	}
+	room, mostKept := limits.ForPrograms(least.DiskShare), least.DiskShare/ledger.ProgramShare
+	if size+mostKept > room {
+		answer, err := access.Ask(r.Context(), r.Body, body.Question{Versions: true})
+		if err != nil {
+			return err
+		}
+		for _, kept := range answer.Versions {
+			if mostKept -= int64(kept.Bytes); mostKept >= 0 {
+				room -= int64(kept.Bytes)
+			}
+		}
+	}
+	if size > room {
+		return protocol.Errorf(body.Rejected, "the program takes %s, and the Body may store %s (`bodyline allow disk` on %s), of which values and earlier programs leave it %s",
+			humanize.IBytes(uint64(size)), humanize.IBytes(uint64(least.DiskShare)), least.Name, humanize.IBytes(uint64(room)))
 	}
 	return nil
 }
