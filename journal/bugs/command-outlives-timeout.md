@@ -14,3 +14,8 @@ When the host dies, its warden kills the session, and whatever has the command's
 **Cost.** Each kill lists the system's processes. A command has no controlling terminal. The warden needs `/proc`, so on macOS a host that is killed still takes only the first group with it.
 
 **Test.** `TestAllThatACommandStartedEndsAtItsTimeout` and `TestACommandAndItsChildrenDieWithTheirHost`, whose new cases failed before.
+
+**Without a warden.** On macOS, and in a library, a shell stands in for the warden, and it killed only the first group. It now stops that group, asks `ps` for the groups of its children until it finds no more, and kills them all, children first.
+Where `ps` or `awk` is missing, it does what it did before. `TestTheShellKillsTheChildrenThatLeftTheCommandsGroup` failed before, with `timeout` and with `setsid`. It has run only on Linux.
+
+**Still open.** The shell misses a process that has both left the group and lost its parent, as a daemon does. `ps` on macOS shows no session, and only a warden can adopt orphans. `TestTheShellKillsAnOrphanThatLeftTheCommandsGroup` is marked to fail.

@@ -9,13 +9,24 @@ import (
 )
 
 // shellTether serves where there can be no warden. A shell waits on a pipe that only the host holds, and kills the
-// command's process group if that ends without a second line.
+// command's process group if that ends without a second line, with the groups that it has started, as far as ps and awk find them.
+// As in killSession, parents are stopped first and killed last.
 type shellTether struct {
 	command *os.Process
 	pipe    *os.File
 }
 
-const tetherScript = `trap '' HUP INT TERM; read -r group && { read -r released || kill -s KILL -- "-$group"; }`
+const tetherScript = `trap '' HUP INT TERM
+read -r first && ! read -r released || exit
+groups=" " more=" -$first"
+while [ -n "$more" ]; do
+	kill -s STOP -- $more
+	groups=$more$groups
+	more=$(ps -A -o pid= -o ppid= -o pgid= | awk -v known="$groups" '
+		$3 > 1 { parent[$1] = $2; group[$1] = " -" $3 " " }
+		END { for (p in parent) if ((parent[p] in group) && index(known, group[parent[p]]) && !index(known, group[p])) printf "%s", group[p] }')
+done
+kill -s KILL -- $groups`
 
 func startWithShell(c Command, stdio []*os.File) (tether, error) {
 	if c.Confinement != nil {
