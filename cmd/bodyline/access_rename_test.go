@@ -4,12 +4,10 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 func TestAGuestsCommandLinksAFileIntoAnotherOfItsFolders(t *testing.T) {
-	if ranElsewhere(t) || known.Bug(t, "cross-device link") {
+	if ranElsewhere(t) {
 		return
 	}
 	shared := newDevice(t, "shared").found("storage")

@@ -1,12 +1,22 @@
-# A confined command cannot rename a file into another of its folders
+# A confined command could not rename a file into another of its folders
 
 **Found by** an independent tester (a model), on access and connectors.
 
-**How it shows.** A Body has two folders on one disk. A rename or a hard link from one to the other fails with "Invalid cross-device link". It worked in `776ca872`.
+**How it showed.** A Body has two folders on one disk. A rename or a hard link from one to the other fails with "Invalid cross-device link". It worked in `776ca872`.
 
 **Cause.** Since `6235b88c`, [all other files are read-only](guest-command-is-unbounded.md) for the command, and each granted folder is a writable mount of its own. Linux neither renames nor links across mounts.
 
-**Not fixed.** No fix has been built. One writable mount on the folders' common parent would let the command change the permissions of whatever else lies there, and undoing the commit would allow that everywhere. Either is worse than a rename that fails with an error.
-Until then, grant one folder that holds both, or use `mv`, which falls back on copying.
+**Fix.** If a command has two folders on one disk, a second seccomp filter passes its renames and links to its warden, which is outside its mounts. The warden carries out a call that leads from one of the folders into another, and hands any other back to the kernel.
+It trusts nothing that it reads from the command. It opens both parents from the folders downwards, with the kernel refusing links and `..`, so a command that changes a path meanwhile still reaches only its own files.
 
-**Test.** `TestAGuestsCommandLinksAFileIntoAnotherOfItsFolders` is marked to fail.
+| Option | Why it lost, on paper |
+|---|---|
+| Undoing the read-only mounts | The command could again change the permissions of all the user's files. |
+| One writable mount on the folders' common parent | It could do that to whatever else lies there. |
+| The same, with a read-only mount over each neighbour | The parent itself stays open, and so does each neighbour that appears later. |
+| Passing `chmod` and the like to the warden, in place of the mounts | There are many such calls, and each new one that Linux adds would be a way in. A missed rename only fails. |
+
+**Cost.** Each rename or link of such a command waits for the warden. A signal that comes before the warden has taken the call interrupts it, as on a network drive. A command with one folder pays nothing.
+Linux allows one listener for a process, so where a container's manager already has one, these calls still fail as between two disks. So do those that name their file only by a descriptor. This was run only on amd64.
+
+**Tests.** `TestAGuestsCommandLinksAFileIntoAnotherOfItsFolders` failed before. So did `TestAConfinedCommandRenamesAndLinksOnlyAmongItsOwnFolders`, which also tries to lead the warden out of the folders.

@@ -96,6 +96,22 @@ func (c *Confinement) stores() []string {
 	})
 }
 
+// neighbours returns the folders that the command may change, and that share a disk with another of them.
+func (c *Confinement) neighbours() (folders []string) {
+	byDisk := map[uint64][]string{}
+	for _, path := range c.Write {
+		if stat := new(unix.Stat_t); unix.Stat(path, stat) == nil && stat.Mode&unix.S_IFMT == unix.S_IFDIR {
+			byDisk[stat.Dev] = append(byDisk[stat.Dev], path)
+		}
+	}
+	for _, together := range byDisk {
+		if len(together) > 1 {
+			folders = append(folders, together...)
+		}
+	}
+	return folders
+}
+
 // privileged reports whether a program gains rights as it starts, as sudo does.
 func privileged(program string) bool {
 	if info, err := os.Stat(program); err == nil && info.Mode()&(os.ModeSetuid|os.ModeSetgid) != 0 {

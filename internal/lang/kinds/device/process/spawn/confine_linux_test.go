@@ -14,8 +14,15 @@ import (
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
-// TestMain lets the test's own program serve as a command that dials the network and address in its arguments.
+// TestMain lets the test's own program serve as a command that dials the network and address in its arguments,
+// or as one that renames a file without falling back on a copy.
 func TestMain(m *testing.M) {
+	if os.Args[0] == "./rename" {
+		if os.Rename(os.Args[1], os.Args[2]) != nil {
+			os.Exit(1)
+		}
+		return
+	}
 	if os.Args[0] != "dial" {
 		os.Exit(m.Run())
 	}

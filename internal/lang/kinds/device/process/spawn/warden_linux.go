@@ -80,6 +80,11 @@ func startWithWarden(c Command, stdio []*os.File) (_ tether, err error) {
 		Stdin: stdio[0], Stdout: stdio[1], Stderr: stdio[2], ExtraFiles: append([]*os.File{answers}, theirs...),
 		SysProcAttr: &syscall.SysProcAttr{Setsid: true},
 	}
+	if t.confined {
+		for n, folder := range c.Confinement.neighbours() {
+			cmd.Env = append(cmd.Env, warden.FolderVariable(n)+"="+folder)
+		}
+	}
 	if err := cmd.Start(); err != nil {
 		return nil, fmt.Errorf("cannot start the command's warden: %s", err.Error()) // Its error number says nothing of the command.
 	}

@@ -120,6 +120,7 @@ func start(role string) (pid int, err error) {
 	}
 	how.Env, how.Files = syscall.Environ(), append(how.Files, TetherFD, OrderFD, RulesFD)
 	inNamespaces(how.Sys)
+	serveMoves()
 	return syscall.ForkExec(Self, []string{Name}, how)
 }
 

@@ -1,0 +1,134 @@
+package warden
+
+import (
+	"strconv"
+	"syscall"
+	"unsafe"
+)
+
+// Package syscall lacks these.
+const (
+	sysOpenat2                     = 437
+	openPath                       = 0x200000 | syscall.O_CLOEXEC
+	resolveNoLinks, resolveBeneath = 0x4, 0x8
+)
+
+// FolderVariable names the variable for one of the folders between which a confined command may move files. They count from 0.
+func FolderVariable(n int) string { return "BODYLINE_FOLDER_" + strconv.Itoa(n) }
+
+// folders has a descriptor for each of those, by its true path with a slash at the end.
+type folders map[string]int
+
+func openFolders() folders {
+	opened := folders{}
+	for n := 0; ; n++ {
+		path, listed := syscall.Getenv(FolderVariable(n))
+		if !listed {
+			return opened
+		}
+		if fd, err := syscall.Open(path, openPath, 0); err == nil {
+			opened[pathOf(fd)+"/"] = fd
+		}
+	}
+}
+
+// pathOf is empty if the kernel does not say.
+func pathOf(fd int) string { return target("/proc/self/fd/" + strconv.Itoa(fd)) }
+
+func target(link string) string {
+	text := make([]byte, syscall.PathMax)
+	n, _ := syscall.Readlink(link, text)
+	return string(text[:max(n, 0)])
+}
+
+// truePath follows all links, and is empty if that leads nowhere.
+func truePath(path string) string {
+	fd, err := syscall.Open(path, openPath, 0)
+	if err != nil {
+		return ""
+	}
+	defer syscall.Close(fd)
+	return pathOf(fd)
+}
+
+// split leaves the slashes that end a path on its last name.
+func split(path string) (parent, name string) {
+	at := max(len(path)-1, 0)
+	for at > 0 && (path[at-1] != '/' || path[at] == '/') {
+		at--
+	}
+	return path[:at], path[at:]
+}
+
+// caller is the folder in /proc of a thread that waits for an answer.
+type caller string
+
+func callerOf(r *request) caller { return caller("/proc/" + strconv.Itoa(int(r.thread))) }
+
+// path reads a path from the caller's memory, and returns it without links, but for the last name unless it is to follow that.
+func (c caller) path(base, address uint64, follow bool) string {
+	path := c.text(address)
+	switch fd := int32(base); {
+	case path == "":
+		return ""
+	case path[0] == '/':
+	case uintptr(fd) == workingFolder:
+		path = target(string(c)+"/cwd") + "/" + path
+	default:
+		path = target(string(c)+"/fd/"+strconv.Itoa(int(fd))) + "/" + path
+	}
+	if follow {
+		return truePath(path)
+	}
+	parent, name := split(path)
+	return truePath(parent) + "/" + name
+}
+
+// text is empty if it cannot be read.
+func (c caller) text(address uint64) string {
+	memory, err := syscall.Open(string(c)+"/mem", syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
+	if err != nil {
+		return ""
+	}
+	defer syscall.Close(memory)
+	data := make([]byte, syscall.PathMax)
+	n, _ := syscall.Pread(memory, data, int64(address))
+	for i := range n {
+		if data[i] == 0 {
+			return string(data[:i])
+		}
+	}
+	return ""
+}
+
+// entry is a name in an open folder, which lies within one of the command's.
+type entry struct {
+	within, name string
+	parent       uintptr
+}
+
+// find returns nil for a path outside the folders. The kernel sees to it that no link or ".." leads out of them, even one that is made meanwhile.
+func (f folders) find(path string) *entry {
+	parent, name := split(path)
+	e := &entry{name: name}
+	for folder := range f {
+		if len(folder) > len(e.within) && len(parent) >= len(folder) && parent[:len(folder)] == folder {
+			e.within = folder
+		}
+	}
+	if e.within == "" {
+		return nil
+	}
+	how := struct{ flags, mode, resolve uint64 }{flags: openPath, resolve: resolveNoLinks | resolveBeneath}
+	fd, _, errno := syscall.Syscall6(sysOpenat2, uintptr(f[e.within]), uintptr(cText(parent[len(e.within):]+".")), uintptr(unsafe.Pointer(&how)), unsafe.Sizeof(how), 0, 0)
+	if e.parent = fd; errno != 0 {
+		return nil
+	}
+	return e
+}
+
+func (e *entry) close() {
+	if e != nil {
+		_ = syscall.Close(int(e.parent))
+	}
+}
