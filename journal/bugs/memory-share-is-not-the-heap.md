@@ -27,10 +27,14 @@ That overlooked placement. To make a call's worst case a need, as `memory_mib` i
 Its host then says that it cannot run the component, so the next plan moves that, or refuses it with the true reason. A larger share or another program gets a new try. Arithmetic costs no bytes, so the last row above now passes.
 A later Body's share is a quarter of the machine by default.
 
-**What is left.** The count is an estimate, and includes garbage. A function that counts only its result can pass the share by that one result before it is stopped. The bound is for each call, and a few run at once.
+**What is left.** The count is an estimate, and includes garbage. A function that counts only its result can pass the share by that one result before it is stopped.
 
 **Cost.** Without a share, one comparison for each function call. `BenchmarkInput/reference` took 392 to 464 ns before and 309 to 429 after, in three runs each on a busy machine. It was not timed with a share.
 
 **Tests.** `TestACallStaysWithinTheBodysMemory`, `TestAValueThatHasNoRoomToBeReadWaits`, and on a real host `TestAValueThatNeedsMoreThanABodysMemoryWaitsForMore`.
 
-**Still open.** No fix has been tried for calls that run at once, which could draw on one budget. No test shows it.
+**Calls at once.** The bound was for each call, and a Body runs up to two long calls for each core. A host now runs only as many of a Body's long expressions at once as would fit its share at 1.2 GB each, and at least one.
+One budget that all draw on as they go was weighed, and not built. Two calls that each fit could then both be dropped half done, again and again.
+
+The cost is that a Body with a share under 2.4 GB uses one core for its long calls, which wait for each other. A long call is one of over 125,000 steps. Shorter ones, modules, workers and Go kinds do not wait.
+`TestLongCallsThatCouldPassABodysMemoryTogetherTakeTurns` failed before, with four calls at once in 32 MiB. A call that began under an earlier plan is not counted while it ends.

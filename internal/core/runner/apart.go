@@ -44,6 +44,8 @@ type overseer struct {
 	leaving, out []*unit
 	checkAt      time.Duration
 	hoard        hoard
+	// building counts the errands that run expressions.
+	building int64
 }
 
 func (u *unit) runsApart() bool {
@@ -100,11 +102,16 @@ func (u *unit) gather() bool {
 	return true
 }
 
+// mayDispatch reports whether a unit that has had to stay could go now.
+func (r *Runner) mayDispatch() bool {
+	return slices.ContainsFunc(r.leaving, (*unit).hasCallRoom) && r.hoard.hasRoom()
+}
+
 // dispatch ends a round. Nothing that an errand reads is in the round's memory any longer.
 func (r *Runner) dispatch() {
 	staying := r.leaving[:0]
 	for _, u := range r.leaving {
-		if u.heavy > 0 && !r.hoard.hasRoom() {
+		if u.heavy > 0 && !r.hoard.hasRoom() || !u.hasCallRoom() {
 			staying = append(staying, u)
 			continue
 		}
@@ -127,7 +134,13 @@ func (r *Runner) dispatch() {
 		if !u.counted() {
 			r.out = append(r.out, u)
 		}
+		if !u.instance.Apart {
+			r.building++
+		}
 		r.Link.Apart(e.run, func() {
+			if !u.instance.Apart {
+				r.building--
+			}
 			if e.abandoned {
 				u.overdue--
 				r.wake(u)

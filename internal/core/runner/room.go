@@ -14,6 +14,16 @@ import (
 // quickBytes is about what a call may have built on the loop, before it proved too long for that.
 const quickBytes = quickSteps * vm.ItemBytes
 
+// longBytes is about the most that the language's limit of steps lets a call build.
+const longBytes = 50_000_000 * vm.ItemBytes
+
+// hasCallRoom reports whether the unit's calls would fit beside those that are running, whatever each builds. So under a small
+// bound, long expressions take turns. Kinds that always run apart do not, since they may block, and their quick calls would wait too.
+func (u *unit) hasCallRoom() bool {
+	r := u.runner
+	return r.callRoom == 0 || u.instance.Apart || r.building < max(r.callRoom/longBytes, 1)
+}
+
 // SetCallRoom bounds the bytes that one call may build. Zero means no bound.
 func (r *Runner) SetCallRoom(bytes int64) {
 	if bytes == r.callRoom {

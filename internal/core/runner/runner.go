@@ -224,7 +224,7 @@ func (r *Runner) countReady() (count int) {
 // Ready reports whether a Round at the Body's time now would do anything.
 func (r *Runner) Ready(now int64) bool {
 	due, set := r.NextTimer()
-	return r.defect == nil && r.unsavedBytes < r.StepCredit && (set && due <= now || r.nextReady(0) < len(r.units) || len(r.leaving) > 0 && r.hoard.hasRoom())
+	return r.defect == nil && r.unsavedBytes < r.StepCredit && (set && due <= now || r.nextReady(0) < len(r.units) || r.mayDispatch())
 }
 
 // NextTimer returns the Body's time at which there is next something to do.
