@@ -35,3 +35,6 @@ Files in an offered folder do not count toward `allow disk`, and a Body's comman
 **Cost.** A system that gives ordinary users no namespaces now runs no confined command. A running command does not see a drive that is mounted later, and keeps hold of one that is unmounted. Other users' files appear to it as `nobody`'s.
 
 **Test.** `TestAGuestsCommandChangesThePermissionsAndTimesOfOnlyItsOwnFiles` and `TestAGuestsCommandIsStoppedAtItsShareOfMemory` failed before. The tests in `spawn/meter_linux_test.go` cover the other bounds and the refusal.
+
+**Still open.** A Body can take its share twice, once in commands and once in components. No fix has been built. Halving the share would refuse work that fits, and a common count would kill a command, perhaps in the middle of an action, for a call's passing peak.
+`TestAGuestsCommandsAndCallsFitOneShareOfMemory` is marked to fail.

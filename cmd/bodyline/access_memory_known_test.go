@@ -1,0 +1,48 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/lab/known"
+)
+
+// See journal/bugs/guest-command-is-unbounded.md.
+func TestAGuestsCommandsAndCallsFitOneShareOfMemory(t *testing.T) {
+	if ranElsewhere(t) || known.Bug(t, "at once in a share of 64") {
+		return
+	}
+	shared := newDevice(t, "shared").found("storage")
+	guest, body := guestOn(t, shared, "exec")
+	succeed(t, "allow", "command", "--dir", shared.dir, "--body", body, "--", "sh")
+	shared.do("allow", "memory", "64MiB", "--body", body)
+	held := shared.offerFolder(body) + "/held"
+	const script = `dd if=/dev/zero bs=40M count=1 | { head -c 1 >"$0"; while [ -e "$0" ]; do sleep 0.05; done; }; echo kept`
+	guest.deploy(fmt.Sprintf(`
+input "hold" { type = int }
+input "build" { type = int }
+exec "holder" {
+  from    = hold
+  timeout = "1m"
+  command = ["sh", "-c", %q, %q]
+}
+map "builder" {
+  from  = build
+  needs = ["exec"]
+  to    = length([range(value), range(value - 1)][value %% 2])
+}
+output "kept" { from = holder }
+output "built" { from = builder }`, script, held))
+	guest.send("hold", "1")
+	eventually(t, "the command has its memory", func() bool {
+		file, err := os.Stat(held)
+		return err == nil && file.Size() > 0
+	})
+	guest.send("build", "1000000")
+	built := attempt(t, "", "recv", "built", "--count", "1", "--dir", guest.dir).status == 0
+	must(t, os.Remove(held))
+	if built && attempt(t, "", "recv", "kept", "--count", "1", "--dir", guest.dir).status == 0 {
+		t.Error("a command of 40 MiB and a call of 45 ran at once in a share of 64")
+	}
+}
