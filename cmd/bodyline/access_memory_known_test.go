@@ -18,7 +18,7 @@ func TestAGuestsCommandsAndCallsFitOneShareOfMemory(t *testing.T) {
 	succeed(t, "allow", "command", "--dir", shared.dir, "--body", body, "--", "sh")
 	shared.do("allow", "memory", "64MiB", "--body", body)
 	held := shared.offerFolder(body) + "/held"
-	const script = `dd if=/dev/zero bs=40M count=1 | { head -c 1 >"$0"; while [ -e "$0" ]; do sleep 0.05; done; }; echo kept`
+	const script = `dd if=/dev/zero bs=50M count=1 | { head -c 1 >"$0"; while [ -e "$0" ]; do sleep 0.05; done; }; echo kept`
 	guest.deploy(fmt.Sprintf(`
 input "hold" { type = int }
 input "build" { type = int }
@@ -30,7 +30,7 @@ exec "holder" {
 map "builder" {
   from  = build
   needs = ["exec"]
-  to    = length([range(value), range(value - 1)][value %% 2])
+  to    = length(range(value))
 }
 output "kept" { from = holder }
 output "built" { from = builder }`, script, held))
@@ -39,10 +39,10 @@ output "built" { from = builder }`, script, held))
 		file, err := os.Stat(held)
 		return err == nil && file.Size() > 0
 	})
-	guest.send("build", "1000000")
+	guest.send("build", "700000")
 	built := attempt(t, "", "recv", "built", "--count", "1", "--dir", guest.dir).status == 0
 	must(t, os.Remove(held))
 	if built && attempt(t, "", "recv", "kept", "--count", "1", "--dir", guest.dir).status == 0 {
-		t.Error("a command of 40 MiB and a call of 45 ran at once in a share of 64")
+		t.Error("a command of 50 MiB and a list of 16 ran at once in a share of 64")
 	}
 }

@@ -1,4 +1,4 @@
-# A removed member keeps its home's admission to the relay
+# A removed member kept its home's admission to the relay
 
 **Found by** a review of this journal (by a model).
 
@@ -13,7 +13,6 @@ Rolls are ordered by the number of recoveries and then by height, so neither a s
 |---|---|
 | Naming only the removed keys | The thief has the pass, and makes a new key. |
 | A new pass at each removal, admitted by the operator | Every honest removal would cut the home off, and the old pass works until it is revoked. |
-| Handing the admission on to a new pass | That needs a secret which is written only after the member has gone, and all earlier ones for a relay that was down. It is no safer. |
 
 **Why it was undone.** An independent tester (a model), on the latest fixes, showed three ways in which plain use shut true members out of the relay.
 
@@ -24,4 +23,21 @@ Rolls are ordered by the number of recoveries and then by height, so neither a s
 That is worse than a share that only a thief would use up. The relay could mend the first by remembering the roll of each open line, but the others need a better order of rolls, and a way to tell a drill from a recovery.
 The design also needed a new admission after a recovery on new machines, and let a thief report a false roll before the removal.
 
-**Still open.** The owner [renews the admission by hand](../../docs/relay.md#for-an-owner). `TestARemovedMemberLosesItsHomesRelay` is marked to fail.
+**The fix** hands the admission on to a new pass. That had lost on paper, because it seemed to need every earlier pass for a relay that was down. It does not, if the relay hears first.
+
+1. A removal without `--keep-tokens` marks the secret as exposed, in the same record.
+2. Once the member has gone, each host makes up a secret, and names its pass to every relay as an *heir*. The relay saves that name, and answers.
+3. A host that has all the answers proposes its secret. The record counts only at the height at which the host asked, so one wins, and never across another removal or change of relays.
+4. The first line with the new pass renames the admission. The old pass is refused from then on, and its calls end 2 to 4 s later.
+
+A fault before step 3 leaves the old pass in force and the mark set, and after it every relay knows the new one. The relay learns nothing about members and orders nothing, so none of the roll's three faults can arise.
+A member that slept through it has no line, but calls need no pass, so it calls home and learns the new one. A held Body waits for its release, since it may be a drill. The relay keeps the first name, so a home cannot dodge `revoke`. All this waits for version 5.
+
+**Cost.** Relayed connections are made again once. A phone's values paused for at most 0.27 s in four runs. A Body that is recovered from a backup of before the removal must be admitted again, as `status` says, since such a backup has nothing that the removed member lacks.
+While a relay is down, has not admitted the home, or runs an earlier release, the old pass lasts at both relays, which `set relay` reports.
+
+**What no design can do.** In one run the laptop is stolen, the hub removes it, and the thief recovers the Body from the laptop's copy. In the other the hub is stolen, the thief removes the laptop, and the owner recovers from it. The relay sees the same in both.
+So a thief who is first can take the admission. The owner's `health` then fails, and only the operator can settle it.
+
+**Tests.** `TestARemovedMemberLosesItsHomesRelay` was marked to fail, and now waits for the renewal before it tries the old pass. `TestARelayThatWasDownDuringRemovalsServesOnlyTheHome`, `TestNeitherADrillNorATrustedRemovalChangesTheHomesPass`,
+`TestMembersOutsideFollowTheirHomeToANewPass` and those in `relay/server/heir_test.go` cover the rest.
