@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/reckoner"
 	"github.com/hearthnet/bodyline/internal/lang/zone"
 )
@@ -238,9 +237,7 @@ func TestAHistoryKeepsAllAndStaysWithinAShareThatIsLoweredLater(t *testing.T) {
 }
 
 func TestAHistoryThatIsSentMoreThanItsShareStaysWithinIt(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "it keeps 2") {
-		return
-	}
+	t.Parallel()
 	d, _ := withHistory(newDevice(t, "pi"), "16MiB")
 	d.do("allow", "disk", "2MiB")
 	noise, data, saved := rand.NewChaCha8([32]byte{}), make([]byte, 50_000), uint64(0)

@@ -46,6 +46,8 @@ type Storage struct {
 
 	// replaces has the largest value that each input may send in place of a kept one, while those fill the Body.
 	replaces map[string]int64
+	// recorded has the inputs that feed a history, while a host's share sets the limit.
+	recorded map[string]bool
 	// The Body is measured again once appliedBytes could have used up its headroom, or its limit changes.
 	appliedBytes, headroom int64
 	limit                  limit
@@ -116,6 +118,9 @@ func (s *Storage) Measure(saved *ledger.Ledger) {
 	if hasHistory { // The owner must be warned before the Body is full.
 		s.headroom = min(s.headroom, s.limit.own()/8+1)
 	}
+	if s.recorded = nil; hasHistory && s.limit.share > 0 {
+		s.noteRecorded(saved.Graph)
+	}
 }
 
 // Decide follows Measure, and sets Blocked and the Pauses.
@@ -154,15 +159,18 @@ func (s *Storage) Room() int64 {
 	return min(max(s.limit.bytes+s.limit.own()/8-s.stored-s.appliedBytes, credit.Initial), 1<<30)
 }
 
-// TooLarge reports whether a send would take the Body far past what its disks have room for, or would replace kept values that fill it by larger ones.
+// TooLarge reports whether a send would take the Body far past what its disks have room for, or a history past a share, or would replace kept values that fill it by larger ones.
 func (s *Storage) TooLarge(input string, send record.Send) bool {
 	most, replaces := s.replaces[input]
-	if !replaces && !s.limit.lacksRoom() {
+	if !replaces && !s.limit.lacksRoom() && !s.recorded[input] {
 		return false
 	}
 	var size int64
 	for _, id := range blob.AppendIDs(nil, send.Values) {
 		size += int64(id.Size)
+	}
+	if s.recorded[input] && s.passesShare(size+int64(len(send.Values))) {
+		return true
 	}
 	return s.limit.lacksRoom() && size > max(s.limit.bytes-s.stored, passingBytes) || replaces && size+int64(len(send.Values)) > most*int64(send.Count)
 }
