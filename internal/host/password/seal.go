@@ -3,7 +3,9 @@ package password
 import (
 	"crypto"
 	"crypto/ecdh"
+	"crypto/ecdsa"
 	"crypto/hpke"
+	"errors"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -20,11 +22,12 @@ type Key struct{ private hpke.PrivateKey }
 
 var kem = hpke.DHKEM(ecdh.X25519())
 
-// KeyOf makes a Key that is only ever in memory, so a host's disk opens no seal. The other hosts seal for it again after each start.
-func KeyOf(crypto.PrivateKey) Key {
-	private, err := kem.GenerateKey()
-	if err != nil {
-		panic(err)
+// KeyOf derives a host's Key from the key that it is known by, so it has no second secret to keep.
+func KeyOf(identity crypto.PrivateKey) Key {
+	secret, err := identity.(*ecdsa.PrivateKey).Bytes()
+	private, derivation := kem.DeriveKeyPair(secret)
+	if err = errors.Join(err, derivation); err != nil {
+		panic(err) // The host has signed with this key.
 	}
 	return Key{private}
 }
