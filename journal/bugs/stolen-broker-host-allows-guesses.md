@@ -7,6 +7,11 @@
 **Cause.** After a failover, one board must [check a thousand passwords in a second](../broker-passwords.md), with nothing but its own disk.
 The slow hash has a price too: until a user has a quick one, a stranger's wrong guesses [take a part of one core](../broker-access.md).
 
-**No fix has been tried** beyond sealing the quick hashes for those hosts alone. An owner could be allowed to do without them, at 28 ms for each device that returns after a failover.
+**The fix that was tried** is commit `EPHEMERAL`. A host made the key to its seals at each start, and kept it only in memory. The other hosts already seal again for a new key, so that needed no other change, and a stolen disk opened nothing.
+But after a power cut, or any restart of a lone host, nobody has a quick hash. One host with 150 users was killed and started twice, on three busy cores. All were back in 0.37 and 0.45 s before, and in 9.1 and 10.5 s with the change.
+That breaks the promise of 5 seconds at every outage, to guard weak passwords against a theft, so it was undone.
 
-**Test.** `TestAHostsFolderAllowsNoQuickGuessAtAPassword` is marked to fail.
+For a lone host, no design can have both: its start after a power cut and its start at the thief's are the same run, and whatever checks a device quickly in one checks a guess as quickly in the other.
+Among three holders, each could keep only a share of the key, since the broker needs a majority anyway. That has not been built. It needs new shares at each change of holders, and does not help against a thief who has the host running before it is removed.
+
+**Test.** `TestAHostsFolderAllowsNoQuickGuessAtAPassword` is marked to fail. It used to open the seal with the key that was still in memory, so even that fix could not pass it. It now derives the key from the host's own, as a thief would.

@@ -24,5 +24,8 @@ Since no such list is complete, a name that the block's own `path` or type spell
 An independent tester (a model), on the latest fixes, showed that an ordinary anchor then spoiled readings: with `#kitchen`, a path through that name failed, and the word was saved as `[secret]`.
 That rule was undone. `TestTheFragmentOfASecretURLHidesNothing` failed with it.
 
-**Still open.** A review of the tests (by a model) noted that the default still lets such a key out. No rule can find the key, but the doubt could fall on the safe side: plain words could be hidden, or the URL refused, until the owner says which are public.
-`TestAKeyOfPlainWordsIsHiddenBesideAnotherKey` is marked to fail. Two cases of `TestTheWordsOfASecretURLAreItsKeyIfItHasNoOther` pin today's default, and would change with it.
+**Why no design can find it.** Take two owners with the same program and the secret `https://host/purple-kitchen?key=K`, whose server answers `{"name":"purple-kitchen"}`. For one, that is the room whose name must reach the output unchanged. For the other, it is a second key, which must not.
+The Body has the same bytes in both runs. A review of the tests (by a model) asked that the doubt fall on the safe side, but there is none: hiding saves a wrong value, which was this entry's first bug, and refusing the URL stops the first owner's working program.
+
+So the owner must say it, and already can. Every secret that a block uses is hidden whole, so such words can be made a secret of their own, and named in `secret_headers`.
+`TestAKeyOfPlainWordsIsHiddenOnceItIsASecretOfItsOwn` shows both runs. It replaces a marked test whose wish contradicted `TestOnlyTheKeysInASecretURLAreHiddenInAnswers`.

@@ -22,7 +22,7 @@ func TestAHostsFolderAllowsNoQuickGuessAtAPassword(t *testing.T) {
 	key, user, secret := KeyOf(identity), &record.BrokerUser{Name: "lamp", Stamp: []byte("a stamp of 16 bytes")}, []byte("hunter2")
 	user.Seals = Readers{tag(key.Public()): string(key.Public())}.Seal(user, Quick(user, secret))
 	const cheap = 128
-	if opened := key.Open(user); opened != nil && bytes.HasPrefix(stretch(secret, user.Stamp, cheap), opened) {
+	if opened := KeyOf(identity).Open(user); opened != nil && bytes.HasPrefix(stretch(secret, user.Stamp, cheap), opened) {
 		t.Errorf("with the host's key, %d rounds confirm a guess", cheap)
 	}
 }
