@@ -38,7 +38,7 @@ The second failed with the code, now and then: [a newcomer passed for one at hom
 ## Who is served
 
 A Body's identity is in every invite, so it cannot be what an operator admits. The Body has a secret, from which each relay gets a different pass, and the operator admits the pass's hash.
-The secret was [first in the history](bugs/relay-secret-in-history.md). Renewing it at each removal would have the operator admit the home again each time, so the relay [follows the home's list of members](bugs/former-member-keeps-relay.md) instead.
+The secret was [first in the history](bugs/relay-secret-in-history.md). Renewing it at each removal would have the operator admit the home again each time, so the home [hands its admission on](bugs/former-member-keeps-relay.md) to the new one.
 
 The relay cannot tell a caller's credential from noise, but the host can, and says so on the line. Until then the call is a stranger's. With one share for both, anyone who had seen a label could have filled a home's.
 Strangers first shared one rate from their first byte, so [they could delay a handshake](bugs/strangers-delay-handshakes.md).

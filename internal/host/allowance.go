@@ -153,11 +153,7 @@ func (h *Host) enrol(m membership, terms Terms) (*Body, error) {
 	err := p.Allow(func(a *allow.Allowance) error {
 		a.Open, a.Capabilities = first && len(all) == 0 && (isNew || a.Open), terms.Offers
 		a.Unconfined = new(first && isNew || a.Open || a.IsUnconfined())
-		met := view.View{Settings: m.View.Settings}
-		if inviter := m.View.Sponsor(m.View.MemberByKey(h.Key()).Inviter); inviter != nil {
-			met.Members = []view.Member{*inviter}
-		}
-		a.NoteMembers(othersAddrs(&met, h.Key())...)
+		a.NoteMembers(othersAddrs(m.View, h.Key())...)
 		a.Guest = h.Guest(terms.Rank) && (a.Guest || isNew && len(m.View.Members) > 1)
 		return nil
 	})
