@@ -6,19 +6,23 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // See journal/bugs/guest-command-is-unbounded.md.
 func TestAGuestsCommandsAndCallsFitOneShareOfMemory(t *testing.T) {
-	if ranElsewhere(t) || known.Bug(t, "at once in a share of 64") {
+	if testkit.Raced {
+		t.Skip("the race detector adds to the memory of the command's warden")
+	}
+	if ranElsewhere(t) || known.Bug(t, "at once in a share of 96") {
 		return
 	}
 	shared := newDevice(t, "shared").found("storage")
 	guest, body := guestOn(t, shared, "exec")
 	succeed(t, "allow", "command", "--dir", shared.dir, "--body", body, "--", "sh")
-	shared.do("allow", "memory", "64MiB", "--body", body)
+	shared.do("allow", "memory", "96MiB", "--body", body)
 	held := shared.offerFolder(body) + "/held"
-	const script = `dd if=/dev/zero bs=50M count=1 | { head -c 1 >"$0"; while [ -e "$0" ]; do sleep 0.05; done; }; echo kept`
+	const script = `dd if=/dev/zero bs=75M count=1 | { head -c 1 >"$0"; while [ -e "$0" ]; do sleep 0.05; done; }; echo kept`
 	guest.deploy(fmt.Sprintf(`
 input "hold" { type = int }
 input "build" { type = int }
@@ -39,10 +43,10 @@ output "built" { from = builder }`, script, held))
 		file, err := os.Stat(held)
 		return err == nil && file.Size() > 0
 	})
-	guest.send("build", "700000")
-	built := attempt(t, "", "recv", "built", "--count", "1", "--dir", guest.dir).status == 0
+	guest.send("build", "1000000")
+	start(t, "recv", "built", "--dir", guest.dir).line()
 	must(t, os.Remove(held))
-	if built && attempt(t, "", "recv", "kept", "--count", "1", "--dir", guest.dir).status == 0 {
-		t.Error("a command of 50 MiB and a list of 16 ran at once in a share of 64")
+	if start(t, "recv", "kept", "--dir", guest.dir).line() != "" {
+		t.Error("a command of 75 MiB and a list of 22 ran at once in a share of 96")
 	}
 }
