@@ -20,3 +20,7 @@ We chose to wait after a fault, and not on every busy day. These are single runs
 | The other holder at home | 11.7 s | 10.1 s |
 
 **Test.** `TestAHomeSavesAsFastWithASlowUplinkAsWithNone` failed before: in that simulated home, a save took 8.8 s with the uplink slow, and 0.4 s with it cut.
+
+**The fix hid the lag from `health`.** Another tester (a model) found that. The slowed senders had been reported as `overloaded`, and now nothing was.
+The leader now lists that trouble, with its own words, once a remote holder has been in touch but behind for 10 s. A member's own list of unfit holders would have needed no leader, but it has no age, so `health` would fail at each reconnection.
+`TestARemoteHolderThatStaysBehindIsATrouble` fails without it.

@@ -11,6 +11,21 @@ The mark needs no clock and no clearing, since it means nothing once the plan ha
 
 A lock among the commands was rejected on paper. Two operators may reach different hosts of a Body that neither knows.
 
-**Cost.** One more record in each Body's history for each restart of a holder. It needs version 5, so the upgrade from `776ca872` is not covered, and nor is a remote holder, which may write no record.
+**Cost.** One more record in each Body's history for each restart of a holder.
 
 **Test.** `TestTwoHoldersThatAreToldAtOnceDoNotBothRestart`, which failed before.
+
+## A remote holder
+
+A remote holder could write no record, so it announced nothing. Yet it is the likeliest to meet another command, since it has another operator.
+
+The leader now takes one command from it: the mark, for itself, with no other field. It is in no plan, so the leader withdraws the mark when it meets a later boot.
+A remote holder that is behind announces nothing. Nobody counts on it, and one home's slow uplink would otherwise hold up the upgrade of a machine that serves thousands.
+
+A remote holder can now delay a home's upgrade by announcing and not restarting. It could already do so by staying behind.
+
+`TestARemoteHolderAndOneAtHomeDoNotBothRestart` fails without the mark, and `TestAHomeMayRestartOnceItsRemoteHolderIsBack` without its withdrawal.
+
+## The upgrade from `776ca872`
+
+The binary that decides to restart is the old one, and so is the installed command. No code of a later release has run by then, so none can prevent this.

@@ -30,7 +30,7 @@ type troubleList struct {
 }
 
 func (l *Leader) pollTroubles() {
-	if cause := l.overload(); cause != "" {
+	if cause := cmp.Or(l.overload(), l.remoteLag()); cause != "" {
 		l.overloadedSince, l.overloadCause, l.waitedAt = cmp.Or(l.overloadedSince, l.clock.BodyTime(l.speculative)), cause, l.member.Now
 	}
 	outdated := l.troublesOf != l.saved.TroubleVersion() || l.stallsOf != 0 && l.stallsOf != l.saved.Index

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os/exec"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -65,7 +66,7 @@ func (in *Installer) announce(ctx context.Context, restarting bool) error {
 	for _, b := range in.host.Bodies() {
 		v := b.View()
 		switch self := v.MemberByKey(in.host.Key()); {
-		case self == nil || self.Remote || v.Version < announcedSince: // A remote holder may write nothing.
+		case self == nil || v.Version < announcedSince:
 		case restarting && v.Needed().Votes(self.ReplicaID) && len(v.Members) > 1, !restarting && v.Restarts(self):
 			saving.Go(func() error { return announceIn(ctx, b, self.Name, restarting) })
 		}
@@ -78,6 +79,10 @@ func announceIn(ctx context.Context, b *host.Body, name string, restarting bool)
 	status, err := access.MemberStatus(ctx, b)
 	if err != nil || !status.Majority && (!restarting || !(sight{Status: status}).takesPart()) {
 		return err
+	}
+	// Nobody counts on a remote holder that is behind, and it might not see its own record for minutes.
+	if self := status.View.Member(status.Self.Member); restarting && self != nil && self.Remote && slices.Contains(status.Unfit, self.ID) {
+		return nil
 	}
 	var boot uint64
 	if restarting {
