@@ -114,11 +114,13 @@ func (m *Member) retireAs(standing replica.Standing, reason string) {
 // makeWay gives up a replica that can never catch up beside its own old state, provided that the Body is served without it.
 func (m *Member) makeWay() {
 	r := m.local.Replica
-	if r == nil || !r.InTheWay() || !m.Led() {
+	if r == nil || !r.InTheWay() || !m.Led() || !m.local.Active() {
 		return
 	}
 	if m.View().Needed().Majority(func(replicaID uint64) bool { return replicaID != r.ReplicaID() && m.peers.Ready(replicaID) }) {
-		m.retireReplica("its old copy leaves no room for a new one")
+		m.local.Env.Log("deleting this disk's old copy, which leaves no room for a new one", "replica_id", r.ReplicaID())
+		m.local.Halting = true
+		r.MakeWay(func() { m.restart(nil) })
 	}
 }
 

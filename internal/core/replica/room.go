@@ -115,8 +115,15 @@ func (r *Replica) fitsInstead(total int64) bool {
 	return err == nil && !credit.Fits(needed, free) && credit.Fits(needed, free+r.scaled(old.StoredBytes()))
 }
 
-// InTheWay reports whether only this replica's own state has kept a newer copy out. Its successor on this disk may delete that.
+// InTheWay reports whether only this replica's own state has kept a newer copy out.
 func (r *Replica) InTheWay() bool { return r.room.inTheWay && r.room.tooLarge != 0 && r.meta.hasState }
+
+// MakeWay takes the replica out of Raft for good, and deletes its state once that is on disk.
+func (r *Replica) MakeWay(then func()) {
+	state, area := r.Storage.State, r.meta.area
+	r.meta.hasState = false
+	r.Condemn(Behind, func() { r.enqueue(func() error { return state.Write([]disk.Change{clearArea(area)}) }, then) })
+}
 
 func (r *Replica) pollRoom(now time.Duration) (next time.Duration) {
 	switch m := &r.room; {

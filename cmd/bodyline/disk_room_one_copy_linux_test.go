@@ -27,5 +27,4 @@ func TestAReplicaWithRoomForOneCopyCatchesUp(t *testing.T) {
 	must(t, os.WriteFile(filepath.Join(small.smallDisk, "filler"), make([]byte, max(0, int(disk.Bavail)*int(disk.Bsize)-70<<20)), 0o600))
 	small.run()
 	newDevice(t, "third").join(large, "storage").await("three sound holders", func(s bodyline.Status) bool { return s.Settled && s.Survives == 1 })
-	t.Log(small.host.stderr.String())
 }
