@@ -233,6 +233,7 @@ func (h *Host) Start() {
 		h.tasks.Go(b.supervise)
 	}
 	h.tasks.Go(h.seekUnclaimed)
+	h.tasks.Go(h.callOnFounders)
 }
 
 const (

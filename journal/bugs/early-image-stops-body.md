@@ -27,10 +27,22 @@ An image that had saved enough records alone refused that proof, and ran on unno
 | Stop the side with the shorter history | Either can be the longer. |
 
 **Cost.** A Body of two that both offer `storage` stands still if its holder reboots while the other is away, as one of three does.
-An image is not found out if the true Body has removed its member, since nobody dials it then. Nor is one that has run past the joins, in a Body that had already removed 16 members, unless a member that it knows reaches it.
+An image is not found out if it has run past the joins, in a Body that had already removed 16 members, unless a member that it knows reaches it.
 
 **Test.** `TestAnImageOfALoneHolderWaitsForItsStandbyAndForksNothing` and `TestALoneHolderThatRebootsWaitsForItsStandby` are for the first fix. `TestOnlyTheImageOfALoneHolderStopsWhenItMeetsTheBody` and
 `TestALoneHolderThatHasForgottenAJoinStopsAndSaysSo` are for the second. They replace a marked test that required no fork at all.
 
-**Still open.** `TestAnEarlyImageOfARemovedFounderIsFoundOut` is marked to fail. That image knows no other member, so only a call from the true Body could stop it. Members could keep dialling the last addresses of a removed founder,
-which a view does not keep. That has not been built.
+## A removed founder
+
+An early image of a founder that had since been removed ran on as a second Body. It knows no other member, and nobody dialled it any more.
+
+**Fix.** From version 5, the record that removes the founder keeps its key and addresses. The holders at home knock there every 5 s with the proof of their own join, which already stops a lone holder that has not heard of it.
+A host makes one such call at a time, however many Bodies it has. The call goes no further than TLS unless the founder's key answers, and then shows only the proof and the height and hash of the history.
+
+**What is left.** Nobody can call an image that is at another address, or that only dials out. It has the disk, and gets the messages, of a founder that never let anyone join and has rebooted, and that one must run.
+The same holds for a founder that was removed before version 5, whose address was not kept. A later member that was once the Body's only member is not called either.
+Only the image's own host reports the stop, since the true Body has no member to name.
+
+**Cost.** Each holder of such a Body makes one failed dial every 5 s, for good.
+
+**Test.** `TestAnEarlyImageOfARemovedFounderIsFoundOut` was marked to fail, and `TestAnEarlyImageOfARemovedFounderStops` shows the same with real hosts.

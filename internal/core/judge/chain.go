@@ -42,7 +42,9 @@ func (b *Metadata) extendChain(term uint64, c *record.Command, rec, program []by
 			rejection = record.Reject(record.Invalid, "the holders change only with a new plan")
 		}
 	case c.Remove != nil:
-		rejection = applyRemove(&next, *c.Remove)
+		if rejection = applyRemove(&next, *c.Remove); c.Founder != nil {
+			next.Founder = c.Founder
+		}
 	case c.Invite != nil:
 		rejection = applyInvite(&next, c.Invite, b.Time)
 	case c.Join != nil:

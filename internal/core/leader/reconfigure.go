@@ -137,9 +137,17 @@ func (l *Leader) noteNeededLog(f *holders.Facts) {
 func (l *Leader) removeRetired(view *view.View) {
 	for _, member := range view.Members {
 		if member.Retiring && member.ReplicaID == 0 && !countsOn(view, member.ID) && !l.awaitsCloser(member.ID) {
-			l.decide(record.Command{Remove: &member.ID}, nil)
+			l.decide(removal(view, &member), nil)
 		}
 	}
+}
+
+func removal(v *view.View, member *view.Member) record.Command {
+	command := record.Command{Remove: &member.ID}
+	if member.ID == view.FounderID && v.Version >= view.FounderVersion {
+		command.Founder = &view.Founder{Key: member.Key, Addrs: member.Addrs}
+	}
+	return command
 }
 
 // reconfigure proposes a change of holders, in an entry of its own. One that changes who votes opens an epoch.

@@ -25,6 +25,8 @@ type Command struct {
 	Plan            *view.Plan       `json:"plan,omitempty"`
 	Reconfiguration *Reconfiguration `json:"reseat,omitempty"`
 	Remove          *view.MemberID   `json:"remove,omitempty"`
+	// Founder comes with the Remove of that member.
+	Founder *view.Founder `json:"founder,omitempty" since:"5"`
 	// Raise takes the Body to a version. It comes alone, or with Found.
 	Raise  version.Number `json:"raise,omitempty"`
 	Legacy *Legacy        `json:"legacy,omitempty"`

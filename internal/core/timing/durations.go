@@ -70,6 +70,9 @@ const (
 	MaxLease    = 10 * time.Second
 )
 
+// FounderInterval passes between a host's calls on removed founders, whose Bodies take turns.
+const FounderInterval = 5 * time.Second
+
 // Changes of holders.
 const (
 	// A holder is swapped after SwapAfter of silence, if there is a standby. After ShrinkAfter

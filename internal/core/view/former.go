@@ -9,6 +9,28 @@ import (
 // MaxFormer is how many removed members a View lists by key.
 const MaxFormer = 32
 
+// FounderID is the member that founded a Body, and FounderVersion the first in which a View remembers it after its removal.
+const (
+	FounderID      MemberID = 1
+	FounderVersion          = 5
+)
+
+// Founder says where a removed founder was last found. An image of its first days knows of no other member, and would
+// run as a second Body, so the members go on calling there.
+type Founder struct {
+	Key   ident.Key `json:"key" since:"5"`
+	Addrs []string  `json:"addrs,omitempty" since:"5"`
+}
+
+// CallsOnFounder reports whether the Founder is no member, and this host is one of the holders at home, which call on it.
+func (v *View) CallsOnFounder(host ident.Key) bool {
+	if v.Founder == nil || v.MemberByKey(v.Founder.Key) != nil {
+		return false
+	}
+	member := v.MemberByKey(host)
+	return member != nil && !member.Remote && v.Holders.Votes(member.ReplicaID)
+}
+
 // MayHaveForgotten reports whether a member with this id, or one that joined later, was removed too long ago to be
 // listed in Former. The history then includes that id's join, so whoever has the id and is not a member was removed.
 // A greater Height would not show that, since an old disk image gains height by running alone.

@@ -35,7 +35,9 @@ type View struct {
 	// Former holds the keys of recently removed members, so that they can be told.
 	Former   []ident.Key `json:"former,omitempty"`
 	Departed []Departed  `json:"departed,omitempty"`
-	Holders  Holders     `json:"holders"`
+	// Founder is set once that member has been removed.
+	Founder *Founder `json:"founder,omitempty" since:"5"`
+	Holders Holders  `json:"holders"`
 	// JointAt is the entry that began the last joint state. Only a Ledger sets it, so that entry is committed.
 	JointAt Place `json:"joint_at,omitzero"`
 	// Parting keeps the outgoing holders for one more record after a joint state. Until that is

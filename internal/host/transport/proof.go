@@ -97,7 +97,7 @@ func (p *peer) shutsOut(e *Endpoint) bool {
 }
 
 // prove calls on the peer for one endpoint, if that is still shut out and has something to prove.
-func (t *Transport) prove(p *peer, e *Endpoint) (err error) {
+func (t *Transport) prove(p *peer, e *Endpoint) error {
 	proof := t.config.Prover.Proof(e.body, p.key)
 	var addrs []string
 	t.mu.Lock()
@@ -112,7 +112,17 @@ func (t *Transport) prove(p *peer, e *Endpoint) (err error) {
 		}
 	}
 	t.mu.Unlock()
+	return t.knock(p, e.body, addrs, proof)
+}
 
+// Knock shows this host's proof, once, to a host that is not its peer in the Body.
+func (t *Transport) Knock(body ident.Body, key ident.Key, addrs []string) error {
+	stranger := &peer{key: key, wanted: map[*Endpoint][]string{{body: body}: addrs}}
+	return t.knock(stranger, body, addrs, t.config.Prover.Proof(body, key))
+}
+
+// knock pleads at the first address that answers.
+func (t *Transport) knock(p *peer, body ident.Body, addrs []string, proof []byte) (err error) {
 	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
 	defer cancel()
 	for _, addr := range addrs {
@@ -120,7 +130,7 @@ func (t *Transport) prove(p *peer, e *Endpoint) (err error) {
 		var conn *tls.Conn
 		if socket, conn, err = t.connect(ctx, p, p.key, addr, proofProtocol); err == nil {
 			defer t.visit(ctx, p.key, socket)()
-			return t.plead(ctx, conn, e.body, p.key, proof)
+			return t.plead(ctx, conn, body, p.key, proof)
 		}
 	}
 	return err

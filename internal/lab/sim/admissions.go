@@ -9,6 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/admission"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
 // identify gives a machine the key pair that goes with its name.
@@ -36,6 +37,10 @@ func (w *world) tendProof(caller, peer *machine) {
 	}
 	view := p.member.View()
 	self, other := view.MemberByKey(caller.key), view.MemberByKey(peer.key)
+	if view.CallsOnFounder(caller.key) && view.Founder.Key == peer.key && w.now >= p.proofs[peer].due {
+		p.proofs[peer] = proving{due: w.now + timing.FounderInterval}
+		w.prove(p, peer.process)
+	}
 	if self == nil || other == nil {
 		return
 	}

@@ -5,14 +5,11 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/history"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // journal/bugs/early-image-stops-body.md
 func TestAnEarlyImageOfARemovedFounderIsFoundOut(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "the image runs on as a second Body") {
-		return
-	}
+	t.Parallel()
 	removed := story{"early-image-of-removed", 1, 1, func(w *world) {
 		founder := w.leader()
 		w.takeBackups()
