@@ -13,6 +13,19 @@ Counting a failure only while other hosts are on trial was rejected on paper: it
 
 **Cost.** A second try at the same release needs `--retry`.
 
-**What is left.** A host that falls silent on trial while no command runs looks, to the next run, like one that was off all along. The others may then keep the binary. The command still exits 1, and names that host.
-
 **Test.** `TestAnUpgradeThatIsRunAgainCountsAFailureThatItMissed`, which failed before.
+
+## A host that fell silent on trial
+
+A host that fell silent on trial while no command ran looked, to the next run, like one that was off all along. The others then kept the binary.
+
+**Fix.** The record with which a host announces its restart now names the release, and every member writes one, holder or not. The host takes that back when it keeps the binary or is told to go back, or at the first look after it went back by itself.
+The command hears of these trials from the hosts that answer, and treats a silent one as if it had begun that trial itself. `--retry` overlooks them.
+
+Each host on trial already knows which members were up when it began. Going by that would need no record, but it would blame a host that never tried the binary, and miss the first wave.
+
+**What is left.** The record needs version 5, and `776ca872` begins its trials without one. A host with no majority in reach, and a remote holder, announce no trial either.
+
+**Cost.** Up to two more records in a Body's history for each member that is upgraded.
+
+**Test.** `TestAnUpgradeThatIsRunAgainCountsAHostThatFellSilentOnTrial` was marked to fail.

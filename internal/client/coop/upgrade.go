@@ -271,6 +271,24 @@ func (r *upgrading) poll(ctx context.Context) {
 			r.plan.Declined(waves.Step{Host: i}, reason)
 		}
 	}
+	r.noteSilentTrials()
+}
+
+// noteSilentTrials tells the silent hosts that were on trial from those that were off all along.
+func (r *upgrading) noteSilentTrials() {
+	announced := map[string]bool{}
+	for _, news := range r.news {
+		if news != nil {
+			for _, trial := range news.Trials {
+				announced[trial] = true
+			}
+		}
+	}
+	for i, t := range r.targets {
+		if r.news[i] == nil && announced[protocol.TrialTag(t.Key, r.Release)] {
+			r.plan.Announced(i)
+		}
+	}
 }
 
 func (r *upgrading) take(ctx context.Context, steps []waves.Step) {

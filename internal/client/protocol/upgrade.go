@@ -1,6 +1,10 @@
 package protocol
 
-import "time"
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/ident"
+)
 
 // Stage is how far a host has come with a new binary.
 type Stage string
@@ -31,6 +35,13 @@ type Installation struct {
 	// Hosts from before version 5 do not say which it was.
 	Failure string `json:"failure,omitempty"`
 	Failed  string `json:"failed,omitempty"`
+	// Trials has a TrialTag for each member of its Bodies that has announced a trial, and is no sleeper.
+	Trials []string `json:"trials,omitempty"`
+}
+
+// TrialTag names one host's trial of a release, without giving either away.
+func TrialTag(host ident.Key, release string) string {
+	return ident.Sum(append(host[:], release...)).Short()
 }
 
 // PieceBytes bounds one piece of a binary.

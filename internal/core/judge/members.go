@@ -143,6 +143,9 @@ func applyUpdate(v *view.View, update *record.Update) *record.Rejection {
 	if update.Restarting != nil {
 		member.Restarting = *update.Restarting
 	}
+	if update.Trying != nil {
+		member.Trying = record.Clip(*update.Trying)
+	}
 	if update.Cramped != nil {
 		member.Cramped = *update.Cramped
 	}

@@ -151,6 +151,8 @@ type Update struct {
 	MQTTKey []byte `json:"mqtt_key,omitempty"`
 	// Restarting comes from the member itself: the boot that it is about to end for an upgrade, or 0 if it stays after all.
 	Restarting *uint64 `json:"restarting,omitempty" since:"5"`
+	// Trying does too: the release that it is about to try, or nothing once that trial is over.
+	Trying *string `json:"trying,omitempty" since:"5"`
 }
 
 // Retire starts a member's removal. The member leaves the View once its replica is handed over.

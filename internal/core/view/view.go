@@ -93,6 +93,8 @@ type Member struct {
 	Forgone version.Number `json:"forgone,omitempty"`
 	// Restarting is the boot that the member last said it would end for an upgrade, or 0. Ask View.Restarts.
 	Restarting uint64 `json:"restarting,omitempty" since:"5"`
+	// Trying is the release that the member has said it would try, until it says that the trial is over.
+	Trying string `json:"trying,omitempty" since:"5"`
 	// MQTTKey is the public key for the member's seals of MQTT passwords, if it has ever served MQTT.
 	MQTTKey []byte `json:"mqtt_key,omitempty"`
 	// Inviter made the invite by which the member joined.

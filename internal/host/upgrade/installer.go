@@ -116,7 +116,7 @@ func (in *Installer) Installation(ctx context.Context) (*protocol.Installation, 
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if !in.leaving {
-		_ = in.announce(ctx, false) // An earlier withdrawal may have failed, and the next look tries again.
+		_ = in.withdraw(ctx) // An earlier withdrawal may have failed, and the next look tries again.
 	}
 	found, _, err := in.assess(ctx)
 	return found, err
@@ -136,6 +136,11 @@ func (in *Installer) assess(ctx context.Context) (*protocol.Installation, map[st
 	for _, b := range in.host.Bodies() {
 		if v := b.View(); v.MemberByKey(in.host.Key()) != nil {
 			found.Bodies, found.Sleeps = append(found.Bodies, tag(b.ID())), found.Sleeps || v.MemberByKey(in.host.Key()).Sleeper
+			for _, m := range v.Members {
+				if m.Trying != "" && !m.Sleeper {
+					found.Trials = append(found.Trials, protocol.TrialTag(m.Key, m.Trying))
+				}
+			}
 		}
 	}
 	onTrial := in.stage == protocol.OnTrial && state.Trial != nil
@@ -249,7 +254,7 @@ func (in *Installer) Try(ctx context.Context, trial protocol.Trial) error {
 			_ = os.Remove(path) // The next offer starts afresh.
 			return errors.New("what it received is not the binary that was signed")
 		}
-		before, err := in.mayRestart(ctx, trial.Pause)
+		before, err := in.mayRestart(ctx, trial.Release, trial.Pause)
 		s.Trial = &Trial{Patience: trial.Patience, Ceiling: version.Newest, Before: before}
 		return err
 	})
@@ -269,7 +274,7 @@ func (in *Installer) Judge(ctx context.Context, verdict protocol.Verdict) error 
 	err := in.process.folder.edit(func(s *State) (err error) {
 		if verdict.Keep {
 			s.Kept, s.Offered, s.Trial = s.Offered, nil, nil
-		} else if _, err = in.mayRestart(ctx, verdict.Pause); err == nil {
+		} else if _, err = in.mayRestart(ctx, "", verdict.Pause); err == nil {
 			in.process.folder.withdraw(s, record.Clip(news.OneLine(verdict.Failure)))
 		}
 		return err
@@ -280,6 +285,7 @@ func (in *Installer) Judge(ctx context.Context, verdict protocol.Verdict) error 
 		in.process.logger.Info("keeping the new binary", "release", verdict.Release)
 		in.stage = protocol.Steady
 		in.host.LiftCeiling()
+		_ = in.withdraw(ctx) // Installation tries again.
 	default:
 		in.restart("restarting to go back to the binary from before", verdict.Release)
 	}

@@ -27,11 +27,11 @@ const (
 	mostDither = 300 * time.Millisecond
 )
 
-// mayRestart takes the host's turn to restart, and returns how its Bodies look.
+// mayRestart takes the host's turn to restart, perhaps for trying a release, and returns how its Bodies look.
 //
 // It announces the restart in each log, and only then looks for the last time. Of two holders that do so at once,
 // the later one in the log therefore sees the other.
-func (in *Installer) mayRestart(ctx context.Context, pause bool) (map[string]Outlook, error) {
+func (in *Installer) mayRestart(ctx context.Context, trying string, pause bool) (map[string]Outlook, error) {
 	if _, err := exec.LookPath(in.process.installed); err != nil {
 		return nil, fmt.Errorf("it could not start again, since its installed binary is gone: %w", err)
 	}
@@ -39,12 +39,12 @@ func (in *Installer) mayRestart(ctx context.Context, pause bool) (map[string]Out
 		return nil, err
 	}
 	// A binary on trial that can save nothing must still go back.
-	if err := in.announce(ctx, true); err != nil && !pause && in.stage != protocol.OnTrial {
+	if err := in.announce(ctx, true, trying); err != nil && !pause && in.stage != protocol.OnTrial {
 		return nil, protocol.Errorf(body.Busy, "it could not announce its restart in one of its Bodies")
 	}
 	outlooks, err := in.spared(ctx, pause)
 	if err != nil {
-		_ = in.announce(context.WithoutCancel(ctx), false) // Installation tries again.
+		_ = in.withdraw(context.WithoutCancel(ctx)) // Installation tries again.
 		time.Sleep(rand.N(mostDither))
 	}
 	return outlooks, err
@@ -58,24 +58,44 @@ func (in *Installer) spared(ctx context.Context, pause bool) (map[string]Outlook
 	return outlooks, err
 }
 
-// announce says in each Body that this host holds with others whether it is about to restart.
-func (in *Installer) announce(ctx context.Context, restarting bool) error {
+// withdraw takes back whatever this host has announced that no longer holds.
+func (in *Installer) withdraw(ctx context.Context) error {
+	if in.stage == protocol.Steady {
+		return in.announce(ctx, false, "")
+	}
+	return in.announce(ctx, false, in.process.release)
+}
+
+// announce says in each Body with other members whether this host is about to restart, and which release it is trying.
+// It fails only for a Body that the host holds.
+func (in *Installer) announce(ctx context.Context, restarting bool, trying string) error {
 	ctx, cancel := context.WithTimeout(ctx, announcePatience)
 	defer cancel()
 	var saving errgroup.Group
 	for _, b := range in.host.Bodies() {
 		v := b.View()
-		switch self := v.MemberByKey(in.host.Key()); {
-		case self == nil || v.Version < announcedSince:
-		case restarting && v.Needed().Votes(self.ReplicaID) && len(v.Members) > 1, !restarting && v.Restarts(self):
-			saving.Go(func() error { return announceIn(ctx, b, self.Name, restarting) })
+		self := v.MemberByKey(in.host.Key())
+		if self == nil || v.Version < announcedSince || len(v.Members) == 1 {
+			continue
+		}
+		update, holds := record.Update{Name: self.Name}, v.Needed().Votes(self.ReplicaID)
+		if self.Trying != trying && !self.Remote { // A remote holder may say only that it restarts.
+			update.Trying = &trying
+		}
+		if update.Trying != nil || restarting && holds || !restarting && v.Restarts(self) {
+			saving.Go(func() error {
+				if err := announceIn(ctx, b, update, restarting); holds {
+					return err
+				}
+				return nil
+			})
 		}
 	}
 	return saving.Wait()
 }
 
 // announceIn returns once this member's View has the record, and so all before it.
-func announceIn(ctx context.Context, b *host.Body, name string, restarting bool) error {
+func announceIn(ctx context.Context, b *host.Body, update record.Update, restarting bool) error {
 	status, err := access.MemberStatus(ctx, b)
 	if err != nil || !status.Majority && (!restarting || !(sight{Status: status}).takesPart()) {
 		return err
@@ -85,18 +105,18 @@ func announceIn(ctx context.Context, b *host.Body, name string, restarting bool)
 		return nil
 	}
 	var boot uint64
-	if restarting {
+	if update.Restarting = &boot; restarting {
 		boot = status.Self.Boot
 	}
 	// The host speaks for itself, since its caller may own only another of its Bodies.
 	_, err = access.OnLoop(ctx, b, func(m *body.Member, done func(record.Result, *body.Error)) {
-		m.Submit(record.Command{Update: &record.Update{Name: name, Restarting: &boot}}, done)
+		m.Submit(record.Command{Update: &update}, done)
 	})
 	if err != nil {
 		return err
 	}
 	return access.Until(ctx, b, func() bool {
-		self := b.View().MemberByName(name)
-		return self == nil || self.Restarting == boot
+		self := b.View().MemberByName(update.Name)
+		return self == nil || self.Restarting == boot && (update.Trying == nil || self.Trying == *update.Trying)
 	})
 }

@@ -109,6 +109,13 @@ func (p *Plan) Declined(s Step, refusal string) {
 	}
 }
 
+// Announced says that a host has told its Bodies of a trial of the release. If it has yet to answer, an earlier Plan began that trial.
+func (p *Plan) Announced(i int) {
+	if h := &p.hosts[i]; h.last.Release == "" && h.refusal == "" && !p.Retry {
+		h.trying = true
+	}
+}
+
 // Settled reports whether the Plan needs no more news of a host.
 func (p *Plan) Settled(i int) bool {
 	h := &p.hosts[i]

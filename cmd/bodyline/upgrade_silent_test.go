@@ -5,14 +5,10 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // journal/bugs/resumed-upgrade-forgets-failure.md
 func TestAnUpgradeThatIsRunAgainCountsAHostThatFellSilentOnTrial(t *testing.T) {
-	if known.Bug(t, "the server kept the binary") {
-		return
-	}
 	server, display, maker := homeThatTrusts(t)
 	binary := maker.release("v1.1.0", "exec BODYLINE")
 	for _, d := range []*device{server, display} {
@@ -24,4 +20,6 @@ func TestAnUpgradeThatIsRunAgainCountsAHostThatFellSilentOnTrial(t *testing.T) {
 	if r := attempt(t, "", "upgrade", binary, "--dir", server.dir, "--soak", "0s", "--patience", "1s", "--wait", "0s"); strings.Contains(r.stdout, "server: done") {
 		t.Error("the server kept the binary")
 	}
+	server.awaitBinary(protocol.BuildVersion(), protocol.Steady)
+	expect(t, 1, "server: done", "", "upgrade", binary, "--dir", server.dir, "--soak", "0s", "--wait", "0s", "--retry")
 }
