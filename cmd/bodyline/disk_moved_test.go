@@ -55,8 +55,6 @@ func TestAFolderDoesNotCountOnceItsCopyWasVouchedForOnAnotherMachine(t *testing.
 }
 
 func TestAFolderDoesNotCountOnceItsCopyWasVouchedForByAUserWhoLoggedOut(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "the old folder has made a majority") {
-		return
-	}
+	t.Parallel()
 	oldFolderAfterAMove(t, true, true)
 }

@@ -21,15 +21,21 @@ The exception is gone, and the owner's last vouch decides. The tests now give ea
 | The vouched copy takes a new replica id | Only the copy and one other holder would save that change. The old folder and the absent holder would still be a majority of the holders that they know. |
 | Notice by its access time that the folder was read | Small boards mount their cards with `noatime`, and every file backup would count. |
 
-**What is left.** A copy that is vouched for on another machine, if its original starts again in the same boot of its own. The original and the absent holder then have the same disks and the same memory
-as if the original's process had restarted and the third holder had died. No rule can stop one case and serve the other. Stopping both would make every restart of a process wait for a sleeping laptop,
-and refusing the vouch would leave only `recover`, which takes the same word from the owner. So `vouch` and the manual say to delete the original.
+**A logout.** Another tester (a model) showed the same on one machine, when a second user vouches and then logs out. logind deletes that user's files in `/dev/shm`, the note among them, while the original's marker stays.
+Each user's notes now include one empty file that others may write, and a vouch goes into all of those. logind goes by a file's owner, so the vouch lasts just as long as the marker that it contradicts.
+Only a user who knows the store's id can find that file, and such a user could already leave a note. A shared `/tmp` or `/run/lock` would not do, since services often have the first to themselves, and only some systems let users write the second.
 
-Another tester (a model) showed the same on one machine, when a second user vouches and then logs out. logind deletes that user's files in `/dev/shm`, the note among them, while the original's marker stays.
-That user can write neither to the original nor to its marker, and a service with a private `/tmp` would see no note there. No other place has been tried. So the advice to delete the original now holds for every copy.
+**What no design can catch.** A copy is vouched for on another machine, and its original starts again in the same boot of its own. Take holders A, B and C, and these two runs:
+
+1. B's process is stopped, C is cut off, and then A dies. B starts again, and reaches C.
+2. The same, but before A dies, B's folder is copied to another machine. The owner vouches for the copy, which saves a value with A, and then stops.
+
+A copy writes nothing to its original, and nobody could reach B or C in between. So in both runs they have the same disks, the same memory and the same messages.
+In the first they are a sound majority and must serve, and in the second they must not. The other place to decide is the vouch. But there, A and the copy see the same whether the original has been deleted or not, and if it has, the Body must go on.
+Refusing every such vouch would leave `recover`, after which B and C serve the old Body without the new values all the same. So `vouch` and the manual say to delete the original.
 
 **Cost.** An owner who vouches for a copy and then goes back to the original must have that refilled, or vouch again. A build from before this fix leaves no notes.
 
 **Test.** `TestAFolderDoesNotCountOnceItsCopyWasVouchedFor`, `TestAVouchForACopyPutsItsOriginalInDoubt` and `TestASnapshotFromBeforeARenameIsBehind` fail without the notes.
 `TestOfTwoCopiesOnlyTheLastThatWasVouchedForCounts` fails with the exception.
-`TestAFolderDoesNotCountOnceItsCopyWasVouchedForOnAnotherMachine` and `TestAFolderDoesNotCountOnceItsCopyWasVouchedForByAUserWhoLoggedOut` are marked to fail.
+`TestAFolderDoesNotCountOnceItsCopyWasVouchedForOnAnotherMachine` is marked to fail, as `TestAFolderDoesNotCountOnceItsCopyWasVouchedForByAUserWhoLoggedOut` was before its fix.

@@ -2,9 +2,13 @@ package store
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -40,10 +44,22 @@ func notesDir(markerDir string, store uint64) string {
 	return filepath.Join(markerDir, fmt.Sprintf("%016x", store))
 }
 
-// readRuns reads the notes of this user, and those of the others beside them.
-func readRuns(markerDir string, store uint64, files birth) (found runs) {
+// slotName is a note in notesDir that any user who finds it may overwrite with a vouch. It belongs to the
+// marker's owner, so it lasts as long as the marker, while the voucher's own notes may go at a logout.
+const slotName = "vouched"
+
+// maxNoteBytes is more than a path can take in JSON.
+const maxNoteBytes = 32 << 10
+
+// allUsers lists this user's folder of markers, and the others' beside it.
+func allUsers(markerDir string) []string {
 	others, _ := filepath.Glob(filepath.Join(filepath.Dir(markerDir), markerDirPrefix+"[0-9]*"))
-	for _, dir := range append(others, markerDir) {
+	return append(others, markerDir)
+}
+
+// readRuns reads the notes of all users.
+func readRuns(markerDir string, store uint64, files birth) (found runs) {
+	for _, dir := range allUsers(markerDir) {
 		for _, note := range readNotes(dir, store) {
 			found.latest = max(found.latest, note.Started, note.Vouched)
 			if note.Files != files {
@@ -61,9 +77,14 @@ func readNotes(markerDir string, store uint64) (notes []runNote) {
 	entries, _ := os.ReadDir(dir) // most users have none
 	for _, entry := range entries {
 		note := runNote{markerDir: markerDir}
-		if text, err := os.ReadFile(filepath.Join(dir, entry.Name())); err == nil && json.Unmarshal(text, &note) == nil {
+		file, err := os.Open(filepath.Join(dir, entry.Name()))
+		if err != nil {
+			continue
+		}
+		if json.NewDecoder(io.LimitReader(file, maxNoteBytes)).Decode(&note) == nil {
 			notes = append(notes, note)
 		}
+		_ = file.Close()
 	}
 	return notes
 }
@@ -81,20 +102,43 @@ func (n runNote) write(store uint64) error {
 		func() error { return os.WriteFile(path+".new", wire.MustJSON(n), 0o600) },
 		func() error { return os.Chmod(path+".new", 0o644) },
 		func() error { return os.Rename(path+".new", path) },
+		func() error { return makeSlot(filepath.Join(dir, slotName)) },
 		func() error { return os.Chmod(dir, 0o755) },
 		func() error { return os.Chmod(n.markerDir, 0o711) },
 		func() error { return os.Chmod(filepath.Join(n.markerDir, markerName(n.Folder, store)), 0o644) },
 	)
 }
 
+func makeSlot(path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Chmod(0o666), file.Close())
+}
+
+// fillSlot leaves a vouch with a user who has run the store. It follows no link, since that user chooses what is there.
+func fillSlot(markerDir string, store uint64, vouch runNote) error {
+	file, err := os.OpenFile(filepath.Join(notesDir(markerDir, store), slotName), os.O_WRONLY|os.O_TRUNC|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(json.NewEncoder(file).Encode(vouch), file.Close())
+}
+
 // forgetRuns removes the notes that lead to one marker.
 func forgetRuns(markerDir, folder string, store uint64) {
+	others := false
 	for _, note := range readNotes(markerDir, store) {
 		if note.Folder == folder {
 			_ = os.Remove(note.path(store))
+		} else if note.Started != 0 {
+			others = true
 		}
 	}
-	_ = os.Remove(notesDir(markerDir, store)) // if that was the last
+	if !others {
+		_ = os.RemoveAll(notesDir(markerDir, store))
+	}
 }
 
 // findMarker opens the marker, and brings it up to date if these files last started under another path or user.
@@ -126,6 +170,9 @@ func (s *Store) noteRun() {
 func (s *Store) vouched() {
 	s.noting.Lock()
 	s.run.Vouched = readRuns(s.run.markerDir, s.manifest.Floor.Store, s.run.Files).latest + 1
+	for _, dir := range allUsers(s.run.markerDir) {
+		_ = fillSlot(dir, s.manifest.Floor.Store, runNote{Files: s.run.Files, Vouched: s.run.Vouched}) // Most users have none.
+	}
 	s.noting.Unlock()
 	s.noteRun()
 }
