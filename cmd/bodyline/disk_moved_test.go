@@ -20,6 +20,9 @@ func oldFolderAfterAMove(t *testing.T, sameMachine, loggedOut bool) {
 	}
 	otherUser := filepath.Join(filepath.Dir(b.conditions["marker_dir"].(string)), "bodyline-1000")
 	if loggedOut {
+		firstUser := filepath.Join(filepath.Dir(otherUser), "bodyline-999") // as every user's folder of markers is named
+		must(t, os.Rename(b.conditions["marker_dir"].(string), firstUser))
+		b.impose("marker_dir", firstUser)
 		moved.conditions["marker_dir"] = otherUser
 	}
 	must(t, os.RemoveAll(moved.dir))
