@@ -27,8 +27,24 @@ Values' times and origins are not summed, nor are values in doubt.
 To look for false alarms, 500 seeds of the simulator ran with an audit every 300 ms and a panic at any difference. Only the story that plants one tripped it.
 `TestAnInspectionTellsHoldersWhoseWaitingValuesDiffer` failed before, and `TestAnInspectionDoesNotDependOnHowValuesAreStored` checks the sum.
 
-**Still open.** With one holder against another and the third away, the Body goes on with the leader's state. That stretch is compared each minute until a majority decides, and the leader reports the dispute in `errors` (`TestADisputeIsReported`).
-Stopping there has not been built. A third holder that has slept for long can only be given a copy of one side, so it could not end the stop, and only `recover` would be left. `TestABodyStopsWhileItsOnlyTwoHoldersDiffer` is marked to fail.
+## One against another
+
+With one holder against another and the third away, the Body reported that and went on with the leader's state, which is as likely wrong as right.
+
+**Fix.** If no majority has decided within 2 s, the leader saves the disputed stretch in the log, reports it, and resigns. A later leader passes the log on, but starts no work, as it already does when holders differ before an upgrade.
+So the log stands still, and each replica sums that stretch at its end. A third holder that returns and replays the log thus gives the deciding sum, and no restart forgets the dispute.
+The leader starts work once nobody in reach differs, and either a majority agrees or nobody is missing.
+
+A third holder that needs a copy of the state [is no witness](stand-in-outvotes-sound-holders.md). The owner then chooses, by stopping one side and vouching, or by `recover`.
+
+| Option | Why it lost |
+|---|---|
+| Neither of the two leads | The third has the shortest log, so nobody could bring it up to date. |
+| Keep the dispute in memory | Restarting both would end it, and a large state takes hours to come round to that stretch again. |
+
+**Cost.** The Body stops even if its leader is the sound one. Inspections that raised a false alarm would now stop a Body whose third holder is away.
+
+**Test.** `TestABodyStopsWhileItsOnlyTwoHoldersDiffer` was marked to fail. It and `TestADisputeIsReported` now keep enough log for the third holder to replay. Before, that holder was given a copy, and they passed only because a copy counted as a witness.
 
 ## A lone holder
 

@@ -1,4 +1,4 @@
-# A stand-in with a copy of a wrong leader outvotes sound holders
+# A stand-in with a copy of a wrong leader outvoted sound holders
 
 **Found by** an independent tester (a model), on the fixes to disks and holders.
 
@@ -6,9 +6,20 @@
 
 **Cause.** A new holder is filled from the leader, and [the comparison of contents](holders-differ-unnoticed.md) counts it as a second witness.
 
-**What was done.** The [stand-in after 10 s](laptops-take-the-majority.md) was undone, so this takes an absence of five minutes again.
+**A first step.** The [stand-in after 10 s](laptops-take-the-majority.md) was undone, so this took an absence of five minutes again.
 
-**Still open.** A replica would have to remember whose copy it began as, and not count as a second witness for a stretch that had not been compared by then. That has not been tried.
-Asking nobody to stand in during a dispute would cover only the differences that had been found already, and would leave a Body whose third holder is dead without a spare.
+**Fix.** From version 5, the offer of a copy names its source and that one's sources, and the receiver saves them with the switch to the new state (`replica/kin.go`). Holders that share one count as one witness.
+A replica forgets its sources once all holders have agreed on every stretch, from the first to the last. That also covers a sleeper that is given a copy when it wakes, which had the same flaw.
+With no majority of witnesses, [the Body stops](holders-differ-unnoticed.md#one-against-another), and asks nobody to stand in.
 
-**Test.** `TestAStandInDoesNotDecideADisputeForTheLeaderThatFilledIt` is marked to fail.
+| Option | Why it lost |
+|---|---|
+| Ask nobody to stand in during a dispute | It covers only differences that have been found already. |
+| A copy is no witness at all | A copy and a sound holder could not overrule a source that went wrong later. |
+
+**What is left.** Copies of a lone holder have no sources, since its state is the Body's by definition. If it goes wrong between filling its first standby and its second, the first is overruled, and keeps its copy.
+
+**Cost.** If holders differ after a copy, and before a whole round of comparisons, the owner may have to choose. The log's metadata has up to 11 more bytes meanwhile.
+
+**Test.** `TestAStandInDoesNotDecideADisputeForTheLeaderThatFilledIt` was marked to fail. It now keeps enough log for the absent holder, and times no recovery while the Body is meant to stand still.
+`TestAStandInThatWasFilledBeforeADisputeIsNoWitnessEither` fails without the sources, and `TestACopyBecomesAWitnessOnceAllHoldersHaveAgreed` if they are never forgotten.

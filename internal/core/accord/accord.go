@@ -4,11 +4,12 @@
 // only once a majority of holders has applied that entry, and a plan of the leader's, without dissent, so one wrong holder never replaces
 // sound ones. Until then it does not count, and a Body with no such majority stops and keeps every disk.
 //
-// contents.go finds the differences that change no verdict. Those that format 2 could leave are settled another way, in upgrade.go.
+// contents.go finds the differences that change no verdict, and stops the Body for those too. Those that format 2 could leave are settled another way, in upgrade.go.
 package accord
 
 import (
 	"slices"
+	"time"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -29,6 +30,8 @@ type Accord struct {
 	// These are what it announces; see msg.Accord.
 	asked, upholds, refill uint64
 	told                   bool
+	// disputeDue is when a difference of contents stops the Body, or 0.
+	disputeDue time.Duration
 	comparison
 }
 
@@ -42,6 +45,7 @@ func (a *Accord) Poll() (retire bool) {
 		return false
 	}
 	a.compareContents()
+	m.Disputed = a.disputeDue != 0 && m.Due(a.disputeDue)
 	if dissent := r.Dissent(); dissent.Index != 0 {
 		if !a.told {
 			a.told = true
@@ -111,12 +115,12 @@ func (a *Accord) Announce(now *msg.Presence) {
 		return
 	}
 	dissent := r.Dissent()
-	now.Accord = msg.Accord{Dissent: dissent.Index, Overruled: dissent.Overruled, Asks: a.asked, Upholds: a.upholds, Refill: a.refill, Finding: r.Inspected().Finding}
+	now.Accord = msg.Accord{Dissent: dissent.Index, Overruled: dissent.Overruled, Asks: a.asked, Upholds: a.upholds, Refill: a.refill, Finding: r.Inspected().Finding, Sources: r.Sources()}
+	now.Unopened, now.Split = a.unopened, a.unopened != "" && a.split
 	if !a.member.View().Mended() {
 		// A moved folder may yet be vouched for.
 		now.Mute = r.Standing() == replica.Copied
 		now.Tally, now.Stateless = a.tally(), a.member.Saved() == nil && !now.Mute
-		now.Unopened, now.Split = a.unopened, a.unopened != "" && a.split
 	}
 }
 

@@ -52,6 +52,9 @@ func (a *Accord) MayOpen() (may, overrules bool) {
 	if a.unopened, a.split = "", false; saved == nil {
 		return false, false
 	}
+	if saved.Dispute != nil {
+		return a.settlesDispute(), false
+	}
 	// Plans of format 1 name no holders, and its replicas did not part.
 	if saved.View.Mended() || len(saved.View.Plan.Roster.Holders) == 0 {
 		return true, false

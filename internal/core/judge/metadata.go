@@ -86,6 +86,8 @@ type Metadata struct {
 	Told []record.Told `json:"told,omitempty"`
 
 	Overflow record.Overflow `json:"overflow,omitzero"`
+	// Dispute is the stretch of the state in which holders differ, while none is known to be right.
+	Dispute *record.Inspect `json:"dispute,omitempty" since:"5"`
 
 	// Reserved holds the blobs that records are about to name, oldest first.
 	Reserved []Reservation      `json:"reserved,omitempty"`
@@ -287,7 +289,13 @@ func (b *Metadata) applyFlowCommand(c *record.Command) (record.Result, *record.R
 	case c.KeepReports != nil:
 		b.keepReports()
 		return record.Result{}, nil
+	case c.Barrier != nil && c.Disputed:
+		b.Dispute = c.Inspect
+		return record.Result{}, nil
 	case c.Barrier != nil:
+		if c.Inspect != nil {
+			b.Dispute = nil
+		}
 		return record.Result{Inspect: c.Inspect}, nil
 	}
 	return record.Result{}, record.Reject(record.Invalid, "the command is empty")

@@ -117,6 +117,7 @@ func (l *Leader) Open(overrules bool) {
 		l.decide(record.Command{Rules: view.MendedRules, Overrules: overrules}, nil)
 	}
 	l.raise(version.Oldest, l.saved.Legacy())
+	l.endDispute()
 	l.versionsDue = true
 	for _, unfinished := range l.saved.Parcels {
 		_, _ = l.append(unfinished.Discard(), waiter{}) // never rejected

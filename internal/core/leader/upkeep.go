@@ -19,8 +19,8 @@ type upkeep struct {
 	sinceExpiry, sinceAudit int
 	// forgetting is set while a record that forgets senders is unsaved.
 	forgetting bool
-	// toldOfDispute is set once this term has reported one.
-	toldOfDispute bool
+	// toldOfDispute is set once this term has reported one, and savedDispute once that is saved.
+	toldOfDispute, savedDispute bool
 	// toldOfLoss is set once this term has reported a lost write.
 	toldOfLoss bool
 }
@@ -37,11 +37,10 @@ func (l *Leader) pollUpkeep() {
 	if l.sinceExpiry >= expiryBytes || l.sinceExpiry > 0 && now-l.expiredAt >= timing.ExpiryInterval {
 		l.expireAll()
 	}
-	if l.sinceAudit > 0 && now-l.auditedAt >= timing.AuditInterval || l.member.Disputed && l.member.Due(l.auditedAt+timing.AuditInterval) {
-		if l.auditedAt, l.sinceAudit = now, 0; l.member.Disputed && !l.toldOfDispute {
-			l.toldOfDispute = true
-			l.reportDisk("has other contents than another holder, and no majority has shown which is right, so the Body may be using wrong state; bring back the holders that are away")
-		}
+	if l.member.Disputed {
+		l.pollDispute()
+	} else if l.sinceAudit > 0 && now-l.auditedAt >= timing.AuditInterval {
+		l.auditedAt, l.sinceAudit = now, 0
 		l.decide(record.Command{Barrier: &struct{}{}, Audit: true, Inspect: l.nextStretch()}, nil)
 	}
 	if l.member.LostWrite && !l.toldOfLoss {
@@ -55,12 +54,30 @@ func (l *Leader) pollUpkeep() {
 	}
 }
 
+// pollDispute saves a dispute that no majority has decided in time. This leader then resigns, and no other starts work until it is settled.
+func (l *Leader) pollDispute() {
+	if l.toldOfDispute {
+		return
+	}
+	l.toldOfDispute = true
+	l.reportDisk("had other contents than another holder, and no majority showed which was right, so the Body stopped; it may have used wrong state before that")
+	stretch := l.member.Replica.Inspected().From
+	l.decide(record.Command{Barrier: &struct{}{}, Inspect: &stretch, Disputed: true}, func(record.Result) { l.savedDispute = true })
+}
+
+// endDispute follows the opening of a leader, which has had to settle any.
+func (l *Leader) endDispute() {
+	if stretch := l.saved.Dispute; stretch != nil {
+		l.decide(record.Command{Barrier: &struct{}{}, Inspect: stretch}, nil)
+	}
+}
+
 // reportDisk tells the owner, through the error stream, of a doubt about this leader's data.
 func (l *Leader) reportDisk(doubt string) {
 	l.decide(record.Command{Refused: &record.Failure{Component: "disk", Cause: l.saved.View.NameOf(l.member.Self.Member) + " " + doubt}}, nil)
 }
 
-// nextStretch is the part of the state that an audit compares. One that is in dispute is compared again.
+// nextStretch is the part of the state that an audit compares.
 func (l *Leader) nextStretch() *record.Inspect {
 	last := l.member.Replica.Inspected()
 	switch {
@@ -68,8 +85,6 @@ func (l *Leader) nextStretch() *record.Inspect {
 		return nil
 	case len(l.saved.View.Holders.Voters) == 1: // It could only find damage that nobody can mend, and stop for that.
 		return nil
-	case l.member.Disputed:
-		return &last.From
 	}
 	return &last.Next
 }

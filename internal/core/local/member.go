@@ -47,7 +47,7 @@ type Member struct {
 	Informed []ident.Key
 	// Outdone is set once another holder is known to have the right state, so that this one must not lead.
 	Outdone bool
-	// Disputed is set while another holder has other contents than this one, and neither has a majority.
+	// Disputed is set once another holder has had other contents than this one for a moment, and neither has a majority.
 	Disputed bool
 	// LostWrite is set from when a lone holder goes on without its torn last write until it has reported that.
 	LostWrite bool

@@ -143,6 +143,8 @@ type Accord struct {
 	Upholds uint64 `json:"upholds,omitempty"`
 	// Finding is that of its latest inspection.
 	Finding ledger.Finding `json:"finding,omitzero"`
+	// Sources is that of its replica.
+	Sources replica.Kin `json:"sources,omitempty"`
 	// Refill is the replica that a leader wants given up.
 	Refill uint64 `json:"refill,omitempty"`
 	// The rest is set only before the rules record. Stateless says that its disk works, and has no state to tally.

@@ -89,6 +89,8 @@ type Command struct {
 	Audit   bool      `json:"-"`
 	// Inspect, on a Barrier, has the replicas compare a stretch of the contents of their states.
 	Inspect *Inspect `json:"inspect,omitempty" since:"5"`
+	// Disputed says instead that holders differ in that stretch, which lasts until the next Inspect without it.
+	Disputed bool `json:"disputed,omitempty" since:"5"`
 }
 
 // InspectVersion is the first in which replicas compare their contents, and keep a copy that is overruled.

@@ -162,6 +162,8 @@ type meta struct {
 	lastSent int64
 	// keeper is set from a Farewell until Clear, and is stored only then.
 	keeper uint64
+	// sources is stored only if there are any; see Replica.Sources.
+	sources Kin
 }
 
 func (m *meta) append(dst []byte, witnesses *Witnesses) []byte {
@@ -178,7 +180,9 @@ func (m *meta) append(dst []byte, witnesses *Witnesses) []byte {
 	if dst = wire.AppendUints(dst, m.reboot); m.standing == Strayed {
 		dst = wire.AppendInt(dst, m.lastSent)
 	}
-	if m.keeper != 0 {
+	if m.sources != 0 {
+		dst = wire.AppendUints(dst, m.keeper, uint64(m.sources))
+	} else if m.keeper != 0 {
 		dst = wire.AppendUints(dst, m.keeper)
 	}
 	return dst
@@ -211,6 +215,9 @@ func readMeta(stored []byte, witnesses *Witnesses) (meta, error) {
 	}
 	if r.More() {
 		m.keeper = r.Uint()
+	}
+	if r.More() {
+		m.sources = Kin(r.Uint())
 	}
 	if r.Err() != nil {
 		return meta{}, fmt.Errorf("%w: the log's metadata is unreadable", disk.ErrDamaged)

@@ -15,7 +15,14 @@ type Inspected struct {
 // Inspected is zero until this boot has finished an inspection.
 func (r *Replica) Inspected() Inspected { return r.inspected }
 
-// inspect is called just after the record that asks for it.
+// InspectDispute keeps the finding on a disputed stretch up to the end of the log, which stands still until that is settled.
+func (r *Replica) InspectDispute() {
+	if l := r.Ledger(); l != nil && l.Dispute != nil && l.Index == r.log.last() && r.inspected.Index != l.Index && r.inspecting == 0 {
+		r.inspect(*l.Dispute)
+	}
+}
+
+// inspect takes the state as it is at this record.
 func (r *Replica) inspect(from record.Inspect) {
 	if r.inspecting >= mostInspections {
 		return

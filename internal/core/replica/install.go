@@ -7,6 +7,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -17,8 +18,9 @@ type incoming struct {
 	next           uint64
 	bytes, total   int64
 	// logged is where the log ended at the last page.
-	logged uint64
-	ledger *ledger.Ledger
+	logged  uint64
+	sources Kin
+	ledger  *ledger.Ledger
 }
 
 // Installing reports whether the replica lacks the state, or is too far behind to do without a snapshot.
@@ -63,7 +65,11 @@ func (r *Replica) receivePage(from uint64, in *wire.Reader) {
 			return
 		}
 		r.incoming = &incoming{from: from, term: term, id: id, next: 1, total: total, logged: r.log.last()}
-		if follows := in.Bool(); !follows {
+		follows := in.Bool()
+		if in.More() {
+			r.incoming.sources = Kin(in.Uint())
+		}
+		if !follows {
 			r.survey(r.incoming, nil, nil, answer)
 		}
 	case current == nil || current.term != term || current.id != id || number > current.next || number == current.next && r.outgrows(current):
@@ -161,12 +167,13 @@ func (r *Replica) offerSnapshot(in *incoming, copied *ledger.Ledger, answer func
 // installSnapshot points the metadata at the snapshot, and returns what to do once that is on disk.
 func (r *Replica) installSnapshot() (then func()) {
 	copied, old := r.incoming.ledger, r.meta.area
-	r.installing, r.meta.area, r.meta.hasState = true, spareArea(old), true
+	r.installing, r.meta.area, r.meta.hasState, r.meta.sources = true, spareArea(old), true, r.incoming.sources
 	// Entries that were still waiting are in the snapshot, and must not change Raft's holders again.
 	applies := r.applies
 	r.applies = nil
 	return func() {
 		r.abandonCheckpoints()
+		r.inspected, r.agreedTo = Inspected{}, record.Inspect{}
 		r.ledger, r.checkpoint, r.incoming, r.installing = copied, Position{copied.Index, copied.Term}, nil, false
 		for _, request := range applies {
 			r.respond(request.Responses)

@@ -90,6 +90,8 @@ type Replica struct {
 	// handing is set from the start of HandBack, and handedBack from its end.
 	handing, handedBack bool
 	inspected           Inspected
+	// agreedTo is how far from its beginning all holders have had the same state, as far as this boot has seen.
+	agreedTo record.Inspect
 	// inspecting counts the inspections that are under way.
 	inspecting int
 

@@ -156,7 +156,11 @@ func (r *Replica) offer(out *outgoing) {
 	if a == nil || !out.measured {
 		return
 	}
-	r.Owner.SendTo(out.replicaID, wire.AppendBool(wire.AppendUints(r.beginPage(a, 0), uint64(r.ledger.StoredBytes())), out.small), out.small)
+	message := wire.AppendBool(wire.AppendUints(r.beginPage(a, 0), uint64(r.ledger.StoredBytes())), out.small)
+	if sources := r.sourcesOfCopy(); sources != 0 {
+		message = wire.AppendUints(message, uint64(sources))
+	}
+	r.Owner.SendTo(out.replicaID, message, out.small)
 	if out.small {
 		a.acked, a.rest = 1, []span{{digest: []byte{0}}}
 		r.sendPages(out)

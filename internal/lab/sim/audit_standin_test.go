@@ -1,25 +1,91 @@
 package sim
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/core/timing"
-	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lab/history"
 )
+
+func serves(m *machine) bool { return m.process.member.Status().Majority }
+
+// awaitDispute returns once a machine has stopped for a difference of contents. No recovery is timed until resume.
+func (w *world) awaitDispute(m *machine) (resume func()) {
+	w.excused = true
+	w.review()
+	w.await("a stop", 2*timing.AuditInterval, func() bool { return strings.Contains(m.process.member.Status().Reason, "differs") })
+	return func() {
+		w.excused = false
+		w.review()
+	}
+}
+
+func playBesideAPlainMember(t *testing.T, play func(*world)) {
+	t.Parallel()
+	requirePass(t, runStory(Config{Seed: 1, adjust: keepsLongLog}, func(*world) story { return story{"stand-in-amid-dispute", 4, 3, play} }), 1)
+}
 
 // journal/bugs/stand-in-outvotes-sound-holders.md
 func TestAStandInDoesNotDecideADisputeForTheLeaderThatFilledIt(t *testing.T) {
-	const outvoted = "most holders have other contents" // which the simulator allows only of the holder that it has spoilt
-	if t.Parallel(); known.Bug(t, outvoted) {
-		return
-	}
-	play := story{"stand-in-amid-dispute", 4, 3, func(w *world) {
+	playBesideAPlainMember(t, func(w *world) {
 		w.settle()
 		wake, replaced := w.kill(w.follower()), w.addStrayKey(w.leader())
-		w.wait(timing.AuditInterval)
+		resume := w.awaitDispute(w.leader())
 		w.rest(timing.ShrinkAfter + timing.AuditInterval)
 		wake()
 		w.await("the leader to be replaced", 2*timing.AuditInterval, replaced)
-	}}
-	requirePass(t, runStory(Config{Seed: 1}, func(*world) story { return play }), 1)
+		resume()
+	})
+}
+
+func TestAStandInThatWasFilledBeforeADisputeIsNoWitnessEither(t *testing.T) {
+	playBesideAPlainMember(t, func(w *world) {
+		w.settle()
+		wrong, absent, standIn := w.leader(), w.follower(), without(w.machines, w.holders()...)[0]
+		sound := without(w.holders(), wrong, absent)[0]
+		w.rest(2 * timing.AuditInterval)
+		wake := w.kill(absent)
+		w.rest(2 * timing.AuditInterval)
+		w.addStrayKey(wrong)
+		w.rest(timing.ShrinkAfter)
+		if !slices.Contains(w.holders(), standIn) {
+			w.fail("nobody stands in")
+		}
+		resume := w.awaitDispute(sound)
+		for _, m := range []*machine{standIn, sound, wrong} { // No restart forgets the dispute, or whose copy the stand-in is.
+			on := w.kill(m)
+			if w.wait(history.RecoveryLimit); slices.ContainsFunc(filter(w.machines, (*machine).running), serves) {
+				w.fail("the Body goes on without %s", m.name)
+			}
+			on()
+			w.wait(history.RecoveryLimit)
+			w.requireNoMajority(true, wrong, sound, standIn)
+		}
+		on := w.kill(sound)
+		w.wait(history.RecoveryLimit)
+		w.vouch(standIn)
+		w.await("the owner's choice to serve", history.RecoveryLimit, func() bool { return serves(standIn) })
+		for _, m := range []*machine{sound, absent} {
+			m.drive.erase()
+			m.condemn()
+		}
+		on()
+		wake()
+		resume()
+	})
+}
+
+func TestACopyBecomesAWitnessOnceAllHoldersHaveAgreed(t *testing.T) {
+	t.Parallel()
+	requirePass(t, scripted(3, nil, func(w *world) {
+		source, refilled := w.leader(), w.follower()
+		wrong, on := without(w.holders(), source, refilled)[0], w.kill(refilled)
+		refilled.drive.erase()
+		refilled.condemn()
+		on()
+		w.wait(timing.AuditInterval + history.RecoveryLimit)
+		w.await("the holder to be replaced", 2*timing.AuditInterval, w.addStrayKey(wrong))
+	})(1), 1)
 }

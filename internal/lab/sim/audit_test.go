@@ -7,7 +7,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
-	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
 // journal/bugs/elections-put-off-comparison.md
@@ -32,9 +32,12 @@ func TestHoldersCompareTheirContentsThoughTheLeadKeepsChanging(t *testing.T) {
 	}
 }
 
+// keepsLongLog lets a holder that was away for minutes catch up by the log, and so be a witness of its own.
+func keepsLongLog(w *world) { w.tuning.ChunkBytes, w.tuning.KeptLogBytes = 64<<20, 64<<20 }
+
 // playDispute has two holders differ while the third is off, and calls then once that has been reported.
 func playDispute(t *testing.T, then func(*world)) {
-	play := scripted(3, nil, func(w *world) {
+	play := scripted(3, keepsLongLog, func(w *world) {
 		wrong := w.follower()
 		wake, replaced := w.kill(without(w.holders(), wrong, w.leader())[0]), w.addStrayKey(wrong)
 		w.await("a report", 2*timing.AuditInterval, func() bool {
@@ -55,11 +58,9 @@ func TestADisputeIsReported(t *testing.T) {
 
 func TestABodyStopsWhileItsOnlyTwoHoldersDiffer(t *testing.T) {
 	const goesOn = "the Body goes on with a state that may be wrong"
-	if t.Parallel(); known.Bug(t, goesOn) {
-		return
-	}
+	t.Parallel()
 	playDispute(t, func(w *world) {
-		if w.leader().process.member.Status().Majority {
+		if w.wait(history.RecoveryLimit); slices.ContainsFunc(filter(w.machines, (*machine).running), serves) {
 			w.fail(goesOn)
 		}
 	})
