@@ -30,9 +30,14 @@ func (p *process) noteGuess() {
 	keeps := func(m *machine) bool {
 		return m.process != nil && !m.cloned && m.process.keptTime >= max(1, p.newest.Clock.Term) && p.member.View().MemberByKey(m.key) != nil
 	}
-	if p.result.Guesses++; slices.ContainsFunc(p.machines, keeps) {
-		p.result.GuessesDespiteKeeper++
-	}
+	p.result.Guesses++
+	// A leader's first commit can save a removal, which its View shows only at the end of this round.
+	keepers, leader := filter(p.machines, keeps), p.member
+	p.timeline.after(0, func() {
+		if slices.ContainsFunc(keepers, func(m *machine) bool { return leader.View().MemberByKey(m.key) != nil }) {
+			p.result.GuessesDespiteKeeper++
+		}
+	})
 	up := p.member.Status().Up
 	heard := filter(p.machines, func(m *machine) bool {
 		member := p.member.View().MemberByKey(m.key)
