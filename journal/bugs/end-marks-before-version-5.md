@@ -14,6 +14,7 @@ A copy is kept only if it is itself at version 5. The first try asked the view t
 
 The other changes to a host's folder were read too. The count of torn writes is a value of a field that the release has, the reserve is the release's own file, and the notes of starts are outside the folder.
 An overruled replica's standing and an allowance's `came_first` already waited.
+After one small workload under each binary, the folders' file names and JSON keys differed only in ones that the release also writes.
 
 **Cost.** Until version 5, a host is as blind as the release to a last write that has lost its header, and deletes a removed holder's copy as the release does.
 
