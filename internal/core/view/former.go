@@ -9,11 +9,11 @@ import (
 // MaxFormer is how many removed members a View lists by key.
 const MaxFormer = 32
 
-// FounderID is the member that founded a Body, and FounderVersion the first in which a View remembers it after its removal.
-const (
-	FounderID      MemberID = 1
-	FounderVersion          = 5
-)
+// FounderID is the member that founded a Body.
+const FounderID MemberID = 1
+
+// FounderVersion is the first in which a View remembers the founder after its removal.
+const FounderVersion = 5
 
 // Founder says where a removed founder was last found. An image of its first days knows of no other member, and would
 // run as a second Body, so the members go on calling there.

@@ -33,7 +33,7 @@ func (p *process) noteGuess() {
 	p.result.Guesses++
 	// A leader's first commit can save a removal, which its View shows only at the end of this round.
 	keepers, leader := filter(p.machines, keeps), p.member
-	p.timeline.after(0, func() {
+	p.after(0, func() {
 		if slices.ContainsFunc(keepers, func(m *machine) bool { return leader.View().MemberByKey(m.key) != nil }) {
 			p.result.GuessesDespiteKeeper++
 		}
