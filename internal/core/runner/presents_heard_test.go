@@ -82,3 +82,13 @@ func TestAReaderGetsAPresentValueThroughAStateThatItSharesWithOneThatHasHeard(t 
 	o.put(withWindow(source))
 	o.shows("out", "7")
 }
+
+func TestAReaderGetsAWithheldValueThoughOlderOnesAreStuckInFrontOfTheJoin(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, heardWindow)
+	o.sleep("doors")
+	o.tellLater("front", "1")
+	o.put(withWindow(heardWindow))
+	o.sleep("")
+	o.shows("chime", "7 1")
+}
