@@ -151,3 +151,32 @@ func TestANewLeaderGivesAGrowingLoopNoMoreRoom(t *testing.T) {
 		t.Fatalf("a restart let the loop grow from %d to %d bytes", first, then)
 	}
 }
+
+func TestABacklogOfSmallValuesGivesAGrowingLoopNoMoreRoom(t *testing.T) {
+	t.Parallel()
+	h := openBrokerHosts(t, 1)[0]
+	succeed(t, "offer", "storage", "--dir", h.dir)
+	program := answering("home", "home/lamp") + `filter "pictures" {
+		  from  = home
+		  when  = startswith(value, "picture")
+		  needs = ["display"]
+		}
+		`
+	for _, name := range []string{"hall", "kitchen"} {
+		program += fmt.Sprintf("mqtt_out %q {\n from = pictures\n topic = \"home/screen\"\n}\n", name)
+	}
+	succeed(t, "deploy", "--dir", h.dir, write(t, "loop.hcl", program))
+	sensor := connectWire(t, h.addr, &packets.Connect{})
+	for range 2000 {
+		sensor.send(&packets.Publish{Topic: "home/hall", Payload: []byte("reading")})
+	}
+	for range 100 {
+		sensor.publish("home/hall", "picture"+strings.Repeat("x", 20_000), false)
+	}
+	succeed(t, "set", "limit", "1MiB", "--dir", h.dir)
+	succeed(t, "offer", "storage,display", "--dir", h.dir)
+	expect(t, 0, "keeps adding", "", "recv", "errors", "--count", "1", "--dir", h.dir)
+	if stored := fetch[bodyline.Traffic](t, "traffic", "--dir", h.dir).StoredBytes; stored > 30<<20 {
+		t.Fatalf("the loop was stopped only at %d MiB", stored>>20)
+	}
+}

@@ -100,7 +100,7 @@ func (b *Broker) waitsForInput(output, input *port) bool {
 	if !feeders[input.component] {
 		return b.program.Fills(input.component)
 	}
-	output.circles = h.fresh && !b.isFirstVisit(output) && !b.followsBacklog(output, feeders) && b.feedersOf(output, true)[input.component] && b.isSwelling()
+	output.circles = h.fresh && b.hasComeRound(output, feeders) && b.feedersOf(output, true)[input.component] && b.isSwelling()
 	return output.circles
 }
 

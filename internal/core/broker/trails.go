@@ -69,10 +69,12 @@ func (b *Broker) trailOf(output *port) (t trail, known bool) {
 	return nil, !b.isFresh(output) || b.jam.circlingFrom == 0 && b.until(output.born) < b.until(b.began)
 }
 
-// isFirstVisit reports whether an output's value in hand is known not to stem from one that it has published.
-func (b *Broker) isFirstVisit(output *port) bool {
-	t, known := b.trailOf(output)
-	return known && !slices.Contains(t, output.Flow)
+// hasComeRound reports whether an output's value in hand stems from one that it has published. Without a trail, that is a guess.
+func (b *Broker) hasComeRound(output *port, feeders map[int]bool) bool {
+	if t, known := b.trailOf(output); known {
+		return slices.Contains(t, output.Flow)
+	}
+	return !b.followsBacklog(output, feeders)
 }
 
 // enterTrail returns the time at which a message enters, from least on. No two trails share one.
