@@ -65,6 +65,8 @@ type Broker struct {
 	// formers has each client's former sessions, oldest first, and wills the sessions that have each will.
 	formers map[sessionName][]*session
 	wills   map[string][]*session
+	// leavers has the sessions that are marked LeftGroup.
+	leavers []*session
 	routes  node
 	// routeBytes is about the memory that routes takes.
 	routeBytes int

@@ -157,5 +157,20 @@ func (b *Broker) rouseGroups(sessions ...*session) {
 			}
 		}
 	}
+	b.leavers = slices.DeleteFunc(b.leavers, func(s *session) bool {
+		s.LeftGroup = !s.Ended && s.waiting.count+s.flight.count > 0
+		if s.LeftGroup && !s.connected() && (len(seen) > 0 || slices.Contains(sessions, s)) {
+			s.owesGroups, absent = true, append(absent, s)
+		}
+		return !s.LeftGroup
+	})
 	b.wakeInOrder(absent)
+}
+
+// noteLeaver follows the end of a shared subscription, after which the group no longer leads to the session.
+func (b *Broker) noteLeaver(s *session) {
+	if !s.LeftGroup && !s.Ended && s.Port == nil && s.waiting.count+s.flight.count > 0 && b.isAtVersion5() {
+		s.LeftGroup, b.leavers = true, append(b.leavers, s)
+		b.touchTerms(s)
+	}
 }

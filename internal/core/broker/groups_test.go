@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 const jobs = "$share/workers/job"
@@ -83,5 +84,28 @@ func TestAGroupsOldCommandGoesToNoMemberThatIsBackTooLate(t *testing.T) {
 		if r.dropped("front")+r.dropped("back") != 1 {
 			t.Fatalf("the reports are %q", r.reports)
 		}
+	}
+}
+
+// journal/bugs/broker-leaver-keeps-jobs.md
+func TestAMemberThatUnsubscribesAndLeavesHandsBackItsJobs(t *testing.T) {
+	for _, otherIsAway := range []bool{false, true} {
+		r, jobs := newRig(t), filter{Text: "$share/g/jobs", QoS: 1}
+		leaving := r.client(lasting("leaving"), jobs)
+		r.client(hello{Client: "boss"}).publish(message{Topic: "jobs", QoS: 1}, "sweep")
+		r.settle()
+		other := r.client(lasting("other"), jobs)
+		if otherIsAway {
+			other.leave()
+		}
+		leaving.send(brokerlink.Unsubscribe, 2, wire.MustJSON([]filter{jobs}))
+		leaving.leave()
+		if r.settle(); otherIsAway {
+			r.elect()
+			r.settle()
+			other = r.client(lasting("other"))
+		}
+		other.expect("jobs=sweep q1")
+		r.client(lasting("leaving")).expect()
 	}
 }

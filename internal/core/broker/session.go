@@ -52,6 +52,8 @@ type terms struct {
 	Overdue bool `json:"overdue,omitempty"`
 	// Overflowed is set once a message has been dropped for want of room. Nothing may be added to its queue after that.
 	Overflowed bool `json:"overflowed,omitempty"`
+	// LeftGroup is set once it has given up a shared subscription with a queue, which may have that group's messages.
+	LeftGroup bool `json:"left_group,omitempty"`
 	// Ended marks a session that no client can resume, and whose queues are being deleted.
 	Ended bool `json:"ended,omitempty"`
 }
@@ -179,6 +181,9 @@ func (b *Broker) loadSessions() {
 		s.lastReplay = b.lastID
 		if s.countStages(); s.Port == nil && !s.Ended {
 			b.reviewBorrowed(s)
+		}
+		if s.LeftGroup {
+			b.leavers = append(b.leavers, s)
 		}
 		b.inherit(s)
 		b.noteWill(s)

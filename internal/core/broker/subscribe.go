@@ -70,6 +70,9 @@ func (b *Broker) unsubscribe(s *session, filter brokerlink.Filter) (code byte) {
 	s.routeBytes, b.routeBytes = s.routeBytes-size, b.routeBytes-size
 	b.routes.remove(sub, levelsOf(sub.Text))
 	b.store.replace(subscriptionTable, numberKey(s.id)+sub.Text, nil)
+	if mqtttopic.Shared(sub.Text) {
+		b.noteLeaver(s)
+	}
 	return brokerlink.Success
 }
 
