@@ -41,3 +41,29 @@ func dieAfterAnElection(t *testing.T, twiceASecond func(*wireClient)) {
 	must(t, attic.conn.Close())
 	phone.expect("fault", "offline")
 }
+
+// journal/bugs/broker-user-edit-swallows-will.md
+func TestOnlyANewPasswordWithholdsAWillAndThatIsReported(t *testing.T) {
+	t.Parallel()
+	h := openBrokerHosts(t, 1)[0]
+	setUser := func(password string, rules ...string) {
+		expect(t, 0, "", password+"\n", append([]string{"mqtt", "user", "home", "--dir", h.dir}, rules...)...)
+	}
+	detector := func() *wireClient {
+		return connectWire(t, h.addr, &packets.Connect{
+			ClientID: "attic", Username: "home", Password: []byte("first secret"), UsernameFlag: true, PasswordFlag: true,
+			WillTopic: "fault", WillMessage: []byte("offline"), WillProperties: &packets.Properties{},
+		})
+	}
+	setUser("first secret", "--topic", "fault")
+	phone, attic := connectWire(t, h.addr, lasting("phone")), detector()
+	phone.subscribe("fault", 0)
+	setUser("first secret", "--topic", "fault", "--read", "time")
+	attic.expectNoMore()
+	must(t, attic.conn.Close())
+	phone.expect("fault", "offline")
+	detector()
+	setUser("second secret")
+	expect(t, 0, "its will, because its user has a new password", "", "recv", "errors", "--count", "1", "--dir", h.dir)
+	phone.expectNoMore()
+}

@@ -12,7 +12,9 @@ import (
 func (b *Broker) publishWill(s *session) {
 	message, ok := brokerlink.DecodeMessage(s.Will)
 	switch twin := b.twinOf(s); {
-	case !ok || !b.admits(&s.Hello):
+	case !ok || b.userOf(s) == nil:
+	case !b.admits(&s.Hello): // It may be a thief's.
+		b.drop(s, "from it, its will, because its user has a new password or is suspended")
 	case twin != nil:
 		b.drop(s, fmt.Sprintf("from it, its will, because %s came with the same will when its host was lost", twin.describe()))
 		b.spendTwin(s, twin)

@@ -66,9 +66,12 @@ func listedUser(v *view.View, user record.BrokerUser, rules []protocol.MQTTRule)
 	return listed
 }
 
-// storedUser checks a user, and hashes its password. If it has none, it keeps that of the user whom it replaces.
+// storedUser checks a user, and hashes its password. If it has none or the same, it keeps that of the user whom it replaces.
 func storedUser(user protocol.MQTTUser, replaced record.BrokerUser, issuer view.Issuer, readers password.Readers) (record.BrokerUser, error) {
 	stored := record.BrokerUser{Name: user.Name, Hash: user.Hash, Issuer: issuer, Suspended: user.Suspended && user.Name != ""}
+	if old, err := password.Parse(replaced.Hash); err == nil && user.Hash == "" && user.Password != "" && old.Matches([]byte(user.Password)) {
+		user.Password = ""
+	}
 	switch {
 	case len(user.Name) > maxMQTTNameBytes || strings.ContainsFunc(user.Name, unicode.IsControl):
 		return stored, protocol.Errorf(body.Rejected, "%.100q: a user's name has 1 to %d bytes, and no control characters", user.Name, maxMQTTNameBytes)
