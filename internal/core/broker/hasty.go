@@ -65,12 +65,18 @@ func (b *Broker) whyTooLate(next *successor, latest arrival) string {
 		slack = -repeatMargin
 	}
 	switch {
-	case latest != arrival{} && latest.Listener != next.Came.Listener && next.Hello.Age > ago+slack:
+	case latest != arrival{} && latest.Listener != next.Came.Listener && next.Hello.Age > ago+slack && !b.precedesUntimedOutage(latest.At):
 		return supersededReport
 	case next.Hello.Age > staleAge:
 		return staleReport
 	}
 	return ""
+}
+
+// precedesUntimedOutage reports whether a moment is longer ago than it seems, because no calendar has shown how long the Body was down since.
+func (b *Broker) precedesUntimedOutage(moment view.Noted) bool {
+	clock := &b.facts.View.Clock
+	return moment.Epoch < clock.Since && (clock.Unset || clock.Unsynced)
 }
 
 // departure is the last visit of a session that has ended. It is stored until any earlier connection would be stale.

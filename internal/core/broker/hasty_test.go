@@ -88,3 +88,14 @@ func TestAConnectThatHasWaitedOutAnElectionIsDatedAgain(t *testing.T) {
 	r.hosts[2].findHasty(lasting("door"), time.Second, "open")
 	watcher.expect("door=open q0")
 }
+
+func TestAConnectionThatWaitedForAColdStartWithoutACalendarCounts(t *testing.T) {
+	r, door := newRig(t), hello{Client: "door", Clean: true}
+	watcher := r.client(hello{Client: "watcher"}, filter{Text: "door"})
+	r.hosts[1].findHasty(door, 0, "open")
+	r.hosts[1].restart()
+	r.facts.View.Plan.Epoch, r.facts.View.Clock.Since, r.facts.View.Clock.Unset = 1, 1, true
+	r.elect()
+	r.hosts[1].findHasty(door, 10*time.Second, "shut")
+	watcher.expect("door=open q0", "door=shut q0")
+}
