@@ -104,6 +104,9 @@ type timely struct {
 
 // Read moves the deadline only once that has passed, so that a packet costs no timer.
 func (c timely) Read(p []byte) (n int, err error) {
+	if c.place != nil && !c.place.timed && nonblock.CorkOf(c.socket).Arrived() == 0 {
+		c.place.dawdles()
+	}
 	for due, looked := time.Now().Add(c.silence), false; ; {
 		if until := c.yielding.Load(); until != nil {
 			return c.readLastWords(p, *until)

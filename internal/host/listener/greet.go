@@ -76,6 +76,9 @@ func (c *conn) arrival() time.Duration {
 // layer puts what a door speaks between the socket and MQTT.
 func (l *Listener) layer(c *conn, door hostdir.Door) (err error) {
 	var stream net.Conn = timely{c.socket, c}
+	if door.TLS || door.WebSocket { // Its client must first be answered.
+		c.place.dawdles()
+	}
 	if door.TLS {
 		stream = l.secure(c, stream)
 		c.out = stream

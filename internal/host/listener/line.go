@@ -3,6 +3,7 @@ package listener
 import (
 	"context"
 	"sync"
+	"time"
 )
 
 // line has each client's connections reach the broker in the order in which this host accepted them.
@@ -20,28 +21,43 @@ type caller struct{ user, password, client string }
 type place struct {
 	line   *line
 	caller caller
-	// earlier is the line's sorted as it was before this place, and sort closes the one that has replaced it.
+	// earlier is the line's sorted as it was before this place, and sort closes the one that has replaced it, once that is closed.
 	earlier <-chan struct{}
 	sort    func()
+	// timed is set once the place is named, or is timed to be passed over.
+	timed bool
 	// ahead is the left of the caller's previous place, or nil.
 	ahead <-chan struct{}
 	left  chan struct{}
 	once  sync.Once
 }
 
-// join gives a new connection its place. One that has not said who it is within turnstileTime is passed over.
+// join gives a new connection its place.
 func (l *line) join() *place {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	sorted, sort := context.WithTimeout(context.Background(), turnstileTime)
+	sorted, sort := context.WithCancel(context.Background())
 	p := &place{line: l, earlier: l.sorted, sort: sort, left: make(chan struct{})}
 	l.sorted = sorted.Done()
 	return p
 }
 
+// dawdles has a place passed over unless it soon says who it is. It is called when the client is what it waits for, since a busy host is no reason.
+func (p *place) dawdles() {
+	p.timed = true
+	time.AfterFunc(turnstileTime, p.passOver)
+}
+
+func (p *place) passOver() {
+	if p.earlier != nil {
+		<-p.earlier
+	}
+	p.sort()
+}
+
 // name puts a place behind the earlier ones of its caller.
 func (p *place) name(c caller) {
-	if p.earlier != nil {
+	if p.timed = true; p.earlier != nil {
 		<-p.earlier
 	}
 	defer p.sort()
@@ -63,6 +79,7 @@ func (p *place) await() {
 // leave lets the caller's next connection go on, once the earlier ones have. It may be called any number of times.
 func (p *place) leave() {
 	p.once.Do(func() {
+		p.passOver()
 		p.await()
 		close(p.left)
 		p.line.mu.Lock()
