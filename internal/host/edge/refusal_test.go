@@ -1,13 +1,13 @@
 package edge
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // refusedMeter has saved one reading, and holds two that a full Body refuses.
@@ -71,11 +71,26 @@ func TestReadingsThatAreGivenUpAsTheirTenureEndsAreNotCalledSaved(t *testing.T) 
 }
 
 func TestAFullBodyDoesNotReplayWhatABrokerSentOnlyOnce(t *testing.T) {
-	if known.Bug(t, "entered an hour late") {
-		return
-	}
 	m := refusedMeter(t, redelivering{})
-	if m.resumeAfter(time.Hour); m.saved[1] == 2 {
-		t.Error("reading 2 entered an hour late")
+	m.take(2)
+	m.resumeAfter(time.Hour)
+	equal(t, "saved", m.saved, []int64{1, 0, 0, 3, 5, 6})
+	equal(t, "fates", m.fates, []bool{true, false, false, true, true, true})
+	equal(t, "reports", m.losses, []record.LossReport{{Tenure: 1, Last: 3, Refused: true}})
+}
+
+func TestWhatABrokerWouldRepeatOutlastsRefusalsAmidLostAnswers(t *testing.T) {
+	m := refusedMeter(t, redelivering{})
+	m.flaky = 0.5
+	for range 20 {
+		m.take(4)
+		m.run(10 * time.Second)
 	}
+	m.flaky = 0
+	m.resumeAfter(time.Minute)
+	var want []int64
+	for n := int64(1); n < 84; n += 2 {
+		want = append(want, n)
+	}
+	equal(t, "saved", slices.DeleteFunc(m.saved, func(n int64) bool { return n == 0 }), append(want, 84))
 }

@@ -41,6 +41,8 @@ type source struct {
 	// giveUpAt is 0 until the first unsaved reading is refused. The source has asked to give up those up to givenUp.
 	giveUpAt time.Duration
 	givenUp  uint64
+	// kept has those of them that the device would give again. They get new numbers once the rest are decided.
+	kept []Reading
 
 	starting lane
 	// stopDevice is set from when the device starts until its feed ends.
@@ -195,17 +197,15 @@ func (s *source) received(count int, receipt body.Receipt) {
 		s.decide(len(s.unsaved), receipt, s.decided)
 	default:
 		s.unanswered = s.unanswered || err.Unsure
-		if err.Code == body.Busy && s.outOfPatience() {
-			s.giveUp()
-		} else {
+		if err.Code != body.Busy || !s.outOfPatience() || !s.giveUp() {
 			s.sending.failed(s.edges, requestRetry, s)
 		}
 	}
 }
 
-// outOfPatience follows a refusal. A host that is leaving cannot wait, and a Repeater's device would only give its readings again.
+// outOfPatience follows a refusal. A host that is leaving cannot wait.
 func (s *source) outOfPatience() bool {
-	if _, repeater := s.instance.Source.(component.Repeater); repeater || s.edges.Member.View().Version < record.RefusedLossesSince {
+	if s.edges.Member.View().Version < record.RefusedLossesSince {
 		return false
 	}
 	now := s.edges.Env.Now()
@@ -218,8 +218,24 @@ func (s *source) outOfPatience() bool {
 
 // giveUp has the unsaved readings reported as lost. They are then sent once more, which
 // is never refused, and whose receipt says which of them an earlier attempt had saved.
-func (s *source) giveUp() {
-	s.givenUp = s.decided + uint64(len(s.unsaved))
+// It reports false if the device would only give them all again.
+func (s *source) giveUp() bool {
+	var once, again []Reading
+	for _, reading := range s.unsaved {
+		if s.repeats(reading) {
+			again = append(again, reading)
+		} else {
+			once = append(once, reading)
+		}
+	}
+	switch {
+	case len(once) == 0:
+		return false
+	case s.unanswered || s.givenUp > s.decided: // Their numbers may be in use, so the report counts too many.
+		s.givenUp = s.decided + uint64(len(s.unsaved))
+	default:
+		s.givenUp, s.unsaved = s.decided+uint64(len(once)), slices.Concat(once, again)
+	}
 	s.edges.Member.Submit(record.Command{Counted: &record.LossReport{Tenure: s.ID, Last: s.givenUp, Refused: true}}, func(_ record.Result, err *body.Error) {
 		if err != nil {
 			s.sending.failed(s.edges, requestRetry, s)
@@ -228,22 +244,31 @@ func (s *source) giveUp() {
 		s.sending.succeeded()
 		s.advance()
 	})
+	return true
 }
 
 // decide settles the first count unsaved readings. Those after final are lost.
 func (s *source) decide(count int, receipt body.Receipt, final uint64) {
-	for i, reading := range s.unsaved[:count] {
+	for _, reading := range s.unsaved[:count] {
 		s.decided++
 		skipped := slices.ContainsFunc(receipt.Lost, func(r record.Range) bool { return r.First <= s.decided && s.decided <= r.Last })
+		saved := s.decided <= final && s.decided > receipt.Forgotten && !skipped
+		if !saved && s.decided <= s.givenUp && s.repeats(reading) {
+			s.kept = append(s.kept, reading)
+			continue
+		}
 		if reading.Settled != nil {
-			reading.Settled(s.decided <= final && s.decided > receipt.Forgotten && !skipped)
+			reading.Settled(saved)
 		}
 		if s.decided > final && s.repeats(reading) {
 			s.spared++
 		}
-		s.unsaved[i] = Reading{}
 	}
+	clear(s.unsaved[:count])
 	s.unsaved, s.unanswered, s.giveUpAt = s.unsaved[count:], false, 0
+	if len(s.kept) > 0 && s.decided >= s.givenUp {
+		s.unsaved, s.kept = append(s.kept, s.unsaved...), nil
+	}
 	s.sending.succeeded()
 }
 
