@@ -14,6 +14,7 @@ const unseenGap = time.Minute
 // actingSite is the site of one round of actions.
 type actingSite struct {
 	site
+	*memo
 	mu     sync.Mutex
 	causes []string
 }
