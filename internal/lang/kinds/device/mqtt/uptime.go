@@ -100,7 +100,7 @@ func noteUptime(ctx component.Context, m device.Message) {
 	}
 	started := ctx.Now().Add(-uptime)
 	if storeTime(ctx, "seems started", started); load(ctx, "started") == 0 {
-		storeTime(ctx, "started", started)
+		storeTime(ctx, "started", ctx.Now().Add(-max(uptime, restartMargin/2))) // That it runs now needs no margin for whole seconds.
 	}
 }
 
