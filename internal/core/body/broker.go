@@ -26,6 +26,9 @@ func (m *Member) pollBrokerLink() {
 		m.local.WakeAt(m.brokerLink.Poll(m.local.Now))
 	}
 	if m.hasBrokerWave() {
+		if m.View().Version >= 5 {
+			m.brokerLink.MarkBelated()
+		}
 		wave := m.brokerLink.AppendWave(wire.Borrow(), m.streamClient.leaderStream.BrokerRoom())
 		m.streamClient.leaderStream.PutBroker(m.brokerLink.ID(), wave)
 		wire.GiveBack(wave)

@@ -296,6 +296,8 @@ func (b *Broker) handleFor(s *session, e brokerlink.Event) bool {
 		return b.eachFilter(s, e, brokerlink.UnsubAck, b.afresh(b.unsubscribe))
 	case brokerlink.Publish:
 		return b.takePublish(s, e)
+	case brokerlink.Belated:
+		b.dropBelated(s, e)
 	case brokerlink.Duplicate:
 		s.duplicate = e.Packet
 	case brokerlink.Seed:

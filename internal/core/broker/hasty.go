@@ -2,6 +2,7 @@ package broker
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
@@ -71,6 +72,12 @@ func (b *Broker) whyTooLate(next *successor, latest arrival) string {
 		return staleReport
 	}
 	return ""
+}
+
+// dropBelated holds the message of an ordinary connection to the same limit, once nobody waits for its answer.
+func (b *Broker) dropBelated(s *session, e brokerlink.Event) {
+	message, _ := brokerlink.DecodeMessage(e.Body)
+	b.drop(s, fmt.Sprintf("from it, the last %.100q to %.200q, because its host had no leader for over a minute, and it had gone", message.Payload, message.Topic))
 }
 
 // precedesUntimedOutage reports whether a moment is longer ago than it seems, because no calendar has shown how long the Body was down since.

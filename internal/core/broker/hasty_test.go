@@ -99,3 +99,18 @@ func TestAConnectionThatWaitedForAColdStartWithoutACalendarCounts(t *testing.T) 
 	r.hosts[1].findHasty(door, 10*time.Second, "shut")
 	watcher.expect("door=open q0", "door=shut q0")
 }
+
+// journal/bugs/broker-outage-keeps-old-command.md
+func TestALongOutageDropsOnlyTheOldMessagesOfClientsThatHaveGone(t *testing.T) {
+	r := newRig(t)
+	lock, phone, keypad := r.client(hello{Client: "lock"}, filter{Text: "door"}), r.client(hello{Client: "phone"}), r.client(hello{Client: "keypad"})
+	phone.publish(message{Topic: "door", QoS: 1}, "unlock")
+	keypad.publish(message{Topic: "door", QoS: 1}, "patient")
+	r.hosts[0].link.Poll(r.facts.Now)
+	r.tick(80 * time.Second)
+	phone.publish(message{Topic: "door"}, "recent")
+	phone.leave()
+	r.elect()
+	lock.expect("door=patient q0", "door=recent q0")
+	r.expectReports(`client "phone": dropped 1 message from it, the last "unlock" to "door", because its host had no leader for over a minute, and it had gone`)
+}

@@ -25,6 +25,7 @@ const (
 	Ping                             // a PINGREQ that follows events which are not saved yet
 	Seed                             // a Message to retain for the owner, unless its topic has one
 	Duplicate                        // the next Publish, at QoS 2, has the DUP flag; since version 5
+	Belated                          // a Message that has waited for over StaleAge, and whose client has gone; since version 5
 )
 
 // Event is one thing that a listener tells the broker.

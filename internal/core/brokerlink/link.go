@@ -37,6 +37,7 @@ type Link struct {
 	unsaved []byte
 	taken   uint64
 	sent    int
+	ages    ages
 	// mostUnsaved is the longest that it has been since its memory was last let go.
 	mostUnsaved int
 	// next is the coming wave's Next.
@@ -59,7 +60,7 @@ const settleDelay = 100 * time.Millisecond
 
 // Poll settles the batches whose time has come, and returns when it must be called again.
 func (l *Link) Poll(now time.Duration) time.Duration {
-	if l.left {
+	if l.ages.poll(now); l.left {
 		return timing.Never
 	}
 	if l.settling > l.settled && now >= l.settleAt {
@@ -89,7 +90,7 @@ func (l *Link) ID() uint64 { return l.id }
 
 // Send queues encoded events. The caller bounds how many are not yet Saved.
 func (l *Link) Send(events []byte) {
-	l.unsaved = append(l.unsaved, events...)
+	l.unsaved, l.ages.bytes = append(l.unsaved, events...), l.ages.bytes+uint64(len(events))
 	l.mostUnsaved = max(l.mostUnsaved, len(l.unsaved))
 }
 
