@@ -79,7 +79,8 @@ func (b *Broker) permit(s *session, topics string, write bool) (code byte) {
 			continue
 		}
 		switch filter, safe := expand(&rule, &s.Hello); {
-		case !safe:
+		case !safe && (rule.Read || rule.Write):
+		case !safe: // Nobody can say what it would deny.
 			return brokerlink.NotAuthorized
 		case !rule.Read && !rule.Write && mqtttopic.Covers(filter, topics):
 			return brokerlink.FirstFailure
