@@ -40,6 +40,7 @@ func (b *Broker) feedInputs() {
 	line := func(s *session) {
 		if b.mayAdvance(s) {
 			it, _ := s.waiting.front()
+			it.id = b.turnOf(&it)
 			at, _ := slices.BinarySearchFunc(turns, it.id, func(t turn, id uint64) int { return cmp.Compare(id, t.id) })
 			turns = slices.Insert(turns, at, turn{it.id, s})
 		}
@@ -56,6 +57,17 @@ func (b *Broker) feedInputs() {
 		line(s)
 	}
 	b.inputsWait = slices.ContainsFunc(b.ports, func(s *session) bool { return s.waiting.count > 0 })
+}
+
+// turnOf is an item's id, or that of the retained message for which it stands, if it names just one topic.
+func (b *Broker) turnOf(it *item) uint64 {
+	if it.replay != "" {
+		if stored := b.store.get(retainedTable, it.replay); len(stored) > 0 {
+			retained, _ := b.store.readItem(stored)
+			return min(it.id, retained.id)
+		}
+	}
+	return it.id
 }
 
 // FedThrough is a time up to which every message has entered that is about to. Timers after it must wait for the rest.
