@@ -1,0 +1,23 @@
+package broker
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/lab/known"
+)
+
+// journal/bugs/broker-outage-spares-session.md
+func TestAPowerCutCountsTowardsASessionsExpiry(t *testing.T) {
+	if known.Bug(t, "door=unlock") {
+		return
+	}
+	r, lock := newRig(t), hello{Client: "lock", Expiry: 10}
+	r.hosts[1].client(lock, filter{Text: "door", QoS: 1})
+	r.hosts[1].vanish()
+	r.client(hello{Client: "phone"}).publish(message{Topic: "door", QoS: 1}, "unlock")
+	r.settle()
+	r.tick(80 * time.Second)
+	r.elect()
+	r.client(lock, filter{Text: "door", QoS: 1}).expect()
+}
