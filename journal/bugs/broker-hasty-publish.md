@@ -66,4 +66,15 @@ So must one whose earlier CONNECT was held up between its host and the leader, a
 **Tests.** `TestAConnectionThatWasLeftOpenAtAPausedHostDoesNotFollowALaterOne`, `TestAHastyMessageOfQoS2ThatWasAtOnceCompletedElsewhereCountsOnce` and `TestANewLeaderKnowsOfALaterConnectionWhoseSessionHasEnded` failed before.
 The first test on this page used to demand that the message of QoS 2 be dropped, and now demands it once.
 
+## A cold start, and a busy host
+
+**Found by** an independent tester (a model), on recent fixes.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| Boards without a clock returned from a power cut. A sensor's only connection was refused, as older than one from before the cut. | The outage had no length, so the earlier connection seemed only moments old. | A connection from before an outage that no calendar has timed supersedes none. | `TestAConnectionThatWaitedForAColdStartWithoutACalendarCounts`, which failed before |
+| A host woke on a busy machine, and swapped a hasty sensor's messages. | The 15 ms in which a connection must say who it is also ran while the host had yet to read it. | They begin once the kernel has nothing more from that client. With TLS or WebSocket they begin with its greeting. | `TestOnlyAConnectionWhoseClientDawdlesIsPassedOver` |
+
+The first fix has a cost. A host that stayed up through such an outage, out of the others' reach, can pass on an old connection after a later one.
+
 **Still open.** The kernel of macOS does not give the time of the last byte, so there a connection's age leaves out a pause of the host's process. No Mac was at hand, so no fix was tried and no test shows it.

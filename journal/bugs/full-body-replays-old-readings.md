@@ -14,7 +14,16 @@ Two other fixes were weighed, and not built. Stopping the device leaves the old 
 
 **Cost.** A refusal of over 2 s now loses readings, with a report, where up to 1 MiB of them used to arrive late. That includes a pipe whose writer could have waited. A source that is refused writes one small record every 2 s or so. The record needs version 5.
 
-**What is left.** An `mqtt_in` at an outside broker still holds its messages. Those of QoS 1 must not be given up, since the broker would send them again. Those of QoS 0 lie between them and the session's own notices, and the cursor can only skip a whole range.
-`TestAFullBodyDoesNotReplayWhatABrokerSentOnlyOnce` is marked to fail.
-
 **Test.** `TestReadingsThatAFullBodyRefusesAreReportedAndNeverEnter` and `TestAHostThatLeavesAFullBodyFirstReportsItsReadings` failed before. `TestReadingsOutlastOtherRefusals` and `TestALongRefusalOfASourceMakesOneExactReport` guard the fix.
+
+## An `mqtt_in` at an outside broker
+
+Its messages of QoS 1 must not be given up, since the broker would send them again. Those of QoS 0 lie between them and the session's own notices, and the cursor can only skip a whole range. So it held them all.
+
+**Fix.** A refused attempt has used no numbers. The host moves the messages of QoS 0 to the front, and gives up only those. If an attempt is unanswered, as after an election, it gives up all, and then sends those that must stay again under new numbers.
+
+**Cost.** In that last case the report counts too many.
+
+**Tests.** `TestAFullBodyDoesNotReplayWhatABrokerSentOnlyOnce` failed before. `TestWhatABrokerWouldRepeatOutlastsRefusalsAmidLostAnswers` guards the fix.
+
+**What is left.** Messages of QoS 1 enter once there is room, as they do after any absence, since MQTT does not say how long a broker has had one. Once 1 MiB of them waits, the input reads no more, so later ones of QoS 0 wait at the broker too.

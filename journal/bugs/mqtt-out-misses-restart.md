@@ -9,11 +9,16 @@
 **Fix.** An output connects when its tenure begins, and again after it has closed a working connection. Shared connections are closed only with the last such output.
 Treating every first contact as a return would have sent a message for a topic that nobody reads to `errors` after each move.
 
-**Still open.** A restart that was over before the host took the output up goes unseen, as when both return from a power cut. An unheard message is then listed as a possible loss. `TestAnOutputThatStartsJustAfterItsBrokerWaitsForSubscribers` is marked to fail.
+A restart that was over before the host took the output up still went unseen, as when both returned from a power cut.
 
 **What failed.** In `ce9e72b0` a guest first read `$SYS/broker/uptime`, and under a minute counted as a return. Another independent tester (a model) saw a siren wait 53 s behind an unheard message, at a broker that was 65 s old. `ae529e8e` mended that by counting from the broker's start.
-But a host that has just started does not know which topics never had a subscriber. After a power cut, one such topic held up the siren behind it until that expired. That was worse, so both were undone. A fix needs those topics in stored state.
+But a host that has just started does not know which topics never had a subscriber. After a power cut, one such topic held up the siren behind it until that expired. That was worse, so both were undone.
 
-**Cost.** One idle connection for each host and login.
+**The second fix.** From version 5, an output stores a short mark for each topic that has had a subscriber, as its bookmark. Only when such a topic has none does it ask for the uptime, and only that topic waits.
+Storing the unread topics instead would make each new one wait.
 
-**Test.** `TestAnOutputThatHasYetToPublishNoticesItsBrokersRestart`, which failed before.
+**What no design can do.** At a young broker, a topic that the output has never used may have a device that is slow to return, or none. The broker answers alike, and only the first should hold up later values. Such a message is listed as a possible loss. So is one at a broker that does not tell its uptime, or past the first 450 topics.
+
+**Cost.** One idle connection for each host and login. One small record for each tenure, and one whenever a topic gains its first subscriber or loses its last.
+
+**Tests.** `TestAnOutputThatHasYetToPublishNoticesItsBrokersRestart` and `TestAnOutputThatStartsJustAfterItsBrokerWaitsForSubscribers`, which failed before.

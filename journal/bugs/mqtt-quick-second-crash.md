@@ -8,7 +8,9 @@ The input gets the next message, but `errors` stays empty and `health` passes. `
 **Cause.** A crash shows only as a later start, which `checkUptime` works out from the broker's uptime. It overlooks a start that is later by under 3 s, plus the time that the uptime may have waited,
 since an uptime has whole seconds and the Body's time takes small steps. Until a live uptime has come, the former start is known only from a retained one, which by default can make it seem 10 s later still.
 
-**No fix has been tried.** A smaller margin would bring back [false reports](false-broker-restart.md). Reporting an uptime that is lower than one heard before needs no margin, but misses the case above, in which both are 0.
-The likeliest fix is to list a possible loss whenever a connection ends within the margin of the broker's known start.
+**A partial fix.** That the broker was running when its first uptime came needs no margin for whole seconds. So a start that is over 1.5 s after that moment is now reported. `TestARestartJustAfterTheLastStartIsReported` failed before.
 
-**Test.** `TestARestartJustAfterTheLastStartIsReported` is marked to fail. It gives the input those uptimes, since real processes cannot be made to crash within 3 s on a busy machine.
+**Still open.** A restart within 1.5 s of that moment, or within 3 s of the start that the uptimes gave, is still overlooked. A smaller margin would bring back [false reports](false-broker-restart.md), since one start and two can then give the same uptimes.
+Listing a possible loss whenever a connection ends so soon has not been tried.
+
+**Test.** `TestARestartASecondAfterTheLastStartIsReported` is marked to fail. It gives the input those uptimes, since real processes cannot be made to crash so quickly on a busy machine.

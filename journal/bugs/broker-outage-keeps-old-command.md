@@ -1,0 +1,18 @@
+# A command that waited through a long outage entered as new
+
+**Found by** an independent tester (a model), on the Body's broker.
+
+**How it showed.** While the Body had no majority, a connected phone published UNLOCK, got no answer and hung up. The lock got it 80 s later, through an output whose `expiry` was 5 s.
+
+**Cause.** A host keeps its clients' events until a leader takes them, and only a CONNECT had an age.
+
+**Fix.** The host dates all its unsaved events. From version 5, it marks a message that is over 65 s old and whose connection has ended, and the broker drops and reports that. A hasty client's connection has the same limit.
+A client that is still connected is still waiting for its answer, so its message counts.
+
+Giving the message its true time was not built. Timers may already have fired for later times when it arrives, so it would need an age apart from its place in the order.
+
+**Cost.** After an outage of over a minute, the readings that devices sent before they gave up are dropped and reported, where they used to enter late.
+
+**What is left.** An `expiry` counts from a message's saving, so it leaves out a shorter wait for a leader.
+
+**Test.** `TestALongOutageDropsOnlyTheOldMessagesOfClientsThatHaveGone`, which failed before.
