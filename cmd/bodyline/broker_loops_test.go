@@ -167,16 +167,17 @@ func TestABacklogOfSmallValuesGivesAGrowingLoopNoMoreRoom(t *testing.T) {
 	}
 	succeed(t, "deploy", "--dir", h.dir, write(t, "loop.hcl", program))
 	sensor := connectWire(t, h.addr, &packets.Connect{})
-	for range 2000 {
-		sensor.send(&packets.Publish{Topic: "home/hall", Payload: []byte("reading")})
-	}
 	for range 100 {
+		for range 50 {
+			sensor.send(&packets.Publish{Topic: "home/hall", Payload: []byte("reading")})
+		}
 		sensor.publish("home/hall", "picture"+strings.Repeat("x", 20_000), false)
 	}
 	succeed(t, "set", "limit", "1MiB", "--dir", h.dir)
 	succeed(t, "offer", "storage,display", "--dir", h.dir)
 	expect(t, 0, "keeps adding", "", "recv", "errors", "--count", "1", "--dir", h.dir)
-	if stored := fetch[bodyline.Traffic](t, "traffic", "--dir", h.dir).StoredBytes; stored > 30<<20 {
-		t.Fatalf("the loop was stopped only at %d MiB", stored>>20)
+	time.Sleep(3 * time.Second) // A loop that is only slowed would go on.
+	if stored := fetch[bodyline.Traffic](t, "traffic", "--dir", h.dir).StoredBytes; stored > 20<<20 {
+		t.Fatalf("the loop has grown to %d MiB", stored>>20)
 	}
 }
