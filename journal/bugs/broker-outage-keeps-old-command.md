@@ -7,7 +7,7 @@
 **Cause.** A host keeps its clients' events until a leader takes them, and only a CONNECT had an age.
 
 **Fix.** The host dates all its unsaved events. From version 5, it marks a message that is over 65 s old and whose connection has ended, and the broker drops and reports that. A hasty client's connection has the same limit.
-A client that is still connected is still waiting for its answer, so its message counts.
+A client that is still connected is still waiting for its answer, so its message counts. So does one above QoS 0 from a lasting session. A first version dropped those too, and the random test of faults showed its reports to be false, since such a client sends the message again.
 
 Giving the message its true time was not built. Timers may already have fired for later times when it arrives, so it would need an age apart from its place in the order.
 

@@ -297,7 +297,7 @@ func (b *Broker) handleFor(s *session, e brokerlink.Event) bool {
 	case brokerlink.Publish:
 		return b.takePublish(s, e)
 	case brokerlink.Belated:
-		b.dropBelated(s, e)
+		return b.dropsBelated(s, e) || b.takePublish(s, e)
 	case brokerlink.Duplicate:
 		s.duplicate = e.Packet
 	case brokerlink.Seed:

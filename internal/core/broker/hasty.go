@@ -74,10 +74,15 @@ func (b *Broker) whyTooLate(next *successor, latest arrival) string {
 	return ""
 }
 
-// dropBelated holds the message of an ordinary connection to the same limit, once nobody waits for its answer.
-func (b *Broker) dropBelated(s *session, e brokerlink.Event) {
+// dropsBelated holds the message of an ordinary connection to the same limit, once nobody waits for its answer.
+// It spares one that a lasting client would only send again.
+func (b *Broker) dropsBelated(s *session, e brokerlink.Event) bool {
 	message, _ := brokerlink.DecodeMessage(e.Body)
+	if message.QoS > 0 && s.Expiry > 0 {
+		return false
+	}
 	b.drop(s, fmt.Sprintf("from it, the last %.100q to %.200q, because its host had no leader for over a minute, and it had gone", message.Payload, message.Topic))
+	return true
 }
 
 // precedesUntimedOutage reports whether a moment is longer ago than it seems, because no calendar has shown how long the Body was down since.

@@ -66,7 +66,7 @@ func (b *Broker) hearFormer(f *session, e brokerlink.Event) {
 	case e.Kind == brokerlink.Close:
 		b.endFormer(f)
 	case e.Kind == brokerlink.Belated:
-		b.dropBelated(f, e)
+		b.dropsBelated(f, e)
 	case e.Kind != brokerlink.Publish || !ok || message.QoS > 0 || !b.admits(&f.Hello):
 	case f.Former.Passed:
 		b.drop(f, "from it, because a host that was out of reach held them until the client had sent later ones elsewhere")
