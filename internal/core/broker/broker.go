@@ -92,8 +92,8 @@ type Broker struct {
 	movingBacklog bool
 
 	// ready holds the sessions that have something to do, and changed those that the step must store.
-	ready, changed []*session
-	reports        []string
+	ready, changed  []*session
+	reports, missed []string
 	// timersDue is when the first session's timer is, and stepDue when what has changed must go to the log.
 	timersDue, stepDue time.Duration
 	// firstWaveAt is when a wave last came while no other waited.
@@ -187,6 +187,7 @@ func (b *Broker) Step(facts Facts) *Proposal {
 		b.lastEqualPart = 0
 	}
 	b.followProgram()
+	b.reportMoves()
 	b.forgetAbsentListeners()
 	b.fireTimers()
 	b.endRests()
@@ -239,8 +240,8 @@ func (b *Broker) cut() *Proposal {
 	stored, moved := b.store.bytes, b.movedNow
 	b.cutBytes = stored
 	writes, keys := b.store.cut()
-	step := record.BrokerStep{Stored: b.store.bytes, Writes: writes, Reports: b.reports}
-	b.changed, b.reports, b.stepDue, b.unhurried, b.movedNow = nil, nil, timing.Never, 0, 0
+	step := record.BrokerStep{Stored: b.store.bytes, Writes: writes, Reports: b.reports, Missed: b.missed}
+	b.changed, b.reports, b.missed, b.stepDue, b.unhurried, b.movedNow = nil, nil, nil, timing.Never, 0, 0
 	defer wire.GiveBack(writes)
 	defer wire.GiveBack(b.fed)
 	b.cutPorts(&step)

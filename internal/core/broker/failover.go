@@ -5,7 +5,6 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
-	"strings"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -87,22 +86,6 @@ func (b *Broker) reportUnsure(s *session) {
 	if s.unsure > 0 {
 		b.reports = append(b.reports, fmt.Sprintf("%s: may have missed %s at QoS 0, sent just before its connection was lost with its host", s.describe(), messages(s.unsure)))
 	}
-}
-
-// reportLost tells the owner of a listener that is given up with its connections. Nobody can count what it had not passed on.
-func (b *Broker) reportLost(l *listener) {
-	if l.left || len(l.sessions) == 0 {
-		return
-	}
-	const named = 5
-	var clients []string
-	for _, conn := range slices.Sorted(maps.Keys(l.sessions))[:min(len(l.sessions), named)] {
-		clients = append(clients, l.sessions[conn].describe())
-	}
-	if others := len(l.sessions) - named; others > 0 {
-		clients = append(clients, fmt.Sprintf("and %d more", others))
-	}
-	b.reports = append(b.reports, "a host was lost with the connections of "+strings.Join(clients, ", ")+"; messages at QoS 0 that it still held from or for them are lost")
 }
 
 const unconfirmedCause = "for it, because it had not confirmed them and came back with a clean session; it may have got them"

@@ -41,6 +41,9 @@ type listener struct {
 	heardAt view.Noted
 	// left is set once it has closed its connections, though its stream may last while its host hands over.
 	left bool
+	// bereft describes the clients for reportMoves, the last of which was added at bereftAt.
+	bereft   []string
+	bereftAt time.Duration
 	// shakyUntil is when its last absence no longer explains a broken connection.
 	shakyUntil time.Duration
 	// inbox holds the events that wait. The first repeats of them have already been taken, from an earlier stream.
@@ -148,6 +151,8 @@ func (l *listener) due() time.Duration {
 	switch {
 	case len(l.inbox) > 0:
 		return 0
+	case len(l.bereft) > 0:
+		return l.bereftAt + brokerlink.ShakyTime
 	case l.stream == nil:
 		return l.lostAt + ListenerGrace
 	}

@@ -42,13 +42,13 @@ type rig struct {
 	t     *testing.T
 	saved tables
 	// stored is the broker's part of the Body, and others the rest.
-	stored, others int64
-	lagging        bool
-	reports        []string
-	facts          Facts
-	broker         *Broker
-	unsaved        []*Proposal
-	hosts          []*host
+	stored, others  int64
+	lagging         bool
+	reports, missed []string
+	facts           Facts
+	broker          *Broker
+	unsaved         []*Proposal
+	hosts           []*host
 	// written has every key that may get no other value.
 	written map[tableKey]bool
 }
@@ -204,6 +204,7 @@ func (r *rig) commit() bool {
 		}
 	})
 	r.unsaved, r.stored, r.reports = r.unsaved[1:], step.Stored, append(r.reports, step.Reports...)
+	r.missed = append(r.missed, step.Missed...)
 	r.facts.Index++
 	first.Saved()
 	return true

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"encoding/json"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
@@ -64,6 +65,9 @@ func (b *Broker) hearFormer(f *session, e brokerlink.Event) {
 	message, ok := brokerlink.DecodeMessage(e.Body)
 	switch {
 	case e.Kind == brokerlink.Close:
+		if farewell := new(brokerlink.Farewell); json.Unmarshal(e.Body, farewell) == nil && farewell.Lost {
+			b.noteMovedAway(f)
+		}
 		b.endFormer(f)
 	case e.Kind == brokerlink.Belated:
 		b.dropsBelated(f, e)

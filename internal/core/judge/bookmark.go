@@ -23,8 +23,7 @@ func (b *Metadata) bookmark(mark *record.Bookmark) (record.Result, *record.Rejec
 		if len(mark.Missed) > maxMissedBytes {
 			return record.Result{}, record.Reject(record.Invalid, "the cause has %d bytes, and the limit is %d", len(mark.Missed), maxMissedBytes)
 		}
-		b.Losses = slices.DeleteFunc(b.Losses, func(l record.Loss) bool { return l.Component == mark.Component && l.Unseen == mark.Missed })
-		b.AddLoss(record.Loss{Component: mark.Component, Time: b.Time, Unseen: mark.Missed})
+		b.noteMissed(mark.Component, mark.Missed)
 		return record.Result{}, nil
 	}
 	if mark.Text == nil {
@@ -35,4 +34,10 @@ func (b *Metadata) bookmark(mark *record.Bookmark) (record.Result, *record.Rejec
 	}
 	b.Accounts[c].Bookmark = *mark.Text
 	return record.Result{}, nil
+}
+
+// noteMissed lists a possible loss, in place of any earlier one with its cause.
+func (b *Metadata) noteMissed(component, cause string) {
+	b.Losses = slices.DeleteFunc(b.Losses, func(l record.Loss) bool { return l.Component == component && l.Unseen == cause })
+	b.AddLoss(record.Loss{Component: component, Time: b.Time, Unseen: cause})
 }

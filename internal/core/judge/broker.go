@@ -15,7 +15,7 @@ func (b *Metadata) applyBrokerStep(r *wire.Reader) *record.Rejection {
 	if !ok || !b.fitsProgram(&step) {
 		return record.ErrMalformed
 	}
-	if rejection := b.checkVersion(step.Feeds); rejection != nil {
+	if rejection := b.checkVersion(record.BrokerStep{Feeds: step.Feeds, Missed: step.Missed}); rejection != nil {
 		return rejection
 	}
 	b.shelf.WriteBroker(step)
@@ -35,6 +35,9 @@ func (b *Metadata) applyBrokerStep(r *wire.Reader) *record.Rejection {
 	for _, report := range step.Reports {
 		b.noteRefusal(&record.Failure{Component: record.BrokerName, Cause: report})
 		b.troubleEdits++
+	}
+	for _, cause := range step.Missed {
+		b.noteMissed(record.BrokerName, cause)
 	}
 	return nil
 }

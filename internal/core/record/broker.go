@@ -36,6 +36,8 @@ type BrokerStep struct {
 	Reports []string
 	Feeds   []BrokerFeed
 	Takes   []BrokerTake
+	// Missed has the causes of possible losses. Each is a constant sentence.
+	Missed []string `since:"5"`
 }
 
 // BrokerFeed adds values to the inbox of a component that uses the broker.
@@ -90,10 +92,13 @@ func (s *BrokerStep) Record() []byte {
 	for _, take := range s.Takes {
 		rec = wire.AppendUints(rec, uint64(take.Outbox), take.Through)
 	}
-	if slices.ContainsFunc(s.Feeds, func(feed BrokerFeed) bool { return feed.Time != 0 }) {
+	if len(s.Missed) > 0 || slices.ContainsFunc(s.Feeds, func(feed BrokerFeed) bool { return feed.Time != 0 }) {
 		for _, feed := range s.Feeds {
 			rec = wire.AppendInt(rec, feed.Time)
 		}
+	}
+	for _, cause := range s.Missed {
+		rec = wire.AppendBytes(rec, cause)
 	}
 	return rec
 }
@@ -115,5 +120,8 @@ func ReadBrokerStep(r *wire.Reader) (s BrokerStep, ok bool) {
 			s.Feeds[i].Time = r.Int()
 		}
 	}
-	return s, r.Err() == nil && !r.More() && s.EachWrite(func(BrokerTable, []byte, []byte) {})
+	for r.More() {
+		s.Missed = append(s.Missed, string(r.Bytes()))
+	}
+	return s, r.Err() == nil && !slices.Contains(s.Missed, "") && s.EachWrite(func(BrokerTable, []byte, []byte) {})
 }

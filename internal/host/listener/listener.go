@@ -122,7 +122,7 @@ func (l *Listener) serve(socket net.Conn, door hostdir.Door, place *place, answe
 	}
 }
 
-// currentHub waits for the Body's member to run. A host that no client has reached has no hub, and so costs the Body nothing.
+// currentHub waits for the Body's member to run.
 func (l *Listener) currentHub() (*hub, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -140,6 +140,22 @@ func (l *Listener) currentHub() (*hub, error) {
 		go l.endAtRemoval(h)
 	}
 	return h, nil
+}
+
+// stayKnown keeps a hub even without clients, so that the broker lists a possible loss if this host dies with hasty ones.
+func (l *Listener) stayKnown() {
+	for l.ctx.Err() == nil {
+		next := l.body.Changed()
+		if l.serves() && l.body.View().Version >= 5 {
+			if h, err := l.currentHub(); err == nil {
+				next = h.ctx.Done()
+			}
+		}
+		select {
+		case <-next:
+		case <-l.ctx.Done():
+		}
+	}
 }
 
 func (l *Listener) close() {

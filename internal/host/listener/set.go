@@ -46,6 +46,7 @@ func (s *Set) Serve(b *host.Body, socket net.Listener, door hostdir.Door) {
 		s.served = append(s.served, b)
 		b.ServesMQTT()
 		l.running.Go(l.tendSeals)
+		l.running.Go(l.stayKnown)
 	}
 }
 

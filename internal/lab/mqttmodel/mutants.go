@@ -61,7 +61,7 @@ var Mutants = []Mutant{
 		"case PLANTED && b.facts.Full || space == bodyIsFull && it.qos == 0:", history.Missing).in("full-body"),
 	mutant("different inputs' messages have one time", "feed.go", "if p != b.fedTo {", "if !PLANTED && p != b.fedTo {", history.Sequence),
 	mutant("an outage does not age what waits", "sweep.go", "if s.connected() ||", "if PLANTED || s.connected() ||", history.StaleRead).in("power-cuts"),
-	mutant("the loss of a host is not reported", "failover.go", "if l.left ||", "if PLANTED || l.left ||", history.ReadingLost),
+	mutant("the loss of a host is not reported", "unseen.go", "l.left ||", "PLANTED || l.left ||", history.ReadingLost),
 	mutant("a former connection's messages are dropped in silence", "takeover.go", "case f.Former.Passed:",
 		"case PLANTED && f.Former.Passed:\ncase f.Former.Passed:", history.ReadingLost),
 	mutant("a follower obeys what is foretold before its own sync", "../body/broker.go", "return b.index <=",

@@ -8,19 +8,13 @@ import (
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
-
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // journal/bugs/broker-hasty-in-a-cut.md
-func TestAHastyMessageOutlastsTheDeathOfAHostWithoutALeader(t *testing.T) {
+func TestAHastyMessageThatDiesWithItsHostIsListedAsAPossibleLoss(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, `got "later" on t, want "on"`) {
-		return
-	}
 	hosts := openBrokerHosts(t, 3)
-	panel := connectWire(t, hosts[0].addr, lasting("panel"))
-	panel.subscribe("t", 0)
+	awaitWhole(t, hosts)
 	hosts[0].signal(syscall.SIGSTOP)
 	hosts[1].signal(syscall.SIGSTOP)
 	time.Sleep(time.Second)
@@ -30,8 +24,11 @@ func TestAHastyMessageOutlastsTheDeathOfAHostWithoutALeader(t *testing.T) {
 	hosts[0].signal(syscall.SIGCONT)
 	hosts[1].signal(syscall.SIGCONT)
 	hosts[2].serve(t)
-	connectWire(t, hosts[2].addr, lasting("s")).publish("t", "later", false)
-	panel.expect("t", "on")
+	for end := time.Now().Add(patience); !strings.Contains(succeed(t, "losses", "--dir", hosts[0].dir), "a host that served MQTT"); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatal("no possible loss is listed")
+		}
+	}
 }
 
 // journal/bugs/broker-replay-skips-replaced-topic.md
