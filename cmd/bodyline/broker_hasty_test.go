@@ -106,14 +106,24 @@ func TestAConnectionThatWasLeftOpenAtAPausedHostDoesNotFollowALaterOne(t *testin
 
 func TestAHastyMessageOfQoS2ThatWasAtOnceCompletedElsewhereCountsOnce(t *testing.T) {
 	t.Parallel()
+	completeElsewhere(t, true)
+}
+
+func TestAHastyMessageOfQoS2CountsOnceThoughItsSocketStaysOpen(t *testing.T) {
+	t.Parallel()
+	completeElsewhere(t, false)
+}
+
+func completeElsewhere(t *testing.T, closes bool) {
 	hosts := openBrokerHosts(t, 3)
 	hosts[2].signal(syscall.SIGSTOP)
 	panel := connectWire(t, hosts[0].addr, lasting("panel"))
 	panel.subscribe("t", 0)
 	press := &packets.Publish{Topic: "t", QoS: 2, PacketID: 1, Payload: []byte("press")}
 	left := dialWire(t, hosts[2].addr, lasting("s"))
-	left.send(press)
-	must(t, left.conn.Close())
+	if left.send(press); closes {
+		must(t, left.conn.Close())
+	}
 	device := connectWire(t, hosts[0].addr, lasting("s"))
 	press.Duplicate = true
 	device.send(press)

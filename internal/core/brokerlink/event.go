@@ -80,7 +80,7 @@ type Hello struct {
 	Asked uint64 `json:"asked,omitempty"`
 	// Age is how long ago the connection reached its host.
 	Age time.Duration `json:"age,omitempty" since:"5"`
-	// Repeatable is set if the client has gone, and has left a message of QoS 2 that it may have completed elsewhere.
+	// Repeatable is set if the client has already sent a message of QoS 2 that it may have completed elsewhere.
 	Repeatable bool `json:"repeatable,omitempty" since:"5"`
 	// Unkept counts other connections that had left messages, and that the host had no room for while it had no leader.
 	Unkept uint64 `json:"unkept,omitempty" since:"5"`

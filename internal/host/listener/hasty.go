@@ -67,8 +67,23 @@ func (c *conn) readRemains() {
 // date adds what the broker needs to judge a connection that has waited.
 func (l *Listener) date(c *conn, hello *brokerlink.Hello) {
 	if c.isAtVersion5() {
-		hello.Age, hello.Repeatable = c.age(), c.lasting && c.remains != nil && c.remains.exactly
+		hello.Age, hello.Repeatable = c.age(), c.lasting && c.hasSentQoS2()
 		hello.Unkept = l.shelf.unkept.Swap(0)
+	}
+}
+
+// hasSentQoS2 reports whether such a message follows the CONNECT. Of a client that is still there, it knows only what came with that.
+func (c *conn) hasSentQoS2() bool {
+	if c.remains != nil {
+		return c.remains.exactly
+	}
+	ahead, _ := c.in.Peek(c.in.Buffered())
+	for in, pk := bufio.NewReaderSize(bytes.NewReader(ahead), 0), new(packets.Packet); ; {
+		size, err := readHead(in, c.version, maxPacketBytes, pk)
+		if err != nil || pk.FixedHeader.Type == packets.Publish && pk.FixedHeader.Qos == 2 {
+			return err == nil
+		}
+		_, _ = in.Discard(size) // The next read meets the end.
 	}
 }
 
