@@ -13,5 +13,15 @@ When the cut-off host had the Body's address, three messages had been overtaken 
 
 **Test.** `TestAHastyMessageOutlastsItsHostsWaitForALeader`, which failed before.
 
-**Still open.** What a host keeps is only in its memory, and is lost unreported if it dies before it has a leader. None of it was acknowledged. No fix has been tried; a note in the host's folder could at least bring a report.
-`TestAHastyMessageOutlastsTheDeathOfAHostWithoutALeader` is marked to fail.
+## If that host dies
+
+What a host keeps is only in its memory, and was lost unreported if it died before it had a leader.
+
+**What no design can do.** In one run a client writes to a host just before that dies, and in another it writes nothing. Every member that is left, and the host's disk, are the same in both. So such a message can be neither kept nor counted.
+Writing what waits to the disk would only narrow that moment, and would store the passwords of strangers. It was not built.
+
+**Fix.** From version 5, each host that serves MQTT stays known to the broker, even without clients. When the broker gives it up, `losses` lists a possible loss.
+
+**Cost.** One small commit for each such host at each election.
+
+**Test.** `TestAHastyMessageThatDiesWithItsHostIsListedAsAPossibleLoss`, which failed before. It replaces one that demanded the message itself.

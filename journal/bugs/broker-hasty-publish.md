@@ -66,14 +66,15 @@ So must one whose earlier CONNECT was held up between its host and the leader, a
 **Tests.** `TestAConnectionThatWasLeftOpenAtAPausedHostDoesNotFollowALaterOne`, `TestAHastyMessageOfQoS2ThatWasAtOnceCompletedElsewhereCountsOnce` and `TestANewLeaderKnowsOfALaterConnectionWhoseSessionHasEnded` failed before.
 The first test on this page used to demand that the message of QoS 2 be dropped, and now demands it once.
 
-## A cold start, and a busy host
+## A cold start, a busy host and an open socket
 
-**Found by** an independent tester (a model), on recent fixes.
+**Found by** two independent testers (models), on recent fixes and on the Body's broker.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | Boards without a clock returned from a power cut. A sensor's only connection was refused, as older than one from before the cut. | The outage had no length, so the earlier connection seemed only moments old. | A connection from before an outage that no calendar has timed supersedes none. | `TestAConnectionThatWaitedForAColdStartWithoutACalendarCounts`, which failed before |
 | A host woke on a busy machine, and swapped a hasty sensor's messages. | The 15 ms in which a connection must say who it is also ran while the host had yet to read it. | They begin once the kernel has nothing more from that client. With TLS or WebSocket they begin with its greeting. | `TestOnlyAConnectionWhoseClientDawdlesIsPassedOver` |
+| A message of QoS 2 came twice, when its client had at once completed it elsewhere and left its socket at a paused host open. | Only a connection that had hung up was searched for such a message. | What was read with the CONNECT, up to 2 KiB, is searched too. | `TestAHastyMessageOfQoS2CountsOnceThoughItsSocketStaysOpen`, which failed before |
 
 The first fix has a cost. A host that stayed up through such an outage, out of the others' reach, can pass on an old connection after a later one.
 

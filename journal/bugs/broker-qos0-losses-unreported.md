@@ -26,3 +26,18 @@ The broker also reports deliveries that it had ordered too recently for the list
 Reporting every such end of a connection that has ever had QoS 0 was rejected, since each lamp that is switched off at the wall would raise a trouble. Behind a proxy, the kernel knows only what the proxy has taken.
 
 **Test.** `TestDeliveriesAtQoS0ThatABrokenLinkNeverCarriedAreReported`, which failed before.
+
+## The address moves, and the host is not given up
+
+**Found by** an independent tester (a model), on the Body's broker.
+
+| How it showed | Fix |
+|---|---|
+| The address's owner was unplugged for 1.5 s. The move reset a doorbell's connection, so its press was never sent again. | The clients that a host loses with the address while it is out of reach are named in a report. |
+| A clean stop of the owner lost about 70 ms of each sensor's readings. | From version 5, each move that ends a connection, and each stop of a host, is listed as a possible loss. |
+
+A report for a clean stop was not chosen, since every upgrade would then leave a trouble to dismiss. A sensor's stop is listed in the same way.
+
+**Cost.** A step of the broker has one more optional field.
+
+**Tests.** `TestTheClientsThatAShortCutTakesFromAHostAreReported`, which failed before, and `TestAStopInOrderIsOnlyAPossibleLoss`.
