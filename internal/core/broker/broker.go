@@ -77,6 +77,8 @@ type Broker struct {
 	// ports has the sessions of the components that use the broker, as of the view followed.
 	ports    []*session
 	followed *view.View
+	// families has the outputs among them, by kin.
+	families [][]*session
 	// feeds holds what the step gives to inputs. Their values lie in fed, which is borrowed.
 	feeds []record.BrokerFeed
 	fed   []byte

@@ -1,7 +1,6 @@
 package broker
 
 import (
-	"cmp"
 	"slices"
 	"unicode/utf8"
 
@@ -32,25 +31,19 @@ func (b *Broker) feedInputs() {
 	if !b.inputsWait {
 		return
 	}
-	type turn struct {
-		id    uint64
-		input *session
-	}
-	var turns []turn // The next is last.
+	var next turns[uint64]
 	line := func(s *session) {
 		if b.mayAdvance(s) {
 			it, _ := s.waiting.front()
-			it.id = b.turnOf(&it)
-			at, _ := slices.BinarySearchFunc(turns, it.id, func(t turn, id uint64) int { return cmp.Compare(id, t.id) })
-			turns = slices.Insert(turns, at, turn{it.id, s})
+			next.add(b.turnOf(&it), s)
 		}
 	}
 	for _, s := range b.ports {
 		line(s)
 	}
-	for len(turns) > 0 && !b.tired() {
-		s := turns[len(turns)-1].input
-		if turns = turns[:len(turns)-1]; !b.advance(s) {
+	for len(next) > 0 && !b.tired() {
+		s := next.take()
+		if !b.advance(s) {
 			break
 		}
 		b.touch(s)
@@ -82,7 +75,7 @@ func (b *Broker) feedFor(p *port, it *item) *record.BrokerFeed {
 			next.Time = min(next.Time, meta.Corrected(it.arrived))
 		}
 		least := meta.Corrected(b.fedAt)
-		if p != b.fedTo {
+		if p != b.fedTo || p.forks {
 			least++
 		}
 		next.Time = b.enterTrail(it, max(next.Time, least))

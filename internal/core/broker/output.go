@@ -23,30 +23,31 @@ func (b *Broker) hasUnread(p *port) bool {
 	return meta.Graph.IsOutbox(p.stream) && p.read <= published && published < flow.Head && !meta.View.Held && b.program.Readable(p.stream)
 }
 
-// publishOutbox publishes an output's values. The same step takes them from its outbox, so each is published exactly once.
-func (b *Broker) publishOutbox(s *session) {
-	p := s.Port
-	for !b.tired() {
-		if b.hasUnread(p) {
-			b.readOutbox(p)
-		}
-		if len(p.chunks) == 0 {
-			return
-		}
-		chunk := &p.chunks[0]
-		r := wire.NewReader(chunk.Values)
-		if obstacle := b.publishValue(s, chunk, r.Bytes()); obstacle != nil {
-			b.holdOutput(s, obstacle)
-			return
-		}
-		p.retryAt = 0
-		chunk.PassOrigins(1)
-		p.fetching.Done(len(chunk.Values) - len(r.Rest()))
-		if p.took, chunk.First, chunk.Count, chunk.Values = chunk.First, chunk.First+1, chunk.Count-1, r.Rest(); !r.More() {
-			p.chunks[0], p.chunks = record.Chunk{}, p.chunks[1:]
-		}
-		b.hurry()
+// hasReady reports whether an output has a value to publish, and reads more if it must.
+func (b *Broker) hasReady(p *port) bool {
+	if b.hasUnread(p) {
+		b.readOutbox(p)
 	}
+	return len(p.chunks) > 0
+}
+
+// publishNext publishes that value, unless it must wait. The same step takes it from its outbox, so it is published exactly once.
+func (b *Broker) publishNext(s *session) bool {
+	p := s.Port
+	chunk := &p.chunks[0]
+	r := wire.NewReader(chunk.Values)
+	if obstacle := b.publishValue(s, chunk, r.Bytes()); obstacle != nil {
+		b.holdOutput(s, obstacle)
+		return false
+	}
+	p.retryAt = 0
+	chunk.PassOrigins(1)
+	p.fetching.Done(len(chunk.Values) - len(r.Rest()))
+	if p.took, chunk.First, chunk.Count, chunk.Values = chunk.First, chunk.First+1, chunk.Count-1, r.Rest(); !r.More() {
+		p.chunks[0], p.chunks = record.Chunk{}, p.chunks[1:]
+	}
+	b.hurry()
+	return true
 }
 
 // holdOutput leaves an output's next value in its outbox for a while.

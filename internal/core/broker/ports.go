@@ -55,6 +55,8 @@ type port struct {
 	retryAt time.Duration
 	// circles is set if it waits because its loop keeps growing. draining is for isDraining.
 	circles, draining bool
+	// forks is set for an input whose messages each need a time of their own, since outputs are ordered by that.
+	forks bool
 	// overdraft is what an input has been given since a full Body stopped it.
 	overdraft int
 }
@@ -95,6 +97,7 @@ func (b *Broker) followProgram() {
 	endGone(false) // An input that is gone must not get the withdrawals.
 	b.withdrawAnnounced(before)
 	endGone(true)
+	b.findKin()
 }
 
 func (b *Broker) portSession(flow uint64) *session {
@@ -123,16 +126,6 @@ func (b *Broker) portsHaveWork() bool {
 	return b.program.Metadata().View != b.followed || slices.ContainsFunc(b.ports, func(s *session) bool {
 		return b.hasUnread(s.Port) || b.mayAdvance(s)
 	}) || slices.ContainsFunc(b.rests, b.isOver)
-}
-
-// tendPorts publishes what the outputs hold.
-func (b *Broker) tendPorts() {
-	for i, s := range b.ports {
-		if b.publishOutbox(s); b.tired() { // The others go first in the next step.
-			b.ports = slices.Concat(b.ports[i+1:], b.ports[:i+1])
-			return
-		}
-	}
 }
 
 // cutPorts moves what the step has done to inboxes and outboxes into its record.

@@ -1,0 +1,58 @@
+package main
+
+import (
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hearthnet/bodyline/internal/lab/known"
+)
+
+// See journal/bugs/broker-outputs-swap.md.
+
+// switchLamp has a source called motion say true, true and false, ten times, to one output for ON and one for OFF.
+func switchLamp(t *testing.T, source string, say func(*brokerHost)) {
+	h := openBrokerHosts(t, 1)[0]
+	succeed(t, "deploy", "--dir", h.dir, write(t, "lamp.hcl", source+`
+		route "r" {
+		  from  = motion
+		  ports = { moving = value }
+		}
+		mqtt_out "on" {
+		  from    = r.moving
+		  topic   = "lamp"
+		  payload = "ON"
+		}
+		mqtt_out "off" {
+		  from    = r.other
+		  topic   = "lamp"
+		  payload = "OFF"
+		}`))
+	lamp := connectWire(t, h.addr, lasting("lamp"))
+	lamp.subscribe("lamp", 0)
+	say(h)
+	for range 10 {
+		lamp.expect("lamp", "ON")
+		lamp.expect("lamp", "ON")
+		lamp.expect("lamp", "OFF")
+	}
+}
+
+func TestTwoOutputsOfOneSensorKeepItsOrder(t *testing.T) {
+	t.Parallel()
+	switchLamp(t, "mqtt_in \"motion\" {\n topic = \"m\"\n payload = bool\n}", func(h *brokerHost) {
+		_, err := io.WriteString(connectWire(t, h.addr, &packets.Connect{}).conn, strings.Repeat("\x30\x08\x00\x01m\x00true"+"\x30\x08\x00\x01m\x00true"+"\x30\x09\x00\x01m\x00false", 10))
+		must(t, err)
+	})
+}
+
+func TestTwoOutputsKeepTheOrderOfOneBatchFromAnotherSource(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "on lamp, want") {
+		return
+	}
+	switchLamp(t, `input "motion" { type = bool }`, func(h *brokerHost) {
+		expect(t, 0, "saved", strings.Repeat("true\ntrue\nfalse\n", 10), "send", "motion", "--dir", h.dir)
+	})
+}
