@@ -15,14 +15,17 @@ But a host answered pings itself, so the leader never heard such a device speak.
 
 ## A device that died before its next ping
 
-The leader cannot tell an election from a long absence of the host, since it starts with every host out of reach. But the host knows.
+The leader cannot tell an election from a long absence of the host, since it starts with every host out of reach.
 
 **Fix.** From version 5, a host says at the end of a connection whether it has been without the broker for over a second since it last passed on a ping. If not, no failover can have made the device leave, and its will is published.
 A connection that ends in the first second after the election still counts as lost in it.
 
+**A mistake.** Commit 8451114a took the host's word alone. An independent tester (a model) paused a host for 3.5 s, which it did not notice, and a device that had moved was marked offline.
+The leader must now agree: the newcomer came in its term, and the host reached it within half a second and has not been lost since. `TestAHostThatDoesNotKnowOfItsPauseCostsNoDeviceItsTwin` guards that.
+
 | Option | Why not, on paper |
 |---|---|
-| Asking how soon the host reached the new leader | After an outage of the whole network every host is prompt, though devices have had time to give up. |
+| Asking only how soon the host reached the new leader | After an outage of the whole network every host is prompt, though devices have had time to give up. |
 | Probing the old connection with TCP keep-alives | A proxy answers those, and so does a socket whose closing packet was lost in the cut. |
 
 **Tests.** `TestASilentDeviceKeepsItsWillThroughAnElection` failed before. `TestADeviceThatDiesBeforeItsNextPingKeepsItsWill` has the broker's half.

@@ -58,6 +58,8 @@ type Broker struct {
 	sweep                    sweep
 	// lastID is the last number given to a session or a message.
 	lastID uint64
+	// firstID is what that was when this broker began.
+	firstID uint64
 
 	listeners []*listener
 	sessions  map[sessionName]*session
@@ -118,7 +120,7 @@ func New(saved Saved, program Program, facts Facts) *Broker {
 	b.sweep.first = view.Noted{At: totals.Int(), Epoch: totals.Uint()}
 	b.jam.read(&totals)
 	b.level, b.savedBytes, b.cutBytes = b.store.bytes, b.store.bytes, b.store.bytes
-	b.began = b.now()
+	b.began, b.firstID = b.now(), b.lastID
 	b.loadListeners()
 	b.loadSessions()
 	b.loadUnsure()

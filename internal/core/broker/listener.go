@@ -37,6 +37,8 @@ type listener struct {
 	// stream is nil while the listener is out of reach, as it has been since lostAt.
 	stream Stream
 	lostAt time.Duration
+	// missed is set once it has lost a stream in this term, or if its first came late.
+	missed bool
 	// heardAt is for lastHeard. Unlike lostAt, it outlasts the term.
 	heardAt view.Noted
 	// left is set once it has closed its connections, though its stream may last while its host hands over.
@@ -112,6 +114,7 @@ func (b *Broker) Take(from Stream, id uint64, data []byte, now time.Duration) bo
 		l.inbox, l.repeats = nil, l.taken-wave.After
 	}
 	if l.stream != from {
+		l.missed = l.missed || l.stream != nil || now > l.lostAt+brokerlink.ShakyTime/2
 		l.stream, l.told, l.changed = from, wave.Received, true
 		if wave.Known {
 			l.shakyUntil = now + brokerlink.ShakyTime
@@ -141,7 +144,7 @@ func (b *Broker) Take(from Stream, id uint64, data []byte, now time.Duration) bo
 func (b *Broker) StreamLost(stream Stream, now time.Duration) {
 	for _, l := range b.listeners {
 		if l.stream == stream {
-			l.stream, l.inbox, l.lostAt = nil, nil, now
+			l.stream, l.inbox, l.lostAt, l.missed = nil, nil, now, true
 			b.wakeSessionsOf(l) // Their successors need wait no longer.
 		}
 	}

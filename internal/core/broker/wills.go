@@ -135,6 +135,12 @@ func (b *Broker) noteAlive(s *session, kind brokerlink.EventKind) {
 	}
 }
 
+// metOnlyAnElection reports whether a connection's twins are from this term, in which its host has never been missed.
+// The host's own word is not enough, since it notices a cut late, and a pause not at all.
+func (b *Broker) metOnlyAnElection(s *session) bool {
+	return s.firstTwin > b.firstID && !s.listener.missed
+}
+
 // spendTwin lets a twin stand for one will. If that is itself the will of a twin, the later one takes its place.
 func (b *Broker) spendTwin(s, twin *session) {
 	spent := true

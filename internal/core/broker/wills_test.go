@@ -85,3 +85,22 @@ func TestADeviceThatDiesBeforeItsNextPingKeepsItsWill(t *testing.T) {
 		watcher.expect(want...)
 	}
 }
+
+func TestAHostThatDoesNotKnowOfItsPauseCostsNoDeviceItsTwin(t *testing.T) {
+	for _, election := range []string{"none", "during", "after"} {
+		r := newRig(t)
+		watcher, old := r.client(hello{Client: "watcher"}, filter{Text: "state"}), r.hosts[1].client(hello{Client: "first", Will: offline})
+		if r.hosts[1].vanish(); election == "during" {
+			r.elect()
+		}
+		r.client(hello{Client: "second", Will: offline})
+		r.waitSeconds(3)
+		r.hosts[1].away = false
+		if r.waitSeconds(3); election == "after" {
+			r.elect()
+		}
+		r.waitSeconds(10)
+		old.send(brokerlink.Close, 0, wire.MustJSON(brokerlink.Farewell{Attended: true}))
+		watcher.expect()
+	}
+}
