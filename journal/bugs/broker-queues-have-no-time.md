@@ -66,3 +66,11 @@ So nothing passes a message, the gate catches up, and `release` is unchanged. A 
 
 **Tests.** `TestAMessageThatWaitedInAHeldBodyIsJudgedBeforeALaterValueOfAVariable` and `TestAMessageThatWaitsInAHeldBodyGoesBeforeALaterTimer` failed before.
 On three real hosts, a gate passed exactly the right 2,912 messages through seven settings, a killed host, a deploy and a release under load.
+
+## On boards without a clock
+
+**Found by** an independent tester (a model), on recent fixes. After a power cut that no calendar had timed, a command that was kept for a minute seemed young, and was delivered however long the cut had been.
+
+**Fix.** That minute now goes by the greatest age that a message may have, as an output's `expiry` does. So even a short cut of that kind drops such messages, with a report.
+
+**Test.** `TestACommandDoesNotOutlastAPowerCutOfUnknownLength`, which failed before.

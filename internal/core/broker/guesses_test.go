@@ -157,3 +157,18 @@ func TestACommandDoesNotOutlastItsMinuteThroughAPowerCut(t *testing.T) {
 func (r *rig) dropped(client string) int {
 	return int(r.broker.sessions[sessionName{client: client}].dropped)
 }
+
+func TestACommandDoesNotOutlastAPowerCutOfUnknownLength(t *testing.T) {
+	r, lock := newRig(t), hello{Client: "lock", Clean: true}
+	r.facts.View.Plan.Epoch = 1
+	r.hosts[1].client(lock, filter{Text: "door"})
+	r.hosts[1].vanish()
+	r.client(hello{Client: "phone"}).publish(message{Topic: "door"}, "unlock")
+	r.settle()
+	v := r.facts.View
+	v.Plan = view.Plan{Epoch: 2, Retiming: &view.Retiming{Fresh: true, Gap: 1, Unsynced: true}}
+	v.Clock = v.Clock.After(&v.Plan)
+	r.elect()
+	r.client(hello{Client: "keypad"}).publish(message{Topic: "door"}, "recent")
+	r.client(lock, filter{Text: "door"}).expect("door=recent q0")
+}

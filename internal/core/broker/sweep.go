@@ -112,7 +112,7 @@ func (b *Broker) isTooLate(s *session, it *item) bool {
 	}
 	stale := it.qos == 0 && it.id < s.Stale
 	if limit := b.tooOldFor(s); limit != (view.Noted{}) && it.arrived != (view.Noted{}) {
-		stale = stale || b.until(it.arrived) < b.until(limit)
+		stale = stale || b.mayBeOlder(it.arrived, -b.until(limit))
 	}
 	return stale
 }
@@ -120,12 +120,18 @@ func (b *Broker) isTooLate(s *session, it *item) bool {
 // tooOldFor is what TooOld would be if a session's client were back now. Stale would not do alone, since
 // the wait for a client starts only once the Body is up to notice its loss.
 func (b *Broker) tooOldFor(s *session) view.Noted {
-	if s.connected() || !b.isAtVersion5() || -b.until(s.HeardAt) <= staleAge {
+	if s.connected() || !b.isAtVersion5() || !b.mayBeOlder(s.HeardAt, staleAge) {
 		return s.TooOld
 	}
 	limit := b.now()
 	limit.At -= int64(staleAge)
 	return limit
+}
+
+// mayBeOlder goes by the greatest age that a moment may have, since no calendar need have shown the length of an outage.
+func (b *Broker) mayBeOlder(moment view.Noted, than time.Duration) bool {
+	at, sure := b.facts.View.Clock.Earliest(moment)
+	return !sure || time.Duration(b.facts.Time-at) > than
 }
 
 func (b *Broker) expired(it *item) bool {
