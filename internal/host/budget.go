@@ -52,13 +52,12 @@ type budget struct {
 	countedAt time.Duration
 }
 
-// MachineBytes is the memory that this process may use.
-func MachineBytes() int64 { return min(hardware.Memory(), debug.SetMemoryLimit(-1)) }
+func machineBytes() int64 { return min(hardware.Memory(), debug.SetMemoryLimit(-1)) }
 
-func laterBytes() int64 { return MachineBytes() / laterShare }
+func laterBytes() int64 { return machineBytes() / laterShare }
 
 func (b *budget) open() {
-	b.bytes, b.later = MachineBytes()/budgetShare, laterBytes()
+	b.bytes, b.later = machineBytes()/budgetShare, laterBytes()
 	b.look = make(chan struct{}, 1)
 	b.arrears = semaphore.NewWeighted(max(b.pooled()/arrearsShare, 2*shape.MaxValueBytes))
 }

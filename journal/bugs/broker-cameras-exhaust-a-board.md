@@ -12,12 +12,12 @@ Another independent tester (a model) found two worse bugs in that, so it was tak
 - Sixteen slow cameras used up the allowance of an idle host. A doorbell's picture waited, the doorbell connected again, and the two seconds in which its old connection is still read ran out. The picture was lost.
 - The cameras of a Body without a leader kept the allowance, so a healthy Body on the same host took 20 s over each large message.
 
-**Fix.** The allowance is back, with four differences. Each Body has its own. It is a sixteenth of the machine's memory, and at least 16 MiB, so a host that has the memory makes nobody wait.
-A connection that is being taken over does not wait. And packets of up to 512 KiB have an allowance apart from the larger ones. A packet stops counting once 64 KiB of it have taken two seconds.
-The hundred cameras then took the three hosts to 67, 50 and 153 MiB, and the doorbell's picture came.
+**A second fix that failed.** Commit d89c21eb gave each Body an allowance of a sixteenth of the machine's memory, with one apart for packets of up to 512 KiB. A connection that was being taken over did not wait.
+Both cases above passed, and the hundred cameras took three hosts to 67, 50 and 153 MiB.
 
-Charging only for bytes that have come was not built. A hundred half-read packets would use the allowance up, and none could finish.
+A third tester (a model) had five slow cameras hold that allowance, while a doorbell published 600 KB and hung up. The end of its picture and its DISCONNECT waited in its own kernel. They were lost when it went to sleep, or when a delivery drew a reset, and its will was published.
+Any wait in the middle of a packet can do that, so this was taken back too. Charging only for bytes that have come would not help, since half-read packets would then use the allowance up.
 
-**Cost.** On a small host, a large picture can wait behind slow cameras. Packets that arrive at under 32 KiB a second, and those of connections that are taken over, are not bounded.
+**Still open.** A next attempt must never stop reading. It could write what has no room to a file, which needs a bound of its own within the host's `allow disk`.
 
-**Tests.** `TestLargePacketsWaitInTheKernelWhileOthersAreUnsaved` failed before. `TestNeitherASmallerPictureNorLastWordsWaitBehindCameras` and `TestCamerasThatStallKeepNoOtherOut` guard the fix.
+**Test.** `TestLargePacketsWaitInTheKernelWhileOthersAreUnsaved` is marked to fail.

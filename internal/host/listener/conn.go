@@ -50,10 +50,6 @@ type conn struct {
 	remains *remains
 	shelved int64
 	hush    hush
-	intake  *intake
-	// ending is done once the client has a later connection.
-	ending  context.Context
-	endSoon context.CancelFunc
 	// reachable ends shortly before the socket is closed for the loss of its address.
 	reachable context.Context
 	giveUp    context.CancelFunc
@@ -90,9 +86,8 @@ type conn struct {
 }
 
 func newConn(socket net.Conn) *conn {
-	c := &conn{socket: socket, out: socket, log: slog.Error, intake: newIntake(0), isAtVersion5: func() bool { return false }, unanswered: make(chan struct{}, maxUnanswered)}
+	c := &conn{socket: socket, out: socket, log: slog.Error, isAtVersion5: func() bool { return false }, unanswered: make(chan struct{}, maxUnanswered)}
 	c.hush.over, c.hush.end = context.WithCancel(context.Background())
-	c.ending, c.endSoon = context.WithCancel(context.Background())
 	return c
 }
 

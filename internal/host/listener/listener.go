@@ -41,7 +41,6 @@ type Listener struct {
 	census                   census
 	line                     line
 	shelf                    shelf
-	intake                   *intake
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -54,7 +53,7 @@ type Listener struct {
 
 func newListener(b *host.Body, strangers *lobby.Lobby, guests *lobby.Hall) *Listener {
 	l := &Listener{body: b, strangers: strangers, guests: guests, key: password.KeyOf(b.Host().Certificate().PrivateKey)}
-	l.line.last, l.intake = map[caller]*place{}, newIntake(host.MachineBytes())
+	l.line.last = map[caller]*place{}
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	return l
 }
@@ -91,7 +90,7 @@ func (l *Listener) serve(socket net.Conn, door hostdir.Door, place *place, answe
 		return
 	}
 	c := newConn(socket)
-	c.place, c.log, c.intake = place, l.body.Logger().Error, l.intake
+	c.place, c.log = place, l.body.Logger().Error
 	c.reachable, c.giveUp = context.WithCancel(l.ctx)
 	defer c.giveUp()
 	defer l.shelf.release(c)

@@ -24,34 +24,31 @@ type sender func(kind brokerlink.EventKind, packet uint16, content []byte) error
 func (c *conn) read(ctx context.Context, task *loop.Task, send sender) (brokerlink.Farewell, error) {
 	var pk packets.Packet
 	for {
-		passed, err := c.nextPacket(ctx, task, &pk)
-		parts := pk.FixedHeader.Type == packets.Disconnect
+		err := c.betweenPackets()
+		if err == nil {
+			err = readPacket(c.in, c.version, maxPacketBytes, &pk)
+		}
+		if err == nil && pk.FixedHeader.Type == packets.Disconnect {
+			return c.farewell(&pk)
+		}
 		if err == nil && asksForReply(&pk) {
-			c.oweReply(ctx, task, passed)
+			c.oweReply(ctx, task)
 		}
-		if err == nil && !parts {
+		if err == nil {
 			err = shield.Logged(c.log, func() error { return c.take(&pk, send) })
-		}
-		if passed != nil {
-			passed()
 		}
 		if err != nil {
 			return brokerlink.Farewell{}, err
 		}
-		if parts {
-			return c.farewell(&pk)
-		}
 	}
 }
 
-// oweReply waits while the client has too many replies to take. That may be for ever, so its packet first frees any room that it has.
-func (c *conn) oweReply(ctx context.Context, task *loop.Task, free func()) {
+// oweReply waits while the client has too many replies to take.
+func (c *conn) oweReply(ctx context.Context, task *loop.Task) {
 	select {
 	case c.unanswered <- struct{}{}:
 	default:
-		if c.hush.end(); free != nil {
-			free()
-		}
+		c.hush.end()
 		task.Aside(func() {
 			select {
 			case c.unanswered <- struct{}{}:

@@ -15,7 +15,6 @@ const yieldQuiet, yieldLimit = 5 * time.Millisecond, 2 * time.Second
 // or shut down before then: a client that has closed its end would answer with a reset, and drop what it has yet to send.
 func (c *conn) yield() {
 	c.yielding.Store(new(time.Now().Add(yieldLimit)))
-	c.endSoon()
 	_ = c.socket.SetReadDeadline(time.Now())
 }
 
