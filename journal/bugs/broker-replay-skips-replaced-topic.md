@@ -14,3 +14,5 @@ Having the replay send the messages that were dropped was not built. The session
 **Cost.** A full Body can grow by the small messages among those, once for each subscriber. Large ones are stored only once. Nothing new is stored, so a new leader takes every queue that it finds for one that may have a replay.
 
 **Test.** `TestAnInputHearsOfARetainedTopicThatIsReplacedInAFullBody`, which failed before. While it was marked to fail, nobody saw that it overlooked its own earlier probes, which rightly come before the door.
+
+Another independent tester (a model) found the same gap for a lasting client whose link broke during a replay, since nothing is kept for an absent client at QoS 0. Such a message now is. `TestAReplayThatIsResumedSkipsNoReplacedTopic` failed before.
