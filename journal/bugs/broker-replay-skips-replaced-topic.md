@@ -6,13 +6,15 @@
 
 **Cause.** `sendRetained` passes over a message that is newer than the subscription, since that should follow in the queue. But a full Body dropped a delivery at QoS 0.
 
-**Fix.** A message that replaces a retained one from before the subscription has room in the queue for as long as the replay is in it. That happens once for each topic, so it adds no more than the retained messages take.
-A client that is past its own part has this room up to twice that part, like the subscription itself.
+**Fix.** A message that replaces a retained one from before the subscription has room in an input's queue for as long as the replay is in it. That happens once for each topic, so it adds no more than the retained messages take.
 
 Having the replay send the messages that were dropped was not built. The session would have to store which they were, and an older message on the topic could still be in the queue and so come last.
 
-**Cost.** A full Body can grow by the small messages among those, once for each subscriber. Large ones are stored only once. Nothing new is stored, so a new leader takes every queue that it finds for one that may have a replay.
+**Cost.** A full Body can grow by the small messages among those, once for each input. Large ones are stored only once. Nothing new is stored, so a new leader takes every queue that it finds for one that may have a replay.
 
 **Test.** `TestAnInputHearsOfARetainedTopicThatIsReplacedInAFullBody`, which failed before. While it was marked to fail, nobody saw that it overlooked its own earlier probes, which rightly come before the door.
 
-Another independent tester (a model) found the same gap for a lasting client whose link broke during a replay, since nothing is kept for an absent client at QoS 0. Such a message now is. `TestAReplayThatIsResumedSkipsNoReplacedTopic` failed before.
+**A fix that failed.** Commit 168c1415 gave clients the same room. Another independent tester (a model) showed that such messages then took a slow session past its part, which ended it and cost it an acknowledged alarm.
+Keeping them for a client whose link broke during a replay was built too, and taken back for the same reason.
+
+**Still open.** So a client that is away in the middle of a replay, or has no room, still gets neither message. A fix must not use its queue. `TestAReplayThatIsResumedSkipsNoReplacedTopic` is marked to fail.

@@ -203,7 +203,7 @@ func (b *Broker) wants(s *session, qos byte) bool { return qos > 0 || s.connecte
 // offer sends a message to a session at once if nothing is ahead of it, and otherwise has it wait.
 func (b *Broker) offer(s *session, it *item) {
 	switch {
-	case !b.wants(s, it.qos) && (it.group != "" || !s.standsForRetained(it) || !s.isAmidReplay()):
+	case !b.wants(s, it.qos):
 		if it.group != "" && b.messageIn(it).QoS > 0 {
 			b.drop(s, "for it, because it was away and had subscribed at QoS 0, and no other member of its group could take them")
 		}

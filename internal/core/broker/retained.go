@@ -98,8 +98,3 @@ func (s *session) standsForRetained(it *item) bool {
 	first, _ := s.waiting.front()
 	return first.id <= s.lastReplay
 }
-
-func (s *session) isAmidReplay() bool {
-	first, _ := s.waiting.front()
-	return first.replay != ""
-}

@@ -176,14 +176,12 @@ func (b *Broker) borrows(s *session) bool {
 // A message above QoS 0 that has come this far could not be refused, so it has room in a full Body.
 // So has one that takes the place of a retained message, since the replay will pass over its topic.
 func (b *Broker) enqueue(s *session, it *item) {
-	space := b.spaceOf(s)
-	standsIn := space != hasSpace && it.qos == 0 && s.standsForRetained(it)
-	switch {
-	case (it.replay != "" || standsIn) && !s.Overflowed && s.waiting.weight-s.borrowed < 2*b.fullPart():
+	switch space := b.spaceOf(s); {
+	case it.replay != "" && !s.Overflowed && s.waiting.weight-s.borrowed < 2*b.fullPart():
 	case space == pastItsPart:
 		b.overflow(s, it)
 		return
-	case standsIn:
+	case s.Port != nil && s.standsForRetained(it): // It could make a client's session overflow.
 	case space == bodyIsFull && it.qos == 0:
 		b.drop(s, "for it, because the Body has no room for more")
 		return
