@@ -34,7 +34,7 @@ A later Body's tokens, page and other members do not see that host's dial errors
 
 **Test.** `TestOnlyItsOperatorLearnsWhyAHostCouldNotDialForALaterBody` and `TestALaterBodyCannotHaveItsHostDialAnAddress`, which failed before, `TestSharedHostsFindEachOtherAfterEitherHasMoved` and `TestAMembersAddressAllowsNothingElse`.
 
-**Still open.** Addresses that are planted before the join are greeted. Commit `INVITERONLY` noted only the inviter's and the relays', and this bug's marked test then passed. But two shared hosts that one member had invited never met without discovery (30 s, against 0.4 s), since neither might dial first.
+**Still open.** Addresses that are planted before the join are greeted. Commit `377b74ea` noted only the inviter's and the relays', and this bug's marked test then passed. But two shared hosts that one member had invited never met without discovery (30 s, against 0.4 s), since neither might dial first.
 A co-op's servers on a private network are such hosts, and their Bodies would survive no loss until each operator had added rules. The tenant could also still plant addresses as its own, or in the invite. So that was undone.
 
 No host can [tell the true addresses from the false](shared-dialler-misses-newcomer.md). What is left is for `join` to show them and ask first, which stops every script that joins a Body at private addresses.

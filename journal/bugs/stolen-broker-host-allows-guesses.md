@@ -7,7 +7,7 @@
 **Cause.** After a failover, one board must [check a thousand passwords in a second](../broker-passwords.md), with nothing but its own disk.
 The slow hash has a price too: until a user has a quick one, a stranger's wrong guesses [take a part of one core](../broker-access.md).
 
-**The fix that was tried** is commit `EPHEMERAL`. A host made the key to its seals at each start, and kept it only in memory. The other hosts already seal again for a new key, so that needed no other change, and a stolen disk opened nothing.
+**The fix that was tried** is commit `ff2c171c`. A host made the key to its seals at each start, and kept it only in memory. The other hosts already seal again for a new key, so that needed no other change, and a stolen disk opened nothing.
 But after a power cut, or any restart of a lone host, nobody has a quick hash. One host with 150 users was killed and started twice, on three busy cores. All were back in 0.37 and 0.45 s before, and in 9.1 and 10.5 s with the change.
 That breaks the promise of 5 seconds at every outage, to guard weak passwords against a theft, so it was undone.
 
