@@ -19,7 +19,7 @@ A replica whose disk had room for one copy, but not for two, stayed behind for g
 **Fix.** If a copy has failed, and would have fitted without the old state, the replica gives up its id and deletes that state. It does so only while it has a leader and the other holders are a majority.
 It is then filled like any empty disk. A stale disk that has lost its id already deletes its old state on the same measure.
 
-**What failed.** The first try only gave up the id, and left the deleting until the next copy had failed too. That copy began before the store had freed the remains of the last, and the replica never caught up.
+**What failed.** The first try (`82d92fd1`) only gave up the id, and left the deleting until the next copy had failed too. That copy began before the store had freed the remains of the last, and the replica never caught up.
 Probably it measured too little room to think the deletion worth it.
 
 **Cost.** If all other holders are lost during the copy, `recover` has nothing to start from on this host, where it would have had a stale state. Without the fix, the host would never have had a current one.
