@@ -3,6 +3,7 @@ package main
 import (
 	"net/http"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/eclipse/paho.golang/packets"
@@ -60,4 +61,25 @@ func TestADrillGetsNothingThatTheHomeTurnsAway(t *testing.T) {
 	awaitAnswer("a removed host send the device elsewhere", kept, http.StatusServiceUnavailable)
 	awaitAnswer("the drill take what is meant for it", kept+"&body="+drill, http.StatusOK)
 	awaitAnswer("the drill know its own token", issue(board, "new", drill), http.StatusOK)
+}
+
+func TestAnOldDrillGetsNothingThatTheRecoveredHomeTurnsAway(t *testing.T) {
+	t.Parallel()
+	home := newDevice(t, "home").found("storage")
+	old := home.await("the home", settled).Body
+	token := fetch[protocol.Token](t, "token", "issue", "app", "--role", "watch", "--dir", home.dir)
+	home.drill(old)
+	home.host.stop()
+	heir := fetch[protocol.Membership](t, "recover", "--yes", "--keep-devices", "--body", old, "--dir", home.dir).Body
+	home.run().do("release", "--yes", "--body", heir)
+	expect(t, 0, heir[:12], "", home.as(token, "status")...)
+	home.do("token", "revoke", "app", "--body", heir)
+	expect(t, 1, "revoked", "", home.as(token, "status")...)
+
+	server := newDevice(t, "server")
+	server.enrol(strings.TrimSpace(home.do("invite", "--body", heir)), "storage")
+	server.run().await("the server", settled)
+	server.do("remove", "home", "--shrink", "--keep-tokens")
+	eventually(t, "the host know of its removal", func() bool { return !strings.Contains(attempt(t, "", home.as(token, "status")...).stderr, "revoked") })
+	expect(t, 1, "has been removed", "", home.as(token, "status", "--timeout", "1s")...)
 }

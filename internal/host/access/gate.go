@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/hearthnet/bodyline/internal/client"
@@ -89,14 +90,18 @@ func acting(kin []*view.View) []*view.View {
 	})
 }
 
-// homeBeside returns the ancestor of a held Body, if this host has it and prefix does not tell the two apart.
-// An inherited token is that one's alone, even if it turns the token away.
-func (g *Gate) homeBeside(v *view.View, prefix string) *host.Body {
-	for _, id := range v.Ancestry() {
-		if home := g.host.Body(id); home != nil && v.Held {
-			if _, err := client.Pick([]*view.View{v, home.View()}, prefix); err != nil {
-				return home
-			}
+// homeBeside returns the ancestor of a held Body, or a released heir of that, if this host has one and prefix does not
+// tell the two apart. An inherited token is that one's alone, even if it turns the token away.
+func (g *Gate) homeBeside(held *view.View, prefix string) *host.Body {
+	if !held.Held || prefix != "" && strings.HasPrefix(held.Body.String(), prefix) {
+		return nil
+	}
+	for _, home := range g.host.Bodies() {
+		v := home.View()
+		kin := held.DescendsFrom(v.Body) || !v.Held && slices.ContainsFunc(v.Ancestry(), held.DescendsFrom)
+		// A removed host knows neither the name nor the ancestry of its Body.
+		if _, ambiguous := client.Pick([]*view.View{held, v}, prefix); kin && ambiguous != nil || v.MemberByKey(g.host.Key()) == nil {
+			return home
 		}
 	}
 	return nil

@@ -81,7 +81,7 @@ func (f Folder) Read() (s State, err error) {
 	return s, nil
 }
 
-// edit saves a change, unless that fails, and then removes the binaries that are no longer named. Processes take turns.
+// edit saves a change, unless that fails, and then removes the binaries that are no longer named, or whose trial it ends. Processes take turns.
 func (f Folder) edit(change func(*State) error) error {
 	if err := os.Mkdir(string(f), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
@@ -95,6 +95,7 @@ func (f Folder) edit(change func(*State) error) error {
 	if err != nil {
 		return err
 	}
+	tried := s.Trial != nil
 	if err := change(&s); err != nil {
 		return err
 	}
@@ -105,7 +106,7 @@ func (f Folder) edit(change func(*State) error) error {
 	names, _ := folder.Readdirnames(0) // What is missed now goes with the next change.
 	for _, name := range names {
 		path := filepath.Join(string(f), name)
-		named := s.Kept != nil && path == f.path(s.Kept) || s.Offered != nil && path == f.path(s.Offered)
+		named := s.Kept != nil && path == f.path(s.Kept) || s.Offered != nil && (!tried || s.Trial != nil) && path == f.path(s.Offered)
 		if !named && (strings.HasPrefix(name, binaryPrefix) || strings.HasPrefix(name, ".new-")) {
 			_ = os.Remove(path)
 		}

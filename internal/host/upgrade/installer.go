@@ -275,7 +275,7 @@ func (in *Installer) Judge(ctx context.Context, verdict protocol.Verdict) error 
 		if verdict.Keep {
 			s.Kept, s.Offered, s.Trial = s.Offered, nil, nil
 		} else if _, err = in.mayRestart(ctx, "", verdict.Pause); err == nil {
-			in.process.folder.withdraw(s, record.Clip(news.OneLine(verdict.Failure)))
+			s.Trial, s.Failure = nil, record.Clip(news.OneLine(verdict.Failure))
 		}
 		return err
 	})

@@ -89,7 +89,14 @@ func Launch(ctx context.Context, dir string, logger *slog.Logger, stop func()) (
 		return nil, err
 	}
 	logger.Error("going back to the binary from before", "tried", s.Offered.Release, "reason", p.failure)
-	if err := p.folder.edit(func(s *State) error { p.folder.withdraw(s, p.failure); return nil }); err != nil {
+	err = p.folder.edit(func(s *State) error {
+		if s.Trial != nil && (s.Kept == nil || s.Kept.Digest != s.Offered.Digest) {
+			_ = os.Remove(p.folder.path(s.Offered)) // That needs no room, and so ends the trial even if the rest is not saved.
+		}
+		s.Trial, s.Failure = nil, p.failure
+		return nil
+	})
+	if err != nil {
 		logger.Warn("the host cannot note why it went back", "error", err)
 	}
 	return p, nil
@@ -206,12 +213,4 @@ func (f Folder) editTrial(change func(*Trial)) error {
 		change(s.Trial)
 		return nil
 	})
-}
-
-// withdraw ends a trial within an edit. The binary goes at once, since that needs no room, and so holds even if the edit is not saved.
-func (f Folder) withdraw(s *State, failure string) {
-	if s.Trial != nil {
-		_ = os.Remove(f.path(s.Offered)) // The State ends the trial too.
-	}
-	s.Trial, s.Failure = nil, failure
 }
