@@ -16,6 +16,7 @@ Giving them the old epoch would move them in the order. So in a program of versi
 
 **What is left.** A wait that began before the outage, and ends before the date is set, gives a value whose age starts at that end. The outage then does not count for it.
 It could be given a birth too. But on a board without a time service, each restart would then expire the action behind every wait under way, such as the one that shuts a valve. That was only argued.
+Another independent tester (a model) showed that `held`, `sequence` and `window` forget the outage too, since they keep no age, and so does a `debounce` once its variable moves the timer. No fix has been tried for those.
 
 **Tests.** `TestACopyAgesThroughAnOutageThatShowsOnlyLater`, `TestAValueWithALaterTurnAgesThroughAnOutageThatShowsOnlyLater` and those of an overtaken and a delayed value in `runner/expiry_outage_test.go` failed before.
 `TestAWaitFromBeforeAnOutageAgesThroughItThoughItEndsBeforeTheDateIsSet` is marked to fail.

@@ -23,3 +23,8 @@ That changes what a record does, so it holds only in a program of version 5. And
 **Cost.** Under load, a program with a gate, a combine or a block that reads variables can make one more commit for each question. Sends that alternate between its inputs no longer share a run of origins. Neither has been timed.
 
 **Tests.** `TestGatesTakeTheValuesOfOneEntryInTheOrderOfItsRecords` and `TestNothingEntersAtATimeThatAGateWasToldIsOver` failed before. On real hosts, no event of the 200 or the 1,500 was then misjudged.
+
+## Still open
+
+Another independent tester (a model) saw two gates disagree when `from` and `by` stem from `interval`s on two hosts: for 2 to 14 of 303 values on home links, and for 74 at 40 ms. With both clocks on one host, none did.
+The likely cause, which has not been confirmed, is that a runner counts only those of its own timers that are due by its own clock, while the other host's clock is ahead. No fix has been tried.
