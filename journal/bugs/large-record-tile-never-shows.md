@@ -13,23 +13,20 @@ A user's own output gives the value only until a reader takes it, which the manu
 
 **Test.** `TestATileShowsAFieldOfALargeRecord`.
 
-## A kept value blocked its own replacement
+**What is left.** A second tester sent one record that was larger than the Body's whole limit. The new output kept it, so the Body refused the input that would have replaced it.
+Any output with `keep = 1` does that, and so does a picture's tile. The fix stays, since records of over 1 KiB are common and such limits are not. Raising the limit ends the wait.
+`TestAKeptValueThatFillsTheBodyCanBeReplaced` is marked to fail.
 
-**How it showed.** A second tester sent one record that was larger than the Body's whole limit. The new output kept it, so the Body refused the input that would have replaced it.
-Any output with a count for its `keep` did that, and so did a picture's tile.
+**What failed.** `590c2db9` let an output that has reached its count block none of its inputs. A send could be an eighth larger than the mean of the kept values, and the pause of an overfull Body was to bound any other growth.
+That passed the tester's script, and replaced values of 9 MiB in a Body of 8 MiB through elections. A third independent tester (a model) found two faults, with a camera whose pictures grow at dawn, and it was undone.
 
-**Cause.** The limit took every output for a backlog, which each new value makes longer. One that has reached its count drops a value for each that it gets.
+- A larger send was refused for good, as before, but now `health` passed. That would have been easy to mend.
+- Messages from the Body's own broker, and a `request`'s answers, are not judged by their size. They entered until their component was paused, with saved values in it. A gate that it shared with a door then waited for those, so the siren never sounded. Before, the camera was only refused.
 
-**Fix.** Such an output blocks none of its inputs (`limits/kept.go`). While it fills the Body, a send to them may be an eighth larger than the mean of the kept values, and a larger one is refused.
-The Body has both values for a moment, so that much does not count as growth that pauses a component.
+The wrong guess was that a pause is as harmless as a refusal. A fix must refuse growth before it is saved, and the size of what enters does not show what the program will make of it.
 
-| Option, all argued | Why not |
+| Other options, all argued | Why not |
 |---|---|
 | Leave kept values out of the limit | An output that keeps 100,000 values could fill the disk. |
 | Leave out 16 MiB of them | That only moves the size at which the input is blocked. |
-| Compare with the oldest value | Behind one tiny value, the large one that fills the Body could never leave. |
-
-**Cost.** Values that keep growing can take the Body up to 16 MiB further past its limit, before what feeds the output is paused. That pause also bounds what the send's size does not show: a component that enlarges values, and messages from the Body's own broker.
-It ends when the output is read or the limit is raised, as for any state that outgrows the limit.
-
-**Tests.** `TestAKeptValueThatFillsTheBodyCanBeReplaced` and `TestKeptValuesThatFillTheBodyAreReplacedByTheirLikeButNotByLarger`, which failed before.
+| Admit only a smaller send, to an input that the output reads directly | It helps no camera, and the input's other readers could still pile up until it is paused. |

@@ -138,7 +138,7 @@ func (r review) statePiles(limit, stored, slack int64) (piles []pile) {
 			timed += growth
 		}
 	}
-	allowed, grown := allowance(limit, r.overflow.marks.Peak), min(total, stored-r.overflow.marks.Peak-r.replacing())
+	allowed, grown := allowance(limit, r.overflow.marks.Peak), min(total, stored-r.overflow.marks.Peak)
 	if grown <= allowed {
 		return nil
 	}

@@ -44,8 +44,6 @@ type Storage struct {
 	Blamed map[string]bool
 	Pauses
 
-	// replaces has the largest value that each input may send in place of a kept one, while those fill the Body.
-	replaces map[string]int64
 	// recorded has the inputs that feed a history, while a host's share sets the limit.
 	recorded map[string]bool
 	// The Body is measured again once appliedBytes could have used up its headroom, or its limit changes.
@@ -126,7 +124,7 @@ func (s *Storage) Measure(saved *ledger.Ledger) {
 // Decide follows Measure, and sets Blocked and the Pauses.
 func (s *Storage) Decide(saved *ledger.Ledger, speculative *ledger.Speculative, now time.Duration) Verdict {
 	r := review{s, saved, speculative}
-	s.Blocked, s.Blamed, s.replaces = nil, nil, nil
+	s.Blocked, s.Blamed = nil, nil
 	if s.Full() {
 		r.block(s.limit.own(), s.stored-s.limit.histories)
 	}
@@ -159,10 +157,9 @@ func (s *Storage) Room() int64 {
 	return min(max(s.limit.bytes+s.limit.own()/8-s.stored-s.appliedBytes, credit.Initial), 1<<30)
 }
 
-// TooLarge reports whether a send would take the Body far past what its disks have room for, or a history past a share, or would replace kept values that fill it by larger ones.
+// TooLarge reports whether a send would take the Body far past what its disks have room for, or a history past a share.
 func (s *Storage) TooLarge(input string, send record.Send) bool {
-	most, replaces := s.replaces[input]
-	if !replaces && !s.limit.lacksRoom() && !s.recorded[input] {
+	if !s.limit.lacksRoom() && !s.recorded[input] {
 		return false
 	}
 	var size int64
@@ -172,7 +169,7 @@ func (s *Storage) TooLarge(input string, send record.Send) bool {
 	if s.recorded[input] && s.passesShare(size+int64(len(send.Values))) {
 		return true
 	}
-	return s.limit.lacksRoom() && size > max(s.limit.bytes-s.stored, passingBytes) || replaces && size+int64(len(send.Values)) > most*int64(send.Count)
+	return s.limit.lacksRoom() && size > max(s.limit.bytes-s.stored, passingBytes)
 }
 
 func (s *Storage) noteLevel(stored int64) {
@@ -190,35 +187,24 @@ func (r review) counts(c int) bool {
 }
 
 // block refuses the inputs that feed the components holding most of a full Body. Other branches
-// go on, unless they take it a quarter past its limit. Histories that are past it by themselves leave them room to pass values through,
-// and so do kept values, whose inputs may also replace them.
+// go on, unless they take it a quarter past its limit. Histories that are past it by themselves leave them room to pass values through.
 func (r review) block(limit, stored int64) {
 	graph := r.saved.Graph
 	held, largest := make([]int64, len(graph.Nodes)), make([]int, len(graph.Nodes))
-	replaceable, kept := make([]int64, len(graph.Nodes)), int64(0)
 	for c := range held {
 		if largest[c] = c; r.counts(c) {
 			held[c] = r.saved.Holding(c)
 		}
-		if limit > 0 { // or else the disks take no value at all
-			replaceable[c] = r.replaceable(c)
-		}
-		if replaceable[c] > 0 {
-			kept += held[c]
-		}
 	}
 	// An input's reason names the largest that it feeds.
 	slices.SortStableFunc(largest, func(a, b int) int { return cmp.Compare(held[b], held[a]) })
-	r.Blocked, r.Blamed, r.replaces = map[string]string{}, map[string]bool{}, map[string]int64{}
+	r.Blocked, r.Blamed = map[string]string{}, map[string]bool{}
 	for _, c := range largest {
 		bytes := held[c]
 		large := bytes >= max(held[largest[0]]/blameShare, min(r.saved.BrokerBytes()/blameShare, trifleBytes))
 		// What is paused passes nothing on, so its values would pile up until every input is refused.
 		large = large || r.Paused[graph.Components[c].Name] != "" && bytes > limit/loopShare && stored >= limit+limit/8
-		if stored < max(limit+limit/4, kept+r.histories-r.limit.histories+min(limit, passingBytes)) && (!large || replaceable[c] > 0) {
-			if large {
-				r.letReplace(c, replaceable[c])
-			}
+		if !large && stored < max(limit+limit/4, r.histories-r.limit.histories+min(limit, passingBytes)) {
 			continue
 		}
 		reason := fmt.Sprintf("%s, %d MiB of it at %s", r.limit.reached(), bytes>>20, graph.Components[c].Name)
