@@ -77,3 +77,8 @@ So it takes no cancelled write. Deleting the ring would spare the log, but the l
 Code that embeds a host, and keeps every core busy with such pairs, can slow it like this.
 
 On two cores of a busy machine, `.ci/test` did not pass: this package and `internal/lab/sim` both reached the ten minutes that `go test` allows.
+
+## A space bar just after a tap
+
+`TestEachTileWorksByTouchAndKey` failed in one run of ten, because the space bar did not switch a lamp off. A log of the page's events showed the key going down 136 ms after the tap and up at 164 ms, and no click.
+The button had lost its `:active` state in between, which Chromium seems to end 150 ms after a tap. The test now waits for that end before it presses the key, and those steps then passed 50 times in 50.

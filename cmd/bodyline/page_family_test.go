@@ -50,6 +50,7 @@ func TestEachTileWorksByTouchAndKey(t *testing.T) {
 
 	b.touch(inTile("lamp", "h3"))
 	comesToStand(t, dir, "lamp", "true")
+	b.await("!document.querySelector(':active')") // Chromium ends that 150 ms after a tap, which cancels a space bar that is down just then.
 	b.enter(inTile("lamp", "button"), " ")
 	comesToStand(t, dir, "lamp", "false")
 	b.drag(inTile("target", "input"), 0.5, 0.6, 0.8, 0.99)
