@@ -2,6 +2,7 @@ package runner
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/briefing"
@@ -310,6 +311,8 @@ func (h *horizon) look(in *inlet) {
 		h.lookAtPresents(from)
 		if t := from.dueTimer(); t != nil {
 			h.Lower(from.originOf(t, &from.last))
+		} else if len(from.pending) > 0 && !from.isTimerParked() { // Another host may be past it already.
+			h.Lower(record.Through(max(from.pending[0].order, math.MinInt64+1) - 1))
 		}
 		for i := range from.inlets {
 			h.look(&from.inlets[i])
