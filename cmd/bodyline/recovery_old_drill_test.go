@@ -2,6 +2,7 @@ package main
 
 import (
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -82,4 +83,13 @@ func TestAnOldDrillGetsNothingThatTheRecoveredHomeTurnsAway(t *testing.T) {
 	server.do("remove", "home", "--shrink", "--keep-tokens")
 	eventually(t, "the host know of its removal", func() bool { return !strings.Contains(attempt(t, "", home.as(token, "status")...).stderr, "revoked") })
 	expect(t, 1, "has been removed", "", home.as(token, "status", "--timeout", "1s")...)
+}
+
+func TestADamagedListOfPortsHoldsUpNoRecovery(t *testing.T) {
+	t.Parallel()
+	home := newDevice(t, "home").found("storage")
+	home.host.stop()
+	must(t, os.WriteFile(filepath.Join(home.dir, "identity", "mqtt.json"), []byte("[{"), 0o600))
+	home.do("recover", "--yes")
+	home.run("--mqtt", vacantAddr(t)).await("the heir", settled)
 }

@@ -26,6 +26,23 @@ func TestABinaryLeavesTheRoomThatBodiesNeed(t *testing.T) {
 	unharmed()
 }
 
+func TestAnUntriedBinaryMakesRoomForTheNext(t *testing.T) {
+	d, _ := withTenant(t, 300)
+	maker := newSigner(t)
+	d.do("upgrade", "trust", maker.key)
+	path := maker.release("v1.0.9", "exec BODYLINE\n#"+strings.Repeat("x", 60<<20))
+	b, err := signed.Read(path)
+	must(t, err)
+	must(t, d.fromOutside().ask().Deliver(t.Context(), b, strings.NewReader(read(t, path)), patience))
+	d.leaveFree(100 << 20)
+	d.do("upgrade", maker.release("v1.1.0", "exec BODYLINE"), "--soak", "0s")
+}
+
+// fromOutside is a device with a small disk, as the test itself can reach it.
+func (d *device) fromOutside() *device {
+	return &device{t: d.t, name: d.name, dir: filepath.Join(d.smallDisk, filepath.Base(d.dir))}
+}
+
 func (d *device) try(binary string) {
 	t, c := d.t, d.ask()
 	b, err := signed.Read(binary)
@@ -35,10 +52,10 @@ func (d *device) try(binary string) {
 	d.awaitBinary(b.Release, protocol.OnTrial)
 }
 
-// onTrial leaves a host with a small disk on trial of a binary. The second device is the same, as it is seen from outside that disk.
+// onTrial leaves a host with a small disk on trial of a binary.
 func onTrial(t *testing.T) (d, outside *device, binary string) {
 	d, _ = withTenant(t, 300)
-	outside = &device{t: t, name: d.name, dir: filepath.Join(d.smallDisk, filepath.Base(d.dir))}
+	outside = d.fromOutside()
 	maker := newSigner(t)
 	d.do("upgrade", "trust", maker.key)
 	binary = maker.release("v1.1.0", "exec BODYLINE")

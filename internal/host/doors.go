@@ -28,9 +28,9 @@ func (h *Host) RememberDoors(doors []hostdir.Door) error {
 
 // bequeathDoors gives a Body's doors to its heir. Ancestry would not tell that from a drill.
 func (id *identity) bequeathDoors(old, heir ident.Body) error {
-	doors, err := id.doors()
+	doors, _ := id.doors() // A start reports a damaged list, or replaces it.
 	if len(doors) == 0 {
-		return err
+		return nil
 	}
 	for i := range doors {
 		if doors[i].Pinned == old.String() {

@@ -8,6 +8,8 @@
 
 **Fix.** The succession moves the pins, as it does the secrets and folders, since it knows the heir. A pin that a recovery by `776ca872` left behind still moves, but only if there is just one descendant.
 
+**What failed at first.** In `f747e70b`, a damaged list of ports kept the recovery from finishing, and so the host from starting. An independent tester (a model) found that, and `TestADamagedListOfPortsHoldsUpNoRecovery` shows it.
+
 **Cost.** None.
 
 **Test.** `TestAnOldDrillDoesNotGetTheSurvivorsMQTTPort`, which failed before. It has six drills, so the old guess would be right in one run of seven.

@@ -24,7 +24,21 @@ That changes what a record does, so it holds only in a program of version 5. And
 
 **Tests.** `TestGatesTakeTheValuesOfOneEntryInTheOrderOfItsRecords` and `TestNothingEntersAtATimeThatAGateWasToldIsOver` failed before. On real hosts, no event of the 200 or the 1,500 was then misjudged.
 
-## Still open
+## Ticks on two hosts
 
 Another independent tester (a model) saw two gates disagree when `from` and `by` stem from `interval`s on two hosts: for 2 to 14 of 303 values on home links, and for 74 at 40 ms. With both clocks on one host, none did.
-The likely cause, which has not been confirmed, is that a runner counts only those of its own timers that are due by its own clock, while the other host's clock is ahead. No fix has been tried.
+
+**Cause.** The leader tells a gate of the timers on other hosts. Of those on its own host, it counted only the ones that were due by that host's clock. A value from a host whose clock was ahead so went before a local tick that belonged first.
+
+**Fix.** A gate now takes nothing from after the place of the next local timer in front of it, whether or not that is due yet.
+
+| Tried on the way | Misjudged, of 300 in each run |
+|---|---|
+| Nothing | 1 and 2 |
+| Count the timers that are due by the time of the first waiting value | 1 and 1 |
+| Bound all values by the time at which the next timer is due | 0, 3, 0 and 1. An `interval` has its place a margin before that. |
+| Bound them by its place | None in six runs |
+
+**Cost.** Such a value waits for the local tick, which is at most the margin between the two clocks.
+
+**Test.** `TestGatesAgreeOnTheTicksOfHostsWhoseClocksDiffer` failed before, and with the third row too.

@@ -15,5 +15,8 @@ Emitting if any reader lacks the value would repeat an action for the others, so
 
 **Still open.** A component with state or timers that both readers share still withholds the value from both. If it emitted, the panel would act twice. Its readers cannot work out what it would emit while values are on their way to its state. That was only argued.
 
+An independent tester (a model), on this fix, showed that the withheld value overtakes older ones that are stuck in front of the join, so that a heater ends on the older value.
+We kept the fix. Without it that heater ends on the same value, and also does so when nothing is stuck. No fix has been tried for the order, and `TestAWithheldValueFollowsOlderOnesThatAreStuckInFrontOfTheJoin` is marked to fail.
+
 **Tests.** `TestAReaderOfAJoinGetsAPresentValueThatAnotherHasHeard` failed before, and the rest of `runner/presents_heard_test.go` covers slots, two sources and absences.
 `TestAReaderGetsAPresentValueThroughAStateThatItSharesWithOneThatHasHeard` is marked to fail.

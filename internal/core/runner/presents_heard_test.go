@@ -83,12 +83,14 @@ func TestAReaderGetsAPresentValueThroughAStateThatItSharesWithOneThatHasHeard(t 
 	o.shows("out", "7")
 }
 
-func TestAReaderGetsAWithheldValueThoughOlderOnesAreStuckInFrontOfTheJoin(t *testing.T) {
-	t.Parallel()
+func TestAWithheldValueFollowsOlderOnesThatAreStuckInFrontOfTheJoin(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "chime has 7 1, not 1 7") {
+		return
+	}
 	o := newOwner(t, heardWindow)
 	o.sleep("doors")
 	o.tellLater("front", "1")
 	o.put(withWindow(heardWindow))
 	o.sleep("")
-	o.shows("chime", "7 1")
+	o.shows("chime", "1 7")
 }

@@ -62,6 +62,18 @@ func (f Folder) path(b *signed.Binary) string {
 	return filepath.Join(string(f), binaryPrefix+b.Digest.String())
 }
 
+// offeredBytes is how much has arrived of the last offer. The next one uses that, or frees it.
+func (f Folder) offeredBytes(s *State) int64 {
+	if s.Offered == nil {
+		return 0
+	}
+	file, err := os.Stat(f.path(s.Offered))
+	if err != nil {
+		return 0
+	}
+	return min(file.Size(), s.Offered.Size)
+}
+
 // Read returns the State, which is empty until a key is trusted.
 func (f Folder) Read() (s State, err error) {
 	path := filepath.Join(string(f), stateFile)

@@ -195,9 +195,6 @@ func (in *Installer) Offer(ctx context.Context, b signed.Binary) (has protocol.R
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	folder := in.process.folder
-	if file, err := os.Stat(folder.path(&b)); err == nil {
-		has.Bytes = min(file.Size(), b.Size)
-	}
 	err = folder.edit(func(s *State) error {
 		if err := in.admit(s, b); err != nil {
 			return err
@@ -205,10 +202,11 @@ func (in *Installer) Offer(ctx context.Context, b signed.Binary) (has protocol.R
 		if trouble := in.host.Health().Storage; trouble != "" {
 			return fmt.Errorf("its disk can take no binary: %s", trouble)
 		}
-		if has.Bytes < b.Size && access.Cramps(b.Size-has.Bytes, in.host.DiskFree(), largest) {
+		if more := b.Size - folder.offeredBytes(s); more > 0 && access.Cramps(more, in.host.DiskFree(), largest) {
 			return errors.New("its disk can take no binary: that would leave too little room for its Bodies")
 		}
 		s.Offered, s.Trial, s.Failure, in.failure = &b, nil, "", ""
+		has.Bytes = folder.offeredBytes(s)
 		return nil
 	})
 	return has, err
