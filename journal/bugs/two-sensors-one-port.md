@@ -18,12 +18,13 @@ Other programs are not covered.
 **Two hosts on one named pipe** saved 108 for the ends of two lines. The port's rule would not do, since hosts that take turns at whole lines, as from `echo`, tear nothing and would lose good readings.
 So a reader of a pipe also locks one byte while it reads, and keeps that lock once it has met part of a line. A line is doubted only if another host has read in between, and one of them has met such a part.
 
-**A move between two hosts of one machine** then cost a good line, as an independent tester (a model) found. The old host closes the pipe 30 s later, and its locks go with it, so its successor could not tell whether it had read first.
-A host whose sensors have left now says so with one more lock. Its successor looks at each read, and every 3 seconds in case lines are rare. It doubts a line only if the host that has gone was last seen listening.
-A host that starts to listen, reads and dies between two such looks goes unseen, as one that did all that between two reads always has.
-
 **Still open.** macOS has none of these locks, so the pipe's test is marked to fail there. It has not been run there.
+An independent tester (a model) also found that a move between two hosts of one machine costs a good line of a pipe whose lines come in parts. That is reported. The old host closes the pipe 30 s later, and its locks go with it, so its successor cannot tell whether it read first.
+Trusting it could save a torn reading, which is worse. `TestAHostThatOnlyClosesAPipeCostsItsSuccessorNoLine` is marked to fail.
+
+**What failed for that.** In `64bc60c5`, a host whose sensors had left said so with one more lock, and its successor trusted that when it closed the pipe. Another independent tester (a model) had such a host get the sensor back, read half a line and die.
+The other host had last seen it idle, and joined its own old half to the rest: `freezer=220`, of `freezer=-18` and `oven=220`. So the fix was undone. A lock dies with its holder, and so cannot promise that it will not read again.
 
 **Cost.** Sensors that share a port must agree on `baud`. Each read of a port takes seven more system calls, and each of a pipe ten.
 
-**Test.** `TestTwoSensorsOnOnePortEachGetEveryLine`, `TestTwoHostsOnOnePortSaveNoTornReading`, `TestTwoHostsOnOnePipeDoubtOnlyLinesThatTheyMayHaveTorn` and `TestAHostThatOnlyClosesAPipeCostsItsSuccessorNoLine`, which failed before.
+**Test.** `TestTwoSensorsOnOnePortEachGetEveryLine`, `TestTwoHostsOnOnePortSaveNoTornReading` and `TestTwoHostsOnOnePipeDoubtOnlyLinesThatTheyMayHaveTorn`, which failed before.

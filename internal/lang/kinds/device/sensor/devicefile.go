@@ -158,7 +158,6 @@ func (d *deviceFile) follow(ctx context.Context, site component.Site, t *tap, ta
 		case <-l.news:
 			leaves = t.failure() != nil || ctx.Err() != nil
 		case <-check.C:
-			t.check()
 			leaves = !d.leadsTo(site, t.info)
 		case <-ctx.Done():
 			leaves = true

@@ -36,23 +36,9 @@ func PipeIsEmpty() bool {
 
 // CloseLast closes the file that was opened last, as its host does a while after the sensor has left.
 func CloseLast() {
-	last().fail(os.ErrClosed)
-	_ = last().file.Close()
-}
-
-// CheckLast does what a sensor does every few seconds.
-func CheckLast() { last().check() }
-
-// MarkLast tells other hosts whether the reader of that file is idle.
-func MarkLast(idle bool) {
-	_ = device.Control(last().file, func(fd int) error {
-		markIdle(uintptr(fd), idle)
-		return nil
-	})
-}
-
-func last() *tap {
 	taps.Lock()
-	defer taps.Unlock()
-	return taps.open[len(taps.open)-1]
+	last := taps.open[len(taps.open)-1]
+	taps.Unlock()
+	last.fail(os.ErrClosed)
+	_ = last.file.Close()
 }

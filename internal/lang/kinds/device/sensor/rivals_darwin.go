@@ -12,7 +12,3 @@ func (*rivals) aroundPipe(_ uintptr, read func() (got, inParts bool)) (torn bool
 	read()
 	return false
 }
-
-func (*rivals) look(uintptr) {}
-
-func markIdle(uintptr, bool) {}

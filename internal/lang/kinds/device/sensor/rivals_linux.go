@@ -8,16 +8,11 @@ import "golang.org/x/sys/unix"
 // partsByte is locked by the reader of a pipe during each read, and for good once it has met part of a line.
 const partsByte = 1
 
-// idleByte is locked by a host whose sensors have left. It reads nothing, but may keep a pipe open for a while.
-const idleByte = 2
-
 // rivals is what one reader of a port knows of the others.
 type rivals struct {
-	// since is when its last read began, and present is set if another had a sensor there at the last look.
+	// since is when its last read began, and present is set if another had the port open then.
 	since   int64
 	present bool
-	// intruded is set once another may have read since then.
-	intruded bool
 	// inParts is set once another has been seen to hold partsByte.
 	inParts bool
 }
@@ -27,7 +22,7 @@ func (r *rivals) around(fd uintptr, read func() bool) (torn bool) {
 	began := machineTime()
 	if r.since == 0 {
 		lock(fd, unix.F_RDLCK, 0, 1)
-		r.since, r.present = began, anotherListens(fd)
+		r.since, r.present = began, isLocked(fd, 0, 0)
 	}
 	lock(fd, unix.F_RDLCK, began, 0)
 	if !read() {
@@ -35,30 +30,12 @@ func (r *rivals) around(fd uintptr, read func() bool) (torn bool) {
 		return false
 	}
 	lock(fd, unix.F_UNLCK, machineTime()+1, 0)
-	lock(fd, unix.F_UNLCK, idleByte+1, began-idleByte-1)
-	r.look(fd)
-	torn, r.since, r.intruded = r.intruded, began, false
+	lock(fd, unix.F_UNLCK, partsByte+1, began-partsByte-1)
+	torn = isLocked(fd, r.since, 0)
+	present := isLocked(fd, 0, 0)
+	torn = torn || r.present && !present // Its locks have gone with it.
+	r.since, r.present = began, present
 	return torn
-}
-
-// look notes what the others have done, while their locks still show it.
-func (r *rivals) look(fd uintptr) {
-	if r.since == 0 {
-		return
-	}
-	present := anotherListens(fd)
-	r.intruded = r.intruded || isLocked(fd, r.since, 0) || r.present && !isLocked(fd, 0, 1) // Its locks have gone with it.
-	r.present = present
-}
-
-func anotherListens(fd uintptr) bool { return isLocked(fd, 0, 1) && !isLocked(fd, idleByte, 1) }
-
-func markIdle(fd uintptr, idle bool) {
-	if idle {
-		lock(fd, unix.F_RDLCK, idleByte, 1)
-	} else {
-		lock(fd, unix.F_UNLCK, idleByte, 1)
-	}
 }
 
 // aroundPipe is around for a pipe, whose readers tear nothing for as long as all of them take whole lines.

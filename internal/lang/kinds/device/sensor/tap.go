@@ -38,7 +38,6 @@ type tap struct {
 	port bool
 	// inParts is set once a pipe has had part of a line.
 	inParts bool
-	others  rivals
 	err     error
 }
 
@@ -134,26 +133,9 @@ func (t *tap) join() *listener {
 	if t.listeners = append(t.listeners, l); t.inParts {
 		t.warn()
 	}
-	t.meetOthers()
 	t.changed.Broadcast()
 	l.notify()
 	return l
-}
-
-// meetOthers tells other hosts whether this one listens, and notes whether they do. The caller holds mu.
-func (t *tap) meetOthers() {
-	_ = device.Control(t.file, func(fd int) error { // A file that is closed has no more lines to doubt.
-		markIdle(uintptr(fd), len(t.listeners) == 0)
-		t.others.look(uintptr(fd))
-		return nil
-	})
-}
-
-// check must be called more often than a host's pipe lingers, however rarely lines come.
-func (t *tap) check() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.meetOthers()
 }
 
 func (t *tap) gather() {
@@ -178,7 +160,6 @@ func (t *tap) take(l *listener, leaves bool) []device.Message {
 	if leaves {
 		t.listeners = slices.DeleteFunc(t.listeners, func(other *listener) bool { return other == l })
 		t.early = nil // or it would get those lines again when it comes back
-		t.meetOthers()
 	}
 	t.changed.Broadcast()
 	return queue
@@ -241,9 +222,6 @@ func (t *tap) read() error {
 	}); closed != nil || err != nil {
 		return errors.Join(closed, err)
 	}
-	t.mu.Lock()
-	t.others = others
-	t.mu.Unlock()
 	_ = t.file.SetReadDeadline(time.Time{})
 	output := &lines{ends: "\n", headless: len(first) > 0}
 	output.take = func(line []byte) {
@@ -277,12 +255,12 @@ func (t *tap) read() error {
 		var torn bool
 		switch {
 		case port:
-			torn = t.others.around(fd, func() bool {
+			torn = others.around(fd, func() bool {
 				n, err = unix.Read(int(fd), data)
 				return n > 0
 			})
 		case t.isPipe():
-			torn = t.others.aroundPipe(fd, func() (got, inParts bool) {
+			torn = others.aroundPipe(fd, func() (got, inParts bool) {
 				n, err = t.readPipe(int(fd), data)
 				return n > 0, t.inParts || n > 0 && data[n-1] != '\n'
 			})
