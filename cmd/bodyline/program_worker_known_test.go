@@ -19,12 +19,12 @@ func TestADraftThatAWorkerLogsIsNotItsAnswer(t *testing.T) {
 
 func TestNothingThatAWorkerPrintsIsTakenForAnAnswerOnItsOwnDescriptor(t *testing.T) {
 	t.Parallel()
-	answerAfterADraft(t, "echo loading")
+	answerAfterADraft(t, `echo 'the server says {"ready":true}'; sleep 0.3`)
 	answerAfterADraft(t, "exec >/dev/null")
 }
 
 func answerAfterADraft(t *testing.T, first string) {
-	script := first + `; echo '{"ready":true}' >&3
+	script := first + `; echo '{"ready":true}' >&3; sleep 0.3
 		while IFS=',:}' read -r _ id _
 		do
 			echo "draft: {\"id\":$id,\"emit\":[0]}"

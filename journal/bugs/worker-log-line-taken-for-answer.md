@@ -14,6 +14,10 @@ A bare id now counts only on a line of its own, and an object with unknown field
 
 **A logged draft.** An object that is itself a well-formed answer, such as `{"id": 4711, "state": 1}`, cannot be told from one. A mark or a checksum would be copied with the rest.
 A review of the tests (by a model) noted that the doubt comes from Bodyline's own protocol, which put answers where loggers print. Workers now answer on descriptor 3, which is what the manual and the example teach, and all that they print is ignored.
+At first the descriptor on which `ready` came first was chosen for good. An independent tester (a model) had a library print just that, and every value timed out. Any line on descriptor 3 now settles it, whenever it comes.
+Two pipes have no order between them, so after such a library's line, a draft that is logged within an instant of the true `ready` can still be read first.
+
+A test also failed once because a printed line landed inside a traceback's last line, in the words that explain a failure. It now goes before an unfinished line.
 
 **Still open for workers that answer on standard output,** as the manual of `776ca872` told them to. Up to the draft, one that has finished and one that will answer again have printed the same bytes.
 Only waiting out the timeout for every value would tell them apart, and to refuse them would stop every sound worker of that release. `TestADraftThatAWorkerLogsIsNotItsAnswer` is marked to fail.

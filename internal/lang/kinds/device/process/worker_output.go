@@ -22,6 +22,14 @@ func newOutput() *output {
 	return &output{reader: reader, writer: writer, lines: make(chan []byte)}
 }
 
+// next never gives a line if o is nil.
+func (o *output) next() <-chan []byte {
+	if o == nil {
+		return nil
+	}
+	return o.lines
+}
+
 // follow gives lines until the outlet that feeds the writer ends, or its process exits.
 func (o *output) follow(outlet *spawn.Outlet, exited <-chan struct{}) {
 	go o.read()

@@ -1,10 +1,12 @@
 package process
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -74,13 +76,13 @@ func (w *worker) Stay(ctx context.Context, site component.Site) error {
 // child is one process of a worker.
 type child struct {
 	*worker
-	process      *spawn.Process
-	secrets      *device.Secrets
-	confinement  *spawn.Confinement
-	ticks, looks *time.Ticker
-	requests     chan []byte
-	stopped      bool
-	// output is where it has said that it is ready, and so where it answers. Until then it is descriptor 3, and other is standard output.
+	process        *spawn.Process
+	secrets        *device.Secrets
+	confinement    *spawn.Confinement
+	ticks, looks   *time.Ticker
+	requests       chan []byte
+	ready, stopped bool
+	// output is where it answers. That is descriptor 3 once it has written there, and until then standard output, while other is descriptor 3.
 	*output
 	other       *output
 	overhearing sync.WaitGroup
@@ -95,14 +97,14 @@ func (w *worker) start(ctx context.Context, site component.Site) (*child, error)
 		return nil, err
 	}
 	c.output, c.other = newOutput(), newOutput()
-	cmd.Converses, cmd.Answers, cmd.Stdout, cmd.Stderr = true, c.writer, c.other.writer, &c.chatter
+	cmd.Converses, cmd.Answers, cmd.Stdout, cmd.Stderr = true, c.other.writer, c.writer, &c.chatter
 	cmd.Env = append(cmd.Env, "PYTHONUNBUFFERED=1") // or an answer that is not flushed would never come
 	if c.process, err = spawn.Start(cmd); err != nil {
 		return nil, err
 	}
 	c.confinement, c.ticks, c.looks = cmd.Confinement, time.NewTicker(tick), time.NewTicker(ConfinementCheck)
-	c.follow(c.process.Answers, c.process.Exited)
-	c.other.follow(c.process.Stdout, c.process.Exited)
+	c.follow(c.process.Stdout, c.process.Exited)
+	c.other.follow(c.process.Answers, c.process.Exited)
 	go func() {
 		for request := range c.requests {
 			_, _ = c.process.Write(request) // The end of its output shows that it has gone.
@@ -111,7 +113,7 @@ func (w *worker) start(ctx context.Context, site component.Site) (*child, error)
 	if _, err := c.await(ctx, max(leastStart, w.timeout), `print {"ready": true}`, readiness.Find); err != nil {
 		return nil, c.explain(err)
 	}
-	c.overhearOther()
+	c.ready = true
 	return c, nil
 }
 
@@ -125,7 +127,7 @@ func (c *child) overhearOther() {
 
 func (c *child) overhear(o *output) {
 	for line := range o.lines {
-		_, _ = c.chatter.Write(append(line, '\n'))
+		c.chatter.addLine(line)
 	}
 }
 
@@ -139,7 +141,7 @@ func (c *child) idle(ctx context.Context) (*exchange, error) {
 			if !more {
 				return nil, c.silence()
 			}
-			_, _ = c.chatter.Write(append(line, '\n'))
+			c.chatter.addLine(line)
 		case <-c.looks.C:
 			if c.Outdated(c.secrets.Site, c.confinement) {
 				return nil, errOutdated
@@ -170,29 +172,29 @@ func (c *child) await(ctx context.Context, limit time.Duration, duty string, fin
 	for left := limit + tick; left > 0; { // The first tick may be due already.
 		var line []byte
 		var more bool
-		var others chan []byte
-		if c.other != nil {
-			others = c.other.lines
-		}
 		select {
 		case line, more = <-c.lines:
-		case line, more = <-others:
-			c.output, c.other = c.other, c.output
+			if !more && (c.ready || c.other == nil || c.overlong) {
+				return nil, c.silence()
+			} else if !more { // It may have no use for standard output.
+				c.output, c.other = c.other, nil
+			}
+		case line, more = <-c.other.next():
+			if more {
+				c.output, c.other = c.other, c.output
+			}
+			c.overhearOther()
 		case <-c.ticks.C:
 			left -= tick
-			continue
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
-		if !more && (c.other == nil || c.overlong) {
-			return nil, c.silence()
-		} else if !more {
-			c.output, c.other = c.other, nil
+		if !more {
+			continue
 		} else if found := find(line); found != nil {
 			return found, nil
-		} else {
-			_, _ = c.chatter.Write(append(line, '\n'))
 		}
+		c.chatter.addLine(line)
 	}
 	return nil, fmt.Errorf("did not %s, in a line of JSON, within %v", duty, limit)
 }
@@ -246,6 +248,14 @@ func (t *tail) Write(data []byte) (int, error) {
 	t.kept = append(t.kept, data...)
 	t.kept = t.kept[max(0, len(t.kept)-keptBytes):]
 	return len(data), nil
+}
+
+// addLine puts a whole line before any that Write has left unfinished, such as the last of a traceback.
+func (t *tail) addLine(line []byte) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.kept = slices.Insert(t.kept, bytes.LastIndexByte(t.kept, '\n')+1, append(line, '\n')...)
+	t.kept = t.kept[max(0, len(t.kept)-keptBytes):]
 }
 
 func (t *tail) take() string {
