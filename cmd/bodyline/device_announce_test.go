@@ -5,7 +5,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/hearthnet/bodyline/internal/lab"
 	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
@@ -106,5 +108,27 @@ func TestAnEntityLeavesTheBrokerThatItsBlockHasLeft(t *testing.T) {
 	}
 	if announced(old.URL) {
 		t.Error("the entity stays")
+	}
+}
+
+// See journal/bugs/broker-restart-erases-announcement.md.
+func TestAValueIsAnnouncedAgainOverALoginsOnlyConnection(t *testing.T) {
+	t.Parallel()
+	addr, reservation, err := lab.ReserveAddr()
+	must(t, err)
+	defer reservation.Close()
+	ip, port, _ := strings.Cut(addr, ":")
+	broker := testbroker.Start(t, "listener "+port+" "+ip, "use_username_as_clientid true")
+	if known.Bug(t, "the entity is gone") {
+		return
+	}
+	dir, _ := alone(t)
+	redeploy(t, dir, fmt.Sprintf("variable \"armed\" {\nstart = false\nannounce = { broker = { url = %q, username = \"home\" } }\nfrom = in\n}\ninput \"in\" { type = bool }", "mqtt://"+addr))
+	announced := func() bool { return strings.Contains(attempt(t, "", "discover", broker.URL).stdout, "armed") }
+	eventually(t, "the announcement", announced)
+	broker.Stop()
+	broker.Restart()
+	if time.Sleep(2 * time.Second); !announced() {
+		t.Error("the entity is gone")
 	}
 }

@@ -11,11 +11,13 @@
 A timer was rejected, since it would be either slow or never idle. So was having the publisher remember its messages, since that memory does not move with it, and does not mend [a restore](restore-leaves-announced-value-wrong.md).
 
 **What failed.** At first each block kept a connection of its own, and refused a broker that gives a login only one. An independent tester (a model) found that this made `health` fail for good, though values still went out.
-The blocks of one login now share a connection. If a second connection ends it or is refused, they keep none, and repeat their announcements every 30 to 60 seconds.
+The blocks of one login now share a connection. If a second connection ends it or is refused, they keep none.
+`9e590a15` had them repeat their announcements every 30 to 60 seconds there. Another tester (a model) found that a repeat could open a second connection, which cost a busy `mqtt_out` of that login up to 8 of 4,900 messages. So the repeats were taken out.
 
 To watch the publisher's own connection would be quicker. But a client cannot always tell a restart from another connection of its login, so two blocks that published at once could set each other off for ever.
 
 **Cost.** A host has one more connection for each login, and each block publishes twice when it is first deployed. A crash of its host lists a possible loss for `NAME.broker`. The program must be deployed at version 5.
-At a broker that gives a login one connection, an entity can be missing for a minute after a restart.
+
+**Still open.** A broker that gives a login one connection is not told again after its restart. The login's outputs would first have to take turns on one connection. `TestAValueIsAnnouncedAgainOverALoginsOnlyConnection` is marked to fail.
 
 **Tests.** `TestAValueIsAnnouncedAgainToABrokerThatHasForgottenIt` and `TestAnnouncingNeedsOnlyOneConnection` failed before.

@@ -4,18 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt/mqttclient"
 )
-
-// blindRepeat is the longest wait between the readings of a lookout that cannot keep a connection.
-const blindRepeat = time.Minute
 
 // lookout is a source that gives true each time that it connects. Until then the broker may have lost its retained
 // messages, or have had them from a Body that this one was recovered from.
@@ -45,13 +40,9 @@ func (l lookout) Run(ctx context.Context, site component.Site, offer func(compon
 	}
 	defer func() { go shared.leave() }() // Another lookout may be connecting.
 	offer(component.Bool(true), nil)
-	for client == nil {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(blindRepeat/2 + rand.N(blindRepeat/2)): // Blocks that publish at once would end each other's connections.
-			offer(component.Bool(true), nil)
-		}
+	if client == nil {
+		<-ctx.Done()
+		return ctx.Err()
 	}
 	select {
 	case <-ctx.Done():
