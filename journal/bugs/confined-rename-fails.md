@@ -16,6 +16,8 @@ It trusts nothing that it reads from the command. It opens both parents from the
 | The same, with a read-only mount over each neighbour | The parent itself stays open, and so does each neighbour that appears later. |
 | Passing `chmod` and the like to the warden, in place of the mounts | There are many such calls, and each new one that Linux adds would be a way in. A missed rename only fails. |
 
+**What failed at first.** In `f57138f8` the warden read `/dev/fd/N` as its own descriptor, so `mv` moved a file of the other folder and exited 0. An independent tester (a model) found that. The warden now follows no such link, and leaves that call to the kernel.
+
 **Cost.** Each rename or link of such a command waits for the warden. A signal that comes before the warden has taken the call interrupts it, as on a network drive. A command with one folder pays nothing.
 Linux allows one listener for a process, so where a container's manager already has one, these calls still fail as between two disks. So do those that name their file only by a descriptor. This was run only on amd64.
 

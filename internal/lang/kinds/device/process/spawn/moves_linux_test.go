@@ -24,6 +24,7 @@ func TestAConfinedCommandRenamesAndLinksOnlyAmongItsOwnFolders(t *testing.T) {
 		`ln -s a one/b && ln -L one/b two/b && [ one/a -ef two/b ]`:  true,
 		`cp -al one two/copy && [ one/a -ef two/copy/a ]`:            true,
 		`touch "$HOME/a" && ./rename "$HOME/a" "$HOME/b"`:            true,
+		`seq 40 | xargs -IN ln /dev/fd/N/a one/b; [ ! -e one/b ]`:    true,
 		`./rename one/a other/b`:                                     false,
 		`./rename other/a one/b`:                                     false,
 		`./rename one two/b`:                                         false,

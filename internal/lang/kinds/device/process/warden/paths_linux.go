@@ -8,9 +8,9 @@ import (
 
 // Package syscall lacks these.
 const (
-	sysOpenat2                     = 437
-	openPath                       = 0x200000 | syscall.O_CLOEXEC
-	resolveNoLinks, resolveBeneath = 0x4, 0x8
+	sysOpenat2                                     = 437
+	openPath                                       = 0x200000 | syscall.O_CLOEXEC
+	resolveNoMagic, resolveNoLinks, resolveBeneath = 0x2, 0x4, 0x8
 )
 
 // FolderVariable names the variable for one of the folders between which a confined command may move files. They count from 0.
@@ -41,14 +41,20 @@ func target(link string) string {
 	return string(text[:max(n, 0)])
 }
 
-// truePath follows all links, and is empty if that leads nowhere.
+// truePath follows links, and is empty if that leads nowhere. So it is for one such as /dev/fd/3, which would here mean a file of the warden's.
 func truePath(path string) string {
-	fd, err := syscall.Open(path, openPath, 0)
-	if err != nil {
+	fd, errno := openFrom(workingFolder, path, resolveNoMagic)
+	if errno != 0 {
 		return ""
 	}
-	defer syscall.Close(fd)
-	return pathOf(fd)
+	defer syscall.Close(int(fd))
+	return pathOf(int(fd))
+}
+
+func openFrom(folder uintptr, path string, resolve uint64) (uintptr, syscall.Errno) {
+	how := struct{ flags, mode, resolve uint64 }{flags: openPath, resolve: resolve}
+	fd, _, errno := syscall.Syscall6(sysOpenat2, folder, uintptr(cText(path)), uintptr(unsafe.Pointer(&how)), unsafe.Sizeof(how), 0, 0)
+	return fd, errno
 }
 
 // split leaves the slashes that end a path on its last name.
@@ -119,8 +125,7 @@ func (f folders) find(path string) *entry {
 	if e.within == "" {
 		return nil
 	}
-	how := struct{ flags, mode, resolve uint64 }{flags: openPath, resolve: resolveNoLinks | resolveBeneath}
-	fd, _, errno := syscall.Syscall6(sysOpenat2, uintptr(f[e.within]), uintptr(cText(parent[len(e.within):]+".")), uintptr(unsafe.Pointer(&how)), unsafe.Sizeof(how), 0, 0)
+	fd, errno := openFrom(uintptr(f[e.within]), parent[len(e.within):]+".", resolveNoLinks|resolveBeneath)
 	if e.parent = fd; errno != 0 {
 		return nil
 	}
