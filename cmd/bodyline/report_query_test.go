@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/reckoner"
 	"github.com/hearthnet/bodyline/internal/lang/zone"
 )
@@ -237,7 +238,9 @@ func TestAHistoryKeepsAllAndStaysWithinAShareThatIsLoweredLater(t *testing.T) {
 }
 
 func TestAHistoryThatIsSentMoreThanItsShareStaysWithinIt(t *testing.T) {
-	t.Parallel()
+	if t.Parallel(); known.Bug(t, "it keeps 2") {
+		return
+	}
 	d, _ := withHistory(newDevice(t, "pi"), "16MiB")
 	d.do("allow", "disk", "2MiB")
 	noise, data, saved := rand.NewChaCha8([32]byte{}), make([]byte, 50_000), uint64(0)

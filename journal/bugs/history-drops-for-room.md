@@ -14,12 +14,12 @@ Skipping new values and marking the gap was rejected, since the sender has been 
 **Cost.** When a majority has no room, or an allowance is reached, rules that share an input with a history stop [again](history-fills-a-lowered-share.md), until the owner makes room or lowers the quota. One short holder can fill up sooner.
 Summaries that an earlier release spoiled stay unmarked, since it did not save when it skipped.
 
-**The last value.** Inputs were refused only once the Body was full, so a history passed an allowance by one value, and kept it. A send to an input that feeds a history is now refused if it may not fit.
-Sends of up to a 64th of the allowance are exempt, or a Body would stop just short of its limit, and never report that it is `full`. The cost is that a large value is judged before it is compressed or reduced, so one that would have fitted can be refused.
+**What is left.** An allowance is no exact bound. A history or a backlog can pass it by one value, and other branches by a quarter. `TestAValueThatIsLargerThanAShareOfDiskDoesNotWaitInIt` is marked to fail.
 
-**Still open.** An allowance is no exact bound. A backlog can pass it by one value, other branches by a quarter, and a component can enlarge a value that fitted.
-The same refusal on every input would stop large values that only pass through, and those that replace a kept one. `TestAValueThatIsLargerThanAShareOfDiskDoesNotWaitInIt` is marked to fail.
+**A fix that was undone.** `c5b98cba` refused a send to an input that feeds a history if it might not fit. An independent tester (a model) showed that this judged the wrong size, since a program may reduce or drop a value before its history.
+One picture that was larger than the free room left an `mqtt_in` deaf to all later messages, while the Body was not full and `health` passed. Batches of small values were refused with room to spare.
+That is worse than an allowance that is passed by one value. A whole fix must judge the value at the history itself.
 
 **Test.** `TestOneShortHolderCostsAHistoryNothing`, `TestAHistoryKeepsAllAndStaysWithinAShareThatIsLoweredLater` and `TestAHistoryOnAFullDiskDropsNothingAndBlocksNoOtherInput` play the faults of the three tests that required the drops, and count every value.
 
-The test of a lowered share had lost its upper bound in this fix, which a review of the changed tests (by a model) noticed. `TestAHistoryThatIsSentMoreThanItsShareStaysWithinIt` has it again, and failed until the last value was refused: the history kept 22,585 bytes too many.
+The test of a lowered share had lost its upper bound in this fix, which a review of the changed tests (by a model) noticed. `TestAHistoryThatIsSentMoreThanItsShareStaysWithinIt` has it again, and is marked to fail: the history keeps 22,585 bytes too many.

@@ -147,7 +147,7 @@ func (l *Leader) obstacle(sender *judge.KnownSender, send record.Send, input int
 		return busy(l.health)
 	case l.storage.Blocked[sender.Input] != "":
 		return busy(l.storage.Blocked[sender.Input])
-	case l.storage.TooLarge(sender.Input, send):
+	case l.storage.TooLarge(send):
 		return busy(l.storage.Reason())
 	case sender.Source || again || !l.speculative.Live(l.term) || l.speculative.Graph.Hash != l.saved.Graph.Hash:
 		return nil

@@ -44,8 +44,6 @@ type Storage struct {
 	Blamed map[string]bool
 	Pauses
 
-	// recorded has the inputs that feed a history, while a host's share sets the limit.
-	recorded map[string]bool
 	// The Body is measured again once appliedBytes could have used up its headroom, or its limit changes.
 	appliedBytes, headroom int64
 	limit                  limit
@@ -116,9 +114,6 @@ func (s *Storage) Measure(saved *ledger.Ledger) {
 	if hasHistory { // The owner must be warned before the Body is full.
 		s.headroom = min(s.headroom, s.limit.own()/8+1)
 	}
-	if s.recorded = nil; hasHistory && s.limit.share > 0 {
-		s.noteRecorded(saved.Graph)
-	}
 }
 
 // Decide follows Measure, and sets Blocked and the Pauses.
@@ -157,19 +152,16 @@ func (s *Storage) Room() int64 {
 	return min(max(s.limit.bytes+s.limit.own()/8-s.stored-s.appliedBytes, credit.Initial), 1<<30)
 }
 
-// TooLarge reports whether a send would take the Body far past what its disks have room for, or a history past a share.
-func (s *Storage) TooLarge(input string, send record.Send) bool {
-	if !s.limit.lacksRoom() && !s.recorded[input] {
+// TooLarge reports whether a send would take the Body far past what its disks have room for.
+func (s *Storage) TooLarge(send record.Send) bool {
+	if !s.limit.lacksRoom() {
 		return false
 	}
 	var size int64
 	for _, id := range blob.AppendIDs(nil, send.Values) {
 		size += int64(id.Size)
 	}
-	if s.recorded[input] && s.passesShare(size+int64(len(send.Values))) {
-		return true
-	}
-	return s.limit.lacksRoom() && size > max(s.limit.bytes-s.stored, passingBytes)
+	return size > max(s.limit.bytes-s.stored, passingBytes)
 }
 
 func (s *Storage) noteLevel(stored int64) {
