@@ -1,10 +1,14 @@
 package main
 
 import (
+	"crypto/tls"
+	"encoding/binary"
 	"testing"
 
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/internal/host/relay"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 func TestAnUnconfirmedMemberHasNoRightsUntilItIsKept(t *testing.T) {
@@ -32,6 +36,30 @@ func TestAnUnconfirmedMemberHasNoRightsUntilItIsKept(t *testing.T) {
 	stranger.await("the answer", func(s bodyline.Status) bool { return len(s.Troubles) == 0 })
 	stranger.send("in", "2")
 	values(t, stranger.dir, "out", "2")
+}
+
+func TestARemovedMemberLosesItsHomesRelay(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "the relay still serves the removed member") {
+		return
+	}
+	operator, hub := newDevice(t, "relay"), newDevice(t, "hub").found("storage")
+	at := relayOn(operator)
+	operator.do("relay", "admit", fetch[bodyline.Relays](t, "set", "relay", at.Relay, "--dir", hub.dir).Relays[0].Home)
+	phone := newDevice(t, "phone")
+	phone.enrol(hub.invite(), "")
+	identity, err := client.Inspect(phone.dir)
+	must(t, err)
+	hub.do("remove", "phone", "--shrink")
+	hub.awaitRelays()
+
+	last := identity.Views[0]
+	line, err := tls.Dial("tcp", at.Listen, &tls.Config{Certificates: []tls.Certificate{identity.Certificate}, NextProtos: []string{relay.Protocol}, InsecureSkipVerify: true})
+	must(t, err)
+	defer line.Close()
+	must(t, binary.Write(line, binary.BigEndian, relay.Hello{Body: last.Body, Pass: relay.Pass(last.Settings.RelaySecret, relay.Of(last)[0])}))
+	if signal, err := relay.ReadSignal(line); err == nil && signal.Kind == relay.Welcome {
+		t.Error("the relay still serves the removed member")
+	}
 }
 
 func TestAStolenHubLosesItsRightsWhileNoOtherMemberListens(t *testing.T) {

@@ -136,9 +136,6 @@ func (a *app) relayHomes() []*cobra.Command {
 			}
 			return a.print(map[string]any{"homes": homes}, func(p *page) {
 				for _, home := range homes {
-					if home.First != "" {
-						home.Note += "\tadmitted as " + home.First
-					}
 					p.line("%s\t%s", home.Home, home.Note)
 				}
 			})
@@ -187,9 +184,6 @@ func (a *app) setRelay(ctx context.Context, c *client.Client, value []string) (e
 			} else {
 				p.line("  state\tnot connected: %s; %s", r.Problem, r.Advice)
 			}
-		}
-		if found.Exposed {
-			p.line("A removed member still has this home's pass. The Body takes a new one once each relay has agreed, which a relay of an earlier release never does.")
 		}
 	})
 }

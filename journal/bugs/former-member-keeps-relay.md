@@ -1,4 +1,4 @@
-# A removed member kept its home's admission to the relay
+# A removed member keeps its home's admission to the relay
 
 **Found by** a review of this journal (by a model).
 
@@ -23,7 +23,9 @@ Rolls are ordered by the number of recoveries and then by height, so neither a s
 That is worse than a share that only a thief would use up. The relay could mend the first by remembering the roll of each open line, but the others need a better order of rolls, and a way to tell a drill from a recovery.
 The design also needed a new admission after a recovery on new machines, and let a thief report a false roll before the removal.
 
-**The fix** hands the admission on to a new pass. That had lost on paper, because it seemed to need every earlier pass for a relay that was down. It does not, if the relay hears first.
+## A second fix that was undone
+
+`6856bcec` handed the admission on to a new pass. That had lost on paper, because it seemed to need every earlier pass for a relay that was down. It does not, if the relay hears first.
 
 1. A removal without `--keep-tokens` marks the secret as exposed, in the same record.
 2. Once the member has gone, each host makes up a secret, and names its pass to every relay as an *heir*. The relay saves that name, and answers.
@@ -39,5 +41,8 @@ While a relay is down, has not admitted the home, or runs an earlier release, th
 **What no design can do.** In one run the laptop is stolen, the hub removes it, and the thief recovers the Body from the laptop's copy. In the other the hub is stolen, the thief removes the laptop, and the owner recovers from it. The relay sees the same in both.
 So a thief who is first can take the admission. The owner's `health` then fails, and only the operator can settle it.
 
-**Tests.** `TestARemovedMemberLosesItsHomesRelay` was marked to fail, and now waits for the renewal before it tries the old pass. `TestARelayThatWasDownDuringRemovalsServesOnlyTheHome`, `TestNeitherADrillNorATrustedRemovalChangesTheHomesPass`,
-`TestMembersOutsideFollowTheirHomeToANewPass` and those in `relay/server/heir_test.go` cover the rest.
+**Why it was undone.** An independent tester (a model) tried holders that meet only through the relay. The leader was lost just as it had first used the new pass, and then the relay or the other holders restarted.
+Those had the new pass in their logs, but did not know that it was saved, so they showed the old one and were refused. A running majority then never met again.
+That is worse than a share that a removed member can use up, and the fix also made every earlier backup need the relay's operator. A whole fix must keep the old pass until a majority has used the new one.
+
+**Still open.** The owner [renews the admission by hand](../../docs/relay.md#for-an-owner). `TestARemovedMemberLosesItsHomesRelay` is marked to fail.

@@ -8,8 +8,6 @@ type RelayChoice struct {
 // Relays is what one host knows of its Body's relays.
 type Relays struct {
 	Relays []RelayStatus `json:"relays"`
-	// Exposed says that the home has yet to replace a pass which a removed member has.
-	Exposed bool `json:"exposed,omitempty"`
 }
 
 // RelayStatus describes one relay.

@@ -65,12 +65,9 @@ func (b *Metadata) extendChain(term uint64, c *record.Command, rec, program []by
 		b.release(&next)
 	case c.Label != nil:
 		rejection = applyLabels(&next, c.Label)
-	case c.Renews != 0 && c.Renews != b.View.Height:
-		rejection = record.Reject(record.Invalid, "the Body has changed since its relays agreed to the new pass")
 	case c.Settings != nil:
 		next.Settings = *c.Settings
 		copy(next.Settings.RelaySecret[:], program)
-		next.Settings.RelayExposed = b.View.Settings.RelayExposed && next.Settings.Relays != "" && c.Renews == 0
 	case c.BackupSchedule != nil:
 		applyBackupSchedule(&next, c.BackupSchedule, b.Time)
 	case c.BackupAttempt != nil:

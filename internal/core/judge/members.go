@@ -178,9 +178,6 @@ func applyRetire(v *view.View, retire *record.Retire) *record.Rejection {
 		return rejection
 	}
 	member.Retiring, member.Hasty = true, !retire.KeepThree
-	if retire.Exposes && v.Settings.Relays != "" {
-		v.Settings.RelayExposed = true
-	}
 	if retire.Question != nil {
 		questionInvitees(v, member.ID, retire.Question)
 	}

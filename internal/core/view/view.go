@@ -160,8 +160,6 @@ type Settings struct {
 	// Relays lists those through which the members can be reached, and RelaySecret shows them that a host is of this home.
 	Relays      string     `json:"relays,omitempty"`
 	RelaySecret ident.Hash `json:"relay_secret,omitzero"`
-	// RelayExposed says that a removed member has that secret. Only the judge changes it.
-	RelayExposed bool `json:"relay_exposed,omitempty" since:"5"`
 }
 
 // DefaultLimitBytes is the default bound on a Body's state and backlog.

@@ -19,7 +19,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/host/report"
 )
 
-// suspensionVersion is the first whose Question has a Decider, and whose Retire Exposes.
+// suspensionVersion is the first whose Question has a Decider.
 const suspensionVersion = 5
 
 func remove(r *Request) (any, error) {
@@ -37,7 +37,6 @@ func remove(r *Request) (any, error) {
 	if err := checkMembers(v, removal.Keep); err != nil {
 		return nil, err
 	}
-	retire.Exposes = !removal.KeepTokens && !removal.KeepAll && v.Version >= suspensionVersion
 	if !removal.KeepTokens && !removal.KeepAll && r.Grant.Issuer().Member != member.ID {
 		retire.Question = &record.Question{Keep: removal.Keep}
 		if asker := v.Sponsor(r.Grant.Issuer()); asker != nil && asker.ID != member.ID {

@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -50,8 +49,6 @@ type Line struct {
 	conn      net.Conn
 	problem   error
 	unvouched int
-	// heirNoted, if set, is called with each Heir that the relay sends back.
-	heirNoted atomic.Pointer[func(Ticket)]
 }
 
 // Problem says why the line is down, or is nil.
@@ -121,8 +118,6 @@ func (l *Line) hold(ctx context.Context, rung func(Ticket)) (served bool, _ erro
 			}
 		case signal.Kind == Ring && l.seat():
 			rung(signal.Ticket)
-		case signal.Kind == Heir && l.heirNoted.Load() != nil:
-			(*l.heirNoted.Load())(signal.Ticket)
 		}
 	}
 }

@@ -47,8 +47,6 @@ const (
 	Answer
 	// Vouch says that a caller has shown the host a credential.
 	Vouch
-	// Heir names a pass that may take over the home's admission. The relay sends it back once it has saved that.
-	Heir
 )
 
 // Signal is all that is said after the Hello.

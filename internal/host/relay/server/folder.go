@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -51,8 +50,6 @@ func write(path string, content []byte) error {
 type Admission struct {
 	Home string `json:"home"`
 	Note string `json:"note,omitempty"`
-	// First is the name under which it was admitted, if it has taken a new pass since.
-	First string `json:"first,omitempty"`
 }
 
 // Admit lets a home use the relay.
@@ -63,17 +60,12 @@ func (f Folder) Admit(a Admission) error {
 	return write(filepath.Join(f.homes(), a.Home), []byte(a.Note))
 }
 
-// Revoke undoes Admit. It takes a home's present name or its first, so no home gets away by taking a new pass.
+// Revoke undoes Admit.
 func (f Folder) Revoke(home string) error {
-	names, err := f.names()
-	names = slices.DeleteFunc(names, func(name string) bool { return name != home && cmp.Or(f.first(name), name) != home })
-	if err == nil && len(names) == 0 {
+	if !relay.IsName(home) || !f.admits(home) {
 		return fmt.Errorf("no admitted home is named %q", home)
 	}
-	for _, name := range names {
-		err = errors.Join(err, os.Remove(filepath.Join(f.homes(), name)), f.forgetSuccession(name))
-	}
-	return err
+	return os.Remove(filepath.Join(f.homes(), home))
 }
 
 // Admissions lists the admitted homes.
@@ -82,7 +74,7 @@ func (f Folder) Admissions() ([]Admission, error) {
 	list := []Admission{}
 	for _, name := range names {
 		note, _ := os.ReadFile(filepath.Join(f.homes(), name)) // It may just have been revoked.
-		list = append(list, Admission{name, string(note), f.first(name)})
+		list = append(list, Admission{name, string(note)})
 	}
 	return list, err
 }

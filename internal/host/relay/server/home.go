@@ -29,8 +29,6 @@ type home struct {
 	vouched            map[*call]bool
 	strangers          []*call
 	rate, strangerRate *rate.Limiter
-	// succeededAt is when its admission went to a new pass, if it has.
-	succeededAt time.Time
 }
 
 // newHome needs s.mu.
@@ -101,9 +99,6 @@ func (s *Server) review() {
 func (s *Server) evict(h *home) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if time.Since(h.succeededAt) < partingGrace {
-		return
-	}
 	for l := range h.lines {
 		s.dropLine(l)
 	}

@@ -38,12 +38,11 @@ type Config struct {
 
 // Server is one relay.
 type Server struct {
-	config     Config
-	key        ident.Key
-	tls        *tls.Config
-	strangers  *lobby.Lobby
-	counts     counts
-	succession *succession
+	config    Config
+	key       ident.Key
+	tls       *tls.Config
+	strangers *lobby.Lobby
+	counts    counts
 	// room is how many connections the lines and calls may have.
 	room int
 
@@ -62,14 +61,10 @@ func New(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	succession, err := newSuccession(config.Folder)
-	if err != nil {
-		return nil, err
-	}
 	config.Calls, config.Rate = cmp.Or(config.Calls, DefaultCalls), cmp.Or(config.Rate, DefaultRate)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	return &Server{
-		config: config, key: key, strangers: lobby.New(), room: descriptors.ForRelay(), counts: newCounts(), succession: succession,
+		config: config, key: key, strangers: lobby.New(), room: descriptors.ForRelay(), counts: newCounts(),
 		tls: &tls.Config{
 			MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true, Certificates: []tls.Certificate{certificate},
 			ClientAuth: tls.RequireAnyClientCert, NextProtos: []string{relay.Protocol},
