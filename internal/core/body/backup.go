@@ -79,6 +79,9 @@ func (m *Member) pollBackups() {
 	if len(m.backups) > 0 && m.local.Stalled() {
 		m.failBackups("this host's disk has stalled; ask another holder")
 	}
+	if slices.ContainsFunc(m.backups, func(b *backup) bool { return m.local.Saved().Index < b.index }) && m.local.Replica.LacksRoom() {
+		m.failBackups("this host's copy is behind for lack of room; ask another holder")
+	}
 	for _, b := range slices.Clone(m.backups) {
 		if b.image != nil {
 			m.awaitBlobs(b)

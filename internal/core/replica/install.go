@@ -72,11 +72,15 @@ func (r *Replica) receivePage(from uint64, in *wire.Reader) {
 		if !follows {
 			r.survey(r.incoming, nil, nil, answer)
 		}
-	case current == nil || current.term != term || current.id != id || number > current.next || number == current.next && r.outgrows(current):
+	case current == nil || current.term != term || current.id != id || number > current.next:
 		answer(false)
 	case number == current.next:
 		current.logged = r.log.last()
-		r.storeChunk(current, readChunk(in), answer)
+		if next := readChunk(in); r.outgrows(current, len(next.pairs)) {
+			answer(false)
+		} else {
+			r.storeChunk(current, next, answer)
+		}
 	}
 }
 
