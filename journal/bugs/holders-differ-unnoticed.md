@@ -46,6 +46,9 @@ A third holder that needs a copy of the state [is no witness](stand-in-outvotes-
 
 **Test.** `TestABodyStopsWhileItsOnlyTwoHoldersDiffer` was marked to fail. It and `TestADisputeIsReported` now keep enough log for the third holder to replay. Before, that holder was given a copy, and they passed only because a copy counted as a witness.
 
+An independent tester (a model) then emptied one side's disk and left its host running. The Body waited for it, it waited for a refill, and `vouch` did nothing, since that covered only silent members.
+It now covers one that has lost its replica too (`TestAVouchEndsADisputeWithAHolderThatHasLostItsData`).
+
 ## A lone holder
 
 Once the comparison read waiting values, a later tester (a model) spoiled 16 bytes of an output that nobody read. The Body's only holder found that within 12 s, and set its whole store aside.

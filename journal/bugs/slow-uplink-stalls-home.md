@@ -24,3 +24,5 @@ We chose to wait after a fault, and not on every busy day. These are single runs
 **The fix hid the lag from `health`.** Another tester (a model) found that. The slowed senders had been reported as `overloaded`, and now nothing was.
 The leader now lists that trouble, with its own words, once a remote holder has been in touch but behind for 10 s. A member's own list of unfit holders would have needed no leader, but it has no age, so `health` would fail at each reconnection.
 `TestARemoteHolderThatStaysBehindIsATrouble` fails without it.
+
+A third tester (a model) showed that a trial took this trouble for its binary's fault, so a slow uplink undid a sound upgrade. Trials now leave it out. Only that tester's script checks this.

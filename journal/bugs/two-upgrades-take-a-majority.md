@@ -26,6 +26,9 @@ A remote holder can now delay a home's upgrade by announcing and not restarting.
 
 `TestARemoteHolderAndOneAtHomeDoNotBothRestart` fails without the mark, and `TestAHomeMayRestartOnceItsRemoteHolderIsBack` without its withdrawal.
 
+An independent tester (a model) then interrupted the co-op's command just after the announcement. Only that command's next look, or a new boot, withdrew it, so the home could never upgrade.
+A host that has announced anything now checks every 3 s for a mark that no longer holds. `TestARemoteHolderWithdrawsARestartThatWasInterrupted` covers that.
+
 ## The upgrade from `776ca872`
 
 The binary that decides to restart is the old one, and so is the installed command. No code of a later release has run by then, so none can prevent this.

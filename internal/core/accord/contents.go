@@ -8,6 +8,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // Verdicts do not depend on the contents of components' state, so a replica could lose a key and reject nothing. At each
@@ -89,6 +90,12 @@ func (a *Accord) compareContents() {
 	}
 }
 
+// cannotTell reports whether no wait would bring a member's word, since it is silent or has lost its replica.
+func (a *Accord) cannotTell(member *view.Member) bool {
+	p := a.peers.ByKey(member.Key)
+	return silent(p) || a.member.View().Mended() && p.ReplicaID != member.ReplicaID
+}
+
 // settlesDispute reports whether this leader's state may be used though the log says that holders differ, and otherwise notes why not.
 func (a *Accord) settlesDispute() bool {
 	v, index, own := a.member.View(), a.member.Saved().Index, a.member.Replica.Inspected().Finding
@@ -101,7 +108,7 @@ func (a *Accord) settlesDispute() bool {
 			same = append(same, member.Name)
 		case found.Index == index && own.Index == index:
 			other = append(other, member.Name)
-		case !slices.Contains(a.forgone, member.Key) || !silent(a.peers.ByKey(member.Key)):
+		case !slices.Contains(a.forgone, member.Key) || !a.cannotTell(member):
 			missing = append(missing, member.Name)
 		}
 	}

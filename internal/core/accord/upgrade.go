@@ -160,7 +160,7 @@ func (a *Accord) Vouch() bool {
 // Vouched takes that word.
 func (a *Accord) Vouched() {
 	for _, member := range a.member.View().Members {
-		if p := a.peers.ByKey(member.Key); member.Key != a.member.Key && silent(p) && !slices.Contains(a.forgone, member.Key) {
+		if member.Key != a.member.Key && a.cannotTell(&member) && !slices.Contains(a.forgone, member.Key) {
 			a.forgone = append(a.forgone, member.Key)
 		}
 	}

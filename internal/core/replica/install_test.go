@@ -289,7 +289,7 @@ func TestACopyThatMetAFullDiskIsTriedAgain(t *testing.T) {
 		if r.SetFree(free); r.declines(total, func() {}) {
 			t.Fatalf("at %v, a copy is declined with %d bytes free", c.now, free)
 		}
-		if r.SetFree(1); !r.outgrows(&incoming{bytes: total / 2, total: total}) {
+		if r.SetFree(1); !r.outgrows(&incoming{bytes: total / 2, total: total}, 0) {
 			t.Fatal("the copy goes on filling the disk")
 		}
 		r.SetFree(free)

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -36,6 +37,8 @@ type Installer struct {
 	failure string
 	// leaving is set once the host has been told to stop for a restart.
 	leaving bool
+	// watchAnnouncements starts keepWithdrawing, the first time that it is called.
+	watchAnnouncements func()
 	// began is when the host started, and tallies has what it has seen since of each Body, by its tag.
 	began   time.Time
 	tallies map[string]*tally
@@ -44,6 +47,7 @@ type Installer struct {
 // Attach makes the Installer of the host that the Process runs, until ctx ends.
 func (p *Process) Attach(ctx context.Context, h *host.Host) *Installer {
 	in := &Installer{process: p, host: h, stage: protocol.Steady, failure: p.failure, began: time.Now(), tallies: map[string]*tally{}}
+	in.watchAnnouncements = sync.OnceFunc(func() { go in.keepWithdrawing(ctx) })
 	if p.ceiling != 0 {
 		in.stage = protocol.Restarting
 		go in.awaitRejoin(ctx)
@@ -72,7 +76,9 @@ func (in *Installer) look(ctx context.Context) (sights map[string]sight, failed 
 			if err == nil {
 				s.program = b.Program()
 				for _, trouble := range report.Describe(status, b, s.program).Troubles {
-					s.troubles = append(s.troubles, trouble.Kind)
+					if !strings.Contains(trouble.Summary, news.RemoteLags) { // which is the uplink's doing
+						s.troubles = append(s.troubles, trouble.Kind)
+					}
 				}
 			}
 			mu.Lock()

@@ -38,6 +38,7 @@ func (in *Installer) mayRestart(ctx context.Context, trying string, pause bool) 
 	if _, err := in.spared(ctx, pause); err != nil {
 		return nil, err
 	}
+	in.watchAnnouncements()
 	// A binary on trial that can save nothing must still go back.
 	if err := in.announce(ctx, true, trying); err != nil && !pause && in.stage != protocol.OnTrial {
 		return nil, protocol.Errorf(body.Busy, "it could not announce its restart in one of its Bodies")
@@ -56,6 +57,17 @@ func (in *Installer) spared(ctx context.Context, pause bool) (map[string]Outlook
 		err = protocol.Errorf(body.Busy, "%s", cmp.Or(found.Obstacle, found.Pause))
 	}
 	return outlooks, err
+}
+
+// keepWithdrawing runs until the host stops. An announcement can be saved long after its command has given up, and would hold up all others.
+func (in *Installer) keepWithdrawing(ctx context.Context) {
+	for ; ctx.Err() == nil; time.Sleep(announcePatience) {
+		in.mu.Lock()
+		if !in.leaving {
+			_ = in.withdraw(ctx)
+		}
+		in.mu.Unlock()
+	}
 }
 
 // withdraw takes back whatever this host has announced that no longer holds.

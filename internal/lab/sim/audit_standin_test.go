@@ -77,6 +77,26 @@ func TestAStandInThatWasFilledBeforeADisputeIsNoWitnessEither(t *testing.T) {
 	})
 }
 
+func TestAVouchEndsADisputeWithAHolderThatHasLostItsData(t *testing.T) {
+	t.Parallel()
+	requirePass(t, scripted(3, nil, func(w *world) {
+		source, refilled := w.leader(), w.follower()
+		wrong, on := without(w.holders(), source, refilled)[0], w.kill(refilled)
+		refilled.drive.erase()
+		refilled.condemn()
+		w.addStrayKey(wrong)
+		on()
+		resume := w.awaitDispute(source)
+		on = w.kill(wrong)
+		wrong.drive.erase()
+		on()
+		w.wait(history.RecoveryLimit)
+		w.vouch(source)
+		w.await("the others to serve", history.RecoveryLimit, func() bool { return serves(source) })
+		resume()
+	})(1), 1)
+}
+
 func TestACopyBecomesAWitnessOnceAllHoldersHaveAgreed(t *testing.T) {
 	t.Parallel()
 	requirePass(t, scripted(3, nil, func(w *world) {
