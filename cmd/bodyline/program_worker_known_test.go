@@ -14,17 +14,20 @@ func TestADraftThatAWorkerLogsIsNotItsAnswer(t *testing.T) {
 	if t.Parallel(); known.Bug(t, "the answer is 0, not 7") {
 		return
 	}
-	answerAfterADraft(t, "exec 3>&1")
+	answerAfterADraft(t, "exec 3>&1"+saysReady)
 }
 
 func TestNothingThatAWorkerPrintsIsTakenForAnAnswerOnItsOwnDescriptor(t *testing.T) {
 	t.Parallel()
-	answerAfterADraft(t, `echo 'the server says {"ready":true}'; sleep 0.3`)
-	answerAfterADraft(t, "exec >/dev/null")
+	answerAfterADraft(t, "echo loading"+saysReady)
+	answerAfterADraft(t, "exec >/dev/null"+saysReady)
+	answerAfterADraft(t, `echo 'the server says {"ready":true}'; sleep 0.3`+saysReady+"; sleep 0.3") // Two pipes have no order between them.
 }
 
+const saysReady = `; echo '{"ready":true}' >&3`
+
 func answerAfterADraft(t *testing.T, first string) {
-	script := first + `; echo '{"ready":true}' >&3; sleep 0.3
+	script := first + `
 		while IFS=',:}' read -r _ id _
 		do
 			echo "draft: {\"id\":$id,\"emit\":[0]}"
