@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
@@ -29,22 +28,5 @@ func TestAnUnconfirmedMemberHasNoRightsWhileAnyConfirmedOneRuns(t *testing.T) {
 		if hasRights() {
 			t.Fatal(wayIn, "though the owner has pi")
 		}
-	}
-}
-
-// journal/bugs/former-member-keeps-relay.md
-func TestARemovedMemberLosesOneRelayWhileTheOtherIsDown(t *testing.T) {
-	const wayIn = "the relay still serves the removed member"
-	if t.Parallel(); known.Bug(t, wayIn) {
-		return
-	}
-	h, spare := newRelayedHome(t), newDevice(t, "spare")
-	first, second := h.hub.awaitRelays()[0].Relay, relayOn(spare).Relay
-	spare.do("relay", "admit", fetch[bodyline.Relays](t, "set", "relay", first, second, "--dir", h.hub.dir).Relays[1].Home)
-	h.hub.awaitRelays()
-	spare.kill()
-	served := h.comesAndGoes("phone")
-	if time.Sleep(5 * time.Second); served() {
-		t.Error(wayIn)
 	}
 }

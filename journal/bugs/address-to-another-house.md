@@ -34,4 +34,4 @@ Members keep that only in memory, so a leader that started during the change can
 The same commit ranked a stopping owner above a spare that seemed to be elsewhere, so devices were refused for a second. A host that stays now comes first. `TestAStoppingOwnerYieldsToAHostThatSeemsToBeElsewhere` failed before.
 
 **Still open.** Nothing says which house is the home if it has no more hosts that serve MQTT than the other, or if the routers are unknown. `TestTheAddressDoesNotGoToAMemberBehindAVPN` shows that, and is marked to fail.
-An independent tester (a model) also brought that about by restarting the others while one of two hosts at home was off, since they then forgot its router. No fix has been tried for that.
+An independent tester (a model) also brought that about by restarting the others while one of two hosts at home was off, since they then forgot its router. No fix has been tried for that, and `TestRestartsDoNotForgetTheRouterOfAHostThatIsOff` is marked to fail.

@@ -77,5 +77,6 @@ The first test on this page used to demand that the message of QoS 2 be dropped,
 | A message of QoS 2 came twice, when its client had at once completed it elsewhere and left its socket at a paused host open. | Only a connection that had hung up was searched for such a message. | What was read with the CONNECT, up to 2 KiB, is searched too. | `TestAHastyMessageOfQoS2CountsOnceThoughItsSocketStaysOpen`, which failed before |
 
 The first fix has a cost. A host that stayed up through such an outage, out of the others' reach, can pass on an old connection after a later one.
+`TestAConnectionFromBeforeAnUndatedOutageDoesNotFollowALaterOne` is marked to fail.
 
 **Still open.** The kernel of macOS does not give the time of the last byte, so there a connection's age leaves out a pause of the host's process. No Mac was at hand, so no fix was tried and no test shows it.

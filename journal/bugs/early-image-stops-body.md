@@ -46,3 +46,4 @@ Only the image's own host reports the stop, since the true Body has no member to
 **Cost.** Each holder of such a Body makes one failed dial every 5 s, for good.
 
 **Test.** `TestAnEarlyImageOfARemovedFounderIsFoundOut` was marked to fail, and `TestAnEarlyImageOfARemovedFounderStops` shows the same with real hosts.
+`TestAnEarlyImageOfARemovedFounderStopsAtAnotherAddress` is marked to fail.

@@ -19,4 +19,4 @@ It could be given a birth too. But on a board without a time service, each resta
 Another independent tester (a model) showed that `held`, `sequence` and `window` forget the outage too, since they keep no age, and so does a `debounce` once its variable moves the timer. No fix has been tried for those.
 
 **Tests.** `TestACopyAgesThroughAnOutageThatShowsOnlyLater`, `TestAValueWithALaterTurnAgesThroughAnOutageThatShowsOnlyLater` and those of an overtaken and a delayed value in `runner/expiry_outage_test.go` failed before.
-`TestAWaitFromBeforeAnOutageAgesThroughItThoughItEndsBeforeTheDateIsSet` is marked to fail.
+`TestAWaitFromBeforeAnOutageAgesThroughItThoughItEndsBeforeTheDateIsSet` and `TestAValueAgesThroughAnOutageBehindAnyWait` are marked to fail.

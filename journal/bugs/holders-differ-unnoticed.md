@@ -46,6 +46,9 @@ A third holder that needs a copy of the state [is no witness](stand-in-outvotes-
 
 **Test.** `TestABodyStopsWhileItsOnlyTwoHoldersDiffer` was marked to fail. It and `TestADisputeIsReported` now keep enough log for the third holder to replay. Before, that holder was given a copy, and they passed only because a copy counted as a witness.
 
+**Still open.** A review of the changed tests (by a model) played their former trigger, in which the third holder is too far behind to replay. The Body then stands still with all three up.
+To keep the log for an absent holder could mend that, and has not been tried. `TestAThirdHolderThatIsFarBehindEndsADispute` is marked to fail.
+
 An independent tester (a model) then emptied one side's disk and left its host running. The Body waited for it, it waited for a refill, and `vouch` did nothing, since that covered only silent members.
 It now covers one that has lost its replica too (`TestAVouchEndsADisputeWithAHolderThatHasLostItsData`).
 

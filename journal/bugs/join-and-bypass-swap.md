@@ -60,6 +60,7 @@ Closing the entry with each answer would give every step a second commit, even w
 The same wait could hold a siren for as long as a laptop slept, which is worse than the old bug.
 
 A strict join still sorts its sources while all components run, and an open one keeps the order through outages. So the swap remains at a strict join while values are stuck.
+An independent tester (a model) also saw it where the join itself has the timer, as a `rate_limit` does.
 
 ## No design keeps every promise here
 

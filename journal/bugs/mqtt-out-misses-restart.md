@@ -17,7 +17,10 @@ But a host that has just started does not know which topics never had a subscrib
 **The second fix.** From version 5, an output stores a short mark for each topic that has had a subscriber, as its bookmark. Only when such a topic has none does it ask for the uptime, and only that topic waits.
 Storing the unread topics instead would make each new one wait.
 
-**What no design can do.** At a young broker, a topic that the output has never used may have a device that is slow to return, or none. The broker answers alike, and only the first should hold up later values. Such a message is listed as a possible loss. So is one at a broker that does not tell its uptime, or past the first 450 topics.
+**What no design can do.** At a young broker, a topic that the output has never used may have a device that is slow to return, or none. The broker answers alike, and only the first should hold up later values. Such a message is listed as a possible loss. So is one at a broker that does not tell its uptime.
+
+**Still open.** Only the first 450 topics or so get a mark, and none does before version 5. A review of the journal (by a model) noted that the argument does not cover those.
+`TestAnOutputWithManyTopicsWaitsForSubscribersAfterAPowerCut` is marked to fail with 500 topics, and passes with 400.
 
 **Cost.** One idle connection for each host and login. One small record for each tenure, and one whenever a topic gains its first subscriber or loses its last.
 

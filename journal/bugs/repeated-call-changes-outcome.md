@@ -15,6 +15,7 @@ To withhold the failure wherever a second path exists would turn every failure o
 **A fix that was undone.** In `0a1a2424` the host first waited until each component on the other paths had taken what waited for it, and then looked for an answer. The marked test passed.
 We thought that this added no wait, since a later answer waits for those values at the output too. But an independent tester (a model) showed that every failed call behind a `route` got 504, even on a repeat, while another caller's value waited on the other branch.
 Each failed first try also read all kept answers, which took 479 ms against 10 ms behind a million. Counts do not tell whose values wait, so a fix must follow the call's own.
+The fix also missed an answer that `keep` had dropped during the wait, so 65 of 300 answered calls still got 422.
 
 **Cost.** A repeat of a failed call reads the kept answers to their end, and asks the leader a few more times.
 

@@ -29,3 +29,4 @@ Each host on trial already knows which members were up when it began. Going by t
 **Cost.** Up to two more records in a Body's history for each member that is upgraded.
 
 **Test.** `TestAnUpgradeThatIsRunAgainCountsAHostThatFellSilentOnTrial` was marked to fail.
+`TestAnUpgradeCountsASilentHostThatBeganItsTrialWithoutAMajority` still is.

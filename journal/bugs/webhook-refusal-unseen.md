@@ -17,6 +17,8 @@ That covers a wrong type, a form, an unknown parameter, a wrong method or path, 
 | **A record** | Chosen. |
 
 **Cost.** One commit for each bad request, as for a good one. Only an input's first 100 since `dismiss` are kept in `errors`, each cut at 1 KiB, so a device cannot fill the Body.
-A 503 is only in the log, since without a majority nothing can be saved. A bad token leaves no trace, or strangers could write to the Body.
+
+**Still open.** A 503 is only in the log, since without a majority nothing can be saved. A bad token leaves no trace, or strangers could write to the Body.
+A host could count both in memory, and report the counts later. That has not been tried. `TestTheOwnerHearsOfAWebhookThatFoundNoMajority` is marked to fail.
 
 **Test.** `TestTheOwnerHearsOfARefusedWebhook` and `TestRefusedWebhooksCannotFillABody`, which failed before.

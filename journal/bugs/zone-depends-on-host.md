@@ -21,6 +21,7 @@ To store the rules with the program was simpler, but an upgrade would then leave
 
 **A timer from the old rules** kept its moment. If the new ones came only after the law had changed, a schedule ran then, and again an hour later. From version 5 it saves the local time with its timer, and waits on if that has not come yet.
 
-**What it does not cover.** If the new rules make that one run earlier, it still comes when the old ones said. A deploy's `migrate` reads the zone by its host's own rules.
+**Still open.** If the new rules make that one run earlier, it still comes when the old ones said. A deploy's `migrate` reads the zone by its host's own rules.
+`TestAScheduleRunsOnTimeIfNewRulesMakeItEarlier` is marked to fail.
 
 **Tests.** `TestAZoneIsNotTakenFromTheHost`, `TestAHostReadsTheZoneByTheNewestRulesThatAnyLeaderHasHad` and `TestAScheduleRunsOnceOnTheDayThatItsZoneGetsNewRules`, which failed before.
