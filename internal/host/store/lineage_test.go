@@ -44,6 +44,9 @@ func TestWhatAStartMakesOfItsFiles(t *testing.T) {
 	}
 	markerFromAnotherBoot := func(f folders) error {
 		return eachFile(f.markers, func(path string) error {
+			if filepath.Dir(path) != f.markers { // a note, and no marker
+				return nil
+			}
 			contents, err := os.ReadFile(path)
 			contents[markerCounts-1]++
 			return errors.Join(err, os.WriteFile(path, contents, 0o600))
