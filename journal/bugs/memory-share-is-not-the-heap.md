@@ -38,3 +38,6 @@ One budget that all draw on as they go was weighed, and not built. Two calls tha
 
 The cost is that a Body with a share under 2.4 GB uses one core for its long calls, which wait for each other. A long call is one of over 125,000 steps. Shorter ones, modules, workers and Go kinds do not wait.
 `TestLongCallsThatCouldPassABodysMemoryTogetherTakeTurns` failed before, with four calls at once in 32 MiB. A call that began under an earlier plan is not counted while it ends.
+
+In `d38684aa` the present values of a deploy took turns too. An independent tester (a model) found that a new siren then stayed silent for over 30 s beside three slow rules.
+They no longer wait, so at a deploy several calls can still run at once. `TestPresentValuesDoNotWaitForTheTurnOfALongCall` failed before.

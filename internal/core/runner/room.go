@@ -19,9 +19,10 @@ const longBytes = 50_000_000 * vm.ItemBytes
 
 // hasCallRoom reports whether the unit's calls would fit beside those that are running, whatever each builds. So under a small
 // bound, long expressions take turns. Kinds that always run apart do not, since they may block, and their quick calls would wait too.
+// Nor do present values, which are mostly quick.
 func (u *unit) hasCallRoom() bool {
 	r := u.runner
-	return r.callRoom == 0 || u.instance.Apart || r.building < max(r.callRoom/longBytes, 1)
+	return r.callRoom == 0 || u.instance.Apart || u.unprimed || r.building < max(r.callRoom/longBytes, 1)
 }
 
 // SetCallRoom bounds the bytes that one call may build. Zero means no bound.

@@ -3,6 +3,9 @@ package runner
 import (
 	"fmt"
 	"testing"
+
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
 func TestLongCallsThatCouldPassABodysMemoryTogetherTakeTurns(t *testing.T) {
@@ -38,4 +41,18 @@ func TestLongCallsThatCouldPassABodysMemoryTogetherTakeTurns(t *testing.T) {
 			w.expect(fmt.Sprint("out", n), fmt.Sprint(300_000+n))
 		}
 	}
+}
+
+func TestPresentValuesDoNotWaitForTheTurnOfALongCall(t *testing.T) {
+	const source = `variable "armed" { start = true }; `
+	o := newOwner(t, source)
+	next := o.checked(source+`map "it" {; from = armed; to = !value;}; output "out" { from = it }`, false)
+	o.command(record.Command{Deploy: &record.Deploy{Program: next}})
+	o.config.Instances = program.Load(next, o.kinds)
+	o.placement = nil
+	o.replan(1)
+	o.sites[0].SetCallRoom(32 << 20)
+	o.sites[0].building++ // as if a long call were under way
+	o.rest()
+	o.shows("out", "false")
 }
