@@ -12,17 +12,8 @@
 
 **Test.** `TestACopyThatDoesNotFitHarmsNoOtherBody`, on a small filesystem.
 
-## Room for one copy
+**Still open.** A replica whose disk has room for one copy, but not for two, stays behind. `TestAReplicaWithRoomForOneCopyCatchesUp` is marked to fail.
 
-A replica whose disk had room for one copy, but not for two, stayed behind for good.
-
-**Fix.** If a copy has failed, and would have fitted without the old state, the replica gives up its id and deletes that state. It does so only while it has a leader and the other holders are a majority.
-It is then filled like any empty disk. A stale disk that has lost its id already deletes its old state on the same measure.
-
-**What failed.** The first try (`82d92fd1`) only gave up the id, and left the deleting until the next copy had failed too. That copy began before the store had freed the remains of the last, and the replica never caught up.
-Probably it measured too little room to think the deletion worth it.
-
-**Cost.** If all other holders are lost during the copy, `recover` has nothing to start from on this host, where it would have had a stale state. Without the fix, the host would never have had a current one.
-
-**Test.** `TestAReplicaWithRoomForOneCopyCatchesUp` fails without the fix. It used to fail as soon as the disk was called full, which it still is for a moment, and it would have passed a replica that never caught up.
-It now requires that the member becomes a sound holder.
+**What failed.** In `82d92fd1`, such a replica gave up its id while the others were a majority, and its successor was to delete the old state. It never caught up, probably because the store had yet to free the last copy's remains.
+`cc1c9eca` deleted the state at once, and the replica did catch up. An independent tester (a model) then killed another holder before the refill. The two that were left stayed stopped even with room, since the vote had gone with the copy.
+With a lone holder, the only spare copy was gone. That is worse than staying behind, so both commits were undone.

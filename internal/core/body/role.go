@@ -111,22 +111,8 @@ func (m *Member) retireAs(standing replica.Standing, reason string) {
 	}
 }
 
-// makeWay gives up a replica that can never catch up beside its own old state, provided that the Body is served without it.
-func (m *Member) makeWay() {
-	r := m.local.Replica
-	if r == nil || !r.InTheWay() || !m.Led() || !m.local.Active() {
-		return
-	}
-	if m.View().Needed().Majority(func(replicaID uint64) bool { return replicaID != r.ReplicaID() && m.peers.Ready(replicaID) }) {
-		m.local.Env.Log("deleting this disk's old copy, which leaves no room for a new one", "replica_id", r.ReplicaID())
-		m.local.Halting = true
-		r.MakeWay(func() { m.restart(nil) })
-	}
-}
-
 // handBack frees the disk of a member that no longer holds, and is not about to again.
 func (m *Member) handBack() {
-	m.makeWay()
 	r, self := m.local.Replica, m.View().Member(m.local.Self.Member)
 	if r == nil || m.local.Halting || m.local.Forked || m.leader != nil || self != nil && (self.ReplicaID != 0 || self.Stores()) {
 		return

@@ -7,7 +7,6 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/disk"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
@@ -33,7 +32,6 @@ type room struct {
 	shunned     bool
 	// A copy of tooLarge bytes did not fit in hadFree.
 	tooLarge, hadFree int64
-	inTheWay          bool
 	retryAt, patience time.Duration
 	refuse            func()
 	refuseAt          time.Duration
@@ -101,29 +99,9 @@ func (r *Replica) outgrows(in *incoming, chunkBytes int) bool {
 	r.incoming, r.room.tooLarge = nil, max(in.total, 1)
 	r.room.patience = min(max(2*r.room.patience, firstRetry), lastRetry)
 	r.room.retryAt = r.Owner.Now() + r.room.patience
-	state, deletions := r.Storage.State, []disk.Change{clearArea(spareArea(r.meta.area))}
-	if r.room.inTheWay = r.fitsInstead(in.total); r.room.inTheWay && !r.meta.hasState {
-		deletions = append(deletions, clearArea(r.meta.area))
-	}
-	r.enqueue(func() error { return state.Write(deletions) }, nil)
+	state, area := r.Storage.State, spareArea(r.meta.area)
+	r.enqueue(func() error { return state.Write([]disk.Change{clearArea(area)}) }, nil)
 	return true
-}
-
-// fitsInstead reports whether a copy that had no room beside the state on this disk would have had it without.
-func (r *Replica) fitsInstead(total int64) bool {
-	old, err := ledger.Open(r.Storage.State, r.meta.area)
-	free, needed := r.room.hadFree, r.scaled(total)
-	return err == nil && !credit.Fits(needed, free) && credit.Fits(needed, free+r.scaled(old.StoredBytes()))
-}
-
-// InTheWay reports whether only this replica's own state has kept a newer copy out.
-func (r *Replica) InTheWay() bool { return r.room.inTheWay && r.room.tooLarge != 0 && r.meta.hasState }
-
-// MakeWay takes the replica out of Raft for good, and deletes its state once that is on disk.
-func (r *Replica) MakeWay(then func()) {
-	state, area := r.Storage.State, r.meta.area
-	r.meta.hasState = false
-	r.Condemn(Behind, func() { r.enqueue(func() error { return state.Write([]disk.Change{clearArea(area)}) }, then) })
 }
 
 func (r *Replica) pollRoom(now time.Duration) (next time.Duration) {
