@@ -1,6 +1,9 @@
 package main
 
 import (
+	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -22,4 +25,17 @@ func TestAnUpgradeThatIsRunAgainCountsAHostThatFellSilentOnTrial(t *testing.T) {
 	}
 	server.awaitBinary(protocol.BuildVersion(), protocol.Steady)
 	expect(t, 1, "server: done", "", "upgrade", binary, "--dir", server.dir, "--soak", "0s", "--wait", "0s", "--retry")
+}
+
+func TestAHostWithdrawsAnAnnouncementWithoutBeingAsked(t *testing.T) {
+	server, display, maker := homeThatTrusts(t)
+	gate := filepath.Join(t.TempDir(), "gate")
+	try := display.deliver(maker.release("v1.1.0", "until [ -e '"+gate+"' ]; do sleep 0.05; done; exit 3"))
+	announced := func() bool {
+		return exec.Command("grep", "-rq", `"trying"`, filepath.Join(server.dir, "identity")).Run() == nil
+	}
+	eventually(t, "a trial", func() bool { return try() == nil })
+	eventually(t, "its announcement", announced)
+	must(t, os.WriteFile(gate, nil, 0o600))
+	eventually(t, "the withdrawal", func() bool { return !announced() })
 }

@@ -19,7 +19,7 @@ Counting a failure only while other hosts are on trial was rejected on paper: it
 
 A host that fell silent on trial while no command ran looked, to the next run, like one that was off all along. The others then kept the binary.
 
-**Fix.** The record with which a host announces its restart now names the release, and every member writes one, holder or not. The host takes that back when it keeps the binary or is told to go back, or at the first look after it went back by itself.
+**Fix.** The record with which a host announces its restart now names the release, and every member writes one, holder or not. The host takes that back when it keeps the binary or is told to go back. It also checks every 3 s, since an independent tester (a model) showed that a Body with no majority at that moment kept the mark, and a sound binary was blamed later (`TestAHostWithdrawsAnAnnouncementWithoutBeingAsked`).
 The command hears of these trials from the hosts that answer, and treats a silent one as if it had begun that trial itself. `--retry` overlooks them.
 
 Each host on trial already knows which members were up when it began. Going by that would need no record, but it would blame a host that never tried the binary, and miss the first wave.

@@ -27,7 +27,7 @@ A remote holder can now delay a home's upgrade by announcing and not restarting.
 `TestARemoteHolderAndOneAtHomeDoNotBothRestart` fails without the mark, and `TestAHomeMayRestartOnceItsRemoteHolderIsBack` without its withdrawal.
 
 An independent tester (a model) then interrupted the co-op's command just after the announcement. Only that command's next look, or a new boot, withdrew it, so the home could never upgrade.
-A host that has announced anything now checks every 3 s for a mark that no longer holds. That tester's script passes, but no test here shows it. One that raced to interrupt the command passed without the fix too, and was taken out. One run of it and a neighbour also failed, and its output was not kept.
+Each host now checks every 3 s for a mark that no longer holds. That tester's script passes, but no test here shows it. One that raced to interrupt the command passed without the fix too, and was taken out. One run of it and a neighbour also failed, and its output was not kept.
 
 ## The upgrade from `776ca872`
 

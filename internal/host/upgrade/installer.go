@@ -37,8 +37,6 @@ type Installer struct {
 	failure string
 	// leaving is set once the host has been told to stop for a restart.
 	leaving bool
-	// watchAnnouncements starts keepWithdrawing, the first time that it is called.
-	watchAnnouncements func()
 	// began is when the host started, and tallies has what it has seen since of each Body, by its tag.
 	began   time.Time
 	tallies map[string]*tally
@@ -47,11 +45,11 @@ type Installer struct {
 // Attach makes the Installer of the host that the Process runs, until ctx ends.
 func (p *Process) Attach(ctx context.Context, h *host.Host) *Installer {
 	in := &Installer{process: p, host: h, stage: protocol.Steady, failure: p.failure, began: time.Now(), tallies: map[string]*tally{}}
-	in.watchAnnouncements = sync.OnceFunc(func() { go in.keepWithdrawing(ctx) })
 	if p.ceiling != 0 {
 		in.stage = protocol.Restarting
 		go in.awaitRejoin(ctx)
 	}
+	go in.keepWithdrawing(ctx)
 	return in
 }
 

@@ -38,7 +38,6 @@ func (in *Installer) mayRestart(ctx context.Context, trying string, pause bool) 
 	if _, err := in.spared(ctx, pause); err != nil {
 		return nil, err
 	}
-	in.watchAnnouncements()
 	// A binary on trial that can save nothing must still go back.
 	if err := in.announce(ctx, true, trying); err != nil && !pause && in.stage != protocol.OnTrial {
 		return nil, protocol.Errorf(body.Busy, "it could not announce its restart in one of its Bodies")
@@ -59,7 +58,7 @@ func (in *Installer) spared(ctx context.Context, pause bool) (map[string]Outlook
 	return outlooks, err
 }
 
-// keepWithdrawing runs until the host stops. An announcement can be saved long after its command has given up, and would hold up all others.
+// keepWithdrawing runs until the host stops. An announcement can be saved after its command has given up, and a withdrawal can find no majority.
 func (in *Installer) keepWithdrawing(ctx context.Context) {
 	for ; ctx.Err() == nil; time.Sleep(announcePatience) {
 		in.mu.Lock()
