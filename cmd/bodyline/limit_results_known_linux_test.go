@@ -1,0 +1,36 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
+)
+
+// journal/bugs/many-large-results-kill-host.md
+func TestManyLargeResultsFitASmallHost(t *testing.T) {
+	if testing.Short() || testkit.Raced {
+		t.Skip("it measures memory, and fills much")
+	}
+	if t.Parallel(); known.Bug(t, "of a machine with 96") {
+		return
+	}
+	const maps = 40 // Each makes 12 MB.
+	var program strings.Builder
+	var sizes []string
+	for n := range maps {
+		fmt.Fprintf(&program, "map \"m%[1]d\" {\nfrom = in\nto = range(500000 * value)\n}\nmap \"size%[1]d\" {\nfrom = m%[1]d\nto = length(value)\n}\n", n)
+		sizes = append(sizes, fmt.Sprint("size", n))
+	}
+	d := newDevice(t, "pi", "env", "GOMEMLIMIT=72MiB", "GOMAXPROCS=4").found("storage")
+	d.deploy(fmt.Sprintf("input \"in\" { type = int }\n%soutput \"out\" { from = [%s] }\n", &program, strings.Join(sizes, ", ")))
+	d.send("in", "1")
+	d.do("recv", "out", "--count", fmt.Sprint(maps))
+	d.host.stop()
+	if peak := d.host.cmd.ProcessState.SysUsage().(*syscall.Rusage).Maxrss >> 10; peak > 96 {
+		t.Errorf("of a machine with 96 MiB, the host took %d", peak)
+	}
+}
