@@ -22,3 +22,4 @@ It trusts nothing that it reads from the command. It opens both parents from the
 Linux allows one listener for a process, so where a container's manager already has one, these calls still fail as between two disks. So do those that name their file only by a descriptor. This was run only on amd64.
 
 **Tests.** `TestAGuestsCommandLinksAFileIntoAnotherOfItsFolders` failed before. So did `TestAConfinedCommandRenamesAndLinksOnlyAmongItsOwnFolders`, which also tries to lead the warden out of the folders.
+`TestAGuestsCommandLinksAFileThatItNamesByADescriptor` is marked to fail.
