@@ -12,3 +12,6 @@ component gives its room back. Go's collector is also told to stay within three 
 **Cost.** Such a call can be made twice. In single runs on three cores, a heap profile near the peak showed 300 MB in use. With garbage the host took 1.8 GiB of a large machine, and 578 MiB under a limit of 384.
 
 **Tests.** `TestOneValueThatManyComponentsMakeMuchOfTakesBoundedMemory`, which failed before, and `TestGarbageIsCollectedBeforeTheMachineIsFull`.
+
+**Still open.** The 64 MiB do not shrink with the machine, and the calls that are running come on top. Forty such maps took a host to about 290 MiB under a `GOMEMLIMIT` of 72.
+`TestManyLargeResultsFitASmallHost` is marked to fail.

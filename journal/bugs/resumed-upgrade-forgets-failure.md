@@ -25,8 +25,10 @@ The command hears of these trials from the hosts that answer, and treats a silen
 Each host on trial already knows which members were up when it began. Going by that would need no record, but it would blame a host that never tried the binary, and miss the first wave.
 
 **What is left.** The record needs version 5, and `776ca872` begins its trials without one. A host with no majority in reach, and a remote holder, announce no trial either.
+An independent tester (a model), on this fix, showed two more cases. A host that is alone in its Body has nobody to tell, so a resumed `coop upgrade` forgets it.
+And a host that has been missed for 5 minutes becomes a sleeper, whose trial does not count. No fix has been tried for either, and a test of the second would take those 5 minutes.
 
 **Cost.** Up to two more records in a Body's history for each member that is upgraded.
 
 **Test.** `TestAnUpgradeThatIsRunAgainCountsAHostThatFellSilentOnTrial` was marked to fail.
-`TestAnUpgradeCountsASilentHostThatBeganItsTrialWithoutAMajority` still is.
+`TestAnUpgradeCountsASilentHostThatBeganItsTrialWithoutAMajority` and `TestACoopsUpgradeCountsASilentHostThatIsAloneInItsBody` still are.

@@ -18,6 +18,8 @@ With no majority of witnesses, [the Body stops](holders-differ-unnoticed.md#one-
 | A copy is no witness at all | A copy and a sound holder could not overrule a source that went wrong later. |
 
 **What is left.** Copies of a lone holder have no sources, since its state is the Body's by definition. If it goes wrong between filling its first standby and its second, the first is overruled, and keeps its copy.
+An independent tester (a model), on this fix, showed that a copy from before version 5 has none either. A wrong leader and its copy then overruled the sound holder at the first comparison.
+No fix has been tried, and `TestACopyFromBeforeVersion5IsNoWitness` is marked to fail.
 
 **Cost.** If holders differ after a copy, and before a whole round of comparisons, the owner may have to choose. The log's metadata has up to 11 more bytes meanwhile.
 
