@@ -38,4 +38,5 @@ func TestAReplicaWithRoomForOneCopyCatchesUp(t *testing.T) {
 			t.Fatal(behind)
 		}
 	}
+	newDevice(t, "third").join(large, "storage").await("three sound holders", func(s bodyline.Status) bool { return s.Settled && s.Survives == 1 })
 }
