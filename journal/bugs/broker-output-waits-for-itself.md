@@ -67,11 +67,13 @@ That count is a guess, and a new leader starts it again. So a chain whose messag
 **Fix.** A value keeps the time at which it entered the program, and the broker chooses that time. During a jam it notes, by that time, which outputs each message has passed. A value whose *trail* lacks an output is not going round at that output, and one whose trail has it is.
 A new leader begins the trails anew, unless messages had been seen to go round. Having each value carry its turns would have changed the format of every value for the sake of this rare case.
 
-**Cost.** During a jam the leader keeps up to 131,072 trails in memory. A ring of several outputs is stopped only on its second turn.
+**Cost.** During a jam the leader keeps up to 131,072 trails in memory.
+A loop of several steps looks like a chain for its first turn. Under commit 28e2eeb8, an independent tester (a model) saw one with three steps of four outputs reach 301 MiB under a limit of 8.
+A step with over two and a half times the messages of the first is therefore suspect too, which `TestAStepThatMultipliesItsMessagesIsSuspectBeforeItHasComeRound` shows. That loop now stops at 102 MiB, against 56 without trails, and one with two steps of six at 130 against 93.
 
 An independent tester (a model), on the Body's broker, broke the count both ways. A chain stopped if four outputs shared its first step. And a backlog of tiny readings let a loop of pictures reach over 200 MiB under a limit of 8, which is 22 MiB once the trail alone decides.
 
 **Tests.** `TestAChainThatForksIsNotTakenForALoop` and `TestABacklogOfSmallValuesGivesAGrowingLoopNoMoreRoom`, which failed before.
 
-**Still open.** A timer, as in `delay`, gives a value a new time, and only the latest trails are kept. The count still decides for such values, so a chain that forks behind a timer can wait until the owner raises the limit. It loses nothing. A loop through a timer can also grow further behind another output's backlog.
+**Still open.** A timer, as in `delay`, gives a value a new time, and only the latest trails are kept. The count still decides for such values, so a chain that forks behind a timer, or forks three ways, can wait until the owner raises the limit. It loses nothing. A loop through a timer can also grow further behind another output's backlog.
 `TestAChainThatForksBehindATimerIsNotTakenForALoop` is marked to fail.

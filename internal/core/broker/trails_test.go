@@ -1,0 +1,28 @@
+package broker
+
+import (
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/core/view"
+)
+
+// journal/bugs/broker-output-waits-for-itself.md
+func TestAStepThatMultipliesItsMessagesIsSuspectBeforeItHasComeRound(t *testing.T) {
+	const backlog = 100
+	b := newRig(t).broker
+	before := view.Noted{At: b.now().At - 1}
+	first, second := &port{Flow: 1, born: before}, &port{Flow: 2, born: b.now()}
+	b.jam = jam{since: b.now(), hops: []hop{{output: first}}}
+	b.jam.entered.add(second.born.At, trail{first.Flow})
+	for range backlog {
+		b.notePassed(first)
+	}
+	for times := 1; times <= 3; times++ {
+		for range backlog {
+			b.notePassed(second)
+		}
+		if got := b.hasComeRound(second, nil); got != (times == 3) {
+			t.Errorf("at %d times the backlog, the second step is suspect: %v", times, got)
+		}
+	}
+}
