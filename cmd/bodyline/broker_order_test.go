@@ -56,3 +56,36 @@ func TestTwoOutputsKeepTheOrderOfOneBatchFromAnotherSource(t *testing.T) {
 		expect(t, 0, "saved", strings.Repeat("true\ntrue\nfalse\n", 10), "send", "motion", "--dir", h.dir)
 	})
 }
+
+func TestABacklogHoldsUpNoOutputOfItsSourceOnAnotherTopic(t *testing.T) {
+	t.Parallel()
+	h := openBrokerHosts(t, 1)[0]
+	succeed(t, "deploy", "--dir", h.dir, write(t, "siren.hcl", `mqtt_in "in" {
+		  topic   = "m"
+		  payload = bool
+		}
+		route "r" {
+		  from  = in
+		  ports = { smoke = value }
+		}
+		mqtt_out "log" {
+		  from    = r.other
+		  topic   = "out/log"
+		  payload = "`+strings.Repeat("x", 2000)+`"
+		}
+		mqtt_out "siren" {
+		  from  = r.smoke
+		  topic = "out/siren"
+		}`))
+	panel := connectWire(t, h.addr, lasting("panel"))
+	panel.subscribe("out/+", 0)
+	const backlog = 400
+	_, err := io.WriteString(panel.conn, strings.Repeat("\x30\x09\x00\x01m\x00false", backlog)+"\x30\x08\x00\x01m\x00true")
+	must(t, err)
+	for range backlog {
+		if nextPacket[*packets.Publish](panel).Topic == "out/siren" {
+			return
+		}
+	}
+	t.Fatal("the siren waited for the whole backlog")
+}

@@ -6,12 +6,12 @@
 
 **Cause.** The broker emptied one outbox after another. And messages that entered together had one time, so nothing said which had come first.
 
-**Fix.** Among outputs that share a source, the broker publishes the oldest ready value first. From version 5, an `mqtt_in` of the Body's broker that feeds such outputs gives each message a nanosecond of its own.
-Outputs that share nothing still take turns, so that a backlog of photos holds up no unrelated siren.
+**Fix.** Among outputs that share a source, and whose next values have one topic, the broker publishes the oldest ready value first. From version 5, an `mqtt_in` of the Body's broker that feeds such outputs gives each message a nanosecond of its own.
+Other outputs still take turns. Commit 73ab1339 ordered them across topics too, and an independent tester (a model) saw a siren's commands expire behind another output's backlog.
 
 **Cost.** Each message of such an input is stored as a chunk of its own. That has not been timed.
 
-**Test.** `TestTwoOutputsOfOneSensorKeepItsOrder`, which failed before.
+**Tests.** `TestTwoOutputsOfOneSensorKeepItsOrder` failed before. `TestABacklogHoldsUpNoOutputOfItsSourceOnAnotherTopic` guards the fix.
 
 **Still open.** Nothing waits for a value that is still on its way to the other output, and the values of one batch from any other source have one time. A whole fix would make the broker a place where paths meet, at which one stuck path holds up the others. That has not been tried.
 `TestTwoOutputsKeepTheOrderOfOneBatchFromAnotherSource` is marked to fail.

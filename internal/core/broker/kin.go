@@ -2,10 +2,13 @@ package broker
 
 import (
 	"cmp"
+	"iter"
 	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// Outputs that share a source are kin. Of the values that they have ready, the oldest is published first, so that an ON from one
+// Outputs that share a source are kin. Of the values that they have ready for one topic, the oldest is published first, so that an ON from one
 // does not pass an OFF from another. See journal/bugs/broker-outputs-swap.md.
 
 // findKin sorts the outputs into families, and marks the inputs that feed a family of several.
@@ -49,9 +52,39 @@ func (b *Broker) findKin() {
 // tendPorts publishes what the outputs hold.
 func (b *Broker) tendPorts() {
 	for i, family := range b.families {
-		if b.publishInOrder(family); b.tired() { // The others go first in the next step.
-			b.families = slices.Concat(b.families[i+1:], b.families[:i+1])
+		for lane := range b.lanesOf(family) {
+			if b.publishInOrder(lane); b.tired() { // The others go first in the next step.
+				first := slices.Index(family, lane[0])
+				b.families[i] = slices.Concat(family[first+1:], family[:first+1])
+				b.families = slices.Concat(b.families[i+1:], b.families[:i+1])
+				return
+			}
+		}
+	}
+}
+
+// lanesOf sorts a family by the topics of their next values, so that a backlog holds up no other topic.
+func (b *Broker) lanesOf(family []*session) iter.Seq[[]*session] {
+	return func(yield func([]*session) bool) {
+		if len(family) == 1 {
+			yield(family)
 			return
+		}
+		var topics []string
+		lanes := map[string][]*session{}
+		for _, s := range family {
+			if b.hasReady(s.Port) {
+				r := wire.NewReader(s.Port.chunks[0].Values)
+				next, _ := readPublication(r.Bytes())
+				if lanes[next.Topic] = append(lanes[next.Topic], s); len(lanes[next.Topic]) == 1 {
+					topics = append(topics, next.Topic)
+				}
+			}
+		}
+		for _, topic := range topics {
+			if !yield(lanes[topic]) {
+				return
+			}
 		}
 	}
 }

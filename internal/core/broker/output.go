@@ -84,11 +84,8 @@ func firstOrigin(chunk *record.Chunk) record.Origin {
 	return record.Origin{Time: chunk.Time}
 }
 
-// publishValue publishes a chunk's first value, of the type shape.BrokerOutbox, unless it returns an obstacle.
-func (b *Broker) publishValue(s *session, chunk *record.Chunk, value []byte) (obstacle *session) {
-	b.store.effort += brokerlink.Weight(len(value))
-	b.noteMoved(len(value))
-	var message brokerlink.Message
+// readPublication decodes a value of the type shape.BrokerOutbox.
+func readPublication(value []byte) (message brokerlink.Message, ok bool) {
 	r := wire.NewReader(value)
 	if r.Bool() {
 		message.Payload, _ = r.Bytes(), r.Bytes()
@@ -96,12 +93,20 @@ func (b *Broker) publishValue(s *session, chunk *record.Chunk, value []byte) (ob
 		message.Payload = r.Bytes()
 	}
 	message.QoS, message.Retain, message.Topic = byte(r.Int()), r.Bool(), string(r.Bytes())
+	return message, r.Err() == nil && message.QoS <= 2
+}
+
+// publishValue publishes a chunk's first value, unless it returns an obstacle.
+func (b *Broker) publishValue(s *session, chunk *record.Chunk, value []byte) (obstacle *session) {
+	b.store.effort += brokerlink.Weight(len(value))
+	b.noteMoved(len(value))
+	message, ok := readPublication(value)
 	p, origin := s.Port, firstOrigin(chunk)
 	born := view.Noted{At: origin.Born(), Epoch: chunk.Epoch}
 	earliest, sure := origin.EarliestBorn(&b.facts.View.Clock, chunk.Epoch)
 	age := time.Duration(b.facts.Time - earliest)
 	switch {
-	case r.Err() != nil || message.QoS > 2:
+	case !ok:
 		b.drop(s, "from it, because the saved value was lost or cannot be read")
 	case chunk.First <= b.program.Metadata().Flows[s.Port.stream].Doubtful: // These were too many for the release to put in doubt.
 		b.drop(s, "from it, because the Body that this one was recovered from may have published them")
