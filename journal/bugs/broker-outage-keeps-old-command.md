@@ -16,3 +16,6 @@ Giving the message its true time was not built. Timers may already have fired fo
 **What is left.** An `expiry` counts from a message's saving, so it leaves out a shorter wait for a leader.
 
 **Test.** `TestALongOutageDropsOnlyTheOldMessagesOfClientsThatHaveGone`, which failed before.
+
+**Still open.** Another independent tester (a model) got the command through in two ways. A lone host that was paused dates a message by when it reads it. And a host does not see that a client has gone if over 64 KiB lie before its goodbye. No fix has been tried.
+`TestAnOldCommandIsDroppedThoughItsHostHasYetToReadTheGoodbye` is marked to fail.

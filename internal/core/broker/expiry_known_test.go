@@ -21,3 +21,19 @@ func TestAPowerCutCountsTowardsASessionsExpiry(t *testing.T) {
 	r.elect()
 	r.client(lock, filter{Text: "door", QoS: 1}).expect()
 }
+
+// journal/bugs/broker-outage-keeps-old-command.md
+func TestAnOldCommandIsDroppedThoughItsHostHasYetToReadTheGoodbye(t *testing.T) {
+	if known.Bug(t, "door=unlock") {
+		return
+	}
+	r := newRig(t)
+	lock, phone := r.client(hello{Client: "lock"}, filter{Text: "door"}), r.client(hello{Client: "phone"})
+	phone.publish(message{Topic: "door"}, "unlock")
+	r.hosts[0].link.Poll(r.facts.Now)
+	r.tick(80 * time.Second)
+	r.elect()
+	r.settle()
+	phone.leave()
+	lock.expect()
+}
