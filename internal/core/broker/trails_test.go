@@ -26,3 +26,21 @@ func TestAStepThatMultipliesItsMessagesIsSuspectBeforeItHasComeRound(t *testing.
 		}
 	}
 }
+
+func TestAnOutputMayPassHalfOfItsOwnBacklogAgain(t *testing.T) {
+	b := newRig(t).broker
+	output := &port{Flow: 1, born: view.Noted{At: b.now().At - 1}}
+	b.jam = jam{since: b.now(), hops: []hop{{output: output}}}
+	for range 100 {
+		b.notePassed(output)
+	}
+	output.born = b.now()
+	b.jam.entered.add(output.born.At, trail{output.Flow})
+	again := 0
+	for ; !b.hasComeRound(output, nil); again++ {
+		b.notePassed(output)
+	}
+	if again != 50 {
+		t.Errorf("it passed %d values again", again)
+	}
+}
