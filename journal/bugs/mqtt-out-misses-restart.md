@@ -14,14 +14,10 @@ A restart that was over before the host took the output up still went unseen, as
 **What failed.** In `ce9e72b0` a guest first read `$SYS/broker/uptime`, and under a minute counted as a return. Another independent tester (a model) saw a siren wait 53 s behind an unheard message, at a broker that was 65 s old. `ae529e8e` mended that by counting from the broker's start.
 But a host that has just started does not know which topics never had a subscriber. After a power cut, one such topic held up the siren behind it until that expired. That was worse, so both were undone.
 
-**The second fix.** From version 5, an output stores a short mark for each topic that has had a subscriber, as its bookmark. Only when such a topic has none does it ask for the uptime, and only that topic waits.
-Storing the unread topics instead would make each new one wait.
+In `acf4dcaa` an output stored which topics had had a subscriber, and only those waited. That passed the power cut. But a tester (a model) had a subscriber leave a broker that was 20 s old, and a siren then waited 53 s behind its message. That was undone too.
 
-**What no design can do.** At a young broker, a topic that the output has never used may have a device that is slow to return, or none. The broker answers alike, and only the first should hold up later values. Such a message is listed as a possible loss. So is one at a broker that does not tell its uptime.
+**Still open.** An unheard message is listed as a possible loss. The broker answers alike for a device that is slow and one that has gone, so a fix needs a wait that holds up no other topic. `TestAnOutputThatStartsJustAfterItsBrokerWaitsForSubscribers` is marked to fail.
 
-**Still open.** Only the first 450 topics or so get a mark, and none does before version 5. A review of the journal (by a model) noted that the argument does not cover those.
-`TestAnOutputWithManyTopicsWaitsForSubscribersAfterAPowerCut` is marked to fail with 500 topics, and passes with 400.
+**Cost.** One idle connection for each host and login.
 
-**Cost.** One idle connection for each host and login. One small record for each tenure, and one whenever a topic gains its first subscriber or loses its last.
-
-**Tests.** `TestAnOutputThatHasYetToPublishNoticesItsBrokersRestart` and `TestAnOutputThatStartsJustAfterItsBrokerWaitsForSubscribers`, which failed before.
+**Test.** `TestAnOutputThatHasYetToPublishNoticesItsBrokersRestart`, which failed before.

@@ -81,9 +81,7 @@ type effect struct {
 	rest      record.Rest
 
 	// unseen has the time of the last report of each possible loss.
-	unseen    map[string]time.Duration
-	memo      memo
-	askedMemo bool
+	unseen map[string]time.Duration
 
 	hasClaimed bool
 	stage      stage
@@ -112,7 +110,6 @@ type task struct {
 func newEffect(t tenure) *effect {
 	f := &effect{tenure: t, next: 1, window: 1, early: map[uint64]outcome{}, unseen: map[string]time.Duration{}}
 	f.leave = t.attend()
-	f.loadMemo()
 	if t.Wait {
 		f.resting.pause(t.edges, cmp.Or(t.Lease, timing.FirstLease), f)
 	}
@@ -360,7 +357,7 @@ func (f *effect) act() {
 		view: f.edges.view, tried: f.tried,
 		restUntil: f.restUntil, began: now, bodyTime: f.edges.Member.Time(), bodyClock: f.edges.Member.View().Clock,
 	}
-	r.acting.site, r.acting.memo = f.site, &f.memo
+	r.acting.site = f.site
 	r.renewed.Store(int64(f.lease.expires))
 	f.round, f.waiting = r, f.waiting[count:]
 	f.cancel = cmp.Or(f.edges.Lasting, f.edges.Devices).Go(r.perform, f.acted)
@@ -373,7 +370,6 @@ func (f *effect) acted() {
 		return
 	}
 	f.reportUnseen(r)
-	f.saveMemo()
 	count := len(r.outcomes)
 	for _, t := range r.tasks[:count] {
 		t.finish()

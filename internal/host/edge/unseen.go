@@ -14,7 +14,6 @@ const unseenGap = time.Minute
 // actingSite is the site of one round of actions.
 type actingSite struct {
 	site
-	*memo
 	mu     sync.Mutex
 	causes []string
 }

@@ -142,7 +142,7 @@ func (p *publisher) Perform(ctx context.Context, site component.Site, action com
 	if err != nil {
 		return nil, err
 	}
-	return nil, p.taken(ctx, site, action, order.Topic, client.Old, unheard)
+	return nil, p.taken(site, action, order.Topic, client.Old, unheard)
 }
 
 // connection returns one that has been kept, or else a new one.
@@ -167,7 +167,7 @@ func (p *publisher) suspectsAt(site component.Site) *suspects {
 }
 
 // taken returns the outcome of a publication to which the broker has not objected.
-func (p *publisher) taken(ctx context.Context, site component.Site, action component.Action, topic string, old, unheard bool) error {
+func (p *publisher) taken(site component.Site, action component.Action, topic string, old, unheard bool) error {
 	if p.qos == 0 {
 		mayBeLost(site, mayLoseAtQoS0)
 	} else if old {
@@ -176,7 +176,7 @@ func (p *publisher) taken(ctx context.Context, site component.Site, action compo
 	if p.retain {
 		return nil
 	}
-	return p.judgeByAudience(ctx, site, action, topic, unheard)
+	return p.contact(site).judge(site, action, topic, unheard)
 }
 
 // Flush waits until the broker has read what was published at QoS 0, so that no successor overtakes it.
@@ -273,10 +273,4 @@ func (p *pool) take(a account) *mqttclient.Client {
 		delete(p.clients, a)
 	}
 	return kept[len(kept)-1]
-}
-
-func (p *pool) closeAll(a account) {
-	for client := p.take(a); client != nil; client = p.take(a) {
-		client.Close()
-	}
 }

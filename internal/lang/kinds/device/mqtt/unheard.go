@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
@@ -45,8 +44,7 @@ type contact struct {
 	// wasAway is set once the broker has been found away.
 	wasAway bool
 	// unread has the topics that had no subscriber at a time when the devices were there.
-	unread  map[string]bool
-	started atomic.Pointer[start]
+	unread map[string]bool
 }
 
 // contacts outlasts a loaded program, as a host's probes do.
@@ -68,13 +66,6 @@ func (c *contact) lost() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.since, c.wasAway = time.Time{}, true
-}
-
-// sawOutage reports whether the member itself has lately seen the broker return.
-func (c *contact) sawOutage() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.wasAway && time.Since(c.since) < 2*devicesReturn
 }
 
 func (c *contact) made() {

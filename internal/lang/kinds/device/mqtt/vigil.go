@@ -76,8 +76,11 @@ func (p *publisher) Release(site component.Site) {
 	account := p.account(site)
 	v := vigilOf(account)
 	v.inTurn(context.Background(), func() {
-		if v.count() == 0 {
-			idle.closeAll(account)
+		if v.count() > 0 {
+			return
+		}
+		for client := idle.take(account); client != nil; client = idle.take(account) {
+			client.Close()
 		}
 	})
 }
