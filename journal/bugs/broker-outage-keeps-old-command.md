@@ -13,7 +13,7 @@ Giving the message its true time was not built. Timers may already have fired fo
 
 **Cost.** After an outage of over a minute, the readings that devices sent before they gave up are dropped and reported, where they used to enter late.
 
-**What is left.** An `expiry` counts from a message's saving, so it leaves out a shorter wait for a leader.
+**What is left.** An `expiry` counts from a message's saving, so it leaves out a shorter wait for a leader. `TestACommandsWaitForALeaderCountsTowardsItsExpiry` is marked to fail.
 
 **Test.** `TestALongOutageDropsOnlyTheOldMessagesOfClientsThatHaveGone`, which failed before.
 

@@ -66,6 +66,9 @@ func (b *Broker) turnOf(it *item) uint64 {
 // FedThrough is a time up to which every message has entered that is about to. Timers after it must wait for the rest.
 func (b *Broker) FedThrough() int64 { return b.enteredThrough(b.mayAdvance) }
 
+// Only mostForkedFeeds messages of a step get times of their own, since each then takes the room of a chunk.
+const mostForkedFeeds = 64
+
 // feedFor returns the step's feed that an item joins. The program orders the values of different inputs only by their times,
 // so each change of input takes at least a nanosecond.
 func (b *Broker) feedFor(p *port, it *item) *record.BrokerFeed {
@@ -75,7 +78,7 @@ func (b *Broker) feedFor(p *port, it *item) *record.BrokerFeed {
 			next.Time = min(next.Time, meta.Corrected(it.arrived))
 		}
 		least := meta.Corrected(b.fedAt)
-		if p != b.fedTo || p.forks {
+		if p != b.fedTo || p.forks && len(b.feeds) < mostForkedFeeds {
 			least++
 		}
 		next.Time = b.enterTrail(it, max(next.Time, least))
