@@ -13,7 +13,7 @@ func TestLongCallsThatCouldPassABodysMemoryTogetherTakeTurns(t *testing.T) {
 	for n := range 4 {
 		text += fmt.Sprintf(`; map "m%d" {; from = in; to = length(range(value + %[1]d)); }; output "out%[1]d" { from = m%[1]d }`, n)
 	}
-	for room, want := range map[int64]int{0: 4, 32 << 20: 1, 3 << 30: 2} {
+	for room, want := range map[int64]int{0: 4, 32 << 20: 1, 2*longBytes + 1: 2} {
 		w := startWorld(t, text)
 		host, most := w.sites[0], 0
 		host.SetCallRoom(room)
