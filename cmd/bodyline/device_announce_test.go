@@ -58,56 +58,23 @@ func TestARecoveredBodyAnnouncesItsOwnValue(t *testing.T) {
 // See journal/bugs/announced-value-absent-after-rename.md.
 func TestAnEntityGoesWithItsAnnounce(t *testing.T) {
 	t.Parallel()
-	for _, outside := range []bool{false, true} {
-		t.Run(fmt.Sprint("outside=", outside), func(t *testing.T) {
-			t.Parallel()
-			host := openBrokerHosts(t, 1)[0]
-			url, announce := "mqtt://"+host.addr, "announce = true"
-			if outside {
-				url = testbroker.Start(t).URL
-				announce = fmt.Sprintf("announce = { broker = %q }", url)
-			}
-			variable := func(name string, attributes ...string) string {
-				return fmt.Sprintf("variable %q {\nstart = false\n%s\n}\n", name, strings.Join(attributes, "\n"))
-			}
-			for _, step := range []struct{ program, entities string }{
-				{variable("a", announce) + variable("b", announce) + variable("c", announce) + `mqtt_in "all" { topic = "#" }`, "abc"},
-				{variable("a") + variable("b", announce) + variable("c", announce), "bc"},
-				{variable("c", announce) + variable("d", announce, `renamed_from = "b"`), "cd"},
-				{variable("a", announce) + variable("c", announce), "ac"},
-				{variable("a"), ""},
-			} {
-				succeed(t, "deploy", write(t, "house.hcl", step.program), "--yes", "--dir", host.dir)
-				eventually(t, fmt.Sprintf("just the entities %q", step.entities), func() bool {
-					found, entities := attempt(t, "", "discover", url).stdout, ""
-					for _, name := range []string{"a", "b", "c", "d"} {
-						if strings.Contains(found, "home_set_"+name) {
-							entities += name
-						}
-					}
-					return entities == step.entities
-				})
-			}
-		})
-	}
-}
-
-func TestAnEntityLeavesTheBrokerThatItsBlockHasLeft(t *testing.T) {
-	t.Parallel()
-	old, next := testbroker.Start(t), testbroker.Start(t)
 	if known.Bug(t, "the entity stays") {
 		return
 	}
-	dir, _ := alone(t)
-	announced := func(url string) bool {
-		return strings.Contains(attempt(t, "", "discover", url).stdout, "home_set_armed")
+	host := openBrokerHosts(t, 1)[0]
+	deploy := func(announce bool) {
+		succeed(t, "deploy", write(t, "house.hcl", fmt.Sprintf("variable \"armed\" {\n start = false\n announce = %v\n}\n", announce)), "--dir", host.dir)
 	}
-	for _, url := range []string{old.URL, next.URL} {
-		succeed(t, "deploy", announcedAt(t, url), "--yes", "--dir", dir)
-		eventually(t, "the announcement", func() bool { return announced(url) })
+	announced := func() bool {
+		return strings.Contains(attempt(t, "", "discover", "mqtt://"+host.addr).stdout, "home_set_armed")
 	}
-	if announced(old.URL) {
-		t.Error("the entity stays")
+	deploy(true)
+	eventually(t, "the announcement", announced)
+	deploy(false)
+	for deadline := time.Now().Add(5 * time.Second); announced(); time.Sleep(time.Second) {
+		if time.Now().After(deadline) {
+			t.Fatal("the entity stays")
+		}
 	}
 }
 

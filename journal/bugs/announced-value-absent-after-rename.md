@@ -6,18 +6,19 @@
 
 **Fix.** It [remembers its last value and its topics](../variables.md#announcing-a-variable), and the broker is part of its fingerprint.
 
-**Entities that outlived their block.** The old entity still stayed if a deploy removed `announce` or its block, or renamed the block. The parts that could withdraw it go in that same deploy.
-From version 5, a checked program lists each announcement's topics, and those that the next program lacks are withdrawn. So a block that takes another's name keeps the entity.
+**What is left.** The old entity stays if a deploy removes `announce` or its block, renames the block, or moves it to another broker. The parts that could withdraw it go in that same deploy, and a program is built from its text alone, so it cannot keep them.
+The Body would have to remember retained topics, and a broker's login, past their program. `TestAnEntityGoesWithItsAnnounce` is marked to fail.
 
-- The Body's own broker keeps the list with the output's session, and withdraws in the step that follows the deploy. No fault can skip that.
-- For an outside broker, the host that ran `NAME.broker` does it, once it has built the new program. It tries once, and logs a failure.
+**What failed.** In `27909373`, a checked program listed each announcement's topics, and those that the next program lacked were deleted: by the Body's own broker, or by the host that had watched an outside one.
+That withdrew removed and renamed entities at both. An independent tester (a model) found that it also deleted live data, which is worse than a stale entity, so it was undone.
 
-| Option, all argued | Why not |
+| Case | What happened |
 |---|---|
-| Keep the old parts until they have withdrawn | A broker that has been retired would make `health` fail for good. |
-| Keep the topics and the login in the log, as for [shared subscriptions](mqtt-orphan-takes-its-share.md) | Announcements would crowd those out of their 256 places, and a withdrawal that is made late could erase a new entity. |
-| Withdraw at the old broker after a move | Two addresses can lead to one broker, where that would erase the live entity. |
+| One deploy replaces `announce` by an `mqtt_out` to the same topic. | The withdrawal came late, and deleted the new value. |
+| An edit puts a second `announcement` block first in an `mqtt_out`'s `from`. | Only the first link's topics were counted, so the other was withdrawn. |
+| The program is renamed behind a backlog. | The backlog retained the old topic again. |
+| A second deploy follows at once, or the broker gives a login one connection. | Some entities stayed. |
 
-**What is left.** At an outside broker, the old entity stays after a move to another, or if that broker or the host is away at the deploy. `TestAnEntityLeavesTheBrokerThatItsBlockHasLeft` is marked to fail.
+The first and third have one cause: the withdrawal went beside the program's own messages, and not in line with them. A fix must put it in their order.
 
-**Tests.** `TestAnAnnouncedValueFollowsItsProgramToANewNameAndBroker` and `TestAnEntityGoesWithItsAnnounce`, which failed before.
+**Test.** `TestAnAnnouncedValueFollowsItsProgramToANewNameAndBroker`, which failed at the rename before.

@@ -39,8 +39,6 @@ type port struct {
 	Flow uint64 `json:"flow"`
 	// Heard says which retained messages an input has had its chance of.
 	Heard []heard `json:"heard,omitempty"`
-	// Retains has the topics of the announcement that an output publishes.
-	Retains []string `json:"retains,omitempty" since:"5"`
 
 	component, stream int
 	// An output has read its values up to read. They wait in fetching while they are large, and then in chunks.
@@ -86,17 +84,12 @@ func (b *Broker) followProgram() {
 		b.listen(s, spec.Broker.Filters, spec.Broker.Retained, meta.Flows[stream].FromOutside && len(s.Port.Heard) == 0)
 		b.ports = append(b.ports, s)
 	}
-	endGone := func(announcing bool) {
-		for _, s := range before {
-			if s.Port.component == graph.None && (s.Port.Retains != nil) == announcing {
-				s.Port.close()
-				b.end(s)
-			}
+	for _, s := range before {
+		if s.Port.component == graph.None {
+			s.Port.close()
+			b.end(s)
 		}
 	}
-	endGone(false) // An input that is gone must not get the withdrawals.
-	b.withdrawAnnounced(before)
-	endGone(true)
 	b.findKin()
 }
 

@@ -100,8 +100,6 @@ type Component struct {
 	Slots []string `json:"slots,omitempty"`
 	// Copies is set if its state only repeats that of others, so that nothing is lost with it.
 	Copies bool `json:"copies,omitempty"`
-	// Retains has the MQTT topics of an announcement. Their retained messages are withdrawn once no component has them.
-	Retains []string `json:"retains,omitempty" since:"5"`
 	// Steered is set if one input, which has no slot, cancels or asks for what the others have brought.
 	Steered bool `json:"steered,omitempty" since:"5"`
 	// Twin is set if it repeats the component just before it, for readers that must not wait with that one. Only that one reports failures.

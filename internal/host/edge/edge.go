@@ -108,8 +108,6 @@ type Edges struct {
 	offers map[string]*offer
 	unable map[string]string
 	outage *outageWatch
-	// announced has what the last placed program retains at outside brokers through this host.
-	announced []announced
 
 	draining atomic.Bool
 	drained  func()
@@ -148,12 +146,10 @@ func (e *Edges) Changed() {
 	if program != nil && program.Instances != nil && program.Hash == view.Program {
 		e.reviewOffers()
 		e.reviewOutageWatch()
-		e.withdrawAnnounced()
 		// Until the new program is placed, the tenures are those of the old one.
 		if view.Plan.Program == view.Program {
 			e.beginTenures()
 			e.reviewStays()
-			e.noteAnnounced()
 		}
 	}
 	e.advance()

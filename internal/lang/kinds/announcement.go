@@ -25,8 +25,6 @@ type announcement struct {
 	unit time.Duration
 	// again has it repeat the descriptions and the last state.
 	again component.Links
-	// tidied is set if the Body's own broker withdraws the topics that it gives up.
-	tidied bool
 }
 
 // Its state under lastState is the type and the text of the last value, which for a duration is in seconds.
@@ -65,7 +63,7 @@ func buildAnnouncement(b component.Builder) component.Processor {
 	if a.name = name; b.Has("broker") {
 		b.Expr("broker", nil) // so that a change of broker is an edit
 	}
-	if a.tidied = follows && !b.Has("broker"); b.Has("again") {
+	if b.Has("again") {
 		a.again = b.Link("again")
 	}
 	describe := func(object, label string, of *component.Type, extra map[string]any) {
@@ -102,13 +100,7 @@ func buildAnnouncement(b component.Builder) component.Processor {
 	}
 	b.Port("", component.RecordOf(component.Field{Name: "payload", Type: component.StringType}, component.Field{Name: "topic", Type: component.StringType}))
 	b.State(component.ListOf(component.StringType))
-	described := b.(interface{ Shape() *shape.Component }).Shape()
-	if described.Copies = true; follows {
-		for _, description := range a.descriptions {
-			described.Retains = append(described.Retains, description.Index(1).Text())
-		}
-		described.Retains = append(described.Retains, a.topic)
-	}
+	b.(interface{ Shape() *shape.Component }).Shape().Copies = true
 	return a
 }
 
@@ -166,16 +158,13 @@ func (a announcement) Begin(ctx component.Context) error {
 	for _, description := range a.descriptions {
 		topics = append(topics, description.Index(1))
 	}
-	// A block that is renamed leaves its old topics to the Body, which knows whether another has taken its name.
+	// A block that is renamed leaves its old topics alone, since another may have taken its name.
 	if last, found := ctx.Load(lastTopics); found && last.Index(0).Text() == a.name {
 		for _, topic := range last.Items() {
 			if !slices.ContainsFunc(topics, topic.Equal) {
 				ctx.Emit(0, message(topic.Text(), ""))
 			}
 		}
-	}
-	if a.tidied {
-		topics = topics[:1]
 	}
 	ctx.Store(lastTopics, component.List(topics...))
 	a.repeat(ctx)

@@ -52,21 +52,6 @@ func (l lookout) Run(ctx context.Context, site component.Site, offer func(compon
 	}
 }
 
-// Withdraw deletes the retained messages of an announcement that a deploy has ended.
-func (l lookout) Withdraw(ctx context.Context, site component.Site, topics []string) error {
-	client, err := l.connect(ctx, site, guest())
-	if err != nil {
-		return err
-	}
-	defer client.Close()
-	for _, topic := range topics {
-		if err := client.Publish(ctx, mqttclient.Message{Topic: topic, QoS: 1, Retain: true}); err != nil && !errors.Is(err, mqttclient.ErrUnheard) {
-			return err
-		}
-	}
-	return nil
-}
-
 // lasting returns a connection that outlives a second one, or nil if the broker gives a login only one, which the publisher needs.
 func (l lookout) lasting(ctx context.Context, site component.Site) (*mqttclient.Client, error) {
 	client, err := l.connect(ctx, site, guest())
