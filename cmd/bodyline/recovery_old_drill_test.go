@@ -9,6 +9,7 @@ import (
 
 	"github.com/eclipse/paho.golang/packets"
 
+	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
@@ -92,4 +93,18 @@ func TestADamagedListOfPortsHoldsUpNoRecovery(t *testing.T) {
 	must(t, os.WriteFile(filepath.Join(home.dir, "identity", "mqtt.json"), []byte("[{"), 0o600))
 	home.do("recover", "--yes")
 	home.run("--mqtt", vacantAddr(t)).await("the heir", settled)
+}
+
+func TestARemovalFromAnotherBodyKeepsNoTokenFromAHeldOne(t *testing.T) {
+	t.Parallel()
+	home, club := newDevice(t, "home").found("storage"), newDevice(t, "club").found("storage")
+	spare := newDevice(t, "spare").join(club, "storage")
+	club.do("remove", "spare", "--shrink")
+	eventually(t, "the host know of its removal", func() bool { return strings.Contains(spare.do("status"), "removed") })
+	token, backup := fetch[protocol.Token](t, "token", "issue", "app", "--role", "watch", "--dir", home.dir), filepath.Join(t.TempDir(), "backup")
+	home.do("backup", backup)
+	heir := fetch[protocol.Membership](t, "recover", backup, "--keep-devices", "--dir", spare.dir).Body
+	identity, err := client.Inspect(spare.dir)
+	must(t, err)
+	expect(t, 0, heir[:12], "", "status", "--timeout", "5s", "--token", token.Token, "--addr", spare.listen, "--key", identity.Key.String())
 }

@@ -9,10 +9,12 @@
 **Fix.** An inherited token reaches a held Body only if the request tells it from its ancestor, or the host does not have that ancestor. Otherwise the client gets the ancestor's answer, which is 401 or 503.
 
 **What the first fix missed.** `f747e70b` looked only for the drill's ancestors. An independent tester (a model), on that fix, showed the bug again after a real recovery, when the home is the drill's sibling.
-A released Body with a common ancestor now counts as the home too. So does any Body from which the host has been removed, since it no longer knows that one's ancestry. `TestAnOldDrillGetsNothingThatTheRecoveredHomeTurnsAway` failed without either.
+A released Body with a common ancestor now counts as the home too. `TestAnOldDrillGetsNothingThatTheRecoveredHomeTurnsAway` shows that.
+A removed host forgot its Body's ancestry, so `d1a45d34` counted every Body that had removed it. Another tester (a model) showed that an unrelated removal then shut out the tokens of a real recovery.
+The news of a removal now keeps the ancestry, and `TestARemovalFromAnotherBodyKeepsNoTokenFromAHeldOne` failed before.
 
 **Not chosen.** The same rule the other way round, for a released heir. Any Body can name any ancestor, so a tenant could then have shut out another's tokens.
 
-**Cost.** A token from before tokens named their Body needs `--body` to reach a drill, even if the drill issued it. On a host that was removed from any Body, inherited tokens need it until the release.
+**Cost.** A token from before tokens named their Body needs `--body` to reach a drill, even if the drill issued it.
 
 **Test.** `TestADrillGetsNothingThatTheHomeTurnsAway`, which failed before.

@@ -99,8 +99,8 @@ func (g *Gate) homeBeside(held *view.View, prefix string) *host.Body {
 	for _, home := range g.host.Bodies() {
 		v := home.View()
 		kin := held.DescendsFrom(v.Body) || !v.Held && slices.ContainsFunc(v.Ancestry(), held.DescendsFrom)
-		// A removed host knows neither the name nor the ancestry of its Body.
-		if _, ambiguous := client.Pick([]*view.View{held, v}, prefix); kin && ambiguous != nil || v.MemberByKey(g.host.Key()) == nil {
+		// A removed host no longer knows the name of its Body.
+		if _, ambiguous := client.Pick([]*view.View{held, v}, prefix); kin && (ambiguous != nil || v.MemberByKey(g.host.Key()) == nil) {
 			return home
 		}
 	}
