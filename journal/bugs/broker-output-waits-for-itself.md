@@ -78,3 +78,4 @@ An independent tester (a model), on the Body's broker, broke the count both ways
 
 **Still open.** A timer, as in `delay`, gives a value a new time, and only the latest trails are kept. The count still decides for such values, so a chain that forks behind a timer, or forks three ways, can wait until the owner raises the limit. It loses nothing. A loop through a timer can also grow further behind another output's backlog.
 `TestAChainThatForksBehindATimerIsNotTakenForALoop` is marked to fail.
+A loop that multiplies its messages also stops far past the manual's bound, and `TestALoopThatMultipliesItsMessagesStopsNearItsBound` is marked too.
