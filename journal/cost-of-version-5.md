@@ -46,3 +46,19 @@ Not timed are the peak, webhooks, workers, and history queries, which now use on
 | An append of 300 bytes, in the store's `BenchmarkPaced`: p50, ms | 0.21, 0.27, 0.25 | 0.24, 0.29, 0.28 |
 
 MQTT's latency and the peak were not measured.
+
+## The fixes to gates, ages and zones
+
+These added a birth to each origin, turns within a log entry, and a wait for local timers in front of a gate. Their cost is within the spread of the runs, though the last run of the new code was the worst in every row. The method was the same.
+
+| Figure | `ddc003c0` | `b0cd97dc` |
+|---|---|---|
+| `reference`: p50, ms | 2.02, 2.11, 2.14 | 2.14, 2.11, 2.33 |
+| p99, ms | 3.55, 3.94, 3.87 | 3.94, 3.84, 4.67 |
+| CPU an input, µs | 110, 118, 116 | 113, 118, 131 |
+| `mixed`: p50, ms | 7.23, 7.42, 7.29 | 7.23, 7.36, 7.55 |
+| p99, ms | 12.7, 13.1, 12.5 | 12.5, 12.7, 13.3 |
+| CPU an input, µs | 159, 176, 165 | 162, 171, 179 |
+| MQTT at 5,000 messages a second: p50, ms | 2.65, 2.88, 2.85 | 2.78, 2.75, 3.01 |
+
+The peak was not timed, and nor was an `mqtt_in` that feeds two outputs, whose order changed after `b0cd97dc`.

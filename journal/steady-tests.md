@@ -77,6 +77,7 @@ So it takes no cancelled write. Deleting the ring would spare the log, but the l
 Code that embeds a host, and keeps every core busy with such pairs, can slow it like this.
 
 On two cores of a busy machine, `.ci/test` did not pass: this package and `internal/lab/sim` both reached the ten minutes that `go test` allows.
+With an hour allowed, all of it passed on two cores in one run of 57 minutes, of which `cmd/bodyline` took 38 and the simulator 13. So `.ci/test` now allows a package 90 minutes. CI still allows 20, and no test's own limit has changed.
 
 ## A space bar just after a tap
 

@@ -42,3 +42,8 @@ Another independent tester (a model) saw two gates disagree when `from` and `by`
 **Cost.** Such a value waits for the local tick, which is at most the margin between the two clocks.
 
 **Test.** `TestGatesAgreeOnTheTicksOfHostsWhoseClocksDiffer` failed before, and with the third row too.
+
+## Still open
+
+An independent tester (a model), on that fix, put a `delay` with a `spacing` of 9 ms on the way to `by`, on three hosts. Then 3 to 5% of the values passed both gates or neither, as they did before the fix. With a plain `delay`, or on one host, none did.
+The tester suspects that `choose` lets a paced timer fire without asking what is on its way. The runner's test above did not show it with such a delay, in 120 seeds on two and three hosts. No fix has been tried.

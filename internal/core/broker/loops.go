@@ -18,8 +18,6 @@ type jam struct {
 	// circlingFrom is what the Body stored when messages were first seen to go round, or 0.
 	circlingFrom int64
 	passed       map[*port]passed
-	// steps counts the published values by the length of their trails.
-	steps map[int]int
 	trails
 }
 
@@ -34,10 +32,7 @@ func (b *Broker) notePassed(output *port) {
 		return
 	}
 	if b.jam.passed == nil {
-		b.jam.passed, b.jam.steps = map[*port]passed{}, map[int]int{}
-	}
-	if t, known := b.trailOf(output); known {
-		b.jam.steps[len(t)]++
+		b.jam.passed = map[*port]passed{}
 	}
 	count := b.jam.passed[output]
 	if count.all++; !b.isFresh(output) {

@@ -70,11 +70,10 @@ func (b *Broker) trailOf(output *port) (t trail, known bool) {
 }
 
 // hasComeRound reports whether an output's value in hand stems from one that it has published. Without a trail, that is a guess.
-// So it is if its step has over two and a half times the messages of the first, since a loop could otherwise multiply them for a whole turn.
 func (b *Broker) hasComeRound(output *port, feeders map[int]bool) bool {
 	if t, known := b.trailOf(output); known {
 		own := b.jam.passed[output] // A short chain may use one output twice.
-		return slices.Contains(t, output.Flow) && own.all >= own.old*3/2 || b.jam.steps[len(t)] > b.jam.steps[0]*5/2
+		return slices.Contains(t, output.Flow) && own.all >= own.old*3/2
 	}
 	return !b.followsBacklog(output, feeders)
 }

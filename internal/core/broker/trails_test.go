@@ -7,7 +7,7 @@ import (
 )
 
 // journal/bugs/broker-output-waits-for-itself.md
-func TestAStepThatMultipliesItsMessagesIsSuspectBeforeItHasComeRound(t *testing.T) {
+func TestAStepThatMultipliesItsMessagesIsNoLoop(t *testing.T) {
 	const backlog = 100
 	b := newRig(t).broker
 	before := view.Noted{At: b.now().At - 1}
@@ -21,8 +21,8 @@ func TestAStepThatMultipliesItsMessagesIsSuspectBeforeItHasComeRound(t *testing.
 		for range backlog {
 			b.notePassed(second)
 		}
-		if got := b.hasComeRound(second, nil); got != (times == 3) {
-			t.Errorf("at %d times the backlog, the second step is suspect: %v", times, got)
+		if b.hasComeRound(second, nil) {
+			t.Errorf("at %d times the backlog, the second step is suspect", times)
 		}
 	}
 }
