@@ -13,6 +13,8 @@ A released Body with a common ancestor now counts as the home too. `TestAnOldDri
 A removed host forgot its Body's ancestry, so `d1a45d34` counted every Body that had removed it. Another tester (a model) showed that an unrelated removal then shut out the tokens of a real recovery.
 The news of a removal now keeps the ancestry, and `TestARemovalFromAnotherBodyKeepsNoTokenFromAHeldOne` failed before.
 
+**Still open.** That news does not say whether the Body was held, so a removal from an earlier drill still sends inherited tokens elsewhere.
+
 **Not chosen.** The same rule the other way round, for a released heir. Any Body can name any ancestor, so a tenant could then have shut out another's tokens.
 
 **Cost.** A token from before tokens named their Body needs `--body` to reach a drill, even if the drill issued it.
