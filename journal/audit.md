@@ -134,6 +134,14 @@ The judge is tested on 18 told stories, and four broken builds are caught: a his
 The trace's mutant was at first put in the input's note and was not caught. It is caught in the fold's note, where a step's `took` is written.
 A first run of 29 episodes, with 697 queries, 2,965 traces and eight restores, found no violation at `ddc003c0`.
 
+## Results at `ea16b19a`
+
+A later tester (a model) added MQTT 5, cold starts, a remote holder and Bodies of two hosts to the outside record check. **Ten of its eleven runs passed**, on a busy machine, and none was repeated.
+The other showed [MQTT connections that were wrongly refused](bugs/broker-refuses-latest-connection.md). No run lost, repeated or reordered a saved value.
+
+Another tester's records of a home's MQTT and webhook traffic were clean at `5c47c624`, through a drill, wholly full disks, an interrupted upgrade, a removal and a vouch.
+After the loss of a majority and an interrupted `recover --yes`, one of 518 messages at QoS 2 came twice. That was not traced.
+
 ## Results at `3b9212d0`
 
 **The record check found no violation** in its ten runs (seeds 148723 to 148732), each with 100 s of faults on three cores of a busy machine. None was repeated.

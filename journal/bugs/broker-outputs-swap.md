@@ -15,3 +15,4 @@ Other outputs still take turns. Commit 73ab1339 ordered them across topics too, 
 
 **Still open.** Nothing waits for a value that is still on its way to the other output, and the values of one batch from any other source, or of a longer burst, have one time. A whole fix would make the broker a place where paths meet, at which one stuck path holds up the others. That has not been tried.
 `TestTwoOutputsKeepTheOrderOfOneBatchFromAnotherSource` is marked to fail.
+Outputs whose topics vary can swap too, since `lanesOf` reads only the next topic of each. An independent tester (a model) saw that in 5 of 10 batches of three messages. No test shows that case.
