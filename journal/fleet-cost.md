@@ -144,3 +144,13 @@ Three runs of `084e37e4`, on a VM with 32 cores, were meant to show whether this
 | 389948295 | Failed | 9 | 0.37% |
 
 The first was starved from outside. The third had about 18 cores busy, and is the one to trace.
+
+The same three seeds were run once more at `3526ee27`, on a quiet machine with 32 cores. **All passed**, with no late recovery. No change in between was aimed at this, so the third failure above is still unexplained.
+
+| Seed | Inputs saved, millions | Refused, millions |
+|---|---|---|
+| 238966557 | 327 | 14.9 |
+| 847978734 | 329 | 12.6 |
+| 389948295 | 335 | 7.1 |
+
+**A smaller run at the same density failed.** It had 60 Bodies in 7 processes, on four cores of a busy machine, with seed 389948295 at `8f9012b3`. It had 15 late recoveries, of up to 12.5 s, all after one return in the churn, and 19 hosts that were replaced late. Nothing was lost.
