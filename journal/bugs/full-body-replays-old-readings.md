@@ -26,4 +26,16 @@ Its messages of QoS 1 must not be given up, since the broker would send them aga
 
 **Tests.** `TestAFullBodyDoesNotReplayWhatABrokerSentOnlyOnce` failed before. `TestWhatABrokerWouldRepeatOutlastsRefusalsAmidLostAnswers` guards the fix.
 
-**What is left.** Messages of QoS 1 enter once there is room, as they do after any absence, since MQTT does not say how long a broker has had one. Once 1 MiB of them waits, the input reads no more, so later ones of QoS 0 wait at the broker too.
+**What is left.** Messages of QoS 1 enter once there is room, as they do after any absence, since MQTT does not say how long a broker has had one.
+
+### Behind a backlog of QoS 1
+
+Once 1 MiB of such messages waited, the input read no more. Later ones of QoS 0 waited in its connection, where no refusal reached them, and entered as new once there was room.
+
+**Fix.** If one message holds the reader up for over 5 s, the input pings its broker, and drops the unretained messages of QoS 0 that come before the answer. `losses` lists that as a possible loss, as it does an absence.
+
+Hanging up would have needed no new rule, since a broker keeps no such messages for a client that is away. It was not built, because Mosquitto then also keeps about a fifth as many of QoS 1.
+
+**Cost.** The input cannot tell a full Body from disks that stall for 5 s under such a backlog. There, these messages used to come late, and are now dropped.
+
+**Test.** `TestMessagesOfQoS0ThatWaitedBehindARefusedBacklogNeverEnter`, which failed before. Its first draft failed with the fix too: its payloads were padded with spaces, which the input trims, so the Body never filled.

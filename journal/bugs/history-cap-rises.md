@@ -17,7 +17,7 @@ The mark is written once when the cap begins and once when it ends.
 
 A holder that never returns, and that no standby replaces, caps the histories until the owner removes it. The trouble says so.
 
-**Test.** `TestHistoriesStayCappedUntilTheShortHolderHasRoom` restarts every host while the short one is away. Without the mark, its history grew from 5.0 to 7.1 MB.
+**Test.** It restarted every host while the short one was away. Without the mark, its history grew from 5.0 to 7.1 MB.
 Its first draft filled the disk only once, and in one run of five never saw a cap, probably because a checkpoint made room.
 
 **Earlier builds of format 4 cannot read the mark.** It was added without a new version, since that format has had no release. An independent tester (a model) ran it beside `c718c168`, with three holders and a capped history.

@@ -8,6 +8,6 @@
 
 **Fix.** The leader tells runners when a holder is short of room. Each history then [keeps its size](../history.md#when-a-holder-is-short-of-room), and no longer counts toward the limit.
 
-**Test.** `TestAHistoryGivesWayToAShareThatIsLoweredLater` and `TestAHistoryOnAFullDiskBlocksNoInput`. Both had values refused before.
+**Test.** One lowered the share, and one filled the disk. Both had values refused before.
 
 **Since then** the cap [has been removed](history-drops-for-room.md), and these tests replaced.

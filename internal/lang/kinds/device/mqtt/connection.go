@@ -3,6 +3,7 @@ package mqtt
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
@@ -25,6 +26,8 @@ type connection struct {
 	stalled chan struct{}
 	// toConfirm is signalled when there are acknowledgements to confirm.
 	toConfirm chan struct{}
+	// holdUps counts the long waits of its reader whose stale messages have yet to end.
+	holdUps atomic.Int32
 
 	// acking is held while acknowledgements are sent, so that they keep their order. While withholding is set, they wait in withheld.
 	acking      sync.Mutex
@@ -189,6 +192,10 @@ func (c *connection) receive(received mqttclient.Received, ack func()) {
 	case <-c.ctx.Done():
 		return
 	}
+	if c.isStale(received) {
+		return
+	}
+	defer c.noteHoldUp(time.Now())
 	admitted, taken := c.admit(received)
 	if admitted.first != nil {
 		admitted.first()

@@ -33,7 +33,7 @@ func TestBrokenConnectionsDoNotPassForAnOldBroker(t *testing.T) {
 func TestABurstOfRetainedMessagesWithQoS0IsAPossibleLoss(t *testing.T) {
 	t.Parallel()
 	broker := testbroker.Start(t)
-	broker.RetainAtQoS0("a", strings.Repeat("1", 64<<10))
+	broker.PublishAtQoS0("a", strings.Repeat("1", 64<<10), true)
 	s := rig.New(t, `mqtt_in "it" { ; broker = %q ; topic = "a" ; emit = 1 ; }`, broker.URL).Start()
 	s.SaveUntil("1")
 	s.Eventually("a report", func() bool { return s.HasMissed("burst") })

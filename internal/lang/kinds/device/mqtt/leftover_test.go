@@ -48,7 +48,7 @@ func beforeWidening(t *testing.T, retained string) (*testbroker.Broker, *rig.Run
 
 // widened edits a stopped input, and returns all that it has emitted once the last replay, a 9, has come.
 func widened(t *testing.T, broker *testbroker.Broker, s *rig.Run, retained string) []string {
-	broker.RetainAtQoS0("z", "9")
+	broker.PublishAtQoS0("z", "9", true)
 	broker.Publish("elsewhere", "", false)
 	s = s.Edited(inputWithRetained, slowToResume(t, broker), `"a/#", "z"`, retained).Start()
 	s.SaveUntil("9")
@@ -64,7 +64,7 @@ func TestAnOldReplayHidesNoNewOneAfterAnOverlappingFilterIsAdded(t *testing.T) {
 			broker.Publish("a", "1", true)
 		},
 		"saved": func(broker *testbroker.Broker, s *rig.Run) {
-			broker.RetainAtQoS0("a", "1")
+			broker.PublishAtQoS0("a", "1", true)
 			s.SaveUntil("1")
 			s.Stop()
 		},
@@ -75,7 +75,7 @@ func TestAnOldReplayHidesNoNewOneAfterAnOverlappingFilterIsAdded(t *testing.T) {
 				broker, s := beforeWidening(t, retained)
 				s.Keep(rig.Reading{Value: s.Next().Value}) // without acknowledging it
 				change(broker, s)
-				broker.RetainAtQoS0("a", "0")
+				broker.PublishAtQoS0("a", "0", true)
 				// A broker that has yet to notice the stop also queues that 0, and "always" counts both.
 				rig.Equal(t, slices.Compact(widened(t, broker, s, retained)), "0", "1", "0", "9")
 			})

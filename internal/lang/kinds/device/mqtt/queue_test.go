@@ -81,7 +81,7 @@ func TestARetainedMessageDoesNotOvertakeTheQueue(t *testing.T) {
 			s := listen(t, broker, broker.Old(), "")
 			s.Stop()
 			broker.Burst("a", 1, 100)
-			broker.RetainAtQoS0("a", "101")
+			broker.PublishAtQoS0("a", "101", true)
 			broker.Publish("elsewhere", "", false)
 			s = s.Start()
 			s.SaveUntil("101")

@@ -15,6 +15,7 @@ import (
 const (
 	mayMissAway     = "it was away from its broker, which need not keep QoS 0 messages"
 	mayMissBehind   = "messages came in a burst, during which a broker may drop those with QoS 0"
+	mayMissHeldUp   = "it could not save for a while, and dropped any messages with QoS 0 that had waited meanwhile"
 	mayMissAny      = "its broker does not tell what it drops or which messages it repeats; Mosquitto does, if the input may read " + versionTopic
 	mayMissCrash    = "its broker does not tell when it has crashed; Mosquitto does, if the input may read " + uptimeTopic
 	mayMissRetained = "it could not read its broker's retained messages, and tries again each minute"

@@ -144,10 +144,10 @@ func (b *Broker) Publish(topic, payload string, retain bool) {
 	b.await(b.client.Publish(topic, 1, retain, payload))
 }
 
-// RetainAtQoS0 publishes as most devices do.
-func (b *Broker) RetainAtQoS0(topic, payload string) {
+// PublishAtQoS0 publishes as most devices do.
+func (b *Broker) PublishAtQoS0(topic, payload string, retain bool) {
 	b.t.Helper()
-	b.await(b.client.Publish(topic, 0, true, payload))
+	b.await(b.client.Publish(topic, 0, retain, payload))
 }
 
 // Burst publishes the numbers from first to last with QoS 1, as fast as the broker takes them.
