@@ -57,8 +57,12 @@ In the first, they are a majority that is promised to go on with every saved val
 Only a secret that the owner keeps outside every member could tell the runs apart, and then its loss would lock the owner out. So `health` fails and the owner is asked.
 
 **Still open.** That argument does not cover an unconfirmed member that the majority can do without. It goes on getting the Body's data, as a standby or a spare holder. No fix has been built for that, since taking its copy would leave an honest Body less able to survive a loss until the `keep`. `TestAnUnconfirmedStandbyGetsNoNewValues` is marked to fail.
-A review of the journal (by a model) noted that it does not cover a Body in which another confirmed member is running either. The owner then has a way in, yet the suspension ends as soon as the member that asked is away.
-No fix has been tried for that. `TestAnUnconfirmedMemberHasNoRightsWhileAnyConfirmedOneRuns` is marked to fail.
+
+**One sleeping member ended the suspension.** A review of the journal (by a model) noted that the argument does not cover a Body in which another confirmed member is running. The owner then has a way in, yet the suspension ended as soon as the member that asked was away.
+It now holds while any confirmed member is in the plan. What undid the first attempt is met in another way: a `keep` that is made while nobody is confirmed ends all suspensions, so a member that keeps itself shuts nobody out.
+A removal by the stolen device's own token suspended nobody. It does now, if a member that joined before that device, or one in `--keep`, is confirmed.
+The cost is that if only a shared host is left confirmed, the owner needs its operator for the `keep`.
+`TestAnUnconfirmedMemberHasNoRightsWhileAnyConfirmedOneRuns` and `TestARemovalByTheStolenDevicesOwnTokenSuspendsItsInviteesToo` failed before, and `TestAMemberThatKeepsItselfAfterItsDeciderHasGoneSuspendsNobody` guards the limit.
 
 **A refused user was listed as working.** The last tester also found that `mqtt users` did not ask `View.Suspended`. It now marks such a user, and names the member to `keep`. A bare `mqtt keep` passes it over, or the usual step after a removal would let a thief's user in.
 `TestAnUnconfirmedMembersMQTTUserIsListedAsSuspended` failed before.

@@ -33,3 +33,13 @@ func questionInvitees(v *view.View, removed view.MemberID, question *record.Ques
 		}
 	}
 }
+
+// confirm keeps a member. If no confirmed one is left to have asked for that, a thief's may be keeping itself, so all suspensions end.
+func confirm(v *view.View, member *view.Member) {
+	if v.Keeper() == nil {
+		for i := range v.Members {
+			v.Members[i].Decider = 0
+		}
+	}
+	member.Unconfirmed, member.Decider = false, 0
+}

@@ -126,7 +126,7 @@ func applyUpdate(v *view.View, update *record.Update) *record.Rejection {
 		return record.Reject(record.Invalid, "no member is named %q", update.Name)
 	}
 	if update.Keep {
-		member.Unconfirmed, member.Decider = false, 0
+		confirm(v, member)
 	}
 	if update.MQTTKey != nil {
 		member.MQTTKey = update.MQTTKey

@@ -42,9 +42,8 @@ func (link *streamServer) abilities(member *view.Member) planner.Candidate {
 
 // suspends is View.Suspended as it will be under the next plan.
 func (l *Leader) suspends(member *view.Member) bool {
-	decider := l.speculative.View.DeciderOf(member)
-	return decider != nil && slices.ContainsFunc(l.employable(), func(link *streamServer) bool {
-		return link.host.Member == decider.ID && !link.hello.Condition.Leaving
+	return member.Decider != 0 && slices.ContainsFunc(l.employable(), func(link *streamServer) bool {
+		return l.speculative.View.MayKeep(link.host.Member) && !link.hello.Condition.Leaving
 	})
 }
 

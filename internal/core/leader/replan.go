@@ -122,7 +122,7 @@ func (l *Leader) reconsider(before *view.View) {
 			}
 		case !slices.Equal(old.Offers, member.Offers):
 			l.Replan(member.Name+" changed its offers", 0)
-		case (before.DeciderOf(old) == nil) != (view.DeciderOf(&member) == nil) && countsOn(view, member.ID):
+		case (old.Decider == 0) != (member.Decider == 0) && countsOn(view, member.ID):
 			l.Replan(member.Name+"'s rights changed", 0)
 		}
 	}

@@ -173,7 +173,7 @@ type Question struct {
 	// Asker is the member whose own key asked for the removal, or 0. Only earlier releases wrote it.
 	Asker view.MemberID `json:"asker,omitempty"`
 	Keep  []string      `json:"keep,omitempty"`
-	// Decider, unless 0, is a confirmed member that has asked. The others in question are suspended while that runs.
+	// Decider, unless 0, is a member that stays confirmed. Those in question are then suspended while any confirmed member runs.
 	Decider view.MemberID `json:"decider,omitempty" since:"5"`
 }
 

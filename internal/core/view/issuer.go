@@ -65,22 +65,27 @@ func (v *View) Sponsor(issuer Issuer) *Member {
 	return v.Member(issuer.Member)
 }
 
-// Suspended reports whether an issuer has no rights, because its Sponsor is unconfirmed. That holds only while the member's Decider
-// is in the plan and can settle the question, so no fault and no unconfirmed member can leave the owner without a way in.
+// Suspended reports whether an issuer has no rights, because its Sponsor is unconfirmed. That holds only while the plan has a member
+// that can settle the question, so no fault and no unconfirmed member can leave the owner without a way in.
 func (v *View) Suspended(issuer Issuer) bool {
 	for i := range v.Members {
 		if m := &v.Members[i]; m.Decider != 0 && m == v.Sponsor(issuer) {
-			decider := v.DeciderOf(m)
-			return decider != nil && slices.ContainsFunc(v.Plan.Hosts, func(h Host) bool { return h.Member == decider.ID })
+			return slices.ContainsFunc(v.Plan.Hosts, func(h Host) bool { return v.MayKeep(h.Member) })
 		}
 	}
 	return false
 }
 
-// DeciderOf returns the member that has had another questioned, as long as it could keep that one, or else nil.
-func (v *View) DeciderOf(m *Member) *Member {
-	if decider := v.Member(m.Decider); decider != nil && decider.Works() && !decider.Unconfirmed {
-		return decider
+// MayKeep reports whether a member can confirm others.
+func (v *View) MayKeep(id MemberID) bool {
+	m := v.Member(id)
+	return m != nil && m.Works() && !m.Unconfirmed
+}
+
+// Keeper returns the earliest member that can confirm others, or nil.
+func (v *View) Keeper() *Member {
+	if i := slices.IndexFunc(v.Members, func(m Member) bool { return v.MayKeep(m.ID) }); i >= 0 {
+		return &v.Members[i]
 	}
 	return nil
 }

@@ -101,7 +101,7 @@ type Member struct {
 	Inviter Issuer `json:"inviter,omitzero"`
 	// Unconfirmed marks a member that was let in by a device which has since been removed as if stolen, until the owner keeps it.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
-	// Decider is the confirmed member that had it questioned, or 0. Ask View.Suspended.
+	// Decider is a member that was confirmed when it was questioned, or 0 if it is not to be suspended. Ask View.Suspended.
 	Decider MemberID `json:"decider,omitempty" since:"5"`
 	// Retiring marks a member that is removed as soon as its replica has been handed over.
 	Retiring bool `json:"retiring,omitempty"`

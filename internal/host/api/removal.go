@@ -41,9 +41,9 @@ func remove(r *Request) (any, error) {
 		retire.Question = &record.Question{Keep: removal.Keep}
 		if asker := v.Sponsor(r.Grant.Issuer()); asker != nil && asker.ID != member.ID {
 			retire.Question.Keep = append(retire.Question.Keep, asker.Name)
-			if !asker.Unconfirmed && v.Version >= suspensionVersion {
-				retire.Question.Decider = asker.ID
-			}
+		}
+		if v.Version >= suspensionVersion {
+			retire.Question.Decider = decider(v, member.ID, retire.Question.Keep)
 		}
 	}
 	answer, err := brokerUsers(r)
@@ -64,6 +64,16 @@ func remove(r *Request) (any, error) {
 	result := ended(v, answer.BrokerUsers, view.Issuer{Member: member.ID}, ending)
 	result.Unconfirmed = report.Unconfirmed(r.Body.View())
 	return result, nil
+}
+
+// decider returns a confirmed member that a removal is sure to leave so, or 0.
+func decider(v *view.View, removed view.MemberID, kept []string) view.MemberID {
+	for _, m := range v.Members {
+		if v.MayKeep(m.ID) && (m.ID < removed || m.ID > removed && slices.Contains(kept, m.Name)) {
+			return m.ID
+		}
+	}
+	return 0
 }
 
 // linkPatience is how long a removal waits for the other members to dial each other. It outlasts the longest pause between dials.
@@ -122,8 +132,8 @@ func keep(r *Request) (any, error) {
 		return nil, err
 	}
 	if own := v.Sponsor(r.Grant.Issuer()); own != nil && own.Unconfirmed {
-		if i := slices.IndexFunc(v.Members, func(m view.Member) bool { return !m.Unconfirmed && m.Works() }); i >= 0 {
-			return nil, protocol.Errorf(protocol.Forbidden, "an unconfirmed member cannot confirm any; run this on another, such as %s", v.Members[i].Name)
+		if keeper := v.Keeper(); keeper != nil {
+			return nil, protocol.Errorf(protocol.Forbidden, "an unconfirmed member cannot confirm any; run this on another, such as %s", keeper.Name)
 		}
 		// Once one member is kept, the unconfirmed can keep no more, so the first must be the caller's.
 		at := slices.Index(keeping.Names, own.Name)
