@@ -103,7 +103,7 @@ func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) er
 	case mayBeDoubled:
 		ctx.Report("the message " + m.Payload + " came twice during an edit between overlapping topics, and counts twice; MQTT 3.1.1 does not tell whether the second was a copy")
 	case overtakenMessage:
-		s.noteOvertaken(ctx, m)
+		noteOvertaken(ctx, m)
 	case acksConfirmed:
 		dropReceipts(ctx, m)
 	case queueEmptied:

@@ -74,7 +74,7 @@ func (c *connection) isFirstReplay(m device.Message) bool {
 // a replay among the queue may be of either run. It must hide nothing from a Processor that weighs each replay,
 // and must not make the next count twice at one that takes them all.
 func (c *connection) isLeftover(m device.Message) bool {
-	return !matches(c.asked, *m.Topic) || matches(c.earlier, *m.Topic) && (device.OrZero(m.Duplicate) || c.remembersTopics())
+	return !matches(c.asked, *m.Topic) || matches(c.earlier, *m.Topic) && (device.OrZero(m.Duplicate) || c.weighsReplays())
 }
 
 // fetch is one reading of a broker's retained messages.

@@ -48,27 +48,25 @@ func update(ctx component.Context, key string, to int64) (was int64) {
 	return was
 }
 
-func (s *subscriber) remembersTopics() bool { return s.retained == "changed" || s.retained == "first" }
+// weighsReplays reports whether it depends on a topic's past if its replay counts.
+func (s *subscriber) weighsReplays() bool { return s.retained == "changed" || s.retained == "first" }
 
 // noteOvertaken keeps a replay that came too late from counting when it comes again.
-func (s *subscriber) noteOvertaken(ctx component.Context, m device.Message) {
-	if s.remembersTopics() {
-		update(ctx, "kept "+topicKey(m), keptPrint(ctx, m))
-	}
+func noteOvertaken(ctx component.Context, m device.Message) {
+	update(ctx, "kept "+topicKey(m), keptPrint(ctx, m))
 }
 
-// replayed reports whether m is a replay that must not count. Replays come at each connection, so by default
-// one counts only if it is neither the last message on its topic nor the last one known to be retained.
+// replayed reports whether m is a replay that must not count. Every message is noted, since an edit may begin to weigh replays.
 func (s *subscriber) replayed(ctx component.Context, m device.Message) bool {
+	old := s.noteMessage(ctx, m)
+	return old && s.weighsReplays() || s.retained == "ignore" && isReplay(ctx, m)
+}
+
+// noteMessage remembers m for its topic, and reports whether it is an old replay. Replays come at each connection, so by default
+// one is new only if it is neither the last message on its topic nor the last one known to be retained.
+func (s *subscriber) noteMessage(ctx component.Context, m device.Message) (old bool) {
 	key, replay := topicKey(m), isReplay(ctx, m)
 	last, heard := ctx.Load(key)
-	if !s.remembersTopics() {
-		if heard { // it would be out of date after another edit
-			ctx.Delete(key)
-			ctx.Delete("kept " + key)
-		}
-		return s.retained == "ignore" && replay
-	}
 	print, flagged, known := fingerprint("", m), load(ctx, "flagged") != 0, false
 	if device.OrZero(m.Retained) {
 		kept := keptPrint(ctx, m)

@@ -349,3 +349,28 @@ func TestSteadyTrafficDoesNotHoldUpARetainedMessage(t *testing.T) {
 		return slices.Contains(s.Emitted, "0")
 	})
 }
+
+// See journal/bugs/retained-edit-repeats.md.
+func TestAnEditOfWhichRetainedMessagesCountRepeatsNone(t *testing.T) {
+	const input = `mqtt_in "it" { ; broker = %q ; topic = "a" ; type = int ; retained = %q ; }`
+	for before, after := range map[string]string{"ignore": "changed", "always": "first"} {
+		t.Run(before, func(t *testing.T) {
+			inBothVersions(t, func(t *testing.T, broker *testbroker.Broker, url string) {
+				s := rig.New(t, input, url, before).Start()
+				saveUntilMarked(s, `"Filters":["a"]`)
+				stop := publishSteadily(broker, "a", "0", false)
+				s.SaveUntil("0")
+				stop()
+				broker.Publish("a", "1", true)
+				s.SaveUntil("1")
+				s.Stop()
+				s = s.Edited(input, url, after).Start()
+				s.Emitted = nil
+				s.SaveMessages(1)
+				broker.Publish("a", "2", true)
+				s.SaveUntil("2")
+				rig.Equal(t, s.Emitted, "2")
+			})
+		})
+	}
+}
