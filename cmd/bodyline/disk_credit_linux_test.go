@@ -1,8 +1,6 @@
 package main
 
 import (
-	"crypto/rand"
-	"encoding/base64"
 	"fmt"
 	"net"
 	"net/http"
@@ -18,8 +16,6 @@ import (
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
-
-const relayProgram = "input \"in\" { type = string }\noutput \"out\" { from = in }\n"
 
 // cramped returns a device whose folder is alone on a small disk, which only its own commands see.
 func cramped(t *testing.T, name string, mib int) *device {
@@ -57,13 +53,6 @@ func (d *device) peakMiB() int {
 		return kib
 	}
 	return (field("VmHWM:") - field("RssFile:")) >> 10
-}
-
-// noise is a line of JSON that no compression shortens much.
-func noise(bytes int) string {
-	raw := make([]byte, bytes*3/4)
-	_, _ = rand.Read(raw) // it never fails
-	return `"` + base64.StdEncoding.EncodeToString(raw) + "\"\n"
 }
 
 func TestABodyThatFillsItsDisksHarmsNoOtherAndCanBeEmptied(t *testing.T) {

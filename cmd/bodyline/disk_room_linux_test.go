@@ -31,21 +31,6 @@ func withTenant(t *testing.T, mib int) (d *device, unharmed func()) {
 	}
 }
 
-func withBacklog(t *testing.T, mib int) *device {
-	d := newDevice(t, "large").found("storage")
-	d.deploy(relayProgram)
-	return d.hoard(mib)
-}
-
-func (d *device) hoard(mib int) *device {
-	var lines strings.Builder
-	for range mib * 40 {
-		lines.WriteString(noise(35_000))
-	}
-	expect(d.t, 0, "saved", lines.String(), "send", "in", "--dir", d.dir)
-	return d
-}
-
 func TestACopyThatDoesNotFitHarmsNoOtherBody(t *testing.T) {
 	small, unharmed := withTenant(t, 110)
 	// A member that is too small already is not asked to hold, so the Body grows while it is away.

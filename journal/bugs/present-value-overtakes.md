@@ -28,7 +28,8 @@ The component's own queues alone were the first fix.
 **Where it cannot wait.** A value that the old program made could still be the last to reach a slot behind the edit: if the slot is new, or if values also waited before the variable and led to nothing.
 A new slot's component cannot wait, since its other values need the slot, and it has only one first call. For the same reason, the present values of several deploys come together, at the time of the first.
 In these cases the deploy itself now [waits, or asks](deploy-joins-backlog.md). A value from before the last deploy counts as the old program's, since the edit and the new slot may come in two steps.
-`TestANewSlotDoesNotEndOnAValueOfTheOldProgram`, `TestAKeptSlotWhoseSourceHasABacklogDoesNotEndOnAValueOfTheOldProgram` and `TestADeployWaitsForAComponentThatIsOwedAnothersPresentValues` fail without that.
+`TestANewSlotDoesNotEndOnAValueOfTheOldProgram` and `TestAKeptSlotWhoseSourceHasABacklogDoesNotEndOnAValueOfTheOldProgram` fail without that.
+Since `9096e6ce`, a deploy no longer asks merely because another one's present values are still owed (`TestAValueBetweenTwoDeploysIsJudgedByThePresentValueOfTheFirst`).
 
 A tester's random edits of programs whose hosts come and go left a stale slot in three programs when every deploy was confirmed. Each deploy to blame had asked. When the old program finished first, all three were right.
 
