@@ -71,6 +71,8 @@ func (c Call) JSON(t *value.Type, now time.Time) ([]byte, error) {
 		v, err = c.readObject(t, query, now)
 	case len(c.Content) > 0:
 		v, err = c.readContent(t, now)
+	case len(query) == 1 && !strings.Contains(c.Query, "="): // as in ?on
+		v, err = readOnlyField(t, url.Values{"": slices.Collect(maps.Keys(query))}, now)
 	case len(query) > 0:
 		v, err = readOnlyField(t, query, now)
 	case t.Kind() == value.KindBool:
@@ -156,11 +158,7 @@ func readOnlyField(t *value.Type, fields url.Values, now time.Time) (value.Value
 	if len(names) != 1 {
 		return value.Value{}, fmt.Errorf("want %s, got the fields %.200q; make the input's type a record of those that it needs", t, strings.Join(names, ", "))
 	}
-	texts := fields[names[0]]
-	if slices.Equal(texts, []string{""}) { // as in ?on
-		texts = names
-	}
-	n, err := fieldNode(t, texts)
+	n, err := fieldNode(t, fields[names[0]])
 	if err != nil {
 		return value.Value{}, err
 	}
