@@ -40,6 +40,21 @@ class Refusals {
 
 // These errors say nothing about the request.
 const passing = ["unavailable", "busy"];
+// A list is sent in parts of at most this many values. A part ends sooner once it has this many characters.
+const [partValues, partSize] = [1000, 1 << 16];
+
+/**
+ * Says what became of the values up to the end of a part.
+ * @param {string[]} fates the outcomes of that part
+ * @param {number} first how many values came before it
+ */
+function account(fates, first) {
+  const list = (/** @type {string} */ label, /** @type {string[]} */ kinds) => {
+    const numbers = fates.flatMap((fate, i) => (kinds.includes(fate) ? [first + i + 1] : []));
+    return numbers.length ? `; ${label}: ${numbers.join(", ")}` : "";
+  };
+  return `${list("not saved", ["refused", "lost"])}${list("unknown", ["unknown"])}; all others up to ${first + fates.length} were saved`;
+}
 
 // JSON.parse rounds whole numbers above 2^53, so those pass through it as text with this mark.
 const mark = randomUUID();
@@ -100,29 +115,49 @@ export class Body {
    */
   async sendJSON(name, texts) {
     for (const text of texts) JSON.parse(text); // Only to check it, since reading may round a number.
+    for (let [first, end, size] = [0, 1, 0]; end <= texts.length; end++) {
+      size += texts[end - 1].length;
+      if (end - first < partValues && size < partSize && end < texts.length) continue;
+      await this.#save(name, texts, first, end);
+      [first, size] = [end, 0];
+    }
+  }
+
+  /**
+   * Saves one part. In a long request, a member could refuse some values and save later ones, which would lose the first.
+   * @param {string} name
+   * @param {string[]} texts
+   * @param {number} first
+   * @param {number} end
+   */
+  async #save(name, texts, first, end) {
+    const before = first ? `; the first ${first} were saved` : "";
+    const after = end < texts.length ? `; none after ${end} was sent` : "";
     // The sender's name makes it safe to repeat the values at another member. With ~, it is not kept for good.
     const path = `/v1/send/${encodeURIComponent(name)}?sender=~${randomUUID()}&timeout=5s`;
-    const content = texts.map((text) => text.replaceAll("\n", "\t") + "\n").join("");
+    const content = texts.slice(first, end).map((text) => text.replaceAll("\n", "\t") + "\n").join("");
     const refusals = new Refusals(this.members);
     let [deadline, unsure, most, why] = [Date.now() + this.patience, false, 0, "no member answered"];
     for await (const door of this.#doors()) {
       let [saved, bad] = [0, /** @type {any} */ (null)];
+      const fates = Array(end - first).fill("unknown");
       for await (const item of this.#lines(door, "POST", path, content)) {
+        if (item.outcome) fates[item.n - 1] = item.outcome;
         if (item.outcome === "saved") saved++;
         else if ((bad ??= item).outcome === "unknown") break;
       }
-      if (saved === texts.length) return;
+      if (saved === end - first) return;
       if (saved > most) [most, deadline] = [saved, Date.now() + this.patience];
       if (["refused", "lost"].includes(bad?.outcome)) {
-        [why, unsure] = [`value ${bad.n}: ${bad.reason}`, true];
-        if (refusals.final(door, "rejected")) throw new Refused(why);
+        [why, unsure] = [`value ${first + bad.n}: ${bad.reason}`, true];
+        if (refusals.final(door, "rejected")) throw new Refused(why + account(fates, first) + after);
       } else if (bad?.error && !saved && !bad.error.unsure) {
         why = bad.error.reason;
-        if (!passing.includes(bad.error.code) && refusals.final(door, bad.error.code)) throw new Refused(why + (unsure ? "; some values may have been saved before" : ""));
+        if (!passing.includes(bad.error.code) && refusals.final(door, bad.error.code)) throw new Refused(why + before + (unsure ? "; some values may have been saved by an earlier try" : "") + after);
       } else {
         unsure = true;
       }
-      if (Date.now() > deadline) throw new Error(`the values may or may not be saved: ${why}`);
+      if (Date.now() > deadline) throw new Error(`the values may or may not be saved: ${why}${before}${after}`);
     }
   }
 

@@ -23,6 +23,8 @@ from urllib.parse import quote
 
 # These errors say nothing about the request.
 PASSING = ("unavailable", "busy")
+# A list is sent in parts of at most this many values. A part ends sooner once it has this many characters.
+PART_VALUES, PART_SIZE = 1000, 1 << 16
 
 
 class Refused(Exception):
@@ -98,6 +100,15 @@ def exchange(sock: ssl.SSLSocket, request: bytes) -> Iterator[bytearray]:
             yield from lines
 
 
+def account(answer: list[dict[str, Any]], first: int, end: int) -> str:
+    """Say what became of the values up to end, given the outcomes of those after first."""
+    fates = {first + item["n"]: item["outcome"] for item in answer if "outcome" in item}
+    refused = [n for n, fate in fates.items() if fate in ("refused", "lost")]
+    unknown = [n for n in range(first + 1, end + 1) if fates.get(n, "unknown") == "unknown"]
+    lists = "".join(f"; {label}: {', '.join(map(str, numbers))}" for label, numbers in (("not saved", refused), ("unknown", unknown)) if numbers)
+    return f"{lists}; all others up to {end} were saved"
+
+
 class Body:
     def __init__(self, access: dict[str, Any], patience: float = 30) -> None:
         self.token: str = access["token"]
@@ -114,31 +125,42 @@ class Body:
         """Save values that are given as JSON, in order."""
         for text in texts:
             json.loads(text)  # Only to check it, since reading may round a number.
+        first = size = 0
+        for end, text in enumerate(texts, 1):
+            size += len(text)
+            if end - first == PART_VALUES or size >= PART_SIZE or end == len(texts):
+                self._save(name, texts, first, end)
+                first, size = end, 0
+
+    def _save(self, name: str, texts: list[str], first: int, end: int) -> None:
+        """Save one part. In a long request, a member could refuse some values and save later ones, which would lose the first."""
+        before = f"; the first {first} were saved" if first else ""
+        after = f"; none after {end} was sent" if end < len(texts) else ""
         # The sender's name makes it safe to repeat the values at another member. With ~, it is not kept for good.
         path = f"/v1/send/{quote(name)}?sender=~{uuid.uuid4()}&timeout=5s"
-        content = "".join(text.replace("\n", "\t") + "\n" for text in texts).encode()
+        content = "".join(text.replace("\n", "\t") + "\n" for text in texts[first:end]).encode()
         deadline, refusals = time.monotonic() + self.patience, Refusals(self.members)
         unsure, most, why = False, 0, "no member answered"
         for door in self._doors():
             answer = list(self._lines(door, "POST", path, content))
             saved = sum(item.get("outcome") == "saved" for item in answer)
-            if saved == len(texts):
+            if saved == end - first:
                 return
             if saved > most:
                 most, deadline = saved, time.monotonic() + self.patience
             bad: dict[str, Any] = next((item for item in answer if item.get("outcome") != "saved"), {})
             if bad.get("outcome") in ("refused", "lost"):
-                why, unsure = f"value {bad['n']}: {bad['reason']}", True
+                why, unsure = f"value {first + bad['n']}: {bad['reason']}", True
                 if refusals.final(door, "rejected"):
-                    raise Refused(why)
+                    raise Refused(why + account(answer, first, end) + after)
             elif "error" in bad and len(answer) == 1 and not bad["error"].get("unsure"):
                 why = bad["error"]["reason"]
                 if bad["error"]["code"] not in PASSING and refusals.final(door, bad["error"]["code"]):
-                    raise Refused(why + ("; some values may have been saved before" if unsure else ""))
+                    raise Refused(why + before + ("; some values may have been saved by an earlier try" if unsure else "") + after)
             else:
                 unsure = True
             if time.monotonic() > deadline:
-                raise TimeoutError(f"the values may or may not be saved: {why}")
+                raise TimeoutError(f"the values may or may not be saved: {why}{before}{after}")
 
     def watch(self, name: str, after: int = 0, stream: str = "") -> Iterator[dict[str, Any]]:
         """Yield an output's deliveries after one's seq and stream, each once."""
