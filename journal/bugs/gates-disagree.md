@@ -43,7 +43,23 @@ Another independent tester (a model) saw two gates disagree when `from` and `by`
 
 **Test.** `TestGatesAgreeOnTheTicksOfHostsWhoseClocksDiffer` failed before, and with the third row too.
 
-## Still open
+## Ticks of the same time
 
-An independent tester (a model), on that fix, put a `delay` with a `spacing` of 9 ms on the way to `by`, on three hosts. Then 3 to 5% of the values passed both gates or neither, as they did before the fix. With a plain `delay`, or on one host, none did.
-The tester suspects that `choose` lets a paced timer fire without asking what is on its way. The runner's test above did not show it with such a delay, in 120 seeds on two and three hosts. No fix has been tried.
+An independent tester (a model), on that fix, put a `delay` with a `spacing` of 9 ms on the way to `by`, on three hosts. Then 3 to 5% of the values passed both gates or neither.
+The tester's program was not kept. We got the same rate on real hosts with bad Wi-Fi, from two `interval`s of one length on one host: 19 of 390 values, and 13 of 370.
+
+**Cause.** Such clocks tick in the same nanosecond, and a spaced `delay` leaves a value its time if its host's clock is behind. Values of different sources carried only their times, so each gate took the one that it happened to have.
+The `delay` was not needed for a wrong answer. A gate that had both values took `from` first, where `bodyline test` goes by the positions of the clocks. So a `schedule` at the start of a `during` was blocked even on one host.
+
+**Fix.** Origins are kept whole on the way to a gate or the like that a timer's values can reach, as on the way to a meeting. They then name the timer's component. This needs a deploy at version 5.
+The tester had suspected that a spaced timer fires without asking what is on its way. It does, but what it emits then is never earlier than a gate was told.
+
+Two more causes showed on the way.
+
+- The timer of a `schedule` or `during` had its place a margin before its date, and each host has its own margin. So two of one minute went by their hosts. A date now has its own time as its place, and fires once that has surely come.
+- The leader knew nothing of a new clock until its first step came, and let other hosts' gates go on meanwhile. It now holds them until then.
+
+**Cost.** In front of such a gate, values take more room in the log, and those that stem from timers leave their chains. That has not been timed. A `schedule` on another host than the leader runs up to a round trip later.
+
+**Tests.** These failed before: `TestGatesAgreeOnTicksOfTheSameTime`, `TestAGateTakesTicksOfTheSameTimeByThePositionsOfTheirClocks`, `TestAPeriodBeginsBeforeAScheduleOfTheSameMinuteOnAnyHost` and `TestAGateWaitsForAClockWhoseBeginningHasYetToBeSaved`.
+On real hosts, none of 1,922 values was then misjudged, and the `schedule` passed in six placements of six, where it had passed in none.

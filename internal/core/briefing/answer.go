@@ -96,6 +96,9 @@ func (s survey) elsewhere(c int) (earliest record.Origin, seen int64) {
 		if origin, known := stall.BeforeTimers(log, at.c); known && at.beyond && !stopped && !s.waits.Timers[at.c].Begun {
 			earliest.Lower(origin)
 		}
+		if at.beyond && !stopped && s.isUnwound(at.c) {
+			earliest.Lower(record.Through(log.Beginning(at.c) - 1))
+		}
 		for edge := node.In; edge < node.In+node.Ins; edge++ {
 			stream := log.Graph.Edges[edge].Stream
 			queued, stuck := log.Cursors[edge] < log.Flows[stream].Head, stopped || s.waits.Values[edge].Begun
@@ -116,6 +119,12 @@ func (s survey) elsewhere(c int) (earliest record.Origin, seen int64) {
 		}
 	}
 	return earliest, seen
+}
+
+// isUnwound reports whether a component is a clock whose first step has yet to come. It may have ticked on its host meanwhile.
+func (s survey) isUnwound(c int) bool {
+	spec := &s.Speculative.Graph.Components[c]
+	return !s.Speculative.Accounts[c].Begun && (spec.Kind == "interval" || spec.Kind == "schedule" || spec.Kind == "during" && !spec.Plain)
 }
 
 func (s survey) waitingOn(edge int, matters bool) (origin record.Origin, waits bool) {

@@ -40,6 +40,17 @@ func (g *Graph) Meetings() []bool {
 	return meets
 }
 
+// Timed marks the components that values can reach which stem from another's timers.
+func (g *Graph) Timed() []bool {
+	timed := make([]bool, len(g.Nodes))
+	for c := range timed {
+		for from := range g.Before(c) {
+			timed[c] = timed[c] || timed[from] || g.Components[from].Edge == shape.Inner && !g.Components[from].Plain
+		}
+	}
+	return timed
+}
+
 func (g *Graph) findBypasses() {
 	if all := shape.Bypasses(g.Components); slices.ContainsFunc(all, func(b shape.Bypass) bool { return b.Strict || b.Open }) {
 		g.bypasses = all

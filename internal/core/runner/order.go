@@ -18,6 +18,9 @@ import (
 // componentTies is a power of two above the number of components.
 const componentTies = 1 << 14
 
+// tiesSince is the first language whose hosts all keep whole origins where a timer's values are compared with others.
+const tiesSince = 5
+
 // standing is a unit's place in the order.
 type standing struct {
 	// last is the origin of its last call, and clock the latest Now of any.
@@ -37,7 +40,7 @@ type standing struct {
 	closesLoop bool
 	// keepsClock is set if the clock is saved. Any other unit has the times of one stream, which never go back.
 	keepsClock bool
-	// meets is set where paths from one source meet again, and fine on the way there.
+	// meets is set where paths from one source meet again. fine is set on the way there, or to where a timer's values are compared.
 	meets, fine bool
 	// wary is set if its values may have to wait for a component that does not run. Only the leader can tell.
 	wary bool
@@ -74,9 +77,12 @@ type ordering struct {
 // findMeetings marks the units where paths from one source meet again, and those before them.
 func (r *Runner) findMeetings() {
 	meets, fine, judged := r.graph.Meetings(), make([]bool, len(r.graph.Nodes)), shape.Judged(r.graph.Components)
+	timed := r.graph.Timed()
 	for c := len(fine) - 1; c >= 0; c-- {
+		// A timer can be due at the very time of another source's value. Times alone would leave each gate to break that tie in its own way.
+		ties := judged[c] && r.graph.Nodes[c].Ins > 1 && timed[c] && r.graph.Language >= tiesSince
 		for from := range r.graph.Before(c) {
-			fine[from] = fine[from] || fine[c] || meets[c]
+			fine[from] = fine[from] || fine[c] || meets[c] || ties
 		}
 		if u := r.units[c]; u != nil {
 			bypass := r.graph.Bypass(c)

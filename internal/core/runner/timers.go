@@ -202,6 +202,8 @@ func (h *timerHeap) set(t *timer, to setting) {
 	t.setting, t.firesAt = to, to.due
 	if r := t.unit.runner; !t.unit.live { // its wait counts from the leader's time for a value, which may have been sent later
 		t.firesAt = unixNano(time.Unix(0, to.due).Add(r.Margin + r.Slack))
+	} else if _, dated := t.unit.instance.Processor.(component.Dated); dated { // a date has the same place on every host
+		t.firesAt, t.order = r.withMargin(to.due), max(to.order, to.due)
 	} else if to.due == t.inherited {
 		t.firesAt = r.withMargin(to.due)
 	}
