@@ -1,8 +1,6 @@
 package main
 
 import (
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -19,16 +17,13 @@ func TestAnEarlyImageOfARemovedFounderStopsAtAnotherAddress(t *testing.T) {
 	}
 	a := mains(t, "a").found("storage")
 	a.host.stop()
-	restore, identity, image := a.takeImage(), filepath.Join(a.dir, "identity"), filepath.Join(t.TempDir(), "identity")
-	must(t, os.CopyFS(image, os.DirFS(identity)))
+	restore := a.takeImageWithIdentity()
 	a.run()
 	b := mains(t, "b").join(a, "storage")
 	mains(t, "c").join(a, "storage")
 	mains(t, "d").join(a, "storage").await("a standby", func(s bodyline.Status) bool { return s.Settled && len(s.Standbys) == 1 })
 	b.do("remove", "a")
 	restore()
-	must(t, os.RemoveAll(identity))
-	must(t, os.Rename(image, identity))
 	a.onBoard("").run("--listen", newDevice(t, "elsewhere").listen)
 	time.Sleep(2 * timing.FounderInterval)
 	if fetch[bodyline.Status](t, "status", "--dir", a.dir).Majority {

@@ -1,10 +1,7 @@
 package main
 
 import (
-	"os/exec"
-	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -39,14 +36,7 @@ func TestALoneHolderRunsAfterLosingAViewThatABoardHasSaved(t *testing.T) {
 	board := mains(t, "board").join(a, "sensor")
 	a.do("deploy", sums)
 	sendNumbers(t, a.dir, 1, 3)
-	a.signal(syscall.SIGSTOP)
-	loseLaterWrites := a.takeImage()
-	a.signal(syscall.SIGCONT)
-	a.do("token", "issue", "lost-token", "--role", "watch")
-	eventually(t, "the view is saved", func() bool {
-		return exec.Command("grep", "-rq", "lost-token", filepath.Join(board.dir, "identity")).Run() == nil
-	})
-	loseLaterWrites()
+	a.loseAViewSavedBy(board)
 	a.onBoard("").damageLastWrite()
 	a.reboot()
 	began := time.Now()

@@ -73,14 +73,7 @@ func TestALoneHolderRunsAfterLosingAViewThatItsHostHasSaved(t *testing.T) {
 	a := mains(t, "a").found("storage,sensor,display")
 	a.do("deploy", sums)
 	sendNumbers(t, a.dir, 1, 3)
-	a.signal(syscall.SIGSTOP)
-	loseLaterWrites := a.takeImage()
-	a.signal(syscall.SIGCONT)
-	a.do("token", "issue", "lost-token", "--role", "watch")
-	eventually(t, "the view is saved", func() bool {
-		return exec.Command("grep", "-rq", "lost-token", filepath.Join(a.dir, "identity")).Run() == nil
-	})
-	loseLaterWrites()
+	a.loseAViewSavedBy(a)
 	sendNumbers(t, a.reboot().dir, 4, 6)
 	receiveSums(t, a.dir, 1, 6)
 }
@@ -100,4 +93,16 @@ func TestALoneHolderReportsItsUnreadableLastWrite(t *testing.T) {
 	a.reboot().await("a report", reportsLostWrite)
 	expect(t, 1, "last write before a reboot is unreadable", "", "health", "--dir", a.dir)
 	receiveSums(t, a.dir, 1, 3)
+}
+
+// loseAViewSavedBy takes from a holder's log a change that a member has saved beside its identity.
+func (d *device) loseAViewSavedBy(member *device) {
+	d.signal(syscall.SIGSTOP)
+	loseLaterWrites := d.takeImage()
+	d.signal(syscall.SIGCONT)
+	d.do("token", "issue", "lost-token", "--role", "watch")
+	eventually(d.t, "the view is saved", func() bool {
+		return exec.Command("grep", "-rq", "lost-token", filepath.Join(member.dir, "identity")).Run() == nil
+	})
+	loseLaterWrites()
 }
