@@ -19,7 +19,7 @@ func (b *Broker) connect(l *listener, e brokerlink.Event) {
 	if n := next.Hello.Unkept; n > 0 {
 		b.reports = append(b.reports, fmt.Sprintf("a host that had no leader had no room for %d connections whose clients had published and hung up; their messages are lost", n))
 	}
-	next.Came = b.arrivalOf(l, &next.Hello)
+	next.Came = b.arrivalOf(next.Member, &next.Hello)
 	s, last := b.sessions[nameOf(&next.Hello)], b.lastVisit(nameOf(&next.Hello))
 	switch tooLate := b.whyTooLate(&next, last.Came); {
 	case code != brokerlink.Success:

@@ -35,6 +35,9 @@ var (
 
 // fillEveryTable leaves a session in each of the states that one can be stored in.
 func fillEveryTable(r *rig) {
+	for _, h := range r.hosts {
+		h.stream.member = 1 // as when the tables of version 4 were written
+	}
 	a := r.client(sleeper, filter{Text: "news/+", QoS: 2, Identifier: 7, RetainAsPublished: true}, filter{Text: "$share/g/job", QoS: 1})
 	m := r.client(meter)
 	r.hosts[1].client(hello{Client: "lamp", Clean: true}, filter{Text: "command"})

@@ -26,15 +26,23 @@ const arrivalSlack, repeatMargin = 50 * time.Millisecond, time.Second
 
 // arrival says where and when a client made a connection. It is zero before version 5.
 type arrival struct {
-	Listener uint64     `json:"listener"`
-	At       view.Noted `json:"at"`
+	Member view.MemberID `json:"member"`
+	// At is the latest that it can have been, and Doubt how much earlier.
+	At    view.Noted    `json:"at"`
+	Doubt time.Duration `json:"doubt,omitempty"`
 }
 
-func (b *Broker) arrivalOf(l *listener, hello *brokerlink.Hello) arrival {
+// arrivalOf also puts a Hello's bounds into its Age, since they mean nothing to another leader.
+func (b *Broker) arrivalOf(member view.MemberID, hello *brokerlink.Hello) arrival {
 	if !b.isAtVersion5() {
 		return arrival{}
 	}
-	came := arrival{l.id, b.now()}
+	came := arrival{Member: member, At: b.now()}
+	if hello.Latest != 0 {
+		hello.Age = max(hello.Age, b.facts.Now-hello.Latest)
+		came.Doubt = max(b.facts.Now-hello.Earliest-hello.Age, 0)
+	}
+	hello.Earliest, hello.Latest = 0, 0
 	came.At.At -= int64(hello.Age)
 	return came
 }
@@ -59,14 +67,16 @@ func (b *Broker) lastVisit(name sessionName) visit {
 	}
 }
 
-// whyTooLate returns the report for a connection that must not count, or nothing. Each listener keeps its own in order.
+// whyTooLate returns the report for a connection that must not count, or nothing. Each host keeps its own in order.
 func (b *Broker) whyTooLate(next *successor, latest arrival) string {
 	slack, ago := arrivalSlack, max(-b.until(latest.At), 0) // An outage can move a time past the present.
 	if next.Hello.Repeatable {
 		slack = -repeatMargin
+	} else if next.Hello.Patient { // It has no message that could come out of order.
+		slack += latest.Doubt
 	}
 	switch {
-	case latest != arrival{} && latest.Listener != next.Came.Listener && next.Hello.Age > ago+slack && !b.precedesUntimedOutage(latest.At):
+	case latest != arrival{} && latest.Member != next.Member && next.Hello.Age > ago+slack && !b.precedesUntimedOutage(latest.At):
 		return supersededReport
 	case next.Hello.Age > staleAge:
 		return staleReport

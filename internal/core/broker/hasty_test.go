@@ -114,3 +114,38 @@ func TestALongOutageDropsOnlyTheOldMessagesOfClientsThatHaveGone(t *testing.T) {
 	lock.expect("door=patient q0", "door=recent q0")
 	r.expectReports(`client "phone": dropped 1 message from it, the last "unlock" to "door", because its host had no leader for over a minute, and it had gone`)
 }
+
+// journal/bugs/broker-refuses-latest-connection.md
+func TestAConnectThatStalledOnItsWaySupersedesNoLaterOne(t *testing.T) {
+	r, door := newRig(t), lasting("door")
+	watcher := r.client(hello{Client: "watcher"}, filter{Text: "door"})
+	door.Earliest, door.Latest = r.facts.Now, r.facts.Now
+	r.tick(time.Second)
+	r.hosts[1].findHasty(door, time.Millisecond, "open")
+	r.hosts[2].findHasty(lasting("door"), time.Second/2, "shut")
+	watcher.expect("door=open q0", "door=shut q0")
+}
+
+func TestOnlyAClientThatWaitsGetsTheBenefitOfADoubtfulArrival(t *testing.T) {
+	r, stalled, patient := newRig(t), lasting("door"), lasting("door")
+	watcher := r.client(hello{Client: "watcher"}, filter{Text: "door"})
+	stalled.Earliest, stalled.Latest = r.facts.Now-time.Second, r.facts.Now // The question about its user has stalled too.
+	r.hosts[1].findHasty(stalled, time.Millisecond, "shut")
+	r.hosts[2].findHasty(lasting("door"), time.Second/2, "open")
+	watcher.expect("door=shut q0")
+	patient.Patient, patient.Age = true, 2*time.Second
+	r.hosts[2].connect(patient).expect("refused 89")
+	patient.Age = time.Second / 2
+	r.hosts[2].connect(patient).expect()
+}
+
+func TestAConnectThatItsHostSendsAgainDoesNotSupersedeItself(t *testing.T) {
+	r, door := newRig(t), lasting("door")
+	watcher := r.client(hello{Client: "watcher"}, filter{Text: "door"})
+	door.Repeatable = true
+	r.hosts[1].connect(door)
+	r.wait(time.Second)
+	r.hosts[1].restart() // Its member has started again before the answer came, and the socket is still open.
+	r.hosts[1].findHasty(door, time.Second, "open")
+	watcher.expect("door=open q0")
+}

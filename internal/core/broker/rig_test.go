@@ -86,12 +86,15 @@ type host struct {
 	room int
 }
 
-type stream struct{ up, down [][]byte }
+type stream struct {
+	member   view.MemberID
+	up, down [][]byte
+}
 
 func (s *stream) Full() bool { return false }
 
 func (s *stream) PutBatch(_ uint64, batch []byte) { s.down = append(s.down, bytes.Clone(batch)) }
-func (s *stream) Member() view.MemberID           { return 1 }
+func (s *stream) Member() view.MemberID           { return s.member }
 
 // conn holds the orders that a client has yet to read.
 type conn struct {
@@ -110,7 +113,7 @@ func newRig(t *testing.T) *rig {
 		r.saved[i] = map[string][]byte{}
 	}
 	for id := range uint64(3) {
-		h := &host{rig: r, stream: &stream{}, conns: map[uint64]*conn{}}
+		h := &host{rig: r, stream: &stream{member: view.MemberID(id + 1)}, conns: map[uint64]*conn{}}
 		h.link, r.hosts = brokerlink.New(id+1, h), append(r.hosts, h)
 	}
 	r.broker = New(&r.saved, noProgram{rig: r, meta: new(judge.New(nil))}, r.facts)
@@ -137,7 +140,7 @@ func (h *host) Obey(order brokerlink.Order) {
 func (h *host) cut() {
 	h.rig.broker.StreamLost(h.stream, h.rig.facts.Now)
 	h.link.StreamLost()
-	h.stream = &stream{}
+	h.stream = &stream{member: h.stream.member}
 }
 
 func (h *host) restart() {

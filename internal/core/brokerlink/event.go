@@ -80,6 +80,11 @@ type Hello struct {
 	Asked uint64 `json:"asked,omitempty"`
 	// Age is how long ago the connection reached its host.
 	Age time.Duration `json:"age,omitempty" since:"5"`
+	// Earliest and Latest bound that moment on the clock of the leader that gave Asked. Unlike Age, they allow for a stall on the way.
+	Earliest time.Duration `json:"earliest,omitempty" since:"5"`
+	Latest   time.Duration `json:"latest,omitempty" since:"5"`
+	// Patient is set if the client has sent nothing but its CONNECT.
+	Patient bool `json:"patient,omitempty" since:"5"`
 	// Repeatable is set if the client has already sent a message of QoS 2 that it may have completed elsewhere.
 	Repeatable bool `json:"repeatable,omitempty" since:"5"`
 	// Unkept counts other connections that had left messages, and that the host had no room for while it had no leader.

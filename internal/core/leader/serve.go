@@ -106,6 +106,9 @@ func (l *Leader) answer(question query.Question) msg.Reply {
 	if question.Reliance && reply.Answer != nil {
 		reply.Answer.Reliance = l.reliance()
 	}
+	if question.BrokerUser != nil && reply.Answer != nil && l.saved.View.Version >= 5 {
+		reply.Answer.BrokerNow = l.member.Env.Now()
+	}
 	return reply
 }
 

@@ -5,6 +5,7 @@ package query
 
 import (
 	"slices"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/broker"
 	"github.com/hearthnet/bodyline/internal/core/graph"
@@ -91,6 +92,8 @@ type Answer struct {
 	BrokerAnonymous   bool                `json:"broker_anonymous,omitempty"`
 	BrokerClients     []broker.Client     `json:"broker_clients,omitempty"`
 	BrokerCertificate []byte              `json:"broker_certificate,omitempty"`
+	// BrokerNow comes with the answer to BrokerUser, and is the steady clock of the leader's host.
+	BrokerNow time.Duration `json:"broker_now,omitempty" since:"5"`
 }
 
 const (

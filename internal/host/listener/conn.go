@@ -46,6 +46,8 @@ type conn struct {
 	place *place
 	// came is when the CONNECT reached this machine, by nonblock.Uptime. It is 0 until that is read.
 	came time.Duration
+	// earliest and latest are that moment's bounds on the leader's clock, or 0.
+	earliest, latest time.Duration
 	// remains is set once the client has gone without an answer, and shelved is their cost if they have had to wait.
 	remains *remains
 	shelved int64

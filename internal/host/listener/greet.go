@@ -144,13 +144,17 @@ func checkConnect(pk *packets.Packet) error {
 	return nil
 }
 
-// lookUp asks the leader about a user.
+// lookUp asks the leader about a user, and dates the connection by its clock.
 func (l *Listener) lookUp(c *conn, user string) (answer body.Answer, _ error) {
 	if !utf8.ValidString(user) {
 		return answer, packets.ErrMalformedUsername
 	}
 	err := l.persist(c, func(ctx context.Context) (err error) {
+		before := c.age()
 		answer, err = access.Ask(ctx, l.body, body.Question{Current: true, BrokerUser: &user})
+		if c.earliest, c.latest = 0, 0; answer.BrokerNow != 0 {
+			c.earliest, c.latest = answer.BrokerNow-c.age(), answer.BrokerNow-before
+		}
 		return err
 	})
 	return answer, err

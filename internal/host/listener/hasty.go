@@ -68,6 +68,8 @@ func (c *conn) readRemains() {
 func (l *Listener) date(c *conn, hello *brokerlink.Hello) {
 	if c.isAtVersion5() {
 		hello.Age, hello.Repeatable = c.age(), c.lasting && c.hasSentQoS2()
+		hello.Earliest, hello.Latest = c.earliest, c.latest
+		hello.Patient = c.remains == nil && c.in.Buffered() == 0 && nonblock.CorkOf(c.socket).Arrived() == 0
 		hello.Unkept = l.shelf.unkept.Swap(0)
 	}
 }
