@@ -18,6 +18,7 @@ type deliveries struct {
 
 func (deliveries) Saved(brokerlink.Event) {}
 func (deliveries) Linked(bool)            {}
+func (deliveries) HasGone(uint64) bool    { return false }
 func (deliveries) Forgotten()             {}
 
 func (d deliveries) Obey(order brokerlink.Order) {

@@ -299,7 +299,7 @@ func (b *Broker) handleFor(s *session, e brokerlink.Event) bool {
 		return b.eachFilter(s, e, brokerlink.SubAck, b.afresh(b.subscribe))
 	case brokerlink.Unsubscribe:
 		return b.eachFilter(s, e, brokerlink.UnsubAck, b.afresh(b.unsubscribe))
-	case brokerlink.Publish:
+	case brokerlink.Publish, brokerlink.Late:
 		return b.takePublish(s, e)
 	case brokerlink.Belated:
 		return b.dropsBelated(s, e) || b.takePublish(s, e)

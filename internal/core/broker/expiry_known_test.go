@@ -24,16 +24,28 @@ func TestAPowerCutCountsTowardsASessionsExpiry(t *testing.T) {
 
 // journal/bugs/broker-outage-keeps-old-command.md
 func TestAnOldCommandIsDroppedThoughItsHostHasYetToReadTheGoodbye(t *testing.T) {
-	if known.Bug(t, "door=unlock") {
-		return
-	}
 	r := newRig(t)
 	lock, phone := r.client(hello{Client: "lock"}, filter{Text: "door"}), r.client(hello{Client: "phone"})
 	phone.publish(message{Topic: "door"}, "unlock")
+	phone.hungUp = true
 	r.hosts[0].link.Poll(r.facts.Now)
 	r.tick(80 * time.Second)
 	r.elect()
 	r.settle()
 	phone.leave()
 	lock.expect()
+}
+
+func TestAMessagesWaitAtItsHostCountsTowardsItsOwnExpiry(t *testing.T) {
+	r := newRig(t)
+	lock, phone := r.client(hello{Client: "lock"}, filter{Text: "door"}), r.client(hello{Client: "phone"})
+	phone.publish(message{Topic: "door", Lifetime: 5}, "unlock")
+	phone.publish(message{Topic: "door", Lifetime: 60}, "ring")
+	r.hosts[0].link.Poll(r.facts.Now)
+	r.tick(10 * time.Second)
+	phone.publish(message{Topic: "door", Lifetime: 5}, "lock")
+	r.elect()
+	r.hosts[0].sendUp() // A wave that is lost must not leave its ages behind.
+	r.elect()
+	lock.expect("door=ring q0 for 50s", "door=lock q0 for 5s")
 }

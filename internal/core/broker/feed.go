@@ -72,7 +72,7 @@ const mostForkedFeeds = 64
 // feedFor returns the step's feed that an item joins. The program orders the values of different inputs only by their times,
 // so each change of input takes at least a nanosecond.
 func (b *Broker) feedFor(p *port, it *item) *record.BrokerFeed {
-	next := record.BrokerFeed{Inbox: p.stream}
+	next := record.BrokerFeed{Inbox: p.stream, Age: int64(it.waited)}
 	if meta := b.program.Metadata(); b.isAtVersion5() {
 		if next.Time = b.facts.Stamp; it.arrived != (view.Noted{}) {
 			next.Time = min(next.Time, meta.Corrected(it.arrived))
@@ -84,7 +84,7 @@ func (b *Broker) feedFor(p *port, it *item) *record.BrokerFeed {
 		next.Time = b.enterTrail(it, max(next.Time, least))
 		b.fedTo, b.fedAt = p, view.Noted{At: next.Time, Epoch: meta.View.Plan.Epoch}
 	}
-	if n := len(b.feeds); n == 0 || b.feeds[n-1].Inbox != next.Inbox || b.feeds[n-1].Time != next.Time {
+	if n := len(b.feeds); n == 0 || b.feeds[n-1].Inbox != next.Inbox || b.feeds[n-1].Time != next.Time || b.feeds[n-1].Age != next.Age {
 		b.feeds = append(b.feeds, next)
 	}
 	return &b.feeds[len(b.feeds)-1]

@@ -87,6 +87,7 @@ func (b *Broker) whyTooLate(next *successor, latest arrival) string {
 // dropsBelated holds the message of an ordinary connection to the same limit, once nobody waits for its answer.
 // It spares one that a lasting client would only send again.
 func (b *Broker) dropsBelated(s *session, e brokerlink.Event) bool {
+	e, _ = e.Unaged()
 	message, _ := brokerlink.DecodeMessage(e.Body)
 	if message.QoS > 0 && s.Expiry > 0 {
 		return false

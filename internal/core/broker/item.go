@@ -3,6 +3,7 @@ package broker
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -33,6 +34,8 @@ type item struct {
 	commanded bool
 	// arrived is when the message first had to wait. It is zero if it has not, or if that was before version 5.
 	arrived view.Noted
+	// waited is how long it had been at its host when the broker got it.
+	waited time.Duration
 	// replaces is the id of the retained message that this one has replaced, or 0. It is not stored.
 	replaces uint64
 
@@ -44,17 +47,24 @@ func (it *item) isLarge() bool { return it.size > copiedBytes }
 
 func (it *item) weight() int { return brokerlink.Weight(it.size + len(it.replay)) }
 
-// dated is added to a stored item's QoS if its arrival follows.
-const dated = 4
+// dated is added to a stored item's QoS if its arrival follows, and late if its wait does too.
+const dated, late = 4, 8
 
 func (it *item) append(dst []byte) []byte {
 	if !it.isLarge() {
 		dst = slices.Grow(dst, it.size+32)
 	}
-	if it.arrived == (view.Noted{}) {
-		dst = wire.AppendUints(dst, it.id, uint64(it.size), uint64(it.qos), it.expires.Epoch)
-	} else {
-		dst = wire.AppendInt(wire.AppendUints(dst, it.id, uint64(it.size), uint64(it.qos|dated), it.expires.Epoch, it.arrived.Epoch), it.arrived.At)
+	flags := it.qos
+	if it.arrived != (view.Noted{}) {
+		if flags |= dated; it.waited > 0 {
+			flags |= late
+		}
+	}
+	if dst = wire.AppendUints(dst, it.id, uint64(it.size), uint64(flags), it.expires.Epoch); flags&dated != 0 {
+		dst = wire.AppendInt(wire.AppendUints(dst, it.arrived.Epoch), it.arrived.At)
+	}
+	if flags&late != 0 {
+		dst = wire.AppendInt(dst, int64(it.waited))
 	}
 	dst = wire.AppendBool(wire.AppendBool(wire.AppendInt(dst, it.expires.At), it.retain), it.commanded)
 	dst = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(dst, it.identifiers), it.replay), it.group)
@@ -69,6 +79,9 @@ func (s *store) readItem(data []byte) (it item, rest []byte) {
 	it.id, it.size, it.qos, it.expires.Epoch = r.Uint(), r.Small(), byte(r.Uint()), r.Uint()
 	if it.qos&dated != 0 {
 		it.qos, it.arrived = it.qos&^dated, view.Noted{Epoch: r.Uint(), At: r.Int()}
+	}
+	if it.qos&late != 0 {
+		it.qos, it.waited = it.qos&^late, time.Duration(r.Int())
 	}
 	it.expires.At, it.retain, it.commanded = r.Int(), r.Bool(), r.Bool()
 	it.identifiers, it.replay, it.group = r.Bytes(), wire.View(r.Bytes()), wire.View(r.Bytes())

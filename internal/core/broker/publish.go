@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -13,15 +14,16 @@ import (
 )
 
 func (b *Broker) takePublish(s *session, e brokerlink.Event) bool {
+	e, wait := e.Unaged()
 	message, ok := brokerlink.DecodeMessage(e.Body)
 	switch {
 	case !ok:
 	case message.QoS == 0:
-		b.publish(s, &message, e.Body)
+		b.publishAfter(wait, s, &message, e.Body)
 	case message.QoS == 1:
-		b.acknowledge(s, brokerlink.PubAck, e.Packet, b.publish(s, &message, e.Body))
+		b.acknowledge(s, brokerlink.PubAck, e.Packet, b.publishAfter(wait, s, &message, e.Body))
 	default:
-		b.publishOnce(s, &message, e)
+		b.publishOnce(s, &message, e, wait)
 	}
 	return ok
 }
@@ -52,7 +54,7 @@ func (s *session) receiptFor(packet uint16) (at int, found bool) {
 }
 
 // publishOnce saves a QoS 2 message's identifier in the step that routes it, so that a repeat is known on any host.
-func (b *Broker) publishOnce(s *session, message *brokerlink.Message, e brokerlink.Event) {
+func (b *Broker) publishOnce(s *session, message *brokerlink.Message, e brokerlink.Event, wait time.Duration) {
 	r := receipt{e.Packet, crc32.Update(crc32.ChecksumIEEE(wire.AppendBytes(nil, message.Topic)), crc32.IEEETable, message.Payload)}
 	at, used := s.receiptFor(e.Packet)
 	code, marked := byte(brokerlink.Success), s.duplicate == e.Packet
@@ -66,7 +68,7 @@ func (b *Broker) publishOnce(s *session, message *brokerlink.Message, e brokerli
 		b.expel(s, brokerlink.TooManyUnreleased)
 		return
 	default:
-		if code = b.publish(s, message, e.Body); code != brokerlink.Success {
+		if code = b.publishAfter(wait, s, message, e.Body); code != brokerlink.Success {
 			break
 		}
 		if b.touch(s); used {
@@ -90,7 +92,12 @@ func (b *Broker) takeRelease(s *session, packet uint16) {
 }
 
 // publish retains and routes a session's message, which is also given in its encoded form.
-func (b *Broker) publish(from *session, message *brokerlink.Message, encoded []byte) (code byte) {
+func (b *Broker) publish(from *session, message *brokerlink.Message, encoded []byte) {
+	b.publishAfter(0, from, message, encoded)
+}
+
+// publishAfter is publish for a message that has waited at its host.
+func (b *Broker) publishAfter(wait time.Duration, from *session, message *brokerlink.Message, encoded []byte) (code byte) {
 	refuse := func(code byte, reason string) byte {
 		b.drop(from, fmt.Sprintf("from it, the last to %.200q, because %s", message.Topic, reason))
 		return code
@@ -98,6 +105,7 @@ func (b *Broker) publish(from *session, message *brokerlink.Message, encoded []b
 	it := item{id: b.newID(), size: len(encoded), message: encoded, qos: message.QoS}
 	if message.Lifetime > 0 {
 		it.expires = after(b.now(), message.Lifetime)
+		it.expires.At -= int64(wait)
 	}
 	answerable := message.QoS > 0 && from.listener != nil // Only such a publisher hears of a refusal, and can try again.
 	switch {
@@ -122,7 +130,9 @@ func (b *Broker) publish(from *session, message *brokerlink.Message, encoded []b
 	}
 	b.passFormers(from)
 	b.pace(from, nil, &it)
-	b.route(from, message, &it)
+	if it.waited = wait; wait == 0 || !b.expired(&it) {
+		b.route(from, message, &it)
+	}
 	return brokerlink.Success
 }
 

@@ -101,7 +101,8 @@ type conn struct {
 	host   *host
 	number uint64
 	orders []brokerlink.Order
-	closed bool
+	// hungUp is set if the kernel has seen the client go, and closed once the listener has.
+	hungUp, closed bool
 	// Like a listener's, it holds back its events until it is accepted. If it is deaf, it does not end when the broker says so.
 	early          []byte
 	accepted, deaf bool
@@ -123,6 +124,8 @@ func newRig(t *testing.T) *rig {
 func (h *host) Saved(brokerlink.Event) {}
 func (h *host) Linked(bool)            {}
 func (h *host) Forgotten()             { h.restart() }
+
+func (h *host) HasGone(conn uint64) bool { return h.conns[conn].closed || h.conns[conn].hungUp }
 
 func (h *host) Obey(order brokerlink.Order) {
 	if c := h.conns[order.Conn]; c != nil {
@@ -154,8 +157,7 @@ func (h *host) restart() {
 // sendUp and takeDown each move one message along the stream, and report whether there was one.
 func (h *host) sendUp() bool {
 	if h.link.Poll(h.rig.facts.Now); h.link.HasWave() {
-		h.link.MarkBelated()
-		h.stream.up = append(h.stream.up, h.link.AppendWave(nil, cmp.Or(h.room, 1<<30)))
+		h.stream.up = append(h.stream.up, h.link.AppendWave(nil, cmp.Or(h.room, 1<<30), h.rig.facts.Now, h.rig.facts.View.Version >= 5))
 	}
 	return h.rig.pass(&h.stream.up, func(wave []byte) bool { return h.rig.broker.Take(h.stream, h.link.ID(), wave, h.rig.facts.Now) })
 }

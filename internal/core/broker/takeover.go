@@ -62,7 +62,8 @@ func (b *Broker) awaitYield(s *session) {
 
 // hearFormer takes an event of a former session. Messages above QoS 0 are not acknowledged, so the client still has them.
 func (b *Broker) hearFormer(f *session, e brokerlink.Event) {
-	message, ok := brokerlink.DecodeMessage(e.Body)
+	plain, wait := e.Unaged()
+	message, ok := brokerlink.DecodeMessage(plain.Body)
 	switch {
 	case e.Kind == brokerlink.Close:
 		if farewell := new(brokerlink.Farewell); json.Unmarshal(e.Body, farewell) == nil && farewell.Lost {
@@ -71,11 +72,11 @@ func (b *Broker) hearFormer(f *session, e brokerlink.Event) {
 		b.endFormer(f)
 	case e.Kind == brokerlink.Belated:
 		b.dropsBelated(f, e)
-	case e.Kind != brokerlink.Publish || !ok || message.QoS > 0 || !b.admits(&f.Hello):
+	case plain.Kind != brokerlink.Publish || !ok || message.QoS > 0 || !b.admits(&f.Hello):
 	case f.Former.Passed:
 		b.drop(f, "from it, because a host that was out of reach held them until the client had sent later ones elsewhere")
 	default:
-		b.publish(f, &message, e.Body)
+		b.publishAfter(wait, f, &message, plain.Body)
 	}
 }
 

@@ -6,50 +6,93 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// StaleAge is how long a host may hold the message of a client that has gone. See journal/bugs/broker-outage-keeps-old-command.md.
-const StaleAge = 65 * time.Second
+// A message that has waited at its host says so, from version 5 on. See journal/bugs/broker-outage-keeps-old-command.md.
+const (
+	// LateAge is the least wait that counts.
+	LateAge = time.Second
+	// StaleAge is how long a host may hold the message of a client that has gone.
+	StaleAge = 65 * time.Second
+)
 
-// ages says, to a second, when a Link got its unsaved events.
+// Aged returns what a Publish becomes after a wait. gone is asked whether its client has.
+func (e Event) Aged(wait time.Duration, gone func(conn uint64) bool) Event {
+	switch {
+	case wait > StaleAge && gone(e.Conn):
+		e.Kind, e.Body = Belated, withWait(wait, e.Body)
+	case wait >= LateAge:
+		e.Kind, e.Body = Late, withWait(wait, e.Body)
+	}
+	return e
+}
+
+func withWait(wait time.Duration, message []byte) []byte {
+	return append(wire.AppendUints(nil, uint64(wait.Milliseconds())), message...)
+}
+
+// Unaged returns the Publish for which a Late or a Belated stands, and its wait. It leaves other events as they are.
+func (e Event) Unaged() (_ Event, wait time.Duration) {
+	if e.Kind == Late || e.Kind == Belated {
+		r := wire.NewReader(e.Body)
+		wait = time.Duration(r.Uint()) * time.Millisecond
+		e.Kind, e.Body = Publish, r.Rest()
+	}
+	return e, wait
+}
+
+// ages says when a Link got its unsaved events.
 type ages struct {
-	// bytes counts all the events that it has ever had. Those up to stale are older than StaleAge.
-	bytes, stale uint64
-	stamps       []stamp
+	// bytes counts all the events that it has ever had.
+	bytes  uint64
+	stamps []stamp
 }
 
-// stamp dates the bytes since the one before it.
+// stamp says between which times the bytes since the one before it came.
 type stamp struct {
-	through uint64
-	at      time.Duration
+	through     uint64
+	first, last time.Duration
 }
 
-func (a *ages) poll(now time.Duration) {
-	for len(a.stamps) > 0 && now-a.stamps[0].at > StaleAge+time.Second {
-		a.stale, a.stamps = a.stamps[0].through, a.stamps[1:]
+const stampSpan = 250 * time.Millisecond
+
+func (a *ages) poll(now time.Duration, unsaved int) {
+	saved := 0
+	for saved < len(a.stamps) && a.stamps[saved].through <= a.bytes-uint64(unsaved) {
+		saved++
 	}
-	if n := len(a.stamps); n > 0 && now-a.stamps[n-1].at < time.Second {
-		a.stamps[n-1].through = a.bytes
-	} else {
-		a.stamps = append(a.stamps, stamp{a.bytes, now})
+	if saved > 0 {
+		a.stamps = append(a.stamps[:0], a.stamps[saved:]...)
+	}
+	switch n := len(a.stamps); {
+	case unsaved == 0, n > 0 && a.stamps[n-1].through == a.bytes:
+	case n > 0 && now-a.stamps[n-1].first < stampSpan:
+		a.stamps[n-1].through, a.stamps[n-1].last = a.bytes, now
+	default:
+		a.stamps = append(a.stamps, stamp{a.bytes, now, now})
 	}
 }
 
-// MarkBelated marks the stale messages whose connections have ended. It follows Poll, and needs version 5.
-// A broker that has already taken one passes over it as before.
-func (l *Link) MarkBelated() {
-	fresh := l.ages.bytes - l.ages.stale
-	if l.sent > 0 || fresh >= uint64(len(l.unsaved)) {
-		return
-	}
-	stale := map[uint64][]int{}
-	for r := wire.NewReader(l.unsaved); r.More(); {
-		left := len(r.Rest())
-		switch e := ReadEvent(&r); {
-		case e.Kind == Publish && uint64(left) > fresh:
-			stale[e.Conn] = append(stale[e.Conn], len(l.unsaved)-left)
-		case e.Kind == Close:
-			for _, at := range stale[e.Conn] {
-				l.unsaved[at] = byte(Belated)
-			}
+// aged adds their waits in the Link to the messages among the events that are about to be sent.
+func (l *Link) aged(events []byte, now time.Duration) []byte {
+	at, stamps := l.ages.bytes-uint64(len(l.unsaved)-l.sent), l.ages.stamps
+	var out []byte
+	r := wire.NewReader(events)
+	for r.More() {
+		for len(stamps) > 0 && stamps[0].through <= at+uint64(len(events)-len(r.Rest())) {
+			stamps = stamps[1:]
 		}
+		if len(stamps) == 0 || now-stamps[0].last < LateAge {
+			break
+		}
+		e := ReadEvent(&r)
+		if plain, wait := e.Unaged(); e.Kind == Belated {
+			e.Body = withWait(wait+now-stamps[0].last, plain.Body)
+		} else if plain.Kind == Publish {
+			e = plain.Aged(wait+now-stamps[0].last, l.listener.HasGone)
+		}
+		out = e.Append(out)
 	}
+	if out == nil {
+		return events
+	}
+	return append(out, r.Rest()...)
 }

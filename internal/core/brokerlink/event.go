@@ -25,7 +25,8 @@ const (
 	Ping                             // a PINGREQ that follows events which are not saved yet
 	Seed                             // a Message to retain for the owner, unless its topic has one
 	Duplicate                        // the next Publish, at QoS 2, has the DUP flag; since version 5
-	Belated                          // a Message that has waited for over StaleAge, and whose client has gone; since version 5
+	Belated                          // a Late that has waited for over StaleAge, and whose client has gone; since version 5
+	Late                             // a varint and a Message, which has waited so many milliseconds at its host; since version 5
 )
 
 // Event is one thing that a listener tells the broker.
@@ -40,6 +41,9 @@ type Event struct {
 
 // IsAwaited reports whether a client waits for the event to be saved. Any other may share a later one's commit.
 func (e Event) IsAwaited() bool { return e.Kind != Complete && e.Kind != Written }
+
+// IsMessage reports whether the event carries a PUBLISH.
+func (e Event) IsMessage() bool { return e.Kind == Publish || e.Kind == Late || e.Kind == Belated }
 
 // Append encodes the event.
 func (e Event) Append(dst []byte) []byte {

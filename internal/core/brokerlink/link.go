@@ -20,6 +20,8 @@ type Listener interface {
 	Saved(Event)
 	// Linked says whether a broker that has a majority is in reach.
 	Linked(bool)
+	// HasGone reports whether a connection has ended, or its client has hung up.
+	HasGone(conn uint64) bool
 	// Forgotten says that the broker has ended all of the listener's connections. The Link is then over.
 	Forgotten()
 }
@@ -60,7 +62,7 @@ const settleDelay = 100 * time.Millisecond
 
 // Poll settles the batches whose time has come, and returns when it must be called again.
 func (l *Link) Poll(now time.Duration) time.Duration {
-	if l.ages.poll(now); l.left {
+	if l.ages.poll(now, len(l.unsaved)); l.left {
 		return timing.Never
 	}
 	if l.settling > l.settled && now >= l.settleAt {
@@ -107,14 +109,17 @@ func (l *Link) HasWave() bool {
 }
 
 // AppendWave encodes the next wave in a borrowed buffer. The caller must put it on the leader stream.
-// Its events end with the one that fills room.
-func (l *Link) AppendWave(dst []byte, room int) []byte {
+// Its events end with the one that fills room. It follows Poll, and ages the messages if the Body is at version 5.
+func (l *Link) AppendWave(dst []byte, room int, now time.Duration, atVersion5 bool) []byte {
 	wave := Wave{Known: l.known, First: !l.greeted, Received: l.received, Settled: l.settled, After: l.taken, Next: l.next, Left: l.left}
 	// Events wait until the broker knows the listener. Otherwise a broker that had taken them, and then
 	// forgotten the listener, would take them again as those of a new one.
 	if l.known {
-		wave.Events = firstEvents(l.unsaved[l.sent:], room)
-		l.sent += len(wave.Events)
+		events := firstEvents(l.unsaved[l.sent:], room)
+		if wave.Events = events; atVersion5 {
+			wave.Events = l.aged(events, now)
+		}
+		l.sent += len(events)
 	}
 	l.greeted, l.unconfirmed, l.told, l.next = true, 0, l.settled, 0
 	return wave.Append(wire.Grow(dst, Weight(len(wave.Events))))

@@ -23,6 +23,9 @@ func (b *Metadata) applyBrokerStep(r *wire.Reader) *record.Rejection {
 		for count, values := range blob.Stretches(feed.Values) {
 			chunk := b.nextChunk(feed.Inbox, count, values)
 			chunk.Time = cmp.Or(feed.Time, chunk.Time)
+			if feed.Age != 0 {
+				chunk.Origins = record.AppendRun(nil, count, &record.Origin{Time: chunk.Time, Now: chunk.Time, Fresh: -feed.Age, Seq: int64(chunk.First)})
+			}
 			b.noteTurn(feed.Inbox, chunk.Time)
 			b.shelf.AddChunk(feed.Inbox, chunk, nil)
 		}

@@ -46,6 +46,8 @@ type BrokerFeed struct {
 	Values       []byte
 	// Time, unless it is 0, replaces that of the log entry as the time at which the values entered the Body.
 	Time int64 `since:"5"`
+	// Age is how old they were by then.
+	Age int64 `since:"5"`
 }
 
 // BrokerTake confirms that the broker has published an outbox's values, up to Through.
@@ -92,13 +94,19 @@ func (s *BrokerStep) Record() []byte {
 	for _, take := range s.Takes {
 		rec = wire.AppendUints(rec, uint64(take.Outbox), take.Through)
 	}
-	if len(s.Missed) > 0 || slices.ContainsFunc(s.Feeds, func(feed BrokerFeed) bool { return feed.Time != 0 }) {
+	if len(s.Missed) > 0 || slices.ContainsFunc(s.Feeds, func(feed BrokerFeed) bool { return feed.Time != 0 || feed.Age != 0 }) {
 		for _, feed := range s.Feeds {
 			rec = wire.AppendInt(rec, feed.Time)
 		}
 	}
 	for _, cause := range s.Missed {
 		rec = wire.AppendBytes(rec, cause)
+	}
+	if slices.ContainsFunc(s.Feeds, func(feed BrokerFeed) bool { return feed.Age != 0 }) {
+		rec = wire.AppendBytes(rec, "") // which is no cause
+		for _, feed := range s.Feeds {
+			rec = wire.AppendInt(rec, feed.Age)
+		}
 	}
 	return rec
 }
@@ -121,7 +129,16 @@ func ReadBrokerStep(r *wire.Reader) (s BrokerStep, ok bool) {
 		}
 	}
 	for r.More() {
-		s.Missed = append(s.Missed, string(r.Bytes()))
+		if cause := r.Bytes(); len(cause) > 0 {
+			s.Missed = append(s.Missed, string(cause))
+			continue
+		}
+		for i := range s.Feeds {
+			s.Feeds[i].Age = r.Int()
+		}
+		if r.More() || len(s.Feeds) == 0 {
+			r.Fail()
+		}
 	}
-	return s, r.Err() == nil && !slices.Contains(s.Missed, "") && s.EachWrite(func(BrokerTable, []byte, []byte) {})
+	return s, r.Err() == nil && s.EachWrite(func(BrokerTable, []byte, []byte) {})
 }

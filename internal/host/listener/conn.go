@@ -52,6 +52,7 @@ type conn struct {
 	remains *remains
 	shelved int64
 	hush    hush
+	lapse   lapse
 	// reachable ends shortly before the socket is closed for the loss of its address.
 	reachable context.Context
 	giveUp    context.CancelFunc
@@ -154,7 +155,7 @@ func (c *conn) hasStalled() bool {
 
 // run serves an admitted client until its connection ends. It reports true if the broker must be asked again.
 func (c *conn) run(h *hub, hello *brokerlink.Hello, answered func()) (again bool) {
-	ch := h.open(c.part, c.yield)
+	ch := h.open(c.part, c.yield, c.hasHungUp)
 	defer ch.close()
 	ch.acks.quota = int(min(cmp.Or(hello.ReceiveMaximum, brokerlink.MaxInFlight), brokerlink.MaxInFlight))
 	if ch.send(brokerlink.Connect, 0, wire.MustJSON(hello)) != nil {

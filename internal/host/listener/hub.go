@@ -74,20 +74,24 @@ type channel struct {
 	part func()
 	// yield is called in its place if the client has a later connection.
 	yield func()
+	// gone reports whether the client has hung up.
+	gone func() bool
 	// orders are guarded by the hub's lock. The broker's window bounds the deliveries among them.
 	orders []brokerlink.Order
 	acks   acks
+	// closed is set, under that lock too, once its Close is on its way.
+	closed bool
 	// pinged is when the client connected, or a ping last went on to the broker. Only the reader uses it.
 	pinged time.Time
 	// rest, while the broker holds the client's messages back, is closed when it no longer does.
 	rest atomic.Pointer[chan struct{}]
 }
 
-func (h *hub) open(part, yield func()) *channel {
+func (h *hub) open(part, yield func(), gone func() bool) *channel {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.lastConn++
-	ch := &channel{hub: h, number: h.lastConn, part: part, yield: yield, pinged: time.Now(), credit: semaphore.NewWeighted(connCredit), stirred: make(chan struct{}, 1)}
+	ch := &channel{hub: h, number: h.lastConn, part: part, yield: yield, gone: gone, pinged: time.Now(), credit: semaphore.NewWeighted(connCredit), stirred: make(chan struct{}, 1)}
 	h.channels[ch.number] = ch
 	return ch
 }
@@ -106,7 +110,7 @@ func cost(e brokerlink.Event, most int64) int64 {
 // send passes an event to the broker, once there is credit for it. It fails only if the hub has ended.
 func (ch *channel) send(kind brokerlink.EventKind, packet uint16, content []byte) error {
 	h, e := ch.hub, brokerlink.Event{Kind: kind, Conn: ch.number, Packet: packet, Body: content}
-	if kind == brokerlink.Publish {
+	if e.IsMessage() {
 		ch.awaitResume()
 	}
 	// Sockets close as soon as the listener does, which may be before h.ctx has ended. The broker must not take that for their clients' doing.
@@ -138,7 +142,7 @@ func (ch *channel) trySend(kind brokerlink.EventKind, packet uint16, content []b
 	switch {
 	case kind == brokerlink.Ping && ch.answersPing(): // Keep-alives must not cost a commit each.
 		h.Obey(brokerlink.Order{Kind: brokerlink.PingResp, Conn: ch.number})
-	case kind == brokerlink.Publish && ch.rest.Load() != nil, h.parent.Err() != nil, h.ctx.Err() != nil, !ch.tryCredit(e):
+	case e.IsMessage() && ch.rest.Load() != nil, h.parent.Err() != nil, h.ctx.Err() != nil, !ch.tryCredit(e):
 		return false
 	default:
 		ch.queue(e)
@@ -270,6 +274,15 @@ func (h *hub) Linked(linked bool) {
 func (ch *channel) wasAttended() bool {
 	returned := ch.hub.returned.Load()
 	return ch.hub.linked.Load() != nil && (returned == nil || ch.pinged.Sub(*returned) > brokerlink.ShakyTime)
+}
+
+// HasGone implements brokerlink.Listener.
+func (h *hub) HasGone(conn uint64) bool {
+	h.mu.Lock()
+	ch := h.channels[conn]
+	closed := ch == nil || ch.closed
+	h.mu.Unlock()
+	return closed || ch.gone()
 }
 
 // Forgotten implements brokerlink.Listener.

@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/shield"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host/loop"
+	"github.com/hearthnet/bodyline/internal/host/nonblock"
 	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
 )
 
@@ -120,7 +121,8 @@ func (c *conn) takePublish(pk *packets.Packet, send sender) error {
 			return err
 		}
 	}
-	return send(brokerlink.Publish, pk.PacketID, encodeMessage(pk.TopicName, pk.Payload, pk.FixedHeader.Qos, pk.FixedHeader.Retain, &pk.Properties))
+	e := c.aged(brokerlink.Event{Kind: brokerlink.Publish, Body: encodeMessage(pk.TopicName, pk.Payload, pk.FixedHeader.Qos, pk.FixedHeader.Retain, &pk.Properties)}, nonblock.Uptime())
+	return send(e.Kind, pk.PacketID, e.Body)
 }
 
 // maxFilters is the most that one packet may list, which bounds the broker's work for one event.

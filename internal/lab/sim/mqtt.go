@@ -23,6 +23,8 @@ func (l *listener) Saved(brokerlink.Event) {}
 func (l *listener) Linked(bool)            {}
 func (l *listener) Forgotten()             { l.forgotten = true }
 
+func (l *listener) HasGone(conn uint64) bool { return l.conns[conn].ended }
+
 func (l *listener) Obey(order brokerlink.Order) {
 	c := l.conns[order.Conn]
 	switch {
