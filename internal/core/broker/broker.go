@@ -100,6 +100,9 @@ type Broker struct {
 	reports, missed []string
 	// timersDue is when the first session's timer is, and stepDue when what has changed must go to the log.
 	timersDue, stepDue time.Duration
+	// pulseDue is when keepPulse next has work, and missedPulse when an earlier broker's was due.
+	pulseDue    time.Duration
+	missedPulse view.Noted
 	// firstWaveAt is when a wave last came while no other waited.
 	firstWaveAt time.Duration
 	// unhurried counts the step's events that no client waits for.
@@ -125,6 +128,7 @@ func New(saved Saved, program Program, facts Facts) *Broker {
 	b.loadSessions()
 	b.loadUnsure()
 	b.loadDepartures()
+	b.loadPulse()
 	return b
 }
 
@@ -138,7 +142,7 @@ func (b *Broker) LastWords(report string) []byte {
 
 // Due is when Step should next be called, unless a wave comes sooner.
 func (b *Broker) Due() time.Duration {
-	due := min(b.timersDue, b.stepDue, b.sweepDue())
+	due := min(b.timersDue, b.stepDue, b.pulseDue, b.sweepDue())
 	for _, l := range b.listeners {
 		due = min(due, l.due())
 	}
@@ -191,6 +195,7 @@ func (b *Broker) Step(facts Facts) *Proposal {
 		b.lastEqualPart = 0
 	}
 	b.followProgram()
+	b.keepPulse()
 	b.reportMoves()
 	b.forgetAbsentListeners()
 	b.fireTimers()
@@ -233,6 +238,7 @@ func (b *Broker) linger() {
 func (b *Broker) cut() *Proposal {
 	for _, s := range b.changed {
 		b.storeSession(s)
+		b.startPulse(s)
 	}
 	b.forgetDepartures()
 	news := make([]news, len(b.listeners))

@@ -172,7 +172,7 @@ func (b *Broker) ageAbsent(s *session) {
 }
 
 func (b *Broker) hasExpired(s *session) bool {
-	return s.Expiry != brokerlink.Forever && b.hasPassed(s, s.Expiry)
+	return s.Expiry != brokerlink.Forever && b.hasPassed(s, s.Expiry-min(s.Unserved, s.Expiry))
 }
 
 // Forget ends a client's session at the owner's word, without its will.

@@ -120,6 +120,7 @@ func (b *Broker) Take(from Stream, id uint64, data []byte, now time.Duration) bo
 			l.shakyUntil = now + brokerlink.ShakyTime
 		}
 		b.wakeSessionsOf(l)
+		b.forgetUnserved(l)
 		b.rouseGroups(slices.Collect(maps.Values(l.sessions))...)
 		b.hurry()
 	}
@@ -216,6 +217,17 @@ func (b *Broker) wakeSessionsOf(l *listener) {
 	for _, conn := range slices.Sorted(maps.Keys(l.sessions)) {
 		b.wake(l.sessions[conn])
 	}
+}
+
+// inOrder returns the chosen sessions by id, so that the same events always give the same steps.
+func (l *listener) inOrder(chosen func(*session) bool) (list []*session) {
+	for _, s := range l.sessions {
+		if chosen(s) {
+			list = append(list, s)
+		}
+	}
+	slices.SortFunc(list, byID)
+	return list
 }
 
 // order adds to the batch that a listener gets once this step is saved.

@@ -46,6 +46,8 @@ type terms struct {
 	Stranded bool `json:"stranded,omitempty"`
 	// HeardAt is when that connection's host was last heard.
 	HeardAt view.Noted `json:"heard_at,omitzero"`
+	// Unserved counts the seconds since then in which no broker ran.
+	Unserved uint32 `json:"unserved,omitempty"`
 	// Grace is the least delay of its will, in seconds.
 	Grace uint32 `json:"grace,omitempty"`
 	// Overdue is set once its client is no longer expected back soon.

@@ -95,8 +95,10 @@ func (b *Broker) wakeEach(chosen func(*session) bool) {
 	b.wakeInOrder(list)
 }
 
+func byID(x, y *session) int { return cmp.Compare(x.id, y.id) }
+
 func (b *Broker) wakeInOrder(list []*session) {
-	slices.SortFunc(list, func(x, y *session) int { return cmp.Compare(x.id, y.id) })
+	slices.SortFunc(list, byID)
 	for _, s := range list {
 		b.wake(s)
 	}
