@@ -9,13 +9,24 @@
 **Fix.** The host dates all its unsaved events. From version 5, it marks a message that is over 65 s old and whose connection has ended, and the broker drops and reports that. A hasty client's connection has the same limit.
 A client that is still connected is still waiting for its answer, so its message counts. So does one above QoS 0 from a lasting session. A first version dropped those too, and the random test of faults showed its reports to be false, since such a client sends the message again.
 
-Giving the message its true time was not built. Timers may already have fired for later times when it arrives, so it would need an age apart from its place in the order.
-
 **Cost.** After an outage of over a minute, the readings that devices sent before they gave up are dropped and reported, where they used to enter late.
-
-**What is left.** An `expiry` counts from a message's saving, so it leaves out a shorter wait for a leader. `TestACommandsWaitForALeaderCountsTowardsItsExpiry` is marked to fail.
 
 **Test.** `TestALongOutageDropsOnlyTheOldMessagesOfClientsThatHaveGone`, which failed before.
 
-**Still open.** Another independent tester (a model) got the command through in two ways. A lone host that was paused dates a message by when it reads it. And a host does not see that a client has gone if over 64 KiB lie before its goodbye. No fix has been tried.
-`TestAnOldCommandIsDroppedThoughItsHostHasYetToReadTheGoodbye` is marked to fail.
+## Shorter waits, a paused host and an unread goodbye
+
+**Found by** another independent tester (a model).
+
+| How the command still got through | Fix | Test, which failed before |
+|---|---|---|
+| An `expiry` counted from a message's saving, and so left out a wait of under 65 s. | A message that has waited at its host for a second or more says how long. It enters the program with that age, and its own MQTT expiry counts it too. | `TestACommandsWaitForALeaderCountsTowardsItsExpiry` |
+| A lone host that was paused dated a message by when it read it. | After a gap of a second between a client's messages, the host asks the kernel when the last byte came. | `TestACommandsWaitAtAPausedHostCountsTowardsItsExpiry` |
+| A host did not see that a client had gone if over 64 KiB lay before its goodbye. | It asks the kernel that too. | `TestAnOldCommandIsDroppedThoughItsHostHasYetToReadTheGoodbye` |
+
+Only the age changes. The message keeps the place and the time of its saving, since timers may already have fired for later times. With its true time, a `held` could fire between an "open" and the "shut" that followed at once.
+
+**Cost.** All this needs version 5. A client that publishes less often than once a second costs one more system call for each message. A `history` dates such a reading by its arrival at the host.
+A `delay` or `debounce` that such a message starts ends late by the wait, and an `expiry` behind it counts that.
+
+**What no host can know.** The kernel dates only a connection's last byte. So a message that lay unread counts as no older than the client's next packet, such as a ping, and on macOS, which dates none, as new.
+The same goes for one that the client's own kernel had yet to send, or that was on its way to a leader when that was paused.
