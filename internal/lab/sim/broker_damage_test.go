@@ -60,7 +60,10 @@ func TestABrokerThatCannotReadItsStateIsReportedAndReplaced(t *testing.T) {
 		w.wait(10 * time.Second)
 	}
 	requireSeeds(t, 3, func(seed uint64) Result {
-		config := Config{Seed: seed, MQTT: true, adjust: func(w *world) { w.tuning.CheckpointBytes = 16 << 10 }}
+		config := Config{Seed: seed, MQTT: true, adjust: func(w *world) {
+			keepsLongLog(w) // Otherwise the holder that returns may be given a copy of the spoilt state, and two of three would have it.
+			w.tuning.CheckpointBytes = 16 << 10
+		}}
 		return runStory(config, func(*world) story { return story{"spoilt-broker", 3, 3, play} })
 	})
 }
