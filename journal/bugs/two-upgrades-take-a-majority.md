@@ -27,7 +27,11 @@ A remote holder can now delay a home's upgrade by announcing and not restarting.
 `TestARemoteHolderAndOneAtHomeDoNotBothRestart` fails without the mark, and `TestAHomeMayRestartOnceItsRemoteHolderIsBack` without its withdrawal.
 
 An independent tester (a model) then interrupted the co-op's command just after the announcement. Only that command's next look, or a new boot, withdrew it, so the home could never upgrade.
-Each host now checks every 3 s for a mark that no longer holds. That tester's script passes, but no test here shows it. One that raced to interrupt the command passed without the fix too, and was taken out. One run of it and a neighbour also failed, and its output was not kept.
+Each host now checks every 3 s for a mark that no longer holds. `TestARemoteHolderWithdrawsARestartThatWasSavedAfterItGaveUp` stalls the home's disks until the command has given up, and fails without that check.
+
+An earlier test raced to interrupt the command. It passed without the fix too, and was taken out. It or a neighbour had also failed once, and the output was not kept.
+Brought back under load, it failed in 8 of 127 runs. When the interrupt came too late, the test signalled new lab conditions to a host that was restarting and had no handler yet.
+That SIGUSR1 had killed the host in all five failures whose exit status was recorded. The two neighbours send no such signal during a restart, and each passed 90 of 90 runs, with 12 tests at once on four cores.
 
 ## The upgrade from `776ca872`
 
