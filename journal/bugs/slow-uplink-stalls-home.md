@@ -25,4 +25,7 @@ We chose to wait after a fault, and not on every busy day. These are single runs
 The leader now lists that trouble, with its own words, once a remote holder has been in touch but behind for 10 s. A member's own list of unfit holders would have needed no leader, but it has no age, so `health` would fail at each reconnection.
 `TestARemoteHolderThatStaysBehindIsATrouble` fails without it.
 
-A third tester (a model) showed that a trial took this trouble for its binary's fault, so a slow uplink undid a sound upgrade. Trials now leave it out. Only that tester's script checks this.
+A third tester (a model) showed that a trial took this trouble for its binary's fault, so a slow uplink undid a sound upgrade. Trials now leave it out.
+
+At first they knew it by its words. It now has a kind of its own, `behind`, with its own age, so the page no longer says that the Body refuses values.
+`TestARemoteHolderThatFallsBehindFailsNoTrial` fails if that kind counts. The same trial on real hosts, with syncs of 1.2 s at the remote holder, failed without the rule and passed with it. It took 50 s, and so is not in the suite.

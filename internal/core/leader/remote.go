@@ -4,7 +4,6 @@ import (
 	"reflect"
 
 	"github.com/hearthnet/bodyline/internal/core/msg"
-	"github.com/hearthnet/bodyline/internal/core/news"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/service"
 )
@@ -46,7 +45,7 @@ func (link *streamServer) noteRemoteReturn() {
 func (l *Leader) remoteLag() string {
 	for _, link := range l.servers {
 		if id := link.Peer.ReplicaID; link.remote && l.Unfit().Has(id) && l.peers.Ready(id) && l.saved.View.Holders.Votes(id) {
-			return link.name() + news.RemoteLags
+			return link.name() + ", the remote holder, is not keeping up with the log"
 		}
 	}
 	return ""

@@ -22,17 +22,44 @@ type troubleList struct {
 	refusing    bool
 	troublesDue time.Duration
 	// stallsOf is the log index at which the list was made, if any later record may begin a wait for a component that does not run.
-	stallsOf uint64
-	// overloadedSince is the Body's time from which sends have waited again and again, or 0, and waitedAt when they last did.
-	overloadedSince int64
-	waitedAt        time.Duration
-	overloadCause   string
+	stallsOf                 uint64
+	overloaded, remoteBehind spell
+}
+
+// spell is a condition that has been seen again and again. The zero spell is none.
+type spell struct {
+	cause string
+	// since is in the Body's time, and the others in the member's.
+	since       int64
+	first, last time.Duration
+}
+
+// prolong notes that a spell's condition holds now, if it has a cause.
+func (l *Leader) prolong(s *spell, cause string) {
+	if cause == "" {
+		return
+	}
+	if s.cause == "" {
+		s.since, s.first = l.clock.BodyTime(l.speculative), l.member.Now
+	}
+	s.cause, s.last = cause, l.member.Now
+}
+
+// lasts ends a spell whose condition has stayed away, and reports whether it goes on.
+func (s *spell) lasts(now time.Duration) bool {
+	if now-s.last > timing.CreditPatience {
+		*s = spell{}
+	}
+	return s.cause != ""
+}
+
+func (s *spell) as(kind record.TroubleKind) record.Trouble {
+	return record.Trouble{Kind: kind, Count: 1, Cause: s.cause, Since: s.since}
 }
 
 func (l *Leader) pollTroubles() {
-	if cause := cmp.Or(l.overload(), l.remoteLag()); cause != "" {
-		l.overloadedSince, l.overloadCause, l.waitedAt = cmp.Or(l.overloadedSince, l.clock.BodyTime(l.speculative)), cause, l.member.Now
-	}
+	l.prolong(&l.overloaded, l.overload())
+	l.prolong(&l.remoteBehind, l.remoteLag())
 	outdated := l.troublesOf != l.saved.TroubleVersion() || l.stallsOf != 0 && l.stallsOf != l.saved.Index
 	if (outdated || l.refusing || l.refuses()) && l.member.Due(l.troublesDue) {
 		l.expire(graph.ErrorStream) // or failures would pass for kept until a reader came
@@ -41,7 +68,8 @@ func (l *Leader) pollTroubles() {
 }
 
 func (l *Leader) refuses() bool {
-	return len(l.storage.Blocked)+len(l.storage.Paused) > 0 || l.storage.CappedBy() != "" || l.overloadedSince != 0 || l.missingBlobs() > 0 || l.brokerFailed
+	return len(l.storage.Blocked)+len(l.storage.Paused) > 0 || l.storage.CappedBy() != "" || l.overloaded.cause != "" || l.remoteBehind.cause != "" ||
+		l.missingBlobs() > 0 || l.brokerFailed
 }
 
 // missingBlobs counts the leader's own, since it is in touch with a majority.
@@ -91,13 +119,14 @@ func (l *Leader) refusals() (list record.Troubles) {
 	if count := l.missingBlobs(); count > 0 {
 		list = append(list, record.Trouble{Kind: record.Missing, Count: count})
 	}
-	if l.member.Now-l.waitedAt > timing.CreditPatience {
-		l.overloadedSince = 0
+	if l.overloaded.lasts(l.member.Now) {
+		list = append(list, l.overloaded.as(record.Overloaded))
 	}
-	if l.overloadedSince == 0 {
-		return list
+	// The leader has the patience here, since members of the last release do not know this kind.
+	if s := &l.remoteBehind; s.lasts(l.member.Now) && s.last-s.first >= timing.TroublePatience {
+		list = append(list, s.as(record.Behind))
 	}
-	return append(list, record.Trouble{Kind: record.Overloaded, Count: 1, Cause: l.overloadCause, Since: l.overloadedSince})
+	return list
 }
 
 // waitingTroubles lists the components that run, but have values or timers that wait for one that does not.

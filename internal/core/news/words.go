@@ -10,9 +10,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
-// RemoteLags follows a member's name in the cause of an overload that slows no sender.
-const RemoteLags = ", the remote holder, is not keeping up with the log"
-
 // InWords describes a trouble to the Body's owner.
 func InWords(t record.Trouble) (summary, advice string) {
 	who, cause := cmp.Or(t.Component, "other components"), OneLine(t.Cause)
@@ -53,10 +50,9 @@ func InWords(t record.Trouble) (summary, advice string) {
 	case record.Missing:
 		return "no host in reach has a sound copy of " + some("large value") + ", and what needs one waits",
 			"start any holder that is away; if none has a copy, stop all hosts, and `bodyline recover` on one goes on without it"
+	case record.Behind:
+		return cause + ", so the loss of a holder at home would stop the Body until it has caught up", "send less, get a faster uplink, or add a third holder at home"
 	case record.Overloaded:
-		if strings.HasSuffix(t.Cause, RemoteLags) {
-			return cause + ", so the loss of a holder at home would stop the Body until it has caught up", "send less, get a faster uplink, or add a third holder at home"
-		}
 		return "senders are being slowed: " + cause, "give that host more CPU or fewer Bodies"
 	}
 	return cause, ""

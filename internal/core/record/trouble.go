@@ -29,6 +29,7 @@ const (
 	Capped     TroubleKind = "capped"     // a history keeps its size, since a holder is short of room
 	Waiting    TroubleKind = "waiting"    // a component waits for one that does not run, which the cause names
 	Overloaded TroubleKind = "overloaded" // senders are slowed, for want of time
+	Behind     TroubleKind = "behind"     // the remote holder is in touch, but does not keep up
 	Missing    TroubleKind = "missing"    // no member in touch has a sound copy of some large values
 )
 

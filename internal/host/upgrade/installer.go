@@ -8,7 +8,6 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -74,9 +73,7 @@ func (in *Installer) look(ctx context.Context) (sights map[string]sight, failed 
 			if err == nil {
 				s.program = b.Program()
 				for _, trouble := range report.Describe(status, b, s.program).Troubles {
-					if !strings.Contains(trouble.Summary, news.RemoteLags) { // which is the uplink's doing
-						s.troubles = append(s.troubles, trouble.Kind)
-					}
+					s.troubles = append(s.troubles, trouble.Kind)
 				}
 			}
 			mu.Lock()

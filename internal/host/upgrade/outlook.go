@@ -8,6 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
@@ -96,7 +97,8 @@ func (s sight) deserted(before Outlook) bool {
 	return s.Removed || slices.ContainsFunc(before.Up, func(id view.MemberID) bool { return !slices.Contains(s.Up, id) })
 }
 
-// trouble says what lasting condition has come about since before. Events are for a tally to judge.
+// trouble says what lasting condition has come about since before. Events are for a tally to judge,
+// and a remote holder falls behind whenever the home is busier than its uplink.
 func (s sight) trouble(before Outlook) string {
 	if s.deserted(before) {
 		return ""
@@ -105,7 +107,7 @@ func (s sight) trouble(before Outlook) string {
 		return "one of its Bodies has lost its majority"
 	}
 	for _, kind := range s.troubles {
-		if !isEvent(kind) && !slices.Contains(before.Troubles, kind) {
+		if !isEvent(kind) && kind != record.Behind && !slices.Contains(before.Troubles, kind) {
 			return "one of its Bodies has the trouble `" + string(kind) + "`"
 		}
 	}

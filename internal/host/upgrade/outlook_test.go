@@ -5,6 +5,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
@@ -62,6 +63,18 @@ func TestOnlyANewTroubleThatNoAbsenceExplainsCounts(t *testing.T) {
 		if s.troubles = []protocol.TroubleKind{c.trouble}; (s.trouble(before) != "") != c.counts {
 			t.Errorf("%+v gave %q", c, s.trouble(before))
 		}
+	}
+}
+
+// journal/bugs/slow-uplink-stalls-home.md
+func TestARemoteHolderThatFallsBehindFailsNoTrial(t *testing.T) {
+	s := seen("HHC", true)
+	before := Outlook{Up: s.Up}
+	if s.troubles = []protocol.TroubleKind{record.Behind}; s.trouble(before) != "" {
+		t.Errorf("the binary is blamed: %s", s.trouble(before))
+	}
+	if s.troubles = append(s.troubles, record.Overloaded); s.trouble(before) == "" {
+		t.Error("the remote holder hides that senders are slowed")
 	}
 }
 

@@ -17,7 +17,9 @@ func TestARemoteHolderThatStaysBehindIsATrouble(t *testing.T) {
 		remote, laptop := w.addRemote()
 		defer w.powerCut(laptop)()
 		troubled := func() bool {
-			return slices.ContainsFunc(w.leader().process.member.Status().Troubles, func(t record.Trouble) bool { return strings.Contains(t.Cause, "remote holder") })
+			return slices.ContainsFunc(w.leader().process.member.Status().Troubles, func(t record.Trouble) bool {
+				return t.Kind == record.Behind && strings.Contains(t.Cause, "remote holder")
+			})
 		}
 		if w.wait(history.RecoveryLimit + timing.TroublePatience); troubled() {
 			w.fail("a remote holder that keeps up is a trouble")
