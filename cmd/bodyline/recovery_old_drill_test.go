@@ -108,3 +108,45 @@ func TestARemovalFromAnotherBodyKeepsNoTokenFromAHeldOne(t *testing.T) {
 	must(t, err)
 	expect(t, 0, heir[:12], "", "status", "--timeout", "5s", "--token", token.Token, "--addr", spare.listen, "--key", identity.Key.String())
 }
+
+// handOver has another host take a held Body over from the device.
+func (d *device) handOver(body string) (server *device) {
+	server = newDevice(d.t, "server")
+	server.enrol(strings.TrimSpace(d.do("invite", "--body", body)), "storage")
+	server.run().await("the server", settled)
+	server.do("remove", d.name, "--shrink", "--keep-tokens")
+	eventually(d.t, "the host know of its removal", func() bool { return strings.Contains(d.do("status", "--body", body), "removed") })
+	return server
+}
+
+func TestARemovalFromAnEarlierDrillKeepsNoTokenFromALaterOne(t *testing.T) {
+	t.Parallel()
+	home, spare := newDevice(t, "home").found("storage"), newDevice(t, "spare").found("storage")
+	token, backup := fetch[protocol.Token](t, "token", "issue", "app", "--role", "watch", "--dir", home.dir), filepath.Join(t.TempDir(), "backup")
+	home.do("backup", backup)
+	restore := func() string {
+		return fetch[protocol.Membership](t, "recover", backup, "--keep-devices", "--name", "spare", "--dir", spare.dir).Body
+	}
+	spare.handOver(restore())
+	heir := restore()
+	identity, err := client.Inspect(spare.dir)
+	must(t, err)
+	status := []string{"status", "--timeout", "5s", "--token", token.Token, "--addr", spare.listen, "--key", identity.Key.String()}
+	expect(t, 0, heir[:12], "", status...)
+	spare.do("label", "view=saved", "--body", heir)
+	spare.host.stop()
+	spare.run()
+	expect(t, 0, heir[:12], "", status...)
+}
+
+func TestAnOldDrillGetsNothingOfAHomeThatLeftBeforeItsRelease(t *testing.T) {
+	t.Parallel()
+	home := newDevice(t, "home").found("storage")
+	old := home.await("the home", settled).Body
+	token := fetch[protocol.Token](t, "token", "issue", "app", "--role", "watch", "--dir", home.dir)
+	home.drill(old)
+	home.host.stop()
+	heir := fetch[protocol.Membership](t, "recover", "--yes", "--keep-devices", "--body", old, "--dir", home.dir).Body
+	home.run().handOver(heir).do("release", "--yes")
+	expect(t, 1, "has been removed", "", home.as(token, "status", "--timeout", "1s")...)
+}

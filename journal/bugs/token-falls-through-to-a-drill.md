@@ -13,7 +13,13 @@ A released Body with a common ancestor now counts as the home too. `TestAnOldDri
 A removed host forgot its Body's ancestry, so `d1a45d34` counted every Body that had removed it. Another tester (a model) showed that an unrelated removal then shut out the tokens of a real recovery.
 The news of a removal now keeps the ancestry, and `TestARemovalFromAnotherBodyKeepsNoTokenFromAHeldOne` failed before.
 
-**Still open.** That news does not say whether the Body was held, so a removal from an earlier drill still sends inherited tokens elsewhere.
+**A removal from an earlier drill** still sent inherited tokens elsewhere, since the news did not say that the Body was held. It now does.
+Passing over every Body that was held at the removal was tried first, and brought the bug back: a survivor recovers, hands the Body to a new host and is removed, and only then comes the release.
+Its old drill then got the home's tokens (`TestAnOldDrillGetsNothingOfAHomeThatLeftBeforeItsRelease`).
+
+So such a Body is passed over only by a held Body that came to the host after the removal. `TestARemovalFromAnEarlierDrillKeepsNoTokenFromALaterOne` failed before.
+A removed host hears of no release, which leaves two limits. A held Body that was there first still gets no inherited token.
+And if the Body that left is released after all, a later drill from a backup of its ancestor gets them, as on any host without the home.
 
 **Not chosen.** The same rule the other way round, for a released heir. Any Body can name any ancestor, so a tenant could then have shut out another's tokens.
 
