@@ -12,11 +12,14 @@ type attender interface {
 	Attend(ctx context.Context, site component.Site)
 }
 
-// attend tells an effect that its tenure has begun.
-func (t *tenure) attend() (leave func()) {
-	ctx, leave := context.WithCancel(context.Background())
-	if device, ok := t.instance.Effect.(attender); ok {
-		device.Attend(ctx, t.site)
+// attend tells an effect once that its tenure has begun. In a held Body that waits for the release, since the device is still the old Body's.
+func (f *effect) attend() {
+	if f.leave != nil || f.edges.view.Held {
+		return
 	}
-	return leave
+	var ctx context.Context
+	ctx, f.leave = context.WithCancel(context.Background())
+	if device, ok := f.instance.Effect.(attender); ok {
+		device.Attend(ctx, f.site)
+	}
 }

@@ -109,7 +109,6 @@ type task struct {
 
 func newEffect(t tenure) *effect {
 	f := &effect{tenure: t, next: 1, window: 1, early: map[uint64]outcome{}, unseen: map[string]time.Duration{}}
-	f.leave = t.attend()
 	if t.Wait {
 		f.resting.pause(t.edges, cmp.Or(t.Lease, timing.FirstLease), f)
 	}
@@ -123,6 +122,7 @@ func (f *effect) advance() {
 	case f.ended:
 		f.conclude()
 	default:
+		f.attend()
 		f.follow()
 		f.acknowledge()
 		f.act()
@@ -138,7 +138,9 @@ func (f *effect) end() {
 		f.awaitAction()
 	}
 	f.ended = true
-	f.leave()
+	if f.leave != nil {
+		f.leave()
+	}
 	if f.outbox != nil {
 		f.outbox.Close()
 		f.outbox = nil
