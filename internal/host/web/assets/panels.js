@@ -57,9 +57,10 @@ export function showWait(status, heard) {
 }
 
 // showSilence offers the members that were up when last heard of. This view is one host's, so it does not move by itself.
+// A remote holder must never be shown the token.
 export function showSilence(status, heard) {
   if (!status) return announce("bad", "This host is not answering", "Still trying.");
-  const others = status.members.filter((member) => member.name !== status.host && member.up && member.addrs.length);
+  const others = status.members.filter((member) => member.name !== status.host && member.up && !member.remote && member.addrs.length);
   const hope = others.length ? "The Body may well be carrying on without it." : "No other member that can be dialled was in reach then.";
   announce("bad", `${status.host} is not answering`, `This is what it knew at ${when(heard)}. ${hope}`, others, () =>
     el("p.actions", others.map((member) => button(`Continue on ${member.name}`, () => continueAt(member.addrs[0])))),
