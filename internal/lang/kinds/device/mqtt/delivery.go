@@ -233,24 +233,24 @@ func (s *subscriber) isNew(ctx component.Context, m device.Message) bool {
 	// The twin of a lap ago would follow on from the last number.
 	last, spared := lastPacket(ctx)
 	leaps, follows := last != 0 && gapAfter(last, packet) > recentPackets, last != 0 && gapAfter(last, packet) <= spared
+	repeated := func() int64 {
+		about := fmt.Sprintf("repeated %d %d %q", load(ctx, "session")-load(ctx, "steps back"), packet, device.OrZero(m.Topic))
+		return fingerprint(about, m)&^(waitedBit|arrivals) | receipt&(waitedBit|arrivals)
+	}
+	isSame := func() bool { return fits(receipt, whole) || receipt != 0 && !follows && receipt == repeated() }
+	// A lost acknowledgement is far likelier than a crash, so it is looked for first. Format 2 kept whole fingerprints, under fewer keys.
+	if device.OrZero(m.Duplicate) && (isSame() && (count-receipt)&arrivals < recentPackets || load(ctx, receiptKey(packet%recentPackets)) == whole) {
+		if isSame() {
+			ctx.Store(receiptKey(packet), value.Int(repeated()))
+		}
+		return false
+	}
 	// A queue that a crash has brought back may be any number of laps old, and then starts at any number.
 	strays, lapped := last != 0 && waited != 0 && (!follows || load(ctx, "rewound") != 0), "lapped "+strconv.Itoa(packet)
 	if strays && (!fits(receipt, whole) || receipt&waitedBit == 0) && fits(load(ctx, lapped), whole) && (count-load(ctx, lapped))&arrivals < lappedPackets {
 		receipt = load(ctx, lapped)
 	}
-	same, age := fits(receipt, whole), (count-receipt)&arrivals
-	repeated := func() int64 {
-		about := fmt.Sprintf("repeated %d %d %q", load(ctx, "session")-load(ctx, "steps back"), packet, device.OrZero(m.Topic))
-		return fingerprint(about, m)&^(waitedBit|arrivals) | receipt&(waitedBit|arrivals)
-	}
-	same = same || receipt != 0 && !follows && receipt == repeated()
-	switch {
-	// Format 2 kept whole fingerprints, under fewer keys.
-	case device.OrZero(m.Duplicate) && (same && age < recentPackets || load(ctx, receiptKey(packet%recentPackets)) == whole):
-		if same {
-			ctx.Store(receiptKey(packet), value.Int(repeated()))
-		}
-		return false // a host saved it, and did not live to acknowledge it
+	switch same, age := isSame(), (count-receipt)&arrivals; {
 	case same && (!version && receipt&waited != 0 && (age < rewoundPackets || leaps || strays) || device.OrZero(m.Duplicate) && leaps):
 		// It was queued or under way when the broker last saved that, and the broker has crashed since.
 		// All versions are alike, so only the flag tells an old one from the one that has just been asked for.

@@ -284,20 +284,25 @@ func afterLaps(t *testing.T, last int) *rig.Rig {
 		t.Skip("a lap is slow under the race detector")
 	}
 	r := rig.New(t, intInput, "mqtt://hub.example", `"a"`)
-	connect := func() {
-		r.Hear(`{"payload":"","request":%q}`, base64.StdEncoding.EncodeToString([]byte("drops are numbered")))
-	}
-	connect()
+	hearConnection(r)
 	for n := 2; n <= last; n++ {
 		if n == 100 {
-			r.Hear(`{"payload":"","packet":100,"request":%q}`, base64.StdEncoding.EncodeToString([]byte("version message")))
+			hearVersion(r, 100)
 		} else {
 			r.Hear(numberedMessage, n, (n-1)%65535+1, false)
 		}
 	}
-	connect()
+	hearConnection(r)
 	r.Emitted = nil
 	return r
+}
+
+func hearConnection(r *rig.Rig) {
+	r.Hear(`{"payload":"","request":%q}`, base64.StdEncoding.EncodeToString([]byte("drops are numbered")))
+}
+
+func hearVersion(r *rig.Rig, packet int) {
+	r.Hear(`{"payload":"","packet":%d,"request":%q}`, packet, base64.StdEncoding.EncodeToString([]byte("version message")))
 }
 
 func TestWhatWasQueuedALapBeforeACrashIsNotRepeated(t *testing.T) {
