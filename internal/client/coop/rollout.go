@@ -39,7 +39,7 @@ func (o *Operator) Deploy(ctx context.Context, r Rollout) error {
 	// The program may be why a Body cannot say what it runs.
 	changed := slices.DeleteFunc(slices.Clone(bodies), func(b Body) bool {
 		silent := !b.current() || b.Text == "" && b.Program != ""
-		return b.Text != text && (!silent || found.before.Texts[b.Body] != text)
+		return !b.runs(text) && (!silent || found.before.Texts[b.Body] != text)
 	})
 	waiting := r.sift(t, slices.Clone(bodies), text)
 	// An earlier run may have been interrupted in a wave, which is then watched from the start.
@@ -115,7 +115,7 @@ func (r Rollout) sift(t *tally, bodies []Body, text string) []Body {
 		switch {
 		case !b.current():
 			t.report(b, Unreached, b.Problem())
-		case b.Text == text:
+		case b.runs(text):
 			t.report(b, Unchanged, "")
 		case !r.Selection.picks(b):
 			t.report(b, Unchanged, "it is no longer selected")
@@ -127,6 +127,9 @@ func (r Rollout) sift(t *tally, bodies []Body, text string) []Body {
 		return true
 	})
 }
+
+// runs reports whether a deploy of this text would change nothing.
+func (b Body) runs(text string) bool { return b.Text == text && !b.OlderLanguage }
 
 // check finds a Body that is in trouble now, among those that were given the program.
 func (r Rollout) check(now, changed []Body) error {

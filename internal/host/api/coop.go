@@ -111,6 +111,7 @@ func summarise(r *Request, texts *textDigests) protocol.Summary {
 	}
 	if described.Majority && !view.Program.IsZero() {
 		summary.Text = texts.of(r, view.Program)
+		summary.OlderLanguage = program != nil && program.Hash == view.Program && program.Language < view.Version
 	}
 	describe := func(contact protocol.Contact) protocol.MemberSummary {
 		member := view.MemberByKey(contact.Key)
