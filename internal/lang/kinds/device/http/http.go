@@ -254,12 +254,14 @@ func (e *endpoint) Perform(ctx context.Context, site component.Site, action comp
 	ctx, cancel := context.WithTimeout(ctx, e.timeout)
 	defer cancel()
 	s, caller := &device.Secrets{Site: site, Public: e.reads}, e.caller(site)
-	response, err := caller.logIn(func() (*http.Response, error) { return e.attempt(ctx, caller, s, action, c) })
+	var resent resending
+	response, err := caller.logIn(func() (*http.Response, error) { return e.attempt(ctx, caller, s, action, c, &resent) })
 	if err != nil {
-		return nil, err
+		return nil, resent.doubt(err)
 	}
 	defer response.Body.Close()
 	data, err := e.conclude(response, s, cancel)
+	err = resent.doubt(err)
 	if wait := retryAfter(response); wait > 0 {
 		return nil, component.RetryAfter{Err: err, Wait: wait}
 	} else if err != nil {
@@ -269,7 +271,7 @@ func (e *endpoint) Perform(ctx context.Context, site component.Site, action comp
 }
 
 // attempt sends an action's request once.
-func (e *endpoint) attempt(ctx context.Context, caller *caller, s *device.Secrets, action component.Action, c call) (*http.Response, error) {
+func (e *endpoint) attempt(ctx context.Context, caller *caller, s *device.Secrets, action component.Action, c call, resent *resending) (*http.Response, error) {
 	// Connecting can outlast the lease. GotConn runs on this goroutine, before anything is sent.
 	var connected bool
 	var lapsed error
@@ -281,6 +283,8 @@ func (e *endpoint) attempt(ctx context.Context, caller *caller, s *device.Secret
 			connected = true
 			answered.Store(new(device.Recall(got.Conn, action.Lease, e.timeout)))
 		}
+	}, GetConn: func(string) {
+		resent.happened = resent.happened || connected
 	}, GotFirstResponseByte: func() {
 		if stop := answered.Load(); stop != nil {
 			(*stop)()

@@ -1,6 +1,7 @@
 package http
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -48,6 +49,17 @@ func refusal(status int, err error) error {
 	default:
 		return component.Failed(err)
 	}
+}
+
+// resending notes that net/http has sent a request again by itself, as it does if a kept connection ends without an answer.
+type resending struct{ happened bool }
+
+// doubt takes from an error, which may be nil, any claim that the action did not happen. The server may have acted on the first request.
+func (r resending) doubt(err error) error {
+	if r.happened && (errors.Is(err, component.ErrNotDone) || errors.Is(err, component.ErrFailed)) {
+		return errors.New("no answer to the request, and when it was sent again, " + err.Error())
+	}
+	return err
 }
 
 // retryAfter is how long a server that refused a request wants to be left alone.
