@@ -76,7 +76,22 @@ func (b *builder) NamesVariable(attribute string) bool {
 	})
 }
 
-func (b *builder) ReadsVariables() bool { return len(b.reads) > 0 }
+func (b *builder) VariablesRead() (record *value.Type, formerNames []string) {
+	var fields []value.Field
+	for _, r := range b.reads {
+		fields = append(fields, value.Field{Name: r.from.Name, Type: r.named.Type})
+		formerNames = append(formerNames, cmp.Or(r.from.RenamedFrom, r.from.Name))
+	}
+	return value.RecordOf(fields...), formerNames
+}
+
+// Sources names the connections in from, as they are and as they were before any rename. It must be called before they are paired.
+func (b *builder) Sources() (present, former []string) {
+	for _, l := range b.d.links[:b.from.Count] {
+		present, former = append(present, l.from.Name+" "+l.port), append(former, cmp.Or(l.from.RenamedFrom, l.from.Name)+" "+l.port)
+	}
+	return present, former
+}
 
 func (b *builder) WithoutVariables(attributes ...string) {
 	b.unvaried = append(b.unvaried, attributes...)
@@ -193,12 +208,10 @@ func (b *builder) pair(waitsFromStart bool) {
 		}
 	}
 	pb.State(pb.linkVariables(b.reads))
-	fields := make([]value.Field, len(b.reads))
-	for i, r := range b.reads {
-		fields[i] = value.Field{Name: r.from.Name, Type: r.named.Type}
+	for _, r := range b.reads {
 		pb.note(string(r.named.Type.Append(nil, r.start)))
 	}
-	variables := value.RecordOf(fields...)
+	variables, _ := b.VariablesRead()
 	paired, text := pb.share(value.RecordOf(
 		value.Field{Name: "before", Type: value.ListOf(variables)}, value.Field{Name: "value", Type: value.ListOf(b.from.Type)}, value.Field{Name: "variables", Type: variables}))
 	before.starts = memoryOf(b.reads)

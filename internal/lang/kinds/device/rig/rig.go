@@ -18,6 +18,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
+	"github.com/hearthnet/bodyline/internal/lang/expr"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
@@ -117,6 +118,8 @@ func (r *Rig) Secret(name string) (string, error) {
 func (r *Rig) Now() time.Time                      { return time.Unix(0, 0).Add(r.Elapsed + r.Stepped) }
 func (r *Rig) Hand(v component.Value)              { r.Handed = append(r.Handed, v) }
 func (r *Rig) Store(key string, v component.Value) { r.State[key] = v }
+
+func (r *Rig) Evaluator() *expr.Evaluator { return new(expr.Evaluator) }
 
 func (r *Rig) Stamp(at time.Time) component.Stamp {
 	return component.Stamp{Nanos: at.Add(-r.Stepped).UnixNano(), Epoch: 1}
@@ -247,10 +250,13 @@ func (r *Rig) Hear(format string, args ...any) {
 	must(r.T, r.Processor.Process(r, component.Inbox, v))
 }
 
-// Waits hands a value to a block, and returns the rig of the block that a deploy has put in its place.
+// Waits hands a value, as text or else as JSON, to a block, and returns the rig of the block that a deploy has put in its place.
 func Waits(t *testing.T, text, before, after string) *Rig {
 	r := New(t, "%s", before)
 	v, err := r.From[0].ParseText(text)
+	if err != nil {
+		v, err = r.From[0].ParseJSON([]byte(text))
+	}
 	must(t, err)
 	must(t, r.Processor.Process(r, 0, v))
 	return r.Edited("%s", after)
