@@ -14,8 +14,9 @@ Otherwise the action stays as it was made, and its answer has the old stamp, so 
 All that is kept in the bytes of the cause's recipe. A new field would have changed the type of every effect's outbox, and a rollback cannot narrow that again.
 
 **What is left.** Actions of a program that was deployed before version 5 lack all this, since an earlier release must be able to read them. The first edit after the upgrade treats those as before.
+Of a block with more than 64 sources, only the first 64 are compared.
 
-**Cost.** Each waiting action is about 50 bytes larger, plus its variables and their type. If an edit takes out a source and also changes both the destination and the expressions, the waiting actions go to `errors`.
+**Cost.** Each waiting action is about 55 bytes larger, plus 10 for each source, and its variables and their type. If an edit takes out a source and also changes both the destination and the expressions, the waiting actions go to `errors`.
 
 **Tests.** `TestAWaitingActionThatReadVariablesIsMadeAgainWithThem` and `TestAWaitingActionIsNotMadeAgainForAnotherSource`, which failed before.
 A case of `TestAWaitingValueKeepsItsMeaningThroughAnEdit` had required the second mistake. It now requires the refusal.

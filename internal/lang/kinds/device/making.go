@@ -2,7 +2,6 @@ package device
 
 import (
 	"errors"
-	"hash/crc32"
 	"slices"
 
 	"github.com/hearthnet/bodyline/component"
@@ -16,11 +15,14 @@ type making struct {
 	recipe []byte
 	// stamp is that of the block's answers. It is nil, like the rest, for an order from before makingSince.
 	stamp *Stamp
-	// sources fingerprints the connections by which the value may have come.
-	sources []uint64
+	// sources are the connections by which the value may have come.
+	sources []source
 	// variables is a record of this type. Both are empty if the block read none, or they were too large.
 	variablesType, variables []byte
 }
+
+// source fingerprints a connection under its present name, and under the one before any rename, which a rollback brings back.
+type source [2]uint64
 
 const (
 	// makingSince is the first language whose orders have more than a recipe, which then starts with makingMark.
@@ -28,6 +30,8 @@ const (
 	makingMark  = "\xff\xfemade\x05"
 	// variableBytes bounds the variables that an order carries, since each has its own copy.
 	variableBytes = 4 << 10
+	// carriedSources bounds its sources likewise. The loss of a later one goes unnoticed.
+	carriedSources = 64
 )
 
 var (
@@ -38,9 +42,8 @@ var (
 // maker is the side of a block that writes and reads makings.
 type maker struct {
 	// start is how each of its makings begins, or nil in an earlier language.
-	start []byte
-	// sources has each connection under its present name, and under the one before a rename.
-	sources []uint64
+	start   []byte
+	sources []source
 	// variables is the record of those that it reads, and formerNames has the name of each before a rename.
 	variables   *component.Type
 	formerNames []string
@@ -51,12 +54,15 @@ func newMaker(b component.Builder, recipe []byte, stamp Stamp) (m maker) {
 	present, former := b.(interface {
 		Sources() (present, former []string)
 	}).Sources()
-	for _, name := range slices.Concat(present, former) {
-		m.sources = append(m.sources, uint64(crc32.ChecksumIEEE([]byte(name))))
+	for i := range present {
+		m.sources = append(m.sources, source{uint64(FrameOf(present[i])), uint64(FrameOf(former[i]))})
 	}
 	if b.Language() >= makingSince {
-		m.start = wire.AppendUints(wire.AppendBytes([]byte(makingMark), recipe), uint64(stamp.Address), uint64(stamp.Reading), uint64(len(present)))
-		m.start = wire.AppendUints(m.start, m.sources[:len(present)]...)
+		carried := m.sources[:min(len(m.sources), carriedSources)]
+		m.start = wire.AppendUints(wire.AppendBytes([]byte(makingMark), recipe), uint64(stamp.Address), uint64(stamp.Reading), uint64(len(carried)))
+		for _, s := range carried {
+			m.start = wire.AppendUints(m.start, s[:]...)
+		}
 	}
 	return m
 }
@@ -84,7 +90,7 @@ func (c *Cause) making() making {
 	}
 	made := making{recipe: r.Bytes(), stamp: &Stamp{Address: int64(r.Uint()), Reading: int64(r.Uint())}}
 	for n := r.Uint(); n > 0 && r.Err() == nil; n-- {
-		made.sources = append(made.sources, r.Uint())
+		made.sources = append(made.sources, source{r.Uint(), r.Uint()})
 	}
 	made.variablesType, made.variables = r.Bytes(), r.Rest()
 	return made
@@ -92,7 +98,9 @@ func (c *Cause) making() making {
 
 // rewired reports whether the block has lost a connection of the one that made an order. It may take the value for something else.
 func (m *maker) rewired(made making) bool {
-	return slices.ContainsFunc(made.sources, func(source uint64) bool { return !slices.Contains(m.sources, source) })
+	return slices.ContainsFunc(made.sources, func(old source) bool {
+		return !slices.ContainsFunc(m.sources, func(s source) bool { return slices.Contains(s[:], old[0]) || slices.Contains(s[:], old[1]) })
+	})
 }
 
 // variablesOf returns the variables that the block reads, as they were when an order was made.

@@ -51,6 +51,8 @@ func TestAWaitingActionIsNotMadeAgainForAnotherSource(t *testing.T) {
 			endsIn(t, rig.Waits(t, "true", block(two, "dark", "", usual), c.after), c.want, c.failure)
 		})
 	}
+	renamed := block(`input "night" { ; renamed_from = "dark" ; type = bool ; }`, "night", "", swapped)
+	endsIn(t, rig.Waits(t, "true", renamed, block(two, "dark", "", usual)), `"/on"`, "") // its rollback
 }
 
 // endsIn carries out a rig's action, which must emit want, or else fail with these words.
