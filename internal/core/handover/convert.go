@@ -24,6 +24,8 @@ type Layout struct {
 	// Time is that of the deploy, which Migrate sees as now, in Zone or else UTC.
 	Time int64  `json:"time,omitempty"`
 	Zone string `json:"zone,omitempty"`
+	// ZoneRules are those of the deploy's shape.Edit. Before version 5, each host goes by its own.
+	ZoneRules []byte `json:"zone_rules,omitempty" since:"5"`
 	// Language is that of Migrate, which runs whenever such data is read, however many releases later.
 	Language version.Number `json:"language,omitempty"`
 }
@@ -69,6 +71,9 @@ func (l Layout) compile(to *value.Type) (step, error) {
 		return step{}, mistakes
 	}
 	in, err := zone.Load(cmp.Or(l.Zone, "UTC"))
+	if l.ZoneRules != nil {
+		in, err = time.LoadLocationFromTZData(l.Zone, l.ZoneRules)
+	}
 	if err != nil {
 		return step{}, err
 	}

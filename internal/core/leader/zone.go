@@ -24,7 +24,7 @@ func (l *Leader) zoneRules() *view.ZoneRules {
 	}
 	if last == nil || last.Release < zone.Release() {
 		if rules, err := zone.Rules(name); err == nil {
-			return &view.ZoneRules{Name: name, Release: zone.Release(), TZif: rules}
+			return &view.ZoneRules{Name: name, Release: zone.Release(), TZif: rules, Since: v.Plan.Epoch + 1}
 		}
 	}
 	return last

@@ -76,7 +76,11 @@ func (l *Ledger) handOver(k *judge.Carry) {
 func (l *Ledger) layoutsAfter(k *judge.Carry, c int) []handover.Layout {
 	earlier := l.Layouts(k.States[c])
 	if edit := k.Edit.Of(k.Graph.Components[c].Name); edit.Converted {
-		return append(earlier, handover.LayoutOf(edit, l.Time))
+		layout := handover.LayoutOf(edit, l.Time)
+		if layout.Zone != "" {
+			layout.ZoneRules = k.Edit.ZoneRules
+		}
+		return append(earlier, layout)
 	}
 	return earlier
 }

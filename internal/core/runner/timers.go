@@ -67,11 +67,18 @@ func TimerDue(processor component.Processor, clock view.Clock, saved int64, epoc
 	return clock.Corrected(saved, epoch)
 }
 
-// corrected is TimerDue. A component whose dates did not move with the time works them out again.
+// corrected is TimerDue. A component whose dates did not move with the time, or go by the zone's former rules, works them out again.
 func (u *unit) corrected(saved int64, epoch uint64) int64 {
-	due := TimerDue(u.instance.Processor, u.runner.Clock, saved, epoch)
-	u.begun = u.begun && due == u.runner.Clock.Corrected(saved, epoch)
+	r := u.runner
+	due := TimerDue(u.instance.Processor, r.Clock, saved, epoch)
+	outdated := u.isDated() && due > r.planned && r.Plan.Zone != nil && epoch < r.Plan.Zone.Since
+	u.begun = u.begun && due == r.Clock.Corrected(saved, epoch) && !outdated
 	return due
+}
+
+func (u *unit) isDated() bool {
+	_, dated := u.instance.Processor.(component.Dated)
+	return dated
 }
 
 // withMargin returns when a time that an earlier epoch noted has surely come.
@@ -202,7 +209,7 @@ func (h *timerHeap) set(t *timer, to setting) {
 	t.setting, t.firesAt = to, to.due
 	if r := t.unit.runner; !t.unit.live { // its wait counts from the leader's time for a value, which may have been sent later
 		t.firesAt = unixNano(time.Unix(0, to.due).Add(r.Margin + r.Slack))
-	} else if _, dated := t.unit.instance.Processor.(component.Dated); dated { // a date has the same place on every host
+	} else if t.unit.isDated() { // a date has the same place on every host
 		t.firesAt, t.order = r.withMargin(to.due), max(to.order, to.due)
 	} else if to.due == t.inherited {
 		t.firesAt = r.withMargin(to.due)

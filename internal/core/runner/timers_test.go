@@ -19,7 +19,7 @@ func (almanac) Begin(component.Context) error { return nil }
 func (almanac) KeepsDates()                   {}
 
 func TestACorrectedTimeMovesDurationsButNotDates(t *testing.T) {
-	r := &Runner{Config: Config{Clock: view.Clock{Corrections: []view.Correction{{Before: 5, By: 100}}}}}
+	r := &Runner{Config: Config{Plan: new(view.Plan), Clock: view.Clock{Corrections: []view.Correction{{Before: 5, By: 100}}}}}
 	for _, c := range []struct {
 		processor component.Processor
 		epoch     uint64

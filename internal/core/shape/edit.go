@@ -27,6 +27,8 @@ type Edit struct {
 	InTurn bool `json:"in_turn,omitempty" since:"5"`
 	// Widens lets the values that a pairer has emitted take wider types along with other variables.
 	Widens bool `json:"widens,omitempty" since:"5"`
+	// ZoneRules is the TZif file of the Zone that its States have, so that every host migrates alike.
+	ZoneRules []byte `json:"zone_rules,omitempty" since:"5"`
 	// States is by the component's name in the new program, or in the old one if it is removed.
 	States map[string]StateEdit `json:"states,omitempty"`
 }

@@ -10,4 +10,6 @@ type ZoneRules struct {
 	Name    string `json:"name"`
 	Release string `json:"release"`
 	TZif    []byte `json:"tzif"`
+	// Since is the first epoch that has had them.
+	Since uint64 `json:"since,omitempty" since:"5"`
 }

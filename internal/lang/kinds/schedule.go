@@ -93,6 +93,12 @@ func (s *schedule) next(from time.Time) (at time.Time, found bool) {
 	return at, false
 }
 
+// has reports whether an instant is one of the schedule's.
+func (s *schedule) has(at time.Time) bool {
+	next, _ := s.next(at.Add(-time.Nanosecond))
+	return next.Equal(at)
+}
+
 func (s *schedule) arm(ctx component.Context) {
 	ctx.CancelTimer("")
 	if at, found := s.next(ctx.Now()); found {
@@ -113,6 +119,9 @@ func (s *schedule) Begin(ctx component.Context) (err error) {
 	due, set := ctx.Timer("")
 	if !set {
 		due = ctx.Now()
+	} else if sooner := s.byPresentRules(ctx, due); due.After(ctx.Now()) && sooner.Before(due) && s.has(sooner) {
+		due = sooner
+		ctx.SetTimer("", due)
 	}
 	if loadRuns(ctx, due).save(ctx); !set || due.After(ctx.Now()) {
 		s.arm(ctx)

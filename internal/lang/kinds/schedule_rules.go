@@ -29,7 +29,7 @@ func (s *schedule) noteOffset(ctx component.Context, at time.Time) {
 // byPresentRules returns the moment at which clocks show what they were to show at due, unless due is still one of the schedule's, as a sunrise is.
 func (s *schedule) byPresentRules(ctx component.Context, due time.Time) time.Time {
 	local, noted := ctx.Load(offsetKey)
-	if next, _ := s.next(due.Add(-time.Nanosecond)); !noted || next.Equal(due) {
+	if !noted || s.has(due) {
 		return due
 	}
 	return local.Index(1).Time().Add(-s.offsetAt(due))

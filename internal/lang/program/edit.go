@@ -15,8 +15,10 @@ import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lang/expr"
 	"github.com/hearthnet/bodyline/internal/lang/value"
+	"github.com/hearthnet/bodyline/internal/lang/zone"
 )
 
 // inTurnSince is the first language whose Bodies all know shape.Edit.InTurn and Widens.
@@ -89,6 +91,9 @@ func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back b
 			}
 			if state.Same = readsRenamed(next.Components, after, edit.Was) && e.built().Config == e.before.Config; state != (shape.StateEdit{}) {
 				edit.States[after.Name] = state
+			}
+			if state.Zone != "" && edit.ZoneRules == nil && next.Language >= view.ZoneRulesSince {
+				edit.ZoneRules, _ = zone.Rules(state.Zone) // It has been loaded, so only UTC may have none.
 			}
 		})
 	}
