@@ -61,7 +61,7 @@ func (s Source) Answer(question []byte) (answer []byte, ok bool) {
 			told.Lower(record.Through(s.Await(c)))
 		}
 		answer = wire.AppendInt(told.Append(wire.AppendUints(answer, uint64(c))), seen)
-		answer = appendWaits(answer, upstream.waits, c, log.Graph.Nodes[c])
+		answer = appendWaits(answer, upstream.waits, c, log.Graph)
 	}
 	return answer, in.Err() == nil
 }
@@ -101,7 +101,8 @@ func (s survey) elsewhere(c int) (earliest record.Origin, seen int64) {
 		}
 		for edge := node.In; edge < node.In+node.Ins; edge++ {
 			stream := log.Graph.Edges[edge].Stream
-			queued, stuck := log.Cursors[edge] < log.Flows[stream].Head, stopped || s.waits.Values[edge].Begun
+			queued := log.Cursors[edge] < log.Flows[stream].Head
+			stuck := stopped || s.waits.Values[edge].Begun || !queued && s.waits.Presents[edge].Begun
 			if log.Graph.ClosesLoop(edge) || stuck && queued { // older values may yet come where only a present value is stuck
 				continue
 			}
@@ -139,8 +140,8 @@ func (s survey) waitingOn(edge int, matters bool) (origin record.Origin, waits b
 	return origin, waits
 }
 
-// appendWaits encodes how far a component's timers may go, and then each of its edges.
-func appendWaits(dst []byte, waits stall.Waits, c int, node graph.Node) []byte {
+// appendWaits encodes how far a component's timers may go, and then the values and present values of each edge.
+func appendWaits(dst []byte, waits stall.Waits, c int, g *graph.Graph) []byte {
 	add := func(wait stall.Wait, found bool) {
 		if dst = wire.AppendBool(dst, found); found {
 			dst = wait.After.Append(dst)
@@ -148,9 +149,12 @@ func appendWaits(dst []byte, waits stall.Waits, c int, node graph.Node) []byte {
 	}
 	wait, found := waits.Timers[c]
 	add(wait, found)
-	for edge := node.In; edge < node.In+node.Ins; edge++ {
+	for edge := range g.Nodes[c].Edges {
 		wait, found = waits.Values[edge]
-		add(wait, found)
+		if add(wait, found); g.Language >= stall.PresentsSince {
+			wait, found = waits.Presents[edge]
+			add(wait, found)
+		}
 	}
 	return dst
 }

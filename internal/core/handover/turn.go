@@ -87,6 +87,8 @@ type Act struct {
 	// At is the time of its deploy, as of Epoch. It is taken in the call that ends the component's Version.
 	At             int64
 	Epoch, Version uint64
+	// Withheld is set if a component in front of it would have emitted the value, but for another reader.
+	Withheld bool
 }
 
 // Acts lists those of a plan's components, oldest first for each.
@@ -100,7 +102,7 @@ func (p Plan) Acts(components []shape.Component) (acts []Act) {
 				then := p[at(debt.Picture, debt.Component)]
 				for _, prime := range p.primesOf(debt) {
 					if input := debt.Inputs[prime.Input]; prime.Acts && then.At != 0 && !components[c].IsSetting(input) && (!then.starts() || !components[c].Plain) {
-						acts = append(acts, Act{Inlet{c, input}, then.At, then.Epoch, p[c].Version + uint64(i)})
+						acts = append(acts, Act{Inlet{c, input}, then.At, then.Epoch, p[c].Version + uint64(i), prime.Only != nil})
 					}
 				}
 			}

@@ -10,6 +10,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/stall"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
@@ -132,9 +133,11 @@ func (l *Leader) refusals() (list record.Troubles) {
 // waitingTroubles lists the components that run, but have values or timers that wait for one that does not.
 func (l *Leader) waitingTroubles() (list record.Troubles) {
 	g, waits, awaited := l.speculative.Graph, l.storage.Waits(l.saved.Graph, l.speculative), map[int]int{}
-	for _, edge := range slices.Sorted(maps.Keys(waits.Values)) {
-		if wait := waits.Values[edge]; wait.Begun {
-			awaited[g.Edges[edge].Reader] = wait.For
+	for _, byEdge := range []map[int]stall.Wait{waits.Presents, waits.Values} {
+		for _, edge := range slices.Sorted(maps.Keys(byEdge)) {
+			if wait := byEdge[edge]; wait.Begun {
+				awaited[g.Edges[edge].Reader] = wait.For
+			}
 		}
 	}
 	for c, wait := range waits.Timers {

@@ -52,6 +52,12 @@ func (t *Speculative) owedOn(edge int) (origin record.Origin, owed bool) {
 	return record.Through(t.View.Clock.Corrected(act.At, act.Epoch) - 1), true
 }
 
+// WithheldOn is owedOn for a present value that the components in front of the edge have withheld.
+func (t *Speculative) WithheldOn(edge int) (origin record.Origin, owed bool) {
+	origin, owed = t.owedOn(edge)
+	return origin, owed && t.acts()[edge].Withheld
+}
+
 // LastEntered is LastSent, but counts present values too.
 func (t *Speculative) LastEntered() int64 {
 	last := t.LastSent()

@@ -72,6 +72,11 @@ func (in *inlet) isBehind() bool {
 	return in.cursor < in.ahead || in.queued && in.head.Time < in.unit.deployed && !in.followsPresents()
 }
 
+// leadsToPresents reports whether only their times tell how many of the inlet's values go before the unit's next present ones.
+func (in *inlet) leadsToPresents() bool {
+	return in.unit.yielding && in.cursor >= in.ahead && in.isBehind()
+}
+
 func (u *unit) isBehind() bool {
 	for i := range u.inlets {
 		if u.inlets[i].isBehind() {
@@ -86,8 +91,8 @@ func (u *unit) isBehind() bool {
 func (u *unit) isStalled() bool {
 	r, deploy := u.runner, u.deploy()
 	return slices.ContainsFunc(u.place.Owed, func(input int) bool {
-		until := u.inlets[input].until
-		return until != nil && deploy.Compare(until) > 0
+		in := &u.inlets[input]
+		return in.until != nil && deploy.Compare(in.until) > 0 || in.presentsUntil != nil && deploy.Compare(in.presentsUntil) > 0
 	}) || slices.ContainsFunc(u.place.Awaits, func(name string) bool {
 		c, kept := r.graph.Index(name)
 		if !kept {

@@ -204,7 +204,7 @@ func (u *unit) choose() (next choice, any bool) {
 	} else if len(u.waiting) > 1 {
 		next.limit = u.waiting[1].head
 	}
-	if next.inlet != nil && u.yielding && next.inlet.cursor >= next.inlet.ahead && next.inlet.isBehind() {
+	if next.inlet != nil && next.inlet.leadsToPresents() {
 		next.limit.Lower(u.deploy())
 	}
 	if next.inlet != nil && next.inlet.until != nil {

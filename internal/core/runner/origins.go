@@ -18,12 +18,18 @@ type origins struct {
 	// forks is nil if the inlet may be used meanwhile.
 	forks *record.Forks
 	limit record.Origin
+	// presents, unless it is zero, is the time of present values that must come between. A passing value is within any limit.
+	presents int64
 	// clock is the unit's, as of the values that were skipped.
 	clock int64
 }
 
 func (in *inlet) origins(limit record.Origin) origins {
-	return origins{runs: in.window.runs.From(in.cursor + 1), next: in.cursor + 1, last: in.window.last(), branches: in.branches, forks: &in.forks, limit: limit, clock: in.unit.clock}
+	o := origins{runs: in.window.runs.From(in.cursor + 1), next: in.cursor + 1, last: in.window.last(), branches: in.branches, forks: &in.forks, limit: limit, clock: in.unit.clock}
+	if in.leadsToPresents() {
+		o.presents = in.unit.deployed
+	}
+	return o
 }
 
 // peek returns the origin of the next value, and how many from that on have its times and are within the limit.
@@ -39,6 +45,9 @@ func (o *origins) peek() (origin record.Origin, count uint64) {
 	o.forks.Follow(&origin, branch)
 	if origin.Now = max(stall.NowBefore(&origin, &o.limit), o.clock); len(o.runs) > 1 {
 		count = min(count, o.runs[1].First-o.next)
+	}
+	if origin.IsPassing() && o.presents != 0 && origin.Time >= o.presents {
+		return origin, 0
 	}
 	return origin, origin.Within(count, &o.limit)
 }

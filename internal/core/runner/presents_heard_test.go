@@ -2,10 +2,14 @@ package runner
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
 // See journal/bugs/other-reader-voids-present.md.
@@ -84,13 +88,81 @@ func TestAReaderGetsAPresentValueThroughAStateThatItSharesWithOneThatHasHeard(t 
 }
 
 func TestAWithheldValueFollowsOlderOnesThatAreStuckInFrontOfTheJoin(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "chime has 7 1, not 1 7") {
-		return
-	}
+	t.Parallel()
 	o := newOwner(t, heardWindow)
 	o.sleep("doors")
 	o.tellLater("front", "1")
 	o.put(withWindow(heardWindow))
 	o.sleep("")
 	o.shows("chime", "1 7")
+}
+
+// putScattered is put while a component has no host, and the others have any.
+func (o *owner) putScattered(source, absent string) {
+	o.running = o.checked(source, false)
+	o.now += int64(time.Millisecond)
+	o.command(record.Command{Deploy: &record.Deploy{Program: o.running}})
+	o.config.Instances = program.Load(o.running, o.kinds)
+	o.scatter(absent)
+}
+
+func (o *owner) scatter(absent string) {
+	for _, c := range o.running.Components {
+		if o.placement = append(o.placement, byte(1+o.random.IntN(3))); strings.TrimSuffix(c.Name, ".twin") == absent {
+			o.placement[len(o.placement)-1] = 0
+		}
+	}
+	o.now += int64(2 * time.Second)
+	o.replan(3)
+	o.runUntil(o.now)
+}
+
+// Without the panel, the join emits the present value itself.
+func TestAWithheldValueHasThePlaceThatTheJoinWouldHaveGivenIt(t *testing.T) {
+	t.Parallel()
+	const source = plainDoors + `map "far" {; from = doors; to = value;}; map "near" {; from = far; to = value;}; input "smoke" { type = int };
+		fold "sum" {; from = near; start = 0; next = 10 * state + value;}; output "sums" { from = sum }; output "siren" { from = [near, smoke] };
+		gate "loud" {; from = smoke; by = sum; when = latest % 10 == 7;}; output "alarms" { from = loud };`
+	for seed := range uint64(120) {
+		absent, panel := []string{"doors", "far", "near"}[seed%3], []string{"", `output "panel" { from = [near, window] };`}[seed/3%2]
+		o := newOwner(t, source+panel)
+		o.random = rand.New(rand.NewPCG(seed, 5))
+		o.scatter(absent)
+		o.tellLater("front", "1")
+		if o.putScattered(withWindow(source+panel), absent); seed/6%2 == 0 {
+			o.putScattered(withWindow(source+panel)+`input "more" { type = int }`, absent)
+		}
+		o.tellLater("smoke", "9")
+		o.tellLater("back", "2")
+		o.shows("siren", "9")
+		o.scatter("")
+		o.shows("siren", "9 1 7 2")
+		o.shows("sums", "1 17 172")
+		o.shows("alarms", "9")
+	}
+}
+
+func TestAWithheldValueFillsASlotAfterOlderOnesThatAreStuck(t *testing.T) {
+	t.Parallel()
+	const source = heardWindow + `input "in" { type = int }; gate "it" {; from = in; by = doors; when = latest == 7;}; output "out" { from = it }`
+	for seed := range uint64(20) {
+		o := newOwner(t, source)
+		o.random = rand.New(rand.NewPCG(seed, 5))
+		o.scatter("doors")
+		o.tellLater("front", "1")
+		o.putScattered(withWindow(source), "doors")
+		o.scatter("")
+		o.tellLater("in", "5")
+		o.shows("out", "5")
+	}
+}
+
+func TestAWithheldValueDoesNotWaitForAnotherSourceOfARunningJoin(t *testing.T) {
+	t.Parallel()
+	source := strings.Replace(heardWindow, `input "front" { type = int }`, `input "photos" { type = int }; map "front" {; from = photos; to = value;}`, 1)
+	o := newOwner(t, source)
+	o.scatter("front")
+	o.tellLater("photos", "1")
+	o.putScattered(withWindow(source), "front")
+	o.shows("chime", "7")
 }

@@ -42,6 +42,7 @@ func (r *Runner) noteStops(paused []int) {
 		u.told, u.timersUntil = record.FirstOrigin, nil
 		for i := range u.inlets {
 			u.inlets[i].goUntil(nil)
+			u.inlets[i].presentsUntil = nil
 		}
 	}
 }
@@ -69,6 +70,8 @@ func (u *unit) readWaits(in *wire.Reader) {
 	}
 	u.timersUntil = next()
 	for i := range u.inlets {
-		u.inlets[i].goUntil(next())
+		if u.inlets[i].goUntil(next()); u.runner.graph.Language >= stall.PresentsSince {
+			u.inlets[i].presentsUntil = next()
+		}
 	}
 }

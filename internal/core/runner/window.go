@@ -53,8 +53,8 @@ type inlet struct {
 	// While it is queued, head is the origin of its next value.
 	queued bool
 	head   record.Origin
-	// until, unless nil, is the last origin that may be taken while some component does not run.
-	until *record.Origin
+	// until, unless nil, is the last origin that may be taken while some component does not run. presentsUntil is that for present values alone.
+	until, presentsUntil *record.Origin
 }
 
 func (in *inlet) available() uint64 { return in.window.last() - in.cursor }

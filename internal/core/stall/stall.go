@@ -79,8 +79,8 @@ type Wait struct {
 	Begun bool
 }
 
-// Waits has the waits of values, by edge, and of timers, by component.
-type Waits struct{ Values, Timers map[int]Wait }
+// Waits has the waits of values and of withheld present values, by edge, and of timers, by component.
+type Waits struct{ Values, Presents, Timers map[int]Wait }
 
 // stuck is a value or timer that cannot go on until the component cause runs again.
 type stuck struct {
@@ -114,7 +114,7 @@ func (s Stops) Find(log *ledger.Speculative) Waits {
 		return Waits{}
 	}
 	n := len(s.Graph.Nodes)
-	f := search{s, Waits{map[int]Wait{}, map[int]Wait{}}, log, make([]big.Int, n), make([]reach, n), beforeJoins(s.Graph), findFunnels(s.Graph), make([][]stuck, n)}
+	f := search{s, Waits{map[int]Wait{}, map[int]Wait{}, map[int]Wait{}}, log, make([]big.Int, n), make([]reach, n), beforeJoins(s.Graph), findFunnels(s.Graph), make([][]stuck, n)}
 	for c := range n {
 		f.findSources(c)
 		if f.findReach(c); downstream[c] || s.holdsUp(c) {
@@ -155,6 +155,7 @@ func (f *search) visit(c int) {
 		return
 	default:
 		all = f.holdValues(c, edges, all)
+		f.holdPresents(edges, all)
 		f.holdTimers(c, all)
 	}
 	if spec.Edge != shape.Effect {
