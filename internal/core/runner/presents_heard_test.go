@@ -87,6 +87,17 @@ func TestAReaderGetsAPresentValueThroughAStateThatItSharesWithOneThatHasHeard(t 
 	o.shows("out", "7")
 }
 
+func TestASharedStateDoesNotRepeatAPresentValueForAReaderThatHasHeard(t *testing.T) {
+	t.Parallel()
+	for _, it := range []string{`changed "it" { from = doors };`, `debounce "it" {; from = doors; for = "1s";};`} {
+		source := plainDoors + it + `output "lock" { from = [it, window] }; output "out" { from = it }`
+		o := newOwner(t, source)
+		o.put(strings.Replace(withWindow(source), "[it, window]", "it", 1))
+		o.live(o.now + int64(time.Minute))
+		o.shows("lock", "7")
+	}
+}
+
 func TestAWithheldValueFollowsOlderOnesThatAreStuckInFrontOfTheJoin(t *testing.T) {
 	t.Parallel()
 	o := newOwner(t, heardWindow)
