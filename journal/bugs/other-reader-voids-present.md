@@ -15,8 +15,18 @@ Emitting if any reader lacks the value would repeat an action for the others, so
 
 **Still open.** A component with state or timers that both readers share still withholds the value from both. If it emitted, the panel would act twice. Its readers cannot work out what it would emit while values are on their way to its state. That was only argued.
 
-An independent tester (a model), on this fix, showed that the withheld value overtakes older ones that are stuck in front of the join, so that a heater ends on the older value.
-We kept the fix. Without it that heater ends on the same value, and also does so when nothing is stuck. No fix has been tried for the order, and `TestAWithheldValueFollowsOlderOnesThatAreStuckInFrontOfTheJoin` is marked to fail.
-
 **Tests.** `TestAReaderOfAJoinGetsAPresentValueThatAnotherHasHeard` failed before, and the rest of `runner/presents_heard_test.go` covers slots, two sources and absences.
 `TestAReaderGetsAPresentValueThroughAStateThatItSharesWithOneThatHasHeard` is marked to fail.
+
+## Older values that are stuck
+
+An independent tester (a model), on this fix, showed that the withheld value overtook older ones that were stuck in front of the join, so that a heater ended on the older value.
+
+**Cause.** Only values on different connections waited for each other. The reader has the present value in hand, and the stuck ones come by the same connection.
+
+**Fix.** The leader's answer has a wait for present values alone (`stall/withheld.go`), which `status` shows. It holds while something older is stuck at the join or behind it. No value waits for it, so a siren goes on.
+A newer value that was [marked as passing](join-and-bypass-swap.md) could also slip in ahead of a present one, and now stops there.
+
+**Cost.** Each answer has one more byte for each connection.
+
+**Tests.** `TestAWithheldValueFollowsOlderOnesThatAreStuckInFrontOfTheJoin` and `TestAWithheldValueHasThePlaceThatTheJoinWouldHaveGivenIt` failed before. On three real hosts the order was then right too, with the leader killed during the wait.
