@@ -81,6 +81,36 @@ output "news" {
 	}
 }
 
+// See journal/bugs/call-misses-a-twins-failure.md.
+func TestACallGetsItsFailureInAJoinThatHasATwin(t *testing.T) {
+	t.Parallel()
+	needCurl(t)
+	d := newDevice(t, "pi").found("storage")
+	d.deploy(`input "order" { type = { call = string, seats = int } }
+input "walk_in" { type = { call = string, seats = int } }
+map "share" {
+  from = [order, walk_in]
+  to   = { call = value.call, each = 1 % value.seats }
+}
+output "tickets" {
+  from = share
+  keep = "1h"
+}
+variable "logging" { start = true }
+gate "log" {
+  from = share
+  by   = logging
+  emit = value.each
+}
+output "logged" { from = log }`)
+	app := issue(t, d.dir, "use")
+	for try := range 2 {
+		if status, _ := app.curlCall("key", 0); status != 422 {
+			t.Fatalf("try %d gave %d", try+1, status)
+		}
+	}
+}
+
 func TestACallGetsItsFailureThoughItsInputWasRenamedToo(t *testing.T) {
 	t.Parallel()
 	const source = `input %[1]q {

@@ -70,10 +70,10 @@ func callPathsThrough(program *body.Program, component string) (paths []callPath
 			continue
 		}
 		path := callPath{output.Name, map[string]bool{}, output.KeepCount > 0 || output.KeepFor > 0}
+		seen := map[int]bool{}
 		program.Upstream(c, func(up int) bool {
-			name := program.Components[up].Name
-			first := !path.way[name]
-			path.way[name] = true
+			first, reporter := !seen[up], shape.Link{Component: up}.Written(program.Components).Component // A twin's failures are its original's.
+			seen[up], path.way[program.Components[reporter].Name] = true, true
 			return first
 		})
 		if path.way[component] {
