@@ -89,9 +89,12 @@ func BeginLarge(r *bufio.Reader, size int) (*Large, error) {
 	return l, err
 }
 
+// Got counts the bytes that have come.
+func (l *Large) Got() int { return int(l.got.Load()) }
+
 // Stump describes what has come of the values.
 func (l *Large) Stump() Stump {
-	have := max(min(int(l.got.Load()), l.Bytes-headBytes), 0)
+	have := max(min(l.Got(), l.Bytes-headBytes), 0)
 	return Stump{l.Place, have, crc32.ChecksumIEEE(l.rest[:have])}
 }
 

@@ -62,7 +62,10 @@ type Intakes struct {
 // NewIntakes sizes the room by the memory that the host may use, in bytes.
 func NewIntakes(budget int64) *Intakes {
 	bodies := max(budget/(4*frameRoom), leastBodies)
-	return &Intakes{frames: semaphore.NewWeighted(bodies * frameRoom), lines: semaphore.NewWeighted(bodies * largeLines), Programs: semaphore.NewWeighted(1)}
+	return &Intakes{
+		frames: semaphore.NewWeighted(bodies * frameRoom), lines: semaphore.NewWeighted(bodies * largeLines), Programs: semaphore.NewWeighted(1),
+		uploads: uploads{spare: int(budget / 4 / shape.MaxValueBytes * shape.MaxValueBytes)},
+	}
 }
 
 func (all *Intakes) of(id ident.Body) Intake {

@@ -13,8 +13,10 @@ import (
 )
 
 // uploads holds a host's large frames until they are answered, so that a client whose connection breaks sends only the rest.
-// Those of sessions that have ended are kept for timing.BlobPatience, and take at most frameRoom between them.
+// Those of sessions that have ended are kept for timing.BlobPatience, and take at most frameRoom and spare between them.
 type uploads struct {
+	spare int
+
 	mu sync.Mutex
 	// all has the oldest first.
 	all []upload
@@ -90,7 +92,8 @@ func (u *uploads) drop(unwanted func(upload) bool) {
 	u.all = slices.DeleteFunc(u.all, unwanted)
 }
 
-// end notes that a session is over. The oldest that others have left make room for what it leaves.
+// end notes that a session is over. The oldest that others have left make room for what it leaves, except
+// the one that has come furthest. So however many clients keep breaking, one of them always gains.
 func (u *uploads) end(by *source) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -99,14 +102,28 @@ func (u *uploads) end(by *source) {
 		return
 	}
 	time.AfterFunc(timing.BlobPatience, func() { u.drop(own) })
-	room := frameRoom
+	furthest := u.furthest()
+	room := frameRoom + u.spare - len(furthest.Payload)
 	for i, up := range slices.Backward(u.all) {
-		if size := len(up.Payload); up.by.ended && size > room {
+		switch size := len(up.Payload); {
+		case !up.by.ended || up.Large == furthest:
+		case size > room:
 			u.all = slices.Delete(u.all, i, i+1)
-		} else if up.by.ended {
+		default:
 			room -= size
 		}
 	}
+}
+
+// furthest returns the unfinished upload of an ended session of which most has come, and the oldest among equals. It is empty if there is none.
+func (u *uploads) furthest() *protocol.Large {
+	best := new(protocol.Large)
+	for _, up := range u.all {
+		if up.by.ended && up.Got() < up.Bytes && up.Got() > best.Got() {
+			best = up.Large
+		}
+	}
+	return best
 }
 
 // readLarge waits for a frame's turn, which lasts until done is called.
