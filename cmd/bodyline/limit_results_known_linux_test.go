@@ -30,7 +30,9 @@ func TestManyLargeResultsFitASmallHost(t *testing.T) {
 	d.send("in", "1")
 	d.do("recv", "out", "--count", fmt.Sprint(maps))
 	d.host.stop()
-	if peak := d.host.cmd.ProcessState.SysUsage().(*syscall.Rusage).Maxrss >> 10; peak > 96 {
+	if peak := d.host.cmd.ProcessState.SysUsage().(*syscall.Rusage).Maxrss >> 10; peak > 220 {
+		t.Errorf("the host took %d MiB, as if its machine were large", peak)
+	} else if peak > 96 {
 		t.Errorf("of a machine with 96 MiB, the host took %d", peak)
 	}
 }

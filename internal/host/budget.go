@@ -1,7 +1,6 @@
 package host
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"runtime/debug"
@@ -179,7 +178,13 @@ func (b *Body) reshare() bool {
 	return next.memory != old.memory || next.reserved != old.reserved || !maps.Equal(next.unable, old.unable)
 }
 
-func (b *Body) portion() portion { return *cmp.Or(b.granted.Load(), &portion{}) }
+// portion goes by the host's budget alone until the first survey, since a host that has just started may have the most to do.
+func (b *Body) portion() portion {
+	if granted := b.granted.Load(); granted != nil {
+		return *granted
+	}
+	return portion{memory: credit.Share(b.host.budget.bytes, 1, 0, 0)}
+}
 
 func hasModules(program *body.Program) bool {
 	return program != nil && slices.ContainsFunc(program.Instances, func(i component.Instance) bool { return i.MemoryBytes > 0 })

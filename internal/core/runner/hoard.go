@@ -3,21 +3,41 @@ package runner
 import (
 	"sync/atomic"
 	"unsafe"
+
+	"github.com/hearthnet/bodyline/internal/core/credit"
 )
 
 // What errands make waits in memory until the loop has room for it, and one value can send every unit on one. So
 // the heavy results of a Runner share a bound. A call that ends past it is dropped, and made again when there is room.
 
 const (
-	hoardBytes = 64 << 20
+	hoardBytes, leastHoardBytes = 64 << 20, 8 << 20
+	// On a small host, one long expression may run for each placeBytes of that room.
+	placeBytes = 16 << 20
 	// An errand's first lightBytes are free, so that small values do not wait for large ones.
 	lightBytes = 128 << 10
 )
 
 // hoard is the bytes that errands have been granted.
-type hoard struct{ atomic.Int64 }
+type hoard struct {
+	atomic.Int64
+	// share is the Body's credit.Memory on this host.
+	share atomic.Int64
+}
 
-func (h *hoard) hasRoom() bool { return h.Load() < hoardBytes }
+// SetShare scales the room for heavy results to the Body's share of its host's memory.
+func (r *Runner) SetShare(share credit.Memory) { r.hoard.share.Store(int64(share)) }
+
+func (h *hoard) room() int64 {
+	return int64(max(credit.Memory(h.share.Load()).Of(hoardBytes), leastHoardBytes))
+}
+
+func (h *hoard) hasRoom() bool { return h.Load() < h.room() }
+
+// hasPlace reports whether a long expression may start beside so many. With a whole share, only the cores bound them.
+func (h *hoard) hasPlace(building int64) bool {
+	return h.room() == hoardBytes || building < h.room()/placeBytes
+}
 
 // weigh returns about how much memory a call's acts take.
 func weigh(acts []act, bytes int) int64 {

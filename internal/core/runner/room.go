@@ -22,7 +22,8 @@ const longBytes = 50_000_000 * vm.ItemBytes
 // Nor do present values, which are mostly quick.
 func (u *unit) hasCallRoom() bool {
 	r := u.runner
-	return r.callRoom == 0 || u.instance.Apart || u.unprimed || r.building < max(r.callRoom/longBytes, 1)
+	return u.instance.Apart || u.unprimed || r.building == 0 ||
+		r.hoard.hasPlace(r.building) && (r.callRoom == 0 || r.building < r.callRoom/longBytes)
 }
 
 // SetCallRoom bounds the bytes that one call may build. Zero means no bound.

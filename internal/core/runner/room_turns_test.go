@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
@@ -55,4 +56,38 @@ func TestPresentValuesDoNotWaitForTheTurnOfALongCall(t *testing.T) {
 	o.sites[0].building++ // as if a long call were under way
 	o.rest()
 	o.shows("out", "false")
+}
+
+// journal/bugs/many-large-results-kill-host.md
+func TestASmallHostMakesAndKeepsFewLargeResultsAtOnce(t *testing.T) {
+	t.Parallel()
+	const count, each = 10, 5 << 20
+	source := ""
+	for n := range count {
+		source += fmt.Sprintf("map \"m%d\" {\n from = in\n to = range(180000 + value)\n}\n", n)
+	}
+	for share, want := range map[credit.Memory]int{8 << 20: 1, 32 << 20: 2, credit.WholeShare: count} {
+		h, running, kept := startFar(t, source, 1<<20), 0, int64(0)
+		h.SetShare(share)
+		h.feed(1)
+		h.Round(0)
+		for h.Ready(0) || len(h.errands) > 0 {
+			for h.Ready(0) && h.hoard.Load() == 0 {
+				h.Round(0)
+			}
+			running = max(running, len(h.errands))
+			pass(&h.errands, len(h.errands))
+			kept = max(kept, h.hoard.Load())
+			h.Round(0)
+			h.Saved(h.steps, h.steps)
+		}
+		if running != want || kept > int64(share)+each {
+			t.Errorf("with a share of %d MiB, %d calls ran at once, and results took %d MiB", share>>20, running, kept>>20)
+		}
+		for n := range count {
+			if h.taken(n+1) != 1 {
+				t.Errorf("with a share of %d MiB, m%d has not taken its value", share>>20, n)
+			}
+		}
+	}
 }
