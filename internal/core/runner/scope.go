@@ -32,16 +32,12 @@ type scope struct {
 	bytes, large int
 	scratch      []byte
 	evaluator    component.Evaluator
-	// shared is the last large value, which costs nothing more on further ports.
-	shared     component.Value
-	sharedSize int
 }
 
 // begin readies the scope for a call, at the present time.
 func (s *scope) begin(origin *record.Origin, present int64) {
 	s.origin, s.now, s.ringing = *origin, s.unit.timeAt(origin.Now, present), false
 	s.bytes, s.large, s.evaluator.Spent = 0, 0, 0
-	s.shared, s.sharedSize = component.Value{}, 0
 }
 
 // ring makes the call one for a timer, which is never early.
@@ -142,10 +138,7 @@ func (s *scope) measure(t *component.Type, v component.Value, spare int) int {
 		refuse("a value of %d bytes is over the limit of %d MiB", size, shape.MaxValueBytes>>20)
 	}
 	if size > max(s.unit.runner.LargeBytes, estimatedBytes) {
-		if size == s.sharedSize && v.Equal(s.shared) {
-			return size
-		}
-		s.large, s.shared, s.sharedSize = s.large+size, v, size
+		s.large += size
 	}
 	s.spend(size)
 	return size
