@@ -18,9 +18,6 @@ import (
 // a switch is not refused. Behind a reader that moves, senders take turns.
 const trickle = 16
 
-// mostUnplaced values may wait for a component without a host, so that it soon works them off when one returns.
-const mostUnplaced = 2000
-
 // Paths gives each input credit for what the components that it feeds can soon take. Its zero value is ready to use.
 type Paths struct {
 	// backlogs follow the edges of the program reviewed, and rooms its components.
@@ -115,9 +112,6 @@ func (p *Paths) Review(f Traffic) {
 			if p.rooms[edge.Reader].drains = f.setsPace(edge.Reader); p.rooms[edge.Reader].drains && !f.Waits.Values[i].Begun {
 				old += held
 			}
-		}
-		if _, placed := speculative.View.Plan.HostOf(edge.Reader); !placed && held > mostUnplaced {
-			behind = p.narrow(writer, 0, i) || behind
 		}
 		// Further on, it is not known how many values one that enters will become.
 		switch inbox := graph.Nodes[writer].Inbox == edge.Stream; {
