@@ -9,6 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 const sealedBranch = `
@@ -47,18 +48,26 @@ func sealUnderPlans(counts, dates bool) func(uint64) Result {
 }
 
 func makeUnderPlans(kind func(*world) component.Kind) func(uint64) Result {
+	return makeBeside(kind, sealedBranch, func(w *world, n int) { w.alsoOffer(w.machines[0], fmt.Sprint("x", n)) })
+}
+
+func (w *world) alsoOffer(m *machine, more ...string) {
+	w.command(record.Command{Update: &record.Update{Name: m.name, Offers: new(append(slices.Clone(m.offers), more...))}}, func(record.Result) {})
+}
+
+// makeBeside deploys a branch with a large value, and calls replan every second.
+func makeBeside(kind func(*world) component.Kind, branch string, replan func(w *world, n int)) func(uint64) Result {
 	adjust := func(w *world) { w.widenWindows(); w.tuning.PieceBytes = 1 << 10 }
 	return scripted(3, adjust, func(w *world) {
 		w.must(w.kinds.Add(kind(w)))
-		sealing, err := dialect.Compile("sim.hcl", []byte(w.first.Source+sealedBranch), w.kinds, nil)
+		sealing, err := dialect.Compile("sim.hcl", []byte(w.first.Source+branch), w.kinds, nil)
 		w.must(err)
 		w.draining, w.outsidePromises, w.linkRate = true, true, thinRate
 		w.review()
 		w.command(record.Command{Deploy: &record.Deploy{Program: sealing}}, func(record.Result) {})
 		for n := range 20 {
 			w.wait(time.Second)
-			m := w.machines[0]
-			w.command(record.Command{Update: &record.Update{Name: m.name, Offers: new(append(slices.Clone(m.offers), fmt.Sprint("x", n)))}}, func(record.Result) {})
+			replan(w, n)
 		}
 		if w.ask(body.Question{Traffic: true}).Traffic["seal"].Out != 1 {
 			w.fail("the large value has not been saved")
@@ -106,5 +115,42 @@ func TestSuchAValueIsSavedIfATimerMakesItAfterASmallCall(t *testing.T) {
 		build := kind.Build
 		kind.Build = func(b component.Builder) component.Processor { return lateSealer{build(b)} }
 		return kind
+	}))
+}
+
+const needyBranch = `
+variable "once" { start = 0 }
+sealer "seal" {
+  from  = once
+  needs = ["key"]
+}
+output "sealed" { from = seal }
+`
+
+func plainSealer(w *world) component.Kind { return w.sealerKind(false, false) }
+
+// The offer that the maker needs goes to and fro between two followers.
+func TestSuchAValueIsSavedThoughItsMakerKeepsMoving(t *testing.T) {
+	t.Parallel()
+	requireSeeds(t, 3, makeBeside(plainSealer, needyBranch, func(w *world, n int) {
+		followers := filter(w.machines, func(m *machine) bool { return m != w.leader() })
+		w.alsoOffer(followers[n%2], "key")
+		w.alsoOffer(followers[1-n%2])
+	}))
+}
+
+// No process lasts for as long as the value needs to leave it. See journal/blobs.md.
+func TestSuchAValueIsSavedThoughItsMakersHostKeepsRestarting(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "the large value has not been saved") {
+		return
+	}
+	var maker *machine
+	requireSeeds(t, 1, makeBeside(plainSealer, needyBranch, func(w *world, n int) {
+		if n == 0 {
+			maker = w.follower()
+			w.alsoOffer(maker, "key")
+		} else if n%2 == 0 {
+			w.kill(maker)()
+		}
 	}))
 }
