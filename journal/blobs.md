@@ -121,7 +121,9 @@ Two others were argued and not built. Putting plans off while a value travels ca
 ## What is left
 
 - A component that has made a new blob stands still until that is saved: three round trips and two syncs, where a parcel took about half of that.
-- A value that differs throughout each time that it is made starts again with each plan, if its maker moves. One that depends on the time also does after ten minutes.
+- A value that differs throughout each time that it is made starts again when its maker's host restarts, or the maker moves to a host that has not made it yet. Moving to and fro does no harm (`TestSuchAValueIsSavedThoughItsMakerKeepsMoving`).
+  `TestSuchAValueIsSavedThoughItsMakersHostKeepsRestarting` is marked to fail. A fix would write each keepsake to disk, which a member without `storage` does not offer, and none was tried.
+  One that depends on the time also starts again after ten minutes, which 16 MiB need only on a link of under 0.22 Mbit/s.
 - A client [carries on after a broken connection](bugs/large-value-starts-again.md), but sends a value from its start to another host.
 - Large values of format 1 that still wait in a backlog or as state reach their readers whole, on the line. So do a program's outline, and one call's many small keys, though those are [folded](bugs/small-keys-travel-whole.md).
 - The maker's link still carries about 1.4 times each value.

@@ -18,10 +18,25 @@ The same three values now cross in 1.1 to 1.4 times their bytes, and come back i
 | Small frames for the pieces, each acknowledged | Every large value would pay for it, and a piece still needs a place to wait. |
 | Writing the pieces into the blob's file | That would outlast the host's restart, but a blob has no name or reservation until it is whole and checked. |
 
-**Cost.** A host holds up to 32 MiB from ended connections, for 30 s. The oldest makes room for the newest, so three clients whose largest values keep breaking together can still undo each other's progress.
+**Cost.** A host holds the uploads of ended connections for 30 s. They take up to 32 MiB on a small machine, 48 on one with 1 GiB, and 160 at most.
 
 **What stays.** A send starts again if the client moves to another host, and so does an HTTP request. A reader goes on at any host.
 
 **Tests.** `TestLargeValuesCrossConnectionsThatKeepBreaking`, which failed before, `TestAValueGoesOnFromAnyByteButNotFromAnothersStart` and `TestBrokenUploadsAreKeptForTheirOwnClientWithinBounds`.
 
-**Still open.** No fix has been tried for HTTP, a change of host, or three clients. The test covers only the last. `TestThreeClientsEachKeepABrokenUpload` is marked to fail.
+## Several clients at once
+
+The oldest upload made room for the newest. So three clients whose largest values broke in turn undid each other's progress for ever.
+
+**Fix.** The unfinished upload that has come furthest now always stays, beside the newest, so one client after another finishes. The room also grows with the host's memory.
+A first form kept the newest among equals, and none of four clients ever finished, since each connection carried as much as the last.
+
+**Tests.** `TestMoreBrokenUploadsThanASmallHostCanKeepAllFinish` and `TestThreeClientsEachKeepABrokenUpload` fail without the fix.
+
+## Still open
+
+Neither of these was built, for the reasons below.
+
+- **Another host.** Only the first host has the start of the value. If it is lost, those bytes are gone, unless every upload is copied to others before it is whole and checked.
+  Hosts could hand a start over when only the client's way is cut. `TestALargeSendGoesOnAtAnotherHost` plays that case, and is marked to fail. The value is saved, and crosses 1.8 times.
+- **HTTP.** A plain client repeats its request from the first byte. If no connection carries the whole value, its last byte never reaches any host, whatever hosts keep. So no test could pass. Use `bodyline send` or the Go client on such a path.

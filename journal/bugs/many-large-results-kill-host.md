@@ -13,5 +13,18 @@ component gives its room back. Go's collector is also told to stay within three 
 
 **Tests.** `TestOneValueThatManyComponentsMakeMuchOfTakesBoundedMemory`, which failed before, and `TestGarbageIsCollectedBeforeTheMachineIsFull`.
 
-**Still open.** The 64 MiB do not shrink with the machine, and the calls that are running come on top. Forty such maps took a host to about 290 MiB under a `GOMEMLIMIT` of 72.
+## On a small host
+
+The 64 MiB did not shrink with the machine, and the calls that were running came on top. Forty such maps took a host to about 275 MiB under a `GOMEMLIMIT` of 72.
+
+**Fix.** That room now follows the Body's share of its host's memory, down to 8 MiB. With less than a whole share, one long expression runs for each 16 MiB.
+
+At first this changed nothing. A host gave each Body a whole share until its first survey, 2 s after its start, which is just when it works off what has waited. It now starts with its own budget.
+The peak is then 144 to 153 MiB in ten runs. Three such hosts also gave each of 120 results once, through kills, a paused leader and two deploys.
+
+**Cost.** On a small host, or one with many busy Bodies, a Body's long expressions take turns. So do its large results.
+
+**Tests.** `TestASmallHostMakesAndKeepsFewLargeResultsAtOnce` and `TestASmallHostKeepsToItsBudgetBeforeItsFirstSurvey` fail without the fix.
+
+**Still open.** A single such map takes the host to 91 MiB, of which 41 are the pages of the program's file. `TestManyLargeResultsFitASmallHost` asks for 96 with all forty, and is marked to fail. Its mark covers no peak above 220.
 `TestManyLargeResultsFitASmallHost` is marked to fail.

@@ -21,7 +21,9 @@ The last row took the worst distant recovery from 46 s to 94.
 
 **A wrong guess.** An election's greetings seemed enough to fill such a link. Sending fewer only changed which seeds are late.
 
-**Left.** Two of those 500 seeds are still late, by up to 1.5 s. No marked test shows that, since it would have to play hundreds: `bodylab sim --story large-values --seeds 1-500` does.
+**Left.** Two of those 500 seeds are still late, by up to 1.5 s. At `a68050ff` three are: 162, 260 and 390. In each a host falls silent while large values fill the links.
+In seed 162 the loss takes 2.0 s to notice, the election 0.8 s, the plan 1.0 s and the first value 1.6 s. So no single step makes it late.
 A window cannot tell distance from a queue that others have built.
 
-**Test.** `TestAPathThatGrewLongerWhileBusyIsFilledAgain`.
+**Test.** `TestAPathThatGrewLongerWhileBusyIsFilledAgain`. `TestKnownMissesBesideLargeValues` is marked to fail. It cuts the leader's power on links of 27 kB a second, where 35 of 400 seeds are late, and the slowest takes 9.6 s.
+`TestMissesBesideLargeValuesStayBounded` bounds that.
