@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/eclipse/paho.golang/packets"
+
 	"github.com/hearthnet/bodyline/internal/lab"
 	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
@@ -53,6 +55,35 @@ func TestARecoveredBodyAnnouncesItsOwnValue(t *testing.T) {
 	await(t, heir, "a settled Body", settled)
 	succeed(t, "release", "--yes", "--dir", heir)
 	values(t, outside.dir, "out", "false")
+}
+
+// See journal/bugs/announced-value-outlives-its-type.md.
+func TestAnAnnouncedValueFollowsAChangeOfItsType(t *testing.T) {
+	t.Parallel()
+	variable := func(lines string) string { return `variable "v" {; announce = true; ` + lines + ";}" }
+	output := func(of string) string {
+		return `input "in" { type = ` + of + ` }; output "v" {; from = in; announce = true;}`
+	}
+	for name, c := range map[string]struct{ before, input, sent, after, want string }{
+		"migrated": {variable("start = 200"), "v", "215", variable("type = float; start = 20; migrate = state / 10"), "21.5"},
+		"widened":  {variable(`type = enum("a", "b"); start = "a"`), "v", `"b"`, variable(`type = enum("a", "b", "c"); start = "a"`), "b"},
+		"no state": {output("int"), "in", "7", output("float"), "7"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			host := openBrokerHosts(t, 1)[0]
+			deploy := func(program string) { redeploy(t, host.dir, strings.ReplaceAll(program, ";", "\n")) }
+			viewer := connectWire(t, host.addr, lasting("viewer"))
+			viewer.subscribe("bodyline/home/v", 1)
+			if deploy(c.before); c.input == "v" {
+				nextPacket[*packets.Publish](viewer) // its start
+			}
+			expect(t, 0, "saved", c.sent, "send", c.input, "--dir", host.dir)
+			viewer.expect("bodyline/home/v", strings.Trim(c.sent, `"`))
+			deploy(c.after)
+			viewer.expect("bodyline/home/v", c.want)
+		})
+	}
 }
 
 // See journal/bugs/announced-value-absent-after-rename.md.

@@ -273,7 +273,7 @@ func (p *planner) primes(c int) (primes []Prime) {
 		if !p.gives[from] || slot != "" && sources[slot] > 1 && kept[slot] {
 			continue
 		}
-		acts := owed[input] || fresh[input] && new(big.Int).AndNot(&p.origins[from], &p.heard[c]).Sign() != 0
+		acts := owed[input] || p.mirrorsConverted(c, from) || fresh[input] && new(big.Int).AndNot(&p.origins[from], &p.heard[c]).Sign() != 0
 		lacks := slot != "" && !fresh[input] && p.mayLack(p.Was[c], slot)
 		var only []int
 		if !p.isNew[c] && (!fresh[input] || owed[input]) {
@@ -284,6 +284,11 @@ func (p *planner) primes(c int) (primes []Prime) {
 		}
 	}
 	return primes
+}
+
+// mirrorsConverted reports whether component c keeps an outside copy of a value that the deploy converts. No emission tells of that.
+func (p *planner) mirrorsConverted(c, from int) bool {
+	return p.After[c].Kind == "announcement" && p.isOrigin(from) && p.Edit.Of(p.After[from].Name).Converted && p.Edit.InTurn
 }
 
 // mayLack reports whether a kept component's slot may never have been filled: its prime is

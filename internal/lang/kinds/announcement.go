@@ -12,6 +12,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/lang/expr"
 	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
@@ -25,6 +26,8 @@ type announcement struct {
 	unit time.Duration
 	// again has it repeat the descriptions and the last state.
 	again component.Links
+	// follows is set from the language followedSince on.
+	follows bool
 }
 
 // Its state under lastState is the type and the text of the last value, which for a duration is in seconds.
@@ -54,10 +57,10 @@ func buildAnnouncement(b component.Builder) component.Processor {
 	} else if given.Min != nil && given.Max != nil && *given.Min >= *given.Max {
 		b.Fail("entity", "min must be less than max")
 	}
-	follows := b.Language() >= followedSince
-	if follows {
+	if a.follows = b.Language() >= followedSince; a.follows {
 		given.check(b, a.of.Required(), settable)
 		a.unit = given.timeUnit()
+		b.(interface{ Announces(*component.Type) }).Announces(a.of)
 		b.Expr("topic", nil) // so that the first deploy in this language is an edit, which publishes the state in its unit
 	}
 	if a.name = name; b.Has("broker") {
@@ -90,7 +93,7 @@ func buildAnnouncement(b component.Builder) component.Processor {
 		for _, field := range fields {
 			key, _ := json.Marshal(field.Name)
 			keys := fieldOf(string(key), field.Type)
-			if follows {
+			if a.follows {
 				maps.Copy(keys, given.forField(field.Type).keys())
 			}
 			describe(identifier(name+"."+field.Name), label+" "+field.Name, field.Type, keys)
@@ -175,9 +178,18 @@ func (a announcement) repeat(ctx component.Context) {
 	for _, description := range a.descriptions {
 		ctx.Emit(0, description)
 	}
-	if last, found := ctx.Load(lastState); found && last.Index(0).Text() == a.of.String() {
+	if last, found := ctx.Load(lastState); found && a.covers(last.Index(0).Text()) {
 		ctx.Emit(0, a.stateMessage(last.Index(1).Text()))
 	}
+}
+
+// covers reports whether a value of an earlier type is still one of this.
+func (a announcement) covers(earlier string) bool {
+	of, err := value.ParseType(earlier)
+	if err == nil {
+		_, err = expr.Convert(of, a.of)
+	}
+	return earlier == a.of.String() || a.follows && err == nil
 }
 
 func (a announcement) Process(ctx component.Context, input int, v component.Value) error {

@@ -99,3 +99,6 @@ func (o *outline) announce(block *hclsyntax.Block, in *scope) *hclsyntax.Block {
 	}
 	return &own
 }
+
+// Announces makes a change of this type an edit of an announcement, though none of its attributes or ports shows it.
+func (b *builder) Announces(t *value.Type) { b.note(t.String()) }
