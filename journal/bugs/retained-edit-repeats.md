@@ -6,8 +6,10 @@
 
 **Cause.** Under `"ignore"` and `"always"`, the input kept nothing about its topics, since it had no use for that yet. After the edit, every topic looked unheard.
 
-**Fix.** The input notes each message in one way, and the setting decides only whether a replay counts. The second path, which also deleted old notes, is gone.
+**What failed.** In `df7db87a` every setting noted every topic. A second tester (a model) used `"ignore"` with a new topic for each reply, and those notes filled a Body of 2 MiB after 43,000 messages.
 
-**Cost.** Those two settings now keep a few words of state for each topic, as the default does. What a host of `776ca872` took under them was not noted, so such an edit still repeats a topic that has been quiet since the upgrade.
+**Fix.** Those two settings note the first 4,096 topics that may have a retained message. MQTT 5 tells which those are, and at an older broker any may.
 
-**Test.** `TestAnEditOfWhichRetainedMessagesCountRepeatsNone`, whose four cases failed before.
+**Cost.** That is a few hundred KB of state at most. The edit still repeats the last message of a topic past that limit, or of one that has been quiet since the upgrade from `776ca872`.
+
+**Tests.** `TestAnEditOfWhichRetainedMessagesCountRepeatsNone`, whose four cases failed before, and `TestAnInputThatIgnoresReplaysDoesNotGrowWithItsTopics`, which failed under the first fix.

@@ -56,10 +56,31 @@ func noteOvertaken(ctx component.Context, m device.Message) {
 	update(ctx, "kept "+topicKey(m), keptPrint(ctx, m))
 }
 
-// replayed reports whether m is a replay that must not count. Every message is noted, since an edit may begin to weigh replays.
+// replayed reports whether m is a replay that must not count.
 func (s *subscriber) replayed(ctx component.Context, m device.Message) bool {
-	old := s.noteMessage(ctx, m)
-	return old && s.weighsReplays() || s.retained == "ignore" && isReplay(ctx, m)
+	if s.weighsReplays() {
+		return s.noteMessage(ctx, m)
+	}
+	if reserveNote(ctx, m) {
+		s.noteMessage(ctx, m)
+	}
+	return s.retained == "ignore" && isReplay(ctx, m)
+}
+
+// spareNotes is how many topics an input remembers only in case an edit has it weigh replays.
+const spareNotes = 4096
+
+// reserveNote reports whether m's topic is to be one of those. Some topics are used only once, as for a reply.
+func reserveNote(ctx component.Context, m device.Message) bool {
+	if _, heard := ctx.Load(topicKey(m)); heard {
+		return true
+	}
+	notes, unretained := load(ctx, "spare notes"), load(ctx, "flagged") != 0 && !device.OrZero(m.Retained)
+	if unretained || notes == spareNotes {
+		return false
+	}
+	update(ctx, "spare notes", notes+1)
+	return true
 }
 
 // noteMessage remembers m for its topic, and reports whether it is an old replay. Replays come at each connection, so by default

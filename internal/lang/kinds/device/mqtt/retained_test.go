@@ -374,3 +374,18 @@ func TestAnEditOfWhichRetainedMessagesCountRepeatsNone(t *testing.T) {
 		})
 	}
 }
+
+// See journal/bugs/retained-edit-repeats.md.
+func TestAnInputThatIgnoresReplaysDoesNotGrowWithItsTopics(t *testing.T) {
+	t.Parallel()
+	for flagged, most := range []int{4100, 5} {
+		r := rig.New(t, `mqtt_in "it" { ; broker = "mqtt://hub.example" ; topic = "reply/+" ; retained = "ignore" ; }`)
+		r.State["flagged"] = component.Int(int64(flagged))
+		for n := range 6000 {
+			r.Hear(`{"payload":"done","topic":"reply/%d","duplicate":false}`, n)
+		}
+		if len(r.Emitted) != 6000 || len(r.State) > most {
+			t.Errorf("%d messages left %d keys, where %d are allowed", len(r.Emitted), len(r.State), most)
+		}
+	}
+}
