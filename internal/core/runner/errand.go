@@ -23,6 +23,8 @@ const errandTime = 5 * time.Millisecond
 // a result, which the loop carries out as a call of its own.
 type errand struct {
 	scope
+	// gaveBirth is set once a call has given a timer an age from before an outage.
+	gaveBirth bool
 	// It makes the unit's first call, or else wakes it for alarms, or else gives it count values of inlet.
 	begins  bool
 	first   func(component.Context) error
@@ -96,6 +98,8 @@ func (n *notes) giveBack() {
 // act is one use of a Context that changes something.
 type act struct {
 	verb verb
+	// moves is set if the timer that it sets keeps its age.
+	moves bool
 	// name is that of a key or timer, or the cause in a report. earlier is the last act with that name.
 	name    string
 	earlier int
@@ -242,7 +246,11 @@ func (o result) replay(c *call) error {
 			case deletes:
 				c.write(a.name, a.value, keytable.Absent)
 			case sets:
-				c.SetTimer(a.name, time.Unix(0, a.number))
+				if a.moves {
+					c.MoveTimer(a.name, time.Unix(0, a.number))
+				} else {
+					c.SetTimer(a.name, time.Unix(0, a.number))
+				}
 			case cancels:
 				c.CancelTimer(a.name)
 			case backdates:
@@ -366,9 +374,11 @@ func (e *errand) Delete(key string) {
 	e.do(act{verb: deletes, name: key})
 }
 
-func (e *errand) SetTimer(name string, at time.Time) {
+func (e *errand) SetTimer(name string, at time.Time) { e.setTimer(name, at, false) }
+
+func (e *errand) setTimer(name string, at time.Time, moves bool) {
 	checkKey(name)
-	a := act{verb: sets, name: name, number: unixNano(at), due: unixNano(at)}
+	a := act{verb: sets, moves: moves, name: name, number: unixNano(at), due: unixNano(at)}
 	if n := e.timers[name]; n == 0 {
 		e.look(func(u *unit) {
 			if t := u.timers[name]; t != nil && t.set && t.asked == a.number {

@@ -77,6 +77,44 @@ func TestADelayedValueAgesThroughAnOutageThatShowsOnlyLater(t *testing.T) {
 	}
 }
 
+func TestAValueAgesThroughAnOutageBehindAnyWait(t *testing.T) {
+	t.Parallel()
+	for name, it := range map[string]string{
+		"held":     `held "it" {; from = far; when = value > 0; for = "9s";}`,
+		"sequence": `sequence "it" {; from = far; steps = [{ wait = "9s", emit = value }];}`,
+		"steps":    `sequence "it" {; from = far; steps = [{ wait = "9s" }, { wait = "2s", emit = value }];}`,
+		"released": `delay "it" {; from = far; for = linger;}`,
+		"nearer":   `debounce "it" {; from = far; for = linger + "8s";}`,
+		"window":   `window "it" {; from = far; for = "9s";}`,
+		"moved":    `debounce "it" {; from = far; for = linger;}`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const rest = `; variable "linger" {; type = duration; start = "1h";}; exec "act" {; command = ["true"]; from = it;}`
+			shorten := func(o *owner) {
+				o.tellLater("linger", `"9s"`)
+				o.live(o.now + 10e9)
+			}
+			if got := ageThroughHiddenOutage(t, it+rest, shorten); !slices.Equal(got, []int{3}) {
+				t.Errorf("the actions are %v hours old", got)
+			}
+		})
+	}
+}
+
+func TestAWaitThatBeginsAfterAnOutageDoesNotAgeThroughIt(t *testing.T) {
+	t.Parallel()
+	for _, it := range []string{
+		`held "it" {; from = [far, later]; when = value == 3; for = "9s";}`,
+		`sequence "it" {; from = [far, later]; steps = [{ wait = "1m", emit = value }];}`,
+	} {
+		got := ageThroughHiddenOutage(t, it+`; input "later" { type = int }; exec "act" {; command = ["true"]; from = it;}`, func(o *owner) { o.tellLater("later", "3") })
+		if !slices.Equal(got, []int{0}) {
+			t.Errorf("behind %s, the actions are %v hours old", it, got)
+		}
+	}
+}
+
 func TestAnAnswerAgesThroughAnOutageThatShowsOnlyLater(t *testing.T) {
 	t.Parallel()
 	const source = `exec "it" {; from = far; command = ["echo", "1"]; payload = int; emit = value;}; exec "act" {; command = ["true"]; from = it;}`
@@ -109,5 +147,22 @@ func TestAWaitFromBeforeAnOutageAgesThroughItThoughItEndsBeforeTheDateIsSet(t *t
 	}
 	if got := ageThroughHiddenOutage(t, `delay "it" {; from = front; for = "8s";}; exec "act" {; command = ["true"]; from = it;}`); !slices.Equal(got, []int{3}) {
 		t.Errorf("the actions are %v hours old", got)
+	}
+}
+
+func TestAValveIsShutAfterAFlickerOnBoardsWithoutATimeService(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, `input "in" { type = int }; delay "it" {; from = in; for = "1h";}; exec "act" {; command = ["true"]; from = it;}`)
+	o.retime(view.Retiming{Fresh: true, Gap: 1})
+	o.without()
+	o.tellLater("in", "1")
+	o.retime(view.Retiming{Fresh: true, Gap: int64(2 * time.Second), Unsynced: true})
+	o.without()
+	o.live(o.now + int64(time.Hour))
+	chunk := o.saved.Read(o.saved.Graph.Outbox("act"), 1, 1<<20, nil)[0]
+	for _, origin := range chunk.Runs() {
+		if born, sure := origin.EarliestBorn(&o.saved.View.Clock, chunk.Epoch); !sure || o.now-born > int64(time.Minute) {
+			t.Error("the action has expired")
+		}
 	}
 }

@@ -14,6 +14,7 @@ type ages interface {
 	AgeFrom(born component.Stamp)
 	Backdate(by time.Duration)
 	BackdateTimer(name string, by time.Duration)
+	HasBirth(timer string) bool
 }
 
 type ageless struct{}
@@ -23,6 +24,7 @@ func (ageless) BornAt(time.Time) component.Stamp    { return component.Stamp{} }
 func (ageless) AgeFrom(component.Stamp)             {}
 func (ageless) Backdate(time.Duration)              {}
 func (ageless) BackdateTimer(string, time.Duration) {}
+func (ageless) HasBirth(string) bool                { return false }
 
 func agesOf(ctx component.Context) ages {
 	if a, ok := wrapped.As[ages](ctx); ok {
@@ -35,4 +37,21 @@ func agesOf(ctx component.Context) ages {
 func keepLateness(ctx component.Context, timer string) {
 	a := agesOf(ctx)
 	a.BackdateTimer(timer, a.Lateness())
+}
+
+// keepBirth has a timer that counts from before an outage age through it, even if the outage's length shows only later.
+// One that a late timer starts counts from the present, and carries nothing on.
+func keepBirth(ctx component.Context, timer string) {
+	if a := agesOf(ctx); a.Lateness() == 0 {
+		a.BackdateTimer(timer, 0)
+	}
+}
+
+// moveTimer is SetTimer for a wait that stays the same, and so keeps its age.
+func moveTimer(ctx component.Context, timer string, to time.Time) {
+	if mover, ok := wrapped.As[interface{ MoveTimer(string, time.Time) }](ctx); ok {
+		mover.MoveTimer(timer, to)
+	} else {
+		ctx.SetTimer(timer, to)
+	}
 }

@@ -96,7 +96,7 @@ func (w wait) move(ctx component.Context, before component.Value, waker componen
 	for _, timer := range timers {
 		if due, set := ctx.Timer(timer); set {
 			if left := due.Sub(ctx.Now()) + by; left > 0 {
-				ctx.SetTimer(timer, later(ctx.Now(), left))
+				moveTimer(ctx, timer, later(ctx.Now(), left))
 			} else {
 				over = append(over, end{timer, left})
 			}
@@ -104,10 +104,13 @@ func (w wait) move(ctx component.Context, before component.Value, waker componen
 	}
 	slices.SortStableFunc(over, func(a, b end) int { return cmp.Compare(a.left, b.left) })
 	for i, ended := range over { // All are due, but a nanosecond apart, since equals would fire by name.
-		ctx.SetTimer(ended.timer, ctx.Now().Add(time.Duration(i+1-len(over))))
+		moveTimer(ctx, ended.timer, ctx.Now().Add(time.Duration(i+1-len(over))))
 	}
 	scales := &weighing{Context: ctx}
 	for _, ended := range over[:min(len(over), endedAtOnce)] {
+		if agesOf(ctx).HasBirth(ended.timer) { // only its own call has that age
+			break
+		}
 		ctx.CancelTimer(ended.timer)
 		if err := waker.Wake(scales, ended.timer, ctx.Now()); err != nil || scales.emitted >= maxWindowBytes {
 			return err

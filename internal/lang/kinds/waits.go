@@ -28,6 +28,7 @@ func buildHeld(b component.Builder) component.Processor {
 			return err
 		case isTrue && !wasTrue:
 			ctx.Store(key, v)
+			defer keepBirth(ctx, key)
 			return wait.start(ctx, key)
 		case isTrue && running:
 			ctx.Store(key, v)
