@@ -70,8 +70,6 @@ func (u *unit) inheritTimer(name string, stored *wire.Reader) {
 	var born *view.Noted
 	if stored.More() {
 		born = &view.Noted{At: stored.Int(), Epoch: stored.Uint()}
-	} else if r := u.runner; epoch < r.Clock.Since && !u.live && r.graph.Language >= passingSince {
-		born = &view.Noted{At: saved - late, Epoch: epoch}
 	}
 	t.stored, t.asked, t.inherited, u.lastLoaded = true, saved, u.corrected(saved, epoch), t
 	u.pending.set(t, setting{due: t.inherited, order: t.inherited, set: true, late: late, born: born})
