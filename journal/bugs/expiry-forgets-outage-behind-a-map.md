@@ -14,9 +14,15 @@ Giving them the old epoch would move them in the order. So in a program of versi
 
 **Cost.** Each origin takes 16 bytes more in memory. Only those from before an outage take more in the log. Such actions now also expire while no calendar has shown how long the outage was.
 
-**What is left.** A wait that began before the outage, and ends before the date is set, gives a value whose age starts at that end. The outage then does not count for it.
-It could be given a birth too. But on a board without a time service, each restart would then expire the action behind every wait under way, such as the one that shuts a valve. That was only argued.
-Another independent tester (a model) showed that `held`, `sequence` and `window` forget the outage too, since they keep no age, and so does a `debounce` once its variable moves the timer. No fix has been tried for those.
+**Other waits.** Another independent tester (a model) showed that `held`, `sequence` and `window` forgot the outage too, and so did a wait that its variable moved.
+Their timers now get a birth if they count from before the outage, and a moved timer keeps its age. Such a wait that a variable ends is left to its timer, since the change's own call has one age for all that it emits.
+They still carry on no lateness, so a `held` that a late timer starts speaks of the present. A `window` expires as a whole if its first value is that old.
 
-**Tests.** `TestACopyAgesThroughAnOutageThatShowsOnlyLater`, `TestAValueWithALaterTurnAgesThroughAnOutageThatShowsOnlyLater` and those of an overtaken and a delayed value in `runner/expiry_outage_test.go` failed before.
-`TestAWaitFromBeforeAnOutageAgesThroughItThoughItEndsBeforeTheDateIsSet` and `TestAValueAgesThroughAnOutageBehindAnyWait` are marked to fail.
+**What is left.** A wait that began before the outage, and ends before the date is set, gives a value whose age starts at that end. The outage then does not count for it.
+The commit "Try giving every wait from before an outage a birth" passed the marked test. But on boards without a time service, a flicker of two seconds then expired the action that shuts a valve an hour later. So it was undone.
+No rule serves both cases. Until a date comes, every clock and file reads the same after a flicker as after three hours, and the date may never come.
+
+The timers of a `watchdog` or a `script` get no birth either. The first reports a silence that still lasts, and the second may set timers from timers for ever. That was only argued.
+
+**Tests.** `TestACopyAgesThroughAnOutageThatShowsOnlyLater`, `TestAValueWithALaterTurnAgesThroughAnOutageThatShowsOnlyLater`, `TestAValueAgesThroughAnOutageBehindAnyWait` and those of an overtaken and a delayed value in `runner/expiry_outage_test.go` failed before.
+`TestAWaitFromBeforeAnOutageAgesThroughItThoughItEndsBeforeTheDateIsSet` is marked to fail, and `TestAValveIsShutAfterAFlickerOnBoardsWithoutATimeService` guards the other case.

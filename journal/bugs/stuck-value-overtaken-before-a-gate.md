@@ -51,7 +51,7 @@ For the siren, the compiler repeats a join that has no state, as `NAME.twin`, an
 **Cost.** A gate, a combine or a block that reads variables asks the leader before each batch, which is a round trip on another host. A slow source holds up the others there. A twin doubles the join's work.
 A siren waits with the gate if they share a component that has state or reads the time, or if the program was deployed before version 5. It used to go on, at the price of a wrong answer.
 
-Timers still go on in a full Body whose pause will not end, and a `watchdog` for an input without a host. The joins in front of those do not wait.
+Timers still go on in a full Body whose pause will not end, and a `watchdog` for an input without a host. The joins in front of those do not wait, unless they [also lead to a gate by another way](watchdog-beside-a-gate.md).
 
 **Tests.** `TestOutagesChangeNothingThatAGateOfManySourcesPasses` demands the answer of a run without outages, and no report. It failed before, as did `TestAGateJudgesInTurnValuesThatAlsoGoElsewhere`, `TestAGateWaitsForAHostThatHasNotYetBeenMissed` and `TestAGateWaitsForAnEarlierValueThatIsFedLater`.
 `runner/twins_test.go` has the deploys. `TestAnAlarmThatWasDisarmedTwiceStaysSilentWhenAHostReturns` and `TestAChimeGoesOnWhileTheAlarmOfTheSameDoorsWaits` run on real hosts.

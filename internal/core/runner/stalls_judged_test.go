@@ -137,3 +137,35 @@ func TestAGateWaitsForAnEarlierValueThatIsFedLater(t *testing.T) {
 	o.runUntil(o.now)
 	o.shows("alarm", "")
 }
+
+// See journal/bugs/watchdog-beside-a-gate.md.
+func TestAWatchdogOnAnotherWayLetsNothingOvertakeInFrontOfAGate(t *testing.T) {
+	t.Parallel()
+	const source = `input "tablet" { type = bool }; input "keypad" { type = bool }; input "door" { type = int }; merge "armed" { from = [tablet, keypad] };
+		gate "breach" {; from = door; by = armed;}; output "alarm" { from = breach }; watchdog "unused" {; from = armed; for = "1m";};
+		variable "reminders" { start = true }; gate "remind" {; from = unused; by = reminders;}; output "notice" { from = remind }`
+	o := newOwner(t, source)
+	o.without("tablet")
+	o.tellLater("tablet", "false")
+	for _, door := range []string{"1", "2", "3"} {
+		o.tellLater("keypad", "true")
+		o.tellLater("door", door)
+		o.live(o.now + int64(40*time.Second))
+	}
+	o.without()
+	o.shows("alarm", "1 2 3")
+	o.shows("notice", "")
+}
+
+func TestAWatchdogBehindASequenceLetsNothingOvertakeItsCancel(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, `input "tablet" { type = int }; input "keypad" { type = int }; output "out" { from = it };
+		sequence "it" {; from = keypad; cancel = tablet; steps = [{ wait = "1m", emit = value }];}; watchdog "unused" {; from = it; for = "48h";};
+		variable "reminders" { start = true }; gate "remind" {; from = unused; by = reminders;}; output "notice" { from = remind }`)
+	o.without("tablet")
+	o.tellLater("tablet", "0")
+	o.tellLater("keypad", "1")
+	o.without()
+	o.live(o.now + int64(2*time.Minute))
+	o.shows("out", "1")
+}

@@ -1,6 +1,7 @@
 package stall
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/graph"
@@ -26,28 +27,31 @@ type funnel uint8
 const (
 	noFunnel funnel = iota
 	plainFunnel
-	// A timedFunnel has timers that a value can move or cancel, or a component on its way has.
+	// A timedFunnel has timers that a value can move or cancel, or a component on each of its ways has.
 	timedFunnel
-	// In a watchedFunnel, some of those are a watchdog's or a clock's.
+	// In a watchedFunnel, each way has those of a watchdog or a clock.
 	watchedFunnel
 )
 
 func findFunnels(g *graph.Graph) []funnel {
 	funnels := make([]funnel, len(g.Nodes))
 	for c, judged := range slices.Backward(shape.Judged(g.Components)) {
-		way := max(funnels[c], plainFunnel)
-		switch spec := &g.Components[c]; {
+		spec, way := &g.Components[c], max(funnels[c], plainFunnel)
+		if spec.Compares() || spec.Steered {
+			way = plainFunnel
+		}
+		switch {
 		case !judged:
 			way = noFunnel
-		case spec.Compares() && spec.Plain:
-			way = plainFunnel
 		case spec.Kind == "watchdog":
 			way = watchedFunnel
 		case spec.Edge == shape.Inner && !spec.Plain && !spec.Delays:
 			way = max(way, timedFunnel)
 		}
 		for from := range g.Before(c) {
-			funnels[from] = max(funnels[from], way)
+			if way != noFunnel { // of several ways, the one that needs most order counts
+				funnels[from] = min(cmp.Or(funnels[from], way), way)
+			}
 		}
 		if funnels[c] = way; g.Components[c].FollowsOnly() {
 			funnels[c] = watchedFunnel

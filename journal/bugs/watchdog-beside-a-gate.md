@@ -1,0 +1,16 @@
+# A watchdog beside a gate let "arm" pass a stuck "disarm"
+
+**Found by** an independent tester (a model), on the core.
+
+**How it showed.** Two keypads joined in front of a gate's `by`. A `watchdog` read the same join, and led to another gate. "Disarm" was saved for the keypad without a host, and then "arm" for the other.
+The alarm ended up disarmed, and nothing was reported.
+
+**Cause.** A join in front of a watchdog [does not wait](stuck-value-overtaken-before-a-gate.md) for an input without a host. Of its several ways to gates, the most lenient one decided that.
+A `sequence` with `cancel` likewise lost its own order to a watchdog behind it.
+
+**Fix.** The way that needs most order decides (`findFunnels`). The same holds for other timers in a full Body.
+
+**Cost.** Such a watchdog waits with the gate while a value is stuck, and so reports a silence only afterwards. To avoid that, give it a join of its own.
+In a full Body whose pause will not end, timers beside the gate still go on, and can now miss the other sources' values too.
+
+**Tests.** `TestAWatchdogOnAnotherWayLetsNothingOvertakeInFrontOfAGate` and `TestAWatchdogBehindASequenceLetsNothingOvertakeItsCancel` failed before.
