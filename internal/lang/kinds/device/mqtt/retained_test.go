@@ -378,7 +378,7 @@ func TestAnEditOfWhichRetainedMessagesCountRepeatsNone(t *testing.T) {
 // See journal/bugs/retained-edit-repeats.md.
 func TestAnInputThatIgnoresReplaysDoesNotGrowWithItsTopics(t *testing.T) {
 	t.Parallel()
-	for flagged, most := range []int{4100, 5} {
+	for flagged, most := range []int{2*4096 + 5, 5} { // At an old broker, a topic takes two keys.
 		r := rig.New(t, `mqtt_in "it" { ; broker = "mqtt://hub.example" ; topic = "reply/+" ; retained = "ignore" ; }`)
 		r.State["flagged"] = component.Int(int64(flagged))
 		for n := range 6000 {
