@@ -18,6 +18,9 @@ Both cases above passed, and the hundred cameras took three hosts to 67, 50 and 
 A third tester (a model) had five slow cameras hold that allowance, while a doorbell published 600 KB and hung up. The end of its picture and its DISCONNECT waited in its own kernel. They were lost when it went to sleep, or when a delivery drew a reset, and its will was published.
 Any wait in the middle of a packet can do that, so this was taken back too. Charging only for bytes that have come would not help, since half-read packets would then use the allowance up.
 
+**A small step.** A message that waited for credit was in memory twice, as a packet and as an event. The packet is now let go (`TestAMessageThatWaitsForCreditIsInMemoryOnce`, which failed before).
+In three runs each on one busy host, the peak fell from between 400 and 524 MiB to between 297 and 346.
+
 **Still open.** A next attempt must never stop reading. It could write what has no room to a file, which needs a bound of its own within the host's `allow disk`.
 
 **Test.** `TestLargePacketsWaitInTheKernelWhileOthersAreUnsaved` is marked to fail.

@@ -3,9 +3,13 @@ package listener
 import (
 	"bufio"
 	"bytes"
+	"errors"
+	"io"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"weak"
 
 	"github.com/mochi-mqtt/server/v2/packets"
 
@@ -41,4 +45,19 @@ func TestLargePacketsWaitInTheKernelWhileOthersAreUnsaved(t *testing.T) {
 			t.Errorf("only %d pictures were read in the end", read.Load())
 		}
 	})
+}
+
+func TestAMessageThatWaitsForCreditIsInMemoryOnce(t *testing.T) {
+	c := newConn(nil)
+	pk := packets.Packet{FixedHeader: packets.FixedHeader{Type: packets.Publish}, TopicName: "camera", Payload: make([]byte, 2_000_000)}
+	read := weak.Make(&pk.Payload[0])
+	err := c.take(&pk, func(brokerlink.EventKind, uint16, []byte) error {
+		if runtime.GC(); read.Value() != nil {
+			t.Error("the packet is kept beside its event")
+		}
+		return io.EOF
+	})
+	if runtime.KeepAlive(&pk); !errors.Is(err, io.EOF) {
+		t.Fatalf("it was not sent: %v", err)
+	}
 }

@@ -122,6 +122,7 @@ func (c *conn) takePublish(pk *packets.Packet, send sender) error {
 		}
 	}
 	e := c.aged(brokerlink.Event{Kind: brokerlink.Publish, Body: encodeMessage(pk.TopicName, pk.Payload, pk.FixedHeader.Qos, pk.FixedHeader.Retain, &pk.Properties)}, nonblock.Uptime())
+	*pk = packets.Packet{PacketID: pk.PacketID} // The event may have to wait, and has its own copy.
 	return send(e.Kind, pk.PacketID, e.Body)
 }
 
