@@ -1,13 +1,12 @@
 package main
 
 import (
+	"fmt"
 	"io"
 	"strings"
 	"testing"
 
 	"github.com/eclipse/paho.golang/packets"
-
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // See journal/bugs/broker-outputs-swap.md.
@@ -49,9 +48,7 @@ func TestTwoOutputsOfOneSensorKeepItsOrder(t *testing.T) {
 }
 
 func TestTwoOutputsKeepTheOrderOfOneBatchFromAnotherSource(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "on lamp, want") {
-		return
-	}
+	t.Parallel()
 	switchLamp(t, `input "motion" { type = bool }`, func(h *brokerHost) {
 		expect(t, 0, "saved", strings.Repeat("true\ntrue\nfalse\n", 10), "send", "motion", "--dir", h.dir)
 	})
@@ -88,4 +85,33 @@ func TestABacklogHoldsUpNoOutputOfItsSourceOnAnotherTopic(t *testing.T) {
 		}
 	}
 	t.Fatal("the siren waited for the whole backlog")
+}
+
+func TestTwoOutputsWhoseTopicsVaryKeepTheOrderOfALongBurst(t *testing.T) {
+	t.Parallel()
+	h := openBrokerHosts(t, 1)[0]
+	succeed(t, "deploy", "--dir", h.dir, write(t, "lamps.hcl", `input "in" { type = int }
+		route "r" {
+		  from  = in
+		  ports = { few = value % 5 == 0 }
+		}
+		mqtt_out "on" {
+		  from  = r.few
+		  topic = "lamp/${value % 3}"
+		}
+		mqtt_out "off" {
+		  from  = r.other
+		  topic = "lamp/${value % 3}"
+		}`))
+	lamp := connectWire(t, h.addr, lasting("lamp"))
+	lamp.subscribe("lamp/0", 0)
+	const count = 200
+	var burst strings.Builder
+	for n := range count {
+		fmt.Fprintln(&burst, n)
+	}
+	expect(t, 0, "saved", burst.String(), "send", "in", "--dir", h.dir)
+	for n := 0; n < count; n += 3 {
+		lamp.expect("lamp/0", fmt.Sprint(n))
+	}
 }

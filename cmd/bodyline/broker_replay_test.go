@@ -1,11 +1,10 @@
 package main
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/eclipse/paho.golang/packets"
-
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // See journal/bugs/broker-replay-order.md.
@@ -45,7 +44,34 @@ func TestRetainedMessagesEnterNewInputsInTheirOrder(t *testing.T) {
 }
 
 func TestRetainedMessagesUnderAWildcardEnterInTheirOrder(t *testing.T) {
-	if t.Parallel(); !known.Bug(t, `the siren sounded for "open"`) {
-		deployAlarm(t, "+/armed")
+	t.Parallel()
+	deployAlarm(t, "+/armed")
+}
+
+// Beside so many other inputs, this one has too little memory to find all its messages at one look.
+func TestManyRetainedMessagesOfSeveralFiltersEnterOnceAndInOrder(t *testing.T) {
+	t.Parallel()
+	h := openBrokerHosts(t, 1)[0]
+	sensors := connectWire(t, h.addr, &packets.Connect{})
+	const count = 3000
+	for n := range count - 1 {
+		sensors.send(&packets.Publish{Topic: fmt.Sprintf("%c/%d", 'a'+n%2, count-n), Payload: fmt.Append(nil, n), Retain: true})
+	}
+	sensors.publish("c", fmt.Sprint(count-1), true)
+	program := `mqtt_in "all" {
+		  topics  = ["c", "b/+", "a/#", "+/7"]
+		  payload = int
+		}
+		output "out" { from = all }`
+	for n := range 8 {
+		program += fmt.Sprintf("\nmqtt_in \"a%d\" { topic = \"#\" }", n)
+	}
+	succeed(t, "deploy", "--dir", h.dir, write(t, "many.hcl", program))
+	sensors.publish("c", fmt.Sprint(count), false)
+	out := start(t, "recv", "out", "--dir", h.dir)
+	for n := range count + 1 {
+		if got := out.line(); got != fmt.Sprint(n) {
+			t.Fatalf("got %s, want %d", got, n)
+		}
 	}
 }

@@ -17,4 +17,15 @@ Having the replay send the messages that were dropped was not built. The session
 **A fix that failed.** Commit 168c1415 gave clients the same room. Another independent tester (a model) showed that such messages then took a slow session past its part, which ended it and cost it an acknowledged alarm.
 Keeping them for a client whose link broke during a replay was built too, and taken back for the same reason.
 
-**Still open.** So a client that is away in the middle of a replay, or has no room, still gets neither message. A fix must not use its queue. `TestAReplayThatIsResumedSkipsNoReplacedTopic` is marked to fail.
+## A client that was away
+
+So a client that was away in the middle of a replay still got neither message, and nothing reported that.
+
+**Fix.** From version 5, its session notes the first such message. On its return, each unfinished replay gets an *encore* at the end of the queue, which sends the messages that were retained at QoS 0 from then until the return.
+They so follow every older message and precede every newer one, and take no room in the queue.
+
+**Cost.** One more small item in the queue for each such filter. The client may also get retained topics of that filter which were new in its absence.
+
+**Tests.** `TestAReplayThatIsResumedSkipsNoReplacedTopic` failed before. It now expects the message as a retained one. `TestAnEncoreRepeatsNothingAndPassesNothing` guards the order.
+
+A connected client whose queue has no room loses such a message as it does any at QoS 0, with a report. A replay that has yet to begin, behind over 4,096 other messages, gets no encore.

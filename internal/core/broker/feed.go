@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"cmp"
 	"slices"
 	"unicode/utf8"
 
@@ -31,17 +32,17 @@ func (b *Broker) feedInputs() {
 	if !b.inputsWait {
 		return
 	}
-	var next turns[uint64]
+	next := turns[uint64]{compare: cmp.Compare[uint64]}
 	line := func(s *session) {
 		if b.mayAdvance(s) {
 			it, _ := s.waiting.front()
-			next.add(b.turnOf(&it), s)
+			next.add(b.turnOf(s, &it), s)
 		}
 	}
 	for _, s := range b.ports {
 		line(s)
 	}
-	for len(next) > 0 && !b.tired() {
+	for len(next.all) > 0 && !b.tired() {
 		s := next.take()
 		if !b.advance(s) {
 			break
@@ -52,9 +53,12 @@ func (b *Broker) feedInputs() {
 	b.inputsWait = slices.ContainsFunc(b.ports, func(s *session) bool { return s.waiting.count > 0 })
 }
 
-// turnOf is an item's id, or that of the retained message for which it stands, if it names just one topic.
-func (b *Broker) turnOf(it *item) uint64 {
+// turnOf is an item's id, or that of the retained message for which it stands. At version 4, that is known only if it names just one topic.
+func (b *Broker) turnOf(s *session, it *item) uint64 {
 	if it.replay != "" {
+		if b.recites(s) {
+			return min(it.id, s.Port.nextRecited())
+		}
 		if stored := b.store.get(retainedTable, it.replay); len(stored) > 0 {
 			retained, _ := b.store.readItem(stored)
 			return min(it.id, retained.id)

@@ -67,7 +67,7 @@ func (s *tables) String() string {
 		}
 	}
 	fmt.Fprintf(&text, "port - %+q\n", wire.MustJSON(terms{
-		Port: &port{Flow: 1, Heard: []heard{{"a", 2, 3, true}}}, heritage: heritage{4, true, true}, Ended: true, Overdue: true, Grace: 5,
+		Port: &port{Flow: 1, Heard: []heard{{Filter: "a", From: 2, Until: 3, Copies: true}}}, heritage: heritage{4, true, true}, Ended: true, Overdue: true, Grace: 5,
 		renewal: renewal{Stale: 5}, Former: &former{true},
 	}))
 	return text.String()

@@ -13,6 +13,8 @@ type heard struct {
 	Filter string `json:"filter"`
 	// From is the id at which the input took the filter, if it has so far had only the messages since then.
 	From uint64 `json:"from,omitempty"`
+	// Through is the id up to which it has meanwhile had the earlier ones.
+	Through uint64 `json:"through,omitempty"`
 	// Until is the id at which the input gave the filter up, or 0 if it has not.
 	Until uint64 `json:"until,omitempty"`
 	// Copies is set if the input has read the filter at another broker, and so has had what was copied from there.
@@ -29,6 +31,7 @@ func (b *Broker) listen(s *session, filters []string, retained, moving bool) {
 			continue
 		}
 		b.unsubscribe(s, brokerlink.Filter{Text: text})
+		s.Port.recital = nil
 		for i := range s.Port.Heard {
 			if h := &s.Port.Heard[i]; h.Filter == text && h.Until == 0 {
 				h.Until = b.newID()
@@ -62,13 +65,13 @@ func (b *Broker) noteHeard(s *session, h heard) {
 	if oldest := slices.IndexFunc(list, func(old heard) bool { return old.Until != 0 }); oldest >= 0 && len(list) > len(s.subscriptions)+keptFormerFilters {
 		list = slices.Delete(list, oldest, oldest+1)
 	}
-	s.Port.Heard = list
+	s.Port.Heard, s.Port.recital = list, nil
 	b.touchTerms(s)
 }
 
 // hasHeard reports whether a session is an input's, and has already been offered a retained message.
 func (s *session) hasHeard(topic string, id uint64, copied bool) bool {
 	return s.Port != nil && slices.ContainsFunc(s.Port.Heard, func(h heard) bool {
-		return (id >= h.From || copied && h.Copies) && (h.Until == 0 || id < h.Until) && mqtttopic.Overlap(h.Filter, topic)
+		return (id >= h.From || id <= h.Through || copied && h.Copies) && (h.Until == 0 || id < h.Until) && mqtttopic.Overlap(h.Filter, topic)
 	})
 }

@@ -40,6 +40,7 @@ type item struct {
 	replaces uint64
 
 	// replay, if set, is a filter. The item then has no message, and stands for the retained ones that match and are older than id.
+	// An encore has the least of their ids in place of a message.
 	replay string
 }
 

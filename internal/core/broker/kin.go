@@ -1,10 +1,9 @@
 package broker
 
 import (
-	"cmp"
-	"iter"
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -46,82 +45,135 @@ func (b *Broker) findKin() {
 		}
 		_, feeds := elder[c]
 		s.Port.forks = feeds && len(byEldest[eldest(c)]) > 1
+		if p := s.Port; p.forks && p.topics == nil {
+			p.topics = map[string]bool{}
+			for i := range p.chunks {
+				p.noteTopics(&p.chunks[i])
+			}
+		}
 	}
 }
 
 // tendPorts publishes what the outputs hold.
 func (b *Broker) tendPorts() {
 	for i, family := range b.families {
-		for lane := range b.lanesOf(family) {
-			if b.publishInOrder(lane); b.tired() { // The others go first in the next step.
+		lanes := b.families[i : i+1]
+		if len(family) > 1 {
+			lanes = b.lanesOf(family)
+		}
+		for _, lane := range lanes {
+			if b.publishInOrder(lane) || b.tired() { // The others go first in the next step.
 				first := slices.Index(family, lane[0])
 				b.families[i] = slices.Concat(family[first+1:], family[:first+1])
-				b.families = slices.Concat(b.families[i+1:], b.families[:i+1])
-				return
+				break
 			}
+		}
+		if b.tired() {
+			b.families = slices.Concat(b.families[i+1:], b.families[:i+1])
+			return
 		}
 	}
 }
 
-// lanesOf sorts a family by the topics of their next values, so that a backlog holds up no other topic.
-func (b *Broker) lanesOf(family []*session) iter.Seq[[]*session] {
-	return func(yield func([]*session) bool) {
-		if len(family) == 1 {
-			yield(family)
-			return
+// lanesOf sorts a family into outputs that have read values for a common topic, so that a backlog holds up no other.
+func (b *Broker) lanesOf(family []*session) (lanes [][]*session) {
+	// elder leads from each output towards the first of its lane, and users has an output for each topic.
+	elder, users := make([]int, len(family)), map[string]int{}
+	eldest := func(i int) int {
+		for ; elder[i] != i; i = elder[i] {
+			elder[i] = elder[elder[i]]
 		}
-		var topics []string
-		lanes := map[string][]*session{}
-		for _, s := range family {
-			if b.hasReady(s.Port) {
-				r := wire.NewReader(s.Port.chunks[0].Values)
-				next, _ := readPublication(r.Bytes())
-				if lanes[next.Topic] = append(lanes[next.Topic], s); len(lanes[next.Topic]) == 1 {
-					topics = append(topics, next.Topic)
-				}
-			}
+		return i
+	}
+	for i, s := range family {
+		if elder[i] = i; !b.hasReady(s.Port) {
+			continue
 		}
-		for _, topic := range topics {
-			if !yield(lanes[topic]) {
-				return
+		for topic := range s.Port.topics {
+			if other, used := users[topic]; used {
+				x, y := eldest(i), eldest(other)
+				elder[max(x, y)] = min(x, y)
 			}
+			users[topic] = i
 		}
 	}
+	places := map[int]int{}
+	for i, s := range family {
+		if len(s.Port.chunks) == 0 {
+			continue
+		}
+		if eldest(i) == i {
+			places[i], lanes = len(lanes), append(lanes, nil)
+		}
+		lanes[places[eldest(i)]] = append(lanes[places[eldest(i)]], s)
+	}
+	return lanes
+}
+
+// noteTopics follows the reading of a chunk.
+func (p *port) noteTopics(chunk *record.Chunk) {
+	if p.topics == nil {
+		return
+	}
+	for value := range wire.Each(chunk.Values) {
+		message, _ := readPublication(value)
+		p.topics[message.Topic] = true
+	}
+}
+
+// readsOn is hasReady for an output in a lane. It also reports whether that has come to other topics, and so may belong to another.
+func (b *Broker) readsOn(p *port) (ready, strays bool) {
+	if len(p.chunks) > 0 {
+		return true, false
+	}
+	before := p.topics
+	ready = b.hasReady(p)
+	for topic := range p.topics {
+		strays = strays || !before[topic]
+	}
+	return ready, strays
 }
 
 // publishInOrder passes over an output that must wait, since the others may be what makes room.
-func (b *Broker) publishInOrder(family []*session) {
-	var next turns[int64]
+// It leaves the rest to the next step once the lanes may have changed, and reports that.
+func (b *Broker) publishInOrder(lane []*session) (changed bool) {
+	next := turns[record.Origin]{compare: func(x, y record.Origin) int { return x.Compare(&y) }}
 	line := func(s *session) {
-		if p := s.Port; b.hasReady(p) {
-			next.add(firstOrigin(&p.chunks[0]).Corrected(&b.facts.View.Clock, p.chunks[0].Epoch).Time, s)
+		p := s.Port
+		ready, strays := b.readsOn(p)
+		if changed = changed || strays; ready {
+			next.add(firstOrigin(&p.chunks[0]).Corrected(&b.facts.View.Clock, p.chunks[0].Epoch), s)
 		}
 	}
-	for _, s := range family {
+	for _, s := range lane {
 		line(s)
 	}
-	for len(next) > 0 && !b.tired() {
+	for len(next.all) > 0 && !b.tired() && !changed {
 		if s := next.take(); b.publishNext(s) {
 			line(s)
 		}
 	}
+	return changed
 }
 
 // turns has sessions in the order of their keys, and of their coming if those are equal. The next is last.
-type turns[K cmp.Ordered] []turn[K]
+type turns[K any] struct {
+	compare func(x, y K) int
+	all     []turn[K]
+}
 
-type turn[K cmp.Ordered] struct {
+type turn[K any] struct {
 	key K
 	*session
 }
 
 func (ts *turns[K]) add(key K, s *session) {
-	at, _ := slices.BinarySearchFunc(*ts, key, func(t turn[K], key K) int { return cmp.Compare(key, t.key) })
-	*ts = slices.Insert(*ts, at, turn[K]{key, s})
+	at, _ := slices.BinarySearchFunc(ts.all, key, func(t turn[K], key K) int { return ts.compare(key, t.key) })
+	ts.all = slices.Insert(ts.all, at, turn[K]{key, s})
 }
 
 func (ts *turns[K]) take() (s *session) {
-	last := len(*ts) - 1
-	s, *ts = (*ts)[last].session, (*ts)[:last]
+	last := len(ts.all) - 1
+	s, ts.all = ts.all[last].session, ts.all[:last]
 	return s
 }

@@ -67,9 +67,15 @@ func (b *Broker) holdOutput(s, obstacle *session) {
 func (b *Broker) readOutbox(p *port) {
 	if p.fetching == nil {
 		p.fetching = b.program.NewQueue(unpack.Reader{
-			Credit:  func(int) {},
-			Deliver: func(chunk record.Chunk) { p.chunks = append(p.chunks, chunk) },
+			Credit: func(int) {},
+			Deliver: func(chunk record.Chunk) {
+				p.noteTopics(&chunk)
+				p.chunks = append(p.chunks, chunk)
+			},
 		})
+	}
+	if p.topics != nil && len(p.chunks) == 0 {
+		p.topics = map[string]bool{}
 	}
 	for _, chunk := range b.program.Read(p.stream, max(b.program.Metadata().Flows[p.stream].Acked, p.took)+1, outboxReadBytes) {
 		p.read, chunk.Values, chunk.Origins = chunk.Last(), bytes.Clone(chunk.Values), bytes.Clone(chunk.Origins) // The ledger may reuse their memory.

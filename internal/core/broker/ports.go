@@ -41,6 +41,10 @@ type port struct {
 	Heard []heard `json:"heard,omitempty"`
 
 	component, stream int
+	// recital is set while an input gets its retained messages.
+	recital *recital
+	// topics, for an output that has kin, has those of the values that it last read.
+	topics map[string]bool
 	// An output has read its values up to read. They wait in fetching while they are large, and then in chunks.
 	// This step has published those up to took, unless that is 0.
 	read, took uint64

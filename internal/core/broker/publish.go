@@ -214,7 +214,7 @@ func (b *Broker) wants(s *session, qos byte) bool { return qos > 0 || s.connecte
 func (b *Broker) offer(s *session, it *item) {
 	switch {
 	case !b.wants(s, it.qos):
-		if it.group != "" && b.messageIn(it).QoS > 0 {
+		if b.noteUnkept(s, it); it.group != "" && b.messageIn(it).QoS > 0 {
 			b.drop(s, "for it, because it was away and had subscribed at QoS 0, and no other member of its group could take them")
 		}
 	case s.Overflowed:

@@ -75,10 +75,13 @@ func (q *queue) appendPage(items []item, number uint64, offset int) []item {
 }
 
 // all reads every item, and so is only for a queue that is short.
-func (q *queue) all() []item {
+func (q *queue) all() []item { return q.upTo(q.count) }
+
+// upTo reads the first pages, until it has so many items.
+func (q *queue) upTo(count int) []item {
 	q.seal()
-	items := make([]item, 0, q.count)
-	for n, offset := q.first, q.offset; n < q.next; n, offset = n+1, 0 {
+	items := make([]item, 0, min(count, q.count))
+	for n, offset := q.first, q.offset; n < q.next && len(items) < count; n, offset = n+1, 0 {
 		items = q.appendPage(items, n, offset)
 	}
 	return items

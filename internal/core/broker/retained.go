@@ -37,43 +37,50 @@ func (b *Broker) forgetRetained(topic string, stored []byte, it *item) {
 
 // replay sends some of the retained messages that the first item of a session's queue stands for, and reports whether that was all.
 func (b *Broker) replay(s *session, marker *item) (finished bool) {
-	wildcard := strings.IndexAny(marker.replay, "+#")
-	switch {
-	case s.subscriptions[marker.replay] == nil:
-	case wildcard < 0:
-		b.sendRetained(s, marker, marker.replay, b.store.get(retainedTable, marker.replay))
-	case !b.replayPage(s, marker, strings.TrimSuffix(marker.replay[:wildcard], "/")):
-		return false
+	if b.recites(s) {
+		return b.recite(s, marker)
 	}
-	if s.replayFrom = ""; s.Port != nil && s.subscriptions[marker.replay] != nil {
+	if s.subscriptions[marker.replay] == nil {
+		s.replayFrom = ""
+		return true
+	}
+	s.replayFrom, finished = b.matchRetained(marker.replay, s.replayFrom, func(topic string, stored []byte) bool {
+		hasRoom := b.hasRoom(s, marker.qos)
+		if hasRoom {
+			b.sendRetained(s, marker, topic, stored)
+		}
+		return hasRoom
+	})
+	if finished && s.Port != nil {
 		b.noteHeard(s, heard{Filter: marker.replay})
 	}
-	return true
+	return finished
 }
 
-// firstKeys is the size of a replay's first page.
+// firstKeys is the size of a filter's first page.
 const firstKeys = 4
 
-// replayPage goes through the next page of the topics that start with prefix.
-func (b *Broker) replayPage(s *session, marker *item, prefix string) (finished bool) {
-	count := scanKeys
-	if s.replayFrom == "" { // Most filters match few topics, or none.
+// matchRetained offers the next page of the messages that match a filter, from a topic on, until one is not taken. It returns where to go on.
+func (b *Broker) matchRetained(filter, from string, take func(topic string, stored []byte) bool) (next string, finished bool) {
+	wildcard, count := strings.IndexAny(filter, "+#"), scanKeys
+	if wildcard < 0 {
+		stored := b.store.get(retainedTable, filter)
+		return "", len(stored) == 0 || take(filter, stored)
+	}
+	if from == "" { // Most filters match few topics, or none.
 		count = firstKeys
 	}
-	pairs, next, more := b.store.scan(retainedTable, max(prefix, s.replayFrom), count)
+	prefix := strings.TrimSuffix(filter[:wildcard], "/")
+	pairs, next, more := b.store.scan(retainedTable, max(prefix, from), count)
 	for _, pair := range pairs {
 		switch topic := string(pair.Key); {
 		case !strings.HasPrefix(topic, prefix):
-			return true
-		case !b.hasRoom(s, marker.qos):
-			s.replayFrom = topic
-			return false
-		case mqtttopic.Overlap(marker.replay, topic):
-			b.sendRetained(s, marker, topic, pair.Value)
+			return "", true
+		case mqtttopic.Overlap(filter, topic) && !take(topic, pair.Value):
+			return topic, false
 		}
 	}
-	s.replayFrom = next
-	return !more
+	return next, !more
 }
 
 // sendRetained passes over a message that is newer than the subscription, since that follows in the session's queue.
@@ -83,7 +90,7 @@ func (b *Broker) sendRetained(s *session, marker *item, topic string, stored []b
 	}
 	if it, mark := b.store.readItem(stored); b.expired(&it) {
 		b.forgetRetained(topic, stored, &it)
-	} else if it.id < marker.id && b.mayRead(s, topic) && !s.hasHeard(topic, it.id, len(mark) > 0) {
+	} else if marker.covers(&it) && b.mayRead(s, topic) && !s.hasHeard(topic, it.id, len(mark) > 0) {
 		it.qos, it.retain, it.identifiers = min(it.qos, marker.qos), true, marker.identifiers
 		it.arrived = marker.arrived
 		b.send(s, &it)

@@ -2,15 +2,11 @@ package broker
 
 import (
 	"testing"
-
-	"github.com/hearthnet/bodyline/internal/lab/known"
+	"time"
 )
 
 // journal/bugs/broker-replay-skips-replaced-topic.md
 func TestAReplayThatIsResumedSkipsNoReplacedTopic(t *testing.T) {
-	if known.Bug(t, "got 1: a=old") {
-		return
-	}
 	r, panel := newRig(t), lasting("panel")
 	sensor := r.client(hello{Client: "sensor"})
 	for _, topic := range []string{"a", "b"} {
@@ -22,5 +18,28 @@ func TestAReplayThatIsResumedSkipsNoReplacedTopic(t *testing.T) {
 	r.settle()
 	sensor.publish(message{Topic: "b", Retain: true}, "new")
 	r.settle()
-	r.client(panel).expect("a=old q1 retained", "b=new q0")
+	r.client(panel).expect("a=old q1 retained", "b=new q0 retained")
+}
+
+func TestAnEncoreRepeatsNothingAndPassesNothing(t *testing.T) {
+	r, panel := newRig(t), lasting("panel")
+	sensor := r.client(hello{Client: "sensor"})
+	for _, topic := range []string{"a", "b", "c", "d", "e"} {
+		sensor.publish(message{Topic: topic, QoS: 1, Retain: true}, "old")
+	}
+	r.settle()
+	panel.ReceiveMaximum = 1
+	r.client(panel, filter{Text: "+", QoS: 1}).close()
+	r.settle()
+	sensor.publish(message{Topic: "b", QoS: 1}, "passing")
+	sensor.publish(message{Topic: "b", Retain: true}, "new")
+	sensor.publish(message{Topic: "c", QoS: 1, Retain: true}, "kept")
+	r.settle()
+	r.elect()
+	r.wait(2 * time.Second) // A client that left sooner would count as lost with its host.
+	r.client(panel).close()
+	r.settle()
+	sensor.publish(message{Topic: "d", Retain: true}, "newer")
+	r.settle()
+	r.client(panel).expect("a=old q1 retained", "e=old q1 retained", "b=passing q1", "c=kept q1", "b=new q0 retained", "d=newer q0 retained")
 }

@@ -171,13 +171,17 @@ func (b *Broker) borrows(s *session) bool {
 	return fits
 }
 
+func (b *Broker) hasRoomForMarker(s *session) bool {
+	return !s.Overflowed && s.waiting.weight-s.borrowed < 2*b.fullPart()
+}
+
 // enqueue has an item wait, if there is room. A subscription's marker is small, and always has room among a
 // bounded number of its kind, so that a client that returns to a full queue still gets its retained messages.
 // A message above QoS 0 that has come this far could not be refused, so it has room in a full Body.
 // So has one that takes the place of a retained message, since the replay will pass over its topic.
 func (b *Broker) enqueue(s *session, it *item) {
 	switch space := b.spaceOf(s); {
-	case it.replay != "" && !s.Overflowed && s.waiting.weight-s.borrowed < 2*b.fullPart():
+	case it.replay != "" && b.hasRoomForMarker(s):
 	case space == pastItsPart:
 		b.overflow(s, it)
 		return

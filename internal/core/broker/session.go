@@ -54,6 +54,8 @@ type terms struct {
 	Overdue bool `json:"overdue,omitempty"`
 	// Overflowed is set once a message has been dropped for want of room. Nothing may be added to its queue after that.
 	Overflowed bool `json:"overflowed,omitempty"`
+	// EncoreFrom is the first message that it has missed in this absence in place of a retained one, or 0.
+	EncoreFrom uint64 `json:"encore_from,omitempty"`
 	// LeftGroup is set once it has given up a shared subscription with a queue, which may have that group's messages.
 	LeftGroup bool `json:"left_group,omitempty"`
 	// Ended marks a session that no client can resume, and whose queues are being deleted.

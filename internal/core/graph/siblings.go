@@ -1,0 +1,30 @@
+package graph
+
+// Siblings marks the outputs to the Body's broker that have the same one source as another, and no join on the way from it.
+// The broker orders their values as a meeting would, if their origins are as exact. See journal/bugs/broker-outputs-swap.md.
+func (g *Graph) Siblings() []bool {
+	siblings := make([]bool, len(g.Nodes))
+	if !g.UsesBroker || g.Language < 5 {
+		return siblings
+	}
+	source, eldest := make([]int, len(g.Nodes)), map[int]int{}
+	for c := range g.Nodes {
+		switch from := g.Components[c].From; {
+		case len(from) == 0:
+			source[c] = c
+		case len(from) == 1 && from[0].Component < c:
+			source[c] = source[from[0].Component]
+		default:
+			source[c] = None
+		}
+		if source[c] == None || g.Components[c].Broker == nil || g.Nodes[c].Outbox == None {
+			continue
+		}
+		if other, has := eldest[source[c]]; has {
+			siblings[other], siblings[c] = true, true
+		} else {
+			eldest[source[c]] = c
+		}
+	}
+	return siblings
+}
