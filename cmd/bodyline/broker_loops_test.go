@@ -195,7 +195,7 @@ func TestALoopThatMultipliesItsMessagesStopsNearItsBound(t *testing.T) {
 	succeed(t, "set", "limit", "1MiB", "--dir", h.dir) // So the manual's bound is 3.5 MiB.
 	succeed(t, "deploy", "--dir", h.dir, write(t, "loop.hcl", program.String()))
 	connectWire(t, h.addr, &packets.Connect{}).publish("t0/0", strings.Repeat("x", 2000), false)
-	expect(t, 0, "keeps adding", "", "recv", "errors", "--count", "1", "--dir", h.dir)
+	expect(t, 0, "its next message waits", "", "recv", "errors", "--count", "1", "--dir", h.dir)
 	check := func() {
 		time.Sleep(3 * time.Second) // A loop that is only slowed would go on.
 		if stored := fetch[bodyline.Traffic](t, "traffic", "--dir", h.dir).StoredBytes; stored > 7<<20 {

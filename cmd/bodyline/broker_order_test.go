@@ -5,8 +5,11 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // See journal/bugs/broker-outputs-swap.md.
@@ -114,4 +117,33 @@ func TestTwoOutputsWhoseTopicsVaryKeepTheOrderOfALongBurst(t *testing.T) {
 	for n := 0; n < count; n += 3 {
 		lamp.expect("lamp/0", fmt.Sprint(n))
 	}
+}
+
+func TestAnOutputWaitsForAnOlderValueOnItsWayToAnother(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "on lamp, want") {
+		return
+	}
+	h := openBrokerHosts(t, 1)[0]
+	succeed(t, "offer", "storage", "--dir", h.dir)
+	succeed(t, "deploy", "--dir", h.dir, write(t, "lamp.hcl", `input "motion" { type = bool }
+		route "r" {
+		  from  = motion
+		  ports = { moving = value }
+		}
+		mqtt_out "on" {
+		  from  = r.moving
+		  topic = "lamp"
+		  needs = ["display"]
+		}
+		mqtt_out "off" {
+		  from  = r.other
+		  topic = "lamp"
+		}`))
+	lamp := connectWire(t, h.addr, lasting("lamp"))
+	lamp.subscribe("lamp", 0)
+	expect(t, 0, "saved", "true\nfalse\n", "send", "motion", "--dir", h.dir)
+	time.Sleep(2 * time.Second)
+	succeed(t, "offer", "storage,display", "--dir", h.dir)
+	lamp.expect("lamp", "true")
+	lamp.expect("lamp", "false")
 }

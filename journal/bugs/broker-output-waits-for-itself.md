@@ -79,4 +79,16 @@ An independent tester (a model), on the Body's broker, broke the count both ways
 
 **Still open.** A timer, as in `delay`, gives a value a new time, and only the latest trails are kept. The count still decides for such values, so a chain that forks behind a timer can wait until the owner raises the limit. It loses nothing. A loop through a timer can also grow further behind another output's backlog.
 `TestAChainThatForksBehindATimerIsNotTakenForALoop` is marked to fail.
-A loop that multiplies its messages also stops far past the manual's bound, and `TestALoopThatMultipliesItsMessagesStopsNearItsBound` is marked too.
+
+### A loop that multiplied in several steps
+
+Trails began with the jam, so such a loop got one more whole turn. With two steps of six outputs and a limit of 1 MiB, it stopped at 50 MiB.
+
+**Fix.** A loop that fills a Body has gone round before that. So the broker keeps a second trail for each message from an output to an input, even while the Body has room. A value that is about to repeat an output, and has already repeated one, is going round at once.
+No chain is suspected by that, not even one that uses an output twice. An output stores that it was stopped in this way, so a new leader keeps it so until the Body has room or a deploy.
+The same loop now stops at 5 MiB, and one of three steps of four outputs at 15 in place of 45, under a limit of 8.
+
+**Cost.** From version 5, a leader whose outputs reach its inputs keeps up to 131,072 more trails in memory, and forgets them every minute. Messages with different trails are stored in separate chunks.
+A loop that begins on a backlog in a Body that is already full still gets its first turn, since it cannot be told from a chain until then.
+
+**Test.** `TestALoopThatMultipliesItsMessagesStopsNearItsBound`, which failed before.

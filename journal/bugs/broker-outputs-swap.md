@@ -13,6 +13,16 @@ Other outputs still take turns. Commit 73ab1339 ordered them across topics too, 
 
 **Tests.** `TestTwoOutputsOfOneSensorKeepItsOrder` failed before. `TestABacklogHoldsUpNoOutputOfItsSourceOnAnotherTopic` guards the fix.
 
-**Still open.** Nothing waits for a value that is still on its way to the other output, and the values of one batch from any other source, or of a longer burst, have one time. A whole fix would make the broker a place where paths meet, at which one stuck path holds up the others. That has not been tried.
-`TestTwoOutputsKeepTheOrderOfOneBatchFromAnotherSource` is marked to fail.
-Outputs whose topics vary can swap too, since `lanesOf` reads only the next topic of each. An independent tester (a model) saw that in 5 of 10 batches of three messages. No test shows that case.
+## Batches from other sources, and topics that vary
+
+The values of one batch from any other source, or of a longer burst, had one time. And outputs were sorted only by the topic of their next values, so those whose topics varied could swap too. An independent tester (a model) saw that in 5 of 10 batches of three messages.
+
+**Fix.** In a program of version 5, values keep their exact origins on the way to outputs that have the same one source, as they do on the way to where paths meet. The broker compares those.
+It orders outputs together if any of the values that they have read, up to 64 KiB each, have a topic in common. Paths with a join were left out, since a join with exact origins also moves the values that it has passed over.
+
+**Cost.** Such values carry a few more bytes. It has not been timed.
+
+**Tests.** `TestTwoOutputsKeepTheOrderOfOneBatchFromAnotherSource` and `TestTwoOutputsWhoseTopicsVaryKeepTheOrderOfALongBurst` failed before.
+
+**Still open.** Nothing waits for a value that is still on its way to the other output. A whole fix would make the broker a place where paths meet, at which one stuck path holds up the others, whatever their topics. That has not been tried.
+`TestAnOutputWaitsForAnOlderValueOnItsWayToAnother` is marked to fail. The values of one batch can also still swap behind a join.

@@ -76,7 +76,7 @@ type ordering struct {
 
 // findMeetings marks the units where paths from one source meet again, and those before them.
 func (r *Runner) findMeetings() {
-	meets, fine, judged := r.graph.Meetings(), make([]bool, len(r.graph.Nodes)), shape.Judged(r.graph.Components)
+	meets, fine, judged := r.graph.Meetings(), r.graph.Siblings(), shape.Judged(r.graph.Components)
 	timed := r.graph.Timed()
 	for c := len(fine) - 1; c >= 0; c-- {
 		// A timer can be due at the very time of another source's value. Times alone would leave each gate to break that tie in its own way.
