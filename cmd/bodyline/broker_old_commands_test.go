@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // journal/bugs/broker-outage-keeps-old-command.md
@@ -39,20 +41,34 @@ const expiringLock = `mqtt_in "phone" {
 	  expiry = "5s"
 	}`
 
-func TestACommandsWaitAtAPausedHostCountsTowardsItsExpiry(t *testing.T) {
-	if t.Parallel(); runtime.GOOS != "linux" {
-		t.Skip("only Linux dates a connection's last byte")
-	}
+// unlockAtAPausedHost has a command wait past its expiry. The phone sends these packets just before the host wakes.
+func unlockAtAPausedHost(t *testing.T, later ...packets.Packet) {
 	h := openBrokerHosts(t, 1)[0]
 	succeed(t, "deploy", "--dir", h.dir, write(t, "door.hcl", expiringLock))
 	lock, phone := connectWire(t, h.addr, lasting("lock")), connectWire(t, h.addr, &packets.Connect{})
 	lock.subscribe("lock", 0)
 	h.signal(syscall.SIGSTOP)
 	time.Sleep(time.Second) // Its threads stop one by one.
-	phone.send(&packets.Publish{Topic: "phone", Payload: []byte("unlock")})
+	phone.send(&packets.Publish{Topic: "phone", Payload: []byte("unlock"), QoS: 1, PacketID: 1})
 	time.Sleep(6 * time.Second)
+	for _, packet := range later {
+		phone.send(packet)
+	}
 	h.signal(syscall.SIGCONT)
-	expect(t, 0, "unlock", "", "recv", "errors", "--count", "1", "--dir", h.dir)
+	nextPacket[*packets.Puback](phone)
 	phone.publish("phone", "ring", false)
 	lock.expect("lock", "ring")
+}
+
+func TestACommandsWaitAtAPausedHostCountsTowardsItsExpiry(t *testing.T) {
+	if t.Parallel(); runtime.GOOS != "linux" {
+		t.Skip("only Linux dates a connection's last byte")
+	}
+	unlockAtAPausedHost(t)
+}
+
+func TestALaterPacketDoesNotMakeAnUnreadCommandNew(t *testing.T) {
+	if t.Parallel(); !known.Bug(t, `got "unlock"`) {
+		unlockAtAPausedHost(t, &packets.Publish{Topic: "battery"})
+	}
 }

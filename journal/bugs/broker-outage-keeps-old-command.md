@@ -28,5 +28,6 @@ Only the age changes. The message keeps the place and the time of its saving, si
 **Cost.** All this needs version 5. A client that publishes less often than once a second costs one more system call for each message. A `history` dates such a reading by its arrival at the host.
 A `delay` or `debounce` that such a message starts ends late by the wait, and an `expiry` behind it counts that.
 
-**What no host can know.** The kernel dates only a connection's last byte. So a message that lay unread counts as no older than the client's last packet, such as a ping, and on macOS, which dates none, as new.
+**Still open.** The kernel dates only a connection's last byte. So a message that lay unread counts as no older than the client's last packet, such as a ping, and on macOS, which dates none, as new.
 The same goes for one that the client's own kernel had yet to send, or that was on its way to a leader when that was paused.
+`TestALaterPacketDoesNotMakeAnUnreadCommandNew` is marked to fail. The kernel's timestamps for single segments were not tried, since it joins small segments and then keeps only the later time.
