@@ -35,7 +35,7 @@ type Installation struct {
 	// Hosts from before version 5 do not say which it was.
 	Failure string `json:"failure,omitempty"`
 	Failed  string `json:"failed,omitempty"`
-	// Trials has a TrialTag for each member of its Bodies that has announced a trial, and is no sleeper.
+	// Trials has a TrialTag for each member of its Bodies that has announced a trial. A sleeper announces none.
 	Trials []string `json:"trials,omitempty"`
 }
 

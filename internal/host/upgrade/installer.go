@@ -138,7 +138,7 @@ func (in *Installer) assess(ctx context.Context) (*protocol.Installation, map[st
 		if v := b.View(); v.MemberByKey(in.host.Key()) != nil {
 			found.Bodies, found.Sleeps = append(found.Bodies, tag(b.ID())), found.Sleeps || v.MemberByKey(in.host.Key()).Sleeper
 			for _, m := range v.Members {
-				if m.Trying != "" && !m.Sleeper {
+				if m.Trying != "" {
 					found.Trials = append(found.Trials, protocol.TrialTag(m.Key, m.Trying))
 				}
 			}

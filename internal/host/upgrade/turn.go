@@ -90,7 +90,8 @@ func (in *Installer) announce(ctx context.Context, restarting bool, trying strin
 			continue
 		}
 		update, holds := record.Update{Name: self.Name}, v.Needed().Votes(self.ReplicaID)
-		if self.Trying != trying && !self.Remote { // A remote holder may say only that it restarts.
+		// A remote holder may say only that it restarts, and a sleeper's silence would be no fault of its trial.
+		if self.Trying != trying && !self.Remote && (trying == "" || !self.Sleeper) {
 			update.Trying = &trying
 		}
 		if update.Trying != nil || restarting && holds || !restarting && v.Restarts(self) {
