@@ -143,7 +143,6 @@ func (h *Host) enrol(m membership, terms Terms) (*Body, error) {
 		}
 		b.Review()
 	}
-	m.EarlierDrills = h.drillsBefore(m.View, all)
 	first := len(all) == 0
 	if terms.Rank != nil { // Bodies are handed over in any order
 		first = terms.Rank.First && !slices.ContainsFunc(all, func(b *Body) bool { return b.Allowance().IsFirst() })

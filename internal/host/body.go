@@ -37,9 +37,8 @@ type Body struct {
 	// servesMQTT is set once it has a listener for devices here.
 	servesMQTT atomic.Bool
 	reviewing  sync.Mutex
-	// earlierDrills and further are the membership's.
-	earlierDrills []ident.Body
-	further       atomic.Pointer[map[string]replica.Position]
+	// further is the membership's.
+	further atomic.Pointer[map[string]replica.Position]
 	// needs is the Body's version, once a Member has found it too new for this build. Only the supervisor uses it.
 	needs version.Number
 	usage
@@ -72,7 +71,7 @@ type bodyState struct {
 
 func newBody(h *Host, w *worker, m membership) *Body {
 	b := &Body{
-		host: h, worker: w, id: m.View.Body, share: m.Share, admission: m.Admission, earlierDrills: m.EarlierDrills,
+		host: h, worker: w, id: m.View.Body, share: m.Share, admission: m.Admission,
 		logger:  h.logger.With("body", m.View.Body.Short()),
 		retired: make(chan struct{}), hurry: make(chan struct{}, 1),
 	}
@@ -131,7 +130,7 @@ func (b *Body) Call(ctx context.Context, f func(*body.Member)) error {
 func (b *Body) SaveView() error { return b.host.saver.flush() }
 
 func (b *Body) save(view *view.View) {
-	b.host.saver.note(membership{View: view, Share: b.share, Admission: b.admission, EarlierDrills: b.earlierDrills, Further: *b.further.Load()})
+	b.host.saver.note(membership{View: view, Share: b.share, Admission: b.admission, Further: *b.further.Load()})
 }
 
 // noteFurther keeps what a recovery must know, since by then the other survivors may be stopped.

@@ -35,8 +35,6 @@ type membership struct {
 	View  *view.View `json:"view"`
 	// Admission proves this host's join to members that missed it.
 	Admission admission.Chain `json:"admission,omitempty"`
-	// EarlierDrills lists the Bodies that had removed this host while they were held, before this held one came.
-	EarlierDrills []ident.Body `json:"earlier_drills,omitempty"`
 	// Further has the survivors of a lost majority that were seen to have more than this host.
 	Further map[string]replica.Position `json:"further,omitempty"`
 	// Succeeds is the Body that a survivor's recovery has yet to forget. An ancestor alone may be alive, beside a drill.

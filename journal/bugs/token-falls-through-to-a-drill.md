@@ -13,13 +13,16 @@ A released Body with a common ancestor now counts as the home too. `TestAnOldDri
 A removed host forgot its Body's ancestry, so `d1a45d34` counted every Body that had removed it. Another tester (a model) showed that an unrelated removal then shut out the tokens of a real recovery.
 The news of a removal now keeps the ancestry, and `TestARemovalFromAnotherBodyKeepsNoTokenFromAHeldOne` failed before.
 
-**A removal from an earlier drill** still sent inherited tokens elsewhere, since the news did not say that the Body was held. It now does.
-Passing over every Body that was held at the removal was tried first, and brought the bug back: a survivor recovers, hands the Body to a new host and is removed, and only then comes the release.
-Its old drill then got the home's tokens (`TestAnOldDrillGetsNothingOfAHomeThatLeftBeforeItsRelease`).
+**Still open.** A removal from an earlier drill still sends inherited tokens elsewhere. `TestARemovalFromAnEarlierDrillKeepsNoTokenFromALaterOne` is marked to fail.
 
-So such a Body is passed over only by a held Body that came to the host after the removal. `TestARemovalFromAnEarlierDrillKeepsNoTokenFromALaterOne` failed before.
-A removed host hears of no release, which leaves two limits. A held Body that was there first still gets no inherited token.
-And if the Body that left is released after all, a later drill from a backup of its ancestor gets them, as on any host without the home.
+**What failed.** Both tries had the news of a removal say that the Body was held, and both let a drill take the home's values again.
+
+| The host passes over | What went wrong | Test |
+|---|---|---|
+| Every Body that was held at the removal | A survivor recovers, hands the Body to a new host and is removed, and only then comes the release. Its old drill got the home's tokens. | `TestAnOldDrillGetsNothingOfAHomeThatLeftBeforeItsRelease` |
+| Such a Body, but only for a held one that came later (`2e4f8cb8`, undone) | An independent tester (a model) ran a drill on a spare that had handed over a true recovery. It answered 200 to the home's webhooks. | `TestALaterDrillGetsNothingOfAHomeThatLeftBeforeItsRelease` |
+
+That last test differs from the marked one only by a release, of which the removed host never hears. So no rule on that host can pass both, and 503 is the safe answer.
 
 **Not chosen.** The same rule the other way round, for a released heir. Any Body can name any ancestor, so a tenant could then have shut out another's tokens.
 

@@ -250,7 +250,7 @@ func (v *View) For(key ident.Key) *View {
 	if v.MemberByKey(key) != nil {
 		return v
 	}
-	return &View{Body: v.Body, Ancestor: v.Ancestor, Forebears: v.Forebears, Held: v.Held, Height: v.Height, Head: v.Head, Former: []ident.Key{key}}
+	return &View{Body: v.Body, Ancestor: v.Ancestor, Forebears: v.Forebears, Height: v.Height, Head: v.Head, Former: []ident.Key{key}}
 }
 
 // Member returns the member with this id, or nil.

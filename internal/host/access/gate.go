@@ -60,13 +60,13 @@ func (g *Gate) Admit(ctx context.Context, token *protocol.Bearer, key ident.Key,
 	if err != nil {
 		return Grant{}, err
 	}
+	if home := g.homeBeside(view, prefix); home != nil && token != nil && (len(bearer.Body) == 0 || !bytes.HasPrefix(view.Body[:], bearer.Body)) {
+		_, err := c.admittedBy([]*host.Body{home})
+		return Grant{}, cmp.Or[error](err, ErrDenied)
+	}
 	b := g.host.Body(view.Body)
 	if b == nil {
 		return Grant{}, ErrDenied
-	}
-	if home := g.homeBeside(b, view, prefix); home != nil && token != nil && (len(bearer.Body) == 0 || !bytes.HasPrefix(view.Body[:], bearer.Body)) {
-		_, err := c.admittedBy([]*host.Body{home})
-		return Grant{}, cmp.Or[error](err, ErrDenied)
 	}
 	role, scope := c.RoleIn(view)
 	return Grant{Body: b, Role: role, Scope: scope, Credential: c, hook: role == protocol.Hook}, nil
@@ -92,17 +92,15 @@ func acting(kin []*view.View) []*view.View {
 
 // homeBeside returns the ancestor of a held Body, or a released heir of that, if this host has one and prefix does not
 // tell the two apart. An inherited token is that one's alone, even if it turns the token away.
-func (g *Gate) homeBeside(b *host.Body, held *view.View, prefix string) *host.Body {
+func (g *Gate) homeBeside(held *view.View, prefix string) *host.Body {
 	if !held.Held || prefix != "" && strings.HasPrefix(held.Body.String(), prefix) {
 		return nil
 	}
 	for _, home := range g.host.Bodies() {
 		v := home.View()
-		removed := v.MemberByKey(g.host.Key()) == nil
-		mayAct := !v.Held || removed && !b.FollowsDrill(v)
-		kin := held.DescendsFrom(v.Body) || mayAct && slices.ContainsFunc(v.Ancestry(), held.DescendsFrom)
+		kin := held.DescendsFrom(v.Body) || !v.Held && slices.ContainsFunc(v.Ancestry(), held.DescendsFrom)
 		// A removed host no longer knows the name of its Body.
-		if _, ambiguous := client.Pick([]*view.View{held, v}, prefix); kin && (ambiguous != nil || removed) {
+		if _, ambiguous := client.Pick([]*view.View{held, v}, prefix); kin && (ambiguous != nil || v.MemberByKey(g.host.Key()) == nil) {
 			return home
 		}
 	}

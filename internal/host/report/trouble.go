@@ -50,7 +50,7 @@ func troubles(s body.Status, links dials, program *body.Program) []protocol.Trou
 			Advice:  "run `bodyline keep NAME` for each that you know, and `bodyline remove NAME` for any other",
 		})
 	}
-	if s.View.Held && !s.Removed {
+	if s.View.Held {
 		list = append(list, protocol.Trouble{Kind: protocol.Held, Count: 1, Summary: protocol.HeldSummary, Advice: protocol.HeldAdvice})
 	}
 	return append(append(list, notRunning(&s.View.Plan, program)...), ExplainAll(s.Troubles)...)
