@@ -26,7 +26,9 @@ Each host on trial already knows which members were up when it began. Going by t
 
 **What is left.** The record needs version 5, and `776ca872` begins its trials without one. A host with no majority in reach, and a remote holder, announce no trial either.
 An independent tester (a model), on this fix, showed two more cases. A host that is alone in its Body has nobody to tell, so a resumed `coop upgrade` forgets it.
-And a host that has been missed for 5 minutes becomes a sleeper, whose trial does not count. No fix has been tried for either, and a test of the second would take those 5 minutes.
+No fix has been tried for that.
+And a host that was missed for 5 minutes became a sleeper, whose trial did not count. That is fixed: every announced trial counts, and a host that is a sleeper already announces none.
+`TestASilentTrialCountsUnlessItsHostWasASleeperAtItsStart` fails without either half. It sets the flag by a battery, and so does not wait those 5 minutes.
 
 **Cost.** Up to two more records in a Body's history for each member that is upgraded.
 

@@ -19,3 +19,8 @@ Telling the reports apart by their text would not work, since a trouble keeps on
 
 **Tests.** `TestEventsCountOnlyBeyondWhatRestartsAndThePastExplain` and `TestAHolderThatAloneJoinsTheOthersCannotBeSpared`, which fail under the old rules.
 `TestTheBrokersReportsCountOnlyOnceItHasGivenUpOnLostDevices` fails without the second fix.
+
+## A wait that the new release does cause
+
+An independent tester (a model) upgraded from `776ca872` while a value waited for an absent laptop, in front of a join and a gate. The trial failed with the trouble `waiting`, and all hosts went back.
+That verdict is true, and so it stays. With the same program and traffic, the alarm behind the gate got its values under `776ca872`, and none under this release. The changelog now says to bring such a member back first.
