@@ -215,19 +215,6 @@ func (p *planner) findHeard() {
 		}
 	}
 	spread(p.After, func(from, to int) { p.heard[from].Or(&p.heard[from], &p.heard[to]) }, slices.Backward)
-	// A component with state or timers has heard only what all its readers have.
-	common := map[int]*big.Int{}
-	spread(p.After, func(from, to int) {
-		if common[from] == nil {
-			common[from] = new(big.Int).Set(&p.heard[to])
-		}
-		common[from].And(common[from], &p.heard[to])
-	}, slices.All)
-	for c, heard := range common {
-		if component := &p.After[c]; p.exact() && p.Edit.InTurn && !p.isNew[c] && (!component.Plain || component.State != "") {
-			p.heard[c].Or(heard, &p.reached[c])
-		}
-	}
 }
 
 // spread calls carry for every link, in an order of the components, and again for what came round a loop.
