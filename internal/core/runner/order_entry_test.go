@@ -169,3 +169,17 @@ func TestAPeriodBeginsBeforeAScheduleOfTheSameMinuteOnAnyHost(t *testing.T) {
 		o.shows("out", `"1970-01-01T01:00:00Z"`)
 	}
 }
+
+// See journal/bugs/delay-lets-a-later-value-pass.md.
+func TestADelayedValueKeepsItsPlaceRightBehindAnother(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, `input "in" { type = int }; input "tock" { type = int }; delay "tick" {; from = in; for = "1s";};`+twoGates)
+	began := o.now
+	o.tell("in", "1")
+	o.now += int64(100 * time.Microsecond)
+	o.tell("in", "2")
+	o.now = began + int64(time.Second+500*time.Microsecond)
+	o.tell("tock", "0")
+	o.live(o.now + int64(time.Second))
+	o.shows("chimes", "1 2")
+}

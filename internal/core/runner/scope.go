@@ -48,7 +48,7 @@ func (s *scope) orderOf(due int64) int64 {
 	switch {
 	case s.unit.live:
 		return max(due, s.now) - int64(s.unit.runner.Margin)
-	case s.ringing && due > s.now:
+	case s.ringing && due > s.now && !s.unit.runner.graph.Components[s.unit.index].Delays: // whose timers end with its queue
 		return max(due, s.now+int64(leastTick))
 	}
 	return due
