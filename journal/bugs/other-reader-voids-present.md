@@ -13,7 +13,9 @@ Emitting if any reader lacks the value would repeat an action for the others, so
 
 **Cost.** The plan of such a deploy is a little larger. A `random` on the way is drawn for each reader by itself, as it is for new readers.
 
-**Still open.** A component with state or timers that both readers share still withholds the value from both. If it emitted, the panel would act twice. Its readers cannot work out what it would emit while values are on their way to its state. That was only argued.
+**Still open.** A component with state or timers that both readers share still withholds the value from both. The commit "Try having a shared state emit a present value that any of its readers lacks" passed the marked test.
+But a lock that had already acted on the value then acted again at the deploy, which is worse, so it was undone. `TestASharedStateDoesNotRepeatAPresentValueForAReaderThatHasHeard` guards that.
+Its readers cannot work out what it would emit while values are on their way to its state, or while it waits. They could if it is idle and has no timers, but that has not been built.
 
 **Tests.** `TestAReaderOfAJoinGetsAPresentValueThatAnotherHasHeard` failed before, and the rest of `runner/presents_heard_test.go` covers slots, two sources and absences.
 `TestAReaderGetsAPresentValueThroughAStateThatItSharesWithOneThatHasHeard` is marked to fail.

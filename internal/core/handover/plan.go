@@ -1,6 +1,7 @@
 package handover
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/big"
 	"slices"
@@ -230,7 +231,8 @@ func spread[Order ~func(func(int, shape.Component) bool)](components []shape.Com
 
 // Differs reports whether an edit may change a component's present value. A source then has none.
 func Differs(before, after *shape.Component, edit *shape.Edit) bool {
-	return Edited(before, after, edit) && !edit.Of(after.Name).Hears
+	same := before.Gist+after.Gist != "" && cmp.Or(before.Gist, before.Config) == cmp.Or(after.Gist, after.Config)
+	return Edited(before, after, edit) && !edit.Of(after.Name).Hears && !same
 }
 
 func (p *planner) visit(c int) {
@@ -255,9 +257,23 @@ func (p *planner) visit(c int) {
 	if len(primes) > 0 {
 		p.plan[c], p.differs[c] = &Part{Primes: primes, New: p.isNew[c]}, true
 	}
+	if component.Plain && component.Variables() != nil && p.exact() && p.Edit.InTurn {
+		p.differs[c] = p.differs[c] && p.pairsAnew(c)
+	}
 	if component.Twin { // to its readers it is no news
 		p.differs[c] = p.differs[c-1]
 	}
+}
+
+// pairsAnew reports whether a pairer has other connections or values. A change of a variable leaves what it has emitted as it is.
+func (p *planner) pairsAnew(c int) bool {
+	fresh, _ := p.freshInputs(c)
+	for input, link := range p.After[c].From {
+		if fresh[input] || !p.After[c].IsSetting(input) && p.differs[link.Component] {
+			return true
+		}
+	}
+	return len(fresh) != len(p.Before[p.Was[c]].From)
 }
 
 func (p *planner) primes(c int) (primes []Prime) {

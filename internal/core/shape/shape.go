@@ -91,6 +91,8 @@ type Component struct {
 	StateType string `json:"state_type,omitempty"`
 	// Config fingerprints everything that the component was built from.
 	Config string `json:"config,omitempty"`
+	// Gist, if it is set, is Config without needs and a variable's start, which change nothing that a kept component has emitted.
+	Gist string `json:"gist,omitempty" since:"5"`
 
 	// RenamedFrom and Migrate are the attributes of those names, and Start fingerprints the first state.
 	RenamedFrom string `json:"renamed_from,omitempty"`

@@ -121,7 +121,12 @@ func (b *builder) TraceExprs(to func(attribute string) (trace, gist io.Writer)) 
 
 // traceOf returns where to describe an attribute, for the fingerprints.
 func (b *builder) traceOf(attribute string) io.Writer {
-	if attribute == "start" && b.config != nil {
+	switch {
+	case b.config == nil:
+		return nil
+	case attribute == "start" && b.d.Kind == "variable": // which has saved its own
+		return io.MultiWriter(b.config.whole, &b.start)
+	case attribute == "start":
 		return io.MultiWriter(b.config, &b.start)
 	}
 	return b.config

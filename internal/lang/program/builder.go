@@ -2,7 +2,6 @@ package program
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"hash"
@@ -31,7 +30,7 @@ type builder struct {
 	instance component.Instance
 	known    []string // the attributes that the kind has asked about
 	entries  map[string]map[string]hclsyntax.Expression
-	config   hash.Hash // nil without fingerprints
+	config   *fingerprint // nil without fingerprints
 	layout   strings.Builder
 	start    strings.Builder // the trace of that attribute
 	tracers  []func(attribute string) (trace, gist io.Writer)
@@ -52,7 +51,7 @@ type builder struct {
 func (o *outline) builderOf(d *declaration, kind component.Kind) *builder {
 	b := &builder{outline: o, d: d, kind: kind}
 	if o.fingerprints {
-		b.config = sha256.New()
+		b.config = newFingerprint()
 	}
 	return b
 }
@@ -74,6 +73,9 @@ func (o *outline) build(d *declaration) {
 	if b.Has("needs") {
 		for _, need := range b.Constant("needs", value.ListOf(value.StringType)).Items() {
 			b.Needs(need.Text())
+		}
+		if b.config != nil {
+			b.config.gist.Reset()
 		}
 	}
 	if need := kind.Need(); need != "" {
@@ -117,8 +119,15 @@ func (b *builder) describe(processor component.Processor) {
 	}
 	b.describePresence(processor)
 	if b.config != nil {
-		b.note(b.d.Kind, b.d.Needs, b.d.Ports, cmp.Or(b.firstInbox, b.d.Inbox), cmp.Or(b.firstOutbox, b.d.Outbox), b.d.State)
-		b.d.Config = digest(b.config)
+		sum := func(h hash.Hash, needs []string) string {
+			_, _ = fmt.Fprintln(h, b.d.Kind, needs, b.d.Ports, cmp.Or(b.firstInbox, b.d.Inbox), cmp.Or(b.firstOutbox, b.d.Outbox), b.d.State) // a hash never fails
+			return digest(h)
+		}
+		b.d.Config = sum(b.config.whole, b.d.Needs)
+		anywhere := b.kind.Standard && (b.d.Edge == shape.Inner || b.d.Edge == shape.Input) // A device is another one on another host.
+		if gist := sum(b.config.gist, nil); gist != b.d.Config && anywhere && b.language >= gistSince {
+			b.d.Gist = gist
+		}
 	}
 	b.instance.Processor, b.instance.Unchecked = b.stated.around(processor), !b.kind.Standard
 	if pacer, ok := processor.(interface{ Paces() bool }); ok {

@@ -1,0 +1,16 @@
+# A deploy that changed only `needs` opened a gate
+
+**Found by** an independent tester (a model), on the core.
+
+**How it showed.** A `map` compared a typed code with a variable, and steered a lock's gate. The variable later became the last code that had been typed. A deploy then changed only the map's `needs`, or the variable's `start`, and the gate opened.
+
+**Cause.** A deploy fills a kept `by` or field again if it edits anything in front of that. It works the value out from the last reading and today's variables. Any change of a component's fingerprint counted as such an edit.
+
+**Fix.** A component has a second fingerprint, without `needs` and a variable's `start`, which decides that (`Component.Gist`). An edit of a variable no longer counts for the blocks that only read it.
+Both need programs of version 5, so the first deploy after the upgrade should not also change an existing `needs`, or the `start` of the reading's source.
+
+An edit of the condition itself still judges the last reading by today's variables, as a new gate would. To leave the `by` alone would keep the old rule in force until the next reading, which may never come. That was only argued.
+
+**Cost.** A variable, or a block with `needs`, takes 26 bytes more in the stored program.
+
+**Test.** `TestOnlyAnEditOfItsMeaningJudgesAnOldReadingByANewVariable` failed before, in all five cases that keep the meaning.
