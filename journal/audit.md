@@ -140,7 +140,7 @@ A later tester (a model) added MQTT 5, cold starts, a remote holder and Bodies o
 The other showed [MQTT connections that were wrongly refused](bugs/broker-refuses-latest-connection.md). No run lost, repeated or reordered a saved value.
 
 Another tester's records of a home's MQTT and webhook traffic were clean at `5c47c624`, through a drill, wholly full disks, an interrupted upgrade, a removal and a vouch.
-After the loss of a majority and an interrupted `recover --yes`, one of 518 messages at QoS 2 came twice. That was not traced.
+After the loss of a majority and an interrupted `recover --yes`, one of 518 messages at QoS 2 came twice. [One way for that to happen](bugs/recovery-doubles-unfinished-publish.md) has since been shown and fixed.
 
 ## Results at `3b9212d0`
 

@@ -45,6 +45,7 @@ func (b *Broker) admit(next *successor, known bool) {
 	s, resumed := b.sessionFor(&next.Hello)
 	b.forgetWill(s)
 	b.queueEncores(s)
+	s.setReceiptsAside()
 	s.terms = terms{
 		heritage: heritage{Inherited: b.facts.View.Inherited, Held: b.isHeld(s)}, renewal: s.renewal, Overflowed: s.Overflowed, LeftGroup: s.LeftGroup,
 		Hello: next.Hello, Fence: next.Fence, Member: next.Member, Came: next.Came, Since: b.now(), SavedFrom: b.facts.Index + 1, Newcomer: !known,

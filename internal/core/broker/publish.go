@@ -67,6 +67,9 @@ func (b *Broker) publishOnce(s *session, message *brokerlink.Message, e brokerli
 	case !used && s.Version5 && len(s.unreleased) >= brokerlink.MaxUnreleased:
 		b.expel(s, brokerlink.TooManyUnreleased)
 		return
+	case !used && marked && slices.Contains(s.oldReceipts, r):
+		s.unreleased = slices.Insert(s.unreleased, at, r)
+		b.touch(s)
 	default:
 		if code = b.publishAfter(wait, s, message, e.Body); code != brokerlink.Success {
 			break

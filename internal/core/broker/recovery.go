@@ -28,9 +28,20 @@ func (b *Broker) inherit(s *session) {
 	s.land()
 	s.SavedFrom, s.Successor = 0, nil // The new Body has a new log.
 	queued := s.waiting.count + s.outstanding + s.owed
-	s.heritage, s.unreleased = heritage{Inherited: b.facts.View.Inherited, Outdated: true, Held: queued > 0}, nil
+	s.heritage = heritage{Inherited: b.facts.View.Inherited, Outdated: true, Held: queued > 0}
+	if !b.isAtVersion5() { // An older leader would not set them aside.
+		s.unreleased = nil
+	}
 	if b.touchTerms(s); s.Held {
 		b.reports = append(b.reports, fmt.Sprintf("%s: its queue of %d is from the backup, and the old Body may have delivered it; "+
 			"it is sent after `bodyline release`", s.describe(), queued))
+	}
+}
+
+// setReceiptsAside readies a session for a new connection. The old Body's receipts count only on the first, and only for what is
+// marked as a repeat, since that was first sent before the recovery. Anything else may be new.
+func (s *session) setReceiptsAside() {
+	if s.oldReceipts = nil; s.Outdated {
+		s.oldReceipts, s.unreleased = s.unreleased, nil
 	}
 }

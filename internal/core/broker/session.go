@@ -104,6 +104,8 @@ type session struct {
 	unsure int
 	// duplicate is the identifier of the QoS 2 message that comes next, if the client has marked that as a repeat.
 	duplicate uint16
+	// oldReceipts are those of the Body that this one was recovered from.
+	oldReceipts []receipt
 	// outstanding counts the items in flight that this connection has been sent, and owed those that it has not.
 	outstanding, owed int
 
