@@ -105,9 +105,6 @@ func TestAWriterThatLeavesHalfALineIsNoticedBeforeTheBookmarkIsSaved(t *testing.
 
 // See journal/bugs/two-sensors-one-port.md.
 func TestAHostThatOnlyClosesAPipeCostsItsSuccessorNoLine(t *testing.T) {
-	if runtime.GOOS != "darwin" && known.Bug(t, `"error"`) {
-		return
-	}
 	first, write := withWriter(t)
 	second, swap := first.Edited(pipeSensor), sensor.TwoProcesses()
 	s := first.Start()

@@ -8,7 +8,9 @@ func (*rivals) around(_ uintptr, read func() bool) (torn bool) {
 	return false
 }
 
-func (*rivals) aroundPipe(_ uintptr, read func() (got, inParts bool)) (torn bool) {
+func (*rivals) aroundPipe(_ uintptr, read func() (got, inParts bool)) (shared, torn bool) {
 	read()
-	return false
+	return false, false
 }
+
+func (*rivals) close() {}

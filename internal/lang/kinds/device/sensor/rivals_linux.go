@@ -4,6 +4,7 @@ import "golang.org/x/sys/unix"
 
 // Processes that read one port each get some of its bytes. Hosts tell each other of their reads by shared locks on the port,
 // which keep nobody out. Each locks byte 0, and the range whose offsets are the times, in nanoseconds, of its last read.
+// Locks go with their holder, so each also has the kernel tell it of the reads that come between its own.
 
 // partsByte is locked by the reader of a pipe during each read, and for good once it has met part of a line.
 const partsByte = 1
@@ -15,6 +16,15 @@ type rivals struct {
 	present bool
 	// inParts is set once another has been seen to hold partsByte.
 	inParts bool
+	// between is set if another may have read since its last read that got bytes.
+	between bool
+	reads   readWatch
+}
+
+func (r *rivals) close() {
+	if r.since != 0 {
+		r.reads.close()
+	}
 }
 
 // around makes a read, which says whether it got bytes. It reports whether another host may have taken some just before those.
@@ -22,27 +32,34 @@ func (r *rivals) around(fd uintptr, read func() bool) (torn bool) {
 	began := machineTime()
 	if r.since == 0 {
 		lock(fd, unix.F_RDLCK, 0, 1)
-		r.since, r.present = began, isLocked(fd, 0, 0)
+		r.since, r.present, r.reads = began, isLocked(fd, 0, 0), watchReads(fd)
 	}
 	lock(fd, unix.F_RDLCK, began, 0)
-	if !read() {
+	beside := isLocked(fd, 0, 0)
+	r.between = r.reads.heard() || r.between
+	got := read()
+	watched := r.reads.heard() // This read hides any other that has come with it, so for those there are only the locks.
+	if !got {
 		lock(fd, unix.F_UNLCK, began, 0)
+		r.between = r.between || watched && beside && (isLocked(fd, began, 0) || !isLocked(fd, 0, 0))
 		return false
 	}
 	lock(fd, unix.F_UNLCK, machineTime()+1, 0)
 	lock(fd, unix.F_UNLCK, partsByte+1, began-partsByte-1)
-	torn = isLocked(fd, r.since, 0)
+	torn, overlaps := isLocked(fd, r.since, 0), isLocked(fd, began, 0)
 	present := isLocked(fd, 0, 0)
-	torn = torn || r.present && !present // Its locks have gone with it.
-	r.since, r.present = began, present
+	overlaps = overlaps || beside && !present
+	torn = torn || overlaps || r.between || !watched && r.present && !present
+	r.since, r.present, r.between = began, present, overlaps
 	return torn
 }
 
 // aroundPipe is around for a pipe, whose readers tear nothing for as long as all of them take whole lines.
-func (r *rivals) aroundPipe(fd uintptr, read func() (got, inParts bool)) (torn bool) {
+// So it tells apart whether another has read, and whether that is known to matter.
+func (r *rivals) aroundPipe(fd uintptr, read func() (got, inParts bool)) (shared, torn bool) {
 	lock(fd, unix.F_RDLCK, partsByte, 1)
 	var inParts bool
-	torn = r.around(fd, func() (got bool) {
+	shared = r.around(fd, func() (got bool) {
 		got, inParts = read()
 		return got
 	})
@@ -50,7 +67,7 @@ func (r *rivals) aroundPipe(fd uintptr, read func() (got, inParts bool)) (torn b
 		lock(fd, unix.F_UNLCK, partsByte, 1)
 	}
 	r.inParts = r.inParts || isLocked(fd, partsByte, 1)
-	return torn && (inParts || r.inParts)
+	return shared, shared && (inParts || r.inParts)
 }
 
 // lock sets or lifts one, which has no end if its length is 0. A port that has no locks is read all the same.

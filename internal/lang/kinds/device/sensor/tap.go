@@ -212,6 +212,7 @@ func (t *tap) read() error {
 		return err
 	}
 	var others rivals
+	defer others.close()
 	var port bool
 	var first []byte
 	if closed := raw.Control(func(fd uintptr) {
@@ -252,7 +253,7 @@ func (t *tap) read() error {
 		first = nil
 		var n int
 		var err error
-		var torn bool
+		var shared, torn bool
 		switch {
 		case port:
 			torn = others.around(fd, func() bool {
@@ -260,12 +261,15 @@ func (t *tap) read() error {
 				return n > 0
 			})
 		case t.isPipe():
-			torn = others.aroundPipe(fd, func() (got, inParts bool) {
+			shared, torn = others.aroundPipe(fd, func() (got, inParts bool) {
 				n, err = t.readPipe(int(fd), data)
 				return n > 0, t.inParts || n > 0 && data[n-1] != '\n'
 			})
 		default:
 			n, err = unix.Read(int(fd), data)
+		}
+		if shared { // The other may have met the first part of a line and died, which only the bookmark tells.
+			output.ended = false
 		}
 		if torn && !output.headless {
 			output.headless = true
