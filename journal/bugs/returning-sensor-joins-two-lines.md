@@ -7,6 +7,11 @@ A got the sensor back and saved `freezer=220`. Nothing reported that.
 
 **Cause.** A host keeps the pipe, and its half line, for 30 s after the sensor has left. It learns of [another reader](two-sensors-one-port.md) from that one's locks, and looks at them only when it reads. B came and died between two looks, and its locks went with it.
 
-**Still open.** No fix has been tried. A host could doubt its half line whenever the sensor has run elsewhere in between.
+**Fix.** A reader also watches the pipe or port with inotify. The kernel then tells it of any read between two of its own, by any program, and that news outlasts the other reader.
+If only the other had met part of a line, the sensor's bookmark says so, and the next line is doubted too.
 
-**Test.** `TestASensorThatReturnsDoesNotJoinItsHalfLineToAnother` is marked to fail.
+**What is left.** The kernel joins reads that follow each other into one event, so the locks still cover a read that comes during a host's own. A host that can get no watch has only the locks, as before.
+
+**Cost.** Each open pipe or port takes a descriptor, and one of the user's inotify instances, of which Linux allows 128 by default. Each read takes four more system calls.
+
+**Tests.** `TestASensorThatReturnsDoesNotJoinItsHalfLineToAnother` and `TestASensorThatReturnsDoubtsTheEndOfALineThatAnotherHostBegan`, which failed before.

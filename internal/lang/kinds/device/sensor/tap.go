@@ -174,7 +174,7 @@ func (l *listener) notify() {
 
 var (
 	errHalfLine = errors.New("a writer left the pipe in mid-line")
-	errRival    = errors.New("another host on this machine reads the port or pipe too, and may have taken part of a line; offer it to only one")
+	errRival    = errors.New("another host on this machine, or a program, reads the port or pipe too, and may have taken part of a line; offer it to only one")
 	errBehind   = errors.New("the device sent lines faster than they could be saved, and some were dropped")
 )
 
