@@ -75,3 +75,27 @@ func TestManyRetainedMessagesOfSeveralFiltersEnterOnceAndInOrder(t *testing.T) {
 		}
 	}
 }
+
+// journal/bugs/broker-group-hides-retained.md
+func TestAnInputThatLeavesItsGroupGetsTheRetainedMessagesThatOthersTook(t *testing.T) {
+	t.Parallel()
+	h := openBrokerHosts(t, 1)[0]
+	deploy := func(filter string) {
+		succeed(t, "deploy", "--dir", h.dir, write(t, "in.hcl", fmt.Sprintf("mqtt_in \"in\" {\n topic = %q\n payload = int\n}\noutput \"out\" { from = in }", filter)))
+	}
+	deploy("$share/g/s/+")
+	sensor, member := connectWire(t, h.addr, &packets.Connect{}), connectWire(t, h.addr, &packets.Connect{})
+	member.subscribe("$share/g/s/+", 0)
+	for n := range 4 {
+		sensor.publish(fmt.Sprint("s/", n), fmt.Sprint(n), true)
+	}
+	member.expect("s/1", "1")
+	deploy("s/+")
+	sensor.publish("s/4", "4", false)
+	out := start(t, "recv", "out", "--dir", h.dir)
+	for _, want := range []string{"0", "2", "1", "3", "4"} {
+		if got := out.line(); got != want {
+			t.Fatalf("got %s, want %s", got, want)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
 )
 
@@ -70,8 +71,42 @@ func (b *Broker) noteHeard(s *session, h heard) {
 }
 
 // hasHeard reports whether a session is an input's, and has already been offered a retained message.
-func (s *session) hasHeard(topic string, id uint64, copied bool) bool {
+func (s *session) hasHeard(topic string, id uint64, marks []byte) bool {
+	copied, passedOver := hasMark(marks, copyMark), hasMark(marks, s.passedOverMark())
 	return s.Port != nil && slices.ContainsFunc(s.Port.Heard, func(h heard) bool {
-		return (id >= h.From || id <= h.Through || copied && h.Copies) && (h.Until == 0 || id < h.Until) && mqtttopic.Overlap(h.Filter, topic)
+		return (id >= h.From || id <= h.Through || copied && h.Copies) && (h.Until == 0 || id < h.Until) && mqtttopic.Overlap(h.Filter, topic) &&
+			(!passedOver || !mqtttopic.Shared(h.Filter))
 	})
+}
+
+func (s *session) passedOverMark() uint64 { return copyMark + s.id }
+
+func hasMark(marks []byte, mark uint64) bool {
+	for r := wire.NewReader(marks); r.More(); {
+		if r.Uint() == mark {
+			return true
+		}
+	}
+	return false
+}
+
+// notePassedOver marks the retained message in hand for each input of its groups that it does not reach.
+// See journal/bugs/broker-group-hides-retained.md.
+func (b *Broker) notePassedOver(groups []*group, topic string, id uint64) {
+	var marks []byte
+	for _, g := range groups {
+		for _, sub := range g.members {
+			if s := sub.session; s.Port != nil && s.match.id != id {
+				marks = wire.AppendUints(marks, s.passedOverMark())
+			}
+		}
+	}
+	if marks == nil || !b.isAtVersion5() {
+		return
+	}
+	if stored := b.store.get(retainedTable, topic); len(stored) > 0 {
+		if it, _ := b.store.readItem(stored); it.id == id {
+			b.store.replace(retainedTable, topic, slices.Concat(stored, marks))
+		}
+	}
 }

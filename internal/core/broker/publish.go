@@ -144,8 +144,12 @@ func (b *Broker) publishAfter(wait time.Duration, from *session, message *broker
 func (b *Broker) route(from *session, message *brokerlink.Message, it *item) {
 	blank := *it
 	blank.qos = 0
+	var groups []*group
 	b.eachReceiver(from, message, true, func(sub *subscription, g *group) {
 		s := sub.session
+		if g != nil && message.Retain {
+			groups = append(groups, g)
+		}
 		if g != nil && s.Port == nil {
 			share := blank
 			share.group = g.text
@@ -158,6 +162,7 @@ func (b *Broker) route(from *session, message *brokerlink.Message, it *item) {
 		}
 		s.match.widen(sub, message)
 	})
+	b.notePassedOver(groups, message.Topic, it.id)
 	for i, s := range b.matched {
 		if s.Port != nil {
 			b.noteTrail(from, it)

@@ -81,7 +81,7 @@ func (p *port) owedFilters() (filters []string) {
 func (b *Broker) lookFurther(s *session, r *recital) {
 	var finished bool
 	r.from, finished = b.matchRetained(r.unseen[0], r.from, func(topic string, stored []byte) bool {
-		if it, mark := b.store.readItem(stored); !s.hasHeard(topic, it.id, len(mark) > 0) {
+		if it, mark := b.store.readItem(stored); !s.hasHeard(topic, it.id, mark) {
 			r.found = append(r.found, retainedAt{it.id, topic})
 		}
 		return true

@@ -8,7 +8,7 @@ import (
 )
 
 // retain replaces a topic's retained message, or deletes it if the payload is empty. It reports false, and changes
-// nothing, if a full broker would have to grow. A mark, which only a copy from another broker has, is stored after the item.
+// nothing, if a full broker would have to grow. Its marks are stored after the item.
 func (b *Broker) retain(message *brokerlink.Message, it *item, mark ...byte) bool {
 	var old item
 	stored := b.store.get(retainedTable, message.Topic)
@@ -90,7 +90,7 @@ func (b *Broker) sendRetained(s *session, marker *item, topic string, stored []b
 	}
 	if it, mark := b.store.readItem(stored); b.expired(&it) {
 		b.forgetRetained(topic, stored, &it)
-	} else if marker.covers(&it) && b.mayRead(s, topic) && !s.hasHeard(topic, it.id, len(mark) > 0) {
+	} else if marker.covers(&it) && b.mayRead(s, topic) && !s.hasHeard(topic, it.id, mark) {
 		it.qos, it.retain, it.identifiers = min(it.qos, marker.qos), true, marker.identifiers
 		it.arrived = marker.arrived
 		b.send(s, &it)
