@@ -210,7 +210,6 @@ func (o *outline) restore(p *shape.Program) (map[string]*declaration, error) {
 		if d == nil {
 			return nil, fmt.Errorf("its text has no component %q", deployed.Name)
 		}
-		d.RenamedFrom = deployed.RenamedFrom // Its readers may be built first.
 		for _, port := range deployed.Ports {
 			d.addPort(port)
 			if _, err := o.catalogue.parse(port.Type); err != nil {

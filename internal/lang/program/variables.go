@@ -76,22 +76,7 @@ func (b *builder) NamesVariable(attribute string) bool {
 	})
 }
 
-func (b *builder) VariablesRead() (record *value.Type, formerNames []string) {
-	var fields []value.Field
-	for _, r := range b.reads {
-		fields = append(fields, value.Field{Name: r.from.Name, Type: r.named.Type})
-		formerNames = append(formerNames, cmp.Or(r.from.RenamedFrom, r.from.Name))
-	}
-	return value.RecordOf(fields...), formerNames
-}
-
-// Sources names the connections in from, as they are and as they were before any rename. It must be called before they are paired.
-func (b *builder) Sources() (present, former []string) {
-	for _, l := range b.d.links[:b.from.Count] {
-		present, former = append(present, l.from.Name+" "+l.port), append(former, cmp.Or(l.from.RenamedFrom, l.from.Name)+" "+l.port)
-	}
-	return present, former
-}
+func (b *builder) ReadsVariables() bool { return len(b.reads) > 0 }
 
 func (b *builder) WithoutVariables(attributes ...string) {
 	b.unvaried = append(b.unvaried, attributes...)
@@ -208,10 +193,12 @@ func (b *builder) pair(waitsFromStart bool) {
 		}
 	}
 	pb.State(pb.linkVariables(b.reads))
-	for _, r := range b.reads {
+	fields := make([]value.Field, len(b.reads))
+	for i, r := range b.reads {
+		fields[i] = value.Field{Name: r.from.Name, Type: r.named.Type}
 		pb.note(string(r.named.Type.Append(nil, r.start)))
 	}
-	variables, _ := b.VariablesRead()
+	variables := value.RecordOf(fields...)
 	paired, text := pb.share(value.RecordOf(
 		value.Field{Name: "before", Type: value.ListOf(variables)}, value.Field{Name: "value", Type: value.ListOf(b.from.Type)}, value.Field{Name: "variables", Type: variables}))
 	before.starts = memoryOf(b.reads)

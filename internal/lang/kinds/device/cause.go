@@ -19,7 +19,7 @@ type Cause struct {
 	// Now is when the order was made, in nanoseconds, and Frame is that of the effect that made it.
 	Now, Frame int64
 	// Value has this Type. If it was too large to keep, there is only the Recipe that made the order.
-	// See making for what else that holds.
+	// An order that read variables has both.
 	Type          *string
 	Value, Recipe *[]byte
 }
@@ -47,7 +47,10 @@ func originOf[O any](order *O) *Provenance {
 // carriedBytes bounds a value that is carried although no expression needs it, so that a large order still fits.
 const carriedBytes = 1 << 20
 
-var errNoCause = errors.New("the value that asked for it was not kept")
+var (
+	errNoCause     = errors.New("the value that asked for it was not kept")
+	errNoVariables = errors.New("the variables that it reads were not kept")
+)
 
 // FrameOf fingerprints the constants that an effect joins to its orders.
 func FrameOf(constants ...any) int64 {
@@ -86,34 +89,23 @@ func (c *Cause) value(to *component.Type) (v component.Value, err error) {
 	case c.isBare() || OrZero(c.Type) == to.String():
 		return to.Decode(*c.Value)
 	}
-	from, v, err := decodeAs(OrZero(c.Type), *c.Value)
+	from, err := component.ParseType(OrZero(c.Type))
+	if err == nil {
+		v, err = from.Decode(*c.Value)
+	}
 	if err != nil {
 		return v, err
 	}
-	if fitted, fits := refit(v, from, to); fits {
-		return fitted, nil
-	}
-	return v, fmt.Errorf("the value that asked for it, %.200s, is no %.200s", from.AppendJSON(nil, v), to)
-}
-
-func decodeAs(typeText string, data []byte) (of *component.Type, v component.Value, err error) {
-	if of, err = component.ParseType(typeText); err == nil {
-		v, err = of.Decode(data)
-	}
-	return of, v, err
-}
-
-// refit returns a value of type from as one of type to, if it fits.
-func refit(v component.Value, from, to *component.Type) (_ component.Value, fits bool) {
 	if widen, err := expr.Convert(from, to); err == nil {
-		return widen.Apply(v), true
+		return widen.Apply(v), nil
 	}
 	// After the rollback of a wider type, the value may still fit.
-	_, err := expr.Convert(to, from)
-	if err == nil {
-		v, err = to.ParseJSON(from.AppendJSON(nil, v))
+	if _, err = expr.Convert(to, from); err == nil {
+		if narrowed, err := to.ParseJSON(from.AppendJSON(nil, v)); err == nil {
+			return narrowed, nil
+		}
 	}
-	return v, err == nil
+	return v, fmt.Errorf("the value that asked for it, %.200s, is no %.200s", from.AppendJSON(nil, v), to)
 }
 
 // Sent is what an answer keeps of its action, beside the cause.

@@ -44,19 +44,19 @@ type Effect[O any] struct {
 	orders, said form[O]
 	expiry       time.Duration
 	claimsAhead  bool
-	maker        maker
+	// readsVariables is set if an order depends on more than its cause, and so cannot be made again.
+	readsVariables bool
 }
 
 // Declare reads the attributes that every effect has, and makes the block this effect.
 func (e *Effect[O]) Declare(b component.Builder) component.Processor {
 	e.orders, e.said, e.expiry = orderForm[O](b), formWithout[O]("cause", "headers", "request"), Span(b, "expiry", 0)
-	e.claimsAhead = component.Optional(b, "claim_ahead", false)
+	e.claimsAhead, e.readsVariables = component.Optional(b, "claim_ahead", false), b.(Variables).ReadsVariables()
 	spec := component.EffectSpec{Actions: e.orders.saved, Repeatable: component.Optional(b, "repeatable", e.Repeatable)}
-	firstInbox, stamp := "", Stamp{}
+	firstInbox := ""
 	if e.Answers != nil {
-		spec.Results, firstInbox, stamp = e.Answers.Reader.messages.saved, formerMessages.saved.String(), e.Answers.Reader.Stamp
+		spec.Results, firstInbox = e.Answers.Reader.messages.saved, formerMessages.saved.String()
 	}
-	e.maker = newMaker(b, e.Recipe, stamp)
 	b.(describer).FirstTypes(firstInbox, formerOrders[O]().saved.String())
 	b.(describer).Shape().LineField = e.LineField
 	b.Effect(e, spec)
@@ -77,19 +77,15 @@ func (e *Effect[O]) Process(ctx component.Context, input int, v component.Value)
 		if err := e.Answers.Reader.Check(answer, taken); err != nil && !e.wouldSend(answer.Sent, answer.Cause) {
 			return fmt.Errorf("the action was done, but %w", err)
 		}
-		if made := answer.Cause.making(); e.Answers.usesRequest && e.maker.rewired(made) && made.stamp.Reading != e.Answers.Reader.Reading {
-			return fmt.Errorf("the action was done, but the edited emit cannot use its answer: %w", errRewired)
-		}
 		answer.Sent.keepAge(ctx)
 		return e.Answers.read(ctx, answer)
 	}
-	at := MomentOf(ctx)
-	order, err := e.Prepare(at, v)
+	order, err := e.Prepare(MomentOf(ctx), v)
 	if err != nil {
 		return err
 	}
 	if origin := originOf(&order); origin != nil {
-		if origin.Cause = e.causeOf(at, v); e.orders.isFormer() {
+		if origin.Cause = e.causeOf(ctx.Now(), v); e.orders.isFormer() {
 			*origin = origin.folded()
 		}
 	}
@@ -99,14 +95,12 @@ func (e *Effect[O]) Process(ctx component.Context, input int, v component.Value)
 	return err
 }
 
-func (e *Effect[O]) causeOf(at Moment, v component.Value) *Cause {
-	c := &Cause{Now: at.Now.UnixNano(), Frame: e.Frame}
+func (e *Effect[O]) causeOf(now time.Time, v component.Value) *Cause {
+	c := &Cause{Now: now.UnixNano(), Frame: e.Frame}
 	if data := e.From.Append(nil, v); len(data) <= carriedBytes || e.Answers != nil && e.Answers.usesRequest {
 		c.Type, c.Value = new(e.From.String()), &data
 	}
-	if e.maker.start != nil {
-		c.Recipe = new(e.maker.write(at.Variables))
-	} else if c.Value == nil || e.maker.readsVariables() {
+	if c.Value == nil || e.readsVariables {
 		c.Recipe = &e.Recipe
 	}
 	return c
@@ -123,7 +117,7 @@ func (e *Effect[O]) open(action component.Value) (order O, cause *Cause) {
 
 func (e *Effect[O]) Act(ctx context.Context, site component.Site, action component.Action) ([]component.Value, error) {
 	order, cause := e.open(action.Value)
-	order, older, err := e.renew(order, cause)
+	order, err := e.renew(order, cause)
 	var address int64
 	if err == nil && e.Answers != nil {
 		address, err = e.addressOf(order)
@@ -137,7 +131,7 @@ func (e *Effect[O]) Act(ctx context.Context, site component.Site, action compone
 	}
 	handed := cmp.Or(action.BeforeOutage, component.Stamp{Nanos: action.Handed.UnixNano(), Epoch: int64(action.Epoch)})
 	answer.Cause, answer.Sent = cause, &Sent{Handed: handed, Address: &address}
-	return []component.Value{e.Answers.Reader.stampedAs(*answer, cmp.Or(older, &e.Answers.Reader.Stamp))}, nil
+	return []component.Value{e.Answers.Reader.Stamped(*answer)}, nil
 }
 
 // addressOf fingerprints where an order goes, and what it says. That is the same in every language.
@@ -152,11 +146,11 @@ func (e *Effect[O]) addressOf(order O) (int64, error) {
 // wouldSend reports whether this block makes the very same action from a cause. The answer is then as good as its own,
 // whatever else an edit has changed.
 func (e *Effect[O]) wouldSend(action *Sent, cause *Cause) bool {
-	at, v, err := e.inputsOf(cause, cause.making())
+	v, err := cause.value(e.From)
 	if err != nil || cause.isBare() || action == nil || action.Address == nil {
 		return false
 	}
-	order, err := e.Prepare(at, v)
+	order, err := e.Prepare(Moment{Now: time.Unix(0, cause.Now)}, v)
 	if err != nil {
 		return false
 	}
@@ -164,36 +158,23 @@ func (e *Effect[O]) wouldSend(action *Sent, cause *Cause) bool {
 	return err == nil && address == *action.Address
 }
 
-// inputsOf returns what this block needs to make an order from a cause.
-func (e *Effect[O]) inputsOf(cause *Cause, made making) (at Moment, v component.Value, err error) {
-	if v, err = cause.value(e.From); err == nil {
-		at.Now = time.Unix(0, cause.Now)
-		at.Variables, err = e.maker.variablesOf(made)
-	}
-	return at, v, err
-}
-
 // renew makes an order again from its cause, since the block may have been edited while it waited.
-// If it has to stay as an older block made it, renew also returns that one's stamp, where it is known.
-func (e *Effect[O]) renew(order O, cause *Cause) (_ O, older *Stamp, _ error) {
+func (e *Effect[O]) renew(order O, cause *Cause) (O, error) {
 	if cause == nil || cause.isBare() {
-		return order, nil, nil
+		return order, nil
 	}
-	made := cause.making()
-	at, v, err := e.inputsOf(cause, made)
-	if e.maker.rewired(made) {
-		err = errRewired
+	v, err := cause.value(e.From)
+	if err == nil && e.readsVariables {
+		err = errNoVariables
 	}
 	switch {
 	case err == nil:
-		order, err = e.Prepare(at, v)
-		return order, nil, err
-	case e.Recipe != nil && bytes.Equal(made.recipe, e.Recipe): // it would come out the same
-		return order, nil, nil
+		return e.Prepare(Moment{Now: time.Unix(0, cause.Now)}, v)
+	case e.Recipe != nil && bytes.Equal(OrZero(cause.Recipe), e.Recipe): // it would come out the same
 	case cause.Frame != e.Frame:
-		return order, nil, fmt.Errorf("an edit has changed what the action does, and %w", err)
+		return order, fmt.Errorf("an edit has changed what the action does, and %w", err)
 	}
-	return order, made.stamp, nil
+	return order, nil
 }
 
 func (e *Effect[O]) Expiry() time.Duration { return e.expiry }

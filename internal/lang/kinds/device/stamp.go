@@ -15,10 +15,8 @@ type Stamp struct {
 }
 
 // Stamped returns a message as it is saved.
-func (r *Reader) Stamped(m Message) component.Value { return r.stampedAs(m, &r.Stamp) }
-
-func (r *Reader) stampedAs(m Message, stamp *Stamp) component.Value {
-	if m.Stamp = stamp; m.Topic != nil {
+func (r *Reader) Stamped(m Message) component.Value {
+	if m.Stamp = &r.Stamp; m.Topic != nil {
 		m.Topic = new(strings.ToValidUTF8(*m.Topic, "\ufffd"))
 	}
 	if r.former {

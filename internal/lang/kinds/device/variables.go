@@ -14,8 +14,8 @@ type Moment = expr.Moment
 type Variables interface {
 	// NamesVariable reports whether an attribute names one.
 	NamesVariable(attribute string) bool
-	// VariablesRead returns the record of those that the expressions compiled so far do, and the name of each before any rename.
-	VariablesRead() (record *component.Type, formerNames []string)
+	// ReadsVariables reports whether an expression that has been compiled so far does.
+	ReadsVariables() bool
 	// WithoutVariables keeps them from attributes that are also evaluated when no value has just come.
 	WithoutVariables(attributes ...string)
 	// Follow compiles an attribute over the variables alone, and also returns what it gives for their starts.
