@@ -6,8 +6,10 @@
 
 **Cause.** If a kept connection ends without an answer, Go's `net/http` sends the request again on a new one. Only the second answer was judged.
 
-**Fix.** An attempt notices that it was given a second connection. A refusal after that leaves the action unsure, like any request without an answer.
+**Fix.** An attempt notices that it was given a second connection. A refusal after that says that the first request may have taken effect.
 
-**Cost.** A server that closes an idle connection just as a request leaves, and then refuses that for good, gets it once more.
+**What failed.** `ada8b489` also had a final refusal tried again. Another independent tester (a model) used a server that hangs up at each connection's second request, and one refused action then held up all later ones for good. Such a refusal now stays final.
+
+**Cost.** A server that only closed an idle connection gets the same words.
 
 **Test.** `TestARefusalAfterAHangUpOnAKeptConnectionLeavesTheActionUnsure`, which failed before.

@@ -56,8 +56,13 @@ type resending struct{ happened bool }
 
 // doubt takes from an error, which may be nil, any claim that the action did not happen. The server may have acted on the first request.
 func (r resending) doubt(err error) error {
-	if r.happened && (errors.Is(err, component.ErrNotDone) || errors.Is(err, component.ErrFailed)) {
-		return errors.New("no answer to the request, and when it was sent again, " + err.Error())
+	const words = "a first request had no answer and may have taken effect; when it was sent again, "
+	switch {
+	case !r.happened:
+	case errors.Is(err, component.ErrNotDone):
+		return errors.New(words + err.Error())
+	case errors.Is(err, component.ErrFailed): // It stays final, since every further try may meet the same.
+		return fmt.Errorf(words+"%w", err)
 	}
 	return err
 }
