@@ -8,15 +8,18 @@
 | Such an action asked for Fahrenheit, and the edited `emit` saved 68 as Celsius. | Its answer got the stamp of the edited block, though the old one had made the request. |
 | An edit put `!value` in front of a lamp and swapped ON and OFF in its `body`. The waiting values sent OFF, where both programs send ON. | The new expression was given the old source's value. |
 
-**Fix.** From version 5, an action also keeps its variables, its block's stamp and a fingerprint of each source (`device/making.go`). The edited block makes it again only if it still reads all those sources, and finds its variables there.
-Otherwise the action stays as it was made, and its answer has the old stamp, so an edited `emit` refuses it.
+**A fix that was undone.** In `13d05db8` and `fa12e015`, an action kept its variables and a fingerprint of each source, and was made again only if the edited block still had all those sources. Another independent tester (a model) showed four new faults.
 
-All that is kept in the bytes of the cause's recipe. A new field would have changed the type of every effect's outbox, and a rollback cannot narrow that again.
+- A variable that a `migrate` had turned from seconds into minutes met the new expression with its old value, which sent a wrong action.
+- Each action had its own copy of a 3 KiB variable, so a small backlog filled the Body.
+- Taking out a source that had never sent cost the answers of waiting requests.
+- A rename, followed by a deploy without `renamed_from`, looked like another source, so the edit was ignored.
 
-**What is left.** Actions of a program that was deployed before version 5 lack all this, since an earlier release must be able to read them. The first edit after the upgrade treats those as before.
-Of a block with more than 64 sources, only the first 64 are compared.
+An effect cannot tell whether an edit has changed what its values mean. A deploy could ask its owner, which has not been built.
 
-**Cost.** Each waiting action is about 55 bytes larger, plus 10 for each source, and its variables and their type. If an edit takes out a source and also changes both the destination and the expressions, the waiting actions go to `errors`.
+**Fix of the second.** From version 5, an action that reads variables, or whose value is too large to keep, has its block's stamp. If it stays as it was made, so does its answer's stamp, and an edited `emit` refuses that answer.
+That costs such an action about 15 bytes. Its answer can also go to `errors` needlessly, if `emit` is edited along with a `secret_env` or a variable's name.
+`TestAnEditedEmitDoesNotReadTheAnswerToAnActionThatStayedOld` failed before.
 
-**Tests.** `TestAWaitingActionThatReadVariablesIsMadeAgainWithThem` and `TestAWaitingActionIsNotMadeAgainForAnotherSource`, which failed before.
-A case of `TestAWaitingValueKeepsItsMeaningThroughAnEdit` had required the second mistake. It now requires the refusal.
+**Still open.** `TestAWaitingActionThatReadVariablesIsMadeAgainWithThem` and `TestAWaitingActionIsNotMadeAgainForAnotherSource` are marked to fail.
+The edited `emit` also still reads the answer to an old action that has no stamp: one from before version 5, or one whose block first reads a variable, or another type, after the edit.

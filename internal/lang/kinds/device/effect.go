@@ -46,6 +46,8 @@ type Effect[O any] struct {
 	claimsAhead  bool
 	// readsVariables is set if an order depends on more than its cause, and so cannot be made again.
 	readsVariables bool
+	// keptRecipe is the Recipe as such an order keeps it.
+	keptRecipe []byte
 }
 
 // Declare reads the attributes that every effect has, and makes the block this effect.
@@ -56,6 +58,9 @@ func (e *Effect[O]) Declare(b component.Builder) component.Processor {
 	firstInbox := ""
 	if e.Answers != nil {
 		spec.Results, firstInbox = e.Answers.Reader.messages.saved, formerMessages.saved.String()
+	}
+	if e.keptRecipe = e.Recipe; e.Answers != nil && b.Language() >= stampedRecipesSince {
+		e.keptRecipe = stampedRecipe(e.Recipe, e.Answers.Reader.Stamp)
 	}
 	b.(describer).FirstTypes(firstInbox, formerOrders[O]().saved.String())
 	b.(describer).Shape().LineField = e.LineField
@@ -101,7 +106,7 @@ func (e *Effect[O]) causeOf(now time.Time, v component.Value) *Cause {
 		c.Type, c.Value = new(e.From.String()), &data
 	}
 	if c.Value == nil || e.readsVariables {
-		c.Recipe = &e.Recipe
+		c.Recipe = &e.keptRecipe
 	}
 	return c
 }
@@ -117,7 +122,7 @@ func (e *Effect[O]) open(action component.Value) (order O, cause *Cause) {
 
 func (e *Effect[O]) Act(ctx context.Context, site component.Site, action component.Action) ([]component.Value, error) {
 	order, cause := e.open(action.Value)
-	order, err := e.renew(order, cause)
+	order, older, err := e.renew(order, cause)
 	var address int64
 	if err == nil && e.Answers != nil {
 		address, err = e.addressOf(order)
@@ -131,7 +136,7 @@ func (e *Effect[O]) Act(ctx context.Context, site component.Site, action compone
 	}
 	handed := cmp.Or(action.BeforeOutage, component.Stamp{Nanos: action.Handed.UnixNano(), Epoch: int64(action.Epoch)})
 	answer.Cause, answer.Sent = cause, &Sent{Handed: handed, Address: &address}
-	return []component.Value{e.Answers.Reader.Stamped(*answer)}, nil
+	return []component.Value{e.Answers.Reader.stampedAs(*answer, cmp.Or(older, &e.Answers.Reader.Stamp))}, nil
 }
 
 // addressOf fingerprints where an order goes, and what it says. That is the same in every language.
@@ -159,22 +164,26 @@ func (e *Effect[O]) wouldSend(action *Sent, cause *Cause) bool {
 }
 
 // renew makes an order again from its cause, since the block may have been edited while it waited.
-func (e *Effect[O]) renew(order O, cause *Cause) (O, error) {
+// If it has to stay as an older block made it, renew also returns that one's stamp, where it is known.
+func (e *Effect[O]) renew(order O, cause *Cause) (_ O, older *Stamp, _ error) {
 	if cause == nil || cause.isBare() {
-		return order, nil
+		return order, nil, nil
 	}
 	v, err := cause.value(e.From)
 	if err == nil && e.readsVariables {
 		err = errNoVariables
 	}
+	recipe, older := cause.recipe()
 	switch {
 	case err == nil:
-		return e.Prepare(Moment{Now: time.Unix(0, cause.Now)}, v)
-	case e.Recipe != nil && bytes.Equal(OrZero(cause.Recipe), e.Recipe): // it would come out the same
+		order, err = e.Prepare(Moment{Now: time.Unix(0, cause.Now)}, v)
+		return order, nil, err
+	case e.Recipe != nil && bytes.Equal(recipe, e.Recipe): // it would come out the same
+		return order, nil, nil
 	case cause.Frame != e.Frame:
-		return order, fmt.Errorf("an edit has changed what the action does, and %w", err)
+		return order, nil, fmt.Errorf("an edit has changed what the action does, and %w", err)
 	}
-	return order, nil
+	return order, older, nil
 }
 
 func (e *Effect[O]) Expiry() time.Duration { return e.expiry }

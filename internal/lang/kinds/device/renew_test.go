@@ -36,3 +36,11 @@ func TestAWaitingActionIsNotMadeAgainForAnotherSource(t *testing.T) {
 	must(t, r.CarryOut())
 	rig.Equal(t, r.Emitted, `"/on"`)
 }
+
+func TestAnEditedEmitDoesNotReadTheAnswerToAnActionThatStayedOld(t *testing.T) {
+	rig.Mentions(t, waitsWithAVariable(t, `url_path = ["new", city] ; emit = upper(value)`).CarryOut(), `"/old/Oslo" is from before an edit`)
+	must(t, waitsWithAVariable(t, `url_path = ["new", city]`).CarryOut())
+	r := waitsWithAVariable(t, `url_path = ["old", city] ; emit = upper(value)`)
+	must(t, r.CarryOut())
+	rig.Equal(t, r.Emitted, `"/OLD/OSLO"`)
+}

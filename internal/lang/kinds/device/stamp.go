@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
 // Stamp fingerprints the block that took a message, since an edited one may come to read it.
@@ -15,8 +16,10 @@ type Stamp struct {
 }
 
 // Stamped returns a message as it is saved.
-func (r *Reader) Stamped(m Message) component.Value {
-	if m.Stamp = &r.Stamp; m.Topic != nil {
+func (r *Reader) Stamped(m Message) component.Value { return r.stampedAs(m, &r.Stamp) }
+
+func (r *Reader) stampedAs(m Message, stamp *Stamp) component.Value {
+	if m.Stamp = stamp; m.Topic != nil {
 		m.Topic = new(strings.ToValidUTF8(*m.Topic, "\ufffd"))
 	}
 	if r.former {
@@ -42,4 +45,22 @@ func (s Stamp) Check(m Message, taken Stamp) error {
 		return nil
 	}
 	return fmt.Errorf("the payload %.1000q is from before an edit that changed both where payloads come from and how they are read", m.Data())
+}
+
+// stampedRecipesSince is the first language in which a cause's recipe starts with the stamp of its block, if that reads answers.
+// A field of its own would change the type of the orders, which a rollback could not narrow again.
+const stampedRecipesSince = 5
+
+func stampedRecipe(recipe []byte, s Stamp) []byte {
+	return append(wire.AppendUints([]byte(stampMark), uint64(s.Address), uint64(s.Reading)), recipe...)
+}
+
+// recipe undoes stampedRecipe. The stamp is nil if there is none.
+func (c *Cause) recipe() ([]byte, *Stamp) {
+	r, found := after(stampMark, OrZero(c.Recipe))
+	if !found {
+		return OrZero(c.Recipe), nil
+	}
+	stamp := &Stamp{Address: int64(r.Uint()), Reading: int64(r.Uint())}
+	return r.Rest(), stamp
 }
