@@ -46,6 +46,7 @@ Nothing is hidden from the Body here, so no further knowledge helps. The two att
 
 **Fix where nobody sees A fire.** The argument above needs a valve that A opens. If all of A's values go into B, and B emits nothing as it begins, there is none. A then sees the time at which it was due, and B ends on time (`graph.NextWaits`).
 That is not done if A leads to two waits, which could open and shut a valve at once, or if A sets timers from timers, which would replay a whole absence. It costs nothing, and stores nothing.
+Where nobody sees A but it or B is a `script`, `sequence` or the like, no fix has been tried, and the argument above does not rule one out.
 
 **The 196 programs.** With two waits on a path, [outages had changed what a gate passed](stuck-value-overtaken-before-a-gate.md) in 196 of 1,000 random programs. That generator was not kept; the one in `776ca872`, with its limit of one wait lifted, gives 135.
 When every timer was made to see its due time, and nothing else was changed, it gave none. So this is their only cause.
