@@ -31,7 +31,7 @@ func edgesOf(g *graph.Graph, c int, paired bool) (edges []int) {
 // or the edit has Starts because their names have.
 func (k *Carry) Regrouped(from *graph.Graph, c int) []int {
 	after := k.Graph.Components[c].Variables()
-	if k.Graph.Components[c].Kind != "variables" {
+	if len(after) == 0 {
 		return nil
 	}
 	before, positions := from.Components[k.Components[c]].Variables(), map[int]int{}
@@ -61,6 +61,6 @@ func (b *Metadata) canRegroup(k *Carry, c int, was []int) bool {
 		}
 	}
 	fits := func(from, to string) bool { return from == to || k.Edit.Widens && handover.Wider(from, to) }
-	return added <= shape.MaxAddedBytes && k.Edit.Of(after.Name).Starts != "" &&
+	return added <= shape.MaxAddedBytes && k.Edit.Of(after.Name).Starts != "" && len(before.Variables()) > 0 &&
 		record.CanRegroup(before.Ports[0].Type, after.Ports[0].Type, was, fits)
 }

@@ -53,7 +53,7 @@ func (o *owner) build(custom ...component.Kind) {
 
 func (o *owner) checked(source string, back bool) *shape.Program {
 	o.Helper()
-	next, err := program.Dialect{Language: 5, AsWritten: true, After: &o.saved.Graph.Components}.Compile("test.hcl", []byte(strings.ReplaceAll(source, ";", "\n")), o.kinds, nil)
+	next, err := program.Compile("test.hcl", []byte(strings.ReplaceAll(source, ";", "\n")), o.kinds, nil)
 	o.must(err)
 	running := program.Deployed{Components: o.saved.Graph.Components, Instances: o.config.Instances}
 	if back {

@@ -142,7 +142,7 @@ func (c *Component) Variables() []Link {
 
 // Pairer returns the position of the component that brings variables to c, if one does.
 func Pairer(components []Component, c int) (pairer int, paired bool) {
-	if from := components[c].From; len(from) > 0 && components[from[0].Component].Kind == "variables" {
+	if from := components[c].From; len(from) > 0 && len(components[from[0].Component].Variables()) > 0 {
 		return from[0].Component, true
 	}
 	return 0, false

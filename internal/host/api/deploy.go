@@ -102,9 +102,6 @@ func (s *Server) deployText(r *Request, request protocol.DeployRequest, asWritte
 	}
 	// Every member must be able to build the program, so its language is the Body's version, and not this build's.
 	dialect := program.Dialect{Language: max(r.Body.View().Version, version.Oldest), AsWritten: asWritten}
-	if running := r.Body.Program(); running != nil {
-		dialect.After = &running.Components
-	}
 	checked, err := s.compile(r.Context(), request, dialect)
 	if err == nil {
 		err = checkQuotas(r.Body.View(), checked)

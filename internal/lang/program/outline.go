@@ -37,8 +37,6 @@ type outline struct {
 	unknownZone string
 	// anyZone lets UTC stand in for that, in a program that will not run.
 	anyZone bool
-	// earlier has the components of a deployed program. A block that has a pairer there keeps it.
-	earlier []shape.Component
 
 	name   string
 	zone   *time.Location

@@ -31,8 +31,6 @@ func Compile(filename string, src []byte, kinds *component.Registry, readFile fu
 type Dialect struct {
 	Language  version.Number
 	AsWritten bool
-	// After, if set, has the components of the program that this one replaces.
-	After *[]shape.Component
 }
 
 // Compile checks a program in this dialect.
@@ -48,9 +46,6 @@ func (d Dialect) Compile(filename string, src []byte, kinds *component.Registry,
 		readFile = Among(nil)
 	}
 	o := &outline{source: src, language: d.Language, kinds: kinds, readFile: readFile, files: map[string][]byte{}, fingerprints: true}
-	if d.After != nil {
-		o.earlier = *d.After
-	}
 	if o.read(body); len(o.mistakes) == 0 {
 		o.check(filename)
 	}
@@ -190,7 +185,6 @@ func (o *outline) restore(p *shape.Program) (map[string]*declaration, error) {
 	if o.read(body); len(o.mistakes) > 0 {
 		return nil, o.mistakes.tidy()
 	}
-	o.earlier = p.Components
 	declared := make(map[string]*declaration, len(o.components))
 	for _, d := range o.components {
 		declared[d.Name], d.progress = d, built

@@ -131,10 +131,6 @@ func (b *builder) Follow(attribute string, want *value.Type) (*expr.Expr, value.
 func (b *builder) connectVariables(processor component.Processor) component.Processor {
 	switch {
 	case len(b.reads) == 0:
-		had := slices.ContainsFunc(b.earlier, func(c shape.Component) bool { return c.Kind == PairKind && c.Name == b.d.Name+"."+PairKind })
-		if had && b.from.Count > 0 && !b.d.feedback && b.language >= pairsHandedSince {
-			b.pair(false)
-		}
 	case b.d.feedback:
 		b.Fail("type", "a delay that states its type may close a loop, and so cannot follow a variable")
 	case b.from.Count == 0:
