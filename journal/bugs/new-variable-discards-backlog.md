@@ -19,7 +19,11 @@ are regrouped as they are read, as widened ones are. They keep each variable tha
 **Wider types.** At first regrouping did not also widen, so a deploy that changed both the variables and a type still asked. From language 5, a value is regrouped in its old types and then widened, which takes one more pass over it.
 
 **What stays.** The deploy still asks if the added variables take over 64 KiB, or if the block stops reading variables altogether. The pairer then goes, and no stream is left to hold what it has emitted.
-Its values cannot go back to their sources' streams, where other readers have passed them. So a fix needs a stream that outlives its program, and none has been tried.
+Its values cannot go back to their sources' streams, where other readers have passed them. So a fix needs a stream that outlives its program.
+
+**What failed.** In `2a706809` a block kept its pairer, with no variables, if the running program had one. The marked test then passed, as did the runner's other tests of edits.
+But one text now gave different programs, depending on what had run before. On a real host, a rollback made a third version instead of restoring the first. The empty pairer stayed for good, even after its block had become an `output`, and the deploy asked for a `migrate` of its state.
+Keeping it only while values wait would make that rarer, but the program would then depend on the moment of its deploy, and could differ from its preview. The question that the deploy asks loses nothing, so this was undone.
 
 **Tests.** `TestValuesThatWaitForABlockStayWhenItReadsOtherVariables`, whose nine cases all failed before, `TestRandomEditsOfWhatBlocksReadKeepEveryValueInItsPlace`, and on running hosts `TestABacklogOutlastsEditsOfWhatItsBlockReadsAndALostHost`.
 `TestValuesThatWaitForABlockStayWhenBothTheirTypeAndItsVariablesChange` failed before the widening. One case of `TestValuesThatWaitForABlockStayWhenItReadsNoMoreVariables` is marked.
