@@ -119,6 +119,7 @@ func TestACoverThatCannotStopIsNotToldTo(t *testing.T) {
 
 func TestEachFilterIsFollowedOrNamed(t *testing.T) {
 	const number, text, truth = `sensor "unit_of_meas":"W"`, `sensor "ic":""`, `binary_sensor "pl_on":1,"pl_off":0`
+	const tested, test = `binary_sensor "pl_on":"true","pl_off":"false"`, "{% if value_json.x %}true{% else %}false{% endif %}"
 	computes := []string{"its template computes"}
 	for _, c := range []struct {
 		entity, template, steps string
@@ -140,6 +141,10 @@ func TestEachFilterIsFollowedOrNamed(t *testing.T) {
 		{text, "{{ value | int }}", reads("state", "150", "0150"), nil},
 		{text, "{{ value_json.x | default('',True) | string | truncate(254, True, '', 0) }}", reads("state", `"a"`, `{"x":"a"}`), nil},
 		{truth, "{{ value | int }}", reads("state", "true, false", "1.0", "0.4"), nil},
+		{tested, test, reads("state", "false, false, false, false, false", `{"x":false}`, `{"x":null}`, `{"x":""}`, `{"x":0}`, "{}"), nil},
+		{tested, test, reads("state", "true, true, true", `{"x":true}`, `{"x":2}`, `{"x":"fault"}`), nil},
+		{`binary_sensor "pl_on":"false","pl_off":"true"`, test, reads("state", "false, true", `{"x":true}`, `{"x":null}`), nil},
+		{tested, "{% if 'x' in value_json %}" + test + "{% endif %}", reads("state", "false, true", "{}", `{"x":""}`, `{"x":1}`), []string{"sends null"}},
 	} {
 		t.Run(c.template, func(t *testing.T) {
 			platform, keys, _ := strings.Cut(c.entity, " ")
