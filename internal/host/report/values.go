@@ -68,7 +68,8 @@ func valuesOf(ctx context.Context, b *host.Body, look ledger.Look, goal string) 
 					reasons = append(reasons, silence(spec, glance, standing.Flow))
 				}
 			}
-			standing.Why = whyValuesStop(standing, spec, held, isShut(program.Instances[c], glance, now), append(hindrances[spec.Name], reasons...), now)
+			instance := program.Instances[c]
+			standing.Why = whyValuesStop(standing, spec, held, whyHeldBack(spec, instance), isShut(instance, glance, now), append(hindrances[spec.Name], reasons...), now)
 			report.Components = append(report.Components, standing)
 		}
 	}

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"strings"
@@ -111,14 +112,21 @@ func hindrancesOf(status body.Status, links dials, program *body.Program) map[st
 // holdsBack says why a kind passes on fewer values than it takes.
 var holdsBack = map[string]string{
 	"filter":     "its `when` was false",
-	"changed":    "they equalled the one before",
 	"threshold":  "they did not change its state",
 	"debounce":   "a newer one came within its `for`",
 	"delay":      "their time has not come",
-	"sequence":   "it waits between its steps, or was restarted or cancelled",
+	"sequence":   "they started no run, or one that has emitted nothing",
 	"rate_limit": "they were over its `count`",
 	"during":     "they came outside its hours",
 	"gate":       "it was shut to them when they came",
+}
+
+// whyHeldBack asks the component itself, if the reason depends on its attributes.
+func whyHeldBack(spec *shape.Component, instance component.Instance) string {
+	if own, ok := instance.Processor.(interface{ HoldsBack() string }); ok {
+		return own.HoldsBack()
+	}
+	return holdsBack[spec.Kind]
 }
 
 // isShut reports whether a component would pass no value now.
@@ -135,7 +143,7 @@ func isShut(instance component.Instance, glance ledger.Glance, now time.Time) bo
 }
 
 // whyValuesStop works from counts and present state, so it covers the values that were not traced too.
-func whyValuesStop(s protocol.Standing, spec *shape.Component, held uint64, shut bool, hindrances []string, now time.Time) string {
+func whyValuesStop(s protocol.Standing, spec *shape.Component, held uint64, because string, shut bool, hindrances []string, now time.Time) string {
 	reasons, flow := hindrances, s.Flow
 	add := func(format string, args ...any) { reasons = append(reasons, fmt.Sprintf(format, args...)) }
 	values := func(n uint64) string { return english.Plural(int(n), "value", "") }
@@ -147,12 +155,25 @@ func whyValuesStop(s protocol.Standing, spec *shape.Component, held uint64, shut
 		add("it is shut, and its `by` has given no value yet")
 	case shut:
 		add("it is shut, because its `by` last gave %.80s", s.State)
-	case s.Kind == "combine" && s.Value == nil:
+	case s.Kind == "combine" && s.Value == nil && (flow.Out == 0 || !bytes.Equal(s.State, tooLarge)):
 		add("a source has given no value yet; it has %.200s", s.State)
-	case held > 0 && s.Kind == "delay" && len(s.Timers) > 0 && now.Sub(s.Timers[0].Due) > time.Second:
+	case held > 0 && (s.Kind == "delay" || s.Kind == "debounce") && len(s.Timers) > 0 && now.Sub(s.Timers[0].Due) > time.Second:
+		if s.Kind == "debounce" {
+			held = uint64(flow.Timers)
+		}
 		add("it holds %s, and the first was due %v ago", values(held), now.Sub(s.Timers[0].Due).Round(time.Second))
-	case held > 0 && holdsBack[s.Kind] != "":
-		add("it did not pass %s, because %s", values(held), holdsBack[s.Kind])
+	case held > 0 && because != "":
+		switch pending := min(held, uint64(flow.Timers)); { // These kinds have a timer for each value that may yet pass.
+		case pending > 0 && s.Kind == "debounce":
+			add("it holds %s until its `for` is over", values(pending))
+			held -= pending
+		case pending > 0 && s.Kind == "sequence":
+			add("it waits between its steps")
+			held -= pending
+		}
+		if held > 0 {
+			add("it did not pass %s, because %s", values(held), because)
+		}
 	case flow.Out == 0 && held > 0 && spec.Edge == shape.Inner && !spec.History:
 		add("it has taken %s and passed none on", values(held))
 	}

@@ -12,6 +12,23 @@ import (
 
 // The kinds here remember the latest of something, and never wait.
 
+// changed passes a value that differs from the one before.
+type changed struct {
+	*routine
+	hasBy, first bool
+}
+
+// HoldsBack is the reason that reports give for the values that it has not passed.
+func (c changed) HoldsBack() string {
+	switch {
+	case c.hasBy:
+		return "its `by` showed no change"
+	case !c.first:
+		return "`first` is false, and none differed from one before it"
+	}
+	return "they equalled the one before"
+}
+
 func buildChanged(b component.Builder) component.Processor {
 	of := b.From()
 	by, first := exprOr(b, "by", nil, 0, valueOf(of)), component.Optional(b, "first", true)
@@ -19,7 +36,7 @@ func buildChanged(b component.Builder) component.Processor {
 	b.State(by.Type())
 	presentChanged(b, of, first)
 	key := b.Key(valueOf(of))
-	return newRoutine(func(c *expr.Coder, v vm.Place) {
+	code := newRoutine(func(c *expr.Coder, v vm.Place) {
 		name, current := c.Eval(key, v), c.Eval(by, v)
 		ifChanged(c, name, current, by.Type(), func(seen vm.Place) {
 			if first {
@@ -28,6 +45,7 @@ func buildChanged(b component.Builder) component.Processor {
 			c.If(seen, true, func() { c.Emit(0, v) })
 		})
 	})
+	return changed{code, b.Has("by"), first}
 }
 
 // ifChanged stores a value under a key and goes on to then, unless that is what the key has.
