@@ -25,7 +25,8 @@ func mountFamily(server *api.Server, scenes *stage) {
 	server.HandlePage("GET /v1/page/now", protocol.Family, func(r *api.Request) (any, error) {
 		now := homeOf(r).current().shownTo(r.Grant.Role)
 		return map[string]any{
-			"moment": now, "clock": access.Clock(), "role": r.Grant.Role, "visitor": r.Grant.Credential == access.Credential{},
+			"moment": now, "body": r.Body.View().Body.String(),
+			"clock": access.Clock(), "role": r.Grant.Role, "visitor": r.Grant.Credential == access.Credential{},
 		}, nil
 	})
 

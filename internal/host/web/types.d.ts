@@ -34,6 +34,7 @@ export interface Value {
   seq?: number;
   read_at?: number;
   stopped?: boolean;
+  stuck?: boolean;
 }
 
 export interface Entrance {
@@ -44,6 +45,7 @@ export interface Entrance {
 
 export interface Now {
   moment: { board: string; pace: number; values: Record<string, Value> | null; hosts: Entrance[]; address?: string };
+  body?: string;
   clock: number;
   role: string;
   visitor: boolean;

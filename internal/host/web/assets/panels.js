@@ -63,7 +63,7 @@ export function showSilence(status, heard) {
   const others = status.members.filter((member) => member.name !== status.host && member.up && !member.remote && member.addrs.length);
   const hope = others.length ? "The Body may well be carrying on without it." : "No other member that can be dialled was in reach then.";
   announce("bad", `${status.host} is not answering`, `This is what it knew at ${when(heard)}. ${hope}`, others, () =>
-    el("p.actions", others.map((member) => button(`Continue on ${member.name}`, () => continueAt(member.addrs[0])))),
+    el("p.actions", others.map((member) => button(`Continue on ${member.name}`, () => continueAt(member.addrs[0], status.body)))),
   );
 }
 

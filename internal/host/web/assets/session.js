@@ -106,9 +106,10 @@ export async function signOut() {
 }
 
 // continueAt opens another member's page, and hands it the token without putting that in an address.
-export function continueAt(addr) {
+// It takes the present identity of the Body, which after a recovery is not the one that this browser signed in to.
+export function continueAt(addr, identity) {
   const origin = new URL(`https://${addr}`).origin;
-  const tab = open(`${origin}${location.pathname}?body=${encodeURIComponent(body)}#${handOver}`);
+  const tab = open(`${origin}${location.pathname}?body=${encodeURIComponent(identity)}#${handOver}`);
   addEventListener("message", (message) => {
     if (message.source === tab && message.origin === origin) tab?.postMessage(localStorage.getItem(slot), origin);
   });

@@ -17,6 +17,9 @@ export let members = JSON.parse(localStorage.getItem(slot) ?? "[]");
 // address is the one that follows a live host, if the Body has that.
 export let address = "";
 
+// identity is that of the Body that answers.
+export let identity = body;
+
 const domain = (/** @type {string} */ addr) => addr.slice(addr.indexOf("."));
 
 // A relay's operator could pose as any name in its domain, so only a page that came through that relay sends its token there.
@@ -63,6 +66,7 @@ export async function ask() {
   }
   host.ahead = ahead;
   address = now.moment.address ?? "";
+  identity = now.body ?? identity;
   if (JSON.stringify(now.moment.hosts) !== JSON.stringify(members)) {
     members = now.moment.hosts;
     localStorage.setItem(slot, JSON.stringify(members));

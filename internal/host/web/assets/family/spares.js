@@ -2,7 +2,7 @@
 
 import { button, byId, counted, el, redraw, setText } from "../dom.js";
 import { continueAt } from "../session.js";
-import { address, askAt, members, originsOf } from "./reach.js";
+import { address, askAt, identity, members, originsOf } from "./reach.js";
 
 export async function checkSpares() {
   const candidates = members.map((member) => ({ name: member.name, origins: originsOf(member) })).filter(({ origins }) => origins.length);
@@ -15,6 +15,6 @@ export async function checkSpares() {
   redraw(byId("spares-list"), [hosts, address], () => [
     ready < hosts.length && el("p.quiet", "Allow each host that is switched on, and accept the browser's warning about its certificate."),
     el("ul", hosts.map((host) => el("li", el("bdi", host.name), host.ready ? el("span.ready", "Ready") : allow(host.origins[0])))),
-    address && address !== location.hostname && el("ul", el("li", el("p", `Put the page at ${address} on your home screen. That opens whichever host is up.`), button("Open", () => continueAt(`${address}:${location.port}`)))),
+    address && address !== location.hostname && el("ul", el("li", el("p", `Put the page at ${address} on your home screen. That opens whichever host is up.`), button("Open", () => continueAt(`${address}:${location.port}`, identity)))),
   ]);
 }
