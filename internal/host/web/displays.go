@@ -181,9 +181,9 @@ func (t *tile) take(chunk record.Chunk) {
 	t.Values = slices.Delete(t.Values, 0, max(0, len(t.Values)-valuesShown))
 }
 
-// shown marks the tiles that have been behind for longer than lag, by the traffic that a majority
+// shown marks the tiles that are stale, or have been behind for longer than lag, by the traffic that a majority
 // has vouched for. If that is nil, it marks them all.
-func (d *displays) shown(traffic *protocol.Traffic, lag time.Duration) []display {
+func (d *displays) shown(traffic *protocol.Traffic, marks map[string]staleness, lag time.Duration) []display {
 	list := []display{}
 	if d == nil {
 		return list
@@ -194,7 +194,7 @@ func (d *displays) shown(traffic *protocol.Traffic, lag time.Duration) []display
 		if traffic != nil && traffic.Components[t.Name].Waiting == 0 && traffic.Components[t.Name].Out <= t.seen {
 			t.current = time.Now()
 		}
-		list = append(list, display{t.Name, append([]showing{}, t.Values...), traffic == nil || time.Since(t.current) > lag})
+		list = append(list, display{t.Name, append([]showing{}, t.Values...), traffic == nil || marks[t.Name] != fresh || time.Since(t.current) > lag})
 	}
 	return list
 }

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"maps"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -121,9 +119,10 @@ type tileValue struct {
 	Fields map[string]string `json:"fields,omitempty"`
 	// Seq counts the values so far. It tells of one that is not kept, and of a new picture.
 	Seq uint64 `json:"seq,omitempty"`
-	// ReadAt is in Unix milliseconds. Stopped is set while a component that leads here runs on no host.
+	// ReadAt is in Unix milliseconds. Stopped is set while the value may be out of date, and Stuck if saved values wait on their way here.
 	ReadAt  int64 `json:"read_at,omitempty"`
 	Stopped bool  `json:"stopped,omitempty"`
+	Stuck   bool  `json:"stuck,omitempty"`
 }
 
 type entrance struct {
@@ -166,7 +165,9 @@ func (h *home) current() moment {
 	if !access.Stranded(ctx, h.body) {
 		if values, _, err := report.Values(ctx, h.body, ledger.Look{}); err == nil {
 			b = h.tilesLocked() // That has waited for the newest program.
-			next.Values = h.show(ctx, b, values)
+			if marks, err := stalenessIn(ctx, h.body, b.program, values); err == nil {
+				next.Values = h.show(ctx, b, values, marks)
+			}
 		}
 	}
 	// A tab rests for a whole pace, and must not then get the same moment again.
@@ -198,31 +199,7 @@ func (h *home) entrances() []entrance {
 	return list
 }
 
-// stopped marks the components that run on no host, and those that rest on them.
-func (h *home) stopped(program *body.Program) map[string]bool {
-	marks, v := map[string]bool{}, h.body.View()
-	if program == nil || v.Plan.Program != program.Hash {
-		return marks
-	}
-	for i := range program.Components {
-		c := &program.Components[i]
-		starved := !c.TakesSends() && isStarved(c, func(link shape.Link) bool { return marks[program.Components[link.Component].Name] })
-		marks[c.Name] = starved || v.Plan.Reason(i) != "" || v.Held && c.Edge == shape.Source
-	}
-	return marks
-}
-
-// isStarved reports whether all inputs of one role have stopped. Those that share a slot, or have none, can stand in for each other.
-func isStarved(c *shape.Component, stopped func(shape.Link) bool) bool {
-	fed := map[string]bool{}
-	for input, link := range c.From {
-		fed[c.Slot(input)] = fed[c.Slot(input)] || !stopped(link)
-	}
-	return slices.Contains(slices.Collect(maps.Values(fed)), false)
-}
-
-func (h *home) show(ctx context.Context, b *board, values *protocol.Values) map[string]tileValue {
-	stopped := h.stopped(b.program)
+func (h *home) show(ctx context.Context, b *board, values *protocol.Values, marks map[string]staleness) map[string]tileValue {
 	byName := make(map[string]*protocol.Standing, len(values.Components))
 	for i := range values.Components {
 		byName[values.Components[i].Name] = &values.Components[i]
@@ -233,7 +210,7 @@ func (h *home) show(ctx context.Context, b *board, values *protocol.Values) map[
 		if s == nil || t.As == shape.Chart {
 			continue
 		}
-		v := tileValue{Seq: s.Flow.Out, Stopped: stopped[t.From]}
+		v := tileValue{Seq: s.Flow.Out, Stopped: marks[t.From] != fresh, Stuck: marks[t.From] == stuck}
 		if !s.ReadAt.IsZero() {
 			v.ReadAt = s.ReadAt.UnixMilli()
 		}

@@ -148,10 +148,14 @@ func (s *scene) refresh() error {
 	pace := paceOf(program)
 	next := pulse{Layout: s.version, Status: status}
 	var vouched *protocol.Traffic
+	var marks map[string]staleness
 	if program != nil {
 		if status.Majority {
 			if values, traffic, err := report.Values(ctx, s.body, ledger.Look{}); err == nil {
-				next.Values, vouched = standings(values, program), traffic
+				if marks, err = stalenessIn(ctx, s.body, program, values); err != nil {
+					return err
+				}
+				next.Values, vouched = standings(values, program, marks), traffic
 				s.displays.recall(values)
 			}
 		}
@@ -166,7 +170,7 @@ func (s *scene) refresh() error {
 	}
 	next.Devices = s.devices.current(ctx, s.body, status.Majority)
 	s.reports.refresh(ctx, s.body, view.Height)
-	next.Time, next.Pace, next.Displays, next.reports = time.Now().UnixMilli(), pace.Milliseconds(), s.displays.shown(vouched, 3*pace), s.reports
+	next.Time, next.Pace, next.Displays, next.reports = time.Now().UnixMilli(), pace.Milliseconds(), s.displays.shown(vouched, marks, 3*pace), s.reports
 	s.frame.stale = time.Now().Add(pace)
 	s.frame.pulse, err = json.Marshal(next)
 	return err

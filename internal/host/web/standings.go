@@ -25,16 +25,18 @@ type standing struct {
 	ReadAt  int64  `json:"read_at,omitempty"`
 	Stopped bool   `json:"stopped,omitempty"`
 	Why     string `json:"why,omitempty"`
+	// Old is set while the value may be out of date.
+	Old bool `json:"old,omitempty"`
 }
 
-func standings(values *protocol.Values, program *body.Program) map[string]standing {
+func standings(values *protocol.Values, program *body.Program, marks map[string]staleness) map[string]standing {
 	all := map[string]standing{}
 	edges := make(map[string]shape.Edge, len(program.Components))
 	for i := range program.Components {
 		edges[program.Components[i].Name] = program.Components[i].Edge
 	}
 	for _, c := range values.Components {
-		s := standing{Why: c.Why, Stopped: c.Stopped}
+		s := standing{Why: c.Why, Stopped: c.Stopped, Old: marks[c.Name] != fresh}
 		if !c.ReadAt.IsZero() {
 			s.ReadAt = c.ReadAt.UnixMilli()
 		}

@@ -35,12 +35,12 @@ function card(name, form) {
   const controls = form ? controlsFor(name, form, (value, event) => deliver(name, value, event.timeStamp, outcome)) : null;
   const element = el("div.card.thing", el("h3", name), now, age, timer, controls?.element, outcome);
   element.dataset.name = name;
-  const update = ({ text, remark, due, unknown, read_at: readAt, stopped }) => {
+  const update = ({ text, remark, due, unknown, read_at: readAt, stopped, old }) => {
     setText(now, unknown ? "not known just now" : (text ?? remark ?? (due ? "" : "no value yet")));
-    now.classList.toggle("quiet", text === undefined || Boolean(stopped));
+    now.classList.toggle("quiet", text === undefined || Boolean(stopped || old));
     const read = readAt ? `Read at ${when(readAt)}` : "";
-    setText(age, stopped ? `${readAt ? `${read}. May be out of date: it` : "It"} is not running.` : read);
-    age.className = stopped ? "old" : "quiet";
+    setText(age, stopped ? `${readAt ? `${read}. May be out of date: it` : "It"} is not running.` : old ? "May be out of date" : read);
+    age.className = stopped || old ? "old" : "quiet";
     setText(timer, due ? `Timer at ${when(due)}` : "");
     controls?.update?.(text);
   };

@@ -59,14 +59,14 @@ export class TileView {
   }
 
   #draw() {
-    const { stopped, read_at: readAt } = this.#value;
+    const { stopped, stuck, read_at: readAt } = this.#value;
     const sending = this.#wish !== null && !this.#wish.savedAt;
     const saved = performance.now() - this.#savedAt < savedFor;
     this.#face.show(this.#wish ?? this.#value);
     this.element.classList.toggle("sending", sending);
     this.element.classList.toggle("stopped", Boolean(stopped));
     const age = readAt ? moment(readAt) : "";
-    setText(this.#note, sending ? "Sending…" : stopped ? (age ? `Old: ${age}` : "Not running") : saved ? "Saved" : age);
+    setText(this.#note, sending ? "Sending…" : stopped ? (age ? `Old: ${age}` : stuck ? "May be out of date" : "Not running") : saved ? "Saved" : age);
   }
 
   /** @param {string} json */
