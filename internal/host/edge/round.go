@@ -179,6 +179,9 @@ func (r *round) attempt(ctx context.Context, t task) (a attempted) {
 	if r.ancestorMayHaveDone(r.view, t) {
 		return over(r.doubted(t, errors.New("the Body that this one was recovered from may have done it")))
 	}
+	if t.seq <= r.tried && !r.shape.Repeatable {
+		return over(r.doubted(t, errors.New("an earlier attempt may have taken effect, and the effect is no longer repeatable")))
+	}
 	handed, _ := t.origin.EarliestBorn(&r.bodyClock, t.epoch)
 	action := component.Action{
 		Value: v, Token: r.token(t), Epoch: r.view.Plan.Epoch, Seq: t.seq, Handed: time.Unix(0, handed), Now: r.now(), Lease: r.leaseFor(t),
