@@ -39,3 +39,6 @@ Hanging up would have needed no new rule, since a broker keeps no such messages 
 **Cost.** The input cannot tell a full Body from disks that stall for 5 s under such a backlog. There, these messages used to come late, and are now dropped.
 
 **Test.** `TestMessagesOfQoS0ThatWaitedBehindARefusedBacklogNeverEnter`, which failed before. Its first draft failed with the fix too: its payloads were padded with spaces, which the input trims, so the Body never filled.
+
+**Still open.** An independent tester (a model) gave the Body a little room twice a second. No single wait then reaches 5 s, and a message that was 30 s old entered as new. `TestMessagesOfQoS0ThatWaitedWhileRoomTrickledInNeverEnter` is marked to fail.
+Pings during every backlog would date each message. That has not been tried, and it would also drop messages that a mere burst has delayed. One with the retain flag enters however late, since it is still its topic's state.

@@ -293,7 +293,7 @@ func (s *subscriber) rewind(ctx component.Context) {
 
 // reportStepBack gives no count, since the numbers do not tell whether the broker had anything more when it crashed.
 func (s *subscriber) reportStepBack(ctx component.Context) {
-	ctx.Report(fmt.Sprintf("%s %s, as after a crash: if it held newer messages for the input then, those are lost", s.url, wentBack))
+	ctx.Report(fmt.Sprintf("%s %s, as after a crash: if it held newer messages for the input then, those are lost, as is any new one that equals a message which had waited in its place", s.url, wentBack))
 }
 
 // mayBeOfAnEarlierLap reports whether a leap in the numbers may be a step back to a message that has no receipt any more.

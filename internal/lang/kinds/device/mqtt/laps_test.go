@@ -1,6 +1,7 @@
 package mqtt_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
@@ -24,4 +25,12 @@ func TestAResendAmongTwinsOfAnOldQueueLosesNoLaterMessage(t *testing.T) {
 		r.Hear(numberedMessage, n, n, false)
 	}
 	rig.Equal(t, r.Emitted, rig.Numbers(3, 99)...)
+}
+
+// See journal/bugs/twins-after-a-brokers-crash.md.
+func TestTheReportOfACrashSaysThatNewTwinsOfItsQueueAreLost(t *testing.T) {
+	t.Parallel()
+	r := afterLaps(t, 2000)
+	r.Hear(numberedMessage, 2, 2, false)
+	rig.Mentions(t, errors.New(r.Emitted[0]), "new one that equals")
 }

@@ -498,5 +498,5 @@ func TestACrashOfTheBrokerIsReportedWithoutACount(t *testing.T) {
 	broker.Publish("a", "101", false)
 	s.Start().SaveUntil("101")
 	rig.Equal(t, s.Emitted[101:], "error: "+broker.URL+" has gone back to an older copy of this input's session, as after a crash: "+
-		"if it held newer messages for the input then, those are lost", "101")
+		"if it held newer messages for the input then, those are lost, as is any new one that equals a message which had waited in its place", "101")
 }
