@@ -2,9 +2,12 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // See journal/bugs/broker-replay-order.md.
@@ -48,7 +51,6 @@ func TestRetainedMessagesUnderAWildcardEnterInTheirOrder(t *testing.T) {
 	deployAlarm(t, "+/armed")
 }
 
-// Beside so many other inputs, this one has too little memory to find all its messages at one look.
 func TestManyRetainedMessagesOfSeveralFiltersEnterOnceAndInOrder(t *testing.T) {
 	t.Parallel()
 	h := openBrokerHosts(t, 1)[0]
@@ -97,5 +99,67 @@ func TestAnInputThatLeavesItsGroupGetsTheRetainedMessagesThatOthersTook(t *testi
 		if got := out.line(); got != want {
 			t.Fatalf("got %s, want %s", got, want)
 		}
+	}
+}
+
+func TestALaterFiltersRetainedMessagePassesNoneThatWaits(t *testing.T) {
+	t.Parallel()
+	h := openBrokerHosts(t, 1)[0]
+	connectWire(t, h.addr, &packets.Connect{}).publish("a/old", "0", true)
+	held := h.recovered(t)
+	succeed(t, "set", "mqtt-anonymous", "true", "--dir", held.dir)
+	deploy := func(filters string) {
+		succeed(t, "deploy", "--yes", "--dir", held.dir, write(t, "in.hcl", "mqtt_in \"in\" {\n topics = "+filters+"\n payload = int\n}\noutput \"out\" { from = in }"))
+	}
+	deploy(`["a/#"]`)
+	sensor := connectWire(t, held.addr, &packets.Connect{})
+	sensor.publish("a/x", "1", false)
+	sensor.publish("b/x", "2", true)
+	deploy(`["a/#", "b/#"]`)
+	sensor.publish("a/x", "3", false)
+	succeed(t, "release", "--yes", "--dir", held.dir)
+	out := start(t, "recv", "out", "--dir", held.dir)
+	for n := range 4 {
+		if got := out.line(); got != fmt.Sprint(n) {
+			t.Fatalf("got %s, want %d", got, n)
+		}
+	}
+}
+
+// The mark covers only their order. That each enters once must hold.
+func TestMoreRetainedMessagesThanTheLeaderSortsEnterOnceAndInOrder(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "they came out of order") {
+		return
+	}
+	h := openBrokerHosts(t, 1)[0]
+	sensors := connectWire(t, h.addr, &packets.Connect{})
+	const count, step = 132_000, 1000
+	var want, got []string
+	for n := range count {
+		if sensors.send(&packets.Publish{Topic: fmt.Sprintf("s/%06d", (n+step)%count), Payload: fmt.Append(nil, n), Retain: true}); n%step == 0 {
+			sensors.publish("pace", "", false)
+			want = append(want, fmt.Sprint(n))
+		}
+	}
+	sensors.publish("pace", "", false)
+	succeed(t, "deploy", "--dir", h.dir, write(t, "many.hcl", fmt.Sprintf(`mqtt_in "all" {
+		  topic   = "s/+"
+		  payload = int
+		}
+		filter "sample" {
+		  from = all
+		  when = value %% %d == 0
+		}
+		output "out" { from = sample }`, step)))
+	sensors.publish("s/end", fmt.Sprint(count), false)
+	out := start(t, "recv", "out", "--dir", h.dir)
+	for line := out.line(); line != fmt.Sprint(count); line = out.line() {
+		got = append(got, line)
+	}
+	if !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
+		t.Fatalf("got %v, want each of %v once", got, want)
+	}
+	if !slices.Equal(got, want) {
+		t.Fatalf("they came out of order, from %s to %s", got[0], got[len(got)-1])
 	}
 }

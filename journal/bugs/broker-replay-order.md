@@ -19,7 +19,20 @@ The messages under a wildcard still came in the order of their topics, and an in
 **Fix.** From version 5, an input first looks through all that its new filters match, and the inputs then take the oldest message in turn. Each filter stores the number of the last message that it has had,
 so a new leader or an edit only has the input look again. An index by time was not built, since every retained message would have cost two more writes.
 
-**Cost.** Each message is read twice. The leader keeps about 131,000 topics in memory for all inputs, and at least 1,024 for each, and an input with more looks again for each such part.
+**Cost.** Each message is read twice. The leader keeps about 131,000 topics in memory for all inputs, and at least 1,024 for each.
 Other messages for the program wait meanwhile, as they always have during a replay.
 
 **Tests.** `TestRetainedMessagesUnderAWildcardEnterInTheirOrder` and `TestManyRetainedMessagesOfSeveralFiltersEnterOnceAndInOrder` failed before.
+
+## A later filter, and very many messages
+
+An independent tester (a model), on recent fixes, found two faults in that fix, commit 808cfa31.
+
+**A later filter went first.** An edit added a filter while an input of a held Body still waited for its first retained messages. One look served both filters, so the new one's message passed its publisher's earlier ones, and was dated by the first deploy.
+A look now serves only the filters of one deploy. `TestALaterFiltersRetainedMessagePassesNoneThatWaits` failed before.
+
+**Every input stood still.** An input whose topics did not fit in memory looked through all of them again for each part, which could be as small as 1,024. With 20 new inputs and 50,000 topics, an unrelated lamp waited for 41 s, against 1.8 s before that commit.
+This part was undone, and the lamp now waits for 3.0 s. No test in the project times that.
+
+**Still open.** An input whose topics do not fit gets its messages in the order of their topics again. Sorting them all would take memory without bound, and one look that all inputs share has not been tried.
+`TestMoreRetainedMessagesThanTheLeaderSortsEnterOnceAndInOrder` is marked to fail.

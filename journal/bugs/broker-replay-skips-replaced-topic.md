@@ -22,10 +22,22 @@ Keeping them for a client whose link broke during a replay was built too, and ta
 So a client that was away in the middle of a replay still got neither message, and nothing reported that.
 
 **Fix.** From version 5, its session notes the first such message. On its return, each unfinished replay gets an *encore* at the end of the queue, which sends the messages that were retained at QoS 0 from then until the return.
-They so follow every older message and precede every newer one, and take no room in the queue.
+They so follow every older message and precede all that come after the return, and take no room in the queue.
 
 **Cost.** One more small item in the queue for each such filter. The client may also get retained topics of that filter which were new in its absence.
 
 **Tests.** `TestAReplayThatIsResumedSkipsNoReplacedTopic` failed before. It now expects the message as a retained one. `TestAnEncoreRepeatsNothingAndPassesNothing` guards the order.
 
 A connected client whose queue has no room loses such a message as it does any at QoS 0, with a report. A replay that has yet to begin, behind over 4,096 other messages, gets no encore.
+
+## An encore after a later message
+
+**Found by** an independent tester (a model), on recent fixes. While the client was away, a publisher sent a retained ON at QoS 0, and then an unretained OFF at QoS 1. The client got OFF and then ON.
+
+**Cause.** The encore is at the end of the queue, behind all that came during the absence.
+
+**Fix.** When a message is queued for such a session, the topic's older retained message is marked, and that session's encore passes over it. An encore in front of each such message would have taken room in the queue.
+
+**Cost.** One read for each message to such a session, and a few bytes in the retained message. The client does not get the ON, which MQTT allows at QoS 0. An encore still follows later messages of other topics.
+
+**Test.** `TestAnEncoreDoesNotFollowALaterMessageOfItsTopic`, which failed before.

@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"slices"
+
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -13,6 +15,19 @@ func (b *Broker) noteUnkept(s *session, it *item) {
 	if s.EncoreFrom == 0 && it.group == "" && b.isAtVersion5() && s.standsForRetained(it) {
 		s.EncoreFrom = it.id
 		b.touchTerms(s)
+	}
+}
+
+// noteOvertaking follows a message for a session. If that is to wait in front of an encore, the encore passes over
+// the topic's older retained message, so that the client does not end on it.
+func (b *Broker) noteOvertaking(s *session, topic string, it *item) {
+	if s.EncoreFrom == 0 || !b.wants(s, it.qos) {
+		return
+	}
+	if stored := b.store.get(retainedTable, topic); len(stored) > 0 {
+		if old, marks := b.store.readItem(stored); old.id >= s.EncoreFrom && old.id < it.id && !hasMark(marks, s.passedOverMark()) {
+			b.store.replace(retainedTable, topic, wire.AppendUints(slices.Clip(stored), s.passedOverMark()))
+		}
 	}
 }
 
@@ -32,10 +47,10 @@ func (b *Broker) queueEncores(s *session) {
 }
 
 // covers reports whether a replay stands for a retained message.
-func (it *item) covers(retained *item) bool {
+func (it *item) covers(retained *item, overtaken bool) bool {
 	if retained.id >= it.id || it.size == 0 {
 		return retained.id < it.id
 	}
 	r := wire.NewReader(it.message)
-	return retained.id >= r.Uint() && min(retained.qos, it.qos) == 0
+	return retained.id >= r.Uint() && min(retained.qos, it.qos) == 0 && !overtaken
 }

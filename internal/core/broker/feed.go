@@ -56,7 +56,7 @@ func (b *Broker) feedInputs() {
 // turnOf is an item's id, or that of the retained message for which it stands. At version 4, that is known only if it names just one topic.
 func (b *Broker) turnOf(s *session, it *item) uint64 {
 	if it.replay != "" {
-		if b.recites(s) {
+		if b.recites(s, it) {
 			return min(it.id, s.Port.nextRecited())
 		}
 		if stored := b.store.get(retainedTable, it.replay); len(stored) > 0 {

@@ -154,6 +154,7 @@ func (b *Broker) route(from *session, message *brokerlink.Message, it *item) {
 			share := blank
 			share.group = g.text
 			share.widen(sub, message)
+			b.noteOvertaking(s, message.Topic, &share)
 			b.offer(s, &share)
 			return
 		}
@@ -167,6 +168,7 @@ func (b *Broker) route(from *session, message *brokerlink.Message, it *item) {
 		if s.Port != nil {
 			b.noteTrail(from, it)
 		}
+		b.noteOvertaking(s, message.Topic, &s.match)
 		if b.offer(s, &s.match); s.Port != nil {
 			b.pace(from, s, it)
 		}

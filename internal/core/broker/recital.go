@@ -13,14 +13,13 @@ import (
 
 // recital is what an input has found. Only how far it has come is stored, so a new leader looks again.
 type recital struct {
-	// unseen has the filters that are still to be looked through, the first from this topic on.
-	unseen []string
-	from   string
-	// found is in order of id once none is. If partial is set, later ones have been left to another look.
-	found   []retainedAt
-	partial bool
-	// most is how many it may keep, or 0 while it has few.
-	most int
+	// filters came with one deploy. unseen has those that are still to be looked through, the first from this topic on.
+	filters, unseen []string
+	from            string
+	// last is the id of the last of their replays.
+	last uint64
+	// found is in order of id once none is unseen.
+	found []retainedAt
 }
 
 type retainedAt struct {
@@ -33,9 +32,9 @@ const mostFound, leastFound = 1 << 17, 1 << 10
 
 func (h *heard) isOwed() bool { return h.From != 0 && h.Until == 0 && !mqtttopic.Shared(h.Filter) }
 
-// recites reports whether a session gets its retained messages in that way. One that began at version 4 goes on by topic.
-func (b *Broker) recites(s *session) bool {
-	return s.Port != nil && s.replayFrom == "" && b.isAtVersion5()
+// recites reports whether a session gets the messages of a replay in that way. One that began at version 4, or has too many, goes by topic.
+func (b *Broker) recites(s *session, marker *item) bool {
+	return s.Port != nil && s.replayFrom == "" && marker.id > s.Port.byTopicThrough && b.isAtVersion5()
 }
 
 // nextRecited returns the id of the message that an input is to get next, or 0 if it has yet to look or has no more.
@@ -46,21 +45,19 @@ func (p *port) nextRecited() uint64 {
 	return 0
 }
 
-// recite looks further, or sends one message, for all of an input's new filters. It reports whether nothing is left.
+// recite looks further, or sends one message, for the filters that came with a marker. It reports whether nothing is left.
 func (b *Broker) recite(s *session, marker *item) (finished bool) {
 	p := s.Port
 	switch r := p.recital; {
 	case r == nil:
-		p.recital = &recital{unseen: p.owedFilters()}
+		p.recital = newRecital(s, marker)
 	case len(r.unseen) > 0:
 		b.lookFurther(s, r)
 	case len(r.found) > 0:
 		b.reciteOne(s, marker, r.found[0])
 		r.found = r.found[1:]
-	case r.partial:
-		p.recital = nil
 	default:
-		for _, text := range p.owedFilters() {
+		for _, text := range r.filters {
 			b.noteHeard(s, heard{Filter: text})
 		}
 		p.recital = nil
@@ -69,14 +66,29 @@ func (b *Broker) recite(s *session, marker *item) (finished bool) {
 	return false
 }
 
-func (p *port) owedFilters() (filters []string) {
-	for _, h := range p.Heard {
-		if h.isOwed() {
-			filters = append(filters, h.Filter)
+// newRecital leaves out the filters of a later deploy, whose messages must not pass those that wait in between.
+func newRecital(s *session, marker *item) *recital {
+	r := &recital{last: marker.id}
+	if !slices.ContainsFunc(s.Port.Heard, func(h heard) bool { return h.isOwed() }) {
+		return r
+	}
+	for _, it := range s.waiting.upTo(len(s.Port.Heard)) {
+		if it.replay == "" || it.arrived != marker.arrived {
+			break
+		}
+		r.last = it.id
+	}
+	for _, h := range s.Port.Heard {
+		if r.serves(&h) {
+			r.filters = append(r.filters, h.Filter)
 		}
 	}
-	return filters
+	r.unseen = r.filters
+	return r
 }
+
+// serves reports whether a filter is one of the recital's. Each takes the id after that of its replay.
+func (r *recital) serves(h *heard) bool { return h.isOwed() && h.From <= r.last+1 }
 
 func (b *Broker) lookFurther(s *session, r *recital) {
 	var finished bool
@@ -89,32 +101,29 @@ func (b *Broker) lookFurther(s *session, r *recital) {
 	if finished {
 		r.unseen = r.unseen[1:]
 	}
-	if r.most == 0 && len(r.found) > leastFound {
-		r.most = b.spareFound() / 2
-	}
-	if most := max(r.most, leastFound); len(r.unseen) == 0 || len(r.found) > 2*most {
+	switch {
+	case len(r.found) > leastFound && b.countFound() > mostFound:
+		s.Port.recital, s.Port.byTopicThrough = nil, r.last
+	case len(r.unseen) == 0:
 		slices.SortFunc(r.found, func(x, y retainedAt) int { return cmp.Or(cmp.Compare(x.id, y.id), strings.Compare(x.topic, y.topic)) })
-		if r.found = slices.Compact(r.found); len(r.found) > most {
-			r.found, r.partial = r.found[:most], true
-		}
+		r.found = slices.Compact(r.found)
 	}
 }
 
-func (b *Broker) spareFound() int {
-	spare := mostFound
+func (b *Broker) countFound() (count int) {
 	for _, s := range b.ports {
 		if r := s.Port.recital; r != nil {
-			spare -= r.most
+			count += len(r.found)
 		}
 	}
-	return max(spare, 2*leastFound)
+	return count
 }
 
 // reciteOne passes over a message that has been replaced since the look, as sendRetained does.
 func (b *Broker) reciteOne(s *session, marker *item, next retainedAt) {
 	b.sendRetained(s, &item{id: next.id + 1, arrived: marker.arrived}, next.topic, b.store.get(retainedTable, next.topic))
 	for i := range s.Port.Heard {
-		if h := &s.Port.Heard[i]; h.isOwed() && mqtttopic.Overlap(h.Filter, next.topic) {
+		if h := &s.Port.Heard[i]; s.Port.recital.serves(h) && mqtttopic.Overlap(h.Filter, next.topic) {
 			h.Through = max(h.Through, next.id)
 		}
 	}

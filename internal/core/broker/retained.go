@@ -37,7 +37,7 @@ func (b *Broker) forgetRetained(topic string, stored []byte, it *item) {
 
 // replay sends some of the retained messages that the first item of a session's queue stands for, and reports whether that was all.
 func (b *Broker) replay(s *session, marker *item) (finished bool) {
-	if b.recites(s) {
+	if b.recites(s, marker) {
 		return b.recite(s, marker)
 	}
 	if s.subscriptions[marker.replay] == nil {
@@ -90,7 +90,7 @@ func (b *Broker) sendRetained(s *session, marker *item, topic string, stored []b
 	}
 	if it, mark := b.store.readItem(stored); b.expired(&it) {
 		b.forgetRetained(topic, stored, &it)
-	} else if marker.covers(&it) && b.mayRead(s, topic) && !s.hasHeard(topic, it.id, mark) {
+	} else if marker.covers(&it, hasMark(mark, s.passedOverMark())) && b.mayRead(s, topic) && !s.hasHeard(topic, it.id, mark) {
 		it.qos, it.retain, it.identifiers = min(it.qos, marker.qos), true, marker.identifiers
 		it.arrived = marker.arrived
 		b.send(s, &it)

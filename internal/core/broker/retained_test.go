@@ -43,3 +43,23 @@ func TestAnEncoreRepeatsNothingAndPassesNothing(t *testing.T) {
 	r.settle()
 	r.client(panel).expect("a=old q1 retained", "e=old q1 retained", "b=passing q1", "c=kept q1", "b=new q0 retained", "d=newer q0 retained")
 }
+
+func TestAnEncoreDoesNotFollowALaterMessageOfItsTopic(t *testing.T) {
+	r, panel := newRig(t), lasting("panel")
+	sensor := r.client(hello{Client: "sensor"})
+	for _, topic := range []string{"a", "b", "c"} {
+		sensor.publish(message{Topic: topic, QoS: 1, Retain: true}, "old")
+	}
+	r.settle()
+	panel.ReceiveMaximum = 1
+	r.client(panel, filter{Text: "+", QoS: 1}).close()
+	r.settle()
+	sensor.publish(message{Topic: "b", Retain: true}, "ON")
+	sensor.publish(message{Topic: "b", QoS: 1}, "OFF")
+	sensor.publish(message{Topic: "c", Retain: true}, "ON")
+	sensor.publish(message{Topic: "c"}, "unkept")
+	r.settle()
+	r.elect()
+	r.client(panel).expect("a=old q1 retained", "b=OFF q1", "c=ON q0 retained")
+	r.client(hello{Client: "other"}, filter{Text: "b"}).expect("b=ON q0 retained")
+}
