@@ -31,7 +31,7 @@ func (r *Replica) takesShortcut(next uint64) (takes bool) {
 	all, postponed := true, true
 	r.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if progress.Next == next && r.Owner.Reaches(replicaID) { // Raft does not say which of them it asks for
-			takes, all = true, all && progress.State == tracker.StateProbe && !slices.Contains(r.shortcuts, replicaID)
+			takes, all = true, all && progress.State == tracker.StateProbe && !slices.Contains(r.shortcuts, replicaID) && r.commitsWithout(replicaID)
 			postponed = postponed && slices.Contains(r.postponed, replicaID)
 		}
 	})
