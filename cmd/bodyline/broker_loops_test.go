@@ -182,28 +182,36 @@ func TestABacklogOfSmallValuesGivesAGrowingLoopNoMoreRoom(t *testing.T) {
 	}
 }
 
-func TestALoopThatMultipliesItsMessagesStopsNearItsBound(t *testing.T) {
+func TestJobsThatWentRoundBeforeTheBodyFilledAreFinished(t *testing.T) {
 	t.Parallel()
 	h := openBrokerHosts(t, 1)[0]
-	var program strings.Builder
-	for step := range 2 {
-		fmt.Fprintf(&program, "mqtt_in \"in%[1]d\" {\ntopic = \"t%[1]d/#\"\npayload = string\n}\n", step)
-		for n := range 6 {
-			fmt.Fprintf(&program, "mqtt_out \"out%[1]d_%[2]d\" {\nfrom = in%[1]d\ntopic = \"t%[3]d/%[2]d\"\n}\n", step, n, 1-step)
+	succeed(t, "offer", "storage", "--dir", h.dir)
+	succeed(t, "set", "limit", "4MiB", "--dir", h.dir)
+	succeed(t, "deploy", "--dir", h.dir, write(t, "jobs.hcl", `input "new" { type = { n = int, text = string } }
+		mqtt_out "first" {
+		  from  = new
+		  topic = "jobs/0"
+		  needs = ["display"]
 		}
-	}
-	succeed(t, "set", "limit", "1MiB", "--dir", h.dir) // So the manual's bound is 3.5 MiB.
-	succeed(t, "deploy", "--dir", h.dir, write(t, "loop.hcl", program.String()))
-	connectWire(t, h.addr, &packets.Connect{}).publish("t0/0", strings.Repeat("x", 2000), false)
-	expect(t, 0, "its next message waits", "", "recv", "errors", "--count", "1", "--dir", h.dir)
-	check := func() {
-		time.Sleep(3 * time.Second) // A loop that is only slowed would go on.
-		if stored := fetch[bodyline.Traffic](t, "traffic", "--dir", h.dir).StoredBytes; stored > 7<<20 {
-			t.Fatalf("the loop has grown to %d MiB", stored>>20)
+		mqtt_in "jobs" {
+		  topic   = "jobs/#"
+		  payload = { n = int, text = string }
 		}
+		filter "open" {
+		  from = jobs
+		  when = value.n < 4
+		}
+		mqtt_out "out" {
+		  from    = open
+		  topic   = "jobs/${value.n + 1}"
+		  payload = { n = value.n + 1, text = value.n == 3 ? "`+strings.Repeat("x", 8000)+`" : "" }
+		}`))
+	reader := connectWire(t, h.addr, lasting("reader"))
+	reader.subscribe("jobs/4", 1)
+	const count = 3000
+	expect(t, 0, "saved", strings.Repeat(`{"n":0,"text":""}`+"\n", count), "send", "new", "--dir", h.dir)
+	succeed(t, "offer", "storage,display", "--dir", h.dir)
+	for range count {
+		reader.send(&packets.Puback{PacketID: nextPacket[*packets.Publish](reader).PacketID})
 	}
-	check()
-	h.kill()
-	h.serve(t)
-	check()
 }

@@ -46,9 +46,6 @@ type Broker struct {
 	// level is what the broker stored when the Body last had room, or when the term began.
 	level int64
 	jam   jam
-	// past has the trails of outputs' messages from before a jam too, until pastUntil.
-	past      trails
-	pastUntil time.Duration
 	// savedBytes is what it stored at the last saved step, cutBytes at the last of all, and borrowed the sum of its sessions'.
 	savedBytes, cutBytes, borrowed int64
 	// moved counts the bytes that unsaved steps have taken from outboxes, and movedNow those of this step.
@@ -193,9 +190,6 @@ func (b *Broker) Step(facts Facts) *Proposal {
 	}
 	if b.facts, b.measured, b.equalPart = facts, false, 0; !facts.Full {
 		b.level, b.jam = b.store.bytes, jam{}
-		if facts.Now >= b.pastUntil {
-			b.past, b.pastUntil = trails{}, facts.Now+pastSpan
-		}
 	}
 	if !b.isShort() {
 		b.lastEqualPart = 0

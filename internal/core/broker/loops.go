@@ -96,9 +96,6 @@ func (b *Broker) waitsForInput(output, input *port) bool {
 	if !slices.Contains(b.jam.hops, h) {
 		b.jam.hops = append(b.jam.hops, h)
 	}
-	if output.circles = b.isSpinning(output) && b.isSwelling(); output.circles {
-		return true
-	}
 	feeders := b.feedersOf(output, false)
 	if !feeders[input.component] {
 		return b.program.Fills(input.component)

@@ -61,10 +61,6 @@ func (b *Broker) holdOutput(s, obstacle *session) {
 		s.quietUntil = b.facts.Now + reportGap
 		b.hurry()
 	}
-	if p := s.Port; p.circles && p.Spun != b.jam.since && b.isSpinning(p) {
-		p.Spun = b.jam.since
-		b.touchTerms(s)
-	}
 	s.Port.retryAt = b.facts.Now + reclaimGap
 }
 

@@ -39,8 +39,6 @@ type port struct {
 	Flow uint64 `json:"flow"`
 	// Heard says which retained messages an input has had its chance of.
 	Heard []heard `json:"heard,omitempty"`
-	// Spun is the start of the jam in which an output was stopped for a value that had come round twice.
-	Spun view.Noted `json:"spun,omitzero"`
 
 	component, stream int
 	// recital is set while an input gets its retained messages.
@@ -74,9 +72,6 @@ func (b *Broker) followProgram() {
 		return
 	}
 	before := b.ports
-	if b.followed != nil && b.followed.Program != meta.View.Program { // The deploy may have broken a loop.
-		b.forgetSpins()
-	}
 	b.followed, b.ports, b.jam.hops = meta.View, nil, nil
 	for _, s := range before {
 		s.Port.component = graph.None

@@ -3,7 +3,6 @@ package broker
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
@@ -19,38 +18,6 @@ func (t trail) through(output *port) trail {
 		return t
 	}
 	return append(slices.Clip(t), output.Flow)
-}
-
-// repeats reports whether it has an output twice, which only a past trail can.
-func (t trail) repeats() bool {
-	for i, flow := range t {
-		if slices.Contains(t[:i], flow) {
-			return true
-		}
-	}
-	return false
-}
-
-// pastSpan is how often a Body that has room forgets its past trails. A loop that multiplies its messages fills it sooner.
-const pastSpan = time.Minute
-
-// isSpinning reports whether an output's value in hand has come round for at least the second time, even if that began before the jam.
-func (b *Broker) isSpinning(output *port) bool {
-	t, known := b.past.entered.find(output.born.At)
-	if !known { // An earlier leader may have stopped it.
-		return output.Spun != view.Noted{} && output.Spun == b.jam.since
-	}
-	return slices.Contains(t, output.Flow) && t.repeats()
-}
-
-func (b *Broker) forgetSpins() {
-	b.past = trails{}
-	for _, s := range b.ports {
-		if s.Port.Spun != (view.Noted{}) {
-			s.Port.Spun = view.Noted{}
-			b.touchTerms(s)
-		}
-	}
 }
 
 // maxTrails bounds the times that are noted, and the messages. Any others are unknown.
@@ -83,17 +50,7 @@ func (l trailLog) find(key int64) (t trail, known bool) {
 
 // noteTrail follows a message from its publisher to an input.
 func (b *Broker) noteTrail(from *session, it *item) {
-	if !b.isAtVersion5() {
-		return
-	}
-	if p := from.Port; p != nil {
-		t, _ := b.past.entered.find(p.born.At)
-		if !t.repeats() || !slices.Contains(t, p.Flow) {
-			t = append(slices.Clip(t), p.Flow)
-		}
-		b.past.waiting.add(int64(it.id), t)
-	}
-	if b.jam.since == (view.Noted{}) {
+	if b.jam.since == (view.Noted{}) || !b.isAtVersion5() {
 		return
 	}
 	if from.Port == nil {
@@ -123,17 +80,12 @@ func (b *Broker) hasComeRound(output *port, feeders map[int]bool) bool {
 
 // enterTrail returns the time at which a message enters, from least on. No two trails share one.
 func (b *Broker) enterTrail(it *item, least int64) int64 {
-	both := [...]*trails{&b.jam.trails, &b.past}
-	for _, ts := range both {
-		t, known := ts.waiting.find(int64(it.id))
-		if other, taken := ts.entered.find(least); taken && (!known || !slices.Equal(t, other)) || !taken && known && least == b.fedAt.At {
-			least++
-		}
+	t, known := b.jam.waiting.find(int64(it.id))
+	if other, taken := b.jam.entered.find(least); taken && (!known || !slices.Equal(t, other)) || !taken && known && least == b.fedAt.At {
+		least++
 	}
-	for _, ts := range both {
-		if t, known := ts.waiting.find(int64(it.id)); known {
-			ts.entered.add(least, t)
-		}
+	if known {
+		b.jam.entered.add(least, t)
 	}
 	return least
 }
