@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -54,6 +55,17 @@ func TestTwoOutputsKeepTheOrderOfOneBatchFromAnotherSource(t *testing.T) {
 	t.Parallel()
 	switchLamp(t, `input "motion" { type = bool }`, func(h *brokerHost) {
 		expect(t, 0, "saved", strings.Repeat("true\ntrue\nfalse\n", 10), "send", "motion", "--dir", h.dir)
+	})
+}
+
+func TestTwoOutputsKeepTheOrderOfOneBatchBehindAJoin(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "on lamp, want") {
+		return
+	}
+	switchLamp(t, `input "hall" { type = bool }
+		input "porch" { type = bool }
+		merge "motion" { from = [hall, porch] }`, func(h *brokerHost) {
+		expect(t, 0, "saved", strings.Repeat("true\ntrue\nfalse\n", 10), "send", "hall", "--dir", h.dir)
 	})
 }
 
@@ -146,4 +158,30 @@ func TestAnOutputWaitsForAnOlderValueOnItsWayToAnother(t *testing.T) {
 	succeed(t, "offer", "storage,display", "--dir", h.dir)
 	lamp.expect("lamp", "true")
 	lamp.expect("lamp", "false")
+}
+
+// Among so many outputs, the two with hundreds of topics are wide, and the third is not.
+func TestOutputsWithVeryManyTopicsKeepTheOrderOfOneThatTheyShare(t *testing.T) {
+	t.Parallel()
+	h := openBrokerHosts(t, 1)[0]
+	program := `input "in" { type = int }
+		route "r" {
+		  from  = in
+		  ports = { none = value < 0, few = value % 15 == 0, even = value % 15 != 0 && value % 2 == 0 }
+		}`
+	for n, port := range append(slices.Repeat([]string{"none"}, 100), "few", "even", "other") {
+		program += fmt.Sprintf("\nmqtt_out \"out%d\" {\n from = r.%s\n topic = value %% 3 == 0 ? \"lamp\" : \"lamp/${value}\"\n}", n, port)
+	}
+	succeed(t, "deploy", "--dir", h.dir, write(t, "lamps.hcl", program))
+	lamp := connectWire(t, h.addr, lasting("lamp"))
+	lamp.subscribe("lamp", 0)
+	const count = 900
+	var burst strings.Builder
+	for n := range count {
+		fmt.Fprintln(&burst, n)
+	}
+	expect(t, 0, "saved", burst.String(), "send", "in", "--dir", h.dir)
+	for n := 0; n < count; n += 3 {
+		lamp.expect("lamp", fmt.Sprint(n))
+	}
 }

@@ -75,7 +75,11 @@ func (b *Broker) tendPorts() {
 	}
 }
 
+// mostTopics bounds the topics of a family that each step goes through. An output with more than its share is wide.
+const mostTopics = 1 << 14
+
 // lanesOf sorts a family into outputs that have read values for a common topic, so that a backlog holds up no other.
+// Wide outputs count as having one.
 func (b *Broker) lanesOf(family []*session) (lanes [][]*session) {
 	// elder leads from each output towards the first of its lane, and users has an output for each topic.
 	elder, users := make([]int, len(family)), map[string]int{}
@@ -85,16 +89,31 @@ func (b *Broker) lanesOf(family []*session) (lanes [][]*session) {
 		}
 		return i
 	}
+	join := func(i, j int) {
+		x, y := eldest(i), eldest(j)
+		elder[max(x, y)] = min(x, y)
+	}
+	var wide []int
 	for i, s := range family {
-		if elder[i] = i; !b.hasReady(s.Port) {
-			continue
-		}
-		for topic := range s.Port.topics {
-			if other, used := users[topic]; used {
-				x, y := eldest(i), eldest(other)
-				elder[max(x, y)] = min(x, y)
+		switch elder[i] = i; {
+		case !b.hasReady(s.Port):
+		case len(s.Port.topics) > max(mostTopics/len(family), 1):
+			wide = append(wide, i)
+			join(i, wide[0])
+		default:
+			for topic := range s.Port.topics {
+				if other, used := users[topic]; used {
+					join(i, other)
+				}
+				users[topic] = i
 			}
-			users[topic] = i
+		}
+	}
+	for _, i := range wide {
+		for topic, other := range users {
+			if family[i].Port.topics[topic] {
+				join(i, other)
+			}
 		}
 	}
 	places := map[int]int{}
