@@ -13,20 +13,23 @@ import (
 // See journal/bugs/history-dates-late-values.md.
 func (s *scope) Entered(input int) time.Time {
 	origin, at := s.origin, s.origin.Born()
-	// An answer has the age of its question, but tells of the time at which it came.
-	if came := origin.Time - origin.Deferred; at < came && s.unit.hearsAnswers(input) {
+	if came := origin.Time - origin.Deferred; at < came && s.unit.hearsAged(input) {
 		at, origin.Birth = came, record.Carried{}
 	}
 	return time.Unix(0, min(at-origin.Spared(&s.unit.runner.Clock, view.Outage.Caution), s.now))
 }
 
-// hearsAnswers reports whether the values of an input can stem from the answers of an effect.
-func (u *unit) hearsAnswers(input int) (hears bool) {
+// hearsAged reports whether the values of an input can have had an age when they entered. An effect's answer has that of its question.
+// A message of the Body's broker has a rough measure of its wait at a host, which would not keep its order.
+// But behind both a join and a timer, only the age says when a wait would have ended had its value not been overtaken.
+func (u *unit) hearsAged(input int) bool {
+	var answers, messages, joins, timers bool
 	g, seen := u.runner.graph, map[int]bool{}
 	g.Upstream(g.Components[u.index].From[input].Component, func(c int) bool {
-		first := !seen[c]
-		seen[c], hears = true, hears || g.Components[c].Edge == shape.Effect
-		return first && !hears
+		first, from := !seen[c], &g.Components[c]
+		seen[c], answers = true, answers || from.Edge == shape.Effect
+		messages, joins, timers = messages || from.Broker != nil, joins || len(from.From) > 1, timers || len(from.From) > 0 && !from.Plain
+		return first && !answers
 	})
-	return hears
+	return answers || messages && (!joins || !timers)
 }

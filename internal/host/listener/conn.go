@@ -155,7 +155,7 @@ func (c *conn) hasStalled() bool {
 
 // run serves an admitted client until its connection ends. It reports true if the broker must be asked again.
 func (c *conn) run(h *hub, hello *brokerlink.Hello, answered func()) (again bool) {
-	ch := h.open(c.part, c.yield, c.hasHungUp)
+	ch := h.open(c.part, c.yield, c.hasHungUp, c.isAtVersion5)
 	defer ch.close()
 	ch.acks.quota = int(min(cmp.Or(hello.ReceiveMaximum, brokerlink.MaxInFlight), brokerlink.MaxInFlight))
 	if ch.send(brokerlink.Connect, 0, wire.MustJSON(hello)) != nil {

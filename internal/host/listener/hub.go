@@ -13,6 +13,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/loop"
+	"github.com/hearthnet/bodyline/internal/host/nonblock"
 )
 
 // The events that are not yet saved may weigh so much, for one connection and for all. Past that, sockets are not read.
@@ -76,6 +77,8 @@ type channel struct {
 	yield func()
 	// gone reports whether the client has hung up.
 	gone func() bool
+	// isAtVersion5 reports whether the Body is.
+	isAtVersion5 func() bool
 	// orders are guarded by the hub's lock. The broker's window bounds the deliveries among them.
 	orders []brokerlink.Order
 	acks   acks
@@ -87,11 +90,11 @@ type channel struct {
 	rest atomic.Pointer[chan struct{}]
 }
 
-func (h *hub) open(part, yield func(), gone func() bool) *channel {
+func (h *hub) open(part, yield func(), gone, isAtVersion5 func() bool) *channel {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.lastConn++
-	ch := &channel{hub: h, number: h.lastConn, part: part, yield: yield, gone: gone, pinged: time.Now(), credit: semaphore.NewWeighted(connCredit), stirred: make(chan struct{}, 1)}
+	ch := &channel{hub: h, number: h.lastConn, part: part, yield: yield, gone: gone, isAtVersion5: isAtVersion5, pinged: time.Now(), credit: semaphore.NewWeighted(connCredit), stirred: make(chan struct{}, 1)}
 	h.channels[ch.number] = ch
 	return ch
 }
@@ -102,8 +105,9 @@ func (ch *channel) close() {
 	delete(ch.hub.channels, ch.number)
 }
 
-// cost is an event's share of some credit.
+// cost is an event's share of some credit. It leaves out a message's age, which may grow once the credit is taken.
 func cost(e brokerlink.Event, most int64) int64 {
+	e, _ = e.Unaged()
 	return min(int64(brokerlink.Weight(len(e.Body))), most)
 }
 
@@ -113,12 +117,17 @@ func (ch *channel) send(kind brokerlink.EventKind, packet uint16, content []byte
 	if e.IsMessage() {
 		ch.awaitResume()
 	}
+	since := nonblock.Uptime()
 	// Sockets close as soon as the listener does, which may be before h.ctx has ended. The broker must not take that for their clients' doing.
 	if err := cmp.Or(h.parent.Err(), ch.credit.Acquire(h.ctx, cost(e, eventCredit))); err != nil {
 		return err
 	}
 	if err := h.credit.Acquire(h.ctx, cost(e, hubCredit)); err != nil {
 		return err
+	}
+	if wait := nonblock.Uptime() - since; wait >= brokerlink.LateAge && e.IsMessage() && ch.isAtVersion5() {
+		plain, before := e.Unaged()
+		e = plain.Aged(before+wait, h.HasGone)
 	}
 	ch.queue(e)
 	return nil

@@ -94,7 +94,7 @@ func (l *Listener) serve(socket net.Conn, door hostdir.Door, place *place, answe
 	c.reachable, c.giveUp = context.WithCancel(l.ctx)
 	defer c.giveUp()
 	defer l.shelf.release(c)
-	c.isAtVersion5 = func() bool { return l.body.View().Version >= 5 }
+	c.isAtVersion5 = l.isAtVersion5
 	l.census.enter(c, l.body.View().Settings.Address.Prefix())
 	defer l.census.leave(c)
 	var hello *brokerlink.Hello
@@ -179,3 +179,5 @@ func (l *Listener) endAtRemoval(h *hub) {
 		}
 	}
 }
+
+func (l *Listener) isAtVersion5() bool { return l.body.View().Version >= 5 }
