@@ -2,6 +2,7 @@ package judge
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -19,16 +20,10 @@ func (b *Metadata) applyBrokerStep(r *wire.Reader) *record.Rejection {
 		return rejection
 	}
 	b.shelf.WriteBroker(step)
-	for _, feed := range step.Feeds {
-		for count, values := range blob.Stretches(feed.Values) {
-			chunk := b.nextChunk(feed.Inbox, count, values)
-			chunk.Time = cmp.Or(feed.Time, chunk.Time)
-			if feed.Age != 0 {
-				chunk.Origins = record.AppendRun(nil, count, &record.Origin{Time: chunk.Time, Now: chunk.Time, Fresh: -feed.Age, Seq: int64(chunk.First)})
-			}
-			b.noteTurn(feed.Inbox, chunk.Time)
-			b.shelf.AddChunk(feed.Inbox, chunk, nil)
-		}
+	for feeds := step.Feeds; len(feeds) > 0; {
+		n := countAlike(feeds)
+		b.addFeeds(feeds[:n])
+		feeds = feeds[n:]
 	}
 	for _, take := range step.Takes {
 		flow := &b.Flows[take.Outbox]
@@ -43,6 +38,45 @@ func (b *Metadata) applyBrokerStep(r *wire.Reader) *record.Rejection {
 		b.noteMissed(record.BrokerName, cause)
 	}
 	return nil
+}
+
+// mostAlike bounds the origins of one chunk.
+const mostAlike = 512
+
+// countAlike returns how many of the first feeds share a chunk. Their values are short, and differ only in their ages.
+// See journal/bugs/broker-outage-keeps-old-command.md.
+func countAlike(feeds []record.BrokerFeed) (n int) {
+	for _, feed := range feeds[:min(len(feeds), mostAlike)] {
+		if feed.Time == 0 || feed.Time != feeds[0].Time || feed.Inbox != feeds[0].Inbox || len(feeds) == 1 {
+			break
+		}
+		if _, long := wire.SkipShort(feed.Values, len(feed.Values)); len(long) > 0 {
+			break
+		}
+		n++
+	}
+	return max(n, 1)
+}
+
+// addFeeds adds one feed to its inbox, or several that are alike.
+func (b *Metadata) addFeeds(feeds []record.BrokerFeed) {
+	all := feeds[0]
+	all.Values = slices.Clip(all.Values)
+	for _, feed := range feeds[1:] {
+		all.Values = append(all.Values, feed.Values...)
+	}
+	for count, values := range blob.Stretches(all.Values) {
+		chunk := b.nextChunk(all.Inbox, count, values)
+		chunk.Time = cmp.Or(all.Time, chunk.Time)
+		if seq := int64(chunk.First); all.Age != 0 || len(feeds) > 1 {
+			for _, feed := range feeds {
+				chunk.Origins = record.AppendRun(chunk.Origins, min(count, feed.Count), &record.Origin{Time: chunk.Time, Now: chunk.Time, Fresh: -feed.Age, Seq: seq})
+				seq += int64(feed.Count)
+			}
+		}
+		b.noteTurn(all.Inbox, chunk.Time)
+		b.shelf.AddChunk(all.Inbox, chunk, nil)
+	}
 }
 
 // fitsProgram reports whether a step touches only the streams of components that use the broker.

@@ -1,0 +1,64 @@
+package judge
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/version"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+type chunkShelf struct {
+	Shelf
+	chunks []record.Chunk
+}
+
+func (s *chunkShelf) WriteBroker(record.BrokerStep) {}
+func (s *chunkShelf) AddChunk(_ int, chunk record.Chunk, _ []byte) {
+	s.chunks = append(s.chunks, chunk)
+}
+
+// journal/bugs/broker-outage-keeps-old-command.md
+func TestLateMessagesShareChunksAndKeepTheirOwnAges(t *testing.T) {
+	g, err := graph.Decode(graph.EncodeProgram(&shape.Program{Components: []shape.Component{
+		{Name: "in", Kind: "mqtt_in", Edge: shape.Source, Inbox: shape.BrokerInbox, Broker: &shape.BrokerUse{}},
+	}}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	shelf := &chunkShelf{}
+	b := New(shelf)
+	b.Graph, b.Flows, b.View.Version = g, make([]Flow, len(g.Streams)), version.Newest
+	type entry struct{ value, time, age, seq int64 }
+	var step record.BrokerStep
+	var want, got []entry
+	for n := range int64(2000) {
+		feed := record.BrokerFeed{Inbox: g.Nodes[0].Inbox, Count: int(1 + n%2), Time: 100 + n/1000, Age: n % 7}
+		for range feed.Count {
+			feed.Values = wire.AppendBytes(feed.Values, wire.AppendInt(nil, n))
+			want = append(want, entry{n, feed.Time, feed.Age, int64(len(want) + 1)})
+		}
+		step.Feeds = append(step.Feeds, feed)
+	}
+	if _, rejection := b.Judge(1, step.Record()); rejection != nil {
+		t.Fatal(rejection)
+	}
+	for _, chunk := range shelf.chunks {
+		values := wire.NewReader(chunk.Values)
+		for count, first := range chunk.Runs() {
+			for i := range uint64(count) {
+				origin, value := first.After(i), wire.NewReader(values.Bytes())
+				got = append(got, entry{value.Int(), origin.Time, origin.Time - origin.Born(), origin.Seq})
+			}
+		}
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("the %d values are not the %d that were fed, with their times and ages", len(got), len(want))
+	}
+	if len(shelf.chunks) > 4 {
+		t.Errorf("they take %d chunks", len(shelf.chunks))
+	}
+}
