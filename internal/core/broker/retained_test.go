@@ -1,8 +1,11 @@
 package broker
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // journal/bugs/broker-replay-skips-replaced-topic.md
@@ -62,4 +65,30 @@ func TestAnEncoreDoesNotFollowALaterMessageOfItsTopic(t *testing.T) {
 	r.elect()
 	r.client(panel).expect("a=old q1 retained", "b=OFF q1", "c=ON q0 retained")
 	r.client(hello{Client: "other"}, filter{Text: "b"}).expect("b=ON q0 retained")
+}
+
+func TestAReplayBehindALongQueueSkipsNoReplacedTopic(t *testing.T) {
+	if known.Bug(t, "the replaced topic never came") {
+		return
+	}
+	r, panel := newRig(t), lasting("panel")
+	sensor := r.client(hello{Client: "sensor"})
+	sensor.publish(message{Topic: "b", QoS: 1, Retain: true}, "old")
+	slow := panel
+	slow.ReceiveMaximum = 1
+	first := r.client(slow, filter{Text: "a", QoS: 1})
+	for range 2 * maxSifted {
+		sensor.publish(message{Topic: "a", QoS: 1}, "reading")
+	}
+	r.settle()
+	first.subscribe(filter{Text: "b", QoS: 1}).close()
+	r.settle()
+	sensor.publish(message{Topic: "b", Retain: true}, "new")
+	r.settle()
+	switch got := r.client(panel).drain(); {
+	case len(got) < 2*maxSifted:
+		t.Fatalf("got only %d messages", len(got))
+	case !slices.Contains(got, "b=new q0 retained"):
+		t.Fatal("the replaced topic never came")
+	}
 }
