@@ -205,13 +205,21 @@ func TestJobsThatWentRoundBeforeTheBodyFilledAreFinished(t *testing.T) {
 		  from    = open
 		  topic   = "jobs/${value.n + 1}"
 		  payload = { n = value.n + 1, text = value.n == 3 ? "`+strings.Repeat("x", 8000)+`" : "" }
-		}`))
-	reader := connectWire(t, h.addr, lasting("reader"))
-	reader.subscribe("jobs/4", 1)
+		}
+		fold "answers" {
+		  from  = jobs
+		  start = 0
+		  next  = value.n == 4 ? state + 1 : state
+		}
+		filter "all" {
+		  from = answers
+		  when = value == 3000
+		}
+		output "done" { from = all }`))
 	const count = 3000
 	expect(t, 0, "saved", strings.Repeat(`{"n":0,"text":""}`+"\n", count), "send", "new", "--dir", h.dir)
 	succeed(t, "offer", "storage,display", "--dir", h.dir)
-	for range count {
-		reader.send(&packets.Puback{PacketID: nextPacket[*packets.Publish](reader).PacketID})
+	if got := start(t, "recv", "done", "--dir", h.dir).line(); got != fmt.Sprint(count) {
+		t.Fatalf("got %s, want %d", got, count)
 	}
 }
