@@ -25,9 +25,24 @@ A client that is still connected is still waiting for its answer, so its message
 
 Only the age changes. The message keeps the place and the time of its saving, since timers may already have fired for later times. With its true time, a `held` could fire between an "open" and the "shut" that followed at once.
 
-**Cost.** All this needs version 5. A client that publishes less often than once a second costs one more system call for each message. A `history` dates such a reading by its arrival at the host.
+**Cost.** All this needs version 5. A client that publishes less often than once a second costs one more system call for each message.
 A `delay` or `debounce` that such a message starts ends late by the wait, and an `expiry` behind it counts that.
 
 **Still open.** The kernel dates only a connection's last byte. So a message that lay unread counts as no older than the client's last packet, such as a ping, and on macOS, which dates none, as new.
 The same goes for one that the client's own kernel had yet to send, or that was on its way to a leader when that was paused.
 `TestALaterPacketDoesNotMakeAnUnreadCommandNew` is marked to fail. The kernel's timestamps for single segments were not tried, since it joins small segments and then keeps only the later time.
+
+## Credit, histories and memory
+
+An independent tester (a model), on recent fixes, found three faults in that fix, commit bc5d8829.
+
+| How it showed | Cause | Fix | Test, which failed before |
+|---|---|---|---|
+| Behind ten cameras' pictures, an old UNLOCK was carried out, while the LOCK after it expired. | A message got its age before it waited for its host's credit. | That wait is added. | `TestACommandsWaitBehindOtherClientsCountsTowardsItsExpiry` |
+| After a cut of 3 s, one meter's history was out of order. | A history dated each message by its wait, which is measured only roughly. | It takes the time of the saving again. | `TestAHistoryDatesAReadingThatWaitedAtItsHostByItsEntry` |
+| A million late messages from 200 clients took a host to over 300 MiB, against 73. | Each change of age began a chunk. | Such messages share a chunk, with an origin each. The peak is now 118 MiB. | `TestLateMessagesShareChunksAndKeepTheirOwnAges` |
+
+**Cost.** A message that waits a second for credit in a flood now counts that toward an `expiry` too.
+
+**Still open.** A value has only one age. Behind both a join and a block that may have timers, a history needs that to date a value which was overtaken, and so also counts the wait at the host. A second age in each origin has not been tried.
+`TestAHistoryBehindAJoinAndATimerDatesSuchAReadingByItsEntry` is marked to fail.

@@ -84,11 +84,9 @@ An independent tester (a model), on the Body's broker, broke the count both ways
 
 Trails began with the jam, so such a loop got one more whole turn. With two steps of six outputs and a limit of 1 MiB, it stopped at 50 MiB.
 
-**Fix.** A loop that fills a Body has gone round before that. So the broker keeps a second trail for each message from an output to an input, even while the Body has room. A value that is about to repeat an output, and has already repeated one, is going round at once.
-No chain is suspected by that, not even one that uses an output twice. An output stores that it was stopped in this way, so a new leader keeps it so until the Body has room or a deploy.
-The same loop now stops at 5 MiB, and one of three steps of four outputs at 15 in place of 45, under a limit of 8.
+**A fix that was undone.** Commit 33d0929b kept a second trail even while the Body had room, and took a value that had already repeated an output as going round at once. The same loop then stopped at 5 MiB.
+But an independent tester (a model) had small jobs pass one output three times and end in a long answer. The answers filled the Body, and their output stopped for good, though nothing went round any more.
+As before, we prefer that a sound program works. `TestJobsThatWentRoundBeforeTheBodyFilledAreFinished` fails with that commit.
 
-**Cost.** From version 5, a leader whose outputs reach its inputs keeps up to 131,072 more trails in memory, and forgets them every minute. Messages with different trails are stored in separate chunks.
-A loop that begins on a backlog in a Body that is already full still gets its first turn, since it cannot be told from a chain until then.
-
-**Test.** `TestALoopThatMultipliesItsMessagesStopsNearItsBound`, which failed before.
+**Still open.** A loop gets one whole turn in a full Body, since it cannot be told from a chain until then. That commit did not help if the loop began there.
+`TestALoopThatMultipliesItsMessagesStopsNearItsBound` and `TestSuchALoopStopsNearItsBoundIfItBeginsInAFullBody` are marked to fail.

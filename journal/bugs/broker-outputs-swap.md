@@ -25,4 +25,16 @@ It orders outputs together if any of the values that they have read, up to 64 Ki
 **Tests.** `TestTwoOutputsKeepTheOrderOfOneBatchFromAnotherSource` and `TestTwoOutputsWhoseTopicsVaryKeepTheOrderOfALongBurst` failed before.
 
 **Still open.** Nothing waits for a value that is still on its way to the other output. A whole fix would make the broker a place where paths meet, at which one stuck path holds up the others, whatever their topics. That has not been tried.
-`TestAnOutputWaitsForAnOlderValueOnItsWayToAnother` is marked to fail. The values of one batch can also still swap behind a join.
+`TestAnOutputWaitsForAnOlderValueOnItsWayToAnother` is marked to fail. The values of one batch can also still swap behind a join, and `TestTwoOutputsKeepTheOrderOfOneBatchBehindAJoin` is marked too.
+
+## Very many topics
+
+**Found by** an independent tester (a model), on recent fixes. A hundred outputs of one source, each with 10,000 computed topics, took over 45 s for what had taken 2.4 s, and another client's acknowledgements took 0.2 s.
+
+**Cause.** Each step went through every topic that the outputs had read.
+
+**Fix.** A step goes through at most 16,384 topics of a family. Outputs with more than their share of those are ordered together, and are only asked for the others' topics. The same run now takes 5.1 s.
+
+**Cost.** A backlog at one such output holds up the later values of another, even if they have no topic in common.
+
+**Test.** `TestOutputsWithVeryManyTopicsKeepTheOrderOfOneThatTheyShare` guards the order, and passed before too. No test in the project times this.

@@ -13,7 +13,9 @@ Arrivals are now compared between members, and no longer between listeners.
 
 The Body's time at the host was not used. A host asks for that only now and then, so its own drift would make new connections look old.
 
-**Cost.** A CONNECT has about 70 more bytes on its way to the leader, and a session about 15 more. A client that publishes before its CONNACK can still be refused, with a report, if both trips of its earlier connection stalled. The order of the two is then unknown.
+**Cost.** A CONNECT has about 70 more bytes on its way to the leader, and a session about 15 more.
 
 **Tests.** `TestAConnectThatStalledOnItsWaySupersedesNoLaterOne`, `TestOnlyAClientThatWaitsGetsTheBenefitOfADoubtfulArrival` and `TestAConnectThatItsHostSendsAgainDoesNotSupersedeItself` fail without the fix.
 On real hosts that were paused in turn for 40 s, twenty clients that moved from host to host had 19 of 20,673 connections refused before it, and none of 22,472 after.
+
+**Still open.** A client that publishes before its CONNACK can still be refused, with a report, if both trips of its earlier connection stalled. The order of the two is then unknown. `TestAConnectThatStalledTwiceSupersedesNoLaterHastyOne` is marked to fail.

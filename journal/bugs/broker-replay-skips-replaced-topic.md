@@ -28,7 +28,9 @@ They so follow every older message and precede all that come after the return, a
 
 **Tests.** `TestAReplayThatIsResumedSkipsNoReplacedTopic` failed before. It now expects the message as a retained one. `TestAnEncoreRepeatsNothingAndPassesNothing` guards the order.
 
-A connected client whose queue has no room loses such a message as it does any at QoS 0, with a report. A replay that has yet to begin, behind over 4,096 other messages, gets no encore.
+A connected client whose queue has no room loses such a message as it does any at QoS 0, with a report.
+
+**Still open.** A replay that has yet to begin, behind over 4,096 other messages, gets no encore, since only so many are searched. No fix has been tried. `TestAReplayBehindALongQueueSkipsNoReplacedTopic` is marked to fail.
 
 ## An encore after a later message
 
