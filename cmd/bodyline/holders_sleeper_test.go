@@ -69,6 +69,8 @@ func TestAMemberThatSleptWhileAllOthersWereReplacedIsFound(t *testing.T) {
 	current.run()
 
 	sleeper.run().awaitUp("fourth")
+	current.do("keep", "sleeper") // A removed member had let it in.
+	current.await("its components", func(s bodyline.Status) bool { return s.Placement["numbers"] == "sleeper" })
 	sendNumbers(t, current.dir, 1, 3)
 	receiveSums(t, sleeper.dir, 1, 3)
 }
