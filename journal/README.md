@@ -128,4 +128,5 @@ today's are in [performance](../docs/performance.md).
 | [The audit](audit.md) | A checker written from the manual alone, on separate machines. |
 | [Stored verdicts](stored-verdicts.md) | Folders, logs and verdicts are kept from each release. |
 | [Checking the shortcuts](checking-shortcuts.md) | Each second form is run beside the plain one, and altered records go through a real ledger. |
+| [Waits and hangs](waits.md) | Which waits are fixed, what was tried for the others, and the unexplained events played again. |
 | [Steady tests](steady-tests.md) | Real hosts do not share the cores with searches. |

@@ -44,3 +44,24 @@ One storm after that fix still had such waits, and 248 violations for 535. Two r
     --bodies 40 --full 40 --hit 20 --rate 120000 --processes 7 --tick 100ms --threads 2 --duration 8s   # on 6 cores
     --bodies 300 --processes 50                                                                         # on 2
     --bodies 84 --full 84 --hit 66 --processes 7 --tick 100ms --threads 4                               # on 6
+
+## One late recovery, from end to end
+
+    bodylab fleet --seed 389948295 --bodies 60 --full 60 --hit 10 --processes 7 --tick 100ms --threads 4 --warm-up 10s --calm 10s --scenario storm,churn --duration 50s
+
+On four cores of a busy machine, three runs of this had 9, 13 and 14 late recoveries. Every loss took under 1.7 s. In the first run, at `a68050ff`, the churn used 2.4 cores on average.
+All nine followed one event: a process with members of most Bodies woke after 40 s. Another holder's machine had been lost 14 s earlier. This is Body 55:
+
+| After the wake | What happened |
+|---|---|
+| 0.2 s | Its other holder stood for election. |
+| 0.6 s | That holder led. |
+| 4.6 s | Its plan came. No commit could do without the woken holder, which had missed 26 s at 5,000 values a second. Eighteen other Bodies waited 2.6 to 4.1 s at this step too. |
+| 5.1 s | A second plan came, since the woken member had lost its leader stream. |
+| 7.5 s | A third began to replace the lost holder. |
+| 8.0 s | Every output had delivered a new value. |
+
+In the second run we measured each second. For ten seconds after the wake the four cores were idle for only 2 to 5% of the time, and waited for the disk for 1 to 4%. The profiles of all hosts were flat.
+So the mean load misleads: a machine that is half busy has no time to spare just when a recovery needs it.
+
+**A fix that failed.** Commit `450bb08e` let a holder that commits wait for get a snapshot, where that is smaller than the log. Two runs had 11 and 12 late recoveries, and their plans came no sooner, so it was undone.

@@ -13,4 +13,7 @@ though a kind wraps the value in notes of its own.
 
 **Test.** `TestTheLargestValuesPassTheKindsThatKeepThem`, which failed before.
 
-**Still open.** No fix has been tried for `route`. To count a shared value once is not enough: a step holds a copy for each port until it is cut into blobs, so a route with many ports could then exhaust its host. `TestTheLargestValueIsRoutedToSixPorts` is marked to fail.
+**A fix for `route` that failed.** Commit `b5c06b97` counted a value once, however many ports it went to. Six ports then passed. But a step holds copies for each port until it is cut into blobs.
+In single runs under a `GOMEMLIMIT` of 384 MiB, one port took a host to 161 MiB, five to 547, six to 714, and 24 to 3,480. The value is saved, so it would end one host after another, where it now fails once and is reported.
+
+**Still open.** A fix needs ports and steps to share the encoded value. `TestTheLargestValueIsRoutedToSixPorts` is marked to fail.

@@ -133,3 +133,13 @@ Seeds 7,000,001 to 7,100,000 took 40 minutes of a 32-core machine's spare time. 
 | The same in the stories of distance or large values | 7 | 7058818 took 8.2 s |
 | [A slow leader stayed](slow-leader-stays.md) | 3 | |
 | `thin-uplink` found saves slower without the uplink | 1 | In two other such seeds, the remote holder had been hiding a slow disk at home |
+
+The five seeds in that table were traced later, on the same commit.
+
+| Seed | What held it up |
+|---|---|
+| 7035601 | A flood on narrow links |
+| 7090652 | Eight hosts lost power during a change of holders, on narrow links. Two elections and four plans followed within 5.2 s. |
+| 7082636 | Six hosts lost power at a distance. The plan came after 4.2 s. |
+| 7058818 | A leader was killed on links that large values filled. The plan came after 0.7 s, and the small values long after it. |
+| 7032451 | The links were near, and the plan came after 1.3 s. [A merge never got its turn](merge-starved-by-bulk.md#still-open). |

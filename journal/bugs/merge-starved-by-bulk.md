@@ -13,3 +13,10 @@ They wait only for a landing or a round, so two components of a loop cannot wait
 **Cost.** Such a source waits for the others' steps too, and makes its call again. In 450 seeds of `harsh-pieces`, one run was late with the fix and one without; 7 recoveries took over 3 s, for 3.
 
 **Test.** `TestAMergeGoesOnWhileItsSourcesShipByTurns`, in which 1 of 40 values came out before.
+
+## Still open
+
+In seed 7032451 at `c5b0c17c`, a merge took no value for 10 s, until a plan happened to come. Two inputs kept sending it values that the run treated as large, and one of them also fed a `fold` behind the merge.
+All were on one host. The merge was stopped in nearly every round that we logged, while 122 shipments of other components went out.
+
+By our reading, the merge gets its turn, but must then let the `fold` have one before it may ship. Meanwhile an input ships again, which stops both, and leaves the `fold` owed another turn. No fix has been tried.
