@@ -20,3 +20,5 @@ In seed 7032451 at `c5b0c17c`, a merge took no value for 10 s, until a plan happ
 All were on one host. The merge was stopped in nearly every round that we logged, while 122 shipments of other components went out.
 
 By our reading, the merge gets its turn, but must then let the `fold` have one before it may ship. Meanwhile an input ships again, which stops both, and leaves the `fold` owed another turn. No fix has been tried.
+
+`TestAMergeGoesOnThoughOneOfItsSourcesAlsoGoesRoundIt` is marked to fail. One value comes out, whether 40 or 200 are sent. Without the way round the merge, 36 of 40 do.
