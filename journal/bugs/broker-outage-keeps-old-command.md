@@ -40,9 +40,10 @@ An independent tester (a model), on recent fixes, found three faults in that fix
 |---|---|---|---|
 | Behind ten cameras' pictures, an old UNLOCK was carried out, while the LOCK after it expired. | A message got its age before it waited for its host's credit. | That wait is added. | `TestACommandsWaitBehindOtherClientsCountsTowardsItsExpiry` |
 | After a cut of 3 s, one meter's history was out of order. | A history dated each message by its wait, which is measured only roughly. | It takes the time of the saving again. | `TestAHistoryDatesAReadingThatWaitedAtItsHostByItsEntry` |
-| A million late messages from 200 clients took a host to over 300 MiB, against 73. | Each change of age began a chunk. | Such messages share a chunk, with an origin each. The peak is now 118 MiB. | `TestLateMessagesShareChunksAndKeepTheirOwnAges` |
+| A million late messages from 200 clients took a host to over 300 MiB, against 73. | Each change of age began a chunk. | Such messages share a chunk, with an origin each. | `TestLateMessagesShareChunksAndKeepTheirOwnAges` |
 
 **Cost.** A message that waits a second for credit in a flood now counts that toward an `expiry` too.
+Those million messages still took a host to between 113 and 139 MiB in seven runs, and to 195 in an eighth. We keep their ages all the same, since an old command would otherwise be carried out.
 
 **Still open.** A value has only one age. Behind both a join and a block that may have timers, a history needs that to date a value which was overtaken, and so also counts the wait at the host. A second age in each origin has not been tried.
 `TestAHistoryBehindAJoinAndATimerDatesSuchAReadingByItsEntry` is marked to fail.
