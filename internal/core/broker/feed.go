@@ -5,6 +5,7 @@ import (
 	"slices"
 	"unicode/utf8"
 
+	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -74,7 +75,7 @@ func (b *Broker) FedThrough() int64 { return b.enteredThrough(b.mayAdvance) }
 const mostForkedFeeds = 64
 
 // feedFor returns the step's feed that an item joins. The program orders the values of different inputs only by their times,
-// so each change of input takes at least a nanosecond.
+// so each change of input takes at least a judge.TurnStep.
 func (b *Broker) feedFor(p *port, it *item) *record.BrokerFeed {
 	next := record.BrokerFeed{Inbox: p.stream, Age: int64(it.waited)}
 	if meta := b.program.Metadata(); b.isAtVersion5() {
@@ -83,7 +84,7 @@ func (b *Broker) feedFor(p *port, it *item) *record.BrokerFeed {
 		}
 		least := meta.Corrected(b.fedAt)
 		if p != b.fedTo || p.forks && len(b.feeds) < mostForkedFeeds {
-			least++
+			least += judge.TurnStep
 		}
 		next.Time = b.enterTrail(it, max(next.Time, least))
 		b.fedTo, b.fedAt = p, view.Noted{At: next.Time, Epoch: meta.View.Plan.Epoch}

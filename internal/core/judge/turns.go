@@ -3,10 +3,14 @@ package judge
 import "time"
 
 // The values of different inboxes are ordered only by their times, and all records of an entry have one time. So in front of a gate,
-// each change of inbox takes a nanosecond, or two gates could each break the tie in their own way. See journal/bugs/gates-disagree.md.
+// each change of inbox takes a TurnStep, or two gates could each break the tie in their own way. See journal/bugs/gates-disagree.md.
 
 // turnsSince is the first language whose programs have that.
 const turnsSince = 5
+
+// TurnStep leaves room between two turns, since a deploy can take a nanosecond off a waiting value's time (record.Origin.Refined).
+// See journal/bugs/deploy-ties-two-sources.md.
+const TurnStep = 8
 
 // longestTie is far more than an entry's changes add up to. A Turn that is further ahead is from before a step of the time.
 const longestTie = int64(10 * time.Millisecond)
@@ -20,10 +24,13 @@ type Turn struct {
 // After returns the first time, from at on, that is after the turn.
 func (t Turn) After(at int64) int64 {
 	if t.Flow != 0 && at <= t.At && t.At < at+longestTie {
-		return t.At + 1
+		return t.At + TurnStep
 	}
 	return at
 }
+
+// Through returns the time up to which values have entered by now. A turn can be a little later than that.
+func (t Turn) Through(now int64) int64 { return max(now, t.After(now)-TurnStep) }
 
 // takeTurn returns the time of values that enter a stream now.
 func (b *Metadata) takeTurn(stream int) int64 {

@@ -108,8 +108,7 @@ func (l *Leader) queuedForInputs() preview.Queued {
 
 // enteredThrough is the time up to which all values have entered the program. That is the present, unless the broker is working off a queue.
 func (l *Leader) enteredThrough() int64 {
-	now := l.clock.BodyTime(l.speculative)
-	now = max(now, l.speculative.LastTurn.After(now)-1)
+	now := l.speculative.LastTurn.Through(l.clock.BodyTime(l.speculative))
 	if !l.speculative.Graph.UsesBroker || l.brokerFailed {
 		return now
 	}

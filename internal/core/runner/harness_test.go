@@ -436,7 +436,7 @@ func (s *site) Fetch(c int, keys []string) {
 func (s *site) Ask(question []byte) {
 	s.up = append(s.up, func() {
 		w := s.world
-		answer, ok := briefing.Source{Saved: w.saved, Speculative: w.speculative, Host: s.Host, Held: w.paused, Now: w.now}.Answer(question)
+		answer, ok := briefing.Source{Saved: w.saved, Speculative: w.speculative, Host: s.Host, Held: w.paused, Now: w.speculative.LastTurn.Through(w.now)}.Answer(question)
 		s.down = append(s.down, func() {
 			if !ok || !s.Answered(answer) {
 				w.Fatal("a question or its answer makes no sense")

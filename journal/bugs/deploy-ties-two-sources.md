@@ -1,0 +1,15 @@
+# A deploy made a gate swap the values of two sources
+
+**Found by** an independent tester (a model), with a record of requests. It showed once on real hosts.
+
+**How it showed.** Values of two sources were saved together. A `combine` took them in that order. A gate was waiting for a `map` without a host, and a deploy came meanwhile. The gate then took them the other way round.
+
+**Cause.** Within a log entry, [each change of source took one nanosecond](gates-disagree.md). If a deploy makes a source's paths meet, its waiting values need whole origins. `Origin.Refined` gives them those, and takes one nanosecond off their times to keep them ahead of later values.
+That tied them with the other source's. A gate goes on with the connection that it is reading through a tie, so the later value went first.
+
+**Fix.** A change of source now takes eight nanoseconds (`judge.TurnStep`), among the broker's inputs too.
+A value loses another nanosecond only if it moves on, and a further deploy makes paths meet at its new place. A tie now needs eight such deploys while the gate waits. That was only argued.
+
+**Cost.** In a program of version 5, the times within one entry are a few nanoseconds further apart.
+
+**Test.** `TestValuesOfOneEntryKeepTheirOrderThroughADeployThatMakesPathsMeet` failed before, in two of its twelve cases.
