@@ -22,7 +22,8 @@ To store the rules with the program was simpler, but an upgrade would then leave
 **A timer from the old rules** kept its moment. If the new ones came only after the law had changed, a schedule ran then, and again an hour later. From version 5 it saves the local time with its timer, and waits on if that has not come yet.
 
 If the new rules made that run earlier, it still came when the old ones said, and so did the change of a `during`. The rules now name the epoch that brought them, and a clock whose timer is from before that begins again.
-A moment that they put in the past counts as missed, so `late` decides. The same now holds if a deploy changes the zone.
+A moment that they put in the past counts as missed, so `late` decides.
+An independent tester (a model) showed that a deploy of another zone then ran a schedule for a moment before that deploy. So the saved local time now says which zone it is from. `TestAnEditOfTheZoneRunsNoScheduleForAMomentBeforeIt` failed before.
 Beginning again at every plan would store nothing, but would cost a step each time. That was only argued.
 
 **A `migrate`** runs whenever an old key is read, and went by the rules of the host that read it. From version 5 its deploy carries the rules of the host that checked it, and they are kept with the old layout. That takes about 1 KB for each component that migrates.

@@ -204,14 +204,20 @@ type beside struct {
 
 func (c *beside) save() { c.Context.Store("", value.Record(c.own, c.heard, value.Bool(c.waits))) }
 
-func (c *beside) Load(string) (value.Value, bool) {
-	if c.own.Len() == 0 {
+// placeOf gives a key's place in own. A clock has the empty key, and may then store one other.
+func placeOf(key string) int { return min(len(key), 1) }
+
+func (c *beside) Load(key string) (value.Value, bool) {
+	if c.own.Len() <= placeOf(key) {
 		return value.Value{}, false
 	}
-	return c.own.Index(0), true
+	return c.own.Index(placeOf(key)), true
 }
 
-func (c *beside) Store(_ string, v value.Value) {
-	c.own = value.List(v)
+func (c *beside) Store(key string, v value.Value) {
+	own := make([]value.Value, max(c.own.Len(), placeOf(key)+1))
+	copy(own, c.own.Items())
+	own[placeOf(key)] = v
+	c.own = value.List(own...)
 	c.save()
 }

@@ -155,7 +155,7 @@ func (b *builder) linkVariables(reads []reading) *value.Type {
 	return value.RecordOf(slots...)
 }
 
-// remember wraps a clock, which has state under the empty key at most.
+// remember wraps a clock, which has state under two keys at most (placeOf).
 func (b *builder) remember(clock component.Processor) component.Processor {
 	r := remembering{memoryOf(b.reads), clock.(followingClock), b.instance.State != nil}
 	own := value.ListOf(cmp.Or(b.instance.State, value.BoolType))
