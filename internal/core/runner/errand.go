@@ -23,8 +23,6 @@ const errandTime = 5 * time.Millisecond
 // a result, which the loop carries out as a call of its own.
 type errand struct {
 	scope
-	// gaveBirth is set once a call has given a timer an age from before an outage.
-	gaveBirth bool
 	// It makes the unit's first call, or else wakes it for alarms, or else gives it count values of inlet.
 	begins  bool
 	first   func(component.Context) error

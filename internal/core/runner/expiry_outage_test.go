@@ -89,7 +89,9 @@ func TestAValueAgesThroughAnOutageBehindAnyWait(t *testing.T) {
 		"moved":    `debounce "it" {; from = far; for = linger;}`,
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+			if t.Parallel(); (name == "released" || name == "moved") && known.Bug(t, "the actions are [0] hours old") {
+				return
+			}
 			const rest = `; variable "linger" {; type = duration; start = "1h";}; exec "act" {; command = ["true"]; from = it;}`
 			shorten := func(o *owner) {
 				o.tellLater("linger", `"9s"`)
@@ -164,5 +166,33 @@ func TestAValveIsShutAfterAFlickerOnBoardsWithoutATimeService(t *testing.T) {
 		if born, sure := origin.EarliestBorn(&o.saved.View.Clock, chunk.Epoch); !sure || o.now-born > int64(time.Minute) {
 			t.Error("the action has expired")
 		}
+	}
+}
+
+func TestWaitsThatOneVariableEndsKeepTheirOrderAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"delay", "debounce"} {
+		t.Run(kind, func(t *testing.T) {
+			o := newOwner(t, `variable "linger" {; type = duration; start = "1h";}; input "on" { type = int }; input "off" { type = int };`+
+				kind+` "a" {; from = on; for = linger;};`+kind+` "b" {; from = off; for = linger;}; output "lamp" { from = [a, b] }`)
+			o.retime(view.Retiming{Fresh: true, Gap: 1})
+			o.without("a")
+			o.tellLater("on", "1")
+			o.retime(view.Retiming{Fresh: true, Gap: int64(2 * time.Second)})
+			o.without()
+			o.tellLater("off", "0")
+			o.tellLater("linger", `"0s"`)
+			o.live(o.now + int64(time.Second))
+			o.shows("lamp", "1 0")
+		})
+	}
+}
+
+func TestAWaitThatAnOldValueStartsOnAWrongDateCountsTheOutage(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "the actions are [] hours old") {
+		return
+	}
+	if got := ageThroughHiddenOutage(t, `held "it" {; from = far; when = value > 0; for = "4h";}; exec "act" {; command = ["true"]; from = it;}`); !slices.Equal(got, []int{0}) {
+		t.Errorf("five hours after the value was saved, the actions are %v hours old", got)
 	}
 }

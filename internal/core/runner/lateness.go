@@ -65,19 +65,6 @@ func (c *call) BackdateTimer(name string, by time.Duration) {
 
 func (e *errand) BackdateTimer(name string, by time.Duration) {
 	e.do(act{verb: backdates, name: name, number: int64(by)})
-	e.gaveBirth = e.gaveBirth || e.BornAt(e.Now()).Epoch != 0
-}
-
-// HasBirth reports whether a timer's age is from before an outage.
-func (c *call) HasBirth(timer string) bool { return c.unit.hasBirth(timer) }
-
-func (e *errand) HasBirth(timer string) (has bool) {
-	e.look(func(u *unit) { has = u.hasBirth(timer) })
-	return has || e.gaveBirth
-}
-
-func (u *unit) hasBirth(timer string) bool {
-	return u.timers[timer] != nil && u.timers[timer].born != nil
 }
 
 // MoveTimer is SetTimer for a timer whose call is to be as much older than it as before.

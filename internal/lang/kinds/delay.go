@@ -77,9 +77,6 @@ func (d delay) Follow(ctx component.Context, before component.Value) error {
 	q.store(movedKey, []component.Value{component.Int(int64(by))}, nil)
 	// What is due by now leaves as part of the change, and so has a place in the order of values. Past a bound, the timer sees to it.
 	for bytes, count := int64(0), 0; d.spacing == 0 && !q.oldest().Add(by).After(ctx.Now()) && bytes < maxWindowBytes && count < endedAtOnce; count++ {
-		if _, born := q.lateness(); born.Epoch != 0 { // only a call of its own can have that age
-			break
-		}
 		if v, found := q.pop(); found {
 			ctx.Emit(0, v)
 			bytes += weight(v)

@@ -14,7 +14,6 @@ type ages interface {
 	AgeFrom(born component.Stamp)
 	Backdate(by time.Duration)
 	BackdateTimer(name string, by time.Duration)
-	HasBirth(timer string) bool
 }
 
 type ageless struct{}
@@ -24,7 +23,6 @@ func (ageless) BornAt(time.Time) component.Stamp    { return component.Stamp{} }
 func (ageless) AgeFrom(component.Stamp)             {}
 func (ageless) Backdate(time.Duration)              {}
 func (ageless) BackdateTimer(string, time.Duration) {}
-func (ageless) HasBirth(string) bool                { return false }
 
 func agesOf(ctx component.Context) ages {
 	if a, ok := wrapped.As[ages](ctx); ok {

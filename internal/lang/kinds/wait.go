@@ -108,9 +108,6 @@ func (w wait) move(ctx component.Context, before component.Value, waker componen
 	}
 	scales := &weighing{Context: ctx}
 	for _, ended := range over[:min(len(over), endedAtOnce)] {
-		if agesOf(ctx).HasBirth(ended.timer) { // only its own call has that age
-			break
-		}
 		ctx.CancelTimer(ended.timer)
 		if err := waker.Wake(scales, ended.timer, ctx.Now()); err != nil || scales.emitted >= maxWindowBytes {
 			return err
