@@ -14,3 +14,8 @@ An edit of the condition itself still judges the last reading by today's variabl
 **Cost.** A variable, or a block with `needs`, takes 26 bytes more in the stored program.
 
 **Test.** `TestOnlyAnEditOfItsMeaningJudgesAnOldReadingByANewVariable` failed before, in all five cases that keep the meaning.
+
+**What that fix broke.** Another independent tester (a model) edited the `start` of a variable that had never had a host. It began with the new one, but its gate kept the old. An edit of a variable that has yet to run now fills its readers again.
+`TestReadersFollowAnEditedStartOnlyIfTheVariableHasYetToRun` fails without that.
+
+**Still open.** That tester also showed that renaming the variable opens the gate, since the block that names it counts as edited. No fix has been tried. `TestRenamingAVariableJudgesNoOldReadingAgain` is marked to fail.

@@ -109,6 +109,8 @@ type Change struct {
 	Edit *shape.Edit
 	// Unprimed holds, by old position, the parts of the last deploy whose primes are still due.
 	Unprimed Plan
+	// Unstarted marks, by old position, the variables that have never run, and so have yet to save their start.
+	Unstarted map[int]bool
 }
 
 // exact is false for a record of format 2, which must be planned as it was.
@@ -237,7 +239,8 @@ func Differs(before, after *shape.Component, edit *shape.Edit) bool {
 
 func (p *planner) visit(c int) {
 	component, old := &p.After[c], p.Was[c]
-	p.differs[c] = p.isNew[c] || Differs(&p.Before[old], component, p.Edit)
+	p.differs[c] = p.isNew[c] || Differs(&p.Before[old], component, p.Edit) ||
+		p.Unstarted[old] && component.Gist != "" && Edited(&p.Before[old], component, p.Edit)
 	if p.isOrigin(c) {
 		p.origins[c].SetBit(&p.origins[c], c, 1)
 	}

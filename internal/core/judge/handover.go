@@ -62,7 +62,13 @@ func (b *Metadata) PlanFor(k *Carry, unprimed handover.Plan) handover.Plan {
 }
 
 func (b *Metadata) ChangeFor(k *Carry, unprimed handover.Plan) handover.Change {
-	return handover.Change{Before: b.Graph.Components, After: k.Graph.Components, Was: k.Components, Edit: k.Edit, Unprimed: unprimed}
+	unstarted := map[int]bool{}
+	for c := range b.Graph.Components {
+		if b.Graph.Components[c].Kind == "variable" && b.Accounts[c].Version == 0 {
+			unstarted[c] = true
+		}
+	}
+	return handover.Change{Before: b.Graph.Components, After: k.Graph.Components, Was: k.Components, Edit: k.Edit, Unprimed: unprimed, Unstarted: unstarted}
 }
 
 // Stirred marks, by new position, the components that something from before a deploy may yet reach.

@@ -3,13 +3,16 @@ package runner
 import (
 	"strings"
 	"testing"
+
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
+
+const codeLock = `variable "typed" {; start = 0;}; variable "pin" {; start = 1111;}; map "right" {; from = typed; to = value == pin;}; input "reset" { type = int };
+		input "handle" { type = int }; gate "lock" {; from = handle; by = right;}; output "opened" { from = lock }`
 
 // See journal/bugs/deploy-rejudges-a-reading.md.
 func TestOnlyAnEditOfItsMeaningJudgesAnOldReadingByANewVariable(t *testing.T) {
 	t.Parallel()
-	const source = `variable "typed" {; start = 0;}; variable "pin" {; start = 1111;}; map "right" {; from = typed; to = value == pin;}; input "reset" { type = int };
-		input "handle" { type = int }; gate "lock" {; from = handle; by = right;}; output "opened" { from = lock }`
 	for name, edit := range map[string]struct{ from, to, want string }{
 		"the block's needs":     {"from = typed;", `from = typed; needs = ["storage"];`, ""},
 		"the variable's start":  {"1111", "9999", ""},
@@ -19,8 +22,8 @@ func TestOnlyAnEditOfItsMeaningJudgesAnOldReadingByANewVariable(t *testing.T) {
 		"the condition":         {"==", ">=", "1"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			edited := strings.Replace(source, edit.from, edit.to, 1)
-			for before, after := range map[string]string{source: edited, edited: source} {
+			edited := strings.Replace(codeLock, edit.from, edit.to, 1)
+			for before, after := range map[string]string{codeLock: edited, edited: codeLock} {
 				o := newOwner(t, before)
 				o.tellLater("typed", "222")
 				o.tellLater("pin", "222")
@@ -30,4 +33,32 @@ func TestOnlyAnEditOfItsMeaningJudgesAnOldReadingByANewVariable(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestReadersFollowAnEditedStartOnlyIfTheVariableHasYetToRun(t *testing.T) {
+	t.Parallel()
+	const handle = `input "handle" { type = int };`
+	const source = handle + `variable "open" { start = true }; gate "lock" {; from = handle; by = open;}; output "opened" { from = lock };
+		map "see" {; from = handle; to = open;}; output "seen" { from = see }`
+	for absent, want := range map[string][2]string{"open": {"", "false"}, "": {"1", "true"}} {
+		o := newOwner(t, handle)
+		o.putScattered(source, absent)
+		o.putScattered(strings.Replace(source, "true", "false", 1), absent)
+		o.scatter("")
+		o.tellLater("handle", "1")
+		o.shows("opened", want[0])
+		o.shows("seen", want[1])
+	}
+}
+
+func TestRenamingAVariableJudgesNoOldReadingAgain(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "opened has 1") {
+		return
+	}
+	o := newOwner(t, codeLock)
+	o.tellLater("typed", "222")
+	o.tellLater("pin", "222")
+	o.put(strings.NewReplacer(`"pin" {`, `"code" {; renamed_from = "pin"`, "== pin", "== code").Replace(codeLock))
+	o.tellLater("handle", "1")
+	o.shows("opened", "")
 }
