@@ -32,3 +32,8 @@ A newer value that was [marked as passing](join-and-bypass-swap.md) could also s
 **Cost.** Each answer has one more byte for each connection.
 
 **Tests.** `TestAWithheldValueFollowsOlderOnesThatAreStuckInFrontOfTheJoin` and `TestAWithheldValueHasThePlaceThatTheJoinWouldHaveGivenIt` failed before. On three real hosts the order was then right too, with the leader killed during the wait.
+
+**What that fix broke.** An independent tester (a model) also connected a second variable straight to the reader. If that emitted during the wait, the withheld value was lost, since a reader takes all of a deploy's present values in one call.
+The withheld value is now taken in that call. `TestAWithheldValueOutlastsAValueOfAnotherNewSource` failed before.
+
+It then passes the stuck values, as it did before the fix, and `TestAWithheldValueKeepsItsPlaceThoughAnotherNewSourceEmits` is marked to fail. Until the second variable emits, its present value waits too. A call for each connection would mend both, but has not been tried.

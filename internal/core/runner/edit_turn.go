@@ -91,8 +91,8 @@ func (u *unit) isBehind() bool {
 func (u *unit) isStalled() bool {
 	r, deploy := u.runner, u.deploy()
 	return slices.ContainsFunc(u.place.Owed, func(input int) bool {
-		in := &u.inlets[input]
-		return in.until != nil && deploy.Compare(in.until) > 0 || in.presentsUntil != nil && deploy.Compare(in.presentsUntil) > 0
+		until := u.inlets[input].until
+		return until != nil && deploy.Compare(until) > 0
 	}) || slices.ContainsFunc(u.place.Awaits, func(name string) bool {
 		c, kept := r.graph.Index(name)
 		if !kept {
@@ -100,6 +100,16 @@ func (u *unit) isStalled() bool {
 		}
 		_, placed := r.Plan.HostOf(c)
 		return !placed || r.units[c] != nil && r.units[c].held
+	})
+}
+
+// presentsWait is isStalled, but also counts a withheld value that waits for older ones at its join. Unlike the others,
+// that is still taken if another input's value forces the call, since it would never come again.
+func (u *unit) presentsWait() bool {
+	deploy := u.deploy()
+	return u.isStalled() || slices.ContainsFunc(u.place.Owed, func(input int) bool {
+		until := u.inlets[input].presentsUntil
+		return until != nil && deploy.Compare(until) > 0
 	})
 }
 
@@ -112,7 +122,7 @@ func (h *horizon) lookAtPresents(u *unit) {
 			h.Lower(record.Origin{Time: u.runner.timeOf(&u.turns[i]), Seq: record.BeginSeq})
 		}
 	case !u.yielding || u.place.Awaits != nil:
-	case u.isStalled():
+	case u.presentsWait():
 		h.remote = true
 	default:
 		h.Lower(u.beginning())
@@ -136,7 +146,7 @@ func (u *unit) presentsAreNext() bool {
 	if u.olderTimerIsNext() {
 		return false
 	}
-	return len(u.waiting) > 0 && u.waiting[0].followsPresents() || !u.isBehind() && !u.isStalled()
+	return len(u.waiting) > 0 && u.waiting[0].followsPresents() || !u.isBehind() && !u.presentsWait()
 }
 
 // stopYielding has the first call follow, unless something older is yet to come.

@@ -3,6 +3,7 @@ package runner
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -176,4 +177,37 @@ func TestAWithheldValueDoesNotWaitForAnotherSourceOfARunningJoin(t *testing.T) {
 	o.tellLater("photos", "1")
 	o.putScattered(withWindow(source), "front")
 	o.shows("chime", "7")
+}
+
+// chimeBesideSmoke has another newly connected source emit while the chime's withheld value waits.
+func chimeBesideSmoke(t *testing.T, seed uint64) string {
+	const source = heardWindow + `; variable "smoke" { start = 100 };`
+	o := newOwner(t, source)
+	o.random = rand.New(rand.NewPCG(seed, 5))
+	o.scatter("doors")
+	if o.tellLater("front", "1"); seed%2 == 1 {
+		o.putScattered(withWindow(source), "doors")
+	}
+	o.putScattered(strings.Replace(withWindow(source), `"chime" { from = doors }`, `"chime" { from = [doors, smoke] }`, 1), "doors")
+	o.tellLater("smoke", "101")
+	o.scatter("")
+	return o.printed("chime")
+}
+
+func TestAWithheldValueOutlastsAValueOfAnotherNewSource(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		if got := chimeBesideSmoke(t, seed); strings.Join(slices.Sorted(strings.FieldsSeq(got)), " ") != "1 100 101 7" {
+			t.Fatalf("seed %d: chime has %s", seed, got)
+		}
+	}
+}
+
+func TestAWithheldValueKeepsItsPlaceThoughAnotherNewSourceEmits(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "chime has 7 100 101 1") {
+		return
+	}
+	if got := chimeBesideSmoke(t, 0); got != "100 101 1 7" {
+		t.Errorf("chime has %s", got)
+	}
 }
