@@ -63,3 +63,6 @@ Two more causes showed on the way.
 
 **Tests.** These failed before: `TestGatesAgreeOnTicksOfTheSameTime`, `TestAGateTakesTicksOfTheSameTimeByThePositionsOfTheirClocks`, `TestAPeriodBeginsBeforeAScheduleOfTheSameMinuteOnAnyHost` and `TestAGateWaitsForAClockWhoseBeginningHasYetToBeSaved`.
 On real hosts, none of 1,922 values was then misjudged, and the `schedule` passed in six placements of six, where it had passed in none.
+
+**Still open.** Another independent tester (a model) showed that a `script` which emits 700,000 numbers in one call now fails in front of a gate, since each whole origin counts 32 bytes toward the call's 24 MiB.
+The fix stays, since that failure is reported and the wrong order was not. `TestAScriptEmitsAsManyValuesInFrontOfAGateAsElsewhere` is marked to fail.

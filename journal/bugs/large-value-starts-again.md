@@ -31,6 +31,8 @@ The oldest upload made room for the newest. So three clients whose largest value
 **Fix.** The unfinished upload that has come furthest now always stays, beside the newest, so one client after another finishes. The room also grows with the host's memory.
 A first form kept the newest among equals, and none of four clients ever finished, since each connection carried as much as the last.
 
+**Cost.** The furthest upload keeps its room for its 30 s even if its client is gone. An independent tester (a model) measured 15 to 18 s for two other senders on a small host, where they had taken 8 to 9 s.
+
 **Tests.** `TestMoreBrokenUploadsThanASmallHostCanKeepAllFinish` and `TestThreeClientsEachKeepABrokenUpload` fail without the fix.
 
 ## Still open

@@ -14,3 +14,6 @@ A `sequence` with `cancel` likewise lost its own order to a watchdog behind it.
 In a full Body whose pause will not end, timers beside the gate still go on, and can now miss the other sources' values too.
 
 **Tests.** `TestAWatchdogOnAnotherWayLetsNothingOvertakeInFrontOfAGate` and `TestAWatchdogBehindASequenceLetsNothingOvertakeItsCancel` failed before.
+
+**Still open.** Another independent tester (a model) showed that the watchdog waits even if no other source's value does, which it did not before this fix. The fix stays, since an alarm that is wrongly disarmed is worse than a late report of silence, which `why` explains.
+`passOn` would have to tell a join where values wait from one where they only would. That has not been tried. `TestAWatchdogBesideAGateReportsSilenceWhileOnlyAHostlessInputHasAValue` is marked to fail.

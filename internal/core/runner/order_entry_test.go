@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
@@ -182,4 +183,16 @@ func TestADelayedValueKeepsItsPlaceRightBehindAnother(t *testing.T) {
 	o.tell("tock", "0")
 	o.live(o.now + int64(time.Second))
 	o.shows("chimes", "1 2")
+}
+
+func TestAScriptEmitsAsManyValuesInFrontOfAGateAsElsewhere(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "the script has failed") {
+		return
+	}
+	o := newOwner(t, `input "n" { type = int }; script "items" {; from = n; start = 0; next = value; send = range(state);};
+		variable "on" { start = false }; gate "g" {; from = items; by = on;}; output "out" { from = g }`)
+	o.tellLater("n", "700000")
+	if c, _ := o.saved.Graph.Index("items"); o.saved.Accounts[c].Failed > 0 {
+		t.Error("the script has failed")
+	}
 }

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // See journal/bugs/stuck-value-overtaken-before-a-gate.md.
@@ -138,13 +140,14 @@ func TestAGateWaitsForAnEarlierValueThatIsFedLater(t *testing.T) {
 	o.shows("alarm", "")
 }
 
+const watchdogBesideGate = `input "tablet" { type = bool }; input "keypad" { type = bool }; input "door" { type = int }; merge "armed" { from = [tablet, keypad] };
+	gate "breach" {; from = door; by = armed;}; output "alarm" { from = breach }; watchdog "unused" {; from = armed; for = "1m";};
+	variable "reminders" { start = true }; gate "remind" {; from = unused; by = reminders;}; output "notice" { from = remind }`
+
 // See journal/bugs/watchdog-beside-a-gate.md.
 func TestAWatchdogOnAnotherWayLetsNothingOvertakeInFrontOfAGate(t *testing.T) {
 	t.Parallel()
-	const source = `input "tablet" { type = bool }; input "keypad" { type = bool }; input "door" { type = int }; merge "armed" { from = [tablet, keypad] };
-		gate "breach" {; from = door; by = armed;}; output "alarm" { from = breach }; watchdog "unused" {; from = armed; for = "1m";};
-		variable "reminders" { start = true }; gate "remind" {; from = unused; by = reminders;}; output "notice" { from = remind }`
-	o := newOwner(t, source)
+	o := newOwner(t, watchdogBesideGate)
 	o.without("tablet")
 	o.tellLater("tablet", "false")
 	for _, door := range []string{"1", "2", "3"} {
@@ -168,4 +171,16 @@ func TestAWatchdogBehindASequenceLetsNothingOvertakeItsCancel(t *testing.T) {
 	o.without()
 	o.live(o.now + int64(2*time.Minute))
 	o.shows("out", "1")
+}
+
+func TestAWatchdogBesideAGateReportsSilenceWhileOnlyAHostlessInputHasAValue(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "the watchdog is silent") {
+		return
+	}
+	o := newOwner(t, watchdogBesideGate)
+	o.without("tablet")
+	o.tellLater("tablet", "false")
+	if o.live(o.now + int64(3*time.Minute)); o.printed("notice") == "" {
+		t.Error("the watchdog is silent")
+	}
 }
