@@ -1,6 +1,7 @@
 package api
 
 import (
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -25,6 +26,7 @@ type places struct {
 	desks                               desks
 	// refusalLogged is when a refused webhook was last logged, by access.Clock.
 	refusalLogged atomic.Int64
+	refused       sync.Map // of *tally, by tallyKey
 }
 
 func newPlaces() *places {

@@ -26,22 +26,32 @@ const (
 )
 
 // reportRefusal tells the owner of a webhook that did not enter, since a device tells nobody what it was answered.
-// A request that would be refused again goes to the error stream. Any other goes only to the host's log:
-// its sender may try again, and the Body may be unable to save anything.
+// A request that would be refused again goes to the error stream at once. Others are tallied,
+// since their senders may try again many times, and the Body may be unable to save anything.
 func reportRefusal(r *Request, input string, refusal *protocol.Error, content []byte) {
 	reason := fmt.Sprintf("%.500s", strings.TrimPrefix(refusal.Reason, "refused: "))
 	if last, now := r.places.refusalLogged.Load(), access.Clock(); now-last >= refusalLogGap.Milliseconds() && r.places.refusalLogged.CompareAndSwap(last, now) {
 		r.Body.Logger().Warn("refused a webhook", "input", input, "reason", reason)
 	}
-	if refusal.Code != body.Rejected && refusal.Code != protocol.Forbidden || !r.places.hooks.TryAcquire(1) {
-		return
+	failure := record.Failure{Component: input, Cause: reason, Value: refusedValue(r.URL.Query(), content)}
+	if atFault := refusal.Code == body.Rejected || refusal.Code == protocol.Forbidden; !atFault || !saveRefusal(r, failure) {
+		counted, _ := r.places.refused.LoadOrStore(tallyKey{r.Body.Ended(), input}, new(tally))
+		counted.(*tally).add(r.Body, failure)
+	}
+}
+
+// saveRefusal reports whether a refusal is known to have been saved.
+func saveRefusal(r *Request, failure record.Failure) bool {
+	if !r.places.hooks.TryAcquire(1) {
+		return false
 	}
 	defer r.places.hooks.Release(1)
 	// The report is the host's own, so it does not lapse when the device hangs up.
 	ctx, cancel := context.WithTimeout(context.Background(), refusalPatience)
 	defer cancel()
-	failure := record.Failure{Component: input, Cause: "a webhook was refused: " + reason, Value: refusedValue(r.URL.Query(), content)}
-	_, _ = access.Submit(ctx, r.Body, record.Command{Refused: &failure}) // Without a majority, the log has to do.
+	failure.Cause = "a webhook was refused: " + failure.Cause
+	_, err := access.Submit(ctx, r.Body, record.Command{Refused: &failure})
+	return err == nil
 }
 
 // refusedValue returns what a request carried, without its token: as it stands if that is JSON, and otherwise as a string.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,6 +39,8 @@ type observer struct {
 	// entrances holds a client for each host. It starts there, and moves on if it has to.
 	entrances []*bodyline.Client
 	readers   []*reader
+	// unsavedHooks counts the webhooks that were sent, and have not been answered 200.
+	unsavedHooks atomic.Int64
 }
 
 // How often each host is asked for its claims, and sent a value that can go through no other.
@@ -170,12 +173,16 @@ func (o *observer) tap(from, to string) {
 	})
 }
 
-// expectNoErrors reads the error stream, to which no generated program gives cause. The broker reports there what a failover may cost.
+// expectNoErrors reads the error stream, to which no generated program gives cause. The broker reports there what a failover may cost,
+// and hosts the webhooks that they had to refuse.
 func (o *observer) expectNoErrors() {
 	if receiver, err := o.entrance().Receiver(o.ctx, "errors", bodyline.ReceiverOptions{}); err == nil {
 		follow(o.ctx, receiver, func(d bodyline.Delivery) {
-			var failure struct{ Cause string }
+			var failure struct{ Component, Cause string }
 			if json.Unmarshal(d.Value, &failure) == nil && mqttmodel.Excuses(failure.Cause) {
+				return
+			}
+			if failure.Component == "till" && o.unsavedHooks.Load() > 0 && strings.Contains(failure.Cause, "could not enter") {
 				return
 			}
 			o.checker.Report(history.WrongResult, "a component failed: %.300s", d.Value)

@@ -160,6 +160,12 @@ func (t *till) try(d *desk, who string, n uint64) (entered bool) {
 	path, content := "/v1/call/till", map[string]any{"who": who, "n": n}
 	if who != caller {
 		path, content["call"], header["Authorization"] = "/v1/hook/till", "", "Bearer "+t.hookToken
+		t.unsavedHooks.Add(1)
+		defer func() {
+			if entered {
+				t.unsavedHooks.Add(-1)
+			}
+		}()
 	}
 	if who != bareHook {
 		header["Idempotency-Key"] = fmt.Sprint(who, n)
