@@ -13,3 +13,4 @@ A value loses another nanosecond only if it moves on, and a further deploy makes
 **Cost.** In a program of version 5, the times within one entry are a few nanoseconds further apart.
 
 **Test.** `TestValuesOfOneEntryKeepTheirOrderThroughADeployThatMakesPathsMeet` failed before, in two of its twelve cases.
+On three real hosts, with such a deploy, two gates differed at 299 to 342 of about 3,200 places in each of three runs before the fix, and at none in three runs after it.
