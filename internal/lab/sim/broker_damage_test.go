@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // spoilSession makes a session unreadable in one holder's checkpoint, without the disk noticing.
@@ -37,9 +38,8 @@ func (w *world) spoilSession(m *machine) {
 	m.suspect, m.sound = true, nil
 }
 
-// journal/bugs/broker-fails-unnoticed.md
-func TestABrokerThatCannotReadItsStateIsReportedAndReplaced(t *testing.T) {
-	t.Parallel()
+// electSpoilt has a holder with a spoilt session elected by one that has been away for a second.
+func electSpoilt(seed uint64, adjust func(*world)) Result {
 	play := func(w *world) {
 		spoilt := w.follower()
 		w.spoilSession(spoilt)
@@ -59,11 +59,35 @@ func TestABrokerThatCannotReadItsStateIsReportedAndReplaced(t *testing.T) {
 		on()
 		w.wait(10 * time.Second)
 	}
-	requireSeeds(t, 3, func(seed uint64) Result {
-		config := Config{Seed: seed, MQTT: true, adjust: func(w *world) {
-			keepsLongLog(w) // Otherwise the holder that returns may be given a copy of the spoilt state, and two of three would have it.
-			w.tuning.CheckpointBytes = 16 << 10
-		}}
-		return runStory(config, func(*world) story { return story{"spoilt-broker", 3, 3, play} })
-	})
+	config := Config{Seed: seed, MQTT: true, adjust: func(w *world) {
+		adjust(w)
+		w.tuning.CheckpointBytes = 16 << 10
+	}}
+	return runStory(config, func(*world) story { return story{"spoilt-broker", 3, 3, play} })
+}
+
+// journal/bugs/broker-fails-unnoticed.md
+func TestABrokerThatCannotReadItsStateIsReportedAndReplaced(t *testing.T) {
+	t.Parallel()
+	requireSeeds(t, 3, func(seed uint64) Result { return electSpoilt(seed, keepsLongLog) })
+}
+
+// With a short log, the holder that returns needs a copy of the state.
+func TestALeaderThatCannotReadItsBrokersStateSpoilsNoOtherHolder(t *testing.T) {
+	const stands = "the Body stands still"
+	if t.Parallel(); known.Bug(t, stands) {
+		return
+	}
+	for seed := range uint64(24) {
+		var played *world
+		result := electSpoilt(seed, func(w *world) { played, w.tuning.KeptLogBytes = w, 1<<10 })
+		for _, m := range filter(played.machines, (*machine).running) {
+			if reason := m.process.member.Status().Reason; strings.Contains(reason, "differs") {
+				t.Fatalf("seed %d: %s: %s", seed, stands, reason)
+			}
+		}
+		if result.Failure != "" {
+			t.Errorf("seed %d: %s", seed, result.Failure)
+		}
+	}
 }
