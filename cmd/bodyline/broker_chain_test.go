@@ -65,16 +65,21 @@ func TestAFullBodyDrainsAChainThatPassesOneInputAtEachStep(t *testing.T) {
 
 func TestAChainThatForksIsNotTakenForALoop(t *testing.T) {
 	t.Parallel()
-	drainFork(t, "ab", "bc", "bc", "cd", "dz")
+	drainFork(t, 2, "ab", "bc", "bc", "cd", "dz")
+}
+
+func TestASceneOfThreeLampsIsNotTakenForALoop(t *testing.T) {
+	t.Parallel()
+	drainFork(t, 3, "ab", "bc", "bc", "bc", "cz")
 }
 
 func TestAChainThatForksBehindATimerIsNotTakenForALoop(t *testing.T) {
 	if t.Parallel(); !known.Bug(t, "it was taken for a loop") {
-		drainFork(t, "ab", "bc", "bc", "cd.", "dz")
+		drainFork(t, 2, "ab", "bc", "bc", "cd.", "dz")
 	}
 }
 
-func drainFork(t *testing.T, steps ...string) {
+func drainFork(t *testing.T, ways int, steps ...string) {
 	h, lamp := fillChain(t, steps...)
 	reports := start(t, "recv", "errors", "--dir", h.dir)
 	go func() {
@@ -86,7 +91,7 @@ func drainFork(t *testing.T, steps ...string) {
 			}
 		}
 	}()
-	for range 2 * chainReadings {
+	for range ways * chainReadings {
 		lamp.send(&packets.Puback{PacketID: nextPacket[*packets.Publish](lamp).PacketID})
 	}
 }
