@@ -183,6 +183,19 @@ func TestAddingAGateKeepsWhatWaitsForReadersThatPartWays(t *testing.T) {
 	o.asks(counted+strings.Replace(doorAlarm, "doors", "count", 1), "")
 }
 
+// See journal/bugs/new-twin-starts-empty.md.
+func TestAddingAGateKeepsWhatWaitsBetweenTwoComponentsThatGetTwins(t *testing.T) {
+	if known.Bug(t, `it asks about "chime"`) {
+		return
+	}
+	const source = plainDoors + `map "text" {; from = doors; to = value;}; output "chime" { from = text };
+		fold "count" {; from = text; start = 0; next = state + 1;};`
+	o := newOwner(t, source)
+	o.without("text")
+	o.tellLater("back", "1")
+	o.asks(source+strings.Replace(doorAlarm, "doors", "count", 1), "")
+}
+
 func TestASirenDoesNotWaitWithAGateThatSharesAState(t *testing.T) {
 	if known.Bug(t, "chime has , not 1") {
 		return

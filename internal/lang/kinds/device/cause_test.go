@@ -28,7 +28,7 @@ func TestAWaitingValueKeepsItsMeaningThroughAnEdit(t *testing.T) {
 		"its rollback":   {block(three, "", named), block(two, "", named), `"hall /hall"`},
 		"a first emit":   {block(two, "", "url_path = [value]"), block(two, "", named), `"hall /hall"`},
 		"another URL":    {block(two, "/v1", `url_path = ["lamp", value]`), block(two, "/v1/lamp", "url_path = [value]"), `"/v1/lamp/hall"`},
-		"an unlike type": {block(two, "", "url_path = [value]"), block("int", "", "emit = upper(value)"), `"/HALL"`},
+		"an unlike type": {block(two, "", "url_path = [value] ; emit = upper(value)"), block("int", "", "emit = upper(value)"), `"/HALL"`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := rig.Waits(t, "hall", c.before, c.after)
