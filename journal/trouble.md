@@ -72,3 +72,4 @@ Prometheus's own client, which Pebble links anyway, took its place. `promtool ch
 
 Only failures made an effect stuck, so an action that never returned held up its effect unseen. Claims are renewed while an action runs, and now
 carry one that has outlasted its effect's `timeout` as the obstacle. A flat 10 s was rejected: a command that plays a song would be a trouble each time.
+`TestAnActionThatOutlastsItsLimitIsAnObstacle` shows it.

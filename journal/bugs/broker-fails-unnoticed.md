@@ -22,3 +22,13 @@ If the leader could not decode some of the broker's state, it wrote one line to 
 The report tells the owner how to refill that holder instead.
 
 **Test.** `TestABrokerThatCannotReadItsStateIsReportedAndReplaced` spoils a session on one simulated holder's disk, and has that holder elected. It failed in three of three seeds before.
+
+## The spoilt leader fills another holder
+
+That test later failed in about one seed of five. The holder that had elected the spoilt one was too far behind to replay the log, and was given a copy of the spoilt state.
+The next comparison then found one holder against two that [count as one witness](stand-in-outvotes-sound-holders.md), and the Body stopped. Commit `eb12e2c3` gave the test a longer log, so that no copy is made.
+
+**Still open.** A review of the changed tests (by a model) played the former trigger, and the Body stood still in 5 of 24 seeds. A leader that cannot read its own state could decline to fill others, which has not been tried.
+`TestALeaderThatCannotReadItsBrokersStateSpoilsNoOtherHolder` is marked to fail.
+
+With the longer log, one of those 24 seeds failed by a false alarm. The spoilt holder rightly restarted to give up its copy, and the record check took that for an absence without a fault.

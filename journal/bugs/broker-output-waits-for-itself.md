@@ -70,7 +70,7 @@ A new leader begins the trails anew, unless messages had been seen to go round. 
 **Cost.** During a jam the leader keeps up to 131,072 trails in memory.
 A loop of several steps looks like a chain for its first turn. Under commit 28e2eeb8, an independent tester (a model) saw one with three steps of four outputs reach 301 MiB under a limit of 8.
 Commit f8bdc402 therefore suspected a step with over two and a half times the messages of the first. That loop then stopped at 102 MiB, against 56 without trails.
-It was undone, since another tester (a model) showed that a plain scene of three lamps then stopped a full Body. We prefer that a sound program works, and a runaway one grows further. `TestAStepThatMultipliesItsMessagesIsNoLoop` fails with that commit.
+It was undone, since another tester (a model) showed that a plain scene of three lamps then stopped a full Body. We prefer that a sound program works, and a runaway one grows further. `TestAStepThatMultipliesItsMessagesIsNoLoop` and, on a real host, `TestASceneOfThreeLampsIsNotTakenForALoop` fail with that commit's rule.
 Commit e6f99e43 also stopped a chain that used one output twice, as a further tester (a model) found. An output may again pass half of its own backlog a second time before it is suspect (`TestAnOutputMayPassHalfOfItsOwnBacklogAgain`).
 
 An independent tester (a model), on the Body's broker, broke the count both ways. A chain stopped if four outputs shared its first step. And a backlog of tiny readings let a loop of pictures reach over 200 MiB under a limit of 8, which is 22 MiB once the trail alone decides.

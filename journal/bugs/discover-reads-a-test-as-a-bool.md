@@ -9,6 +9,9 @@
 **Fix.** The block gives false for a part that is false, zero, empty, null or missing, and true for any other.
 Inside a test that the part is there, a missing part gives no reading. Nor does null, which a block cannot tell from that, and a comment says so.
 
-**Cost.** Blocks that were printed earlier stay as they are. Texts that spell false, zero or no reading, such as `"false"` and `"unknown"`, give false, though the template takes any text for true.
+**Cost.** Blocks that were printed earlier stay as they are.
+
+**Still open.** Texts that spell false, zero or no reading, such as `"false"` and `"unknown"`, give false, though the template takes any text for true.
+No fix has been tried. `TestATemplateThatTestsAPartTakesAnyTextForTrue` is marked to fail.
 
 **Test.** Four new cases of `TestEachFilterIsFollowedOrNamed` failed before.

@@ -25,7 +25,7 @@ That tester also showed that a wait which an old value starts on the wrong date 
 It now goes to `errors` if that is past its `expiry`, as behind a `delay`. Moving the timer has not been tried. `TestAWaitThatAnOldValueStartsOnAWrongDateCountsTheOutage` is marked to fail.
 
 **What is left.** A wait that began before the outage, and ends before the date is set, gives a value whose age starts at that end. The outage then does not count for it.
-The commit "Try giving every wait from before an outage a birth" passed the marked test. But on boards without a time service, a flicker of two seconds then expired the action that shuts a valve an hour later. So it was undone.
+Commit `ddd5c85c` gave every wait from before an outage a birth, and passed the marked test. But on boards without a time service, a flicker of two seconds then expired the action that shuts a valve an hour later. So it was undone.
 No rule serves both cases. Until a date comes, every clock and file reads the same after a flicker as after three hours, and the date may never come.
 
 The timers of a `watchdog` or a `script` get no birth either. The first reports a silence that still lasts, and the second may set timers from timers for ever. That was only argued.

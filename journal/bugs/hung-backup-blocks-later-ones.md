@@ -11,7 +11,7 @@ The trouble went only by the age of the last good backup, so it could take 25 ho
 Each abandoned call keeps a thread, so later backups to that place fail, on record, until it returns. A backup that was asked for is a trouble an hour later.
 
 Two smaller faults came from the same tester's reading. A backup that was dated some hours ahead put the next one off, and now makes it due.
-A taker that was paused could record its older backup as the last good one. It now looks first whether another has been recorded; no test shows that one.
+A taker that was paused could record its older backup as the last good one. It now looks first whether another has been recorded. `TestAPausedTakerDoesNotRecordItsBackupOverALaterOne` fails without that.
 
 **Cost.** One more round trip to the leader for each backup.
 

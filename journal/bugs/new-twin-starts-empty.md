@@ -19,5 +19,6 @@ The two are thus level from the start, and such a deploy no longer waits or asks
 
 **What is left.** Values that wait between two components which both get a twin can go to only one side, since [a stream has one heir](twins-lose-values.md#the-backlog-behind-a-join).
 They go to the twins if only new components hear the originals, so a new gate there starts without them. If kept readers are on both sides, the deploy still asks.
+`TestAddingAGateKeepsWhatWaitsBetweenTwoComponentsThatGetTwins` is marked to fail.
 
 **Tests.** `runner/twins_start_test.go` has one for each row above, which failed before, and more for values between two components. Two older tests expected the question, and now check that every value arrives without one.

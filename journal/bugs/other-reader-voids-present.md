@@ -13,7 +13,7 @@ Emitting if any reader lacks the value would repeat an action for the others, so
 
 **Cost.** The plan of such a deploy is a little larger. A `random` on the way is drawn for each reader by itself, as it is for new readers.
 
-**Still open.** A component with state or timers that both readers share still withholds the value from both. The commit "Try having a shared state emit a present value that any of its readers lacks" passed the marked test.
+**Still open.** A component with state or timers that both readers share still withholds the value from both. Commit `afbfa74c` had it emit a present value that any of its readers lacked, and passed the marked test.
 But a lock that had already acted on the value then acted again at the deploy, which is worse, so it was undone. `TestASharedStateDoesNotRepeatAPresentValueForAReaderThatHasHeard` guards that.
 Its readers cannot work out what it would emit while values are on their way to its state, or while it waits. They could if it is idle and has no timers, but that has not been built.
 

@@ -32,6 +32,6 @@ It now also allows the wait above, since it cannot know whether a photo had pass
 
 **Tests.** `TestAnotherSourceDoesNotWaitOnAConnectionThatItShares` and `TestAnotherSourcePassesOnAConnectionThatTheStuckOneCannotReach` failed before.
 `TestAValueThatPassedBeforeItsPathStoppedStillWaitsForItsSibling` and `TestAValueThatPassedByAFormerPathStillWaitsForItsSibling` fail without the rule's two conditions.
-`TestAnotherSourceDoesNotWaitForAValueThatWasFilteredOut` and `TestAnotherSourcePassesThoughThePathsMeetOnceMore` show the second fix. `TestAnotherSourceDoesNotWaitBehindAValueThatWaitsForItsSibling` and `TestAnotherSourceDoesNotWaitThoughItsOwnPathsMeetToo` are marked to fail. `TestOnlyRoutesThatMustKeepTheirOrderAreExcused` covers the record check.
+`TestAnotherSourceDoesNotWaitForAValueThatWasFilteredOut` and `TestAnotherSourcePassesThoughThePathsMeetOnceMore` show the second fix. `TestAnotherSourceDoesNotWaitBehindAValueThatWaitsForItsSibling` is marked to fail. `TestOnlyRoutesThatMustKeepTheirOrderAreExcused` covers the record check.
 
 Since [strict joins no longer wait](join-and-bypass-swap.md#the-wait-is-undone), `TestAnotherSourceDoesNotWaitThoughItsOwnPathsMeetToo` passes, and has lost its mark.

@@ -12,5 +12,6 @@ The tester's record was not examined, so its message may instead have been one o
 **Cost.** If a backup is old, an equal message that was unfinished under the same identifier both then and at the loss counts as that repeat. It is then lost with the rest that followed the backup.
 
 **What is left.** If that first connection or its leader is lost before the repeat, the message still comes twice. On a later connection, a marked message may be a new one whose first try was lost.
+The test below requires that such a message is delivered, so none is marked to fail.
 
 **Test.** `TestARecoveryKnowsTheRepeatOfAnUnfinishedPublish`, which failed before.

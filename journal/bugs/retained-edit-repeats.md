@@ -10,6 +10,9 @@
 
 **Fix.** Those two settings note the first 4,096 topics that may have a retained message. MQTT 5 tells which those are, and at an older broker any may.
 
-**Cost.** That is a few hundred KB of state at most. The edit still repeats the last message of a topic past that limit, or of one that has been quiet since the upgrade from `776ca872`.
+**Cost.** That is a few hundred KB of state at most.
+
+**Still open.** The edit still repeats the last message of a topic past that limit, or of one that has been quiet since the upgrade from `776ca872`.
+`TestAnEditOfWhichRetainedMessagesCountRepeatsNoneOfVeryMany` is marked to fail.
 
 **Tests.** `TestAnEditOfWhichRetainedMessagesCountRepeatsNone`, whose four cases failed before, and `TestAnInputThatIgnoresReplaysDoesNotGrowWithItsTopics`, which failed under the first fix.

@@ -23,3 +23,4 @@ That costs such an action about 15 bytes. Its answer can also go to `errors` nee
 
 **Still open.** `TestAWaitingActionThatReadVariablesIsMadeAgainWithThem` and `TestAWaitingActionIsNotMadeAgainForAnotherSource` are marked to fail.
 The edited `emit` also still reads the answer to an old action that has no stamp: one from before version 5, or one whose block first reads a variable, or another type, after the edit.
+`TestAnEditedEmitDoesNotReadTheAnswerToAnActionOfAnotherType` is marked to fail.

@@ -10,6 +10,8 @@ The operator's view marked a stopped sensor as old, but not the values and displ
 **Fix.** Both views use one rule, in `internal/host/web/staleness.go`. It also counts components that wait or are paused. Once a value or an overdue timer is stuck at one, no other input stands in for it.
 If more components wait than the troubles can name, each with a backlog counts.
 
-**Cost.** A siren's tile is dimmed while one of its sources has a stuck value, though the others get through. A source whose readings a full Body refuses is not marked.
+**Cost.** A siren's tile is dimmed while one of its sources has a stuck value, though the others get through.
+
+**Still open.** A source whose readings a full Body refuses is not marked. No fix has been tried, and no test shows it.
 
 **Tests.** `TestATileIsDimmedWhileASavedValueIsStuckOnItsWay` and `TestTheOperatorsViewMarksWhatRestsOnAStoppedSensor` failed before. Pauses are tested only without hosts, by `TestAWatchdogIsFreshOnlyIfTheSilenceIsItsSources`.

@@ -29,7 +29,7 @@ A record for each request was not built, since a device that keeps trying one va
 
 **Cost.** `health` fails until `dismiss` even if the device sent its value again, since the host cannot tell. A report whose saving is in doubt is made again, so a refusal can be told twice.
 
-**Test.** `TestTheOwnerHearsOfAWebhookThatFoundNoMajority` was marked to fail, and passed once the mark was taken off. `TestTheOwnerHearsOfWebhooksThatFoundNoMajority` replaces it, to check the count and the value, and to wait for the report instead of for 2 s.
+**Test.** An earlier test was marked to fail, and passed once the mark was taken off. `TestTheOwnerHearsOfWebhooksThatFoundNoMajority` replaces it, to check the count and the value, and to wait for the report instead of for 2 s.
 The chaos runs now allow this report in `errors`, once a webhook has gone without a 200.
 
 **Still open.** The count is in memory, so a host that stops first leaves only its log. To keep it in the host's folder has not been tried.
