@@ -147,6 +147,7 @@ func (b *Metadata) deploy(next *view.View, deploy *record.Deploy, program []byte
 		}
 	}
 	b.relieveRetyped(next, k)
+	next.FirstNames = b.firstNamesAfter(k)
 	b.reshape(k, program)
 	if g.HearsTroubles == nil {
 		b.Told = nil

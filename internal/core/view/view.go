@@ -56,6 +56,8 @@ type View struct {
 	Clock   Clock      `json:"clock,omitzero"`
 	// Tenures has an entry for each source and effect that is placed, by component name.
 	Tenures map[string]Tenure `json:"tenures,omitempty"`
+	// FirstNames is replaced, never modified. Ask FirstName.
+	FirstNames map[string]string `json:"first_names,omitempty" since:"5"`
 }
 
 // MemberID numbers a member. It is never reused.

@@ -84,12 +84,12 @@ func callPathsThrough(program *body.Program, component string) (paths []callPath
 }
 
 // callID is the same for each try under one key and credential, and no other caller can work it out.
-func callID(r *Request) string {
+func callID(r *Request, firstName string) string {
 	key := r.Header.Get("Idempotency-Key")
 	if key == "" {
 		key = rand.Text()
 	}
-	return fmt.Sprintf("%.32s", ident.Sum(fmt.Appendf(nil, "%s %s %s %s", r.Grant.Token, r.Grant.Key, r.PathValue("input"), key)))
+	return fmt.Sprintf("%.32s", ident.Sum(fmt.Appendf(nil, "%s %s %s %s", r.Grant.Token, r.Grant.Key, firstName, key)))
 }
 
 func (s *Server) call(r *Request) (any, error) {
@@ -102,7 +102,7 @@ func (s *Server) call(r *Request) (any, error) {
 }
 
 func (s *Server) answerCall(r *Request) (json.RawMessage, error) {
-	input, id := r.PathValue("input"), callID(r)
+	input := r.PathValue("input")
 	patience, err := duration("timeout", r.URL.Query().Get("timeout"), callPatience)
 	switch {
 	case err != nil:
@@ -117,7 +117,7 @@ func (s *Server) answerCall(r *Request) (json.RawMessage, error) {
 		return nil, err
 	}
 	defer release()
-	content, err := r.callValue(id)
+	afterID, err := r.callValue()
 	if err != nil {
 		return nil, err
 	}
@@ -125,6 +125,8 @@ func (s *Server) answerCall(r *Request) (json.RawMessage, error) {
 	if err != nil {
 		return nil, err
 	}
+	id := callID(r, r.Body.View().FirstName(input))
+	content := fmt.Appendf(nil, "{%q:%q%s", callField, id, afterID)
 	d, leave, err := s.deskOf(r, program)
 	if err != nil {
 		return nil, err
@@ -159,8 +161,8 @@ func (s *Server) answerCall(r *Request) (json.RawMessage, error) {
 	}
 }
 
-// callValue reads the request's value, and gives it the call's id.
-func (r *Request) callValue(id string) ([]byte, error) {
+// callValue reads the request's value, and returns the text that is to follow the call's id in it.
+func (r *Request) callValue() ([]byte, error) {
 	content := json.RawMessage("{}")
 	if err := r.decodeUpTo(shape.MaxPayloadBytes, &content); err != nil {
 		return nil, err
@@ -170,11 +172,10 @@ func (r *Request) callValue(id string) ([]byte, error) {
 		return nil, protocol.Errorf(body.Rejected, "a call takes a JSON object without the field %s, which the host fills in", callField)
 	}
 	// The caller's own text goes on, so that the input judges it as it would any send.
-	withID := fmt.Appendf(nil, "{%q:%q", callField, id)
 	if len(fields) > 0 {
-		withID = append(withID, ',')
+		return append([]byte{','}, content[1:]...), nil
 	}
-	return append(withID, content[1:]...), nil
+	return content[1:], nil
 }
 
 // isOfCall reports whether a record has the id, itself or within the fields named.

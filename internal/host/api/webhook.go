@@ -133,6 +133,20 @@ func hookSender(r *Request, route string) client.SenderOptions {
 	return client.SenderOptions{Name: fmt.Sprintf("~hook-%.32s", ident.Sum([]byte(route+" "+key)))}
 }
 
+// firstNameOf returns that of the request's input, so that its key outlasts a rename.
+func firstNameOf(r *Request) (string, error) {
+	input, known := r.PathValue("input"), false
+	if deployed := r.Body.Program(); deployed != nil {
+		_, known = deployed.Index(input)
+	}
+	if !known && r.Header.Get("Idempotency-Key") != "" { // This member may have yet to hear of the rename.
+		if _, err := stream.Latest(r.Context(), r.Body); err != nil {
+			return "", access.WithDoubt(err, false)
+		}
+	}
+	return r.Body.View().FirstName(input), nil
+}
+
 // sendHook reads a webhook's value in the program's zone, and sends it.
 func (s *Server) sendHook(r *Request, call payload.Call) (client.Outcome, error) {
 	deployed := r.Body.Program()
@@ -149,7 +163,11 @@ func (s *Server) sendHook(r *Request, call payload.Call) (client.Outcome, error)
 // has refused at once, since the lane may know the input's type only as it was before a deploy.
 func (s *Server) sendOne(r *Request, size int, read func(*value.Type) ([]byte, error)) (client.Outcome, error) {
 	input, began := r.PathValue("input"), time.Now()
-	sender := hookSender(r, input)
+	firstName, err := firstNameOf(r)
+	if err != nil {
+		return client.Outcome{}, err
+	}
+	sender := hookSender(r, firstName)
 	if sender.Name != "" || size >= maxRequestBytes {
 		return s.sendAlone(r, input, sender, read)
 	}
