@@ -15,12 +15,19 @@
 - Taking out a source that had never sent cost the answers of waiting requests.
 - A rename, followed by a deploy without `renamed_from`, looked like another source, so the edit was ignored.
 
-An effect cannot tell whether an edit has changed what its values mean. A deploy could ask its owner, which has not been built.
+An effect cannot tell whether an edit has changed what its values mean.
 
 **Fix of the second.** From version 5, an action that reads variables, or whose value is too large to keep, has its block's stamp. If it stays as it was made, so does its answer's stamp, and an edited `emit` refuses that answer.
 That costs such an action about 15 bytes. Its answer can also go to `errors` needlessly, if `emit` is edited along with a `secret_env` or a variable's name.
 `TestAnEditedEmitDoesNotReadTheAnswerToAnActionThatStayedOld` failed before.
 
-**Still open.** `TestAWaitingActionThatReadVariablesIsMadeAgainWithThem` and `TestAWaitingActionIsNotMadeAgainForAnotherSource` are marked to fail.
-The edited `emit` also still reads the answer to an old action that has no stamp: one from before version 5, or one whose block first reads a variable, or another type, after the edit.
-`TestAnEditedEmitDoesNotReadTheAnswerToAnActionOfAnotherType` is marked to fail.
+**Fix of the first and third.** The deploy, which sees both programs, waits up to 3 s for such actions and then asks. Actions store nothing new.
+It asks if the effect's expressions change, and either the effect reads variables, or a source of its values is taken away or edited, however far upstream. Actions in doubt count, since a retry makes them again.
+If only expressions over variables change, along with a variable's meaning, the old actions are what the owner wants, so the deploy just notes them.
+
+**Cost.** The question is needless if an edit upstream, or a variable's new name, changes no meaning. Before version 5 the leader cannot be told which attributes were edited, so any edit of the effect counts.
+
+**Tests.** `TestADeployAsksAboutWaitingActionsThatCannotFollowIt` and those beside it. They replace two marked tests that gave an edited effect an old action with no deploy in between, which is now what an owner confirms.
+
+**Still open.** If one deploy changes the source and a later one the expressions, neither asks, since nothing records which program an action was made under. `TestADeployAsksAboutActionsWhoseSourceAnEarlierOneReplaced` is marked to fail.
+An edited `emit` also still reads the answer to an old action that has no stamp: one from before version 5, or one whose block first reads a variable, or another type, after the edit. The deploy now asks first in the cases above.

@@ -36,7 +36,7 @@ func CheckPreview(t *ledger.Speculative, program *shape.Program, changes []recor
 // carryToCheck spares the loop the work for a deploy that can upset nothing. Nobody can have made an Edit from a program that is not saved.
 func carryToCheck(t *ledger.Speculative, deploy *record.Deploy, queued Queued) *judge.Carry {
 	if deploy.Program == nil || t.Graph.Hash != t.Saved().Graph.Hash ||
-		len(queued) == 0 && !slices.Contains(t.Behind(), true) && !deploy.Program.TellsByKind() && !anyHoldsUncaused(&t.Metadata) &&
+		len(queued) == 0 && !slices.Contains(t.Behind(), true) && !deploy.Program.TellsByKind() && !anyHoldsUncaused(&t.Metadata) && !anyHoldsActions(&t.Metadata) &&
 			!slices.ContainsFunc(t.Graph.Components, isHistory) && !widensState(deploy.Program) {
 		return nil
 	}
@@ -72,6 +72,7 @@ func noteUpsets(t *ledger.Speculative, changes []record.Change, k *judge.Carry, 
 			change.Discards = append(change.Discards, "a present value, since no member in reach offers "+strings.Join(all, " and "))
 		}
 	}
+	noteFormerVariables(&t.Metadata, &listed, k)
 	noteTightQuotas(&t.Metadata, &listed, k)
 	noteWideStates(t.Saved(), &listed, k)
 	return listed.changes

@@ -61,6 +61,9 @@ type StateEdit struct {
 	Starts string `json:"starts,omitempty"`
 	// Hears is set for an edited source that still hears all that it did, so that its last value stands.
 	Hears bool `json:"hears,omitempty"`
+	// Reworded is set for an effect whose actions are made by other expressions, and PlainReworded if one of those names no variable.
+	Reworded      bool `json:"reworded,omitempty" since:"5"`
+	PlainReworded bool `json:"plain_reworded,omitempty" since:"5"`
 	// Holding is set if the deploy changes it.
 	Holding *Holding `json:"holding,omitempty"`
 	// Note tells the owner why the state goes, or what stays.

@@ -21,7 +21,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/lang/zone"
 )
 
-// inTurnSince is the first language whose Bodies all know shape.Edit.InTurn and Widens.
+// inTurnSince is the first language whose Bodies all know shape.Edit.InTurn and Widens, and shape.StateEdit.Reworded.
 const inTurnSince = 5
 
 // Deployed is a program that is running, with the components that Load built for it.
@@ -82,6 +82,7 @@ func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back b
 		o.attempt(func() {
 			state := e.withLegacy(e.state())
 			state.Holding, state.Hears = e.holding(), e.hears()
+			state.Reworded, state.PlainReworded = e.reworded()
 			renamed := next.Language >= pairsHandedSince && after.Variables() != nil && !slices.Equal(variableNames(e.before), variableNames(after))
 			if renamed || !slices.EqualFunc(e.before.Variables(), after.Variables(), func(a, b shape.Link) bool { return a.Component == was[b.Component] }) {
 				state.Starts = e.built().startsInJSON()
@@ -241,6 +242,22 @@ func (e editor) hears() bool {
 	}
 	edited, tells := e.built().instance.Source.(hearer)
 	return tells && edited.HearsAllOf(e.running.Source)
+}
+
+// reworded gives the fields of shape.StateEdit by that name.
+func (e editor) reworded() (some, plain bool) {
+	type worded interface{ Expressions() (all, plain string) }
+	before, tells := e.running.Effect.(worded)
+	if !tells || e.language < inTurnSince || e.before.Kind != e.after.Kind || e.before.Config == e.after.Config {
+		return false, false
+	}
+	after, tells := e.built().instance.Effect.(worded)
+	if !tells {
+		return false, false
+	}
+	was, wasPlain := before.Expressions()
+	is, isPlain := after.Expressions()
+	return was != is, wasPlain != isPlain
 }
 
 // grown reports whether a standard device has other types than before. Those depend on the language alone.

@@ -66,20 +66,32 @@ type exprTracer interface {
 type Recipe struct {
 	hash.Hash
 	Gist hash.Hash
+	// plain is the gist of those that name no variable.
+	plain hash.Hash
 }
 
 // RecipeOf fills a recipe as b goes on to compile those.
 func RecipeOf(b component.Builder) Recipe {
-	r := Recipe{sha256.New(), sha256.New()}
+	r := Recipe{sha256.New(), sha256.New(), sha256.New()}
 	b.(exprTracer).TraceExprs(func(attribute string) (trace, gist io.Writer) {
 		if attribute == "emit" {
 			return io.Discard, io.Discard
 		}
-		_, _ = fmt.Fprintf(io.MultiWriter(r, r.Gist), "%q\n", attribute) // a hash never fails
-		return r, r.Gist
+		if gist = r.Gist; !b.(Variables).NamesVariable(attribute) {
+			gist = io.MultiWriter(r.Gist, r.plain)
+		}
+		_, _ = fmt.Fprintf(io.MultiWriter(r, gist), "%q\n", attribute) // a hash never fails
+		return r, gist
 	})
 	return r
 }
+
+// Wording tells a deploy whether it edits an effect's expressions: any of them, or those that name no variable.
+type Wording struct{ all, plain string }
+
+func (r Recipe) Wording() Wording { return Wording{string(r.Gist.Sum(nil)), string(r.plain.Sum(nil))} }
+
+func (w Wording) Expressions() (all, plain string) { return w.all, w.plain }
 
 // value returns the value, as one of type to. The cause may be nil.
 func (c *Cause) value(to *component.Type) (v component.Value, err error) {

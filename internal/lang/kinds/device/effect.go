@@ -29,6 +29,7 @@ type Effect[O any] struct {
 	Frame int64
 	// Recipe stands for the expressions in Prepare. It is nil if Prepare also depends on the frame.
 	Recipe []byte
+	Wording
 	// Answers is nil if the component emits nothing.
 	Answers *Answers
 	// Repeatable is the default of that attribute.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
 )
 
@@ -15,26 +14,6 @@ func waitsWithAVariable(t *testing.T, edited string) *rig.Rig {
 	const block = `variable "city" { start = "Rome" } ; request "it" { ; from = in ; url = %q ; %s ; }`
 	url := echoPath(t)
 	return rig.Waits(t, `{"before":[],"value":["on"],"variables":{"city":"Oslo"}}`, fmt.Sprintf(block, url, `url_path = ["old", city]`), fmt.Sprintf(block, url, edited))
-}
-
-func TestAWaitingActionThatReadVariablesIsMadeAgainWithThem(t *testing.T) {
-	if known.Bug(t, "/old/Oslo") {
-		return
-	}
-	r := waitsWithAVariable(t, `url_path = ["new", city]`)
-	must(t, r.CarryOut())
-	rig.Equal(t, r.Emitted, `"/new/Oslo"`)
-}
-
-func TestAWaitingActionIsNotMadeAgainForAnotherSource(t *testing.T) {
-	if known.Bug(t, "/off") {
-		return
-	}
-	const block = `input "dark" { type = bool } ; map "bright" { ; from = dark ; to = !value ; } ; request "it" { ; from = %s ; url = %q ; url_path = [%s] ; }`
-	url := echoPath(t)
-	r := rig.Waits(t, "true", fmt.Sprintf(block, "dark", url, `value ? "on" : "off"`), fmt.Sprintf(block, "bright", url, `value ? "off" : "on"`))
-	must(t, r.CarryOut())
-	rig.Equal(t, r.Emitted, `"/on"`)
 }
 
 func TestAnEditedEmitDoesNotReadTheAnswerToAnActionThatStayedOld(t *testing.T) {

@@ -46,7 +46,7 @@ func Build(b component.Builder) component.Processor {
 	if !w.stamped {
 		w.line = device.ContentOf(b, device.ValueOr(b, "line", from))
 	}
-	e := &device.Effect[entry]{Actor: w, LineField: "line", Repeatable: w.replace, From: from, Frame: w.line.Frame(recipe, w.name, fmt.Sprint(w.replace)), Recipe: recipe.Sum(nil)}
+	e := &device.Effect[entry]{Actor: w, LineField: "line", Repeatable: w.replace, From: from, Frame: w.line.Frame(recipe, w.name, fmt.Sprint(w.replace)), Recipe: recipe.Sum(nil), Wording: recipe.Wording()}
 	e.Prepare = func(at device.Moment, v component.Value) (entry, error) {
 		text, err := w.line.Render(at, v)
 		return entry{Line: text}, err

@@ -160,7 +160,7 @@ func (e *endpoint) declare(b component.Builder, from *component.Type, title devi
 	if answers != nil {
 		answers.ComeFrom(e.recipe, e.url, e.urlSecret, e.method, e.headers.constant, e.headers.secret, e.body.contentType)
 	}
-	return (&device.Effect[call]{Actor: e, Limit: e.timeout, AtOnce: device.Parallel(b), Answers: answers, From: from, Frame: frame, Recipe: e.recipe.Sum(nil), Prepare: func(at device.Moment, v component.Value) (c call, err error) {
+	return (&device.Effect[call]{Actor: e, Limit: e.timeout, AtOnce: device.Parallel(b), Answers: answers, From: from, Frame: frame, Recipe: e.recipe.Sum(nil), Wording: e.recipe.Wording(), Prepare: func(at device.Moment, v component.Value) (c call, err error) {
 		if c.Path, err = path(at, v); err != nil {
 			return c, err
 		}

@@ -42,7 +42,7 @@ func BuildExec(b component.Builder) component.Processor {
 	}
 	answers := device.NewAnswers(b, from)
 	answers.ComeFrom(recipe, c.Argv, c.SecretEnv)
-	return (&device.Effect[Invocation]{Actor: c, Limit: c.timeout, Answers: answers, From: from, Frame: c.stdin.Frame(recipe, c.Argv), Prepare: func(at device.Moment, v component.Value) (order Invocation, err error) {
+	return (&device.Effect[Invocation]{Actor: c, Limit: c.timeout, Answers: answers, From: from, Frame: c.stdin.Frame(recipe, c.Argv), Wording: recipe.Wording(), Prepare: func(at device.Moment, v component.Value) (order Invocation, err error) {
 		if order.Args, err = args(at, v); err != nil {
 			return order, err
 		}

@@ -1,0 +1,115 @@
+package preview
+
+import (
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/handover"
+	"github.com/hearthnet/bodyline/internal/core/judge"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+)
+
+// An edited effect makes each waiting action again from its value, unless it reads variables, which no action keeps.
+// See journal/bugs/waiting-action-mixes-programs.md.
+
+// fates lists, by new position, the effects whose waiting actions would not follow an edit of their expressions.
+type fates struct {
+	// Those that are misread have values which may have meant something else. The unedited stay as they were made.
+	misread, unedited []int
+	// So do those of formerVariables, and rightly: the edit is only to expressions whose variables it gives a new meaning.
+	formerVariables []int
+}
+
+func fatesOfActions(b *judge.Metadata, k *judge.Carry) (f fates) {
+	shifts := shiftsOf(b.Graph, k)
+	for c, old := range k.Components {
+		if old == graph.None || !reworded(b.Graph, k, c) {
+			continue
+		}
+		waits := false
+		for edge := range k.Graph.Nodes[c].Edges {
+			if b.WaitsOn(k, edge) {
+				from := shifts[b.Graph.Owner(b.Graph.Edges[k.Edges[edge]].Stream)]
+				waits = waits || from.emits || shifts[old].variables
+			}
+		}
+		_, readsVariables := shape.Pairer(k.Graph.Components, c)
+		switch holds := holdsActions(b, old); {
+		case waits || holds && !readsVariables && shifts[old].values:
+			f.misread = append(f.misread, c)
+		case !holds || !readsVariables:
+		case shifts[old].variables && k.Edit.InTurn && !k.Edit.Of(k.Graph.Components[c].Name).PlainReworded:
+			f.formerVariables = append(f.formerVariables, c)
+		default:
+			f.unedited = append(f.unedited, c)
+		}
+	}
+	return f
+}
+
+// reworded reports whether a kept component is an effect that keeps its actions, and gets other expressions for them.
+func reworded(from *graph.Graph, k *judge.Carry, c int) bool {
+	before, after := &from.Components[k.Components[c]], &k.Graph.Components[c]
+	switch outbox := k.Graph.Nodes[c].Outbox; {
+	case after.Edge != shape.Effect || outbox == graph.None || k.Streams[outbox] == graph.None:
+		return false
+	case k.Edit.InTurn:
+		return k.Edit.Of(after.Name).Reworded
+	}
+	// Before version 5 an Edit does not tell, so any edit counts. An action that is only text has no value to be made from.
+	return after.KindNeed() == "" && after.Broker == nil && after.Outbox != "string" && handover.Edited(before, after, k.Edit)
+}
+
+// shift says what a deploy may give another meaning: the values or the variables that a component reads, and what it emits.
+type shift struct{ values, variables, emits bool }
+
+// shiftsOf goes by old position.
+func shiftsOf(g *graph.Graph, k *judge.Carry) []shift {
+	shifts := make([]shift, len(g.Nodes))
+	heirs, edges := judge.Heirs(k.Components, len(g.Nodes)), judge.Heirs(k.Edges, len(g.Edges))
+	for c := range shifts {
+		before, s := &g.Components[c], &shifts[c]
+		pairer, paired := shape.Pairer(g.Components, c)
+		pairs := len(before.Variables()) > 0
+		for input, link := range before.From {
+			shifted := edges[g.Nodes[c].In+input] == graph.None || shifts[link.Component].emits
+			switch {
+			case paired && input == 0:
+				s.values, s.variables = shifts[pairer].values, shifts[pairer].variables
+			case pairs && before.Slot(input) != "":
+				s.variables = s.variables || shifted
+			case before.Slot(input) == "" || before.Presents: // Any other only steers.
+				s.values = s.values || shifted
+			}
+		}
+		if s.emits = s.values; heirs[c] != graph.None && !pairs {
+			after := &k.Graph.Components[heirs[c]]
+			s.emits = s.values || s.variables || k.Edit.Of(after.Name).Recast || before.Edge != shape.Input && handover.Differs(before, after, k.Edit)
+		}
+	}
+	return shifts
+}
+
+// holdsActions reports whether a component is an effect with actions that wait, or that the owner may yet retry.
+func holdsActions(b *judge.Metadata, c int) bool {
+	component, outbox := &b.Graph.Components[c], b.Graph.Nodes[c].Outbox
+	return component.Edge == shape.Effect && outbox != graph.None && (b.Gone(outbox) < b.Flows[outbox].Head ||
+		slices.ContainsFunc(b.Doubts, func(d record.Doubt) bool { return d.Component == component.Name }))
+}
+
+func anyHoldsActions(b *judge.Metadata) bool {
+	for c := range b.Graph.Components {
+		if holdsActions(b, c) {
+			return true
+		}
+	}
+	return false
+}
+
+func noteFormerVariables(b *judge.Metadata, listed *changeList, k *judge.Carry) {
+	for _, c := range fatesOfActions(b, k).formerVariables {
+		change := listed.of(k.Graph.Components[c].Name)
+		change.Notes = append(change.Notes, "its waiting actions keep what the old expressions gave for the old variables")
+	}
+}
