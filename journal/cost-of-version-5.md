@@ -62,3 +62,19 @@ These added a birth to each origin, turns within a log entry, and a wait for loc
 | MQTT at 5,000 messages a second: p50, ms | 2.65, 2.88, 2.85 | 2.78, 2.75, 3.01 |
 
 The peak was not timed, and nor was an `mqtt_in` that feeds two outputs, whose order changed after `b0cd97dc`.
+
+## The fixes to ties, late messages and retained messages
+
+These keep fuller origins in front of gates and sibling outputs, and date each MQTT message at its host. The ranges of the runs overlap, or at least touch, in every row. `mixed` may be 0.2 ms slower. The method was the same.
+
+| Figure | `a68050ff` | `6c14dc78` |
+|---|---|---|
+| `reference`: p50, ms | 1.98, 2.11, 2.30 | 2.27, 2.33, 2.08 |
+| p99, ms | 3.84, 3.94, 4.93 | 4.42, 4.06, 3.58 |
+| CPU an input, µs | 108, 118, 129 | 124, 130, 112 |
+| `mixed`: p50, ms | 6.97, 7.04, 7.17 | 7.17, 7.29, 7.29 |
+| p99, ms | 12.0, 12.3, 12.5 | 12.4, 12.9, 12.7 |
+| CPU an input, µs | 153, 153, 175 | 170, 170, 166 |
+| MQTT at 5,000 messages a second: p50, ms | 2.72, 2.88, 2.88 | 2.59, 2.81, 2.78 |
+
+The peak was not timed.
