@@ -82,6 +82,19 @@ func TestAChartFallsBackOnSummariesOfValuesThatAreNoLongerKept(t *testing.T) {
 	expect(t, 0, "kept so finely", "", "query", "power", "--json", "--since", "24h", "--step", "10m", "--dir", dir)
 }
 
+func TestAChartSaysThatEvenItsSummariesAreNoLongerKept(t *testing.T) {
+	t.Parallel()
+	b, dir := familyPageOf(t, `input "watts" { type = { plug = string, n = float } }; history "power" {; from = watts; key = value.plug; quota = "64KiB";};
+		tile "power" {; key = "0"; field = "n";}`)
+	var values strings.Builder
+	for n := range 3000 {
+		fmt.Fprintf(&values, "{\"plug\":\"%d\",\"n\":7}\n", n)
+	}
+	expect(t, 0, "saved", values.String(), "send", "watts", "--dir", dir)
+	b.eval(`setInterval(() => document.querySelector(".spans button:nth-child(2)")?.click(), 500)`)
+	b.sees(inTile("power", ""), "is no longer kept")
+}
+
 func TestAChartDrawsNumbersThatAreHugeOrHardlyDiffer(t *testing.T) {
 	t.Parallel()
 	b, dir := familyPageOf(t, `input "in" { type = { flat = float, near = { a = float, b = float }, most = { a = float, b = float } } }; history "all" { from = in }

@@ -10,4 +10,4 @@
 
 **Cost.** Such a chart takes two queries, and is coarser throughout.
 
-**Test.** `TestAChartFallsBackOnSummariesOfValuesThatAreNoLongerKept`. The caption has no test.
+**Test.** `TestAChartFallsBackOnSummariesOfValuesThatAreNoLongerKept`. `TestAChartSaysThatEvenItsSummariesAreNoLongerKept` checks the caption.

@@ -31,3 +31,4 @@ If only expressions over variables change, along with a variable's meaning, the 
 
 **Still open.** If one deploy changes the source and a later one the expressions, neither asks, since nothing records which program an action was made under. `TestADeployAsksAboutActionsWhoseSourceAnEarlierOneReplaced` is marked to fail.
 An edited `emit` also still reads the answer to an old action that has no stamp: one from before version 5, or one whose block first reads a variable, or another type, after the edit. The deploy now asks first in the cases above.
+`TestAnEditedEmitDoesNotReadTheAnswerToAnActionOfAnotherType` is marked to fail.
