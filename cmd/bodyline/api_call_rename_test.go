@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // See journal/bugs/call-repeats-after-rename.md.
@@ -50,4 +51,53 @@ output "tickets" {
 	for range 2 { // The input that has taken the first name has keys and answers of its own.
 		post("call/order", app.token, "a", `{"seats":2}`, `"sold":14}`)
 	}
+}
+
+func TestAKeyedWebhookEntersOnceThoughANewInputTakesItsName(t *testing.T) {
+	t.Parallel()
+	pi, laptop := withLaptop(t)
+	hook := hookAt(laptop)
+	pi.impose("link", "300ms") // The laptop hears of the deploy only once it has the request.
+	pi.deploy(`input "back" {
+  type         = int
+  renamed_from = "in"
+}
+input "in" { type = int }
+output "out" { from = back }
+output "new" { from = in }`)
+	if status, content := postKeyedSeven(t, hook); status != 200 && status < 500 {
+		t.Errorf("the first try was answered %d: %s", status, content)
+	}
+	pi.impose("link", "0ms")
+	eventually(t, "the repeat is saved", func() bool { status, _ := postKeyedSeven(t, hook); return status == 200 })
+	pi.send("in", "9")
+	values(t, pi.dir, "new", "7", "9")
+}
+
+// See journal/bugs/returning-input-forgets-keys.md.
+func TestARenamedInputThatReturnsBesideItsFirstNameKeepsItsKeys(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "the repeat entered again") {
+		return
+	}
+	const first, out = "input \"first\" { type = int }\noutput \"other\" { from = first }\n", "\noutput \"out\" { from = in }"
+	pi := newDevice(t, "pi").found("storage")
+	pi.deploy(first)
+	pi.deploy("input \"in\" {\n type = int\n renamed_from = \"first\"\n}" + out)
+	hook := hookAt(pi)
+	postKeyedSeven(t, hook)
+	values(t, pi.dir, "out", "7")
+	pi.deploy(first)
+	pi.deploy(first + `input "in" { type = int }` + out)
+	postKeyedSeven(t, hook)
+	pi.send("in", "9")
+	if strings.TrimSpace(pi.do("recv", "out", "--count", "1")) == "7" {
+		t.Error("the repeat entered again")
+	}
+}
+
+func postKeyedSeven(t *testing.T, hook caller) (status int, content string) {
+	w := hook.dial()
+	_, err := fmt.Fprintf(w, "POST /v1/hook/in?value=7&token=%s HTTP/1.1\r\nHost: body\r\nIdempotency-Key: a\r\n\r\n", hook.token)
+	must(t, err)
+	return w.answer()
 }

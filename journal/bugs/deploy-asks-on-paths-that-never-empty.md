@@ -17,3 +17,11 @@ We had taken the hold for a slow network, which never reorders what was sent aft
 Another attempt would have to hold every input, and every acknowledgement of the broker. An `interval` would still keep its paths full.
 
 **Test.** `TestAGateCanBeRewiredOnPathsThatNeverEmpty` is marked as expected to fail.
+
+## An effect that is always busy
+
+An independent tester (a model) found the same cost in [the question about waiting actions](waiting-action-mixes-programs.md), which came with `6c14dc78`.
+If a healthy effect reads a variable and always has an action under way, the deploy finds no moment when none waits. So it asks about every edit of the effect's expressions, until the traffic pauses.
+If the owner confirms, the actions that wait just then keep what the old expressions gave.
+
+No fix has been tried. `TestABusyEffectThatReadsAVariableCanBeEdited` is marked to fail.

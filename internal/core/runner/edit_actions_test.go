@@ -31,11 +31,11 @@ func editedLampAndValve(edits ...[]string) string {
 	return source
 }
 
-// endFirstAction does what an effect's host would.
-func (o *owner) endFirstAction(effect string, unsure ...uint64) {
+// endAction does what an effect's host would.
+func (o *owner) endAction(effect string, seq uint64, unsure ...uint64) {
 	tenure := o.saved.View.Tenures[effect].ID
-	o.command(record.Command{Claim: &record.Claim{Component: effect, Tenure: tenure, Seq: 1}})
-	o.command(record.Command{Ack: &record.Ack{Component: effect, Reader: tenure, Seq: 1, Unsure: unsure}})
+	o.command(record.Command{Claim: &record.Claim{Component: effect, Tenure: tenure, Seq: seq}})
+	o.command(record.Command{Ack: &record.Ack{Component: effect, Reader: tenure, Seq: seq, Unsure: unsure}})
 }
 
 func TestADeployAsksAboutWaitingActionsThatCannotFollowIt(t *testing.T) {
@@ -63,7 +63,7 @@ func TestADeployAsksAboutWaitingActionsThatCannotFollowIt(t *testing.T) {
 			o, edited := newOwner(t, lampAndValve), editedLampAndValve(c.edits...)
 			o.tellLater("dark", "true")
 			if o.asks(edited, c.asks); c.asks != "" {
-				o.endFirstAction(c.asks)
+				o.endAction(c.asks, 1)
 				o.asks(edited, "")
 			}
 		})
@@ -87,7 +87,7 @@ func TestADeployAsksAboutWaitingActionsBeforeVersion5(t *testing.T) {
 func TestADeployAsksAboutAnActionInDoubtThatARetryWouldMisread(t *testing.T) {
 	o := newOwner(t, lampAndValve)
 	o.tellLater("dark", "true")
-	o.endFirstAction("lamp", 1)
+	o.endAction("lamp", 1, 1)
 	o.asks(editedLampAndValve(rewiresLamp, swapsLamp), "lamp")
 }
 
@@ -108,4 +108,23 @@ func TestADeployAsksAboutActionsWhoseSourceAnEarlierOneReplaced(t *testing.T) {
 	o.tellLater("dark", "true")
 	o.put(editedLampAndValve(rewiresLamp))
 	o.asks(editedLampAndValve(rewiresLamp, swapsLamp), "lamp")
+}
+
+// See journal/bugs/deploy-asks-on-paths-that-never-empty.md.
+func TestABusyEffectThatReadsAVariableCanBeEdited(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "every try was refused") {
+		return
+	}
+	o, edited := newOwner(t, lampAndValve), editedLampAndValve([]string{"cellar", "garden"})
+	o.tellLater("dark", "true")
+	for seq := uint64(1); seq <= 10; seq++ {
+		o.tellLater("dark", "true")
+		o.endAction("valve", seq)
+		if _, rejection := preview.CheckDeploy(o.speculative, &record.Deploy{Program: o.checked(edited, false)}, nil, nil); rejection == nil {
+			return
+		}
+	}
+	o.endAction("valve", 11)
+	o.asks(edited, "")
+	t.Error("every try was refused until the traffic paused")
 }

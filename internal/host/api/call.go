@@ -125,7 +125,8 @@ func (s *Server) answerCall(r *Request) (json.RawMessage, error) {
 	if err != nil {
 		return nil, err
 	}
-	id := callID(r, r.Body.View().FirstName(input))
+	firstName := r.Body.View().FirstName(input)
+	id := callID(r, firstName)
 	content := fmt.Appendf(nil, "{%q:%q%s", callField, id, afterID)
 	d, leave, err := s.deskOf(r, program)
 	if err != nil {
@@ -140,7 +141,7 @@ func (s *Server) answerCall(r *Request) (json.RawMessage, error) {
 	if r.Header.Get("Idempotency-Key") != "" {
 		r.Header.Set("Idempotency-Key", id) // It names the sender, which no other credential may share.
 	}
-	saved, err := s.sendOne(r, len(content), func(*value.Type) ([]byte, error) { return content, nil })
+	saved, err := s.sendOne(r, firstName, len(content), func(*value.Type) ([]byte, error) { return content, nil })
 	if err != nil {
 		return nil, err
 	}

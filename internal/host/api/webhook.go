@@ -123,6 +123,8 @@ func (r *Request) hookContent() (content []byte, release func(), err error) {
 
 var errTooManyHooks = &protocol.Error{Code: body.Unavailable, RetryAfter: time.Second, Reason: "too many webhooks are waiting on this host"}
 
+var errInputReplaced = &protocol.Error{Code: body.Unavailable, RetryAfter: time.Second, Reason: "a deploy has just renamed or replaced this input"}
+
 // hookSender names the sender after the request's Idempotency-Key, so that a repeat finds its value saved.
 // Without that header, the sender has no name.
 func hookSender(r *Request, route string) client.SenderOptions {
@@ -153,22 +155,25 @@ func (s *Server) sendHook(r *Request, call payload.Call) (client.Outcome, error)
 	if deployed == nil && !r.Body.View().Program.IsZero() {
 		return client.Outcome{}, &protocol.Error{Code: body.Unavailable, RetryAfter: time.Second, Reason: "this host does not have the program yet"}
 	}
+	firstName, err := firstNameOf(r)
+	if err != nil {
+		return client.Outcome{}, err
+	}
 	now := time.Now().In(zoneOf(deployed))
-	return s.sendOne(r, len(call.Content), func(t *value.Type) ([]byte, error) { return call.JSON(t, now) })
+	return s.sendOne(r, firstName, len(call.Content), func(t *value.Type) ([]byte, error) { return call.JSON(t, now) })
 }
 
 // sendOne fails with Unsure unless the value was saved, or certainly never will be.
 //
 // Most values take their credential's lane. One that is large, or has a key, gets a sender of its own. So does one that the lane
 // has refused at once, since the lane may know the input's type only as it was before a deploy.
-func (s *Server) sendOne(r *Request, size int, read func(*value.Type) ([]byte, error)) (client.Outcome, error) {
+func (s *Server) sendOne(r *Request, firstName string, size int, read func(*value.Type) ([]byte, error)) (client.Outcome, error) {
 	input, began := r.PathValue("input"), time.Now()
-	firstName, err := firstNameOf(r)
-	if err != nil {
-		return client.Outcome{}, err
-	}
 	sender := hookSender(r, firstName)
-	if sender.Name != "" || size >= maxRequestBytes {
+	if sender.Name != "" {
+		return s.sendKeyed(r, firstName, sender, read)
+	}
+	if size >= maxRequestBytes {
 		return s.sendAlone(r, input, sender, read)
 	}
 	switch o := s.laneOf(r).send(access.CallerOf(r.Context()), read); {
@@ -180,6 +185,22 @@ func (s *Server) sendOne(r *Request, size int, read func(*value.Type) ([]byte, e
 		return o, protocol.Errorf(body.Unavailable, "%s: %s", o.Outcome, o.Reason)
 	}
 	return s.sendAlone(r, input, sender, read)
+}
+
+// sendKeyed sends nothing if the input has another first name once the sender is open, since a repeat would not find that sender.
+func (s *Server) sendKeyed(r *Request, firstName string, sender client.SenderOptions, read func(*value.Type) ([]byte, error)) (client.Outcome, error) {
+	input := r.PathValue("input")
+	replaced := func() bool { return r.Body.View().FirstName(input) != firstName }
+	o, err := s.sendAlone(r, input, sender, func(t *value.Type) ([]byte, error) {
+		if replaced() {
+			return nil, errInputReplaced
+		}
+		return read(t)
+	})
+	if err != nil && !access.AsFailure(err).Unsure && replaced() {
+		return o, errInputReplaced
+	}
+	return o, err
 }
 
 // sendAlone waits for a place, and opens a sender for one value.
