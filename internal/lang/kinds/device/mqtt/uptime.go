@@ -99,11 +99,6 @@ func noteUptime(ctx component.Context, m device.Message) {
 		return
 	}
 	started := ctx.Now().Add(-uptime)
-	if device.OrZero(m.Retained) && load(ctx, "started") != 0 {
-		ctx.Store("was away", value.Int(1))
-	} else if load(ctx, "was away") == 0 {
-		storeTime(ctx, "seen", ctx.Now())
-	}
 	if storeTime(ctx, "seems started", started); load(ctx, "started") == 0 {
 		storeTime(ctx, "started", ctx.Now().Add(-max(uptime, restartMargin/2))) // That it runs now needs no margin for whole seconds.
 	}
@@ -121,11 +116,6 @@ func (s *subscriber) checkUptime(ctx component.Context, m device.Message) {
 	if restarted {
 		ctx.Report(fmt.Sprintf("%s has restarted: unless it was stopped cleanly, any messages that it took for the input after it last saved are lost", s.url))
 	}
-	// The uptime allows for a start after the input last saw the broker, though it does not prove one.
-	if update(ctx, "was away", 0) != 0 && !restarted && age <= timelyUptime && started.After(loadTime(ctx, "seen")) {
-		ctx.Report(fmt.Sprintf("%s had only just started when the input lost it; if it has restarted since, any messages that it had not saved are lost", s.url))
-	}
-	storeTime(ctx, "seen", ctx.Now())
 	if restarted || age <= timelyUptime || started.Before(earlier) {
 		storeTime(ctx, "started", started)
 	}
