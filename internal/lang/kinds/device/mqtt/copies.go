@@ -3,7 +3,6 @@ package mqtt
 import (
 	"encoding/json"
 	"fmt"
-	"slices"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
@@ -40,9 +39,6 @@ func (c *connection) sortCopies(received mqttclient.Received, m device.Message) 
 	filters, ids := c.held, received.Subscriptions
 	if len(ids) == 0 && c.client.Identifies() {
 		filters = c.queued // Only subscriptions from before format 4 have no identifier.
-	}
-	if slices.ContainsFunc(c.filters, func(filter string) bool { return slices.Contains(ids, subscriptionID(filter+"\x00")) }) {
-		filters = c.filters
 	}
 	if len(filters) < 2 || len(ids) > 1 || received.Retain && !c.flagged {
 		return nil, 0

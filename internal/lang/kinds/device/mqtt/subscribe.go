@@ -66,15 +66,6 @@ func (c *connection) change(wanted []string) error {
 	if err := c.client.Unsubscribe(c.ctx, dropped...); err != nil {
 		return err
 	}
-	if c.client.Identifies() && c.session.Options == live && !overlap(wanted) {
-		for _, filter := range wanted { // Another identifier dates each message that is queued from here on.
-			if matches(dropped, filter) {
-				if err := c.client.Subscribe(c.ctx, c.subscription(subscriptionID(filter+"\x00")), filter); err != nil {
-					return err
-				}
-			}
-		}
-	}
 	err := c.drain(func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
