@@ -14,11 +14,7 @@ import (
 
 // subscribe gives the session the input's filters and no others, and returns once its queue has emptied.
 func (c *connection) subscribe() error {
-	stay := slices.DeleteFunc(without(c.session.Filters, c.filters), func(dropped string) bool { return !matches(c.filters, dropped) })
-	if c.numbered && len(stay) > 0 {
-		if c.session.Options == live && c.client.Identifies() && !sharesAny(stay) { // The number of copies then never changes.
-			return c.change(slices.Concat(c.filters, stay))
-		}
+	if c.numbered && slices.ContainsFunc(without(c.session.Filters, c.filters), func(dropped string) bool { return matches(c.filters, dropped) }) {
 		if err := c.marks.MayHaveMissed(c.ctx, mayMissOverlap); err != nil {
 			return err
 		}
