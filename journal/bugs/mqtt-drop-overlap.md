@@ -16,5 +16,10 @@ cost.
 **The unseen drop.** After a message that was queued under both filters, a skipped number is a spared copy. After one that was queued later, it is a drop. A marker in the queue could show where the edit fell, but a queue that drops messages drops the marker too.
 So such an edit now lists a possible loss. `TestTakingOutAnOverlappingFilterIsListedAsAPossibleLoss` failed before.
 
-**Still open.** A review of the tests (by a model) saw two designs that need no marker, and neither has been tried. The filter that stays could get a new subscription identifier, which would date every later message. Or the old filter could stay, with the input ignoring what only it brings, so that the number of copies never changes.
+**Still open.** A review of the tests (by a model) saw two designs that need no marker, and both were built and reverted. The filter that stays could get a new subscription identifier, which would date every later message. Or the old filter could stay, with the input ignoring what only it brings, so that the number of copies never changes.
 `TestADropShowsJustAfterAnOverlappingFilterIsTakenOut` is marked to fail. A relay plays the drop there.
+
+| Commit | How it failed with Mosquitto |
+|---|---|
+| "Date messages after an edit by a new subscription identifier" | The drop stayed unseen in 5 runs of 5. Messages that come between the old filter's end and the renewal have the old identifier. |
+| "Keep an overlapping filter that an edit takes out" | While the input was away, 150 messages on the unwanted topic filled a queue of 100. A wanted message was then lost, which arrives without this change. |

@@ -13,4 +13,7 @@ since an uptime has whole seconds and the Body's time takes small steps. Until a
 **Still open.** A restart within 1.5 s of that moment, or within 3 s of the start that the uptimes gave, is still overlooked. A smaller margin would bring back [false reports](false-broker-restart.md), since one start and two can then give the same uptimes.
 Listing a possible loss whenever a connection ends so soon has not been tried.
 
+**A failed attempt.** The commit "Report a restart that a young broker's uptime allows for" reported any start that seemed later than the input's last sight of the broker.
+With a real host and Mosquitto it reported 0 of 8 quick crashes, as did the code without it, so it was reverted. Why it missed them was not found, so the design is not ruled out.
+
 **Test.** `TestARestartASecondAfterTheLastStartIsReported` is marked to fail. It gives the input those uptimes, since real processes cannot be made to crash so quickly on a busy machine.
