@@ -221,7 +221,7 @@ func (w *writer) test(r *Reading) {
 	if r.Guarded {
 		of, text = "string", "value"
 	}
-	truth := fmt.Sprintf(`!contains(["false", "0", "0.0", "", "[]", "{}"], %s)`, text)
+	truth := fmt.Sprintf(`!matches("^(false|-?0([.]0+)?([eE][-+]?[0-9]+)?|[[]]|[{]}|)$", %s)`, text)
 	if !arePlain(r.Words) {
 		truth = fmt.Sprintf("%s[string(%s)]", meanings([2]string{strings.ToLower(r.Words[0]), strings.ToLower(r.Words[1])}), truth)
 	}
