@@ -14,3 +14,11 @@ A value loses another nanosecond only if it moves on, and a further deploy makes
 
 **Test.** `TestValuesOfOneEntryKeepTheirOrderThroughADeployThatMakesPathsMeet` failed before, in two of its twelve cases.
 On three real hosts, with such a deploy, two gates differed at 299 to 342 of about 3,200 places in each of three runs before the fix, and at none in three runs after it.
+
+## At a sequence
+
+Before that fix, another independent tester (a model) saw a `sequence` with two sources and a `cancel` differ from `bodyline test` in two runs of three, under faults and deploys.
+
+In one run, values that were one nanosecond apart changed places twice. They waited for the sequence's host while a deploy added a gate that [needs whole origins](gates-disagree.md). A trial in the runner's harness gave the same swap with a `TurnStep` of one, and none with eight.
+
+**Unexplained.** The other run had one value too many, and its record was not kept. A `cancel` that changed places with a value would do that, but two trials in the harness did not show it.

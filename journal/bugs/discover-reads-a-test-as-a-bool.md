@@ -15,3 +15,6 @@ Inside a test that the part is there, a missing part gives no reading. Nor does 
 No fix has been tried. `TestATemplateThatTestsAPartTakesAnyTextForTrue` is marked to fail.
 
 **Test.** Four new cases of `TestEachFilterIsFollowedOrNamed` failed before.
+
+**What the fix broke.** A second tester (a model) found that `0.00`, `-0.0` and `0e0` gave true, since the block knew only two spellings of zero. It now knows all, and a fifth case failed before that.
+An empty message, as when a retained one is cleared, also gives false now, where it gave no reading. That is open, with no attempt and no test.
