@@ -35,7 +35,7 @@ linters:
             - { pkg: github.com/hearthnet/bodyline/internal/core/leader$, desc: only body wires this part }
             - { pkg: github.com/hearthnet/bodyline/internal/core/gateway, desc: only body wires this part }
             - { pkg: github.com/hearthnet/bodyline/internal/core/worker, desc: only body wires this part }
-            - { pkg: github.com/hearthnet/bodyline/internal/core/accord, desc: only body wires this part }
+            - { pkg: github.com/hearthnet/bodyline/internal/core/divergence, desc: only body wires this part }
             - { pkg: github.com/hearthnet/bodyline/internal/core/restart, desc: only body wires this part }
         graph:
           list-mode: strict

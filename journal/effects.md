@@ -110,8 +110,8 @@ Sessions, repeats and losses are in [mqtt.md](mqtt.md).
 
 These are from before the round was rebuilt. Three hosts on loopback, on a shared 32-core AMD EPYC VM with other work running, so these are rough.
 
-    go test ./internal/host/edge/onhosts -run '^$' -bench 'Effect$|Source' -benchtime 10000x
-    go test ./internal/host/edge/onhosts -run '^$' -bench Recovery -benchtime 20x
+    go test ./e2e/edge -run '^$' -bench 'Effect$|Source' -benchtime 10000x
+    go test ./e2e/edge -run '^$' -bench Recovery -benchtime 20x
 
 | One component | A second | Values in the run |
 |---|---|---|

@@ -56,6 +56,6 @@ These are five idle hosts on loopback, on a 32-core AMD EPYC machine that was he
 
 ```sh
 go run ./cmd/bodylab program --seed 1 --size 10000 > /tmp/large.hcl
-go test ./cmd/bodyline -run TimeThePage -v -page.program /tmp/large.hcl
-go test ./cmd/bodyline -run TestThePage -screenshots /tmp     # the tests, in Chromium, leaving pictures
+go test ./e2e/page -run TimeThePage -v -page.program /tmp/large.hcl
+go test ./e2e/page -run TestThePage -screenshots /tmp     # the tests, in Chromium, leaving pictures
 ```

@@ -43,7 +43,7 @@ type Body struct {
 	needs version.Number
 	usage
 	logged logRation
-	estate estate
+	estate runningActions
 
 	ctx    context.Context
 	cancel context.CancelFunc

@@ -76,7 +76,7 @@ func (m *Member) presence() msg.Presence {
 	now.Reach, now.Address = m.router.Reach(), *m.address.keeper.Offer()
 	now.Noticed = m.local.Condition.Noticed
 	m.clock.Announce(&now)
-	m.accord.Announce(&now)
+	m.arbiter.Announce(&now)
 	if r := m.local.Replica; m.local.Active() && r != nil && r.Standing() == replica.Sound && r.Synced() != 0 {
 		now.ReplicaID, now.Started, now.Term = r.ReplicaID(), r.Started(), r.Term()
 		now.Ready, now.Installing, now.Priority = now.Started && m.local.Ready(), r.Installing() || m.custody.Installing(), m.election.Priority()

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/accord"
 	"github.com/hearthnet/bodyline/internal/core/address"
 	"github.com/hearthnet/bodyline/internal/core/bodytime"
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/custody"
+	"github.com/hearthnet/bodyline/internal/core/divergence"
 	"github.com/hearthnet/bodyline/internal/core/election"
 	"github.com/hearthnet/bodyline/internal/core/gateway"
 	"github.com/hearthnet/bodyline/internal/core/ident"
@@ -34,12 +34,12 @@ const appendPieces = 16
 type Member struct {
 	habit  prefetch.Habit
 	config Config
-	local  *local.Member
+	local  *local.Facts
 
 	router   *tunnel.Router
 	peers    *peers.Set
 	check    *restart.Check
-	accord   *accord.Accord
+	arbiter  *divergence.Arbiter
 	election *election.Election
 	clock    *bodytime.Clock
 	gateway  *gateway.Gateway
@@ -74,13 +74,13 @@ func New(config Config, env Env) (*Member, error) {
 	if config.Needs != 0 {
 		config.Storage = nil
 	}
-	self := &local.Member{Needs: config.Needs, Env: env, Key: config.Key, Tuning: config.Tuning, Started: env.Now()}
+	self := &local.Facts{Needs: config.Needs, Env: env, Key: config.Key, Tuning: config.Tuning, Started: env.Now()}
 	self.Now, self.Self.Boot = self.Started, self.Draw()
 	m := &Member{config: config, local: self, peers: peers.NewSet(self)}
 	m.router = tunnel.New(self, env, sessions{m})
 	self.Env = m.router
 	m.clock, m.election = bodytime.New(self, m.peers), election.New(self, m.peers, m.router)
-	m.check, m.accord = restart.New(self, m.peers, owner{m}), accord.New(self, m.peers)
+	m.check, m.arbiter = restart.New(self, m.peers, owner{m}), divergence.New(self, m.peers)
 	m.gateway, m.worker = gateway.New(self, m.peers, owner{m}), worker.New(self, m.clock, m.load)
 	m.streamClient.streams = self.Self.Boot >> 16 // so that no message to an earlier boot fits a line of this one
 
@@ -217,7 +217,7 @@ func (m *Member) advance() {
 	if !m.healthy() {
 		return
 	}
-	if m.accord.Poll() {
+	if m.arbiter.Poll() {
 		m.retireOverruled()
 	}
 	m.followRole()

@@ -23,7 +23,7 @@ func (m *Member) Prefetch() {
 	prefetch.Note(h, m.local.Replica)
 	prefetch.Note(h, m.local.Saved())
 	prefetch.Note(h, m.check)
-	prefetch.Note(h, m.accord)
+	prefetch.Note(h, m.arbiter)
 	prefetch.Note(h, m.election)
 	prefetch.Note(h, m.clock)
 	prefetch.Note(h, m.gateway)

@@ -136,7 +136,7 @@ func (m *Member) receive(p *peers.Peer, message []byte) {
 		m.local.Blobs.Receive(p.Key, &in)
 	case msg.KindForgo:
 		if m.View().Owner(p.Key) != nil {
-			m.accord.Vouched()
+			m.arbiter.Vouched()
 		}
 	case msg.KindVouch:
 		if m.View().Owner(p.Key) != nil {

@@ -83,7 +83,7 @@ func (m *Member) followRole() {
 		m.election.Won()
 	}
 	if l := m.leader; l != nil && l.MayOpen() {
-		if may, overrules := m.accord.MayOpen(); may {
+		if may, overrules := m.arbiter.MayOpen(); may {
 			l.Open(overrules)
 			m.local.WakeAt(m.local.Now)
 		}
@@ -159,7 +159,7 @@ func (m *Member) Vouch(off []string, done func(error)) {
 	case moved:
 		m.local.Halting = true
 		m.local.Replica.Vouch(func() { done(nil); m.restart(nil) })
-	case rebooted || m.accord.Vouch():
+	case rebooted || m.arbiter.Vouch():
 		done(nil)
 	default:
 		done(errNothingToVouchFor)

@@ -101,7 +101,7 @@ func (m *Member) Status() Status {
 		}
 	}
 	if s.Leader, s.Reason = m.Service(); s.Leader == 0 {
-		_, s.Split = m.accord.Stopped()
+		_, s.Split = m.arbiter.Stopped()
 	}
 	s.Majority, s.Troubles = s.Reason == "", m.troubles()
 	// What is left of a replica that was handed back is of no concern, whatever has happened to it.
@@ -115,7 +115,7 @@ func (m *Member) Status() Status {
 	if s.Waits = s.Leader == 0 && m.waiting() != ""; s.Waits {
 		s.SilentKeepers = m.check.SilentKeepers()
 	}
-	s.Vouchable = s.Vouchable || s.Waits || s.Leader == 0 && m.accord.Waiting()
+	s.Vouchable = s.Vouchable || s.Waits || s.Leader == 0 && m.arbiter.Waiting()
 	// Without a majority there is nobody to hand anything to.
 	s.Idle = !v.Plan.Employs(m.local.Self) && m.leader == nil && s.Leader != 0 || !m.local.Active() || !m.peers.SoundMajority(v.Holders) || len(s.Up) == 1
 	return s
@@ -150,7 +150,7 @@ func (m *Member) disk() msg.Disk {
 		return msg.DiskFull
 	case r == nil && m.config.NoStorage != "":
 		return msg.DiskBroken
-	case m.accord.Dissent().Index != 0:
+	case m.arbiter.Dissent().Index != 0:
 		return msg.DiskDiffers
 	case r != nil && r.OverShare():
 		return msg.DiskTooSmall
@@ -182,8 +182,8 @@ func (m *Member) diskTrouble() string {
 		return "its state was not that of the other holders; it has been set aside, and will be replaced"
 	case standing == replica.Behind:
 		return "its data is older than what it had saved before; it will be replaced"
-	case m.accord.Dissent().Index != 0:
-		return fmt.Sprintf("its state differs from the leader's (%s); it will be replaced once the others are known to be right", m.accord.Dissent().Reason)
+	case m.arbiter.Dissent().Index != 0:
+		return fmt.Sprintf("its state differs from the leader's (%s); it will be replaced once the others are known to be right", m.arbiter.Dissent().Reason)
 	case m.local.Replica.Stalled(m.local.Env.Now()) >= timing.StallTime:
 		return "its disk has stalled"
 	}
@@ -193,7 +193,7 @@ func (m *Member) diskTrouble() string {
 // whyNoLeader explains why this member has no leader stream.
 func (m *Member) whyNoLeader() string {
 	view := m.View()
-	differ, _ := m.accord.Stopped()
+	differ, _ := m.arbiter.Stopped()
 	switch {
 	case m.local.Removed:
 		return "this member was removed from the Body"

@@ -19,7 +19,7 @@ import (
 // No timer is early, because of three rules. A timer is set by the latest that the time can be. One
 // from an earlier epoch is fired by the earliest. And a new leader carries on from the earliest.
 type Clock struct {
-	member *local.Member
+	member *local.Facts
 	peers  *peers.Set
 
 	// The leader's offset is between these two. On the leader they are equal.
@@ -54,7 +54,7 @@ type Clock struct {
 }
 
 // New returns a clock that goes by this host's calendar until a leader tells it the time.
-func New(m *local.Member, set *peers.Set) *Clock {
+func New(m *local.Facts, set *peers.Set) *Clock {
 	return &Clock{member: m, peers: set, jumpedAt: m.Now, wallOffset: timing.Offset(m.Env.Wall().UnixNano(), m.Now)}
 }
 

@@ -23,7 +23,7 @@ const repairs = 8
 
 // Custody is one member's duty to keep blobs. It is the blob.Catalog of its Store.
 type Custody struct {
-	member *local.Member
+	member *local.Facts
 	// saved is nil unless the member has state in a replica that counts.
 	saved *ledger.Ledger
 	// lacking holds the blobs in use that may not be on the disk, the oldest first.
@@ -38,7 +38,7 @@ type Custody struct {
 }
 
 // New returns a Custody that has yet to look at the replica.
-func New(m *local.Member) *Custody { return &Custody{member: m} }
+func New(m *local.Facts) *Custody { return &Custody{member: m} }
 
 // Needs implements blob.Catalog.
 func (c *Custody) Needs(id blob.ID) bool { return c.current() && c.saved.NeedsBlob(id) }

@@ -22,7 +22,7 @@ import (
 
 // Election is one holder's part in choosing leaders.
 type Election struct {
-	member *local.Member
+	member *local.Facts
 	peers  *peers.Set
 	router *tunnel.Router
 	reach  comparison
@@ -46,7 +46,7 @@ type campaign struct {
 }
 
 // New returns an Election that is not campaigning.
-func New(m *local.Member, set *peers.Set, router *tunnel.Router) *Election {
+func New(m *local.Facts, set *peers.Set, router *tunnel.Router) *Election {
 	return &Election{member: m, peers: set, router: router}
 }
 

@@ -2,7 +2,7 @@
 //
 // Nothing writes them any more, but a folder or backup of any release must open whole, and the end of its log
 // may hold records that no checkpoint has yet. So nothing here may change. Where those formats also
-// judged differently, the judge keeps that in its files named former_*.go, and behind View.Mended.
+// judged differently, the judge keeps that in its files named former_*.go, and behind View.HasFormat3Rules.
 // Any other package that needs its own state for such work also keeps it in files named former*.go.
 package former
 

@@ -42,7 +42,7 @@ type Gateway struct {
 	delivering  prefetch.Habit
 	deliveredAt time.Duration
 
-	member *local.Member
+	member *local.Facts
 	peers  *peers.Set
 	owner  Owner
 	// leaderStream is nil while there is no leader.
@@ -68,7 +68,7 @@ type Gateway struct {
 }
 
 // New returns a Gateway that has no leader stream yet.
-func New(self *local.Member, set *peers.Set, owner Owner) *Gateway {
+func New(self *local.Facts, set *peers.Set, owner Owner) *Gateway {
 	return &Gateway{member: self, peers: set, owner: owner, lastBulk: map[uint64]*operation{}, subscriptions: map[uint64]*subscription{}, adrift: self.Now}
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 type chunkShelf struct {
-	Shelf
+	Storage
 	chunks []record.Chunk
 }
 
@@ -31,7 +31,7 @@ func TestLateMessagesShareChunksAndKeepTheirOwnAges(t *testing.T) {
 	}
 	shelf := &chunkShelf{}
 	b := New(shelf)
-	b.Graph, b.Flows, b.View.Version = g, make([]Flow, len(g.Streams)), version.Newest
+	b.Graph, b.Flows, b.View.Version = g, make([]StreamProgress, len(g.Streams)), version.Newest
 	type entry struct{ value, time, age, seq int64 }
 	var step record.BrokerStep
 	var want, got []entry

@@ -28,7 +28,7 @@ func (b *Metadata) Changes(k *Carry, state func(c int, of string) string) []reco
 		}
 		if states[old] == graph.None {
 			// A standard source's bookmark goes with its state, or only serves to report gaps.
-			if b.Accounts[old].Bookmark != "" && before.KindNeed() != "" && b.View.Mended() {
+			if b.Accounts[old].Bookmark != "" && before.KindNeed() != "" && b.View.HasFormat3Rules() {
 				change.Discards = append(change.Discards, "its bookmark")
 			}
 			noteDiscard(&change, uint64(b.Accounts[old].Timers), "timers")
@@ -78,7 +78,7 @@ func (b *Metadata) noteQueued(change *record.Change, c int, edges []int) {
 func (b *Metadata) coming(k *Carry) []uint64 {
 	const many = 1 << 53 // paths that meet again multiply the count
 	counts := make([]uint64, len(k.Graph.Nodes))
-	if !b.View.Mended() {
+	if !b.View.HasFormat3Rules() {
 		return counts
 	}
 	for c, node := range k.Graph.Nodes {

@@ -14,16 +14,16 @@ import (
 // it did and gives the rest back, and only then may a successor claim. A lost host's claims are in doubt.
 
 // DutyOrZero returns a copy, for Flow.Duty to point to once it is changed.
-func (f *Flow) DutyOrZero() (duty record.Duty) {
+func (f *StreamProgress) DutyOrZero() (duty record.Duty) {
 	if f.Duty != nil {
 		duty = *f.Duty
 	}
 	return duty
 }
 
-func (f *Flow) closing() record.Closing { return f.DutyOrZero().Closing }
+func (f *StreamProgress) closing() record.Closing { return f.DutyOrZero().Closing }
 
-func (f *Flow) amend(change func(*record.Duty)) {
+func (f *StreamProgress) amend(change func(*record.Duty)) {
 	duty := f.DutyOrZero()
 	change(&duty)
 	duty.Early = slices.DeleteFunc(slices.Clone(duty.Early), func(e record.Outcome) bool { return e.Seq <= f.Acked })
@@ -40,7 +40,7 @@ func (b *Metadata) FixOrigins() {
 }
 
 // expectNarrowAnswers lets the actions that are under way at a change of language answer in the type that they began with.
-func (b *Metadata) expectNarrowAnswers(k *Carry, flows []Flow) {
+func (b *Metadata) expectNarrowAnswers(k *Carry, flows []StreamProgress) {
 	for c, node := range k.Graph.Nodes {
 		if node.Inbox == graph.None || node.Outbox == graph.None || k.Streams[node.Inbox] == graph.None {
 			continue
@@ -69,7 +69,7 @@ func (b *Metadata) closingOutbox(tenure uint64) int {
 	if tenure == 0 {
 		return graph.None
 	}
-	return slices.IndexFunc(b.Flows, func(f Flow) bool { return f.Duty != nil && f.Duty.Closing.Tenure == tenure })
+	return slices.IndexFunc(b.Flows, func(f StreamProgress) bool { return f.Duty != nil && f.Duty.Closing.Tenure == tenure })
 }
 
 func lives(p *view.Plan, host view.Host) bool {
@@ -83,7 +83,7 @@ func (b *Metadata) HasClaims(host view.Host) bool {
 			return true
 		}
 	}
-	return slices.ContainsFunc(b.Flows, func(f Flow) bool { return f.Duty != nil && f.Duty.Closing.Host == host })
+	return slices.ContainsFunc(b.Flows, func(f StreamProgress) bool { return f.Duty != nil && f.Duty.Closing.Host == host })
 }
 
 // lapse puts in doubt what a tenure has claimed up to through, unless that is safe to repeat, and gives back the rest.
@@ -101,7 +101,7 @@ func (b *Metadata) lapse(outbox int, by record.Closing, through uint64) {
 }
 
 // noteTried remembers, for later tenures, that attempts on the values up to seq may have taken effect.
-func (f *Flow) noteTried(seq uint64) {
+func (f *StreamProgress) noteTried(seq uint64) {
 	if seq > max(f.Acked, f.DutyOrZero().Tried) {
 		f.amend(func(d *record.Duty) { d.Tried = seq })
 	}

@@ -175,7 +175,7 @@ func Unconfirmed(changes []record.Change, deploy *record.Deploy) *record.Rejecti
 // reshape moves the Metadata onto the new Graph.
 func (b *Metadata) reshape(k *Carry, program []byte) {
 	b.shelf.Leave(k)
-	accounts, held := make([]Account, len(k.States)), make([]int64, len(k.States))
+	accounts, held := make([]ComponentProgress, len(k.States)), make([]int64, len(k.States))
 	for c, old := range k.States {
 		if old == graph.None {
 			accounts[c].ID = b.newID()
@@ -187,14 +187,14 @@ func (b *Metadata) reshape(k *Carry, program []byte) {
 		accounts[c].Begun = accounts[c].Begun && !handover.Edited(&b.Graph.Components[old], &k.Graph.Components[c], k.Edit)
 		accounts[c].Converted = accounts[c].Converted || k.Edit.Of(k.Graph.Components[c].Name).Converted
 	}
-	flows := make([]Flow, len(k.Streams))
+	flows := make([]StreamProgress, len(k.Streams))
 	for stream, old := range k.Streams {
 		if old != graph.None {
 			flows[stream] = b.Flows[old]
 			// What an earlier keep setting let go stays gone under a more generous one.
 			switch {
 			case !b.Graph.IsOutbox(old):
-			case b.View.Mended():
+			case b.View.HasFormat3Rules():
 				flows[stream].Dropped = b.Gone(old)
 			default:
 				flows[stream].Acked = b.Gone(old)
@@ -218,7 +218,7 @@ func (b *Metadata) reshape(k *Carry, program []byte) {
 			cursors[edge] = b.Cursors[old]
 		}
 	}
-	if b.rename(k); b.View.Mended() {
+	if b.rename(k); b.View.HasFormat3Rules() {
 		b.retypeDigests(k)
 		b.Deployed, b.FormerBranches = b.Now(), b.carryBranches(k)
 	}
@@ -227,7 +227,7 @@ func (b *Metadata) reshape(k *Carry, program []byte) {
 		return outbox == graph.None || k.Streams[outbox] == graph.None
 	})
 	b.Graph, b.Accounts, b.Flows, b.Cursors = k.Graph, accounts, flows, cursors
-	if b.View.Mended() {
+	if b.View.HasFormat3Rules() {
 		for c := range accounts {
 			accounts[c].Unmet = b.Unpassed(c) - held[c]
 		}
@@ -238,7 +238,7 @@ func (b *Metadata) reshape(k *Carry, program []byte) {
 // rename moves what is listed under a component's name to its new one.
 func (b *Metadata) rename(k *Carry) {
 	names := b.NewNames(k)
-	if b.View.Mended() {
+	if b.View.HasFormat3Rules() {
 		b.Doubts = slices.DeleteFunc(b.Doubts, func(d record.Doubt) bool { return names[d.Component] == "" }) // another may get its name
 		b.moveSpentNames(names)
 		b.moveTroubles(names)

@@ -13,7 +13,7 @@ import (
 // expire passes over a flow that a deploy has discarded since the leader looked.
 func (b *Metadata) expire(expiries []record.Expiry) {
 	for _, e := range expiries {
-		switch stream := slices.IndexFunc(b.Flows, func(f Flow) bool { return f.ID == e.Flow }); {
+		switch stream := slices.IndexFunc(b.Flows, func(f StreamProgress) bool { return f.ID == e.Flow }); {
 		case stream < 0 || !b.Expires(stream):
 		case e.Queue != 0:
 			b.expireQueue(stream, e)

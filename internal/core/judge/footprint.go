@@ -27,7 +27,7 @@ func (b *Metadata) footprints(change *record.Footprints) (record.Result, *record
 	b.Footprints = append([]record.Footprint(nil), all[max(0, len(all)-maxFootprints):]...)
 	var result record.Result
 	for _, f := range b.Footprints {
-		if !slices.ContainsFunc(b.Accounts, func(a Account) bool { return strings.Contains(a.Bookmark, f.Key) }) {
+		if !slices.ContainsFunc(b.Accounts, func(a ComponentProgress) bool { return strings.Contains(a.Bookmark, f.Key) }) {
 			result.Abandoned = append(result.Abandoned, f)
 		}
 	}

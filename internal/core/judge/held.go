@@ -38,7 +38,7 @@ func (b *Metadata) release(next *view.View) {
 		}
 		flow := &b.Flows[b.Graph.Nodes[c].Outbox]
 		flow.Doubtful = flow.Head
-		for b.View.Mended() && flow.Acked < flow.Head && len(b.Doubts) < most {
+		for b.View.HasFormat3Rules() && flow.Acked < flow.Head && len(b.Doubts) < most {
 			b.DoubtInherited(b.Graph.Nodes[c].Outbox)
 		}
 		if tenure, placed := next.Tenures[component.Name]; placed {

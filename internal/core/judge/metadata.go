@@ -42,13 +42,13 @@ type Metadata struct {
 	Steps        uint64      `json:"steps,omitempty"`
 	HostVersions [][2]uint64 `json:"host_versions,omitempty"`
 
-	Accounts []Account `json:"accounts"` // by component
-	Flows    []Flow    `json:"flows"`    // by stream
-	Cursors  []uint64  `json:"cursors"`  // by edge: the last value consumed
+	Accounts []ComponentProgress `json:"accounts"` // by component
+	Flows    []StreamProgress    `json:"flows"`    // by stream
+	Cursors  []uint64            `json:"cursors"`  // by edge: the last value consumed
 	// FormerBranches has, by edge, those that are not the deployed program's. It is replaced, never modified.
 	FormerBranches map[int]graph.Branches `json:"former_branches,omitempty"`
 
-	// Senders has those that are not on the Shelf. Shelved counts the others by Pool, and Tombstones the lasting names that are forgotten.
+	// Senders has those that are not on the Storage. Shelved counts the others by Pool, and Tombstones the lasting names that are forgotten.
 	Senders    map[uint64]*KnownSender `json:"senders"`
 	Shelved    [poolCount]int          `json:"shelved,omitzero"`
 	Tombstones int                     `json:"tombstones,omitempty"`
@@ -63,7 +63,7 @@ type Metadata struct {
 	Numberings map[string]numbering `json:"numberings,omitempty"`
 	// FormerTypes has, by tag, the types of senders' Eras that do not hold their own. It too is replaced.
 	FormerTypes map[uint32]string `json:"former_types,omitempty"`
-	// Uses counts the records about senders, to tell which was used least recently. It rises before each change to those on the Shelf.
+	// Uses counts the records about senders, to tell which was used least recently. It rises before each change to those on the Storage.
 	Uses uint64 `json:"uses"`
 	// Nonces holds those of the latest continuity records.
 	Nonces []uint64       `json:"nonces,omitempty"`
@@ -97,13 +97,13 @@ type Metadata struct {
 	// Implied counts the bytes that the log has only quoted or packed, since the last checkpoint.
 	Implied int `json:"-"`
 
-	shelf Shelf
+	shelf Storage
 	// Habit is the memory that a large entry uses. No verdict depends on it.
 	Habit prefetch.Habit `json:"-"`
 }
 
-// Account is one component's progress.
-type Account struct {
+// ComponentProgress is one component's progress.
+type ComponentProgress struct {
 	// ID prefixes the component's state, and changes when a deploy discards it.
 	ID uint64 `json:"i"`
 	// Version counts the accepted steps that had a Part for the component.
@@ -131,8 +131,8 @@ type Account struct {
 	Formerly *record.SourceName `json:"formerly,omitempty"`
 }
 
-// Flow is one stream's progress. Its values are numbered from 1.
-type Flow struct {
+// StreamProgress is one stream's progress. Its values are numbered from 1.
+type StreamProgress struct {
 	// ID prefixes the stream's values, and changes when a deploy discards them.
 	ID      uint64 `json:"i"`
 	Head    uint64 `json:"h,omitempty"`
@@ -162,8 +162,8 @@ type Flow struct {
 }
 
 // New returns the Metadata of a Body that is yet to be founded.
-func New(shelf Shelf) Metadata {
-	return Metadata{View: &view.View{}, Graph: graph.Empty, Flows: make([]Flow, 1), Senders: map[uint64]*KnownSender{}, shelf: shelf}
+func New(shelf Storage) Metadata {
+	return Metadata{View: &view.View{}, Graph: graph.Empty, Flows: make([]StreamProgress, 1), Senders: map[uint64]*KnownSender{}, shelf: shelf}
 }
 
 // Judge judges one record of an entry with this Raft term, and advances by it if it is accepted.
@@ -329,7 +329,7 @@ func (b *Metadata) nextChunk(stream, count int, values []byte) record.Chunk {
 		host, _ := b.View.Plan.HostOf(owner)
 		chunk.Member = host.Member
 	}
-	if flow.Head += uint64(count); b.Graph.IsInbox(stream) && b.View.Mended() {
+	if flow.Head += uint64(count); b.Graph.IsInbox(stream) && b.View.HasFormat3Rules() {
 		b.SentAt, b.SentIn = chunk.Time, chunk.Epoch
 	}
 	return chunk
@@ -344,7 +344,7 @@ func (b *Metadata) newID() uint64 {
 }
 
 // Clone returns Metadata that can advance on its own.
-func (b *Metadata) Clone(shelf Shelf) Metadata {
+func (b *Metadata) Clone(shelf Storage) Metadata {
 	c := *b
 	c.Habit = prefetch.Habit{}
 	c.shelf, c.HostVersions = shelf, slices.Clone(b.HostVersions)

@@ -28,8 +28,8 @@ type numbering struct {
 const forgotten = ""
 
 // renumber takes the flows of a deploy's outputs past the numbers that their names have had.
-func (b *Metadata) renumber(k *Carry, flows []Flow) {
-	if !b.View.Mended() {
+func (b *Metadata) renumber(k *Carry, flows []StreamProgress) {
+	if !b.View.HasFormat3Rules() {
 		return
 	}
 	past := map[string]numbering{}
@@ -95,7 +95,7 @@ func (b *Metadata) DistrustNumbers() {
 
 // resume acknowledges up to a reader's number, unless that may be of another value than the Body has under it.
 // A reader that resumes holds sound numbers from then on. Acknowledgements show nothing, since they may be another's.
-func (f *Flow) resume(output string, after uint64) *record.Rejection {
+func (f *StreamProgress) resume(output string, after uint64) *record.Rejection {
 	switch sure := max(f.Reused-1, f.Acked); {
 	case f.Reused != 0 && after > sure:
 		return record.Reject(record.Invalid, "the numbers of %s past %d may have meant other values before a recovery or a rename; resume after %d", output, sure, sure)

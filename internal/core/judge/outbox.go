@@ -21,7 +21,7 @@ func (b *Metadata) openReader(open *record.OpenReader) (record.Result, *record.R
 			return record.Result{}, rejection
 		}
 	}
-	if flow.Reader = open.Reader; b.View.Mended() {
+	if flow.Reader = open.Reader; b.View.HasFormat3Rules() {
 		flow.OpenedAs = open.Output
 	}
 	return record.Result{Cursor: flow.Acked}, nil
@@ -34,7 +34,7 @@ func (b *Metadata) isEffect(outbox int) bool {
 // readBy returns the outbox of a name, or else of the output that has that one's reader and has since been renamed.
 func (b *Metadata) readBy(component string, reader uint64) int {
 	named := b.Graph.Outbox(component)
-	if reader == 0 || named != graph.None && b.Flows[named].Reader == reader || !b.View.Mended() {
+	if reader == 0 || named != graph.None && b.Flows[named].Reader == reader || !b.View.HasFormat3Rules() {
 		return named
 	}
 	for stream := range b.Flows {

@@ -17,7 +17,7 @@ func (b *Metadata) resumeTenure(tenure uint64, resume *record.Resume) *record.Re
 			return record.Reject(record.Full, "no plan has ended tenure %d yet", tenure)
 		}
 	}
-	outbox := slices.IndexFunc(b.Flows, func(f Flow) bool {
+	outbox := slices.IndexFunc(b.Flows, func(f StreamProgress) bool {
 		return f.Duty != nil && (f.Duty.Closing.Tenure == tenure || f.Duty.Lapsed.Tenure == tenure)
 	})
 	if outbox == graph.None {
@@ -35,14 +35,14 @@ func (b *Metadata) resumeTenure(tenure uint64, resume *record.Resume) *record.Re
 	return nil
 }
 
-func (f *Flow) forgetLapsed() {
+func (f *StreamProgress) forgetLapsed() {
 	if f.Duty != nil && f.Duty.Lapsed.Tenure != 0 {
 		f.amend(func(d *record.Duty) { d.Lapsed = record.Lapsed{} })
 	}
 }
 
 // confirmsDoubts reports whether an Ack is a resumed tenure's first on values that its loss had put in doubt.
-func (f *Flow) confirmsDoubts(ack *record.Ack) bool {
+func (f *StreamProgress) confirmsDoubts(ack *record.Ack) bool {
 	lapsed := f.DutyOrZero().Lapsed
 	return lapsed.Tenure == ack.Reader && !lapsed.Repeatable && ack.Seq > lapsed.Confirmed
 }

@@ -49,7 +49,7 @@ func (b *Metadata) applySend(kind uint64, r *wire.Reader) *record.Rejection {
 	known := int(sender.Cursor + 1 - send.First)
 	values := wire.Skip(send.Values, known)
 	b.appendChecked(in.inbox, send.Count-known, values, last)
-	if sender.digest(send.TypeTag, values); sender.Digest != nil && sender.Digest.UnsignedFrom == 0 && b.View.Mended() {
+	if sender.digest(send.TypeTag, values); sender.Digest != nil && sender.Digest.UnsignedFrom == 0 && b.View.HasFormat3Rules() {
 		sender.Digest.UnsignedFrom = sender.Cursor + 1
 	}
 	sender.Cursor = send.Last()
@@ -80,7 +80,7 @@ type KnownSender struct {
 	record.Sender
 	// found is what inputOf last returned.
 	found input
-	// shelved is set in the copy that Metadata.Sender makes of one on the Shelf.
+	// shelved is set in the copy that Metadata.Sender makes of one on the Storage.
 	shelved *shelvedSender
 }
 

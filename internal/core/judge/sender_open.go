@@ -31,7 +31,7 @@ func (b *Metadata) poolOf(name string) Pool {
 	switch {
 	case name == "":
 		return AnonymousPool
-	case strings.HasPrefix(name, briefMark) && b.View.Mended():
+	case strings.HasPrefix(name, briefMark) && b.View.HasFormat3Rules():
 		return BriefPool
 	}
 	return LastingPool

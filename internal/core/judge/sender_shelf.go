@@ -15,7 +15,7 @@ import (
 )
 
 // Every checkpoint writes the whole Metadata, so it holds only the senders that were used last. The leader moves
-// the others to the Shelf by a record, and a shelved sender comes back by itself when it sends or is opened again.
+// the others to the Storage by a record, and a shelved sender comes back by itself when it sends or is opened again.
 // Its client notices neither. See journal/senders.md.
 
 // Register stands for one input in the keys of shelved senders, so that a rename need not rewrite them.
@@ -32,7 +32,7 @@ type shelvedSender struct {
 	Register int `json:"register"`
 }
 
-// The keys of the senders' part of the Shelf start with one of these.
+// The keys of the senders' part of the Storage start with one of these.
 const (
 	byID   = 'i' // a shelvedSender
 	byName = 'n' // its id. For a lasting name this outlives the sender, as a tombstone.

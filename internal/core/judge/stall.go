@@ -52,7 +52,7 @@ func (b *Metadata) giveUp(outbox int, settle *record.Settle) *record.Rejection {
 	if i >= 0 && b.Stalls[i].Seq == waiting {
 		waiting++
 	}
-	if b.View.Mended() && waiting <= min(settle.Last, flow.Head) {
+	if b.View.HasFormat3Rules() && waiting <= min(settle.Last, flow.Head) {
 		return record.Reject(record.Invalid, "value %d of %s is neither in doubt nor stuck, and waits for its turn; end the range before it", waiting, settle.Component)
 	}
 	if i < 0 {

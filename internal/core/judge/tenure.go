@@ -44,7 +44,7 @@ func (b *Metadata) beginTenure(next *view.View, c int, host view.Host) {
 	} else {
 		flow := &b.Flows[b.Graph.Nodes[c].Outbox]
 		tenure.Wait, tenure.Lease, tenure.Doubtful = flow.Leased, flow.Lease, flow.Doubtful
-		if flow.Reader = tenure.ID; b.View.Mended() {
+		if flow.Reader = tenure.ID; b.View.HasFormat3Rules() {
 			tenure.Origin = cmp.Or(flow.DutyOrZero().Origin, "#"+strconv.FormatUint(flow.ID, 10))
 		}
 	}
@@ -72,7 +72,7 @@ func (b *Metadata) loseClosing(next *view.View, c int) bool {
 func (b *Metadata) relieve(next *view.View, c int) {
 	component := &b.Graph.Components[c]
 	tenure := next.Tenures[component.Name]
-	if component.Edge == shape.Effect && b.View.Mended() && lives(&next.Plan, tenure.Host) {
+	if component.Edge == shape.Effect && b.View.HasFormat3Rules() && lives(&next.Plan, tenure.Host) {
 		if flow := &b.Flows[b.Graph.Nodes[c].Outbox]; flow.Claimed > flow.Acked && flow.closing().Tenure == 0 {
 			flow.amend(func(d *record.Duty) {
 				d.Closing = record.Closing{Tenure: tenure.ID, Host: tenure.Host, Repeatable: component.Repeatable}
@@ -110,7 +110,7 @@ func (b *Metadata) relieveRetyped(next *view.View, k *Carry) {
 			continue
 		}
 		after := &k.Graph.Components[c]
-		retyped := after.Edge == shape.Effect && b.View.Mended() && !slices.Equal(b.Graph.TypesRead(old), k.Graph.TypesRead(c))
+		retyped := after.Edge == shape.Effect && b.View.HasFormat3Rules() && !slices.Equal(b.Graph.TypesRead(old), k.Graph.TypesRead(c))
 		if _, held := next.Tenures[b.Graph.Components[old].Name]; held && (retyped || k.Edit.Of(after.Name).Grown) {
 			b.relieve(next, old)
 		}

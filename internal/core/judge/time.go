@@ -44,7 +44,7 @@ func (b *Metadata) Beginning(c int) int64 {
 func (b *Metadata) added(c int) view.Noted {
 	node, account := b.Graph.Nodes[c], &b.Accounts[c]
 	_, placed := b.View.Plan.HostOf(c)
-	emitted := slices.ContainsFunc(b.Flows[node.Out:node.Out+node.Outs], func(f Flow) bool { return f.Head > 0 })
+	emitted := slices.ContainsFunc(b.Flows[node.Out:node.Out+node.Outs], func(f StreamProgress) bool { return f.Head > 0 })
 	if account.Version > 0 || emitted || placed && b.View.Plan.Program == b.View.Program {
 		return view.Noted{}
 	}

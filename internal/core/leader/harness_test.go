@@ -19,7 +19,7 @@ func looped(saved *ledger.Ledger) (*Leader, *streamServer) {
 	return openOn(m, set, saved)
 }
 
-func openOn(m *local.Member, set *peers.Set, saved *ledger.Ledger) (*Leader, *streamServer) {
+func openOn(m *local.Facts, set *peers.Set, saved *ledger.Ledger) (*Leader, *streamServer) {
 	l := &Leader{member: m, peers: set, clock: bodytime.New(m, set), saved: saved, speculative: ledger.NewSpeculative(saved, 1)}
 	l.indexed, l.unwatchDue = saved.Graph.Hash, timing.Never
 	return l, l.linkTo(set.Me)

@@ -27,7 +27,7 @@ import (
 
 // Leader is the part of a member that exists while it leads one term.
 type Leader struct {
-	member   *local.Member
+	member   *local.Facts
 	peers    *peers.Set
 	clock    *bodytime.Clock
 	election *election.Election
@@ -65,21 +65,21 @@ type Leader struct {
 	proposer
 	changes
 	reserver
-	lingerer
+	delayedAcks
 	feeds
-	entrance
+	sendQueue
 	limiter
 	returns
 	upkeep
 	troubleList
 	newsDesk
 	replanner
-	limp
+	commitStalls
 	reconfigurer
 }
 
 // New starts a term that Raft has just won.
-func New(m *local.Member, set *peers.Set, clock *bodytime.Clock, e *election.Election, adopt func(*view.View), term uint64) *Leader {
+func New(m *local.Facts, set *peers.Set, clock *bodytime.Clock, e *election.Election, adopt func(*view.View), term uint64) *Leader {
 	l := &Leader{member: m, peers: set, clock: clock, election: e, adopt: adopt, term: term, saved: m.Saved(), electedAt: m.Now, proposer: proposer{progressAt: m.Now}}
 	l.steward.InheritDoubts(m.View(), m.Replica.ReplicaID(), set.Unfit, set.KnowsUnfit)
 	return l
@@ -113,7 +113,7 @@ func (l *Leader) Open(overrules bool) {
 	l.openedIndex, l.peers.Me.LastStream = l.saved.Index, 0
 	l.upkeep = upkeep{expiredAt: m.Now, auditedAt: m.Now + timing.FirstAudit - timing.AuditInterval}
 	l.clock.Lead(l.speculative, l.term)
-	if !l.speculative.View.Mended() {
+	if !l.speculative.View.HasFormat3Rules() {
 		l.decide(record.Command{Rules: view.MendedRules, Overrules: overrules}, nil)
 	}
 	l.raise(version.Oldest, l.saved.Legacy())

@@ -40,7 +40,7 @@ func (l *Leader) recordShares() {
 	for _, link := range l.servers {
 		view, share := l.speculative.View, link.hello.Condition.DiskShare
 		// A hello without addresses is from before the host has declared anything.
-		if member := view.Member(link.host.Member); view.Mended() && member != nil && link.hello.Addrs != nil && member.DiskShare != share {
+		if member := view.Member(link.host.Member); view.HasFormat3Rules() && member != nil && link.hello.Addrs != nil && member.DiskShare != share {
 			l.decide(record.Command{Update: &record.Update{Name: member.Name, DiskShare: &share}}, nil)
 		}
 	}

@@ -12,7 +12,7 @@ import (
 // keptSenders is how many shelved senders of each pool a Body remembers.
 var keptSenders = [...]int{judge.AnonymousPool: 65_536, judge.LastingPool: judge.MaxNamedSenders, judge.BriefPool: 70_000}
 
-// pollSenders keeps between Tuning.Senders and twice as many in the Metadata, and the Shelf within its bounds.
+// pollSenders keeps between Tuning.Senders and twice as many in the Metadata, and the Storage within its bounds.
 // It appends at most one record of each kind in a round, so that the many senders of an old Body do not hold the loop.
 func (l *Leader) pollSenders() {
 	batch := l.member.Tuning.Senders

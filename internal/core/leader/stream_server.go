@@ -20,7 +20,7 @@ import (
 // streamServer is the leader's end of one member's leader stream.
 type streamServer struct {
 	*leaderstream.Stream
-	member *local.Member
+	member *local.Facts
 	leader *Leader
 	host   view.Host
 	hello  msg.Hello

@@ -124,7 +124,7 @@ func (l *Leader) savedTime() int64 { return l.clock.TimeFor(&l.saved.View.Clock,
 func (l *Leader) expire(stream int) uint64 {
 	gone := l.saved.Outlived(stream, l.savedTime())
 	id := l.saved.Flows[stream].ID
-	if gone > l.saved.Gone(stream) && slices.ContainsFunc(l.speculative.Flows, func(f judge.Flow) bool { return f.ID == id && f.Dropped < gone }) {
+	if gone > l.saved.Gone(stream) && slices.ContainsFunc(l.speculative.Flows, func(f judge.StreamProgress) bool { return f.ID == id && f.Dropped < gone }) {
 		l.decide(record.Command{Expire: []record.Expiry{{Flow: id, Through: gone}}}, nil)
 	}
 	return gone

@@ -28,7 +28,7 @@ type Stream struct {
 	// Told is what the leader has said of the path.
 	Told credit.Path
 
-	member *local.Member
+	member *local.Facts
 	peers  *peers.Set
 	// kind is that of the messages from this end.
 	kind uint64
@@ -43,7 +43,7 @@ type Stream struct {
 }
 
 // New makes one end of a leader stream, which sends messages of this kind.
-func New(m *local.Member, set *peers.Set, to *peers.Peer, kind, term, id uint64) *Stream {
+func New(m *local.Facts, set *peers.Set, to *peers.Peer, kind, term, id uint64) *Stream {
 	l := &Stream{member: m, peers: set, Peer: to, kind: kind, Term: term, ID: id}
 	l.broker.flight.Narrow()
 	return l

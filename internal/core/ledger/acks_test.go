@@ -12,7 +12,7 @@ import (
 func TestEachAcknowledgementOfARecordIsJudgedByItself(t *testing.T) {
 	r := newRig(t)
 	effect := r.Graph.Outbox("lamp")
-	for _, flows := range [][]judge.Flow{r.Flows, r.speculative.Flows} {
+	for _, flows := range [][]judge.StreamProgress{r.Flows, r.speculative.Flows} {
 		flows[graph.ErrorStream].Head, flows[graph.ErrorStream].Reader = 5, 9
 		flows[effect].Head, flows[effect].Claimed, flows[effect].Reader = 5, 5, 9
 	}

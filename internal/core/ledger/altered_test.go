@@ -39,7 +39,7 @@ func (log judgedLog) alter(t *testing.T, random *rand.Rand) {
 	place := random.IntN(len(log.Entries))
 	whole, disk := log.upTo(t, place)
 	lean, _ := log.upTo(t, place)
-	if !whole.View.Mended() { // Today's leaders propose nothing before they have brought in their rules.
+	if !whole.View.HasFormat3Rules() { // Today's leaders propose nothing before they have brought in their rules.
 		return
 	}
 	term := log.Entries[place].Term

@@ -71,7 +71,7 @@ func (l *Ledger) archive(k *judge.Carry) {
 		}
 		return drop
 	})
-	if l.put(archived, nil, wire.MustJSON(versions)); l.View.Mended() {
+	if l.put(archived, nil, wire.MustJSON(versions)); l.View.HasFormat3Rules() {
 		l.traceLineages(k, versions)
 	}
 }

@@ -91,7 +91,7 @@ var inboxTypes sync.Map
 func (l *Ledger) noticeTest(stream int) func(value []byte) bool {
 	g := l.Graph
 	switch {
-	case !g.TakesNotices(stream) || !l.View.Mended():
+	case !g.TakesNotices(stream) || !l.View.HasFormat3Rules():
 		return nil
 	case g.Language < version.FirstLanguage:
 		return shape.IsFormerNotice

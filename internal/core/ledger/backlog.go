@@ -287,7 +287,7 @@ func (l savedShelf) KeepDoubt(stream int, seq uint64) {
 	}
 	l.put(folder{doubtKeys, l.Flows[stream].ID}, numberKey(seq), value)
 	l.stockOf(stream).countDoubt(seq, value)
-	if l.View.Mended() {
+	if l.View.HasFormat3Rules() {
 		l.stockOf(stream).noteAttempt(found[0])
 	}
 }

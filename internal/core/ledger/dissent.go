@@ -24,7 +24,7 @@ func (l *Ledger) dissent(rec []byte, rejection *record.Rejection) {
 		l.firstRejection = rejection.Reason
 	}
 	command, _, _, _ := judge.ReadCommand(rec) // any other record brings no rules
-	if l.Dissent.Index == 0 && (l.View.Mended() || command.Rules != 0) {
+	if l.Dissent.Index == 0 && (l.View.HasFormat3Rules() || command.Rules != 0) {
 		l.Dissent = Dissent{Index: l.Index, Reason: rejection.Reason, Overruled: command.Overrules}
 	}
 }

@@ -38,7 +38,7 @@ func (t *Speculative) noteBulk(stream int, chunk *record.Chunk) {
 // LargestWaiting bounds the bytes of a stream's values, and gives the narrowest type that they may have.
 func (t *Speculative) LargestWaiting(stream int) (written string, largest int64) {
 	written, flow, savedHead := t.Graph.Streams[stream].Type, &t.Flows[stream], uint64(0)
-	if saved := slices.IndexFunc(t.saved.Flows, func(f judge.Flow) bool { return f.ID == flow.ID }); saved != graph.None {
+	if saved := slices.IndexFunc(t.saved.Flows, func(f judge.StreamProgress) bool { return f.ID == flow.ID }); saved != graph.None {
 		written, largest = t.saved.largestWaiting(saved)
 		savedHead = t.saved.Flows[saved].Head
 	}

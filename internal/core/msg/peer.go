@@ -133,7 +133,7 @@ type Ballot struct {
 	Load   int `json:"load,omitempty"`
 }
 
-// Accord is a member's part in settling whose state is right; see package accord.
+// Accord is a member's part in settling whose state is right; see package divergence.
 type Accord struct {
 	// Dissent and Overruled are those of its ledger.
 	Dissent   uint64 `json:"dissent,omitempty"`

@@ -28,7 +28,7 @@ type Set struct {
 	// Reach is what the member last announced of its own sessions.
 	Reach msg.Reach
 
-	member     *local.Member
+	member     *local.Facts
 	loopback   []looped
 	enclosures [][]byte
 	// distance holds until distanceDue.
@@ -36,7 +36,7 @@ type Set struct {
 }
 
 // NewSet returns an empty set.
-func NewSet(m *local.Member) *Set {
+func NewSet(m *local.Facts) *Set {
 	return &Set{member: m, Me: &Peer{Key: m.Key, Up: true, Boot: m.Self.Boot, Greeted: true}}
 }
 

@@ -106,7 +106,7 @@ func describeActions(l *ledger.Ledger, k *judge.Carry, plan handover.Plan) map[i
 
 func hasEmitted(l *ledger.Ledger, c int) bool {
 	node := l.Graph.Nodes[c]
-	return slices.ContainsFunc(l.Flows[node.Out:][:node.Outs], func(flow judge.Flow) bool { return flow.Head > 0 })
+	return slices.ContainsFunc(l.Flows[node.Out:][:node.Outs], func(flow judge.StreamProgress) bool { return flow.Head > 0 })
 }
 
 // describeSilences warns, by component, of new connections to kept components whose present value may not be known.

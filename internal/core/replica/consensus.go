@@ -209,7 +209,7 @@ func (r *Replica) applyWaiting() {
 		for _, entry := range request.Entries {
 			r.apply(entry)
 		}
-		r.urgent = r.urgent || r.ledger.View.Height != height || r.ledger.LastReserved() > reserved || !r.ledger.View.Mended()
+		r.urgent = r.urgent || r.ledger.View.Height != height || r.ledger.LastReserved() > reserved || !r.ledger.View.HasFormat3Rules()
 		r.respond(request.Responses)
 	}
 	r.finishChecks()
@@ -305,7 +305,7 @@ func (r *Replica) pollConsensus(now time.Duration) (next time.Duration) {
 	r.log.release(r.ledger.Index, needed)
 	// Raft can take a commit for told that a follower has dropped. The next entry mends that, but an upgrade
 	// appends none until every holder has applied the log.
-	upgrading := !r.ledger.View.Mended()
+	upgrading := !r.ledger.View.HasFormat3Rules()
 	return min(r.thrift.poll(now, r.meta.commit, r.transmit), r.pollCommits(now, probing), r.pollProbe(now, behind || probing || len(r.checks.waiting) > 0 || upgrading))
 }
 

@@ -28,7 +28,7 @@ type Check struct {
 	// Strays has the peers that have said that they stopped as old images.
 	Strays map[ident.Key]msg.Stray
 
-	member *local.Member
+	member *local.Facts
 	peers  *peers.Set
 	owner  Owner
 
@@ -42,7 +42,7 @@ type Check struct {
 }
 
 // New returns a Check that has heard from nobody.
-func New(m *local.Member, set *peers.Set, owner Owner) *Check {
+func New(m *local.Facts, set *peers.Set, owner Owner) *Check {
 	return &Check{Strays: map[ident.Key]msg.Stray{}, member: m, peers: set, owner: owner, roll: newRollCall(), keepsakes: map[ident.Key]*keepsake{}}
 }
 

@@ -54,8 +54,8 @@ func (h *farHost) Ask(question []byte) {
 // nothingElse answers for a leader that has nothing more, and never will.
 func nothingElse(r *Runner, question []byte) {
 	idle := &ledger.Speculative{Metadata: judge.Metadata{
-		View: &view.View{Plan: *r.Plan}, Graph: r.graph, Accounts: make([]judge.Account, len(r.units)),
-		Flows: make([]judge.Flow, len(r.graph.Streams)), Cursors: make([]uint64, len(r.graph.Edges)),
+		View: &view.View{Plan: *r.Plan}, Graph: r.graph, Accounts: make([]judge.ComponentProgress, len(r.units)),
+		Flows: make([]judge.StreamProgress, len(r.graph.Streams)), Cursors: make([]uint64, len(r.graph.Edges)),
 	}}
 	answer, _ := briefing.Source{Speculative: idle, Host: r.Host, Now: math.MaxInt64}.Answer(question)
 	r.Answered(answer)
@@ -96,8 +96,8 @@ func startFar(t *testing.T, source string, cacheBytes int) *farHost {
 	host := view.Host{Member: 1, Boot: 1}
 	plan := view.Plan{Epoch: 1, Hosts: []view.Host{host}, Placement: slices.Repeat([]byte{1}, len(graph.Nodes))}
 	saved := &ledger.Ledger{Metadata: judge.Metadata{
-		View: &view.View{Plan: plan}, Graph: graph, Accounts: slices.Repeat([]judge.Account{{Bytes: 1}}, len(graph.Nodes)),
-		Flows: make([]judge.Flow, len(graph.Streams)), Cursors: make([]uint64, len(graph.Edges)),
+		View: &view.View{Plan: plan}, Graph: graph, Accounts: slices.Repeat([]judge.ComponentProgress{{Bytes: 1}}, len(graph.Nodes)),
+		Flows: make([]judge.StreamProgress, len(graph.Streams)), Cursors: make([]uint64, len(graph.Edges)),
 	}}
 	h := &farHost{t: t}
 	h.Runner, err = New(Config{

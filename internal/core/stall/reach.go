@@ -40,7 +40,7 @@ func (f *search) findReach(c int) {
 
 func (f *search) hasEmitted(c int) bool {
 	first := f.Graph.Nodes[c].Out
-	return slices.ContainsFunc(f.log.Flows[first:first+len(f.Graph.Components[c].Ports)], func(flow judge.Flow) bool { return flow.Head > 0 })
+	return slices.ContainsFunc(f.log.Flows[first:first+len(f.Graph.Components[c].Ports)], func(flow judge.StreamProgress) bool { return flow.Head > 0 })
 }
 
 // beforeJoins marks the components whose values go on to one that reads several.

@@ -30,7 +30,7 @@ type Owner interface {
 // Router is a member's Env, with sessions added.
 type Router struct {
 	local.Env
-	member *local.Member
+	member *local.Facts
 	owner  Owner
 	// paths has the oldest direct sessions first, and those are the first choice for a tunnel.
 	paths    []*path
@@ -56,7 +56,7 @@ type path struct {
 }
 
 // New returns a Router over an Env that has no sessions yet.
-func New(m *local.Member, env local.Env, owner Owner) *Router {
+func New(m *local.Facts, env local.Env, owner Owner) *Router {
 	return &Router{Env: env, member: m, owner: owner}
 }
 

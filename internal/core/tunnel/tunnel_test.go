@@ -29,7 +29,7 @@ type node struct {
 	local.Env
 	*network
 	index  int
-	member *local.Member
+	member *local.Facts
 	router *Router
 	up     [size]bool
 	downs  int
@@ -53,7 +53,7 @@ func viewOf(members ...int) *view.View {
 func newNetwork(t *testing.T, seed uint64) *network {
 	w := &network{t: t, random: rand.New(rand.NewPCG(seed, 0)), env: &coretest.Env{}}
 	for i := range w.nodes {
-		n := &node{Env: w.env, network: w, index: i, member: &local.Member{Key: key(i), Self: view.Host{Member: view.MemberID(i + 1), Boot: 1}}}
+		n := &node{Env: w.env, network: w, index: i, member: &local.Facts{Key: key(i), Self: view.Host{Member: view.MemberID(i + 1), Boot: 1}}}
 		n.member.SetView(viewOf(0, 1, 2, 3))
 		n.router, w.nodes[i] = New(n.member, n, n), n
 	}

@@ -25,7 +25,7 @@ type View struct {
 	Recovery *Recovery `json:"recovery,omitempty"`
 	// Version says what members may write. It is 0 until a host with format 4 has led the Body.
 	Version version.Number `json:"version,omitempty"`
-	// Rules is MendedRules once the chain has said so, and 0 before. See Mended.
+	// Rules is MendedRules once the chain has said so, and 0 before. See HasFormat3Rules.
 	Rules int `json:"rules,omitempty"`
 	// Height counts the chain's records, and Head is the hash of the last.
 	Height uint64     `json:"height"`
@@ -339,10 +339,10 @@ func (v *View) EndOf(invite Invite) int64 {
 // MendedRules is the one value that View.Rules takes. Later versions add records and fields, and change no verdict.
 const MendedRules = 3
 
-// Mended reports whether records are judged by MendedRules. Those before the record that says so were written
+// HasFormat3Rules reports whether records are judged by MendedRules. Those before the record that says so were written
 // in format 1 or 2, and are judged as format 2 judged them, faults included: a replica that replays them
 // must come to the same state as one that had them in its checkpoint.
-func (v *View) Mended() bool { return v.Rules >= MendedRules }
+func (v *View) HasFormat3Rules() bool { return v.Rules >= MendedRules }
 
 // Place names a point in a Body's history. Two histories can have the same term at the same
 // index, but not under the same leader.

@@ -10,7 +10,7 @@ import (
 )
 
 func TestADrainHasItsCreditBeforeItsFirstStepIsSaved(t *testing.T) {
-	m := &local.Member{Tuning: local.Tuning{}.WithDefaults()}
+	m := &local.Facts{Tuning: local.Tuning{}.WithDefaults()}
 	set, w := peers.NewSet(m), New(m, nil, nil)
 	w.leaderStream = leaderstream.New(m, set, set.Me, 0, 1, 1)
 	w.leaderStream.Told = credit.Path{Drains: true}

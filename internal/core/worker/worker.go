@@ -25,7 +25,7 @@ import (
 
 // Worker runs the components that are placed on this member.
 type Worker struct {
-	member *local.Member
+	member *local.Facts
 	clock  *bodytime.Clock
 	// build is called off the loop.
 	build func(encoded []byte) (local.Program, error)
@@ -46,7 +46,7 @@ type Worker struct {
 }
 
 // New returns a Worker that runs nothing.
-func New(m *local.Member, clock *bodytime.Clock, build func(encoded []byte) (local.Program, error)) *Worker {
+func New(m *local.Facts, clock *bodytime.Clock, build func(encoded []byte) (local.Program, error)) *Worker {
 	return &Worker{member: m, clock: clock, build: build, keeping: keeping{keepsakes: keepsake.Box{}}}
 }
 

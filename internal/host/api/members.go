@@ -40,7 +40,7 @@ func (s *Server) invite(r *Request) (any, error) {
 	}
 	rec, err := access.OnLoop(r.Context(), r.Body, func(m *body.Member, done func(view.Invite, *body.Error)) {
 		rec := view.Invite{Secret: ident.Sum(invite.Secret), Expires: m.Time().Add(ttl).UnixNano(), Issuer: r.Grant.Issuer(), Remote: request.Remote}
-		if v := m.Status().View; v.Mended() {
+		if v := m.Status().View; v.HasFormat3Rules() {
 			rec.Epoch = v.Plan.Epoch
 		}
 		done(rec, nil)

@@ -33,7 +33,7 @@ func newPlaces() *places {
 	return &places{
 		streams: semaphore.NewWeighted(maxStreams), hooks: semaphore.NewWeighted(maxStreams),
 		largeHooks: semaphore.NewWeighted(maxLargeHooks), reports: semaphore.NewWeighted(maxReports),
-		lanes: lanes{open: map[errand]*lane{}}, desks: desks{open: map[deskKey]*desk{}},
+		lanes: lanes{open: map[errand]*sharedSender{}}, desks: desks{open: map[deskKey]*callWatcher{}},
 	}
 }
 

@@ -77,7 +77,7 @@ func margin(s body.Status) (survives int, advice string) {
 		return 0, fmt.Sprintf("bring back %s, or run `bodyline vouch` if no disk was restored or cloned", english.WordSeries(t.away, "or"))
 	case s.Vouchable && s.Disk == "" && len(roster.Holders) == 1 && len(s.View.Holders.Learners) > 0:
 		return 0, "get the standby running, or run `bodyline vouch` if no disk was restored or cloned"
-	case s.Vouchable && s.Disk == "" && len(t.unfit) > 0 && (s.Waits || !s.View.Mended()):
+	case s.Vouchable && s.Disk == "" && len(t.unfit) > 0 && (s.Waits || !s.View.HasFormat3Rules()):
 		return 0, fmt.Sprintf("see `bodyline status` on %s, or run `bodyline vouch` here to go on without the data there", english.WordSeries(t.unfit, "and"))
 	case s.Vouchable && s.Disk == "" && len(t.broken) > 0:
 		return 0, fmt.Sprintf("mend the disk of %s, or run `bodyline vouch` if no disk was restored or cloned", english.WordSeries(t.broken, "or"))

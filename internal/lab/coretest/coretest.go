@@ -63,9 +63,9 @@ func (*Env) Restart(error)                              {}
 func (*Env) Log(string, ...any)                         {}
 
 // Member returns a member without a disk or peers.
-func Member() (*local.Member, *peers.Set, *Env) {
+func Member() (*local.Facts, *peers.Set, *Env) {
 	env := &Env{SentTo: map[ident.Key]int{}}
-	m := &local.Member{Env: env, Tuning: local.Tuning{}.WithDefaults()}
+	m := &local.Facts{Env: env, Tuning: local.Tuning{}.WithDefaults()}
 	m.Blobs, _ = blob.Open(blob.Config{Owner: blobOwner{env: env}, Files: blob.Files{PieceBytes: m.Tuning.PieceBytes}}) // fails only with a disk
 	m.Unpack = &unpack.Set{Store: m.Blobs}
 	return m, peers.NewSet(m), env
@@ -102,7 +102,7 @@ func Storage() disk.Storage {
 }
 
 // Holder returns the only holder of a new Body. Its replica has not started.
-func Holder(t *testing.T) (*local.Member, *peers.Set) {
+func Holder(t *testing.T) (*local.Facts, *peers.Set) {
 	m, set, env := Member()
 	env.Clock, m.Now, m.Key = time.Hour, time.Hour, ident.Key{1}
 	storage, founder := Storage(), view.Member{Name: "a", Key: m.Key, Offers: []string{view.Storage}, Newest: version.Newest}

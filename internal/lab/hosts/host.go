@@ -19,7 +19,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
-	"github.com/hearthnet/bodyline/internal/core/accord"
+	"github.com/hearthnet/bodyline/internal/core/divergence"
 	"github.com/hearthnet/bodyline/internal/lab"
 )
 
@@ -241,7 +241,7 @@ func (h *Host) Crashes() []string {
 	defer h.mutex.Unlock()
 	log, _ := os.ReadFile(h.Dir + ".log")
 	for line := range strings.Lines(string(log[min(h.logRead, len(log)):])) {
-		if strings.Contains(line, accord.Differs) {
+		if strings.Contains(line, divergence.Differs) {
 			h.crashes = append(h.crashes, h.Name+" logged: "+line)
 		}
 	}

@@ -10,10 +10,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/accord"
 	"github.com/hearthnet/bodyline/internal/core/admission"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/divergence"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/shield"
 	"github.com/hearthnet/bodyline/internal/core/version"
@@ -348,7 +348,7 @@ func (p *process) Restart(err error) {
 // Log implements body.Env.
 func (p *process) Log(message string, attrs ...any) {
 	p.trace(p.name, message, attrs)
-	if message == accord.Differs && !p.suspect && !p.outsidePromises {
+	if message == divergence.Differs && !p.suspect && !p.outsidePromises {
 		p.fail("%s rejected a committed record: %v", p.name, attrs)
 	}
 	if message == shield.Bug {

@@ -1,0 +1,89 @@
+package access
+
+import (
+	"crypto/tls"
+	"encoding/binary"
+	"testing"
+
+	"github.com/hearthnet/bodyline"
+	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/internal/host/relay"
+	"github.com/hearthnet/bodyline/internal/lab/known"
+)
+
+func TestAnUnconfirmedMemberHasNoRightsUntilItIsKept(t *testing.T) {
+	t.Parallel()
+	pi := NewDevice(t, "pi").Found("storage")
+	laptop := NewDevice(t, "laptop").Join(pi, "", "--hold=false")
+	laptop.AwaitUp("pi")
+	stranger := NewDevice(t, "stranger").Join(laptop, "", "--hold=false")
+	stranger.AwaitUp("pi")
+	program := Write(t, "program.hcl", "input \"in\" { type = int }\noutput \"out\" { from = in }\n")
+	pi.Do("deploy", program)
+	token := Issue(t, stranger.Dir, "owner").Token
+	laptop.Kill()
+	pi.Do("remove", "laptop", "--shrink")
+	stranger.Await("the question", func(s bodyline.Status) bool { return len(s.Troubles) > 0 && len(s.Members) == 2 })
+
+	identity, err := client.Inspect(pi.Dir)
+	Must(t, err)
+	for _, as := range [][]string{{"--dir", stranger.Dir}, {"--token", token, "--addr", pi.Listen, "--key", identity.Key.String()}} {
+		for _, command := range [][]string{{"invite"}, {"token", "issue", "mine"}, {"deploy", program}, {"send", "in"}, {"recv", "out"}, {"backup", "-"}, {"remove", "pi"}} {
+			Expect(t, 1, "bodyline keep", "1", append(command, as...)...)
+		}
+	}
+	pi.Do("keep", "stranger")
+	stranger.Await("the answer", func(s bodyline.Status) bool { return len(s.Troubles) == 0 })
+	stranger.Send("in", "2")
+	Values(t, stranger.Dir, "out", "2")
+}
+
+func TestARemovedMemberLosesItsHomesRelay(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "the relay still serves the removed member") {
+		return
+	}
+	operator, hub := NewDevice(t, "relay"), NewDevice(t, "hub").Found("storage")
+	at := RelayOn(operator)
+	operator.Do("relay", "admit", Fetch[bodyline.Relays](t, "set", "relay", at.Relay, "--dir", hub.Dir).Relays[0].Home)
+	phone := NewDevice(t, "phone")
+	phone.Enrol(hub.Invite(), "")
+	identity, err := client.Inspect(phone.Dir)
+	Must(t, err)
+	hub.Do("remove", "phone", "--shrink")
+	hub.AwaitRelays()
+
+	last := identity.Views[0]
+	line, err := tls.Dial("tcp", at.Listen, &tls.Config{Certificates: []tls.Certificate{identity.Certificate}, NextProtos: []string{relay.Protocol}, InsecureSkipVerify: true})
+	Must(t, err)
+	defer line.Close()
+	Must(t, binary.Write(line, binary.BigEndian, relay.Hello{Body: last.Body, Pass: relay.Pass(last.Settings.RelaySecret, relay.Of(last)[0])}))
+	if signal, err := relay.ReadSignal(line); err == nil && signal.Kind == relay.Welcome {
+		t.Error("the relay still serves the removed member")
+	}
+}
+
+func TestAStolenHubLosesItsRightsWhileNoOtherMemberListens(t *testing.T) {
+	t.Parallel()
+	hub := NewDevice(t, "hub").Found("storage")
+	p := DialOnly(t, "p").Join(hub, "storage")
+	q := DialOnly(t, "q").Join(hub, "storage")
+	hub.HeldBy("hub", "p", "q")
+	p.AwaitUp("q")
+	p.Deploy("input \"in\" { type = int }\noutput \"out\" { from = in }\n")
+	p.Send("in", "1")
+	Expect(t, 1, "--strand", "", "remove", "hub", "--shrink", "--dir", p.Dir)
+	p.Do("remove", "hub", "--shrink", "--strand", "--keep", "q")
+	if Attempt(t, "", "invite", "--dir", hub.Dir, "--timeout", "20s").Status == 0 {
+		t.Error("the hub is still an owner")
+	}
+
+	hub.Kill()
+	p.Host.Stop()
+	addr := VacantAddr(t)
+	p.Run("--listen", addr)
+	q.Do("locate", "p", addr)
+	q.AwaitUp("p")
+	q.Send("in", "2")
+	Values(t, p.Dir, "out", "1", "2")
+}

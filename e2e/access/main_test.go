@@ -1,0 +1,9 @@
+package access
+
+import (
+	"testing"
+
+	"github.com/hearthnet/bodyline/e2e/harness"
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }

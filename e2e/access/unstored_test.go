@@ -1,0 +1,37 @@
+package access
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/hearthnet/bodyline"
+	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
+)
+
+func TestARevokedTokenCannotVouchAtMembersThatHaveOnlyLoggedThat(t *testing.T) {
+	a, b, c := HoldersWithSums(t)
+	stolen := Issue(t, a.Dir, "owner")
+	a.Kill()
+	b.Await("a plan without a", func(s bodyline.Status) bool { return s.Majority && s.Leader != "" && s.Leader != "a" })
+	c.Do("label", "stored=yes")
+	views, earlier := filepath.Join(c.Dir, hostdir.IdentityFolder, hostdir.BodiesFolder), filepath.Join(t.TempDir(), "views")
+	Eventually(t, "a copy of c's View", func() bool { return os.RemoveAll(earlier) == nil && os.CopyFS(earlier, os.DirFS(views)) == nil })
+	b.Do("token", "revoke", "owner")
+	KillTogether(b, c)
+	// That is c's folder if it dies between syncing the entry and storing its View.
+	Must(t, os.RemoveAll(views))
+	Must(t, os.Rename(earlier, views))
+
+	c.Run()
+	waits := func(s bodyline.Status) bool {
+		return strings.HasPrefix(s.Reason, "a rebooted, so the Body waits for b")
+	}
+	a.Reboot().Await("a wait", waits)
+	Expect(t, 1, "revoked", "", "vouch", "--token", stolen.Token, "--addr", stolen.Host.Addrs[0])
+	a.Await("the same wait", waits)
+	a.Do("vouch")
+	a.Await("a majority", HasMajority)
+}

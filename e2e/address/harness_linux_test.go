@@ -1,0 +1,3 @@
+package address
+
+var addressFaults = []string{"unplug", "kill", "pause", "cut", "stop"}

@@ -1,0 +1,104 @@
+package api
+
+import (
+	"fmt"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/hearthnet/bodyline"
+	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/known"
+)
+
+// See journal/bugs/call-repeats-after-rename.md.
+func TestACallEntersOnceThoughItIsRepeatedUnderANewName(t *testing.T) {
+	NeedCurl(t)
+	t.Parallel()
+	const source = `input %q {
+  type = { call = string, seats = int }
+  %s
+}
+input %q { type = { call = string, seats = int } }
+fold "sold" {
+  from  = [%[1]s, %[3]s]
+  start = 0
+  next  = state + value.seats
+  emit  = { call = value.call, sold = state }
+}
+output "tickets" {
+  from = sold
+  keep = "1h"
+}`
+	d := NewDevice(t, "pi").Found("storage")
+	app := Issue(t, d.Dir, "use")
+	post := func(route, token, key, content, want string) {
+		t.Helper()
+		answer, err := exec.CommandContext(t.Context(), "curl", "-sk", "--noproxy", "*", "-H", "Authorization: Bearer "+token, "-H", "Idempotency-Key: "+key,
+			"https://"+app.Host.Addrs[0]+"/v1/"+route, "--data-binary", content).Output()
+		if Must(t, err); !strings.Contains(string(answer), want) {
+			t.Errorf("%s gave %s, not %s", route, answer, want)
+		}
+	}
+	for _, edit := range [][3]string{{"order", "", "other"}, {"buy", `renamed_from = "order"`, "other"}, {"buy", "", "other"}, {"book", `renamed_from = "buy"`, "order"}} {
+		input := edit[0]
+		d.Deploy(fmt.Sprintf(source, input, edit[1], edit[2]))
+		post("call/"+input, app.Token, "a", `{"seats":2}`, `"sold":2}`)
+		if input != "buy" {
+			hook := Fetch[bodyline.Token](t, "token", "issue", input, "--role", "hook", "--dir", d.Dir)
+			post("hook/"+input, hook.Token, "b", `{"call":"","seats":10}`, "saved")
+		}
+	}
+	for range 2 { // The input that has taken the first name has keys and answers of its own.
+		post("call/order", app.Token, "a", `{"seats":2}`, `"sold":14}`)
+	}
+}
+
+func TestAKeyedWebhookEntersOnceThoughANewInputTakesItsName(t *testing.T) {
+	t.Parallel()
+	pi, laptop := WithLaptop(t)
+	hook := HookAt(laptop)
+	pi.Impose("link", "300ms") // The laptop hears of the deploy only once it has the request.
+	pi.Deploy(`input "back" {
+  type         = int
+  renamed_from = "in"
+}
+input "in" { type = int }
+output "out" { from = back }
+output "new" { from = in }`)
+	if status, content := postKeyedSeven(t, hook); status != 200 && status < 500 {
+		t.Errorf("the first try was answered %d: %s", status, content)
+	}
+	pi.Impose("link", "0ms")
+	Eventually(t, "the repeat is saved", func() bool { status, _ := postKeyedSeven(t, hook); return status == 200 })
+	pi.Send("in", "9")
+	Values(t, pi.Dir, "new", "7", "9")
+}
+
+// See journal/bugs/returning-input-forgets-keys.md.
+func TestARenamedInputThatReturnsBesideItsFirstNameKeepsItsKeys(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "the repeat entered again") {
+		return
+	}
+	const first, out = "input \"first\" { type = int }\noutput \"other\" { from = first }\n", "\noutput \"out\" { from = in }"
+	pi := NewDevice(t, "pi").Found("storage")
+	pi.Deploy(first)
+	pi.Deploy("input \"in\" {\n type = int\n renamed_from = \"first\"\n}" + out)
+	hook := HookAt(pi)
+	postKeyedSeven(t, hook)
+	Values(t, pi.Dir, "out", "7")
+	pi.Deploy(first)
+	pi.Deploy(first + `input "in" { type = int }` + out)
+	postKeyedSeven(t, hook)
+	pi.Send("in", "9")
+	if strings.TrimSpace(pi.Do("recv", "out", "--count", "1")) == "7" {
+		t.Error("the repeat entered again")
+	}
+}
+
+func postKeyedSeven(t *testing.T, hook Caller) (status int, content string) {
+	w := hook.Dial()
+	_, err := fmt.Fprintf(w, "POST /v1/hook/in?value=7&token=%s HTTP/1.1\r\nHost: body\r\nIdempotency-Key: a\r\n\r\n", hook.Token)
+	Must(t, err)
+	return w.Answer()
+}

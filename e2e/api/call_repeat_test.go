@@ -1,0 +1,179 @@
+package api
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/hearthnet/bodyline"
+	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/known"
+)
+
+func TestARepeatedCallGetsItsAnswerThoughItAlsoFailed(t *testing.T) {
+	t.Parallel()
+	NeedCurl(t)
+	d := NewDevice(t, "pi").Found("storage")
+	d.Deploy(`
+input "order" { type = { call = string, seats = int } }
+delay "later" {
+  from = order
+  for  = "1s"
+}
+filter "checked" {
+  from = later
+  when = 1 % value.seats < 0
+}
+output "news" {
+  from = [order, checked]
+  keep = "1h"
+}`)
+	// The answer lies behind many others, and the failure behind none.
+	earlier := make([]string, 3000)
+	for i := range earlier {
+		earlier[i] = fmt.Sprintf(`{"call":"%0200d","seats":1}`, i)
+	}
+	d.Send("order", earlier...)
+	app := Issue(t, d.Dir, "use")
+	expect := func(want int) {
+		t.Helper()
+		if status, got := app.CurlCall("key", 0); status != want {
+			t.Fatalf("got %d, %+v, and not %d", status, got, want)
+		}
+	}
+	app.CurlCall("key", 0)
+	Eventually(t, "the value has failed", func() bool {
+		return Fetch[bodyline.Traffic](t, "traffic", "--dir", d.Dir).Components["checked"].Failed == 1
+	})
+	for range 10 {
+		expect(200)
+	}
+	Succeed(t, "recv", "news", "--count", fmt.Sprint(len(earlier)+1), "--dir", d.Dir)
+	expect(422)
+}
+
+// See journal/bugs/repeated-call-changes-outcome.md.
+func TestACallThatFailsAndIsThenAnsweredHasOneOutcome(t *testing.T) {
+	NeedCurl(t)
+	if t.Parallel(); known.Bug(t, "the call gave 422, and its repeat 200") {
+		return
+	}
+	const source = `input "order" { type = { call = string, seats = int } }
+map "later" {
+  from = order
+  to   = value
+  %s
+}
+filter "checked" {
+  from = order
+  when = 1 %% value.seats < 0
+}
+output "news" {
+  from = [checked, later]
+  keep = "1h"
+}`
+	d := NewDevice(t, "pi").Found("storage")
+	d.Deploy(fmt.Sprintf(source, `needs = ["display"]`))
+	app := Issue(t, d.Dir, "use")
+	first, _ := app.CurlCall("key", 0)
+	d.Deploy(fmt.Sprintf(source, ""))
+	Eventually(t, "the answer", func() bool { return d.Traffic().Components["news"].Unacknowledged == 1 })
+	if again, _ := app.CurlCall("key", 0); first != 504 && again != first {
+		t.Errorf("the call gave %d, and its repeat %d", first, again)
+	}
+}
+
+// See journal/bugs/call-misses-a-twins-failure.md.
+func TestACallGetsItsFailureInAJoinThatHasATwin(t *testing.T) {
+	t.Parallel()
+	NeedCurl(t)
+	d := NewDevice(t, "pi").Found("storage")
+	d.Deploy(`input "order" { type = { call = string, seats = int } }
+input "walk_in" { type = { call = string, seats = int } }
+map "share" {
+  from = [order, walk_in]
+  to   = { call = value.call, each = 1 % value.seats }
+}
+output "tickets" {
+  from = share
+  keep = "1h"
+}
+variable "logging" { start = true }
+gate "log" {
+  from = share
+  by   = logging
+  emit = value.each
+}
+output "logged" { from = log }`)
+	app := Issue(t, d.Dir, "use")
+	for try := range 2 {
+		if status, _ := app.CurlCall("key", 0); status != 422 {
+			t.Fatalf("try %d gave %d", try+1, status)
+		}
+	}
+}
+
+func TestACallGetsItsFailureThoughItsInputWasRenamedToo(t *testing.T) {
+	t.Parallel()
+	const source = `input %[1]q {
+  type = { call = string, seats = int }
+  %[3]s
+}
+map %[2]q {
+  from = %[1]s
+  to   = { call = value.call, each = 1 %% value.seats }
+  %[4]s
+}
+output "tickets" {
+  from = %[2]s
+  keep = "1h"
+}`
+	NeedCurl(t)
+	d := NewDevice(t, "pi").Found("storage")
+	d.Deploy(fmt.Sprintf(source, "order", "first", "", `needs = ["display"]`))
+	app, statuses := Issue(t, d.Dir, "use"), make(chan int, 1)
+	go func() {
+		status, _ := app.CurlCall("a", 0)
+		statuses <- status
+	}()
+	Eventually(t, "the call's value", func() bool { return d.Traffic().Components["first"].Waiting == 1 })
+	d.Deploy(fmt.Sprintf(source, "booking", "second", `renamed_from = "order"`, `renamed_from = "first"`))
+	if status := <-statuses; status != 422 {
+		t.Errorf("the call that waited gave %d", status)
+	}
+}
+
+func TestARepeatedCallGetsItsFailureAfterSeveralRenames(t *testing.T) {
+	t.Parallel()
+	callThroughRenames(t, 3, "30s")
+}
+
+// See journal/bugs/call-misses-renamed-failure.md.
+func TestARepeatedCallGetsItsFailureUnderANameThatNoKeptProgramHas(t *testing.T) {
+	NeedCurl(t)
+	if t.Parallel(); !known.Bug(t, "renames the call gave 504") {
+		callThroughRenames(t, 21, "5s")
+	}
+}
+
+func callThroughRenames(t *testing.T, renames int, timeout string) {
+	const source = `input "order" { type = { call = string, seats = int } }
+map "priced%[1]d" {
+  from = order
+  to   = { call = value.call, each = 1 %% value.seats }
+  %[2]s
+}
+output "tickets" {
+  from = priced%[1]d
+  keep = "1h"
+}`
+	NeedCurl(t)
+	d := NewDevice(t, "pi").Found("storage")
+	app, former := Issue(t, d.Dir, "use"), ""
+	for n := range renames + 1 {
+		d.Deploy(fmt.Sprintf(source, n, former))
+		if status, _ := app.CurlCallWithin(timeout, "a", 0); status != 422 {
+			t.Fatalf("after %d renames the call gave %d", n, status)
+		}
+		former = fmt.Sprintf(`renamed_from = "priced%d"`, n)
+	}
+}

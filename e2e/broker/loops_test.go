@@ -1,0 +1,226 @@
+package broker
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hearthnet/bodyline"
+	. "github.com/hearthnet/bodyline/e2e/harness"
+)
+
+// answering is a program that reads NAME/# and answers each reading at a topic, at four times its length.
+func answering(name, topic string) string {
+	return fmt.Sprintf(`mqtt_in "%[1]s" {
+		  topic   = "%[1]s/#"
+		  payload = string
+		}
+		filter "%[1]s_readings" {
+		  from  = %[1]s
+		  when  = startswith(value, "reading")
+		  needs = ["display"]
+		}
+		mqtt_out "%[1]s_answers" {
+		  from    = %[1]s_readings
+		  topic   = %[2]q
+		  payload = upper("${value}${value}${value}${value}")
+		}
+		`, name, topic)
+}
+
+// journal/bugs/broker-output-waits-for-itself.md
+func TestAFullBodyDrainsThoughItsAnswersAreLongerAndComeBack(t *testing.T) {
+	t.Parallel()
+	for name, routes := range map[string][][2]string{
+		"own topic":           {{"home", "home/lamp"}},
+		"each other's topics": {{"home", "shed/lamp"}, {"shed", "home/lamp"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := OpenBrokerHosts(t, 1)[0]
+			Succeed(t, "offer", "storage", "--dir", h.Dir)
+			var program strings.Builder
+			for _, r := range routes {
+				program.WriteString(answering(r[0], r[1]))
+			}
+			Succeed(t, "deploy", "--dir", h.Dir, Write(t, "home.hcl", program.String()))
+			lamp, sensor := ConnectWire(t, h.Addr, Lasting("lamp")), ConnectWire(t, h.Addr, &packets.Connect{})
+			lamp.Subscribe("+/lamp", 1)
+			const count = 600
+			reading := "reading " + strings.Repeat("x", 8000)
+			for n := range count {
+				sensor.Publish(routes[n%len(routes)][0]+"/hall", reading, false)
+			}
+			Succeed(t, "set", "limit", "4MiB", "--dir", h.Dir)
+			Succeed(t, "offer", "storage,display", "--dir", h.Dir)
+			for range count {
+				p := NextPacket[*packets.Publish](lamp)
+				if string(p.Payload) != strings.Repeat(strings.ToUpper(reading), 4) {
+					t.Fatalf("got %.100q on %s, want an answer", p.Payload, p.Topic)
+				}
+				lamp.Send(&packets.Puback{PacketID: p.PacketID})
+			}
+		})
+	}
+}
+
+func TestAnOutputWaitsForAFullInputThatDoesNotLeadBackToIt(t *testing.T) {
+	t.Parallel()
+	h := OpenBrokerHosts(t, 1)[0]
+	Succeed(t, "offer", "storage", "--dir", h.Dir)
+	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "album.hcl", `input "photos" { type = string }
+		mqtt_out "publish" {
+		  from  = photos
+		  topic = "photos"
+		  needs = ["display"]
+		}
+		mqtt_in "heard" {
+		  topic   = "photos"
+		  payload = string
+		}
+		output "album" { from = heard }`))
+	photo, camera := strings.Repeat("x", 8000), ConnectWire(t, h.Addr, &packets.Connect{})
+	for range 200 {
+		camera.Publish("photos", photo, false)
+	}
+	Expect(t, 0, "saved", strings.Repeat(fmt.Sprintf("%q\n", photo), 100), "send", "photos", "--dir", h.Dir)
+	Succeed(t, "set", "limit", "2MiB", "--dir", h.Dir)
+	Succeed(t, "offer", "storage,display", "--dir", h.Dir)
+	Expect(t, 0, "its next message waits", "", "recv", "errors", "--count", "1", "--dir", h.Dir)
+}
+
+// Each reading grows at each of two topics, and its answer comes back to the first input, where the filter ends it.
+func TestAFullBodyLosesNothingInALoopThatEndsByItself(t *testing.T) {
+	t.Parallel()
+	h := OpenBrokerHosts(t, 1)[0]
+	Succeed(t, "offer", "storage", "--dir", h.Dir)
+	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "home.hcl", answering("home", "mid")+`mqtt_in "mid" {
+		  topic   = "mid"
+		  payload = string
+		}
+		mqtt_out "lamp" {
+		  from    = mid
+		  topic   = "home/lamp"
+		  payload = "${value}${value}"
+		}`))
+	lamp, sensor := ConnectWire(t, h.Addr, Lasting("lamp")), ConnectWire(t, h.Addr, &packets.Connect{})
+	lamp.Subscribe("home/lamp", 1)
+	const count = 600
+	reading := func(n int) string { return fmt.Sprintf("reading %4000d", n) }
+	for n := range count {
+		sensor.Publish("home/hall", reading(n), false)
+	}
+	Succeed(t, "set", "limit", "2MiB", "--dir", h.Dir)
+	Succeed(t, "offer", "storage,display", "--dir", h.Dir)
+	for n := range count {
+		p := NextPacket[*packets.Publish](lamp)
+		if string(p.Payload) != strings.Repeat(strings.ToUpper(reading(n)), 8) {
+			t.Fatalf("got %.30q, want the answer to reading %d", strings.Fields(string(p.Payload)), n)
+		}
+		if n == 0 {
+			time.Sleep(time.Second) // The lamp falls behind by more than its own part.
+		}
+		lamp.Send(&packets.Puback{PacketID: p.PacketID})
+	}
+}
+
+func TestANewLeaderGivesAGrowingLoopNoMoreRoom(t *testing.T) {
+	t.Parallel()
+	h := OpenBrokerHosts(t, 1)[0]
+	Succeed(t, "set", "limit", "1MiB", "--dir", h.Dir)
+	program := "mqtt_in \"in\" {\n topic = \"loop\"\n payload = string\n}\n"
+	for _, name := range []string{"one", "other"} {
+		program += fmt.Sprintf("mqtt_out %q {\n from = in\n topic = \"loop\"\n}\n", name)
+	}
+	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "loop.hcl", program))
+	ConnectWire(t, h.Addr, &packets.Connect{}).Publish("loop", strings.Repeat("x", 8000), false)
+	settled := func() (stored int64) {
+		for before := int64(-1); stored != before; {
+			time.Sleep(time.Second)
+			before, stored = stored, Fetch[bodyline.Traffic](t, "traffic", "--dir", h.Dir).StoredBytes
+		}
+		return stored
+	}
+	Expect(t, 0, "keeps adding", "", "recv", "errors", "--count", "1", "--dir", h.Dir)
+	first := settled()
+	h.Kill()
+	h.Serve(t)
+	if then := settled(); then > first+2<<20 {
+		t.Fatalf("a restart let the loop grow from %d to %d bytes", first, then)
+	}
+}
+
+func TestABacklogOfSmallValuesGivesAGrowingLoopNoMoreRoom(t *testing.T) {
+	t.Parallel()
+	h := OpenBrokerHosts(t, 1)[0]
+	Succeed(t, "offer", "storage", "--dir", h.Dir)
+	program := answering("home", "home/lamp") + `filter "pictures" {
+		  from  = home
+		  when  = startswith(value, "picture")
+		  needs = ["display"]
+		}
+		`
+	for _, name := range []string{"hall", "kitchen"} {
+		program += fmt.Sprintf("mqtt_out %q {\n from = pictures\n topic = \"home/screen\"\n}\n", name)
+	}
+	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "loop.hcl", program))
+	sensor := ConnectWire(t, h.Addr, &packets.Connect{})
+	for range 100 {
+		for range 50 {
+			sensor.Send(&packets.Publish{Topic: "home/hall", Payload: []byte("reading")})
+		}
+		sensor.Publish("home/hall", "picture"+strings.Repeat("x", 20_000), false)
+	}
+	Succeed(t, "set", "limit", "1MiB", "--dir", h.Dir)
+	Succeed(t, "offer", "storage,display", "--dir", h.Dir)
+	Expect(t, 0, "keeps adding", "", "recv", "errors", "--count", "1", "--dir", h.Dir)
+	time.Sleep(3 * time.Second) // A loop that is only slowed would go on.
+	if stored := Fetch[bodyline.Traffic](t, "traffic", "--dir", h.Dir).StoredBytes; stored > 20<<20 {
+		t.Fatalf("the loop has grown to %d MiB", stored>>20)
+	}
+}
+
+func TestJobsThatWentRoundBeforeTheBodyFilledAreFinished(t *testing.T) {
+	t.Parallel()
+	h := OpenBrokerHosts(t, 1)[0]
+	Succeed(t, "offer", "storage", "--dir", h.Dir)
+	Succeed(t, "set", "limit", "4MiB", "--dir", h.Dir)
+	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "jobs.hcl", `input "new" { type = { n = int, text = string } }
+		mqtt_out "first" {
+		  from  = new
+		  topic = "jobs/0"
+		  needs = ["display"]
+		}
+		mqtt_in "jobs" {
+		  topic   = "jobs/#"
+		  payload = { n = int, text = string }
+		}
+		filter "open" {
+		  from = jobs
+		  when = value.n < 4
+		}
+		mqtt_out "out" {
+		  from    = open
+		  topic   = "jobs/${value.n + 1}"
+		  payload = { n = value.n + 1, text = value.n == 3 ? "`+strings.Repeat("x", 8000)+`" : "" }
+		}
+		fold "answers" {
+		  from  = jobs
+		  start = 0
+		  next  = value.n == 4 ? state + 1 : state
+		}
+		filter "all" {
+		  from = answers
+		  when = value == 3000
+		}
+		output "done" { from = all }`))
+	const count = 3000
+	Expect(t, 0, "saved", strings.Repeat(`{"n":0,"text":""}`+"\n", count), "send", "new", "--dir", h.Dir)
+	Succeed(t, "offer", "storage,display", "--dir", h.Dir)
+	if got := Start(t, "recv", "done", "--dir", h.Dir).Line(); got != fmt.Sprint(count) {
+		t.Fatalf("got %s, want %d", got, count)
+	}
+}

@@ -1,0 +1,142 @@
+package broker
+
+import (
+	"runtime"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hearthnet/bodyline"
+	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/known"
+)
+
+// journal/bugs/broker-outage-keeps-old-command.md
+func TestACommandsWaitForALeaderCountsTowardsItsExpiry(t *testing.T) {
+	t.Parallel()
+	hosts := OpenBrokerHosts(t, 3)
+	Succeed(t, "deploy", "--dir", hosts[0].Dir, Write(t, "door.hcl", expiringLock))
+	AwaitWhole(t, hosts)
+	lock, phone := ConnectWire(t, hosts[2].Addr, Lasting("lock")), ConnectWire(t, hosts[2].Addr, &packets.Connect{})
+	lock.Subscribe("lock", 0)
+	hosts[0].Signal(syscall.SIGSTOP)
+	hosts[1].Signal(syscall.SIGSTOP)
+	time.Sleep(3 * time.Second) // If the third host led, it has resigned by now.
+	phone.Send(&packets.Publish{Topic: "phone", Payload: []byte("unlock")})
+	Must(t, phone.Conn.Close())
+	time.Sleep(6 * time.Second)
+	hosts[0].Signal(syscall.SIGCONT)
+	hosts[1].Signal(syscall.SIGCONT)
+	ConnectWire(t, hosts[2].Addr, &packets.Connect{}).Publish("phone", "ring", false)
+	lock.Expect("lock", "ring")
+}
+
+const expiringLock = `mqtt_in "phone" {
+	  topic   = "phone"
+	  payload = string
+	}
+	mqtt_out "lock" {
+	  from   = phone
+	  topic  = "lock"
+	  expiry = "5s"
+	}`
+
+// unlockAtAPausedHost has a command wait past its expiry. The phone sends these packets just before the host wakes.
+func unlockAtAPausedHost(t *testing.T, later ...packets.Packet) {
+	h := OpenBrokerHosts(t, 1)[0]
+	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "door.hcl", expiringLock))
+	lock, phone := ConnectWire(t, h.Addr, Lasting("lock")), ConnectWire(t, h.Addr, &packets.Connect{})
+	lock.Subscribe("lock", 0)
+	h.Signal(syscall.SIGSTOP)
+	time.Sleep(time.Second) // Its threads stop one by one.
+	phone.Send(&packets.Publish{Topic: "phone", Payload: []byte("unlock"), QoS: 1, PacketID: 1})
+	time.Sleep(6 * time.Second)
+	for _, packet := range later {
+		phone.Send(packet)
+	}
+	h.Signal(syscall.SIGCONT)
+	NextPacket[*packets.Puback](phone)
+	phone.Publish("phone", "ring", false)
+	lock.Expect("lock", "ring")
+}
+
+func TestACommandsWaitAtAPausedHostCountsTowardsItsExpiry(t *testing.T) {
+	if t.Parallel(); runtime.GOOS != "linux" {
+		t.Skip("only Linux dates a connection's last byte")
+	}
+	unlockAtAPausedHost(t)
+}
+
+func TestALaterPacketDoesNotMakeAnUnreadCommandNew(t *testing.T) {
+	if t.Parallel(); !known.Bug(t, `got "unlock"`) {
+		unlockAtAPausedHost(t, &packets.Publish{Topic: "battery"})
+	}
+}
+
+func TestACommandsWaitBehindOtherClientsCountsTowardsItsExpiry(t *testing.T) {
+	t.Parallel()
+	hosts := OpenBrokerHosts(t, 3)
+	Succeed(t, "deploy", "--dir", hosts[0].Dir, Write(t, "door.hcl", expiringLock))
+	AwaitWhole(t, hosts)
+	lock, phone := ConnectWire(t, hosts[2].Addr, Lasting("lock")), ConnectWire(t, hosts[2].Addr, &packets.Connect{})
+	lock.Subscribe("lock", 0)
+	var cameras []*WireClient
+	for range 10 {
+		cameras = append(cameras, ConnectWire(t, hosts[2].Addr, &packets.Connect{}))
+	}
+	hosts[0].Kill()
+	hosts[1].Kill()
+	for _, camera := range cameras {
+		camera.Send(&packets.Publish{Topic: "picture", Payload: make([]byte, 1<<20)})
+	}
+	time.Sleep(time.Second) // The pictures take all of the host's credit.
+	phone.Send(&packets.Publish{Topic: "phone", Payload: []byte("unlock")})
+	time.Sleep(6 * time.Second)
+	hosts[0].Serve(t)
+	hosts[1].Serve(t)
+	AwaitWhole(t, hosts)
+	phone.Publish("phone", "ring", false)
+	lock.Expect("lock", "ring")
+}
+
+// keepAfterAPause has a reading wait at a paused host. That wait is measured too roughly to sort a history by.
+func keepAfterAPause(t *testing.T, program string) {
+	h := OpenBrokerHosts(t, 1)[0]
+	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "meter.hcl", "mqtt_in \"meter\" {\n topic = \"meter\"\n payload = int\n}\n"+program))
+	meter := ConnectWire(t, h.Addr, &packets.Connect{})
+	h.Signal(syscall.SIGSTOP)
+	time.Sleep(time.Second) // Its threads stop one by one.
+	meter.Send(&packets.Publish{Topic: "meter", Payload: []byte("1")})
+	time.Sleep(3 * time.Second)
+	woken := time.Now()
+	h.Signal(syscall.SIGCONT)
+	Eventually(t, "the reading kept", func() bool { return Fetch[bodyline.Traffic](t, "traffic", "--dir", h.Dir).Components["kept"].In == 1 })
+	if early := woken.Sub(Fetch[bodyline.Point](t, "query", "kept", "--dir", h.Dir).Time); early > 2*time.Second {
+		t.Fatalf("the reading is dated before it entered, by %v", early)
+	}
+}
+
+func TestAHistoryDatesAReadingThatWaitedAtItsHostByItsEntry(t *testing.T) {
+	t.Parallel()
+	keepAfterAPause(t, `input "other" { type = int }
+		merge "both" { from = [meter, other] }
+		history "kept" { from = both }`)
+}
+
+func TestAHistoryBehindAJoinAndATimerDatesSuchAReadingByItsEntry(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux dates what lies unread")
+	}
+	if t.Parallel(); known.Bug(t, "dated before it entered") {
+		return
+	}
+	keepAfterAPause(t, `input "other" { type = int }
+		merge "both" { from = [meter, other] }
+		delay "later" {
+		  from = both
+		  for  = "10ms"
+		}
+		history "kept" { from = later }`)
+}

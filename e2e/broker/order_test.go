@@ -1,0 +1,188 @@
+package broker
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/known"
+)
+
+// See journal/bugs/broker-outputs-swap.md.
+
+// switchLamp has a source called motion say true, true and false, ten times, to one output for ON and one for OFF.
+func switchLamp(t *testing.T, source string, say func(*BrokerHost)) {
+	h := OpenBrokerHosts(t, 1)[0]
+	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "lamp.hcl", source+`
+		route "r" {
+		  from  = motion
+		  ports = { moving = value }
+		}
+		mqtt_out "on" {
+		  from    = r.moving
+		  topic   = "lamp"
+		  payload = "ON"
+		}
+		mqtt_out "off" {
+		  from    = r.other
+		  topic   = "lamp"
+		  payload = "OFF"
+		}`))
+	lamp := ConnectWire(t, h.Addr, Lasting("lamp"))
+	lamp.Subscribe("lamp", 0)
+	say(h)
+	for range 10 {
+		lamp.Expect("lamp", "ON")
+		lamp.Expect("lamp", "ON")
+		lamp.Expect("lamp", "OFF")
+	}
+}
+
+func TestTwoOutputsOfOneSensorKeepItsOrder(t *testing.T) {
+	t.Parallel()
+	switchLamp(t, "mqtt_in \"motion\" {\n topic = \"m\"\n payload = bool\n}", func(h *BrokerHost) {
+		_, err := io.WriteString(ConnectWire(t, h.Addr, &packets.Connect{}).Conn, strings.Repeat("\x30\x08\x00\x01m\x00true"+"\x30\x08\x00\x01m\x00true"+"\x30\x09\x00\x01m\x00false", 10))
+		Must(t, err)
+	})
+}
+
+func TestTwoOutputsKeepTheOrderOfOneBatchFromAnotherSource(t *testing.T) {
+	t.Parallel()
+	switchLamp(t, `input "motion" { type = bool }`, func(h *BrokerHost) {
+		Expect(t, 0, "saved", strings.Repeat("true\ntrue\nfalse\n", 10), "send", "motion", "--dir", h.Dir)
+	})
+}
+
+func TestTwoOutputsKeepTheOrderOfOneBatchBehindAJoin(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "on lamp, want") {
+		return
+	}
+	switchLamp(t, `input "hall" { type = bool }
+		input "porch" { type = bool }
+		merge "motion" { from = [hall, porch] }`, func(h *BrokerHost) {
+		Expect(t, 0, "saved", strings.Repeat("true\ntrue\nfalse\n", 10), "send", "hall", "--dir", h.Dir)
+	})
+}
+
+func TestABacklogHoldsUpNoOutputOfItsSourceOnAnotherTopic(t *testing.T) {
+	t.Parallel()
+	h := OpenBrokerHosts(t, 1)[0]
+	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "siren.hcl", `mqtt_in "in" {
+		  topic   = "m"
+		  payload = bool
+		}
+		route "r" {
+		  from  = in
+		  ports = { smoke = value }
+		}
+		mqtt_out "log" {
+		  from    = r.other
+		  topic   = "out/log"
+		  payload = "`+strings.Repeat("x", 2000)+`"
+		}
+		mqtt_out "siren" {
+		  from  = r.smoke
+		  topic = "out/siren"
+		}`))
+	panel := ConnectWire(t, h.Addr, Lasting("panel"))
+	panel.Subscribe("out/+", 0)
+	const backlog = 400
+	_, err := io.WriteString(panel.Conn, strings.Repeat("\x30\x09\x00\x01m\x00false", backlog)+"\x30\x08\x00\x01m\x00true")
+	Must(t, err)
+	for range backlog {
+		if NextPacket[*packets.Publish](panel).Topic == "out/siren" {
+			return
+		}
+	}
+	t.Fatal("the siren waited for the whole backlog")
+}
+
+func TestTwoOutputsWhoseTopicsVaryKeepTheOrderOfALongBurst(t *testing.T) {
+	t.Parallel()
+	h := OpenBrokerHosts(t, 1)[0]
+	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "lamps.hcl", `input "in" { type = int }
+		route "r" {
+		  from  = in
+		  ports = { few = value % 5 == 0 }
+		}
+		mqtt_out "on" {
+		  from  = r.few
+		  topic = "lamp/${value % 3}"
+		}
+		mqtt_out "off" {
+		  from  = r.other
+		  topic = "lamp/${value % 3}"
+		}`))
+	lamp := ConnectWire(t, h.Addr, Lasting("lamp"))
+	lamp.Subscribe("lamp/0", 0)
+	const count = 200
+	var burst strings.Builder
+	for n := range count {
+		fmt.Fprintln(&burst, n)
+	}
+	Expect(t, 0, "saved", burst.String(), "send", "in", "--dir", h.Dir)
+	for n := 0; n < count; n += 3 {
+		lamp.Expect("lamp/0", fmt.Sprint(n))
+	}
+}
+
+func TestAnOutputWaitsForAnOlderValueOnItsWayToAnother(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "on lamp, want") {
+		return
+	}
+	h := OpenBrokerHosts(t, 1)[0]
+	Succeed(t, "offer", "storage", "--dir", h.Dir)
+	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "lamp.hcl", `input "motion" { type = bool }
+		route "r" {
+		  from  = motion
+		  ports = { moving = value }
+		}
+		mqtt_out "on" {
+		  from  = r.moving
+		  topic = "lamp"
+		  needs = ["display"]
+		}
+		mqtt_out "off" {
+		  from  = r.other
+		  topic = "lamp"
+		}`))
+	lamp := ConnectWire(t, h.Addr, Lasting("lamp"))
+	lamp.Subscribe("lamp", 0)
+	Expect(t, 0, "saved", "true\nfalse\n", "send", "motion", "--dir", h.Dir)
+	time.Sleep(2 * time.Second)
+	Succeed(t, "offer", "storage,display", "--dir", h.Dir)
+	lamp.Expect("lamp", "true")
+	lamp.Expect("lamp", "false")
+}
+
+// Among so many outputs, the two with hundreds of topics are wide, and the third is not.
+func TestOutputsWithVeryManyTopicsKeepTheOrderOfOneThatTheyShare(t *testing.T) {
+	t.Parallel()
+	h := OpenBrokerHosts(t, 1)[0]
+	program := `input "in" { type = int }
+		route "r" {
+		  from  = in
+		  ports = { none = value < 0, few = value % 15 == 0, even = value % 15 != 0 && value % 2 == 0 }
+		}`
+	for n, port := range append(slices.Repeat([]string{"none"}, 100), "few", "even", "other") {
+		program += fmt.Sprintf("\nmqtt_out \"out%d\" {\n from = r.%s\n topic = value %% 3 == 0 ? \"lamp\" : \"lamp/${value}\"\n}", n, port)
+	}
+	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "lamps.hcl", program))
+	lamp := ConnectWire(t, h.Addr, Lasting("lamp"))
+	lamp.Subscribe("lamp", 0)
+	const count = 900
+	var burst strings.Builder
+	for n := range count {
+		fmt.Fprintln(&burst, n)
+	}
+	Expect(t, 0, "saved", burst.String(), "send", "in", "--dir", h.Dir)
+	for n := 0; n < count; n += 3 {
+		lamp.Expect("lamp", fmt.Sprint(n))
+	}
+}

@@ -1,0 +1,77 @@
+package broker
+
+import (
+	"bytes"
+	"crypto/pbkdf2"
+	"crypto/sha512"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/core/record"
+)
+
+// backedUpUser returns what a backup shows of an MQTT user.
+func backedUpUser(t *testing.T, h *BrokerHost, name string) (user record.BrokerUser) {
+	t.Helper()
+	file := filepath.Join(t.TempDir(), "backup")
+	Succeed(t, "backup", file, "--dir", h.Dir)
+	content := []byte(Read(t, file))
+	at := bytes.Index(content, fmt.Appendf(nil, `{"name":%q,"hash"`, name))
+	if at < 0 {
+		t.Fatalf("the backup has no user named %s", name)
+	}
+	Must(t, json.NewDecoder(bytes.NewReader(content[at:])).Decode(&user))
+	return user
+}
+
+func TestABackupHasOnlyStrongHashesAndEveryBrokerHostAQuickOne(t *testing.T) {
+	t.Parallel()
+	first := BrokerHosts(t, 1)[0]
+	check := func(h *BrokerHost) {
+		t.Helper()
+		for _, name := range []string{"typed", "imported"} {
+			for _, try := range []string{"Glow", "glow", "", "glow"} {
+				if code := NextPacket[*packets.Connack](DialWire(t, h.Addr, As(name, try, ""))).ReasonCode; (code == 0) != (try == "glow") {
+					t.Fatalf("%s with %q got %#x", name, try, code)
+				}
+			}
+		}
+	}
+	awaitSeals := func(h *BrokerHost, count int) {
+		t.Helper()
+		for _, name := range []string{"typed", "imported"} {
+			Eventually(t, fmt.Sprintf("%s have a strong hash and %d seals", name, count), func() bool {
+				user := backedUpUser(t, h, name)
+				return strings.HasPrefix(user.Hash, "$argon2id$v=19$m=19456,t=2,") && len(user.Seals) == count
+			})
+		}
+	}
+	salt, text := []byte("twelve bytes"), base64.StdEncoding.EncodeToString
+	sum, err := pbkdf2.Key(sha512.New, "glow", salt, 101, sha512.Size)
+	Must(t, err)
+	weak := Write(t, "passwords", "imported:$7$101$"+text(salt)+"$"+text(sum))
+	Succeed(t, "mqtt", "import", "--passwords", weak, "--dir", first.Dir)
+	Expect(t, 0, "Saved", "glow\n", "mqtt", "user", "typed", "--dir", first.Dir)
+	check(first)
+	awaitSeals(first, 1)
+
+	// A host that comes later gets its seals though no device connects, and importing again undoes nothing.
+	second := &BrokerHost{Name: "second", Dir: filepath.Join(t.TempDir(), "second")}
+	Succeed(t, "join", Fetch[struct{ Code string }](t, "invite", "--dir", first.Dir).Code, "--dir", second.Dir, "--name", second.Name, "--listen", "127.0.0.1:0")
+	second.Serve(t)
+	awaitSeals(first, 2)
+	Succeed(t, "mqtt", "import", "--passwords", weak, "--dir", first.Dir)
+	awaitSeals(first, 2)
+	check(second)
+	Succeed(t, "remove", second.Name, "--shrink", "--dir", first.Dir)
+	awaitSeals(first, 1)
+
+	check(first.Recovered(t)) // Its host can open no seal.
+}

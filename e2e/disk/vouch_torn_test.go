@@ -1,0 +1,42 @@
+package disk
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/hearthnet/bodyline"
+	. "github.com/hearthnet/bodyline/e2e/harness"
+)
+
+func isVouchable(s bodyline.Status) bool { return s.Vouchable }
+
+// journal/bugs/second-cut-hides-lost-write.md
+func TestALostWriteIsReportedAfterAVouchAndAKill(t *testing.T) {
+	t.Parallel()
+	a := Mains(t, "a").Found("storage")
+	b := Mains(t, "b").Join(a, "storage")
+	a.Await("a standby", func(s bodyline.Status) bool { return s.Settled && len(s.Standbys) == 1 })
+	a.Do("deploy", Sums)
+	KillTogether(a, b)
+	damageLastWrite(a)
+	a.Impose("sync_delay", "200ms") // so that the kill comes between the election and the report
+	a.Reboot().Await("a wait", isVouchable)
+	a.Do("vouch")
+	Eventually(t, "an election is won", func() bool { return strings.Contains(a.Host.Stderr.String(), "leading") })
+	a.Kill()
+	a.Impose("sync_delay", "0s")
+	a.Run().Await("a report", reportsLostWrite)
+}
+
+func TestALostWriteIsReportedAfterAVouchForAMovedFolder(t *testing.T) {
+	t.Parallel()
+	a, moved := Mains(t, "a").Found("storage"), Mains(t, "a")
+	a.Kill()
+	damageLastWrite(a)
+	Must(t, os.RemoveAll(moved.Dir))
+	Must(t, os.CopyFS(moved.Dir, os.DirFS(a.Dir)))
+	moved.Reboot().Await("doubt", isVouchable)
+	moved.Do("vouch")
+	moved.Await("a report", reportsLostWrite)
+}

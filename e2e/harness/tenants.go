@@ -1,0 +1,67 @@
+package harness
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline"
+)
+
+// Listener is a server of the test's own, which reports the Key header of each request.
+type Listener struct {
+	*httptest.Server
+	t           *testing.T
+	Keys        chan string
+	Connections atomic.Int64
+}
+
+func Listen(t *testing.T) *Listener {
+	l := &Listener{t: t, Keys: make(chan string, 64)}
+	socket, err := net.Listen("tcp", VacantAddr(t)) // Another test may still be dialling a port that the system hands out.
+	Must(t, err)
+	report := func(_ http.ResponseWriter, r *http.Request) { l.Keys <- r.Header.Get("Key") }
+	l.Server = &httptest.Server{Listener: socket, Config: &http.Server{Handler: http.HandlerFunc(report)}}
+	l.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			l.Connections.Add(1)
+		}
+	}
+	l.Start()
+	t.Cleanup(l.Close)
+	return l
+}
+
+func (l *Listener) Addr() string { return l.Listener.Addr().String() }
+
+func (l *Listener) Expect(key string) {
+	l.t.Helper()
+	select {
+	case got := <-l.Keys:
+		if got != key {
+			l.t.Fatalf("the request carried %q, want %q", got, key)
+		}
+	case <-time.After(Patience):
+		l.t.Fatal("no request came")
+	}
+}
+
+func (l *Listener) Program(extra string) string {
+	return fmt.Sprintf("input \"in\" { type = int }\nhttp \"call\" {\n from = in\n url = %q\n secret_headers = { Key = \"key\" }\n%s\n}\n", l.URL, extra)
+}
+
+func (d *Device) AwaitRefusal(component, saying string) {
+	d.T.Helper()
+	d.Await(component+" refused for "+saying, func(s bodyline.Status) bool { return strings.Contains(s.Refused[component], saying) })
+}
+
+// GuestOn makes a Body of one new device and the shared one.
+func GuestOn(t *testing.T, shared *Device, offers string) (guest *Device, body string) {
+	guest = NewDevice(t, "guest").Found("storage")
+	return guest, Fetch[bodyline.Membership](t, "join", guest.Invite(), "--name", shared.Name, "--offer", offers, "--dir", shared.Dir).Body
+}

@@ -1,0 +1,25 @@
+package page
+
+import (
+	"testing"
+
+	. "github.com/hearthnet/bodyline/e2e/harness"
+)
+
+// See journal/bugs/watchdog-tile-dims-its-alarm.md.
+func TestAWatchdogsTileIsNotDimmedForTheDeadSensorThatItReports(t *testing.T) {
+	t.Parallel()
+	b, dir := familyPageOf(t, `
+sensor "freezer" { simulate = n % 10 }
+watchdog "silent" {; from = freezer; for = "1s";}
+map "alarm" {; from = silent; to = value ? "ALARM" : "fine";}
+input "hand" { type = int }
+map "nowhere" {; from = hand; to = value; needs = ["garage"];}
+watchdog "waiting" {; from = nowhere; for = "1s";}
+tile "freezer" {}
+tile "silent" {}
+tile "alarm" {}
+tile "waiting" {}`)
+	Succeed(t, "offer", "--drop", "sensor", "--dir", dir)
+	b.Await("[...document.querySelectorAll('.stopped')].map((tile) => tile.dataset.tile) == 'freezer,waiting'")
+}
