@@ -89,11 +89,7 @@ func (a *app) editAllowance(use, short string, widen bool) *cobra.Command {
 				if len(args) > 0 {
 					err = p.Allow(func(allowed *allow.Allowance) error {
 						if args[0] == unconfined {
-							of, err := p.Version()
-							if err != nil {
-								return err
-							}
-							allowed.Trust(widen, of)
+							allowed.Trust(widen)
 						}
 						if widen {
 							return grantUse(allowed, args[0], args[1:])

@@ -10,7 +10,6 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/allow"
 	"github.com/hearthnet/bodyline/internal/host/durable"
@@ -180,18 +179,6 @@ func (p Resources) Allowance() (a allow.Allowance, err error) {
 		err = nil
 	}
 	return a, err
-}
-
-// Version is that of the Body, as this host last saved it.
-func (p Resources) Version() (version.Number, error) {
-	var m membership
-	id := identity{dir: filepath.Join(p.host, identityFolder)}
-	if p.body.IsZero() {
-		return 0, nil
-	} else if err := hostdir.ReadJSON(id.pathOf(p.body), &m); err != nil {
-		return 0, err
-	}
-	return m.View.Version, nil
 }
 
 // Allow edits the allowance. The operator's commands and the running host take turns.

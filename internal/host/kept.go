@@ -43,9 +43,6 @@ func (b *Body) dropIfRemoved(m *mount) {
 	}
 }
 
-// keptVersion is the first version of a Body whose hosts write such backups.
-const keptVersion = 5
-
 // keepCopy writes out a stopped replica that was overruled, or still takes itself for a holder.
 func (h *Host) keepCopy(from *store.Store, share uint64) error {
 	replicaID, standing := replica.Stopped(from.Share(share).Log)
@@ -57,7 +54,7 @@ func (h *Host) keepCopy(from *store.Store, share uint64) error {
 	whole, err := body.Salvage(from.BulkShare(share), body.Tuning{})
 	if err == nil {
 		defer whole.Close()
-		if whole.Version() < keptVersion || standing != replica.Overruled && !whole.Votes(replicaID) {
+		if standing != replica.Overruled && !whole.Votes(replicaID) {
 			return nil
 		}
 		unfinished, _ := filepath.Glob(path + ".*") // which a crash has left

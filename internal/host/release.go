@@ -19,3 +19,14 @@ func (h *Host) LiftCeiling() {
 		l.post(l.declare)
 	}
 }
+
+// checkWayBack refuses a trial beside a Body whose version this build would raise at once, since the older binary
+// could then no longer run it.
+func (h *Host) checkWayBack(memberships []membership) error {
+	for _, m := range memberships {
+		if h.options.Ceiling != 0 && m.View.Version < version.Oldest {
+			return version.TooOld{Has: m.View.Version}
+		}
+	}
+	return nil
+}

@@ -2,9 +2,6 @@ package body
 
 import "time"
 
-// revocationVersion is the first at which a Presence has a Revocation.
-const revocationVersion = 5
-
 // Canvass brings this member's View up to those of the others, with or without a leader. Call the function that it
 // returns on the loop until that reports true: then every member in touch has answered, and they include most holders.
 // It does not while one of them has logged a revocation that no View shows yet, since only a leader can settle that.

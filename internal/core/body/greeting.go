@@ -83,9 +83,7 @@ func (m *Member) presence() msg.Presence {
 		now.Awaits, now.NewTerm, now.Ballot = m.check.Awaits(), m.check.NewTerm(), m.election.Ballot()
 	}
 	now.Rebooted, now.SilentKeeper = m.local.Replica != nil && m.local.Replica.Rebooted(), m.check.SilentKeeper()
-	if m.View().Version >= revocationVersion {
-		now.Revocation = m.unseenRevocation()
-	}
+	now.Revocation = m.unseenRevocation()
 	if m.leader != nil {
 		now.Leading, now.Open, now.Unfit, now.TooSmall = m.leader.Term(), m.leader.IsOpen(), m.leader.Unfit(), m.leader.TooSmall()
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/lag"
 	"github.com/hearthnet/bodyline/internal/core/leader"
 	"github.com/hearthnet/bodyline/internal/core/peers"
-	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
@@ -95,11 +94,7 @@ func (m *Member) retireReplica(reason string) { m.retireAs(replica.Behind, reaso
 
 // retireOverruled does the same for one whose state the others have overruled.
 func (m *Member) retireOverruled() {
-	standing := replica.Overruled
-	if m.View().Version < record.InspectVersion {
-		standing = replica.Behind
-	}
-	m.retireAs(standing, "its state differs from that of the other holders")
+	m.retireAs(replica.Overruled, "its state differs from that of the other holders")
 }
 
 func (m *Member) retireAs(standing replica.Standing, reason string) {

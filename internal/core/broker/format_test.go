@@ -19,7 +19,7 @@ import (
 
 var rewrite = flag.Bool("rewrite", false, "renew the tables of the newest version in testdata, which is allowed only while that is unreleased")
 
-var tablesFiles = map[version.Number]string{4: "testdata/tables.txt", 5: "testdata/tables5.txt"}
+var tablesFiles = map[version.Number]string{4: "testdata/tables.txt", 5: "testdata/tables5.txt", 6: "testdata/tables5.txt"}
 
 func atEachVersion(t *testing.T, test func(*testing.T, version.Number)) {
 	for at := version.Oldest; at <= version.Newest; at++ {
@@ -102,7 +102,10 @@ func checkFormat(t *testing.T, at version.Number) {
 	}
 }
 
-func TestTablesThatWereStoredEarlierKeepTheirMeaning(t *testing.T) { atEachVersion(t, checkMeaning) }
+func TestTablesThatWereStoredEarlierKeepTheirMeaning(t *testing.T) {
+	t.Run("version 4", func(t *testing.T) { checkMeaning(t, 4) })
+	atEachVersion(t, checkMeaning)
+}
 
 func checkMeaning(t *testing.T, at version.Number) {
 	r := newRig(t)

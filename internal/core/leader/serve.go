@@ -106,7 +106,7 @@ func (l *Leader) answer(question query.Question) msg.Reply {
 	if question.Reliance && reply.Answer != nil {
 		reply.Answer.Reliance = l.reliance()
 	}
-	if question.BrokerUser != nil && reply.Answer != nil && l.saved.View.Version >= 5 {
+	if question.BrokerUser != nil && reply.Answer != nil {
 		reply.Answer.BrokerNow = l.member.Env.Now()
 	}
 	return reply

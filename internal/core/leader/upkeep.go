@@ -80,10 +80,7 @@ func (l *Leader) reportDisk(doubt string) {
 // nextStretch is the part of the state that an audit compares.
 func (l *Leader) nextStretch() *record.Inspect {
 	last := l.member.Replica.Inspected()
-	switch {
-	case l.saved.View.Version < record.InspectVersion:
-		return nil
-	case len(l.saved.View.Holders.Voters) == 1: // It could only find damage that nobody can mend, and stop for that.
+	if len(l.saved.View.Holders.Voters) == 1 { // It could only find damage that nobody can mend, and stop for that.
 		return nil
 	}
 	return &last.Next

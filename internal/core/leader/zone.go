@@ -16,7 +16,7 @@ func (l *Leader) zoneRules() *view.ZoneRules {
 	case built != nil && built.Hash == v.Program:
 		name = built.ZoneName()
 	}
-	if v.Version < view.ZoneRulesSince || name == "" || name == "UTC" {
+	if name == "" || name == "UTC" {
 		return nil
 	}
 	if last != nil && last.Name != name {

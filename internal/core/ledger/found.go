@@ -42,7 +42,7 @@ func (l *Ledger) Refound(found record.Found, now int64) error {
 	if old.Backups.Schedule.Every > 0 {
 		l.View.Backups = view.Backups{Schedule: old.Backups.Schedule, Round: 1, Asked: now}
 	}
-	l.View.Forebears, l.View.ForebearsEpochs = old.HeirsForebears(max(found.Founder.Newest, old.Version))
+	l.View.Forebears, l.View.ForebearsEpochs = old.HeirsForebears()
 	l.View.Recovery = old.RecoveryAfter(l.Time, now)
 	l.View.Clock.Corrections, l.View.Clock.Outages = old.Clock.Corrections, old.Clock.Outages
 	if err := l.found(found, legacy, now); err != nil {

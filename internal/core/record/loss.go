@@ -1,10 +1,5 @@
 package record
 
-import "github.com/hearthnet/bodyline/internal/core/version"
-
-// RefusedLossesSince is the first version in which a source can give up readings that were refused.
-const RefusedLossesSince version.Number = 5
-
 // Loss reports readings that a source took, or may have taken, and the Body never saved.
 type Loss struct {
 	Component string `json:"component"`

@@ -3,7 +3,6 @@ package replica
 import (
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
-	"github.com/hearthnet/bodyline/internal/core/version"
 )
 
 // Stopped returns the id and the standing of the stopped replica in log. The id is 0 if there is none that can be read.
@@ -11,15 +10,6 @@ func Stopped(log disk.Log) (replicaID uint64, standing Standing) {
 	stored, _, _ := log.Load()
 	m, _ := readMeta(stored, &Witnesses{})
 	return m.replicaID, m.standing
-}
-
-// Version is that of the image's Body, or 0 if it cannot be read.
-func (i *Image) Version() version.Number {
-	l, err := ledger.Open(i.snapshot, i.area)
-	if err != nil {
-		return 0
-	}
-	return l.View.Version
 }
 
 // Votes reports whether a replica is one of several holders in the image's history, which could then have gone on without the others.

@@ -68,9 +68,6 @@ func (c *Check) chooseKeeper(voters []uint64) *peers.Peer {
 	return running[0]
 }
 
-// anyStopVersion is the first in which every build that may start next knows that a restart of the process needs only the keeper's answer.
-const anyStopVersion = 5
-
 // staysAway reports whether a holder is out of touch, and is likelier to be asleep than to be restarting.
 func (c *Check) staysAway(replicaID uint64) bool {
 	v := c.member.View()
@@ -90,7 +87,7 @@ func (c *Check) staysAway(replicaID uint64) bool {
 func (c *Check) Farewell(shuttingDown bool, done func()) (left bool) {
 	r, voters := c.member.Replica, c.threeSettled()
 	keeper := c.chooseKeeper(voters)
-	if keeper == nil || !shuttingDown && (c.member.View().Version < anyStopVersion || !slices.ContainsFunc(voters, c.staysAway)) {
+	if keeper == nil || !shuttingDown && !slices.ContainsFunc(voters, c.staysAway) {
 		return false
 	}
 	c.member.Env.Log("leaving a farewell", "keeper", c.member.View().MemberByKey(keeper.Key).Name)

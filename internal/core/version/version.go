@@ -13,9 +13,12 @@ type Number int
 // This build can work in a Body of any version from Oldest to Newest. It reads all earlier data too,
 // and raises such a Body to Oldest as soon as it leads.
 const (
-	Oldest Number = 4
-	Newest Number = 5
+	Oldest Number = 5
+	Newest Number = 6
 )
+
+// oldestRelease is the release that takes a Body to Oldest.
+const oldestRelease = "3b4e5495"
 
 // FirstLanguage is the first version whose programs name their language. Earlier programs have the language 0.
 const FirstLanguage = 4
@@ -38,4 +41,12 @@ type TooNew struct{ Needed, Newest Number }
 func (e TooNew) Error() string {
 	return fmt.Sprintf("the Body is at version %d, and this release of Bodyline goes up to version %d; install one that runs Bodies of version %d, as `bodyline version` shows",
 		e.Needed, e.Newest, e.Needed)
+}
+
+// TooOld is the error of an upgrade, one host at a time, of a Body whose version is below Oldest.
+type TooOld struct{ Has Number }
+
+func (e TooOld) Error() string {
+	return fmt.Sprintf("the Body is at version %d, and this release of Bodyline runs Bodies from version %d; upgrade it to release %s first, and wait until `bodyline status` shows version %d",
+		e.Has, Oldest, oldestRelease, Oldest)
 }

@@ -4,13 +4,9 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/version"
 )
 
-const (
-	forebearsVersion = 5
-	maxForebears     = 32
-)
+const maxForebears = 32
 
 // Ancestry lists the Bodies from which this one was recovered, directly or not, nearest first.
 func (v *View) Ancestry() []ident.Body {
@@ -37,10 +33,10 @@ func (v *View) BodyAt(epoch uint64) ident.Body {
 	return id
 }
 
-// HeirsForebears returns the Forebears and ForebearsEpochs of a Body that is recovered from this one, and starts at the given version.
-func (v *View) HeirsForebears(at version.Number) ([]ident.Body, []uint64) {
+// HeirsForebears returns the Forebears and ForebearsEpochs of a Body that is recovered from this one.
+func (v *View) HeirsForebears() ([]ident.Body, []uint64) {
 	ancestry := v.Ancestry()
-	if at < forebearsVersion || ancestry == nil {
+	if ancestry == nil {
 		return nil, nil
 	}
 	epochs := slices.Concat([]uint64{v.Inherited}, v.ForebearsEpochs)

@@ -2,7 +2,7 @@ package view
 
 import "github.com/hearthnet/bodyline/internal/core/version"
 
-// ZoneRulesSince is the first version whose plans have them.
+// ZoneRulesSince is the first language whose programs have them.
 const ZoneRulesSince version.Number = 5
 
 // ZoneRules are those of one time zone, as a TZif file from one release of the IANA database.

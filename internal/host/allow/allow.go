@@ -7,8 +7,6 @@ package allow
 
 import (
 	"slices"
-
-	"github.com/hearthnet/bodyline/internal/core/version"
 )
 
 // Exec is the capability to run commands as the host's user. Only the operator ever grants it.
@@ -56,9 +54,6 @@ type Rank struct {
 	StandsIn bool `json:"stands_in,omitempty"`
 }
 
-// rankVersion is the first version of a Body whose allowance may have CameFirst.
-const rankVersion = 5
-
 // IsFirst reports whether the Body is known to be the host's first, and so the operator's own.
 func (a *Allowance) IsFirst() bool {
 	if a.CameFirst != nil {
@@ -67,11 +62,9 @@ func (a *Allowance) IsFirst() bool {
 	return a.IsUnconfined()
 }
 
-// Trust notes whether the operator lets the commands of a Body, which has the given version, run unconfined.
-func (a *Allowance) Trust(trusted bool, of version.Number) {
-	if of >= rankVersion {
-		a.CameFirst = new(a.IsFirst())
-	}
+// Trust notes whether the operator lets the commands of a Body run unconfined.
+func (a *Allowance) Trust(trusted bool) {
+	a.CameFirst = new(a.IsFirst())
 	a.Unconfined, a.Trusted = &trusted, trusted
 }
 

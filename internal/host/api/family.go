@@ -13,7 +13,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
-	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/lang/value"
@@ -67,10 +66,6 @@ func (p pass) checkUnspent(ctx context.Context) error {
 // isSpent is for a visit that has begun, which a passing failure to read the chain must not end.
 func (p pass) isSpent(ctx context.Context) bool { return errors.Is(p.checkUnspent(ctx), errSpent) }
 
-// From tapsByTileSince on, a tap's sender is named after its tile, which a rename of the input leaves alone.
-// Hosts must agree on that name, since a retry may go to another.
-const tapsByTileSince version.Number = 5
-
 // SendFromPage sends one value that a tile has permitted. Requests with the same Idempotency-Key enter once, at whichever members they arrive.
 func (s *Server) SendFromPage(r *Request, tile *shape.Tile, content []byte) (client.Outcome, error) {
 	if r.Grant.Role == protocol.Family {
@@ -79,9 +74,6 @@ func (s *Server) SendFromPage(r *Request, tile *shape.Tile, content []byte) (cli
 	if err := r.Grant.Allow(protocol.Use); err != nil {
 		return client.Outcome{}, err
 	}
-	route := tile.Set
-	if r.Body.View().Version >= tapsByTileSince {
-		route = tile.Name
-	}
-	return s.sendAlone(r, tile.Set, hookSender(r, route), func(*value.Type) ([]byte, error) { return content, nil })
+	// The sender is named after the tile, which a rename of the input leaves alone.
+	return s.sendAlone(r, tile.Set, hookSender(r, tile.Name), func(*value.Type) ([]byte, error) { return content, nil })
 }

@@ -19,9 +19,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/host/report"
 )
 
-// suspensionVersion is the first whose Question has a Decider.
-const suspensionVersion = 5
-
 func remove(r *Request) (any, error) {
 	var removal protocol.Removal
 	if err := r.Decode(&removal); err != nil {
@@ -42,9 +39,7 @@ func remove(r *Request) (any, error) {
 		if asker := v.Sponsor(r.Grant.Issuer()); asker != nil && asker.ID != member.ID {
 			retire.Question.Keep = append(retire.Question.Keep, asker.Name)
 		}
-		if v.Version >= suspensionVersion {
-			retire.Question.Decider = decider(v, member.ID, retire.Question.Keep)
-		}
+		retire.Question.Decider = decider(v, member.ID, retire.Question.Keep)
 	}
 	answer, err := brokerUsers(r)
 	if err != nil {

@@ -13,7 +13,6 @@ import (
 // refusedMeter has saved one reading, and holds two that a full Body refuses.
 func refusedMeter(t *testing.T, device component.Source) *meter {
 	m := &meter{world: newWorld(t, shape.Component{Edge: shape.Source}, component.Instance{Source: device})}
-	m.view.Version = record.RefusedLossesSince
 	m.place()
 	m.run(time.Second)
 	m.take(1)
@@ -44,7 +43,6 @@ func TestReadingsOutlastOtherRefusals(t *testing.T) {
 	for name, refuse := range map[string]func(*meter) time.Duration{
 		"a short one": func(*meter) time.Duration { return 1900 * time.Millisecond },
 		"slow disks":  func(m *meter) time.Duration { m.full, m.slow = false, true; return time.Minute },
-		"version 4":   func(m *meter) time.Duration { m.view.Version = 4; return time.Minute },
 	} {
 		m := refusedMeter(t, nil)
 		m.resumeAfter(refuse(m))

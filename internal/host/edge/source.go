@@ -205,9 +205,6 @@ func (s *source) received(count int, receipt body.Receipt) {
 
 // outOfPatience follows a refusal. A host that is leaving cannot wait.
 func (s *source) outOfPatience() bool {
-	if s.edges.Member.View().Version < record.RefusedLossesSince {
-		return false
-	}
 	now := s.edges.Env.Now()
 	if s.giveUpAt == 0 { // Slow disks refuse a first attempt too. Only a limit refuses a Retry.
 		s.giveUpAt = now + refusalPatience

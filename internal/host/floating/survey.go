@@ -69,7 +69,7 @@ func (f *owner) survey(setting view.Address) (fitness address.Fitness, s *site) 
 		texts = append(texts, hardwareText(mac))
 	}
 	fitness.Hardware, fitness.Own = strings.Join(texts, " "), errors.Is(err, errOwn)
-	if s.device != 0 && f.body.View().Version >= 5 {
+	if s.device != 0 {
 		fitness.Router = cmp.Or(routerOn(s.device), f.fitness.Router) // The kernel forgets one that it has not used lately.
 	}
 	return fitness, s

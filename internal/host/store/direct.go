@@ -82,9 +82,8 @@ func (l *segmentLog) persist(f *frame) error {
 	for _, data := range l.data {
 		sectors = append(sectors, data...)
 	}
-	if mark := endMark(f.stamp); f.marked {
-		sectors = append(append(sectors, mark[:]...), padding[len(mark):d.sector]...)
-	}
+	mark := endMark(f.stamp)
+	sectors = append(append(sectors, mark[:]...), padding[len(mark):d.sector]...)
 	return l.files.fs.writeThrough(d.task, d.path, len(sectors), func() error {
 		if err := d.writer.write(d.task, sectors, f.offset); !errors.Is(err, errRefused) {
 			return err
@@ -104,9 +103,8 @@ func (l *segmentLog) writeCached(f *frame) error {
 	for _, data := range l.data {
 		_, _ = l.out.Write(data)
 	}
-	if mark := endMark(f.stamp); f.marked {
-		_, _ = l.out.Write(append(l.out.AvailableBuffer(), mark[:]...))
-	}
+	mark := endMark(f.stamp)
+	_, _ = l.out.Write(append(l.out.AvailableBuffer(), mark[:]...))
 	return inOrder(l.out.Flush, l.head.SyncData)
 }
 

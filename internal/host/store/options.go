@@ -7,7 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/host/hardware"
 	"github.com/hearthnet/bodyline/internal/host/loop"
 )
@@ -31,8 +30,6 @@ type Options struct {
 	Scraps Scraps
 	// Sectors, if set, lets a place that stays unreadable count as damage. Pass the same one when reopening.
 	Sectors *Sectors
-	// Version is the highest that any of the host's Bodies has reached. Nothing newer is written. The default is version.Newest.
-	Version func() version.Number
 
 	// SyncDelay is added to every sync, to measure slow disks on a fast one.
 	SyncDelay time.Duration
@@ -56,9 +53,6 @@ func (o Options) withDefaults() Options {
 	}
 	if o.sectorWriter == nil {
 		o.sectorWriter = newSectorWriter
-	}
-	if o.Version == nil {
-		o.Version = func() version.Number { return version.Newest }
 	}
 	if o.mountOf == nil {
 		o.mountOf = hardware.MountOf

@@ -56,9 +56,6 @@ func parseFrameHeader(from []byte, segment uint32) (h frameHeader, ok bool) {
 	return h, h.segment == segment && h.size() <= maxFrameSize
 }
 
-// markVersion is the first version in which frames have end marks.
-const markVersion = 5
-
 // endMark follows a frame in the same write, and the next frame takes its place. Recycled segments
 // are full of old bytes, so without it a frame that has lost its header would look like the end of a sound log.
 func endMark(last stamp) (mark [8]byte) {
@@ -66,7 +63,7 @@ func endMark(last stamp) (mark [8]byte) {
 	return mark
 }
 
-// markNotice is the first record of a frame that has an end mark. A release that writes no marks reads it as dropping a log that it does not have.
+// markNotice is the first record of a frame that has an end mark.
 var markNotice = record{id: math.MaxUint64, index: math.MaxUint64}
 
 func (r record) isMarkNotice() bool { return r.id == markNotice.id && r.index == markNotice.index }
@@ -131,7 +128,7 @@ type frame struct {
 	frameHeader
 	offset  int64
 	records []record
-	// marked says that an end mark was written with it.
+	// marked says that an end mark was written with it, as it is from version 5.
 	marked bool
 }
 

@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
-	"github.com/hearthnet/bodyline/internal/core/version"
 )
 
 // segmentLog writes every share's log into one sequence of numbered files. A commit is one
@@ -23,8 +22,7 @@ import (
 // Segments are freed oldest first. What a quiet log still needs from the oldest is
 // copied forward once the segments hold more than two or three times what is needed.
 type segmentLog struct {
-	files   segmentFiles
-	version func() version.Number
+	files segmentFiles
 
 	// mu guards index and last, which only the committer changes, and only after a sync.
 	mu    sync.Mutex
@@ -48,10 +46,9 @@ type segmentLog struct {
 
 func newSegmentLog(files *watchedFS, dir string, opts Options) *segmentLog {
 	return &segmentLog{
-		files:   segmentFiles{fs: files, dir: dir, fullSize: int64(opts.segmentSize)},
-		version: opts.Version,
-		index:   newSegmentIndex(),
-		staged:  map[uint64]record{},
+		files:  segmentFiles{fs: files, dir: dir, fullSize: int64(opts.segmentSize)},
+		index:  newSegmentIndex(),
+		staged: map[uint64]record{},
 	}
 }
 
@@ -174,9 +171,7 @@ func (l *segmentLog) stage(f *frame, op logOp) (err error) {
 
 // write completes the header of a staged frame, and makes the frame durable.
 func (l *segmentLog) write(f *frame) error {
-	if l.table, f.marked = l.table[:0], l.version() >= markVersion; f.marked {
-		l.table = markNotice.append(l.table)
-	}
+	l.table, f.marked = markNotice.append(l.table[:0]), true
 	for _, r := range f.records {
 		l.table = r.append(l.table)
 	}

@@ -1,35 +1,12 @@
 package store
 
 import (
-	"bytes"
 	"errors"
-	"io"
 	"os"
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
-	"github.com/hearthnet/bodyline/internal/core/version"
 )
-
-// journal/bugs/end-marks-before-version-5.md
-func TestAFrameOfVersion4HasNoMarkAndNoNotice(t *testing.T) {
-	withBothSegments(t, func(t *testing.T, opts Options, _ int) {
-		opts.Version = func() version.Number { return 4 }
-		s := mustOpen(t, testDir, opts)
-		check(t, appendNow(s.Share(0).Log, batchOf(1, 1, 100)))
-		last, err := s.log.lastFrame([]uint32{1})
-		if check(t, err); len(last.records) != 1 {
-			t.Errorf("one append has made %d records", len(last.records))
-		}
-		check(t, s.log.files.inspect(1, func(file io.ReaderAt, length int64) error {
-			tail, err := io.ReadAll(io.NewSectionReader(file, last.offset+last.size(), length))
-			if extra := bytes.Trim(tail, "\x00"); len(extra) > 0 {
-				t.Errorf("%x follows the frame", extra)
-			}
-			return err
-		}))
-	})
-}
 
 // journal/bugs/zeroed-first-write-loses-value.md
 func TestAMarkThatAKillLeftIsErasedAtTheNextStart(t *testing.T) {

@@ -17,6 +17,9 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/version"
 )
 
+// firstVersion stands for the fields that have no tag.
+const firstVersion = 4
+
 var extend = flag.Bool("extend", false, "add new fields to testdata/fields.txt")
 
 // listFields gives a line for each field that a value of type t can hold in JSON, under its path.
@@ -55,7 +58,7 @@ func Check(t *testing.T, roots map[string]any) {
 	var present []string
 	add := func(line string) { present = append(present, line) }
 	for name, root := range roots {
-		listFields(reflect.TypeOf(root), name, version.Oldest, add)
+		listFields(reflect.TypeOf(root), name, firstVersion, add)
 	}
 	for _, line := range stored {
 		if !slices.Contains(present, line) {
