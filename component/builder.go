@@ -35,6 +35,9 @@ type Builder interface {
 	HasZone() bool
 	// Fail reports a mistake at an attribute, or at the block if there is no such attribute.
 	Fail(attribute, format string, args ...any)
+	// Retire is Fail for a setting that earlier releases took, with a message that gives the edit. In a program that is deployed
+	// already it returns, and Build must go on to declare the same types as before. No host of this release then runs the component.
+	Retire(attribute, format string, args ...any)
 
 	// Has reports whether the block sets an attribute. The methods below require that it does.
 	Has(attribute string) bool

@@ -174,8 +174,13 @@ type Instance struct {
 	LimitsItself bool
 	// Live is set if its calls see the present time even in a backlog, and Paced if its timers also space values out.
 	Live, Paced bool
+	// Retired is set if Err is only a retired setting, and gives its edit.
+	Retired bool
 	// MemoryBytes is what a host must set aside while it runs there.
 	MemoryBytes int64
-	// Err says why this host cannot run the component. The other fields are then unset.
+	// Err says why this host cannot run the component. The other fields are then unset, unless it is Built.
 	Err error
 }
+
+// Built reports whether the host knows the component's types, and so can read what it has saved.
+func (i *Instance) Built() bool { return i.Err == nil || i.Retired }

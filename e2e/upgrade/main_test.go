@@ -6,4 +6,7 @@ import (
 	"github.com/hearthnet/bodyline/e2e/harness"
 )
 
-func TestMain(m *testing.M) { harness.Main(m) }
+func TestMain(m *testing.M) {
+	runWithDial()
+	harness.Main(m)
+}

@@ -12,12 +12,15 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/coop"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/client/signed"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/host/upgrade"
+	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
 const upgradeHelp = `Give a signed binary for each platform. A host takes one only if its own operator trusts the key. Hosts try it
@@ -42,7 +45,7 @@ func (u *upgradeFlags) define(cmd *cobra.Command) {
 	flags.BoolVar(&u.back, "back", false, "take back each host that is on trial, and give no binary")
 }
 
-func (u *upgradeFlags) settle(job coop.Job, paths []string) error {
+func (u *upgradeFlags) settle(job coop.Job, paths []string, kinds *component.Registry) error {
 	switch {
 	case u.back != (len(paths) == 0):
 		return usagef("give signed binaries, or else --back")
@@ -52,6 +55,9 @@ func (u *upgradeFlags) settle(job coop.Job, paths []string) error {
 		return usagef("--patience is from 1s to 1h")
 	}
 	u.Job, u.Paths = job, paths
+	u.Retired = func(p *protocol.Program) []error {
+		return program.Retired(p.Filename, []byte(p.Source), kinds, p.Files)
+	}
 	return nil
 }
 
@@ -64,7 +70,7 @@ func (c *coopApp) upgradeAll() *cobra.Command {
 			if len(job.Selection) == 0 && !all {
 				return usagef("choose Bodies with --select or --all")
 			}
-			if err := u.settle(job, args); err != nil {
+			if err := u.settle(job, args, c.registry); err != nil {
 				return err
 			}
 			return o.Upgrade(ctx, u.Upgrade)
@@ -80,7 +86,7 @@ func (a *app) upgrade() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "upgrade BINARY...", Short: "Roll signed binaries out to this host and the other members", Long: upgradeHelp, Args: takes(0, math.MaxInt),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := u.settle(coop.Job{Timeout: a.timeout, Progress: a.sayResult}, args); err != nil {
+			if err := u.settle(coop.Job{Timeout: a.timeout, Progress: a.sayResult}, args, a.registry); err != nil {
 				return err
 			}
 			identity, err := a.localIdentity()

@@ -48,6 +48,8 @@ type Upgrade struct {
 	Paths []string
 	// Wait is how long to watch for the hosts that are left, once no other can be upgraded.
 	Wait time.Duration
+	// Retired lists what the new release would not run of a deployed program.
+	Retired func(*protocol.Program) []error
 }
 
 // target is a host, with a Body in which the key is known there.
@@ -58,22 +60,23 @@ type target struct {
 
 // Upgrade upgrades each member of the selected Bodies.
 func (o *Operator) Upgrade(ctx context.Context, u Upgrade) error {
-	members := func(ctx context.Context) ([]target, error) { return o.members(ctx, u.Selection) }
-	targets, err := members(ctx)
+	bodies, err := o.Survey(ctx, u.Selection)
 	if err != nil {
 		return err
 	}
-	if len(targets) == 0 {
+	if len(bodies) == 0 {
 		return errors.New("no Body is selected")
 	}
-	return u.run(ctx, &o.certificate, targets, members)
+	if err := u.screen(ctx, o.deployments(bodies)); err != nil {
+		return err
+	}
+	return u.run(ctx, &o.certificate, membersOf(bodies), func(ctx context.Context) ([]target, error) {
+		bodies, err := o.Survey(ctx, u.Selection)
+		return membersOf(bodies), err
+	})
 }
 
-func (o *Operator) members(ctx context.Context, selection Selection) ([]target, error) {
-	bodies, err := o.Survey(ctx, selection)
-	if err != nil {
-		return nil, err
-	}
+func membersOf(bodies []Body) []target {
 	// A host is asked through a Body that can vouch for the key, if it has one.
 	stale := slices.DeleteFunc(slices.Clone(bodies), Body.current)
 	var targets []target
@@ -85,13 +88,14 @@ func (o *Operator) members(ctx context.Context, selection Selection) ([]target, 
 			}
 		}
 	}
-	return targets, nil
+	return targets
 }
 
 // UpgradeHome upgrades the host on this machine and the other members of its Bodies, with that host's key.
 func UpgradeHome(ctx context.Context, identity *hostdir.Identity, u Upgrade) error {
 	self := target{Contact: protocol.Contact{Name: "this host", Key: identity.Key, Addrs: []string{identity.Local}}}
 	var targets []target
+	var deployed []*deployment
 	owned := map[string]bool{}
 	for _, v := range identity.Views {
 		owner := v.Owner(identity.Key)
@@ -99,11 +103,18 @@ func UpgradeHome(ctx context.Context, identity *hostdir.Identity, u Upgrade) err
 			continue
 		}
 		self.Name, owned[v.Body.String()] = owner.Name, true
+		if !v.Program.IsZero() {
+			name := Body{Summary: protocol.Summary{Body: v.Body.String(), Labels: v.Labels}}.Name()
+			deployed = append(deployed, &deployment{[]string{name}, func() *client.Client { return client.AsHost(identity, v.Body.String()) }})
+		}
 		for _, contact := range protocol.Contacts(v) {
 			if contact.Key != self.Key && !slices.ContainsFunc(targets, func(t target) bool { return t.Key == contact.Key }) {
 				targets = append(targets, target{Contact: contact, body: v.Body.String()})
 			}
 		}
+	}
+	if err := u.screen(ctx, deployed); err != nil {
+		return err
 	}
 	// Later it asks the host, since this binary may not read the folder of a newer release.
 	members := func(ctx context.Context) (targets []target, _ error) {

@@ -269,7 +269,7 @@ func (p *Primer) pay(ctx component.Context, c int, debt Debt, primes []Prime, ac
 	earlier, was := p.asPictured(debt.Picture), debt.Component
 	remembered, acts := earlier.sort(ctx, was, primes)
 	// A value that lacks the block's variables can be taken only by the block as it was.
-	if earlier == p || !slices.Equal(earlier.variables(was), p.variables(c)) && standsIn(&earlier.Components[was], &p.Components[c]) && earlier.Instances[was].Err == nil {
+	if earlier == p || !slices.Equal(earlier.variables(was), p.variables(c)) && standsIn(&earlier.Components[was], &p.Components[c]) && earlier.Instances[was].Built() {
 		return earlier.give(ctx, was, earlier.manner(was, act), remembered, acts)
 	}
 	for _, deliveries := range [][]delivery{remembered, acts} {

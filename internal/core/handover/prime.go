@@ -73,7 +73,7 @@ func (p *Primer) part(c int) *Part { return p.Plan[at(p.picture, c)] }
 // typeOf is that of an input whose source has given a value, and so is built or has a teller.
 func (p *Primer) typeOf(c, input int) *component.Type {
 	link := p.Components[c].From[input]
-	if from := &p.Instances[link.Component]; from.Err == nil {
+	if from := &p.Instances[link.Component]; from.Built() {
 		return from.Ports[link.Port]
 	}
 	state, _, _ := p.teller(link.Component)
@@ -273,7 +273,7 @@ func (p *Primer) ports(ctx component.Context, c int) []present {
 		p.known = map[int][]present{}
 	}
 	p.known[c] = make([]present, len(p.Components[c].Ports)) // for a loop that comes back here
-	if part := p.part(c); part != nil && (p.Instances[c].Err == nil || p.Components[c].Presents && !part.New) {
+	if part := p.part(c); part != nil && (p.Instances[c].Built() || p.Components[c].Presents && !part.New) {
 		s := &scratch{Context: ctx, state: map[string]component.Value{}, ports: slices.Clone(p.known[c])}
 		if p.rehearse(s, c) == nil && p.begin(s, c) == nil {
 			p.remember(c, s.presents())

@@ -59,7 +59,7 @@ func without(origins []int, set *big.Int) (others []int) {
 // withheld returns what an input of component c would have got of a prime's Only, in order.
 func (p *Primer) withheld(ctx component.Context, c int, wanted Prime) (news []present) {
 	link := p.Components[c].From[wanted.Input]
-	if wanted.Only == nil || p.part(link.Component) == nil || p.Instances[link.Component].Err != nil {
+	if wanted.Only == nil || p.part(link.Component) == nil || !p.Instances[link.Component].Built() {
 		return nil
 	}
 	for _, prime := range p.part(link.Component).Withheld {

@@ -216,7 +216,7 @@ func doubtful(program *body.Program, doubt record.Doubt) json.RawMessage {
 		return nil
 	}
 	instance := program.Instances[c]
-	if instance.Err != nil { // this host cannot build the effect, and shows the value as it is saved
+	if !instance.Built() { // this host cannot build the effect, and shows the value as it is saved
 		saved, err := value.ParseType(program.Components[c].Outbox)
 		if err != nil {
 			return nil

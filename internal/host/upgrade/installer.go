@@ -100,8 +100,11 @@ func (in *Installer) awaitRejoin(ctx context.Context) {
 		}
 		rejoined := true
 		for id, s := range sights {
+			if why := in.retired(s); why != "" && in.giveUp(why) == nil {
+				return
+			}
 			_, needed := state.Trial.Before[id]
-			rejoined = rejoined && (!needed || state.Trial.Proven || s.Removed || s.rejoined())
+			rejoined = rejoined && (!needed || state.Trial.Proven || s.Removed || s.rejoined() && s.knowsProgram())
 		}
 		if rejoined && in.process.folder.editTrial(func(t *Trial) { t.Starts, t.Proven = 0, true }) == nil {
 			in.mu.Lock()
@@ -161,6 +164,7 @@ func (in *Installer) assess(ctx context.Context) (*protocol.Installation, map[st
 			outlooks[id] = Outlook{Up: s.Up, Troubles: s.troubles}
 		}
 		if onTrial {
+			found.Trouble = cmp.Or(found.Trouble, in.retired(s))
 			if before, known := state.Trial.Before[id]; known {
 				if in.tallies[id] == nil {
 					in.tallies[id] = newTally(in.began, before)

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hashicorp/hcl/v2"
 	"github.com/hashicorp/hcl/v2/hclsyntax"
 
 	"github.com/hearthnet/bodyline/internal/lang/expr"
@@ -31,11 +32,15 @@ func (b *builder) HasZone() bool {
 }
 
 func (b *builder) Fail(attribute, format string, args ...any) {
-	at := b.d.block.DefRange()
+	reject(b.rangeOf(attribute), format, args...)
+}
+
+// rangeOf returns where an attribute's expression is, or the block if there is no such attribute.
+func (b *builder) rangeOf(attribute string) hcl.Range {
 	if t, found := b.find(attribute); found {
-		at = t.Range()
+		return t.Range()
 	}
-	reject(at, format, args...)
+	return b.d.block.DefRange()
 }
 
 // find returns the expression of an attribute, or of an entry in one.

@@ -111,7 +111,7 @@ func (from Deployed) instance(c int) *component.Instance {
 	if unknown, is := errors.AsType[zoneError](from.Instances[c].Err); is && unknown.standIns[c].Err == nil {
 		return &unknown.standIns[c]
 	}
-	if from.Instances[c].Err != nil {
+	if !from.Instances[c].Built() {
 		if state, err := value.ParseType(from.Components[c].StateType); err == nil {
 			return &component.Instance{State: state, Slots: from.Components[c].Slots}
 		}
@@ -190,9 +190,9 @@ func (e editor) state() shape.StateEdit {
 		if edit = e.state(); !edit.Dropped {
 			edit.Type, edit.Converted = e.built().instance.State.String(), true
 		}
-	case e.running.Err != nil && retyped && e.before.State != "" && e.before.Kind == e.after.Kind:
+	case !e.running.Built() && retyped && e.before.State != "" && e.before.Kind == e.after.Kind:
 		edit.Note = "the type of its saved state was not recorded; to keep it, deploy once with the kind as it was"
-	case e.before.State == "" || e.running.Err != nil:
+	case e.before.State == "" || !e.running.Built():
 		return shape.StateEdit{}
 	case e.before.Kind != e.after.Kind:
 		edit.Note = fmt.Sprintf("it was a %s", e.before.Kind)

@@ -29,6 +29,8 @@ type outline struct {
 	readFile func(string) ([]byte, error)
 	// fingerprints is off when loading, where nobody reads shape.Component.Config.
 	fingerprints bool
+	// deployed is set when loading, where a retired setting stops only its own component.
+	deployed bool
 	// formerNames has those that the fingerprints are to use for renamed components.
 	formerNames map[string]string
 	// zoneRules are the Body's, if it has any.

@@ -154,6 +154,7 @@ func Load(p *shape.Program, kinds *component.Registry) []component.Instance {
 func load(p *shape.Program, kinds *component.Registry, anyZone bool) []component.Instance {
 	instances := make([]component.Instance, len(p.Components))
 	o := &outline{source: []byte(p.Source), language: p.Language, kinds: kinds, readFile: Among(p.Files), files: map[string][]byte{}, anyZone: anyZone, zoneRules: p.ZoneRules}
+	o.deployed = true
 	declared, err := o.restore(p)
 	if o.unknownZone != "" {
 		err = zoneError{err, o.unknownZone, load(p, kinds, true)}
