@@ -25,7 +25,7 @@ func TestARolloutDeploysTheSameTextAgainAfterAnUpgrade(t *testing.T) {
 	before := newest()
 	found := Decode[struct{ Addr, Key string }](t, e.Coop(0, "", "admit", e.Key, "--dir", a.Dir))[0]
 	e.Coop(0, "", "add", found.Addr, found.Key)
-	deploy := []string{"deploy", Write(t, "same.hcl", a.Do("program")), "--all", "--soak", "1s", "--despite-trouble"}
+	deploy := []string{"deploy", Write(t, "same.hcl", a.Do("program")), "--all", "--soak", "1s", "--despite-trouble", "--adopt"}
 	e.Coop(0, "done", deploy...)
 	if newest() == before {
 		t.Error("the Body still runs the program of the old language")

@@ -34,7 +34,7 @@ type coopApp struct {
 func (a *app) coop() *cobra.Command {
 	c := &coopApp{app: a}
 	cmd := family("coop", "Look after many Bodies with one operator's key",
-		c.create(), c.admit(), c.add(), c.list(), c.rollOut(), c.upgradeAll(), c.scheduleBackups(), c.replace(), c.revoke(), c.keep(), c.export(), c.forget())
+		c.create(), c.admit(), c.agree(), c.add(), c.list(), c.rollOut(), c.upgradeAll(), c.scheduleBackups(), c.replace(), c.revoke(), c.keep(), c.export(), c.forget())
 	cmd.PersistentFlags().StringVar(&c.folder, "operator", cmp.Or(os.Getenv("BODYLINE_OPERATOR"), dataFolder()+"-operator"), "the operator's `folder`, or $BODYLINE_OPERATOR")
 	cmd.PersistentFlags().StringArrayVarP(&c.selected, "select", "s", nil, "only Bodies with this `KEY=VALUE` among their labels, or body=START of an identity; repeatable")
 	return cmd

@@ -17,7 +17,8 @@ func (c *coopApp) rollOut() *cobra.Command {
 	var all bool
 	cmd := &cobra.Command{
 		Use: "deploy PROGRAM", Short: "Roll a program out, a few Bodies first, and stop on trouble", Args: takes(1, 1), ValidArgsFunction: completePrograms,
-		Long: "Each wave is four times the last. Bodies that run the program already are left alone, so the same\ncommand resumes. A deploy that would discard saved data fails unless --discard names it.",
+		Long: "Each wave is four times the last. Bodies that run the program already are left alone, so the same\ncommand resumes. A deploy that would discard saved data fails unless --discard names it.\n" +
+			"A program that a household has deployed stays, until that household runs `bodyline coop agree`.",
 		RunE: c.operating(func(ctx context.Context, o *coop.Operator, job coop.Job, args []string) (err error) {
 			if len(job.Selection) == 0 && !all || rollout.First < 1 {
 				return usagef("choose Bodies with --select or --all, and at least 1 with --first")
@@ -34,7 +35,22 @@ func (c *coopApp) rollOut() *cobra.Command {
 	cmd.Flags().IntVar(&rollout.First, "first", 3, "the `Bodies` in the first wave")
 	cmd.Flags().DurationVar(&rollout.Soak, "soak", 30*time.Second, "how long each wave runs before it is checked")
 	cmd.Flags().BoolVar(&rollout.DespiteTrouble, "despite-trouble", false, "include Bodies in trouble and never stop, as for a fix")
+	cmd.Flags().BoolVar(&rollout.Adopt, "adopt", false, "count this program as the co-op's where it runs already, as after an older release's rollout")
 	return cmd
+}
+
+func (c *coopApp) agree() *cobra.Command {
+	return &cobra.Command{
+		Use: "agree", Short: "As a Body's owner, let the operator's next rollout replace your program", Args: takes(0, 0),
+		Long: "That holds for one rollout, and only for the text that runs now. `bodyline label " + coop.AgreementLabel + "=` takes it back.",
+		RunE: c.briefly(func(ctx context.Context, owner *client.Client, _ []string) error {
+			running, err := coop.Agree(ctx, owner)
+			if err != nil {
+				return err
+			}
+			return c.say(running.Version, "The next `coop deploy` may replace %s, with all its rules. `bodyline program` prints it, if you want a copy.", running.Filename)
+		}),
+	}
 }
 
 func (c *coopApp) replace() *cobra.Command {

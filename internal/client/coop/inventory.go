@@ -23,6 +23,8 @@ type inventory struct {
 	Bodies map[string]protocol.Summary `json:"bodies"`
 	// Texts gives the program that each Body was last sent, or seen to take up.
 	Texts map[string]string `json:"texts"`
+	// Own gives the texts that each Body was sent, oldest first, from the last that it is known to have run.
+	Own map[string][]string `json:"own,omitempty"`
 	// Unsoaked has the Bodies that were sent a program, and have not been watched for a whole soak since.
 	Unsoaked map[string]bool `json:"unsoaked,omitempty"`
 	// Leaving gives the host that each unfinished Swap meant, whose name may be gone by now.
@@ -36,7 +38,7 @@ type inventory struct {
 func (o *Operator) recall() (inventory, error) {
 	known := inventory{
 		Hosts: map[ident.Key][]string{}, Bodies: map[string]protocol.Summary{}, Texts: map[string]string{}, Unsoaked: map[string]bool{},
-		Leaving: map[string]ident.Key{}, Small: map[string][]string{}, Ended: map[string]bool{},
+		Leaving: map[string]ident.Key{}, Small: map[string][]string{}, Ended: map[string]bool{}, Own: map[string][]string{},
 	}
 	path := filepath.Join(o.dir, inventoryFile)
 	text, err := os.ReadFile(path)
@@ -81,6 +83,7 @@ func (o *Operator) Forget(ctx context.Context, selection Selection) (int, error)
 		for _, b := range bodies {
 			delete(known.Bodies, b.Body)
 			delete(known.Texts, b.Body)
+			delete(known.Own, b.Body)
 			delete(known.Unsoaked, b.Body)
 			known.Ended[b.Body] = true
 		}

@@ -2,6 +2,7 @@ package coop
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -91,9 +92,14 @@ func (t *tally) each(ctx context.Context, bodies []Body, change func(context.Con
 			defer cancel()
 			if !b.current() {
 				t.report(b, Unreached, b.Problem())
-			} else if remark, err := change(ctx, b); err != nil {
+				return nil
+			}
+			switch remark, err := change(ctx, b); {
+			case errors.As(err, new(skip)):
+				t.report(b, Skipped, err.Error())
+			case err != nil:
 				t.report(b, Failed, err.Error())
-			} else {
+			default:
 				t.report(b, Done, remark)
 			}
 			return nil

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/core/ident"
 )
 
 // waveGrowth is how many times larger each wave is than the last.
@@ -23,6 +23,8 @@ type Rollout struct {
 	Soak  time.Duration
 	// DespiteTrouble includes Bodies that are in trouble already, and goes on whatever happens.
 	DespiteTrouble bool
+	// Adopt says that the Bodies which run this very text have it from the co-op, though not from this operator's folder.
+	Adopt bool
 }
 
 // Deploy stops as soon as a deploy fails, or a Body that runs the program is in trouble. So a rollout
@@ -41,7 +43,11 @@ func (o *Operator) Deploy(ctx context.Context, r Rollout) error {
 		silent := !b.current() || b.Text == "" && b.Program != ""
 		return !b.runs(text) && (!silent || found.before.Texts[b.Body] != text)
 	})
-	waiting := r.sift(t, slices.Clone(bodies), text)
+	known, err := o.adopt(r, bodies, text)
+	if err != nil {
+		return err
+	}
+	waiting := r.sift(t, known, slices.Clone(bodies), text)
 	// An earlier run may have been interrupted in a wave, which is then watched from the start.
 	unsoaked := slices.ContainsFunc(changed, func(b Body) bool { return found.before.Unsoaked[b.Body] })
 	for size := r.First; ; size, unsoaked = size*waveGrowth, false {
@@ -52,10 +58,11 @@ func (o *Operator) Deploy(ctx context.Context, r Rollout) error {
 		}
 		if !unsoaked {
 			wave := waiting[:min(size, len(waiting))]
-			waiting, changed = waiting[len(wave):], append(changed, wave...)
-			if err := o.give(ctx, r, t, wave, text); err != nil {
+			given, err := o.give(ctx, r, t, known, wave, text)
+			if err != nil {
 				return err
 			}
+			waiting, changed = waiting[len(wave):], append(changed, given...)
 		}
 		if t.counts[Failed] > 0 && !r.DespiteTrouble {
 			return fmt.Errorf("stopped with %d Bodies to go, because a deploy failed", len(waiting))
@@ -69,26 +76,53 @@ func (o *Operator) Deploy(ctx context.Context, r Rollout) error {
 				waiting[i] = now
 			}
 		}
-		waiting = r.sift(t, waiting, text)
+		waiting = r.sift(t, known, waiting, text)
 	}
 }
 
-// give deploys the program to one wave.
-func (o *Operator) give(ctx context.Context, r Rollout, t *tally, wave []Body, text string) error {
+// adopt returns the inventory that a rollout goes by.
+func (o *Operator) adopt(r Rollout, bodies []Body, text string) (known *inventory, err error) {
+	err = o.note(func(now *inventory) {
+		for _, b := range bodies {
+			if r.Adopt && b.current() && b.Text == text {
+				now.Own[b.Body] = []string{text}
+			}
+		}
+		known = now
+	})
+	return known, err
+}
+
+// give deploys the program to one wave, and returns the Bodies that may have it.
+func (o *Operator) give(ctx context.Context, r Rollout, t *tally, before *inventory, wave []Body, text string) (given []Body, err error) {
 	if err := o.note(func(known *inventory) {
 		for _, b := range wave {
 			known.Texts[b.Body], known.Unsoaked[b.Body] = text, true
+			known.noteSent(b.Body, text)
 		}
 	}); err != nil {
-		return err
+		return nil, err
 	}
+	var outcomes sync.Map
 	t.each(ctx, wave, func(ctx context.Context, b Body) (string, error) {
-		c := o.connect(b, ident.Key{})
-		defer c.Close()
-		_, err := c.Deploy(ctx, r.Request)
+		err := o.replace(ctx, before, b, r.Request)
+		outcomes.Store(b.Body, err)
 		return "", err
 	})
-	return nil
+	err = o.note(func(known *inventory) {
+		for _, b := range wave {
+			outcome, tried := outcomes.Load(b.Body)
+			if tried && outcome == nil {
+				known.noteRunning(b.Body, text)
+			}
+			if outcome == errHouseholds {
+				known.Texts[b.Body], known.Own[b.Body] = b.Text, before.Own[b.Body]
+			} else {
+				given = append(given, b)
+			}
+		}
+	})
+	return given, err
 }
 
 // soak lets the Bodies that have the program run for a while, and then surveys all.
@@ -110,15 +144,17 @@ func (o *Operator) soak(ctx context.Context, r Rollout, changed []Body) ([]Body,
 }
 
 // sift reports the Bodies that are not to be given the program, and returns the others.
-func (r Rollout) sift(t *tally, bodies []Body, text string) []Body {
+func (r Rollout) sift(t *tally, known *inventory, bodies []Body, text string) []Body {
 	return slices.DeleteFunc(bodies, func(b Body) bool {
 		switch {
 		case !b.current():
 			t.report(b, Unreached, b.Problem())
-		case b.runs(text):
+		case b.runs(text), b.Text == text && !known.mayReplace(b, text):
 			t.report(b, Unchanged, "")
 		case !r.Selection.picks(b):
 			t.report(b, Unchanged, "it is no longer selected")
+		case b.Text != "" && !known.mayReplace(b, b.Text):
+			t.report(b, Skipped, errHouseholds.Error())
 		case b.Problem() != "" && !r.DespiteTrouble:
 			t.report(b, Skipped, "it is in trouble already: "+b.Problem())
 		default:

@@ -273,6 +273,7 @@ func (s *survey) merge(known *inventory) {
 		}
 		if known.Bodies[id] = b.Summary; b.Text != "" && b.Text != last.Text {
 			known.Texts[id] = b.Text
+			known.noteRunning(id, b.Text)
 		}
 	}
 	hosts := hostsOf(s.bodies)

@@ -33,7 +33,12 @@ type DeployRequest struct {
 	// Discard names the components whose saved data may go.
 	Discard []string `json:"discard,omitempty"`
 	DryRun  bool     `json:"dry_run,omitempty"`
+	// Replaces, if set, is the version that must be running, or NoProgram.
+	Replaces string `json:"replaces,omitempty"`
 }
+
+// NoProgram is what a deploy Replaces in a Body that has none.
+const NoProgram = "none"
 
 // InviteRequest asks for an invite that lasts for TTL, such as "15m".
 type InviteRequest struct {

@@ -112,6 +112,9 @@ func (s *Server) deployText(r *Request, request protocol.DeployRequest, asWritte
 	for {
 		var report *protocol.Deployment
 		if checked, err = s.withEdit(r, *checked, back); err == nil {
+			err = checkReplaces(request.Replaces, checked.Edit.From)
+		}
+		if err == nil {
 			report, err = deployChecked(r, checked, request)
 		}
 		if err == nil || checked == nil || access.AsFailure(err).Reason != record.ErrOvertaken.Reason {
