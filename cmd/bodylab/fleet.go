@@ -54,7 +54,7 @@ func fleetCommand() *cobra.Command {
 	flags.IntVar(&f.Slow, "slow", 0, "storing processes in each neighbourhood that run half of the time, and whose disks stall now and then")
 	flags.DurationVar(&f.WarmUp, "warm-up", 0, "how long the load runs before the calm (default: half of --calm)")
 	flags.DurationVar(&f.Calm, "calm", 10*time.Second, "how long to measure before the scenario")
-	flags.DurationVar(&f.Duration, "duration", 0, "of each scenario (default: 5m of churn, 100s of restarts, otherwise 20s)")
+	flags.DurationVar(&f.Duration, "duration", 0, "of each scenario (default: 5m of churn, 100s of restarts, 40s of sleep, otherwise 20s)")
 	flags.DurationVar(&f.Closing, "closing", 40*time.Second, "how long the Bodies have to deliver and settle after the load")
 	flags.IntVar(&f.Threads, "threads", 2, "GOMAXPROCS of each process; 1 if there are over four to a core")
 	flags.StringSliceVar(&f.machines, "machines", nil, "every machine's private address and first port, as host:port")

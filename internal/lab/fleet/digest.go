@@ -24,7 +24,10 @@ const (
 	recoveryTime figure = "recovery"
 	returnTime   figure = "return"
 	resumeTime   figure = "resume"
-	// These follow one of the above, and count the changes that gave no time.
+	// Those last until each output has delivered a new value. With untilAnyValue after them, an old one counts too.
+	untilNewValue figure = ""
+	untilAnyValue figure = " until any value"
+	// These follow them as well, and count the changes that gave no time.
 	nothingCanFlow    figure = ": nothing can flow"
 	overtaken         figure = ": overtaken"
 	holdersHadChanged figure = ": holders had changed"
@@ -254,11 +257,11 @@ func (d *Digest) track(class string) *track {
 	return d.Tracks[class]
 }
 
-// whileUp adds up the tracks of all the classes that have a majority up.
-func (d *Digest) whileUp() *track {
+// sumOf adds up the tracks of some classes.
+func (d *Digest) sumOf(counts func(class string) bool) *track {
 	sum := newTrack(d.Phases)
 	for class, t := range d.Tracks {
-		if strings.HasPrefix(class, majorityUp) {
+		if counts(class) {
 			sum.merge(t)
 		}
 	}

@@ -60,8 +60,8 @@ func newHousehold(r *run, plan *home) (*household, error) {
 	}
 	h := &household{home: plan, run: r, program: program, checker: history.New(program), slots: make([]atomic.Pointer[classedBin], r.end()/slot+1)}
 	h.stages = []stage{{0, r.classOf(plan)}}
-	if last := r.acts[len(r.acts)-1]; last.scenario == Churn {
-		h.stages = append(h.stages, stage{last.from, undisturbed})
+	if first := slices.IndexFunc(r.acts, func(a act) bool { return a.scenario.aftermath() > 0 }); first >= 0 {
+		h.stages = append(h.stages, stage{r.acts[first].from, undisturbed})
 	}
 	h.label(0)
 	return h, nil

@@ -56,7 +56,7 @@ func (d *Digest) plotLatency(p *panel) {
 	}
 	tracks := maps.Clone(d.Tracks)
 	maps.DeleteFunc(tracks, func(class string, _ *track) bool { return strings.HasPrefix(class, majorityUp) })
-	tracks[majorityUp] = d.whileUp()
+	tracks[majorityUp] = d.sumOf(isUp)
 	for _, class := range slices.Sorted(maps.Keys(tracks)) {
 		var points [][2]float64
 		for i := range *tracks[class] {
@@ -77,7 +77,7 @@ func (d *Digest) plotRecovery(p *panel) {
 		p.path("#ddd", [][2]float64{{float64(i) / 5, 0}, {float64(i) / 5, 1}})
 		p.label(float64(i)/5, -0.1, "middle", text)
 	}
-	for _, row := range d.timed() {
+	for _, row := range d.timed(untilNewValue) {
 		s := d.spread(row.figure)
 		var points [][2]float64
 		for step := 1; step <= 200 && s.Total() > 0; step++ {

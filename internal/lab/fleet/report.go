@@ -85,15 +85,17 @@ type row struct {
 	title, unit string
 }
 
-// timed lists the times until outputs flow, for each scenario.
-func (d *Digest) timed() (rows []row) {
+// timed lists the times until outputs flow, for each scenario. Each comes once with each of the ends.
+func (d *Digest) timed(ends ...figure) (rows []row) {
 	for _, s := range d.Config.Scenarios {
 		for _, r := range []row{
 			{recoveryTime, "recovery", "s"},
 			{returnTime, "flow after a return", "s"},
 			{resumeTime, "resuming with a majority", "s"},
 		} {
-			rows = append(rows, row{r.figure.in(s), string(s) + ": " + r.title, r.unit})
+			for _, end := range ends {
+				rows = append(rows, row{r.figure.in(s) + end, string(s) + ": " + r.title + string(end), r.unit})
+			}
 		}
 	}
 	return rows
@@ -135,7 +137,7 @@ func (d *Digest) Report() *Report {
 	for _, s := range d.Config.Scenarios {
 		r.WorstRecovery = max(r.WorstRecovery, float64(d.spread(recoveryTime.in(s)).Max())/units["s"])
 	}
-	for _, row := range append(d.timed(), overall...) {
+	for _, row := range append(d.timed(untilNewValue, untilAnyValue), overall...) {
 		s := d.spread(row.figure)
 		if total := s.Total(); total > 0 {
 			at := func(q float64) float64 { return s.Quantile(q, total) / units[row.unit] }
@@ -175,8 +177,10 @@ func (d *Digest) describe(p phaseCost) Phase {
 			described.Latency[class] = sum.latency()
 		}
 	}
-	if up := d.whileUp().between(p.From, p.To); up.Inputs.Load() > 0 {
-		described.Latency[majorityUp] = up.latency()
+	for name, counts := range map[string]func(string) bool{majorityUp: isUp, healthy: isHealthy} {
+		if sum := d.sumOf(counts).between(p.From, p.To); sum.Inputs.Load() > 0 {
+			described.Latency[name] = sum.latency()
+		}
 	}
 	return described
 }
@@ -192,7 +196,7 @@ func (r *Report) String() string {
 	for _, p := range r.Phases {
 		p.write(&t)
 	}
-	for _, row := range append(r.digest.timed(), overall...) {
+	for _, row := range append(r.digest.timed(untilNewValue, untilAnyValue), overall...) {
 		if f, ok := r.Figures[figureKey(row.figure, row.unit)]; ok {
 			t.Row(row.title, "p50 %.4g, p90 %.4g, p99 %.4g, max %.4g %s of %d%s", f.P50, f.P90, f.P99, f.Max, row.unit, f.Count, r.unmeasured(row.figure))
 		}

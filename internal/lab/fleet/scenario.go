@@ -26,10 +26,12 @@ const (
 	Overload Scenario = "overload"
 	// Restart stops and starts each process of every neighbourhood in turn, as an upgrade does.
 	Restart Scenario = "restart"
+	// Sleep pauses the only display of many Bodies, and replaces another of their holders before it wakes.
+	Sleep Scenario = "sleep"
 )
 
 // Scenarios lists every scenario.
-var Scenarios = []Scenario{Calm, Churn, Storm, Split, Flood, Overload, Restart}
+var Scenarios = []Scenario{Calm, Churn, Storm, Split, Flood, Overload, Restart, Sleep}
 
 // usualDuration is how long a scenario lasts unless told otherwise.
 func (s Scenario) usualDuration() time.Duration {
@@ -38,6 +40,8 @@ func (s Scenario) usualDuration() time.Duration {
 		return 5 * time.Minute
 	case Restart:
 		return 100 * time.Second
+	case Sleep:
+		return sleepTime
 	}
 	return 20 * time.Second
 }
@@ -148,6 +152,10 @@ func (l *layout) stage(random *rand.Rand, scenario Scenario, length time.Duratio
 	case Restart:
 		l.restart(random, during)
 		l.addPhase("after", l.Calm/2)
+	case Sleep:
+		l.sleep(during)
+		l.addPhase("return", wakeTime)
+		l.addPhase("after", l.Calm)
 	case Flood:
 		l.homes[0].floods = true
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/hearthnet/bodyline"
 )
 
-// Churn leaves no Body untouched, so there an input is classed by how its Body stood when it was due.
+// Churn and Sleep leave hardly a Body untouched, so there an input is classed by how its Body stood when it was due.
 const (
 	majorityUp = "with a majority up"
 	// Those are classed further, by what last befell the Body within the aftermath.
@@ -19,6 +19,8 @@ const (
 	afterSplit    = majorityUp + ", after a split's end"
 	afterMajority = majorityUp + ", after the majority's return"
 	afterDevice   = majorityUp + ", after a sensor's or a display's return"
+	// healthy sums up those of them in which nothing had to wait for a majority or a device.
+	healthy = "healthy"
 
 	noMajority    = "without a majority"
 	noDevice      = "without a sensor or a display"
@@ -27,12 +29,22 @@ const (
 
 const (
 	// slot is how finely inputs are classed.
-	slot      = 100 * time.Millisecond
-	aftermath = 7 * time.Second
+	slot = 100 * time.Millisecond
 	// A Body is asked for its holders lookAhead before each change. The inputs of the last inFlight
 	// before a loss of the majority or of a device are classed with what follows, since they wait it out.
 	lookAhead, inFlight = 1500 * time.Millisecond, 300 * time.Millisecond
 )
+
+// aftermath is how long a change decides the class of inputs, or 0 in a scenario that does not class them so.
+func (s Scenario) aftermath() time.Duration {
+	return map[Scenario]time.Duration{Churn: 7 * time.Second, Sleep: wakeTime}[s]
+}
+
+func isUp(class string) bool { return strings.HasPrefix(class, majorityUp) }
+
+func isHealthy(class string) bool {
+	return isUp(class) && class != afterMajority && class != afterDevice
+}
 
 // stage gives the class of a Body's inputs from some time on.
 type stage struct {
@@ -56,7 +68,7 @@ func (h *household) label(after time.Duration) {
 		if i+1 < len(h.stages) {
 			to = min(to, int(h.stages[i+1].from/slot))
 		}
-		if (strings.HasPrefix(s.class, majorityUp) || s.class == noDevice) && h.wait.under.Load() {
+		if (isUp(s.class) || s.class == noDevice) && h.wait.under.Load() {
 			s.class = awaitingImage
 		}
 		t := h.run.digest.track(s.class)
@@ -82,7 +94,7 @@ func (h *household) lookOut(ctx context.Context) {
 		if err == nil {
 			h.learn(status)
 		}
-		if h.run.actAt(at).scenario == Churn {
+		if h.run.actAt(at).scenario.aftermath() > 0 {
 			h.classify(at)
 		}
 	}
@@ -118,8 +130,8 @@ func (h *household) classify(at time.Duration) {
 		next.class = afterSplit
 	}
 	next.from = max(next.from, last.from)
-	if h.stages = append(h.stages, next); strings.HasPrefix(next.class, majorityUp) {
-		h.stages = append(h.stages, stage{at + aftermath, undisturbed})
+	if h.stages = append(h.stages, next); isUp(next.class) {
+		h.stages = append(h.stages, stage{at + h.run.actAt(at).scenario.aftermath(), undisturbed})
 	}
 	h.label(h.run.now() + slot)
 }

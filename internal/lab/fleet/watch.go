@@ -159,6 +159,9 @@ func (h *household) time(ctx context.Context, kind figure, at, since, next time.
 	if took += began - since; !done {
 		took = h.run.now() - since
 	}
+	if resumed, all := recovery.Resumed(); !h.waitedSince(since) && (all || took > history.RecoveryLimit) {
+		digest.sampleTime(kind+untilAnyValue, map[bool]time.Duration{true: resumed + began - since, false: took}[all])
+	}
 	var starting time.Duration
 	if !loss {
 		starting = h.backAt(at) - since

@@ -348,6 +348,24 @@ func TestRecoveryEndsWithTheLastOutput(t *testing.T) {
 	}
 }
 
+func TestAnOutputResumesWithAnOldValue(t *testing.T) {
+	s := newStory(t, workload.Reference, 1, 16)
+	first, second := s.send(0, saved), s.send(1, saved)
+	recovery := s.Measure(s.now, []string{"all"})
+	s.flow(first)
+	if _, all := recovery.Resumed(); all {
+		t.Fatal("all have resumed, with one output silent")
+	}
+	s.now += 2 * time.Second
+	s.flow(second)
+	s.now += time.Second
+	s.flow(s.send(0, saved))
+	_, recovered := recovery.Took()
+	if took, all := recovery.Resumed(); !all || took != 2*time.Second || recovered {
+		t.Errorf("resumed in %v (all: %v, recovered: %v), want 2s", took, all, recovered)
+	}
+}
+
 func TestOnlyTheOlderValuesThatAnOutputOwesEarnItTime(t *testing.T) {
 	for _, test := range []struct {
 		older         int

@@ -30,6 +30,8 @@ type Recovery struct {
 	// drained counts the older values that each has delivered meanwhile, the last of all at drainedAt.
 	drained   map[*output]int
 	drainedAt time.Duration
+	// resumed is the time until the latest output that has delivered anything first did.
+	resumed time.Duration
 	// sent holds when the first value for each output was sent, and net is the longest from then until it flowed.
 	sent map[*output]time.Duration
 	net  time.Duration
@@ -130,6 +132,18 @@ func (r *Recovery) Took() (time.Duration, bool) {
 	r.checker.mutex.Lock()
 	defer r.checker.mutex.Unlock()
 	return r.took, len(r.waiting) == 0
+}
+
+// Resumed returns the time until the last output delivered anything, old or new, and whether all have.
+func (r *Recovery) Resumed() (time.Duration, bool) {
+	r.checker.mutex.Lock()
+	defer r.checker.mutex.Unlock()
+	for o := range r.waiting {
+		if r.drained[o] == 0 {
+			return r.resumed, false
+		}
+	}
+	return r.resumed, true
 }
 
 // Missed reports whether an output was late, and when an older value last came for one that had yet to flow.
@@ -249,7 +263,11 @@ func (r *Recovery) delivered(l *lane, n int64, now time.Duration) {
 	if r.held.delivered(l, n, now); len(r.waiting) == 0 {
 		return
 	}
-	if _, waiting := r.waiting[l.output]; waiting && n < l.sender.afterLoss {
+	_, waiting := r.waiting[l.output]
+	if waiting && r.drained[l.output] == 0 {
+		r.resumed = now - r.since
+	}
+	if waiting && n < l.sender.afterLoss {
 		r.drainedAt = now
 		r.drained[l.output]++
 	} else if waiting {
