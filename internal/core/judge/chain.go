@@ -22,6 +22,9 @@ func (b *Metadata) extendChain(term uint64, c *record.Command, rec, program []by
 	if rejection := checkRaise(b.View, c); rejection != nil {
 		return record.Result{}, rejection
 	}
+	if rejection := b.checkForward(c); rejection != nil {
+		return record.Result{}, rejection
+	}
 	next := *b.View
 	next.Height, next.Head = next.Height+1, ident.Sum(rec)
 	next.Members = slices.Clone(next.Members)
@@ -95,6 +98,9 @@ func (b *Metadata) extendChain(term uint64, c *record.Command, rec, program []by
 		b.reportRepair()
 	}
 	b.View = &next
+	if len(c.Forward) > 0 {
+		b.forward(c.Forward)
+	}
 	b.clearStalls()
 	if c.Nonce != 0 {
 		b.Nonces = append(slices.Clone(b.Nonces[max(0, len(b.Nonces)+1-keptNonces):]), c.Nonce)

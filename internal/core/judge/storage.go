@@ -9,6 +9,8 @@ import (
 type Storage interface {
 	// AddChunk appends values to a stream. last is the chunk's last value with its length, or nil if that has not been found.
 	AddChunk(stream int, chunk record.Chunk, last []byte)
+	// Forward appends to an outbox all the values of a queue after one, which are still waiting. whole describes them as one chunk, without Values.
+	Forward(queue int, after uint64, outbox int, whole record.Chunk)
 	// Value returns one that is waiting in a stream.
 	Value(stream int, seq uint64) []byte
 	// Write stores what a step has changed in the state and timers of an account.

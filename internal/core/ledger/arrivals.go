@@ -62,7 +62,7 @@ func (l savedShelf) AddChunk(stream int, chunk record.Chunk, last []byte) {
 		l.stockOf(stream).Reading = Reading{chunk.Last(), l.Time, l.View.Plan.Epoch}
 	}
 	if ref, ok := blob.First(chunk.Values); ok {
-		l.nameInStream(stream, chunk.Last(), ref)
+		l.nameInStream(stream, ref.ID, named{chunk.Last(), ref.Bytes()})
 		l.heard[stream] = nil
 	} else if isNotice := l.noticeTest(stream); isNotice != nil {
 		for value := range wire.Each(chunk.Values) {
@@ -168,15 +168,20 @@ func (l *Ledger) file() {
 func (l *Ledger) fileChunk(c *tailChunk) bool {
 	shares := c.packed.entry == nil && len(c.Values) < ownBytes
 	c.unpack()
-	s, chunk := l.stockOf(c.stream), c.Chunk
+	chunk := c.Chunk
 	if shares {
 		chunk.Values = bytes.Clone(chunk.Values)
 	}
 	chunk.Origins = bytes.Clone(chunk.Origins)
+	l.fileIn(c.stream, chunk)
+	return true
+}
+
+func (l *Ledger) fileIn(stream int, chunk record.Chunk) {
+	s := l.stockOf(stream)
 	s.recent.add(chunk)
 	s.Added += int64(chunk.Size())
-	l.holding.add(c.stream)
-	return true
+	l.holding.add(stream)
 }
 
 // stock returns one stream's, with all its values.

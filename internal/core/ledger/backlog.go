@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
@@ -49,14 +50,33 @@ type stock struct {
 	// Attempts has the first of each, so that a retry keeps its token.
 	Attempts     map[uint64]record.Attempt `json:"attempts,omitempty"`
 	doubtedBytes int64
+	// Loans has the values that lie in another stream's folder, oldest first. The rest of the stock leaves them out.
+	Loans []loan `json:"loans,omitempty" since:"6"`
 
 	recent chunks
 	// named holds the Refs among the waiting values, which stand for namedBytes.
 	named      []named
 	namedBytes int64
-	// The stored chunk that holds value measuredAt starts at offset measured.
-	measuredAt uint64
-	measured   int64
+	start      storedOffset
+}
+
+// storedOffset remembers that the stored chunk which holds value seq starts at an offset.
+type storedOffset struct {
+	seq    uint64
+	offset int64
+}
+
+// find returns the offset of the stored chunk that holds seq or the next later value, or else end.
+func (o *storedOffset) find(k *keys, f folder, seq uint64, end int64) int64 {
+	if o.seq != seq {
+		*o = storedOffset{seq, end}
+		k.scanStream(f, seq, func(_ uint64, stored []byte) bool {
+			r := wire.NewReader(stored)
+			o.offset = r.Int()
+			return false
+		})
+	}
+	return o.offset
 }
 
 // stockOf returns a stream's, which it makes if there is none. That lacks what has yet to be filed.
@@ -131,6 +151,25 @@ func (l *Ledger) ReadAsWritten(stream int, seq uint64, maxBytes int, into []reco
 	if found, ok := l.readTail(stream, seq, maxBytes, into); ok {
 		return found
 	}
+	kept := max(seq, l.Gone(stream)+1)
+	switch n := l.loanFrom(stream, kept); {
+	case n == nil:
+		return l.readOwn(stream, seq, math.MaxUint64, maxBytes, into)
+	case kept <= n.After:
+		found := l.readOwn(stream, kept, n.After, maxBytes, into)
+		own := slices.DeleteFunc(found[len(into):], func(c record.Chunk) bool { return c.First > n.After })
+		return found[:len(into)+len(own)]
+	default:
+		n.scan(&l.keys, kept, func(chunk record.Chunk) bool {
+			into, maxBytes = append(into, chunk), maxBytes-len(chunk.Values)
+			return maxBytes > 0
+		})
+		return into
+	}
+}
+
+// readOwn reads the values that are filed and not on loan. It takes none after last from the disk.
+func (l *Ledger) readOwn(stream int, seq, last uint64, maxBytes int, into []record.Chunk) []record.Chunk {
 	s := l.stock(stream)
 	if len(s.recent.list) > 0 && s.recent.list[0].First <= seq {
 		return s.recent.read(seq, maxBytes, into)
@@ -147,7 +186,7 @@ func (l *Ledger) ReadAsWritten(stream int, seq uint64, maxBytes int, into []reco
 		l.checkHole(stream, next, chunk.First-1)
 		into, next = append(into, chunk), chunk.Last()+1
 		maxBytes -= len(chunk.Values)
-		return maxBytes > 0
+		return maxBytes > 0 && next <= last
 	})
 	if len(into) == before {
 		l.checkHole(stream, kept, s.Stored)
@@ -165,7 +204,7 @@ func (l *Ledger) checkHole(stream int, first, last uint64) {
 
 // OnDisk reports whether reading a stream from seq may take the disk.
 func (l *Ledger) OnDisk(stream int, seq uint64) bool {
-	return stream < len(l.stocks) && l.stocks[stream] != nil && seq <= l.stocks[stream].Stored
+	return stream < len(l.stocks) && l.stocks[stream] != nil && (seq <= l.stocks[stream].Stored || l.loanFrom(stream, seq) != nil)
 }
 
 func (l *Ledger) streamFolder(stream int) folder { return folder{chunkKeys, l.Flows[stream].ID} }
@@ -247,29 +286,19 @@ func (l *Ledger) plainBytesAfter(stream int, floor uint64) int64 {
 // filedBytesAfter leaves out the tail.
 func (l *Ledger) filedBytesAfter(stream int, floor uint64) (total int64) {
 	s := l.stocks[stream]
-	if s == nil {
+	if s == nil || floor >= l.Flows[stream].Head {
 		return 0
 	}
+	total = l.lentBytesAfter(stream, floor)
 	if floor >= s.Stored {
-		if floor >= l.Flows[stream].Head {
-			return 0
-		}
 		// Values that are gone stay in memory until the next Tidy, or longer for a tap.
-		total = int64(s.recent.bytes)
+		total += int64(s.recent.bytes)
 		for _, chunk := range s.recent.list[:len(s.recent.list)-len(s.recent.from(floor+1))] {
 			total -= int64(chunk.Size())
 		}
 		return total
 	}
-	if s.measuredAt != floor+1 {
-		s.measuredAt, s.measured = floor+1, s.Added-int64(s.recent.bytes)
-		l.scanStream(l.streamFolder(stream), floor+1, func(_ uint64, stored []byte) bool {
-			r := wire.NewReader(stored)
-			s.measured = r.Int()
-			return false
-		})
-	}
-	return s.Added - s.measured
+	return total + s.Added - s.start.find(&l.keys, l.streamFolder(stream), floor+1, s.Added-int64(s.recent.bytes))
 }
 
 func (l savedShelf) KeepDoubt(stream int, seq uint64) {

@@ -83,15 +83,15 @@ func (l *Ledger) put(f folder, key, value []byte) {
 		l.endUse(f, wire.View(key), ref.ID)
 	}
 	if names {
-		l.beginUse(f, string(key), ref)
+		l.beginUse(f, string(key), ref.ID, ref.Bytes())
 	}
 }
 
-func (l *Ledger) beginUse(f folder, key string, ref blob.Ref) {
-	if _, begun := l.uses[f][key]; ref.Size > 0 && !begun {
-		l.keys.put(usesFolder, useKey(f, key), wire.AppendUints(ref.ID.Append(nil), uint64(ref.Bytes())))
-		if l.countUse(f, key, ref.ID, l.Index) {
-			l.gained = append(l.gained, Use{ref.ID, l.Index})
+func (l *Ledger) beginUse(f folder, key string, id blob.ID, bytes int) {
+	if _, begun := l.uses[f][key]; id.Size > 0 && !begun {
+		l.keys.put(usesFolder, useKey(f, key), wire.AppendUints(id.Append(nil), uint64(bytes)))
+		if l.countUse(f, key, id, l.Index) {
+			l.gained = append(l.gained, Use{id, l.Index})
 		}
 	}
 }
@@ -150,15 +150,15 @@ func (l *Ledger) keepPresents(plan handover.Plan) {
 	for _, c := range slices.Sorted(maps.Keys(plan)) {
 		for i, stored := range plan[c].States {
 			if ref, ok := blob.Read(stored); ok {
-				l.beginUse(presents, string(numberKey(uint64(c)))+plan[c].Keys[i], ref)
+				l.beginUse(presents, string(numberKey(uint64(c)))+plan[c].Keys[i], ref.ID, ref.Bytes())
 			}
 		}
 	}
 }
 
-func (l *Ledger) nameInStream(stream int, last uint64, ref blob.Ref) {
-	l.beginUse(folder{chunkKeys, l.Flows[stream].ID}, string(numberKey(last)), ref)
-	l.queueNamed(stream, named{last, ref.Bytes()})
+func (l *Ledger) nameInStream(stream int, id blob.ID, n named) {
+	l.beginUse(l.streamFolder(stream), string(numberKey(n.last)), id, n.bytes)
+	l.queueNamed(stream, n)
 }
 
 func (l *Ledger) queueNamed(stream int, n named) {

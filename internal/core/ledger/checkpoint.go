@@ -92,6 +92,7 @@ func OpenUpTo(newest version.Number, state disk.Reader, area byte) (*Ledger, err
 		}
 	}
 	l.loadUses()
+	l.findDroppedLenders()
 	l.measureDoubts()
 	return l, l.err
 }
@@ -148,12 +149,15 @@ func (l *Ledger) BeginCheckpoint() *Checkpoint {
 	parcels, unused := l.stowParcels(), l.beginDropping()
 	l.next, _ = l.choosePages()
 	l.turnOver()
-	c := &Checkpoint{Index: l.Index, Term: l.Term, keys: l.keys, parcels: parcels, dropped: l.dropped, unused: unused, implied: l.Implied}
-	l.dropped = nil
+	lent := l.endLoans()
+	c := &Checkpoint{Index: l.Index, Term: l.Term, keys: l.keys, parcels: parcels, dropped: l.takeDropped(lent), unused: unused, implied: l.Implied}
 	stocks := make([]stock, len(l.stocks))
 	for stream, s := range l.eachStock {
 		floor := l.Gone(stream)
 		change := streamChange{folder: folder{chunkKeys, l.Flows[stream].ID}, cleared: s.Cleared, floor: min(floor, s.Stored), offset: s.Added}
+		if unlent, lends := lent[change.folder]; lends {
+			change.floor = min(change.floor, unlent)
+		}
 		change.hasOrigins = l.Graph.HasOrigins(stream)
 		stocks[stream] = *s
 		stocks[stream].Cleared = max(s.Cleared, change.floor)
@@ -276,7 +280,7 @@ func (l *Ledger) EndCheckpoint(c *Checkpoint) {
 				continue
 			}
 			if change.floor == s.Stored { // nothing older waits
-				s.measuredAt, s.measured = change.add[0].First, change.offset
+				s.start = storedOffset{change.add[0].First, change.offset}
 			}
 			s.Stored = change.add[len(change.add)-1].Last()
 		}

@@ -9,10 +9,11 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// frozenStream is the values that waited in a stream at one moment, from first to head. Those up to stored were on disk.
+// frozenStream is the values that waited in a stream at one moment, from first to head. Those up to stored, and the loans, were on disk.
 type frozenStream struct {
 	first, stored, head, formerThrough uint64
 	recent                             []record.Chunk
+	loans                              []loan
 }
 
 func (l *Ledger) freezeStreams() map[folder]frozenStream {
@@ -22,7 +23,7 @@ func (l *Ledger) freezeStreams() map[folder]frozenStream {
 			s := l.stock(stream)
 			streams[l.streamFolder(stream)] = frozenStream{
 				first: gone + 1, stored: s.Stored, head: head, formerThrough: s.FormerThrough,
-				recent: slices.Clone(s.recent.from(max(gone, s.Stored) + 1)),
+				recent: slices.Clone(s.recent.from(max(gone, s.Stored) + 1)), loans: slices.Clone(s.Loans),
 			}
 		}
 	}
@@ -52,13 +53,22 @@ func (s frozenStream) scanFrom(stored keys, f folder, from string, visit func(ke
 		}
 		return more && next <= last
 	}
-	if next <= min(last, s.stored) {
-		stored.scanChunks(f, s.formerThrough, next, func(chunk record.Chunk) bool { return take(chunk) && next <= s.stored })
-	}
-	for _, chunk := range s.recent {
-		if !take(chunk) {
-			break
+	takeOwn := func(through uint64) {
+		if onDisk := min(through, last, s.stored); more && next <= onDisk {
+			stored.scanChunks(f, s.formerThrough, next, func(chunk record.Chunk) bool { return take(chunk) && next <= onDisk })
+		}
+		for _, chunk := range s.recent {
+			if chunk.First > through || !take(chunk) {
+				break
+			}
 		}
 	}
+	for _, n := range s.loans {
+		takeOwn(n.After)
+		if more && n.After < next && next <= min(last, n.Through) {
+			n.scan(&stored, next, take)
+		}
+	}
+	takeOwn(s.head)
 	return stored.err
 }

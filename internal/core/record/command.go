@@ -25,6 +25,8 @@ type Command struct {
 	Plan            *view.Plan       `json:"plan,omitempty"`
 	Reconfiguration *Reconfiguration `json:"reseat,omitempty"`
 	Remove          *view.MemberID   `json:"remove,omitempty"`
+	// Forward comes with a Plan, and lists the outputs that take all their waiting values as its epoch begins.
+	Forward []int `json:"forward,omitempty" since:"6"`
 	// Founder comes with the Remove of that member.
 	Founder *view.Founder `json:"founder,omitempty" since:"5"`
 	// Raise takes the Body to a version. It comes alone, or with Found.
@@ -93,6 +95,9 @@ type Command struct {
 
 // InspectVersion is the first in which replicas compare their contents, and keep a copy that is overruled.
 const InspectVersion = 5
+
+// ForwardVersion is the first in which a plan may forward backlogs.
+const ForwardVersion = 6
 
 // Inspect names the stored key at which a stretch of the state starts. Its zero value is the beginning.
 type Inspect struct {

@@ -1,0 +1,176 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/judge"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
+)
+
+// A plan may forward a queue's values to an outbox. Those in memory are then filed there. Those on disk stay in the
+// queue's folder, and the outbox has them on loan. So each replica has loans of its own, and nobody else meets them.
+
+// loan is the values of an outbox that come After one number, up to another. It outlasts a deploy that discards the queue.
+type loan struct {
+	After   uint64 `json:"after" since:"6"`
+	Through uint64 `json:"through" since:"6"`
+	// Folder is the id of the queue's flow, in which they come after QueuedAfter and end at the offset End.
+	Folder      uint64 `json:"folder" since:"6"`
+	QueuedAfter uint64 `json:"queued_after" since:"6"`
+	End         int64  `json:"end" since:"6"`
+	// Epoch, Member and Time are those of its chunks.
+	Epoch  uint64        `json:"epoch" since:"6"`
+	Member view.MemberID `json:"member" since:"6"`
+	Time   int64         `json:"time" since:"6"`
+
+	start storedOffset
+}
+
+func (n *loan) folder() folder { return folder{chunkKeys, n.Folder} }
+
+// queued returns the number that a value had in the queue, or QueuedAfter for one from before the loan.
+func (n *loan) queued(seq uint64) uint64 { return n.QueuedAfter + max(seq, n.After) - n.After }
+
+// relabel turns a chunk of the queue into one of the outbox, which keeps no origins.
+func (n *loan) relabel(c record.Chunk) record.Chunk {
+	return record.Chunk{First: n.After + c.First - n.QueuedAfter, Count: c.Count, Epoch: n.Epoch, Member: n.Member, Time: n.Time, Values: c.Values}
+}
+
+// scan visits the loan's chunks from one of its values on.
+func (n *loan) scan(k *keys, seq uint64, visit func(record.Chunk) bool) {
+	more := true
+	k.scanChunks(n.folder(), 0, n.queued(seq), func(stored record.Chunk) bool {
+		chunk := n.relabel(stored.From(n.queued(seq)))
+		if chunk.First != seq {
+			return false
+		}
+		more, seq = visit(chunk), chunk.Last()+1
+		return more && seq <= n.Through
+	})
+	if more && seq <= n.Through {
+		k.fail(fmt.Errorf("%w: value %d of an outbox is missing", disk.ErrDamaged, seq))
+	}
+}
+
+// Forwardable lists the outputs without a host for which over so many values wait, if their outboxes can take those as they are stored.
+func (t *Speculative) Forwardable(least uint64) (outputs []int) {
+	if t.Void || t.View.Plan.Epoch != t.saved.View.Plan.Epoch { // Only a saved deploy shows what it has converted and handed over.
+		return nil
+	}
+	handedOver := sync.OnceValue(t.saved.Handover)
+	for c, node := range t.Graph.Nodes {
+		queue := t.RelayedQueue(c)
+		if queue == graph.None || !t.Unplaced(c) || t.Flows[queue].Head-t.Cursors[node.In] <= least {
+			continue
+		}
+		if t.saved.stockOf(queue).readsAsWritten(t.Cursors[node.In]) && !handedOver().Due(c, t.Accounts[c].Version) {
+			outputs = append(outputs, c)
+		}
+	}
+	return outputs
+}
+
+// readsAsWritten reports whether the values after one are all in today's type and encoding, and have their blobs.
+func (s *stock) readsAsWritten(after uint64) bool {
+	return s.FormerThrough <= after && layoutOf(s.Narrower, after+1) == len(s.Narrower) &&
+		!slices.ContainsFunc(s.Lost, func(last uint64) bool { return last > after })
+}
+
+func (t unsavedShelf) Forward(queue int, _ uint64, outbox int, whole record.Chunk) {
+	_, largest := t.LargestWaiting(queue)
+	t.bulky, t.Handed = append(t.bulky, bulkyChunk{outbox, int(largest), whole.Last()}), true
+}
+
+func (l savedShelf) Forward(queue int, after uint64, outbox int, whole record.Chunk) {
+	from, to := l.stock(queue), l.stock(outbox)
+	n := loan{
+		After: whole.First - 1, Through: whole.First - 1 + max(from.Stored, after) - after,
+		Folder: l.Flows[queue].ID, QueuedAfter: after, End: from.Added,
+		Epoch: whole.Epoch, Member: whole.Member, Time: whole.Time,
+	}
+	for _, chunk := range from.recent.from(max(from.Stored, after) + 1) {
+		n.End -= int64(chunk.Size())
+		l.fileIn(outbox, n.relabel(chunk.From(after+1)))
+	}
+	if n.Through > n.After {
+		to.Loans = append(to.Loans, n)
+	}
+	for _, ref := range from.named {
+		if ref.last > after {
+			id := l.uses[n.folder()][string(numberKey(ref.last))]
+			l.nameInStream(outbox, id, named{n.After + ref.last - after, ref.bytes})
+		}
+	}
+	l.heard[outbox] = nil
+	for _, last := range l.ReadAsWritten(queue, l.Flows[queue].Head, 1, nil) {
+		if !last.Named() {
+			l.hear(outbox, last.Values)
+		}
+	}
+	l.touched.add(outbox)
+}
+
+// loanFrom returns a stream's first loan that has this value or later ones, or nil.
+func (l *Ledger) loanFrom(stream int, seq uint64) *loan {
+	if s := l.stocks[stream]; s != nil {
+		for i := range s.Loans {
+			if seq <= s.Loans[i].Through {
+				return &s.Loans[i]
+			}
+		}
+	}
+	return nil
+}
+
+// lentBytesAfter is the size of the chunks on loan to a stream that hold later values than floor.
+func (l *Ledger) lentBytesAfter(stream int, floor uint64) (total int64) {
+	for n := l.loanFrom(stream, floor+1); n != nil; n = l.loanFrom(stream, n.Through+1) {
+		total += n.End - n.start.find(&l.keys, n.folder(), n.queued(floor)+1, n.End)
+	}
+	return total
+}
+
+// endLoans forgets those whose values are all gone. It returns, for each folder that is still lent, the last value that no loan needs.
+func (l *Ledger) endLoans() (lent map[folder]uint64) {
+	lent = map[folder]uint64{}
+	for stream, s := range l.eachStock {
+		gone := l.Gone(stream)
+		s.Loans = slices.DeleteFunc(s.Loans, func(n loan) bool { return n.Through <= gone })
+		for _, n := range s.Loans {
+			if floor, shared := lent[n.folder()]; !shared || n.queued(gone) < floor {
+				lent[n.folder()] = n.queued(gone)
+			}
+		}
+	}
+	return lent
+}
+
+// takeDropped returns the discarded folders that a checkpoint may delete. Those that are lent wait for a later one.
+func (l *Ledger) takeDropped(lent map[folder]uint64) (dropped []folder) {
+	all := l.dropped
+	l.dropped = nil
+	for _, f := range all {
+		if _, needed := lent[f]; needed {
+			l.dropped = append(l.dropped, f)
+		} else {
+			dropped = append(dropped, f)
+		}
+	}
+	return dropped
+}
+
+// findDroppedLenders has a checkpoint's discarded folders wait for their loans to end, as they did before it was written.
+func (l *Ledger) findDroppedLenders() {
+	for _, s := range l.eachStock {
+		for _, n := range s.Loans {
+			if !slices.ContainsFunc(l.Flows, func(f judge.Flow) bool { return f.ID == n.Folder }) {
+				l.dropped = append(l.dropped, n.folder())
+			}
+		}
+	}
+}
