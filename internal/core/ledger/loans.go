@@ -168,7 +168,7 @@ func (l *Ledger) takeDropped(lent map[folder]uint64) (dropped []folder) {
 func (l *Ledger) findDroppedLenders() {
 	for _, s := range l.eachStock {
 		for _, n := range s.Loans {
-			if !slices.ContainsFunc(l.Flows, func(f judge.Flow) bool { return f.ID == n.Folder }) {
+			if !slices.ContainsFunc(l.Flows, func(f judge.StreamProgress) bool { return f.ID == n.Folder }) {
 				l.dropped = append(l.dropped, n.folder())
 			}
 		}

@@ -311,7 +311,9 @@ func (w *world) flood() heal {
 }
 
 // withdraw takes away what a host offers, as failing devices do, until the host restarts.
-func (w *world) withdraw(m *machine) heal {
+func (w *world) withdraw(m *machine) heal { return w.withdrawOnly(m, "display", "sensor") }
+
+func (w *world) withdrawOnly(m *machine, offers ...string) heal {
 	p := m.process
 	set := func(withdrawn map[string]string) {
 		if p != nil {
@@ -321,7 +323,11 @@ func (w *world) withdraw(m *machine) heal {
 			})
 		}
 	}
-	set(map[string]string{"display": "it was unplugged", "sensor": "it was unplugged"})
+	unplugged := map[string]string{}
+	for _, offer := range offers {
+		unplugged[offer] = "it was unplugged"
+	}
+	set(unplugged)
 	return w.bring("withdrawn offers", m.unreliable(func() { set(nil) }), m)
 }
 

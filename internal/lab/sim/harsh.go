@@ -117,7 +117,7 @@ func harshStories() (list []story) {
 	for _, h := range harshnesses {
 		list = append(list, story{h.name, 0, 0, (*world).chaos})
 	}
-	return slices.Concat(list, bulkStories, reachStories, loadStories, slowStories)
+	return slices.Concat(list, bulkStories, reachStories, loadStories, slowStories, backlogStories)
 }
 
 func (w *world) drawHarshness() {

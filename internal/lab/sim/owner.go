@@ -264,6 +264,7 @@ func (w *world) finish() {
 	}
 	w.must(record.Verify(w.newest.Body, answer.History))
 	w.reportLosses(answer)
+	w.result.Forwarded = w.forwardings(answer.History)
 	if w.checker.Finish().Delivered == 0 {
 		w.fail("nothing was delivered")
 	}

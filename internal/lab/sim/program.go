@@ -50,6 +50,9 @@ func (w *world) drawProgram(withStorage bool) {
 		c := &w.workload.Components[i]
 		c.Needs = filter(c.Needs, func(need string) bool { return withStorage || need != view.Storage })
 	}
+	if w.result.Story == darkStory {
+		w.showOnDisplays()
+	}
 	w.kinds = kinds.Builtin()
 	w.must(w.kinds.Add(append(w.deviceKinds(), w.dawdlerKind())...))
 	w.first = w.compile(0)

@@ -42,6 +42,8 @@ type Result struct {
 	history.Summary
 	// Faults counts those that were brought on, by name.
 	Faults map[string]int
+	// Forwarded counts the backlogs that plans have handed to their outputs by number.
+	Forwarded int
 	// Guesses counts the leaders that took the time from calendars, and GuessesDespiteKeeper those
 	// that did so while a running member had kept it.
 	Guesses, GuessesDespiteKeeper int
