@@ -9,9 +9,11 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/host/backup/archive"
 	"github.com/hearthnet/bodyline/internal/host/report"
 )
@@ -42,7 +44,7 @@ func taking[T any](f func(context.Context, T) (any, error)) Handler {
 func (s *Server) routeHost() {
 	h := s.host
 	s.HandleHost("GET /v1/host/bodies", func(*Request) (any, error) { return Memberships(h), nil })
-	s.HandleHost("POST /v1/host/init", taking(func(_ context.Context, e protocol.Enrolment) (any, error) { return Found(h, e) }))
+	s.HandleHost("POST /v1/host/init", taking(func(ctx context.Context, e protocol.Enrolment) (any, error) { return foundAndServe(ctx, h, e) }))
 	s.HandleHost("POST /v1/host/join", taking(func(ctx context.Context, e protocol.Enrolment) (any, error) { return Join(ctx, h, e) }))
 	s.HandleHost("POST /v1/host/recover", taking(func(ctx context.Context, r protocol.Recovery) (any, error) {
 		file, err := archive.Open(ctx, r.Backup, archive.Keys{Identity: r.Identity, Access: r.AccessKey, Secret: r.SecretKey})
@@ -79,6 +81,16 @@ func Membership(view *view.View, key ident.Key) *protocol.Membership {
 // Found makes h, which need not have started, the founder of a new Body.
 func Found(h *host.Host, enrolment protocol.Enrolment) (*protocol.Membership, error) {
 	return found(h, enrolment, nil)
+}
+
+// foundAndServe is Found for a running host. It returns once the Body has its leader, so that the next request is served.
+func foundAndServe(ctx context.Context, h *host.Host, enrolment protocol.Enrolment) (*protocol.Membership, error) {
+	b, err := h.Init(enrolment.Name, enrolment.Offers)
+	if err != nil {
+		return nil, err
+	}
+	_, _ = access.Submit(ctx, b, record.Command{Barrier: &struct{}{}}) // The Body is founded even if this fails.
+	return Membership(b.View(), h.Key()), nil
 }
 
 func found(h *host.Host, enrolment protocol.Enrolment, ancestor body.Image) (*protocol.Membership, error) {
