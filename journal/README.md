@@ -36,6 +36,7 @@ today's are in [performance](../docs/performance.md).
 | [Catching up](catch-up.md) | A new holder votes before it has the state. |
 | [Finding members](finding-members.md) | Introductions, then mDNS. |
 | [Tunnels](tunnels.md) | A tunnel through any one member. |
+| [Home networks](home-networks.md) | Hosts ask by ARP who hears them, and a DNS must not know every `.local` name. |
 | [Scheduled backups](backups.md) | The schedule and its results are in the chain; a backup is due until one is on record. |
 | [The relay](relay.md) | Whole connections, routed by the name in the TLS hello. |
 | [Full links](full-links.md) | A connection that loses packets is paced. |

@@ -306,7 +306,7 @@ func TestTheServiceForTheAddressHasJustItsPrivileges(t *testing.T) {
 		Must(t, os.Chown(d.Dir, owner, owner))
 	}
 	unit := Succeed(t, "service", "print", "--address", "--dir", d.Dir, "--", "--mqtt", ":1883")
-	for _, line := range []string{fmt.Sprint("User=", owner), "AmbientCapabilities=CAP_NET_ADMIN CAP_NET_RAW", "WantedBy=multi-user.target"} {
+	for _, line := range []string{fmt.Sprint("User=", owner), "AmbientCapabilities=CAP_NET_ADMIN CAP_NET_RAW", "WantedBy=multi-user.target", "After=network.target"} {
 		if !strings.Contains(unit, "\n"+line+"\n") {
 			t.Errorf("no %s in:\n%s", line, unit)
 		}

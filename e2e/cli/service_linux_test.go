@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -78,6 +79,9 @@ type logind struct {
 	address string
 	bus     *dbus.Conn
 	locks   chan [2]*os.File
+	// busy is set while a sleep is under way, and refused counts the locks that were asked for meanwhile.
+	busy    atomic.Bool
+	refused atomic.Int64
 }
 
 func newLogind(t *testing.T) *logind {
@@ -108,6 +112,10 @@ func newLogind(t *testing.T) *logind {
 // Inhibit gives out one end of a pipe, as logind does. The lock is held until that is closed.
 // The real one asks for the right to handle the lid if a lock is for two things, and a service lacks that.
 func (l *logind) Inhibit(what, _, _, mode string) (dbus.UnixFD, *dbus.Error) {
+	if l.busy.Load() {
+		l.refused.Add(1)
+		return 0, dbus.NewError("org.freedesktop.login1.OperationInProgress", nil)
+	}
 	ours, theirs, err := os.Pipe()
 	if err != nil || what != "sleep" && what != "shutdown" || mode != "delay" {
 		return 0, &dbus.ErrMsgInvalidArg
@@ -156,6 +164,20 @@ func TestALaptopHandsOverBeforeItSleeps(t *testing.T) {
 		logind.announce("PrepareForSleep", false)
 		ReceiveSums(t, server.Dir, night, night)
 	}
+}
+
+func TestALaptopThatSleepsAgainAtOnceGoesOnWatching(t *testing.T) {
+	t.Parallel()
+	logind := newLogind(t)
+	NewDevice(t, "laptop", "env", "DBUS_SYSTEM_BUS_ADDRESS="+logind.address).Found("storage", "--watch-sleep")
+	logind.delay("PrepareForSleep", func() {})
+	logind.busy.Store(true)
+	logind.announce("PrepareForSleep", false)
+	logind.announce("PrepareForSleep", true)
+	Eventually(t, "a refusal", func() bool { return logind.refused.Load() > 0 })
+	logind.busy.Store(false)
+	logind.announce("PrepareForSleep", false)
+	logind.delay("PrepareForSleep", func() {})
 }
 
 func TestAHostRunsWithoutLogind(t *testing.T) {

@@ -3,6 +3,7 @@ package host
 import (
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
@@ -108,5 +109,8 @@ func (h *Host) hasDistantPeer() bool {
 // loopback address of a peer that had no other.
 func distant(addr string, ips []netip.Addr, port uint16) bool {
 	at, err := netip.ParseAddrPort(addr)
-	return err == nil && (!at.Addr().IsLoopback() && !slices.Contains(ips, at.Addr()) || at.Port() == port)
+	if err != nil { // It is a name, which no DNS may be there to resolve.
+		return !strings.HasPrefix(addr, "localhost:")
+	}
+	return !at.Addr().IsLoopback() && !slices.Contains(ips, at.Addr()) || at.Port() == port
 }

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"maps"
 	"net"
 	"net/netip"
 	"slices"
@@ -20,6 +21,9 @@ func interfaceAddrs() []netip.Addr {
 	interfaces, _ := net.Interfaces()
 	names := map[netip.Addr]string{}
 	for _, each := range interfaces {
+		if each.Flags&net.FlagUp == 0 {
+			continue
+		}
 		addrs, _ := each.Addrs()
 		for _, addr := range addrs {
 			if prefix, err := netip.ParsePrefix(addr.String()); err == nil && !strings.HasPrefix(each.Name, BorrowedPrefix) {
@@ -41,18 +45,19 @@ func ownNetworks() (networks []netip.Prefix) {
 	return networks
 }
 
-// byReach orders addresses, given the name of each one's interface.
+// byReach orders addresses, given the name of each one's interface. The interfaces take turns, so that one with
+// many addresses crowds out no other.
 func byReach(names map[netip.Addr]string) []netip.Addr {
-	var ranks [2][]netip.Addr
-	for ip, name := range names {
-		rank := 0
+	ips := slices.SortedFunc(maps.Keys(names), netip.Addr.Compare)
+	turns, taken := map[netip.Addr]int{}, map[string]int{}
+	for _, ip := range ips {
+		name := names[ip]
+		turns[ip] = taken[name]
+		taken[name]++
 		if slices.ContainsFunc(virtualPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) {
-			rank = 1
+			turns[ip] += len(ips)
 		}
-		ranks[rank] = append(ranks[rank], ip)
 	}
-	for _, rank := range ranks {
-		slices.SortFunc(rank, netip.Addr.Compare)
-	}
-	return slices.Concat(ranks[:]...)
+	slices.SortStableFunc(ips, func(a, b netip.Addr) int { return turns[a] - turns[b] })
+	return ips
 }

@@ -21,11 +21,24 @@ type Fitness struct {
 	// Hardware lists its MAC addresses on that network, with spaces between.
 	Hardware string `json:"hardware,omitempty"`
 	// Router is the MAC address of that network's default gateway, if the host knows it. It tells two houses apart.
-	Router string `json:"router,omitempty" since:"5"`
+	Router    string    `json:"router,omitempty" since:"5"`
+	Isolation Isolation `json:"isolation,omitempty" since:"6"`
 	// Own says that its machine has the address for itself, and so counts as a stranger.
 	Own   bool  `json:"own,omitempty"`
 	Ports Ports `json:"ports,omitzero"`
 }
+
+// Isolation says how little of the address's network answers a host, and so how few devices can reach it.
+type Isolation int
+
+const (
+	// Apart means that only the router answers, and CutOff that neither it nor any other member does.
+	Apart Isolation = iota + 1
+	CutOff
+)
+
+// IsolationSince is the first version in which a Fitness has an Isolation.
+const IsolationSince = 6
 
 // Ports lists, as text, those that a host would serve at the address.
 type Ports struct {
@@ -97,16 +110,17 @@ func (k *Keeper) isElsewhere(o *Offer) bool {
 	return false
 }
 
-// use ranks how much of the setting an offer would serve. 0 is none. A host that seems to be in another house comes after others that stay.
-// It is not ruled out, since a Wi-Fi repeater can make the home's own router look like another.
+// use ranks how much of the setting an offer would serve. 0 is none. A host that is isolated, or seems to be in another house,
+// comes after others that stay. Neither is ruled out, since its neighbours may all be off, and a Wi-Fi repeater can
+// make the home's own router look like another.
 func (k *Keeper) use(o *Offer) (rank int) {
 	switch {
 	case o.For != k.setting:
 		return 0
 	case o.CanHold() && o.Leaving:
-		rank = 4
-	case o.CanHold():
 		rank = 6
+	case o.CanHold():
+		rank = 10
 	case o.CanName() && o.Leaving:
 		return 1
 	case o.CanName():
@@ -117,7 +131,7 @@ func (k *Keeper) use(o *Offer) (rank int) {
 	if k.isElsewhere(o) {
 		rank--
 	}
-	return rank
+	return rank - int(o.Isolation)
 }
 
 // appoint keeps the term's choice for as long as no other member would be of more use, since each move resets every device.

@@ -3,6 +3,8 @@ package address
 import (
 	"testing"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // journal/bugs/address-to-another-house.md
@@ -29,5 +31,19 @@ func TestAStoppingOwnerYieldsToAHostThatSeemsToBeElsewhere(t *testing.T) {
 	owner.Leaving = true
 	if r.pass(time.Second); r.Appointed().Member != 3 {
 		t.Fatalf("member %d was chosen", r.Appointed().Member)
+	}
+}
+
+func TestTheAddressGoesToTheLeastIsolatedHostAndStaysThere(t *testing.T) {
+	r := newRig()
+	second, third := r.facts.Members[1].Offer, r.facts.Members[2].Offer
+	for _, step := range []struct {
+		isolations [3]Isolation
+		want       view.MemberID
+	}{{[3]Isolation{}, 1}, {[3]Isolation{CutOff, CutOff, CutOff}, 1}, {[3]Isolation{CutOff, CutOff, Apart}, 3}, {[3]Isolation{}, 3}} {
+		r.fitness.Isolation, second.Isolation, third.Isolation = step.isolations[0], step.isolations[1], step.isolations[2]
+		if r.pass(2 * time.Second); r.Appointed().Member != step.want {
+			t.Fatalf("with %v, member %d was chosen", step.isolations, r.Appointed().Member)
+		}
 	}
 }

@@ -44,7 +44,7 @@ type owner struct {
 	// duty gathers what the loop has asked for.
 	duty address.Duty
 
-	// stale is set when a socket has been added.
+	// stale is set when a survey would find something new.
 	stale  atomic.Bool
 	resets resetter
 
@@ -56,6 +56,7 @@ type owner struct {
 	fitness    address.Fitness
 	site       *site
 	post       *post
+	neighbours *neighbours
 	name       *mdns.Finder
 	privileged bool
 	failure    error
@@ -122,6 +123,11 @@ func (f *owner) stir() {
 	}
 }
 
+func (f *owner) surveySoon() {
+	f.stale.Store(true)
+	f.stir()
+}
+
 func (f *owner) takeDuty() address.Duty {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -132,6 +138,7 @@ func (f *owner) takeDuty() address.Duty {
 
 func (f *owner) serve() {
 	defer f.perform(address.Duty{}) //nolint:errcheck // Giving up cannot fail.
+	defer f.stopWatching()
 	var due <-chan time.Time
 	for {
 		changed := f.body.Changed()
@@ -148,6 +155,9 @@ func (f *owner) serve() {
 		if f.run != nil && setting != (view.Address{}) && (f.stale.Swap(false) || due == nil || setting != f.fitness.For) {
 			f.review(setting)
 			due = time.After(surveyEvery)
+		}
+		if setting == (view.Address{}) {
+			f.stopWatching()
 		}
 		if err := f.perform(f.takeDuty()); err != nil {
 			f.logger.Warn("cannot take the Body's address", "error", err)
@@ -172,6 +182,7 @@ func (f *owner) review(setting view.Address) {
 		f.failure = nil
 	}
 	fitness, site := f.survey(setting)
+	fitness.Isolation = f.isolation(site, fitness.CanHold() && f.body.View().Version >= address.IsolationSince)
 	if f.name != nil && f.name.Survey() {
 		f.name.Announce()
 	}

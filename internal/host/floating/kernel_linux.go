@@ -139,13 +139,22 @@ func listenAhead(at netip.AddrPort) (net.Listener, error) {
 	return config.Listen(context.Background(), "tcp4", at.String())
 }
 
-// routerOn returns the MAC address of an interface's default gateway, or nothing if the kernel does not give one.
-func routerOn(device int) string {
+// gatewayOn returns the address of an interface's default gateway, if it has one.
+func gatewayOn(device int) (gateway netip.Addr) {
 	routes, _ := netlink.RouteListFiltered(netlink.FAMILY_V4, &netlink.Route{LinkIndex: device}, netlink.RT_FILTER_OIF|netlink.RT_FILTER_DST)
-	neighbours, _ := netlink.NeighList(device, netlink.FAMILY_V4)
-	for _, n := range neighbours {
-		if len(routes) > 0 && n.IP.Equal(routes[0].Gw) {
-			return n.HardwareAddr.String()
+	if len(routes) > 0 {
+		gateway, _ = netip.AddrFromSlice(routes[0].Gw.To4())
+	}
+	return gateway
+}
+
+// routerOn returns the MAC address of that gateway, or nothing if the kernel does not give one.
+func routerOn(device int) string {
+	gateway := gatewayOn(device).AsSlice()
+	entries, _ := netlink.NeighList(device, netlink.FAMILY_V4)
+	for _, entry := range entries {
+		if entry.IP.Equal(gateway) {
+			return entry.HardwareAddr.String()
 		}
 	}
 	return ""

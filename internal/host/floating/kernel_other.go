@@ -24,3 +24,4 @@ func (*arpSocket) send(arp, [6]byte)                          {}
 func (*arpSocket) receive([]byte) (int, time.Duration, error) { return 0, 0, os.ErrClosed }
 func listenAhead(netip.AddrPort) (net.Listener, error)        { return nil, errNotLinux }
 func routerOn(int) string                                     { return "" }
+func gatewayOn(int) netip.Addr                                { return netip.Addr{} }

@@ -37,13 +37,19 @@ func decodeARP(data []byte) (a arp, ok bool) {
 	}, true
 }
 
+// tickleNumbers are half the sequence space apart. A machine that tracks connections, as for its containers, drops a
+// packet if either of its two numbers is ahead of the true one, so exactly one pair of these gets through.
+var tickleNumbers = [...]uint32{0, 1 << 31}
+
 // tickle returns a TCP acknowledgement with numbers that fit no connection. The device corrects it with an
 // acknowledgement of its own, which tells this host's kernel the one number with which it can reset the connection.
-func tickle(from, to netip.AddrPort) []byte {
+func tickle(from, to netip.AddrPort, sequence, acknowledged uint32) []byte {
 	const headerWords, ack = 5, 0x10
 	segment := make([]byte, 4*headerWords)
 	binary.BigEndian.PutUint16(segment, from.Port())
 	binary.BigEndian.PutUint16(segment[2:], to.Port())
+	binary.BigEndian.PutUint32(segment[4:], sequence)
+	binary.BigEndian.PutUint32(segment[8:], acknowledged)
 	segment[12], segment[13], segment[14] = headerWords<<4, ack, 4
 	var sum uint32
 	for word := range slices.Chunk(slices.Concat(from.Addr().AsSlice(), to.Addr().AsSlice(), []byte{0, 6, 0, 4 * headerWords}, segment), 2) {

@@ -68,7 +68,11 @@ func tickleAll(ip netip.Addr, clients []broker.Client) error {
 	for _, c := range clients {
 		from, _ := netip.ParseAddrPort(c.Dialled)
 		if to, _ := netip.ParseAddrPort(c.Address); from.Addr() == ip && to.Addr().Is4() && (c.Connected || c.Stranded) {
-			_, _ = socket.WriteToIP(tickle(from, to), &net.IPAddr{IP: to.Addr().AsSlice()}) // The others may be in reach.
+			for _, sequence := range tickleNumbers {
+				for _, acknowledged := range tickleNumbers {
+					_, _ = socket.WriteToIP(tickle(from, to, sequence, acknowledged), &net.IPAddr{IP: to.Addr().AsSlice()}) // The others may be in reach.
+				}
+			}
 		}
 	}
 	return nil

@@ -58,8 +58,7 @@ func (s *Set) add(d door) net.Listener {
 		s.owners[d.body] = start(d.body, s)
 	}
 	for _, f := range s.owners {
-		f.stale.Store(true)
-		f.stir()
+		f.surveySoon()
 	}
 	return d.Listener
 }

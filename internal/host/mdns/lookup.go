@@ -2,7 +2,6 @@ package mdns
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -14,33 +13,24 @@ import (
 	"golang.org/x/net/ipv4"
 )
 
-// A question for a name is asked askings times, askGap apart, since Wi-Fi loses multicast.
+// A question for a name is asked askings times, askGap apart. Wi-Fi loses multicast, and a device answers the
+// group only once a second.
 const (
-	askings = 3
+	askings = 4
 	askGap  = 400 * time.Millisecond
 )
 
-// Dial is dialer.DialContext for TCP, but also finds a name such as hub.local. Go leaves those to
-// the C library, which a build without cgo does not have.
-func Dial(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
-	conn, err := dialer.DialContext(ctx, "tcp", address)
-	if unknown := (*net.DNSError)(nil); !errors.As(err, &unknown) {
-		return conn, err
-	}
-	name, port, _ := net.SplitHostPort(address)
-	addr, found := Lookup(ctx, name)
-	if !found {
-		return nil, err
-	}
-	return dialer.DialContext(ctx, "tcp", net.JoinHostPort(addr.String(), port))
-}
+func canonical(name string) string { return strings.ToLower(strings.TrimSuffix(name, ".")) + "." }
 
-// Lookup asks the local networks for the address of a name that ends in .local. It asks from a
-// port of its own, to which a responder answers directly (RFC 6762, section 6.7).
+func isLocal(name string) bool { return strings.HasSuffix(canonical(name), ".local.") }
+
+// Lookup asks the local networks for the address of a name that ends in .local.
+//
+// It asks from a port of its own, to which a responder answers at once (RFC 6762, section 6.7). A firewall drops
+// that answer, so it also asks from the group's port, whose answers go to the group (section 5.2).
 func Lookup(ctx context.Context, name string) (addr netip.Addr, found bool) {
-	name = strings.ToLower(strings.TrimSuffix(name, ".")) + "."
-	asked, err := dns.NewName(name)
-	if err != nil || !strings.HasSuffix(name, ".local.") {
+	asked, err := dns.NewName(canonical(name))
+	if err != nil || !isLocal(name) {
 		return addr, false
 	}
 	m := dns.Message{Header: dns.Header{ID: rand.N[uint16](1 << 15)}, Questions: []dns.Question{{Name: asked, Type: dns.TypeA, Class: dns.ClassINET}}}
@@ -48,44 +38,67 @@ func Lookup(ctx context.Context, name string) (addr netip.Addr, found bool) {
 	if err != nil {
 		return addr, false
 	}
-	conn, err := net.ListenUDP("udp4", nil)
-	if err != nil {
-		return addr, false
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	shared, _ := listenToGroup() // Either socket may do without the other.
+	own, _ := net.ListenUDP("udp4", nil)
+	conns := slices.DeleteFunc([]*net.UDPConn{shared, own}, func(conn *net.UDPConn) bool { return conn == nil })
+	answers := make(chan netip.Addr, len(conns))
+	for _, conn := range conns {
+		context.AfterFunc(ctx, func() { conn.Close() })
+		f := &Finder{conn: ipv4.NewPacketConn(conn)}
+		f.Survey()
+		go func() { answers <- f.askForName(conn, packet, asked.String()) }()
 	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	f := &Finder{conn: ipv4.NewPacketConn(conn), networks: networks(netip.Addr{})}
-	buffer := make([]byte, 9000)
-	for i := 0; i < askings && len(f.networks) > 0; i++ {
-		for _, n := range f.networks {
-			_ = f.send(n, packet) // another network may have the name
-		}
-		for err = conn.SetReadDeadline(time.Now().Add(askGap)); err == nil; {
-			var size int
-			var from netip.AddrPort
-			if size, from, err = conn.ReadFromUDPAddrPort(buffer); err == nil {
-				if addr, found = addressIn(buffer[:size], name, from.Addr().Unmap(), f.networks); found {
-					return addr, true
-				}
-			}
+	for range conns {
+		if addr = <-answers; addr.IsValid() {
+			return addr, true
 		}
 	}
 	return addr, false
 }
 
-// addressIn returns the address that a packet gives for a name, if it lies on the sender's network.
-func addressIn(packet []byte, name string, from netip.Addr, networks []*network) (netip.Addr, bool) {
-	var m dns.Message
-	if m.Unpack(packet) != nil || !m.Response {
-		return netip.Addr{}, false
-	}
-	for _, record := range m.Answers {
-		if a, ok := record.Body.(*dns.AResource); ok && strings.EqualFold(record.Header.Name.String(), name) {
-			addr := netip.AddrFrom4(a.A)
-			if slices.ContainsFunc(networks, func(n *network) bool { return n.prefix.Contains(from) && n.prefix.Contains(addr) }) {
-				return addr, true
+// askForName repeats a question from the Finder's socket. It returns no address if it gets none.
+func (f *Finder) askForName(conn *net.UDPConn, question []byte, name string) netip.Addr {
+	buffer := make([]byte, maxPacket)
+	for i := 0; i < askings && len(f.networks) > 0; i++ {
+		for _, n := range f.networks {
+			_ = f.send(n, question) // another network may have the name
+		}
+		_ = conn.SetReadDeadline(time.Now().Add(askGap))
+		for {
+			size, from, err := conn.ReadFromUDPAddrPort(buffer)
+			if err != nil {
+				break
+			}
+			if addr, found := addressIn(buffer[:size], name, from.Addr().Unmap(), f.networks); found {
+				return addr
 			}
 		}
 	}
-	return netip.Addr{}, false
+	return netip.Addr{}
+}
+
+// addressIn returns the address that a neighbour's packet gives for a name. One on the neighbour's own network comes
+// first. Any other must be private, as it is when a router passes on answers from the home's other networks.
+func addressIn(packet []byte, name string, from netip.Addr, networks []*network) (addr netip.Addr, found bool) {
+	var m dns.Message
+	i := slices.IndexFunc(networks, func(n *network) bool { return n.prefix.Contains(from) })
+	if i < 0 || m.Unpack(packet) != nil || !m.Response {
+		return addr, false
+	}
+	for _, record := range m.Answers {
+		a, isA := record.Body.(*dns.AResource)
+		// A lifetime of zero withdraws a record.
+		if !isA || record.Header.TTL == 0 || !strings.EqualFold(record.Header.Name.String(), name) {
+			continue
+		}
+		switch given := netip.AddrFrom4(a.A); {
+		case networks[i].prefix.Contains(given):
+			return given, true
+		case given.IsPrivate() && !found:
+			addr, found = given, true
+		}
+	}
+	return addr, found
 }

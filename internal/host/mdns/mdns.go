@@ -26,6 +26,8 @@ const (
 	answerGap = time.Second
 	// maxAnswers bounds the addresses believed for one key, after each time it is asked for.
 	maxAnswers = 4
+	// maxPacket is the most that RFC 6762 allows.
+	maxPacket = 9000
 )
 
 // Config is what a Finder starts from.
@@ -62,7 +64,7 @@ type network struct {
 
 // Open shares the port with any other responder. The Finder hears nothing until Survey.
 func Open(config Config) (*Finder, error) {
-	conn, err := net.ListenUDP("udp4", group)
+	conn, err := listenToGroup()
 	if err != nil {
 		return nil, err
 	}
@@ -150,7 +152,7 @@ func (f *Finder) sendTo(n *network, packet []byte, to *net.UDPAddr) error {
 
 func (f *Finder) listen(conn *net.UDPConn) {
 	defer close(f.stopped)
-	buffer := make([]byte, 9000) // the most that RFC 6762 allows
+	buffer := make([]byte, maxPacket)
 	for {
 		size, from, err := conn.ReadFromUDPAddrPort(buffer)
 		if err != nil {

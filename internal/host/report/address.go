@@ -26,6 +26,8 @@ func describeAddress(s body.Status) *protocol.Address {
 		member := protocol.AddressMember{Name: m.Name, Reason: offer.Unable, MQTT: offer.Ports.MQTT, Webhooks: offer.Ports.Webhooks, Page: offer.Ports.Page}
 		if setting.IP == "" {
 			member.Reason = offer.Nameless
+		} else if offer.Isolation != 0 && m.ID != s.Address.Appointed {
+			member.Reason = "no other member answers it on that network"
 		}
 		if offer.For != setting {
 			member = protocol.AddressMember{Name: m.Name, Reason: "it has not looked at the setting yet"}

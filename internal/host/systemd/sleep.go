@@ -3,6 +3,7 @@ package systemd
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"os"
 	"syscall"
 	"time"
@@ -30,7 +31,7 @@ type Sleeper interface {
 }
 
 // WatchSleep holds back each suspend until the sleeper has left, and resumes it on waking. It holds back a shutdown until the sleeper knows of it.
-// It returns when ctx ends, or with an error when logind is out of reach.
+// It returns when ctx ends, or with an error when the system bus is out of reach.
 func WatchSleep(ctx context.Context, sleeper Sleeper) error {
 	bus, err := dbus.ConnectSystemBus(dbus.WithContext(ctx))
 	if err != nil {
@@ -78,8 +79,8 @@ func (held locks) release() (err error) {
 
 func sleepOnce(ctx context.Context, bus *dbus.Conn, signals <-chan *dbus.Signal, sleeper Sleeper) error {
 	held, err := takeLocks(ctx, bus)
-	if err != nil {
-		return err
+	if err != nil && ctx.Err() == nil { // logind refuses while a sleep is under way, and still announces it.
+		slog.Warn("the next sleep will not wait for the host to hand over", "error", err)
 	}
 	announced, err := await(signals, true)
 	if err != nil {

@@ -30,11 +30,13 @@ var (
 	Relay = Service{Name: "bodyline-relay", Role: "relay"}
 )
 
-// A host needs no network to start, and dials its peers until there is one. Only the host itself
-// gets SIGTERM, so that the commands it runs for a program can finish during the hand-over.
+// A host needs no network to start, and dials its peers until there is one. It is ordered after the network so that it
+// stops first, and can say its farewell. Only the host itself gets SIGTERM,
+// so that the commands it runs for a program can finish during the hand-over.
 const unit = `[Unit]
 Description=Bodyline %s
 StartLimitIntervalSec=0
+After=network.target
 
 [Service]
 Type=exec

@@ -72,6 +72,15 @@ func TestLimitsAreRefusedByName(t *testing.T) {
 	}
 }
 
+func TestABlankAfterAHeredocsMarkerIsNamedOnItsLine(t *testing.T) {
+	for _, text := range []string{"${value}", "plain"} {
+		src := "input \"door\" { type = string }\nmap \"note\" {\n  from = door\n  to = <<-EOT \n    " + text + "\n  EOT\n}\n"
+		if _, err := Compile("p.hcl", []byte(src), builtin, nil); err == nil || !strings.HasPrefix(err.Error(), "p.hcl:4:8: nothing may follow") {
+			t.Errorf("got %v", err)
+		}
+	}
+}
+
 func TestFilesAsPeopleSaveThem(t *testing.T) {
 	clean := read(t, "climate.hcl") + "map \"küche\" {\n  from = notices\n  to   = <<-TEXT\n    温度 ${value}\n  TEXT\n}\n"
 	saved := "\uFEFF" + strings.ReplaceAll(clean, "\n", "\r\n")

@@ -74,6 +74,9 @@ func Parse(filename string, src []byte) (*hclsyntax.Body, []byte, error) {
 		return nil, nil, Mistakes{expr.Mistakef(startOf(filename), "the file has more than the limit of %d words, numbers and signs", maxWords)}
 	}
 	tokens, diagnostics := hclsyntax.LexConfig(src, filename, hcl.InitialPos)
+	if err := brokenHeredoc(tokens); err != nil {
+		return nil, nil, err
+	}
 	if diagnostics.HasErrors() {
 		return nil, nil, cmp.Or(strayCharacter(tokens), error(syntaxMistake(filename, diagnostics)))
 	}
@@ -115,6 +118,16 @@ func strayCharacter(tokens hclsyntax.Tokens) error {
 	for _, token := range tokens {
 		if r, _ := utf8.DecodeRune(token.Bytes); token.Type == hclsyntax.TokenInvalid && !unicode.IsPrint(r) {
 			return Mistakes{expr.Mistakef(token.Range, "the invisible character %U is not part of the language; delete it, or type the line again", r)}
+		}
+	}
+	return nil
+}
+
+// brokenHeredoc finds a << that the scanner has not taken for a heredoc, after which it misreads all of the text.
+func brokenHeredoc(tokens hclsyntax.Tokens) error {
+	for i := 1; i < len(tokens); i++ {
+		if tokens[i-1].Type == hclsyntax.TokenLessThan && tokens[i].Type == hclsyntax.TokenLessThan {
+			return Mistakes{expr.Mistakef(tokens[i-1].Range, "nothing may follow the marker of a text of several lines, not even a blank; end the line with <<-EOT")}
 		}
 	}
 	return nil

@@ -44,7 +44,7 @@ func load(code []byte, key moduleKey) (*module, error) {
 	}
 	ctx := context.Background()
 	// Without CloseOnContextDone a guest that spins cannot be stopped, and stalls the collector.
-	engine := wazero.NewRuntimeWithConfig(ctx, wazero.NewRuntimeConfig().WithCloseOnContextDone(true).WithMemoryLimitPages(key.mib*pagesPerMiB))
+	engine := wazero.NewRuntimeWithConfig(ctx, wazero.NewRuntimeConfig().WithCustomSections(true).WithCloseOnContextDone(true).WithMemoryLimitPages(key.mib*pagesPerMiB))
 	m := &module{runtime: engine}
 	shared := weak.Make(m)
 	runtime.AddCleanup(m, func(engine wazero.Runtime) {
@@ -82,6 +82,12 @@ func (m *module) compile(ctx context.Context, code []byte) (err error) {
 		}
 	}
 	return m.fits(offered)
+}
+
+// isGoCommand reports whether Go built the module as a program, whose runtime only its main function can start.
+func (m *module) isGoCommand() bool {
+	byGo := slices.ContainsFunc(m.compiled.CustomSections(), func(s api.CustomSection) bool { return s.Name() == "go:buildid" })
+	return byGo && m.compiled.ExportedFunctions()["_initialize"] == nil
 }
 
 // fits checks the module's imports and exports, without running any of it.

@@ -35,6 +35,9 @@ type codeBudget interface {
 	Compiles(attribute string, key any, weight int64)
 }
 
+// goCommandsRefusedSince is a language. In an earlier one, every value fails at such a module.
+const goCommandsRefusedSince = 6
+
 // Build builds a wasm block.
 func Build(b component.Builder) component.Processor {
 	p := &processor{Signature: foreign.Build(b), timeout: component.Optional(b, "timeout", defaultTimeout)}
@@ -55,6 +58,9 @@ func Build(b component.Builder) component.Processor {
 	b.(codeBudget).Compiles("module", key, weight)
 	if p.module, err = load(code, key); err != nil {
 		b.Fail("module", "%v", err)
+	}
+	if b.Language() >= goCommandsRefusedSince && p.module.isGoCommand() {
+		b.Fail("module", "Go built the module as a program, which cannot be called; build it with -buildmode=c-shared")
 	}
 	return p
 }

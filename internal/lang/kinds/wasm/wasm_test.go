@@ -51,6 +51,7 @@ func TestABadModuleIsAMistake(t *testing.T) {
 		"not a WebAssembly module":      good[:len(good)/2],
 		"imports bodyline.exit":         bytes.Replace(good, []byte("emit"), []byte("exit"), 1),
 		"export a function named proce": bytes.Replace(good, []byte("process"), []byte("proceed"), 1),
+		"-buildmode=c-shared":           wire.AppendBytes(append(bytes.Clone(good), 0), "\x0ago:buildid1"),
 	} {
 		_, err := program.Compile("p.hcl", src, kinds.Builtin(), program.Among(map[string][]byte{"unruly.wasm": code}))
 		if err == nil || !strings.HasPrefix(err.Error(), "p.hcl:5:16: ") || !strings.Contains(err.Error(), want) {

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package mdns
+
+import "net"
+
+func listenToGroup() (*net.UDPConn, error) { return net.ListenUDP("udp4", group) }
