@@ -129,9 +129,7 @@ func TestAHistoryBehindAJoinAndATimerDatesSuchAReadingByItsEntry(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux dates what lies unread")
 	}
-	if t.Parallel(); known.Bug(t, "dated before it entered") {
-		return
-	}
+	t.Parallel()
 	keepAfterAPause(t, `input "other" { type = int }
 		merge "both" { from = [meter, other] }
 		delay "later" {

@@ -13,11 +13,12 @@ func TestAnExpiryCountsTheWholeOfEachOutage(t *testing.T) {
 	for _, copied := range []bool{false, true} {
 		b := runningBoards(false, true)
 		origin, epoch := record.Origin{Time: b.log.Time}, b.log.View.Plan.Epoch
+		origin.Birth.Noted = origin.Noted(epoch)
 		for outages := time.Duration(1); outages <= 3; outages++ {
 			if b.boot(off, true); copied {
 				origin, epoch = origin.Corrected(&b.log.View.Clock, epoch), b.log.View.Plan.Epoch
 			}
-			born, sure := origin.EarliestBorn(&b.log.View.Clock, epoch)
+			born, sure := b.log.View.Clock.Earliest(origin.Birth.Noted)
 			if age := time.Duration(b.log.Time - born).Round(time.Millisecond); age != outages*off || !sure {
 				t.Errorf("in %v, a value has aged by %v (sure: %v, copied: %v)", outages*off, age, sure, copied)
 			}

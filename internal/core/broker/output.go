@@ -107,9 +107,8 @@ func (b *Broker) publishValue(s *session, chunk *record.Chunk, value []byte) (ob
 	b.store.effort += brokerlink.Weight(len(value))
 	b.noteMoved(len(value))
 	message, ok := readPublication(value)
-	p, origin := s.Port, firstOrigin(chunk)
-	born := view.Noted{At: origin.Born(), Epoch: chunk.Epoch}
-	earliest, sure := origin.EarliestBorn(&b.facts.View.Clock, chunk.Epoch)
+	p, born := s.Port, firstOrigin(chunk).Birth.Noted
+	earliest, sure := b.facts.View.Clock.Earliest(born)
 	age := time.Duration(b.facts.Time - earliest)
 	switch {
 	case !ok:

@@ -20,11 +20,11 @@ func ReadChunkFields(r *wire.Reader) (c record.Chunk) {
 // translateOrigins encodes runs anew. Each origin had four numbers, and three more fields unless its Seq was zero.
 func translateOrigins(stored []byte) (origins []byte) {
 	for r := wire.NewReader(stored); r.More(); {
-		count, o := r.Small(), record.Origin{Time: r.Int()}
-		if o.Now, o.Fresh, o.Seq = o.Time+r.Int(), r.Int(), r.Int(); o.Seq != 0 {
+		count, o := r.Small(), record.SavedOrigin{Origin: record.Origin{Time: r.Int()}}
+		if o.Now, o.Former.Fresh, o.Seq = o.Time+r.Int(), r.Int(), r.Int(); o.Seq != 0 {
 			o.Tie, o.Depth, o.Path = r.Uint(), r.Uint(), string(r.Bytes())
 		}
-		origins = record.AppendRun(origins, count, &o)
+		origins = o.AppendRun(origins, count)
 	}
 	return origins
 }

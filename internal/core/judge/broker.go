@@ -70,7 +70,8 @@ func (b *Metadata) addFeeds(feeds []record.BrokerFeed) {
 		chunk.Time = cmp.Or(all.Time, chunk.Time)
 		if seq := int64(chunk.First); all.Age != 0 || len(feeds) > 1 {
 			for _, feed := range feeds {
-				chunk.Origins = record.AppendRun(chunk.Origins, min(count, feed.Count), &record.Origin{Time: chunk.Time, Now: chunk.Time, Fresh: -feed.Age, Seq: seq})
+				origin := record.SavedOrigin{Origin: record.Origin{Time: chunk.Time, Now: chunk.Time, Seq: seq}, Former: record.FormerAge{Fresh: -feed.Age}}
+				chunk.Origins = origin.AppendRun(chunk.Origins, min(count, feed.Count))
 				seq += int64(feed.Count)
 			}
 		}

@@ -51,7 +51,7 @@ func TestLateMessagesShareChunksAndKeepTheirOwnAges(t *testing.T) {
 		for count, first := range chunk.Runs() {
 			for i := range uint64(count) {
 				origin, value := first.After(i), wire.NewReader(values.Bytes())
-				got = append(got, entry{value.Int(), origin.Time, origin.Time - origin.Born(), origin.Seq})
+				got = append(got, entry{value.Int(), origin.Time, origin.Time - origin.Birth.At, origin.Seq})
 			}
 		}
 	}

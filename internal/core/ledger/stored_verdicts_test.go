@@ -172,7 +172,7 @@ func observe(l *Ledger) observation {
 			for _, chunk := range l.Read(stream, seq, 1<<30, nil) {
 				values, seq = append(values, chunk.Values...), chunk.Last()
 				if first := chunk.Retry; first != nil && chunk.Origins == nil { // format 3 said the same in an origin
-					chunk.Origins = record.AppendRun(nil, 1, &record.Origin{Time: chunk.Time, Now: chunk.Time, Seq: -3, Tie: first.Epoch, Depth: first.Seq})
+					chunk.Origins = (&record.SavedOrigin{Origin: record.Origin{Time: chunk.Time, Now: chunk.Time, Seq: -3, Tie: first.Epoch, Depth: first.Seq}}).AppendRun(nil, 1)
 				}
 				chunks = fmt.Appendln(chunks, chunk.First, chunk.Count, chunk.Epoch, chunk.Member, chunk.Time, originsAsReleased(chunk.Origins))
 			}
@@ -186,8 +186,8 @@ func observe(l *Ledger) observation {
 func originsAsReleased(origins []byte) (released []byte) {
 	for r := wire.NewReader(origins); r.More(); {
 		released = wire.AppendUints(released, r.Uint())
-		o := record.ReadOrigin(&r)
-		for _, n := range []int64{o.Time, o.Now - o.Time, o.Fresh, o.Seq} {
+		o := record.ReadSavedOrigin(&r)
+		for _, n := range []int64{o.Time, o.Now - o.Time, o.Former.Fresh, o.Seq} {
 			released = wire.AppendInt(released, n)
 		}
 		if o.Seq != 0 {

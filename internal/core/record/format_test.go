@@ -16,7 +16,8 @@ func TestNoStoredFieldChangesAndEachNewOneNamesItsVersion(t *testing.T) {
 }
 
 func fullStep() *Step {
-	origins := AppendRun(nil, 1, &Origin{Time: 1, Now: 2, Fresh: 3, Seq: 4, Tie: 5, Depth: 6, Path: "p"})
+	origin := SavedOrigin{Origin: Origin{Time: 1, Now: 2, Seq: 4, Tie: 5, Depth: 6, Path: "p"}, Former: FormerAge{Fresh: 3}}
+	origins := origin.AppendRun(nil, 1)
 	return &Step{
 		Epoch: 1, Host: view.Host{Member: 2, Boot: 3}, Version: 4, Shipped: true,
 		Takes: []Take{{5, 6}}, Passes: []Pass{{7, 8}}, Failed: 1, Failures: []byte{1, 'f'},

@@ -18,14 +18,10 @@ import (
 type Origin struct {
 	// Time is when that was saved, or due. Now is the time that components see, and has no part in the order.
 	Time, Now int64
-	// Fresh is how long after Time a clock has said this of the present. What stems from that ages only from then.
-	Fresh int64
-	// Deferred is how far Behind has moved Time. Only a program of version 5 or later may give it.
-	Deferred int64
 	// Carried is set once Time has been corrected for an outage.
 	Carried Carried
-	// Birth is Carried for its age, if that is from before an outage and its turn is another's. Only a program of version 5 or later may give it.
-	Birth Carried
+	// Birth gives the value's age, and has no part in the order.
+	Birth Birth
 	// The rest is kept only on the way to where paths from one source meet again, and is otherwise zero.
 	// Seq is the value's number in its inbox, TimerSeq, BeginSeq or passingSeq. Tie orders timers.
 	Seq int64
@@ -61,9 +57,6 @@ func (o Origin) Passing() Origin {
 
 // IsPassing reports whether the origin has that mark.
 func (o *Origin) IsPassing() bool { return o.Seq == passingSeq }
-
-// Born is the time from which a value's age counts.
-func (o *Origin) Born() int64 { return o.Time + o.Fresh }
 
 // maxPathBytes allows for two forks of six bytes at every component, so it bounds only a path that goes round a loop.
 const maxPathBytes = 12 * shape.MaxComponents
@@ -148,62 +141,73 @@ func (t Turn) Origin() Origin {
 	return Origin{Time: t.Time, Carried: t.Carried, Seq: t.Seq, Tie: t.Tie}
 }
 
-// Behind moves an origin to the turn after that of last. It keeps its age and the time that components see.
+// Noted returns the first noting of Time, for an origin that was saved in an epoch.
+func (o *Origin) Noted(epoch uint64) view.Noted {
+	return view.Noted{At: o.Time - o.Carried.Moved, Epoch: cmp.Or(o.Carried.Epoch, epoch)}
+}
+
+// Behind moves an origin to the turn after that of last. It keeps its birth and the time that components see.
 func (o Origin) Behind(last *Origin) Origin {
-	by := last.Time - o.Time
-	return Origin{Time: last.Time, Now: o.Now, Fresh: o.Fresh - by, Deferred: o.Deferred + by, Carried: last.Carried, Birth: o.FirstBirth(), Seq: last.Seq, Tie: last.Tie + 1}
+	return Origin{Time: last.Time, Now: o.Now, Carried: last.Carried, Birth: o.Birth, Seq: last.Seq, Tie: last.Tie + 1}
 }
 
 // Refined gives a Coarse origin a turn of its own, by its number in a stream. That is before any which
 // the stream's later values may have.
 func (o Origin) Refined(seq uint64) Origin {
 	if o.Seq == 0 {
-		o.Time, o.Fresh, o.Seq = o.Time-1, o.Fresh+1, int64(seq)
+		o.Time, o.Seq = o.Time-1, int64(seq)
 	}
 	return o
 }
 
 // Coarse leaves only the times.
 func (o Origin) Coarse() Origin {
-	return Origin{Time: o.Time, Now: o.Now, Fresh: o.Fresh, Deferred: o.Deferred, Carried: o.Carried, Birth: o.Birth}
+	return Origin{Time: o.Time, Now: o.Now, Carried: o.Carried, Birth: o.Birth}
 }
 
-// Corrected is Clock.Corrected, for an origin that was saved in an epoch. Its place in the order goes by the
-// epoch that first noted it. So does its age, unless that was taken from a later present, as the time that components see may have been.
+// Corrected is Clock.Corrected, for an origin that was saved in an epoch. Its place in the order goes by the epoch that
+// first noted it. So does the time that components see, unless that was taken from a later present. A birth needs no correction.
 func (o Origin) Corrected(clock *view.Clock, epoch uint64) Origin {
-	noted, first, born := o.Time-o.Carried.Moved, cmp.Or(o.Carried.Epoch, epoch), o.Born()
-	o.Time, o.Now = clock.Corrected(noted, first), clock.Corrected(o.Now, epoch)
-	if o.Birth.Epoch != 0 {
-		o.AgeFrom(clock, view.Noted{At: born - o.Birth.Moved, Epoch: o.Birth.Epoch})
-	} else if o.Carried != o.FirstBirth() {
-		o.Fresh = clock.Corrected(born, epoch) - o.Time
+	noted, ahead := o.Noted(epoch), o.Now-o.Time
+	o.Time = clock.Corrected(noted.At, noted.Epoch)
+	if ahead == 0 || ahead == 1 { // Refined takes one off
+		o.Now = o.Time + ahead
+	} else {
+		o.Now = clock.Corrected(o.Now, epoch)
 	}
-	if 0 < first && first < clock.Since {
-		o.Carried = Carried{first, o.Time - noted}
+	if clock.HasOutageSince(noted.Epoch) {
+		o.Carried = Carried{noted.Epoch, o.Time - noted.At}
 	}
 	return o
-}
-
-// AppendRun adds count values to the Origins of a Chunk or an Emission.
-func AppendRun(origins []byte, count int, first *Origin) []byte {
-	return first.Append(wire.AppendUints(origins, uint64(count)))
 }
 
 // Runs gives the chunk's values in runs: how many, and the origin of the first, as of the chunk's Epoch.
 // Values without Origins are their own.
 func (c Chunk) Runs() iter.Seq2[int, Origin] {
 	return func(yield func(int, Origin) bool) {
+		for count, saved := range c.SavedRuns() {
+			if !yield(count, saved.in(c.Epoch)) {
+				return
+			}
+		}
+	}
+}
+
+// SavedRuns is Runs, with the origins as they are encoded.
+func (c Chunk) SavedRuns() iter.Seq2[int, SavedOrigin] {
+	return func(yield func(int, SavedOrigin) bool) {
 		r, skip, left := wire.NewReader(c.Origins), c.passed, c.Count
 		for left > 0 && r.More() {
-			count, origin := r.Small(), ReadOrigin(&r)
+			count, saved := r.Small(), ReadSavedOrigin(&r)
+			saved.Origin = saved.After(uint64(skip))
 			taken := min(count-skip, left)
-			if taken > 0 && !yield(taken, origin.After(uint64(skip))) {
+			if taken > 0 && !yield(taken, saved) {
 				return
 			}
 			left, skip = left-max(taken, 0), max(skip-count, 0)
 		}
 		if left > 0 {
-			yield(left, Origin{Time: c.Time, Now: c.Time, Seq: int64(c.Last()) + 1 - int64(left)})
+			yield(left, SavedOrigin{Origin: Origin{Time: c.Time, Now: c.Time, Seq: int64(c.Last()) + 1 - int64(left)}})
 		}
 	}
 }
@@ -218,7 +222,7 @@ func (c *Chunk) PassOrigins(count int) {
 		if count = r.Small(); count > c.passed {
 			return
 		}
-		ReadOrigin(&r)
+		ReadSavedOrigin(&r)
 		c.Origins, c.passed = r.Rest(), c.passed-count
 	}
 	c.Origins, c.passed = nil, 0
@@ -226,8 +230,8 @@ func (c *Chunk) PassOrigins(count int) {
 
 // AppendOrigins spells out those of just this chunk's values.
 func (c Chunk) AppendOrigins(origins []byte) []byte {
-	for count, origin := range c.Runs() {
-		origins = AppendRun(origins, count, &origin)
+	for count, saved := range c.SavedRuns() {
+		origins = saved.AppendRun(origins, count)
 	}
 	return origins
 }

@@ -1,6 +1,12 @@
 package record
 
-import "github.com/hearthnet/bodyline/internal/core/wire"
+import (
+	"encoding/binary"
+
+	"github.com/hearthnet/bodyline/internal/core/version"
+	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
 
 // An encoded origin starts with its Time and a set of these, which says which fields follow. The rest are zero.
 const (
@@ -11,77 +17,149 @@ const (
 	hasPath
 	hasCarried
 	hasDeferred
-	hasBirth // which takes the set into a second byte
+	hasFormerBirth // which takes the set into a second byte
+	hasBirth       // since version 6
+	hasOutside     // likewise
 	unknownOriginFields
 )
 
-// Append encodes the origin. One without a Seq is written as Coarse.
-func (o *Origin) Append(dst []byte) []byte {
-	dst = append(wire.AppendInt(dst, o.Time), 0)
-	at, fields := len(dst)-1, byte(0)
-	if o.Birth.Epoch != 0 {
-		dst, fields = append(dst, 1), hasBirth
+// SavedOrigin is an Origin as it is encoded. It has a Birth only if HasBirth is set. Otherwise its age is the
+// Former one, and most often that is zero too: the value was born at the Time of its origin.
+type SavedOrigin struct {
+	Origin
+	HasBirth bool
+	Former   FormerAge
+}
+
+// in gives the origin its Birth, if it was saved in an epoch.
+func (s *SavedOrigin) in(epoch uint64) Origin {
+	o := s.Origin
+	if !s.HasBirth {
+		o.Birth = s.Former.birth(&o, epoch)
 	}
-	if o.Seq != 0 {
-		dst, fields = wire.AppendUints(wire.AppendInt(dst, o.Seq), o.Depth), fields|hasSeq
+	return o
+}
+
+// Saving is the circumstances of a step.
+type Saving struct {
+	Version version.Number
+	Epoch   uint64
+	Clock   *view.Clock
+}
+
+// Saved returns the form in which a Corrected origin is saved.
+func (s Saving) Saved(o Origin) SavedOrigin {
+	saved := SavedOrigin{Origin: o}
+	switch {
+	case o.Birth == Birth{Noted: o.Noted(s.Epoch)}:
+	case s.Version >= BirthsSince:
+		saved.HasBirth = true
+	default:
+		saved.Former = formerAgeOf(&saved.Origin, s.Clock)
 	}
-	if o.Now != o.Time {
-		dst, fields = wire.AppendInt(dst, o.Now-o.Time), fields|hasNow
+	return saved
+}
+
+// AppendRun adds count values, from this one on, to the Origins of a Chunk or an Emission.
+func (s *SavedOrigin) AppendRun(origins []byte, count int) []byte {
+	return s.append(wire.AppendUints(origins, uint64(count)))
+}
+
+// Append encodes a place in the order, which has no birth.
+func (o *Origin) Append(dst []byte) []byte { return (&SavedOrigin{Origin: *o}).append(dst) }
+
+// fields gives the set for an origin. One without a Seq is written as Coarse.
+func (s *SavedOrigin) fields() uint64 {
+	when := func(has bool, field uint64) uint64 {
+		if has {
+			return field
+		}
+		return 0
 	}
-	if o.Fresh != 0 {
-		dst, fields = wire.AppendInt(dst, o.Fresh), fields|hasFresh
+	return when(s.Seq != 0, hasSeq|when(s.Tie != 0, hasTie)|when(s.Path != "", hasPath)) |
+		when(s.Now != s.Time, hasNow) | when(s.Carried.Epoch != 0, hasCarried) |
+		when(s.HasBirth, hasBirth|when(s.Birth.Outside != 0, hasOutside)) |
+		when(s.Former.Fresh != 0, hasFresh) | when(s.Former.Deferred != 0, hasDeferred) | when(s.Former.Birth.Epoch != 0, hasFormerBirth)
+}
+
+func (s *SavedOrigin) append(dst []byte) []byte {
+	fields := s.fields()
+	dst = binary.AppendUvarint(wire.AppendInt(dst, s.Time), fields)
+	if fields&hasSeq != 0 {
+		dst = wire.AppendUints(wire.AppendInt(dst, s.Seq), s.Depth)
 	}
-	if o.Seq != 0 && o.Tie != 0 {
-		dst, fields = wire.AppendUints(dst, o.Tie), fields|hasTie
+	if fields&hasNow != 0 {
+		dst = wire.AppendInt(dst, s.Now-s.Time)
 	}
-	if o.Seq != 0 && o.Path != "" {
-		dst, fields = wire.AppendBytes(dst, o.Path), fields|hasPath
+	if fields&hasFresh != 0 {
+		dst = wire.AppendInt(dst, s.Former.Fresh)
 	}
-	if o.Carried.Epoch != 0 {
-		dst, fields = wire.AppendInt(wire.AppendUints(dst, o.Carried.Epoch), o.Carried.Moved), fields|hasCarried
+	if fields&hasTie != 0 {
+		dst = wire.AppendUints(dst, s.Tie)
 	}
-	if o.Deferred != 0 {
-		dst, fields = wire.AppendInt(dst, o.Deferred), fields|hasDeferred
+	if fields&hasPath != 0 {
+		dst = wire.AppendBytes(dst, s.Path)
 	}
-	if o.Birth.Epoch != 0 {
-		dst = wire.AppendInt(wire.AppendUints(dst, o.Birth.Epoch), o.Birth.Moved)
+	if fields&hasCarried != 0 {
+		dst = wire.AppendInt(wire.AppendUints(dst, s.Carried.Epoch), s.Carried.Moved)
 	}
-	dst[at] = fields
+	if fields&hasDeferred != 0 {
+		dst = wire.AppendInt(dst, s.Former.Deferred)
+	}
+	if fields&hasFormerBirth != 0 {
+		dst = wire.AppendInt(wire.AppendUints(dst, s.Former.Birth.Epoch), s.Former.Birth.Moved)
+	}
+	if fields&hasBirth != 0 {
+		dst = wire.AppendUints(wire.AppendInt(dst, s.Birth.At-s.Time), s.Birth.Epoch)
+	}
+	if fields&hasOutside != 0 {
+		dst = wire.AppendInt(dst, s.Birth.Outside)
+	}
 	return dst
 }
 
-// ReadOrigin decodes what Append wrote. It fails the reader at a field that it does not know.
-func ReadOrigin(r *wire.Reader) (o Origin) {
-	o.Time = r.Int()
+// ReadOrigin decodes what Append wrote.
+func ReadOrigin(r *wire.Reader) Origin { return ReadSavedOrigin(r).Origin }
+
+// ReadSavedOrigin fails the reader at a field that it does not know.
+func ReadSavedOrigin(r *wire.Reader) (s SavedOrigin) {
+	s.Time = r.Int()
 	fields := r.Uint()
 	if fields >= unknownOriginFields {
 		r.Fail()
 	}
 	if fields&hasSeq != 0 {
-		o.Seq, o.Depth = r.Int(), r.Uint()
+		s.Seq, s.Depth = r.Int(), r.Uint()
 	}
-	if o.Now = o.Time; fields&hasNow != 0 {
-		o.Now += r.Int()
+	s.Now = s.Time
+	if fields&hasNow != 0 {
+		s.Now += r.Int()
 	}
 	if fields&hasFresh != 0 {
-		o.Fresh = r.Int()
+		s.Former.Fresh = r.Int()
 	}
 	if fields&hasTie != 0 {
-		o.Tie = r.Uint()
+		s.Tie = r.Uint()
 	}
 	if fields&hasPath != 0 {
-		o.Path = string(r.Bytes())
+		s.Path = string(r.Bytes())
 	}
 	if fields&hasCarried != 0 {
-		o.Carried = Carried{r.Uint(), r.Int()}
+		s.Carried = Carried{r.Uint(), r.Int()}
 	}
 	if fields&hasDeferred != 0 {
-		o.Deferred = r.Int()
+		s.Former.Deferred = r.Int()
+	}
+	if fields&hasFormerBirth != 0 {
+		s.Former.Birth = Carried{r.Uint(), r.Int()}
 	}
 	if fields&hasBirth != 0 {
-		o.Birth = Carried{r.Uint(), r.Int()}
+		s.HasBirth, s.Birth.Noted = true, view.Noted{At: s.Time + r.Int(), Epoch: r.Uint()}
 	}
-	return o
+	if fields&hasOutside != 0 {
+		s.Birth.Outside = r.Int()
+	}
+	return s
 }
 
 // Append encodes the turn as its first origin.

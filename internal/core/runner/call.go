@@ -20,10 +20,11 @@ type call struct {
 	runner *Runner
 	scope
 
-	emitted []emission
-	cells   []cellUndo
-	timers  []timerUndo
-	reports []string
+	emitted  []emission
+	rebirths []rebirth
+	cells    []cellUndo
+	timers   []timerUndo
+	reports  []string
 	// counts is set if the call's value is to be its source's last.
 	counts bool
 	// lost holds the states that it could not convert.
@@ -61,7 +62,7 @@ func (c *call) open(u *unit, origin *record.Origin) *call {
 	c.unit, c.found, c.missed, c.long = u, keytable.NoCell, false, false
 	c.begin(origin, c.runner.now)
 	c.emitted, c.cells, c.timers, c.reports = c.emitted[:0], c.cells[:0], c.timers[:0], c.reports[:0]
-	c.lost, c.counts = nil, false
+	c.lost, c.counts, c.rebirths = nil, false, c.rebirths[:0]
 	c.former.Words, c.former.Values = c.former.Words[:0], slices.Delete(c.former.Values, 0, len(c.former.Values))
 	return c
 }
@@ -104,7 +105,11 @@ func (c *call) close(err error, in *inlet, v *item) bool {
 	if !c.unit.fine {
 		origin = origin.Coarse()
 	}
-	for _, e := range c.emitted {
+	rebirths := c.rebirths
+	for i, e := range c.emitted {
+		for ; len(rebirths) > 0 && rebirths[0].first <= i; rebirths = rebirths[1:] {
+			origin.Birth = rebirths[0].Birth
+		}
 		e.runs.Note(e.seq, origin.Step(c.unit.branches))
 		c.unit.branches++
 	}

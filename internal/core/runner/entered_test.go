@@ -98,11 +98,12 @@ func TestTheMarginOfAnOutageIsNoPartOfAValuesTime(t *testing.T) {
 	const entered, margin = int64(time.Hour), int64(600 * time.Millisecond)
 	r := new(Runner)
 	s := scope{unit: &unit{turnState: turnState{runner: r}}, origin: record.Origin{Time: entered, Now: entered}}
+	s.origin.Birth.Noted = view.Noted{At: entered, Epoch: 1}
 	for saved := uint64(1); saved <= 3; saved++ { // It moves on by one block between outages.
 		r.Clock.Since, r.Clock.Outages = saved+1, append(r.Clock.Outages, view.Outage{Before: saved + 1, Jumped: int64(time.Minute), Lag: margin})
 		s.origin = s.origin.Corrected(&r.Clock, saved)
-		if s.now = s.origin.Now; s.Entered(0).UnixNano() != entered {
-			t.Errorf("after %d outages, it is %v late", saved, s.Entered(0).Sub(time.Unix(0, entered)))
+		if s.now = s.origin.Now; s.Entered().UnixNano() != entered {
+			t.Errorf("after %d outages, it is %v late", saved, s.Entered().Sub(time.Unix(0, entered)))
 		}
 	}
 }

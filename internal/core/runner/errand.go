@@ -104,6 +104,8 @@ type act struct {
 	value   component.Value
 	window  *window
 	lost    *record.Failure
+	birth   *record.Birth
+	late    *record.Lateness
 	// number is the size of what is emitted, or the time that a timer is set for. That is due then, unless it was already set.
 	number, due int64
 }
@@ -117,6 +119,8 @@ const (
 	sets
 	cancels
 	backdates
+	bears
+	ends
 	fired
 	reports
 	counts
@@ -231,7 +235,8 @@ func (e *errand) call(n int) error {
 
 // replay carries out a result.
 func (o result) replay(c *call) error {
-	if c.now, c.origin.Fresh, c.origin.Birth = o.now, o.origin.Fresh, o.origin.Birth; o.err != nil {
+	c.now = o.now
+	if o.err != nil {
 		return o.err
 	}
 	return guard(func() error {
@@ -252,7 +257,11 @@ func (o result) replay(c *call) error {
 			case cancels:
 				c.CancelTimer(a.name)
 			case backdates:
-				c.BackdateTimer(a.name, time.Duration(a.number))
+				c.SetLateness(a.name, *a.late)
+			case bears:
+				c.bear(*a.birth)
+			case ends:
+				c.EndTimer(a.name)
 			case reports:
 				c.reports = append(c.reports, a.name)
 			case counts:
@@ -281,7 +290,7 @@ func (e *errand) names(v verb) map[string]int {
 	switch v {
 	case stores, deletes:
 		return e.state
-	case sets, cancels, fired:
+	case sets, cancels, ends, fired:
 		return e.timers
 	}
 	return nil

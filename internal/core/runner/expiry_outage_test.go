@@ -42,12 +42,12 @@ func ageThroughHiddenOutage(t *testing.T, rest string, meanwhile ...func(*owner)
 	}
 	o.retime(view.Retiming{By: int64(3 * time.Hour), Joins: true})
 	o.without()
-	for i := 0; i < 130 && o.saved.Flows[o.saved.Graph.Outbox("act")].Head == 0; i++ { // A wait that began on the wrong date ends late.
+	for i := 0; i < 130 && o.saved.Flows[o.saved.Graph.Outbox("act")].Head == 0; i++ {
 		o.live(o.now + int64(time.Minute))
 	}
 	for _, chunk := range o.saved.Read(o.saved.Graph.Outbox("act"), 1, 1<<20, nil) {
 		for count, origin := range chunk.Runs() {
-			born, _ := origin.EarliestBorn(&o.saved.View.Clock, chunk.Epoch)
+			born, _ := o.saved.View.Clock.Earliest(origin.Birth.Noted)
 			hours = append(hours, slices.Repeat([]int{int(time.Duration(o.now-born) / time.Hour)}, count)...)
 		}
 	}
@@ -65,9 +65,9 @@ func TestADelayedValueAgesThroughAnOutageThatShowsOnlyLater(t *testing.T) {
 	t.Parallel()
 	for it, want := range map[string][]int{
 		`delay "it" {; from = far; for = "9s";}`:                                   {3},
-		`delay "it" {; from = far; for = "2h";}`:                                   {3},
+		`delay "it" {; from = far; for = "2h";}`:                                   {1},
 		`debounce "it" {; from = far; for = "9s";}`:                                {3},
-		`debounce "it" {; from = far; for = "2h";}`:                                {3},
+		`debounce "it" {; from = far; for = "2h";}`:                                {1},
 		`delay "it" {; from = [far, back]; spacing = "3s";}`:                       {0, 3},
 		`rate_limit "it" {; from = [far, back]; every = "5s"; excess = "latest";}`: {0, 3},
 	} {
@@ -89,9 +89,7 @@ func TestAValueAgesThroughAnOutageBehindAnyWait(t *testing.T) {
 		"moved":    `debounce "it" {; from = far; for = linger;}`,
 	} {
 		t.Run(name, func(t *testing.T) {
-			if t.Parallel(); (name == "released" || name == "moved") && known.Bug(t, "the actions are [0] hours old") {
-				return
-			}
+			t.Parallel()
 			const rest = `; variable "linger" {; type = duration; start = "1h";}; exec "act" {; command = ["true"]; from = it;}`
 			shorten := func(o *owner) {
 				o.tellLater("linger", `"9s"`)
@@ -125,8 +123,8 @@ func TestAnAnswerAgesThroughAnOutageThatShowsOnlyLater(t *testing.T) {
 		c, _ := o.saved.Graph.Index("it")
 		it, action := &o.config.Instances[c], component.Action{Epoch: v.Plan.Epoch, Lease: func() error { return nil }}
 		for _, origin := range chunk.Runs() {
-			handed, _ := origin.EarliestBorn(&v.Clock, chunk.Epoch)
-			born, _ := origin.BornBefore(&v.Clock, chunk.Epoch)
+			handed, _ := v.Clock.Earliest(origin.Birth.Noted)
+			born := origin.Birth
 			action.Handed, action.BeforeOutage = time.Unix(0, handed), component.Stamp{Nanos: born.At, Epoch: int64(born.Epoch)}
 		}
 		var err error
@@ -163,7 +161,7 @@ func TestAValveIsShutAfterAFlickerOnBoardsWithoutATimeService(t *testing.T) {
 	o.live(o.now + int64(time.Hour))
 	chunk := o.saved.Read(o.saved.Graph.Outbox("act"), 1, 1<<20, nil)[0]
 	for _, origin := range chunk.Runs() {
-		if born, sure := origin.EarliestBorn(&o.saved.View.Clock, chunk.Epoch); !sure || o.now-born > int64(time.Minute) {
+		if born, sure := o.saved.View.Clock.Earliest(origin.Birth.Noted); !sure || o.now-born > int64(time.Minute) {
 			t.Error("the action has expired")
 		}
 	}
@@ -189,10 +187,16 @@ func TestWaitsThatOneVariableEndsKeepTheirOrderAfterAnOutage(t *testing.T) {
 }
 
 func TestAWaitThatAnOldValueStartsOnAWrongDateCountsTheOutage(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "the actions are [] hours old") {
-		return
-	}
-	if got := ageThroughHiddenOutage(t, `held "it" {; from = far; when = value > 0; for = "4h";}; exec "act" {; command = ["true"]; from = it;}`); !slices.Equal(got, []int{0}) {
-		t.Errorf("five hours after the value was saved, the actions are %v hours old", got)
+	t.Parallel()
+	for _, it := range []string{
+		`held "it" {; from = far; when = value > 0; for = "4h";}`,
+		`delay "it" {; from = far; for = "4h";}`,
+		`debounce "it" {; from = far; for = "4h";}`,
+		`window "it" {; from = far; for = "4h";}`,
+		`sequence "it" {; from = far; steps = [{ wait = "4h", emit = value }];}`,
+	} {
+		if got := ageThroughHiddenOutage(t, it+actOnIt); !slices.Equal(got, []int{0}) {
+			t.Errorf("five hours after the value was saved, the actions behind %s are %v hours old", it, got)
+		}
 	}
 }

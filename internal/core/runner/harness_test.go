@@ -2,6 +2,7 @@ package runner
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -252,6 +253,7 @@ func (w *world) correct(hosts int, by time.Duration) {
 		config := w.config
 		config.Link, config.Graph, config.Plan, config.Host, config.Clock = s, w.saved.Graph, plan, host, w.saved.View.Clock
 		start := briefing.AppendStart(nil, w.saved, &w.saved.View.Plan, host, w.random.IntN(3) == 0 && !w.far, w.now, w.down)
+		config.Version = cmp.Or(config.Version, version.Newest)
 		config.Earlier, config.Estate = map[int]handover.Built{}, estates[host]
 		config.Retries = config.Graph.Language != 0 // the components of a graph that was not compiled panic on purpose
 		for picture, encoded := range briefing.EarlierPrograms(start) {

@@ -11,7 +11,7 @@ import (
 func (w *world) births() (seconds []int) {
 	for _, chunk := range w.saved.Read(w.saved.Graph.Outbox("act"), 1, 1<<20, nil) {
 		for count, origin := range chunk.Runs() {
-			seconds = append(seconds, slices.Repeat([]int{int(time.Duration(origin.Born()-trialStart).Round(time.Second) / time.Second)}, count)...)
+			seconds = append(seconds, slices.Repeat([]int{int(time.Duration(origin.Birth.At-trialStart).Round(time.Second) / time.Second)}, count)...)
 		}
 	}
 	return seconds

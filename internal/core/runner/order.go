@@ -10,6 +10,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/stall"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // A unit takes its values and due timers in the order of their origins, and sees the times of those. So its
@@ -120,7 +121,8 @@ func (u *unit) beginning() record.Origin {
 	if u.live {
 		at = u.runner.planned
 	}
-	return record.Origin{Time: at, Now: max(at, u.clock), Fresh: u.runner.planned - at, Seq: record.BeginSeq}.Step(u.index)
+	birth := record.Birth{Noted: view.Noted{At: u.runner.planned, Epoch: u.runner.Plan.Epoch}}
+	return record.Origin{Time: at, Now: max(at, u.clock), Birth: birth, Seq: record.BeginSeq}.Step(u.index)
 }
 
 // inTurn returns the origin for what a call emits. A unit may take a newer value before an older one, but
@@ -131,9 +133,7 @@ func (u *unit) inTurn(origin record.Origin) record.Origin {
 	}
 	origin.Seq = cmp.Or(origin.Seq, record.TimerSeq) // what comes round a loop may be coarse, and a feed would refine that
 	if !u.mixed && origin.Compare(&u.last) < 0 && !stall.InFuture(u.last.Time, u.runner.now) {
-		if origin = origin.Behind(&u.last); u.runner.graph.Language < passingSince {
-			origin.Deferred, origin.Birth = 0, record.Carried{}
-		}
+		origin = origin.Behind(&u.last)
 	}
 	return origin
 }
@@ -186,7 +186,7 @@ func (u *unit) choose() (next choice, any bool) {
 		next.inlet, first = beside, beside.head.Passing()
 	}
 	if len(u.waiting) > 1 {
-		first.Now = stall.NowBefore(&first, &u.waiting[1].head)
+		first.Now = stall.NowBefore(&first, &u.waiting[1].head, &r.Clock)
 	}
 	first.Now = max(first.Now, u.clock)
 	if t := u.timerBeforeValues(); t != nil && (next.inlet == nil && !u.isTimerParked() || next.inlet != nil && u.isOverdue(t.order, &first)) {

@@ -60,7 +60,7 @@ func TestAnActionAgesFromItsOwnOriginUnlessAClockSpokeOfThePresent(t *testing.T)
 		for _, last = range w.saved.Read(outbox, w.saved.Flows[outbox].Head, 1, nil)[0].Runs() {
 			continue
 		}
-		if born := time.Duration(last.Born() - trialStart); born != want {
+		if born := time.Duration(last.Birth.At - trialStart); born != want {
 			t.Errorf("%s: it ages from %v, not %v", source, born, want)
 		}
 	}

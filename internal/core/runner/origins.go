@@ -4,6 +4,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/stall"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // originBytes is about what an origin takes in a step, besides its path.
@@ -21,11 +22,13 @@ type origins struct {
 	// presents, unless it is zero, is the time of present values that must come between. A passing value is within any limit.
 	presents int64
 	// clock is the unit's, as of the values that were skipped.
-	clock int64
+	clock     int64
+	bodyClock *view.Clock
 }
 
 func (in *inlet) origins(limit record.Origin) origins {
 	o := origins{runs: in.window.runs.From(in.cursor + 1), next: in.cursor + 1, last: in.window.last(), branches: in.branches, forks: &in.forks, limit: limit, clock: in.unit.clock}
+	o.bodyClock = &in.unit.runner.Clock
 	if in.leadsToPresents() {
 		o.presents = in.unit.deployed
 	}
@@ -43,7 +46,7 @@ func (o *origins) peek() (origin record.Origin, count uint64) {
 	branch, count := o.branches.At(o.next)
 	origin, count = o.runs[0].After(o.next-o.runs[0].First), min(count, o.last+1-o.next)
 	o.forks.Follow(&origin, branch)
-	if origin.Now = max(stall.NowBefore(&origin, &o.limit), o.clock); len(o.runs) > 1 {
+	if origin.Now = max(stall.NowBefore(&origin, &o.limit, o.bodyClock), o.clock); len(o.runs) > 1 {
 		count = min(count, o.runs[1].First-o.next)
 	}
 	if origin.IsPassing() && o.presents != 0 && origin.Time >= o.presents {

@@ -11,7 +11,7 @@ import (
 // value at an open join cannot tell that. So it is marked as passing, and is taken before all that the meeting has to sort.
 // See journal/bugs/join-and-bypass-swap.md.
 
-// passingSince is the first language whose hosts all know that mark, and an origin's Deferred and Birth.
+// passingSince is the first language whose hosts all know that mark.
 const passingSince version.Number = 5
 
 // noteOvertaking has open joins mark their loose values while any component from there on may have to wait.

@@ -17,6 +17,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/keepsake"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/tracer"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lang/vm"
 )
@@ -56,6 +57,8 @@ type Config struct {
 	Plan   *view.Plan
 	Clock  view.Clock
 	Host   view.Host
+	// Version is the Body's, or an earlier one.
+	Version version.Number
 	// Margin is how far the times given to Round may be ahead of the leader's, and of those of earlier epochs.
 	Margin time.Duration
 	// Slack is how long before it was sent a value's time may be, since its log entry had begun.

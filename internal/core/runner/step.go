@@ -166,7 +166,7 @@ func (r *Runner) addEmission(w *window) {
 func (r *Runner) originsOf(stream int, rs record.Runs, first, last uint64) []byte {
 	start := len(r.buffer)
 	if r.graph.HasOrigins(stream) {
-		r.buffer = rs.Append(r.buffer, first, last)
+		r.buffer = rs.Append(r.buffer, first, last, record.Saving{Version: r.Version, Epoch: r.Plan.Epoch, Clock: &r.Clock})
 	}
 	return r.buffer[start:]
 }
@@ -234,15 +234,10 @@ func (r *Runner) addCells(u *unit, part *record.Part) {
 func (r *Runner) addTimers(u *unit, part *record.Part) {
 	start := len(r.buffer)
 	for _, t := range u.dirtyTimers {
-		var room [5 * binary.MaxVarintLen64]byte
+		var room [6 * binary.MaxVarintLen64]byte
 		stored := room[:0]
 		if t.set {
-			if stored = wire.AppendUints(wire.AppendInt(stored, t.due), r.Plan.Epoch); t.late != 0 || t.born != nil {
-				stored = wire.AppendInt(stored, t.late)
-			}
-			if t.born != nil {
-				stored = wire.AppendUints(wire.AppendInt(stored, t.born.At), t.born.Epoch)
-			}
+			stored = appendLateness(wire.AppendUints(wire.AppendInt(stored, t.due), r.Plan.Epoch), t.late)
 			part.Timers, part.Bytes = part.Timers+1, part.Bytes+int64(t.size())
 		}
 		if t.stored {

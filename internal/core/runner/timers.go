@@ -38,10 +38,8 @@ type setting struct {
 	// order is due as the Time of an origin.
 	due, order int64
 	set        bool
-	// late is how much older than the timer its call is.
-	late int64
-	// born, unless nil, says that instead, from before an outage.
-	born *view.Noted
+	// late is that of its call.
+	late record.Lateness
 }
 
 func (t *timer) size() int { return len(t.name) + timerOverhead }
@@ -143,12 +141,12 @@ func (u *unit) ringOf(t *timer, last, next *record.Origin) ring {
 	origin := u.originOf(t, last)
 	now := max(origin.Now, last.Now, u.clock)
 	origin.Lower(*next)
-	if origin.Now, origin.Birth = now, (record.Carried{}); u.live && !u.instance.Paced {
-		origin.Fresh = now - origin.Time
+	origin.Now = now
+	ended := origin.Noted(u.runner.Plan.Epoch)
+	if u.live && !u.instance.Paced { // It speaks of the present.
+		ended = view.Noted{At: now, Epoch: u.runner.Plan.Epoch}
 	}
-	if origin.Fresh -= t.late; t.born != nil {
-		origin.AgeFrom(&u.runner.Clock, *t.born)
-	}
+	origin.Birth = t.late.Birth(ended)
 	return ring{t.name, t.due, t.earliest(), origin}
 }
 

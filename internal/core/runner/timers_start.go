@@ -5,7 +5,6 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/briefing"
 	"github.com/hearthnet/bodyline/internal/core/stall"
-	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -63,22 +62,24 @@ func (r *Runner) askForPage() {
 }
 
 func (u *unit) inheritTimer(name string, stored *wire.Reader) {
-	t, saved, epoch, late := u.timer(name), stored.Int(), stored.Uint(), int64(0)
-	if stored.More() {
-		late = stored.Int()
-	}
-	var born *view.Noted
-	if stored.More() {
-		born = &view.Noted{At: stored.Int(), Epoch: stored.Uint()}
-	}
+	t, saved, epoch, late := u.timer(name), stored.Int(), stored.Uint(), readLateness(stored)
 	t.stored, t.asked, t.inherited, u.lastLoaded = true, saved, u.corrected(saved, epoch), t
-	u.pending.set(t, setting{due: t.inherited, order: t.inherited, set: true, late: late, born: born})
+	if end, fromBefore := late.End(); fromBefore {
+		t.inherited = u.runner.Clock.Corrected(end.At, end.Epoch)
+	}
+	u.pending.set(t, setting{due: t.inherited, order: t.inherited, set: true, late: late})
 }
 
-// checkDue takes a step if the leader does not know the first timer, or expects it much too soon, since others wait for that.
+// checkDue takes a step if the leader does not know the first timer, or expects it at quite another time, since others wait for that.
 // Format 2 did not save it, and a step of the time can move the two apart.
 func (u *unit) checkDue() {
-	if u.checksDue = false; len(u.pending) > 0 && u.pending[0].order-int64(stall.StaleAfter) > u.savedDue {
+	u.checksDue = false
+	if len(u.pending) == 0 {
+		return
+	}
+	first := u.pending[0]
+	_, fromBefore := first.late.End()
+	if first.order-int64(stall.StaleAfter) > u.savedDue || fromBefore && first.order+int64(stall.StaleAfter) < u.savedDue {
 		u.touch()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // A value that is older than StaleAfter has waited, and so waits for older ones from other sources too.
@@ -11,8 +12,12 @@ const StaleAfter = time.Second
 
 // NowBefore returns the Now of an origin that next may follow. A late clock or spaced value has seen the present, but
 // must not make the values that waited behind it do so.
-func NowBefore(origin, next *record.Origin) int64 {
-	if origin.Fresh > int64(StaleAfter) || isLate(origin) && next.Now >= next.Time && !isLate(next) {
+func NowBefore(origin, next *record.Origin, clock *view.Clock) int64 {
+	if origin.Now <= origin.Time {
+		return origin.Now
+	}
+	bornLate := clock.Corrected(origin.Birth.At, origin.Birth.Epoch)-int64(StaleAfter) > origin.Time
+	if bornLate || isLate(origin) && next.Now >= next.Time && !isLate(next) {
 		return min(origin.Now, max(origin.Time, next.Time))
 	}
 	return origin.Now

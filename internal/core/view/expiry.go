@@ -16,3 +16,17 @@ func (c *Clock) Earliest(n Noted) (at int64, sure bool) {
 	}
 	return at, true
 }
+
+// Likeliest is Corrected without the caution of the next outage, which only keeps waits from ending early.
+func (c *Clock) Likeliest(n Noted) int64 {
+	at := c.Corrected(n.At, n.Epoch)
+	for _, outage := range c.Outages {
+		if n.Epoch < outage.Before {
+			return at - outage.Caution()
+		}
+	}
+	return at
+}
+
+// HasOutageSince reports whether the Body has been down since an epoch in which it ran.
+func (c *Clock) HasOutageSince(epoch uint64) bool { return 0 < epoch && epoch < c.Since }

@@ -9,6 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -95,10 +96,10 @@ type effect struct {
 
 // task is a value in the outbox.
 type task struct {
-	// epoch is that of the step that handed the value, and origin is what it stems from.
+	// epoch is that of the step that handed the value, and born is its birth.
 	seq, epoch uint64
 	first      record.Attempt
-	origin     *record.Origin
+	born       view.Noted
 	value      []byte
 	// poll is nil unless the value is a poll, and skip is set if its round is to pass it over.
 	poll *newestPoll
@@ -183,13 +184,12 @@ func (f *effect) delivered(chunk record.Chunk) {
 		return
 	}
 	f.following.succeeded()
-	seq, origins := chunk.First, make([]*record.Origin, 0, chunk.Count)
+	seq, births := chunk.First, make([]view.Noted, 0, chunk.Count)
 	for count, origin := range chunk.Runs() {
-		origins = append(origins, slices.Repeat([]*record.Origin{&origin}, count)...)
+		births = append(births, slices.Repeat([]view.Noted{origin.Birth.Noted}, count)...)
 	}
 	for value := range wire.Each(chunk.Values) {
-		origin := origins[seq-chunk.First]
-		t := task{seq: seq, epoch: chunk.Epoch, first: chunk.FirstAttempt(seq), origin: origin, value: value}
+		t := task{seq: seq, epoch: chunk.Epoch, first: chunk.FirstAttempt(seq), born: births[seq-chunk.First], value: value}
 		if seq == chunk.Last() {
 			t.release = func() {
 				if f.outbox == outbox {

@@ -76,13 +76,13 @@ func (f *effect) notePoll(t task) *newestPoll {
 	if p.newest[key] == nil {
 		p.newest[key] = new(newestPoll)
 	}
-	p.newest[key].seq, p.newest[key].handed = t.seq, t.origin.Born()
+	p.newest[key].seq, p.newest[key].handed = t.seq, t.born.At
 	return p.newest[key]
 }
 
 // isSuperseded may be called only on the loop. A round goes by the task's field skip.
 func (t task) isSuperseded() bool {
-	return t.poll != nil && t.poll.handed-t.origin.Born() >= int64(pileUp)
+	return t.poll != nil && t.poll.handed-t.born.At >= int64(pileUp)
 }
 
 // isOwed reports whether a task's equal was skipped, and a later poll of another key has been tried since. A superseded poll is then made

@@ -182,12 +182,12 @@ func (r *round) attempt(ctx context.Context, t task) (a attempted) {
 	if t.seq <= r.tried && !r.shape.Repeatable {
 		return over(r.doubted(t, errors.New("an earlier attempt may have taken effect, and the effect is no longer repeatable")))
 	}
-	handed, _ := t.origin.EarliestBorn(&r.bodyClock, t.epoch)
+	handed, _ := r.bodyClock.Earliest(t.born)
 	action := component.Action{
 		Value: v, Token: r.token(t), Epoch: r.view.Plan.Epoch, Seq: t.seq, Handed: time.Unix(0, handed), Now: r.now(), Lease: r.leaseFor(t),
 	}
-	if born, outage := t.origin.BornBefore(&r.bodyClock, t.epoch); outage {
-		action.BeforeOutage = component.Stamp{Nanos: born.At, Epoch: int64(born.Epoch)}
+	if r.bodyClock.HasOutageSince(t.born.Epoch) {
+		action.BeforeOutage = component.Stamp{Nanos: t.born.At, Epoch: int64(t.born.Epoch)}
 	}
 	if err := r.expired(t); err != nil {
 		return over(r.givenUp(t, err))
@@ -275,7 +275,7 @@ func (t *tenure) expiredAt(value task, clock *view.Clock, now time.Time) error {
 	if expiry == 0 {
 		return nil
 	}
-	born, sure := value.origin.EarliestBorn(clock, value.epoch)
+	born, sure := clock.Earliest(value.born)
 	if waited := now.Sub(time.Unix(0, born)); waited > expiry {
 		return fmt.Errorf("expired: it waited %v, and its expiry is %v", waited.Round(time.Millisecond), expiry)
 	} else if !sure {

@@ -141,7 +141,7 @@ func TestAValueAgesFromWhenItWasSavedThoughItIsHandedLater(t *testing.T) {
 	chunk := record.Chunk{First: 1, Count: 3, Time: int64(w.now)}
 	for n, age := range []time.Duration{time.Hour, 2 * time.Minute, time.Second} {
 		chunk.Values = wire.AppendBytes(chunk.Values, value.IntType.Append(nil, value.Int(int64(n+1))))
-		chunk.Origins = record.AppendRun(chunk.Origins, 1, &record.Origin{Time: int64(w.now - age), Now: int64(w.now)})
+		chunk.Origins = (&record.SavedOrigin{Origin: record.Origin{Time: int64(w.now - age), Now: int64(w.now)}}).AppendRun(chunk.Origins, 1)
 	}
 	w.deliver(chunk)
 	w.run(time.Second)

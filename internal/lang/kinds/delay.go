@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
 // delay holds values in a queue, stamped with when they are due. Its one timer is for the
@@ -19,10 +20,20 @@ type delay struct {
 const unspacedKey, unspacedSince = "unspaced", 5
 
 // awaitOldest sets the timer when no spacing is under way.
-func (d delay) awaitOldest(ctx component.Context, q *queue, due time.Time) {
-	if ctx.SetTimer("", due); d.marks {
+func (d delay) awaitOldest(ctx component.Context, q *queue, due time.Time, late record.Lateness) {
+	ctx.SetTimer("", due)
+	if _, fromBefore := late.End(); fromBefore { // so that the timer follows the value when the date is set
+		birthsOf(ctx).SetLateness("", late)
+	}
+	if d.marks {
 		q.store(unspacedKey, nil, nil)
 	}
+}
+
+// oldestDue gives the end of the oldest value's wait, if the waits have moved by so much.
+func oldestDue(q *queue, by time.Duration) (time.Time, record.Lateness) {
+	at, late := q.oldestLate()
+	return at.Add(by), late.Longer(by)
 }
 
 // movedKey has, while values wait, how much later than their stamps they are due, since the wait has followed a variable.
@@ -56,14 +67,30 @@ func (d delay) Process(ctx component.Context, _ int, v component.Value) error {
 	if err != nil {
 		return err
 	}
-	q, due := openQueue(ctx, ""), later(ctx.Now(), length)
-	if _, set := ctx.Timer(""); !set {
-		d.awaitOldest(ctx, &q, due)
+	q, due, by := openQueue(ctx, ""), later(ctx.Now(), length), moved(ctx)
+	next, set := ctx.Timer("")
+	if set && d.spacing > 0 {
+		length += d.absorbed(&q, next, due, by)
 	}
-	a, at := agesOf(ctx), due.Add(-moved(ctx))
-	q.pushLate(at, a.Lateness(), a.BornAt(at.Add(-a.Lateness())), v)
+	late := birthsOf(ctx).Lateness(length, due)
+	if !set {
+		d.awaitOldest(ctx, &q, due, late)
+	}
+	q.pushLate(due.Add(-by), late.Longer(-by), v)
 	q.save()
 	return nil
+}
+
+// absorbed is how much sooner a value that is due at a time could have come, and still have left in the same turn.
+// That is what has passed of a spacing which is under way until next.
+func (d delay) absorbed(q *queue, next, due time.Time, by time.Duration) time.Duration {
+	if oldest, _ := oldestDue(q, by); q.length() > 0 && !next.After(oldest) {
+		return 0
+	}
+	if int64(due.Sub(next)/d.spacing) >= q.length() && due.After(next) {
+		return 0
+	}
+	return max(d.spacing-next.Sub(q.ctx.Now()), 0)
 }
 
 // Follow moves all the values that wait, and keeps any spacing that may be under way.
@@ -76,7 +103,12 @@ func (d delay) Follow(ctx component.Context, before component.Value) error {
 	by += moved(ctx)
 	q.store(movedKey, []component.Value{component.Int(int64(by))}, nil)
 	// What is due by now leaves as part of the change, and so has a place in the order of values. Past a bound, the timer sees to it.
-	for bytes, count := int64(0), 0; d.spacing == 0 && !q.oldest().Add(by).After(ctx.Now()) && bytes < maxWindowBytes && count < endedAtOnce; count++ {
+	for bytes, count := int64(0), 0; d.spacing == 0 && bytes < maxWindowBytes && count < endedAtOnce; count++ {
+		due, late := oldestDue(&q, by)
+		if due.After(ctx.Now()) {
+			break
+		}
+		birthsOf(ctx).Release(late.Longer(ctx.Now().Sub(due)), ctx.Now())
 		if v, found := q.pop(); found {
 			ctx.Emit(0, v)
 			bytes += weight(v)
@@ -92,8 +124,9 @@ func (d delay) Follow(ctx component.Context, before component.Value) error {
 		spacing = 0
 	}
 	next, _ := ctx.Timer("")
-	if soonest := later(ctx.Now(), max(q.oldest().Add(by).Sub(ctx.Now()), spacing)); soonest.Before(next) {
-		ctx.SetTimer("", soonest) // One that comes too early sets the next.
+	due, _ := oldestDue(&q, by)
+	if soonest := later(ctx.Now(), max(due.Sub(ctx.Now()), spacing)); soonest.Before(next) {
+		birthsOf(ctx).MoveTimer("", soonest) // One that comes too early sets the next.
 	}
 	return nil
 }
@@ -104,20 +137,17 @@ func (d delay) Wake(ctx component.Context, _ string, _ time.Time) error {
 		return nil
 	}
 	by := moved(ctx)
-	due := q.oldest().Add(by)
+	due, late := oldestDue(&q, by)
 	if due.After(now) {
-		d.awaitOldest(ctx, &q, due)
+		d.awaitOldest(ctx, &q, due, late)
 		return nil
 	}
-	// A late timer holds up all that is spaced behind it, but none for longer than it has been due.
-	a := agesOf(ctx)
-	heldUp := min(a.Lateness(), now.Sub(due))
-	if late, born := q.lateness(); born.Epoch == 0 {
-		a.Backdate(late + heldUp - a.Lateness())
-	} else {
-		born.Nanos += int64(now.Sub(q.oldest()) - heldUp)
-		a.AgeFrom(born)
+	// Its turn is when it would have left if no timer had been late.
+	b, turn := birthsOf(ctx), due
+	if born := b.Born(); born.After(due) {
+		turn = born
 	}
+	b.Release(late.Longer(turn.Sub(due)), turn)
 	if v, found := q.pop(); found {
 		ctx.Emit(0, v)
 	}
@@ -127,9 +157,11 @@ func (d delay) Wake(ctx component.Context, _ string, _ time.Time) error {
 			ctx.Delete(unspacedKey)
 		}
 		ctx.SetTimer("", later(now, d.spacing))
-		a.BackdateTimer("", heldUp.Truncate(time.Second)) // or each timer's own milliseconds would add up
+		heldUp := now.Sub(turn).Truncate(time.Second) // or each timer's own milliseconds would add up
+		b.SetLateness("", record.Lateness{By: int64(heldUp)})
 	} else if q.length() > 0 {
-		ctx.SetTimer("", q.oldest().Add(by))
+		due, late = oldestDue(&q, by)
+		d.awaitOldest(ctx, &q, due, late)
 	}
 	if by != 0 && q.length() == 0 {
 		ctx.Delete(movedKey)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 	"github.com/hearthnet/bodyline/internal/lang/vm"
 )
@@ -155,31 +156,35 @@ func weight(v component.Value) int64 {
 	return max(int64(v.Size()), int64(1+v.CountItems())*maxWindowBytes/value.MaxItems+1)
 }
 
-func (q *queue) push(at time.Time, v component.Value) { q.pushLate(at, 0, component.Stamp{}, v) }
+func (q *queue) push(at time.Time, v component.Value) { q.pushLate(at, record.Lateness{}, v) }
 
-// pushLate keeps any lateness as a third number, and any birth before an outage as two more, so it is not for a queue that packs.
-func (q *queue) pushLate(at time.Time, late time.Duration, born component.Stamp, v component.Value) {
-	stamp, numbers := q.ctx.Stamp(at), 2
-	if born.Epoch != 0 {
-		numbers = 5
-	} else if late != 0 {
-		numbers = 3
+// pushLate keeps any lateness as further numbers, so it is not for a queue that packs.
+func (q *queue) pushLate(at time.Time, late record.Lateness, v component.Value) {
+	stamp := q.ctx.Stamp(at)
+	numbers := append(make([]component.Value, 0, 6), component.Int(stamp.Nanos), component.Int(stamp.Epoch))
+	all, needed := late.Numbers()
+	for _, n := range all[:needed] {
+		numbers = append(numbers, component.Int(n))
 	}
-	item := []component.Value{component.Int(stamp.Nanos), component.Int(stamp.Epoch), component.Int(int64(late)), component.Int(born.Nanos), component.Int(born.Epoch), v}
-	q.store(q.itemKey(q.next), item[:numbers], item[5:])
+	q.store(q.itemKey(q.next), numbers, []component.Value{v})
 	q.next, q.bytes = q.next+1, q.bytes+weight(v)
 }
 
-// lateness is that of the oldest item.
-func (q *queue) lateness() (late time.Duration, born component.Stamp) {
+// oldestLate is oldest for a queue that pushLate fills.
+func (q *queue) oldestLate() (time.Time, record.Lateness) {
 	stamps, _ := q.run(q.first)
-	if len(stamps) > 2 {
-		late = time.Duration(stamps[2].Int())
+	if stamps == nil {
+		return q.oldest(), record.Lateness{}
 	}
-	if len(stamps) == 5 {
-		born = stampOf(stamps[3:])
+	var all [4]int64
+	for i := range min(len(stamps)-2, len(all)) {
+		all[i] = stamps[2+i].Int()
 	}
-	return late, born
+	stamp, late := stampOf(stamps), record.LatenessOf(all)
+	if end, fromBefore := late.End(); fromBefore {
+		stamp = component.Stamp{Nanos: end.At, Epoch: int64(end.Epoch)}
+	}
+	return q.ctx.When(stamp), late
 }
 
 // peek returns the oldest item, unless that is missing.

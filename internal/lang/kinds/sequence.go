@@ -124,7 +124,7 @@ func startsWait(ctx component.Context, key string, step component.Value) bool {
 		return false
 	}
 	ctx.SetTimer(key, later(ctx.Now(), wait.Duration()))
-	keepBirth(ctx, key)
+	holdFor(ctx, key, wait.Duration())
 	return true
 }
 

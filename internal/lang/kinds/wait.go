@@ -57,6 +57,13 @@ func (w wait) start(ctx component.Context, timer string) error {
 	return err
 }
 
+// hold says that the call's value waits for a timer that start has set.
+func (w wait) hold(ctx component.Context, timer string) {
+	if d, err := w.length(ctx); err == nil {
+		holdFor(ctx, timer, d)
+	}
+}
+
 // growth returns how much longer the wait is than it was with the variables before.
 func (w wait) growth(ctx component.Context, before component.Value) (time.Duration, error) {
 	if w.followed == nil || before.IsNull() {
@@ -96,7 +103,7 @@ func (w wait) move(ctx component.Context, before component.Value, waker componen
 	for _, timer := range timers {
 		if due, set := ctx.Timer(timer); set {
 			if left := due.Sub(ctx.Now()) + by; left > 0 {
-				moveTimer(ctx, timer, later(ctx.Now(), left))
+				birthsOf(ctx).MoveTimer(timer, later(ctx.Now(), left))
 			} else {
 				over = append(over, end{timer, left})
 			}
@@ -104,11 +111,11 @@ func (w wait) move(ctx component.Context, before component.Value, waker componen
 	}
 	slices.SortStableFunc(over, func(a, b end) int { return cmp.Compare(a.left, b.left) })
 	for i, ended := range over { // All are due, but a nanosecond apart, since equals would fire by name.
-		moveTimer(ctx, ended.timer, ctx.Now().Add(time.Duration(i+1-len(over))))
+		birthsOf(ctx).MoveTimer(ended.timer, ctx.Now().Add(time.Duration(i+1-len(over))))
 	}
 	scales := &weighing{Context: ctx}
 	for _, ended := range over[:min(len(over), endedAtOnce)] {
-		ctx.CancelTimer(ended.timer)
+		birthsOf(ctx).EndTimer(ended.timer)
 		if err := waker.Wake(scales, ended.timer, ctx.Now()); err != nil || scales.emitted >= maxWindowBytes {
 			return err
 		}

@@ -53,7 +53,7 @@ func movePage(ctx component.Context, timers []string, done int, by time.Duration
 		if left < 0 { // Those that are over end about now, but oldest first.
 			left /= time.Millisecond
 		}
-		moveTimer(ctx, timer, later(ctx.Now(), left))
+		birthsOf(ctx).MoveTimer(timer, later(ctx.Now(), left))
 	}
 	if end < len(timers) {
 		ctx.SetTimer(shape.Sequel+fmt.Sprintf(sequelForm, end, by), ctx.Now().Add(-longestWait))

@@ -28,10 +28,11 @@ func buildHeld(b component.Builder) component.Processor {
 			return err
 		case isTrue && !wasTrue:
 			ctx.Store(key, v)
-			defer keepBirth(ctx, key)
+			defer wait.hold(ctx, key)
 			return wait.start(ctx, key)
 		case isTrue && running:
 			ctx.Store(key, v)
+			wait.hold(ctx, key)
 		case !isTrue && wasTrue:
 			ctx.Delete(key)
 			if ctx.CancelTimer(key); !running {
@@ -57,7 +58,7 @@ func buildDebounce(b component.Builder) component.Processor {
 	return waiting{byKeyTimed(b, of, func(ctx component.Context, key string, v component.Value) error {
 		ctx.Store(key, v)
 		err := wait.start(ctx, key)
-		keepLateness(ctx, key)
+		wait.hold(ctx, key)
 		return err
 	}, func(ctx component.Context, key string) error {
 		defer ctx.Delete(key)
@@ -177,7 +178,7 @@ func (r *rateLimit) take(ctx component.Context, key string, v component.Value) e
 		ctx.Store(key, component.Record(component.Int(passed+1), component.List()))
 	} else {
 		ctx.Store(key, component.Record(component.Int(passed), component.List(v)))
-		keepLateness(ctx, key)
+		r.every.hold(ctx, key)
 	}
 	return nil
 }

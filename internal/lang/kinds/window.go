@@ -79,7 +79,9 @@ func (w window) gather(ctx component.Context, key string, v component.Value) err
 	}
 	if _, set := ctx.Timer(key); w.span > 0 && (q.length() == 0 || !set) {
 		ctx.SetTimer(key, ctx.Now().Add(w.span))
-		keepBirth(ctx, key)
+	}
+	if w.span > 0 {
+		holdFor(ctx, key, w.span)
 	}
 	// A value that fills the window alone leaves at once. If no list can hold it, its own call then fails.
 	if q.push(ctx.Now(), v); q.length() >= w.count || q.bytes > maxWindowBytes {

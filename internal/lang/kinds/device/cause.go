@@ -122,15 +122,15 @@ func (c *Cause) value(to *component.Type) (v component.Value, err error) {
 
 // Sent is what an answer keeps of its action, beside the cause.
 type Sent struct {
-	// Handed is when the action's value began to age.
+	// Handed is the birth of the action's value.
 	Handed component.Stamp
 	// Address fingerprints where the action went and what it said. An answer of format 3 has none.
 	Address *int64
 }
 
-// keepAge makes what an answer leads to as old as its action, for their expiry.
-func (s *Sent) keepAge(ctx component.Context) {
-	if ages, ok := wrapped.As[interface{ AgeFrom(component.Stamp) }](ctx); ok && s != nil {
-		ages.AgeFrom(s.Handed)
+// keepBirth gives what an answer leads to the birth of its action.
+func (s *Sent) keepBirth(ctx component.Context) {
+	if births, ok := wrapped.As[interface{ Answer(component.Stamp) }](ctx); ok && s != nil {
+		births.Answer(s.Handed)
 	}
 }

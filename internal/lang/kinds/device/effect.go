@@ -83,7 +83,7 @@ func (e *Effect[O]) Process(ctx component.Context, input int, v component.Value)
 		if err := e.Answers.Reader.Check(answer, taken); err != nil && !e.wouldSend(answer.Sent, answer.Cause) {
 			return fmt.Errorf("the action was done, but %w", err)
 		}
-		answer.Sent.keepAge(ctx)
+		answer.Sent.keepBirth(ctx)
 		return e.Answers.read(ctx, answer)
 	}
 	order, err := e.Prepare(MomentOf(ctx), v)

@@ -66,7 +66,7 @@ func Build(b component.Builder) component.Processor {
 	return r
 }
 
-func (r *recorder) Process(ctx component.Context, input int, v component.Value) error {
+func (r *recorder) Process(ctx component.Context, _ int, v component.Value) error {
 	var key component.Value
 	if r.key != nil {
 		var err error
@@ -80,14 +80,14 @@ func (r *recorder) Process(ctx component.Context, input int, v component.Value) 
 		return fmt.Errorf("this history keeps values of up to %s as JSON", humanize.IBytes(uint64(most)))
 	}
 	w := writer{recorder: r, ctx: ctx, asOf: ctx.Now()}
-	w.add(key.Text(), entered(ctx, input), text)
+	w.add(key.Text(), entered(ctx), text)
 	return w.finish()
 }
 
 // entered is the time of a call's value. Only on a host can one have waited while others went ahead.
-func entered(ctx component.Context, input int) time.Time {
-	if host, onHost := wrapped.As[interface{ Entered(input int) time.Time }](ctx); onHost {
-		return host.Entered(input)
+func entered(ctx component.Context) time.Time {
+	if host, onHost := wrapped.As[interface{ Entered() time.Time }](ctx); onHost {
+		return host.Entered()
 	}
 	return ctx.Now()
 }

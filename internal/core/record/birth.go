@@ -1,0 +1,89 @@
+package record
+
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/version"
+	"github.com/hearthnet/bodyline/internal/core/view"
+)
+
+// BirthsSince is the first version at which a Birth is saved as such. Before that it is saved as a FormerAge.
+const BirthsSince version.Number = 6
+
+// Birth is when a value was sent, or its timer was due. All that is made from the value keeps it, and a block
+// that holds the value back adds its wait. It stays as it was first noted. See journal/births.md.
+type Birth struct {
+	view.Noted
+	// Outside is how much of its age the value had as it entered the Body: a message's wait at its host, or the age of an answer's question.
+	Outside int64
+}
+
+// Entered is when the value entered the Body, plus its planned waits.
+func (b Birth) Entered(clock *view.Clock) int64 { return clock.Likeliest(b.Noted) + b.Outside }
+
+// noticeable is the least lateness that is kept, so that a Body which keeps up saves none.
+const noticeable = int64(time.Second)
+
+// Lateness is what a block keeps of the Birth of a value that it holds back. It is zero if the value is born as its wait ends.
+type Lateness struct {
+	// By is how long before the end of the wait that is. It is negative if the wait is cut short.
+	By int64
+	// Before, unless it is zero, is the birth itself, which is then from before an outage. A duration would
+	// not do, since the outage may yet prove to have been longer.
+	Before  view.Noted
+	Outside int64
+}
+
+// Held adds a wait, which is to end at a time. The value is born no later than that.
+func (b Birth) Held(clock *view.Clock, wait time.Duration, end int64) Lateness {
+	age := end - clock.Corrected(b.At, b.Epoch)
+	late := Lateness{By: age - int64(wait)}
+	late.Outside = min(b.Outside, max(late.By, 0))
+	switch {
+	case clock.HasOutageSince(b.Epoch):
+		late.Before = view.Noted{At: b.At + min(int64(wait), age), Epoch: b.Epoch}
+	case late.By < noticeable:
+		return Lateness{}
+	}
+	return late
+}
+
+// Longer is for a wait whose end has moved by so much.
+func (l Lateness) Longer(by time.Duration) Lateness {
+	if l.Before.Epoch != 0 {
+		l.Before.At += int64(by)
+	}
+	return l
+}
+
+// Birth is that of the value, once its wait has ended.
+func (l Lateness) Birth(end view.Noted) Birth {
+	if l.Before.Epoch != 0 {
+		return Birth{l.Before, l.Outside}
+	}
+	return Birth{view.Noted{At: end.At - l.By, Epoch: end.Epoch}, l.Outside}
+}
+
+// End gives the end of a wait that counts from its value's own time before an outage. That time does not move
+// when the date is set, so neither does the end, though it was noted since.
+func (l Lateness) End() (end view.Noted, fromBefore bool) {
+	return view.Noted{At: l.Before.At + l.By, Epoch: l.Before.Epoch}, l.Before.Epoch != 0 && 0 <= l.By && l.By < noticeable
+}
+
+// Numbers lists the fields as they are saved, up to the last that is needed.
+func (l Lateness) Numbers() (all [4]int64, needed int) {
+	switch {
+	case l.Outside != 0:
+		needed = 4
+	case l.Before.Epoch != 0:
+		needed = 3
+	case l.By != 0:
+		needed = 1
+	}
+	return [4]int64{l.By, l.Before.At, int64(l.Before.Epoch), l.Outside}, needed
+}
+
+// LatenessOf undoes Numbers.
+func LatenessOf(all [4]int64) Lateness {
+	return Lateness{all[0], view.Noted{At: all[1], Epoch: uint64(all[2])}, all[3]}
+}

@@ -1,0 +1,88 @@
+package record
+
+import (
+	"encoding/hex"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/version"
+	"github.com/hearthnet/bodyline/internal/core/view"
+)
+
+// See journal/bugs/expiry-forgets-outage-behind-a-map.md.
+
+const shutdown = int64(24 * time.Hour)
+
+// hiddenOutage gives the clock of boards that start with the time of their shutdown, and that once they learn of three hours more.
+func hiddenOutage() (started, set view.Clock) {
+	first := view.Clock{}.After(&view.Plan{Epoch: 1, Retiming: &view.Retiming{Fresh: true, Gap: 1}})
+	started = first.After(&view.Plan{Epoch: 2, Retiming: &view.Retiming{Fresh: true, Gap: int64(2 * time.Second), Margin: int64(time.Second)}})
+	return started, started.After(&view.Plan{Epoch: 3, Retiming: &view.Retiming{By: int64(3 * time.Hour), Joins: true}})
+}
+
+// resaved has a host copy an origin in an epoch, and another read it.
+func resaved(o Origin, from uint64, saving Saving) Origin {
+	saved := saving.Saved(o.Corrected(saving.Clock, from))
+	for _, read := range (Chunk{First: 1, Count: 1, Epoch: saving.Epoch, Origins: saved.AppendRun(nil, 1)}).Runs() {
+		o = read
+	}
+	return o
+}
+
+// An answer, or a value that a newer one has overtaken, has a turn after the outage and a birth before it.
+func TestACopyAgesThroughAnOutageThatShowsOnlyLater(t *testing.T) {
+	started, set := hiddenOutage()
+	original := Origin{Time: shutdown, Now: shutdown, Birth: Birth{Noted: view.Noted{At: shutdown, Epoch: 1}}}
+	overtaken := original.Corrected(&started, 1).Behind(&Origin{Time: shutdown + int64(5*time.Second), Seq: 1})
+	for _, v := range []version.Number{BirthsSince - 1, BirthsSince} {
+		for o, epoch := range map[Origin]uint64{original: 1, original.Refined(1): 1, original.Behind(&Origin{Time: shutdown + 1000, Seq: 1}): 1, overtaken: 2} {
+			copied := resaved(o, epoch, Saving{v, 2, &started})
+			for _, c := range []Origin{o, copied, resaved(copied, 2, Saving{v, 3, &set})} {
+				if at, _ := set.Earliest(c.Birth.Noted); at != shutdown {
+					t.Errorf("at version %d, %+v seems %v younger than it is", v, c, time.Duration(at-shutdown))
+				}
+			}
+		}
+	}
+}
+
+func TestABirthOutlastsAnyCopiesOutagesStepsAndAnUpgrade(t *testing.T) {
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		clock := view.Clock{}.After(&view.Plan{Epoch: 1, Retiming: &view.Retiming{Fresh: true, Gap: 1}})
+		some := func() int64 { return random.Int64N(2) * random.Int64N(int64(time.Hour)) }
+		birth := Birth{view.Noted{At: shutdown - some() + some(), Epoch: 1}, some()}
+		copied, upgrade := Origin{Time: shutdown, Now: shutdown, Birth: birth}, random.Uint64N(12)
+		for epoch := uint64(2); epoch < 12; epoch++ {
+			retiming := &view.Retiming{By: some() - int64(10*time.Minute), Joins: true}
+			if random.IntN(2) == 0 {
+				retiming = &view.Retiming{Fresh: true, Gap: 1 + some(), Margin: int64(time.Second), Soon: random.IntN(2) == 0}
+			}
+			clock = clock.After(&view.Plan{Epoch: epoch, Retiming: retiming})
+			saving := Saving{BirthsSince, epoch, &clock}
+			if epoch < upgrade {
+				saving.Version--
+			}
+			copied = resaved(copied, epoch-1, saving)
+			got, _ := clock.Earliest(copied.Birth.Noted)
+			if want, _ := clock.Earliest(birth.Noted); got != want || copied.Birth.Entered(&clock) != birth.Entered(&clock) {
+				t.Fatalf("seed %d, epoch %d: %+v has become %+v", seed, epoch, birth, copied.Birth)
+			}
+		}
+	}
+}
+
+func TestABirthIsSavedOnlyIfItSaysSomethingAndOnlyFromItsVersion(t *testing.T) {
+	own, late := Birth{Noted: view.Noted{At: 9, Epoch: 2}}, Birth{view.Noted{At: 4, Epoch: 2}, 3}
+	for _, c := range []struct {
+		version version.Number
+		birth   Birth
+		want    string
+	}{{5, own, "011200"}, {6, own, "011200"}, {5, late, "0112440904"}, {6, late, "01128006090206"}} {
+		saved := Saving{c.version, 2, new(view.Clock)}.Saved(Origin{Time: 9, Now: 9, Birth: c.birth})
+		if got := hex.EncodeToString(saved.AppendRun(nil, 1)); got != c.want {
+			t.Errorf("at version %d, %+v is written as %s, and stored logs have %s", c.version, c.birth, got, c.want)
+		}
+	}
+}
