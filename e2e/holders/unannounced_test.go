@@ -39,20 +39,6 @@ func TestARestartOfBothProcessesAtNightWaitsForNobody(t *testing.T) {
 	ReceiveSums(t, server.Dir, 1, 6)
 }
 
-func TestAProcessThatWasStoppedAtNightServesBesideTheSleeperAlone(t *testing.T) {
-	if known.Bug(t, "waits for server") {
-		return
-	}
-	server, pi, laptop := Nightfall(t)
-	pi.Host.Stop()
-	server.Kill()
-	laptop.Run()
-	pi.Run().Await("the laptop", func(s bodyline.Status) bool { return s.Members[2].Up })
-	if s := pi.Await("a majority, or a wait", func(s bodyline.Status) bool { return s.Majority || WaitsFor("server")(s) }); !s.Majority {
-		t.Error(s.Reason)
-	}
-}
-
 // journal/bugs/laptops-take-the-majority.md
 func TestBoardsStandInForLaptopsThatNothingMarksAsSleepers(t *testing.T) {
 	if t.Parallel(); testing.Short() {

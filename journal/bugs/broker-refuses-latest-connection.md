@@ -19,3 +19,5 @@ The Body's time at the host was not used. A host asks for that only now and then
 On real hosts that were paused in turn for 40 s, twenty clients that moved from host to host had 19 of 20,673 connections refused before it, and none of 22,472 after.
 
 **Still open.** A client that publishes before its CONNACK can still be refused, with a report, if both trips of its earlier connection stalled. The order of the two is then unknown. `TestAConnectThatStalledTwiceSupersedesNoLaterHastyOne` is marked to fail.
+
+**Closed.** What is left is a limit that no system could remove, so [the promises](../../docs/promises.md) state it, and it is no longer listed as a bug. Its marked test was deleted; `3b4e5495` has it.

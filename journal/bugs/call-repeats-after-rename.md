@@ -14,3 +14,5 @@ A newcomer that takes such a name gets another first name, so that the two do no
 **Cost.** The view has one entry for each renamed input. A rename at version 4 still forgets the keys, since the released hosts must work out the same hash.
 
 **Test.** `TestACallEntersOnceThoughItIsRepeatedUnderANewName`, which also has a webhook, a second rename and a newcomer.
+
+**Closed.** What was left needed a Body that runs at version 4, and none does any more.

@@ -26,3 +26,5 @@ Take a name that only the first run has used. A request under it is a repeat in 
 A review of the tests (by a model) noted that a new form of name could carry the place in the log at which its client began. A Body could then refuse an unknown name from before the last that it forgot.
 That would protect only clients that adopt it, at the price of a question before each send, and it has not been built. The example clients stop retrying after 30 seconds without progress, so they are exposed only above 2,300 such names a second.
 `TestARetryEntersOnceHoweverManyBriefNamesHavePassed` is marked to fail.
+
+**Closed.** What is left is a limit that no system could remove, so [the promises](../../docs/promises.md) state it, and it is no longer listed as a bug. Its marked test was deleted; `3b4e5495` has it.

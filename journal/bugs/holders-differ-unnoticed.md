@@ -56,3 +56,5 @@ It now covers one that has lost its replica too (`TestAVouchEndsADisputeWithAHol
 
 Once the comparison read waiting values, a later tester (a model) spoiled 16 bytes of an output that nobody read. The Body's only holder found that within 12 s, and set its whole store aside.
 A lone holder now reads nothing for a comparison, since it has nobody to compare with or to be mended by. `TestALoneHolderReadsNothingForAComparison` failed before.
+
+**Closed.** What is left is a limit that no system could remove, so [the promises](../../docs/promises.md) state it, and it is no longer listed as a bug. Its marked test was deleted; `3b4e5495` has it.

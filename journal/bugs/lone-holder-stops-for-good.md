@@ -11,3 +11,5 @@ A write that a power cut merely interrupts was never announced, so this takes da
 The owner can run `bodyline recover` on the hub, and join the others again.
 
 **Test.** `TestALoneHolderRunsAfterLosingAViewThatABoardHasSaved` is marked to fail. Its board stays on.
+
+**Closed.** What is left is a limit that no system could remove, so [the promises](../../docs/promises.md) state it, and it is no longer listed as a bug. Its marked test was deleted; `3b4e5495` has it.

@@ -26,3 +26,5 @@ But a server that died in the night would leave the other two stopped for good. 
 **Cost.** A holder that reboots while another of three is away waits until that one returns, or for `vouch`. Short faults hardly show it: a client was refused for such a wait in 0 of 400 `chaos` runs and 2 of 400 `churn` runs, under either rule. In that story on default settings it is every run, for as long as the sleep lasts.
 
 **Test.** `TestTheOwnerChoosesWhomARebootWaitsFor` and the transcript `restarts.txt`, which failed before, and the model's strict worlds. `TestAMajorityServesAfterAPowerCutWithoutTheThird` and `TestAMajorityServesAfterARebootWhileTheThirdSleeps` show the price, as expected failures. Odd seeds of every story keep the lax rule, under which fewer waits are excused.
+
+**Closed.** What is left is a limit that no system could remove, so [the promises](../../docs/promises.md) state it, and it is no longer listed as a bug. Its marked tests were deleted; `3b4e5495` has them.

@@ -26,3 +26,5 @@ The case that now waits takes a stop, a loss and a return at once, and the one t
 
 **A second stop.** A later tester (a model) found that only a night's first stop left a farewell. The next process had never met the sleeper, and did not count it as away. It now does.
 `TestASecondStopInOneNightLeavesAFarewellToo` failed before.
+
+**Closed.** What is left is a limit that no system could remove, so [the promises](../../docs/promises.md) state it, and it is no longer listed as a bug. Its marked test was deleted; `3b4e5495` has it.

@@ -15,3 +15,5 @@ The tester's record was not examined, so its message may instead have been one o
 The test below requires that such a message is delivered, so none is marked to fail.
 
 **Test.** `TestARecoveryKnowsTheRepeatOfAnUnfinishedPublish`, which failed before.
+
+**Closed.** What is left is a limit that no system could remove, so [the promises](../../docs/promises.md) state it, and it is no longer listed as a bug.

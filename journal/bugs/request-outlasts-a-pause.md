@@ -26,3 +26,5 @@ A value that is on its way to the leader when a short cut begins also arrives la
 | A keep-alive probe of TCP | The client's kernel answers it though the program has closed the connection. |
 | An interim HTTP response, which a closed connection answers with a reset | Small devices take it for the final one, and a proxy hides the reset. |
 | A redirect or refusal that the client must follow | `curl` and most devices would fail on every request. |
+
+**Closed.** What is left is a limit that no system could remove, so [the promises](../../docs/promises.md) state it, and it is no longer listed as a bug. Its marked test was deleted; `3b4e5495` has it.

@@ -36,3 +36,5 @@ That SIGUSR1 had killed the host in all five failures whose exit status was reco
 ## The upgrade from `776ca872`
 
 The binary that decides to restart is the old one, and so is the installed command. No code of a later release has run by then, so none can prevent this.
+
+**Closed.** What was left needed a Body that runs at version 4, and none does any more.

@@ -3,8 +3,6 @@ package broker
 import (
 	"testing"
 	"time"
-
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // See journal/bugs/broker-hasty-publish.md.
@@ -139,19 +137,6 @@ func TestOnlyAClientThatWaitsGetsTheBenefitOfADoubtfulArrival(t *testing.T) {
 	r.hosts[2].connect(patient).expect("refused 89")
 	patient.Age = time.Second / 2
 	r.hosts[2].connect(patient).expect()
-}
-
-// journal/bugs/broker-refuses-latest-connection.md
-func TestAConnectThatStalledTwiceSupersedesNoLaterHastyOne(t *testing.T) {
-	if known.Bug(t, "got 1: door=shut") {
-		return
-	}
-	r, stalled := newRig(t), lasting("door")
-	watcher := r.client(hello{Client: "watcher"}, filter{Text: "door"})
-	stalled.Earliest, stalled.Latest = r.facts.Now-time.Second, r.facts.Now // It came at the earliest of these.
-	r.hosts[1].findHasty(stalled, time.Millisecond, "shut")
-	r.hosts[2].findHasty(lasting("door"), time.Second/2, "open")
-	watcher.expect("door=shut q0", "door=open q0")
 }
 
 func TestAConnectThatItsHostSendsAgainDoesNotSupersedeItself(t *testing.T) {

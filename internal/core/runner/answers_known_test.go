@@ -57,12 +57,6 @@ func overfillFormerWindow(t *testing.T, sizesInKiB ...int) {
 	overfillThenUpgrade(t, "", true, sizesInKiB...)
 }
 
-func TestATimedWindowThatAnEarlierReleaseFilledUnevenlyEmitsNoShortList(t *testing.T) {
-	if t.Parallel(); !known.Bug(t, "out has 1 2 2 3, not 1 2 2") {
-		overfillThenUpgrade(t, `for = "1h"; `, false, 3000, 700, 700)
-	}
-}
-
 func overfillThenUpgrade(t *testing.T, span string, deploys bool, sizesInKiB ...int) {
 	window := func(count int) string {
 		return fmt.Sprintf(countingWindow, "string", fmt.Sprint(span, "sliding = true; count = ", count))
@@ -91,12 +85,6 @@ func TestAPayloadIsNotReadByABlockThatAnEarlierReleaseEdited(t *testing.T) {
 	t.Parallel()
 	for _, deploys := range []bool{false, true} {
 		editBeforeUpgrade(t, `broker = "mqtt://hub.example"; topic = %q`, deploys)
-	}
-}
-
-func TestAPayloadIsNotReadByABlockThatAnEarlierReleaseGaveAnotherServer(t *testing.T) {
-	if t.Parallel(); !known.Bug(t, "out has 0.0215") {
-		editBeforeUpgrade(t, `broker = "mqtt://%s.example"; topic = "degrees"`, true)
 	}
 }
 

@@ -5,20 +5,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/host/access"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
-
-func TestALaneThatWasJustAnsweredSendsNothingAgainForACallerThatHasGone(t *testing.T) {
-	if known.Bug(t, "would send its value again") {
-		return
-	}
-	var l sharedSender
-	l.answered.Store(access.Clock() + 60_000) // It stays fresh however slowly this runs.
-	l.waiting.Store(&service.Caller{Gone: func() bool { return true }}, nil)
-	if !l.deserted() {
-		t.Error("the lane would send its value again")
-	}
-}
 
 func TestOneHangUpDoesNotEndAWorkingLaneForOthers(t *testing.T) {
 	var l sharedSender

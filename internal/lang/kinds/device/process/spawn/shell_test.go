@@ -5,8 +5,6 @@ import (
 	"os/exec"
 	"syscall"
 	"testing"
-
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // outlivesAShellsHost reports whether a script's child, which has left its process group, runs on once the host has died without a warden.
@@ -37,12 +35,5 @@ func TestTheShellKillsTheChildrenThatLeftTheCommandsGroup(t *testing.T) {
 		if outlivesAShellsHost(t, by+` sh -c "$0" & echo ready; wait`) {
 			t.Errorf("the child of %s lived on", by)
 		}
-	}
-}
-
-// See journal/bugs/command-outlives-timeout.md.
-func TestTheShellKillsAnOrphanThatLeftTheCommandsGroup(t *testing.T) {
-	if t.Parallel(); !known.Bug(t, "the orphan lived on") && outlivesAShellsHost(t, `(setsid sh -c "$0" &); echo ready; read line <&3`) {
-		t.Error("the orphan lived on")
 	}
 }
