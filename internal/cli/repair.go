@@ -74,16 +74,16 @@ func (a *app) vouch() *cobra.Command {
 	var off []string
 	cmd := &cobra.Command{
 		Use: "vouch", Short: "Confirm that a disk in doubt is not an old copy", Args: takes(0, 0),
-		Long: "A host distrusts a folder whose files are not the originals. Vouch there only if it was moved while\n" +
-			"the host was stopped, and the original will never run again.\n\n" +
-			"After a reboot, a Body may wait for an absent holder, as status then says. Vouch on any host in reach\n" +
+		Long: "After a reboot, a Body may wait for an absent holder, as status then says. Vouch on any host in reach\n" +
 			"only if none of them was restored or cloned from an image.\n\n" +
-			"Vouching for an older copy can lose saved values.",
+			"A host also distrusts files that got a new owner, mode or link after a crash. Vouch there only if\n" +
+			"nothing was written over them. A folder that was copied, or moved to other hardware, cannot be vouched for.\n\n" +
+			"Vouching for an old image can lose saved values.",
 		RunE: a.briefly(func(ctx context.Context, c *client.Client, _ []string) error {
 			if err := c.VouchWithout(ctx, off...); err != nil {
 				return err
 			}
-			return a.say(map[string]bool{"vouched": true}, "Vouched. `bodyline status` shows whether anything is still awaited.\nIf this folder is a copy, delete the original.")
+			return a.say(map[string]bool{"vouched": true}, "Vouched. `bodyline status` shows whether anything is still awaited.")
 		}),
 	}
 	cmd.Flags().StringSliceVar(&off, "off", nil, "confirm that this `member` is switched off, not asleep, or has restarted; vouch says when that is needed")

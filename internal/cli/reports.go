@@ -104,9 +104,6 @@ func showStatus(p *page, s *protocol.Status) {
 	if s.Disk != "" {
 		p.line("Disk\t%s", s.Disk)
 	}
-	if s.Vouchable && s.Disk != "" {
-		p.line("\tIf the folder was only moved, `bodyline vouch` puts it back in use.")
-	}
 	if s.Fetching > 0 {
 		p.line("Fetching\t%s of large values", size(s.Fetching))
 	}

@@ -146,7 +146,7 @@ func (c *Client) Forgo(ctx context.Context, member string) error {
 	return c.request(ctx, anyMember, http.MethodPost, "/v1/forgo", protocol.Forgo{Name: member}, nil)
 }
 
-// Vouch tells the client's own host that its folder was only moved, and that no rebooted
+// Vouch tells the client's own host that its files only changed owner, and that no rebooted
 // host in its reach was restored or cloned from an image.
 func (c *Client) Vouch(ctx context.Context) error { return c.VouchWithout(ctx) }
 

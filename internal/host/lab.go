@@ -64,7 +64,7 @@ func (l *lab) attach(network *transport.Config, disk *store.Options) {
 	network.Wrap = l.network.Wrap
 	disk.SyncDelay, disk.HoldUnsynced = time.Duration(c.SyncDelay), c.DiskVolatile
 	disk.Faults, disk.MarkerDir = &l.faults, cmp.Or(c.MarkerDir, disk.MarkerDir)
-	disk.MachineDir = c.MachineDir
+	disk.MachineDir, disk.Unpacked = c.MachineDir, c.Unpacked
 	l.apply(c)
 	if l.path != "" {
 		signals := make(chan os.Signal, 1)

@@ -40,6 +40,7 @@ type Conditions struct {
 	DiskVolatile bool     `json:"disk_volatile,omitempty"` // a kill loses what is not synced
 	MarkerDir    string   `json:"marker_dir,omitempty"`    // emptying it plays a reboot
 	MachineDir   string   `json:"machine_dir,omitempty"`   // stands for /sys; changing it plays other hardware
+	Unpacked     bool     `json:"unpacked,omitempty"`      // the folder is from an archive and has no original, so it can be vouched for
 }
 
 // Duration is a time.Duration whose text form is such as "4ms".

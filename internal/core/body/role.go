@@ -139,26 +139,28 @@ func (m *Member) Farewell(shuttingDown bool, done func()) {
 	m.followRole()
 }
 
-// Vouch gives the owner's word that this member's folder was only moved, and that no rebooted member
-// in reach has started from an old image. Those replicas then count again. The word on a move is on disk before done.
+// Vouch gives the owner's word that this member's files only changed owner, and that no rebooted member
+// in reach has started from an old image. Those replicas then count again. The word on the files is on disk before done.
 // The owner also says that the members named in off are switched off, or have restarted.
 func (m *Member) Vouch(off []string, done func(error)) {
-	moved := m.local.Replica != nil && m.local.Replica.Standing() == replica.Copied
 	if !m.local.Active() {
 		done(errNothingToVouchFor)
 		return
 	}
+	r := m.local.Replica
 	switch rebooted, err := m.check.Vouch(off); {
 	case err != nil:
 		done(err)
-	case moved:
+	case r != nil && r.Touched():
 		m.local.Halting = true
-		m.local.Replica.Vouch(func() { done(nil); m.restart(nil) })
+		r.Vouch(func() { done(nil); m.restart(nil) })
 	case rebooted || m.arbiter.Vouch():
 		done(nil)
+	case r != nil && r.Standing() == replica.Copied:
+		done(errors.New("this host cannot be vouched for: " + isACopy))
 	default:
 		done(errNothingToVouchFor)
 	}
 }
 
-var errNothingToVouchFor = errors.New("this host's data does not look moved or copied, and no host waits after a reboot or an upgrade, so there is nothing to vouch for")
+var errNothingToVouchFor = errors.New("this host's files have not changed owner, and no host waits after a reboot or an upgrade, so there is nothing to vouch for")

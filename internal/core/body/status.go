@@ -108,7 +108,7 @@ func (m *Member) Status() Status {
 	if r, self := m.local.Replica, v.Member(s.Self.Member); r != nil && (self == nil || self.Stores() || !v.Retired(r.ReplicaID())) {
 		s.Copied, s.CopyTotal = r.Copying()
 		s.LacksBytes = m.custody.Lacking()
-		s.Disk, s.Vouchable = m.diskTrouble(), r.Standing() == replica.Copied
+		s.Disk, s.Vouchable = m.diskTrouble(), r.Touched()
 	}
 	s.Running, s.LogEnds = m.worker.Running(), m.logEnds()
 	s.Rebooted = m.local.Replica != nil && m.local.Replica.Rebooted()
@@ -172,10 +172,15 @@ func (m *Member) diskOf(p *peers.Peer) msg.Disk {
 	return p.Greeting.Disk
 }
 
+const isACopy = "its data was copied, or moved from other hardware, and a copy never votes in its original's place; " +
+	"a majority of the other holders refills it, and without one, start the original instead, or found a new Body with `bodyline recover --keep-devices`"
+
 func (m *Member) diskTrouble() string {
 	switch standing := m.local.Replica.Standing(); {
+	case m.local.Replica.Touched():
+		return "its files were written over, or given a new owner, mode or link after a crash, so they may be old; they will be replaced, or if nothing was restored, `bodyline vouch` on this host puts them back in use"
 	case standing == replica.Copied:
-		return "its data was copied or moved, or given a new owner, mode or link after a crash, so it may be old; it will be replaced, or if it is not old you can vouch for it on this host"
+		return isACopy
 	case standing == replica.Damaged:
 		return "its copy of the Body is damaged; it will be replaced"
 	case standing == replica.Overruled:

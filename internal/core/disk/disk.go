@@ -20,8 +20,6 @@ type Storage struct {
 	// Reboot is redrawn, as Lineage is, whenever the machine's memory cannot show that the files hold
 	// every sync: it has rebooted, or they are an image. A replica saves the one that it has cleared. See NextReboot.
 	Reboot uint64
-	// Vouched, if set, is told that the owner has vouched for these files, so that it can cast doubt on their original.
-	Vouched func()
 }
 
 // NextReboot redraws a Storage's Reboot. Its low half counts the draws at which the log had a torn end,
@@ -45,10 +43,17 @@ func ClearedButForTears(earlier, later uint64) uint64 { return later>>32<<32 | u
 // so no restart can wash the doubt away.
 type Lineage struct {
 	// Copied is redrawn when the files are not the originals, or are on another machine.
+	// Its low half stays if they only may have been written over where they are. See Touch.
 	Copied uint64
 	// Behind is redrawn when the files hold fewer syncs than this machine saw completed.
 	Behind uint64
 }
+
+// Touch notes that the files have changed in place, as they do under a new owner, and also under a copy that is written over them.
+func (l *Lineage) Touch(random uint64) { l.Copied = random<<32 | uint64(uint32(l.Copied)) }
+
+// SameFiles reports whether the files have at most been touched since an earlier Lineage. They then have no original elsewhere.
+func (l Lineage) SameFiles(earlier Lineage) bool { return uint32(l.Copied) == uint32(earlier.Copied) }
 
 // Entry is one position of a log.
 type Entry struct {

@@ -17,7 +17,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
-	"github.com/hearthnet/bodyline/internal/core/replica"
 )
 
 // Differs is what a member logs when its replica dissents.
@@ -118,8 +117,8 @@ func (a *Arbiter) Announce(now *msg.Presence) {
 	now.Accord = msg.Accord{Dissent: dissent.Index, Overruled: dissent.Overruled, Asks: a.asked, Upholds: a.upholds, Refill: a.refill, Finding: r.Inspected().Finding, Sources: r.Sources()}
 	now.Unopened, now.Split = a.unopened, a.unopened != "" && a.split
 	if !a.member.View().HasFormat3Rules() {
-		// A moved folder may yet be vouched for.
-		now.Mute = r.Standing() == replica.Copied
+		// Files that changed owner may yet be vouched for.
+		now.Mute = r.Touched()
 		now.Tally, now.Stateless = a.tally(), a.member.Saved() == nil && !now.Mute
 	}
 }

@@ -130,7 +130,7 @@ type Standing uint8
 // The standings.
 const (
 	Sound     Standing = iota
-	Copied             // its files are not the originals; the owner may vouch for them
+	Copied             // its files may not be the originals
 	Behind             // it has lost something that it had synced
 	Forked             // it met another history of its Body
 	Damaged            // what it has stored makes no sense, though its disk finds no fault

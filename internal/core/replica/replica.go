@@ -269,11 +269,14 @@ func (r *Replica) Condemn(standing Standing, then func()) {
 // LastSent is the Body's time at which a replica that has Strayed last took a value, or 0.
 func (r *Replica) LastSent() int64 { return r.meta.lastSent }
 
-// Vouch accepts copied files as this replica's own, from the next start on.
+// Touched reports whether a replica counts as Copied only because its files have changed in place.
+// No other copy may be vouched for: its original could still make a majority with holders that never heard of that.
+func (r *Replica) Touched() bool {
+	return r.Standing() == Copied && r.Storage.Lineage.SameFiles(r.meta.lineage)
+}
+
+// Vouch accepts Touched files as this replica's own, from the next start on.
 func (r *Replica) Vouch(then func()) {
-	if r.Storage.Vouched != nil {
-		r.Storage.Vouched()
-	}
 	r.meta.lineage.Copied, r.meta.reboot = r.Storage.Lineage.Copied, r.excusedReboot()
 	r.write(disk.Batch{}, then)
 }

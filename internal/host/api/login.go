@@ -137,7 +137,7 @@ func (s *Server) MayVouch(r *Request) bool {
 	return err == nil
 }
 
-// vouchOnPage only ends a wait. The page does not ask about a folder that was moved, which vouch would also put back in use.
+// vouchOnPage only ends a wait. The page does not ask about files that changed owner, which vouch would also put back in use.
 func (s *Server) vouchOnPage(r *Request) (any, error) {
 	grant, err := s.asOwner(r)
 	if err != nil {

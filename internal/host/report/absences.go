@@ -48,7 +48,7 @@ func heedCopies(s body.Status, links dials) body.Status {
 	if !s.Majority {
 		s.Reason = "members refuse this host, since they talk to another with its key"
 	}
-	if s.Vouchable && s.Disk != "" {
+	if s.Disk != "" {
 		s.Disk = "its data may be an old copy"
 	}
 	s.Vouchable = false

@@ -32,8 +32,8 @@
 //   - A torn last write is left out. Unless a marker shows that it was never acknowledged, Reboot tells of it.
 //   - Copied: the anchor has another inode, or another change time without a clean stop or a matching
 //     marker; the manifest is not the file of the last clean stop; a sign of the machine has changed;
-//     the owner has vouched for another copy on this machine;
 //     or the folder is on another volume in the same boot, and the earlier one may still be attached.
+//     If the change time is all that speaks against them, the files count as touched, and the owner may vouch for them.
 //   - Behind: the marker has seen more syncs than the files hold.
 //   - Rebooted: no marker from this boot matches the files.
 //   - Damaged: a checksum fails, a sector is bad, a file is missing, or log, state and manifest disagree. The files are

@@ -66,22 +66,38 @@ func (s *Store) birthOf(name string) (birth, error) {
 	return birthOf(file), nil
 }
 
-// judgeFiles says why the files may not be the latest originals, or nothing. A change of owner moves the
+// judgeFiles notes it if the files may not be the latest originals. A change of owner moves the
 // anchor's change time just as a copy written over it does, so then the marker or the seal must decide.
-func (s *Store) judgeFiles(anchor fileIdentity, current bool) (doubt string, err error) {
+func (s *Store) judgeFiles(anchor fileIdentity, files birth, current bool) error {
 	born, err := s.birthOf(manifestName)
 	if err != nil {
-		return "", err
+		return err
 	}
+	const copied = "The stored files are not the originals: they were copied or restored"
 	found := s.manifest
 	sealed := found.Seal != birth{} && born != birth{}
 	switch {
 	case anchor.Inode != found.Anchor.Inode, sealed && born != found.Seal && !current:
-		return "The stored files are not the originals: they were copied or restored", nil
+		s.noteCopy(copied)
 	case anchor == found.Anchor, current && anchor.Inode != 0, sealed && found.Floor == s.stamp():
-		return "", nil
+	case found.Born != birth{} && found.Born != files:
+		s.noteCopy(copied)
+	default:
+		s.manifest.Lineage.Touch(rand.Uint64())
+		s.notices = append(s.notices, "The stored files were written over, or else given a new owner, mode, label or link after a stop that was not clean")
 	}
-	return "The stored files were written over, or else given a new owner, mode, label or link after a stop that was not clean", nil
+	s.manifest.Anchor, s.manifest.Born, s.manifest.Seal = anchor, files, birth{}
+	return nil
+}
+
+// noteCopy notes that the files may have an original elsewhere.
+func (s *Store) noteCopy(notice string) {
+	if s.opts.Unpacked {
+		s.manifest.Lineage.Touch(rand.Uint64())
+	} else {
+		s.manifest.Lineage.Copied = rand.Uint64()
+	}
+	s.notices = append(s.notices, notice)
 }
 
 // settleLineage weighs the evidence against the files. The new lineage is durable before
@@ -96,10 +112,7 @@ func (s *Store) settleLineage() error {
 		return err
 	}
 	now, found := s.stamp(), s.manifest
-	if s.findMarker(birth{anchor.Inode, files.Time}) {
-		s.manifest.Lineage.Copied = rand.Uint64()
-		s.notices = append(s.notices, "The stored files may be old: the owner has vouched for another copy of them on this machine")
-	}
+	s.run = s.findMarker(birth{anchor.Inode, files.Time})
 	s.manifest.Format = format // before a frame is written that format 1 would take for damage
 	current := s.marker.matches(now)
 	if !current {
@@ -108,22 +121,15 @@ func (s *Store) settleLineage() error {
 			s.opts.Logger.Warn("the log's last write is unreadable: it was cut short, or damaged since", "folder", s.dir)
 		}
 	}
-	doubt, err := s.judgeFiles(anchor, current)
-	if err != nil {
+	if err = s.judgeFiles(anchor, files, current); err != nil {
 		return err
 	}
-	if s.manifest.Anchor, s.manifest.Seal = anchor, (birth{}); doubt != "" {
-		s.manifest.Lineage.Copied = rand.Uint64()
-		s.notices = append(s.notices, doubt)
-	}
 	if part := s.recogniseMachine(); part != "" {
-		s.manifest.Lineage.Copied = rand.Uint64()
-		s.notices = append(s.notices, fmt.Sprintf("The stored files were moved or cloned from other hardware: the %s has changed", part))
+		s.noteCopy(fmt.Sprintf("The stored files were moved or cloned from other hardware: the %s has changed", part))
 	}
 	s.manifest.Mount = s.opts.mountOf(s.opts.MachineDir, s.dir)
 	if found.Mount.Displaced(s.manifest.Mount, s.opts.MachineDir) && !s.marker.handedDown() {
-		s.manifest.Lineage.Copied = rand.Uint64()
-		s.notices = append(s.notices, "The stored files may be an image: they are on another volume than earlier in this boot of the machine")
+		s.noteCopy("The stored files may be an image: they are on another volume than earlier in this boot of the machine")
 	}
 	if seen := s.marker.read(); seen.Log > now.Log || seen.State > now.State {
 		s.manifest.Lineage.Behind = rand.Uint64()

@@ -27,6 +27,8 @@ type manifest struct {
 	Lineage disk.Lineage
 	Reboot  uint64 `json:",omitempty"`
 	Anchor  fileIdentity
+	// Born is the anchor's birth, if that is known. A copy can come by the same inode number.
+	Born birth `json:",omitzero"`
 	// Seal is the birth of the manifest's own file, from a clean Close until the next Open replaces it.
 	Seal birth `json:",omitzero"`
 	// Machine is what is known of the hardware that the files belong on.

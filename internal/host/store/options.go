@@ -24,6 +24,8 @@ type Options struct {
 	MarkerDir string
 	// MachineDir describes the machine's hardware. The default is /sys.
 	MachineDir string
+	// Unpacked is for tests that start from an archive. A copy then counts only as touched, so it can be vouched for.
+	Unpacked bool
 	// MustExist keeps Open from founding a store in a folder that has none.
 	MustExist bool
 	// Scraps may be deleted to open the store on a full disk.

@@ -2,51 +2,33 @@ package store
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// A marker belongs to one path and one user, but a store can start under another of either, and so can a copy of it.
+// A marker belongs to one path and one user, but a store can start under another of either.
 // So each start leaves a note beside its marker, by which later starts of that store find it.
-// See journal/bugs/old-folder-forks-body.md.
+// See journal/bugs/other-path-counts-as-reboot.md.
 
 // runNote describes one user's latest start from one set of a store's files.
 type runNote struct {
 	// Files is the birth of their anchor, which a rename or a snapshot keeps, and a copy does not.
 	Files  birth
 	Folder string
-	// Started and Vouched number those events among all of this store's on this machine.
-	Started, Vouched uint64
+	// Started numbers that start among all of this store's on this machine.
+	Started uint64
 
 	markerDir string
 }
-
-// runs is what the notes of a store say to one start of it.
-type runs struct {
-	// previous is the latest start from the same files.
-	previous runNote
-	// vouched is the latest vouch for other files, and latest is the latest event of all.
-	vouched, latest uint64
-}
-
-// superseded reports whether the owner has vouched for a copy since these files last started.
-func (r runs) superseded() bool { return r.vouched > r.previous.Started }
 
 // notesDir can be read by any user who knows the store's id, which only those who can read the store do.
 func notesDir(markerDir string, store uint64) string {
 	return filepath.Join(markerDir, fmt.Sprintf("%016x", store))
 }
-
-// slotName is a note in notesDir that any user who finds it may overwrite with a vouch. It belongs to the
-// marker's owner, so it lasts as long as the marker, while the voucher's own notes may go at a logout.
-const slotName = "vouched"
 
 // maxNoteBytes is more than a path can take in JSON.
 const maxNoteBytes = 32 << 10
@@ -57,19 +39,17 @@ func allUsers(markerDir string) []string {
 	return append(others, markerDir)
 }
 
-// readRuns reads the notes of all users.
-func readRuns(markerDir string, store uint64, files birth) (found runs) {
+// readRuns reads the notes of all users. It returns the latest start from these files, and the number of the latest from any.
+func readRuns(markerDir string, store uint64, files birth) (previous runNote, latest uint64) {
 	for _, dir := range allUsers(markerDir) {
 		for _, note := range readNotes(dir, store) {
-			found.latest = max(found.latest, note.Started, note.Vouched)
-			if note.Files != files {
-				found.vouched = max(found.vouched, note.Vouched)
-			} else if note.Started > found.previous.Started {
-				found.previous = note
+			latest = max(latest, note.Started)
+			if note.Files == files && note.Started > previous.Started {
+				previous = note
 			}
 		}
 	}
-	return found
+	return previous, latest
 }
 
 func readNotes(markerDir string, store uint64) (notes []runNote) {
@@ -102,28 +82,10 @@ func (n runNote) write(store uint64) error {
 		func() error { return os.WriteFile(path+".new", wire.MustJSON(n), 0o600) },
 		func() error { return os.Chmod(path+".new", 0o644) },
 		func() error { return os.Rename(path+".new", path) },
-		func() error { return makeSlot(filepath.Join(dir, slotName)) },
 		func() error { return os.Chmod(dir, 0o755) },
 		func() error { return os.Chmod(n.markerDir, 0o711) },
 		func() error { return os.Chmod(filepath.Join(n.markerDir, markerName(n.Folder, store)), 0o644) },
 	)
-}
-
-func makeSlot(path string) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Chmod(0o666), file.Close())
-}
-
-// fillSlot leaves a vouch with a user who has run the store. It follows no link, since that user chooses what is there.
-func fillSlot(markerDir string, store uint64, vouch runNote) error {
-	file, err := os.OpenFile(filepath.Join(notesDir(markerDir, store), slotName), os.O_WRONLY|os.O_TRUNC|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
-	if err != nil {
-		return err
-	}
-	return errors.Join(json.NewEncoder(file).Encode(vouch), file.Close())
 }
 
 // forgetRuns removes the notes that lead to one marker.
@@ -142,19 +104,17 @@ func forgetRuns(markerDir, folder string, store uint64) {
 }
 
 // findMarker opens the marker, and brings it up to date if these files last started under another path or user.
-// It reports whether a copy has taken their place.
-func (s *Store) findMarker(files birth) (superseded bool) {
+// It returns the note of this start.
+func (s *Store) findMarker(files birth) runNote {
 	store, dir := s.manifest.Floor.Store, filepath.Clean(s.opts.MarkerDir)
-	earlier := readRuns(dir, store, files)
-	last := earlier.previous
-	s.run = runNote{Files: files, Folder: s.dir, Started: earlier.latest + 1, Vouched: last.Vouched, markerDir: dir}
+	last, latest := readRuns(dir, store, files)
 	var err error
 	if s.marker, err = openMarker(dir, s.dir, store); err != nil {
 		s.notices = append(s.notices, fmt.Sprintf("This host cannot check by itself whether its disk went back in time: %v", err))
 	} else if last.Started != 0 && (last.markerDir != dir || last.Folder != s.dir) {
 		s.marker.inherit(filepath.Join(last.markerDir, markerName(last.Folder, store)))
 	}
-	return earlier.superseded()
+	return runNote{Files: files, Folder: s.dir, Started: latest + 1, markerDir: dir}
 }
 
 // noteRun leaves the note of this start.
@@ -164,15 +124,4 @@ func (s *Store) noteRun() {
 	if err := s.run.write(s.manifest.Floor.Store); err != nil && s.marker != nil {
 		s.opts.Logger.Warn("a start from another folder on this machine will not know of this one", "folder", s.dir, "error", err)
 	}
-}
-
-// vouched has every other folder of this store on this machine count as a copy at its next start.
-func (s *Store) vouched() {
-	s.noting.Lock()
-	s.run.Vouched = readRuns(s.run.markerDir, s.manifest.Floor.Store, s.run.Files).latest + 1
-	for _, dir := range allUsers(s.run.markerDir) {
-		_ = fillSlot(dir, s.manifest.Floor.Store, runNote{Files: s.run.Files, Vouched: s.run.Vouched}) // Most users have none.
-	}
-	s.noting.Unlock()
-	s.noteRun()
 }

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -11,13 +12,10 @@ import (
 )
 
 // runOnce opens a store, saves something and closes it. It returns the verdict on the files.
-func runOnce(t *testing.T, dir string, opts Options, vouch bool) disk.Storage {
+func runOnce(t *testing.T, dir string, opts Options) disk.Storage {
 	t.Helper()
 	s := mustOpen(t, dir, opts)
 	share := s.Share(0)
-	if vouch {
-		share.Vouched()
-	}
 	for range 3 {
 		check(t, appendNow(share.Log, batchOf(1, 1, 1)))
 	}
@@ -40,9 +38,9 @@ func TestAnotherNameForAFolderIsNoReboot(t *testing.T) {
 	forEachUser(t, func(t *testing.T, first, later Options) {
 		for how, name := range map[string]func(string, string) error{"link": os.Symlink, "rename": os.Rename} {
 			dir, other := filepath.Join(t.TempDir(), "data"), filepath.Join(t.TempDir(), "other")
-			before := runOnce(t, dir, first, false)
+			before := runOnce(t, dir, first)
 			check(t, name(dir, other))
-			if after := runOnce(t, other, later, false); after.Reboot != before.Reboot || after.Lineage != before.Lineage {
+			if after := runOnce(t, other, later); after.Reboot != before.Reboot || after.Lineage != before.Lineage {
 				t.Errorf("a %s casts doubt on the folder", how)
 			}
 		}
@@ -50,57 +48,65 @@ func TestAnotherNameForAFolderIsNoReboot(t *testing.T) {
 }
 
 // journal/bugs/old-folder-forks-body.md
-func TestAVouchForACopyPutsItsOriginalInDoubt(t *testing.T) {
+func TestACopyNeverPassesForItsOriginal(t *testing.T) {
 	forEachUser(t, func(t *testing.T, first, later Options) {
 		original, copied := t.TempDir(), t.TempDir()
-		sound := runOnce(t, original, first, false)
+		sound := runOnce(t, original, first)
 		check(t, os.CopyFS(copied, os.DirFS(original)))
-		runOnce(t, copied, later, false)
-		if runOnce(t, original, first, false).Lineage != sound.Lineage {
-			t.Error("a copy that nobody vouched for casts doubt on its original")
+		for range 2 {
+			if runOnce(t, copied, later).Lineage.SameFiles(sound.Lineage) {
+				t.Error("the copy could be vouched for")
+			}
+			touchAfterACrash(t, copied, later)
 		}
-		heir := runOnce(t, copied, later, true)
-		runOnce(t, copied, later, false)
-		doubted := runOnce(t, original, first, false)
-		if doubted.Lineage.Copied == sound.Lineage.Copied {
-			t.Error("the original still counts after a vouch for its copy")
-		}
-		if runOnce(t, original, first, false).Lineage != doubted.Lineage || runOnce(t, copied, later, false).Lineage != heir.Lineage {
-			t.Error("a restart changed a verdict")
-		}
-		runOnce(t, original, first, true)
-		if runOnce(t, copied, later, false).Lineage.Copied == heir.Lineage.Copied {
-			t.Error("the copy still counts after the owner has gone back to the original")
+		if runOnce(t, original, first).Lineage != sound.Lineage {
+			t.Error("a copy casts doubt on its original")
 		}
 	})
+}
+
+// touchAfterACrash gives the anchor a new mode, with neither a seal nor a marker to show that nothing else has changed.
+func touchAfterACrash(t *testing.T, dir string, opts Options) {
+	t.Helper()
+	changeManifest(t, dir, func(m *manifest) { m.Seal = birth{} })
+	check(t, os.RemoveAll(opts.MarkerDir))
+	time.Sleep(20 * time.Millisecond) // Change times are coarse.
+	check(t, os.Chmod(filepath.Join(dir, currentName, anchorName), 0o640))
+}
+
+func changeManifest(t *testing.T, dir string, change func(*manifest)) {
+	t.Helper()
+	m, err := readManifest(vfs.Default.Open, filepath.Join(dir, currentName))
+	check(t, err)
+	change(&m)
+	check(t, m.write(vfs.Default, filepath.Join(dir, currentName)))
+}
+
+func TestOnlyFilesThatChangedInPlaceCanBeVouchedFor(t *testing.T) {
+	dir, opts := t.TempDir(), Options{MarkerDir: t.TempDir()}
+	sound := runOnce(t, dir, opts).Lineage
+	touchAfterACrash(t, dir, opts)
+	if touched := runOnce(t, dir, opts).Lineage; touched == sound || !touched.SameFiles(sound) {
+		t.Errorf("a new mode has taken the lineage from %x to %x", sound, touched)
+	}
+
+	changeManifest(t, dir, func(m *manifest) { m.Born.Time++ })
+	touchAfterACrash(t, dir, opts)
+	if runOnce(t, dir, opts).Lineage.SameFiles(sound) {
+		t.Error("another file with the anchor's inode number could be vouched for")
+	}
 }
 
 func TestASnapshotFromBeforeARenameIsBehind(t *testing.T) {
 	forEachUser(t, func(t *testing.T, first, later Options) {
 		files := vfs.NewCrashableMem()
 		first.FS, later.FS = files, files
-		sound := runOnce(t, "/data", first, false)
+		sound := runOnce(t, "/data", first)
 		first.FS = files.CrashClone(vfs.CrashCloneCfg{})
 		check(t, files.Rename("/data", "/renamed"))
-		runOnce(t, "/renamed", later, false)
-		if runOnce(t, "/data", first, false).Lineage.Behind == sound.Lineage.Behind {
+		runOnce(t, "/renamed", later)
+		if runOnce(t, "/data", first).Lineage.Behind == sound.Lineage.Behind {
 			t.Error("the snapshot passes for the newest files")
 		}
 	})
-}
-
-func TestOfTwoCopiesOnlyTheLastThatWasVouchedForCounts(t *testing.T) {
-	original, first, second, opts := t.TempDir(), t.TempDir(), t.TempDir(), Options{MarkerDir: t.TempDir()}
-	runOnce(t, original, opts, false)
-	check(t, os.CopyFS(first, os.DirFS(original)))
-	abandoned := runOnce(t, first, opts, true)
-	check(t, os.CopyFS(second, os.DirFS(original)))
-	runOnce(t, second, opts, false)
-	heir := runOnce(t, second, opts, true)
-	if runOnce(t, first, opts, false).Lineage.Copied == abandoned.Lineage.Copied {
-		t.Error("the first copy still counts, though it lacks what the second has saved")
-	}
-	if runOnce(t, second, opts, false).Lineage != heir.Lineage {
-		t.Error("the copy that the owner chose last is in doubt")
-	}
 }

@@ -74,7 +74,6 @@ func (s *Store) Share(id uint64) disk.Storage {
 		Blobs:   &blobShare{store: s, dir: s.blobDir(id)},
 		Lineage: s.manifest.Lineage,
 		Reboot:  s.manifest.Reboot,
-		Vouched: s.vouched,
 	}
 }
 

@@ -51,13 +51,13 @@ func (w *world) slowLeaderDisk() {
 	}
 }
 
-// movedFolders moves every holder's folder, so that the Body waits until the owner vouches.
+// movedFolders gives every holder's files a new owner after a crash, so that the Body waits until the owner vouches.
 func (w *world) movedFolders() {
 	w.flurry()
 	on := w.powerCut(w.members()...)
 	for _, m := range w.members() {
 		m.condemn()
-		m.drive.lineage.Copied = w.random.Uint64()
+		m.drive.lineage.Touch(w.random.Uint64())
 	}
 	on()
 	height := w.newest.Height
