@@ -93,7 +93,7 @@ func New(config Config, env Env) (*Member, error) {
 	if config.Storage != nil {
 		var err error
 		m.local.Replica, err = replica.Open(replica.Config{
-			Owner: owner{m}, Storage: *config.Storage, Boot: m.local.Self.Boot, Witnesses: &m.check.Witnesses,
+			Owner: owner{m}, Storage: *config.Storage, Boot: m.local.Self.Boot, Witnesses: &m.check.Witnesses, WithholdsCopy: m.arbiter.WithholdsCopy,
 			CheckpointBytes: config.Tuning.CheckpointBytes, KeptLogBytes: config.Tuning.KeptLogBytes, ChunkBytes: config.Tuning.ChunkBytes,
 			AppendBytes: appendPieces * config.Tuning.PieceBytes, DiskScale: config.Tuning.DiskScale, Newest: config.Tuning.Newest,
 		})

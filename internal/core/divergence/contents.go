@@ -36,12 +36,13 @@ func (a *Arbiter) voters() []uint64 {
 	return slices.Compact(all)
 }
 
-// upheld reports whether a majority of holders has a finding, without counting copies of one state twice.
+// upheld reports whether a majority of holders has a finding, without counting copies of one state twice against a state that may be right.
 func (a *Arbiter) upheld(finding ledger.Finding) bool {
 	var witnesses []uint64
 	var heard replica.Kin
+	unopposed := a.unopposed(finding)
 	for _, replicaID := range a.voters() {
-		if found, sources := a.findingOf(replicaID); found == finding && heard&sources.With(replicaID) == 0 {
+		if found, sources := a.findingOf(replicaID); found == finding && (unopposed || heard&sources.With(replicaID) == 0) {
 			witnesses, heard = append(witnesses, replicaID), heard|sources.With(replicaID)
 		}
 	}
@@ -66,7 +67,12 @@ func (a *Arbiter) compareContents() {
 	differs := false
 	for _, p := range a.peers.All {
 		if other := p.Greeting.Finding; other.Index == own.Index && other != own && m.View().Holders.Votes(p.ReplicaID) && !dissents(p) {
-			if differs = true; a.upheld(other) {
+			differs = true
+			if a.checkedFinding != own.Index {
+				a.checkedFinding = own.Index
+				a.checkReadable()
+			}
+			if a.upheld(other) {
 				a.disputeDue = 0
 				m.Replica.Overrule()
 				m.WakeAt(m.Now)

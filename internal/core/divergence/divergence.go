@@ -8,6 +8,7 @@
 package divergence
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -32,6 +33,7 @@ type Arbiter struct {
 	// disputeDue is when a difference of contents stops the Body, or 0.
 	disputeDue time.Duration
 	comparison
+	readability
 }
 
 // New returns an Accord that has heard of no difference.
@@ -115,6 +117,7 @@ func (a *Arbiter) Announce(now *msg.Presence) {
 	}
 	dissent := r.Dissent()
 	now.Accord = msg.Accord{Dissent: dissent.Index, Overruled: dissent.Overruled, Asks: a.asked, Upholds: a.upholds, Refill: a.refill, Finding: r.Inspected().Finding, Sources: r.Sources()}
+	now.Unreadable, now.Withholds = a.cannotRead(), a.withholding()
 	now.Unopened, now.Split = a.unopened, a.unopened != "" && a.split
 	if !a.member.View().HasFormat3Rules() {
 		// Files that changed owner may yet be vouched for.
@@ -129,8 +132,11 @@ func (a *Arbiter) Stopped() (why string, split bool) {
 	if a.unopened != "" {
 		return a.unopened, a.split
 	}
+	if why = a.withholding(); why != "" {
+		return why, false
+	}
 	if leader := a.peers.Leading(); leader != nil {
-		return leader.Greeting.Unopened, leader.Greeting.Split
+		return cmp.Or(leader.Greeting.Unopened, leader.Greeting.Withholds), leader.Greeting.Split
 	}
 	var names []string
 	agrees := func(replicaID uint64) bool {

@@ -145,12 +145,15 @@ type Accord struct {
 	Finding ledger.Finding `json:"finding,omitzero"`
 	// Sources is that of its replica.
 	Sources replica.Kin `json:"sources,omitempty"`
+	// Unreadable says that it could not read its state when it last tried, and Withholds why it gives a holder no copy.
+	Unreadable bool   `json:"unreadable,omitempty"`
+	Withholds  string `json:"withholds,omitempty"`
 	// Refill is the replica that a leader wants given up.
 	Refill uint64 `json:"refill,omitempty"`
 	// The rest is set only before the rules record. Stateless says that its disk works, and has no state to tally.
 	Tally     ledger.Tally `json:"tally,omitzero"`
 	Stateless bool         `json:"stateless,omitempty"`
-	// Mute says that it cannot tell, since its store is not open or its folder was moved.
+	// Mute says that it cannot tell, since its store is not open or its files changed owner.
 	Mute bool `json:"mute,omitempty"`
 	// Unopened says why a leader starts no work, and Split that no wait will help.
 	Unopened string `json:"unopened,omitempty"`

@@ -172,6 +172,7 @@ func (r *Replica) offerSnapshot(in *incoming, copied *ledger.Ledger, answer func
 func (r *Replica) installSnapshot() (then func()) {
 	copied, old := r.incoming.ledger, r.meta.area
 	r.installing, r.meta.area, r.meta.hasState, r.meta.sources = true, spareArea(old), true, r.incoming.sources
+	r.doubtSources(copied)
 	// Entries that were still waiting are in the snapshot, and must not change Raft's holders again.
 	applies := r.applies
 	r.applies = nil

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
@@ -17,12 +18,14 @@ func (k Kin) With(replicaID uint64) Kin { return k | 1<<(replicaID%64) }
 // Sources has the replicas that this one's state was copied from, unless all of it has been compared since.
 func (r *Replica) Sources() Kin { return r.meta.sources }
 
-// sourcesOfCopy is what a snapshot's receiver must remember. A lone holder's state is the Body's by definition.
-func (r *Replica) sourcesOfCopy() Kin {
-	if v := r.ledger.View; v.Version < record.InspectVersion || len(v.Holders.Voters) == 1 {
-		return 0
+// sourcesOfCopy is what a snapshot's receiver must remember.
+func (r *Replica) sourcesOfCopy() Kin { return r.meta.sources.With(r.meta.replicaID) }
+
+// doubtSources gives a state from before InspectVersion every other as a source, since copies were not noted then.
+func (r *Replica) doubtSources(state *ledger.Ledger) {
+	if state.View.Version < record.InspectVersion {
+		r.meta.sources = ^Kin(0)
 	}
-	return r.meta.sources.With(r.meta.replicaID)
 }
 
 // AllAgree says that every holder has this replica's latest finding.

@@ -43,6 +43,8 @@ type Config struct {
 	Storage   disk.Storage
 	Boot      uint64
 	Witnesses *Witnesses
+	// WithholdsCopy, if set, is asked before each snapshot.
+	WithholdsCopy func() bool
 
 	CheckpointBytes, KeptLogBytes, ChunkBytes int
 	// AppendBytes of entries at most share a message.
@@ -134,6 +136,7 @@ func (r *Replica) load(extents []disk.Extent) (err error) {
 			return err
 		}
 		r.checkpoint, r.ledger.ReplicaID = Position{r.ledger.Index, r.ledger.Term}, r.meta.replicaID
+		r.doubtSources(r.ledger)
 	}
 	if err := r.log.load(extents, r.checkpoint); err != nil {
 		return err

@@ -85,7 +85,7 @@ func (r *Replica) snapshotTo(replicaID uint64) *outgoing {
 func (r *Replica) HoldSnapshots(held bool) { r.held = held }
 
 func (r *Replica) beginSnapshot(replicaID uint64) {
-	if r.held || !r.Owner.Reaches(replicaID) || r.postpones(replicaID) {
+	if r.held || !r.Owner.Reaches(replicaID) || r.postpones(replicaID) || r.WithholdsCopy != nil && r.WithholdsCopy() {
 		r.breakSnapshot(replicaID)
 		r.node.ReportSnapshot(replicaID, raft.SnapshotFailure)
 		return
@@ -157,9 +157,7 @@ func (r *Replica) offer(out *outgoing) {
 		return
 	}
 	message := wire.AppendBool(wire.AppendUints(r.beginPage(a, 0), uint64(r.ledger.StoredBytes())), out.small)
-	if sources := r.sourcesOfCopy(); sources != 0 {
-		message = wire.AppendUints(message, uint64(sources))
-	}
+	message = wire.AppendUints(message, uint64(r.sourcesOfCopy()))
 	r.Owner.SendTo(out.replicaID, message, out.small)
 	if out.small {
 		a.acked, a.rest = 1, []span{{digest: []byte{0}}}

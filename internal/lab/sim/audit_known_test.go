@@ -15,6 +15,7 @@ func TestAThirdHolderThatIsFarBehindEndsADispute(t *testing.T) {
 		return
 	}
 	requirePass(t, scripted(3, nil, func(w *world) {
+		w.becomeWitnesses()
 		sound, wrong := w.leader(), w.follower()
 		wake, replaced := w.kill(without(w.holders(), wrong, sound)[0]), w.addStrayKey(wrong)
 		resume := w.awaitDispute(sound)
@@ -24,25 +25,5 @@ func TestAThirdHolderThatIsFarBehindEndsADispute(t *testing.T) {
 		}
 		w.await("the holder to be replaced", timing.AuditInterval, replaced)
 		resume()
-	})(1), 1)
-}
-
-// journal/bugs/stand-in-outvotes-sound-holders.md
-func TestACopyFromBeforeVersion5IsNoWitness(t *testing.T) {
-	const outvoted = "most holders have other contents" // which the simulator allows only of the holder that it has spoilt
-	if t.Parallel(); known.Bug(t, outvoted) {
-		return
-	}
-	requirePass(t, scripted(3, func(w *world) { w.foundedOld = true }, func(w *world) {
-		wrong, refilled := w.leader(), w.follower()
-		sound, on := without(w.holders(), wrong, refilled)[0], w.kill(refilled)
-		refilled.drive.erase()
-		refilled.condemn()
-		w.addStrayKey(wrong)
-		on()
-		w.settle()
-		w.roll(nextRelease, w.machines)
-		w.awaitDispute(sound)
-		w.outsidePromises = true
 	})(1), 1)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 )
 
@@ -30,6 +31,7 @@ func playBesideAPlainMember(t *testing.T, play func(*world)) {
 // journal/bugs/stand-in-outvotes-sound-holders.md
 func TestAStandInDoesNotDecideADisputeForTheLeaderThatFilledIt(t *testing.T) {
 	playBesideAPlainMember(t, func(w *world) {
+		w.becomeWitnesses()
 		w.settle()
 		wake, replaced := w.kill(w.follower()), w.addStrayKey(w.leader())
 		resume := w.awaitDispute(w.leader())
@@ -42,6 +44,7 @@ func TestAStandInDoesNotDecideADisputeForTheLeaderThatFilledIt(t *testing.T) {
 
 func TestAStandInThatWasFilledBeforeADisputeIsNoWitnessEither(t *testing.T) {
 	playBesideAPlainMember(t, func(w *world) {
+		w.becomeWitnesses()
 		w.settle()
 		wrong, absent, standIn := w.leader(), w.follower(), without(w.machines, w.holders()...)[0]
 		sound := without(w.holders(), wrong, absent)[0]
@@ -80,6 +83,7 @@ func TestAStandInThatWasFilledBeforeADisputeIsNoWitnessEither(t *testing.T) {
 func TestAVouchEndsADisputeWithAHolderThatHasLostItsData(t *testing.T) {
 	t.Parallel()
 	requirePass(t, scripted(3, nil, func(w *world) {
+		w.becomeWitnesses()
 		source, refilled := w.leader(), w.follower()
 		wrong, on := without(w.holders(), source, refilled)[0], w.kill(refilled)
 		refilled.drive.erase()
@@ -100,6 +104,7 @@ func TestAVouchEndsADisputeWithAHolderThatHasLostItsData(t *testing.T) {
 func TestACopyBecomesAWitnessOnceAllHoldersHaveAgreed(t *testing.T) {
 	t.Parallel()
 	requirePass(t, scripted(3, nil, func(w *world) {
+		w.becomeWitnesses()
 		source, refilled := w.leader(), w.follower()
 		wrong, on := without(w.holders(), source, refilled)[0], w.kill(refilled)
 		refilled.drive.erase()
@@ -108,4 +113,36 @@ func TestACopyBecomesAWitnessOnceAllHoldersHaveAgreed(t *testing.T) {
 		w.wait(timing.AuditInterval + history.RecoveryLimit)
 		w.await("the holder to be replaced", 2*timing.AuditInterval, w.addStrayKey(wrong))
 	})(1), 1)
+}
+
+func TestACopyFromBeforeVersion5IsNoWitness(t *testing.T) {
+	t.Parallel()
+	requirePass(t, scripted(3, func(w *world) { w.foundedOld = true }, func(w *world) {
+		wrong, refilled := w.leader(), w.follower()
+		sound, on := without(w.holders(), wrong, refilled)[0], w.kill(refilled)
+		refilled.drive.erase()
+		refilled.condemn()
+		w.addStrayKey(wrong)
+		on()
+		w.settle()
+		w.roll(nextRelease, w.machines)
+		w.awaitDispute(sound)
+		w.outsidePromises = true
+	})(1), 1)
+}
+
+func TestALoneHolderAndItsLaterCopyDoNotOverruleItsEarlierOne(t *testing.T) {
+	t.Parallel()
+	play := func(w *world) {
+		founder := w.leader()
+		w.join([]string{view.Storage}, func() {})
+		w.await("a standby", settleLimit, func() bool { return w.settled() && len(w.newest.Holders.Learners) == 1 })
+		w.wait(history.RecoveryLimit)
+		sound := without(w.machines, founder)[0]
+		w.addStrayKey(founder)
+		w.join([]string{view.Storage}, func() {})
+		w.awaitDispute(sound)
+		w.outsidePromises = true
+	}
+	requirePass(t, runStory(Config{Seed: 1}, func(*world) story { return story{"lone-holder-goes-wrong", 1, 1, play} }), 1)
 }

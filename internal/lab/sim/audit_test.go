@@ -15,6 +15,7 @@ func TestHoldersCompareTheirContentsThoughTheLeadKeepsChanging(t *testing.T) {
 	const unnoticed = "the wrong contents have gone unnoticed"
 	t.Parallel()
 	restless := story{"wrong-contents-amid-elections", 3, 3, func(w *world) {
+		w.becomeWitnesses()
 		wrong := w.follower()
 		replaced := w.addStrayKey(wrong)
 		for range 4 {
@@ -38,6 +39,7 @@ func keepsLongLog(w *world) { w.tuning.ChunkBytes, w.tuning.KeptLogBytes = 64<<2
 // playDispute has two holders differ while the third is off, and calls then once that has been reported.
 func playDispute(t *testing.T, then func(*world)) {
 	play := scripted(3, keepsLongLog, func(w *world) {
+		w.becomeWitnesses()
 		wrong := w.follower()
 		wake, replaced := w.kill(without(w.holders(), wrong, w.leader())[0]), w.addStrayKey(wrong)
 		w.await("a report", 2*timing.AuditInterval, func() bool {

@@ -11,7 +11,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // spoilSession makes a session unreadable in one holder's checkpoint, without the disk noticing.
@@ -39,12 +38,16 @@ func (w *world) spoilSession(m *machine) {
 }
 
 // electSpoilt has a holder with a spoilt session elected by one that has been away for a second.
-func electSpoilt(seed uint64, adjust func(*world)) Result {
+// If that one may need a copy, the spoilt holder may be unable to save its report, and must then say why it gives none.
+func electSpoilt(seed uint64, mayNeedCopy bool, adjust func(*world)) Result {
 	play := func(w *world) {
 		spoilt := w.follower()
 		w.spoilSession(spoilt)
 		isReported := func() bool {
-			return slices.ContainsFunc(spoilt.process.member.Status().Troubles, func(t record.Trouble) bool { return strings.Contains(t.Cause, "cannot read the broker's state") })
+			const fault = "cannot read the broker's state"
+			s := spoilt.process.member.Status()
+			return mayNeedCopy && strings.Contains(s.Reason, fault) ||
+				slices.ContainsFunc(s.Troubles, func(t record.Trouble) bool { return strings.Contains(t.Cause, fault) })
 		}
 		// It must lead before an audit has it refilled, so it is left with the longest log.
 		w.wait(time.Second)
@@ -69,18 +72,16 @@ func electSpoilt(seed uint64, adjust func(*world)) Result {
 // journal/bugs/broker-fails-unnoticed.md
 func TestABrokerThatCannotReadItsStateIsReportedAndReplaced(t *testing.T) {
 	t.Parallel()
-	requireSeeds(t, 3, func(seed uint64) Result { return electSpoilt(seed, keepsLongLog) })
+	requireSeeds(t, 3, func(seed uint64) Result { return electSpoilt(seed, false, keepsLongLog) })
 }
 
 // With a short log, the holder that returns needs a copy of the state.
 func TestALeaderThatCannotReadItsBrokersStateSpoilsNoOtherHolder(t *testing.T) {
 	const stands = "the Body stands still"
-	if t.Parallel(); known.Bug(t, stands) {
-		return
-	}
+	t.Parallel()
 	for seed := range uint64(24) {
 		var played *world
-		result := electSpoilt(seed, func(w *world) { played, w.tuning.KeptLogBytes = w, 1<<10 })
+		result := electSpoilt(seed, true, func(w *world) { played, w.tuning.KeptLogBytes = w, 1<<10 })
 		for _, m := range filter(played.machines, (*machine).running) {
 			if reason := m.process.member.Status().Reason; strings.Contains(reason, "differs") {
 				t.Fatalf("seed %d: %s: %s", seed, stands, reason)

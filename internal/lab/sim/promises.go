@@ -61,7 +61,7 @@ func (w *world) describePlan(claim *history.Claim, plan *view.Plan, graph *graph
 	for _, m := range w.fit() {
 		if plan.Epoch > w.newest.Plan.Epoch && w.newest.MemberByKey(m.key) != nil && !m.retiring && !m.remote {
 			claim.Live = append(claim.Live, m.name)
-			if calm && slices.Contains(w.recoveringOn, m.name) {
+			if calm && !m.suspect && slices.Contains(w.recoveringOn, m.name) {
 				claim.Undisturbed = append(claim.Undisturbed, m.name)
 			}
 		}

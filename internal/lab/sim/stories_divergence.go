@@ -95,9 +95,13 @@ func (w *world) wrongHolder() {
 
 // wrongContents gives one holder, which may lead, a key that no record wrote. No verdict depends on it.
 func (w *world) wrongContents() {
+	w.becomeWitnesses()
 	w.await("the holder to be replaced", 2*timing.AuditInterval, w.addStrayKey(pick(&w.timeline, w.holders()...)))
 	w.settle()
 }
+
+// becomeWitnesses lets the holders compare their whole state. Until then they are all copies of the founder, and count as one.
+func (w *world) becomeWitnesses() { w.wait(timing.AuditInterval + history.RecoveryLimit) }
 
 // addStrayKey gives a holder a key that no record wrote.
 func (w *world) addStrayKey(m *machine) (replaced func() bool) {
