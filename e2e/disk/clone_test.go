@@ -49,14 +49,15 @@ func TestAnImageOnOtherHardwareMakesNoMajority(t *testing.T) {
 
 	for range 2 { // a restart does not clear the doubt
 		imaged.Kill()
-		imaged.OnBoard("10b2").Run().Await("doubt", func(s bodyline.Status) bool { return s.Vouchable && !s.Majority })
+		imaged.OnBoard("10b2").Run().Await("doubt", func(s bodyline.Status) bool { return isACopy(s) && !s.Majority })
 		peer.Await("no majority", func(s bodyline.Status) bool { return !s.Majority })
 	}
 
-	imaged.Do("vouch")
-	imaged.Await("a majority", func(s bodyline.Status) bool { return s.Majority })
+	Expect(t, 1, "cannot be vouched for", "", "vouch", "--dir", imaged.Dir)
+	away.Run()
+	imaged.Await("three sound holders", Whole)
 	imaged.Kill()
-	imaged.Run().Await("trust in the new hardware", func(s bodyline.Status) bool { return s.Majority && !s.Vouchable })
+	imaged.Run().Await("trust in the new hardware", func(s bodyline.Status) bool { return s.Majority && s.Disk == "" })
 	SendNumbers(t, imaged.Dir, 7, 9)
 	ReceiveSums(t, peer.Dir, 1, 9)
 }

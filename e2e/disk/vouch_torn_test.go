@@ -1,7 +1,6 @@
 package disk
 
 import (
-	"os"
 	"strings"
 	"testing"
 
@@ -29,14 +28,12 @@ func TestALostWriteIsReportedAfterAVouchAndAKill(t *testing.T) {
 	a.Run().Await("a report", reportsLostWrite)
 }
 
-func TestALostWriteIsReportedAfterAVouchForAMovedFolder(t *testing.T) {
+func TestALostWriteIsReportedAfterAVouchForFilesWithANewMode(t *testing.T) {
 	t.Parallel()
-	a, moved := Mains(t, "a").Found("storage"), Mains(t, "a")
+	a := Mains(t, "a").Found("storage")
 	a.Kill()
 	damageLastWrite(a)
-	Must(t, os.RemoveAll(moved.Dir))
-	Must(t, os.CopyFS(moved.Dir, os.DirFS(a.Dir)))
-	moved.Reboot().Await("doubt", isVouchable)
-	moved.Do("vouch")
-	moved.Await("a report", reportsLostWrite)
+	a.ChangeMode().Run().Await("doubt", isVouchable)
+	a.Do("vouch")
+	a.Await("a report", reportsLostWrite)
 }

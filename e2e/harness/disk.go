@@ -51,6 +51,12 @@ func (d *Device) TakeImage() (restore func()) {
 	}
 }
 
+// ChangeMode gives the files of a host that was killed a new mode, and reboots its machine. Its next start cannot tell that from a restore.
+func (d *Device) ChangeMode() *Device {
+	Must(d.T, os.Chmod(filepath.Join(d.Dir, "data", "current", "anchor"), 0o640))
+	return d.OnBoard("")
+}
+
 // HoldersWithSums returns a Body that has saved the numbers 1 to 3.
 func HoldersWithSums(t *testing.T) (a, b, c *Device) {
 	t.Parallel()

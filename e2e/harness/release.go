@@ -18,8 +18,8 @@ func Unpack(t *testing.T, path string) (root string) {
 	defer archive.Close()
 	root = t.TempDir()
 	Must(t, os.CopyFS(root, archive))
-	// Each copy gets markers of its own, as on another machine, or a vouch in one test would put the others' copies in doubt.
-	conditions := Write(t, "conditions.json", fmt.Sprintf(`{"marker_dir": %q}`, t.TempDir()))
+	// Each copy gets markers of its own, as on another machine. Only the lab lets one be vouched for.
+	conditions := Write(t, "conditions.json", fmt.Sprintf(`{"marker_dir": %q, "unpacked": true}`, t.TempDir()))
 	folders, err := os.ReadDir(root)
 	Must(t, err)
 	for _, folder := range folders {

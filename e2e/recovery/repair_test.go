@@ -16,31 +16,28 @@ import (
 	. "github.com/hearthnet/bodyline/e2e/harness"
 )
 
-func TestVouchingForAMovedFolder(t *testing.T) {
+func TestVouchingForFilesWithANewMode(t *testing.T) {
 	t.Parallel()
-	dir, host := Alone(t)
-	SendNumbers(t, dir, 1, 3)
-	host.Stop()
-	moved := filepath.Join(t.TempDir(), "moved")
-	Must(t, os.CopyFS(moved, os.DirFS(dir)))
-	RunHost(t, moved)
-	Await(t, moved, "doubt about the folder", func(s bodyline.Status) bool { return s.Vouchable && !s.Majority })
-	Expect(t, 0, "bodyline vouch", "", "status", "--dir", moved)
-	Succeed(t, "vouch", "--dir", moved)
-	Await(t, moved, "a settled Body", Settled)
-	ReceiveSums(t, moved, 1, 3)
+	d := Mains(t, "one").Found("storage,sensor,display")
+	d.Do("deploy", Sums)
+	SendNumbers(t, d.Dir, 1, 3)
+	d.Kill()
+	d.ChangeMode().Run().Await("doubt about the folder", func(s bodyline.Status) bool { return s.Vouchable && !s.Majority })
+	Expect(t, 0, "bodyline vouch", "", "status", "--dir", d.Dir)
+	d.Do("vouch")
+	d.Await("a settled Body", Settled)
+	ReceiveSums(t, d.Dir, 1, 3)
 }
 
-func TestAVouchForAMovedFolderIsOnDiskWhenItReturns(t *testing.T) {
+func TestAVouchForFilesIsOnDiskWhenItReturns(t *testing.T) {
 	t.Parallel()
-	d := LabDevice(t, "one", 0).Found("storage")
+	d := Mains(t, "one").Found("storage")
 	d.Await("a settled Body", Settled)
-	d.Host.Stop()
-	Must(t, os.Rename(d.Dir, d.Dir+".old"))
-	Must(t, os.CopyFS(d.Dir, os.DirFS(d.Dir+".old")))
+	d.Kill()
+	d.ChangeMode()
 	d.Impose("sync_delay", "300ms")
 	d.Impose("disk_volatile", true)
-	d.Run().Await("doubt about the copy", func(s bodyline.Status) bool { return s.Vouchable })
+	d.Run().Await("doubt about the files", func(s bodyline.Status) bool { return s.Vouchable })
 	d.Do("vouch")
 	d.Kill()
 	d.Impose("sync_delay", "0s")

@@ -157,7 +157,7 @@ func TestHoldersAgreeAfterPowerCutsDuringTheUpgrade(t *testing.T) {
 			_, holders := copied(t, archive)
 			for _, d := range holders {
 				Launchers.Store(d.Dir, []string{"env", "BODYLINE_CONDITIONS=" + lab.ConditionsFile(d.Dir), os.Args[0]})
-				d.Conditions = map[string]any{"link": "20ms"} // which draws the upgrade out
+				d.Conditions = map[string]any{"unpacked": true, "link": "20ms"} // The link draws the upgrade out
 				d.OnBoard("")
 				d.Host = Start(t, "run", "--dir", d.Dir, "--tethered", "--listen", d.Listen, "--mdns=false")
 				pause(80 * time.Millisecond)
