@@ -18,6 +18,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/local"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/replica"
 )
 
 // Differs is what a member logs when its replica dissents.
@@ -120,8 +121,8 @@ func (a *Arbiter) Announce(now *msg.Presence) {
 	now.Unreadable, now.Withholds = a.cannotRead(), a.withholding()
 	now.Unopened, now.Split = a.unopened, a.unopened != "" && a.split
 	if !a.member.View().HasFormat3Rules() {
-		// Files that changed owner may yet be vouched for.
-		now.Mute = r.Touched()
+		// A copy may yet be vouched for, or give way to its original.
+		now.Mute = r.Standing() == replica.Copied
 		now.Tally, now.Stateless = a.tally(), a.member.Saved() == nil && !now.Mute
 	}
 }

@@ -153,7 +153,7 @@ type Accord struct {
 	// The rest is set only before the rules record. Stateless says that its disk works, and has no state to tally.
 	Tally     ledger.Tally `json:"tally,omitzero"`
 	Stateless bool         `json:"stateless,omitempty"`
-	// Mute says that it cannot tell, since its store is not open or its files changed owner.
+	// Mute says that it cannot tell, since its store is not open or its folder was moved.
 	Mute bool `json:"mute,omitempty"`
 	// Unopened says why a leader starts no work, and Split that no wait will help.
 	Unopened string `json:"unopened,omitempty"`
