@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/host/mdns"
 	"github.com/hearthnet/bodyline/internal/host/transport"
@@ -16,26 +17,43 @@ import (
 // so the repeats are only for packets that were lost.
 const longestAskingPause = time.Minute
 
-// discover asks the local networks for missing peers, and answers those that miss this host.
-// Until it has a peer on another machine it does not so much as open the socket.
+// discover asks the local networks for missing peers and former members, and answers those that miss this host.
+// It keeps the socket open only if there may be such a host on another machine.
 func (h *Host) discover() {
-	for h.onlyAsks() && !slices.ContainsFunc(h.Links(), func(l transport.Link) bool { return l.Barred }) || !h.hasDistantPeer() {
-		if within(h.ctx.Done(), surveyEvery) {
+	h.sightings = make(chan whereabouts, view.MaxFormer)
+	h.tasks.Go(h.callOnSighted)
+	hadPeer := false
+	wanted := func() bool {
+		if h.onlyAsks() {
+			hadPeer = hadPeer || slices.ContainsFunc(h.Links(), func(l transport.Link) bool { return l.Barred }) && h.hasDistantPeer()
+			return hadPeer
+		}
+		hadPeer = hadPeer || h.hasDistantPeer()
+		return hadPeer || h.holdsAlone() || len(h.formerMembers()) > 0
+	}
+	for ok := true; ok; ok = !within(h.ctx.Done(), surveyEvery) {
+		if !wanted() {
+			continue
+		}
+		finder, err := mdns.Open(h.discovery())
+		if err != nil {
+			h.logger.Warn("mDNS is off, so members will not be found if all addresses change", "error", err)
 			return
 		}
+		h.search(finder, wanted)
+		finder.Close()
 	}
-	finder, err := mdns.Open(h.discovery())
-	if err != nil {
-		h.logger.Warn("mDNS is off, so members will not be found if all addresses change", "error", err)
-		return
-	}
-	defer finder.Close()
+}
 
+func (h *Host) search(finder *mdns.Finder, wanted func() bool) {
 	var sought []ident.Key
 	var pause, waited time.Duration
-	for ok := true; ok; ok = !within(h.ctx.Done(), surveyEvery) {
-		missing := h.missingPeers()
-		if finder.Survey() || slices.ContainsFunc(missing, func(key ident.Key) bool { return !slices.Contains(sought, key) }) {
+	for ok := true; ok && wanted(); ok = !within(h.ctx.Done(), surveyEvery) {
+		missing, moved := append(h.missingPeers(), h.formerMembers()...), finder.Survey()
+		if moved && h.holdsAlone() {
+			finder.AnswerUnasked()
+		}
+		if moved || slices.ContainsFunc(missing, func(key ident.Key) bool { return !slices.Contains(sought, key) }) {
 			pause = 0
 		}
 		if sought, waited = missing, waited+surveyEvery; waited >= pause {
@@ -63,7 +81,7 @@ func (h *Host) onlyAsks() bool {
 
 func (h *Host) discovery() mdns.Config {
 	settings := h.identity.settings
-	config := mdns.Config{Key: h.Key(), Found: h.transport.Suggest}
+	config := mdns.Config{Key: h.Key(), Found: h.answered}
 	if h.onlyAsks() {
 		return config
 	}

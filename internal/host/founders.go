@@ -3,18 +3,70 @@ package host
 import (
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/relay"
 )
 
-// callOnFounders knocks where removed founders used to be. An early image of one learns from that
-// that its Body has grown, and stops. One Body has each turn, so the cost does not grow with their number.
+// An image of a lone holder runs by itself, and may know of no other member. So the Body must find it and knock, from
+// which it learns that the Body has grown, and stops. See journal/bugs/early-image-stops-body.md.
+
+// whereabouts is where a host has answered on the local network.
+type whereabouts struct {
+	key   ident.Key
+	addrs []string
+}
+
+// holdsAlone reports whether this host is the only holder of some Body, and so may be such an image.
+func (h *Host) holdsAlone() bool {
+	return slices.ContainsFunc(h.unsortedBodies(), func(b *Body) bool {
+		v := b.View()
+		self := v.MemberByKey(h.Key())
+		return self != nil && slices.Equal(v.Holders.Voters, []uint64{self.ReplicaID})
+	})
+}
+
+// formerMembers lists the removed members that this host looks for.
+func (h *Host) formerMembers() (keys []ident.Key) {
+	for _, b := range h.unsortedBodies() {
+		keys = append(keys, b.View().CallsOn(h.Key())...)
+	}
+	return keys
+}
+
+// answered takes an answer by multicast. It must not wait.
+func (h *Host) answered(key ident.Key, addrs []string) {
+	h.transport.Suggest(key, addrs)
+	select {
+	case h.sightings <- whereabouts{key, addrs}:
+	default: // It will be asked for again.
+	}
+}
+
+// callOnSighted knocks wherever a removed member answers.
+func (h *Host) callOnSighted() {
+	for {
+		select {
+		case <-h.ctx.Done():
+			return
+		case seen := <-h.sightings:
+			for _, b := range h.unsortedBodies() {
+				if slices.Contains(b.View().CallsOn(h.Key()), seen.key) {
+					_ = h.transport.Knock(b.id, seen.key, seen.addrs) // Most have left the Body, and say so.
+				}
+			}
+		}
+	}
+}
+
+// callOnFounders knocks where removed founders used to be, for networks without multicast.
+// One Body has each turn, so the cost does not grow with their number.
 func (h *Host) callOnFounders() {
 	for turn := 0; !within(h.ctx.Done(), timing.FounderInterval); turn++ {
 		var views []*view.View
 		for _, b := range h.Bodies() {
-			if v := b.View(); v.CallsOnFounder(h.Key()) {
+			if v := b.View(); v.Founder != nil && slices.Contains(v.CallsOn(h.Key()), v.Founder.Key) {
 				views = append(views, v)
 			}
 		}

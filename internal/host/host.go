@@ -83,6 +83,7 @@ type Host struct {
 	saver     *saver
 	workers   []*worker
 	pulse     pulse
+	sightings chan whereabouts
 	// busy counts the Bodies that have much to do.
 	busy   atomic.Int64
 	budget budget

@@ -137,14 +137,14 @@ func (l *Leader) noteNeededLog(f *holders.Facts) {
 func (l *Leader) removeRetired(view *view.View) {
 	for _, member := range view.Members {
 		if member.Retiring && member.ReplicaID == 0 && !countsOn(view, member.ID) && !l.awaitsCloser(member.ID) {
-			l.decide(removal(view, &member), nil)
+			l.decide(removal(&member), nil)
 		}
 	}
 }
 
-func removal(v *view.View, member *view.Member) record.Command {
+func removal(member *view.Member) record.Command {
 	command := record.Command{Remove: &member.ID}
-	if member.ID == view.FounderID && v.Version >= view.FounderVersion {
+	if member.ID == view.FounderID {
 		command.Founder = &view.Founder{Key: member.Key, Addrs: member.Addrs}
 	}
 	return command

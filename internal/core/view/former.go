@@ -12,9 +12,6 @@ const MaxFormer = 32
 // FounderID is the member that founded a Body.
 const FounderID MemberID = 1
 
-// FounderVersion is the first in which a View remembers the founder after its removal.
-const FounderVersion = 5
-
 // Founder says where a removed founder was last found. An image of its first days knows of no other member, and would
 // run as a second Body, so the members go on calling there.
 type Founder struct {
@@ -22,13 +19,15 @@ type Founder struct {
 	Addrs []string  `json:"addrs,omitempty" since:"5"`
 }
 
-// CallsOnFounder reports whether the Founder is no member, and this host is one of the holders at home, which call on it.
-func (v *View) CallsOnFounder(host ident.Key) bool {
-	if v.Founder == nil || v.MemberByKey(v.Founder.Key) != nil {
-		return false
+// CallsOn lists the removed members that a host looks for, since each may once have held alone. Only holders at home do.
+func (v *View) CallsOn(host ident.Key) []ident.Key {
+	if m := v.MemberByKey(host); m == nil || m.Remote || !v.Holders.Votes(m.ReplicaID) {
+		return nil
 	}
-	member := v.MemberByKey(host)
-	return member != nil && !member.Remote && v.Holders.Votes(member.ReplicaID)
+	if f := v.Founder; f != nil && v.MemberByKey(f.Key) == nil && !slices.Contains(v.Former, f.Key) {
+		return append(slices.Clone(v.Former), f.Key)
+	}
+	return v.Former
 }
 
 // MayHaveForgotten reports whether a member with this id, or one that joined later, was removed too long ago to be

@@ -1,7 +1,7 @@
 // Package mdns finds hosts on the local IPv4 networks by their keys, with multicast DNS, and answers for a Body's name.
 //
-// A host never announces itself and cannot be browsed for: it answers only a question that names
-// its key. An answer is no more than a hint, since the key is proved when the address is dialled.
+// A host cannot be browsed for: it answers only a question that names its key, unless it is told to
+// AnswerUnasked. An answer is no more than a hint, since the key is proved when the address is dialled.
 package mdns
 
 import (
@@ -139,6 +139,25 @@ func (f *Finder) Ask(keys []ident.Key) (err error) {
 	return err
 }
 
+// AnswerUnasked answers on every network, for a host that may be sought by hosts which it does not know of.
+func (f *Finder) AnswerUnasked() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, n := range f.networks {
+		f.answerOn(n)
+	}
+}
+
+// answerOn needs f.mu.
+func (f *Finder) answerOn(n *network) {
+	if f.config.Port == 0 {
+		return
+	}
+	if reply, err := answer(f.config.Key, netip.AddrPortFrom(n.prefix.Addr(), f.config.Port)); err == nil {
+		_ = f.send(n, reply) // it will be asked again
+	}
+}
+
 // send needs f.mu.
 func (f *Finder) send(n *network, packet []byte) error { return f.sendTo(n, packet, group) }
 
@@ -174,11 +193,9 @@ func (f *Finder) hear(packet []byte, from netip.Addr) {
 	if i < 0 {
 		return // it did not come from a local network
 	}
-	if n := f.networks[i]; f.config.Port != 0 && slices.Contains(asked, f.config.Key) && time.Since(n.answeredAt) >= answerGap {
+	if n := f.networks[i]; slices.Contains(asked, f.config.Key) && time.Since(n.answeredAt) >= answerGap {
 		n.answeredAt = time.Now()
-		if reply, err := answer(f.config.Key, netip.AddrPortFrom(n.prefix.Addr(), f.config.Port)); err == nil {
-			_ = f.send(n, reply) // it will be asked again
-		}
+		f.answerOn(n)
 	}
 	// The address is the sender's own, whatever its records say, so no answer points off the network.
 	for key, port := range ports {

@@ -4,6 +4,7 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/x509"
+	"slices"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/admission"
@@ -37,7 +38,7 @@ func (w *world) tendProof(caller, peer *machine) {
 	}
 	view := p.member.View()
 	self, other := view.MemberByKey(caller.key), view.MemberByKey(peer.key)
-	if view.CallsOnFounder(caller.key) && view.Founder.Key == peer.key && w.now >= p.proofs[peer].due {
+	if slices.Contains(view.CallsOn(caller.key), peer.key) && w.now >= p.proofs[peer].due {
 		p.proofs[peer] = proving{due: w.now + timing.FounderInterval}
 		w.prove(p, peer.process)
 	}
