@@ -32,7 +32,7 @@ func gauges(bodies []Body) *prometheus.Registry {
 			vector.WithLabelValues(append([]string{b.Body, b.Name()}, labels...)...).Add(value)
 		}
 	}
-	healthy := gauge("healthy", "1 if a member answers and the Body has no trouble.")
+	healthy := gauge("healthy", "1 if a member answers, the Body has no trouble, and each holder is up or known to sleep.")
 	reached := gauge("reached", "1 if a member of the Body answers.")
 	survives := gauge("survives", "Further holders that the Body can lose.")
 	troubles := gauge("troubles", "Troubles that need attention, by kind.", "kind")
@@ -41,7 +41,8 @@ func gauges(bodies []Body) *prometheus.Registry {
 	backups := gauge("backup_age_seconds", "The age of the last good backup, or of the schedule before the first. Absent without a schedule.")
 	one := map[bool]float64{true: 1}
 	for _, b := range bodies {
-		healthy(b, one[b.Problem() == ""])
+		_, needsAttention := b.Health()
+		healthy(b, one[!needsAttention])
 		if reached(b, one[b.Reached]); !b.Reached {
 			continue
 		}

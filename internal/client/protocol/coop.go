@@ -56,7 +56,7 @@ type MemberSummary struct {
 	Offers []string `json:"offers,omitempty"`
 	Up     bool     `json:"up"`
 	Holds  bool     `json:"holds,omitempty"`
-	// Sleeps marks a member that is known to be away for hours at a time.
+	// Sleeps marks a member that has a battery, or said that it was going to sleep.
 	Sleeps bool `json:"sleeps,omitempty"`
 	// Consent is given only by the member itself.
 	Consent *Consent `json:"consent,omitempty"`

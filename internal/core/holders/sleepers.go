@@ -12,12 +12,13 @@ import (
 //
 // A member is flagged when it says that it is going to sleep, when this leader has missed it for a while, or when it
 // has a battery and has never proved itself. Staying in touch for days is that proof, and clears any flag.
+// What a member says of itself is recorded apart, since it cannot be asked once it is away.
 func (s *Steward) Sleepers(f *Facts) (updates []record.Update) {
 	r, missed := review{s, f}, map[view.MemberID]time.Duration{}
 	for i := range f.View.Members {
 		member := &f.View.Members[i]
-		sleeps := member.Sleeper
-		switch host := f.hostOf(member); {
+		sleeps, host := member.Sleeper, f.hostOf(member)
+		switch {
 		case member.Remote: // It is the uplink that comes and goes.
 		case host == nil && !sleeps:
 			since, known := s.missed[member.ID]
@@ -36,8 +37,18 @@ func (s *Steward) Sleepers(f *Facts) (updates []record.Update) {
 		default:
 			sleeps = host.Hello.Condition.Battery && !member.Wakeful
 		}
+		update := record.Update{Name: member.Name}
 		if sleeps != member.Sleeper {
-			updates = append(updates, record.Update{Name: member.Name, Sleeper: &sleeps})
+			update.Sleeper = &sleeps
+		}
+		if host != nil && !member.Remote && f.View.Version >= view.DozesVersion {
+			said := &host.Hello.Condition
+			if dozes := said.Sleeping || said.Battery && !member.Wakeful; dozes != member.Dozes {
+				update.Dozes = &dozes
+			}
+		}
+		if update.Sleeper != nil || update.Dozes != nil {
+			updates = append(updates, update)
 		}
 	}
 	s.missed = missed

@@ -155,6 +155,9 @@ func applyUpdate(v *view.View, update *record.Update) *record.Rejection {
 	if update.Sleeper != nil {
 		member.Sleeper, member.Wakeful = *update.Sleeper, member.Wakeful || !*update.Sleeper
 	}
+	if update.Dozes != nil {
+		member.Dozes = *update.Dozes
+	}
 	if update.Newest != 0 {
 		member.Newest, member.Forgone = update.Newest, 0
 	}

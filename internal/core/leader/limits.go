@@ -25,7 +25,6 @@ type limiter struct {
 
 // noteDisks must follow each change of the leader streams or their hellos, so that polls need not gather anything.
 func (l *Leader) noteDisks() {
-	l.noteHabits()
 	l.storage.Disks = l.storage.Disks[:0]
 	for _, link := range l.servers {
 		c := &link.hello.Condition

@@ -12,31 +12,15 @@ import (
 
 // newsDesk tells a program of troubles. Whatever changes one sets newsDue to 0, so a Body at peace sets no timer, except for its backups.
 type newsDesk struct {
-	teller      news.Teller
-	newsDue     time.Duration
-	sleepHabits news.Habits
+	teller  news.Teller
+	newsDue time.Duration
 }
 
-// noteHabits follows each hello, since a member that is away can no longer be asked.
-func (l *Leader) noteHabits() {
-	if l.sleepHabits == nil {
-		l.sleepHabits = news.Habits{}
-	}
-	for _, link := range l.servers {
-		if link.greeted {
-			c, member := &link.hello.Condition, l.saved.View.Member(link.host.Member)
-			l.sleepHabits[link.host.Member] = c.Sleeping || c.Battery && member != nil && !member.Wakeful
-		}
-	}
-}
-
-func (l *Leader) sleepsByHabit(m *view.Member) bool {
-	return l.sleepHabits.Sleeps(l.speculative.View, m, l.speculative.Told)
-}
+func (l *Leader) sleepsByHabit(m *view.Member) bool { return m.Dozes && l.speculative.View.Sleeps(m) }
 
 func (l *Leader) pollNews() {
 	if l.speculative.Graph.HearsTroubles == nil {
-		l.newsDesk = newsDesk{sleepHabits: l.sleepHabits}
+		l.newsDesk = newsDesk{}
 		return
 	}
 	v := l.speculative.View

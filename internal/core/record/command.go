@@ -141,8 +141,9 @@ type Update struct {
 	Addrs     *[]string `json:"addrs,omitempty"`
 	Declines  *bool     `json:"declines,omitempty"`
 	Withholds *bool     `json:"withholds,omitempty"`
-	// Sleeper comes from the leader; see holders.Steward.Sleepers.
+	// Sleeper and Dozes come from the leader; see holders.Steward.Sleepers.
 	Sleeper *bool `json:"sleeper,omitempty"`
+	Dozes   *bool `json:"dozes,omitempty" since:"6"`
 	// DiskShare is set only under the mended rules.
 	DiskShare *int64 `json:"disk_share,omitempty"`
 	// Cramped comes from the leader; see limits.Storage.Cramped.

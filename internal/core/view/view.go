@@ -89,6 +89,9 @@ type Member struct {
 	// ever been cleared of that, so that its battery no longer counts against it.
 	Sleeper bool `json:"sleeper,omitempty"`
 	Wakeful bool `json:"wakeful,omitempty"`
+	// Dozes marks one that last said that it is going to sleep, or that it has a battery. A long absence makes a Sleeper
+	// too, but so does death. Only the absence of one that Dozes is expected.
+	Dozes bool `json:"dozes,omitempty" since:"6"`
 	// Newest is the highest version that its host could work at when a leader last heard from it, or 0 if none has.
 	Newest version.Number `json:"newest,omitempty"`
 	// Forgone is the version up to which the owner lets the Body rise while this member is away.

@@ -116,7 +116,7 @@ func summarise(r *Request, texts *textDigests) protocol.Summary {
 	describe := func(contact protocol.Contact) protocol.MemberSummary {
 		member := view.MemberByKey(contact.Key)
 		up := slices.ContainsFunc(described.Members, func(m protocol.MemberStatus) bool { return m.Name == member.Name && m.Up })
-		return protocol.MemberSummary{Contact: contact, Offers: member.Offers, Up: up, Holds: member.ReplicaID != 0, Sleeps: member.Sleeper}
+		return protocol.MemberSummary{Contact: contact, Offers: member.Offers, Up: up, Holds: member.ReplicaID != 0, Sleeps: member.Dozes}
 	}
 	if key, _ := view.RemoteHolder(); !key.IsZero() {
 		summary.Remote = new(describe(protocol.Contact{Name: view.MemberByKey(key).Name, Key: key}))

@@ -2,11 +2,24 @@ package report
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/dustin/go-humanize/english"
 
+	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
+
+// knownSleepers returns the view without the marks of members that are away and did not say that they sleep. They may be dead.
+func knownSleepers(s body.Status) *view.View {
+	v := *s.View
+	v.Members = slices.Clone(v.Members)
+	for i := range v.Members {
+		m := &v.Members[i]
+		m.Sleeper = m.Sleeper && (m.Dozes || slices.Contains(s.Up, m.ID))
+	}
+	return &v
+}
 
 // SleepRisk says how a Body depends on members that sleep, and what would mend that. It is empty if the Body does not.
 // It goes by who may hold and not by who does, so it is right from the moment of a join.

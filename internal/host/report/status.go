@@ -44,11 +44,12 @@ func Describe(s body.Status, links dials, program *body.Program) *protocol.Statu
 		report.Copy = &protocol.Progress{Bytes: s.Copied, Total: s.CopyTotal}
 	}
 	report.Fetching, report.Address = s.LacksBytes, describeAddress(s)
+	known := knownSleepers(s)
 	for _, m := range v.Members {
 		member := protocol.MemberStatus{
 			Name: m.Name, Key: m.Key.String(), Offers: append([]string{}, m.Offers...), Addrs: append([]string{}, m.Addrs...),
 			Up: slices.Contains(s.Up, m.ID), Role: "member", Retiring: m.Retiring, Declines: m.Declines, Disk: string(s.Disks[m.ID]),
-			Via: s.Via[m.ID], Sleeper: v.Sleeps(&m), Remote: m.Remote, Unconfirmed: m.Unconfirmed, Version: s.Rollout.Newest[m.ID],
+			Via: s.Via[m.ID], Sleeper: known.Sleeps(known.Member(m.ID)), Remote: m.Remote, Unconfirmed: m.Unconfirmed, Version: s.Rollout.Newest[m.ID],
 		}
 		if slices.ContainsFunc(roster.All(), func(h view.Holder) bool { return h.Member == m.ID }) {
 			if member.Role = "holder"; !v.Needed().Votes(m.ReplicaID) {
@@ -75,7 +76,7 @@ func Describe(s body.Status, links dials, program *body.Program) *protocol.Statu
 		}
 	}
 	report.Survives, report.Advice = advise(s, links)
-	report.SleepRisk, report.Wait = SleepRisk(v), describeWait(s)
+	report.SleepRisk, report.Wait = SleepRisk(known), describeWait(s)
 	report.Troubles = troubles(s, links, program)
 	if planned || v.Program.IsZero() {
 		report.Settled = settled(s, false)
