@@ -28,7 +28,18 @@ The report tells the owner how to refill that holder instead.
 That test later failed in about one seed of five. The holder that had elected the spoilt one was too far behind to replay the log, and was given a copy of the spoilt state.
 The next comparison then found one holder against two that [count as one witness](stand-in-outvotes-sound-holders.md), and the Body stopped. Commit `eb12e2c3` gave the test a longer log, so that no copy is made.
 
-**Still open.** A review of the changed tests (by a model) played the former trigger, and the Body stood still in 5 of 24 seeds. A leader that cannot read its own state could decline to fill others, which has not been tried.
-`TestALeaderThatCannotReadItsBrokersStateSpoilsNoOtherHolder` is marked to fail.
+A review of the changed tests (by a model) played the former trigger, and the Body stood still in 5 of 24 seeds.
 
-With the longer log, one of those 24 seeds failed by a false alarm. The spoilt holder rightly restarted to give up its copy, and the record check took that for an absence without a fault.
+**Fix.** A holder now tries to read the broker's sessions and subscriptions at two moments (`divergence/unreadable.go`), and announces it if it cannot.
+
+1. A leader tries before its first copy of a term, and gives none if it fails. The broker's own failure comes too late for that, since the copy may be what the term's first commit waits for.
+2. Any holder tries when its finding differs from another's. If just those that differ cannot read their states, copies count as separate witnesses, since the other side is known to be wrong.
+
+The first alone was not enough. The holder that was behind then got its copy from the sound one, and those two were one witness against the spoilt holder, so the Body still stopped in the first seed that needed a copy.
+
+If another holder cannot read its state either, or there is no other, copies go as before. The fault may then be in the log, and nobody could ever be filled again.
+
+**Cost.** While only the spoilt holder and one that needs a copy are up, the Body waits for the third, and `status` says why. That was so in 6 of the 24 seeds. Before, it ran without its broker, and stopped for good once the third was back.
+
+**Test.** `TestALeaderThatCannotReadItsBrokersStateSpoilsNoOtherHolder` was marked to fail. It now takes that reason in `status` as a report too.
+Two of its seeds met a false alarm: the spoilt holder rightly restarted to give up its copy, and the record check took that for an absence without a fault. The check now knows that a holder which was spoilt is no undisturbed one.

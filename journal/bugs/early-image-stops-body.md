@@ -39,11 +39,32 @@ An early image of a founder that had since been removed ran on as a second Body.
 **Fix.** From version 5, the record that removes the founder keeps its key and addresses. The holders at home knock there every 5 s with the proof of their own join, which already stops a lone holder that has not heard of it.
 A host makes one such call at a time, however many Bodies it has. The call goes no further than TLS unless the founder's key answers, and then shows only the proof and the height and hash of the history.
 
-**What is left.** Nobody can call an image that is at another address, or that only dials out. It has the disk, and gets the messages, of a founder that never let anyone join and has rebooted, and that one must run.
-The same holds for a founder that was removed before version 5, whose address was not kept. A later member that was once the Body's only member is not called either.
-Only the image's own host reports the stop, since the true Body has no member to name.
-
 **Cost.** Each holder of such a Body makes one failed dial every 5 s, for good.
 
 **Test.** `TestAnEarlyImageOfARemovedFounderIsFoundOut` was marked to fail, and `TestAnEarlyImageOfARemovedFounderStops` shows the same with real hosts.
-`TestAnEarlyImageOfARemovedFounderStopsAtAnotherAddress` is marked to fail.
+
+## An image at another address
+
+We had written that nobody can call an image at another address. That was wrong, and so was the belief that only removed members were affected. A host without peers never opened its mDNS socket, so even the image of a *present* member could not be found.
+On a network of namespaces, such an image ran on at a new address with the Body's identity. Both sides saved values, and `health` passed on both.
+
+**Fix.** A lone holder answers by mDNS. The holders at home ask for the keys of the last 32 removed members and of the founder, and knock once wherever one answers. Members that are merely missing were asked for already.
+Questions are repeated at pauses of up to a minute, in which the image would run alone. So a lone holder also answers once unasked, whenever it comes onto a network.
+
+| With | Time from its start until the image stopped |
+|---|---|
+| Neither | It still ran after 60 s, in all three tests. |
+| Both | 0.36 to 0.40 s, in the same three |
+
+| Option | Why it lost |
+|---|---|
+| Record which members were ever alone, and ask only for those | It needs a new record, and misses every earlier removal. Asking for all takes three packets a minute at most. |
+| Knock every 5 s at each address that has answered | A removed host that lives on in another Body would be called for good. |
+| Keep the socket open once it has been opened | Every Body begins with one holder, so hosts that share one machine would all use multicast. |
+
+**What no design can do.** An image that no packet reaches runs on, and any image runs until the first does. It has the disk, and gets the messages, of an honest lone holder after a reboot, and that one must run.
+Without multicast, only a present member and the founder are called, at their last addresses. Only the image's own host reports the stop of a removed member, since the true Body has no member to name.
+
+**Cost.** A lone holder has UDP port 5353 open, and shows its key to each network that it joins. `--mdns=false` turns that off.
+
+**Test.** `TestAnEarlyImageOfAMemberStopsAtAnotherAddress`, `TestAnEarlyImageOfARemovedFounderStopsAtAnotherAddress` and `TestAnImageOfARemovedMemberThatWasOnceAloneStops` all failed before. The second replaces a marked test on loopback, which has no multicast.

@@ -17,11 +17,14 @@ With no majority of witnesses, [the Body stops](holders-differ-unnoticed.md#one-
 | Ask nobody to stand in during a dispute | It covers only differences that have been found already. |
 | A copy is no witness at all | A copy and a sound holder could not overrule a source that went wrong later. |
 
-**What is left.** Copies of a lone holder have no sources, since its state is the Body's by definition. If it goes wrong between filling its first standby and its second, the first is overruled, and keeps its copy.
-An independent tester (a model), on this fix, showed that a copy from before version 5 has none either. A wrong leader and its copy then overruled the sound holder at the first comparison.
-No fix has been tried, and `TestACopyFromBeforeVersion5IsNoWitness` is marked to fail.
+**Two exceptions that were wrong.** Copies of a lone holder had no sources, since its state is the Body's by definition. If it went wrong between filling its first standby and its second, the first was overruled.
+An independent tester (a model) showed the same for a copy from before version 5, which noted no sources. Both exceptions are gone: every copy names its source, and a state from before version 5 counts as kin to every other.
+
+The holders of a new Body are therefore one witness until their first whole comparison, which takes a minute of work for each 8 MiB. Five simulated stories spoilt a holder in the Body's first second, and now stopped it. They now wait for that comparison first.
+Comparing at once after each change of holders would have kept them as they were, but it needs a second trigger for audits, and helps only against damage in that first minute. It was not built.
 
 **Cost.** If holders differ after a copy, and before a whole round of comparisons, the owner may have to choose. The log's metadata has up to 11 more bytes meanwhile.
 
 **Test.** `TestAStandInDoesNotDecideADisputeForTheLeaderThatFilledIt` was marked to fail. It now keeps enough log for the absent holder, and times no recovery while the Body is meant to stand still.
 `TestAStandInThatWasFilledBeforeADisputeIsNoWitnessEither` fails without the sources, and `TestACopyBecomesAWitnessOnceAllHoldersHaveAgreed` if they are never forgotten.
+`TestACopyFromBeforeVersion5IsNoWitness` was marked to fail, and `TestALoneHolderAndItsLaterCopyDoNotOverruleItsEarlierOne` fails with the other exception.
