@@ -178,7 +178,7 @@ func (l *MemberRun) begin() {
 	h, env, member := l.body.host, (*env)(l), l.member
 	l.leaving = h.leaving.Load()
 	l.edges = edge.New(edge.Config{
-		Member: member, Env: env, Devices: &edge.Goroutines{Post: env.Post}, Lasting: &edge.Goroutines{Post: l.body.estate.post},
+		Member: member, Env: env, Devices: &edge.Goroutines{Post: env.Post, Lingering: &h.tasks}, Lasting: &edge.Goroutines{Post: l.body.estate.post},
 		Resources: l.body.Resources(), AdmitLog: l.body.admitLog, Outages: (*outages)(l), Extra: h.options.Registry.Offers(),
 		Unable: func(reasons map[string]string) {
 			l.unable = reasons

@@ -25,8 +25,10 @@ const (
 // Goroutines is the Devices of a real host, for one Body.
 type Goroutines struct {
 	// Post runs f on the Member's loop, in order of posting. It may be called from any goroutine.
-	Post    func(f func())
-	unsaved atomic.Int64
+	Post func(f func())
+	// Lingering, unless nil, counts the exclusive sources that run, whose commands need their host until they have exited.
+	Lingering *sync.WaitGroup
+	unsaved   atomic.Int64
 }
 
 // Go implements Devices.
@@ -45,20 +47,27 @@ func (g *Goroutines) Read(instance *component.Instance, site component.Site, fee
 	ctx, cancel := context.WithCancelCause(context.Background())
 	p := &pump{Goroutines: g, feed: feed, inbox: instance.Inbox, ctx: ctx, fail: cancel}
 	p.room.L = &p.mu
+	grace, run := stopGrace, func(f func()) { go f() }
+	if isExclusive(instance.Source) { // Its end lets a successor begin, so that must be its command's end too.
+		grace += sourceLease
+		if g.Lingering != nil {
+			run = g.Lingering.Go
+		}
+	}
 	context.AfterFunc(ctx, func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.room.Broadcast()
-		time.AfterFunc(stopGrace, func() { p.end(context.Cause(ctx)) })
+		time.AfterFunc(grace, func() { p.end(context.Cause(ctx)) })
 	})
-	go func() {
+	run(func() {
 		err := shield.Call(func() error { return instance.Source.Run(ctx, g.withBookmarks(site, feed), p.offer) })
 		if ctx.Err() != nil {
 			err = context.Cause(ctx)
 		}
 		p.end(err)
 		cancel(nil)
-	}()
+	})
 	return func() { cancel(nil) }
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shield"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/process/spawn"
 )
 
 const (
@@ -45,6 +46,7 @@ type source struct {
 	kept []Reading
 
 	starting lane
+	exclusion
 	// stopDevice is set from when the device starts until its feed ends.
 	stopDevice func()
 	started    time.Duration
@@ -102,6 +104,10 @@ func (s *source) abort() {
 // host that wakes from a long pause believes that it does, and its device, an MQTT client say,
 // would evict the successor's.
 func (s *source) confirmAndStart() {
+	if isExclusive(s.instance.Source) {
+		s.startExclusively()
+		return
+	}
 	s.starting.busy = true
 	s.edges.Member.Submit(record.Command{Barrier: &struct{}{}}, func(_ record.Result, err *body.Error) {
 		if err != nil {
@@ -109,22 +115,34 @@ func (s *source) confirmAndStart() {
 			return
 		}
 		s.starting.succeeded()
-		if s.edges.stopped || !s.wanted() || s.edges.Member.View().Tenures[s.shape.Name].ID != s.ID {
-			return
-		}
-		s.started, s.inTouch = s.edges.Env.Now(), s.edges.Env.Now()
-		s.stopDevice = s.edges.Devices.Read(&s.instance, tenancy{s.site, s.ID, s.decided}, s)
-		if !s.watching {
-			s.watch()
+		if s.stands() {
+			s.start(nil)
 		}
 	})
+}
+
+// stands reports whether the device is to run, by the newest View.
+func (s *source) stands() bool {
+	return !s.edges.stopped && s.wanted() && s.edges.Member.View().Tenures[s.shape.Name].ID == s.ID
+}
+
+func (s *source) start(lease spawn.Lease) {
+	s.started, s.inTouch = s.edges.Env.Now(), s.edges.Env.Now()
+	s.stopDevice = s.edges.Devices.Read(&s.instance, tenancy{s.site, s.ID, s.decided, lease}, s)
+	if !s.watching {
+		s.watch()
+	}
 }
 
 // tenancy implements component.Tenancy. It embeds the whole site, since kinds ask for more than a component.Site.
 type tenancy struct {
 	site
 	id, offered uint64
+	lease       spawn.Lease
 }
+
+// Lease is nil unless the source is exclusive.
+func (t tenancy) Lease() spawn.Lease { return t.lease }
 
 func (t tenancy) Tenure() (id, offered uint64) { return t.id, t.offered }
 
@@ -133,9 +151,11 @@ func (s *source) watch() {
 	if s.watching = s.stopDevice != nil; !s.watching {
 		return
 	}
-	if now := s.edges.Env.Now(); s.edges.Member.Status().Majority {
+	now := s.edges.Env.Now()
+	if s.edges.Member.Status().Majority {
 		s.inTouch = now
-	} else if now-s.inTouch >= isolation && !s.stopping {
+	}
+	if (now-s.inTouch >= isolation || s.lapsed()) && !s.stopping {
 		s.log("stopped a source until this host reaches a majority again")
 		s.abort()
 	}
@@ -150,8 +170,8 @@ func (s *source) Offer(reading Reading) {
 
 // End implements Feed.
 func (s *source) End(err error) {
-	asked := s.stopping
-	s.stopDevice, s.stopping = nil, false
+	asked := s.stopping || s.lapsed()
+	s.stopDevice, s.stopping, s.until = nil, false, nil
 	switch {
 	case s.edges.stopped:
 		s.closeDevice(s.instance.Source)

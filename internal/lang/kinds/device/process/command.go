@@ -76,6 +76,9 @@ func (c *Command) Prepare(s *device.Secrets, args ...string) (cmd spawn.Command,
 	if cmd.Confinement, err = c.Confinement(s.Site); err != nil {
 		return cmd, err
 	}
+	if leased, ok := s.Site.(interface{ Lease() spawn.Lease }); ok {
+		cmd.Lease = leased.Lease()
+	}
 	cmd.Args = slices.Concat(c.Argv, args)
 	cmd.Env = []string{"BODYLINE_BODY=" + s.Site.Body(), "BODYLINE_HOST=" + s.Site.Host(), "BODYLINE_COMPONENT=" + s.Site.Component()}
 	for _, name := range inherited {
@@ -150,7 +153,11 @@ func (c *Command) Run(ctx context.Context, site component.Site, order Invocation
 		whole = p.Stdout.Detach()
 	case <-ctx.Done():
 		killed, whole = true, p.Stdout.Detach() // After the kill, any output would have ended.
-		p.Kill()
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			p.Kill()
+		} else {
+			p.Stop()
+		}
 	}
 	if p.Status.Success() {
 		if p.Stderr.Detach(); !whole && !unread(site) {

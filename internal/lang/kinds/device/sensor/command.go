@@ -74,7 +74,7 @@ func (c command) streamOnce(ctx context.Context, site component.Site, take func(
 	return fmt.Errorf("%s: its output ended, with %v%s", c.Argv[0], p.Status, s.Excerpt(stderr.Kept.Bytes()))
 }
 
-// attend returns once a command has exited. It kills one whose sensor has stopped, or that runs on after closing its output.
+// attend returns once a command has exited. It stops one whose sensor has stopped, and kills one that runs on after closing its output.
 // It also kills one whose confinement is outdated, and says so.
 func (c command) attend(ctx context.Context, site component.Site, p *spawn.Process, confinement *spawn.Confinement) (outdated bool) {
 	check := time.NewTicker(process.ConfinementCheck)
@@ -93,6 +93,7 @@ func (c command) attend(ctx context.Context, site component.Site, p *spawn.Proce
 			}
 		case <-mute:
 		case <-ctx.Done():
+			p.Stop()
 		}
 		p.Kill()
 		return outdated

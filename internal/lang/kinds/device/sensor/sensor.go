@@ -71,6 +71,12 @@ type sensor struct {
 // LegacyFill is that of its Reader.
 func (s *sensor) LegacyFill() string { return s.reader.LegacyFill() }
 
+// Exclusive reports whether the sensor runs a command, which may do more than read, and so must not run on two hosts at once.
+func (s *sensor) Exclusive() bool {
+	_, is := s.instrument.(command)
+	return is
+}
+
 // HearsAllOf reports whether an edit has left the sensor its instrument.
 func (s *sensor) HearsAllOf(before component.Source) bool {
 	old, is := before.(*sensor)

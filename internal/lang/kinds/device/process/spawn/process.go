@@ -30,6 +30,8 @@ type Command struct {
 	Answers io.Writer
 	// Confinement is nil if the command may do all that the host's user can.
 	Confinement *Confinement
+	// Lease is nil if it may run for as long as the host does.
+	Lease Lease
 
 	// scratch is the temporary folder of a confined command, once that is made.
 	scratch string
@@ -45,7 +47,11 @@ type Process struct {
 
 	tether tether
 	stdin  *os.File
-	over   sync.Once
+	lease  Lease
+	// ending is closed as it is killed or released, and renewing is done once that has ended the renewals.
+	ending   chan struct{}
+	renewing sync.WaitGroup
+	over     sync.Once
 }
 
 // tether ties a command and its descendants to the host's life.
@@ -53,6 +59,8 @@ type tether interface {
 	pid() int
 	// wait returns once the command's own process has ended.
 	wait() Status
+	// renew says how much longer the command may run.
+	renew(left Lease)
 	// One of kill and release is called, once.
 	kill()
 	release()
@@ -80,7 +88,10 @@ func start(c Command, launch func(c Command, stdio []*os.File) (tether, error)) 
 	if slices.ContainsFunc(c.Env, func(entry string) bool { return strings.ContainsRune(entry, 0) }) {
 		return nil, errors.New("an environment variable cannot contain a NUL character")
 	}
-	p := &Process{Exited: make(chan struct{})}
+	if c.Lease != nil && c.Lease() <= Notice {
+		return nil, errLeaseOver
+	}
+	p := &Process{Exited: make(chan struct{}), lease: c.Lease, ending: make(chan struct{})}
 	ours, theirs := make([]*os.File, 3, 4), make([]*os.File, 3, 4)
 	if c.Answers != nil {
 		ours, theirs = ours[:4], theirs[:4]
@@ -109,6 +120,9 @@ func start(c Command, launch func(c Command, stdio []*os.File) (tether, error)) 
 	p.stdin, p.Stdout, p.Stderr = ours[0], newOutlet(ours[1], c.Stdout), newOutlet(ours[2], c.Stderr)
 	if c.Answers != nil {
 		p.Answers = newOutlet(ours[3], c.Answers)
+	}
+	if c.Lease != nil {
+		p.renewing.Go(p.renew)
 	}
 	if !c.Converses {
 		go func() {
@@ -149,6 +163,8 @@ func (p *Process) ReleaseDaemons() {
 
 func (p *Process) end(how func()) {
 	p.over.Do(func() {
+		close(p.ending)
+		p.renewing.Wait()
 		how()
 		<-p.Exited
 		_ = p.stdin.SetWriteDeadline(time.Now().Add(inputLinger))

@@ -9,24 +9,32 @@ import (
 )
 
 // shellTether serves where there can be no warden. A shell waits on a pipe that only the host holds, and kills the
-// command's process group if that ends without a second line, with the groups that it has started, as far as ps and awk find them.
-// As in killSession, parents are stopped first and killed last.
+// command's process group if that ends without an empty line, with the groups that it has started, as far as ps and awk find them.
+// As in killSession, parents are stopped first and killed last. Any other line has the seconds until SIGTERM, and from that to the kill.
 type shellTether struct {
 	command *os.Process
 	pipe    *os.File
 }
 
 const tetherScript = `trap '' HUP INT TERM
-read -r first && ! read -r released || exit
-groups=" " more=" -$first"
-while [ -n "$more" ]; do
-	kill -s STOP -- $more
-	groups=$more$groups
-	more=$(ps -A -o pid= -o ppid= -o pgid= | awk -v known="$groups" '
-		$3 > 1 { parent[$1] = $2; group[$1] = " -" $3 " " }
-		END { for (p in parent) if ((parent[p] in group) && index(known, group[parent[p]]) && !index(known, group[p])) printf "%s", group[p] }')
+end() {
+	groups=" " more=" -$first"
+	while [ -n "$more" ]; do
+		kill -s STOP -- $more
+		groups=$more$groups
+		more=$(ps -A -o pid= -o ppid= -o pgid= | awk -v known="$groups" '
+			$3 > 1 { parent[$1] = $2; group[$1] = " -" $3 " " }
+			END { for (p in parent) if ((parent[p] in group) && index(known, group[parent[p]]) && !index(known, group[p])) printf "%s", group[p] }')
+	done
+	kill -s KILL -- $groups
+}
+read -r first || exit
+while read -r left notice; ended=$?; [ -z "$timer" ] || kill -s KILL $timer; [ $ended = 0 ]; do
+	[ -n "$left" ] || exit
+	{ sleep $left; kill -s TERM -- -$first; sleep $notice; end; } &
+	timer=$!
 done
-kill -s KILL -- $groups`
+end`
 
 func startWithShell(c Command, stdio []*os.File) (tether, error) {
 	if c.Confinement != nil {
@@ -52,7 +60,11 @@ func startWithShell(c Command, stdio []*os.File) (tether, error) {
 		return nil, errors.Join(err, pipe.Close())
 	}
 	_, _ = fmt.Fprintln(pipe, command.Pid) // The command has started, even if the shell has been killed.
-	return shellTether{command, pipe}, nil
+	t := shellTether{command, pipe}
+	if c.Lease != nil {
+		t.renew(c.Lease)
+	}
+	return t, nil
 }
 
 const androidShell = "/system/bin/sh"
@@ -70,6 +82,11 @@ func (t shellTether) wait() Status {
 func (t shellTether) kill() {
 	killSession(t.pid())
 	t.release()
+}
+
+func (t shellTether) renew(lease Lease) {
+	left := max(lease(), 0)
+	_, _ = fmt.Fprintf(t.pipe, "%.3f %.3f\n", max(left-Notice, 0).Seconds(), min(left, Notice).Seconds())
 }
 
 func (t shellTether) release() { _, _ = fmt.Fprintln(t.pipe) }

@@ -41,6 +41,7 @@ type wardenTether struct {
 	socket          *os.File
 	warden, command int
 	confined        bool
+	leased          bool
 	// overrun is set once the meter has stopped the command.
 	overrun atomic.Pointer[string]
 	// gone is closed once the warden has exited.
@@ -48,7 +49,7 @@ type wardenTether struct {
 }
 
 func startWithWarden(c Command, stdio []*os.File) (_ tether, err error) {
-	t := &wardenTether{gone: make(chan struct{}), confined: c.Confinement != nil}
+	t := &wardenTether{gone: make(chan struct{}), confined: c.Confinement != nil, leased: c.Lease != nil}
 	var orders *os.File
 	theirs := make([]*os.File, 2, 3)
 	defer func() {
@@ -96,6 +97,9 @@ func startWithWarden(c Command, stdio []*os.File) (_ tether, err error) {
 		close(t.gone)
 	}()
 
+	if t.leased {
+		t.renew(c.Lease)
+	}
 	if _, err := orders.Write(order.Encode()); err != nil {
 		return nil, fmt.Errorf("the command's warden has failed: %w", err)
 	}
@@ -166,9 +170,18 @@ func (t *wardenTether) kill() {
 	<-t.gone
 }
 
+// renew reads the clock first, so that a pause in between only shortens the lease.
+func (t *wardenTether) renew(left Lease) {
+	now := warden.Now()
+	_, _ = t.socket.Write(warden.Deadline(max(now+int64(left()), 1))) // A warden that has gone needs none.
+}
+
 func (t *wardenTether) release() {
+	if t.leased {
+		_, _ = t.socket.Write(warden.Deadline(0))
+	}
 	if !t.confined {
-		_, _ = t.socket.Write([]byte{0})
+		_, _ = t.socket.Write([]byte{warden.Release})
 	}
 }
 

@@ -82,7 +82,7 @@ func watch(role string) {
 			leave()
 		}
 	}()
-	if read(TetherFD, make([]byte, 1)) == 0 {
+	if !awaitRelease(command) {
 		select {
 		case <-exited:
 		default:

@@ -22,8 +22,8 @@ const Answers = "BODYLINE_WARDEN_ANSWERS"
 // A warden passes its descriptors 0 to 2 on to the command, and has these besides. It writes numbers as four bytes, lowest first.
 const (
 	AnswersFD = 3 + iota
-	// TetherFD is a socket on which it reports the command's process id, and later its wait status. If the host writes
-	// a byte, the command's descendants may live on, and the socket's end hands their outputs to the warden.
+	// TetherFD is a socket on which it reports the command's process id, and later its wait status. The host may write
+	// Deadlines. If it writes Release, the command's descendants may live on, and the socket's end hands their outputs to the warden.
 	// If it ends without one, they are killed. The warden of a confined command gets none, and exits after the last descendant.
 	TetherFD
 	// OrderFD is a socket from which it reads an Order, to the end. It answers with an error number if the command cannot start.
@@ -31,6 +31,21 @@ const (
 	// RulesFD is the Landlock ruleset of a confined command.
 	RulesFD
 )
+
+// Release is the byte on TetherFD that lets the command's descendants live on.
+const Release = 0
+
+// Notice is how many nanoseconds before its deadline a command gets SIGTERM.
+const Notice = 2_000_000_000
+
+// Deadline is the message on TetherFD that says when, by Now, the command is to be killed. 0 lifts that for good.
+func Deadline(at int64) []byte {
+	return appendNumber(appendNumber([]byte{Release + 1}, int(at>>32)), int(at))
+}
+
+func deadlineIn(message []byte) int64 {
+	return int64(Number(message[1:]))<<32 | int64(uint32(Number(message[5:])))
+}
 
 // Order says what to run.
 type Order struct {

@@ -1,0 +1,33 @@
+# A sensor's command runs under a lease
+
+**Problem.** The manual says that a source runs on one host at a time. The judge keeps a deposed source's readings out, but a command can do more than read: people run Node-RED as a `sensor`.
+An independent tester (a model) had a command log its host. A cut gave about 2 s of overlap, and a pause of the host's process gave overlap for the whole pause, in three runs of three each.
+A clean stop also killed the command without SIGTERM, so a program that saves on exit lost that data.
+
+**Cause.** A successor began as soon as its plan was saved. The old host stopped only after 2 s without a majority, and a paused host does nothing at all, while its command is another process.
+
+**Decision.** Such a source has a lease of 6 s, counted from when its host asked the leader whether the tenure stands. It asks each second, by the question that writes nothing to the log.
+
+- The [warden](command-warden.md) has the deadline, on the clock that counts suspend. It sends SIGTERM 2 s before, and kills at it, so it needs nothing from the host. Where there is no warden, the shell does the same with `sleep`.
+- The log already has the fact that a successor needs. Each ended tenure leaves a loss report, which its host makes exact once the device has ended. A successor begins at once if the earlier reports are exact, and otherwise after 6.2 s.
+  It looks back only as far as a tenure that took a reading, so a host that died for good does not delay every later edit.
+- A stop sends SIGTERM to the command's group, and ends the renewals. The rest of the lease is its time to exit, and a host that is stopping waits for that.
+
+Nothing new is stored or sent, so this works at version 5.
+
+| Option | Why not |
+|---|---|
+| Only make the successor wait 2 s | It mends the cut, and not the pause. |
+| Always wait out the lease | Every edit and every clean move would miss 6 s of readings. |
+| Renew by a record, as effects claim | A sync each second for as long as the sensor runs, on SD cards. |
+| Flag the tenure in the plan | It needs version 6, and cannot learn that the old command has exited since. |
+| Leases for every source | A file or a subscription does nothing to the world, and would only fail over later. |
+| A lease of 5 s | It would restart the command after 1.5 s without a leader, which a slow election can take. Now that is 2.5 to 3.5 s. |
+
+**Measured,** once each on loopback. Without the lease, two hosts took 38 and 40 turns at a shared file within about a second of a cut and of a pause. With it they took two. A clean move of a command that exits at SIGTERM took 134 ms.
+
+**Cost.** After a crash or a cut, the command starts elsewhere about 6 s later than before. A host that is paused for over 3 s restarts its command, even if it is alone.
+
+**What no system can prevent.** If a whole machine is suspended, its command wakes together with its warden, and may run for the instant until that has killed it. Only the receiver could refuse what it does then.
+
+**Tests.** `e2e/device/sensor_command_test.go` and `spawn/lease_test.go`. The simulator has no commands, so it does not run this.
