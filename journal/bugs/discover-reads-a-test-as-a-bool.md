@@ -6,15 +6,12 @@
 
 **Cause.** The block read the part as a plain bool. So `2` or `"fault"`, for which the template gives true, failed too.
 
-**Fix.** The block gives false for a part that is false, zero, empty, null or missing, and true for any other.
-Inside a test that the part is there, a missing part gives no reading. Nor does null, which a block cannot tell from that, and a comment says so.
+**Two fixes that failed.** The block was first made to give false for a part that is false, zero, empty, null or missing. A second tester (a model) found that `0.00`, `-0.0` and `0e0` gave true, so it learnt every spelling of zero (`767fec81`).
+But a block reads the part as text, and cannot tell `"false"` from `false`. So `"false"`, `"0"` and `"unknown"` gave false, where the template takes any text for true. A cleared retained message gave false too, where it should give no reading. Neither was reported.
 
-**Cost.** Blocks that were printed earlier stay as they are.
+**Fix.** `discover` leaves such a reading out, with its usual comment. The owner knows what the device sends, and can write the block in four lines.
+A template that only tests that the part is there, and then picks it, is still followed, since that is exact.
 
-**Still open.** Texts that spell false, zero or no reading, such as `"false"` and `"unknown"`, give false, though the template takes any text for true.
-No fix has been tried. `TestATemplateThatTestsAPartTakesAnyTextForTrue` is marked to fail.
+**Cost.** Fewer readings come from Home Assistant's format. How many fewer was not counted. Zigbee2MQTT's own format has no templates, and is preferred where a device has both. Blocks that were printed earlier stay as they are.
 
-**Test.** Four new cases of `TestEachFilterIsFollowedOrNamed` failed before.
-
-**What the fix broke.** A second tester (a model) found that `0.00`, `-0.0` and `0e0` gave true, since the block knew only two spellings of zero. It now knows all, and a fifth case failed before that.
-An empty message, as when a retained one is cleared, also gives false now, where it gave no reading. That is open, with no attempt and no test.
+**Test.** Two cases of `TestEachFilterIsFollowedOrNamed`, which failed before.

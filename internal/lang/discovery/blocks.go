@@ -193,8 +193,6 @@ func (w *writer) source(name string, f Feature) {
 		w.printf("path = [%s]\n", quotedList(f.Reading.Path))
 	}
 	switch words, number := f.Reading.Words, f.Reading.Number; {
-	case f.Reading.Tested:
-		w.test(f.Reading)
 	case f.Type != value.BoolType && number != "" && number != "value":
 		w.printf("payload = float\nemit = %s\ntype = float%s\n", number, unitOf(f))
 	case f.Type != value.BoolType && number != "":
@@ -214,18 +212,6 @@ func (w *writer) source(name string, f Feature) {
 // arePlain reports whether a block reads these words as false and true by itself.
 func arePlain(words [2]string) bool {
 	return slices.Contains([]string{"off on", "false true", "0 1"}, strings.ToLower(words[0]+" "+words[1]))
-}
-
-func (w *writer) test(r *Reading) {
-	of, text := "optional(string)", `coalesce(value, "false")`
-	if r.Guarded {
-		of, text = "string", "value"
-	}
-	truth := fmt.Sprintf(`!matches("^(false|-?0([.]0+)?([eE][-+]?[0-9]+)?|[[]]|[{]}|)$", %s)`, text)
-	if !arePlain(r.Words) {
-		truth = fmt.Sprintf("%s[string(%s)]", meanings([2]string{strings.ToLower(r.Words[0]), strings.ToLower(r.Words[1])}), truth)
-	}
-	w.printf("payload = %s\nemit = %s\n", of, truth)
 }
 
 // meanings writes the map from a device's words to false and true, so that any other word goes to errors.

@@ -50,9 +50,6 @@ type Reading struct {
 	Words [2]string
 	// Number, if it is set, is an expression that works the reading out from value, which is a float.
 	Number string
-	// Tested is set if the part stands for the word false where it is false, zero or empty, and otherwise for true.
-	// One that is null or missing stands for false too, unless Guarded.
-	Tested, Guarded bool
 	// SkipsEmpty is set for text that is empty when there is nothing to report.
 	SkipsEmpty bool
 	// Only, unless it is nil, lists the texts that are this device's.

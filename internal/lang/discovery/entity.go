@@ -136,13 +136,10 @@ func (d *Device) readingOf(name string, part facet, e entity) *Reading {
 	if p.madeUp != "" {
 		d.leaveOut("reading %s as %s when the device sends no number", name, p.madeUp)
 	}
-	if p.tested && p.guarded { // A block cannot tell null from a part that is missing.
-		d.leaveOut("reading %s when the device sends null", name)
-	}
 	if part.field != "" {
 		p.path = []string{part.field}
 	}
-	return &Reading{Topic: topic, Path: p.path, Words: part.reports, Number: part.scale.toPercent(p.number), Tested: p.tested, Guarded: p.guarded}
+	return &Reading{Topic: topic, Path: p.path, Words: part.reports, Number: part.scale.toPercent(p.number)}
 }
 
 func (d *Device) commandOf(name string, part facet, e entity) *Command {

@@ -141,11 +141,8 @@ func TestEachFilterIsFollowedOrNamed(t *testing.T) {
 		{text, "{{ value | int }}", reads("state", "150", "0150"), nil},
 		{text, "{{ value_json.x | default('',True) | string | truncate(254, True, '', 0) }}", reads("state", `"a"`, `{"x":"a"}`), nil},
 		{truth, "{{ value | int }}", reads("state", "true, false", "1.0", "0.4"), nil},
-		{tested, test, reads("state", "false, false, false, false, false", `{"x":false}`, `{"x":null}`, `{"x":""}`, `{"x":0}`, "{}"), nil},
-		{tested, test, reads("state", "false, false, false, true", `{"x":0.00}`, `{"x":-0.0}`, `{"x":0e0}`, `{"x":0.01}`), nil},
-		{tested, test, reads("state", "true, true, true", `{"x":true}`, `{"x":2}`, `{"x":"fault"}`), nil},
-		{`binary_sensor "pl_on":"false","pl_off":"true"`, test, reads("state", "false, true", `{"x":true}`, `{"x":null}`), nil},
-		{tested, "{% if 'x' in value_json %}" + test + "{% endif %}", reads("state", "false, true", "{}", `{"x":""}`, `{"x":1}`), []string{"sends null"}},
+		{tested, test, "", computes},
+		{tested, "{% if 'x' in value_json %}" + test + "{% endif %}", "", computes},
 	} {
 		t.Run(c.template, func(t *testing.T) {
 			platform, keys, _ := strings.Cut(c.entity, " ")

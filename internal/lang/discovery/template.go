@@ -19,8 +19,6 @@ var (
 	// guard only tests that a part is there.
 	guard = pattern.Lazy(`(?s)^\{%-?\s*if\s+(?:(?P<key>'[^'\\]*'|"[^"\\]*")\s+in\s+value_json|value_json(?P<path>(?:` + step + `)*)\s+is\s+defined)\s*-?%\}(?P<inner>.*)\{%-?\s*endif\s*-?%\}$`)
 	picks = pattern.Lazy(`^\{\{-?\s*(?:value|value_json(?P<path>(?:` + step + `)*))\s*(?P<filters>(?:\|\s*\w+\s*(?:\([^(){}|]*\)\s*)?)*)-?\}\}$`)
-	// tests says true or false by whether a part is anything but false, zero, empty or missing.
-	tests = pattern.Lazy(`^\{%\s*if\s+value_json(?P<path>(?:` + step + `)*)\s*%\}true\{%\s*else\s*%\}false\{%\s*endif\s*%\}$`)
 	fills = pattern.Lazy(`\{\{\s*(value|position)(?:\s*\|\s*default\(''\))?\s*\}\}`)
 
 	// keepsAll are the filters that leave any reading as it is, and a missing one missing.
@@ -38,8 +36,6 @@ type picked struct {
 	number string
 	// madeUp is what it gives where there is no number.
 	madeUp string
-	// tested is set if it only says whether the part is true, and guarded if it says nothing where a part is missing.
-	tested, guarded bool
 }
 
 // pickedBy understands the template of a reading of type t.
@@ -47,13 +43,11 @@ func pickedBy(template string, t *value.Type) (p picked, err error) {
 	inner := cmp.Or(strings.TrimSpace(template), "{{ value }}")
 	var needed []string
 	if match := guard().FindStringSubmatch(inner); match != nil {
-		inner, p.guarded = strings.TrimSpace(match[guard().SubexpIndex("inner")]), true
+		inner = strings.TrimSpace(match[guard().SubexpIndex("inner")])
 		needed = pathOf(match[guard().SubexpIndex("path")] + "[" + match[guard().SubexpIndex("key")] + "]")
 	}
 	understood := false
-	if match := tests().FindStringSubmatch(inner); match != nil {
-		p.path, p.tested, understood = pathOf(match[tests().SubexpIndex("path")]), true, t == value.BoolType
-	} else if match = picks().FindStringSubmatch(inner); match != nil {
+	if match := picks().FindStringSubmatch(inner); match != nil {
 		p.path = pathOf(match[picks().SubexpIndex("path")])
 		understood = p.follow(strings.Split(match[picks().SubexpIndex("filters")], "|")[1:], t)
 	}
