@@ -22,6 +22,8 @@ type publisher struct {
 	broker
 	payload device.Content
 	retain  bool
+	// oneTopic is set if every message has the same topic, so that none waits behind another topic's.
+	oneTopic bool
 	// unconfirmed allows a broker that cannot say whether it took a message.
 	unconfirmed bool
 	// unread has the connections that await flush, even if they have ended.
@@ -47,6 +49,7 @@ func BuildOut(b component.Builder) component.Processor {
 	device.OneOf(b, "topic")
 	recipe := device.RecipeOf(b)
 	topic := device.Text(b, "topic", from)
+	p.oneTopic = isConstant(b, "topic")
 	p.payload = device.ContentOf(b, device.ValueOr(b, "payload", from))
 	prepare := func(at device.Moment, v component.Value) (order publication, err error) {
 		if order.Topic, err = renderTopic(topic, at, v); err != nil {
@@ -62,6 +65,13 @@ func BuildOut(b component.Builder) component.Processor {
 	}).Declare(b)
 }
 
+// isConstant reports whether an attribute gives the same for every value.
+func isConstant(b component.Builder, attribute string) bool {
+	fields, _ := b.Reads(attribute, "value")
+	times, _ := b.Reads(attribute, "now")
+	return len(fields)+len(times) == 0 && !b.(device.Variables).NamesVariable(attribute)
+}
+
 func renderTopic(render device.Renderer, at device.Moment, v component.Value) (string, error) {
 	topic, err := render(at, v)
 	if err == nil && !mqtttopic.ValidTopic(topic) {
@@ -71,8 +81,8 @@ func renderTopic(render device.Renderer, at device.Moment, v component.Value) (s
 }
 
 // dial connects, and refuses a broker on which a denied publish would count as done.
-func (p *publisher) dial(ctx context.Context, site component.Site) (*mqttclient.Client, error) {
-	client, err := p.connect(ctx, site, guest())
+func (p *publisher) dial(ctx context.Context, site component.Site, options mqttclient.Options) (*mqttclient.Client, error) {
+	client, err := p.connect(ctx, site, options)
 	if err == nil && client.Old && !p.unconfirmed {
 		client.Close()
 		return nil, fmt.Errorf("%s speaks only MQTT 3.1.1, in which a denied publish looks done; upgrade it, or set unconfirmed = true", p.url)
@@ -81,11 +91,23 @@ func (p *publisher) dial(ctx context.Context, site component.Site) (*mqttclient.
 }
 
 func (p *publisher) Probe(site component.Site) error {
-	client, err := p.dial(context.Background(), site)
-	if err == nil {
-		client.Close()
+	ctx, vigil := context.Background(), vigilOf(p.account(site))
+	// The broker has just answered. If it gives a login one connection, another would look like a further restart.
+	if vigil.unheard.Swap(false) {
+		return nil
 	}
-	return err
+	var version versionReader
+	options := guest()
+	options.Receive = version.receive
+	client, err := p.dial(ctx, site, options)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	if p.awaitsSubscribers() && !client.Old {
+		vigil.mosquitto.Store(version.isMosquitto(ctx, client))
+	}
+	return nil
 }
 
 func (p *publisher) Perform(ctx context.Context, site component.Site, action component.Action, order publication) (_ *device.Message, err error) {
@@ -155,7 +177,7 @@ func (p *publisher) connection(ctx context.Context, site component.Site, account
 		}
 		contact.lost()
 	}
-	return p.dial(ctx, site)
+	return p.dial(ctx, site, guest())
 }
 
 func (p *publisher) suspectsAt(site component.Site) *suspects {
@@ -176,7 +198,18 @@ func (p *publisher) taken(site component.Site, action component.Action, topic st
 	if p.retain {
 		return nil
 	}
-	return p.contact(site).judge(site, action, topic, unheard)
+	contact, vigil := p.contact(site), vigilOf(p.account(site))
+	var err error
+	// Another broker's own rules may consume a message that it calls unheard, and would get it again.
+	if unheard && p.oneTopic && vigil.mosquitto.Load() && min(contact.age(), vigil.age()) < devicesReturn {
+		err = component.NotDone(fmt.Errorf("the broker may have just started, and nobody has subscribed to %.200q yet", topic))
+	} else {
+		err = contact.judge(site, action, topic, unheard)
+	}
+	if errors.Is(err, component.ErrNotDone) {
+		vigil.unheard.Store(true)
+	}
+	return err
 }
 
 // Flush waits until the broker has read what was published at QoS 0, so that no successor overtakes it.

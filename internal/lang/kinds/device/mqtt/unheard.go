@@ -12,6 +12,8 @@ import (
 
 // This file is about publications that a broker takes and no device gets. A broker that has been away has
 // lost its subscribers, and keeps nothing for them but retained messages. A host may be back before they are.
+// Nor does a host know of a restart from before it connected. An output with one topic always allows for that.
+// Any other waits only after a known outage, since a topic that nobody reads would hold up the rest.
 
 const (
 	// devicesReturn is how long devices are given to subscribe again.
@@ -76,11 +78,18 @@ func (c *contact) made() {
 	}
 }
 
-// judge returns the outcome of an unretained publication that the broker has taken. It is unheard if the broker said that nobody subscribes.
-func (c *contact) judge(site component.Site, action component.Action, topic string, unheard bool) error {
+// age is for how long the broker has been in reach.
+func (c *contact) age() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	back, waited := time.Since(cmp.Or(c.since, time.Now())), action.Now.Sub(action.Handed)
+	return time.Since(cmp.Or(c.since, time.Now()))
+}
+
+// judge returns the outcome of an unretained publication that the broker has taken. It is unheard if the broker said that nobody subscribes.
+func (c *contact) judge(site component.Site, action component.Action, topic string, unheard bool) error {
+	back, waited := c.age(), action.Now.Sub(action.Handed)
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	outage := (c.wasAway || waited > back+longWait) && !c.unread[topic]
 	switch {
 	case !unheard:

@@ -39,26 +39,33 @@ func (s *subscriber) numbersDrops(ctx context.Context, site component.Site) (boo
 	if s.qos == 0 || matches(s.filters, versionTopic) {
 		return false, nil
 	}
-	var known atomic.Bool
+	var version versionReader
 	options := guest()
-	options.Receive = func(m mqttclient.Received, _ func()) { known.Store(strings.HasPrefix(string(m.Payload), "mosquitto ")) }
+	options.Receive = version.receive
 	client, err := s.connect(ctx, site, options)
 	if err != nil {
 		return false, err
 	}
 	defer client.Close()
+	return version.isMosquitto(ctx, client), nil
+}
+
+// versionReader recognises Mosquitto, on a connection whose messages it receives.
+type versionReader struct{ mosquitto atomic.Bool }
+
+func (v *versionReader) receive(m mqttclient.Received, _ func()) {
+	v.mosquitto.Store(strings.HasPrefix(string(m.Payload), "mosquitto "))
+}
+
+func (v *versionReader) isMosquitto(ctx context.Context, client *mqttclient.Client) bool {
 	askVersion(ctx, client, 0)
-	return known.Load(), nil
+	return v.mosquitto.Load()
 }
 
 // askVersion returns after the broker has sent or queued its version, unless it refuses.
 func askVersion(ctx context.Context, client *mqttclient.Client, qos byte) {
-	askRetained(ctx, client, versionTopic, qos)
-}
-
-func askRetained(ctx context.Context, client *mqttclient.Client, topic string, qos byte) {
-	if client.Subscribe(ctx, mqttclient.Subscription{QoS: qos}, topic) == nil {
-		_ = client.Unsubscribe(ctx, topic) // a lost connection shows at its next use
+	if client.Subscribe(ctx, mqttclient.Subscription{QoS: qos}, versionTopic) == nil {
+		_ = client.Unsubscribe(ctx, versionTopic) // a lost connection shows at its next use
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/hearthnet/bodyline/component"
 )
@@ -14,9 +16,13 @@ import (
 type vigil struct {
 	// turn is held to open or close those on a tenure's behalf.
 	turn chan struct{}
+	// mosquitto is what the last probe found. unheard is set from an attempt that nobody heard until the next probe.
+	mosquitto, unheard atomic.Bool
 
 	mu      sync.Mutex
 	tenures []context.Context
+	// since is when the first of an unbroken series of tenures began. A restart before that has not shown.
+	since time.Time
 }
 
 var vigils sync.Map
@@ -39,12 +45,28 @@ func (v *vigil) inTurn(ctx context.Context, work func()) {
 	}
 }
 
-// count returns how many tenures last, once these have been added.
-func (v *vigil) count(begun ...context.Context) int {
+// begin adds a tenure.
+func (v *vigil) begin(tenure context.Context) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.tenures = slices.DeleteFunc(append(v.tenures, begun...), func(tenure context.Context) bool { return tenure.Err() != nil })
-	return len(v.tenures)
+	if len(v.tenures) == 0 {
+		v.since = time.Now()
+	}
+	v.tenures = append(v.tenures, tenure)
+}
+
+// isOver forgets the tenures that have ended, and reports whether none is left.
+func (v *vigil) isOver() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.tenures = slices.DeleteFunc(v.tenures, func(tenure context.Context) bool { return tenure.Err() != nil })
+	return len(v.tenures) == 0
+}
+
+func (v *vigil) age() time.Duration {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return time.Since(v.since)
 }
 
 // awaitsSubscribers reports whether an outage changes what becomes of a message that nobody gets.
@@ -53,7 +75,7 @@ func (p *publisher) awaitsSubscribers() bool { return p.qos > 0 && !p.retain }
 // Attend begins a tenure, which lasts as long as ctx.
 func (p *publisher) Attend(ctx context.Context, site component.Site) {
 	if p.awaitsSubscribers() {
-		vigilOf(p.account(site)).count(ctx)
+		vigilOf(p.account(site)).begin(ctx)
 		go p.keepInTouch(ctx, site)
 	}
 }
@@ -76,7 +98,7 @@ func (p *publisher) Release(site component.Site) {
 	account := p.account(site)
 	v := vigilOf(account)
 	v.inTurn(context.Background(), func() {
-		if v.count() > 0 {
+		if !v.isOver() {
 			return
 		}
 		for client := idle.take(account); client != nil; client = idle.take(account) {
