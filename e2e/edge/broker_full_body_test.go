@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
@@ -61,9 +60,6 @@ func TestMessagesOfQoS0ThatWaitedWhileRoomTrickledInNeverEnter(t *testing.T) {
 	}
 	t.Parallel()
 	broker := testbroker.Start(t)
-	if known.Bug(t, `got ["old"]`) {
-		return
-	}
 	h := behindRefusedBacklog(t, broker)
 	for step := range 16 {
 		h.on("", "", "set", "limit", fmt.Sprint(2048+250*step, "KiB"))

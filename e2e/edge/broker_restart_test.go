@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
@@ -12,9 +11,6 @@ import (
 func TestAnOutputThatStartsJustAfterItsBrokerWaitsForSubscribers(t *testing.T) {
 	t.Parallel()
 	broker := testbroker.Start(t)
-	if known.Bug(t, "the command did not wait") {
-		return
-	}
 	h := up(t, 1, lampOutput, broker.URL, "")
 	h.hostOf("lamp")
 	h.send(1, 1)

@@ -32,13 +32,15 @@ Its messages of QoS 1 must not be given up, since the broker would send them aga
 
 Once 1 MiB of such messages waited, the input read no more. Later ones of QoS 0 waited in its connection, where no refusal reached them, and entered as new once there was room.
 
-**Fix.** If one message holds the reader up for over 5 s, the input pings its broker, and drops the unretained messages of QoS 0 that come before the answer. `losses` lists that as a possible loss, as it does an absence.
+**Fix.** If a full Body refuses the input while one message holds its reader up, the input pings its broker, and drops the unretained messages of QoS 0 that come before the answer. `losses` lists that as a possible loss, as it does an absence.
+One with the retain flag enters however late, since it is still its topic's state.
 
-Hanging up would have needed no new rule, since a broker keeps no such messages for a client that is away. It was not built, because Mosquitto then also keeps about a fifth as many of QoS 1.
+| Option | Outcome |
+|---|---|
+| Ping once a message has held the reader up for 5 s | Released in `3b4e5495`. An independent tester (a model) gave the Body a little room twice a second. No single wait reached 5 s, and a message that was 30 s old entered as new. It also took stalled disks for a full Body. |
+| Ping during every backlog | Not built. It would drop messages that a mere burst has delayed. |
+| Hang up, since a broker keeps no such messages for a client that is away | Not built. Mosquitto then also keeps about a fifth as many of QoS 1. |
 
-**Cost.** The input cannot tell a full Body from disks that stall for 5 s under such a backlog. There, these messages used to come late, and are now dropped.
+**Cost.** Behind such a backlog, even a refusal of under 2 s costs these messages.
 
-**Test.** `TestMessagesOfQoS0ThatWaitedBehindARefusedBacklogNeverEnter`, which failed before. Its first draft failed with the fix too: its payloads were padded with spaces, which the input trims, so the Body never filled.
-
-**Still open.** An independent tester (a model) gave the Body a little room twice a second. No single wait then reaches 5 s, and a message that was 30 s old entered as new. `TestMessagesOfQoS0ThatWaitedWhileRoomTrickledInNeverEnter` is marked to fail.
-Pings during every backlog would date each message. That has not been tried, and it would also drop messages that a mere burst has delayed. One with the retain flag enters however late, since it is still its topic's state.
+**Tests.** `TestMessagesOfQoS0ThatWaitedBehindARefusedBacklogNeverEnter` and `TestMessagesOfQoS0ThatWaitedWhileRoomTrickledInNeverEnter`, which failed before. The first draft of the first failed with the fix too: its payloads were padded with spaces, which the input trims, so the Body never filled.

@@ -16,8 +16,15 @@ But a host that has just started does not know which topics never had a subscrib
 
 In `acf4dcaa` an output stored which topics had had a subscriber, and only those waited. That passed the power cut. But a tester (a model) had a subscriber leave a broker that was 20 s old, and a siren then waited 53 s behind its message. That was undone too.
 
-**Still open.** An unheard message is listed as a possible loss. The broker answers alike for a device that is slow and one that has gone, so a fix needs a wait that holds up no other topic. `TestAnOutputThatStartsJustAfterItsBrokerWaitsForSubscribers` is marked to fail.
+**The fix for first contact.** All three attempts failed for one reason: the wait held up other topics. An output whose topic is constant has no others.
+So it waits in the first minute of every contact, without asking whether the broker has restarted, and then lists a possible loss. The minute counts from the host's first output at that broker, since a standby's probe may be days old.
+It does so only at Mosquitto, which its probe recognises. Another broker's own rules may consume a message that it calls unheard, and would get it again at each attempt.
 
-**Cost.** One idle connection for each host and login.
+An ordered output cannot wait for one topic and pass another, so one with a computed topic still waits only after an outage that its host has seen.
 
-**Test.** `TestAnOutputThatHasYetToPublishNoticesItsBrokersRestart`, which failed before.
+**A trap.** A host probes after each attempt that is not done. At a broker that gives a login one connection, that probe ended the output's connection, which looked like a new outage, so the minute never ended. The probe now passes without connecting if the broker has just answered.
+
+**Cost.** One idle connection for each host and login. A constant topic that nobody reads holds up its own output for the first minute on each host, and a value with a shorter `expiry` then goes to `errors`.
+
+**Tests.** These failed before: `TestAnOutputThatHasYetToPublishNoticesItsBrokersRestart`, `TestAnOutputThatStartsJustAfterItsBrokerWaitsForSubscribers` and `TestAWaitingOutputKeepsItsConnectionAtABrokerThatGivesALoginOne`.
+`TestOnlyAnOutputWithOneTopicWaitsForSubscribersAtFirstContact` guards the limits.

@@ -8,11 +8,11 @@
 
 **What failed.** In `df7db87a` every setting noted every topic. A second tester (a model) used `"ignore"` with a new topic for each reply, and those notes filled a Body of 2 MiB after 43,000 messages.
 
-**Fix.** Those two settings note the first 4,096 topics that may have a retained message. MQTT 5 tells which those are, and at an older broker any may.
+In `3b4e5495` those two settings noted only the first 4,096 topics, which moved the bug to the next topic, and left it for any that had been quiet since an upgrade.
 
-**Cost.** That is a few hundred KB of state at most.
+**Fix.** The first replay after the edit is judged by the old setting, and fills the notes. The bookmark lists the filters that the input has had under `"ignore"`, until that replay is saved. A topic that the same edit adds is not among them, so its retained message counts.
+Under the two settings no note is begun, but one from before is kept true, so that an edit back hides no change.
 
-**Still open.** The edit still repeats the last message of a topic past that limit, or of one that has been quiet since the upgrade from `776ca872`.
-`TestAnEditOfWhichRetainedMessagesCountRepeatsNoneOfVeryMany` is marked to fail.
+**Cost.** After an edit from `"always"`, each retained message counts once more, as it would have at any connection. After one from `"ignore"`, a retained message that the input has never heard does not count until it changes.
 
-**Tests.** `TestAnEditOfWhichRetainedMessagesCountRepeatsNone`, whose four cases failed before, and `TestAnInputThatIgnoresReplaysDoesNotGrowWithItsTopics`, which failed under the first fix.
+**Tests.** `TestAnEditOfWhichRetainedMessagesCountRepeatsNoneOfVeryMany` and `TestAnInputThatIgnoresReplaysDoesNotGrowWithItsTopics`, which failed before, and `TestTheFirstReplayAfterAnEditIsJudgedByTheOldSetting`.

@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
+	"time"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // bookmarks implements component.Bookmarks, for a source that runs off the loop.
@@ -51,6 +54,33 @@ func (b bookmarks) MayHaveMissed(ctx context.Context, cause string) error {
 func (b bookmarks) Footprints(ctx context.Context, change record.Footprints) ([]record.Footprint, error) {
 	result, err := b.ask(ctx, record.Bookmark{Footprints: &change})
 	return result.Abandoned, err
+}
+
+// Refusals counts the times that the Body has refused the source's readings because it was full.
+func (b bookmarks) Refusals() uint64 { return b.source.refusals.Load() }
+
+// Since returns the Body's time, and the most that can have passed since an earlier one.
+func (b bookmarks) Since(ctx context.Context, earlier component.Stamp) (component.Stamp, time.Duration, error) {
+	var now component.Stamp
+	most, answered := time.Duration(math.MaxInt64), make(chan struct{})
+	b.post(func() {
+		if b.source.edges.stopped {
+			return
+		}
+		member := b.source.edges.Member
+		now = component.Stamp{Nanos: member.Time().UnixNano(), Epoch: int64(member.View().Plan.Epoch)}
+		at, sure := member.View().Clock.Earliest(view.Noted{At: earlier.Nanos, Epoch: uint64(earlier.Epoch)})
+		if sure {
+			most = time.Duration(now.Nanos - at)
+		}
+		close(answered)
+	})
+	select {
+	case <-ctx.Done():
+		return component.Stamp{}, 0, ctx.Err()
+	case <-answered:
+		return now, most, nil
+	}
 }
 
 func (b bookmarks) ask(ctx context.Context, mark record.Bookmark) (record.Result, error) {

@@ -3,6 +3,7 @@ package edge
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
@@ -44,6 +45,8 @@ type source struct {
 	givenUp  uint64
 	// kept has those of them that the device would give again. They get new numbers once the rest are decided.
 	kept []Reading
+	// refusals counts the attempts that a limit has refused. The device reads it, off the loop.
+	refusals atomic.Uint64
 
 	starting lane
 	exclusion
@@ -230,6 +233,7 @@ func (s *source) outOfPatience() bool {
 		s.giveUpAt = now + refusalPatience
 		return false
 	}
+	s.refusals.Add(1)
 	return now >= s.giveUpAt || s.edges.draining.Load()
 }
 

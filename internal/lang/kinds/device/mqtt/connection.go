@@ -26,7 +26,7 @@ type connection struct {
 	stalled chan struct{}
 	// toConfirm is signalled when there are acknowledgements to confirm.
 	toConfirm chan struct{}
-	// holdUps counts the long waits of its reader whose stale messages have yet to end.
+	// holdUps counts the waits of its reader for a full Body, whose stale messages have yet to end.
 	holdUps atomic.Int32
 
 	// acking is held while acknowledgements are sent, so that they keep their order. While withholding is set, they wait in withheld.
@@ -67,7 +67,7 @@ func (l *listening) newConnection() *connection {
 		listening: l, ready: make(chan struct{}), unsettled: make(chan struct{}, window), quiet: time.NewTimer(lull),
 		stalled: make(chan struct{}), toConfirm: make(chan struct{}, 1), unconfirmed: map[uint16]bool{},
 		held:    slices.Concat(l.session.Filters, without(l.filters, l.session.Filters)),
-		replays: replays{spoken: map[string]bool{}, replayed: map[string]int64{}, interrupted: l.session.Replaying},
+		replays: replays{spoken: map[string]bool{}, replayed: map[string]int64{}, interrupted: l.session.Replaying, ignored: l.session.Ignored},
 	}
 }
 
@@ -144,8 +144,12 @@ func (c *connection) serve() error {
 			err = mqttclient.ErrDropped
 		case <-c.quiet.C:
 			err = c.checkEnd()
+		case c.session.Sighted = <-c.sightings:
+			err = c.remember(c.filters)
 		case <-fetch.C:
-			if c.fetchRetained() != nil && c.client.Err() == nil && !c.isStalled() && c.ctx.Err() == nil {
+			if c.fetchRetained() == nil {
+				err = c.stopIgnoring()
+			} else if c.client.Err() == nil && !c.isStalled() && c.ctx.Err() == nil {
 				fetch.Reset(guestRetry)
 				err = c.marks.MayHaveMissed(c.ctx, mayMissRetained)
 			}
@@ -195,7 +199,7 @@ func (c *connection) receive(received mqttclient.Received, ack func()) {
 	if c.isStale(received) {
 		return
 	}
-	defer c.noteHoldUp(time.Now())
+	defer c.noteHoldUp(c.marks.Refusals())
 	admitted, taken := c.admit(received)
 	if admitted.first != nil {
 		admitted.first()
@@ -263,9 +267,11 @@ func (c *connection) admit(received mqttclient.Received) (a admission, taken boo
 		m = aside(copiedMessage, m)
 	case !wanted:
 		m = aside(strayMessage, m)
+	case !c.flagged && *m.Retained && c.wasIgnored(m):
+		m = aside(ignoredMessage, m)
 	}
 	a.overlaps, a.message = overlaps, m
-	return a, m.Notice == nil || received.QoS > 0
+	return a, m.Notice == nil || *m.Notice == ignoredMessage || received.QoS > 0
 }
 
 func (c *connection) acknowledge(number uint16, ack func()) {

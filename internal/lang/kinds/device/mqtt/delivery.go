@@ -54,6 +54,8 @@ const (
 	copiedMessage = "copied message"
 	// An overtaken message is a retained one whose topic has had a newer message.
 	overtakenMessage = "overtaken message"
+	// An ignored message is a retained one of the first replay since the input stopped ignoring those. It is only noted.
+	ignoredMessage = "ignored message"
 	// Only the numbers of these count.
 	versionMessage = "version message"
 	versionAsked   = "version asked"
@@ -124,6 +126,9 @@ func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) er
 	}
 	if device.OrZero(m.Notice) == strayMessage && m.Packet != nil && m.Topic != nil && !isReplay(ctx, m) {
 		ctx.Report(fmt.Sprintf("the message %.1000q came on %q, which the edited input no longer reads", m.Data(), *m.Topic))
+	}
+	if device.OrZero(m.Notice) == ignoredMessage {
+		s.noteMessage(ctx, m)
 	}
 	if m.Notice != nil {
 		return nil

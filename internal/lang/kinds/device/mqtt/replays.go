@@ -33,6 +33,8 @@ type replays struct {
 	replayed map[string]int64
 	// earlier are the filters for which the broker may still hold replays of earlier runs, until its queue has emptied.
 	earlier []string
+	// ignored is the session's Ignored, as the connection found it.
+	ignored []string
 	// interrupted is set if an earlier connection ended among its replays, and resent once this one has had a duplicate.
 	interrupted, resent bool
 }
@@ -75,6 +77,23 @@ func (c *connection) isFirstReplay(m device.Message) bool {
 // and must not make the next count twice at one that takes them all.
 func (c *connection) isLeftover(m device.Message) bool {
 	return !matches(c.asked, *m.Topic) || matches(c.earlier, *m.Topic) && (device.OrZero(m.Duplicate) || c.weighsReplays())
+}
+
+// wasIgnored reports whether a replay is judged by the setting from before an edit, which kept no notes of its topic.
+func (c *connection) wasIgnored(m device.Message) bool {
+	return c.weighsReplays() && matches(c.ignored, *m.Topic)
+}
+
+// stopIgnoring follows a whole replay, from which the Processor knows what is retained.
+func (c *connection) stopIgnoring() error {
+	if c.retained == "ignore" || c.session.Ignored == nil {
+		return nil
+	}
+	if err := c.save(device.Notice(caughtUp)); err != nil {
+		return err
+	}
+	c.session.Ignored = nil
+	return c.remember(c.filters)
 }
 
 // fetch is one reading of a broker's retained messages.
@@ -189,6 +208,8 @@ func (c *connection) offerFetched(m device.Message) {
 	c.mu.Unlock()
 	if overtaken {
 		m = aside(overtakenMessage, m)
+	} else if c.wasIgnored(m) {
+		m = aside(ignoredMessage, m)
 	}
 	if wanted {
 		c.offer(c.reader.Stamped(m), nil)

@@ -61,26 +61,11 @@ func (s *subscriber) replayed(ctx component.Context, m device.Message) bool {
 	if s.weighsReplays() {
 		return s.noteMessage(ctx, m)
 	}
-	if reserveNote(ctx, m) {
+	// Some topics are used only once, so no note is begun. One from before an edit stays true, for an edit back.
+	if _, noted := ctx.Load(topicKey(m)); noted {
 		s.noteMessage(ctx, m)
 	}
 	return s.retained == "ignore" && isReplay(ctx, m)
-}
-
-// spareNotes is how many topics an input remembers only in case an edit has it weigh replays.
-const spareNotes = 4096
-
-// reserveNote reports whether m's topic is to be one of those. Some topics are used only once, as for a reply.
-func reserveNote(ctx component.Context, m device.Message) bool {
-	if _, heard := ctx.Load(topicKey(m)); heard {
-		return true
-	}
-	notes, unretained := load(ctx, "spare notes"), load(ctx, "flagged") != 0 && !device.OrZero(m.Retained)
-	if unretained || notes == spareNotes {
-		return false
-	}
-	update(ctx, "spare notes", notes+1)
-	return true
 }
 
 // noteMessage remembers m for its topic, and reports whether it is an old replay. Replays come at each connection, so by default

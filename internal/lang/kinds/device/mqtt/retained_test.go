@@ -25,12 +25,16 @@ func replay(s *rig.Run) *rig.Run {
 
 func saveUntilReplay(s *rig.Run) *rig.Run {
 	for {
-		next := s.Next()
+		next := rig.Receive(s.T, s.Readings)
 		s.Keep(next)
+		m := device.Messages.Decode(next.Value)
+		if m.Notice != nil && *m.Notice != "ignored message" {
+			continue
+		}
 		// With live subscriptions, a replay is what a guest has fetched, which has no duplicate flag.
 		// Otherwise that flag marks an earlier replay, whose acknowledgement a move has cut off. It comes ahead of the queue.
 		_, live := s.State["flagged"]
-		if m := device.Messages.Decode(next.Value); *m.Retained && (m.Duplicate == nil || !live && !*m.Duplicate) {
+		if *m.Retained && (m.Duplicate == nil || !live && !*m.Duplicate) {
 			return s
 		}
 	}
@@ -351,9 +355,12 @@ func TestSteadyTrafficDoesNotHoldUpARetainedMessage(t *testing.T) {
 }
 
 // See journal/bugs/retained-edit-repeats.md.
-func TestAnEditOfWhichRetainedMessagesCountRepeatsNone(t *testing.T) {
+func TestTheFirstReplayAfterAnEditIsJudgedByTheOldSetting(t *testing.T) {
 	const input = `mqtt_in "it" { ; broker = %q ; topic = "a" ; type = int ; retained = %q ; }`
-	for before, after := range map[string]string{"ignore": "changed", "always": "first"} {
+	for before, c := range map[string]struct {
+		after string
+		want  []string
+	}{"ignore": {"changed", []string{"2"}}, "always": {"first", []string{"1", "2"}}} {
 		t.Run(before, func(t *testing.T) {
 			inBothVersions(t, func(t *testing.T, broker *testbroker.Broker, url string) {
 				s := rig.New(t, input, url, before).Start()
@@ -364,28 +371,61 @@ func TestAnEditOfWhichRetainedMessagesCountRepeatsNone(t *testing.T) {
 				broker.Publish("a", "1", true)
 				s.SaveUntil("1")
 				s.Stop()
-				s = s.Edited(input, url, after).Start()
+				s = s.Edited(input, url, c.after).Start()
 				s.Emitted = nil
-				s.SaveMessages(1)
+				s = replay(saveUntilReplay(s))
 				broker.Publish("a", "2", true)
 				s.SaveUntil("2")
-				rig.Equal(t, s.Emitted, "2")
+				rig.Equal(t, s.Emitted, c.want...)
 			})
 		})
 	}
 }
 
-// See journal/bugs/retained-edit-repeats.md.
+func TestAnEditOfWhichRetainedMessagesCountRepeatsNoneOfVeryMany(t *testing.T) {
+	t.Parallel()
+	const topics = 4097
+	inBothVersions(t, func(t *testing.T, broker *testbroker.Broker, url string) {
+		broker.Publish("a/0", "0", true)
+		s := rig.New(t, inputWithRetained, url, `"a/+"`, "ignore").Start()
+		s.Eventually("the subscription", func() bool {
+			broker.Publish("a/0", "0", false)
+			s.Save(len(s.Readings))
+			return len(s.Emitted) > 0
+		})
+		for first := 1; first < topics; first += 512 { // A longer burst would fill the connection.
+			broker.BurstOf(4, "a/%d", first, first+511)
+			s.SaveUntil(fmt.Sprint(first + 511))
+		}
+		s.Stop()
+		broker.Publish("added", "-1", true)
+		s = s.Edited(inputWithRetained, url, `"a/+", "added"`, "changed").Start()
+		s.Emitted = nil
+		s.Eventually("the first replay", func() bool {
+			s.Save(len(s.Readings))
+			mark, _ := s.Bookmark(t.Context())
+			return slices.Contains(s.Emitted, "-1") && !strings.Contains(mark, "Ignored")
+		})
+		s.Stop()
+		broker.PublishAtQoS0("a/7", "-2", true)
+		broker.PublishAtQoS0("added", "-3", true)
+		broker.Publish("elsewhere", "", false)
+		s = s.Start()
+		s.SaveUntil("-3")
+		rig.Equal(t, s.Emitted, "-1", "-2", "-3")
+	})
+}
+
 func TestAnInputThatIgnoresReplaysDoesNotGrowWithItsTopics(t *testing.T) {
 	t.Parallel()
-	for flagged, most := range []int{2*4096 + 5, 5} { // At an old broker, a topic takes two keys.
+	for flagged := range 2 {
 		r := rig.New(t, `mqtt_in "it" { ; broker = "mqtt://hub.example" ; topic = "reply/+" ; retained = "ignore" ; }`)
 		r.State["flagged"] = component.Int(int64(flagged))
 		for n := range 6000 {
 			r.Hear(`{"payload":"done","topic":"reply/%d","duplicate":false}`, n)
 		}
-		if len(r.Emitted) != 6000 || len(r.State) > most {
-			t.Errorf("%d messages left %d keys, where %d are allowed", len(r.Emitted), len(r.State), most)
+		if len(r.Emitted) != 6000 || len(r.State) > 5 {
+			t.Errorf("%d messages left %d keys", len(r.Emitted), len(r.State))
 		}
 	}
 }

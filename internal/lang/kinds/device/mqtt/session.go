@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/hearthnet/bodyline/component"
 )
 
 // session is an input's bookmark, which alone says what the broker has for it. An input that a deploy has put back has none.
@@ -28,6 +30,10 @@ type session struct {
 	Turns int `json:",omitempty"`
 	// Replaying is set while it may hold retained messages that a plain subscription has brought.
 	Replaying bool `json:",omitempty"`
+	// Ignored are the filters whose retained messages the input has ignored, and so knows nothing of.
+	Ignored []string `json:",omitempty"`
+	// Sighted is the Body's time before the last uptime of the broker. Any restart before that has been reported.
+	Sighted component.Stamp `json:",omitzero"`
 }
 
 type options string
@@ -59,7 +65,7 @@ func (l *listening) resume() (*connection, error) {
 	}
 	begins := json.Unmarshal([]byte(mark), &l.session) != nil
 	l.wasInGroup = sharesAny(l.session.Filters)
-	if l.bookmark = mark; begins {
+	if l.bookmark, l.isFirstRun = mark, begins; begins {
 		l.beginSession()
 	} else if err := l.marks.MayHaveMissed(l.ctx, mayMissAway); err != nil {
 		return nil, err
@@ -122,6 +128,9 @@ func (l *listening) remember(filters []string) error {
 	former := without(slices.Concat(l.session.Former, l.session.Filters), filters)
 	l.session.Broker, l.session.Filters, l.session.Former = l.url.String(), filters, former[max(0, len(former)-maxFormer):]
 	l.session.Keeper = l.site.Body()
+	if l.retained == "ignore" {
+		l.session.Ignored = l.filters
+	}
 	mark, _ := json.Marshal(l.session) // it has only text
 	if string(mark) == l.bookmark {
 		return nil

@@ -1,20 +1,14 @@
 package mqtt
 
-import (
-	"time"
+import "github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt/mqttclient"
 
-	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt/mqttclient"
-)
-
-// An input that cannot save, as in a full Body, stops reading, and messages then wait in its connection.
+// An input that a full Body refuses stops reading, and messages then wait in its connection.
 // Those with QoS 0 are dropped, as in an absence. They have no time of their own, and would enter as new.
 
-// longestHoldUp is more than any recovery should take.
-const longestHoldUp = 5 * time.Second
-
-// noteHoldUp follows each message. If that held the rest up for too long, all that the broker has sent so far is stale.
-func (c *connection) noteHoldUp(began time.Time) {
-	if time.Since(began) <= longestHoldUp {
+// noteHoldUp follows each message, with the refusals from before it. If the Body was full while that message
+// held the rest up, all that the broker has sent so far is stale.
+func (c *connection) noteHoldUp(refusals uint64) {
+	if c.marks.Refusals() == refusals {
 		return
 	}
 	c.holdUps.Add(1)

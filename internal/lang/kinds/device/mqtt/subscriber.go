@@ -103,18 +103,30 @@ func (s *subscriber) Probe(site component.Site) error {
 	return first.Err()
 }
 
+// body is the Site that a source has in a Body.
+type body interface {
+	component.Bookmarks
+	// Since returns the Body's time, and the most that can have passed since an earlier one.
+	Since(ctx context.Context, earlier component.Stamp) (now component.Stamp, most time.Duration, err error)
+	// Refusals counts the times that the Body has refused the source's readings because it was full.
+	Refusals() uint64
+}
+
 // listening is one run of a subscriber.
 type listening struct {
 	*subscriber
 	ctx   context.Context
 	offer func(component.Value, func(bool))
-	marks component.Bookmarks
+	marks body
 	site  component.Site
 	// session is what the broker has for the input, and bookmark is the text under which it was last saved.
 	session  session
 	bookmark string
 	// numbered is set if the broker's drops show as gaps in its packet numbers.
 	numbered bool
+	// isFirstRun is set if the input had no session before. sightings has the next Sighted of the bookmark.
+	isFirstRun bool
+	sightings  chan component.Stamp
 	// hasReplayed is set once the broker's retained messages have been offered.
 	hasReplayed bool
 	// hasJoined is set once the session may be a member of the input's shared subscriptions.
@@ -124,19 +136,19 @@ type listening struct {
 }
 
 func (s *subscriber) Run(ctx context.Context, site component.Site, offer func(component.Value, func(bool))) error {
-	marks, ok := site.(component.Bookmarks)
+	marks, ok := site.(body)
 	if !ok {
 		return errors.New("mqtt_in runs only in a Body")
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	l := &listening{subscriber: s, ctx: ctx, offer: offer, marks: marks, site: site}
+	l := &listening{subscriber: s, ctx: ctx, offer: offer, marks: marks, site: site, sightings: make(chan component.Stamp, 1)}
 	c, err := l.resume()
 	if err != nil {
 		return err
 	}
 	defer l.leaveGroups()
-	watchUptime := sync.OnceFunc(func() { go l.watchUptime() })
+	watchUptime := sync.OnceFunc(func() { go l.watchUptime(l.session.Sighted) })
 	for {
 		if err = c.begin(); err == nil {
 			if l.numbered {

@@ -18,6 +18,7 @@ const (
 	mayMissHeldUp   = "it could not save for a while, and dropped any messages with QoS 0 that had waited meanwhile"
 	mayMissAny      = "its broker does not tell what it drops or which messages it repeats; Mosquitto does, if the input may read " + versionTopic
 	mayMissCrash    = "its broker does not tell when it has crashed; Mosquitto does, if the input may read " + uptimeTopic
+	mayMissRestart  = "its broker may have restarted while the input was away; if that was a crash, what it took after it last saved is lost"
 	mayMissRetained = "it could not read its broker's retained messages, and tries again each minute"
 	mayMissOverlap  = "an edit took out an overlapping topic, and until its queue had emptied, a few drops by its broker looked like copies that it had spared"
 	mayMissOrphan   = "it could not end an abandoned session at another broker, which may go on taking turns in a shared subscription there"

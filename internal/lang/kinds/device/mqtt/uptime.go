@@ -14,6 +14,7 @@ import (
 )
 
 // This file notices a restart after which the broker still had the session. Nothing tells whether its copy was the latest.
+// A restart that the uptimes prove goes to errors. One that they do not rule out is listed as a possible loss.
 
 const (
 	// Mosquitto publishes on uptimeTopic every 10 s, by default. The retained one is awaited for uptimeWait.
@@ -25,11 +26,13 @@ const (
 	timelyUptime = 3 * time.Second
 	// restartMargin covers the whole seconds of an uptime, and small steps of the Body's time.
 	restartMargin = 3 * time.Second
+	// Two clocks differ by at most one part in driftShare.
+	driftShare = 5000
 )
 
 // watchUptime tells the Processor for how long the broker has run: first by its retained message, which
 // is of an unknown age, and then by live ones, until one is timely.
-func (l *listening) watchUptime() {
+func (l *listening) watchUptime(sighted component.Stamp) {
 	ctx, cancel := context.WithCancel(l.ctx)
 	defer cancel()
 	untold := time.AfterFunc(uptimeWait, func() { _ = l.marks.MayHaveMissed(l.ctx, mayMissCrash) }) // it fails only if the run is over
@@ -60,6 +63,7 @@ func (l *listening) watchUptime() {
 			case u := <-uptimes:
 				untold.Stop()
 				if probe = time.Tick(uptimeProbe); l.tellUptime(u.Message, u.after) {
+					l.ruleOutRestart(sighted, u.Message, u.after)
 					cancel()
 				}
 			case <-probe:
@@ -80,9 +84,25 @@ func (l *listening) tellUptime(m *mqttclient.Message, after time.Time) bool {
 	if uptime.Retained = &m.Retain; l.save(uptime) != nil || m.Retain {
 		return false
 	}
-	age := max(time.Since(after), time.Since(after.Round(0))) // only the calendar counts a machine's sleep
+	age := ageOf(after)
 	l.offer(l.reader.Stamped(noticeOf(uptimeAge, strconv.FormatInt(age.Milliseconds(), 10))), nil)
 	return age <= timelyUptime
+}
+
+// ageOf asks the calendar too, since only that counts a machine's sleep.
+func ageOf(at time.Time) time.Duration { return max(time.Since(at), time.Since(at.Round(0))) }
+
+// ruleOutRestart lists a possible loss unless the broker has run since it was last sighted. Only then is it sighted anew.
+func (l *listening) ruleOutRestart(sighted component.Stamp, m *mqttclient.Message, after time.Time) {
+	now, absence, err := l.marks.Since(l.ctx, sighted)
+	now.Nanos -= ageOf(after).Nanoseconds()
+	uptime, _ := parseUptime(string(m.Payload)) // One that cannot be read rules nothing out.
+	if err == nil && !l.isFirstRun && uptime-restartMargin-uptime/driftShare < absence {
+		err = l.marks.MayHaveMissed(l.ctx, mayMissRestart)
+	}
+	if err == nil { // or else the run is over
+		l.sightings <- now
+	}
 }
 
 func parseUptime(text string) (uptime time.Duration, ok bool) {
@@ -111,7 +131,7 @@ func (s *subscriber) checkUptime(ctx component.Context, m device.Message) {
 		return
 	}
 	age, started, earlier := time.Duration(milliseconds)*time.Millisecond, loadTime(ctx, "seems started"), loadTime(ctx, "started")
-	drift := ctx.Now().Sub(earlier) / 5000
+	drift := ctx.Now().Sub(earlier) / driftShare
 	restarted := load(ctx, "started") != 0 && started.Sub(earlier) > age+restartMargin+drift
 	if restarted {
 		ctx.Report(fmt.Sprintf("%s has restarted: unless it was stopped cleanly, any messages that it took for the input after it last saved are lost", s.url))

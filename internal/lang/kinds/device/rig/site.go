@@ -4,6 +4,9 @@ import (
 	"context"
 	"strings"
 	"sync"
+	"time"
+
+	"github.com/hearthnet/bodyline/component"
 )
 
 // bookmarks holds the bookmark of each rig's Body, which is its test.
@@ -43,4 +46,11 @@ func (r *Rig) HasMissed(words string) (found bool) {
 
 func (r *Rig) BeforeUpgrade(context.Context) (body, name string, err error) {
 	return r.T.Name(), "it", nil
+}
+
+func (r *Rig) Refusals() uint64 { return 0 }
+
+func (r *Rig) Since(_ context.Context, earlier component.Stamp) (component.Stamp, time.Duration, error) {
+	now := time.Now()
+	return component.Stamp{Nanos: now.UnixNano(), Epoch: 1}, now.Sub(time.Unix(0, earlier.Nanos)), nil
 }
