@@ -31,11 +31,9 @@ Aedes answers pings while it is still sending its queue. So at a broker other th
 ## Sessions of format 3
 
 Mosquitto 2.0 keeps a subscription's options when it is renewed, so each must be ended once. Messages between the end and the new subscription would be lost without a gap in the numbers.
-So a shared subscription, in a group of one, stands in meanwhile. To the input that is two ordinary edits between overlapping filters. If the broker refuses it, the input subscribes anew and lists a possible loss.
-Before that it takes one last plain replay, from which it learns what is retained.
+So the input lists a possible loss. Before that it takes one last plain replay, from which it learns what is retained.
 
-`TestEqualPulsesAllCountThroughAnUpgradeAndEditsOfOverlappingTopics` publishes equal messages about every millisecond through this change and five edits, and counts them all.
-It passes on Mosquitto 2.0.11, 2.0.20 and 2.1.4. An upgrade from `5e5ee99` on a real host was also run against mochi-mqtt 2.7.9.
+Up to `3b4e5495` a shared subscription, in a group of one, stood in meanwhile. That lost none of a pulse every millisecond, on Mosquitto 2.0.11, 2.0.20 and 2.1.4. It went when [overlapping subscriptions](mqtt-no-overlaps.md) did.
 
 ## Cost
 

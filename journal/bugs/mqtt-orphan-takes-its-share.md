@@ -6,7 +6,7 @@
 
 **Cause.** Nothing ended the removed input's session, and its name went with the bookmark. Mosquitto gave it every second message for seven days.
 
-**Fix.** From version 5, an input notes its session in the ledger before it joins a group. Such a *footprint* is abandoned once no bookmark names it. An input with a shared filter ends all abandoned sessions before it subscribes, and again after its run, which frees the group's other members when it is removed.
+**The first fix,** which is in `3b4e5495`. In version 5, an input notes its session in the ledger before it joins a group. Such a *footprint* is abandoned once no bookmark names it. An input with a shared filter ends all abandoned sessions before it subscribes, and again after its run, which frees the group's other members when it is removed.
 
 | Option | Why not, on paper |
 |---|---|
@@ -19,13 +19,16 @@ A footprint now has the login that made it, with the names of its secrets. So th
 It tries a broker that is away each second for ten minutes, as does the last run of a removed input. It then lists a possible loss and forgets the login, since a retired broker's address may go to another.
 That change at first dropped the stopped run's further looks. A tester (a model) then left a session behind by giving an input a wrong address and removing it 3 s later, so they are back.
 
-**Still open.** If a removed input's host dies before it has ended the session, that stays until some input with a shared filter starts. No component is left that could do it, so it needs a duty of the leader's, which has not been built.
-`TestARemovedInputLeavesItsGroupThoughItsOldRunCouldNot` is marked to fail. A session that was abandoned before version 5 has no footprint, and stays until it expires.
-A session also stays if its input is removed while the broker is away, keeps an address that never answers, or is edited again before the old broker is back.
-It stays as well if the host dies just after it has looked for the session at the new broker. That look makes an empty session there, which the next run takes for the old one.
-`TestAMovedInputLeavesItsGroupThoughItsOldRunCouldNot` failed once, probably by killing its host at that moment. It now always kills it earlier, and `TestAMovedInputLeavesItsGroupThoughItsHostDiedAtTheNewBrokersDoor`, which is marked to fail, plays the other case.
-What the old broker gives a session before it is ended goes with it.
+**What that left.** The session stayed if a removed input's host died before it had ended it, if the broker was away, if the input kept an address that never answered, or if it was edited again before the old broker was back.
+It stayed too if the host died just after it had looked for the session at the new broker. That look made an empty session there, which the next run took for the old one. And what a broker gave a session before it was ended went with it.
 
-**Cost.** Two more records for each run of such an input. The ledger keeps the latest 256 footprints. A login of over 6 KiB, as with a bundle of authorities, is not kept, so only an input at the old broker ends that session.
+**Fix.** A shared subscription is refused at an outside broker. People use one so that a second client takes over from the first, and a Body does that by itself. An abandoned ordinary session takes nothing from anyone.
+The Body's own broker keeps them, since there the session ends in the deploy's own record.
 
-**Tests.** `TestAnInputThatIsPutBackSharesNothingWithItsOldSession`, `TestARemovedInputLeavesItsGroup`, `TestAnInputThatMovesToAnotherBrokerLeavesItsGroup` and `TestAMovedInputLeavesItsGroupThoughItsOldRunCouldNot`, which failed before.
+| Option | Why not, on paper |
+|---|---|
+| Have the leader end abandoned sessions | It would need the input's network, secrets and allowances, and a broker that is away would still hand out turns meanwhile. |
+
+**Cost.** A Body can no longer split a topic's messages with other clients of an outside broker. A session that was abandoned before the upgrade stays until it expires. The judge still reads the footprints of version 5, and nothing writes one.
+
+**Tests.** `TestOnlyAnOutsideBrokerRefusesSharedAndPartlyOverlappingTopics`, which failed before, and `TestAnInputLeavesItsGroupOnceItsPrefixIsDropped`.

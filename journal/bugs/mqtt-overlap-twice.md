@@ -28,3 +28,5 @@ There a twin that skips no packet number is now a copy, at a broker that is know
 
 **A later loss.** The upgrade's test once counted 587 of 588 equal pulses on a loaded machine, and then passed 650 times. By reading, a pause in the publisher was enough: the last message before the renewal had no identifiers,
 the next had only identifiers, and by then the stand-ins had raised the number of possible copies, so the two passed for one run. The renewal now ends the run. `TestAnEqualMessageAfterTheRenewalOfSubscriptionsIsNew` publishes at that very step, and failed before.
+
+**Since then** such topics [are refused](../mqtt-no-overlaps.md), and this code and its tests are gone. They are in `3b4e5495`.

@@ -13,6 +13,4 @@ version 5, for its window.
 
 **Cost.** One more connection at such an edit.
 
-**Since then** the input stays in version 5, and [drops the copies itself](mqtt-overlap-twice.md).
-
-**Test.** `TestChangingOverlappingFiltersLosesAndRepeatsNothing`, which failed before.
+**Since then** the input first [dropped the copies itself](mqtt-overlap-twice.md), and now [ends the old filter first](../mqtt-no-overlaps.md) again, but asks, and lists the gap.

@@ -1,12 +1,7 @@
 package record
 
-import "github.com/hearthnet/bodyline/internal/core/version"
-
-// FootprintsSince is the first version that keeps footprints.
-const FootprintsSince version.Number = 5
-
 // Footprint is something that a source has set up on a server, and that must be undone once the source is gone.
-// It is abandoned when no bookmark contains its Key.
+// It is abandoned when no bookmark contains its Key. Only version 5 wrote these, and its records keep their meaning.
 type Footprint struct {
 	Key string `json:"key"`
 	// Server has it under the name ID.

@@ -50,12 +50,6 @@ func (b bookmarks) MayHaveMissed(ctx context.Context, cause string) error {
 	return err
 }
 
-// Footprints returns the abandoned ones, also after the tenure. A Body whose version keeps none has none.
-func (b bookmarks) Footprints(ctx context.Context, change record.Footprints) ([]record.Footprint, error) {
-	result, err := b.ask(ctx, record.Bookmark{Footprints: &change})
-	return result.Abandoned, err
-}
-
 // Refusals counts the times that the Body has refused the source's readings because it was full.
 func (b bookmarks) Refusals() uint64 { return b.source.refusals.Load() }
 
@@ -92,10 +86,6 @@ func (b bookmarks) ask(ctx context.Context, mark record.Bookmark) (record.Result
 	var submit func()
 	submit = func() {
 		if s.edges.stopped || ctx.Err() != nil {
-			return
-		}
-		if mark.Footprints != nil && s.edges.Member.View().Version < record.FootprintsSince {
-			close(answered)
 			return
 		}
 		s.edges.Member.Submit(record.Command{Bookmark: &mark}, func(r record.Result, err *body.Error) {

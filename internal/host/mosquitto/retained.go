@@ -62,9 +62,9 @@ func read(ctx context.Context, options mqttclient.Options, filters []string, tak
 		}
 		return readEagerly(conn), nil
 	}
-	options.Receive = func(m mqttclient.Received, _ func()) {
+	options.Receive = func(m *mqttclient.Message, _ func()) {
 		if m.Retain {
-			take(m.Message)
+			take(m)
 			select {
 			case heard <- struct{}{}:
 			default:

@@ -77,6 +77,25 @@ func Covers(a, b string) bool {
 	return true
 }
 
+// Join returns the narrowest filter that covers both a and b, which overlap and are not shared.
+func Join(a, b string) string {
+	levelA, restA, moreA := strings.Cut(a, "/")
+	levelB, restB, moreB := strings.Cut(b, "/")
+	switch {
+	case levelA == "#" || levelB == "#":
+		return "#"
+	case levelA != levelB:
+		levelA = "+"
+	}
+	switch {
+	case moreA && moreB:
+		return levelA + "/" + Join(restA, restB)
+	case moreA || moreB:
+		return levelA + "/#"
+	}
+	return levelA
+}
+
 // Shared reports whether a filter names a group of clients, of which only one gets each message.
 func Shared(filter string) bool { return Unshared(filter) != filter }
 

@@ -18,7 +18,7 @@ func TestOverlap(t *testing.T) {
 	}
 }
 
-func TestCoversAgreesWithEveryShortTopic(t *testing.T) {
+func TestCoversAndJoinAgreeWithEveryShortTopic(t *testing.T) {
 	spell := func(depth int, levels ...string) []string {
 		all := slices.Clone(levels)
 		for i := 0; strings.Count(all[i], "/") < depth-1; i++ {
@@ -35,6 +35,9 @@ func TestCoversAgreesWithEveryShortTopic(t *testing.T) {
 			// These two match the same topics, and only one may count as the wider.
 			if want = want && (wide != "+/#" || narrow != "#"); Covers(wide, narrow) != want {
 				t.Errorf("%q covers %q: want %v", wide, narrow, want)
+			}
+			if both := Join(wide, narrow); Overlap(wide, narrow) && (!ValidFilter(both) || !Covers(both, wide) || !Covers(both, narrow)) {
+				t.Errorf("%q does not cover both %q and %q", both, wide, narrow)
 			}
 		}
 	}

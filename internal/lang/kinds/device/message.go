@@ -27,7 +27,7 @@ type Message struct {
 	Retained  *bool
 	Packet    *int
 	Duplicate *bool
-	// Spared counts the packet numbers after this one that the broker may have spent on copies that it did not send.
+	// Spared is no longer set or read. It is part of the saved type.
 	Spared *int
 	// Failure says why a sensor has no reading.
 	Failure *string

@@ -26,19 +26,6 @@ type Trust struct {
 	certificateSecret string
 }
 
-// TrustParts is a Trust in a form that can be stored.
-type TrustParts [4]string
-
-// Parts has no secret's value.
-func (t Trust) Parts() TrustParts {
-	return TrustParts{t.pin, t.authority, t.serverName, t.certificateSecret}
-}
-
-// Trust undoes Parts.
-func (p TrustParts) Trust() Trust {
-	return Trust{pin: p[0], authority: p[1], serverName: p[2], certificateSecret: p[3]}
-}
-
 // TrustAttributes are the attributes behind a Trust, as fields of a constant that many blocks share.
 type TrustAttributes struct {
 	Pin               *string

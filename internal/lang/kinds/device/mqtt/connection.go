@@ -1,7 +1,6 @@
 package mqtt
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,8 +35,8 @@ type connection struct {
 
 	// mu guards the rest, which the client's reader uses.
 	mu sync.Mutex
-	// held are the filters by which messages are taken to have been queued, oldest first.
-	held []string
+	// doubling is that of the session, until its queue has emptied.
+	doubling []string
 	// queued are the filters that the session had before this connection, and asked those that this run has subscribed to.
 	queued, asked []string
 	// flagged is set if the subscriptions are live ones.
@@ -51,11 +50,6 @@ type connection struct {
 	// atArrival, if set, is called before the next numbered message.
 	atArrival func()
 	gauge     gauge
-	// runs has one for each QoS.
-	runs [2]run
-	// skips is set once the broker has skipped the numbers of copies. afterSkip is the next number if it has just done so.
-	skips     bool
-	afterSkip int
 	numbering
 	replays
 	// unconfirmed has the numbers of the messages whose acknowledgements the broker is not yet known to have read.
@@ -66,8 +60,8 @@ func (l *listening) newConnection() *connection {
 	return &connection{
 		listening: l, ready: make(chan struct{}), unsettled: make(chan struct{}, window), quiet: time.NewTimer(lull),
 		stalled: make(chan struct{}), toConfirm: make(chan struct{}, 1), unconfirmed: map[uint16]bool{},
-		held:    slices.Concat(l.session.Filters, without(l.filters, l.session.Filters)),
-		replays: replays{spoken: map[string]bool{}, replayed: map[string]int64{}, interrupted: l.session.Replaying, ignored: l.session.Ignored},
+		doubling: l.session.Doubling,
+		replays:  replays{spoken: map[string]bool{}, replayed: map[string]int64{}, interrupted: l.session.Replaying, ignored: l.session.Ignored},
 	}
 }
 
@@ -75,7 +69,6 @@ func (l *listening) newConnection() *connection {
 func (c *connection) attach() (err error) {
 	c.client, err = c.connect(c.ctx, c.site, mqttclient.Options{
 		ID: c.session.clientID(), Session: sessionLife, Window: window, Lossy: c.numbered, Receive: c.receive, MaxPayload: device.MaxPayload,
-		ExpectsVersion5: c.needsIdentifiers(),
 	})
 	return err
 }
@@ -190,7 +183,7 @@ func (l *listening) pause(d time.Duration) {
 	}
 }
 
-func (c *connection) receive(received mqttclient.Received, ack func()) {
+func (c *connection) receive(received *mqttclient.Message, ack func()) {
 	select {
 	case <-c.ready:
 	case <-c.ctx.Done():
@@ -206,9 +199,6 @@ func (c *connection) receive(received mqttclient.Received, ack func()) {
 	}
 	if !taken || c.ctx.Err() != nil {
 		return
-	}
-	if admitted.overlaps != nil {
-		c.offer(c.reader.Stamped(*admitted.overlaps), nil)
 	}
 	m := admitted.message
 	if received.QoS == 0 {
@@ -233,36 +223,34 @@ func (c *connection) receive(received mqttclient.Received, ack func()) {
 
 // admission is a message as it is to be saved, and what must go before it. Offers can block, so they are made without mu.
 type admission struct {
-	first    func()
-	overlaps *device.Message
-	message  device.Message
+	first   func()
+	message device.Message
 }
 
 // admit returns what is to be saved of a message, if anything.
-func (c *connection) admit(received mqttclient.Received) (a admission, taken bool) {
+func (c *connection) admit(received *mqttclient.Message) (a admission, taken bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.watchForBursts(&c.gauge, received.Message)
+	c.watchForBursts(&c.gauge, received)
 	if received.QoS > 0 || c.gauge.bytes >= burstBytes {
 		c.heard = c.heard || received.Topic != versionTopic
 		c.quiet.Reset(lull)
 	}
 	m := device.NewMessage(received.Payload)
 	m.Topic, m.Retained, m.Duplicate = &received.Topic, &received.Retain, &received.Duplicate
-	overlaps, spared := c.sortCopies(received, m)
 	if received.QoS > 0 {
-		if c.numbered && !c.follows(received, spared) {
+		if c.numbered && !c.follows(received) {
 			return a, false
 		}
-		if m.Packet = new(int(received.PacketID)); spared > 0 {
-			m.Spared = new(spared)
-		}
+		m.Packet = new(int(received.PacketID))
 		c.arrivals++
 		a.first, c.atArrival = c.atArrival, nil
 	}
 	switch wanted := matches(c.filters, received.Topic); {
 	case !wanted && received.Topic == versionTopic:
-		m = device.Message{Notice: new(versionMessage), Packet: m.Packet, Spared: m.Spared, Duplicate: m.Duplicate}
+		m = device.Message{Notice: new(versionMessage), Packet: m.Packet, Duplicate: m.Duplicate}
+	case countMatches(c.doubling, received.Topic) > 1 && (c.flagged || !received.Retain):
+		m = aside(doubledMessage, m)
 	case !c.sortRetained(&m):
 		m = aside(copiedMessage, m)
 	case !wanted:
@@ -270,8 +258,8 @@ func (c *connection) admit(received mqttclient.Received) (a admission, taken boo
 	case !c.flagged && *m.Retained && c.wasIgnored(m):
 		m = aside(ignoredMessage, m)
 	}
-	a.overlaps, a.message = overlaps, m
-	return a, m.Notice == nil || *m.Notice == ignoredMessage || received.QoS > 0
+	a.message = m
+	return a, m.Notice == nil || *m.Notice == ignoredMessage || *m.Notice == doubledMessage || received.QoS > 0
 }
 
 func (c *connection) acknowledge(number uint16, ack func()) {

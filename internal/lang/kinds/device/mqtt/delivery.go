@@ -43,11 +43,8 @@ const (
 	// These are for a broker whose drops are not numbered.
 	acksConfirmed = "acknowledgements confirmed"
 	queueEmptied  = "queue emptied"
-	// These tell copies for overlapping filters from equal messages.
-	nextOverlaps = "next overlaps"
-	runsEnded    = "runs ended"
-	// This quotes a message that counts, though it may be such a copy.
-	mayBeDoubled = "may be doubled"
+	// A doubled message matched two overlapping filters of an earlier release, and may be a copy.
+	doubledMessage = "doubled message"
 	// A stray message has a topic that an edit has dropped. The new program was not written for it.
 	strayMessage = "stray message"
 	// A copied message is a retained one that the broker has already sent, for another subscription.
@@ -98,12 +95,6 @@ func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) er
 		ctx.Store("flagged", value.Int(1))
 	case flagsOnReplays:
 		ctx.Delete("flagged")
-	case nextOverlaps:
-		noteOverlap(ctx, m)
-	case runsEnded:
-		endRuns(ctx)
-	case mayBeDoubled:
-		ctx.Report("the message " + m.Payload + " came twice during an edit between overlapping topics, and counts twice; MQTT 3.1.1 does not tell whether the second was a copy")
 	case overtakenMessage:
 		noteOvertaken(ctx, m)
 	case acksConfirmed:
@@ -117,18 +108,18 @@ func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) er
 		ctx.Delete("waited")
 		ctx.Delete("last")
 	}
-	var subscription int64
-	if cameOnSession(m) {
-		subscription = takeSubscription(ctx)
-	}
-	if m.Packet != nil && !s.isNew(ctx, m) || subscription != 0 && isCopy(ctx, m, subscription) {
+	if m.Packet != nil && !s.isNew(ctx, m) {
 		return nil
 	}
 	if device.OrZero(m.Notice) == strayMessage && m.Packet != nil && m.Topic != nil && !isReplay(ctx, m) {
 		ctx.Report(fmt.Sprintf("the message %.1000q came on %q, which the edited input no longer reads", m.Data(), *m.Topic))
 	}
-	if device.OrZero(m.Notice) == ignoredMessage {
+	switch device.OrZero(m.Notice) {
+	case ignoredMessage:
 		s.noteMessage(ctx, m)
+	case doubledMessage:
+		ctx.Report(fmt.Sprintf("the message %.1000q on %q is not delivered, since it was queued for two overlapping topics and may be a copy",
+			m.Data(), device.OrZero(m.Topic)))
 	}
 	if m.Notice != nil {
 		return nil
@@ -153,7 +144,6 @@ func (s *subscriber) Process(ctx component.Context, _ int, v component.Value) er
 
 // noteConnection begins a run. Its notice lists the filters for which the broker queues messages.
 func noteConnection(ctx component.Context, notice device.Message) {
-	takeSubscription(ctx) // Its message was not saved.
 	ctx.Store("connected at", value.Int(load(ctx, "count")))
 	if filters := fingerprint("", notice); load(ctx, "filters") != filters || notice.Payload == "" {
 		queued := update(ctx, "filters", filters) != fingerprint("", device.Message{})
@@ -174,7 +164,6 @@ func beginSession(ctx component.Context) {
 // stepBack follows a broker that gives out some numbers again. Only the receipts of what it has repeated
 // still match, since its copy has those messages until it next saves.
 func stepBack(ctx component.Context) {
-	endRuns(ctx)
 	noteBreak(ctx)
 	ctx.Store("session", value.Int(load(ctx, "session")+1))
 	ctx.Store("steps back", value.Int(load(ctx, "steps back")+1))
@@ -236,8 +225,8 @@ func (s *subscriber) isNew(ctx component.Context, m device.Message) bool {
 	packet, version := *m.Packet, device.OrZero(m.Notice) == versionMessage
 	receipt, count, waited, whole := load(ctx, receiptKey(packet)), load(ctx, "count"), load(ctx, "waited"), printOf(ctx, m)
 	// The twin of a lap ago would follow on from the last number.
-	last, spared := lastPacket(ctx)
-	leaps, follows := last != 0 && gapAfter(last, packet) > recentPackets, last != 0 && gapAfter(last, packet) <= spared
+	last := lastPacket(ctx)
+	leaps, follows := last != 0 && gapAfter(last, packet) > recentPackets, last != 0 && gapAfter(last, packet) == 0
 	repeated := func() int64 {
 		about := fmt.Sprintf("repeated %d %d %q", load(ctx, "session")-load(ctx, "steps back"), packet, device.OrZero(m.Topic))
 		return fingerprint(about, m)&^(waitedBit|arrivals) | receipt&(waitedBit|arrivals)
@@ -317,7 +306,7 @@ const wentBack = "has gone back to an older copy of this input's session"
 // before, and that under "asked" counts the input's own messages that are on their way, or among those dropped.
 func (s *subscriber) checkNumber(ctx component.Context, m device.Message) {
 	packet, version := *m.Packet, device.OrZero(m.Notice) == versionMessage
-	last, spared := lastPacket(ctx)
+	last := lastPacket(ctx)
 	gap := gapAfter(last, packet)
 	back := gap >= packetNumbers-recentPackets
 	asked := int(load(ctx, "asked"))
@@ -326,9 +315,9 @@ func (s *subscriber) checkNumber(ctx component.Context, m device.Message) {
 		ctx.Store("asked", value.Int(int64(asked)))
 	}
 	// The numbers wrap, so a gap gives only the least count.
-	lost := max(gap-spared-asked, 1)
+	lost := max(gap-asked, 1)
 	switch {
-	case last == 0 || gap <= spared:
+	case last == 0 || gap == 0:
 	case back && device.OrZero(m.Duplicate) && load(ctx, "waited") != 0:
 		return // it was sent before those that are known
 	case packet == 1 && version:
@@ -341,11 +330,7 @@ func (s *subscriber) checkNumber(ctx component.Context, m device.Message) {
 		s.reportStepBack(ctx)
 		stepBack(ctx)
 	default:
-		count := fmt.Sprintf("at least %d messages are lost", lost)
-		if s.overlapping {
-			count = fmt.Sprintf("at least %d messages are lost, or up to %d as the topics overlap", (lost-1)/len(s.filters)+1, lost)
-		}
-		report := fmt.Sprintf("%s: %s dropped them, as a broker does when its queue for a client is full (in Mosquitto, max_queued_messages)", count, s.url)
+		report := fmt.Sprintf("at least %d messages are lost: %s dropped them, as a broker does when its queue for a client is full (in Mosquitto, max_queued_messages)", lost, s.url)
 		if isFirst(ctx) { // a step back by nearly a whole lap looks the same
 			report += "; or else it has crashed and " + strings.TrimPrefix(wentBack, "has ")
 		}
@@ -355,11 +340,10 @@ func (s *subscriber) checkNumber(ctx component.Context, m device.Message) {
 		noteBreak(ctx)
 	}
 	ctx.Store("last", value.Int(int64(packet)))
-	update(ctx, "spared", int64(device.OrZero(m.Spared)))
 }
 
-// lastPacket returns the Packet and Spared of the message before, or a packet of 0 if there is none.
-func lastPacket(ctx component.Context) (packet, spared int) {
-	packet, spared = device.SplitPacket(int(load(ctx, "last")))
-	return packet, spared + int(load(ctx, "spared"))
+// lastPacket returns the Packet of the message before, or 0 if there is none.
+func lastPacket(ctx component.Context) int {
+	packet, _ := device.SplitPacket(int(load(ctx, "last")))
+	return packet
 }

@@ -13,20 +13,18 @@ import (
 // journal/bugs/mqtt-falls-back-after-cuts.md
 func TestBrokenConnectionsDoNotPassForAnOldBroker(t *testing.T) {
 	t.Parallel()
-	// After the version comes the flag for a clean start, which a session's greeting lacks.
-	for topics, cut := range map[string]string{`"a"`: "MQTT\x05\x00", `"b/+", "+/c"`: "MQTT\x05"} {
-		var fellBack atomic.Bool
-		url := testbroker.Start(t).Behind(func(hello []byte) ([]byte, bool) {
-			if bytes.Contains(hello, []byte("MQTT\x04\x00")) {
-				fellBack.Store(true)
-				return nil, false
-			}
-			return nil, !bytes.Contains(hello, []byte(cut))
-		})
-		rig.Mentions(t, rig.Receive(t, rig.New(t, intInput, url, topics).Start().Ended), "hung up")
-		if fellBack.Load() {
-			t.Errorf("the session for %s fell back to MQTT 3.1.1", topics)
+	var fellBack atomic.Bool
+	url := testbroker.Start(t).Behind(func(hello []byte) ([]byte, bool) {
+		// After the version comes the flag for a clean start, which a session's greeting lacks.
+		if bytes.Contains(hello, []byte("MQTT\x04\x00")) {
+			fellBack.Store(true)
+			return nil, false
 		}
+		return nil, !bytes.Contains(hello, []byte("MQTT\x05\x00"))
+	})
+	rig.Mentions(t, rig.Receive(t, rig.New(t, intInput, url, `"a"`).Start().Ended), "hung up")
+	if fellBack.Load() {
+		t.Error("the session fell back to MQTT 3.1.1")
 	}
 }
 

@@ -1,10 +1,8 @@
 package mqtt
 
 import (
-	"hash/crc32"
 	"slices"
 
-	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt/mqttclient"
 	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
 )
 
@@ -17,14 +15,21 @@ func without(filters, others []string) []string {
 	return slices.DeleteFunc(slices.Clone(filters), func(filter string) bool { return slices.Contains(others, filter) })
 }
 
-// overlap reports whether a topic can match two of the filters.
-func overlap(filters []string) bool {
-	for i, filter := range filters {
-		if matches(filters[:i], filter) {
-			return true
+// overlap returns two of the filters that one topic can match.
+func overlap(filters []string) (a, b string, found bool) {
+	for i, later := range filters {
+		for _, earlier := range filters[:i] {
+			if mqtttopic.Overlap(earlier, later) {
+				return earlier, later, true
+			}
 		}
 	}
-	return false
+	return "", "", false
+}
+
+// replacedBy returns those of an input's earlier filters that are not among its present ones, and overlap them.
+func replacedBy(present, earlier []string) []string {
+	return slices.DeleteFunc(without(earlier, present), func(filter string) bool { return !matches(present, filter) })
 }
 
 // widest leaves out each filter whose messages another one brings anyway.
@@ -34,11 +39,6 @@ func widest(filters []string) []string {
 			return wide != narrow && !mqtttopic.Shared(wide) && mqtttopic.Covers(wide, narrow)
 		})
 	})
-}
-
-// subscriptionID returns the identifier under which a filter is subscribed.
-func subscriptionID(filter string) int {
-	return max(int(crc32.ChecksumIEEE([]byte(filter))&mqttclient.MaxSubscriptionID), 1)
 }
 
 func countMatches(filters []string, topic string) (count int) {

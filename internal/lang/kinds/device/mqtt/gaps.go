@@ -18,8 +18,8 @@ type gap struct{ before, after int }
 
 // numbering follows the packet numbers of one connection.
 type numbering struct {
-	// last is the latest number, and spare how many may rightly be skipped after it.
-	last, spare int
+	// last is the latest number.
+	last int
 	// gaps are those that this connection has seen, and lasting those that the one before it saw.
 	gaps, lasting map[gap]bool
 	// pastRepeats is set from the first message that no earlier run can have been sent. firstNew is its number, if it was not taken.
@@ -28,9 +28,9 @@ type numbering struct {
 }
 
 // follows reports whether a numbered message may be taken. It clears a duplicate flag that only replace has caused.
-func (c *connection) follows(m mqttclient.Received, spared int) bool {
+func (c *connection) follows(m *mqttclient.Message) bool {
 	packet := int(m.PacketID)
-	if g := (gap{c.last, packet}); c.last != 0 && gapAfter(c.last, packet) > c.spare {
+	if g := (gap{c.last, packet}); c.last != 0 && gapAfter(c.last, packet) > 0 {
 		if c.gaps == nil {
 			c.gaps = map[gap]bool{}
 		}
@@ -38,7 +38,7 @@ func (c *connection) follows(m mqttclient.Received, spared int) bool {
 			close(c.stalled)
 		}
 	}
-	c.last, c.spare = packet, spared
+	c.last = packet
 	if c.isStalled() {
 		if c.firstNew == 0 && !m.Duplicate {
 			c.firstNew = packet
@@ -84,7 +84,7 @@ func (c *connection) replace() (*connection, error) {
 	}
 	next := c.newConnection()
 	c.mu.Lock()
-	next.lasting, next.held, next.replayed, next.earlier = maps.Clone(c.gaps), c.held, maps.Clone(c.replayed), c.earlier
+	next.lasting, next.replayed, next.earlier = maps.Clone(c.gaps), maps.Clone(c.replayed), c.earlier
 	next.replaces, next.heard, next.gauge, next.asked = true, c.heard, c.gauge, c.asked
 	if acknowledged {
 		next.pastRepeats, next.firstNew = c.pastRepeats, c.firstNew

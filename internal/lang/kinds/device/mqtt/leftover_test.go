@@ -18,6 +18,7 @@ func slowToResume(t *testing.T, broker *testbroker.Broker) string {
 	slow.URL = relay(t, broker, func(to io.Writer, from io.Reader) {
 		var held bytes.Buffer
 		for holding := false; ; {
+			before := held.Len()
 			p, err := packets.ReadPacket(io.TeeReader(from, &held))
 			if err != nil {
 				return
@@ -26,6 +27,9 @@ func slowToResume(t *testing.T, broker *testbroker.Broker) string {
 			case *packets.ConnackPacket:
 				_, _ = held.WriteTo(to)
 				holding = p.SessionPresent
+			case *packets.UnsubackPacket:
+				held.Truncate(before)
+				_ = p.Write(to)
 			case *packets.SubackPacket:
 				holding = false
 			}

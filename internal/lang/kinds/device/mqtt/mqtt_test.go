@@ -171,21 +171,6 @@ func TestManyUnacknowledgedMessagesComeOnce(t *testing.T) {
 	}, "max_inflight_messages 0")
 }
 
-func TestOverlappingFiltersBringAMessageOnceAndNoFalseAlarm(t *testing.T) {
-	broker := testbroker.Start(t, "max_queued_messages 1000")
-	s := listen(t, broker, broker.URL, `"b/+", "+/c"`)
-	broker.Burst("a", 1, 100)
-	broker.Burst("b/c", 101, 110)
-	s.SaveUntil("110")
-	rig.Equal(t, s.Emitted, rig.Numbers(0, 110)...)
-
-	s.Stop()
-	broker.Burst("b/c", 111, 2000)
-	for s = s.Start(); !slices.ContainsFunc(s.Emitted, func(e string) bool { return strings.Contains(e, "are lost, or up to ") }); {
-		s.Save(1)
-	}
-}
-
 func TestEveryStrayPacketNumberIsReported(t *testing.T) {
 	for name, c := range map[string]struct {
 		packets []int
@@ -237,17 +222,6 @@ func TestTwoFaultsMakeNoNewMessageARepeat(t *testing.T) {
 		rig.Mentions(t, errors.New(s.Emitted[7]), "are lost")
 		rig.Equal(t, s.Emitted[8:], "1", "7", "7", "2")
 	})
-}
-
-func TestASingleDropShowsAmongOverlappingFilters(t *testing.T) {
-	broker := testbroker.Start(t, "max_queued_messages 3")
-	s := listen(t, broker, broker.URL, `"b/+", "+/c"`)
-	s.Stop()
-	broker.Publish("a", "", true)
-	broker.Burst("b/d", 1, 3)
-	for s = s.Start(); !strings.Contains(s.Emitted[len(s.Emitted)-1], "are lost"); {
-		s.Save(1)
-	}
 }
 
 func TestWhatCannotBeSeenIsAPossibleLoss(t *testing.T) {

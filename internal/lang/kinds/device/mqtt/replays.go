@@ -3,14 +3,12 @@ package mqtt
 import (
 	"errors"
 	"math"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt/mqttclient"
-	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
 )
 
 // This file brings an input the messages that its broker has retained, which are called replays here. In MQTT 5
@@ -110,9 +108,8 @@ type fetch struct {
 
 // fetchRetained offers the replays of a session with live subscriptions, unless this run has done so.
 func (c *connection) fetchRetained() error {
-	filters := slices.DeleteFunc(slices.Clone(c.filters), mqtttopic.Shared) // A guest would take the group's messages.
-	if !c.hasReplayed && c.retained != "ignore" && len(filters) > 0 {
-		if err := (&fetch{session: c}).run(filters); err != nil {
+	if !c.hasReplayed && c.retained != "ignore" {
+		if err := (&fetch{session: c}).run(c.filters); err != nil {
 			return err
 		}
 	}
@@ -166,7 +163,7 @@ func (f *fetch) read(client *mqttclient.Client, how mqttclient.Subscription, fil
 	return total, err
 }
 
-func (f *fetch) receive(received mqttclient.Received, ack func()) {
+func (f *fetch) receive(received *mqttclient.Message, ack func()) {
 	if ack(); !received.Retain {
 		return
 	}
@@ -175,7 +172,7 @@ func (f *fetch) receive(received mqttclient.Received, ack func()) {
 	size := len(received.Topic) + len(received.Payload)
 	f.mu.Lock()
 	if received.QoS == 0 { // The broker sends the others again if it drops them.
-		f.session.watchForBursts(&f.gauge, received.Message)
+		f.session.watchForBursts(&f.gauge, received)
 	}
 	f.waiting, f.bytes, f.total = append(f.waiting, m), f.bytes+size, f.total+size
 	full := f.bytes > fetchBytes

@@ -20,14 +20,14 @@ type session struct {
 	Founder, Keeper string `json:",omitempty"`
 	// Broker is where the session was last found.
 	Broker string
-	// Filters are all that it may have, or that its queued messages may have matched. The oldest is first.
+	// Filters are those that it may have, or that its queued messages may have matched. The oldest is first.
 	Filters []string
-	// Former are the latest that it has given up, which a broker that crashes may bring back.
+	// Former are the latest that it has given up. It may still have them, or a broker that crashes may bring them back.
 	Former []string `json:",omitempty"`
+	// Doubling are overlapping filters from before version 6, for which its queue may have copies.
+	Doubling []string `json:",omitempty"`
 	// Options says how its subscriptions treat retained messages.
 	Options options `json:",omitempty"`
-	// Turns counts the unfinished attempts to make them live.
-	Turns int `json:",omitempty"`
 	// Replaying is set while it may hold retained messages that a plain subscription has brought.
 	Replaying bool `json:",omitempty"`
 	// Ignored are the filters whose retained messages the input has ignored, and so knows nothing of.
@@ -64,7 +64,9 @@ func (l *listening) resume() (*connection, error) {
 		return nil, err
 	}
 	begins := json.Unmarshal([]byte(mark), &l.session) != nil
-	l.wasInGroup = sharesAny(l.session.Filters)
+	if _, _, found := overlap(l.session.Filters); found {
+		l.session.Doubling = l.session.Filters
+	}
 	if l.bookmark, l.isFirstRun = mark, begins; begins {
 		l.beginSession()
 	} else if err := l.marks.MayHaveMissed(l.ctx, mayMissAway); err != nil {
@@ -126,7 +128,7 @@ func (s session) clientID() string {
 // remember saves the bookmark, with these filters.
 func (l *listening) remember(filters []string) error {
 	former := without(slices.Concat(l.session.Former, l.session.Filters), filters)
-	l.session.Broker, l.session.Filters, l.session.Former = l.url.String(), filters, former[max(0, len(former)-maxFormer):]
+	l.session.Broker, l.session.Filters, l.session.Former = l.url.String(), filters, former
 	l.session.Keeper = l.site.Body()
 	if l.retained == "ignore" {
 		l.session.Ignored = l.filters

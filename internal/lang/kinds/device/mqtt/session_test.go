@@ -92,44 +92,6 @@ func TestAnotherBrokerIsReportedAndGoingBackBringsNothingStale(t *testing.T) {
 	}
 }
 
-func TestChangingOverlappingFiltersLosesAndRepeatsNothing(t *testing.T) {
-	t.Parallel()
-	broker := testbroker.Start(t)
-	// The broker takes a message between any two steps of the input's.
-	published := make(chan int, 1)
-	published <- 0
-	busy := relay(t, broker, func(to io.Writer, from io.Reader) {
-		for data := make([]byte, 1<<16); ; time.Sleep(time.Millisecond) {
-			n, err := from.Read(data)
-			if err != nil || t.Context().Err() != nil {
-				return
-			}
-			if last := <-published; last > 0 {
-				broker.Burst("a", last, last)
-				published <- last + 1
-			} else {
-				published <- last
-			}
-			_, _ = to.Write(data[:n])
-		}
-	})
-	s := listen(t, broker, busy, "")
-	last := 1
-	for _, filters := range []string{`"+"`, `"#", "a"`, `"#"`, `"a"`} {
-		s.Stop()
-		<-published
-		published <- last
-		s = s.Edited(`mqtt_in "it" { ; broker = %q ; topics = [%s] ; type = int ; retained = "ignore" ; }`, busy, filters).Start()
-		for len(s.Emitted) < last+50 {
-			s.Save(1)
-		}
-		last = <-published
-		published <- 0
-	}
-	s.Stop()
-	rig.Equal(t, s.Emitted, rig.Numbers(0, len(s.Emitted)-1)...)
-}
-
 func TestAStoppedInputOffersNoMessageAfterOneThatItLetGo(t *testing.T) {
 	t.Parallel()
 	broker := testbroker.Start(t)
@@ -454,16 +416,6 @@ func TestATopicThatAnACLHidesDoesNotDisturbTheOthers(t *testing.T) {
 	broker.Publish("a", "2", false)
 	s.SaveUntil("2")
 	rig.Equal(t, s.Emitted, "0", "2")
-}
-
-func TestOverlappingFiltersBringAMessageOnceFromABrokerThatCopiesIt(t *testing.T) {
-	t.Parallel()
-	broker := testbroker.Start(t, "allow_duplicate_messages true")
-	s := listen(t, broker, broker.URL, `"b/+", "+/c"`)
-	broker.Publish("b/c", "1", false)
-	broker.Publish("a", "2", false)
-	s.SaveUntil("2")
-	rig.Equal(t, s.Emitted, rig.Numbers(0, 2)...)
 }
 
 func TestABrokerThatNamesClientsByTheirLoginIsRefused(t *testing.T) {

@@ -19,6 +19,6 @@ func (c *connection) noteHoldUp(refusals uint64) {
 }
 
 // isStale reports whether a message is to be dropped. A retained one is still its topic's state.
-func (c *connection) isStale(m mqttclient.Received) bool {
+func (c *connection) isStale(m *mqttclient.Message) bool {
 	return m.QoS == 0 && !m.Retain && c.holdUps.Load() > 0
 }

@@ -29,10 +29,6 @@ const (
 type subscriber struct {
 	broker
 	filters []string
-	// overlapping is set if a topic can match two of the filters.
-	overlapping bool
-	// former is set in a program from before version 4, which may overlap its topics at any broker.
-	former bool
 	// retained says which retained messages count: "changed", "first", "ignore" or "always".
 	retained string
 	reader   *device.Reader
@@ -44,7 +40,7 @@ func BuildIn(b component.Builder) component.Processor {
 	}
 	s := &subscriber{broker: newBroker(b), retained: device.Choice(b, "retained", "changed", "changed", "first", "ignore", "always")}
 	s.filters = filtersOf(b)
-	s.overlapping, s.former = overlap(s.filters), device.IsFormer(b)
+	s.checkFilters(b)
 	b.State(value.IntType)
 	s.reader = device.NewReader(b, component.Var{Name: "topic", Type: value.StringType})
 	s.reader.Address = device.FrameOf(s.url.String())
@@ -72,14 +68,23 @@ func filtersOf(b component.Builder) (filters []string) {
 	return widest(filters)
 }
 
+// checkFilters refuses those with which an outside broker would lose or double messages.
+func (s *subscriber) checkFilters(b component.Builder) {
+	attribute := device.OneOf(b, "topic", "topics")
+	if i := slices.IndexFunc(s.filters, mqtttopic.Shared); i >= 0 {
+		b.Retire(attribute, "a shared subscription is retired at an outside broker, since a Body fails over by itself; write %q for %q",
+			mqtttopic.Unshared(s.filters[i]), s.filters[i])
+	} else if one, other, found := overlap(s.filters); found {
+		b.Retire(attribute, "an outside broker may send a message twice if it matches both %q and %q; write %q for both, and pass what you want with a filter",
+			one, other, mqtttopic.Join(one, other))
+	}
+}
+
 // HearsAllOf reports whether an edit has left the input its broker and its topics.
 func (s *subscriber) HearsAllOf(before component.Source) bool {
 	old, is := before.(*subscriber)
 	return is && old.reader.Address == s.reader.Address && slices.Equal(device.Union(old.filters, s.filters), s.filters)
 }
-
-// needsIdentifiers reports whether the input runs only at a broker with the subscription identifiers of MQTT 5.
-func (s *subscriber) needsIdentifiers() bool { return s.overlapping && !s.former }
 
 // Probe refuses a broker at which the input would lose or double messages.
 func (s *subscriber) Probe(site component.Site) error {
@@ -89,9 +94,6 @@ func (s *subscriber) Probe(site component.Site) error {
 		return soonAgain(err)
 	}
 	defer first.Close()
-	if s.needsIdentifiers() && !first.Identifies() {
-		return fmt.Errorf("%s lacks the subscription identifiers of MQTT 5, so a message that matches two of the topics could count twice; use topics that do not overlap", s.url)
-	}
 	second, err := s.connect(ctx, site, guest())
 	if err != nil {
 		return soonAgain(fmt.Errorf("the input needs a second connection: %w", err))
@@ -129,10 +131,6 @@ type listening struct {
 	sightings  chan component.Stamp
 	// hasReplayed is set once the broker's retained messages have been offered.
 	hasReplayed bool
-	// hasJoined is set once the session may be a member of the input's shared subscriptions.
-	hasJoined bool
-	// wasInGroup is set if the bookmark that the run found had a shared subscription.
-	wasInGroup bool
 }
 
 func (s *subscriber) Run(ctx context.Context, site component.Site, offer func(component.Value, func(bool))) error {
@@ -147,7 +145,6 @@ func (s *subscriber) Run(ctx context.Context, site component.Site, offer func(co
 	if err != nil {
 		return err
 	}
-	defer l.leaveGroups()
 	watchUptime := sync.OnceFunc(func() { go l.watchUptime(l.session.Sighted) })
 	for {
 		if err = c.begin(); err == nil {

@@ -20,8 +20,7 @@ const (
 	mayMissCrash    = "its broker does not tell when it has crashed; Mosquitto does, if the input may read " + uptimeTopic
 	mayMissRestart  = "its broker may have restarted while the input was away; if that was a crash, what it took after it last saved is lost"
 	mayMissRetained = "it could not read its broker's retained messages, and tries again each minute"
-	mayMissOverlap  = "an edit took out an overlapping topic, and until its queue had emptied, a few drops by its broker looked like copies that it had spared"
-	mayMissOrphan   = "it could not end an abandoned session at another broker, which may go on taking turns in a shared subscription there"
+	mayMissEdit     = "an edit replaced a topic by one that overlaps it, and its broker kept nothing in the moment between the two"
 	mayMissRenewal  = "it had to subscribe anew after an upgrade, and its broker kept nothing for that moment"
 
 	// Mosquitto always has a retained message on versionTopic.
@@ -54,7 +53,7 @@ func (s *subscriber) numbersDrops(ctx context.Context, site component.Site) (boo
 // versionReader recognises Mosquitto, on a connection whose messages it receives.
 type versionReader struct{ mosquitto atomic.Bool }
 
-func (v *versionReader) receive(m mqttclient.Received, _ func()) {
+func (v *versionReader) receive(m *mqttclient.Message, _ func()) {
 	v.mosquitto.Store(strings.HasPrefix(string(m.Payload), "mosquitto "))
 }
 

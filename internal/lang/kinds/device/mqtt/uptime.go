@@ -45,9 +45,9 @@ func (l *listening) watchUptime(sighted component.Stamp) {
 	answered.Store(new(time.Now()))
 	uptimes := make(chan uptime, 2)
 	options := guest()
-	options.Receive = func(m mqttclient.Received, _ func()) {
+	options.Receive = func(m *mqttclient.Message, _ func()) {
 		select {
-		case uptimes <- uptime{m.Message, *answered.Load()}:
+		case uptimes <- uptime{m, *answered.Load()}:
 		default:
 		}
 	}

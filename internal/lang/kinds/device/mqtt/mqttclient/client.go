@@ -36,13 +36,6 @@ const (
 // Message is one publication.
 type Message = packets.Publish
 
-// Received is a message from a broker.
-type Received struct {
-	*Message
-	// Subscriptions has the identifiers of those for which the broker sent it, if they have any.
-	Subscriptions []int
-}
-
 // Options says how to connect.
 type Options struct {
 	Dial                   func(context.Context) (net.Conn, error)
@@ -55,11 +48,9 @@ type Options struct {
 	// Lossy is for a broker that answers in order, but drops packets when the connection is full.
 	// The client then finds out if an answer was dropped, and ends with ErrDropped.
 	Lossy bool
-	// ExpectsVersion5 is set if the broker is known to have had version 5. Only a refusal then leads to 3.1.1, and a hang-up never does.
-	ExpectsVersion5 bool
 	// Receive is called with each message in turn, and calls ack when the broker may forget it.
 	// A payload past MaxPayload is cut, but stays longer than that.
-	Receive    func(m Received, ack func())
+	Receive    func(m *Message, ack func())
 	MaxPayload int
 }
 
@@ -111,7 +102,7 @@ func Connect(ctx context.Context, o Options) (*Client, error) {
 		c, err = connect(ctx, o, version5)
 	}
 	// A broken link looks the same, so the broker must also hang up on a guest.
-	if errors.Is(err, ErrHungUp) && (o.ExpectsVersion5 || !errors.Is(answers(ctx, o, version5), ErrHungUp)) {
+	if errors.Is(err, ErrHungUp) && !errors.Is(answers(ctx, o, version5), ErrHungUp) {
 		return nil, err
 	}
 	if !errors.Is(err, errVersion) && !errors.Is(err, ErrHungUp) {
@@ -191,7 +182,7 @@ func (c *Client) greet() (*packets.Connack, error) {
 	_, err := c.reader.Peek(1)
 	if err == nil {
 		failure = errVersion // an old broker answers in its own form
-		answer, _, err = c.read()
+		answer, err = c.read()
 	}
 	if timeout := net.Error(nil); errors.As(err, &timeout) && timeout.Timeout() {
 		return nil, errSilent
@@ -226,12 +217,12 @@ func (c *Client) extra() time.Duration {
 
 func (c *Client) deadline(usual time.Duration) time.Time { return time.Now().Add(usual + c.extra()) }
 
-func (c *Client) read() (packet *packets.ControlPacket, subscriptions []int, err error) {
-	frame, subscriptions, err := c.dialect.readFrame(c.reader, c.options.MaxPayload+maxHeaders)
+func (c *Client) read() (packet *packets.ControlPacket, err error) {
+	frame, err := c.dialect.readFrame(c.reader, c.options.MaxPayload+maxHeaders)
 	if err == nil {
 		err = shield.Call(func() (err error) { packet, err = c.dialect.decode(frame); return err })
 	}
-	return packet, subscriptions, err
+	return packet, err
 }
 
 func (c *Client) write(p packets.Packet) error {
@@ -268,7 +259,7 @@ func (c *Client) ping(interval time.Duration) {
 
 func (c *Client) listen() error {
 	for pongs := uint64(0); ; {
-		packet, subscriptions, err := c.read()
+		packet, err := c.read()
 		if err != nil {
 			return err
 		}
@@ -279,7 +270,7 @@ func (c *Client) listen() error {
 			}
 			id := p.PacketID // the payload need not wait for the acknowledgement
 			c.receiving.Store(true)
-			c.options.Receive(Received{p, subscriptions}, func() {
+			c.options.Receive(p, func() {
 				if id != 0 {
 					_ = c.write(&packets.Puback{PacketID: id})
 				}
@@ -314,14 +305,6 @@ func (c *Client) answer(packet *packets.ControlPacket) {
 	default:
 	}
 }
-
-// Identifies reports whether the broker says for which subscriptions it sends a message.
-func (c *Client) Identifies() bool { return c.offers(c.limits.SubIDAvailable) }
-
-// Shares reports whether the broker has shared subscriptions.
-func (c *Client) Shares() bool { return c.offers(c.limits.SharedSubAvailable) }
-
-func (c *Client) offers(feature *byte) bool { return !c.Old && (feature == nil || *feature != 0) }
 
 // Conn is the connection, for its socket's sake.
 func (c *Client) Conn() net.Conn { return c.conn }

@@ -3,7 +3,6 @@ package mqttclient
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -21,34 +20,34 @@ const (
 var errNotMQTT = errors.New("what the broker sent is not MQTT")
 
 // readFrame reads one packet, and discards what it has past limit. It leaves out the properties of a PUBLISH,
-// which could take the payload's room, and returns its subscription identifiers, of which Paho would keep only one.
-func (d dialect) readFrame(r *bufio.Reader, limit int) (_ *bytes.Buffer, subscriptions []int, err error) {
+// which could take the payload's room.
+func (d dialect) readFrame(r *bufio.Reader, limit int) (*bytes.Buffer, error) {
 	first, err := r.ReadByte()
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	size, err := binary.ReadUvarint(r)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if size > maxFrame {
-		return nil, nil, errNotMQTT
+		return nil, errNotMQTT
 	}
 	var head []byte
 	rest := remainder{r: r, left: int(size)}
 	if d.hasProperties && first>>4 == packets.PUBLISH {
 		head = rest.publishHead(first)
-		if subscriptions = rest.subscriptions(); rest.err != nil {
-			return nil, nil, rest.err
+		if rest.skip(rest.varint()); rest.err != nil {
+			return nil, rest.err
 		}
 	}
 	kept := min(rest.left, limit-len(head))
 	frame := slices.Concat(binary.AppendUvarint([]byte{first}, uint64(len(head)+kept)), head, make([]byte, kept))
 	if _, err := io.ReadFull(r, frame[len(frame)-kept:]); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	_, err = r.Discard(rest.left - kept)
-	return bytes.NewBuffer(frame), subscriptions, err
+	return bytes.NewBuffer(frame), err
 }
 
 // remainder is the unread part of a packet. After its first error it reads nothing more.
@@ -107,33 +106,4 @@ func (p *remainder) publishHead(first byte) []byte {
 		_, p.err = io.ReadFull(p.r, head[2:2+count])
 	}
 	return head
-}
-
-// subscriptions reads the properties of a PUBLISH, and returns the subscription identifiers among them.
-func (p *remainder) subscriptions() (ids []int) {
-	size := p.varint()
-	end := p.left - size
-	for p.left > end && p.err == nil {
-		switch p.varint() {
-		case int(packets.PropSubscriptionIdentifier):
-			if ids = append(ids, p.varint()); len(ids) > maxHeaders {
-				p.err = errNotMQTT
-			}
-		case int(packets.PropPayloadFormat):
-			p.skip(1)
-		case int(packets.PropMessageExpiry):
-			p.skip(4)
-		case int(packets.PropContentType), int(packets.PropResponseTopic), int(packets.PropCorrelationData):
-			p.skip(p.length())
-		case int(packets.PropUser):
-			p.skip(p.length())
-			p.skip(p.length())
-		default: // which includes a topic alias, since the client allows none
-			p.err = cmp.Or(p.err, errNotMQTT)
-		}
-	}
-	if p.left != end {
-		p.err = cmp.Or(p.err, errNotMQTT)
-	}
-	return ids
 }

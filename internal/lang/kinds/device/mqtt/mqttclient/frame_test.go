@@ -7,19 +7,18 @@ import (
 	"encoding/binary"
 	"errors"
 	"net"
-	"slices"
 	"testing"
 	"testing/synctest"
 
 	"github.com/eclipse/paho.golang/packets"
 )
 
-func TestEverySubscriptionIdentifierIsRead(t *testing.T) {
+func TestAMessagesPropertiesAreLeftOut(t *testing.T) {
 	// Topic a, number 7, identifier 2, a user property, identifier 300, and payload x.
 	packet := []byte{0x32, 19, 0, 1, 'a', 0, 7, 12, 11, 2, 38, 0, 1, 'k', 0, 1, 'v', 11, 0xac, 2, 'x'}
-	frame, ids, err := version5.readFrame(bufio.NewReader(bytes.NewReader(packet)), maxHeaders)
-	if want := []byte{0x32, 7, 0, 1, 'a', 0, 7, 0, 'x'}; err != nil || !slices.Equal(ids, []int{2, 300}) || !bytes.Equal(frame.Bytes(), want) {
-		t.Fatalf("got %q with %v: %v", frame, ids, err)
+	frame, err := version5.readFrame(bufio.NewReader(bytes.NewReader(packet)), maxHeaders)
+	if want := []byte{0x32, 7, 0, 1, 'a', 0, 7, 0, 'x'}; err != nil || !bytes.Equal(frame.Bytes(), want) {
+		t.Fatalf("got %q: %v", frame, err)
 	}
 }
 
@@ -29,7 +28,7 @@ func FuzzReadFrame(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		source := bytes.NewReader(data)
 		r := bufio.NewReader(source)
-		if _, _, err := version5.readFrame(r, maxHeaders); err != nil {
+		if _, err := version5.readFrame(r, maxHeaders); err != nil {
 			return
 		}
 		size, width := binary.Uvarint(data[1:])

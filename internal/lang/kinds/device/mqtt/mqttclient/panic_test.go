@@ -21,7 +21,7 @@ func TestAPanicOverAMessageEndsOnlyTheConnection(t *testing.T) {
 	}()
 	c, err := Connect(t.Context(), Options{
 		ID: "it", Dial: func(context.Context) (net.Conn, error) { return near, nil },
-		Receive: func(Received, func()) { panic("on purpose") },
+		Receive: func(*Message, func()) { panic("on purpose") },
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -112,14 +112,9 @@ func (c *Client) PingThen(ctx context.Context, then func()) error {
 // Subscription says how to subscribe. Version 3.1.1 has only QoS.
 type Subscription struct {
 	QoS byte
-	// ID, unless zero, comes with each message if the broker Identifies. It is at most MaxSubscriptionID.
-	ID int
 	// Live asks for none of the messages that the broker has retained. Each message then has its publisher's retain flag.
 	Live bool
 }
-
-// MaxSubscriptionID is the largest identifier that a subscription can have.
-const MaxSubscriptionID = 1<<28 - 1
 
 // Subscribe adds subscriptions or renews them.
 func (c *Client) Subscribe(ctx context.Context, how Subscription, filters ...string) error {
@@ -129,9 +124,6 @@ func (c *Client) Subscribe(ctx context.Context, how Subscription, filters ...str
 	c.asking.Lock()
 	defer c.asking.Unlock()
 	request := &packets.Subscribe{PacketID: c.nextID(), Properties: &packets.Properties{}}
-	if how.ID != 0 && c.Identifies() {
-		request.Properties.SubscriptionIdentifier = &how.ID
-	}
 	for _, filter := range filters {
 		options := packets.SubOptions{Topic: filter, QoS: how.QoS}
 		if how.Live {

@@ -1,0 +1,40 @@
+# An input's subscriptions never overlap
+
+**Decision.** At an outside broker, `mqtt_in` refuses topics that overlap in part. An edit between overlapping topics asks, ends the old subscription before it makes the new one, and lists the gap as a possible loss.
+
+## The problem
+
+MQTT lets a broker send a message once, or once for each subscription that it matches, and Mosquitto does both. It also numbers the copies that it does not send.
+So where two filters overlap, a copy looks like a second press of a button, and a dropped message looks like a copy that was spared. Independent testers (models) kept finding one or the other:
+[messages that came twice](bugs/mqtt-overlap-twice.md), [an unseen drop](bugs/mqtt-drop-overlap.md), and [a double at a broker of 3.1.1](bugs/mqtt-edit-doubles-at-old-broker.md). The last two were still open in `3b4e5495`.
+
+MQTT has no request that swaps filters, so during an edit either both stand or neither does. Neither is a loss that can be reported. Both is a duplicate, which the Body promises never to deliver.
+
+| Option | Outcome |
+|---|---|
+| Speak 3.1.1, and rely on the broker to send one copy | Released, and wrong. Each of five messages came twice with `allow_duplicate_messages`, which Mosquitto 2.1 has by default. |
+| Keep only the copy for the oldest filter | Built. It lost five of five messages after a restart of Mosquitto 2.0.11. |
+| Count a run of equal messages as one, until a subscription identifier comes again | Released in `3b4e5495`. It needs MQTT 5, and left the two open bugs. |
+| Date messages after an edit by a new identifier | Built. The drop stayed unseen in 5 runs of 5. |
+| Keep the old filter, and ignore what only it brings | Built. 150 unwanted messages filled a queue of 100, and a wanted one was lost. |
+| A session for each filter | Not built. Messages of two sessions have no order. |
+| Subscribe to one wider filter unasked | Not built. It brings other devices' messages, and an ACL may refuse it. The refusal names that filter, and the owner decides. |
+| Send both requests in one write | Not built. It shortens the gap, but nothing says that every broker has finished the first before it begins the second. |
+| End the old one first, ask, and list the gap | Chosen. |
+
+## What had to be right
+
+The bookmark moves a replaced filter to its former ones before the broker is told, and each connection ends all of those before it subscribes. So a host may die at any step, and no save of the log falls into the gap.
+The bookmark keeps only 64 former filters. One edit can replace more, so it now forgets none until the broker has answered.
+
+A session of version 5 may still have copies in its queue, as after a restore. Until that queue has emptied, a message that matches two of its filters goes to `errors` with its payload. Mosquitto's spared numbers are then reported as drops.
+Starting a new session would have needed less code, but would have lost the queue of every other topic too.
+
+## Cost
+
+Widening or narrowing a topic misses the messages of about one round trip to the broker. When the order was last this way, that was [about five, at 250 a second](bugs/mqtt-widen-topic.md). A retained one is read afterwards.
+A session whose broker has gained MQTT 5 has the same gap once.
+
+In return the input has no subscription identifiers, runs of copies, spared numbers or stand-ins, and subscribes with one request.
+
+**Tests.** Those in `overlap_test.go`.
