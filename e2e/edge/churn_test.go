@@ -158,7 +158,7 @@ func TestABusyEffectKeepsOrderAndAnswersThroughEditsMovesAndRestarts(t *testing.
 func TestNumberedMessagesComeOnceAndInOrderThroughEditsMovesAndStops(t *testing.T) {
 	t.Parallel()
 	broker := testbroker.Start(t)
-	filters, edits := []string{`"home/meter"`, `"home/+"`, `"home/#", "+/meter"`, `"+/meter"`}, 0
+	filters, edits := []string{`"home/meter"`, `"home/meter", "hall/+"`, `"+/door", "home/meter"`, `"garden/#", "home/meter"`}, 0
 	c := newChurn(t, func(name, more string) string {
 		edits++
 		url := broker.URL
