@@ -68,6 +68,19 @@ Six faults were planted, and `chaos` caught each: a forgotten key, another call'
 
 The streams `/v1/send` and `/v1/recv` are not driven. The host runs the Go client behind them.
 
+## Two excuses that covered too much
+
+A review by an independent tester (a model) held each excuse against the promises.
+
+| Excuse | What it let through | Now |
+|---|---|---|
+| Any report of refused webhooks, while some webhook had not been answered 200 | That count never fell for a request that failed, so after the first fault every report passed, whatever it counted or quoted. | The quoted request must have had a try that was refused or unanswered, and all reports together may count no more than those tries. |
+| Any report of the broker's about the lamp, the plug, a visitor or the leaver, from any component | A full queue, an unreadable packet or a refused message of those clients | Each cause is listed with the words that allow it, and only the broker may give it. |
+
+The number of tries is an upper bound, since a host may refuse a webhook whose sender has given up. No lower bound is checked: a host keeps its count in memory, and reports once a minute.
+A build that added 1,000 to each count passed the old checker, and fails this one. Sound builds passed three runs of 100 s with `--mqtt`.
+A broker's report names only the latest cause of the drops that it counts, so an excused cause can still hide another of the same five seconds.
+
 ## Faults in the MQTT model
 
 | How it showed | Cause | Now |

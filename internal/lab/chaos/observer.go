@@ -4,12 +4,12 @@ import (
 	"context"
 	"encoding/json"
 	"math/rand/v2"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/lab"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/hosts"
@@ -39,8 +39,7 @@ type observer struct {
 	// entrances holds a client for each host. It starts there, and moves on if it has to.
 	entrances []*bodyline.Client
 	readers   []*reader
-	// unsavedHooks counts the webhooks that were sent, and have not been answered 200.
-	unsavedHooks atomic.Int64
+	refusals  refusals
 }
 
 // How often each host is asked for its claims, and sent a value that can go through no other.
@@ -139,7 +138,7 @@ func (o *observer) start(rate float64, random *rand.Rand) error {
 		o.every(o.ctx, retryAfter, func() { o.tap(from, to.Name) })
 		o.every(o.ctx, retryAfter, func() { o.tap(from, to.Name) })
 	}
-	o.every(o.ctx, retryAfter, o.expectNoErrors)
+	o.read(&reader{output: "errors"}, o.expectNoError)
 	o.load.SetRate(rate)
 	return nil
 }
@@ -173,21 +172,15 @@ func (o *observer) tap(from, to string) {
 	})
 }
 
-// expectNoErrors reads the error stream, to which no generated program gives cause. The broker reports there what a failover may cost,
-// and hosts the webhooks that they had to refuse.
-func (o *observer) expectNoErrors() {
-	if receiver, err := o.entrance().Receiver(o.ctx, "errors", bodyline.ReceiverOptions{}); err == nil {
-		follow(o.ctx, receiver, func(d bodyline.Delivery) {
-			var failure struct{ Component, Cause string }
-			if json.Unmarshal(d.Value, &failure) == nil && mqttmodel.Excuses(failure.Cause) {
-				return
-			}
-			if failure.Component == "till" && o.unsavedHooks.Load() > 0 && strings.Contains(failure.Cause, "could not enter") {
-				return
-			}
-			o.checker.Report(history.WrongResult, "a component failed: %.300s", d.Value)
-		})
+// expectNoError judges an entry of the error stream, to which no generated program gives cause. The broker reports there
+// what a failover may cost, and hosts the webhooks that they had to refuse.
+func (o *observer) expectNoError(d bodyline.Delivery) {
+	var failure record.Failure
+	_ = json.Unmarshal(d.Value, &failure) // An entry that cannot be read has no excuse.
+	if failure.Component == record.BrokerName && mqttmodel.Excuses(failure.Cause) || o.refusals.accountsFor(failure) {
+		return
 	}
+	o.checker.Report(history.WrongResult, "a component failed: %.300s", d.Value)
 }
 
 // Sender implements lab.Session.

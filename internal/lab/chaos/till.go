@@ -158,19 +158,16 @@ func (t *till) buy(who string) {
 func (t *till) try(d *desk, who string, n uint64) (entered bool) {
 	customer, header := t.customers[who], map[string]string{}
 	path, content := "/v1/call/till", map[string]any{"who": who, "n": n}
+	answered := func(int) {}
 	if who != caller {
 		path, content["call"], header["Authorization"] = "/v1/hook/till", "", "Bearer "+t.hookToken
-		t.unsavedHooks.Add(1)
-		defer func() {
-			if entered {
-				t.unsavedHooks.Add(-1)
-			}
-		}()
+		answered = t.refusals.trying(purchase{who, n})
 	}
 	if who != bareHook {
 		header["Idempotency-Key"] = fmt.Sprint(who, n)
 	}
 	status, answer := t.request(d, http.MethodPost, path, string(wire.MustJSON(content)), header)
+	answered(status)
 	switch status {
 	case 0, http.StatusGatewayTimeout:
 	case http.StatusOK:

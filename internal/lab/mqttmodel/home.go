@@ -16,7 +16,6 @@ package mqttmodel
 import (
 	"bytes"
 	"fmt"
-	"regexp"
 	"strconv"
 	"time"
 
@@ -223,9 +222,3 @@ func encode(topic string, qos byte, retain bool, n int) []byte {
 	payload := fmt.Appendf(nil, "%*d", n%3*300, n) // The broker stores every third apart, as large.
 	return brokerlink.Message{Topic: topic, QoS: qos, Retain: retain, Payload: payload}.Encode()
 }
-
-// Excuses reports whether faults may cause a report of the broker's: one about QoS 0, or about a client with a clean session.
-// Like some real clients, the devices do not mark their repeats, so the broker also doubts those.
-func Excuses(report string) bool { return excused.MatchString(report) }
-
-var excused = regexp.MustCompile(`^client "(lamp|plug|leaver\d+|visitor\d+)": |: may have missed (\d+|its last) messages? at QoS 0|because a host that was out of reach held them|^a host was lost with the connections of |though it was not marked as a repeat`)
