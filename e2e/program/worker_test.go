@@ -31,23 +31,24 @@ output "tickets" {
   keep = "1h"
 }`, "import json, os, sys, time\n"+first+`
 print("loading", end="...")
-print('{"ready": true}')
+answers = open(3, "w", buffering=1)
+print('{"ready": true}', file=answers)
 for line in sys.stdin:
     r = json.loads(line)
     seats, sold = r["value"]["seats"], r.get("state", 0) + 1
     answer = {"id": r["id"], "state": sold, "emit": [dict(r["value"], ticket=sold, pid=os.getpid())]}
-    print(json.dumps({"id": sold, "emit": []}))
+    print(json.dumps({"id": sold, "emit": []}), file=answers)
     if seats == -1: answer["error"] = "sold out"
     if seats == -2: raise ValueError("no such row")
     if seats == -3: time.sleep(1000)
     if seats == -4: answer["emit"].append("text")
     if seats == -5: answer["state"] = None
     if seats == -6: answer["emits"] = []
-    if seats == -7: print("x" * 40_000_000)
+    if seats == -7: print("x" * 40_000_000, file=answers)
     if seats == -8: answer["state"] = "text"
     if seats == -9: answer["emit"][0]["pid"] = float("nan")
     print(r, line, "{50%}", end="\r")
-    print(json.dumps(answer))
+    print(json.dumps(answer), file=answers)
 `, attributes)
 }
 

@@ -79,7 +79,7 @@ func TestAWorkerCatchesUpWhileItsBodyIsHeld(t *testing.T) {
 	t.Parallel()
 	server, file := Listen(t), filepath.Join(t.TempDir(), "backup")
 	home, heir := NewDevice(t, "home").Found("storage"), NewDevice(t, "heir")
-	const answers = `echo '{"ready": true}'; while read -r line; do echo "$line" | sed 's/.*"id": *\([0-9]*\).*/{"id": \1, "emit": [1]}/'; done`
+	const answers = `exec >&3; echo '{"ready": true}'; while read -r line; do echo "$line" | sed 's/.*"id": *\([0-9]*\).*/{"id": \1, "emit": [1]}/'; done`
 	home.Deploy(fmt.Sprintf("input \"in\" { type = int }\nworker \"judge\" {\n from = in\n type = int\n command = [\"sh\", \"-c\", %q]\n}\n", answers) + calling(server, "call", "judge", ""))
 	home.Send("in", "1")
 	home.Do("backup", file)

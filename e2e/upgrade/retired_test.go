@@ -1,7 +1,9 @@
 package upgrade
 
 import (
+	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +12,7 @@ import (
 	"github.com/hearthnet/bodyline/component"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // dialRelease is the variable that gives a command the kind dial. If it is "new", the setting legacy is retired.
@@ -101,4 +104,16 @@ func TestATrialFailsBesideARetiredSettingThatTheCommandDoesNotKnow(t *testing.T)
 	}
 	server.Send("in", "7")
 	Values(t, server.Dir, "dialled", "7")
+}
+
+// Only a run shows where a worker answers. This one does so on standard output under the new release alone.
+func TestATrialFailsBesideAWorkerThatAnswersOnStandardOutput(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	d, maker, mark := NewDevice(t, "pi").Found("storage,exec"), NewSigner(t), filepath.Join(t.TempDir(), "new")
+	const script = `test -e "$0" || exec >&3; echo '{"ready": true}'; cat >/dev/null`
+	d.Deploy(fmt.Sprintf("input \"in\" { type = int }\nworker \"it\" {\nfrom = in\ntype = int\ncommand = [\"sh\", \"-c\", %q, %q]\n}", script, mark))
+	d.Do("upgrade", "trust", maker.Key)
+	Expect(t, 1, "descriptor 3", "", "upgrade", maker.Release("v1.1.0", "touch '"+mark+"'; exec BODYLINE"), "--dir", d.Dir, "--soak", "2s")
+	awaitBinary(d, protocol.BuildVersion(), protocol.Steady)
 }

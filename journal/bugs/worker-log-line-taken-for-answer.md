@@ -19,9 +19,11 @@ Two pipes have no order between them, so after such a library's line, a draft th
 
 A test also failed once because a printed line landed inside a traceback's last line, in the words that explain a failure. It now goes before an unfinished line.
 
-**Still open for workers that answer on standard output,** as the manual of `776ca872` told them to. Up to the draft, one that has finished and one that will answer again have printed the same bytes.
-Only waiting out the timeout for every value would tell them apart, and to refuse them would stop every sound worker of that release. `TestADraftThatAWorkerLogsIsNotItsAnswer` is marked to fail.
+**Standard output is no longer read for answers.** Up to the draft, a worker that has finished and one that will answer again have printed the same bytes, so any rule there is a guess. Only waiting out the timeout for every value would tell them apart.
+The search for an answer among other text went with it. On descriptor 3, a line is the answer if it starts with a brace and has the request's id.
 
-**Cost.** Each answer is parsed twice. That was not measured. A bare id that follows unfinished output, or an answer with an unknown field and no `emit`, is passed over, so its value goes to `errors` at the timeout.
+A worker that says `ready` only on standard output is refused with the edit, once its minute to get ready is over. It cannot be refused sooner, since a library may have printed that line. Its host then tries it in the probe, or each new start would hide the refusal for another minute.
+No check of a program can find such a worker, so a host on trial reports it as a trouble from the moment of that line, and the upgrade goes back. One that takes longer than `--soak` to print it escapes that.
+Keeping the old reading until each program's next deploy was rejected: the wrong answers would have stayed, and an unrelated edit would then have stopped the worker.
 
-**Test.** `TestOnlyAnObjectWithTheRequestsIDIsItsAnswer` and `TestNothingThatAWorkerPrintsIsTakenForAnAnswerOnItsOwnDescriptor`, which failed before.
+**Tests.** `TestAWorkerThatAnswersOnStandardOutputIsRefused` replaces the test that was marked to fail. `TestATrialFailsBesideAWorkerThatAnswersOnStandardOutput` and `TestNothingThatAWorkerPrintsIsTakenForAnAnswerOnItsOwnDescriptor` have the rest.

@@ -6,5 +6,13 @@
 
 **Cause.** Secrets are hidden in all of a worker's answer. The hidden count was no `int`, so the state stayed at 1,233, and the next value reached the PIN again.
 
-**Why it stays.** This is the promises' limit that a reading which equals a secret is hidden like one. A worker that stores its PIN and one that has counted to it print the same bytes.
-State is shown to every watcher and kept in backups, so leaving it alone would give away the first worker's secret. No change was made to the product, and there is no test. The manual now says that state counts too.
+**Fix.** A worker that stores its PIN and one that has counted to it print the same bytes, so hiding there can only guess. Its state is now kept as it is, and so is each number that it emits. Both are the work of the owner's own code.
+
+Hiding nothing in `emit` was rejected. Traces never show a worker's state, but they show what travels on connections, and so does `errors` when a later component fails. So a secret is still hidden in each text that a worker emits, as in any command's answer.
+The reason for a misfit is worked out from the hidden text, since it may quote only the start of a value, and half a secret would not be recognised.
+
+The test then found the secret in `why`, whose first table has each component's state. Reports now leave out the state of a worker that has secrets.
+
+**Cost.** A secret that a worker stores is in the log and in backups. A PIN that it emits as a number is seen by whoever may watch the Body.
+
+**Tests.** `TestAWorkerCountsPastItsPIN` and `TestAWorkersSecretStaysOutOfErrorsLogsAndTraces`. Both failed before, the second because its state came back changed.

@@ -35,6 +35,7 @@ var (
 		second + `during "NAME" {; from = ONE; start = NAME_v; end = "12:01:10"; }`,
 	}
 	workerBlock = `worker "NAME" {; from = [ONE, TWO]; key = value % 3; state = int; type = int; timeout = "1m"; command = ["sh", "-c", ` + strconv.Quote(`
+		exec >&3
 		echo '{"ready":true}'
 		while IFS=',:}' read -r _ id _ _ _ _ _ value _ state _
 		do

@@ -18,10 +18,14 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/runner"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/lang/resident"
 	"github.com/hearthnet/bodyline/internal/lang/shown"
 )
 
-var tooLarge = json.RawMessage(`"(too large to show)"`)
+var (
+	tooLarge    = json.RawMessage(`"(too large to show)"`)
+	mayBeSecret = json.RawMessage(`"(not shown, since it may hold a secret)"`)
+)
 
 func standingOf(program *body.Program, c int, glance ledger.Glance, clock view.Clock) protocol.Standing {
 	spec, instance := &program.Components[c], program.Instances[c]
@@ -52,6 +56,9 @@ func standingOf(program *body.Program, c int, glance ledger.Glance, clock view.C
 	}
 	for _, pair := range glance.State {
 		state, present := readState(instance, glance.Layouts, pair.Value)
+		if worker := resident.Of(&instance); worker != nil && worker.HasSecrets() {
+			state = mayBeSecret
+		}
 		if len(pair.Key) == 0 {
 			if s.State = state; instance.Present != nil && !set {
 				s.Value = present

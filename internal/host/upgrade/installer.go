@@ -164,7 +164,7 @@ func (in *Installer) assess(ctx context.Context) (*protocol.Installation, map[st
 			outlooks[id] = Outlook{Up: s.Up, Troubles: s.troubles}
 		}
 		if onTrial {
-			found.Trouble = cmp.Or(found.Trouble, in.retired(s))
+			found.Trouble = cmp.Or(found.Trouble, in.retired(s), in.retiredWorker(s))
 			if before, known := state.Trial.Before[id]; known {
 				if in.tallies[id] == nil {
 					in.tallies[id] = newTally(in.began, before)

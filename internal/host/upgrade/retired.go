@@ -1,6 +1,10 @@
 package upgrade
 
-import "github.com/hearthnet/bodyline/internal/core/news"
+import (
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/news"
+	"github.com/hearthnet/bodyline/internal/lang/resident"
+)
 
 // knowsProgram reports whether the host has built the Body's program, if that has one.
 func (s sight) knowsProgram() bool {
@@ -10,16 +14,35 @@ func (s sight) knowsProgram() bool {
 // retired says why this binary fails its trial, if it would not run a block of the Body's program.
 // The command that drives the trial may be of an older release, which cannot know that.
 func (in *Installer) retired(s sight) string {
+	return in.firstEdit(s, func(instance *component.Instance) error {
+		if instance.Retired {
+			return instance.Err
+		}
+		return nil
+	})
+}
+
+// retiredWorker is retired for what shows only as a worker runs. That can pass, so it is for the command to judge.
+func (in *Installer) retiredWorker(s sight) string {
+	return in.firstEdit(s, func(instance *component.Instance) error {
+		if worker := resident.Of(instance); worker != nil {
+			return worker.Retired()
+		}
+		return nil
+	})
+}
+
+func (in *Installer) firstEdit(s sight, editOf func(*component.Instance) error) string {
 	if s.program == nil || !s.takesPart() || !s.knowsProgram() {
 		return ""
 	}
-	for _, instance := range s.program.Instances {
-		switch {
-		case !instance.Retired:
+	for c := range s.program.Instances {
+		switch edit := editOf(&s.program.Instances[c]); {
+		case edit == nil:
 		case len(in.host.Bodies()) > 1: // The caller may own only another of them.
-			return "the program of one of its Bodies has a retired setting; the new release's `upgrade` or `check` gives the edit"
+			return "the program of one of its Bodies has a " + s.program.Components[c].Kind + " that must be edited first; the changelog says how"
 		default:
-			return "the program has a retired setting, which must be edited first: " + news.OneLine(instance.Err.Error())
+			return s.program.Components[c].Name + " must be edited first: " + news.OneLine(edit.Error())
 		}
 	}
 	return ""

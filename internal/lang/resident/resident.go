@@ -13,6 +13,10 @@ type Resident interface {
 	// Stay serves calls until ctx ends. An error means that this host cannot run the component for now.
 	// It is from component.NotDone if the process did not get ready.
 	Stay(ctx context.Context, site component.Site) error
+	// Retired gives the edit while its process seems to speak in a way that earlier releases took. No check of the program can show that.
+	Retired() error
+	// HasSecrets reports whether its process is given any. Its state may then hold them.
+	HasSecrets() bool
 }
 
 // Postponer is the Context of a Resident's call.

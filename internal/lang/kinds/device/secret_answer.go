@@ -25,7 +25,27 @@ func (s *Secrets) Message(data []byte) Message {
 }
 
 // Masked returns an answer without the secrets that it repeats.
-func (s *Secrets) Masked(data []byte) []byte {
+func (s *Secrets) Masked(data []byte) []byte { return s.masked(data, maskInAnswer) }
+
+// MaskedTexts is Masked for one value in JSON, and leaves its numbers alone.
+func (s *Secrets) MaskedTexts(value []byte) []byte {
+	if len(s.known) == 0 {
+		return value
+	}
+	listed := s.masked(slices.Concat([]byte("[ "), value), func(text, secret string) func(from, to int) string {
+		maskAt := maskInAnswer(text, secret)
+		return func(from, to int) string {
+			with := maskAt(from, to)
+			if quoted := with == mask; !quoted && strings.Trim(secret, "0123456789+-.eE") == "" {
+				return ""
+			}
+			return with
+		}
+	})
+	return bytes.TrimPrefix(listed, []byte("[ ")) // That only showed it to be JSON.
+}
+
+func (s *Secrets) masked(data []byte, masks masker) []byte {
 	if len(s.known) == 0 {
 		return data
 	}
@@ -36,7 +56,7 @@ func (s *Secrets) Masked(data []byte) []byte {
 	if !utf8.Valid(data) && bytes.ContainsRune(data, 0) { // A picture holds any few bytes by chance.
 		secrets = slices.DeleteFunc(secrets, func(secret string) bool { return len(secret) < shortestDistinct })
 	}
-	return []byte(hide(string(data), secrets, maskInAnswer))
+	return []byte(hide(string(data), secrets, masks))
 }
 
 func (s *Secrets) isPublicWord(secret string) bool {

@@ -7,11 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/foreign"
 	"github.com/hearthnet/bodyline/internal/lang/resident"
 	"github.com/hearthnet/bodyline/internal/lang/wrapped"
@@ -34,6 +37,8 @@ type worker struct {
 	calls chan *exchange
 	// last is the latest call that a process has taken.
 	last atomic.Pointer[exchange]
+	// prints is set while its process has said that it is ready only on standard output, where earlier releases listened too.
+	prints atomic.Bool
 }
 
 // exchange is one call on its way to the process and back.
@@ -47,6 +52,8 @@ type exchange struct {
 	done   chan struct{}
 	answer []byte
 	err    error
+	// secrets are those of the process that answered.
+	secrets *device.Secrets
 }
 
 // BuildWorker builds the worker kind.
@@ -66,6 +73,9 @@ func BuildWorker(b component.Builder) component.Processor {
 // LimitsItself says that its own timeout bounds a call.
 func (*worker) LimitsItself() {}
 
+// HasSecrets implements resident.Resident.
+func (w *worker) HasSecrets() bool { return len(w.SecretEnv) > 0 }
+
 func (w *worker) Process(ctx component.Context, _ int, v component.Value) error {
 	// Nothing that the command prints by the way will have such an id. JavaScript still reads it exactly.
 	call := &exchange{id: 1<<52 + rand.Int64N(1<<52), done: make(chan struct{})}
@@ -82,28 +92,28 @@ func (w *worker) Process(ctx component.Context, _ int, v component.Value) error 
 	if placed, is := wrapped.As[resident.Placed](ctx); is {
 		call.place = placed.Place()
 	}
-	answer, err := w.ask(call)
-	if answer != nil {
-		return w.obey(ctx, given.Key, answer)
-	} else if err == nil {
+	switch call = w.ask(call); {
+	case call.answer != nil:
+		return call.secrets.Clean(w.obey(ctx, given.Key, call))
+	case call.err == nil:
 		later, _ := wrapped.As[resident.Postponer](ctx)
 		later.Postpone()
 	}
-	return err
+	return call.err
 }
 
-// ask returns neither an answer nor an error if the call is to be postponed.
+// ask returns an exchange with neither an answer nor an error if the call is to be postponed.
 // A new plan makes the call again that was under way. That one's outcome then stands, or a call longer than a plan would never count.
-func (w *worker) ask(call *exchange) ([]byte, error) {
+func (w *worker) ask(call *exchange) *exchange {
 	patience := time.After(callPatience)
 	if last := w.last.Load(); last != nil && call.repeats(last) {
 		select {
 		case <-last.done:
 			if last.answer != nil || last.err != nil {
-				return last.answer, last.err
+				return last
 			}
 		case <-patience:
-			return nil, nil
+			return call
 		}
 	}
 	select {
@@ -112,47 +122,61 @@ func (w *worker) ask(call *exchange) ([]byte, error) {
 		<-call.done
 	case <-patience:
 	}
-	return call.answer, call.err
+	return call
 }
 
 func (call *exchange) repeats(earlier *exchange) bool {
 	return call.place != resident.Place{} && call.place == earlier.place && bytes.Equal(call.matter, earlier.matter)
 }
 
-// obey carries out an answer.
-func (w *worker) obey(ctx component.Context, key string, line []byte) error {
-	var answer struct {
-		ID    int64             `json:"id"`
-		Emit  []json.RawMessage `json:"emit"`
-		State json.RawMessage   `json:"state"`
-		Error *string           `json:"error"`
+// isAnswer reports whether a line on descriptor 3 is meant as the call's answer. If it is no JSON, as with a NaN, the value then fails at once.
+func (call *exchange) isAnswer(line []byte) bool {
+	return bytes.HasPrefix(bytes.TrimSpace(line), []byte("{")) && bytes.Contains(line, strconv.AppendInt(nil, call.id, 10))
+}
+
+type answer struct {
+	ID    int64             `json:"id"`
+	Emit  []json.RawMessage `json:"emit"`
+	State json.RawMessage   `json:"state"`
+	Error *string           `json:"error"`
+}
+
+// obey carries out an answer. Its state is kept as it is. What it emits goes into traces and errors, so secrets are hidden
+// in those texts. They never are in numbers, since a count may reach a PIN.
+func (w *worker) obey(ctx component.Context, key string, call *exchange) error {
+	var exact answer
+	if err := wire.StrictJSON(bytes.TrimSpace(call.answer), &exact); err != nil || exact.ID != call.id {
+		return fmt.Errorf("an answer is JSON with id, and any of emit (a list), state and error (a text), but the worker wrote %.200q", call.secrets.Masked(call.answer))
+	} else if exact.Error != nil {
+		return errors.New(cmp.Or(*exact.Error, "the worker gave an error without a cause"))
 	}
-	decoder := json.NewDecoder(bytes.NewReader(line))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&answer); err != nil {
-		return fmt.Errorf("an answer is JSON with id, and any of emit (a list), state and error (a text), but the worker printed %.200q", line)
-	} else if answer.Error != nil {
-		return errors.New(cmp.Or(*answer.Error, "the worker gave an error without a cause"))
-	}
-	for _, text := range answer.Emit {
-		v, err := w.Out.ParseJSON(text)
+	for _, text := range exact.Emit {
+		v, err := w.Out.ParseJSON(call.secrets.MaskedTexts(text))
 		if err != nil {
-			return fmt.Errorf("emit: %w", err)
+			return call.misfit("emit", w.Out, text)
 		}
 		ctx.Emit(0, v)
 	}
 	switch {
-	case answer.State == nil:
+	case exact.State == nil:
 	case w.State == nil:
 		return errors.New("state: the block has no state attribute")
-	case string(answer.State) == "null":
+	case string(exact.State) == "null":
 		ctx.Delete(key)
 	default:
-		v, err := w.State.ParseJSON(answer.State)
+		v, err := w.State.ParseJSON(exact.State)
 		if err != nil {
-			return fmt.Errorf("state: %w", err)
+			return call.misfit("state", w.State, exact.State)
 		}
 		ctx.Store(key, v)
 	}
 	return nil
+}
+
+// misfit says why a part of an answer is not of its type. The secrets go first, since the reason may quote only half of one.
+func (call *exchange) misfit(part string, of *component.Type, text []byte) error {
+	if _, err := of.ParseJSON(call.secrets.Masked(text)); err != nil {
+		return fmt.Errorf("%s: %w", part, err)
+	}
+	return fmt.Errorf("%s: it is not of the type %s", part, of)
 }

@@ -2,35 +2,18 @@ package process
 
 import "testing"
 
-func TestOnlyAnObjectWithTheRequestsIDIsItsAnswer(t *testing.T) {
-	const answer = `{"id": 4711, "emit": [1]}`
-	for line, want := range map[string]string{
-		answer:                                answer,
-		`{"id":4711}`:                         `{"id":4711}`,
-		`{"emit":[{"id":1}],"id":4711}`:       `{"emit":[{"id":1}],"id":4711}`,
-		"loading..." + answer:                 answer,
-		"{50%}\r" + answer + "\r":             answer,
-		"options {} {" + answer:               answer,
-		`{"id": 4711, "emit": [], "sate": 1}`: `{"id": 4711, "emit": [], "sate": 1}`,
-		`{"emit": [NaN], "id": 4711}`:         `{"emit": [NaN], "id": 4711}`,
+func TestOnlyALineThatIsMeantAsTheAnswerIsTakenForIt(t *testing.T) {
+	for line, want := range map[string]bool{
+		`{"id": 4711, "emit": [1]}`:   true,
+		` {"id":4711}`:                true,
+		`{"emit": [NaN], "id": 4711}`: true,
 
-		`request 4711 has state {}`:                    "",
-		`request 4711 has state {"state": 3}`:          "",
-		`request 4711 has state {'n': 3}`:              "",
-		`{"id": 47110}`:                                "",
-		`{"id": 1, "emit": [4711]}`:                    "",
-		`{"level": "info", "id": 4711}`:                "",
-		`{"got": {"id": 4711}}`:                        "",
-		`info: handling {"id": 4711}`:                  "",
-		`{"id": 4711} has begun`:                       "",
-		`{"level":"info","id":4711,"state":"begun"}`:   "",
-		`{"level":"warn","id":4711,"error":"slow"}`:    "",
-		`{"state": 1, "now": "x", "id": 4711}`:         "",
-		`{"id": 4711, "now": "x", "value": "cut sh...`: "",
-		`will say {"id": 4711, "emit": [1, ...`:        "",
+		`{"id": 4710, "emit": [1]}`:   false,
+		`{"ready": true}`:             false,
+		`info: handling {"id": 4711}`: false,
 	} {
-		if got := (&exchange{id: 4711}).answerIn([]byte(line)); string(got) != want {
-			t.Errorf("%q gave the answer %q", line, got)
+		if got := (&exchange{id: 4711}).isAnswer([]byte(line)); got != want {
+			t.Errorf("%q is the answer: %v", line, got)
 		}
 	}
 }

@@ -4,12 +4,16 @@ import (
 	"bufio"
 	"bytes"
 	"io"
+	"regexp"
+	"sync"
 
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/process/spawn"
 )
 
-// output cuts what a worker writes to one descriptor into lines.
-type output struct {
+var readiness = regexp.MustCompile(`\{\s*"ready"\s*:\s*true\s*\}`)
+
+// answers cuts what a worker writes to its descriptor 3 into lines.
+type answers struct {
 	reader *io.PipeReader
 	writer *io.PipeWriter
 	// lines is closed after the last, and overlong is set by then if that is why.
@@ -17,38 +21,58 @@ type output struct {
 	overlong bool
 }
 
-func newOutput() *output {
+func newAnswers() *answers {
 	reader, writer := io.Pipe()
-	return &output{reader: reader, writer: writer, lines: make(chan []byte)}
-}
-
-// next never gives a line if o is nil.
-func (o *output) next() <-chan []byte {
-	if o == nil {
-		return nil
-	}
-	return o.lines
+	return &answers{reader: reader, writer: writer, lines: make(chan []byte)}
 }
 
 // follow gives lines until the outlet that feeds the writer ends, or its process exits.
-func (o *output) follow(outlet *spawn.Outlet, exited <-chan struct{}) {
-	go o.read()
+func (a *answers) follow(outlet *spawn.Outlet, exited <-chan struct{}) {
+	go a.read()
 	go func() {
 		select {
 		case <-exited:
 		case <-outlet.Ended:
 		}
 		outlet.Detach()
-		_ = o.writer.Close()
+		_ = a.writer.Close()
 	}()
 }
 
-func (o *output) read() {
-	scanner := bufio.NewScanner(o.reader)
+func (a *answers) read() {
+	scanner := bufio.NewScanner(a.reader)
 	for scanner.Buffer(nil, maxLineBytes); scanner.Scan(); {
-		o.lines <- bytes.Clone(scanner.Bytes())
+		a.lines <- bytes.Clone(scanner.Bytes())
 	}
-	o.overlong = scanner.Err() != nil
-	close(o.lines)
-	_, _ = io.Copy(io.Discard, o.reader)
+	a.overlong = scanner.Err() != nil
+	close(a.lines)
+	_, _ = io.Copy(io.Discard, a.reader)
+}
+
+// tail is a Writer that keeps the end of what it is given.
+type tail struct {
+	mu   sync.Mutex
+	kept []byte
+}
+
+func (t *tail) Write(data []byte) (int, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.kept = append(t.kept, data...)
+	t.kept = t.kept[max(0, len(t.kept)-keptBytes):]
+	return len(data), nil
+}
+
+func (t *tail) take() string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	text := string(t.kept)
+	t.kept = nil
+	return text
+}
+
+func (t *tail) saysReady() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return readiness.Match(t.kept)
 }

@@ -1,14 +1,10 @@
 package process
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"regexp"
-	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
@@ -29,6 +25,8 @@ const (
 var (
 	errEnded    = errors.New("ended")
 	errOutdated = errors.New("its confinement has changed")
+	errPrints   = errors.New(`printed {"ready": true}, but a worker must write that and its answers to descriptor 3, ` +
+		`as with open(3, "w", buffering=1) in Python, fs.writeSync(3, line) in Node or >&3 in a shell`)
 )
 
 // Stay keeps the command running. A value fails if it times out, or if two processes in a row end over it.
@@ -61,6 +59,7 @@ func (w *worker) Stay(ctx context.Context, site component.Site) error {
 			}
 			ends = 0
 		}
+		call.secrets = c.secrets
 		if call.answer, err = c.answer(ctx, call); err == nil || ctx.Err() != nil {
 			finish(nil)
 			continue
@@ -73,62 +72,72 @@ func (w *worker) Stay(ctx context.Context, site component.Site) error {
 	return ctx.Err()
 }
 
+// Probe also tries a worker that has been found to print its answers. Each new start would keep values waiting unreported for a minute.
+func (w *worker) Probe(site component.Site) error {
+	if err := w.Command.Probe(site); err != nil || !w.prints.Load() {
+		return err
+	}
+	c, err := w.start(context.Background(), site)
+	c.stop()
+	return err
+}
+
+// Retired implements resident.Resident.
+func (w *worker) Retired() error {
+	if w.prints.Load() {
+		return fmt.Errorf("%s %w", w.Argv[0], errPrints)
+	}
+	return nil
+}
+
 // child is one process of a worker.
 type child struct {
 	*worker
+	*answers
 	process        *spawn.Process
 	secrets        *device.Secrets
 	confinement    *spawn.Confinement
 	ticks, looks   *time.Ticker
 	requests       chan []byte
 	ready, stopped bool
-	// output is where it answers. That is descriptor 3 once it has written there, and until then standard output, while other is descriptor 3.
-	*output
-	other       *output
-	overhearing sync.WaitGroup
-	chatter     tail
+	// printed has its standard output, and any other line on descriptor 3. With complaints it only ever explains a failure.
+	printed, complaints tail
 }
 
 // start returns a process that has said that it is ready.
 func (w *worker) start(ctx context.Context, site component.Site) (*child, error) {
-	c := &child{worker: w, secrets: &device.Secrets{Site: site, Public: fmt.Sprint("id emit state error ", w.Out, w.State)}, requests: make(chan []byte, 1)}
+	c := &child{worker: w, answers: newAnswers(), requests: make(chan []byte, 1)}
+	c.secrets = &device.Secrets{Site: site, Public: fmt.Sprint("id emit state error ", w.Out, w.State)}
 	cmd, err := w.Prepare(c.secrets, w.code...)
 	if err != nil {
 		return nil, err
 	}
-	c.output, c.other = newOutput(), newOutput()
-	cmd.Converses, cmd.Answers, cmd.Stdout, cmd.Stderr = true, c.other.writer, c.writer, &c.chatter
-	cmd.Env = append(cmd.Env, "PYTHONUNBUFFERED=1") // or an answer that is not flushed would never come
+	cmd.Converses, cmd.Answers, cmd.Stdout, cmd.Stderr = true, c.writer, &c.printed, &c.complaints
+	cmd.Env = append(cmd.Env, "PYTHONUNBUFFERED=1") // or its last words might never come
 	if c.process, err = spawn.Start(cmd); err != nil {
 		return nil, err
 	}
 	c.confinement, c.ticks, c.looks = cmd.Confinement, time.NewTicker(tick), time.NewTicker(ConfinementCheck)
-	c.follow(c.process.Stdout, c.process.Exited)
-	c.other.follow(c.process.Answers, c.process.Exited)
+	c.follow(c.process.Answers, c.process.Exited)
 	go func() {
 		for request := range c.requests {
 			_, _ = c.process.Write(request) // The end of its output shows that it has gone.
 		}
 	}()
-	if _, err := c.await(ctx, max(leastStart, w.timeout), `print {"ready": true}`, readiness.Find); err != nil {
+	_, err = c.await(ctx, max(leastStart, w.timeout), `write {"ready": true}`, readiness.Match)
+	if err != nil && ctx.Err() == nil && c.printed.saysReady() {
+		w.prints.Store(true)
+		c.stop()
+		return nil, w.Retired()
+	}
+	if ctx.Err() == nil {
+		w.prints.Store(false)
+	}
+	if err != nil {
 		return nil, c.explain(err)
 	}
 	c.ready = true
 	return c, nil
-}
-
-// overhearOther takes all that comes on the other output for chatter.
-func (c *child) overhearOther() {
-	if other := c.other; other != nil {
-		c.other = nil
-		c.overhearing.Go(func() { c.overhear(other) })
-	}
-}
-
-func (c *child) overhear(o *output) {
-	for line := range o.lines {
-		c.chatter.addLine(line)
-	}
 }
 
 // idle waits for a call.
@@ -141,7 +150,7 @@ func (c *child) idle(ctx context.Context) (*exchange, error) {
 			if !more {
 				return nil, c.silence()
 			}
-			c.chatter.addLine(line)
+			c.overhear(line)
 		case <-c.looks.C:
 			if c.Outdated(c.secrets.Site, c.confinement) {
 				return nil, errOutdated
@@ -152,51 +161,42 @@ func (c *child) idle(ctx context.Context) (*exchange, error) {
 	}
 }
 
+func (c *child) overhear(line []byte) { _, _ = c.printed.Write(append(line, '\n')) } // which never fails
+
+// lastWords returns what the process has printed since it was last asked.
+func (c *child) lastWords() string { return c.printed.take() + c.complaints.take() }
+
 func (c *child) answer(ctx context.Context, call *exchange) ([]byte, error) {
-	c.chatter.take()
+	c.lastWords()
 	select {
 	case c.requests <- call.request:
 	default:
 		return nil, errors.New("answers without reading its input")
 	}
-	line, err := c.await(ctx, c.timeout, "answer with the request's id", call.answerIn)
-	if err != nil {
-		return nil, err
-	}
-	return c.secrets.Masked(line), nil
+	return c.await(ctx, c.timeout, "answer with the request's id", call.isAnswer)
 }
 
-var readiness = regexp.MustCompile(`\{\s*"ready"\s*:\s*true\s*\}`)
-
-func (c *child) await(ctx context.Context, limit time.Duration, duty string, find func(line []byte) []byte) ([]byte, error) {
+func (c *child) await(ctx context.Context, limit time.Duration, duty string, wanted func(line []byte) bool) ([]byte, error) {
 	for left := limit + tick; left > 0; { // The first tick may be due already.
-		var line []byte
-		var more bool
 		select {
-		case line, more = <-c.lines:
-			if !more && (c.ready || c.other == nil || c.overlong) {
+		case line, more := <-c.lines:
+			if !more {
 				return nil, c.silence()
-			} else if !more { // It may have no use for standard output.
-				c.output, c.other = c.other, nil
 			}
-		case line, more = <-c.other.next():
-			if more {
-				c.output, c.other = c.other, c.output
+			if wanted(line) {
+				return line, nil
 			}
-			c.overhearOther()
+			c.overhear(line)
 		case <-c.ticks.C:
 			left -= tick
+			if !c.ready && c.printed.saysReady() { // A library may have, so the wait goes on.
+				c.prints.Store(true)
+			}
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
-		if !more {
-			continue
-		} else if found := find(line); found != nil {
-			return found, nil
-		}
-		c.chatter.addLine(line)
 	}
-	return nil, fmt.Errorf("did not %s, in a line of JSON, within %v", duty, limit)
+	return nil, fmt.Errorf("did not %s, in a line of JSON on descriptor 3, within %v", duty, limit)
 }
 
 // silence says why there are no more lines.
@@ -208,14 +208,14 @@ func (c *child) silence() error {
 	case <-c.process.Exited:
 		return fmt.Errorf("%w with %v", errEnded, c.process.Status)
 	case <-time.After(ChildGrace):
-		return fmt.Errorf("%w its output", errEnded)
+		return fmt.Errorf("%w its descriptor 3", errEnded)
 	}
 }
 
 // explain stops the process, and adds its last words to an error.
 func (c *child) explain(err error) error {
 	c.stop()
-	said := strings.TrimSpace(c.secrets.Clean(errors.New(c.chatter.take())).Error())
+	said := strings.TrimSpace(c.secrets.Clean(errors.New(c.lastWords())).Error())
 	if said == "" {
 		return fmt.Errorf("%s %w", c.Argv[0], err)
 	}
@@ -228,40 +228,11 @@ func (c *child) stop() *child {
 		c.stopped = true
 		c.process.Kill()
 		close(c.requests)
-		c.overhearOther()
-		c.overhear(c.output)
-		c.overhearing.Wait()
+		for line := range c.lines {
+			c.overhear(line)
+		}
+		c.process.Stdout.DetachAfter(ChildGrace)
 		c.process.Stderr.DetachAfter(ChildGrace)
 	}
 	return nil
-}
-
-// tail is a Writer that keeps the end of what it is given.
-type tail struct {
-	mu   sync.Mutex
-	kept []byte
-}
-
-func (t *tail) Write(data []byte) (int, error) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.kept = append(t.kept, data...)
-	t.kept = t.kept[max(0, len(t.kept)-keptBytes):]
-	return len(data), nil
-}
-
-// addLine puts a whole line before any that Write has left unfinished, such as the last of a traceback.
-func (t *tail) addLine(line []byte) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.kept = slices.Insert(t.kept, bytes.LastIndexByte(t.kept, '\n')+1, append(line, '\n')...)
-	t.kept = t.kept[max(0, len(t.kept)-keptBytes):]
-}
-
-func (t *tail) take() string {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	text := string(t.kept)
-	t.kept = nil
-	return text
 }

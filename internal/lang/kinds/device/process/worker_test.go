@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/foreign"
 )
 
@@ -25,9 +26,11 @@ func (c typedContext) Store(_ string, v component.Value) { c.check(c.State, v) }
 func (typedContext) Delete(string)                       {}
 
 func FuzzAWorkersAnswerGivesOnlyValuesOfItsTypes(f *testing.F) {
-	for _, line := range []string{`{"id":1,"emit":[1,2],"state":["a"]}`, `{"emit":[null]}`, `{"state":null}`, `{"emit":null,"error":null}`, `{"state":[1]}`} {
+	for _, line := range []string{`{"emit":[1,2],"state":["a"]}`, `{"emit":[null]}`, `{"state":null}`, `{"emit":null,"error":null}`, `{"state":[1]}`} {
 		f.Add([]byte(line))
 	}
 	w := &worker{Signature: foreign.Signature{Out: component.IntType, State: component.ListOf(component.StringType)}}
-	f.Fuzz(func(t *testing.T, line []byte) { _ = w.obey(typedContext{t: t, worker: w}, "", line) })
+	f.Fuzz(func(t *testing.T, line []byte) {
+		_ = w.obey(typedContext{t: t, worker: w}, "", &exchange{answer: line, secrets: new(device.Secrets)})
+	})
 }
