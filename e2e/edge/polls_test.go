@@ -35,15 +35,21 @@ map "press" {
 
 group "asks" {
   param "from" {}
+  param "repeatable" { default = true }
   request "ask" {
-    from    = param.from
-    url     = %q
-    timeout = "1h"
-    emit    = request
+    from       = param.from
+    url        = %q
+    timeout    = "1h"
+    emit       = request
+    repeatable = param.repeatable
   }
   output "out" { from = ask }
 }
 asks "polls" { from = wanted }
+asks "doses" {
+  from       = tick
+  repeatable = false
+}
 delay "later" {
   from = tick
   for  = "50ms"
@@ -63,9 +69,8 @@ asks "commands" { from = [tick, press] }`, server.URL)
 	if polls := h.recv("polls.out", 2); slices.Contains(ticks[:asleep/2], polls[1]) {
 		t.Fatalf("the poll of %s was made after the tick of %s", polls[1], ticks[asleep-1])
 	}
-	// The request is not repeatable, so it may be a dose.
-	h.eventually("a possible loss", func() bool { return len(ask[bodyline.Losses](h, "losses").Unseen) > 0 })
-	if unseen := ask[bodyline.Losses](h, "losses").Unseen; len(unseen) != 1 || unseen[0].Component != "polls.ask" {
+	equal(t, h.recv("doses.out", asleep), ticks...)
+	if unseen := ask[bodyline.Losses](h, "losses").Unseen; len(unseen) > 0 {
 		t.Fatalf("the possible losses are %v", unseen)
 	}
 	h.on("", "", "health")

@@ -6,7 +6,7 @@
 
 **Cause.** Ticks waited like commands.
 
-**Fix.** If an effect is repeatable or its answers are read, and one plain path leads to it from an interval, an action is passed over once an equal one waits that is at least half a second younger. Those that are passed over share a claim.
+**Fix.** If an effect is repeatable, and one plain path leads to it from an interval, an action is passed over once an equal one waits that is at least half a second younger. Those that are passed over share a claim.
 That is the interval's own rule for ticks that it has missed. Nothing new is stored, since the ledger sees an action without an answer.
 
 | Option | Why it lost |
@@ -16,8 +16,8 @@ That is the interval's own rule for ticks that it has missed. Nothing new is sto
 | Pass over any equal `request` | Two presses of a button that toggles a lamp are equal too. |
 | Pass over every older tick, equal or not | A tick may be the request's argument, as in fetching each hour's prices, and a `script` may turn it into a request to each of several devices. |
 
-**A dose whose confirmation is read** looks the same as a poll, and was at first passed over in silence. An effect that is not repeatable now lists that in `losses`, at most once a minute.
-It is no error, or every night of an inverter would fail `health`.
+**A dose whose confirmation is read** looks the same as a poll. At first any effect whose answers were read counted as polling, and the skipped actions were then listed in `losses`, which did not fail `health`.
+A review (by a model) had a `request` that posts skip 14 saved ticks that way. Being read says nothing of whether an action matters, so that guess is gone, and the program must say `repeatable`. An unmarked poll now works off its ticks after an outage.
 
 **Cost.** An `http` without a `body` sends the tick's time, so its actions differ and still all go out.
 

@@ -11,3 +11,5 @@
 **Cost.** An effect that only a tile reads now works off all its ticks after an outage, unless it is `repeatable`.
 
 **Test.** `TestATileMakesNoPollsOfActions`, which saw 6 of 20 doses before.
+
+Since then, [only a `repeatable` effect polls](polls-pile-up.md). Being read now decides only whether a `script` may be on its path.

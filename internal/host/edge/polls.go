@@ -11,7 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
-// A poll is an action that each tick of an interval leads to, and that is made for its answer or is safe to repeat. It asks only for
+// A poll is an action that each tick of an interval leads to, and that its program calls repeatable. It asks only for
 // the present, so of equal polls that have piled up only the last is carried out, just as an interval emits only the last tick that it has missed.
 // Any other action is a command, such as a toggle or a dose, and counts even if it equals the next.
 
@@ -21,9 +21,6 @@ const (
 	// largestPoll bounds the values that are compared, since that is done on the loop.
 	largestPoll = 64 << 10
 )
-
-// passedOver is reported for an effect that is not repeatable, since what looks like a poll may be a dose whose confirmation is read.
-const passedOver = "equal actions from an interval piled up, and the older ones were not carried out; if each must be, put a delay before it"
 
 // poller is an effect whose actions can be compared.
 type poller interface {
@@ -53,8 +50,8 @@ type newestPoll struct {
 func (f *effect) notePoll(t task) *newestPoll {
 	p := &f.polls
 	if program := f.site.program(); program != p.program {
-		repeatable, read := f.shape.Repeatable, f.site.hasReader(func(c *shape.Component) bool { return !c.Shown })
-		p.program, p.polling = program, (repeatable || read) && followsTicks(program.Components, f.shape.Name, repeatable && read)
+		read := f.site.hasReader(func(c *shape.Component) bool { return !c.Shown })
+		p.program, p.polling = program, f.shape.Repeatable && followsTicks(program.Components, f.shape.Name, read)
 	}
 	device, compares := f.instance.Effect.(poller)
 	if !p.polling || !compares || len(t.value) > largestPoll {

@@ -167,9 +167,6 @@ func (r *round) performTogether(ctx context.Context, group []task) bool {
 func (r *round) attempt(ctx context.Context, t task) (a attempted) {
 	over := func(o outcome) attempted { return attempted{outcome: o, over: true} }
 	if t.skip {
-		if !r.shape.Repeatable {
-			r.acting.MayBeLost(passedOver)
-		}
 		return over(outcome{seq: t.seq})
 	}
 	v, err := r.instance.Outbox.Decode(t.value)
