@@ -21,7 +21,7 @@ That costs five more system calls for each read of a pipe whose lines come whole
 **What that fix broke.** Another independent tester (a model) had a writer leave `2`, and the next write `21` during that commit. The reader missed the leaving, and saved 221. It now watches for the last writer to leave while it waits, and then takes the half at once, as a failed reading. That is safe, since no rest can follow.
 `TestAWriterThatLeavesHalfALineIsNoticedBeforeTheBookmarkIsSaved` failed before.
 
-**Still open.** macOS has no way to look into a pipe, so the second test is marked to fail there. It has not been run there.
+**macOS** has no way to look into a pipe, so a host there now refuses a sensor on a pipe or port, and names the remedy: a Linux host, or a `command`. Such sensors had never been run there. `TestAMacRefusesAPipe` plays that system on Linux.
 
 **Tests.** `TestTheEndOfALineThatAnEarlierReaderBeganIsNoReading` and `TestHalfALineIsNoReadingThoughItsFirstReaderDiedAtOnce`, which failed before.
 The second used to start from a pipe that already lacked the half, which no reader could mend. It now has a first reader, which dies as it saves the mark.

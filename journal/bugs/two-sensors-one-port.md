@@ -17,7 +17,7 @@ On Linux, each reader now holds a shared lock on the port whose offsets are the 
 **Two hosts on one named pipe** saved 108 for the ends of two lines. The port's rule would not do, since hosts that take turns at whole lines, as from `echo`, tear nothing and would lose good readings.
 So a reader of a pipe also locks one byte while it reads, and keeps that lock once it has met part of a line. A line is doubted only if another host has read in between, and one of them has met such a part.
 
-**Still open.** macOS has none of these locks, so the pipe's test is marked to fail there. It has not been run there.
+**macOS** has none of these locks, so a host there now refuses a sensor on a pipe or port, and names the remedy: a Linux host, or a `command`. Such sensors had never been run there. `TestAMacRefusesAPipe` plays that system on Linux.
 
 **A dropped good line.** An independent tester (a model) also found that a move between two hosts of one machine cost a good line of a pipe whose lines come in parts. The old host closes the pipe 30 s later, and its locks go with it, so its successor could not tell whether it had read first.
 Now [the kernel tells it](returning-sensor-joins-two-lines.md). `TestAHostThatOnlyClosesAPipeCostsItsSuccessorNoLine` failed before.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -37,6 +38,9 @@ const (
 	hungReads = 16
 )
 
+// readsStreams is false where a host can neither look into a pipe nor tell that another reads it too.
+var readsStreams = runtime.GOOS != "darwin"
+
 func newDeviceFile(b component.Builder, sampled bool) *deviceFile {
 	d := &deviceFile{name: device.FileName(b, "file"), sampled: sampled, baud: component.Optional(b, "baud", 0)}
 	if b.Has("baud") && sampled {
@@ -67,6 +71,8 @@ func (d *deviceFile) find(site component.Site) (path string, info fs.FileInfo, e
 		return "", nil, fmt.Errorf(`%s is a plain file; set every, as in every = "10s", to say how often to read it`, path)
 	case !info.Mode().IsRegular() && d.sampled:
 		return "", nil, fmt.Errorf("%s is a stream; leave out every to read each of its lines", path)
+	case !info.Mode().IsRegular() && !readsStreams:
+		return "", nil, fmt.Errorf(`macOS cannot show that each line of %s is whole; use a Linux host, or command = ["cat", %[1]q]`, path)
 	case info.Mode()&fs.ModeCharDevice == 0 && d.baud != 0:
 		return "", nil, fmt.Errorf("%s is no serial port; leave out baud", path)
 	}

@@ -42,3 +42,10 @@ func CloseLast() {
 	last.fail(os.ErrClosed)
 	_ = last.file.Close()
 }
+
+// BecomeAMac lasts until the function that it returns is called. It is not for parallel tests.
+func BecomeAMac() (undo func()) {
+	was := readsStreams
+	readsStreams = false
+	return func() { readsStreams = was }
+}

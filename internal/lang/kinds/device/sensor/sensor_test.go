@@ -13,6 +13,7 @@ import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/sensor"
 )
 
 var must = testkit.Must
@@ -49,46 +50,6 @@ func TestACommandThatEndsItsLinesGivesNoHalfOne(t *testing.T) {
 	rig.Equal(t, r.Emitted, "215", "error", "error")
 }
 
-func TestSensorsThatStartTogetherEachGetTheLinesThatWaitInAPipe(t *testing.T) {
-	t.Parallel()
-	first := rig.New(t, `sensor "it" { ; file = "pipe" ; type = int ; }`)
-	second := first.Edited(`sensor "it" { ; file = "pipe" ; type = int ; }`)
-	second.ComponentName = "other"
-	path := filepath.Join(first.Folder, "pipe")
-	must(t, syscall.Mkfifo(path, 0o600))
-	pipe, err := os.OpenFile(path, os.O_RDWR, 0)
-	must(t, err)
-	defer pipe.Close()
-	_, _ = pipe.WriteString("1\n2\n")
-	first.Start().Save(2)
-	s := second.Start()
-	s.Save(2)
-	s.Stop() // as in an edit, after which it must not get them again
-	s = second.Start()
-	second.Eventually("it listens again", func() bool {
-		_, _ = pipe.WriteString("3\n")
-		return len(s.Readings) > 0
-	})
-	s.Save(1)
-	rig.Equal(t, second.Emitted, "1", "2", "3")
-}
-
-func TestStoppingASensorLeavesNoHalfLine(t *testing.T) {
-	for _, instrument := range []string{`file = "pipe"`, `command = ["sh", "-c", "printf '1\\n21'; sleep 60"]`} {
-		r := rig.New(t, `sensor "it" { ; %s ; }`, instrument)
-		must(t, syscall.Mkfifo(filepath.Join(r.Folder, "pipe"), 0o600))
-		pipe, err := os.OpenFile(filepath.Join(r.Folder, "pipe"), os.O_RDWR, 0)
-		must(t, err)
-		defer pipe.Close()
-		_, _ = pipe.WriteString("1\n21")
-		s := r.Start()
-		s.Save(1)
-		s.Stop()
-		_ = s.Finish()
-		rig.Equal(t, r.Emitted, `"1"`)
-	}
-}
-
 func TestALongLineHoldsNothingUp(t *testing.T) {
 	r := rig.New(t, `sensor "it" { command = ["sh", "-c", "head -c 3000000 /dev/zero; printf '\\na\\rb\\r\\n'; exit 1"] }`)
 	_ = r.Start().Finish()
@@ -113,81 +74,6 @@ func TestAFailedReadingIsReportedAndADeadSensorGivenUp(t *testing.T) {
 		t.Fatalf("a run that never worked ended with %v", err)
 	}
 	rig.Equal(t, r.Emitted, "error")
-}
-
-func TestSensorFollowsItsName(t *testing.T) {
-	t.Parallel()
-	r := rig.New(t, `sensor "it" { ; file = "pipe" ; type = int ; }`)
-	path := filepath.Join(r.Folder, "pipe")
-	must(t, syscall.Mkfifo(path, 0o600))
-	s := r.Start()
-	must(t, os.WriteFile(path, []byte("1\n9"), 0))
-	s.Save(1)
-	must(t, syscall.Mkfifo(path+".new", 0o600))
-	must(t, os.Rename(path+".new", path))
-	go func() { _ = os.WriteFile(path, []byte("2\n"), 0) }()
-	s.Save(2)
-	rig.Equal(t, r.Emitted, "1", "error", "2")
-	must(t, os.Remove(path))
-	rig.Mentions(t, rig.Receive(t, s.Ended), "no such file")
-}
-
-func TestAPipesWriterOutlivesAPauseOfItsSensor(t *testing.T) {
-	t.Parallel()
-	r := rig.New(t, `sensor "it" { ; file = "pipe" ; type = int ; }`)
-	path := filepath.Join(r.Folder, "pipe")
-	must(t, syscall.Mkfifo(path, 0o600))
-	s := r.Start()
-	pipe, err := os.OpenFile(path, os.O_WRONLY, 0)
-	must(t, err)
-	defer pipe.Close()
-	_, _ = pipe.WriteString("1\n2")
-	s.Save(1)
-	r.Eventually("its first run is noted", func() bool { mark, _ := r.Bookmark(t.Context()); return mark != "" })
-	s.Stop()
-	_, err = pipe.WriteString("2\n3\n")
-	must(t, err)
-	r.Start().Save(2)
-	rig.Equal(t, r.Emitted, "1", "22", "3")
-	r.Eventually("the gap is reported", func() bool { return r.HasMissed("not listening") })
-}
-
-func TestTheEndOfALineThatAnEarlierReaderBeganIsNoReading(t *testing.T) {
-	t.Parallel()
-	for _, c := range []struct{ first, mark, second string }{{"1013\n", "listened", "13"}, {"1013\n10", "parts", "error"}} {
-		r := rig.New(t, `sensor "it" { ; file = "pipe" ; type = int ; }`)
-		path := filepath.Join(r.Folder, "pipe")
-		must(t, r.SetBookmark(t.Context(), ""))
-		// A new pipe with a writer at it stands for the old one, as a new process finds it.
-		run := func(text string, lines int, mark string) {
-			must(t, syscall.Mkfifo(path+".new", 0o600))
-			pipe, err := os.OpenFile(path+".new", os.O_RDWR, 0)
-			must(t, err)
-			defer pipe.Close()
-			must(t, os.Rename(path+".new", path))
-			_, _ = pipe.WriteString(text)
-			s := r.Start()
-			s.Save(lines)
-			r.Eventually("the run is noted", func() bool { saved, _ := r.Bookmark(t.Context()); return strings.Contains(saved, mark) })
-			s.Stop()
-		}
-		run(c.first, 1, c.mark)
-		run("13\n1014\n", 2, c.mark)
-		rig.Equal(t, r.Emitted, "1013", c.second, "1014")
-	}
-}
-
-func TestAWritersHalfLineIsNotJoinedToTheNext(t *testing.T) {
-	t.Parallel()
-	r := rig.New(t, `sensor "it" { ; file = "pipe" ; type = int ; }`)
-	path := filepath.Join(r.Folder, "pipe")
-	must(t, syscall.Mkfifo(path, 0o600))
-	s := r.Start()
-	must(t, os.WriteFile(path, []byte("415\n42"), 0))
-	s.Save(2)
-	must(t, os.WriteFile(path, []byte("425\n"), 0))
-	s.Save(1)
-	rig.Equal(t, r.Emitted, "415", "error", "425")
 }
 
 func TestACommandIsDeadThoughItsChildLives(t *testing.T) {
@@ -230,17 +116,6 @@ func TestSensorSamplesAFile(t *testing.T) {
 	rig.Mentions(t, rig.Receive(t, s.Ended), "no such file")
 }
 
-func TestSensorFollowsAPipeAcrossWriters(t *testing.T) {
-	r := rig.New(t, `sensor "it" { ; file = "pipe" ; type = int ; }`)
-	path := filepath.Join(r.Folder, "pipe")
-	must(t, syscall.Mkfifo(path, 0o600))
-	s := r.Start()
-	must(t, os.WriteFile(path, []byte("1\r\n\r\n"), 0))
-	must(t, os.WriteFile(path, []byte("\xff\n3\n"), 0))
-	s.Save(3)
-	rig.Equal(t, r.Emitted, "1", "error", "3")
-}
-
 func TestSensorFollowsACommand(t *testing.T) {
 	r := rig.New(t, `sensor "it" { ; command = ["sh", "-c", "echo ON; echo off; echo unplugged >&2; exit 1"] ; type = bool ; }`)
 	s := r.Start()
@@ -253,4 +128,13 @@ func TestSimulatedSensorCounts(t *testing.T) {
 	r := rig.New(t, `sensor "it" { ; every = "1ms" ; simulate = "${host} ${n}" ; }`)
 	r.Start().Save(2)
 	rig.Equal(t, r.Emitted, `"pi 1"`, `"pi 2"`)
+}
+
+func TestAMacRefusesAPipe(t *testing.T) {
+	defer sensor.BecomeAMac()()
+	r := rig.New(t, `sensor "it" { ; file = "pipe" ; }`)
+	must(t, syscall.Mkfifo(filepath.Join(r.Folder, "pipe"), 0o600))
+	if err := r.Probe(); err == nil || !strings.Contains(err.Error(), `command = ["cat"`) {
+		t.Errorf("the probe gave %v", err)
+	}
 }
