@@ -8,7 +8,6 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // See journal/bugs/call-repeats-after-rename.md.
@@ -77,9 +76,7 @@ output "new" { from = in }`)
 
 // See journal/bugs/returning-input-forgets-keys.md.
 func TestARenamedInputThatReturnsBesideItsFirstNameKeepsItsKeys(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "the repeat entered again") {
-		return
-	}
+	t.Parallel()
 	const first, out = "input \"first\" { type = int }\noutput \"other\" { from = first }\n", "\noutput \"out\" { from = in }"
 	pi := NewDevice(t, "pi").Found("storage")
 	pi.Deploy(first)
@@ -87,6 +84,7 @@ func TestARenamedInputThatReturnsBesideItsFirstNameKeepsItsKeys(t *testing.T) {
 	hook := HookAt(pi)
 	postKeyedSeven(t, hook)
 	Values(t, pi.Dir, "out", "7")
+	pi.Deploy(`input "unrelated" { type = int }`) // Or the next would count as a rename back.
 	pi.Deploy(first)
 	pi.Deploy(first + `input "in" { type = int }` + out)
 	postKeyedSeven(t, hook)

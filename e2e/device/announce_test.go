@@ -11,7 +11,6 @@ import (
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/lab"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
@@ -90,9 +89,6 @@ func TestAnAnnouncedValueFollowsAChangeOfItsType(t *testing.T) {
 // See journal/bugs/announced-value-absent-after-rename.md.
 func TestAnEntityGoesWithItsAnnounce(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "the entity stays") {
-		return
-	}
 	host := OpenBrokerHosts(t, 1)[0]
 	deploy := func(announce bool) {
 		Succeed(t, "deploy", Write(t, "house.hcl", fmt.Sprintf("variable \"armed\" {\n start = false\n announce = %v\n}\n", announce)), "--dir", host.Dir)
@@ -111,23 +107,21 @@ func TestAnEntityGoesWithItsAnnounce(t *testing.T) {
 }
 
 // See journal/bugs/broker-restart-erases-announcement.md.
-func TestAValueIsAnnouncedAgainOverALoginsOnlyConnection(t *testing.T) {
+func TestAnnounceRefusesABrokerThatGivesALoginOneConnection(t *testing.T) {
 	t.Parallel()
 	addr, reservation, err := lab.ReserveAddr()
 	Must(t, err)
 	defer reservation.Close()
 	ip, port, _ := strings.Cut(addr, ":")
 	broker := testbroker.Start(t, "listener "+port+" "+ip, "use_username_as_clientid true")
-	if known.Bug(t, "the entity is gone") {
-		return
+	pi := NewDevice(t, "pi").Found("storage")
+	pi.Deploy(fmt.Sprintf(`variable "armed" {
+		start    = false
+		from     = in
+		announce = { broker = { url = %q, username = "home" } }
 	}
-	dir, _ := Alone(t)
-	Redeploy(t, dir, fmt.Sprintf("variable \"armed\" {\nstart = false\nannounce = { broker = { url = %q, username = \"home\" } }\nfrom = in\n}\ninput \"in\" { type = bool }", "mqtt://"+addr))
-	announced := func() bool { return strings.Contains(Attempt(t, "", "discover", broker.URL).Stdout, "armed") }
-	Eventually(t, "the announcement", announced)
-	broker.Stop()
-	broker.Restart()
-	if time.Sleep(2 * time.Second); !announced() {
-		t.Error("the entity is gone")
-	}
+	input "in" { type = bool }`, "mqtt://"+addr))
+	pi.AwaitRefusal("armed.broker", "turn off use_username_as_clientid")
+	AwaitHealth(t, pi.Dir, 1, "use_username_as_clientid")
+	Eventually(t, "the announcement", func() bool { return strings.Contains(Attempt(t, "", "discover", broker.URL).Stdout, "armed") })
 }

@@ -39,8 +39,9 @@ func TestAnAnnouncedVariableIsDiscoveredAndSetAfterItsHostIsLost(t *testing.T) {
 func TestAnAnnouncedValueFollowsItsProgramToANewNameAndBroker(t *testing.T) {
 	t.Parallel()
 	host, other := OpenBrokerHosts(t, 1)[0], OpenBrokerHosts(t, 1)[0]
-	deploy := func(name, announce string) {
-		Succeed(t, "deploy", Write(t, "house.hcl", fmt.Sprintf("name = %q\nvariable \"target\" {\n start = 20\n announce = %s\n}\n", name, announce)), "--dir", host.Dir)
+	deploy := func(name, announce string, flags ...string) {
+		file := Write(t, "house.hcl", fmt.Sprintf("name = %q\nvariable \"target\" {\n start = 20\n announce = %s\n}\n", name, announce))
+		Succeed(t, append([]string{"deploy", file, "--dir", host.Dir}, flags...)...)
 	}
 	deploy("house", "false")
 	deploy("house", "true")
@@ -57,13 +58,13 @@ func TestAnAnnouncedValueFollowsItsProgramToANewNameAndBroker(t *testing.T) {
 		t.Errorf("it printed %s", found)
 	}
 
-	deploy("cottage", fmt.Sprintf(`{ broker = "mqtt://%s" }`, other.Addr))
+	deploy("cottage", fmt.Sprintf(`{ broker = "mqtt://%s" }`, other.Addr), "--discard", "target.announcement")
 	viewer = ConnectWire(t, other.Addr, Lasting("viewer"))
 	viewer.Subscribe("bodyline/+/target", 1)
 	viewer.Expect("bodyline/cottage/target", "22")
 	Succeed(t, "discover", "mqtt://"+other.Addr, "cottage")
-	// What the announcement remembers is no loss. The blocks at an outside broker have receipts of their own.
-	Succeed(t, "deploy", Write(t, "house.hcl", `variable "target" { start = 20 }`), "--discard", "target.set", "--discard", "target.state", "--dir", host.Dir)
+	// Its entity stays. The blocks at an outside broker have receipts of their own.
+	Succeed(t, "deploy", Write(t, "house.hcl", `variable "target" { start = 20 }`), "--discard", "target.set,target.state,target.announcement", "--dir", host.Dir)
 }
 
 func TestDiscoverReachesABrokerAsABlockDoes(t *testing.T) {

@@ -18,6 +18,9 @@ To watch the publisher's own connection would be quicker. But a client cannot al
 
 **Cost.** A host has one more connection for each login, and each block publishes twice when it is first deployed. A crash of its host lists a possible loss for `NAME.broker`. The program must be deployed at version 5.
 
-**Still open.** A broker that gives a login one connection is not told again after its restart. The login's outputs would first have to take turns on one connection. `TestAValueIsAnnouncedAgainOverALoginsOnlyConnection` is marked to fail.
+## A broker that gives a login one connection
 
-**Tests.** `TestAValueIsAnnouncedAgainToABrokerThatHasForgottenIt` and `TestAnnouncingNeedsOnlyOneConnection` failed before.
+To keep no connection there meant that the entity was silently gone after the broker's restart. The refusal is back: `NAME.broker` does not run, and `health` names the setting to turn off, as it does for an `mqtt_in`. Values still go out meanwhile.
+The other way was to have all of a login's outputs take turns on the watching connection. It was not built, since no `mqtt_in` works at such a broker either, so few homes can have one.
+
+**Tests.** `TestAValueIsAnnouncedAgainToABrokerThatHasForgottenIt` and `TestAnnounceRefusesABrokerThatGivesALoginOneConnection` failed before. The second replaces one that demanded no refusal there, and a marked one that waited for the entity.

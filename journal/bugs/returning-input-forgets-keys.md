@@ -1,4 +1,4 @@
-# A renamed input that is removed and returns can forget its keys (open)
+# A renamed input that is removed and returns can forget its keys
 
 **Found by** an independent tester (a model), on recent fixes.
 
@@ -6,6 +6,7 @@
 
 **Cause.** Keys are hashed with [an input's first name](call-repeats-after-rename.md). The new `a` takes that name while `b` is away, so `b` gets another when it returns.
 
-**Still open.** No fix has been tried. The first names of removed inputs could stay reserved, so that no newcomer takes them.
+**Fix.** From language 6, no newcomer takes the first name of a removed input. The view already kept those names, so nothing more is stored. It forgets them once it has over 10,000.
 
-**Test.** `TestARenamedInputThatReturnsBesideItsFirstNameKeepsItsKeys` is marked to fail.
+**Test.** `TestARenamedInputThatReturnsBesideItsFirstNameKeepsItsKeys`, which failed before.
+As first written it failed with the fix too: its third deploy restored the name `first` directly, which counts as a rename back, so the input that returned really was a new one. It now has an unrelated deploy in between.

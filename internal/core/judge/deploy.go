@@ -147,7 +147,7 @@ func (b *Metadata) deploy(next *view.View, deploy *record.Deploy, program []byte
 		}
 	}
 	b.relieveRetyped(next, k)
-	next.FirstNames = b.firstNamesAfter(k)
+	next.FirstNames, next.Tokens = b.firstNamesAfter(k), b.tokensAfter(k)
 	b.reshape(k, program)
 	if g.HearsTroubles == nil {
 		b.Told = nil

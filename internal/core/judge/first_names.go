@@ -9,6 +9,9 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
+// reservedSince is the first language whose deploys give no newcomer the first name of a removed input.
+const reservedSince = 6
+
 // firstNamesAfter returns View.FirstNames as a deploy leaves them.
 func (b *Metadata) firstNamesAfter(k *Carry) map[string]string {
 	if k.Graph.Language < view.FirstNamesSince {
@@ -32,11 +35,16 @@ func (b *Metadata) firstNamesAfter(k *Carry) map[string]string {
 			names[input.Name], taken[first] = first, true
 		}
 	}
+	reserved := map[string]bool{}
+	for _, first := range names {
+		reserved[first] = k.Graph.Language >= reservedSince
+	}
 	for _, name := range added {
-		if names[name] == "" {
+		isNew := names[name] == ""
+		if isNew {
 			names[name] = name
 		}
-		if taken[names[name]] {
+		if taken[names[name]] || isNew && reserved[name] {
 			names[name] = fmt.Sprintf("%s#%d", name, b.LastID)
 		}
 		taken[names[name]] = true

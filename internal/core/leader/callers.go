@@ -69,6 +69,9 @@ func (l *Leader) objection(by *service.Caller, command *record.Command) *service
 	if l.denies(by) {
 		return service.Denial()
 	}
+	if !l.isInScope(by, command) {
+		return &service.Error{Code: service.Rejected, Reason: "a deploy has just taken that name from this token"}
+	}
 	if command.Deploy != nil {
 		if err := preview.CheckWidening(l.speculative, command.Deploy); err != nil {
 			return &service.Error{Code: service.Rejected, Reason: err.Error()}
@@ -86,6 +89,16 @@ func (l *Leader) objection(by *service.Caller, command *record.Command) *service
 
 func (l *Leader) denies(by *service.Caller) bool {
 	return by != nil && (!l.speculative.View.Admits(by.Credential) || l.speculative.View.Suspends(by.Credential))
+}
+
+// isInScope repeats the check of the caller's host, which may have yet to hear of a deploy.
+func (l *Leader) isInScope(by *service.Caller, command *record.Command) bool {
+	if command.OpenSender == nil && command.OpenReader == nil {
+		return true
+	}
+	_, scope := l.speculative.View.RoleOf(by.Credential)
+	return (command.OpenSender == nil || scope.HasInput(command.OpenSender.Input)) &&
+		(command.OpenReader == nil || scope.HasOutput(command.OpenReader.Output))
 }
 
 // turnDown answers once all that the refusal rests on is saved.

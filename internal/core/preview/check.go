@@ -37,7 +37,7 @@ func CheckPreview(t *ledger.Speculative, program *shape.Program, changes []recor
 func carryToCheck(t *ledger.Speculative, deploy *record.Deploy, queued Queued) *judge.Carry {
 	if deploy.Program == nil || t.Graph.Hash != t.Saved().Graph.Hash ||
 		len(queued) == 0 && !slices.Contains(t.Behind(), true) && !deploy.Program.TellsByKind() && !anyHoldsUncaused(&t.Metadata) && !anyHoldsActions(&t.Metadata) &&
-			!slices.ContainsFunc(t.Graph.Components, isHistory) && !widensState(deploy.Program) {
+			!slices.ContainsFunc(t.Graph.Components, isHistory) && !widensState(deploy.Program) && !mayLeaveBehind(&t.Metadata, deploy.Program) {
 		return nil
 	}
 	return carryFor(&t.Metadata, deploy)
@@ -75,6 +75,8 @@ func noteUpsets(t *ledger.Speculative, changes []record.Change, k *judge.Carry, 
 	noteFormerVariables(&t.Metadata, &listed, k)
 	noteTightQuotas(&t.Metadata, &listed, k)
 	noteWideStates(t.Saved(), &listed, k)
+	noteLeftovers(&t.Metadata, &listed, k)
+	noteTokens(&t.Metadata, &listed, k)
 	return listed.changes
 }
 

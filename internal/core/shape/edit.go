@@ -31,6 +31,19 @@ type Edit struct {
 	ZoneRules []byte `json:"zone_rules,omitempty" since:"5"`
 	// States is by the component's name in the new program, or in the old one if it is removed.
 	States map[string]StateEdit `json:"states,omitempty"`
+	// Leftovers are for the leader to ask about. The judge does not read them.
+	Leftovers []Leftover `json:"leftovers,omitempty" since:"6"`
+}
+
+// Leftover is something that a deploy would leave outside the Body, where no component could clear it away.
+type Leftover struct {
+	// Component has its name in the old program.
+	Component string `json:"component"`
+	// Risk is what the owner must confirm, and Remedy how to avoid it.
+	Risk   string `json:"risk"`
+	Remedy string `json:"remedy,omitempty"`
+	// Passing is set if the risk ends once all that the component has to say has been acted on.
+	Passing bool `json:"passing,omitempty"`
 }
 
 // StateEdit says what becomes of one component's saved state.

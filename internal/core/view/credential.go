@@ -20,6 +20,20 @@ type Credential struct {
 type Scope struct {
 	Inputs  []string `json:"inputs,omitempty"`
 	Outputs []string `json:"outputs,omitempty"`
+	// Renamed gives the present name of each of those that has been renamed. The token does not cover
+	// that name, but works again if the rename is undone.
+	Renamed map[string]string `json:"renamed,omitempty" since:"6"`
+}
+
+// Names lists the inputs and the outputs.
+func (s *Scope) Names() []string { return slices.Concat(s.Inputs, s.Outputs) }
+
+// NoteRename adds to Renamed.
+func (s *Scope) NoteRename(name, present string) {
+	if s.Renamed == nil {
+		s.Renamed = map[string]string{}
+	}
+	s.Renamed[name] = present
 }
 
 // HasInput reports whether the token may send to an input.

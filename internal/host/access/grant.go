@@ -17,7 +17,7 @@ import (
 type Grant struct {
 	Body *host.Body
 	Role protocol.Role
-	// Scope is nil unless the token names its inputs and outputs.
+	// Scope is nil unless the token names its inputs and outputs. Whatever may outlast a deploy asks ScopeIn.
 	Scope *view.Scope
 	Credential
 	// hook is set for a webhook.
@@ -53,6 +53,15 @@ func (c Credential) RoleIn(v *view.View) (protocol.Role, *view.Scope) {
 func (c Credential) KnownTo(v *view.View) bool {
 	role, _ := c.RoleIn(v)
 	return role != ""
+}
+
+// ScopeIn returns what deploys have left of the Scope.
+func (g Grant) ScopeIn(v *view.View) *view.Scope {
+	if g.Scope == nil {
+		return nil
+	}
+	_, scope := g.RoleIn(v)
+	return cmp.Or(scope, new(view.Scope))
 }
 
 // Allow fails unless the grant covers role. The owner of a removed or suspended host may still read its reports.

@@ -67,7 +67,7 @@ func (s *session) call(ctx context.Context, id uint64, call protocol.Call) {
 		s.reply(id, protocol.Reply{Err: service.Abandonment()})
 		return
 	}
-	if !mayCall(s.grant.Scope, call) {
+	if !mayCall(s.scope(), call) {
 		s.reply(id, protocol.Reply{Err: access.ErrConfined})
 		return
 	}
@@ -91,7 +91,7 @@ func (s *session) acknowledge(id uint64, acks record.Acks) {
 		s.reply(id, protocol.Reply{Err: protocol.Errorf(body.Rejected, "acknowledgements that come together have at most %d KiB", protocol.MaxBatchBytes>>10)})
 		return
 	}
-	if !mayAcknowledge(s.grant.Scope, acks) {
+	if !mayAcknowledge(s.scope(), acks) {
 		s.reply(id, protocol.Reply{Err: access.ErrConfined})
 		return
 	}
@@ -114,7 +114,7 @@ func (s *session) follow(m *body.Member, id uint64, request body.Follow, stump p
 		failed(access.AsFailure(err))
 		return
 	}
-	if !mayFollow(s.grant.Scope, request) {
+	if !mayFollow(s.grant.ScopeIn(m.View()), request) {
 		failed(access.ErrConfined)
 		return
 	}
@@ -126,11 +126,15 @@ func (s *session) follow(m *body.Member, id uint64, request body.Follow, stump p
 	s.follows[id] = f
 	f.Subscription = m.Follow(request, func(chunk record.Chunk) {
 		// A member that wakes hears of a revocation just ahead of the values, and the session takes longer to end.
-		if view := m.View(); view == s.admitting || s.grant.KnownTo(view) {
-			s.admitting = view
-			s.deliver(id, f, view.NameOf(chunk.Member), chunk)
-		} else {
+		switch view := m.View(); {
+		case view != f.admitting && !s.grant.KnownTo(view):
 			s.unfollow(id)
+		case view != f.admitting && !mayFollow(s.grant.ScopeIn(view), request):
+			s.unfollow(id)
+			failed(access.ErrConfined)
+		default:
+			f.admitting = view
+			s.deliver(id, f, view.NameOf(chunk.Member), chunk)
 		}
 	}, failed)
 }

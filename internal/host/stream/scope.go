@@ -10,6 +10,13 @@ import (
 // These say whether a client's frame stays within its token's scope. Batches and the closing of a sender need
 // no check, since they go by a secret id that only the sender's opener is told.
 
+func (s *session) scope() *view.Scope {
+	if s.grant.Scope == nil {
+		return nil
+	}
+	return s.grant.ScopeIn(s.grant.Body.View())
+}
+
 func mayCall(scope *view.Scope, call protocol.Call) bool {
 	switch {
 	case call.Watch != nil:

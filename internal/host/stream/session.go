@@ -67,9 +67,7 @@ type session struct {
 	// The loop owns these.
 	follows map[uint64]*following
 	// stumps are for the first Hello.
-	stumps []protocol.Stump
-	// admitting is the last View in which the credential was found good.
-	admitting *view.View
+	stumps    []protocol.Stump
 	told      standing
 	reviewed  time.Time
 	following bool
@@ -91,6 +89,8 @@ type following struct {
 	uncredited int
 	// stump is what the client has of the first chunk.
 	stump protocol.Stump
+	// admitting is the last View in which the credential was found good for it.
+	admitting *view.View
 }
 
 // Serve returns when the connection, the credential or the member's life ends.

@@ -28,7 +28,16 @@ type announcement struct {
 	again component.Links
 	// follows is set from the language followedSince on.
 	follows bool
+	// withdrawn has it publish nothing but the end of its earlier topics. It still stores each value, for when it is announced again.
+	withdrawn bool
+	// broker is the URL of its broker, or "" for the Body's own.
+	broker string
+	// leaves reports whether an earlier topic is not for it to clear.
+	leaves func(formerName, topic string) bool
 }
+
+// withdrawnSince is the first language in which an announcement can be withdrawn, and in which a renamed one clears its old topics.
+const withdrawnSince = 6
 
 // Its state under lastState is the type and the text of the last value, which for a duration is in seconds.
 // Under lastTopics it is the name, and then the topics that it has retained messages on.
@@ -49,7 +58,8 @@ func buildAnnouncement(b component.Builder) component.Processor {
 	device, name, settable := component.Required[string](b, "device"), component.Required[string](b, "name"), component.Optional(b, "settable", false)
 	given := component.Optional(b, "entity", announced{})
 	prefix := *cmp.Or(given.Prefix, new("homeassistant"))
-	if !mqtttopic.ValidTopic(a.topic) || !mqtttopic.ValidTopic(prefix) {
+	a.withdrawn = b.Language() >= withdrawnSince && component.Optional(b, "withdrawn", false)
+	if !a.withdrawn && (!mqtttopic.ValidTopic(a.topic) || !mqtttopic.ValidTopic(prefix)) {
 		b.Fail("topic", "%q or %q cannot be a topic", a.topic, prefix)
 	}
 	if given.Step != nil && *given.Step < leastStep {
@@ -104,8 +114,34 @@ func buildAnnouncement(b component.Builder) component.Processor {
 	b.Port("", component.RecordOf(component.Field{Name: "payload", Type: component.StringType}, component.Field{Name: "topic", Type: component.StringType}))
 	b.State(component.ListOf(component.StringType))
 	b.(interface{ Shape() *shape.Component }).Shape().Copies = true
+	var announced func(topic string) bool
+	a.broker, announced = b.(retainer).Retains(a.topics())
+	a.leaves = func(_, topic string) bool { return announced(topic) }
+	if b.Language() < withdrawnSince {
+		a.leaves = func(formerName, topic string) bool { return formerName != name || slices.Contains(a.topics(), topic) }
+	}
 	return a
 }
+
+// retainer is a Builder that knows the topics of all the program's announcements.
+type retainer interface {
+	Retains(topics []string) (broker string, announced func(topic string) bool)
+}
+
+// topics lists those on which it retains messages, that of the state first.
+func (a announcement) topics() []string {
+	if a.withdrawn {
+		return nil
+	}
+	topics := []string{a.topic}
+	for _, description := range a.descriptions {
+		topics = append(topics, description.Index(1).Text())
+	}
+	return topics
+}
+
+// Entity tells a deploy what it retains, and where.
+func (a announcement) Entity() (broker string, topics []string) { return a.broker, a.topics() }
 
 func message(topic, payload string) component.Value {
 	return component.Record(component.String(payload), component.String(topic))
@@ -157,24 +193,26 @@ func entityOf(of *component.Type, settable bool) (platform string, keys map[stri
 }
 
 func (a announcement) Begin(ctx component.Context) error {
-	topics := []component.Value{component.String(a.name), component.String(a.topic)}
-	for _, description := range a.descriptions {
-		topics = append(topics, description.Index(1))
-	}
-	// A block that is renamed leaves its old topics alone, since another may have taken its name.
-	if last, found := ctx.Load(lastTopics); found && last.Index(0).Text() == a.name {
-		for _, topic := range last.Items() {
-			if !slices.ContainsFunc(topics, topic.Equal) {
+	if last, found := ctx.Load(lastTopics); found {
+		for _, topic := range last.Items()[1:] {
+			if !a.leaves(last.Index(0).Text(), topic.Text()) {
 				ctx.Emit(0, message(topic.Text(), ""))
 			}
 		}
 	}
-	ctx.Store(lastTopics, component.List(topics...))
+	stored := []component.Value{component.String(a.name)}
+	for _, topic := range a.topics() {
+		stored = append(stored, component.String(topic))
+	}
+	ctx.Store(lastTopics, component.List(stored...))
 	a.repeat(ctx)
 	return nil
 }
 
 func (a announcement) repeat(ctx component.Context) {
+	if a.withdrawn {
+		return
+	}
 	for _, description := range a.descriptions {
 		ctx.Emit(0, description)
 	}
@@ -206,7 +244,9 @@ func (a announcement) Process(ctx component.Context, input int, v component.Valu
 		state = a.of.Format(v)
 	}
 	ctx.Store(lastState, component.List(component.String(a.of.String()), component.String(state)))
-	ctx.Emit(0, a.stateMessage(state))
+	if !a.withdrawn {
+		ctx.Emit(0, a.stateMessage(state))
+	}
 	return nil
 }
 

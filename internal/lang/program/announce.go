@@ -17,6 +17,9 @@ import (
 // and in which an outside broker is told everything again at each connection.
 const settingSince = 5
 
+// withdrawnSince is the first language in which an announcement can be withdrawn.
+const withdrawnSince = 6
+
 // announce declares the components that show a variable or an output in Home Assistant, and returns the block as its kind should see it.
 func (o *outline) announce(block *hclsyntax.Block, in *scope) *hclsyntax.Block {
 	attribute := block.Body.Attributes["announce"]
@@ -26,12 +29,16 @@ func (o *outline) announce(block *hclsyntax.Block, in *scope) *hclsyntax.Block {
 	own, body, at := *block, *block.Body, attribute.Expr.Range()
 	own.Body, body.Attributes = &body, maps.Clone(body.Attributes)
 	delete(body.Attributes, "announce")
-	entity := o.follow(term{attribute.Expr, in})
+	entity, withdrawn := o.follow(term{attribute.Expr, in}), false
 	if _, described := entity.Expression.(*hclsyntax.ObjectConsExpr); !described {
-		if wanted, _ := o.constant(entity, value.BoolType); !wanted.Bool() {
-			return &own
-		}
-		entity.Expression = &hclsyntax.ObjectConsExpr{SrcRange: at}
+		wanted, _ := o.constant(entity, value.BoolType)
+		entity.Expression, withdrawn = &hclsyntax.ObjectConsExpr{SrcRange: at}, !wanted.Bool()
+	} else if entry, given := entryOf(entity, "withdrawn"); given && o.language >= withdrawnSince {
+		v, _ := o.constant(entry, value.BoolType)
+		entity, withdrawn = without(entity, entry), v.Bool()
+	}
+	if withdrawn && o.language < withdrawnSince {
+		return &own
 	}
 
 	name, device := in.prefix+block.Labels[0], cmp.Or(o.name, "home")
@@ -65,13 +72,14 @@ func (o *outline) announce(block *hclsyntax.Block, in *scope) *hclsyntax.Block {
 	if broker, outside := entryOf(entity, "broker"); outside {
 		named := &binding{term: broker}
 		messages["broker"], out["broker"], set["broker"], out["repeatable"] = named, named, named, truth(true)
-		if o.language >= settingSince {
+		if o.language >= settingSince && !withdrawn {
 			add("announced_broker", "broker", map[string]*binding{"broker": named})
 			messages["again"] = &binding{term: term{pathTo("broker"), parts}}
 		}
-		rest := *entity.Expression.(*hclsyntax.ObjectConsExpr)
-		rest.Items = slices.DeleteFunc(slices.Clone(rest.Items), func(item hclsyntax.ObjectConsItem) bool { return item.ValueExpr == broker.Expression })
-		entity.Expression = &rest
+		entity = without(entity, broker)
+	}
+	if withdrawn { // Its parts stay, so that they withdraw the entity in line with their earlier messages.
+		messages["withdrawn"], settable = truth(true), false
 	}
 	messages["entity"] = &binding{term: entity}
 	add("announcement", "announcement", messages)
@@ -98,6 +106,13 @@ func (o *outline) announce(block *hclsyntax.Block, in *scope) *hclsyntax.Block {
 		body.Attributes["set"] = &hclsyntax.Attribute{Name: "set", Expr: setters, SrcRange: at, NameRange: at}
 	}
 	return &own
+}
+
+// without returns an object less one of its entries.
+func without(object, entry term) term {
+	rest := *object.Expression.(*hclsyntax.ObjectConsExpr)
+	rest.Items = slices.DeleteFunc(slices.Clone(rest.Items), func(item hclsyntax.ObjectConsItem) bool { return item.ValueExpr == entry.Expression })
+	return term{&rest, object.scope}
 }
 
 // Announces makes a change of this type an edit of an announcement, though none of its attributes or ports shows it.

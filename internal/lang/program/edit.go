@@ -103,6 +103,15 @@ func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back b
 			edit.States[name] = shape.StateEdit{Type: instance.State.String()}
 		}
 	}
+	if next.Language >= withdrawnSince {
+		o.attempt(func() {
+			edit.Leftovers = from.leftovers(next.Components, was, func(c int) entity {
+				fresh := declared()[next.Components[c].Name].again()
+				o.build(fresh)
+				return entityOf(&fresh.instance)
+			})
+		})
+	}
 	return edit, o.mistakes.tidy()
 }
 

@@ -60,6 +60,9 @@ type outline struct {
 	imported      map[string][]byte
 	importedWords int
 
+	// retained has the topics of the announcements that have been built.
+	retained map[retainedTopic]bool
+
 	// tellsOfOutage names the component with the attribute outage.
 	tellsOfOutage string
 

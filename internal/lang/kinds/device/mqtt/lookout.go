@@ -2,7 +2,6 @@ package mqtt
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 
@@ -23,53 +22,42 @@ func BuildLookout(b component.Builder) component.Processor {
 	return component.Forward{}
 }
 
-func (l lookout) Probe(site component.Site) error {
-	client, err := l.connect(context.Background(), site, guest())
-	if err == nil {
-		client.Close()
+func (l lookout) Probe(site component.Site) error { return l.probeTwoConnections(site) }
+
+// probeTwoConnections fails unless the broker lets one login have two.
+func (m broker) probeTwoConnections(site component.Site) error {
+	ctx := context.Background()
+	first, err := m.connect(ctx, site, guest())
+	if err != nil {
+		return soonAgain(err)
 	}
-	return soonAgain(err)
+	defer first.Close()
+	second, err := m.connect(ctx, site, guest())
+	if err != nil {
+		return soonAgain(fmt.Errorf("it needs a second connection: %w", err))
+	}
+	defer second.Close()
+	if first.Ping(ctx) != nil && second.Ping(ctx) == nil {
+		return fmt.Errorf("%s ends a connection when another has the same login, and this needs two (in Mosquitto, turn off use_username_as_clientid)", m.url)
+	}
+	return first.Err()
 }
 
 func (l lookout) Run(ctx context.Context, site component.Site, offer func(component.Value, func(bool))) error {
 	known, _ := watches.LoadOrStore((&publisher{broker: l.broker}).account(site), &watch{turn: semaphore.NewWeighted(1)})
 	shared := known.(*watch)
-	client, err := shared.join(ctx, func() (*mqttclient.Client, error) { return l.lasting(ctx, site) })
+	client, err := shared.join(ctx, func() (*mqttclient.Client, error) { return l.connect(ctx, site, guest()) })
 	if err != nil {
 		return err
 	}
 	defer func() { go shared.leave() }() // Another lookout may be connecting.
 	offer(component.Bool(true), nil)
-	if client == nil {
-		<-ctx.Done()
-		return ctx.Err()
-	}
 	select {
 	case <-ctx.Done():
 		return ctx.Err()
 	case <-client.Done():
 		return fmt.Errorf("%s: %w", l.url, client.Err())
 	}
-}
-
-// lasting returns a connection that outlives a second one, or nil if the broker gives a login only one, which the publisher needs.
-func (l lookout) lasting(ctx context.Context, site component.Site) (*mqttclient.Client, error) {
-	client, err := l.connect(ctx, site, guest())
-	if err != nil {
-		return nil, err
-	}
-	second, err := l.connect(ctx, site, guest())
-	if err == nil {
-		defer second.Close()
-		if client.Ping(ctx) == nil {
-			return client, nil
-		}
-	}
-	client.Close()
-	if _, refused := errors.AsType[mqttclient.Refusal](err); refused || err == nil {
-		return nil, ctx.Err()
-	}
-	return nil, err
 }
 
 // watches has a *watch for each account.
@@ -80,8 +68,7 @@ type watch struct {
 	// turn guards the rest.
 	turn     *semaphore.Weighted
 	lookouts int
-	// client is nil at a broker that has none to spare.
-	client *mqttclient.Client
+	client   *mqttclient.Client
 }
 
 func (w *watch) join(ctx context.Context, connect func() (*mqttclient.Client, error)) (*mqttclient.Client, error) {
@@ -89,7 +76,7 @@ func (w *watch) join(ctx context.Context, connect func() (*mqttclient.Client, er
 		return nil, err
 	}
 	defer w.turn.Release(1)
-	if w.lookouts == 0 || w.client != nil && w.client.Err() != nil {
+	if w.lookouts == 0 || w.client.Err() != nil {
 		client, err := connect()
 		if err != nil {
 			return nil, err
@@ -103,7 +90,7 @@ func (w *watch) join(ctx context.Context, connect func() (*mqttclient.Client, er
 func (w *watch) leave() {
 	_ = w.turn.Acquire(context.Background(), 1) // which fails only if its context ends
 	defer w.turn.Release(1)
-	if w.lookouts--; w.lookouts == 0 && w.client != nil {
+	if w.lookouts--; w.lookouts == 0 {
 		w.client.Close()
 	}
 }

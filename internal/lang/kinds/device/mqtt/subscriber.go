@@ -87,23 +87,7 @@ func (s *subscriber) HearsAllOf(before component.Source) bool {
 }
 
 // Probe refuses a broker at which the input would lose or double messages.
-func (s *subscriber) Probe(site component.Site) error {
-	ctx := context.Background()
-	first, err := s.connect(ctx, site, guest())
-	if err != nil {
-		return soonAgain(err)
-	}
-	defer first.Close()
-	second, err := s.connect(ctx, site, guest())
-	if err != nil {
-		return soonAgain(fmt.Errorf("the input needs a second connection: %w", err))
-	}
-	defer second.Close()
-	if first.Ping(ctx) != nil && second.Ping(ctx) == nil {
-		return fmt.Errorf("%s ends a connection when another has the same login, which would also end the input's session (in Mosquitto, turn off use_username_as_clientid)", s.url)
-	}
-	return first.Err()
-}
+func (s *subscriber) Probe(site component.Site) error { return s.probeTwoConnections(site) }
 
 // body is the Site that a source has in a Body.
 type body interface {

@@ -1,0 +1,67 @@
+package judge
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
+)
+
+// scopesSince is the first language whose deploys keep a token's scope from passing to another component.
+const scopesSince = 6
+
+// Narrowing returns what a deploy makes of a scope. That loses each name whose component goes, or which another takes.
+func (b *Metadata) Narrowing(k *Carry) func(*view.Scope) *view.Scope {
+	if k.Graph.Language < scopesSince {
+		return func(scope *view.Scope) *view.Scope { return scope }
+	}
+	heirs := map[string]string{}
+	for c, old := range k.Components {
+		if old == graph.None {
+			continue
+		}
+		before, after := &b.Graph.Components[old], &k.Graph.Components[c]
+		if before.Edge == after.Edge && before.History == after.History {
+			heirs[before.Name] = after.Name
+		}
+	}
+	heirs[shape.Errors] = shape.Errors
+	return func(scope *view.Scope) *view.Scope {
+		next := new(view.Scope)
+		keep := func(names []string) (kept []string) {
+			for _, name := range names {
+				heir := heirs[cmp.Or(scope.Renamed[name], name)]
+				if _, taken := k.Graph.Index(name); heir == "" || heir != name && taken {
+					continue
+				}
+				kept = append(kept, name)
+				if heir != name {
+					next.NoteRename(name, heir)
+				}
+			}
+			return kept
+		}
+		next.Inputs, next.Outputs = keep(scope.Inputs), keep(scope.Outputs)
+		return next
+	}
+}
+
+// tokensAfter returns View.Tokens as a deploy leaves them. One that loses its last name ends.
+func (b *Metadata) tokensAfter(k *Carry) (tokens []view.Token) {
+	if !slices.ContainsFunc(b.View.Tokens, func(t view.Token) bool { return t.Scope != nil }) {
+		return b.View.Tokens
+	}
+	narrow := b.Narrowing(k)
+	for _, token := range b.View.Tokens {
+		if scope := token.Scope; scope != nil {
+			token.Scope = narrow(scope)
+			if token.Scope != scope && len(token.Scope.Names()) == 0 {
+				continue
+			}
+		}
+		tokens = append(tokens, token)
+	}
+	return tokens
+}
