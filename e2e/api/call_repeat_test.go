@@ -48,15 +48,15 @@ output "news" {
 		expect(200)
 	}
 	Succeed(t, "recv", "news", "--count", fmt.Sprint(len(earlier)+1), "--dir", d.Dir)
-	expect(422)
+	if status, _ := app.CurlCallWithin("1s", "key", 0); status != 504 {
+		t.Errorf("without its answer, the repeat of an answered call gave %d", status)
+	}
 }
 
 // See journal/bugs/repeated-call-changes-outcome.md.
 func TestACallThatFailsAndIsThenAnsweredHasOneOutcome(t *testing.T) {
 	NeedCurl(t)
-	if t.Parallel(); known.Bug(t, "the call gave 422, and its repeat 200") {
-		return
-	}
+	t.Parallel()
 	const source = `input "order" { type = { call = string, seats = int } }
 map "later" {
   from = order
@@ -74,7 +74,7 @@ output "news" {
 	d := NewDevice(t, "pi").Found("storage")
 	d.Deploy(fmt.Sprintf(source, `needs = ["display"]`))
 	app := Issue(t, d.Dir, "use")
-	first, _ := app.CurlCall("key", 0)
+	first, _ := app.CurlCallWithin("1s", "key", 0)
 	d.Deploy(fmt.Sprintf(source, ""))
 	Eventually(t, "the answer", func() bool { return d.Traffic().Components["news"].Unacknowledged == 1 })
 	if again, _ := app.CurlCall("key", 0); first != 504 && again != first {

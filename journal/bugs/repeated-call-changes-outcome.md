@@ -9,8 +9,19 @@
 **Fix.** A repeat that finds a failure first reads all that the output keeps, and an answer there wins.
 Giving whichever was saved first was rejected. Nothing stored orders two streams, since a checkpoint joins chunks under one time, and a first try would have to ask the leader about the other stream before each answer.
 
-**What is left.** A call that fails on one path, and is answered by another afterwards, gets 422 until that answer is there. Nothing tells when the last value that stems from a call has ended.
-To withhold the failure wherever a second path exists would turn every failure on a branch of a `route` into a timeout.
+**What was left.** A call that failed on one path, and was answered by another afterwards, got 422 until that answer was there. Nothing tells when the last value that stems from a call has ended.
+
+**Second fix.** The program's shape decides (`api/call_forks.go`). A failure gives 422 only if the call can have had just one value at that component: nothing before it forks the value, or can emit it twice. Otherwise the call waits on, and its 504 names the failure.
+
+| Option | Verdict |
+|---|---|
+| Withhold the failure wherever a second path exists | Every failure on a branch of a `route` would be a timeout. A `route` without `all` sends a value one way only, so it does not count as a fork. Nor does a fork behind the failure. |
+| Count only forks of paths | Not enough. A `sequence`, or a `fold` that keeps the value, gives several on one path. The kinds that cannot are listed, and any other counts as forking. |
+| Answer 504 at once | The caller would repeat at once, and an answer that is a millisecond behind would be missed. |
+| Wait for the other paths | Undone; see below. |
+
+A forked call whose every value has failed now takes its whole `timeout`, and its outcome stays unknown. So does one that fails behind a worker.
+The shape is that of the present program, so a deploy that takes a fork away while a copy of the value is still on its way can still give a repeat 422 before 200. That is open, and `TestARepeatedCallHasOneOutcomeThoughADeployTakesItsForkAway` is marked: nothing tells a repeat which program its first try met.
 
 **A fix that was undone.** In `0a1a2424` the host first waited until each component on the other paths had taken what waited for it, and then looked for an answer. The marked test passed.
 We thought that this added no wait, since a later answer waits for those values at the output too. But an independent tester (a model) showed that every failed call behind a `route` got 504, even on a repeat, while another caller's value waited on the other branch.
@@ -19,4 +30,4 @@ The fix also missed an answer that `keep` had dropped during the wait, so 65 of 
 
 **Cost.** A repeat of a failed call reads the kept answers to their end, and asks the leader a few more times.
 
-**Test.** `TestARepeatedCallGetsItsAnswerThoughItAlsoFailed`, which failed before. `TestACallThatFailsAndIsThenAnsweredHasOneOutcome` is marked.
+**Test.** `TestARepeatedCallGetsItsAnswerThoughItAlsoFailed` failed before the first fix, and `TestACallThatFailsAndIsThenAnsweredHasOneOutcome` and `TestAFailureEndsACallOnlyIfItsValueCannotHaveForked` before the second.

@@ -32,7 +32,9 @@ const (
 type callPath struct {
 	output string
 	// way has the components that lead to the output. The failure of any other is not the call's.
-	way   map[string]bool
+	way map[string]bool
+	// final has those of them whose failure leaves the call nothing that could still be answered.
+	final map[string]bool
 	keeps bool
 }
 
@@ -52,7 +54,7 @@ func callPathOf(program *body.Program, input string) (callPath, error) {
 	} else if !carriesCall(c.Inbox) {
 		return callPath{}, protocol.Errorf(body.Rejected, "to be called, %s must be a record with the field %s = string", input, callField)
 	}
-	paths := callPathsThrough(program, input)
+	paths := callPathsThrough(program, input, func(c *shape.Component) bool { return c.Name == input })
 	switch {
 	case len(paths) != 1:
 		return callPath{}, protocol.Errorf(body.Rejected, "to be called, %s must lead to one output whose values have the field %s = string, not %d", input, callField, len(paths))
@@ -62,21 +64,22 @@ func callPathOf(program *body.Program, input string) (callPath, error) {
 	return paths[0], nil
 }
 
-// callPathsThrough lists those that have a component on their way.
-func callPathsThrough(program *body.Program, component string) (paths []callPath) {
+// callPathsThrough lists those that have a component on their way, for the calls that enter at starts.
+func callPathsThrough(program *body.Program, component string, starts func(*shape.Component) bool) (paths []callPath) {
 	for c := range program.Components {
 		output := &program.Components[c]
 		if output.Edge != shape.Output || output.Shown || !carriesCall(output.Outbox) {
 			continue
 		}
-		path := callPath{output.Name, map[string]bool{}, output.KeepCount > 0 || output.KeepFor > 0}
+		path := callPath{output: output.Name, way: map[string]bool{}, keeps: output.KeepCount > 0 || output.KeepFor > 0}
 		seen := map[int]bool{}
 		program.Upstream(c, func(up int) bool {
-			first, reporter := !seen[up], shape.Link{Component: up}.Written(program.Components).Component // A twin's failures are its original's.
-			seen[up], path.way[program.Components[reporter].Name] = true, true
+			first := !seen[up]
+			seen[up], path.way[reporterOf(program, up)] = true, true
 			return first
 		})
 		if path.way[component] {
+			path.final = finalFailures(program, seen, starts)
 			paths = append(paths, path)
 		}
 	}
@@ -136,8 +139,8 @@ func (s *Server) answerCall(r *Request) (json.RawMessage, error) {
 	if <-d.opened; d.err != nil {
 		return nil, access.WithDoubt(d.err, false)
 	}
-	result, stop := d.expect(id, false)
-	defer func() { stop() }()
+	expected := d.expect(id, false)
+	defer func() { expected.stop() }()
 	if r.Header.Get("Idempotency-Key") != "" {
 		r.Header.Set("Idempotency-Key", id) // It names the sender, which no other credential may share.
 	}
@@ -146,19 +149,32 @@ func (s *Server) answerCall(r *Request) (json.RawMessage, error) {
 		return nil, err
 	}
 	if saved.Epoch == 0 { // An earlier try saved it, so the answer may be there already.
-		stop()
-		result, stop = d.expect(id, true)
+		expected.stop()
+		expected = d.expect(id, true)
 	}
 	ctx, cancel := context.WithTimeoutCause(r.Context(), patience, protocol.Errorf(body.Unavailable, "the value is saved, but no answer has come in %v", patience))
 	defer cancel()
-	select {
-	case first := <-result:
-		if saved.Epoch == 0 && first.err != nil && access.AsFailure(first.err).Code == protocol.Failed {
-			return d.answerOr(ctx, r.Body, id, first.err)
+	var setback string
+	for {
+		select {
+		case first := <-expected.answers:
+			return first.answer, first.err
+		case failure := <-expected.failures:
+			switch {
+			case failure.setback != "":
+				setback = failure.setback
+			case saved.Epoch == 0 && access.AsFailure(failure.err).Code == protocol.Failed:
+				return d.answerOr(ctx, r.Body, id, failure.err)
+			default:
+				return nil, failure.err
+			}
+		case <-ctx.Done():
+			err := context.Cause(ctx)
+			if setback != "" {
+				err = protocol.Errorf(body.Unavailable, "%s; it has failed at %s, but the program could still answer it", access.AsFailure(err).Reason, setback)
+			}
+			return nil, access.WithDoubt(err, true)
 		}
-		return first.answer, first.err
-	case <-ctx.Done():
-		return nil, access.WithDoubt(context.Cause(ctx), true)
 	}
 }
 

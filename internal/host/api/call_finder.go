@@ -17,6 +17,8 @@ import (
 type callResult struct {
 	answer json.RawMessage
 	err    error
+	// setback is set in their place, to the component and the cause of a failure that may not be the end of the call.
+	setback string
 }
 
 // finder reads one output for many calls, and hands each the value that has its id.

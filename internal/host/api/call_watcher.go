@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -114,48 +115,72 @@ func (d *callWatcher) watch(ctx context.Context, c *client.Client, b *host.Body,
 	}
 	d.failures, err = openFinder(ctx, c, shape.Errors, fail, func(text []byte, id string) (callResult, bool) {
 		var f record.Failure
-		ours := json.Unmarshal(text, &f) == nil && isOfCall(f.Value, id, "request") && // An effect's failure has its value there.
-			d.isOnTheWay(ctx, b, f.Component)
-		return callResult{err: protocol.Errorf(protocol.Failed, "%s: %s", f.Component, strings.TrimSpace(f.Cause))}, ours
+		if json.Unmarshal(text, &f) != nil || !isOfCall(f.Value, id, "request") { // An effect's failure has its value there.
+			return callResult{}, false
+		}
+		onTheWay, final := d.placeOf(ctx, b, f.Component)
+		cause := f.Component + ": " + strings.TrimSpace(f.Cause)
+		if !final {
+			return callResult{setback: cause}, onTheWay
+		}
+		return callResult{err: protocol.Errorf(protocol.Failed, "%s", cause)}, onTheWay
 	})
 	return err
 }
 
-// isOnTheWay asks the Body's other programs, newest first, about a component that the desk's own lacks. A call may outlast many deploys.
-func (d *callWatcher) isOnTheWay(ctx context.Context, b *host.Body, name string) bool {
+// placeOf says whether a component is on the way of these calls, and whether its failure is final.
+// It asks the Body's other programs, newest first, about one that the watcher's own lacks. A call may outlast many deploys.
+func (d *callWatcher) placeOf(ctx context.Context, b *host.Body, name string) (onTheWay, final bool) {
 	if _, known := d.program.Index(name); known {
-		return d.way[name]
+		final = d.final[name]
+		if latest := b.Program(); final && latest != nil && latest != d.program { // The value may have waited for a deploy that forks it.
+			onTheWay, alone := placeIn(latest, name)
+			final = alone || !onTheWay
+		}
+		return d.way[name], final
 	}
 	kept, err := access.Ask(ctx, b, body.Question{Versions: true, Current: true})
 	if err != nil {
-		return false
+		return false, false
 	}
 	for _, version := range kept.Versions {
 		var other shape.Program
 		if readKept(ctx, b, version.Hash, &other) != nil {
-			return false
+			return false, false
 		}
 		g, err := graph.Decode(graph.EncodeProgram(&other))
 		if err != nil {
-			return false
+			return false, false
 		}
 		if _, known := g.Index(name); known { // The call's id shows that the value came by its input, whatever that is called there.
-			return len(callPathsThrough(&body.Program{Graph: g}, name)) > 0
+			return placeIn(&body.Program{Graph: g}, name)
 		}
 	}
-	return false
+	return false, false
 }
 
-// expect gives a call's first answer or failure, from now on or among all that are kept. Any other error leaves it unknown.
-func (d *callWatcher) expect(id string, kept bool) (_ <-chan callResult, stop func()) {
-	result := make(chan callResult, 1)
-	_, stopAnswers := d.answers.seek(id, kept, result)
-	_, stopFailures := d.failures.seek(id, kept, result)
-	return result, func() { stopAnswers(); stopFailures() }
+// placeIn is placeOf for the calls of any input.
+func placeIn(program *body.Program, name string) (onTheWay, final bool) {
+	paths := callPathsThrough(program, name, func(c *shape.Component) bool { return c.Edge == shape.Input && carriesCall(c.Inbox) })
+	return len(paths) > 0, !slices.ContainsFunc(paths, func(path callPath) bool { return !path.final[name] })
+}
+
+// expectation gives a call's first answer, and its failures. Any other error on either leaves its outcome unknown.
+type expectation struct {
+	answers, failures <-chan callResult
+	stop              func()
+}
+
+// expect looks from now on, or among all values that are kept.
+func (d *callWatcher) expect(id string, kept bool) expectation {
+	answers, failures := make(chan callResult, 1), make(chan callResult, 1)
+	_, stopAnswers := d.answers.seek(id, kept, answers)
+	_, stopFailures := d.failures.seek(id, kept, failures)
+	return expectation{answers, failures, func() { stopAnswers(); stopFailures() }}
 }
 
 // answerOr returns a call's answer if the output keeps one by now, and otherwise its failure.
-// A call can have both, and its first try may have been given the answer.
+// A call can have both if a deploy has since taken a fork out of its way.
 func (d *callWatcher) answerOr(ctx context.Context, b *host.Body, id string, failure error) (json.RawMessage, error) {
 	result := make(chan callResult, 1)
 	s, stop := d.answers.seek(id, true, result)

@@ -13,6 +13,8 @@ import (
 type routine struct {
 	assemble func(c *expr.Coder, v vm.Place)
 	alone    func() *solo
+	// picksOnePort is set for one with several ports that sends each value to only one.
+	picksOnePort bool
 }
 
 func newRoutine(assemble func(c *expr.Coder, v vm.Place)) *routine {
@@ -22,6 +24,8 @@ func newRoutine(assemble func(c *expr.Coder, v vm.Place)) *routine {
 }
 
 func (r *routine) Assemble(c *expr.Coder, v vm.Place) { r.assemble(c, v) }
+
+func (r *routine) PicksOnePort() bool { return r.picksOnePort }
 
 func (r *routine) Process(ctx component.Context, _ int, v component.Value) error {
 	return r.alone().run(ctx, v)

@@ -42,7 +42,7 @@ func buildRoute(b component.Builder) component.Processor {
 		conditions = append(conditions, b.Expr("ports."+name, component.BoolType, valueOf(of)))
 	}
 	other := b.Port("other", of)
-	return newRoutine(func(c *expr.Coder, v vm.Place) {
+	route := newRoutine(func(c *expr.Coder, v vm.Place) {
 		taken := c.Allocate(component.BoolType)
 		set := func(to bool) { c.Assign(taken, vm.Constant(component.Bool(to)), component.BoolType) }
 		set(false)
@@ -56,6 +56,8 @@ func buildRoute(b component.Builder) component.Processor {
 		}
 		c.If(taken, false, func() { c.Emit(other, v) })
 	})
+	route.picksOnePort = !all
+	return route
 }
 
 // textSteps is the price of parsing or formatting one byte.
