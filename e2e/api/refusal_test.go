@@ -4,11 +4,9 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // journal/bugs/webhook-refusal-unseen.md
@@ -16,25 +14,57 @@ func TestTheOwnerHearsOfWebhooksThatFoundNoMajority(t *testing.T) {
 	t.Parallel()
 	pi, _ := refuseTwoWebhooks(t)
 	pi.Run().AwaitUp("porch")
-	if report := pi.Do("recv", "errors", "--count", "1"); !strings.Contains(report, "2 webhooks could not enter") || !strings.Contains(report, `"value":7`) {
-		t.Errorf("the error stream has %s", report)
-	}
-	AwaitHealth(t, pi.Dir, 1, "could not enter")
-	Expect(t, 0, "in failed on", "", "why", "in", "--dir", pi.Dir)
+	awaitPossibleLoss(pi, "2 webhooks got 503", "had 7")
+	AwaitHealth(t, pi.Dir, 0, "")
+	pi.Do("dismiss")
+	Expect(t, 0, "Nothing is lost", "", "losses", "--dir", pi.Dir)
 }
 
 func TestTheOwnerHearsOfARefusedWebhookAfterItsHostRestarts(t *testing.T) {
-	const unseen = "nothing tells of the refused webhook"
-	if t.Parallel(); known.Bug(t, unseen) {
-		return
-	}
+	t.Parallel()
 	pi, porch := refuseTwoWebhooks(t)
 	porch.Host.Stop()
 	pi.Run()
 	porch.Run().AwaitUp("pi")
-	if time.Sleep(2 * time.Second); !strings.Contains(pi.Do("why", "in"), "in failed on") {
-		t.Error(unseen)
+	awaitPossibleLoss(pi, "2 webhooks got 503", "had 7")
+}
+
+func TestTheOwnerHearsOfARefusedWebhookAfterItsHostIsKilled(t *testing.T) {
+	t.Parallel()
+	pi, porch := refuseTwoWebhooks(t)
+	porch.Kill()
+	pi.Run()
+	porch.Run().AwaitUp("pi")
+	awaitPossibleLoss(pi, "got 503")
+}
+
+func awaitPossibleLoss(d *Device, sayings ...string) {
+	d.T.Helper()
+	Eventually(d.T, "the possible loss", func() bool { return strings.Contains(d.Do("losses"), "webhook") })
+	for _, saying := range sayings {
+		Expect(d.T, 0, saying, "", "losses", "--dir", d.Dir)
 	}
+}
+
+func TestTheOwnerHearsOfWebhooksWithARevokedToken(t *testing.T) {
+	t.Parallel()
+	pi := NewDevice(t, "pi").Found("storage")
+	pi.Deploy(PassOn(1))
+	hook := HookAt(pi)
+	pi.Do("token", "revoke", "in")
+	hook.Expect("POST /v1/hook/absent", "1", http.StatusUnauthorized, "")
+	AwaitHealth(t, pi.Dir, 0, "")
+	for range 3 {
+		hook.Expect("POST /v1/hook/in", "1", http.StatusUnauthorized, "")
+	}
+	AwaitHealth(t, pi.Dir, 1, "3 webhooks for in")
+	pi.Host.Stop()
+	pi.Run().Await("a majority", HasMajority)
+	AwaitHealth(t, pi.Dir, 1, "3 webhooks for in")
+	Expect(t, 0, "Dismissed 1 trouble", "", "dismiss", "in", "--dir", pi.Dir)
+	pi.Kill()
+	pi.Run()
+	AwaitHealth(t, pi.Dir, 0, "")
 }
 
 // refuseTwoWebhooks has porch refuse them while pi, the only holder, is stopped.

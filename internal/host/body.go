@@ -17,6 +17,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/allow"
+	"github.com/hearthnet/bodyline/internal/host/hooktally"
 	"github.com/hearthnet/bodyline/internal/host/store"
 )
 
@@ -44,6 +45,8 @@ type Body struct {
 	usage
 	logged logRation
 	estate runningActions
+	// refusals reads its file at the first call.
+	refusals func() *hooktally.Book
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -76,6 +79,7 @@ func newBody(h *Host, w *worker, m membership) *Body {
 		retired: make(chan struct{}), hurry: make(chan struct{}, 1),
 	}
 	b.ctx, b.cancel = context.WithCancel(h.ctx)
+	b.refusals = sync.OnceValue(b.openRefusals)
 	b.state.Store(&bodyState{view: m.View, replaced: make(chan struct{})})
 	b.further.Store(&m.Further)
 	b.Review()
@@ -160,6 +164,7 @@ func (b *Body) publish(view *view.View, program *body.Program, running *MemberRu
 // supervise keeps a Member running until the Body is forgotten or the host stops.
 func (b *Body) supervise() {
 	defer close(b.retired)
+	defer func() { b.Refusals().Close() }()
 	defer b.estate.abandon()
 	defer b.takeSeat()()
 	var retry backoff

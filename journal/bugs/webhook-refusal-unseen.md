@@ -24,14 +24,22 @@ That covers a wrong type, a form, an unknown parameter, a wrong method or path, 
 
 A 503 was only in the log, since without a majority nothing can be saved. So was a 400 at such a time.
 
-**Fix.** The host counts them for each input, and saves one `Refused` with the count and the last value as soon as it can, at most once a minute (`api/refusal_tally.go`).
+**First fix.** The host counted them in memory for each input, and saved one `Refused` with the count and the last value as soon as it could, at most once a minute.
 A record for each request was not built, since a device that keeps trying one value would use up the input's 100 reports.
+That left three faults. A restart erased the count. `health` failed until `dismiss`, though most devices send such a value again. And a 504 was not counted, nor a bad token: a revoked one got 401 three times with no line in the log.
 
-**Cost.** `health` fails until `dismiss` even if the device sent its value again, since the host cannot tell. A report whose saving is in doubt is made again, so a refusal can be told twice.
+**Fix.** The counts are in the host's folder (`host/hooktally`), in three sorts.
 
-**Test.** An earlier test was marked to fail, and passed once the mark was taken off. `TestTheOwnerHearsOfWebhooksThatFoundNoMajority` replaces it, to check the count and the value, and to wait for the report instead of for 2 s.
-The chaos runs now allow this report in `errors`, once a webhook has gone without a 200.
+| Sort | Becomes | Why |
+|---|---|---|
+| At fault, but could not be saved then | A failed value | It is certainly lost. |
+| 503 or 504 | A possible loss, by the record `Unconfirmed` of version 6 | The host cannot tell whether the device tried again. An input has one entry, whose count grows, so a day's outage pushes no other report off the list. |
+| A bad token, for an input that exists | A trouble of that host alone | Strangers must not write to the Body. It has the kind `failed`, which an upgrade's trial takes for an event. |
 
-**Still open.** The count is in memory, so a host that stops first leaves only its log. To keep it in the host's folder has not been tried.
-A bad token leaves no trace, and must not reach the Body, or strangers could write to it. A line in the host's log has not been tried. Nor is a 504 counted, whose value may have entered.
-`TestTheOwnerHearsOfARefusedWebhookAfterItsHostRestarts` is marked to fail.
+A tally's first webhook is written at once, and before the answer if its token is good. Later ones wait up to a minute, or for a clean stop, so a flood costs one write a minute.
+To sync each was not built: an overloaded host answers 503 most, and those syncs would compete with its log's.
+We first wrote the last counts when the API closed, which is after the Bodies have stopped, and the restart test got 1 for 2. The Body's own end now writes them.
+
+**Cost.** Anyone who can reach the host and knows an input's name can make its `health` fail; the trouble gives their address. Other members do not show it. A report whose saving is in doubt is made again, so a refusal can be counted twice.
+
+**Tests.** `TestTheOwnerHearsOfWebhooksThatFoundNoMajority`, `TestTheOwnerHearsOfARefusedWebhookAfterItsHostRestarts`, `TestTheOwnerHearsOfARefusedWebhookAfterItsHostIsKilled` and `TestTheOwnerHearsOfWebhooksWithARevokedToken` failed before.

@@ -269,6 +269,8 @@ func (b *Metadata) applyFlowCommand(c *record.Command) (record.Result, *record.R
 	case c.Refused != nil:
 		b.noteRefusal(c.Refused)
 		return record.Result{}, nil
+	case c.Unconfirmed != nil:
+		return record.Result{}, b.noteUnconfirmed(c.Unconfirmed)
 	case c.BrokerAccess != nil:
 		return record.Result{}, b.applyBrokerAccess(c.BrokerAccess)
 	case c.Watch != nil:

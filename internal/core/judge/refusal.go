@@ -1,6 +1,8 @@
 package judge
 
 import (
+	"slices"
+
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -23,4 +25,18 @@ func (b *Metadata) noteRefusal(refusal *record.Failure) {
 		b.hearFailure(refusal.Component, refusal.Cause)
 	}
 	b.Failing = b.Failing.Add(record.Trouble{Kind: record.Failed, Component: refusal.Component, Count: 1, Cause: record.Clip(refusal.Cause), Since: b.Time})
+}
+
+// noteUnconfirmed lists a possible loss, which takes up any earlier one of the input that has not been dismissed.
+func (b *Metadata) noteUnconfirmed(u *record.Unconfirmed) *record.Rejection {
+	if u.Count == 0 || u.Last == "" {
+		return record.ErrMalformed
+	}
+	loss := record.Loss{Component: u.Input, Time: b.Time, Unseen: record.Clip(u.Last), Webhooks: u.Count}
+	if i := slices.IndexFunc(b.Losses, func(l record.Loss) bool { return l.Component == u.Input && l.Webhooks > 0 && !l.Dismissed }); i >= 0 {
+		loss.Webhooks += b.Losses[i].Webhooks
+		b.Losses = slices.Delete(b.Losses, i, i+1)
+	}
+	b.AddLoss(loss)
+	return nil
 }

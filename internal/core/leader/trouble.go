@@ -3,6 +3,7 @@ package leader
 import (
 	"cmp"
 	"maps"
+	"math/big"
 	"slices"
 	"time"
 
@@ -100,10 +101,11 @@ func (l *Leader) tellTroubles() {
 
 // refusals lists what takes no values at present. Inputs that share a reason make one entry.
 func (l *Leader) refusals() (list record.Troubles) {
-	first := map[string]string{}
+	first, refused := map[string]string{}, new(big.Int)
 	for c := range l.saved.Graph.Components {
 		component := &l.saved.Graph.Components[c]
 		if reason := l.storage.Blocked[component.Name]; reason != "" && (component.TakesSends() || component.Edge == shape.Source) {
+			refused.SetBit(refused, c, 1)
 			first[reason] = cmp.Or(first[reason], component.Name)
 			list = list.Add(record.Trouble{Kind: record.AtLimit, Component: first[reason], Count: 1, Cause: reason})
 		}
@@ -114,6 +116,7 @@ func (l *Leader) refusals() (list record.Troubles) {
 			list = list.Add(record.Trouble{Kind: record.Paused, Component: component.Name, Count: 1, Cause: reason})
 		}
 	}
+	list.NoteRefusedInputs(refused)
 	if l.brokerFailed {
 		list = append(list, record.Trouble{Kind: record.Paused, Component: record.BrokerName, Count: 1, Cause: l.brokerFault()})
 	}

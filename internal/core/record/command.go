@@ -69,6 +69,8 @@ type Command struct {
 	Watch       *Watch      `json:"watch,omitempty"`
 	// Refused tells the owner of a device's value that a host has turned away.
 	Refused *Failure `json:"refused,omitempty"`
+	// Unconfirmed tells of such values whose devices may have sent them again.
+	Unconfirmed *Unconfirmed `json:"unconfirmed,omitempty" since:"6"`
 	// BrokerAccess is outside the chain, which any watcher may read.
 	BrokerAccess *BrokerAccess `json:"broker_access,omitempty"`
 	// Unreserve ends the reservations with these numbers. Only the leader makes it, or a Reserve.

@@ -1,5 +1,7 @@
 package record
 
+import "github.com/hearthnet/bodyline/internal/core/version"
+
 // Loss reports readings that a source took, or may have taken, and the Body never saved.
 type Loss struct {
 	Component string `json:"component"`
@@ -15,6 +17,8 @@ type Loss struct {
 	Exact bool   `json:"exact,omitempty"`
 	// Unseen says why the source may have missed readings altogether. Such a report has no tenure or numbers.
 	Unseen string `json:"unseen,omitempty"`
+	// Webhooks, if set, counts those of an input that were not confirmed. Unseen then describes the last.
+	Webhooks uint64 `json:"webhooks,omitempty" since:"6"`
 	// Refused is set if the source gave the readings up and went on. Epoch is then the next plan's.
 	Refused bool `json:"refused,omitempty" since:"5"`
 	// Held keeps a certain loss from being pushed out by possible ones, until it is Dismissed.
@@ -28,6 +32,17 @@ type LossReport struct {
 	Last   uint64 `json:"last"`
 	// Refused says instead that the tenure goes on, and gives up those readings up to Last that are not saved.
 	Refused bool `json:"refused,omitempty" since:"5"`
+}
+
+// UnconfirmedSince is the first version that has the record Unconfirmed.
+const UnconfirmedSince version.Number = 6
+
+// Unconfirmed reports webhooks that a host has answered with 503 or 504, as a possible loss.
+type Unconfirmed struct {
+	Input string `json:"input" since:"6"`
+	Count uint64 `json:"count" since:"6"`
+	// Last describes the last of them.
+	Last string `json:"last" since:"6"`
 }
 
 // Certain reports whether readings are known to be lost.

@@ -1,6 +1,8 @@
 package record
 
 import (
+	"math/big"
+	"slices"
 	"strings"
 
 	"github.com/hearthnet/bodyline/internal/core/graph"
@@ -53,6 +55,8 @@ type Trouble struct {
 	Cause string `json:"cause,omitempty"`
 	// Since is when it began, in Unix nanoseconds of the Body's time, or 0 if that is not known.
 	Since int64 `json:"since,omitempty"`
+	// Inputs is set on the first of the kind AtLimit, for all of that kind. Ask Troubles.RefusedInputs.
+	Inputs string `json:"inputs,omitempty" since:"6"`
 }
 
 // Troubles is a list with at most one entry for each kind and component.
@@ -81,6 +85,23 @@ func (list Troubles) Add(t Trouble) Troubles {
 	}
 	list[rest].Count, list[rest].Cause = list[rest].Count+t.Count, t.Cause
 	return list
+}
+
+// NoteRefusedInputs keeps, as a bit for each position in the program, the inputs and sources that are refused for room.
+func (list Troubles) NoteRefusedInputs(bits *big.Int) {
+	if i := slices.IndexFunc(list, func(t Trouble) bool { return t.Kind == AtLimit }); i >= 0 {
+		list[i].Inputs = bits.Text(16)
+	}
+}
+
+// RefusedInputs returns those bits.
+func (list Troubles) RefusedInputs() *big.Int {
+	for _, t := range list {
+		if bits, ok := new(big.Int).SetString(t.Inputs, 16); ok {
+			return bits
+		}
+	}
+	return new(big.Int)
 }
 
 func Clip(cause string) string {

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -26,7 +25,6 @@ type places struct {
 	desks                               desks
 	// refusalLogged is when a refused webhook was last logged, by access.Clock.
 	refusalLogged atomic.Int64
-	refused       sync.Map // of *tally, by tallyKey
 }
 
 func newPlaces() *places {

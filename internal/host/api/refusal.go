@@ -14,6 +14,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host/access"
+	"github.com/hearthnet/bodyline/internal/host/hooktally"
 )
 
 const (
@@ -25,7 +26,7 @@ const (
 	refusalLogGap = time.Second
 )
 
-// reportRefusal tells the owner of a webhook that did not enter, since a device tells nobody what it was answered.
+// reportRefusal tells the owner of a webhook that is not known to have entered, since a device tells nobody what it was answered.
 // A request that would be refused again goes to the error stream at once. Others are tallied,
 // since their senders may try again many times, and the Body may be unable to save anything.
 func reportRefusal(r *Request, input string, refusal *protocol.Error, content []byte) {
@@ -34,9 +35,11 @@ func reportRefusal(r *Request, input string, refusal *protocol.Error, content []
 		r.Body.Logger().Warn("refused a webhook", "input", input, "reason", reason)
 	}
 	failure := record.Failure{Component: input, Cause: reason, Value: refusedValue(r.URL.Query(), content)}
-	if atFault := refusal.Code == body.Rejected || refusal.Code == protocol.Forbidden; !atFault || !saveRefusal(r, failure) {
-		counted, _ := r.places.refused.LoadOrStore(tallyKey{r.Body.Ended(), input}, new(tally))
-		counted.(*tally).add(r.Body, failure)
+	switch {
+	case refusal.Code != body.Rejected && refusal.Code != protocol.Forbidden:
+		tally(r.Body, hooktally.Unconfirmed, failure)
+	case !saveRefusal(r, failure):
+		tally(r.Body, hooktally.Faulty, failure)
 	}
 }
 

@@ -3,68 +3,106 @@ package api
 import (
 	"context"
 	"fmt"
-	"sync"
+	"net/http"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
 
+	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/access"
+	"github.com/hearthnet/bodyline/internal/host/hooktally"
 )
 
-// A tally that could not be saved is tried again after tallyRetry. After one that was, the next waits for tallyGap.
+// Tallies that could not be saved are tried again after tallyRetry. After some that were, the next wait for tallyGap.
 const tallyRetry, tallyGap = time.Second, time.Minute
 
-// tally counts the refused webhooks of one input that the Body has yet to hear of. It is kept only in memory.
-type tally struct {
-	mu    sync.Mutex
-	count int
-	// last is the latest of them, and at is its time.
-	last record.Failure
-	at   time.Time
-	// reporting is set while report runs.
-	reporting bool
-}
-
-// tallyKey tells a host's memberships of one Body apart, since a tally ends with its own.
-type tallyKey struct {
-	ended <-chan struct{}
-	input string
-}
-
-func (t *tally) add(b *host.Body, refusal record.Failure) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.count, t.last, t.at = t.count+1, refusal, time.Now(); !t.reporting {
-		t.reporting = true
-		go t.report(b)
+// tally counts a webhook with a good token. The first is on disk before it is answered, unless the disk is what fails.
+func tally(b *host.Body, sort hooktally.Sort, refusal record.Failure) {
+	if b.Refusals().Add(sort, refusal) {
+		written := make(chan struct{})
+		go func() {
+			b.Refusals().Flush()
+			close(written)
+		}()
+		select {
+		case <-written:
+		case <-time.After(refusalPatience):
+		}
 	}
+	go reportTallies(b)
 }
 
-// next takes off those that have been saved, and sums up the rest. If there are none, its caller must stop reporting.
-func (t *tally) next(saved int) (summary record.Failure, count int) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.count -= saved
-	t.reporting, summary = t.count > 0, t.last
-	summary.Cause = fmt.Sprintf("%s could not enter, and any that was not sent again is lost; the last was refused %v before this report: %s",
-		english.Plural(t.count, "webhook", ""), time.Since(t.at).Round(time.Second), t.last.Cause)
-	return summary, t.count
-}
-
-func (t *tally) report(b *host.Body) {
-	for summary, count := t.next(0); count > 0; {
-		saved, pause := count, tallyGap
-		// It has no deadline, since a report that was given up might still be saved, and then count twice.
-		if _, err := access.Submit(context.Background(), b, record.Command{Refused: new(summary)}); err != nil {
-			saved, pause = 0, tallyRetry
+// reportTallies returns once the Body has heard of all, or at once if another call sees to that.
+func reportTallies(b *host.Body) {
+	book := b.Refusals()
+	if !book.BeginReporting() {
+		return
+	}
+	for tallies := book.Unreported(); len(tallies) > 0; tallies = book.Unreported() {
+		pause := tallyGap
+		for _, t := range tallies {
+			// It has no deadline, since a report that was given up might still be saved, and then count twice.
+			if _, err := access.Submit(context.Background(), b, reportOf(b, t)); err != nil {
+				pause = tallyRetry
+				break
+			}
+			book.Clear(t)
 		}
 		select {
 		case <-b.Ended():
 			return
 		case <-time.After(pause):
-			summary, count = t.next(saved)
 		}
 	}
+}
+
+func reportOf(b *host.Body, t hooktally.Tally) record.Command {
+	failure, when := t.Last, t.At.UTC().Format(time.RFC3339)
+	if t.Sort == hooktally.Unconfirmed && b.View().Version >= record.UnconfirmedSince {
+		last := fmt.Sprintf("the last, at %s, had %.100s: %s", when, failure.Value, failure.Cause)
+		return record.Command{Unconfirmed: &record.Unconfirmed{Input: failure.Component, Count: t.Count, Last: last}}
+	}
+	failure.Cause = fmt.Sprintf("%s could not enter for certain, and any that was not sent again may be lost; the last, at %s: %s",
+		english.Plural(int(t.Count), "webhook", ""), when, failure.Cause)
+	return record.Command{Refused: &failure}
+}
+
+// tallyBadToken counts a webhook for an input that exists. It keeps nothing that the caller chose, since that may be anyone.
+func (s *Server) tallyBadToken(r *http.Request) {
+	b, input := s.hookBody(r), r.PathValue("input")
+	if b == nil || b.Program() == nil {
+		return
+	}
+	if c, err := access.Find(b.Program(), input); err != nil || !c.TakesSends() {
+		return
+	}
+	if b.Refusals().Add(hooktally.BadToken, record.Failure{Component: input, Cause: r.RemoteAddr}) {
+		b.Logger().Warn("refused a webhook for its token", "input", input, "from", r.RemoteAddr)
+		go b.Refusals().Flush() // To wait would tell a stranger that the input exists.
+	}
+}
+
+// hookBody returns the Body that a request without a good token is for, or nil if nothing tells.
+func (s *Server) hookBody(r *http.Request) (meant *host.Body) {
+	prefix := r.URL.Query().Get("body")
+	candidates := s.gate.Candidates(r.Context(), prefix)
+	if len(candidates) == 1 {
+		return candidates[0]
+	}
+	if bearer, err := protocol.ParseBearer(bearerOf(r)); err == nil && prefix == "" {
+		prefix = fmt.Sprintf("%x", bearer.Body)
+	}
+	for _, b := range candidates {
+		if !strings.HasPrefix(b.ID().String(), prefix) {
+			continue
+		}
+		if meant != nil {
+			return nil
+		}
+		meant = b
+	}
+	return meant
 }

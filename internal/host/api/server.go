@@ -77,6 +77,9 @@ func New(h *host.Host, registry *component.Registry) *Server {
 	s.open = ctx
 	s.http = s.serverOf(allowOrigins(s.Mux))
 	s.route()
+	for _, b := range h.Bodies() {
+		go reportTallies(b)
+	}
 	return s
 }
 

@@ -41,5 +41,10 @@ func dismiss(r *Request) (any, error) {
 		return nil, err
 	}
 	result, err := access.Submit(r.Context(), r.Body, record.Command{Dismiss: &request})
-	return protocol.Dismissal{Dismissed: report.ExplainAll(result.Dismissed)}, err
+	if err != nil {
+		return nil, err
+	}
+	badTokens := r.Body.Refusals().BadTokens(request.Component)
+	r.Body.Refusals().Clear(badTokens...)
+	return protocol.Dismissal{Dismissed: append(report.ExplainAll(result.Dismissed), report.BadTokens(badTokens)...)}, nil
 }

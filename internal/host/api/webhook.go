@@ -45,20 +45,23 @@ func (s *Server) hook(w http.ResponseWriter, r *http.Request) {
 	}
 	// The request's own context ends when a device closes its half of the connection.
 	r = r.WithContext(context.WithoutCancel(r.Context()))
+	owned, probes := "", r.Method == http.MethodHead || r.Method == http.MethodOptions
 	s.guard(protocol.Hook, func(r *Request) (any, error) {
-		owned := hookInput(r.Grant)
+		owned = hookInput(r.Grant)
 		call := payload.Call{Query: ownQuery(r.URL.RawQuery), ContentType: r.Header.Get("Content-Type")}
 		saved, err := s.takeHook(r, owned, &call)
-		switch {
-		case err == nil:
-		case access.AsFailure(err).Unsure: // A device reads nothing but the status.
+		if err != nil && owned != "" && !probes {
+			reportRefusal(r, owned, access.AsFailure(err), call.Content)
+		}
+		if err != nil && access.AsFailure(err).Unsure { // A device reads nothing but the status.
 			fail(w, http.StatusGatewayTimeout, access.AsFailure(err))
 			return nil, nil
-		case owned != "" && r.Method != http.MethodHead && r.Method != http.MethodOptions: // Those two only probe.
-			reportRefusal(r, owned, access.AsFailure(err), call.Content)
 		}
 		return saved, err
 	})(w, r)
+	if owned == "" && !probes {
+		s.tallyBadToken(r)
+	}
 }
 
 // hookInput returns the input that a webhook's token was issued for, or "" for any other credential.

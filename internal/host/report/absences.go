@@ -12,6 +12,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/news"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/host/hooktally"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
@@ -20,6 +21,7 @@ type dials interface {
 	// Links costs, so it is asked only when something is amiss.
 	Links() []transport.Link
 	Twins() []transport.Twin
+	BadTokens() []hooktally.Tally
 	lines
 }
 

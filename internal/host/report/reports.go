@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
@@ -171,6 +172,9 @@ func Losses(ctx context.Context, b *host.Body) (*protocol.Losses, error) {
 	for _, l := range answer.Losses {
 		if l.Dismissed {
 			continue
+		}
+		if l.Webhooks > 0 {
+			l.Unseen = fmt.Sprintf("%s got 503 or 504, and any that was not sent again may be lost; %s", english.Plural(int(l.Webhooks), "webhook", ""), l.Unseen)
 		}
 		if l.Unseen != "" {
 			report.Unseen = append(report.Unseen, protocol.Unseen{Component: l.Component, Cause: l.Unseen, Time: time.Unix(0, l.Time).UTC()})

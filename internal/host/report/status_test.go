@@ -9,6 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/host/hooktally"
 	"github.com/hearthnet/bodyline/internal/host/relay"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
@@ -83,6 +84,8 @@ type twins []transport.Twin
 func (twins) RelayProblem(relay.Relay) error { return nil }
 func (twins) Links() []transport.Link        { return nil }
 func (t twins) Twins() []transport.Twin      { return t }
+
+func (twins) BadTokens() []hooktally.Tally { return nil }
 
 func TestAWipedHolderIsListedUntilItIsReplaced(t *testing.T) {
 	s := household()

@@ -53,7 +53,8 @@ func troubles(s body.Status, links dials, program *body.Program) []protocol.Trou
 	if s.View.Held {
 		list = append(list, protocol.Trouble{Kind: protocol.Held, Count: 1, Summary: protocol.HeldSummary, Advice: protocol.HeldAdvice})
 	}
-	return append(append(list, notRunning(&s.View.Plan, program)...), ExplainAll(s.Troubles)...)
+	list = append(append(list, notRunning(&s.View.Plan, program)...), ExplainAll(s.Troubles)...)
+	return append(list, BadTokens(links.BadTokens())...)
 }
 
 // Unconfirmed names the members that the owner has yet to keep or remove.
