@@ -181,7 +181,7 @@ func TestTheInstalledPageOpensWithoutItsHost(t *testing.T) {
 	k.Signal(syscall.SIGKILL, "host1", "host2", "host3")
 	b.InSight("#notice", "too few of its hosts")
 	b.Touch(InTile("fan", "button"))
-	b.InSight(".failure", "Fan (Lounge) was not set")
+	b.InSight(".failure", "Fan (Lounge): “Off” did not go through")
 	b.Await("!document.querySelector('[data-tile=fan] [aria-pressed=true]')")
 	b.Photograph("stopped")
 

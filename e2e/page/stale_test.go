@@ -1,6 +1,7 @@
 package page
 
 import (
+	"strings"
 	"testing"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
@@ -44,4 +45,26 @@ display "panel" { from = news }`)
 	b.Await(marked + "'freezer,news,panel'")
 	Succeed(t, "offer", "--add", "sensor", "--dir", dir)
 	b.Await(marked + "''")
+}
+
+// See journal/bugs/waiting-tile-looks-current.md.
+func TestATileIsDimmedWhileAFullBodyRefusesItsReadings(t *testing.T) {
+	t.Parallel()
+	b, dir := familyPageOf(t, `
+input "note" { type = string }
+sensor "freezer" { simulate = "cold" }
+sensor "cellar" { simulate = "damp" }
+sensor "attic" { simulate = "dry" }
+map "word" {; from = cellar; to = value;}
+output "unread" { from = [note, freezer, cellar] }
+tile "freezer" {}
+tile "word" {}
+tile "attic" {}`)
+	b.Sees(InTile("freezer", ""), "cold")
+	b.Dims("")
+	Expect(t, 0, "saved", strings.Repeat(Noise(35_000), 31), "send", "note", "--dir", dir)
+	Succeed(t, "set", "limit", "1MiB", "--dir", dir)
+	b.Dims("freezer,word")
+	Succeed(t, "set", "limit", "1GiB", "--dir", dir)
+	b.Dims("")
 }

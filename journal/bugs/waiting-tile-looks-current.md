@@ -12,6 +12,7 @@ If more components wait than the troubles can name, each with a backlog counts.
 
 **Cost.** A siren's tile is dimmed while one of its sources has a stuck value, though the others get through.
 
-**Still open.** A source whose readings a full Body refuses is not marked. No fix has been tried, and no test shows it.
+**A full Body.** A source whose readings were refused for room was not marked, since the leader's troubles name only the first input for each reason. The first such trouble now has a bit for each refused input and source, and the page takes those for silent.
+Names would have taken up to 1 MB for 10,000 components, in a list that goes to every member; the bits take 2.5 KB. A variable is not marked, since it still stands at what it was last set to.
 
-**Tests.** `TestATileIsDimmedWhileASavedValueIsStuckOnItsWay` and `TestTheOperatorsViewMarksWhatRestsOnAStoppedSensor` failed before. Pauses are tested only without hosts, by `TestAWatchdogIsFreshOnlyIfTheSilenceIsItsSources`.
+**Tests.** `TestATileIsDimmedWhileASavedValueIsStuckOnItsWay`, `TestATileIsDimmedWhileAFullBodyRefusesItsReadings` and `TestTheOperatorsViewMarksWhatRestsOnAStoppedSensor` failed before. Pauses are tested only without hosts, by `TestAWatchdogIsFreshOnlyIfTheSilenceIsItsSources`.

@@ -21,9 +21,15 @@ func why(r *Request) (any, error) {
 	return values, err
 }
 
-// Traces answers with only those of a component. Its route takes the parameters before and limit.
-func Traces(r *Request, component string) (any, error) {
-	return inTurn(func(r *Request) (any, error) { return tracesOf(r, component) })(r)
+// Traces answers with what add makes of those of a component. Its route takes the parameters before and limit.
+func Traces(r *Request, component string, add func(*Request, *protocol.Traces) (any, error)) (any, error) {
+	return inTurn(func(r *Request) (any, error) {
+		traces, err := tracesOf(r, component)
+		if err != nil {
+			return nil, err
+		}
+		return add(r, traces)
+	})(r)
 }
 
 func tracesOf(r *Request, component string) (*protocol.Traces, error) {

@@ -19,6 +19,14 @@ var spans = map[string]protocol.Query{
 
 var coarser = map[string]string{"1m": "1h", "10m": "1h", "1h": "1d", "4h": "1d"}
 
+var stepSeconds = map[string]int{"1m": 60, "10m": 600, "1h": 3600, "4h": 4 * 3600, "1d": 24 * 3600}
+
+// chartSeries has the Step in seconds, by which the page tells where values are missing.
+type chartSeries struct {
+	protocol.Series
+	Step int `json:"step"`
+}
+
 func chart(r *api.Request, _ *home, t *boardTile) (any, error) {
 	query, known := spans[r.URL.Query().Get("span")]
 	if t.As != shape.Chart {
@@ -31,12 +39,13 @@ func chart(r *api.Request, _ *home, t *boardTile) (any, error) {
 	}
 	found, err := report.Series(r.Context(), r.Body, query)
 	// Summaries outlast the values, and those of days outlast those of hours.
-	if query.Step = coarser[query.Step]; err == nil && !found.KeptSince.IsZero() && query.Step != "" {
+	if longer := coarser[query.Step]; err == nil && !found.KeptSince.IsZero() && longer != "" {
+		query.Step = longer
 		found, err = report.Series(r.Context(), r.Body, query)
 	}
 	if err != nil {
 		return nil, err
 	}
 	found.Points = found.Each.List()
-	return &found.Series, nil
+	return chartSeries{found.Series, stepSeconds[query.Step]}, nil
 }

@@ -58,12 +58,7 @@ func mountFamily(server *api.Server, scenes *stage) {
 		return server.SendFromPage(r, &t.Tile, content)
 	})
 	onTile("GET /v1/page/tiles/{tile}/chart", chart, "span")
-	onTile("GET /v1/page/tiles/{tile}/why", func(r *api.Request, _ *home, t *boardTile) (any, error) {
-		if r.Grant.Role == protocol.Family && !t.Why { // A trace shows components that have no tile.
-			return nil, protocol.Errorf(protocol.Forbidden, "the family may not see what led to %s, unless its tile has why = true", t.Label)
-		}
-		return api.Traces(r, t.From)
-	}, "before", "limit")
+	onTile("GET /v1/page/tiles/{tile}/why", why, "before", "limit")
 	onTile("GET /v1/page/tiles/{tile}/picture", func(r *api.Request, h *home, t *boardTile) (any, error) {
 		picture, err := h.pictures.newest(r.Context(), r.Body, t)
 		if err == nil {
@@ -90,6 +85,10 @@ func (t *boardTile) permit(content []byte) error {
 		return t.within(float64(v.Int()))
 	case value.KindFloat:
 		return t.within(v.Float())
+	case value.KindDuration:
+		if t.As == shape.Entry && v.Duration() < 0 {
+			return protocol.Errorf(body.Rejected, "a length of time cannot be negative")
+		}
 	case value.KindString:
 		if _, err := time.Parse("15:04", v.Text()); t.As == shape.Clock && err != nil {
 			return protocol.Errorf(body.Rejected, "enter a time of day, such as 06:30")

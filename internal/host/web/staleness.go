@@ -2,6 +2,7 @@ package web
 
 import (
 	"context"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
@@ -16,7 +17,7 @@ type staleness int
 
 const (
 	fresh staleness = iota
-	// silent is that of a source that does not run. It ends at a watchdog, whose job is to report that.
+	// silent is that of a source that does not run, or whose readings are refused. It ends at a watchdog, whose job is to report that.
 	silent
 	// cut is that of a component that would not take its sources' values. Another input can stand in for it.
 	cut
@@ -37,7 +38,7 @@ func stalenessOf(components []shape.Component, status body.Status, values *proto
 	backlog := map[string]bool{}
 	for i := range values.Components {
 		s := &values.Components[i]
-		backlog[s.Name] = s.Flow.Waiting > 0 || len(s.Timers) > 0 && s.Timers[0].Due.Before(values.Time)
+		backlog[s.Name] = hasBacklog(s, values.Time)
 	}
 	halted := map[string]bool{}
 	for _, t := range status.Troubles {
@@ -45,7 +46,7 @@ func stalenessOf(components []shape.Component, status body.Status, values *proto
 			halted[t.Component] = true
 		}
 	}
-	marks, someUnlisted := map[string]staleness{}, halted[""]
+	marks, someUnlisted, refused := map[string]staleness{}, halted[""], status.Troubles.RefusedInputs()
 	for i := range components {
 		c := &components[i]
 		mark := inherited(c, func(link shape.Link) staleness { return marks[components[link.Component].Name] })
@@ -56,12 +57,19 @@ func stalenessOf(components []shape.Component, status body.Status, values *proto
 			mark = max(mark, cut)
 		case stopped && (c.Edge == shape.Source || len(c.From) == 0):
 			mark = max(mark, silent)
+		case refused.Bit(i) == 1 && c.Kind != "variable": // That still stands at what it was last set to.
+			mark = max(mark, silent)
 		case stopped && (mark != silent || len(c.From) > 1):
 			mark = max(mark, cut)
 		}
 		marks[c.Name] = mark
 	}
 	return marks
+}
+
+// hasBacklog reports whether a component has yet to take a value, or has a timer that is overdue.
+func hasBacklog(s *protocol.Standing, now time.Time) bool {
+	return s.Flow.Waiting > 0 || len(s.Timers) > 0 && s.Timers[0].Due.Before(now)
 }
 
 // inherited is that of a component's stalest role. Inputs that share a slot, or have none, can stand in for each other.

@@ -55,6 +55,7 @@ export interface Series {
   since: string;
   end: string;
   points: { time: string; key?: string; field?: string; value: number; min: number; max: number }[];
+  step: number;
   more?: boolean;
   kept_since?: string;
 }
@@ -94,6 +95,7 @@ export interface Trace {
 export interface Traces {
   values: Trace[];
   stops: Trace[];
+  waits?: { component: string; why: string }[];
   untraced?: number;
   partial?: boolean;
 }

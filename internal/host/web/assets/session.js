@@ -1,11 +1,14 @@
 // Keeps the token and talks to the host. The token travels only in a header that this code sets.
 // There is no cookie, so another site's request carries no authority.
 
-import { byId, setText } from "./dom.js";
+import { button, byId, el, setText } from "./dom.js";
 
 export const body = new URLSearchParams(location.search).get("body") ?? localStorage.getItem("body") ?? "";
 const slot = `token:${body}`;
 const handOver = "continue";
+// These slots have the pass by which this browser last signed in, and why a later link failed, until someone has answered that.
+const [passSlot, failureSlot] = [`pass:${body}`, `failed-link:${body}`];
+const pastedSlot = "pasted-link";
 
 // Refusal is a failure that is sure to have had no effect.
 export class Refusal extends Error {
@@ -57,20 +60,61 @@ export async function signIn() {
   // A link that is pasted into this tab changes only the fragment, which loads nothing.
   addEventListener("hashchange", () => location.reload());
   const pass = location.hash.slice(1);
-  if (!pass) return;
-  history.replaceState(null, "", location.pathname + location.search);
+  if (pass) history.replaceState(null, "", location.pathname + location.search);
   if (pass === handOver) return takeOver();
   // A link that is opened twice leaves the first sign-in alone, and a new link replaces it.
   const old = localStorage.getItem(slot);
+  const failure = pass && !(old && pass === localStorage.getItem(passSlot)) ? await trade(pass, old) : "";
+  if (failure && !old) throw new SignedOut(failure);
+  if (failure) localStorage.setItem(failureSlot, failure);
+  await askAboutFailedLink();
+}
+
+// trade returns why it has not signed the browser in, or nothing.
+async function trade(pass, old) {
+  const pasted = sessionStorage.getItem(pastedSlot);
+  sessionStorage.removeItem(pastedSlot);
   try {
     const response = await call("/v1/page/login", { method: "POST", token: pass, patience: 20000 });
     const login = await response.json();
-    if (login.name === "visitor" && (await accepted(old)) && !(await isOwners(login.token))) return;
+    if (login.name === "visitor" && (await accepted(old)) && !(await isOwners(login.token))) return "Too few hosts are running to save a new sign-in.";
     keep(login.token);
+    localStorage.setItem(passSlot, pass);
+    localStorage.removeItem(failureSlot);
     if (old) end(old);
+    return "";
   } catch (error) {
-    if (!old) throw error instanceof SignedOut ? new SignedOut("That link has been used, or has expired.") : new SignedOut(error instanceof Refusal ? `That did not work: ${error.message}.` : "The host did not answer.");
+    if (!(error instanceof SignedOut)) return error instanceof Refusal ? `That did not work: ${error.message}.` : "The host did not answer.";
+    if (!pasted?.endsWith(`#${pass}`)) return "That link has been used, or has expired.";
+    location.assign(pasted);
+    return new Promise(() => {}); // This page is over.
   }
+}
+
+// pasteLink tries a link here first, since a page on the home screen has sign-ins of its own. But only the host that made it knows it.
+export function pasteLink(text) {
+  const link = new URL(text);
+  if (link.protocol === "https:" && link.origin !== location.origin) sessionStorage.setItem(pastedSlot, link.href);
+  location.assign(`/${link.search}${link.hash}`);
+}
+
+// askAboutFailedLink shows nothing else meanwhile, since the link may have been meant to take rights away.
+async function askAboutFailedLink() {
+  const failure = localStorage.getItem(failureSlot);
+  if (failure && localStorage.getItem(slot)) {
+    const card = Object.assign(el("section.card"), { id: "failed-link" });
+    const keeps = await new Promise((resolve) => {
+      card.append(
+        el("h2", "That link did not sign this browser in"),
+        el("p", `${failure} The browser still has its earlier sign-in, which may allow more than the link would have.`),
+        el("p.submit", button("Sign out", () => resolve(false)), button("Keep the earlier sign-in", () => resolve(true))),
+      );
+      byId("signed-out").before(card);
+    });
+    card.remove();
+    if (!keeps) void signOut();
+  }
+  localStorage.removeItem(failureSlot);
 }
 
 let visiting = true;
@@ -93,6 +137,7 @@ const isOwners = (token) => pulseFor(token).then(mayVouch);
 const end = (token) => succeeds(call("/v1/page/logout", { method: "POST", token }));
 
 export function showSignedOut(reason) {
+  document.querySelectorAll("dialog").forEach((sheet) => sheet.close());
   byId("signed-out").hidden = false;
   setText(byId("why-signed-out"), reason);
 }

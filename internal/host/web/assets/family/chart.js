@@ -16,21 +16,29 @@ const dark = matchMedia("(prefers-color-scheme: dark)");
 const colour = (/** @type {number} */ line, opacity = 1) => `hsl(${hues[line]} 55% ${dark.matches ? 60 : 38}% / ${opacity})`;
 const themed = (/** @type {string} */ name) => () => getComputedStyle(document.body).getPropertyValue(name);
 
+// withGaps adds a moment for each run of steps that have no value, where the line must break. A day can have 25 hours.
+/** @param {number[]} times @param {number} step */
+const withGaps = (times, step) => times.flatMap((time, i) => (times[i + 1] - time > 1.5 * step ? [time, time + step] : [time]));
+
+// lone gives the rows of the values that have no neighbour, and so make no line.
+/** @param {(number | null)[]} column */
+const lone = (column) => [...column.keys()].filter((row) => column[row] !== null && (column[row - 1] ?? column[row + 1] ?? null) === null);
+
 // tabulate gives each key and field a column, and each moment a row.
 /** @param {Series} series */
-function tabulate({ points, more }) {
+function tabulate({ points, more, step }) {
   const nameOf = (/** @type {Series["points"][0]} */ { key, field }) => [key, field].filter(Boolean).join(" ");
   const all = [...new Set(points.map(nameOf))].sort();
   const names = all.slice(0, hues.length);
   const drawn = points.filter((point) => names.includes(nameOf(point)));
-  const rows = new Map([...new Set(drawn.map((point) => point.time))].map((time, row) => [time, row]));
+  const rows = new Map(withGaps([...new Set(drawn.map((point) => seconds(point.time)))], step).map((time, row) => [time, row]));
   /** @type {(number | null)[][]} */
   const columns = names.map(() => Array(rows.size).fill(null));
-  for (const point of drawn) columns[names.indexOf(nameOf(point))][rows.get(point.time) ?? 0] = point.value;
+  for (const point of drawn) columns[names.indexOf(nameOf(point))][rows.get(seconds(point.time)) ?? 0] = point.value;
   return {
     names,
     columns,
-    times: [...rows.keys()].map(seconds),
+    times: [...rows.keys()],
     low: Math.min(...drawn.map((point) => point.min)),
     high: Math.max(...drawn.map((point) => point.max)),
     partial: more || all.length > names.length,
@@ -83,7 +91,7 @@ function plot(tile, series, area, caption) {
         { ...axis, size: 22, space: 70, grid: { show: false }, values: (_, ticks, _axis, _space, step) => ticks.map((tick) => new Date(tick * 1000).toLocaleString(undefined, format(step))) },
         { ...axis, size: 40, space: 28, splits: (_, _axis, min, max, step) => ticksWithin(min, max, step), grid: { stroke: themed("--line"), width: 1 }, values: (_, ticks) => ticks.map((tick) => tick.toLocaleString(undefined, { notation: "compact", maximumSignificantDigits: 4 })) },
       ],
-      series: [{}, ...names.map((_, line) => ({ stroke: () => colour(line), fill: () => colour(line, names.length > 1 ? 0 : 0.12), width: 2, spanGaps: true, points: { show: times.length < 3, size: 6, fill: () => colour(line) } }))],
+      series: [{}, ...names.map((_, line) => ({ stroke: () => colour(line), fill: () => colour(line, names.length > 1 ? 0 : 0.12), width: 2, points: { show: false, filter: () => lone(columns[line]), size: 5, fill: () => colour(line) } }))],
       hooks: { setCursor: [(chart) => describe(chart.cursor.idx)] },
     },
     [times, ...columns],

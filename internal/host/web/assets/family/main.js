@@ -3,7 +3,7 @@
 /** @import { Board } from "../../types.js" */
 import { notice } from "../dock.js";
 import { arrange, byId, el, fieldById, setText, whileHidden } from "../dom.js";
-import { body, showSignedOut, SignedOut, signIn, signOut, stay } from "../session.js";
+import { body, pasteLink, showSignedOut, SignedOut, signIn, signOut, stay } from "../session.js";
 import { ask, callHost, sleep, untilHurried } from "./reach.js";
 import { checkSpares } from "./spares.js";
 import { TileView } from "./tile.js";
@@ -116,8 +116,7 @@ byId("find").oninput = filter;
 byId("sign-out").onclick = () => confirm("Sign out? Signing in again takes a new QR code or link.") && signOut();
 byId("paste").onsubmit = (event) => {
   event.preventDefault();
-  const { search, hash } = new URL(fieldById("link").value);
-  location.assign(`/${search}${hash}`);
+  pasteLink(fieldById("link").value);
 };
 byId("spares").ontoggle = checkSpares;
 // A key that is held down would flip a switch again and again.

@@ -9,7 +9,7 @@ import { buttons, entry, slider, toggle } from "./controls.js";
 import { callHost, hurry, pathOf } from "./reach.js";
 import { picture, reading } from "./readings.js";
 import { tap } from "./taps.js";
-import { moment } from "./words.js";
+import { inWords, moment } from "./words.js";
 
 /** @type {Record<Tile["as"], FaceMaker>} */
 const faces = { switch: toggle, slider, buttons, field: entry, time: entry, reading, picture, chart };
@@ -42,6 +42,7 @@ export class TileView {
     this.element = el(`article.card.as-${as}`, el("div.top", el("h3", tile.label), this.#face.beside), this.#face.below, this.#note);
     this.element.dataset.tile = tile.name;
     this.element.classList.toggle("narrow", as === "switch" || as === "reading" || tile.choices?.length === 1);
+    if (as === "switch") this.element.style.setProperty("--letters", String(Math.max(...["true", "false"].map((json) => inWords(tile, json).length))));
     if (tile.traced && (seesAll || tile.why)) this.element.append(whyButton(tile));
   }
 
@@ -82,7 +83,7 @@ export class TileView {
       setTimeout(() => this.#draw(), savedFor + 1);
     } else {
       if (this.#wish === wish) [this.#wish, this.#savedAt] = [null, -Infinity];
-      complain(this.tile.name, `${fullName(this.tile)} ${unsure ? "may or may not have been set" : "was not set"}`, reason);
+      complain(this.tile.name, `${fullName(this.tile)}: “${inWords(this.tile, json)}” ${unsure ? "may or may not have gone through" : "did not go through"}`, reason);
     }
     this.#draw();
   }

@@ -3,6 +3,8 @@
 /** @import { Tile, Value } from "../../types.js" */
 import { el } from "../dom.js";
 
+const mostLetters = 40;
+
 // number takes text too, of which it rounds no whole digit.
 /** @param {Tile} tile @param {number | string} n */
 export function number({ digits }, n) {
@@ -30,6 +32,13 @@ export function spell(tile, { json, fields, seq }) {
   if (json === "false") return [tile.off ?? "Off"];
   if (tile.shows === "time") return [moment(entered(json))];
   return [el("bdi", /^[-\d]/.test(json) ? number(tile, json) : entered(json)), ...(tile.unit ? [" ", el("span.unit", tile.unit)] : [])];
+}
+
+// inWords is a value as its control shows it, in a few words.
+/** @param {Tile} tile @param {string} json */
+export function inWords(tile, json) {
+  const words = [...(tile.choices?.find((choice) => choice.json === json)?.label ?? el("p", spell(tile, { json })).textContent ?? "")];
+  return words.slice(0, mostLetters).join("") + (words.length > mostLetters ? "…" : "");
 }
 
 /** @param {number | string} time */

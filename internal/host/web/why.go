@@ -1,0 +1,45 @@
+package web
+
+import (
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/host/access"
+	"github.com/hearthnet/bodyline/internal/host/api"
+	"github.com/hearthnet/bodyline/internal/host/report"
+)
+
+// explanation is what "Why?" shows. A value that no component has taken has no trace yet, so Waits tells of those.
+type explanation struct {
+	*protocol.Traces
+	Waits []wait `json:"waits,omitempty"`
+}
+
+type wait struct {
+	Component string `json:"component"`
+	Why       string `json:"why"`
+}
+
+func why(r *api.Request, _ *home, t *boardTile) (any, error) {
+	if r.Grant.Role == protocol.Family && !t.Why { // A trace shows components that have no tile.
+		return nil, protocol.Errorf(protocol.Forbidden, "the family may not see what led to %s, unless its tile has why = true", t.Label)
+	}
+	return api.Traces(r, t.From, func(r *api.Request, traces *protocol.Traces) (any, error) {
+		told := explanation{Traces: traces}
+		if r.URL.Query().Get("before") != "" { // What waits now says nothing of then.
+			return told, nil
+		}
+		values, err := report.Why(r.Context(), r.Body, t.From)
+		if err != nil {
+			return nil, err
+		}
+		for i := range values.Components {
+			s := &values.Components[i]
+			c, err := access.Find(r.Body.Program(), s.Name)
+			unacted := err == nil && c.Edge == shape.Effect && s.Flow.Unacknowledged > 0
+			if s.Why != "" && (hasBacklog(s, values.Time) || s.Stopped || unacted) {
+				told.Waits = append(told.Waits, wait{s.Name, s.Why})
+			}
+		}
+		return told, nil
+	})
+}
