@@ -103,7 +103,7 @@ func TestAWorkersSecretStaysOutOfErrorsLogsAndTraces(t *testing.T) {
 	Values(t, d.Dir, "out", `"my [secret]"`, `"kept"`)
 	for where, text := range map[string]string{
 		"errors": d.Do("recv", "errors", "--count", "5"), "why": d.Do("why", "out"),
-		"status": d.Do("status"), "values": d.Do("values", "it"), "the log": d.Host.Stderr.String(),
+		"status": d.Do("status"), "the state": d.Do("why", "it", "--json"), "the log": d.Host.Stderr.String(),
 	} {
 		if strings.Contains(text, secret[:7]) {
 			t.Errorf("%s has the secret: %s", where, text)
