@@ -26,7 +26,7 @@ func (m *Member) pollBrokerLink() {
 		m.local.WakeAt(m.brokerLink.Poll(m.local.Now))
 	}
 	if m.hasBrokerWave() {
-		wave := m.brokerLink.AppendWave(wire.Borrow(), m.streamClient.leaderStream.BrokerRoom(), m.local.Now, m.View().Version >= 5)
+		wave := m.brokerLink.AppendWave(wire.Borrow(), m.streamClient.leaderStream.BrokerRoom(), m.local.Now)
 		m.streamClient.leaderStream.PutBroker(m.brokerLink.ID(), wave)
 		wire.GiveBack(wave)
 	}

@@ -264,9 +264,6 @@ func (b *Broker) cut() *Proposal {
 	}}
 }
 
-// isAtVersion5 reports whether every member can read what that version has added to the stored state.
-func (b *Broker) isAtVersion5() bool { return b.facts.View.Version >= 5 }
-
 func (b *Broker) newID() uint64 {
 	b.lastID++
 	return b.lastID

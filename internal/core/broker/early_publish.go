@@ -24,7 +24,7 @@ const (
 // A connection whose message could count twice gets no such benefit, and must be the later one by repeatMargin.
 const arrivalSlack, repeatMargin = 50 * time.Millisecond, time.Second
 
-// arrival says where and when a client made a connection. It is zero before version 5.
+// arrival says where and when a client made a connection. It is zero in a session that was stored before version 5.
 type arrival struct {
 	Member view.MemberID `json:"member"`
 	// At is the latest that it can have been, and Doubt how much earlier.
@@ -34,9 +34,6 @@ type arrival struct {
 
 // arrivalOf also puts a Hello's bounds into its Age, since they mean nothing to another leader.
 func (b *Broker) arrivalOf(member view.MemberID, hello *brokerlink.Hello) arrival {
-	if !b.isAtVersion5() {
-		return arrival{}
-	}
 	came := arrival{Member: member, At: b.now()}
 	if hello.Latest != 0 {
 		hello.Age = max(hello.Age, b.facts.Now-hello.Latest)

@@ -40,9 +40,9 @@ func (b *Broker) isSteady(l *listener) bool {
 	return l.stream != nil && !l.left && b.facts.Now >= l.shakyUntil
 }
 
-// lastHeard is when a listener is last known to have served its clients. It is zero before version 5.
+// lastHeard is when a listener is last known to have served its clients.
 func (b *Broker) lastHeard(l *listener) view.Noted {
-	if b.isSteady(l) && b.isAtVersion5() {
+	if b.isSteady(l) {
 		l.heardAt = b.now()
 	}
 	return l.heardAt
@@ -53,7 +53,7 @@ func (b *Broker) noteHeardAt(s *session) {
 	if s.listener != nil {
 		s.HeardAt = b.lastHeard(s.listener)
 	}
-	if b.isAtVersion5() && b.until(s.HeardAt) < b.until(s.Since) {
+	if b.until(s.HeardAt) < b.until(s.Since) {
 		s.HeardAt = s.Since
 	}
 }

@@ -37,7 +37,7 @@ func (b *Broker) feedInputs() {
 	line := func(s *session) {
 		if b.mayAdvance(s) {
 			it, _ := s.waiting.front()
-			next.add(b.turnOf(s, &it), s)
+			next.add(s.turnOf(&it), s)
 		}
 	}
 	for _, s := range b.ports {
@@ -54,16 +54,10 @@ func (b *Broker) feedInputs() {
 	b.inputsWait = slices.ContainsFunc(b.ports, func(s *session) bool { return s.waiting.count > 0 })
 }
 
-// turnOf is an item's id, or that of the retained message for which it stands. At version 4, that is known only if it names just one topic.
-func (b *Broker) turnOf(s *session, it *item) uint64 {
+// turnOf is an item's id, or that of the next retained message for which it stands.
+func (s *session) turnOf(it *item) uint64 {
 	if it.replay != "" {
-		if b.recites(s, it) {
-			return min(it.id, s.Port.nextRecited())
-		}
-		if stored := b.store.get(retainedTable, it.replay); len(stored) > 0 {
-			retained, _ := b.store.readItem(stored)
-			return min(it.id, retained.id)
-		}
+		return min(it.id, s.Port.nextRecited())
 	}
 	return it.id
 }
@@ -77,18 +71,17 @@ const mostForkedFeeds = 64
 // feedFor returns the step's feed that an item joins. The program orders the values of different inputs only by their times,
 // so each change of input takes at least a judge.TurnStep.
 func (b *Broker) feedFor(p *port, it *item) *record.BrokerFeed {
-	next := record.BrokerFeed{Inbox: p.stream, Age: int64(it.waited)}
-	if meta := b.program.Metadata(); b.isAtVersion5() {
-		if next.Time = b.facts.Stamp; it.arrived != (view.Noted{}) {
-			next.Time = min(next.Time, meta.Corrected(it.arrived))
-		}
-		least := meta.Corrected(b.fedAt)
-		if p != b.fedTo || p.forks && len(b.feeds) < mostForkedFeeds {
-			least += judge.TurnStep
-		}
-		next.Time = b.enterTrail(it, max(next.Time, least))
-		b.fedTo, b.fedAt = p, view.Noted{At: next.Time, Epoch: meta.View.Plan.Epoch}
+	meta := b.program.Metadata()
+	next := record.BrokerFeed{Inbox: p.stream, Time: b.facts.Stamp, Age: int64(it.waited)}
+	if it.arrived != (view.Noted{}) {
+		next.Time = min(next.Time, meta.Corrected(it.arrived))
 	}
+	least := meta.Corrected(b.fedAt)
+	if p != b.fedTo || p.forks && len(b.feeds) < mostForkedFeeds {
+		least += judge.TurnStep
+	}
+	next.Time = b.enterTrail(it, max(next.Time, least))
+	b.fedTo, b.fedAt = p, view.Noted{At: next.Time, Epoch: meta.View.Plan.Epoch}
 	if n := len(b.feeds); n == 0 || b.feeds[n-1].Inbox != next.Inbox || b.feeds[n-1].Time != next.Time || b.feeds[n-1].Age != next.Age {
 		b.feeds = append(b.feeds, next)
 	}

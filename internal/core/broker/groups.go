@@ -169,7 +169,7 @@ func (b *Broker) rouseGroups(sessions ...*session) {
 
 // noteLeaver follows the end of a shared subscription, after which the group no longer leads to the session.
 func (b *Broker) noteLeaver(s *session) {
-	if !s.LeftGroup && !s.Ended && s.Port == nil && s.waiting.count+s.flight.count > 0 && b.isAtVersion5() {
+	if !s.LeftGroup && !s.Ended && s.Port == nil && s.waiting.count+s.flight.count > 0 {
 		s.LeftGroup, b.leavers = true, append(b.leavers, s)
 		b.touchTerms(s)
 	}

@@ -101,7 +101,7 @@ func (b *Broker) notePassedOver(groups []*group, topic string, id uint64) {
 			}
 		}
 	}
-	if marks == nil || !b.isAtVersion5() {
+	if marks == nil {
 		return
 	}
 	if stored := b.store.get(retainedTable, topic); len(stored) > 0 {

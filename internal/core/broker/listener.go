@@ -274,10 +274,9 @@ func (b *Broker) storeListener(l *listener) news {
 		l.batches++
 		b.store.put(batchTable, pairKey(l.id, l.batches), batch)
 	}
-	place := wire.AppendUints(make([]byte, 0, 32), l.taken, l.confirmed, l.batches)
-	if heard := b.lastHeard(l); b.isAtVersion5() {
-		place = wire.AppendInt(wire.AppendUints(wire.AppendBool(place, l.left), heard.Epoch), heard.At)
-	}
+	heard := b.lastHeard(l)
+	place := wire.AppendBool(wire.AppendUints(make([]byte, 0, 32), l.taken, l.confirmed, l.batches), l.left)
+	place = wire.AppendInt(wire.AppendUints(place, heard.Epoch), heard.At)
 	b.store.note(listenerTable, numberKey(l.id), place)
 	l.news++
 	n := news{l, l.stream, l.news, l.taken, l.batches, l.delivers, batch}

@@ -51,7 +51,7 @@ func (b *Broker) followsBacklog(output *port, feeders map[int]bool) bool {
 
 // appendJam encodes what the next leader needs, so that an election does not give a growing loop another turn.
 func (b *Broker) appendJam(totals []byte) []byte {
-	if b.jam.since == (view.Noted{}) || !b.isAtVersion5() {
+	if b.jam.since == (view.Noted{}) {
 		return totals
 	}
 	return wire.AppendInt(wire.AppendInt(wire.AppendUints(totals, b.jam.since.Epoch), b.jam.since.At), b.jam.circlingFrom)

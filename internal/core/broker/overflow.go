@@ -11,7 +11,7 @@ const overflowCause = "for it, because its queue is full; its session will end o
 
 // overflow drops an item that is past a session's own part.
 func (b *Broker) overflow(s *session, it *item) {
-	if !s.Overflowed && it.qos > 0 && b.isAtVersion5() {
+	if !s.Overflowed && it.qos > 0 {
 		b.closeQueue(s)
 	}
 	if s.Overflowed {
@@ -64,10 +64,6 @@ func (b *Broker) reclaim(s *session) {
 		last, weight := s.waiting.lastPage()
 		if len(last) == 0 || s.waiting.weight-weight < b.ownPart() {
 			break
-		}
-		if !b.isAtVersion5() { // An earlier build would add to a queue that has been cut.
-			b.evict(s)
-			return
 		}
 		b.closeQueue(s)
 		for i := range last {

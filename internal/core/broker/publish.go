@@ -60,7 +60,7 @@ func (b *Broker) publishOnce(s *session, message *brokerlink.Message, e brokerli
 	code, marked := byte(brokerlink.Success), s.duplicate == e.Packet
 	switch s.duplicate = 0; {
 	case used && s.unreleased[at] == r:
-		if !marked && b.isAtVersion5() { // Some clients never mark a repeat, so to publish this could double it.
+		if !marked { // Some clients never mark a repeat, so to publish this could double it.
 			b.drop(s, fmt.Sprintf("from it, the last to %.200q, because it equalled an unfinished one at QoS 2, though it was not marked as a repeat; "+
 				"if the client had restarted, it may have been new", message.Topic))
 		}

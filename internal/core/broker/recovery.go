@@ -29,9 +29,6 @@ func (b *Broker) inherit(s *session) {
 	s.SavedFrom, s.Successor = 0, nil // The new Body has a new log.
 	queued := s.waiting.count + s.outstanding + s.owed
 	s.heritage = heritage{Inherited: b.facts.View.Inherited, Outdated: true, Held: queued > 0}
-	if !b.isAtVersion5() { // An older leader would not set them aside.
-		s.unreleased = nil
-	}
 	if b.touchTerms(s); s.Held {
 		b.reports = append(b.reports, fmt.Sprintf("%s: its queue of %d is from the backup, and the old Body may have delivered it; "+
 			"it is sent after `bodyline release`", s.describe(), queued))

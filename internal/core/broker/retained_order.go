@@ -34,7 +34,7 @@ func (h *heard) isOwed() bool { return h.From != 0 && h.Until == 0 && !mqtttopic
 
 // recites reports whether a session gets the messages of a replay in that way. One that began at version 4, or has too many, goes by topic.
 func (b *Broker) recites(s *session, marker *item) bool {
-	return s.Port != nil && s.replayFrom == "" && marker.id > s.Port.byTopicThrough && b.isAtVersion5()
+	return s.Port != nil && s.replayFrom == "" && marker.id > s.Port.byTopicThrough
 }
 
 // nextRecited returns the id of the message that an input is to get next, or 0 if it has yet to look or has no more.

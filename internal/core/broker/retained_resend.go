@@ -12,7 +12,7 @@ import (
 
 // noteUnkept follows a message that an absent session does not get.
 func (b *Broker) noteUnkept(s *session, it *item) {
-	if s.EncoreFrom == 0 && it.group == "" && b.isAtVersion5() && s.standsForRetained(it) {
+	if s.EncoreFrom == 0 && it.group == "" && s.standsForRetained(it) {
 		s.EncoreFrom = it.id
 		b.touchTerms(s)
 	}

@@ -193,7 +193,7 @@ func (b *Broker) enqueue(s *session, it *item) {
 	if s.waiting.count == 0 {
 		s.movedAt = b.facts.Now
 	}
-	if it.arrived == (view.Noted{}) && b.isAtVersion5() {
+	if it.arrived == (view.Noted{}) {
 		it.arrived = b.now()
 	}
 	if s.waiting.push(it); it.replay != "" {

@@ -40,7 +40,7 @@ type terms struct {
 	Former    *former    `json:"former,omitempty"`
 	// Newcomer is set if the latest connection found no session with its client id, for as long as it may be another's twin.
 	Newcomer bool `json:"newcomer,omitempty"`
-	// LastListener had the connection that ended at Since. Only a leader of version 4 reads it.
+	// LastListener had the connection that ended at Since.
 	LastListener uint64 `json:"last_listener,omitempty"`
 	// Stranded is set if the last connection was lost with its host.
 	Stranded bool `json:"stranded,omitempty"`

@@ -120,7 +120,7 @@ func (b *Broker) isTooLate(s *session, it *item) bool {
 // tooOldFor is what TooOld would be if a session's client were back now. Stale would not do alone, since
 // the wait for a client starts only once the Body is up to notice its loss.
 func (b *Broker) tooOldFor(s *session) view.Noted {
-	if s.connected() || !b.isAtVersion5() || !b.mayBeOlder(s.HeardAt, staleAge) {
+	if s.connected() || !b.mayBeOlder(s.HeardAt, staleAge) {
 		return s.TooOld
 	}
 	limit := b.now()

@@ -50,7 +50,7 @@ func (l trailLog) find(key int64) (t trail, known bool) {
 
 // noteTrail follows a message from its publisher to an input.
 func (b *Broker) noteTrail(from *session, it *item) {
-	if b.jam.since == (view.Noted{}) || !b.isAtVersion5() {
+	if b.jam.since == (view.Noted{}) {
 		return
 	}
 	if from.Port == nil {

@@ -19,7 +19,7 @@ const (
 
 // mayHaveMissed lists a possible loss, which unlike a report raises no trouble.
 func (b *Broker) mayHaveMissed(cause string) {
-	if b.isAtVersion5() && !slices.Contains(b.missed, cause) {
+	if !slices.Contains(b.missed, cause) {
 		b.missed = append(b.missed, cause)
 	}
 }

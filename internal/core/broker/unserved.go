@@ -23,7 +23,7 @@ func (s *session) needsPulse() bool {
 
 // startPulse follows each change of a session.
 func (b *Broker) startPulse(s *session) {
-	if b.pulseDue == timing.Never && s.needsPulse() && b.isAtVersion5() {
+	if b.pulseDue == timing.Never && s.needsPulse() {
 		now := b.now()
 		b.pulseDue = b.facts.Now + pulseGap
 		b.store.note(totalsTable, pulseKey, wire.AppendInt(wire.AppendUints(nil, now.Epoch), now.At+int64(pulseGap)))

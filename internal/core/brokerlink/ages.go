@@ -6,7 +6,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// A message that has waited at its host says so, from version 5 on. See journal/bugs/broker-outage-keeps-old-command.md.
+// A message that has waited at its host says so. See journal/bugs/broker-outage-keeps-old-command.md.
 const (
 	// LateAge is the least wait that counts.
 	LateAge = time.Second

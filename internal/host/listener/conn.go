@@ -56,8 +56,6 @@ type conn struct {
 	// reachable ends shortly before the socket is closed for the loss of its address.
 	reachable context.Context
 	giveUp    context.CancelFunc
-	// isAtVersion5 reports whether the Body is.
-	isAtVersion5 func() bool
 
 	// These come from the CONNECT. assigned is the client id, if the client left that to the broker.
 	version  byte
@@ -89,7 +87,7 @@ type conn struct {
 }
 
 func newConn(socket net.Conn) *conn {
-	c := &conn{socket: socket, out: socket, log: slog.Error, isAtVersion5: func() bool { return false }, unanswered: make(chan struct{}, maxUnanswered)}
+	c := &conn{socket: socket, out: socket, log: slog.Error, unanswered: make(chan struct{}, maxUnanswered)}
 	c.hush.over, c.hush.end = context.WithCancel(context.Background())
 	return c
 }
@@ -155,7 +153,7 @@ func (c *conn) hasStalled() bool {
 
 // run serves an admitted client until its connection ends. It reports true if the broker must be asked again.
 func (c *conn) run(h *hub, hello *brokerlink.Hello, answered func()) (again bool) {
-	ch := h.open(c.part, c.yield, c.hasHungUp, c.isAtVersion5)
+	ch := h.open(c.part, c.yield, c.hasHungUp)
 	defer ch.close()
 	ch.acks.quota = int(min(cmp.Or(hello.ReceiveMaximum, brokerlink.MaxInFlight), brokerlink.MaxInFlight))
 	if ch.send(brokerlink.Connect, 0, wire.MustJSON(hello)) != nil {
@@ -195,8 +193,8 @@ func (c *conn) converse(ch *channel, first []brokerlink.Order) {
 		}
 		out = newOutlet(c, ch, first, end)
 		farewell, err = c.read(ctx, task, ch.senderFor(task))
-		farewell.Stalled = !farewell.Orderly && c.isAtVersion5() && c.hasStalled()
-		farewell.Attended = !farewell.Orderly && c.isAtVersion5() && ch.wasAttended()
+		farewell.Stalled = !farewell.Orderly && c.hasStalled()
+		farewell.Attended = !farewell.Orderly && ch.wasAttended()
 	}
 	if c.framed {
 		read(nil)

@@ -16,9 +16,6 @@ import (
 // A client may send its messages and go, without waiting for an answer. Every such connection is passed on with its age,
 // and the broker either serves or reports it. See journal/bugs/broker-hasty-publish.md.
 
-// hastyPatience is the age up to which a lasting client that has gone is served by a broker of version 4, which cannot be told that age.
-const hastyPatience = 250 * time.Millisecond
-
 // remains describes the packets of a client that has gone.
 type remains struct {
 	bytes int
@@ -33,14 +30,14 @@ func (l *Listener) abandoned(c *conn) bool {
 		switch reached := l.census.reaches(c); {
 		case reached && !gone:
 			return false
-		case c.came == 0, !reached && !c.isAtVersion5():
+		case c.came == 0:
 			return true
 		case !gone:
 			c.yield() // No more can come, and no end either.
 		}
 		c.readRemains()
 	}
-	return !c.remains.publishes || !c.isAtVersion5() && c.lasting && c.age() > hastyPatience
+	return !c.remains.publishes
 }
 
 func (c *conn) age() time.Duration { return nonblock.Uptime() - c.came }
@@ -49,29 +46,21 @@ func (c *conn) age() time.Duration { return nonblock.Uptime() - c.came }
 func (c *conn) readRemains() {
 	said, _ := io.ReadAll(io.LimitReader(c.in, shelfBytes))
 	c.remains = &remains{bytes: len(said)}
-	var kept []byte
-	unread := bytes.NewReader(said)
-	in := bufio.NewReader(unread)
+	in := bufio.NewReader(bytes.NewReader(said))
 	for pk := new(packets.Packet); readPacket(in, c.version, maxPacketBytes, pk) == nil; {
-		size, isMessage := len(said)-unread.Len()-in.Buffered(), pk.FixedHeader.Type == packets.Publish
-		// A lasting client keeps a message of QoS 2 until it is answered. A broker of version 4 cannot tell whether it has been, elsewhere.
-		if exactly := isMessage && pk.FixedHeader.Qos == 2; !exactly || !c.lasting || c.isAtVersion5() {
-			kept = append(kept, said[:size]...)
-			c.remains.publishes, c.remains.exactly = c.remains.publishes || isMessage, c.remains.exactly || exactly
+		if pk.FixedHeader.Type == packets.Publish {
+			c.remains.publishes, c.remains.exactly = true, c.remains.exactly || pk.FixedHeader.Qos == 2
 		}
-		said = said[size:]
 	}
-	c.in = bufio.NewReader(bytes.NewReader(append(kept, said...))) // A faulty packet is reported when its turn comes.
+	c.in = bufio.NewReader(bytes.NewReader(said)) // A faulty packet is reported when its turn comes.
 }
 
 // date adds what the broker needs to judge a connection that has waited.
 func (l *Listener) date(c *conn, hello *brokerlink.Hello) {
-	if c.isAtVersion5() {
-		hello.Age, hello.Repeatable = c.age(), c.lasting && c.hasSentQoS2()
-		hello.Earliest, hello.Latest = c.earliest, c.latest
-		hello.Patient = c.remains == nil && c.in.Buffered() == 0 && nonblock.CorkOf(c.socket).Arrived() == 0
-		hello.Unkept = l.shelf.unkept.Swap(0)
-	}
+	hello.Age, hello.Repeatable = c.age(), c.lasting && c.hasSentQoS2()
+	hello.Earliest, hello.Latest = c.earliest, c.latest
+	hello.Patient = c.remains == nil && c.in.Buffered() == 0 && nonblock.CorkOf(c.socket).Arrived() == 0
+	hello.Unkept = l.shelf.unkept.Swap(0)
 }
 
 // hasSentQoS2 reports whether such a message follows the CONNECT. Of a client that is still there, it knows only what came with that.
@@ -102,9 +91,6 @@ type shelf struct {
 func (s *shelf) keep(c *conn) bool {
 	if c.remains == nil || c.shelved > 0 {
 		return true
-	}
-	if !c.isAtVersion5() {
-		return false
 	}
 	c.shelved = int64(c.remains.bytes + connBytes)
 	fits := s.bytes.Add(c.shelved) <= shelfBytes

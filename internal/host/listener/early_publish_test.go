@@ -9,7 +9,7 @@ import (
 func TestRemainsThatFindNoRoomAreCountedOnce(t *testing.T) {
 	var l Listener
 	gone := func() *conn {
-		return &conn{remains: &remains{bytes: shelfBytes / 2}, isAtVersion5: func() bool { return true }}
+		return &conn{remains: &remains{bytes: shelfBytes / 2}}
 	}
 	first, second, third := gone(), gone(), gone()
 	if !l.shelf.keep(first) || l.shelf.keep(second) {

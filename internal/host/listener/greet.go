@@ -64,10 +64,10 @@ func (l *Listener) greet(c *conn, door hostdir.Door) (*brokerlink.Hello, error) 
 }
 
 // arrival dates the CONNECT that has just been read. The kernel dates only the last byte. So if more may have followed,
-// the CONNECT is taken to be as old as it can be. At version 4 that would lose a slow client's messages unreported.
+// the CONNECT is taken to be as old as it can be.
 func (c *conn) arrival() time.Duration {
 	gone, age := nonblock.HungUp(c.socket)
-	if (gone || c.in.Buffered() > 0) && c.isAtVersion5() {
+	if gone || c.in.Buffered() > 0 {
 		age = max(age, nonblock.Unanswered(c.socket))
 	}
 	return nonblock.Uptime() - age

@@ -77,8 +77,6 @@ type channel struct {
 	yield func()
 	// gone reports whether the client has hung up.
 	gone func() bool
-	// isAtVersion5 reports whether the Body is.
-	isAtVersion5 func() bool
 	// orders are guarded by the hub's lock. The broker's window bounds the deliveries among them.
 	orders []brokerlink.Order
 	acks   acks
@@ -90,11 +88,11 @@ type channel struct {
 	rest atomic.Pointer[chan struct{}]
 }
 
-func (h *hub) open(part, yield func(), gone, isAtVersion5 func() bool) *channel {
+func (h *hub) open(part, yield func(), gone func() bool) *channel {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.lastConn++
-	ch := &channel{hub: h, number: h.lastConn, part: part, yield: yield, gone: gone, isAtVersion5: isAtVersion5, pinged: time.Now(), credit: semaphore.NewWeighted(connCredit), stirred: make(chan struct{}, 1)}
+	ch := &channel{hub: h, number: h.lastConn, part: part, yield: yield, gone: gone, pinged: time.Now(), credit: semaphore.NewWeighted(connCredit), stirred: make(chan struct{}, 1)}
 	h.channels[ch.number] = ch
 	return ch
 }
@@ -125,7 +123,7 @@ func (ch *channel) send(kind brokerlink.EventKind, packet uint16, content []byte
 	if err := h.credit.Acquire(h.ctx, cost(e, hubCredit)); err != nil {
 		return err
 	}
-	if wait := nonblock.Uptime() - since; wait >= brokerlink.LateAge && e.IsMessage() && ch.isAtVersion5() {
+	if wait := nonblock.Uptime() - since; wait >= brokerlink.LateAge && e.IsMessage() {
 		plain, before := e.Unaged()
 		e = plain.Aged(before+wait, h.HasGone)
 	}

@@ -22,7 +22,7 @@ type lapse struct {
 // No more than a lapse counts, so a steady client costs no system call, and a flood that is only paced does not grow stale.
 func (c *conn) aged(e brokerlink.Event, now time.Duration) brokerlink.Event {
 	l := &c.lapse
-	if l.longest, l.readAt = max(l.longest, now-cmp.Or(l.readAt, c.came)), now; l.longest < brokerlink.LateAge || !c.isAtVersion5() {
+	if l.longest, l.readAt = max(l.longest, now-cmp.Or(l.readAt, c.came)), now; l.longest < brokerlink.LateAge {
 		return e
 	}
 	gone, silence := nonblock.HungUp(c.socket)

@@ -94,7 +94,6 @@ func (l *Listener) serve(socket net.Conn, door hostdir.Door, place *place, answe
 	c.reachable, c.giveUp = context.WithCancel(l.ctx)
 	defer c.giveUp()
 	defer l.shelf.release(c)
-	c.isAtVersion5 = l.isAtVersion5
 	l.census.enter(c, l.body.View().Settings.Address.Prefix())
 	defer l.census.leave(c)
 	var hello *brokerlink.Hello
@@ -145,7 +144,7 @@ func (l *Listener) currentHub() (*hub, error) {
 func (l *Listener) stayKnown() {
 	for l.ctx.Err() == nil {
 		next := l.body.Changed()
-		if l.serves() && l.body.View().Version >= 5 {
+		if l.serves() {
 			if h, err := l.currentHub(); err == nil {
 				next = h.ctx.Done()
 			}
@@ -179,5 +178,3 @@ func (l *Listener) endAtRemoval(h *hub) {
 		}
 	}
 }
-
-func (l *Listener) isAtVersion5() bool { return l.body.View().Version >= 5 }

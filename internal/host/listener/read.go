@@ -116,7 +116,7 @@ func (c *conn) takePublish(pk *packets.Packet, send sender) error {
 	default:
 		pk.TopicName = c.aliases[alias-1]
 	}
-	if pk.FixedHeader.Dup && pk.FixedHeader.Qos == 2 && c.isAtVersion5() {
+	if pk.FixedHeader.Dup && pk.FixedHeader.Qos == 2 {
 		if err := send(brokerlink.Duplicate, pk.PacketID, nil); err != nil {
 			return err
 		}

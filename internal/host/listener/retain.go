@@ -20,7 +20,7 @@ func (l *Listener) Retain(ctx context.Context, messages []protocol.MQTTMessage) 
 	if err != nil {
 		return errLinkEnded
 	}
-	ch := h.open(func() {}, func() {}, func() bool { return false }, l.isAtVersion5)
+	ch := h.open(func() {}, func() {}, func() bool { return false })
 	defer ch.close()
 	// A send fails only when the hub has ended, which the wait below notices.
 	_ = ch.send(brokerlink.Connect, 0, wire.MustJSON(brokerlink.Hello{Client: "import-" + rand.Text(), User: broker.Owner, Clean: true, Version5: true}))
