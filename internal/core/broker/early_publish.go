@@ -65,6 +65,7 @@ func (b *Broker) lastVisit(name sessionName) visit {
 }
 
 // whyTooLate returns the report for a connection that must not count, or nothing. Each host keeps its own in order.
+// An outage that no calendar has timed makes the latest seem younger than it is, which can only refuse more.
 func (b *Broker) whyTooLate(next *successor, latest arrival) string {
 	slack, ago := arrivalSlack, max(-b.until(latest.At), 0) // An outage can move a time past the present.
 	if next.Hello.Repeatable {
@@ -73,7 +74,7 @@ func (b *Broker) whyTooLate(next *successor, latest arrival) string {
 		slack += latest.Doubt
 	}
 	switch {
-	case latest != arrival{} && latest.Member != next.Member && next.Hello.Age > ago+slack && !b.precedesUntimedOutage(latest.At):
+	case latest != arrival{} && latest.Member != next.Member && next.Hello.Age > ago+slack:
 		return supersededReport
 	case next.Hello.Age > staleAge:
 		return staleReport
@@ -91,12 +92,6 @@ func (b *Broker) dropsBelated(s *session, e brokerlink.Event) bool {
 	}
 	b.drop(s, fmt.Sprintf("from it, the last %.100q to %.200q, because its host had no leader for over a minute, and it had gone", message.Payload, message.Topic))
 	return true
-}
-
-// precedesUntimedOutage reports whether a moment is longer ago than it seems, because no calendar has shown how long the Body was down since.
-func (b *Broker) precedesUntimedOutage(moment view.Noted) bool {
-	clock := &b.facts.View.Clock
-	return moment.Epoch < clock.Since && (clock.Unset || clock.Unsynced)
 }
 
 // departure is the last visit of a session that has ended. It is stored until any earlier connection would be stale.

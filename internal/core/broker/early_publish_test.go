@@ -100,6 +100,17 @@ func TestAConnectionThatWaitedForAColdStartWithoutACalendarCounts(t *testing.T) 
 	watcher.expect("door=open q0", "door=shut q0")
 }
 
+func TestAConnectionFromBeforeAnUndatedOutageDoesNotFollowALaterOne(t *testing.T) {
+	r, door := newRig(t), hello{Client: "door", Clean: true}
+	watcher := r.client(hello{Client: "watcher"}, filter{Text: "door"})
+	r.hosts[1].findHasty(door, 0, "shut")
+	r.facts.View.Plan.Epoch, r.facts.View.Clock.Since, r.facts.View.Clock.Unset = 1, 1, true
+	r.elect()
+	r.hosts[2].findHasty(door, 10*time.Second, "open") // This host was cut off, and has stayed up.
+	watcher.expect("door=shut q0")
+	r.expectReports(`client "door": ` + supersededReport)
+}
+
 // journal/bugs/broker-outage-keeps-old-command.md
 func TestALongOutageDropsOnlyTheOldMessagesOfClientsThatHaveGone(t *testing.T) {
 	r := newRig(t)
