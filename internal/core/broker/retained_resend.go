@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -33,15 +35,15 @@ func (b *Broker) noteOvertaking(s *session, topic string, it *item) {
 
 // queueEncores follows the return of a client.
 func (b *Broker) queueEncores(s *session) {
-	if s.EncoreFrom == 0 {
+	if s.EncoreFrom == 0 || s.waiting.count == 0 {
 		return
 	}
-	seen := map[string]bool{}
-	for _, it := range s.waiting.upTo(maxSifted) {
-		if sub := s.subscriptions[it.replay]; sub != nil && it.id > s.Renewed && !seen[it.replay] && b.hasRoomForMarker(s) {
-			seen[it.replay] = true
-			bound := wire.AppendUints(nil, s.EncoreFrom)
-			b.enqueue(s, &item{id: b.newID(), replay: sub.Text, qos: sub.QoS, identifiers: appendIdentifier(nil, &sub.Filter), size: len(bound), message: bound})
+	first, _ := s.waiting.front() // Whatever is ahead of a replay has a lower id.
+	byReplay := func(x, y *subscription) int { return cmp.Compare(x.Replay, y.Replay) }
+	for _, sub := range slices.SortedFunc(maps.Values(s.subscriptions), byReplay) {
+		if sub.Replay >= first.id && sub.Replay > s.Renewed && b.hasRoomForMarker(s) {
+			b.queueReplay(sub, wire.AppendUints(nil, s.EncoreFrom))
+			b.storeSubscription(sub)
 		}
 	}
 }

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // journal/bugs/broker-replay-skips-replaced-topic.md
@@ -68,9 +66,6 @@ func TestAnEncoreDoesNotFollowALaterMessageOfItsTopic(t *testing.T) {
 }
 
 func TestAReplayBehindALongQueueSkipsNoReplacedTopic(t *testing.T) {
-	if known.Bug(t, "the replaced topic never came") {
-		return
-	}
 	r, panel := newRig(t), lasting("panel")
 	sensor := r.client(hello{Client: "sensor"})
 	sensor.publish(message{Topic: "b", QoS: 1, Retain: true}, "old")
@@ -85,6 +80,7 @@ func TestAReplayBehindALongQueueSkipsNoReplacedTopic(t *testing.T) {
 	r.settle()
 	sensor.publish(message{Topic: "b", Retain: true}, "new")
 	r.settle()
+	r.elect()
 	switch got := r.client(panel).drain(); {
 	case len(got) < 2*maxSifted:
 		t.Fatalf("got only %d messages", len(got))

@@ -8,9 +8,11 @@ import (
 	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
 )
 
-// subscription is one filter of one session.
+// subscription is one filter of one session. It is stored as JSON.
 type subscription struct {
 	brokerlink.Filter
+	// Replay is the id of the last item in the session's queue that has stood for its retained messages, or 0.
+	Replay  uint64 `json:"replay,omitempty" since:"6"`
 	session *session
 }
 

@@ -197,10 +197,10 @@ func (b *Broker) loadSessions() {
 		b.wake(s)
 	}
 	for _, pair := range b.store.allSaved(subscriptionTable) {
-		var filter brokerlink.Filter
-		b.store.decodeJSON(pair.Value, &filter)
-		if s := byID[binary.BigEndian.Uint64(pair.Key)]; s != nil {
-			b.addRoute(s, filter)
+		sub := &subscription{session: byID[binary.BigEndian.Uint64(pair.Key)]}
+		b.store.decodeJSON(pair.Value, sub)
+		if sub.session != nil {
+			b.addRoute(sub)
 		}
 	}
 }

@@ -24,7 +24,7 @@ const (
 	batchTable        = record.BrokerBatches   // by listener and number: orders that are not confirmed
 	sessionTable      = record.BrokerTable(6)  // by session: its terms, in JSON
 	progressTable     = record.BrokerTable(7)  // by session: its queues and packet identifiers
-	subscriptionTable = record.BrokerTable(8)  // by session and filter: a brokerlink.Filter, in JSON
+	subscriptionTable = record.BrokerTable(8)  // by session and filter: a subscription, in JSON
 	retainedTable     = record.BrokerTable(9)  // by topic: an item
 	largeTable        = record.BrokerLarge     // by message: one that is too large to copy
 	usesTable         = record.BrokerTable(11) // by message: how many items and batches name it

@@ -46,18 +46,35 @@ func (b *Broker) subscribe(s *session, filter brokerlink.Filter) (code byte) {
 	case s.routeBytes+size > maxSessionRouteBytes || s.Port == nil && b.routeBytes+size > maxRouteBytes: // Clients must not deafen the program.
 		return brokerlink.QuotaExceeded
 	default:
-		b.addRoute(s, filter)
+		b.addRoute(&subscription{Filter: filter, session: s})
 	}
-	b.store.replace(subscriptionTable, numberKey(s.id)+filter.Text, wire.MustJSON(filter))
+	sub := s.subscriptions[filter.Text]
 	if replays {
-		b.enqueue(s, &item{id: b.newID(), replay: filter.Text, qos: filter.QoS, identifiers: appendIdentifier(nil, &filter)})
+		b.queueReplay(sub, nil)
 	}
+	b.storeSubscription(sub)
 	return filter.QoS
 }
 
-func (b *Broker) addRoute(s *session, filter brokerlink.Filter) {
-	sub, size := &subscription{filter, s}, routeBytes(filter.Text)
-	s.subscriptions[filter.Text], s.routeBytes, b.routeBytes = sub, s.routeBytes+size, b.routeBytes+size
+// queueReplay has a subscription's retained messages follow what waits. Only an encore has a bound.
+func (b *Broker) queueReplay(sub *subscription, bound []byte) {
+	sub.Replay = b.newID()
+	marker := item{id: sub.Replay, replay: sub.Text, qos: sub.QoS, size: len(bound), message: bound}
+	marker.identifiers = appendIdentifier(nil, &sub.Filter)
+	b.enqueue(sub.session, &marker)
+}
+
+func (b *Broker) storeSubscription(sub *subscription) {
+	stored := *sub
+	if b.facts.View.Version < 6 {
+		stored.Replay = 0
+	}
+	b.store.replace(subscriptionTable, numberKey(sub.session.id)+sub.Text, wire.MustJSON(stored))
+}
+
+func (b *Broker) addRoute(sub *subscription) {
+	s, size := sub.session, routeBytes(sub.Text)
+	s.subscriptions[sub.Text], s.routeBytes, b.routeBytes = sub, s.routeBytes+size, b.routeBytes+size
 	b.routes.add(sub)
 }
 
