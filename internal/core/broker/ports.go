@@ -43,8 +43,6 @@ type port struct {
 	component, stream int
 	// recital is set while an input gets its retained messages.
 	recital *recital
-	// byTopicThrough is the id of the last replay that has too many messages for one.
-	byTopicThrough uint64
 	// topics, for an output that has kin, has those of the values that it last read.
 	topics map[string]bool
 	// An output has read its values up to read. They wait in fetching while they are large, and then in chunks.

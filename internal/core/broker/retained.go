@@ -37,7 +37,7 @@ func (b *Broker) forgetRetained(topic string, stored []byte, it *item) {
 
 // replay sends some of the retained messages that the first item of a session's queue stands for, and reports whether that was all.
 func (b *Broker) replay(s *session, marker *item) (finished bool) {
-	if b.recites(s, marker) {
+	if s.Port != nil && s.replayFrom == "" { // One that an earlier release began by topic ends that way.
 		return b.recite(s, marker)
 	}
 	if s.subscriptions[marker.replay] == nil {

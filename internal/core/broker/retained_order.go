@@ -3,13 +3,13 @@ package broker
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
 )
 
 // Retained messages are stored by topic, but must enter the program in the order of their saving. So an input first looks
-// through all that its new filters match, and then takes the oldest. See journal/bugs/broker-replay-order.md.
+// through all that its new filters match, and then takes the oldest. If they do not all fit, it looks again for the rest.
+// See journal/bugs/broker-replay-order.md.
 
 // recital is what an input has found. Only how far it has come is stored, so a new leader looks again.
 type recital struct {
@@ -18,8 +18,9 @@ type recital struct {
 	from            string
 	// last is the id of the last of their replays.
 	last uint64
-	// found is in order of id once none is unseen.
+	// found is in order of id once none is unseen. Unless upTo is 0, later messages had no room, and need another look.
 	found []retainedAt
+	upTo  uint64
 }
 
 type retainedAt struct {
@@ -27,15 +28,10 @@ type retainedAt struct {
 	topic string
 }
 
-// All inputs together keep about mostFound topics in memory, and each may keep leastFound.
-const mostFound, leastFound = 1 << 17, 1 << 10
+// All inputs together keep about mostFound topics in memory, and a few times as many while they look.
+const mostFound = 1 << 17
 
 func (h *heard) isOwed() bool { return h.From != 0 && h.Until == 0 && !mqtttopic.Shared(h.Filter) }
-
-// recites reports whether a session gets the messages of a replay in that way. One that began at version 4, or has too many, goes by topic.
-func (b *Broker) recites(s *session, marker *item) bool {
-	return s.Port != nil && s.replayFrom == "" && marker.id > s.Port.byTopicThrough
-}
 
 // nextRecited returns the id of the message that an input is to get next, or 0 if it has yet to look or has no more.
 func (p *port) nextRecited() uint64 {
@@ -56,6 +52,8 @@ func (b *Broker) recite(s *session, marker *item) (finished bool) {
 	case len(r.found) > 0:
 		b.reciteOne(s, marker, r.found[0])
 		r.found = r.found[1:]
+	case r.upTo != 0:
+		r.unseen, r.found, r.upTo = r.filters, nil, 0
 	default:
 		for _, text := range r.filters {
 			b.noteHeard(s, heard{Filter: text})
@@ -93,7 +91,8 @@ func (r *recital) serves(h *heard) bool { return h.isOwed() && h.From <= r.last+
 func (b *Broker) lookFurther(s *session, r *recital) {
 	var finished bool
 	r.from, finished = b.matchRetained(r.unseen[0], r.from, func(topic string, stored []byte) bool {
-		if it, mark := b.store.readItem(stored); !s.hasHeard(topic, it.id, mark) {
+		it, marks := b.store.readItem(stored)
+		if (r.upTo == 0 || it.id <= r.upTo) && !s.hasHeard(topic, it.id, marks) {
 			r.found = append(r.found, retainedAt{it.id, topic})
 		}
 		return true
@@ -101,22 +100,26 @@ func (b *Broker) lookFurther(s *session, r *recital) {
 	if finished {
 		r.unseen = r.unseen[1:]
 	}
-	switch {
-	case len(r.found) > leastFound && b.countFound() > mostFound:
-		s.Port.recital, s.Port.byTopicThrough = nil, r.last
-	case len(r.unseen) == 0:
-		slices.SortFunc(r.found, func(x, y retainedAt) int { return cmp.Or(cmp.Compare(x.id, y.id), strings.Compare(x.topic, y.topic)) })
-		r.found = slices.Compact(r.found)
+	room := b.roomToFind(r)
+	if len(r.unseen) > 0 && len(r.found) < 2*room {
+		return
+	}
+	slices.SortFunc(r.found, func(x, y retainedAt) int { return cmp.Compare(x.id, y.id) })
+	r.found = slices.Compact(r.found)
+	if len(r.found) > room {
+		r.upTo, r.found = r.found[room-1].id, slices.Clone(r.found[:room])
 	}
 }
 
-func (b *Broker) countFound() (count int) {
+// roomToFind is what the other recitals leave of mostFound, or an equal share if that is more.
+func (b *Broker) roomToFind(own *recital) int {
+	left, recitals := mostFound, 1
 	for _, s := range b.ports {
-		if r := s.Port.recital; r != nil {
-			count += len(r.found)
+		if r := s.Port.recital; r != nil && r != own {
+			left, recitals = left-len(r.found), recitals+1
 		}
 	}
-	return count
+	return max(left, mostFound/recitals, 1)
 }
 
 // reciteOne passes over a message that has been replaced since the look, as sendRetained does.
