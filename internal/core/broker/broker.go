@@ -42,10 +42,10 @@ type Broker struct {
 	facts Facts
 	// firstIndex is where the saved log ended when this broker began.
 	firstIndex uint64
-	began      view.Noted
 	// level is what the broker stored when the Body last had room, or when the term began.
 	level int64
-	jam   jam
+	// hops has those that outputs have tried since then.
+	hops []hop
 	// savedBytes is what it stored at the last saved step, cutBytes at the last of all, and borrowed the sum of its sessions'.
 	savedBytes, cutBytes, borrowed int64
 	// moved counts the bytes that unsaved steps have taken from outboxes, and movedNow those of this step.
@@ -121,9 +121,8 @@ func New(saved Saved, program Program, facts Facts) *Broker {
 	totals := wire.NewReader(b.store.get(totalsTable, ""))
 	b.lastID, b.store.bytes = totals.Uint(), totals.Int()
 	b.sweep.first = view.Noted{At: totals.Int(), Epoch: totals.Uint()}
-	b.jam.read(&totals)
 	b.level, b.savedBytes, b.cutBytes = b.store.bytes, b.store.bytes, b.store.bytes
-	b.began, b.firstID = b.now(), b.lastID
+	b.firstID = b.lastID
 	b.loadListeners()
 	b.loadSessions()
 	b.loadUnsure()
@@ -189,7 +188,7 @@ func (b *Broker) Step(facts Facts) *Proposal {
 		b.wakeEach(func(s *session) bool { return s.Held })
 	}
 	if b.facts, b.measured, b.equalPart = facts, false, 0; !facts.Full {
-		b.level, b.jam = b.store.bytes, jam{}
+		b.level, b.hops = b.store.bytes, nil
 	}
 	if !b.isShort() {
 		b.lastEqualPart = 0
@@ -246,7 +245,7 @@ func (b *Broker) cut() *Proposal {
 		news[i] = b.storeListener(l)
 	}
 	totals := wire.AppendInt(wire.AppendInt(wire.AppendUints(make([]byte, 0, 40), b.lastID), b.store.bytes), b.sweep.first.At)
-	b.store.note(totalsTable, "", b.appendJam(wire.AppendUints(totals, b.sweep.first.Epoch)))
+	b.store.note(totalsTable, "", wire.AppendUints(totals, b.sweep.first.Epoch))
 	stored, moved := b.store.bytes, b.movedNow
 	b.cutBytes = stored
 	writes, keys := b.store.cut()

@@ -80,7 +80,7 @@ func (b *Broker) feedFor(p *port, it *item) *record.BrokerFeed {
 	if p != b.fedTo || p.forks && len(b.feeds) < mostForkedFeeds {
 		least += judge.TurnStep
 	}
-	next.Time = b.enterTrail(it, max(next.Time, least))
+	next.Time = max(next.Time, least)
 	b.fedTo, b.fedAt = p, view.Noted{At: next.Time, Epoch: meta.View.Plan.Epoch}
 	if n := len(b.feeds); n == 0 || b.feeds[n-1].Inbox != next.Inbox || b.feeds[n-1].Time != next.Time || b.feeds[n-1].Age != next.Age {
 		b.feeds = append(b.feeds, next)

@@ -54,8 +54,8 @@ func (b *Broker) publishNext(s *session) bool {
 func (b *Broker) holdOutput(s, obstacle *session) {
 	if s.Port.retryAt == 0 && b.facts.Now >= s.quietUntil {
 		report := s.describe() + ": its next message waits, because " + obstacle.describeAsObstacle()
-		if s.Port.circles {
-			report += " from an output that it leads back to, since that loop keeps adding to a full Body; break the loop, or raise the limit"
+		if s.Port.atCeiling {
+			report += ", and the Body has grown to four times its limit; break any loop through the broker, or raise the limit"
 		}
 		b.reports = append(b.reports, report)
 		s.quietUntil = b.facts.Now + reportGap
@@ -125,10 +125,9 @@ func (b *Broker) publishValue(s *session, chunk *record.Chunk, value []byte) (ob
 		if p.deadline = (view.Noted{}); p.expiry > 0 {
 			p.deadline = view.Noted{At: earliest + int64(p.expiry), Epoch: b.now().Epoch}
 		}
-		p.born, p.circles, b.movingBacklog = born, false, b.isDraining(p) || -b.until(born) >= backlogAge
+		p.atCeiling, b.movingBacklog = false, b.isDraining(p) || -b.until(born) >= backlogAge
 		if obstacle = b.obstacleTo(s, &message); obstacle == nil {
 			b.publish(s, &message, message.Encode())
-			b.notePassed(p)
 		} else {
 			b.noteMoved(-len(value))
 		}

@@ -50,13 +50,13 @@ type port struct {
 	read, took uint64
 	fetching   *unpack.Queue
 	chunks     []record.Chunk
-	// expiry is an output's, or 0, and deadline is what that makes of born, from which the age of the value in hand counts.
-	expiry         time.Duration
-	born, deadline view.Noted
+	// expiry is an output's, or 0, and deadline is when that ends for the value in hand.
+	expiry   time.Duration
+	deadline view.Noted
 	// retryAt, unless it is 0, is when an output that has found no room tries again.
 	retryAt time.Duration
-	// circles is set if it waits because its loop keeps growing. draining is for isDraining.
-	circles, draining bool
+	// atCeiling is set if it waits only because the Body has grown too far. draining is for isDraining.
+	atCeiling, draining bool
 	// forks is set for an input whose messages each need a time of their own, since outputs are ordered by that.
 	forks bool
 	// overdraft is what an input has been given since a full Body stopped it.
@@ -70,7 +70,7 @@ func (b *Broker) followProgram() {
 		return
 	}
 	before := b.ports
-	b.followed, b.ports, b.jam.hops = meta.View, nil, nil
+	b.followed, b.ports, b.hops = meta.View, nil, nil
 	for _, s := range before {
 		s.Port.component = graph.None
 	}

@@ -165,9 +165,6 @@ func (b *Broker) route(from *session, message *brokerlink.Message, it *item) {
 	})
 	b.notePassedOver(groups, message.Topic, it.id)
 	for i, s := range b.matched {
-		if s.Port != nil {
-			b.noteTrail(from, it)
-		}
 		b.noteOvertaking(s, message.Topic, &s.match)
 		if b.offer(s, &s.match); s.Port != nil {
 			b.pace(from, s, it)

@@ -19,7 +19,7 @@ import (
 const (
 	waitingTable      = record.BrokerWaiting   // by session and number: a page of items that wait
 	flightTable       = record.BrokerInFlight  // by session and number: a page of items that are not acknowledged
-	totalsTable       = record.BrokerTable(3)  // the last id, the bytes stored, the first expiry of a retained message, and any jam; and pulseKey
+	totalsTable       = record.BrokerTable(3)  // the last id, the bytes stored, and the first expiry of a retained message; and pulseKey
 	listenerTable     = record.BrokerTable(4)  // by listener: how far its events and batches have come
 	batchTable        = record.BrokerBatches   // by listener and number: orders that are not confirmed
 	sessionTable      = record.BrokerTable(6)  // by session: its terms, in JSON
