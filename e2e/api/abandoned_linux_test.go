@@ -25,6 +25,21 @@ func expectDoor(d *Device, want string) {
 // The client has left the house, so the host never hears it hang up.
 func TestARequestThatWaitedOutAPauseDoesNotUndoALaterOne(t *testing.T) {
 	t.Parallel()
+	askAtAPausedHost(t, func(Wire) {})
+}
+
+func TestLaterBytesDoNotRenewARequestThatWaitedOutAPause(t *testing.T) {
+	t.Parallel()
+	askAtAPausedHost(t, func(w Wire) {
+		go func() {
+			for err := error(nil); err == nil; time.Sleep(100 * time.Microsecond) {
+				_, err = w.Write([]byte("\n"))
+			}
+		}()
+	})
+}
+
+func askAtAPausedHost(t *testing.T, beforeWaking func(Wire)) {
 	pi, laptop := WithLaptop(t)
 	owner := Issue(t, laptop.Dir, "owner")
 	w := owner.Dial()
@@ -33,6 +48,7 @@ func TestARequestThatWaitedOutAPauseDoesNotUndoALaterOne(t *testing.T) {
 	time.Sleep(2 * time.Second)
 	pi.Do("set", "limit", "8GiB")
 	before := pi.Owned()
+	beforeWaking(w)
 	laptop.Signal(syscall.SIGCONT)
 	response, err := http.ReadResponse(bufio.NewReader(w), nil)
 	Must(t, err)

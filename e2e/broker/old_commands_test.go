@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // journal/bugs/broker-outage-keeps-old-command.md
@@ -63,16 +64,59 @@ func unlockAtAPausedHost(t *testing.T, later ...packets.Packet) {
 }
 
 func TestACommandsWaitAtAPausedHostCountsTowardsItsExpiry(t *testing.T) {
-	if t.Parallel(); runtime.GOOS != "linux" {
-		t.Skip("only Linux dates a connection's last byte")
-	}
+	t.Parallel()
 	unlockAtAPausedHost(t)
 }
 
 func TestALaterPacketDoesNotMakeAnUnreadCommandNew(t *testing.T) {
-	if t.Parallel(); !known.Bug(t, `got "unlock"`) {
-		unlockAtAPausedHost(t, &packets.Publish{Topic: "battery"})
+	t.Parallel()
+	unlockAtAPausedHost(t, &packets.Publish{Topic: "battery"})
+}
+
+// The first message fills the connection's credit, so the host stops reading before the command comes.
+func TestALaterPacketDoesNotRenewACommandThatAHostWithoutALeaderLeftUnread(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	hosts := OpenBrokerHosts(t, 3)
+	Succeed(t, "deploy", "--dir", hosts[0].Dir, Write(t, "door.hcl", expiringLock))
+	AwaitWhole(t, hosts)
+	lock, phone := ConnectWire(t, hosts[2].Addr, Lasting("lock")), ConnectWire(t, hosts[2].Addr, &packets.Connect{})
+	lock.Subscribe("lock", 0)
+	hosts[0].Kill()
+	hosts[1].Kill()
+	for range 2 {
+		phone.Send(&packets.Publish{Topic: "picture", Payload: make([]byte, 40_000)})
 	}
+	time.Sleep(time.Second)
+	phone.Send(&packets.Publish{Topic: "phone", Payload: []byte("unlock"), QoS: 1, PacketID: 1})
+	time.Sleep(6 * time.Second)
+	phone.Send(&packets.Publish{Topic: "battery"})
+	hosts[0].Serve(t)
+	hosts[1].Serve(t)
+	NextPacket[*packets.Puback](phone)
+	phone.Publish("phone", "ring", false)
+	lock.Expect("lock", "ring")
+}
+
+// A standby cannot take over, so the leader wakes and reads what was passed to it.
+func TestACommandsWaitOnItsWayToAPausedLeaderCountsTowardsItsExpiry(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	hosts := append(OpenBrokerHosts(t, 1), &BrokerHost{Dir: t.TempDir()})
+	invite := Fetch[struct{ Code string }](t, "invite", "--dir", hosts[0].Dir)
+	Succeed(t, "join", invite.Code, "--dir", hosts[1].Dir, "--name", "standby", "--listen", "127.0.0.1:0")
+	hosts[1].Serve(t)
+	Succeed(t, "deploy", "--dir", hosts[0].Dir, Write(t, "door.hcl", expiringLock))
+	lock, phone := ConnectWire(t, hosts[1].Addr, Lasting("lock")), ConnectWire(t, hosts[1].Addr, &packets.Connect{})
+	lock.Subscribe("lock", 0)
+	hosts[0].Signal(syscall.SIGSTOP)
+	time.Sleep(20 * time.Millisecond) // The other host has yet to miss it.
+	phone.Send(&packets.Publish{Topic: "phone", Payload: []byte("unlock"), QoS: 1, PacketID: 1})
+	time.Sleep(6 * time.Second)
+	hosts[0].Signal(syscall.SIGCONT)
+	NextPacket[*packets.Puback](phone)
+	phone.Publish("phone", "ring", false)
+	lock.Expect("lock", "ring")
 }
 
 func TestACommandsWaitBehindOtherClientsCountsTowardsItsExpiry(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/host/loop"
+	"github.com/hearthnet/bodyline/internal/host/nonblock"
 )
 
 // A worker is stuck once stuckAfter checks in a row have found it at the same point of a turn.
@@ -42,7 +43,7 @@ func (h *Host) watchWorkers() {
 	due := time.Now()
 	var job *loop.Job
 	job = h.loop.NewJob(func() {
-		h.pulse.beat()
+		h.pulse.beat(nonblock.Uptime())
 		at := time.Now()
 		for i, w := range h.workers {
 			if stuck := last[i].stuck(w.steps.Load(), at.Sub(due)); w.stuck.Swap(stuck) != stuck {

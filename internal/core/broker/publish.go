@@ -133,7 +133,10 @@ func (b *Broker) publishAfter(wait time.Duration, from *session, message *broker
 	}
 	b.passFormers(from)
 	b.pace(from, nil, &it)
-	if it.waited = wait; wait == 0 || !b.expired(&it) {
+	it.waited = wait
+	if wait > 0 && b.expired(&it) { // The wait is only the most that it can have been.
+		refuse(0, "it may have waited longer than its expiry on its way to the broker")
+	} else {
 		b.route(from, message, &it)
 	}
 	return brokerlink.Success

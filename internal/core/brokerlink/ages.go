@@ -14,19 +14,21 @@ const (
 	StaleAge = 65 * time.Second
 )
 
-// Aged returns what a Publish becomes after a wait. gone is asked whether its client has.
-func (e Event) Aged(wait time.Duration, gone func(conn uint64) bool) Event {
-	switch {
-	case wait > StaleAge && gone(e.Conn):
-		e.Kind, e.Body = Belated, withWait(wait, e.Body)
-	case wait >= LateAge:
-		e.Kind, e.Body = Late, withWait(wait, e.Body)
-	}
-	return e
-}
+// ageStep lets messages of about the same age be stored together.
+const ageStep = LateAge / 4
 
-func withWait(wait time.Duration, message []byte) []byte {
-	return append(wire.AppendUints(nil, uint64(wait.Milliseconds())), message...)
+// Older returns what an event becomes after a further wait, which changes only a message. gone is asked whether its client has.
+func (e Event) Older(wait time.Duration, gone func(conn uint64) bool) Event {
+	if wait < LateAge || !e.IsMessage() {
+		return e
+	}
+	plain, before := e.Unaged()
+	wait, plain.Kind = before+wait.Truncate(ageStep), Late
+	if e.Kind == Belated || wait > StaleAge && gone(e.Conn) {
+		plain.Kind = Belated
+	}
+	plain.Body = append(wire.AppendUints(nil, uint64(wait.Milliseconds())), plain.Body...)
+	return plain
 }
 
 // Unaged returns the Publish for which a Late or a Belated stands, and its wait. It leaves other events as they are.
@@ -83,13 +85,7 @@ func (l *Link) aged(events []byte, now time.Duration) []byte {
 		if len(stamps) == 0 || now-stamps[0].last < LateAge {
 			break
 		}
-		e := ReadEvent(&r)
-		if plain, wait := e.Unaged(); e.Kind == Belated {
-			e.Body = withWait(wait+now-stamps[0].last, plain.Body)
-		} else if plain.Kind == Publish {
-			e = plain.Aged(wait+now-stamps[0].last, l.listener.HasGone)
-		}
-		out = e.Append(out)
+		out = ReadEvent(&r).Older(now-stamps[0].last, l.listener.HasGone).Append(out)
 	}
 	if out == nil {
 		return events

@@ -57,18 +57,30 @@ func IsOperator(ctx context.Context, b *host.Body) bool {
 	return caller != nil && caller.Credential == view.Credential{Key: b.Host().Key()}
 }
 
-// Arrival is when the client on ctx's connection last spoke, by nonblock.Uptime. The host may have read that much later.
-func Arrival(ctx context.Context) time.Duration {
+// lastSpoke is when the client on ctx's connection did, by nonblock.Uptime. The host may have read that much later.
+func lastSpoke(ctx context.Context) time.Duration {
 	conn, _ := ctx.Value(ConnKey{}).(net.Conn)
 	_, silence := nonblock.HungUp(conn)
 	return nonblock.Uptime() - silence
+}
+
+// Arrival is the earliest that the request on ctx's connection can have come. Later bytes do not renew one that
+// may have lain unread while the host was away, but it follows the host's last answer there.
+func (g Grant) Arrival(ctx context.Context) time.Duration {
+	conn, _ := ctx.Value(ConnKey{}).(net.Conn)
+	now := nonblock.Uptime()
+	unread := g.Body.Host().Unwatched(now)
+	if unread > 0 {
+		unread = min(unread, nonblock.Unanswered(conn, unread))
+	}
+	return min(lastSpoke(ctx), now-unread)
 }
 
 // Caller stands for the client on ctx's connection, until it hangs up or its deadline passes. It also ends if the host
 // has been away since the client spoke, because a hang-up may never have reached it. A webhook's hang-up is left to HookSpoken.
 func (g Grant) Caller(ctx context.Context) *body.Caller {
 	conn, _ := ctx.Value(ConnKey{}).(net.Conn)
-	arrived := Arrival(ctx)
+	arrived := g.Arrival(ctx)
 	return g.CallerUntil(func() bool {
 		closed, _ := nonblock.HungUp(conn)
 		return ctx.Err() != nil || closed && !g.hook || arrived < g.Body.Host().AwakeSince() || Overdue(ctx)
@@ -82,7 +94,7 @@ const hookGrace = time.Second
 // Later bytes, such as TLS's closing alert, do not renew that.
 func HookSpoken(ctx context.Context) context.Context {
 	conn, _ := ctx.Value(ConnKey{}).(net.Conn)
-	spoke, caller := Arrival(ctx), *CallerOf(ctx)
+	spoke, caller := lastSpoke(ctx), *CallerOf(ctx)
 	gone := caller.Gone
 	caller.Gone = func() bool {
 		if nonblock.Uptime()-spoke < hookGrace {

@@ -86,8 +86,10 @@ type conn struct {
 	channel atomic.Pointer[channel]
 }
 
-func newConn(socket net.Conn) *conn {
+// newConn takes the host's Unwatched.
+func newConn(socket net.Conn, unwatched func(time.Duration) time.Duration) *conn {
 	c := &conn{socket: socket, out: socket, log: slog.Error, unanswered: make(chan struct{}, maxUnanswered)}
+	c.beginLapse(unwatched)
 	c.hush.over, c.hush.end = context.WithCancel(context.Background())
 	return c
 }
@@ -103,6 +105,8 @@ func (c timely) Read(p []byte) (n int, err error) {
 	if c.place != nil && !c.place.timed && nonblock.CorkOf(c.socket).Arrived() == 0 {
 		c.place.dawdles()
 	}
+	c.beforeRead()
+	defer func() { c.lapse.afterWaiting(nonblock.Uptime()) }()
 	for due, looked := time.Now().Add(c.silence), false; ; {
 		if until := c.yielding.Load(); until != nil {
 			return c.readLastWords(p, *until)
@@ -192,7 +196,7 @@ func (c *conn) converse(ch *channel, first []brokerlink.Order) {
 			c.part()
 		}
 		out = newOutlet(c, ch, first, end)
-		farewell, err = c.read(ctx, task, ch.senderFor(task))
+		farewell, err = c.read(ctx, task, ch.senderFor(task, &c.lapse))
 		farewell.Stalled = !farewell.Orderly && c.hasStalled()
 		farewell.Attended = !farewell.Orderly && ch.wasAttended()
 	}

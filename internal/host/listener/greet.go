@@ -42,6 +42,7 @@ func (l *Listener) greet(c *conn, door hostdir.Door) (*brokerlink.Hello, error) 
 		return nil, err
 	}
 	_ = c.socket.SetDeadline(time.Time{})
+	c.lapse.between = false
 	c.came, c.lasting = c.arrival(), !hello.Clean || !c.transient
 	c.place.name(caller{string(pk.Connect.Username), string(pk.Connect.Password), hello.Client})
 	hello.Address, hello.Dialled = c.socket.RemoteAddr().String(), c.socket.LocalAddr().String()
@@ -63,14 +64,14 @@ func (l *Listener) greet(c *conn, door hostdir.Door) (*brokerlink.Hello, error) 
 	return hello, nil
 }
 
-// arrival dates the CONNECT that has just been read. The kernel dates only the last byte. So if more may have followed,
-// the CONNECT is taken to be as old as it can be.
+// arrival dates the CONNECT that has just been read. The kernel dates only the last byte, and on macOS none.
+// So if more may have followed, the CONNECT is taken to be as old as it can be.
 func (c *conn) arrival() time.Duration {
 	gone, age := nonblock.HungUp(c.socket)
 	if gone || c.in.Buffered() > 0 {
-		age = max(age, nonblock.Unanswered(c.socket))
+		age = max(age, nonblock.Unanswered(c.socket, 0))
 	}
-	return nonblock.Uptime() - age
+	return nonblock.Uptime() - max(age, c.lapse.span)
 }
 
 // layer puts what a door speaks between the socket and MQTT.

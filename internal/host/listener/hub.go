@@ -112,9 +112,6 @@ func cost(e brokerlink.Event, most int64) int64 {
 // send passes an event to the broker, once there is credit for it. It fails only if the hub has ended.
 func (ch *channel) send(kind brokerlink.EventKind, packet uint16, content []byte) error {
 	h, e := ch.hub, brokerlink.Event{Kind: kind, Conn: ch.number, Packet: packet, Body: content}
-	if e.IsMessage() {
-		ch.awaitResume()
-	}
 	since := nonblock.Uptime()
 	// Sockets close as soon as the listener does, which may be before h.ctx has ended. The broker must not take that for their clients' doing.
 	if err := cmp.Or(h.parent.Err(), ch.credit.Acquire(h.ctx, cost(e, eventCredit))); err != nil {
@@ -123,11 +120,7 @@ func (ch *channel) send(kind brokerlink.EventKind, packet uint16, content []byte
 	if err := h.credit.Acquire(h.ctx, cost(e, hubCredit)); err != nil {
 		return err
 	}
-	if wait := nonblock.Uptime() - since; wait >= brokerlink.LateAge && e.IsMessage() {
-		plain, before := e.Unaged()
-		e = plain.Aged(before+wait, h.HasGone)
-	}
-	ch.queue(e)
+	ch.queue(e.Older(nonblock.Uptime()-since, h.HasGone))
 	return nil
 }
 
@@ -157,14 +150,20 @@ func (ch *channel) trySend(kind brokerlink.EventKind, packet uint16, content []b
 	return true
 }
 
-// senderFor returns a send that waits apart from the loop, when it must.
-func (ch *channel) senderFor(task *loop.Task) sender {
+// senderFor returns a send that waits apart from the loop, when it must. A rest is no lapse, or a long flood would grow stale.
+func (ch *channel) senderFor(task *loop.Task, l *lapse) sender {
 	return func(kind brokerlink.EventKind, packet uint16, content []byte) error {
 		if ch.trySend(kind, packet, content) {
 			return nil
 		}
 		var err error
-		task.Aside(func() { err = ch.send(kind, packet, content) })
+		task.Aside(func() {
+			if (brokerlink.Event{Kind: kind}).IsMessage() {
+				ch.awaitResume()
+				l.afterWaiting(nonblock.Uptime())
+			}
+			err = ch.send(kind, packet, content)
+		})
 		return err
 	}
 }

@@ -32,7 +32,7 @@ func TestLargePacketsWaitInTheKernelWhileOthersAreUnsaved(t *testing.T) {
 		var read atomic.Int32
 		saved := make(chan struct{})
 		for range cameras {
-			c := newConn(nil)
+			c := newConn(nil, alwaysAwake)
 			c.version, c.in = 4, bufio.NewReader(bytes.NewReader(picture.Bytes()))
 			go c.read(t.Context(), nil, func(brokerlink.EventKind, uint16, []byte) error { read.Add(1); <-saved; return nil }) //nolint:errcheck // It ends at EOF.
 		}
@@ -48,7 +48,7 @@ func TestLargePacketsWaitInTheKernelWhileOthersAreUnsaved(t *testing.T) {
 }
 
 func TestAMessageThatWaitsForCreditIsInMemoryOnce(t *testing.T) {
-	c := newConn(nil)
+	c := newConn(nil, alwaysAwake)
 	pk := packets.Packet{FixedHeader: packets.FixedHeader{Type: packets.Publish}, TopicName: "camera", Payload: make([]byte, 2_000_000)}
 	read := weak.Make(&pk.Payload[0])
 	err := c.take(&pk, func(brokerlink.EventKind, uint16, []byte) error {

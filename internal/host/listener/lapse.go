@@ -1,36 +1,66 @@
 package listener
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/host/nonblock"
 )
 
-// A message waits in the kernel while its host is paused, or has no room for it. See journal/bugs/broker-outage-keeps-old-command.md.
+// A message waits in the kernel while its host is away, or has no room for it. No kernel says since when, so it counts as
+// having come when the host stopped reading. See journal/bugs/broker-outage-keeps-old-command.md.
 
-// lapse is a time for which a connection may not have been read.
+// lapse adds up the times for which a connection was not read. Only its reader uses it.
 type lapse struct {
-	// readAt is when its last message was.
-	readAt time.Duration
-	// longest is the greatest gap between two messages since one was last found to be fresh.
-	longest time.Duration
+	// unwatched is the host's.
+	unwatched func(now time.Duration) time.Duration
+	// span is the sum since the reader last had all that the client had sent, as of countedAt.
+	span, countedAt time.Duration
+	// between is set while the reader waits for a packet to begin, or for a CONNECT.
+	between bool
 }
 
-// aged gives a message that has just been read its wait in the kernel, which dates only the client's last byte.
-// No more than a lapse counts, so a steady client costs no system call, and a flood that is only paced does not grow stale.
-func (c *conn) aged(e brokerlink.Event, now time.Duration) brokerlink.Event {
+// afterWork counts all the time since the last count, and afterWaiting only that for which the host was away.
+func (l *lapse) afterWork(now time.Duration)    { l.count(now, now) }
+func (l *lapse) afterWaiting(now time.Duration) { l.count(now, l.unwatched(now)) }
+
+func (l *lapse) count(now, most time.Duration) {
+	if stop := min(now-l.countedAt, most); stop >= brokerlink.LateAge {
+		l.span += stop
+	}
+	l.countedAt = now
+}
+
+// beginLapse has a connection that was just accepted count as unread since its opening.
+func (c *conn) beginLapse(unwatched func(time.Duration) time.Duration) {
+	now := nonblock.Uptime()
+	c.lapse = lapse{unwatched: unwatched, countedAt: now - nonblock.Unanswered(c.socket, unwatched(now)), between: true}
+}
+
+// beforeRead ends a lapse once nothing is left of it. Within a packet, the client's own kernel may still have the rest.
+func (c *conn) beforeRead() {
 	l := &c.lapse
-	if l.longest, l.readAt = max(l.longest, now-cmp.Or(l.readAt, c.came)), now; l.longest < brokerlink.LateAge {
-		return e
+	l.afterWork(nonblock.Uptime())
+	if l.span > 0 && l.between && nonblock.CorkOf(c.socket).Arrived() == 0 {
+		l.span = 0
 	}
-	gone, silence := nonblock.HungUp(c.socket)
-	if silence < brokerlink.LateAge {
-		l.longest = 0
+}
+
+// awaitPacket returns once the next packet has begun.
+func (c *conn) awaitPacket() error {
+	c.lapse.between = true
+	err := c.betweenPackets()
+	if err == nil {
+		_, err = c.in.Peek(1)
 	}
-	// Messages of equal ages are stored together.
-	return e.Aged(min(silence, l.longest).Truncate(brokerlink.LateAge/4), func(uint64) bool { return gone })
+	c.lapse.between = false
+	return err
+}
+
+// aged gives a message that has just been read the longest wait that it can have had.
+func (c *conn) aged(e brokerlink.Event) brokerlink.Event {
+	c.lapse.afterWork(nonblock.Uptime())
+	return e.Older(c.lapse.span, func(uint64) bool { return c.hasHungUp() })
 }
 
 func (c *conn) hasHungUp() bool {

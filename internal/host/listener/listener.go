@@ -89,7 +89,7 @@ func (l *Listener) serve(socket net.Conn, door hostdir.Door, place *place, answe
 		l.strangers.Leave(socket)
 		return
 	}
-	c := newConn(socket)
+	c := newConn(socket, l.body.Host().Unwatched)
 	c.place, c.log = place, l.body.Logger().Error
 	c.reachable, c.giveUp = context.WithCancel(l.ctx)
 	defer c.giveUp()

@@ -28,7 +28,7 @@ func (r *recorder) Write(p []byte) (int, error) { return r.written.Write(p) }
 
 // converse reads all that a client has sent, and returns the messages that it published.
 func converse(input string) (c *conn, messages [][]byte, farewell brokerlink.Farewell, err error) {
-	c = newConn(&recorder{})
+	c = newConn(&recorder{}, alwaysAwake)
 	c.in = bufio.NewReader(bytes.NewBufferString(input))
 	if _, err = c.readHello(&packets.Packet{}); err != nil {
 		return c, nil, farewell, err

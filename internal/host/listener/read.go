@@ -11,7 +11,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/shield"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host/loop"
-	"github.com/hearthnet/bodyline/internal/host/nonblock"
 	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
 )
 
@@ -25,7 +24,7 @@ type sender func(kind brokerlink.EventKind, packet uint16, content []byte) error
 func (c *conn) read(ctx context.Context, task *loop.Task, send sender) (brokerlink.Farewell, error) {
 	var pk packets.Packet
 	for {
-		err := c.betweenPackets()
+		err := c.awaitPacket()
 		if err == nil {
 			err = readPacket(c.in, c.version, maxPacketBytes, &pk)
 		}
@@ -121,7 +120,7 @@ func (c *conn) takePublish(pk *packets.Packet, send sender) error {
 			return err
 		}
 	}
-	e := c.aged(brokerlink.Event{Kind: brokerlink.Publish, Body: encodeMessage(pk.TopicName, pk.Payload, pk.FixedHeader.Qos, pk.FixedHeader.Retain, &pk.Properties)}, nonblock.Uptime())
+	e := c.aged(brokerlink.Event{Kind: brokerlink.Publish, Body: encodeMessage(pk.TopicName, pk.Payload, pk.FixedHeader.Qos, pk.FixedHeader.Retain, &pk.Properties)})
 	*pk = packets.Packet{PacketID: pk.PacketID} // The event may have to wait, and has its own copy.
 	return send(e.Kind, pk.PacketID, e.Body)
 }

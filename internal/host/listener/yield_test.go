@@ -9,7 +9,7 @@ import (
 func TestAConnectionThatIsTakenOverIsNotAtFault(t *testing.T) {
 	near, far := net.Pipe()
 	defer far.Close()
-	c := newConn(near)
+	c := newConn(near, alwaysAwake)
 	c.yield()
 	_, err := timely{near, c}.Read(make([]byte, 1))
 	if fault := faultIn(err); err == nil || fault != "" {

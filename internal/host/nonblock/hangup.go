@@ -25,10 +25,11 @@ func HungUp(conn net.Conn) (closed bool, silence time.Duration) {
 	return closed && isTCP, silence
 }
 
-// Unanswered says for how long this end of a TCP connection has sent no data, or 0 if that is unknown.
+// Unanswered says for how long this end of a TCP connection has sent no data, or gives unknown if the kernel does not say.
 // If it has never sent any, that is the connection's age.
-func Unanswered(conn net.Conn) (span time.Duration) {
-	inspect(conn, func(fd uintptr) { span = sinceSent(int(fd)) })
+func Unanswered(conn net.Conn, unknown time.Duration) time.Duration {
+	span := unknown
+	inspect(conn, func(fd uintptr) { span = sinceSent(int(fd), unknown) })
 	return span
 }
 

@@ -17,4 +17,4 @@ func sendQueue(fd int) (int, error) { return unix.GetsockoptInt(fd, unix.SOL_SOC
 
 func receiveQueue(fd int) (int, error) { return unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_NREAD) }
 
-func sinceSent(int) time.Duration { return 0 }
+func sinceSent(_ int, unknown time.Duration) time.Duration { return unknown }

@@ -18,10 +18,10 @@ func sendQueue(fd int) (int, error) { return unix.IoctlGetInt(fd, unix.SIOCOUTQ)
 
 func receiveQueue(fd int) (int, error) { return unix.IoctlGetInt(fd, unix.SIOCINQ) }
 
-func sinceSent(fd int) time.Duration {
+func sinceSent(fd int, unknown time.Duration) time.Duration {
 	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
-		return 0
+		return unknown
 	}
 	return time.Duration(info.Last_data_sent) * time.Millisecond
 }

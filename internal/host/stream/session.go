@@ -160,7 +160,7 @@ func (s *session) read(task *loop.Task) {
 		frames, done, err = s.readFrames(frames[:0], in)
 		s.gathered = make([]request, 0, len(frames))
 		if s.caller == nil || s.since < s.grant.Body.Host().AwakeSince() {
-			s.since, s.caller = access.Arrival(s.ctx), s.callerNow()
+			s.since, s.caller = s.grant.Arrival(s.ctx), s.callerNow()
 		}
 		for i := 0; i < len(frames) && err == nil; i++ {
 			err = s.shielded(func() error { return s.take(frames[i], done) })
