@@ -70,7 +70,7 @@ func TestNothingAcknowledgedIsLostReorderedOrDoubledUnderFaults(t *testing.T) {
 			}
 			home := mqttmodel.NewHome(r, false, 1, 2, 1, 2)
 			if roving {
-				home.AddRovers(func() bool { return true })
+				home.AddRovers()
 			}
 			var devices []*device
 			for i, client := range home.Clients {

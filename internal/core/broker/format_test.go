@@ -19,7 +19,7 @@ import (
 
 var rewrite = flag.Bool("rewrite", false, "renew the tables of the newest version in testdata, which is allowed only while that is unreleased")
 
-var tablesFiles = map[version.Number]string{4: "testdata/tables.txt", 5: "testdata/tables5.txt", 6: "testdata/tables5.txt"}
+var tablesFiles = map[version.Number]string{4: "testdata/tables.txt", 5: "testdata/tables5.txt", 6: "testdata/tables6.txt"}
 
 func atEachVersion(t *testing.T, test func(*testing.T, version.Number)) {
 	for at := version.Oldest; at <= version.Newest; at++ {
@@ -88,7 +88,7 @@ func checkFormat(t *testing.T, at version.Number) {
 	r.facts.View.Version = at
 	fillEveryTable(r)
 	for table := waitingTable; table < tableCount; table++ {
-		if unused := table == departureTable && at < 5; (len(r.saved[table]) == 0) != unused {
+		if len(r.saved[table]) == 0 {
 			t.Errorf("table %d has %d keys", table, len(r.saved[table]))
 		}
 	}

@@ -12,8 +12,8 @@ import (
 )
 
 // AddAuditors adds the clients that judge a message's age and the owner's reports. It returns a function that names the lock's host.
-func (h *Home) AddAuditors(now func() time.Duration, isAtVersion5 func() bool) (lockHost func() string) {
-	l := &lock{home: h, now: now, isAtVersion5: isAtVersion5, savedAt: map[job]time.Duration{}}
+func (h *Home) AddAuditors(now func() time.Duration) (lockHost func() string) {
+	l := &lock{home: h, now: now, savedAt: map[job]time.Duration{}}
 	h.lock, h.meter = l, &meter{home: h, got: map[int]bool{}}
 	h.Clients = append(h.Clients, l, h.meter, &gauge{meter: h.meter})
 	return func() string { return l.Host }
@@ -25,17 +25,16 @@ const staleAge = 70 * time.Second
 // lock has a clean session, and hears the counts at QoS 0. After a long absence, it must get nothing from its beginning.
 type lock struct {
 	connection
-	home         *Home
-	now          func() time.Duration
-	isAtVersion5 func() bool
-	// savedAt has when each number of QoS 2 was acknowledged, at version 5.
+	home *Home
+	now  func() time.Duration
+	// savedAt has when each number of QoS 2 was acknowledged.
 	savedAt map[job]time.Duration
 	// It last got a packet at heardAt, and last came back from a long absence at backAt.
 	heardAt, backAt time.Duration
 }
 
 func (l *lock) noteSaved(topic string, n int) {
-	if l != nil && l.isAtVersion5() {
+	if l != nil {
 		l.savedAt[job{topic, n}] = l.now()
 	}
 }

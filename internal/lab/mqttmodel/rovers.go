@@ -8,10 +8,9 @@ import (
 )
 
 // AddRovers adds clients that keep moving between hosts by themselves, which a broker could take for failovers.
-// The one that works a gate waits for isAtVersion5, since only that version keeps the order between inputs.
-func (h *Home) AddRovers(isAtVersion5 func() bool) {
+func (h *Home) AddRovers() {
 	h.worker = &worker{home: h, got: map[job]bool{}}
-	h.Clients = append(h.Clients, &plug{home: h, highest: map[string]int{}}, &member{worker: h.worker, qos: 1}, &member{worker: h.worker}, &mimic{home: h}, &porter{home: h, mayBegin: isAtVersion5})
+	h.Clients = append(h.Clients, &plug{home: h, highest: map[string]int{}}, &member{worker: h.worker, qos: 1}, &member{worker: h.worker}, &mimic{home: h}, &porter{home: h})
 }
 
 // rover leaves each connection after a while.
@@ -181,15 +180,14 @@ mqtt_out "mqtt_admitted" {
 // porter opens and shuts a gate through one input, and sends a guest through another after each. Only the first may pass.
 type porter struct {
 	rover
-	home     *Home
-	mayBegin func() bool
+	home *Home
 }
 
 func (p *porter) Connect(line Line) { p.connect(line, brokerlink.Hello{Client: "porter", Clean: true}) }
 
 func (p *porter) Act() bool {
 	for _, m := range [][2]string{{"open", "true"}, {"guest", "1"}, {"open", "false"}, {"guest", "2"}} {
-		if !p.home.Quiet && p.mayBegin() {
+		if !p.home.Quiet {
 			p.Send(brokerlink.Publish, 0, brokerlink.Message{Topic: "$porter/" + m[0], Payload: []byte(m[1])}.Encode())
 		}
 	}

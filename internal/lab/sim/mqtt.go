@@ -134,7 +134,7 @@ func (w *world) withMQTT(play func(*world)) {
 	home, listeners := mqttmodel.NewHome(w.checker, true, 1, 2, 2), map[*process]*listener{}
 	audit := &mqttAudit{world: w, home: home}
 	if !w.withoutRovers {
-		home.AddRovers(w.isAtVersion5)
+		home.AddRovers()
 		audit.begin()
 	}
 	w.chores++

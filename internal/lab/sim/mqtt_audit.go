@@ -20,10 +20,8 @@ type mqttAudit struct {
 	lockHost func() string
 }
 
-func (w *world) isAtVersion5() bool { return w.newest.Version >= 5 }
-
 func (a *mqttAudit) begin() {
-	a.lockHost = a.home.AddAuditors(func() time.Duration { return a.now }, a.isAtVersion5)
+	a.lockHost = a.home.AddAuditors(func() time.Duration { return a.now })
 }
 
 // darkenLock ends a story of power cuts with a long one, which begins while messages wait for the lock.
