@@ -26,7 +26,11 @@ func (m *Member) pollBrokerLink() {
 		m.local.WakeAt(m.brokerLink.Poll(m.local.Now))
 	}
 	if m.hasBrokerWave() {
-		wave := m.brokerLink.AppendWave(wire.Borrow(), m.streamClient.leaderStream.BrokerRoom(), m.local.Now)
+		var sent brokerlink.Moment
+		if m.View().Version >= 6 {
+			sent = brokerlink.Moment{Term: m.clock.Term(), At: m.clock.Steady(m.local.Now)}
+		}
+		wave := m.brokerLink.AppendWave(wire.Borrow(), m.streamClient.leaderStream.BrokerRoom(), m.local.Now, sent)
 		m.streamClient.leaderStream.PutBroker(m.brokerLink.ID(), wave)
 		wire.GiveBack(wave)
 	}

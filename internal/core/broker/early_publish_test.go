@@ -160,3 +160,19 @@ func TestAConnectThatItsHostSendsAgainDoesNotSupersedeItself(t *testing.T) {
 	r.hosts[1].findHasty(door, time.Second, "open")
 	watcher.expect("door=open q0")
 }
+
+// journal/bugs/broker-outage-keeps-old-command.md
+func TestAMessagesWaitOnItsWayToTheBrokerCountsTowardsItsExpiry(t *testing.T) {
+	r := newRig(t)
+	lock, phone := r.client(hello{Client: "lock"}, filter{Text: "door"}), r.client(hello{Client: "phone"})
+	phone.publish(message{Topic: "door", Lifetime: 5}, "unlock")
+	phone.publish(message{Topic: "door", Lifetime: 60}, "ring")
+	h := phone.host
+	h.link.Poll(r.facts.Now)
+	h.stream.up = append(h.stream.up, h.link.AppendWave(nil, 1<<30, r.facts.Now, r.moment()))
+	r.tick(3 * time.Second) // on the stream
+	h.sendUp()
+	r.tick(3 * time.Second) // at the leader
+	lock.expect("door=ring q0 for 54s")
+	r.expectReports(`client "phone": dropped 1 message from it, the last to "door", because it may have waited longer than its expiry on its way to the broker`)
+}

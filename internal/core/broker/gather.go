@@ -32,8 +32,8 @@ func (b *Broker) AwaitsWaveUntil() time.Duration {
 func (b *Broker) HasFewEvents() bool {
 	left := fewEventBytes
 	for _, l := range b.listeners {
-		for _, events := range l.inbox {
-			if left -= len(events); left < 0 {
+		for _, wave := range l.inbox {
+			if left -= len(wave.events); left < 0 {
 				return false
 			}
 		}

@@ -49,7 +49,7 @@ type listener struct {
 	// shakyUntil is when its last absence no longer explains a broken connection.
 	shakyUntil time.Duration
 	// inbox holds the events that wait. The first repeats of them have already been taken, from an earlier stream.
-	inbox   [][]byte
+	inbox   []sentEvents
 	repeats uint64
 	// expected is when its next events should come, or 0.
 	expected time.Duration
@@ -65,6 +65,12 @@ type listener struct {
 	large      []item
 	largeBytes int
 	delivers   bool
+}
+
+// sentEvents are a wave's, which left their host at this time by the leader's clock.
+type sentEvents struct {
+	events []byte
+	at     time.Duration
 }
 
 func (b *Broker) loadListeners() {
@@ -94,7 +100,7 @@ func (b *Broker) listener(id uint64) *listener {
 }
 
 // Take accepts an encoded brokerlink.Wave, which must not change afterwards, and reports whether it made sense.
-func (b *Broker) Take(from Stream, id uint64, data []byte, now time.Duration) bool {
+func (b *Broker) Take(from Stream, id uint64, data []byte, now time.Duration, present brokerlink.Moment) bool {
 	wave, ok := brokerlink.ReadWave(data)
 	l := b.listener(id)
 	switch {
@@ -136,7 +142,7 @@ func (b *Broker) Take(from Stream, id uint64, data []byte, now time.Duration) bo
 	}
 	if len(wave.Events) > 0 {
 		b.noteWave(l, wave.Next, now)
-		l.inbox = append(l.inbox, wave.Events)
+		l.inbox = append(l.inbox, sentEvents{wave.Events, now - present.Since(wave.Sent)})
 	}
 	return true
 }
@@ -180,17 +186,18 @@ func (b *Broker) takeEvents() {
 }
 
 func (b *Broker) takeEvent(l *listener) {
-	r := wire.NewReader(l.inbox[0])
+	r, wait := wire.NewReader(l.inbox[0].events), b.facts.Now-l.inbox[0].at
 	event := brokerlink.ReadEvent(&r)
-	if l.inbox[0] = r.Rest(); !r.More() {
-		l.inbox[0], l.inbox = nil, l.inbox[1:]
+	l.inbox[0].events = r.Rest()
+	if !r.More() {
+		l.inbox[0], l.inbox = sentEvents{}, l.inbox[1:]
 	}
 	if l.repeats > 0 {
 		l.repeats--
 		return
 	}
 	l.taken, l.changed = l.taken+1, true
-	b.handle(l, event)
+	b.handle(l, event.Older(wait, func(uint64) bool { return false }))
 }
 
 // forgetAbsentListeners leaves their sessions to tend, which ends their connections.

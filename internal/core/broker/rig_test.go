@@ -157,10 +157,14 @@ func (h *host) restart() {
 // sendUp and takeDown each move one message along the stream, and report whether there was one.
 func (h *host) sendUp() bool {
 	if h.link.Poll(h.rig.facts.Now); h.link.HasWave() {
-		h.stream.up = append(h.stream.up, h.link.AppendWave(nil, cmp.Or(h.room, 1<<30), h.rig.facts.Now))
+		h.stream.up = append(h.stream.up, h.link.AppendWave(nil, cmp.Or(h.room, 1<<30), h.rig.facts.Now, h.rig.moment()))
 	}
-	return h.rig.pass(&h.stream.up, func(wave []byte) bool { return h.rig.broker.Take(h.stream, h.link.ID(), wave, h.rig.facts.Now) })
+	return h.rig.pass(&h.stream.up, func(wave []byte) bool {
+		return h.rig.broker.Take(h.stream, h.link.ID(), wave, h.rig.facts.Now, h.rig.moment())
+	})
 }
+
+func (r *rig) moment() brokerlink.Moment { return brokerlink.Moment{Term: 1, At: int64(r.facts.Now)} }
 
 func (h *host) takeDown() bool { return h.rig.pass(&h.stream.down, h.link.Take) }
 

@@ -109,14 +109,14 @@ func (l *Link) HasWave() bool {
 }
 
 // AppendWave encodes the next wave in a borrowed buffer. The caller must put it on the leader stream.
-// Its events end with the one that fills room. It follows Poll, and ages the messages.
-func (l *Link) AppendWave(dst []byte, room int, now time.Duration) []byte {
+// Its events end with the one that fills room. It follows Poll, and ages the messages. sent is zero before version 6.
+func (l *Link) AppendWave(dst []byte, room int, now time.Duration, sent Moment) []byte {
 	wave := Wave{Known: l.known, First: !l.greeted, Received: l.received, Settled: l.settled, After: l.taken, Next: l.next, Left: l.left}
 	// Events wait until the broker knows the listener. Otherwise a broker that had taken them, and then
 	// forgotten the listener, would take them again as those of a new one.
 	if l.known {
 		events := firstEvents(l.unsaved[l.sent:], room)
-		wave.Events = l.aged(events, now)
+		wave.Events, wave.Sent = l.aged(events, now), sent
 		l.sent += len(events)
 	}
 	l.greeted, l.unconfirmed, l.told, l.next = true, 0, l.settled, 0

@@ -22,9 +22,28 @@ type Wave struct {
 	// Next is how much later the listener expects to send events again, or 0 if it cannot tell.
 	Next time.Duration
 	// Left is set once the listener has closed all its connections.
-	Left   bool
+	Left bool
+	// Sent is when the wave left its host, or zero.
+	Sent   Moment `since:"6"`
 	Events []byte
 }
+
+// Moment is a reading of the steady time that a Body's members share, and the term of the leader which started that.
+type Moment struct {
+	Term uint64
+	At   int64
+}
+
+// Since is how long after another a Moment is, or 0 if they cannot be compared.
+func (m Moment) Since(earlier Moment) time.Duration {
+	if earlier.Term == 0 || earlier.Term != m.Term {
+		return 0
+	}
+	return time.Duration(max(m.At-earlier.At, 0))
+}
+
+// The flags of an encoded wave. Before version 6 they were one bool.
+const first, dated = 1, 2
 
 // never stands in the place of Next for a listener that has left. To an earlier broker, it is only a hint.
 const never = 30 * time.Minute
@@ -34,14 +53,30 @@ func (w Wave) Append(dst []byte) []byte {
 	if w.Left {
 		w.Next = never
 	}
-	return append(wire.AppendUints(wire.AppendBool(wire.AppendBool(dst, w.Known), w.First), w.Received, w.Settled, w.After, uint64(w.Next.Microseconds())), w.Events...)
+	var flags uint64
+	if w.First {
+		flags |= first
+	}
+	if w.Sent.Term != 0 && len(w.Events) > 0 {
+		flags |= dated
+	}
+	dst = wire.AppendUints(wire.AppendBool(dst, w.Known), flags, w.Received, w.Settled, w.After, uint64(w.Next.Microseconds()))
+	if flags&dated != 0 {
+		dst = wire.AppendInt(wire.AppendUints(dst, w.Sent.Term), w.Sent.At)
+	}
+	return append(dst, w.Events...)
 }
 
 // ReadWave reads what Append wrote.
 func ReadWave(data []byte) (w Wave, ok bool) {
 	r := wire.NewReader(data)
-	w = Wave{Known: r.Bool(), First: r.Bool(), Received: r.Uint(), Settled: r.Uint(), After: r.Uint(), Next: time.Duration(r.Small()) * time.Microsecond, Events: r.Rest()}
-	w.Left = w.Next == never
+	known, flags := r.Bool(), r.Uint()
+	w = Wave{Known: known, First: flags&first != 0, Received: r.Uint(), Settled: r.Uint(), After: r.Uint()}
+	w.Next = time.Duration(r.Small()) * time.Microsecond
+	if flags&dated != 0 {
+		w.Sent = Moment{r.Uint(), r.Int()}
+	}
+	w.Left, w.Events = w.Next == never, r.Rest()
 	return w, r.Err() == nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/broker"
+	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/msg"
@@ -36,6 +37,11 @@ func (l *Leader) brokerFacts() broker.Facts {
 		Now: l.member.Now, Time: now, Stamp: l.speculative.LastTurn.After(stamp), View: l.speculative.View,
 		Index: l.saved.Index, Full: l.storage.Full(), Credit: l.brokerCredit.window.Size(),
 	}
+}
+
+func (l *Leader) takeBrokerWave(from *streamServer, listener uint64, wave []byte) bool {
+	now := l.member.Now
+	return l.runningBroker().Take(from, listener, wave, now, brokerlink.Moment{Term: l.clock.Term(), At: l.clock.Steady(now)})
 }
 
 // pollBroker lets the broker take one step, unless the holders' disks are behind, or an outage has yet to be recorded.

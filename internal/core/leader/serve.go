@@ -56,7 +56,7 @@ func (link *streamServer) take(kind, number uint64, payload []byte) bool {
 		}
 	case msg.UpBroker:
 		link.TookBroker(len(payload))
-		return l.brokerFailed || l.runningBroker().Take(link, number, payload, l.member.Now)
+		return l.brokerFailed || l.takeBrokerWave(link, number, payload)
 	case msg.UpFollow:
 		request, ok := msg.Decode[msg.FollowRequest](payload)
 		l.follow(link, number, request)
