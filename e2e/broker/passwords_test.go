@@ -7,7 +7,9 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -74,4 +76,41 @@ func TestABackupHasOnlyStrongHashesAndEveryBrokerHostAQuickOne(t *testing.T) {
 	awaitSeals(first, 1)
 
 	check(first.Recovered(t)) // Its host can open no seal.
+}
+
+// journal/bugs/stolen-broker-host-allows-guesses.md
+func TestAHostsFolderOpensNoQuickHash(t *testing.T) {
+	t.Parallel()
+	h := BrokerHosts(t, 1)[0]
+	login := func() { ConnectWire(t, h.Addr, As("lamp", "glow", "")) }
+	Expect(t, 0, "Saved", "glow\n", "mqtt", "user", "lamp", "--dir", h.Dir)
+	login()
+	Eventually(t, "a seal", func() bool { return len(backedUpUser(t, h, "lamp").Seals) == 1 })
+	before := backedUpUser(t, h, "lamp").Seals
+	h.Kill()
+	h.Serve(t) // as a thief would
+	Eventually(t, "the seal go", func() bool { return len(backedUpUser(t, h, "lamp").Seals) == 0 })
+	login()
+	Eventually(t, "a new seal", func() bool { return len(backedUpUser(t, h, "lamp").Seals) == 1 })
+	for key := range backedUpUser(t, h, "lamp").Seals {
+		if before[key] != nil {
+			t.Error("the host has the same key after a restart")
+		}
+	}
+}
+
+func TestARestartedHostGetsItsQuickHashesFromAnother(t *testing.T) {
+	t.Parallel()
+	hosts := BrokerHosts(t, 3)
+	Expect(t, 0, "Saved", "glow\n", "mqtt", "user", "lamp", "--dir", hosts[0].Dir)
+	ConnectWire(t, hosts[0].Addr, As("lamp", "glow", ""))
+	seals := func() []string { return slices.Sorted(maps.Keys(backedUpUser(t, hosts[0], "lamp").Seals)) }
+	Eventually(t, "three seals", func() bool { return len(seals()) == 3 })
+	before := seals()
+	hosts[2].Kill()
+	hosts[2].Serve(t)
+	Eventually(t, "a seal for its new key in place of the old", func() bool {
+		now := seals()
+		return len(now) == 3 && !slices.Equal(now, before)
+	})
 }

@@ -100,7 +100,7 @@ type Member struct {
 	Restarting uint64 `json:"restarting,omitempty" since:"5"`
 	// Trying is the release that the member has said it would try, until it says that the trial is over.
 	Trying string `json:"trying,omitempty" since:"5"`
-	// MQTTKey is the public key for the member's seals of MQTT passwords, if it has ever served MQTT.
+	// MQTTKey is the public key for the member's seals of MQTT passwords, if it has ever served MQTT. Each start makes another.
 	MQTTKey []byte `json:"mqtt_key,omitempty"`
 	// Inviter made the invite by which the member joined.
 	Inviter Issuer `json:"inviter,omitzero"`

@@ -52,7 +52,7 @@ type Listener struct {
 }
 
 func newListener(b *host.Body, strangers *lobby.Lobby, guests *lobby.Hall) *Listener {
-	l := &Listener{body: b, strangers: strangers, guests: guests, key: password.KeyOf(b.Host().Certificate().PrivateKey)}
+	l := &Listener{body: b, strangers: strangers, guests: guests, key: password.NewKey()}
 	l.line.last = map[caller]*place{}
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	return l

@@ -13,7 +13,7 @@ import (
 )
 
 // knows reports whether a client has a user's password. This host's seal says so quickly, so that no failover
-// or power cut has a thousand devices wait. Without a seal it checks the hash, and a match mends that.
+// has a thousand devices wait. Without a seal it checks the hash, and a match mends that.
 func (l *Listener) knows(c *conn, user *record.BrokerUser, secret []byte) (known bool) {
 	if quick := l.key.Open(user); quick == nil {
 		known = l.matchesHash(c, user, secret)

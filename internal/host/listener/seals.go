@@ -47,6 +47,8 @@ func (l *Listener) reseal(readers password.Readers) error {
 		}
 		if quick := l.key.Open(&user); quick != nil {
 			change.Rehash = append(change.Rehash, record.BrokerUser{Name: user.Name, Stamp: user.Stamp, Seals: readers.Seal(&user, quick)})
+		} else if readers.Lost(&user) { // Before version 6, a host's disk had the key to its seals.
+			change.Rehash = append(change.Rehash, record.BrokerUser{Name: user.Name, Stamp: user.Stamp})
 		}
 	}
 	if len(change.Rehash) > 0 {

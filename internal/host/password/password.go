@@ -1,7 +1,7 @@
 // Package password makes and checks the hashes of MQTT passwords, in the forms that Mosquitto's files have.
 //
 // The hash that holders and backups have is slow to guess. A quick one lies beside it in seals, each of
-// which only one host that serves MQTT can open. See journal/broker-passwords.md.
+// which only one host that serves MQTT can open, and only until it stops. See journal/broker-passwords.md.
 package password
 
 import (

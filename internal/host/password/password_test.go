@@ -2,14 +2,11 @@ package password
 
 import (
 	"bytes"
-	"crypto/ecdsa"
-	"crypto/elliptic"
 	"encoding/base64"
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
-	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // salted ends a hash of "password" as Mosquitto 2.0 writes it.
@@ -38,9 +35,7 @@ func TestAHashCannotAskForEndlessWork(t *testing.T) {
 func TestOnlyHostsThatServeAtHomeCanOpenASealAndOnlyForItsPassword(t *testing.T) {
 	var keys [3]Key
 	for i := range keys {
-		identity, err := ecdsa.GenerateKey(elliptic.P256(), nil)
-		testkit.Must(t, err)
-		keys[i] = KeyOf(identity)
+		keys[i] = NewKey()
 	}
 	home, remote, stranger := keys[0], keys[1], keys[2]
 	readers := ReadersIn(&view.View{Members: []view.Member{{MQTTKey: home.Public()}, {MQTTKey: remote.Public(), Remote: true}, {}}})

@@ -1,11 +1,8 @@
 package password
 
 import (
-	"crypto"
 	"crypto/ecdh"
-	"crypto/ecdsa"
 	"crypto/hpke"
-	"errors"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -22,12 +19,11 @@ type Key struct{ private hpke.PrivateKey }
 
 var kem = hpke.DHKEM(ecdh.X25519())
 
-// KeyOf derives a host's Key from the key that it is known by, so it has no second secret to keep.
-func KeyOf(identity crypto.PrivateKey) Key {
-	secret, err := identity.(*ecdsa.PrivateKey).Bytes()
-	private, derivation := kem.DeriveKeyPair(secret)
-	if err = errors.Join(err, derivation); err != nil {
-		panic(err) // The host has signed with this key.
+// NewKey makes a Key that is only ever in memory, so that no disk opens a seal. The other hosts seal for it again after each start.
+func NewKey() Key {
+	private, err := kem.GenerateKey()
+	if err != nil {
+		panic(err) // The system has no randomness.
 	}
 	return Key{private}
 }
@@ -65,6 +61,16 @@ func (r Readers) Have(user *record.BrokerUser) bool {
 		}
 	}
 	return len(user.Seals) == len(r)
+}
+
+// Lost reports whether a user has seals, and none for these readers.
+func (r Readers) Lost(user *record.BrokerUser) bool {
+	for name := range r {
+		if user.Seals[name] != nil {
+			return false
+		}
+	}
+	return len(user.Seals) > 0
 }
 
 // Seal returns the seals that a user with this quick hash should have. It makes only those that are missing.
