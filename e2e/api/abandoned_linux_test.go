@@ -11,6 +11,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 const door = `variable "door" { start = "ajar" }`
@@ -25,21 +26,6 @@ func expectDoor(d *Device, want string) {
 // The client has left the house, so the host never hears it hang up.
 func TestARequestThatWaitedOutAPauseDoesNotUndoALaterOne(t *testing.T) {
 	t.Parallel()
-	askAtAPausedHost(t, func(Wire) {})
-}
-
-func TestLaterBytesDoNotRenewARequestThatWaitedOutAPause(t *testing.T) {
-	t.Parallel()
-	askAtAPausedHost(t, func(w Wire) {
-		go func() {
-			for err := error(nil); err == nil; time.Sleep(100 * time.Microsecond) {
-				_, err = w.Write([]byte("\n"))
-			}
-		}()
-	})
-}
-
-func askAtAPausedHost(t *testing.T, beforeWaking func(Wire)) {
 	pi, laptop := WithLaptop(t)
 	owner := Issue(t, laptop.Dir, "owner")
 	w := owner.Dial()
@@ -48,13 +34,30 @@ func askAtAPausedHost(t *testing.T, beforeWaking func(Wire)) {
 	time.Sleep(2 * time.Second)
 	pi.Do("set", "limit", "8GiB")
 	before := pi.Owned()
-	beforeWaking(w)
 	laptop.Signal(syscall.SIGCONT)
 	response, err := http.ReadResponse(bufio.NewReader(w), nil)
 	Must(t, err)
 	defer response.Body.Close()
 	if laptop.AwaitUp("pi"); response.StatusCode != http.StatusServiceUnavailable || pi.Owned() != before {
 		t.Errorf("it got %s, and made\n%s\nof\n%s", response.Status, pi.Owned(), before)
+	}
+}
+
+// The client's kernel may send the end of a request long after the client has gone.
+func TestLaterBytesDoNotRenewARequestThatWaitedOutAPause(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	_, laptop := WithLaptop(t)
+	w := Issue(t, laptop.Dir, "owner").Dial()
+	laptop.Signal(syscall.SIGSTOP)
+	const content = `{"limit_bytes": 2000000}`
+	fmt.Fprintf(w, "POST /v1/settings HTTP/1.1\r\nHost: body\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n", w.Token, len(content))
+	time.Sleep(2 * time.Second)
+	laptop.Signal(syscall.SIGCONT)
+	time.Sleep(20 * time.Millisecond)
+	fmt.Fprint(w, "\r\n"+content)
+	if status, text := w.Answer(); status != http.StatusServiceUnavailable {
+		t.Errorf("it got %d %s", status, text)
 	}
 }
 

@@ -112,8 +112,12 @@ func TestACommandsWaitOnItsWayToAPausedLeaderCountsTowardsItsExpiry(t *testing.T
 	hosts[0].Signal(syscall.SIGSTOP)
 	time.Sleep(20 * time.Millisecond) // The other host has yet to miss it.
 	phone.Send(&packets.Publish{Topic: "phone", Payload: []byte("unlock"), QoS: 1, PacketID: 1})
+	time.Sleep(20 * time.Millisecond)
+	hosts[1].Signal(syscall.SIGSTOP) // So it cannot take its stream back, as in a cut.
 	time.Sleep(6 * time.Second)
 	hosts[0].Signal(syscall.SIGCONT)
+	time.Sleep(time.Second)
+	hosts[1].Signal(syscall.SIGCONT)
 	NextPacket[*packets.Puback](phone)
 	phone.Publish("phone", "ring", false)
 	lock.Expect("lock", "ring")
