@@ -119,7 +119,7 @@ func TestACommandsWaitOnItsWayToAPausedLeaderCountsTowardsItsExpiry(t *testing.T
 	time.Sleep(time.Second)
 	hosts[1].Signal(syscall.SIGCONT)
 	NextPacket[*packets.Puback](phone)
-	phone.Publish("phone", "ring", false)
+	ConnectWire(t, hosts[0].Addr, &packets.Connect{}).Publish("phone", "ring", false)
 	lock.Expect("lock", "ring")
 }
 

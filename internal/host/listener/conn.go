@@ -53,6 +53,8 @@ type conn struct {
 	shelved int64
 	hush    hush
 	lapse   lapse
+	// room is for the packet in hand.
+	room *claim
 	// reachable ends shortly before the socket is closed for the loss of its address.
 	reachable context.Context
 	giveUp    context.CancelFunc

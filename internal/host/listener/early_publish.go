@@ -47,7 +47,7 @@ func (c *conn) readRemains() {
 	said, _ := io.ReadAll(io.LimitReader(c.in, shelfBytes))
 	c.remains = &remains{bytes: len(said)}
 	in := bufio.NewReader(bytes.NewReader(said))
-	for pk := new(packets.Packet); readPacket(in, c.version, maxPacketBytes, pk) == nil; {
+	for pk := new(packets.Packet); readPacket(in, c.version, maxPacketBytes, pk, nil) == nil; {
 		if pk.FixedHeader.Type == packets.Publish {
 			c.remains.publishes, c.remains.exactly = true, c.remains.exactly || pk.FixedHeader.Qos == 2
 		}

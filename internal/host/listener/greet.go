@@ -95,7 +95,7 @@ func (l *Listener) layer(c *conn, door hostdir.Door) (err error) {
 }
 
 func (c *conn) readHello(pk *packets.Packet) (*brokerlink.Hello, error) {
-	err := readPacket(c.in, 0, maxConnectBytes, pk)
+	err := readPacket(c.in, 0, maxConnectBytes, pk, nil)
 	if pk.FixedHeader.Type != packets.Connect {
 		return nil, net.ErrClosed // This is no MQTT client, so it gets no answer.
 	}

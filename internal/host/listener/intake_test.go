@@ -12,37 +12,46 @@ import (
 	"weak"
 
 	"github.com/mochi-mqtt/server/v2/packets"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // journal/bugs/broker-cameras-exhaust-a-board.md
-func TestLargePacketsWaitInTheKernelWhileOthersAreUnsaved(t *testing.T) {
-	if known.Bug(t, "30 pictures are in memory") {
-		return
-	}
+func TestLargePacketsAreRefusedWhileOthersTakeTheirRoom(t *testing.T) {
 	var picture bytes.Buffer
 	pk := packets.Packet{FixedHeader: packets.FixedHeader{Type: packets.Publish}, TopicName: "camera", Payload: make([]byte, 2_000_000)}
 	if err := pk.PublishEncode(&picture); err != nil {
 		t.Fatal(err)
 	}
 	synctest.Test(t, func(t *testing.T) {
-		const cameras = 30
-		var read atomic.Int32
-		saved := make(chan struct{})
-		for range cameras {
+		var read, refused atomic.Int32
+		saved, intake := make(chan struct{}), semaphore.NewWeighted(16<<20)
+		publish := func(packet []byte) {
 			c := newConn(nil, alwaysAwake)
-			c.version, c.in = 4, bufio.NewReader(bytes.NewReader(picture.Bytes()))
-			go c.read(t.Context(), nil, func(brokerlink.EventKind, uint16, []byte) error { read.Add(1); <-saved; return nil }) //nolint:errcheck // It ends at EOF.
+			c.version, c.in, c.room = 4, bufio.NewReader(bytes.NewReader(packet)), &claim{intake: intake}
+			go func() {
+				_, err := c.read(t.Context(), nil, func(brokerlink.EventKind, uint16, []byte) error { read.Add(1); <-saved; return nil })
+				if faultIn(err) != "" {
+					refused.Add(1)
+				}
+			}()
+			synctest.Wait()
 		}
-		synctest.Wait()
-		if n := read.Load(); n != 8 {
-			t.Errorf("%d pictures are in memory, want 8", n)
+		for range 30 {
+			publish(picture.Bytes())
+		}
+		if read.Load() != 8 || refused.Load() != 22 {
+			t.Errorf("%d pictures are in memory and %d reported, want 8 and 22", read.Load(), refused.Load())
+		}
+		publish([]byte("\x30\x05\x00\x01xon"))
+		if read.Load() != 9 {
+			t.Error("a small message found no room")
 		}
 		close(saved)
-		if synctest.Wait(); read.Load() != cameras {
-			t.Errorf("only %d pictures were read in the end", read.Load())
+		synctest.Wait()
+		if !intake.TryAcquire(16 << 20) {
+			t.Error("some room was not given back")
 		}
 	})
 }

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/shield"
 	"github.com/hearthnet/bodyline/internal/host"
@@ -41,6 +43,7 @@ type Listener struct {
 	census                   census
 	line                     line
 	shelf                    shelf
+	intake                   *semaphore.Weighted
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -52,7 +55,7 @@ type Listener struct {
 }
 
 func newListener(b *host.Body, strangers *lobby.Lobby, guests *lobby.Hall) *Listener {
-	l := &Listener{body: b, strangers: strangers, guests: guests, key: password.NewKey()}
+	l := &Listener{body: b, strangers: strangers, guests: guests, key: password.NewKey(), intake: newIntake()}
 	l.line.last = map[caller]*place{}
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	return l
@@ -90,7 +93,7 @@ func (l *Listener) serve(socket net.Conn, door hostdir.Door, place *place, answe
 		return
 	}
 	c := newConn(socket, l.body.Host().Unwatched)
-	c.place, c.log = place, l.body.Logger().Error
+	c.place, c.log, c.room = place, l.body.Logger().Error, &claim{intake: l.intake}
 	c.reachable, c.giveUp = context.WithCancel(l.ctx)
 	defer c.giveUp()
 	defer l.shelf.release(c)

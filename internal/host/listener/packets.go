@@ -21,12 +21,13 @@ const version31, version5 = 3, 5
 const bridgeBit = 0x80
 
 // readPacket reads one packet from a client. If the client is at fault, the error is a packets.Code.
-func readPacket(in *bufio.Reader, version byte, limit int, pk *packets.Packet) error {
+// A large one takes its bytes from room, unless that is nil.
+func readPacket(in *bufio.Reader, version byte, limit int, pk *packets.Packet, room *claim) error {
 	size, err := readHead(in, version, limit, pk)
 	if err != nil {
 		return err
 	}
-	return readContent(in, size, pk)
+	return readContent(in, size, pk, room)
 }
 
 // readHead reads a packet's fixed header, and returns the size of the rest.
@@ -54,11 +55,14 @@ func readHead(in *bufio.Reader, version byte, limit int, pk *packets.Packet) (in
 	return size, nil
 }
 
-func readContent(in io.Reader, size int, pk *packets.Packet) error {
+func readContent(in io.Reader, size int, pk *packets.Packet, room *claim) error {
 	// The buffer grows as the bytes come, so that a claim alone costs little memory.
 	var content []byte
 	for len(content) < size {
-		have, more := len(content), min(size-len(content), max(3*len(content), 16<<10))
+		have, more := len(content), min(size-len(content), max(3*len(content), smallBytes))
+		if have > 0 && !room.grow(more) {
+			return errNoRoom
+		}
 		content = slices.Grow(content, more)[:have+more]
 		if _, err := io.ReadFull(in, content[have:]); err != nil {
 			return err

@@ -91,7 +91,7 @@ func FuzzWhatAClientPublishesIsDeliveredUnchanged(f *testing.F) {
 			w := writer{conn: c, send: func(brokerlink.EventKind, uint16, []byte) error { return nil }}
 			err := w.obeyAll([]brokerlink.Order{{Kind: brokerlink.Deliver, Packet: 1, QoS: m.QoS, Retain: m.Retain, Lifetime: m.Lifetime, Message: encoded}})
 			var pk packets.Packet
-			if err := errors.Join(err, readPacket(bufio.NewReader(&c.socket.(*recorder).written), c.version, 2*maxPacketBytes, &pk)); err != nil {
+			if err := errors.Join(err, readPacket(bufio.NewReader(&c.socket.(*recorder).written), c.version, 2*maxPacketBytes, &pk, nil)); err != nil {
 				t.Fatal(err)
 			}
 			if got := encodeMessage(pk.TopicName, pk.Payload, pk.FixedHeader.Qos, pk.FixedHeader.Retain, &pk.Properties); !bytes.Equal(got, encoded) {

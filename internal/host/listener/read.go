@@ -23,10 +23,12 @@ type sender func(kind brokerlink.EventKind, packet uint16, content []byte) error
 // read turns a client's packets into events, until the connection ends.
 func (c *conn) read(ctx context.Context, task *loop.Task, send sender) (brokerlink.Farewell, error) {
 	var pk packets.Packet
+	defer c.room.release()
 	for {
+		c.room.release()
 		err := c.awaitPacket()
 		if err == nil {
-			err = readPacket(c.in, c.version, maxPacketBytes, &pk)
+			err = readPacket(c.in, c.version, maxPacketBytes, &pk, c.room)
 		}
 		if err == nil && pk.FixedHeader.Type == packets.Disconnect {
 			return c.farewell(&pk)
@@ -161,6 +163,8 @@ func faultIn(err error) string {
 	switch code, refused := errors.AsType[packets.Code](err); {
 	case !refused, code == packets.ErrKeepAliveTimeout, code == packets.ErrSessionTakenOver:
 		return ""
+	case code == errNoRoom:
+		return "came while other large ones took all the memory that its host has for them"
 	case code == packets.ErrPacketTooLarge:
 		return "was over the broker's limit"
 	default:

@@ -1,0 +1,99 @@
+package broker
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/hearthnet/bodyline"
+	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
+)
+
+// expectPeak bounds the most memory that a host has had resident, without its own code.
+func expectPeak(t *testing.T, h *BrokerHost, mostMiB int) {
+	text := Read(t, fmt.Sprintf("/proc/%d/status", h.Cmd.Process.Pid))
+	field := func(name string) (kib int) {
+		_, rest, _ := strings.Cut(text, name)
+		_, err := fmt.Sscan(rest, &kib)
+		Must(t, err)
+		return kib
+	}
+	peak := (field("VmHWM:") - field("RssFile:")) >> 10
+	t.Logf("the host took %d MiB", peak)
+	if peak > mostMiB {
+		t.Errorf("that is over %d", mostMiB)
+	}
+}
+
+func connectMany(t *testing.T, h *BrokerHost, count int) (clients []*WireClient) {
+	for range count {
+		clients = append(clients, ConnectWire(t, h.Addr, &packets.Connect{}))
+	}
+	return clients
+}
+
+// journal/bugs/broker-cameras-exhaust-a-board.md
+func TestAHundredCamerasFitOnABoard(t *testing.T) {
+	testkit.Long(t)
+	t.Setenv("GOMEMLIMIT", "192MiB") // as on a board of 256 MiB
+	h := OpenBrokerHosts(t, 1)[0]
+	picture := make([]byte, 2_000_000)
+	var all sync.WaitGroup
+	var saved atomic.Int32
+	for _, camera := range connectMany(t, h, 100) {
+		all.Go(func() {
+			_, _ = (&packets.Publish{Topic: "picture", Payload: picture, QoS: 1, PacketID: 1}).WriteTo(camera.Conn) // A refusal may reset it.
+			if answer, err := packets.ReadPacket(camera.Conn); err == nil && answer.Type == packets.PUBACK {
+				saved.Add(1)
+			}
+		})
+	}
+	all.Wait()
+	expectPeak(t, h, 192)
+	t.Logf("%d pictures were saved", saved.Load())
+	if refused := 100 - saved.Load(); refused > 0 {
+		Expect(t, 0, "other large ones took all the memory", "", "recv", "errors", "--count", fmt.Sprint(refused), "--dir", h.Dir)
+	}
+	if code := ConnectWire(t, h.Addr, &packets.Connect{}).Publish("picture", string(picture), false); code != 0 {
+		t.Errorf("a later picture got %#x", code)
+	}
+}
+
+// journal/bugs/two-inputs-take-much-memory.md
+func TestAFloodThatTwoInputsReadTakesLittleMemory(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	h := OpenBrokerHosts(t, 1)[0]
+	var program string
+	for _, name := range []string{"one", "other"} {
+		program += fmt.Sprintf(`mqtt_in "%[1]s" {
+		  topic   = "flood"
+		  payload = int
+		}
+		fold "%[1]s_sum" {
+		  from  = %[1]s
+		  start = 0
+		  next  = state + value
+		}
+		`, name)
+	}
+	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "two.hcl", program))
+	const clients, each = 100, 5000
+	var one bytes.Buffer
+	_, err := (&packets.Publish{Topic: "flood", Payload: []byte("1")}).WriteTo(&one)
+	Must(t, err)
+	for _, c := range connectMany(t, h, clients) {
+		go c.Conn.Write(bytes.Repeat(one.Bytes(), each)) //nolint:errcheck // The count shows it.
+	}
+	Eventually(t, "every message enter both", func() bool {
+		got := Fetch[bodyline.Traffic](t, "traffic", "--dir", h.Dir).Components
+		return got["one_sum"].In == clients*each && got["other_sum"].In == clients*each
+	})
+	expectPeak(t, h, 128)
+}
