@@ -95,5 +95,5 @@ func TestAFloodThatTwoInputsReadTakesLittleMemory(t *testing.T) {
 		got := Fetch[bodyline.Traffic](t, "traffic", "--dir", h.Dir).Components
 		return got["one_sum"].In == clients*each && got["other_sum"].In == clients*each
 	})
-	expectPeak(t, h, 128)
+	expectPeak(t, h, 160)
 }

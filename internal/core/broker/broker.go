@@ -163,6 +163,8 @@ type Proposal struct {
 	Saved func()
 	// AwaitsProgram is set if the step gives the program work, whose results may be worth the same commit.
 	AwaitsProgram bool
+	// Feeds counts those of the record. Each may become a chunk, which takes far more memory than a small message.
+	Feeds int
 
 	broker *Broker
 	news   []news
@@ -219,9 +221,9 @@ func (b *Broker) Step(facts Facts) *Proposal {
 }
 
 // tired reports whether this part of the step has done its share of work.
-func (b *Broker) tired() bool {
-	return b.store.effort >= min(cmp.Or(b.facts.Credit, stepEffort), stepEffort)
-}
+func (b *Broker) tired() bool { return b.store.effort >= b.mostEffort() }
+
+func (b *Broker) mostEffort() int { return min(cmp.Or(b.facts.Credit, stepEffort), stepEffort) }
 
 // hurry has the step go to the log at the end of this turn.
 func (b *Broker) hurry() { b.stepDue = 0 }
@@ -254,7 +256,8 @@ func (b *Broker) cut() *Proposal {
 	defer wire.GiveBack(writes)
 	defer wire.GiveBack(b.fed)
 	b.cutPorts(&step)
-	return &Proposal{broker: b, news: news, Record: step.Record(), AwaitsProgram: len(step.Feeds) > 0 && len(step.Takes) == 0, Saved: func() {
+	awaits := len(step.Feeds) > 0 && len(step.Takes) == 0
+	return &Proposal{broker: b, news: news, Record: step.Record(), AwaitsProgram: awaits, Feeds: len(step.Feeds), Saved: func() {
 		for _, n := range news {
 			b.tell(n)
 		}

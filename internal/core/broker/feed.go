@@ -84,6 +84,7 @@ func (b *Broker) feedFor(p *port, it *item) *record.BrokerFeed {
 	b.fedTo, b.fedAt = p, view.Noted{At: next.Time, Epoch: meta.View.Plan.Epoch}
 	if n := len(b.feeds); n == 0 || b.feeds[n-1].Inbox != next.Inbox || b.feeds[n-1].Time != next.Time || b.feeds[n-1].Age != next.Age {
 		b.feeds = append(b.feeds, next)
+		b.store.effort += b.mostEffort() / stepFeeds
 	}
 	return &b.feeds[len(b.feeds)-1]
 }

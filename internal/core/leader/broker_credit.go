@@ -3,6 +3,7 @@ package leader
 import (
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/broker"
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
@@ -13,6 +14,8 @@ type brokerCredit struct {
 	// window bounds the bytes of steps that are unsaved.
 	window  credit.Window
 	unsaved int
+	// feeds counts those of the unsaved steps.
+	feeds int
 	// held is set while a step waits for credit.
 	held      bool
 	steppedAt time.Duration
@@ -25,6 +28,9 @@ type brokerCredit struct {
 // Each step stores its sessions and listeners again, so fewer steps have fewer bytes.
 const stepsPerQueue = 4
 
+// mostUnsavedFeeds bounds the memory of small messages that each have a chunk to themselves.
+const mostUnsavedFeeds = 4096
+
 // brokerHasCredit reports whether the broker may take a step. Otherwise the member is woken once it may.
 func (l *Leader) brokerHasCredit() bool {
 	c, gap := &l.brokerCredit, time.Duration(0)
@@ -36,7 +42,7 @@ func (l *Leader) brokerHasCredit() bool {
 	if l.reviewQueues(); c.queue > timing.QueueTime {
 		gap = max(gap, min(c.queue/stepsPerQueue, timing.QueueTime))
 	}
-	c.held = c.unsaved >= c.window.Size() || !l.member.Due(c.steppedAt+gap)
+	c.held = c.unsaved >= c.window.Size() || c.feeds >= mostUnsavedFeeds || !l.member.Due(c.steppedAt+gap)
 	return !c.held
 }
 
@@ -58,15 +64,16 @@ func (l *Leader) reviewQueues() {
 }
 
 // spend returns the bytes that are unsaved with a new step's.
-func (c *brokerCredit) spend(bytes int, now time.Duration) int {
-	c.unsaved, c.steppedAt = c.unsaved+bytes, now
+func (c *brokerCredit) spend(step *broker.Proposal, now time.Duration) int {
+	c.unsaved, c.feeds, c.steppedAt = c.unsaved+len(step.Record), c.feeds+step.Feeds, now
 	return c.unsaved
 }
 
 // creditBroker follows a step that is saved.
 func (l *Leader) creditBroker(step *brokerStep) {
 	m, c := l.member, &l.brokerCredit
-	if c.unsaved -= len(step.Record); c.held {
+	c.unsaved, c.feeds = c.unsaved-len(step.Record), c.feeds-step.Feeds
+	if c.held {
 		m.WakeAt(m.Now)
 	}
 	// The broker takes all clients' events in one order, so a window narrower than a lone flood's would speed none of them.

@@ -24,7 +24,7 @@ type brokerStep struct {
 }
 
 func (l *Leader) noteBrokerStep(step *broker.Proposal) {
-	l.brokerSteps = append(l.brokerSteps, brokerStep{Proposal: step, at: l.member.Now, ahead: l.brokerCredit.spend(len(step.Record), l.member.Now)})
+	l.brokerSteps = append(l.brokerSteps, brokerStep{Proposal: step, at: l.member.Now, ahead: l.brokerCredit.spend(step, l.member.Now)})
 	for _, link := range l.servers {
 		if !link.Local() && step.DeliversTo(link) {
 			l.member.Replica.Favour(link.Peer.ReplicaID)
