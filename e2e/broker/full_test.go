@@ -99,6 +99,6 @@ func TestALoopThatDoublesItsMessagesThroughTheBrokerStops(t *testing.T) {
 		  payload = "+${value}"
 		}`))
 	ConnectWire(t, h.Addr, &packets.Connect{}).Publish("loop", strings.Repeat("x", 8000), false) // Twelve turns would make 31 MiB of it.
-	Expect(t, 0, "its next message waits, because component in reads that topic, and has no room for more from an output that it leads back to", "",
+	Expect(t, 0, "its next message waits, because component in reads that topic, and has no room for more, and "+atCeiling, "",
 		"recv", "errors", "--count", "1", "--dir", h.Dir)
 }

@@ -12,8 +12,8 @@ import (
 	. "github.com/hearthnet/bodyline/e2e/harness"
 )
 
-// answering is a program that reads NAME/# and answers each reading at a topic, at four times its length.
-func answering(name, topic string) string {
+// answering is a program that reads NAME/# and answers each reading at a topic, at so many times its length.
+func answering(name, topic string, times int) string {
 	return fmt.Sprintf(`mqtt_in "%[1]s" {
 		  topic   = "%[1]s/#"
 		  payload = string
@@ -26,9 +26,9 @@ func answering(name, topic string) string {
 		mqtt_out "%[1]s_answers" {
 		  from    = %[1]s_readings
 		  topic   = %[2]q
-		  payload = upper("${value}${value}${value}${value}")
+		  payload = upper("%[3]s")
 		}
-		`, name, topic)
+		`, name, topic, strings.Repeat("${value}", times))
 }
 
 // journal/bugs/broker-output-waits-for-itself.md
@@ -44,7 +44,7 @@ func TestAFullBodyDrainsThoughItsAnswersAreLongerAndComeBack(t *testing.T) {
 			Succeed(t, "offer", "storage", "--dir", h.Dir)
 			var program strings.Builder
 			for _, r := range routes {
-				program.WriteString(answering(r[0], r[1]))
+				program.WriteString(answering(r[0], r[1], 3))
 			}
 			Succeed(t, "deploy", "--dir", h.Dir, Write(t, "home.hcl", program.String()))
 			lamp, sensor := ConnectWire(t, h.Addr, Lasting("lamp")), ConnectWire(t, h.Addr, &packets.Connect{})
@@ -58,7 +58,7 @@ func TestAFullBodyDrainsThoughItsAnswersAreLongerAndComeBack(t *testing.T) {
 			Succeed(t, "offer", "storage,display", "--dir", h.Dir)
 			for range count {
 				p := NextPacket[*packets.Publish](lamp)
-				if string(p.Payload) != strings.Repeat(strings.ToUpper(reading), 4) {
+				if string(p.Payload) != strings.Repeat(strings.ToUpper(reading), 3) {
 					t.Fatalf("got %.100q on %s, want an answer", p.Payload, p.Topic)
 				}
 				lamp.Send(&packets.Puback{PacketID: p.PacketID})
@@ -92,19 +92,19 @@ func TestAnOutputWaitsForAFullInputThatDoesNotLeadBackToIt(t *testing.T) {
 	Expect(t, 0, "its next message waits", "", "recv", "errors", "--count", "1", "--dir", h.Dir)
 }
 
-// Each reading grows at each of two topics, and its answer comes back to the first input, where the filter ends it.
+// Each reading passes two topics and grows, and its answer comes back to the first input, where the filter ends it.
 func TestAFullBodyLosesNothingInALoopThatEndsByItself(t *testing.T) {
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	Succeed(t, "offer", "storage", "--dir", h.Dir)
-	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "home.hcl", answering("home", "mid")+`mqtt_in "mid" {
+	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "home.hcl", answering("home", "mid", 1)+`mqtt_in "mid" {
 		  topic   = "mid"
 		  payload = string
 		}
 		mqtt_out "lamp" {
 		  from    = mid
 		  topic   = "home/lamp"
-		  payload = "${value}${value}"
+		  payload = "${value}${value}${value}"
 		}`))
 	lamp, sensor := ConnectWire(t, h.Addr, Lasting("lamp")), ConnectWire(t, h.Addr, &packets.Connect{})
 	lamp.Subscribe("home/lamp", 1)
@@ -117,7 +117,7 @@ func TestAFullBodyLosesNothingInALoopThatEndsByItself(t *testing.T) {
 	Succeed(t, "offer", "storage,display", "--dir", h.Dir)
 	for n := range count {
 		p := NextPacket[*packets.Publish](lamp)
-		if string(p.Payload) != strings.Repeat(strings.ToUpper(reading(n)), 8) {
+		if string(p.Payload) != strings.Repeat(strings.ToUpper(reading(n)), 3) {
 			t.Fatalf("got %.30q, want the answer to reading %d", strings.Fields(string(p.Payload)), n)
 		}
 		if n == 0 {
@@ -144,7 +144,7 @@ func TestANewLeaderGivesAGrowingLoopNoMoreRoom(t *testing.T) {
 		}
 		return stored
 	}
-	Expect(t, 0, "keeps adding", "", "recv", "errors", "--count", "1", "--dir", h.Dir)
+	Expect(t, 0, atCeiling, "", "recv", "errors", "--count", "1", "--dir", h.Dir)
 	first := settled()
 	h.Kill()
 	h.Serve(t)
@@ -157,7 +157,7 @@ func TestABacklogOfSmallValuesGivesAGrowingLoopNoMoreRoom(t *testing.T) {
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	Succeed(t, "offer", "storage", "--dir", h.Dir)
-	program := answering("home", "home/lamp") + `filter "pictures" {
+	program := answering("home", "home/lamp", 4) + `filter "pictures" {
 		  from  = home
 		  when  = startswith(value, "picture")
 		  needs = ["display"]
@@ -176,7 +176,7 @@ func TestABacklogOfSmallValuesGivesAGrowingLoopNoMoreRoom(t *testing.T) {
 	}
 	Succeed(t, "set", "limit", "1MiB", "--dir", h.Dir)
 	Succeed(t, "offer", "storage,display", "--dir", h.Dir)
-	Expect(t, 0, "keeps adding", "", "recv", "errors", "--count", "1", "--dir", h.Dir)
+	Expect(t, 0, atCeiling, "", "recv", "errors", "--count", "1", "--dir", h.Dir)
 	time.Sleep(3 * time.Second) // A loop that is only slowed would go on.
 	if stored := Fetch[bodyline.Traffic](t, "traffic", "--dir", h.Dir).StoredBytes; stored > 20<<20 {
 		t.Fatalf("the loop has grown to %d MiB", stored>>20)

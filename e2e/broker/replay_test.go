@@ -8,7 +8,7 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // See journal/bugs/broker-replay-order.md.
@@ -127,11 +127,9 @@ func TestALaterFiltersRetainedMessagePassesNoneThatWaits(t *testing.T) {
 	}
 }
 
-// The mark covers only their order. That each enters once must hold.
 func TestMoreRetainedMessagesThanTheLeaderSortsEnterOnceAndInOrder(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "they came out of order") {
-		return
-	}
+	testkit.Long(t)
+	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	sensors := ConnectWire(t, h.Addr, &packets.Connect{})
 	const count, step = 132_000, 1000

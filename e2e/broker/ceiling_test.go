@@ -10,25 +10,23 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // journal/bugs/broker-output-waits-for-itself.md
 func TestALoopThatMultipliesItsMessagesStopsNearItsBound(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "the loop has grown to") {
-		return
-	}
+	testkit.Long(t)
+	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
-	Succeed(t, "set", "limit", "1MiB", "--dir", h.Dir) // So the manual's bound is 3.5 MiB.
+	Succeed(t, "set", "limit", "1MiB", "--dir", h.Dir) // So the manual's bound is 4 MiB.
 	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "loop.hcl", multiplyingLoop("")))
 	ConnectWire(t, h.Addr, &packets.Connect{}).Publish("t0/0", strings.Repeat("x", 2000), false)
 	expectNearItsBound(t, h)
 }
 
 func TestSuchALoopStopsNearItsBoundIfItBeginsInAFullBody(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "the loop has grown to") {
-		return
-	}
+	testkit.Long(t)
+	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	Succeed(t, "offer", "storage", "--dir", h.Dir)
 	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "loop.hcl", multiplyingLoop(`needs = ["display"]`)))
@@ -59,4 +57,15 @@ func expectNearItsBound(t *testing.T, h *BrokerHost) {
 			t.Fatalf("the loop has grown to %d MiB", stored>>20)
 		}
 	}
+}
+
+const atCeiling = "the Body has grown to four times its limit"
+
+// raiseAtCeiling does what the owner is told to if a sound program outgrows the ceiling, which it must then have done.
+func raiseAtCeiling(t *testing.T, h *BrokerHost, limitMiB int64) {
+	Expect(t, 0, atCeiling, "", "recv", "errors", "--count", "1", "--dir", h.Dir)
+	if stored := Fetch[bodyline.Traffic](t, "traffic", "--dir", h.Dir).StoredBytes; stored < 3*limitMiB<<20 {
+		t.Errorf("an output waits at only %d bytes", stored)
+	}
+	Succeed(t, "set", "limit", "1GiB", "--dir", h.Dir)
 }
