@@ -38,4 +38,4 @@ Small boards were not measured.
 
 ## What is left
 
-A stolen host that serves MQTT still allows quick guesses, as before. So does an imported weak hash until its user first connects. A recovered Body's hosts have new keys, so each user is slow once there.
+A host's key has since [moved to its memory](bugs/stolen-broker-host-allows-guesses.md), so the figures above hold for a failover, and no longer for a lone host's restart. An imported weak hash allows quick guesses until its user first connects. A recovered Body's hosts have new keys, so each user is slow once there.

@@ -21,6 +21,14 @@ Any wait in the middle of a packet can do that, so this was taken back too. Char
 **A small step.** A message that waited for credit was in memory twice, as a packet and as an event. The packet is now let go (`TestAMessageThatWaitsForCreditIsInMemoryOnce`, which failed before).
 In three runs each on one busy host, the peak fell from between 400 and 524 MiB to between 297 and 346.
 
-**Still open.** A next attempt must never stop reading. It could write what has no room to a file, which needs a bound of its own within the host's `allow disk`.
+**Fix.** The host never stops reading. A packet takes room as its bytes come, from a sixteenth of the host's memory for each Body, and gives it back once it has credit. One that finds no room closes its connection, and that is reported. The first 16 KiB of a packet always have room.
+Under a `GOMEMLIMIT` of 192 MiB, the hundred cameras took a host to 89 MiB in place of 239, in one run each. Ten pictures were saved, and the other ninety reported.
 
-**Test.** `TestLargePacketsWaitInTheKernelWhileOthersAreUnsaved` is marked to fail.
+| Option | Why not, on paper |
+|---|---|
+| Skipping the packet, and refusing it on an open connection | That needs a new event, and clients older than version 5 must be disconnected anyway. |
+| Writing what has no room to a file | It needs a bound of its own, and wears a card. |
+
+**Cost.** On a small host, such a burst is refused where it might have fitted. The client's will is published, and a client with a lasting session sends the message again when it returns.
+
+**Tests.** `TestAHundredCamerasFitOnABoard` failed before. `TestLargePacketsAreRefusedWhileOthersTakeTheirRoom` replaces a marked test that expected the packets to wait.

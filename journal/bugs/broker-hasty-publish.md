@@ -76,7 +76,14 @@ The first test on this page used to demand that the message of QoS 2 be dropped,
 | A host woke on a busy machine, and swapped a hasty sensor's messages. | The 15 ms in which a connection must say who it is also ran while the host had yet to read it. | They begin once the kernel has nothing more from that client. With TLS or WebSocket they begin with its greeting. | `TestOnlyAConnectionWhoseClientDawdlesIsPassedOver` |
 | A message of QoS 2 came twice, when its client had at once completed it elsewhere and left its socket at a paused host open. | Only a connection that had hung up was searched for such a message. | What was read with the CONNECT, up to 2 KiB, is searched too. | `TestAHastyMessageOfQoS2CountsOnceThoughItsSocketStaysOpen`, which failed before |
 
-The first fix has a cost. A host that stayed up through such an outage, out of the others' reach, can pass on an old connection after a later one.
-`TestAConnectionFromBeforeAnUndatedOutageDoesNotFollowALaterOne` is marked to fail.
+## Two doubts that were taken for new
 
-**Still open.** The kernel of macOS does not give the time of the last byte, so there a connection's age leaves out a pause of the host's process. No Mac was at hand, so no fix was tried and no test shows it.
+The first fix of that table let a host that had stayed up through such an outage, out of the others' reach, pass on an old connection after a later one.
+
+**Fix.** That exception is deleted. `TestAConnectionFromBeforeAnUndatedOutageDoesNotFollowALaterOne` failed before.
+Keeping it for a host that had restarted too was considered. But a host can restart before the outage and out of reach, and no clock then relates its connection to the others'.
+
+**Cost.** After such a cold start, a connection is refused and reported if it goes to another host than its client's last, and has waited longer than that one preceded the outage. The sensor in the test above returns to the same host, and still counts.
+
+On macOS, whose kernel dates no byte, a connection's age left out a pause of the host's process. It now [counts from the start of that pause](broker-outage-keeps-old-command.md#a-doubtful-age-counts-as-old).
+No Mac was at hand. `TestAnUndatedConnectionCountsFromTheStartOfItsHostsPause` uses a connection that no kernel dates.

@@ -28,9 +28,33 @@ Only the age changes. The message keeps the place and the time of its saving, si
 **Cost.** All this needs version 5. A client that publishes less often than once a second costs one more system call for each message.
 A `delay` or `debounce` that such a message starts ends late by the wait, and an `expiry` behind it counts that.
 
-**Still open.** The kernel dates only a connection's last byte. So a message that lay unread counts as no older than the client's last packet, such as a ping, and on macOS, which dates none, as new.
-The same goes for one that the client's own kernel had yet to send, or that was on its way to a leader when that was paused.
-`TestALaterPacketDoesNotMakeAnUnreadCommandNew` is marked to fail. The kernel's timestamps for single segments were not tried, since it joins small segments and then keeps only the later time.
+## A doubtful age counts as old
+
+The kernel dates only a connection's last byte, which gives the *least* age. So a ping renewed a command that lay unread, and on macOS, which dates none, everything was new. Nothing dated a message on its way to a paused leader either.
+
+**Fix.** The host no longer asks the kernel how old a message is. It records when it was not reading, and takes the greatest age that this allows.
+
+| Where it waited | What is recorded | Test, which failed before |
+|---|---|---|
+| Unread, at a paused host | The gap in the host's pulse. It counts for all that is read until a check comes on time, since the loop has then been through its sockets. | `TestALaterPacketDoesNotMakeAnUnreadCommandNew` |
+| Unread, while its connection had no credit | Each stop of the reader of a second or more. Stops add up until the socket is found empty between two packets. | `TestALaterPacketDoesNotRenewACommandThatAHostWithoutALeaderLeftUnread` |
+| On the way to the leader, or in its inbox | From version 6, each wave says when it left, by the steady time that members share. | `TestACommandsWaitOnItsWayToAPausedLeaderCountsTowardsItsExpiry` |
+| An HTTP request at a paused host | The same gap, back to the host's last answer on that connection. | `TestLaterBytesDoNotRenewARequestThatWaitedOutAPause` |
+
+| Option | Why not, on paper |
+|---|---|
+| The time since the socket was last empty | A flood that is only paced would grow older without end, and its tail would be dropped when its client hung up. |
+| Marking the kernel's queue, to date each stretch of bytes | A command behind a large picture is still in the client's kernel when the host wakes, and would be new. |
+| The kernel's timestamps for single segments | It joins small segments, and then keeps only the later time. |
+| Having the leader notice its own pause | That misses a cut, and a wait for the holders' disks. |
+
+**Wrong guesses.** The first test of the paused leader passed without the fix. The other host had hung up its stream, and the leader read that in the same turn as the wave, and threw the wave away. The bug needs the hang-up to be late too.
+The first test of HTTP passed too, because bytes that stream in as the host wakes are still dated before its return.
+
+**Cost.** A message that comes within 0.75 s after a pause, on a connection from before it, counts as old. It can expire, with a report. One test's own last message did.
+A message that passes its own MQTT expiry on the way to the broker is now reported too, since its age is only an upper bound. A sparse client no longer costs a system call for each message.
+
+A wait on the client's side of the link stays unseen, as when a sleeping host's kernel takes nothing. MQTT gives a message no date, so those bytes equal a later message's.
 
 ## Credit, histories and memory
 

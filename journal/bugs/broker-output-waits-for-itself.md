@@ -77,8 +77,7 @@ An independent tester (a model), on the Body's broker, broke the count both ways
 
 **Tests.** `TestAChainThatForksIsNotTakenForALoop` and `TestABacklogOfSmallValuesGivesAGrowingLoopNoMoreRoom`, which failed before.
 
-**Still open.** A timer, as in `delay`, gives a value a new time, and only the latest trails are kept. The count still decides for such values, so a chain that forks behind a timer can wait until the owner raises the limit. It loses nothing. A loop through a timer can also grow further behind another output's backlog.
-`TestAChainThatForksBehindATimerIsNotTakenForALoop` is marked to fail.
+A timer, as in `delay`, gave a value a new time, so the count still decided for such values, and a chain that forked behind one waited until the owner raised the limit.
 
 ### A loop that multiplied in several steps
 
@@ -88,5 +87,19 @@ Trails began with the jam, so such a loop got one more whole turn. With two step
 But an independent tester (a model) had small jobs pass one output three times and end in a long answer. The answers filled the Body, and their output stopped for good, though nothing went round any more.
 As before, we prefer that a sound program works. `TestJobsThatWentRoundBeforeTheBodyFilledAreFinished` fails with that commit.
 
-**Still open.** A loop gets one whole turn in a full Body, since it cannot be told from a chain until then. That commit did not help if the loop began there.
-`TestALoopThatMultipliesItsMessagesStopsNearItsBound` and `TestSuchALoopStopsNearItsBoundIfItBeginsInAFullBody` are marked to fail.
+## One ceiling
+
+Five rounds of counts and trails each mended one program and broke another, because a loop cannot be told from a chain until it has gone round. The tests named in the last two sections went with that code, or were rewritten.
+
+**Fix.** Nothing is guessed or stored. Once the Body has four times its limit, an output waits for every full input, and the report says to raise the limit or break the loop. Below that, it waits only for an input that fills the Body and does not lead back to it.
+That deletes the trails, the counts and the stored jam.
+
+| Program, with a limit of 1 MiB | Before | Now |
+|---|---|---|
+| Two steps of six outputs that go round | Stopped at 50 MiB | Stays under 7 MiB |
+| A backlog of 2.4 MB that a chain makes eight times as long | Drained | Waits for the owner, and then loses nothing |
+
+**Cost.** This is the design of commit 904fd14f with a higher bound, and it has that one's price. A sound program whose answers come back to its input waits for the owner if they take a full Body past the ceiling. Five tests of such programs had to grow less, or raise the limit.
+We prefer a rule that an owner can work out, with a report that names the remedy.
+
+**Tests.** `TestALoopThatMultipliesItsMessagesStopsNearItsBound` and `TestSuchALoopStopsNearItsBoundIfItBeginsInAFullBody` failed before. `TestAFullBodyDrainsAChainThatStaysBelowTheCeiling` and `TestAChainThatOutgrowsTheCeilingWaitsAndLosesNothing` show both sides of the ceiling.

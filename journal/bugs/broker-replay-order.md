@@ -34,5 +34,15 @@ A look now serves only the filters of one deploy. `TestALaterFiltersRetainedMess
 **Every input stood still.** An input whose topics did not fit in memory looked through all of them again for each part, which could be as small as 1,024. With 20 new inputs and 50,000 topics, an unrelated lamp waited for 41 s, against 1.8 s before that commit.
 This part was undone, and the lamp now waits for 3.0 s. No test in the project times that.
 
-**Still open.** An input whose topics do not fit gets its messages in the order of their topics again. Sorting them all would take memory without bound, and one look that all inputs share has not been tried.
-`TestMoreRetainedMessagesThanTheLeaderSortsEnterOnceAndInOrder` is marked to fail.
+## More than fits in memory
+
+An input whose topics did not fit so got its messages in the order of their topics again.
+
+**Fix.** It keeps the oldest that fit, and looks again for the rest. That is the design which was undone above, but an input now has what the others leave of 131,072 topics, or an equal share, where it had as few as 1,024. The fallback to the order of topics is deleted.
+
+Refusing a deploy whose new filters match more was the other option. It would have had to count them on the leader's loop, for rollbacks too, and such an input could never have been deployed.
+
+**Cost.** The time grows with the square of what does not fit, and other messages for the program wait meanwhile.
+In one run each on three busy cores, an unrelated lamp waited 14 s in place of 2.1 behind 20 new inputs with 50,000 topics, and 9.0 s in place of 1.5 behind one with 500,000. The host took no more memory.
+
+**Test.** `TestMoreRetainedMessagesThanTheLeaderSortsEnterOnceAndInOrder` failed before.

@@ -30,7 +30,9 @@ They so follow every older message and precede all that come after the return, a
 
 A connected client whose queue has no room loses such a message as it does any at QoS 0, with a report.
 
-**Still open.** A replay that has yet to begin, behind over 4,096 other messages, gets no encore, since only so many are searched. No fix has been tried. `TestAReplayBehindALongQueueSkipsNoReplacedTopic` is marked to fail.
+A replay that lay behind over 4,096 other messages still got no encore, since only so many were searched. Each subscription now notes the id of its last replay, which is unfinished if the queue's first item is no later. The search is deleted.
+The note is stored from version 6 on. An encore for every subscription would have needed no note, but a new leader takes any queue for one that may have a replay, so clients would have got retained messages that they were not owed.
+`TestAReplayBehindALongQueueSkipsNoReplacedTopic` failed before.
 
 ## An encore after a later message
 
