@@ -19,8 +19,8 @@ MQTT has no request that swaps filters, so during an edit either both stand or n
 | Keep the old filter, and ignore what only it brings | Built. 150 unwanted messages filled a queue of 100, and a wanted one was lost. |
 | A session for each filter | Not built. Messages of two sessions have no order. |
 | Subscribe to one wider filter unasked | Not built. It brings other devices' messages, and an ACL may refuse it. The refusal names that filter, and the owner decides. |
-| Send both requests in one write | Not built. It shortens the gap, but nothing says that every broker has finished the first before it begins the second. |
-| End the old one first, ask, and list the gap | Chosen. |
+| End the old one first, await the answer, and list the gap | Chosen for other brokers, since nothing says that they finish one request before they begin the next. |
+| The same, with both requests in one write | Chosen for Mosquitto, which serves them in order. |
 
 ## What had to be right
 
@@ -32,7 +32,14 @@ Starting a new session would have needed less code, but would have lost the queu
 
 ## Cost
 
-Widening or narrowing a topic misses the messages of about one round trip to the broker. When the order was last this way, that was [about five, at 250 a second](bugs/mqtt-widen-topic.md). A retained one is read afterwards.
+Widening or narrowing a topic can miss messages, where `3b4e5495` missed none at a broker of MQTT 5. A retained one is read afterwards.
+These are three edits under about 200 messages a second, with Mosquitto 2.0 about 20 ms away and back, in three alternating runs.
+
+| The two requests | Messages missed in each run |
+|---|---|
+| With a round trip between them | 15, 15, 15 |
+| In one write | 0, 1, 0 |
+
 A session whose broker has gained MQTT 5 has the same gap once.
 
 In return the input has no subscription identifiers, runs of copies, spared numbers or stand-ins, and subscribes with one request.

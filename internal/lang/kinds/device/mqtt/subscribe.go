@@ -48,10 +48,7 @@ func (c *connection) change() error {
 	if err := c.remember(slices.Concat(without(c.session.Filters, replaced), added)); err != nil {
 		return err
 	}
-	if err := c.client.Unsubscribe(c.ctx, c.session.Former...); err != nil {
-		return err
-	}
-	if err := c.add(first); err != nil {
+	if err := c.swap(c.session.Former, first); err != nil {
 		return err
 	}
 	if err := c.client.Unsubscribe(c.ctx, without(dropped, replaced)...); err != nil {
@@ -69,12 +66,18 @@ func (c *connection) change() error {
 	return c.remember(c.filters)
 }
 
-// add subscribes to filters, or renews them.
-func (c *connection) add(filters []string) error {
+// swap ends some subscriptions, and then subscribes to filters, or renews them.
+func (c *connection) swap(ended, filters []string) error {
+	how := mqttclient.Subscription{QoS: c.qos, Live: c.session.Options != plain}
+	if c.numbered && len(filters) > 0 { // Mosquitto serves requests in order, so no round trip need lie between the two.
+		how.Ends = ended
+	} else if err := c.client.Unsubscribe(c.ctx, ended...); err != nil {
+		return err
+	}
 	c.mu.Lock()
 	c.asked = device.Union(c.asked, filters)
 	c.mu.Unlock()
-	return c.client.Subscribe(c.ctx, mqttclient.Subscription{QoS: c.qos, Live: c.session.Options != plain}, filters...)
+	return c.client.Subscribe(c.ctx, how, filters...)
 }
 
 // replay renews plain subscriptions, which brings their retained messages, and waits for those.
@@ -84,7 +87,7 @@ func (c *connection) replay() error {
 		if err := c.remember(c.filters); err != nil {
 			return err
 		}
-		if err := c.add(c.filters); err != nil {
+		if err := c.swap(nil, c.filters); err != nil {
 			return err
 		}
 	}
@@ -108,10 +111,7 @@ func (c *connection) turnLive() error {
 	if err := c.remember(c.filters); err != nil {
 		return err
 	}
-	if err := c.client.Unsubscribe(c.ctx, c.filters...); err != nil {
-		return err
-	}
-	if err := c.add(c.filters); err != nil {
+	if err := c.swap(c.filters, c.filters); err != nil {
 		return err
 	}
 	c.session.Options = live

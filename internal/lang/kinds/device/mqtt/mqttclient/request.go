@@ -109,11 +109,13 @@ func (c *Client) PingThen(ctx context.Context, then func()) error {
 	return rejection(err)
 }
 
-// Subscription says how to subscribe. Version 3.1.1 has only QoS.
+// Subscription says how to subscribe. Version 3.1.1 lacks Live.
 type Subscription struct {
 	QoS byte
 	// Live asks for none of the messages that the broker has retained. Each message then has its publisher's retain flag.
 	Live bool
+	// Ends has filters to unsubscribe from first, in the same write. The answer to that is not awaited.
+	Ends []string
 }
 
 // Subscribe adds subscriptions or renews them.
@@ -123,6 +125,15 @@ func (c *Client) Subscribe(ctx context.Context, how Subscription, filters ...str
 	}
 	c.asking.Lock()
 	defer c.asking.Unlock()
+	var ending []byte
+	if len(how.Ends) > 0 {
+		var err error
+		// It is numbered as the nudge of a request that is never pending, so its answer is passed over.
+		ending, err = c.dialect.encode(&packets.Unsubscribe{PacketID: c.nextID() + lastRequestID, Topics: how.Ends})
+		if err != nil {
+			return err
+		}
+	}
 	request := &packets.Subscribe{PacketID: c.nextID(), Properties: &packets.Properties{}}
 	for _, filter := range filters {
 		options := packets.SubOptions{Topic: filter, QoS: how.QoS}
@@ -135,7 +146,7 @@ func (c *Client) Subscribe(ctx context.Context, how Subscription, filters ...str
 	if err != nil {
 		return err
 	}
-	granted, err := ask[*packets.Suback](ctx, c, frame)
+	granted, err := ask[*packets.Suback](ctx, c, append(ending, frame...))
 	if err != nil {
 		return fmt.Errorf("cannot subscribe: %w", err)
 	}
