@@ -17,14 +17,16 @@ But a host that has just started does not know which topics never had a subscrib
 In `acf4dcaa` an output stored which topics had had a subscriber, and only those waited. That passed the power cut. But a tester (a model) had a subscriber leave a broker that was 20 s old, and a siren then waited 53 s behind its message. That was undone too.
 
 **The fix for first contact.** All three attempts failed for one reason: the wait held up other topics. An output whose topic is constant has no others.
-So it waits in the first minute of every contact, without asking whether the broker has restarted, and then lists a possible loss. The minute counts from the host's first output at that broker, since a standby's probe may be days old.
+So in the first minute of every contact it reads the broker's uptime at each unheard message, waits while that is under a minute or hidden, and then lists a possible loss. Contact counts from the host's first output at that broker, since a standby's probe may be days old.
 It does so only at Mosquitto, which its probe recognises. Another broker's own rules may consume a message that it calls unheard, and would get it again at each attempt.
 
 An ordered output cannot wait for one topic and pass another, so one with a computed topic still waits only after an outage that its host has seen.
 
+**A wrong step.** In `2e357dfe` such an output waited in that minute whatever the uptime. On a real host, a topic that nobody read then showed as `stuck` and failed `health` after each restart. By the code, that would also fail the trial of an upgrade.
+
 **A trap.** A host probes after each attempt that is not done. At a broker that gives a login one connection, that probe ended the output's connection, which looked like a new outage, so the minute never ended. The probe now passes without connecting if the broker has just answered.
 
-**Cost.** One idle connection for each host and login. A constant topic that nobody reads holds up its own output for the first minute on each host, and a value with a shorter `expiry` then goes to `errors`.
+**Cost.** One idle connection for each host and login. A constant topic that nobody reads holds up its own output for Mosquitto's first minute, and a value with a shorter `expiry` then goes to `errors`.
 
-**Tests.** These failed before: `TestAnOutputThatHasYetToPublishNoticesItsBrokersRestart`, `TestAnOutputThatStartsJustAfterItsBrokerWaitsForSubscribers` and `TestAWaitingOutputKeepsItsConnectionAtABrokerThatGivesALoginOne`.
+**Tests.** These failed before: `TestAnOutputThatHasYetToPublishNoticesItsBrokersRestart`, `TestAnOutputThatStartsJustAfterItsBrokerWaitsForSubscribers`, `TestAnOutputDoesNotWaitAtABrokerThatHasRunForAMinute` and `TestAWaitingOutputKeepsItsConnectionAtABrokerThatGivesALoginOne`.
 `TestOnlyAnOutputWithOneTopicWaitsForSubscribersAtFirstContact` guards the limits.

@@ -114,7 +114,9 @@ func (c *connection) setOptions(o options) {
 // askNumber has the broker number a message of its own. That too may be dropped, and must not count as lost.
 func (c *connection) askNumber() {
 	c.tell(versionAsked)
-	askVersion(c.ctx, c.client, 1)
+	if c.client.Subscribe(c.ctx, mqttclient.Subscription{QoS: 1}, versionTopic) == nil {
+		_ = c.client.Unsubscribe(c.ctx, versionTopic) // a lost connection shows at its next use
+	}
 }
 
 // serve subscribes, and then waits for the connection's end. It returns ErrDropped if it must be replaced.

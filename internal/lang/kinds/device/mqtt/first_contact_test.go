@@ -2,10 +2,13 @@ package mqtt_test
 
 import (
 	"fmt"
+	"io"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hearthnet/bodyline/internal/lab"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
@@ -33,6 +36,24 @@ func TestOnlyAnOutputWithOneTopicWaitsForSubscribersAtFirstContact(t *testing.T)
 				t.Errorf("a possible loss is listed: %v", listed)
 			}
 		})
+	}
+}
+
+// Waiting would fail health, and so the trial of an upgrade, each time that a host restarts.
+func TestAnOutputDoesNotWaitAtABrokerThatHasRunForAMinute(t *testing.T) {
+	t.Parallel()
+	url := relay(t, testbroker.Start(t), func(to io.Writer, from io.Reader) {
+		for packet, err := packets.ReadPacket(from); err == nil; packet, err = packets.ReadPacket(from) {
+			if m, ok := packet.Content.(*packets.Publish); ok && m.Topic == "$SYS/broker/uptime" {
+				m.Payload = []byte("60 seconds")
+			}
+			_, _ = packet.Content.WriteTo(to) // The next read meets any error.
+		}
+	})
+	r := rig.New(t, outputTo, url, `"lamp"`)
+	must(t, r.Probe())
+	if must(t, r.Act("on")); !r.HasMissed("no subscriber") {
+		t.Error("no possible loss is listed")
 	}
 }
 

@@ -81,8 +81,8 @@ func renderTopic(render device.Renderer, at device.Moment, v component.Value) (s
 }
 
 // dial connects, and refuses a broker on which a denied publish would count as done.
-func (p *publisher) dial(ctx context.Context, site component.Site, options mqttclient.Options) (*mqttclient.Client, error) {
-	client, err := p.connect(ctx, site, options)
+func (p *publisher) dial(ctx context.Context, site component.Site) (*mqttclient.Client, error) {
+	client, err := p.connect(ctx, site, guest())
 	if err == nil && client.Old && !p.unconfirmed {
 		client.Close()
 		return nil, fmt.Errorf("%s speaks only MQTT 3.1.1, in which a denied publish looks done; upgrade it, or set unconfirmed = true", p.url)
@@ -96,16 +96,13 @@ func (p *publisher) Probe(site component.Site) error {
 	if vigil.unheard.Swap(false) {
 		return nil
 	}
-	var version versionReader
-	options := guest()
-	options.Receive = version.receive
-	client, err := p.dial(ctx, site, options)
+	client, err := p.dial(ctx, site)
 	if err != nil {
 		return err
 	}
 	defer client.Close()
 	if p.awaitsSubscribers() && !client.Old {
-		vigil.mosquitto.Store(version.isMosquitto(ctx, client))
+		vigil.mosquitto.Store(isMosquitto(ctx, client))
 	}
 	return nil
 }
@@ -150,6 +147,7 @@ func (p *publisher) Perform(ctx context.Context, site component.Site, action com
 			p.contact(site).lost()
 		}
 	}
+	early := unheard && p.mayBeEarly(ctx, site, client)
 	switch {
 	case unread || err == nil && p.qos == 0 && !alone:
 		p.unread.put(account, client)
@@ -164,7 +162,15 @@ func (p *publisher) Perform(ctx context.Context, site component.Site, action com
 	if err != nil {
 		return nil, err
 	}
-	return nil, p.taken(site, action, order.Topic, client.Old, unheard)
+	if early {
+		err = component.NotDone(fmt.Errorf("the broker has just started, and nobody has subscribed to %.200q yet", order.Topic))
+	} else {
+		err = p.taken(site, action, order.Topic, client.Old, unheard)
+	}
+	if errors.Is(err, component.ErrNotDone) {
+		vigilOf(account).unheard.Store(true)
+	}
+	return nil, err
 }
 
 // connection returns one that has been kept, or else a new one.
@@ -177,7 +183,7 @@ func (p *publisher) connection(ctx context.Context, site component.Site, account
 		}
 		contact.lost()
 	}
-	return p.dial(ctx, site, guest())
+	return p.dial(ctx, site)
 }
 
 func (p *publisher) suspectsAt(site component.Site) *suspects {
@@ -198,18 +204,7 @@ func (p *publisher) taken(site component.Site, action component.Action, topic st
 	if p.retain {
 		return nil
 	}
-	contact, vigil := p.contact(site), vigilOf(p.account(site))
-	var err error
-	// Another broker's own rules may consume a message that it calls unheard, and would get it again.
-	if unheard && p.oneTopic && vigil.mosquitto.Load() && min(contact.age(), vigil.age()) < devicesReturn {
-		err = component.NotDone(fmt.Errorf("the broker may have just started, and nobody has subscribed to %.200q yet", topic))
-	} else {
-		err = contact.judge(site, action, topic, unheard)
-	}
-	if errors.Is(err, component.ErrNotDone) {
-		vigil.unheard.Store(true)
-	}
-	return err
+	return p.contact(site).judge(site, action, topic, unheard)
 }
 
 // Flush waits until the broker has read what was published at QoS 0, so that no successor overtakes it.

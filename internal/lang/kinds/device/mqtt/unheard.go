@@ -2,17 +2,19 @@ package mqtt
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"sync"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt/mqttclient"
 )
 
 // This file is about publications that a broker takes and no device gets. A broker that has been away has
 // lost its subscribers, and keeps nothing for them but retained messages. A host may be back before they are.
-// Nor does a host know of a restart from before it connected. An output with one topic always allows for that.
+// Nor does a host know of a restart from before it connected. An output with one topic asks the broker.
 // Any other waits only after a known outage, since a topic that nobody reads would hold up the rest.
 
 const (
@@ -83,6 +85,17 @@ func (c *contact) age() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return time.Since(cmp.Or(c.since, time.Now()))
+}
+
+// mayBeEarly reports whether an output with one topic should wait for a subscriber, since its broker may have just started.
+// It does so only at Mosquitto. Another broker's own rules may consume a message that it calls unheard, and would get it again.
+func (p *publisher) mayBeEarly(ctx context.Context, site component.Site, client *mqttclient.Client) bool {
+	vigil := vigilOf(p.account(site))
+	if !p.oneTopic || !p.awaitsSubscribers() || !vigil.mosquitto.Load() || min(p.contact(site).age(), vigil.age()) >= devicesReturn {
+		return false
+	}
+	uptime, _ := parseUptime(client.Peek(ctx, uptimeTopic)) // One that is hidden rules nothing out.
+	return uptime < devicesReturn
 }
 
 // judge returns the outcome of an unretained publication that the broker has taken. It is unheard if the broker said that nobody subscribes.

@@ -3,7 +3,6 @@ package mqtt
 import (
 	"context"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
@@ -39,34 +38,16 @@ func (s *subscriber) numbersDrops(ctx context.Context, site component.Site) (boo
 	if s.qos == 0 || matches(s.filters, versionTopic) {
 		return false, nil
 	}
-	var version versionReader
-	options := guest()
-	options.Receive = version.receive
-	client, err := s.connect(ctx, site, options)
+	client, err := s.connect(ctx, site, guest())
 	if err != nil {
 		return false, err
 	}
 	defer client.Close()
-	return version.isMosquitto(ctx, client), nil
+	return isMosquitto(ctx, client), nil
 }
 
-// versionReader recognises Mosquitto, on a connection whose messages it receives.
-type versionReader struct{ mosquitto atomic.Bool }
-
-func (v *versionReader) receive(m *mqttclient.Message, _ func()) {
-	v.mosquitto.Store(strings.HasPrefix(string(m.Payload), "mosquitto "))
-}
-
-func (v *versionReader) isMosquitto(ctx context.Context, client *mqttclient.Client) bool {
-	askVersion(ctx, client, 0)
-	return v.mosquitto.Load()
-}
-
-// askVersion returns after the broker has sent or queued its version, unless it refuses.
-func askVersion(ctx context.Context, client *mqttclient.Client, qos byte) {
-	if client.Subscribe(ctx, mqttclient.Subscription{QoS: qos}, versionTopic) == nil {
-		_ = client.Unsubscribe(ctx, versionTopic) // a lost connection shows at its next use
-	}
+func isMosquitto(ctx context.Context, client *mqttclient.Client) bool {
+	return strings.HasPrefix(client.Peek(ctx, versionTopic), "mosquitto ")
 }
 
 // gauge notices bursts, behind which a broker drops messages that have no numbers.

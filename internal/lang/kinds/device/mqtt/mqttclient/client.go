@@ -82,6 +82,8 @@ type Client struct {
 	pending atomic.Uint32
 	// onPong, if set, is called before anything that follows the awaited answer is read.
 	onPong atomic.Pointer[func()]
+	// peeked is set while Peek awaits a message, and then has its payload.
+	peeked atomic.Pointer[string]
 
 	// asking is held for the whole of a request, and guards lastID.
 	asking  sync.Mutex
@@ -265,6 +267,10 @@ func (c *Client) listen() error {
 		}
 		switch p := packet.Content.(type) {
 		case *packets.Publish:
+			if awaited := c.peeked.Load(); awaited != nil {
+				c.peeked.CompareAndSwap(awaited, new(string(p.Payload)))
+				continue
+			}
 			if c.options.Receive == nil || p.QoS > 1 {
 				return errors.New("the broker sent a message that was not asked for")
 			}

@@ -172,6 +172,16 @@ func (c *Client) Unsubscribe(ctx context.Context, filters ...string) error {
 	return err
 }
 
+// Peek returns a topic's retained message, if the broker sends it before its next answer, or else "".
+// It is for a client that has no subscriptions.
+func (c *Client) Peek(ctx context.Context, topic string) string {
+	c.peeked.Store(new(""))
+	if c.Subscribe(ctx, Subscription{}, topic) == nil {
+		_ = c.Unsubscribe(ctx, topic) // a lost connection shows at its next use
+	}
+	return *c.peeked.Swap(nil)
+}
+
 // Requests are numbered up to lastRequestID. A nudge has the number of the request that it follows, plus that.
 const lastRequestID = math.MaxInt16
 
