@@ -44,4 +44,4 @@ A session whose broker has gained MQTT 5 has the same gap once.
 
 In return the input has no subscription identifiers, runs of copies, spared numbers or stand-ins, and subscribes with one request.
 
-**Tests.** Those in `overlap_test.go`.
+**Tests.** Those in `overlap_test.go`, and `TestAnEditBetweenOverlappingTopicsAsksAndKeepsWhatTheBrokerHasQueued` on a real host.

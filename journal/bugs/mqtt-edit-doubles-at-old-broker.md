@@ -6,6 +6,6 @@
 
 **Cause.** The new filter was added before the old one went, so that nothing was missed. A broker may send a copy for each, and MQTT 3.1.1 does not say for which filter a message came.
 
-**Fix.** The old filter goes first, and the gap is listed as a possible loss. [No subscriptions overlap](../mqtt-no-overlaps.md) has the options.
+**Fix.** The deploy asks, the old filter goes first, and the gap is listed as a possible loss. [No subscriptions overlap](../mqtt-no-overlaps.md) has the options.
 
 **Test.** `TestAnEditBetweenOverlappingTopicsDoublesNothingAtAnOldBroker`, which was marked to fail.

@@ -35,7 +35,7 @@ type Edit struct {
 	Leftovers []Leftover `json:"leftovers,omitempty" since:"6"`
 }
 
-// Leftover is something that a deploy would leave outside the Body, where no component could clear it away.
+// Leftover is something that a deploy would leave outside the Body, where no component could clear it away or fetch it.
 type Leftover struct {
 	// Component has its name in the old program.
 	Component string `json:"component"`

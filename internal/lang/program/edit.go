@@ -83,6 +83,7 @@ func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back b
 			state := e.withLegacy(e.state())
 			state.Holding, state.Hears = e.holding(), e.hears()
 			state.Reworded, state.PlainReworded = e.reworded()
+			edit.Leftovers = append(edit.Leftovers, e.gaps()...)
 			renamed := next.Language >= pairsHandedSince && after.Variables() != nil && !slices.Equal(variableNames(e.before), variableNames(after))
 			if renamed || !slices.EqualFunc(e.before.Variables(), after.Variables(), func(a, b shape.Link) bool { return a.Component == was[b.Component] }) {
 				state.Starts = e.built().startsInJSON()
@@ -105,11 +106,11 @@ func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back b
 	}
 	if next.Language >= withdrawnSince {
 		o.attempt(func() {
-			edit.Leftovers = from.leftovers(next.Components, was, func(c int) entity {
+			edit.Leftovers = append(edit.Leftovers, from.leftovers(next.Components, was, func(c int) entity {
 				fresh := declared()[next.Components[c].Name].again()
 				o.build(fresh)
 				return entityOf(&fresh.instance)
-			})
+			})...)
 		})
 	}
 	return edit, o.mistakes.tidy()
@@ -251,6 +252,25 @@ func (e editor) hears() bool {
 	}
 	edited, tells := e.built().instance.Source.(hearer)
 	return tells && edited.HearsAllOf(e.running.Source)
+}
+
+// gapsSince is the first language whose Bodies all know shape.Edit.Leftovers.
+const gapsSince = 6
+
+// gaps has what an edited source says that it would miss while it changes over.
+func (e editor) gaps() []shape.Leftover {
+	type changer interface {
+		GapAfter(before component.Source) (risk, remedy string)
+	}
+	if _, tells := e.running.Source.(changer); !tells || e.language < gapsSince || e.before.Config == e.after.Config {
+		return nil
+	}
+	if edited, tells := e.built().instance.Source.(changer); tells {
+		if risk, remedy := edited.GapAfter(e.running.Source); risk != "" {
+			return []shape.Leftover{{Component: e.before.Name, Risk: risk, Remedy: remedy}}
+		}
+	}
+	return nil
 }
 
 // reworded gives the fields of shape.StateEdit by that name.

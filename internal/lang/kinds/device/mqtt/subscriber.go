@@ -80,6 +80,20 @@ func (s *subscriber) checkFilters(b component.Builder) {
 	}
 }
 
+// GapAfter describes what an edit between overlapping topics would miss.
+func (s *subscriber) GapAfter(before component.Source) (risk, remedy string) {
+	old, is := before.(*subscriber)
+	if !is {
+		return "", ""
+	}
+	replaced := replacedBy(s.filters, old.filters)
+	if len(replaced) == 0 {
+		return "", ""
+	}
+	return fmt.Sprintf("any message that its broker takes in the moment when a topic that overlaps %.200q replaces it", replaced[0]),
+		"deploy while such topics are quiet"
+}
+
 // HearsAllOf reports whether an edit has left the input its broker and its topics.
 func (s *subscriber) HearsAllOf(before component.Source) bool {
 	old, is := before.(*subscriber)
