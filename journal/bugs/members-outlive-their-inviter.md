@@ -56,7 +56,20 @@ The cost is that what only the owner's unconfirmed devices can run waits for the
 In the first, they are a majority that is promised to go on with every saved value, so they must have held the data, and must now take the owner's commands. In the second they must have neither. The same holds when no confirmed member asked.
 Only a secret that the owner keeps outside every member could tell the runs apart, and then its loss would lock the owner out. So `health` fails and the owner is asked.
 
-**Still open.** That argument does not cover an unconfirmed member that the majority can do without. It goes on getting the Body's data, as a standby or a spare holder. No fix has been built for that, since taking its copy would leave an honest Body less able to survive a loss until the `keep`. `TestAnUnconfirmedStandbyGetsNoNewValues` is marked to fail.
+**It went on getting the data.** That argument does not cover an unconfirmed member that the holders can do without. As a standby or a spare holder, it got every later value.
+A suspended member now has a replica only while it is a holder that no confirmed member can replace, or is needed in place of a holder that is being removed (`View.Barred`). Five holders become three for that, and a Body never grows by such a member.
+A lone holder gives way only to a member with `storage`, since the only copy must not move to a phone.
+
+At first the marked test still failed. A lone holder reads its whole copy before its last standby goes, and `remove` returned meanwhile. The removal now ends only after that.
+
+| Option | Why it lost |
+|---|---|
+| Let it stand in for a holder that has died | The majority does not need it, and a thief who can switch a board off would get the data. |
+| Never let it take a removed holder's place | After a founder's theft, all but one member are unconfirmed. The stolen device would stay a holder, or the Body would shrink to one disk. |
+| Stop sending, and leave it its copy | The leader would keep its log for it, and it is a thief's copy or a stale one either way. |
+
+The cost is that an honest Body has no standby until the `keep`, and that a confirmed laptop may hold in place of an unconfirmed server. A kept member is filled again.
+`TestAnUnconfirmedStandbyGetsNoNewValues` was marked to fail. `TestAnUnconfirmedHolderGivesWayToAConfirmedMember` and `TestABarredMemberHasTheLogOnlyIfTheHoldersNeedIt` have the other cases.
 
 **One sleeping member ended the suspension.** A review of the journal (by a model) noted that the argument does not cover a Body in which another confirmed member is running. The owner then has a way in, yet the suspension ended as soon as the member that asked was away.
 It now holds while any confirmed member is in the plan. What undid the first attempt is met in another way: a `keep` that is made while nobody is confirmed ends all suspensions, so a member that keeps itself shuts nobody out.

@@ -109,7 +109,7 @@ func (m *Member) retireAs(standing replica.Standing, reason string) {
 // handBack frees the disk of a member that no longer holds, and is not about to again.
 func (m *Member) handBack() {
 	r, self := m.local.Replica, m.View().Member(m.local.Self.Member)
-	if r == nil || m.local.Halting || m.local.Forked || m.leader != nil || self != nil && (self.ReplicaID != 0 || self.Stores()) {
+	if r == nil || m.local.Halting || m.local.Forked || m.leader != nil || self != nil && (self.ReplicaID != 0 || m.View().KeepsCopy(self)) {
 		return
 	}
 	if self == nil && m.config.SetsAside && r.LeftBehind(m.View()) {

@@ -105,7 +105,7 @@ func (m *Member) Status() Status {
 	}
 	s.Majority, s.Troubles = s.Reason == "", m.troubles()
 	// What is left of a replica that was handed back is of no concern, whatever has happened to it.
-	if r, self := m.local.Replica, v.Member(s.Self.Member); r != nil && (self == nil || self.Stores() || !v.Retired(r.ReplicaID())) {
+	if r, self := m.local.Replica, v.Member(s.Self.Member); r != nil && (self == nil || v.KeepsCopy(self) || !v.Retired(r.ReplicaID())) {
 		s.Copied, s.CopyTotal = r.Copying()
 		s.LacksBytes = m.custody.Lacking()
 		s.Disk, s.Vouchable = m.diskTrouble(), r.Touched()

@@ -77,7 +77,7 @@ func (r review) storers() (count int) {
 		if member.ReplicaID == 0 {
 			since, away = r.unseen[member.ID]
 		}
-		if member.Stores() && !r.View.Sleeps(member) && r.Wants(member) && (!away || r.View.Holders.Votes(member.ReplicaID) || !r.outlasted(since, timing.SwapAfter)) {
+		if r.View.KeepsCopy(member) && !r.View.Sleeps(member) && r.Wants(member) && (!away || r.View.Holders.Votes(member.ReplicaID) || !r.outlasted(since, timing.SwapAfter)) {
 			count++
 		}
 	}

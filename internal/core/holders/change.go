@@ -27,7 +27,15 @@ func (s *Steward) Next(f *Facts) (change *record.Reconfiguration, settled bool) 
 	if change == nil {
 		change = r.dropLearner()
 	}
-	return change, change == nil && !r.awaitsArrival()
+	return change, change == nil && !r.awaitsArrival() && !r.feedsBarred()
+}
+
+// feedsBarred reports whether a barred member still gets the log for nothing. The removal that barred it is not over until that ends.
+func (r review) feedsBarred() bool {
+	return slices.ContainsFunc(r.View.Holders.Learners, func(id uint64) bool {
+		member := r.View.MemberByReplica(id)
+		return member != nil && r.View.Barred(member) && !r.Wants(member)
+	})
 }
 
 // enrolNewcomer gives a new replica id to a member that has a disk but no sound replica.

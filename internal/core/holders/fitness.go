@@ -66,7 +66,7 @@ func (r review) rateAll() {
 		if rating, counts := r.rate(p.ID, member, s); counts {
 			r.rated = append(r.rated, Replica{
 				ID: p.ID, Fitness: rating, Lags: s != nil && !s.fit,
-				DialOnly: member != nil && len(member.Addrs) == 0, StandIn: member != nil && member.MayHold() && !member.Stores(),
+				DialOnly: member != nil && len(member.Addrs) == 0, StandIn: member != nil && member.MayHold() && !r.View.KeepsCopy(member),
 				Sleeper: r.View.Sleeps(member), Remote: member != nil && member.Remote,
 			})
 		}

@@ -33,7 +33,7 @@ func (r review) blobsHandedOver(holders view.Holders) bool {
 func (r review) deletesCopy(change view.Holders) bool {
 	return slices.ContainsFunc(change.Outgoing, func(replicaID uint64) bool {
 		member := r.View.MemberByReplica(replicaID)
-		if member == nil || member.Stores() || slices.Contains(change.Voters, replicaID) {
+		if member == nil || r.View.KeepsCopy(member) || slices.Contains(change.Voters, replicaID) {
 			return false
 		}
 		since, away := r.absent[replicaID]

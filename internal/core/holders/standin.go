@@ -14,7 +14,10 @@ const ampleBytes = 256 << 20
 
 // Wants reports whether a member, which may be nil, should have a replica.
 func (s *Steward) Wants(member *view.Member) bool {
-	return member != nil && (member.Stores() && !s.tooSmall.Has(uint64(member.ID)) || slices.Contains(s.standIns, member.ID))
+	if member == nil {
+		return false
+	}
+	return slices.Contains(s.standIns, member.ID) || member.Stores() && !s.tooSmall.Has(uint64(member.ID)) && !slices.Contains(s.barred, member.ID)
 }
 
 // TooSmall lists the members that would be given a replica, if their hosts had room for the Body.
@@ -25,6 +28,8 @@ func (r review) chooseStandIns() {
 	v, now := r.View, r.Now
 	holders := v.Roster().Holders
 	sleepersHold := len(v.Holders.Voters) > 1 && v.Holders.Majority(func(id uint64) bool { return v.Sleeps(v.MemberByReplica(id)) })
+	needsHeir := slices.ContainsFunc(v.Members, func(m view.Member) bool { return m.Retiring && v.Holders.Votes(m.ReplicaID) })
+	r.barred = r.barred[:0]
 	var able []Member
 	var small []*view.Member
 	for i := range v.Members {
@@ -38,7 +43,11 @@ func (r review) chooseStandIns() {
 		since, away := r.absent[member.ReplicaID]
 		kept := member.ReplicaID != 0 && (!away || !r.outlasted(since, patience))
 		here := host != nil && host.hasDisk() && !host.Hello.Condition.Leaving
-		if !member.MayHold() || r.full(member) || !kept && !here {
+		barred := v.Barred(member)
+		if barred {
+			r.barred = append(r.barred, member.ID)
+		}
+		if !member.MayHold() || r.full(member) || !kept && !here || barred && !votes && !needsHeir {
 			continue
 		}
 		// With a replica it would get no copy, and yet hold the Body to its bound.
@@ -48,7 +57,7 @@ func (r review) chooseStandIns() {
 		}
 		candidate := Member{
 			ID: member.ID, Stores: member.Stores(), DialOnly: len(member.Addrs) == 0, HasReplica: member.ReplicaID != 0, Votes: votes, Away: !here,
-			Sleeper: v.Sleeps(member), Remote: member.Remote, Tight: member.ReplicaID == 0 && here && !host.allows(min(r.Limit, 2*r.Stored+ampleBytes)),
+			Barred: barred, Sleeper: v.Sleeps(member), Remote: member.Remote, Tight: member.ReplicaID == 0 && here && !host.allows(min(r.Limit, 2*r.Stored+ampleBytes)),
 		}
 		if here {
 			candidate.Settled, candidate.Flaps = r.passed(host.SettledAt), host.Flaps

@@ -4,8 +4,9 @@
 // clock, stream or replica, and appends nothing. It keeps these invariants:
 //
 //   - The voters are one, three or five, and two members that are alike never trade places.
-//   - No change lowers the losses that the Body survives, unless the owner or a host has asked for it, or a sleeper gives way.
+//   - No change lowers the losses that the Body survives, unless the owner or a host has asked for it, or a sleeper or a barred member gives way.
 //   - A member that stays on goes before a sleeper, and sleepers never make five holders.
+//   - A barred member has a replica only as a holder that no other could replace, or to take a retiring holder's place.
 //   - A joint state cannot be taken back, so one begins only if both the old and the new voters can save at once.
 //     It ends only when a majority of the new voters has the blobs.
 //   - Whatever waits for time to pass lowers Steward.Due, so a Body at rest needs no timer.
@@ -31,8 +32,8 @@ type Steward struct {
 	rated []Replica
 	// missed says since when each member that is not a sleeper has been out of touch.
 	missed map[view.MemberID]time.Duration
-	// standIns are the members without storage that should have replicas.
-	standIns []view.MemberID
+	// standIns are the members that should have replicas, though they offer no storage or are barred.
+	standIns, barred []view.MemberID
 	tooSmall msg.IDSet
 	// eligible counts the members that are worth waiting for, rather than make do with one holder.
 	eligible int

@@ -22,11 +22,13 @@ type Member struct {
 	Sleeper bool
 	// Remote marks a remote holder. It goes only before sleepers, and never holds alone.
 	Remote bool
+	// Barred marks one that may be a thief's. It comes last, but keeps a sole seat from members without storage.
+	Barred bool
 	// Tight marks one without a replica, whose host would leave the Body little room.
 	Tight bool
 }
 
-// StandIns picks the members without storage that should have replicas, so that there are three
+// StandIns picks the members that should have replicas though they are barred or without storage, so that there are three
 // holders, or one if three are out of reach. voters and eligible count the holders, and the members
 // that could be asked whatever their state.
 //
@@ -41,8 +43,11 @@ func StandIns(members []Member, voters, eligible int) (chosen []view.MemberID) {
 	}
 	members = slices.SortedFunc(slices.Values(members), func(a, b Member) int {
 		return cmp.Or(
+			first(a.Votes || !a.Barred, b.Votes || !b.Barred),
 			first(a.Votes || a.Settled, b.Votes || b.Settled),
+			first(!a.Barred && (size > 1 || a.Stores), !b.Barred && (size > 1 || b.Stores)),
 			first(a.Stores && (!a.Sleeper || size == 1), b.Stores && (!b.Sleeper || size == 1)),
+			first(!a.Barred, !b.Barred),
 			first(!a.Tight, !b.Tight),
 			first(!a.Sleeper, !b.Sleeper),
 			first(!a.Remote, !b.Remote),
@@ -58,7 +63,7 @@ func StandIns(members []Member, voters, eligible int) (chosen []view.MemberID) {
 	// While one of those is away, a holder that is here keeps its replica. It would take minutes to be asked again.
 	short := size > 1 && slices.ContainsFunc(members[:min(size, len(members))], func(m Member) bool { return m.Away })
 	for i, m := range members {
-		if !m.Stores && (i < size || short && m.Votes && !m.Away) {
+		if (!m.Stores || m.Barred) && (i < size || short && m.Votes && !m.Away) {
 			chosen = append(chosen, m.ID)
 		}
 	}

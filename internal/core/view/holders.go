@@ -68,6 +68,12 @@ func (m *Member) MayHold() bool { return !m.Retiring && !m.Declines }
 // Stores reports whether a member keeps the log at all times. Others only stand in, to reach three holders.
 func (m *Member) Stores() bool { return m.MayHold() && !m.Remote && m.OffersStorage() }
 
+// Barred reports whether a member is suspended as a thief's might be, and so gets the log only if the holders cannot do without it.
+func (v *View) Barred(m *Member) bool { return m.Decider != 0 && v.Suspended(Issuer{Member: m.ID}) }
+
+// KeepsCopy reports whether a member Stores, and is not Barred.
+func (v *View) KeepsCopy(m *Member) bool { return m.Stores() && !v.Barred(m) }
+
 // OffersStorage reports whether both the Body's record and the host's operator say so.
 func (m *Member) OffersStorage() bool { return !m.Withholds && slices.Contains(m.Offers, Storage) }
 
@@ -108,7 +114,7 @@ const FirstReplicaID = 1
 // Storers counts the members that are meant to keep the log, and stay on.
 func (v *View) Storers() (count int) {
 	for i := range v.Members {
-		if v.Members[i].Stores() && !v.Sleeps(&v.Members[i]) {
+		if v.KeepsCopy(&v.Members[i]) && !v.Sleeps(&v.Members[i]) {
 			count++
 		}
 	}

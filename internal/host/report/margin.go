@@ -121,12 +121,14 @@ func someOf(names []string, n int) string {
 
 // moreHolders says why a Body whose holders are all well has fewer than three.
 func moreHolders(s body.Status) string {
-	var declining, away, small, ailing []string
+	var declining, away, small, ailing, barred []string
 	for _, m := range s.View.Members {
 		switch {
 		case m.Retiring:
 		case m.Declines:
 			declining = append(declining, m.Name)
+		case s.View.Barred(&m):
+			barred = append(barred, m.Name)
 		case !slices.Contains(s.Up, m.ID):
 			away = append(away, m.Name)
 		case s.Disks[m.ID] == msg.DiskTooSmall:
@@ -137,11 +139,13 @@ func moreHolders(s body.Status) string {
 	}
 	missing := 3 - s.View.Eligible()
 	add := "add " + english.Plural(missing, "more member", "")
-	switch short := missing + len(away) + len(small) + len(ailing); {
+	switch short := missing + len(away) + len(small) + len(ailing) + len(barred); {
 	case missing > 0 && len(declining) >= missing:
 		return fmt.Sprintf("%s declined to hold; %s, or run %s with --hold, and offer storage there if it has other Bodies", english.WordSeries(declining, "and"), add, someOf(declining, missing))
 	case missing > 0:
 		return add
+	case short > 0 && len(barred) > 0:
+		return "keep or remove " + english.WordSeries(barred, "and")
 	case short > 0 && len(away) > 0:
 		return "bring back " + someOf(away, short)
 	case short > 0 && len(small) > 0:
@@ -165,21 +169,21 @@ func settled(s body.Status, idleAside bool) bool {
 		planned := slices.ContainsFunc(v.Plan.Hosts, func(h view.Host) bool {
 			return h.Member == m.ID && (m.ID != s.Self.Member || h == s.Self)
 		})
-		sound := up && m.MayHold() && s.Disks[m.ID] == ""
+		sound, stores := up && m.MayHold() && s.Disks[m.ID] == "" && (votes || !v.Barred(&m)), v.KeepsCopy(&m)
 		aside := m.Remote || idleAside && !slices.ContainsFunc(v.Plan.Hosts, func(h view.Host) bool { return h.Member == m.ID && v.Plan.Employs(h) })
-		if up != planned && !aside || m.Retiring || sound && m.Stores() && m.ReplicaID == 0 || votes && slices.Contains(s.Unfit, m.ID) || m.ReplicaID != 0 && !votes && !m.Stores() {
+		if up != planned && !aside || m.Retiring || sound && stores && m.ReplicaID == 0 || votes && slices.Contains(s.Unfit, m.ID) || m.ReplicaID != 0 && !votes && !stores {
 			return false
 		}
 		if sound {
 			able++
 		}
 		switch sleeps := v.Sleeps(&m); {
-		case sound && m.Stores() && !sleeps:
+		case sound && stores && !sleeps:
 			storers++
-		case votes && (!m.Stores() || sleeps):
+		case votes && (!stores || sleeps):
 			standIns++
 		}
-		if sound && !v.Sleeps(&m) {
+		if sound && !v.Sleeps(&m) && !v.Barred(&m) {
 			wakeful++
 		} else if votes && v.Sleeps(&m) {
 			sleepers++

@@ -119,7 +119,7 @@ func (w *world) join(offers []string, then func()) *machine {
 func (w *world) admit(m *machine, then func()) {
 	secret := ident.Sum(m.key[:])
 	w.chores++
-	w.command(record.Command{Invite: &view.Invite{Secret: secret, Expires: math.MaxInt64, Remote: m.remote}}, func(record.Result) {
+	w.command(record.Command{Invite: &view.Invite{Secret: secret, Expires: math.MaxInt64, Remote: m.remote, Issuer: w.inviter}}, func(record.Result) {
 		w.command(record.Command{Join: &record.Join{Secret: secret, Member: m.member()}}, func(record.Result) {
 			w.insist(func(p *process, done func() bool) {
 				if view := p.member.View(); view.MemberByKey(m.key) != nil && done() {

@@ -234,6 +234,8 @@ func replicatesAsDue(v *view.View, member *view.Member) bool {
 		return false
 	case member.Remote && member.ReplicaID != 0:
 		return votes && len(wakeful) <= len(v.Holders.Voters)
+	case v.Barred(member):
+		return member.ReplicaID == 0 || votes && storers < len(v.Holders.Voters)
 	case member.Stores():
 		return member.ReplicaID != 0 && (votes || sleeps || storers > len(v.Holders.Voters))
 	}

@@ -109,6 +109,8 @@ type world struct {
 	lax bool
 	// outsidePromises is set by the stories that fork a Body, and which then do their own checking.
 	outsidePromises bool
+	// inviter issues every invite.
+	inviter view.Issuer
 	// scarce is set if a member declines to hold, so that too few may be left for three holders.
 	scarce bool
 	// chores counts the joins, retirements and deploys that are under way.

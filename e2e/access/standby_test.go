@@ -5,18 +5,19 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // See journal/bugs/members-outlive-their-inviter.md.
 func TestAnUnconfirmedStandbyGetsNoNewValues(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "has a later value") {
-		return
-	}
+	testkit.Long(t)
+	t.Parallel()
 	pi := NewDevice(t, "pi").Found("storage")
 	laptop := NewDevice(t, "laptop").Join(pi, "", "--hold=false")
 	laptop.AwaitUp("pi")
@@ -45,4 +46,29 @@ func TestAnUnconfirmedStandbyGetsNoNewValues(t *testing.T) {
 			t.Fatal("the unconfirmed standby has a later value")
 		}
 	}
+	pi.Do("keep", "stranger")
+	Eventually(t, "the kept standby follows the log again", func() bool {
+		pi.Send("in", `"after the keep"`)
+		return keeps("after the keep")
+	})
+}
+
+func TestAnUnconfirmedHolderGivesWayToAConfirmedMember(t *testing.T) {
+	t.Parallel()
+	pi := NewDevice(t, "pi").Found("storage")
+	board := NewDevice(t, "board").Join(pi, "storage")
+	laptop := NewDevice(t, "laptop").Join(pi, "", "--hold=false")
+	laptop.AwaitUp("pi")
+	stranger := NewDevice(t, "stranger").Join(laptop, "storage")
+	pi.HeldBy("pi", "board", "stranger")
+	laptop.Kill()
+	pi.Do("remove", "laptop")
+	pi.HeldBy("pi", "board", "stranger") // Nobody can take its place.
+
+	NewDevice(t, "spare").Join(board, "storage")
+	pi.Await("the stranger without a copy", func(s bodyline.Status) bool {
+		return Whole(s) && !slices.Contains(s.Holders, "stranger") && len(s.Standbys) == 0
+	})
+	pi.Do("keep", "stranger")
+	stranger.Await("its copy", func(s bodyline.Status) bool { return s.Settled && slices.Contains(s.Standbys, "stranger") })
 }
