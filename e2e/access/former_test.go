@@ -1,15 +1,11 @@
 package access
 
 import (
-	"crypto/tls"
-	"encoding/binary"
 	"testing"
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/host/relay"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 func TestAnUnconfirmedMemberHasNoRightsUntilItIsKept(t *testing.T) {
@@ -37,30 +33,6 @@ func TestAnUnconfirmedMemberHasNoRightsUntilItIsKept(t *testing.T) {
 	stranger.Await("the answer", func(s bodyline.Status) bool { return len(s.Troubles) == 0 })
 	stranger.Send("in", "2")
 	Values(t, stranger.Dir, "out", "2")
-}
-
-func TestARemovedMemberLosesItsHomesRelay(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "the relay still serves the removed member") {
-		return
-	}
-	operator, hub := NewDevice(t, "relay"), NewDevice(t, "hub").Found("storage")
-	at := RelayOn(operator)
-	operator.Do("relay", "admit", Fetch[bodyline.Relays](t, "set", "relay", at.Relay, "--dir", hub.Dir).Relays[0].Home)
-	phone := NewDevice(t, "phone")
-	phone.Enrol(hub.Invite(), "")
-	identity, err := client.Inspect(phone.Dir)
-	Must(t, err)
-	hub.Do("remove", "phone", "--shrink")
-	hub.AwaitRelays()
-
-	last := identity.Views[0]
-	line, err := tls.Dial("tcp", at.Listen, &tls.Config{Certificates: []tls.Certificate{identity.Certificate}, NextProtos: []string{relay.Protocol}, InsecureSkipVerify: true})
-	Must(t, err)
-	defer line.Close()
-	Must(t, binary.Write(line, binary.BigEndian, relay.Hello{Body: last.Body, Pass: relay.Pass(last.Settings.RelaySecret, relay.Of(last)[0])}))
-	if signal, err := relay.ReadSignal(line); err == nil && signal.Kind == relay.Welcome {
-		t.Error("the relay still serves the removed member")
-	}
 }
 
 func TestAStolenHubLosesItsRightsWhileNoOtherMemberListens(t *testing.T) {

@@ -136,6 +136,9 @@ func (a *app) relayHomes() []*cobra.Command {
 			}
 			return a.print(map[string]any{"homes": homes}, func(p *page) {
 				for _, home := range homes {
+					if home.First != "" {
+						home.Note += "\tadmitted as " + home.First
+					}
 					p.line("%s\t%s", home.Home, home.Note)
 				}
 			})
@@ -184,6 +187,9 @@ func (a *app) setRelay(ctx context.Context, c *client.Client, value []string) (e
 			} else {
 				p.line("  state\tnot connected: %s; %s", r.Problem, r.Advice)
 			}
+		}
+		if found.Exposed {
+			p.line("A removed member still has a pass for this home. That ends once each relay has agreed to a new one, which a relay of an earlier release never does, and each holder has been in touch.")
 		}
 	})
 }

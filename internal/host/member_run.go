@@ -52,6 +52,8 @@ type MemberRun struct {
 	peers    map[ident.Key][]string
 	// followed has the relays that the endpoint was last given.
 	followed view.Settings
+	// renewing is set while it tries to replace the secret for those.
+	renewing bool
 	offers   []string
 	declines bool
 	outside  bool

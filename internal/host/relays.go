@@ -1,9 +1,15 @@
 package host
 
 import (
+	"context"
+	"crypto/rand"
 	"net/netip"
 	"slices"
+	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/relay"
 )
@@ -20,6 +26,50 @@ func (l *MemberRun) followRelays(v *view.View) {
 		l.followed = settings
 		l.endpoint.SetRelays(relay.Of(&view.View{Settings: settings}), settings.RelaySecret)
 	}
+	if settings.RelayPass == view.PassSound && !mayBeDrill(v) {
+		l.endpoint.DisownPasses()
+	}
+	if !l.renewing && settings.RelayPass == view.PassExposed {
+		var heir ident.Hash
+		rand.Read(heir[:])
+		l.renewPass(settings.RelaySecret, heir)
+	}
+}
+
+// mayBeDrill reports whether a Body was recovered and not yet released. It must then leave the true home its admission.
+func mayBeDrill(v *view.View) bool { return v.Held || v.Recovery != nil }
+
+// renewalPatience is how long the relays have to agree to a new pass, and renewalPause the time until they are asked again.
+const renewalPatience, renewalPause = 2 * time.Second, time.Second
+
+// renewPass replaces a secret for the relays that a removed member has. Every member tries, and the first record counts.
+func (l *MemberRun) renewPass(exposed, heir ident.Hash) {
+	v, env := l.member.View(), (*env)(l)
+	l.renewing = false
+	if v.Settings.RelaySecret != exposed {
+		l.followRelays(v) // Another removal may have followed.
+		return
+	}
+	removing := slices.ContainsFunc(v.Members, func(m view.Member) bool { return m.Retiring })
+	if v.Settings.RelayPass != view.PassExposed || removing || mayBeDrill(v) || v.MemberByKey(l.body.host.Key()) == nil {
+		return
+	}
+	l.renewing = true
+	again := func() { env.After(renewalPause, func() { l.renewPass(exposed, heir) }) }
+	agreed := false
+	env.Go(func() {
+		ctx, cancel := context.WithTimeout(l.body.ctx, renewalPatience)
+		defer cancel()
+		agreed = !slices.ContainsFunc(relay.Of(v), func(r relay.Relay) bool { return l.body.host.transport.NameHeir(ctx, v.Body, r, exposed, heir) != nil })
+	}, func() {
+		if !agreed {
+			again()
+			return
+		}
+		next := v.Settings
+		next.RelaySecret = heir
+		l.member.Submit(record.Command{Settings: &next, Renews: v.Height}, func(record.Result, *body.Error) { again() })
+	})
 }
 
 // reviewReach follows a change in which members this one has sessions with.

@@ -1,4 +1,4 @@
-# A removed member keeps its home's admission to the relay
+# A removed member kept its home's admission to the relay
 
 **Found by** a review of this journal (by a model).
 
@@ -45,4 +45,24 @@ So a thief who is first can take the admission. The owner's `health` then fails,
 Those had the new pass in their logs, but did not know that it was saved, so they showed the old one and were refused. A running majority then never met again.
 That is worse than a share that a removed member can use up, and the fix also made every earlier backup need the relay's operator. A whole fix must keep the old pass until a majority has used the new one.
 
-**Still open.** The owner [renews the admission by hand](../../docs/relay.md#for-an-owner). `TestARemovedMemberLosesItsHomesRelay` is marked to fail.
+## The fix
+
+It is the second fix again, from version 6, with one more step. The first line with the new pass still renames the admission, but the relay goes on serving the old pass, in a share of its own.
+
+5. Once the new secret is saved, the leader makes one more entry. A holder stores each entry with the commit index that it came with, so one that has this entry uses the new secret even after a restart.
+6. When every holder has it, the leader records that.
+7. A host that knows this record *disowns* the earlier passes, each time that its line opens, and the relay ends them.
+
+The last step states a saved fact, so it may be repeated, lost or sent late by any member, and the relay still knows nothing of members. An old pass can neither name an heir nor disown one.
+A second removal before step 6 begins again at step 1, and the relay serves up to four old passes until then.
+
+| Option | Why it lost, on paper |
+|---|---|
+| The relay counts the holders that have shown the new pass | To have used a pass is not to have stored it, which is how the second fix failed. |
+| Wait only for a majority | Any majority would have one holder that the others can call, but a host that the relay has turned away asks again only after 15 to 30 s. |
+| End the old pass after a grace period | A holder can be off for longer than any. |
+
+**Cost.** As for the second fix. Also, the old pass lasts while a holder is away, until it returns or is replaced, and `set relay` says so.
+
+**Test.** `TestARemovedMemberLosesItsHomesRelay` was marked to fail. `TestTheOldPassLastsUntilEveryHolderHasTheNewOne` plays the fault that undid the second fix, on holders that meet only through the relay.
+It fails if the leader does not wait in step 6, and so does `TestAnOldPassEndsOnlyOnceEachHolderWouldRestartWithTheNewOne` in the simulator.

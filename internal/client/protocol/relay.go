@@ -8,6 +8,8 @@ type RelayChoice struct {
 // Relays is what one host knows of its Body's relays.
 type Relays struct {
 	Relays []RelayStatus `json:"relays"`
+	// Exposed says that the relays still take a pass which a removed member has.
+	Exposed bool `json:"exposed,omitempty"`
 }
 
 // RelayStatus describes one relay.

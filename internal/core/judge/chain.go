@@ -68,9 +68,17 @@ func (b *Metadata) extendChain(term uint64, c *record.Command, rec, program []by
 		b.release(&next)
 	case c.Label != nil:
 		rejection = applyLabels(&next, c.Label)
+	case c.Renews != 0 && c.Renews != b.View.Height:
+		rejection = record.Reject(record.Invalid, "the Body has changed since its relays agreed to the new pass")
 	case c.Settings != nil:
 		next.Settings = *c.Settings
 		copy(next.Settings.RelaySecret[:], program)
+		next.Settings.RelayPass = b.View.Settings.RelayPass
+		if next.Settings.Relays == "" {
+			next.Settings.RelayPass = view.PassSound
+		} else if c.Renews != 0 {
+			next.Settings.RelayPass = next.Settings.RelayPass.Next()
+		}
 	case c.BackupSchedule != nil:
 		applyBackupSchedule(&next, c.BackupSchedule, b.Time)
 	case c.BackupAttempt != nil:

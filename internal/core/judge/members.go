@@ -181,6 +181,9 @@ func applyRetire(v *view.View, retire *record.Retire) *record.Rejection {
 		return rejection
 	}
 	member.Retiring, member.Hasty = true, !retire.KeepThree
+	if retire.Exposes && v.Settings.Relays != "" {
+		v.Settings.RelayPass = view.PassExposed
+	}
 	if retire.Question != nil {
 		questionInvitees(v, member.ID, retire.Question)
 	}

@@ -21,7 +21,8 @@ type reconfigurer struct {
 	reviewedIndex uint64
 	reviewedAt    time.Duration
 	// trailed is set while much log is kept for a replica that is catching up.
-	trailed bool
+	trailed    bool
+	passNotice passNotice
 }
 
 // Unfit lists the replicas that could not stand in for another.
@@ -57,6 +58,9 @@ func (l *Leader) pollReconfig() {
 		l.confirmSwap(change)
 	case len(change.Holders.Outgoing) == 0 || l.mayOpenEpoch():
 		l.reconfigure(change)
+	}
+	if !l.reconfiguring {
+		l.settlePass(f)
 	}
 	if len(f.Starting) > 0 { // nothing else would tell of its end
 		l.steward.Due = min(l.steward.Due, m.Now+startReview)

@@ -22,6 +22,7 @@ func TestEachInheritedSettingIsWithheldOrHarmless(t *testing.T) {
 		"MQTTAnonymous": "a port stays with the Body that it was opened for",
 		"Relays":        "a relay tells hosts apart by their Body's identity",
 		"RelaySecret":   "a relay tells hosts apart by their Body's identity",
+		"RelayPass":     "hosts neither take nor end a pass while their Body is held",
 	}
 	r := newRig(t)
 	r.must(record.Command{Settings: &view.Settings{Address: view.Address{IP: "192.0.2.50/24", Name: "home.local"}}})

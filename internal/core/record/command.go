@@ -50,6 +50,8 @@ type Command struct {
 	Deploy   *Deploy           `json:"deploy,omitempty"`
 	Settle   *Settle           `json:"settle,omitempty"`
 	Dismiss  *Dismiss          `json:"dismiss,omitempty"`
+	// Renews comes with Settings that take the RelayPass to its next stage. It is the Height at which that was due, and they count only there.
+	Renews uint64 `json:"renews,omitempty" since:"6"`
 	// BackupSchedule is the owner's, and begins a round. BackupAttempt is from the member that made it.
 	BackupSchedule *view.BackupSchedule `json:"backup_schedule,omitempty"`
 	BackupAttempt  *view.BackupAttempt  `json:"backup_attempt,omitempty"`
@@ -170,6 +172,8 @@ type Retire struct {
 	KeepThree bool `json:"keep_three,omitempty"`
 	// Strand has the leader accept that the other members may meet only through this one.
 	Strand bool `json:"strand,omitempty" since:"5"`
+	// Exposes says that the member is not trusted with the RelaySecret.
+	Exposes bool `json:"exposes,omitempty" since:"6"`
 	// Ending says what becomes of all that the member issued.
 	Ending *view.Ending `json:"ending,omitempty"`
 	// Question, if set, makes the members that it let in Unconfirmed.

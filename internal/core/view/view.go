@@ -165,6 +165,8 @@ type Settings struct {
 	// Relays lists those through which the members can be reached, and RelaySecret shows them that a host is of this home.
 	Relays      string     `json:"relays,omitempty"`
 	RelaySecret ident.Hash `json:"relay_secret,omitzero"`
+	// RelayPass says how far the home has come in replacing a secret that a removed member has. Only the judge changes it.
+	RelayPass PassStage `json:"relay_pass,omitempty" since:"6"`
 }
 
 // DefaultLimitBytes is the default bound on a Body's state and backlog.

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -49,6 +50,9 @@ type Line struct {
 	conn      net.Conn
 	problem   error
 	unvouched int
+	disowns   bool
+	// heirNoted, if set, is called with each Heir that the relay sends back.
+	heirNoted atomic.Pointer[func(Ticket)]
 }
 
 // Problem says why the line is down, or is nil.
@@ -65,6 +69,9 @@ func (l *Line) note(conn net.Conn, problem error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.conn, l.problem = conn, problem
+	if conn != nil && l.disowns {
+		go disown(conn)
+	}
 }
 
 // Keep holds the line open until ctx ends, and returns when every Serve has.
@@ -118,6 +125,8 @@ func (l *Line) hold(ctx context.Context, rung func(Ticket)) (served bool, _ erro
 			}
 		case signal.Kind == Ring && l.seat():
 			rung(signal.Ticket)
+		case signal.Kind == Heir && l.heirNoted.Load() != nil:
+			(*l.heirNoted.Load())(signal.Ticket)
 		}
 	}
 }

@@ -47,6 +47,10 @@ const (
 	Answer
 	// Vouch says that a caller has shown the host a credential.
 	Vouch
+	// Heir names a pass that may take over the home's admission. The relay sends it back once it has saved that.
+	Heir
+	// Disown says that the home no longer needs the passes that this line's has succeeded.
+	Disown
 )
 
 // Signal is all that is said after the Hello.

@@ -19,7 +19,7 @@ type lines interface{ RelayProblem(relay.Relay) error }
 // Relays describes a Body's relays as the host with this key finds them. A Body chooses their addresses,
 // so only a caller who is trusted with the host's network learns how a dial went.
 func Relays(v *view.View, self ident.Key, host lines, trusted bool) protocol.Relays {
-	report, addrs := protocol.Relays{Relays: []protocol.RelayStatus{}}, relay.Addrs(v, self)
+	report, addrs := protocol.Relays{Relays: []protocol.RelayStatus{}, Exposed: v.Settings.RelayPass != view.PassSound}, relay.Addrs(v, self)
 	for i, r := range relay.Of(v) {
 		status := protocol.RelayStatus{Relay: r.String(), Home: relay.Home(relay.Pass(v.Settings.RelaySecret, r)), Addr: addrs[i]}
 		status.Name, _, _ = net.SplitHostPort(relay.WebHost(status.Addr))

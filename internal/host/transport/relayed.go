@@ -68,6 +68,15 @@ func (e *Endpoint) SetRelays(relays []relay.Relay, secret ident.Hash) {
 	})
 }
 
+// DisownPasses tells the Body's relays that its present passes are the only ones, now and whenever their lines open.
+func (e *Endpoint) DisownPasses() {
+	e.transport.mu.Lock()
+	defer e.transport.mu.Unlock()
+	for _, l := range e.lines {
+		l.Disown()
+	}
+}
+
 func (e *Endpoint) setRelays(relays []relay.Relay, secret ident.Hash) {
 	t := e.transport
 	for _, l := range e.lines {
@@ -92,7 +101,12 @@ func (t *Transport) openLine(key lineKey) *line {
 	check := t.checkFor([]ident.Body{key.hello.Body}, key.relay.Addr)
 	l := &line{close: cancel, Line: &relay.Line{
 		Hello: key.hello, TLS: config,
-		Dial:   func(ctx context.Context) (net.Conn, error) { return dialTCP(ctx, key.relay.Addr, check, false) },
+		Dial: func(ctx context.Context) (net.Conn, error) {
+			if t.superseded(key) {
+				return nil, relay.ErrDialling
+			}
+			return dialTCP(ctx, key.relay.Addr, check, false)
+		},
 		Serve:  func(call *relay.Call) { t.serveCall(ctx, key.hello.Body, call) },
 		Opened: func() { t.lineOpened(key) },
 	}}
@@ -100,6 +114,32 @@ func (t *Transport) openLine(key lineKey) *line {
 		t.tasks.Go(func() { l.Keep(ctx) })
 	}
 	return l
+}
+
+// superseded reports whether a Body has come to use another pass at a relay. A line that lingers must not displace that one's there.
+func (t *Transport) superseded(old lineKey) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if l := t.lines[old]; l != nil && l.user != nil {
+		return false
+	}
+	for key, l := range t.lines {
+		if l.user != nil && key.relay == old.relay && key.hello.Body == old.hello.Body {
+			return true
+		}
+	}
+	return false
+}
+
+// NameHeir returns nil once a Body would lose nothing at a relay by taking heir as its secret.
+func (t *Transport) NameHeir(ctx context.Context, body ident.Body, r relay.Relay, secret, heir ident.Hash) error {
+	t.mu.Lock()
+	l := t.lines[lineKey{r, relay.Hello{Body: body, Pass: relay.Pass(secret, r)}}]
+	t.mu.Unlock()
+	if l == nil {
+		return relay.ErrDialling
+	}
+	return l.NameHeir(ctx, relay.Pass(heir, r))
 }
 
 // sweepLines needs t.mu.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -50,6 +51,8 @@ func write(path string, content []byte) error {
 type Admission struct {
 	Home string `json:"home"`
 	Note string `json:"note,omitempty"`
+	// First is the name under which it was admitted, if it has taken a new pass since.
+	First string `json:"first,omitempty"`
 }
 
 // Admit lets a home use the relay.
@@ -60,12 +63,17 @@ func (f Folder) Admit(a Admission) error {
 	return write(filepath.Join(f.homes(), a.Home), []byte(a.Note))
 }
 
-// Revoke undoes Admit.
+// Revoke undoes Admit. It takes a home's present name or its first, so no home gets away by taking a new pass.
 func (f Folder) Revoke(home string) error {
-	if !relay.IsName(home) || !f.admits(home) {
+	names, err := f.names()
+	names = slices.DeleteFunc(names, func(name string) bool { return name != home && cmp.Or(f.first(name), name) != home })
+	if err == nil && len(names) == 0 {
 		return fmt.Errorf("no admitted home is named %q", home)
 	}
-	return os.Remove(filepath.Join(f.homes(), home))
+	for _, name := range names {
+		err = errors.Join(err, os.Remove(filepath.Join(f.homes(), name)), f.forgetSuccession(name))
+	}
+	return err
 }
 
 // Admissions lists the admitted homes.
@@ -74,7 +82,7 @@ func (f Folder) Admissions() ([]Admission, error) {
 	list := []Admission{}
 	for _, name := range names {
 		note, _ := os.ReadFile(filepath.Join(f.homes(), name)) // It may just have been revoked.
-		list = append(list, Admission{name, string(note)})
+		list = append(list, Admission{name, string(note), f.first(name)})
 	}
 	return list, err
 }

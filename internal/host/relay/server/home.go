@@ -29,6 +29,8 @@ type home struct {
 	vouched            map[*call]bool
 	strangers          []*call
 	rate, strangerRate *rate.Limiter
+	// disownedAt is when the home under its new pass ended this one, if it has.
+	disownedAt time.Time
 }
 
 // newHome needs s.mu.
@@ -90,7 +92,7 @@ func (s *Server) review() {
 		return
 	}
 	for _, h := range served {
-		if _, found := slices.BinarySearch(admitted, h.name); !found {
+		if _, found := slices.BinarySearch(admitted, h.name); !found && !s.admits(h.name) {
 			s.evict(h)
 		}
 	}
@@ -99,6 +101,9 @@ func (s *Server) review() {
 func (s *Server) evict(h *home) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if time.Since(h.disownedAt) < partingGrace {
+		return
+	}
 	for l := range h.lines {
 		s.dropLine(l)
 	}

@@ -47,7 +47,7 @@ func (s *Server) openLine(raw *net.TCPConn, opening []byte) (serve func(), _ err
 	_, _ = raw.SetReadBuffer(lineBufferBytes), raw.SetWriteBuffer(lineBufferBytes)
 	key, _ := transport.KeyOf(new(conn.ConnectionState()))
 	name := relay.Home(hello.Pass)
-	l := &line{conn: conn, label: relay.Label(hello.Body, key), source: sourceOf(raw), guest: !s.config.Folder.admits(name)}
+	l := &line{conn: conn, label: relay.Label(hello.Body, key), source: sourceOf(raw), guest: !s.admits(name)}
 	if l.guest && !s.config.Open {
 		_ = relay.Signal{Kind: relay.Unadmitted}.Write(conn)
 		return nil, unadmitted
@@ -117,7 +117,9 @@ func (s *Server) serveLine(l *line) {
 		case signal.Kind == relay.Vouch && s.vouch(l, signal.Ticket):
 		case !pings.Allow():
 			time.Sleep(10 * time.Millisecond)
-		case signal.Kind == relay.Ping:
+		case signal.Kind == relay.Disown:
+			s.disown(l.home.name)
+		case signal.Kind == relay.Ping, signal.Kind == relay.Heir && s.nameHeir(l, signal.Ticket.Home()):
 			err = signal.Write(l.conn)
 		}
 	}

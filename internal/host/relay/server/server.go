@@ -38,11 +38,12 @@ type Config struct {
 
 // Server is one relay.
 type Server struct {
-	config    Config
-	key       ident.Key
-	tls       *tls.Config
-	strangers *lobby.Lobby
-	counts    counts
+	config     Config
+	key        ident.Key
+	tls        *tls.Config
+	strangers  *lobby.Lobby
+	counts     counts
+	succession *succession
 	// room is how many connections the lines and calls may have.
 	room int
 
@@ -61,10 +62,14 @@ func New(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	succession, err := newSuccession(config.Folder)
+	if err != nil {
+		return nil, err
+	}
 	config.Calls, config.Rate = cmp.Or(config.Calls, DefaultCalls), cmp.Or(config.Rate, DefaultRate)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	return &Server{
-		config: config, key: key, strangers: lobby.New(), room: descriptors.ForRelay(), counts: newCounts(),
+		config: config, key: key, strangers: lobby.New(), room: descriptors.ForRelay(), counts: newCounts(), succession: succession,
 		tls: &tls.Config{
 			MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true, Certificates: []tls.Certificate{certificate},
 			ClientAuth: tls.RequireAnyClientCert, NextProtos: []string{relay.Protocol},
