@@ -34,7 +34,7 @@ type Steward struct {
 	missed map[view.MemberID]time.Duration
 	// standIns are the members that should have replicas, though they offer no storage or are barred.
 	standIns, barred []view.MemberID
-	tooSmall msg.IDSet
+	tooSmall         msg.IDSet
 	// eligible counts the members that are worth waiting for, rather than make do with one holder.
 	eligible int
 	// shrinkAt is when an accepted shrink stops waiting for members that are not there, or 0.
