@@ -179,7 +179,7 @@ func (o *orchard) carryOn(visitsOfCy int) {
 	Values(o.t, a.Dir, "acted", "[1,1]", "[4,4]", "[3,3]", "[5,5]", "[2,2]")
 	o.awaitFailure(a, "stale", "expired")
 	o.editWhatWaits(a)
-	Values(o.t, a.Dir, "redid", `"new-8181"`)
+	o.awaitFailure(a, "redone", `\"old-8181\" is from before an edit`)
 	o.compareHolders()
 }
 

@@ -254,7 +254,7 @@ func (p *planner) visit(c int) {
 		if steers := component.Slot(input) != "" && !component.Presents; p.relays(c) && p.gives[from] && !steers {
 			p.gives[c], p.differs[c] = true, p.differs[c] || p.differs[from]
 			p.origins[c].Or(&p.origins[c], &p.origins[from])
-			p.timely[c] = p.timely[c] || p.timely[from] || component.Timely
+			p.timely[c] = p.timely[c] || p.timely[from] || component.Timely || component.Variables() != nil && p.exact() && p.Edit.Once
 		}
 	}
 	if len(primes) > 0 {

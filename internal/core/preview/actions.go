@@ -10,42 +10,33 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
 
-// An edited effect makes each waiting action again from its value, unless it reads variables, which no action keeps.
-// See journal/bugs/waiting-action-mixes-programs.md.
+// An action is final once it is made, and an edit changes only where it goes. See journal/bugs/waiting-action-mixes-programs.md.
 
-// fates lists, by new position, the effects whose waiting actions would not follow an edit of their expressions.
-type fates struct {
-	// Those that are misread have values which may have meant something else. The unedited stay as they were made.
-	misread, unedited []int
-	// So do those of formerVariables, and rightly: the edit is only to expressions whose variables it gives a new meaning.
-	formerVariables []int
-}
-
-func fatesOfActions(b *judge.Metadata, k *judge.Carry) (f fates) {
+// misreading lists the effects whose new expressions would get waiting values that may have meant something else.
+func misreading(b *judge.Metadata, k *judge.Carry) (effects []int) {
 	shifts := shiftsOf(b.Graph, k)
 	for c, old := range k.Components {
 		if old == graph.None || !reworded(b.Graph, k, c) {
 			continue
 		}
-		waits := false
 		for edge := range k.Graph.Nodes[c].Edges {
-			if b.WaitsOn(k, edge) {
-				from := shifts[b.Graph.Owner(b.Graph.Edges[k.Edges[edge]].Stream)]
-				waits = waits || from.emits || shifts[old].variables
+			if b.WaitsOn(k, edge) && (shifts[b.Graph.Owner(b.Graph.Edges[k.Edges[edge]].Stream)].emits || shifts[old].variables) {
+				effects = append(effects, c)
+				break
 			}
 		}
-		_, readsVariables := shape.Pairer(k.Graph.Components, c)
-		switch holds := holdsActions(b, old); {
-		case waits || holds && !readsVariables && shifts[old].values:
-			f.misread = append(f.misread, c)
-		case !holds || !readsVariables:
-		case shifts[old].variables && k.Edit.InTurn && !k.Edit.Of(k.Graph.Components[c].Name).PlainReworded:
-			f.formerVariables = append(f.formerVariables, c)
-		default:
-			f.unedited = append(f.unedited, c)
+	}
+	return effects
+}
+
+// holdingOldActions lists the effects that get other expressions while they hold actions. Those of the readdressed will be refused.
+func holdingOldActions(b *judge.Metadata, k *judge.Carry, readdressed bool) (effects []int) {
+	for c, old := range k.Components {
+		if old != graph.None && reworded(b.Graph, k, c) && holdsActions(b, old) && k.Edit.Of(k.Graph.Components[c].Name).Readdressed == readdressed {
+			effects = append(effects, c)
 		}
 	}
-	return f
+	return effects
 }
 
 // reworded reports whether a kept component is an effect that keeps its actions, and gets other expressions for them.
@@ -107,9 +98,9 @@ func anyHoldsActions(b *judge.Metadata) bool {
 	return false
 }
 
-func noteFormerVariables(b *judge.Metadata, listed *changeList, k *judge.Carry) {
-	for _, c := range fatesOfActions(b, k).formerVariables {
+func noteOldActions(b *judge.Metadata, listed *changeList, k *judge.Carry) {
+	for _, c := range holdingOldActions(b, k, false) {
 		change := listed.of(k.Graph.Components[c].Name)
-		change.Notes = append(change.Notes, "its waiting actions keep what the old expressions gave for the old variables")
+		change.Notes = append(change.Notes, "its actions that wait or are in doubt keep what the old expressions gave")
 	}
 }

@@ -72,7 +72,7 @@ func noteUpsets(t *ledger.Speculative, changes []record.Change, k *judge.Carry, 
 			change.Discards = append(change.Discards, "a present value, since no member in reach offers "+strings.Join(all, " and "))
 		}
 	}
-	noteFormerVariables(&t.Metadata, &listed, k)
+	noteOldActions(&t.Metadata, &listed, k)
 	noteTightQuotas(&t.Metadata, &listed, k)
 	noteWideStates(t.Saved(), &listed, k)
 	noteLeftovers(&t.Metadata, &listed, k)

@@ -32,9 +32,8 @@ func unfinished(t *ledger.Speculative, k *judge.Carry, plan, unprimed handover.P
 		note(overqueued, "the list of keys among its many waiting values, so that new readers may get a key twice")
 	}
 	note(uncaused(t, k), "the meaning of any actions from before the upgrade that wait or are in doubt")
-	fates := fatesOfActions(&t.Metadata, k)
-	note(fates.misread, "the meaning of actions that wait or are in doubt, since its new expressions would get values from before the edit")
-	note(fates.unedited, "this edit for actions that wait or are in doubt, which keep what the old expressions gave, since it reads variables")
+	note(misreading(&t.Metadata, k), "the meaning of values that wait for it, since its new expressions would get values from before the edit")
+	note(holdingOldActions(&t.Metadata, k, true), "actions that wait or are in doubt, which go to errors, since both their address and their expressions change")
 	for c, old := range k.States {
 		if !k.Edit.InTurn && behind[c] && unprimed[old] != nil && plan[c] != nil && len(plan[c].Primes) > 0 {
 			upset[c] = append(upset[c], "the order of waiting values and the present values of two deploys")

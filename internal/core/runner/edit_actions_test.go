@@ -1,12 +1,18 @@
 package runner
 
 import (
+	"fmt"
+	"io"
+	"slices"
 	"strings"
 	"testing"
 
+	"net/http"
+
+	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/preview"
 	"github.com/hearthnet/bodyline/internal/core/record"
-	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
 )
 
 // These tests are for journal/bugs/waiting-action-mixes-programs.md.
@@ -38,25 +44,25 @@ func (o *owner) endAction(effect string, seq uint64, unsure ...uint64) {
 	o.command(record.Command{Ack: &record.Ack{Component: effect, Reader: tenure, Seq: seq, Unsure: unsure}})
 }
 
-func TestADeployAsksAboutWaitingActionsThatCannotFollowIt(t *testing.T) {
+var movesValve = []string{"//valve", "//tap"}
+
+func TestADeployAsksOnlyAboutWaitingActionsThatItWouldRefuse(t *testing.T) {
 	for name, c := range map[string]struct {
 		edits [][]string
 		asks  string
 	}{
-		"source and expression":       {[][]string{rewiresLamp, swapsLamp}, "lamp"},
-		"earlier map and expression":  {[][]string{{"to = value;", "to = !value;"}, swapsLamp}, "lamp"},
-		"path beside a variable":      {[][]string{{"cellar", "garden"}}, "valve"},
-		"text around a variable":      {[][]string{{"for ${", "during ${"}}, "valve"},
-		"a first variable":            {[][]string{{`"ring"`, `"${span}"`}}, "bell"},
-		"a variable's unit, and path": {[][]string{toMinutes, {"cellar", "garden"}}, "valve"},
+		"url and path":     {[][]string{movesValve, {"cellar", "garden"}}, "valve"},
+		"url and body":     {[][]string{{"//lamp", "//light"}, swapsLamp}, "lamp"},
+		"command and args": {[][]string{{`["echo"]`, `["printf"]`}, {`"ring"`, `"%s"`}}, "bell"},
 
-		"a variable's unit":      {edits: [][]string{toMinutes}},
-		"no more variables":      {edits: [][]string{{"${span}", "ever"}}},
-		"url beside a variable":  {edits: [][]string{{"//valve", "//tap"}}},
-		"source alone":           {edits: [][]string{rewiresLamp}},
-		"expression alone":       {edits: [][]string{swapsLamp}},
-		"a further source":       {edits: [][]string{{"[on, spare]", "[on, spare, bright]"}, swapsLamp}},
-		"a rename of the source": {edits: [][]string{{`map "on" {`, `map "lit" {; renamed_from = "on"`, "[on,", "[lit,"}, swapsLamp}},
+		"source and expression":      {edits: [][]string{rewiresLamp, swapsLamp}},
+		"earlier map and expression": {edits: [][]string{{"to = value;", "to = !value;"}, swapsLamp}},
+		"path beside a variable":     {edits: [][]string{{"cellar", "garden"}}},
+		"a first variable":           {edits: [][]string{{`"ring"`, `"${span}"`}}},
+		"a variable's unit":          {edits: [][]string{toMinutes}},
+		"no more variables":          {edits: [][]string{{"${span}", "ever"}}},
+		"url alone":                  {edits: [][]string{movesValve}},
+		"source alone":               {edits: [][]string{rewiresLamp}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -70,25 +76,20 @@ func TestADeployAsksAboutWaitingActionsThatCannotFollowIt(t *testing.T) {
 	}
 }
 
-func TestADeployAsksAboutWaitingActionsBeforeVersion5(t *testing.T) {
+func TestADeployAsksAboutAnActionInDoubtThatARetryWouldRefuse(t *testing.T) {
 	o := newOwner(t, lampAndValve)
 	o.tellLater("dark", "true")
-	for source, want := range map[string]bool{
-		editedLampAndValve(rewiresLamp, swapsLamp): true, editedLampAndValve([]string{"cellar", "garden"}): true, editedLampAndValve(swapsLamp): false,
-	} {
-		next := o.checked(source, false)
-		next.Edit.InTurn, next.Edit.States = false, nil
-		if _, asks := preview.CheckDeploy(o.speculative, &record.Deploy{Program: next}, nil, nil); (asks != nil) != want {
-			t.Errorf("it says %v to %s", asks, source)
-		}
-	}
+	o.endAction("valve", 1, 1)
+	o.asks(editedLampAndValve(movesValve, []string{"cellar", "garden"}), "valve")
 }
 
-func TestADeployAsksAboutAnActionInDoubtThatARetryWouldMisread(t *testing.T) {
+func TestADeploySaysThatWaitingActionsStayAsTheyWereMade(t *testing.T) {
 	o := newOwner(t, lampAndValve)
 	o.tellLater("dark", "true")
-	o.endAction("lamp", 1, 1)
-	o.asks(editedLampAndValve(rewiresLamp, swapsLamp), "lamp")
+	result, _ := preview.CheckDeploy(o.speculative, &record.Deploy{Program: o.checked(editedLampAndValve(swapsLamp), false)}, nil, nil)
+	if said := fmt.Sprint(result.Changes); strings.Count(said, "keep what the old expressions gave") != 1 {
+		t.Errorf("it says %s", said)
+	}
 }
 
 func TestADeployAsksAboutValuesInFrontOfAnEffectThatWouldMisreadThem(t *testing.T) {
@@ -100,21 +101,33 @@ func TestADeployAsksAboutValuesInFrontOfAnEffectThatWouldMisreadThem(t *testing.
 	}
 }
 
-func TestADeployAsksAboutActionsWhoseSourceAnEarlierOneReplaced(t *testing.T) {
-	if t.Parallel(); known.Bug(t, `it asks about "", not "lamp"`) {
-		return
-	}
-	o := newOwner(t, lampAndValve)
+func TestAWaitingActionIsFinalThoughTwoDeploysEditItsSourceAndExpressions(t *testing.T) {
+	t.Parallel()
+	var bodies []string
+	lamp := rig.Serve(t, func(_ http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		bodies = append(bodies, string(body))
+	})
+	served := []string{"http://lamp", lamp.URL}
+	o := newOwner(t, editedLampAndValve(served))
 	o.tellLater("dark", "true")
-	o.put(editedLampAndValve(rewiresLamp))
-	o.asks(editedLampAndValve(rewiresLamp, swapsLamp), "lamp")
+	o.put(editedLampAndValve(served, rewiresLamp))
+	o.put(editedLampAndValve(served, rewiresLamp, swapsLamp))
+
+	c, _ := o.saved.Graph.Index("lamp")
+	it := &o.config.Instances[c]
+	order, err := it.Outbox.Decode(o.outbox("lamp")[0])
+	o.must(err)
+	_, err = it.Effect.Act(t.Context(), rig.New(t, `log "it" { from = in }`), component.Action{Value: order, Lease: func() error { return nil }})
+	o.must(err)
+	if !slices.Equal(bodies, []string{"ON"}) {
+		t.Errorf("both programs send ON, and the lamp got %q", bodies)
+	}
 }
 
 // See journal/bugs/deploy-asks-on-paths-that-never-empty.md.
 func TestABusyEffectThatReadsAVariableCanBeEdited(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "every try was refused") {
-		return
-	}
+	t.Parallel()
 	o, edited := newOwner(t, lampAndValve), editedLampAndValve([]string{"cellar", "garden"})
 	o.tellLater("dark", "true")
 	for seq := uint64(1); seq <= 10; seq++ {

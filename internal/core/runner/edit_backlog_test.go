@@ -139,15 +139,15 @@ func TestARenameDoesNotWorkOutAKeptFieldAgainWithALaterVariable(t *testing.T) {
 	o.shows("out", "11")
 }
 
-func TestAFieldThatIsOwedAnEditGetsTheVariablesOfThatDeploy(t *testing.T) {
-	const source = `input "in" { type = int }; variable "v" { start = 10 }; input "ask" { type = int }; map "sum" {; from = in; to = value + v + %d;};
-		combine "both" { from = { a = sum, b = ask } }; map "a" {; from = both; to = value.a;}; output "out" { from = a };`
+func TestAFieldThatIsOwedANewSourceGetsTheVariablesOfThatDeploy(t *testing.T) {
+	const source = `input "in" { type = int }; variable "v" { start = 10 }; input "ask" { type = int }; map "sum%d" {; from = in; to = value + v + %[1]d;};
+		combine "both" { from = { a = sum%[1]d, b = ask } }; map "a" {; from = both; to = value.a;}; output "out" { from = a };`
 	for _, twice := range []bool{false, true} {
 		t.Run(fmt.Sprint(twice), func(t *testing.T) {
 			t.Parallel()
 			o := newOwner(t, fmt.Sprintf(source, 0))
-			o.without("both")
 			o.tellApart("in", "1")
+			o.without("both")
 			o.putWithout(fmt.Sprintf(source, 100), "both")
 			if o.tellApart("v", "20"); twice {
 				o.putWithout(fmt.Sprintf(source, 100)+`input "unrelated" { type = int }`, "both")

@@ -3,23 +3,21 @@ package runner
 import (
 	"strings"
 	"testing"
-
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 const codeLock = `variable "typed" {; start = 0;}; variable "pin" {; start = 1111;}; map "right" {; from = typed; to = value == pin;}; input "reset" { type = int };
 		input "handle" { type = int }; gate "lock" {; from = handle; by = right;}; output "opened" { from = lock }`
 
 // See journal/bugs/deploy-rejudges-a-reading.md.
-func TestOnlyAnEditOfItsMeaningJudgesAnOldReadingByANewVariable(t *testing.T) {
+func TestNoEditJudgesAnOldReadingByANewVariable(t *testing.T) {
 	t.Parallel()
-	for name, edit := range map[string]struct{ from, to, want string }{
-		"the block's needs":     {"from = typed;", `from = typed; needs = ["storage"];`, ""},
-		"the variable's start":  {"1111", "9999", ""},
-		"the variable's source": {"start = 1111;", "start = 1111; set = reset;", ""},
-		"the reading's start":   {"start = 0;", "start = 5;", ""},
-		"the reading's needs":   {"start = 0;", `start = 0; needs = ["storage"];`, ""},
-		"the condition":         {"==", ">=", "1"},
+	for name, edit := range map[string]struct{ from, to string }{
+		"the block's needs":     {"from = typed;", `from = typed; needs = ["storage"];`},
+		"the variable's start":  {"1111", "9999"},
+		"the variable's source": {"start = 1111;", "start = 1111; set = reset;"},
+		"the reading's start":   {"start = 0;", "start = 5;"},
+		"the reading's needs":   {"start = 0;", `start = 0; needs = ["storage"];`},
+		"the condition":         {"==", ">="},
 	} {
 		t.Run(name, func(t *testing.T) {
 			edited := strings.Replace(codeLock, edit.from, edit.to, 1)
@@ -29,7 +27,7 @@ func TestOnlyAnEditOfItsMeaningJudgesAnOldReadingByANewVariable(t *testing.T) {
 				o.tellLater("pin", "222")
 				o.put(after)
 				o.tellLater("handle", "1")
-				o.shows("opened", edit.want)
+				o.shows("opened", "")
 			}
 		})
 	}
@@ -52,9 +50,7 @@ func TestReadersFollowAnEditedStartOnlyIfTheVariableHasYetToRun(t *testing.T) {
 }
 
 func TestRenamingAVariableJudgesNoOldReadingAgain(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "opened has 1") {
-		return
-	}
+	t.Parallel()
 	o := newOwner(t, codeLock)
 	o.tellLater("typed", "222")
 	o.tellLater("pin", "222")

@@ -71,9 +71,11 @@ func TestPresentValuesPassABlockThatReadsVariables(t *testing.T) {
 			o.tell("degrees", "27")
 			for i, limit := range []string{"limit", "limit - 5", "limit + slack", "limit - slack"} {
 				o.put(house(limit))
-				o.tell("in", fmt.Sprint(i))
+				o.tellLater("in", fmt.Sprint(10+i)) // The gate keeps what it had until the next reading.
+				o.tellLater("degrees", "27")
+				o.tellLater("in", fmt.Sprint(i))
 			}
-			o.shows("out", "1 3")
+			o.shows("out", "1 12 3")
 			o.put(house("limit - slack") + `output "new" { from = hot }`)
 			o.shows("new", acts)
 		})

@@ -27,6 +27,8 @@ type Edit struct {
 	InTurn bool `json:"in_turn,omitempty" since:"5"`
 	// Widens lets the values that a pairer has emitted take wider types along with other variables.
 	Widens bool `json:"widens,omitempty" since:"5"`
+	// Once leaves a kept slot as it is, if its value has passed a block that reads variables. Those may have changed since.
+	Once bool `json:"once,omitempty" since:"6"`
 	// ZoneRules is the TZif file of the Zone that its States have, so that every host migrates alike.
 	ZoneRules []byte `json:"zone_rules,omitempty" since:"5"`
 	// States is by the component's name in the new program, or in the old one if it is removed.
@@ -74,8 +76,10 @@ type StateEdit struct {
 	Starts string `json:"starts,omitempty"`
 	// Hears is set for an edited source that still hears all that it did, so that its last value stands.
 	Hears bool `json:"hears,omitempty"`
-	// Reworded is set for an effect whose actions are made by other expressions, and PlainReworded if one of those names no variable.
-	Reworded      bool `json:"reworded,omitempty" since:"5"`
+	// Reworded is set for an effect whose actions are made by other expressions, and Readdressed if they also go elsewhere.
+	Reworded    bool `json:"reworded,omitempty" since:"5"`
+	Readdressed bool `json:"readdressed,omitempty" since:"6"`
+	// PlainReworded is only in the deploys of an earlier release.
 	PlainReworded bool `json:"plain_reworded,omitempty" since:"5"`
 	// Holding is set if the deploy changes it.
 	Holding *Holding `json:"holding,omitempty"`

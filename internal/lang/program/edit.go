@@ -24,6 +24,9 @@ import (
 // inTurnSince is the first language whose Bodies all know shape.Edit.InTurn and Widens, and shape.StateEdit.Reworded.
 const inTurnSince = 5
 
+// onceSince is the first whose Bodies all know shape.Edit.Once and shape.StateEdit.Readdressed.
+const onceSince = 6
+
 // Deployed is a program that is running, with the components that Load built for it.
 type Deployed struct {
 	Components []shape.Component
@@ -42,6 +45,7 @@ func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back b
 	}
 	edit, since := &shape.Edit{Exact: true, Spends: true, Ahead: true, Recalls: true, Counted: true, States: map[string]shape.StateEdit{}}, cmp.Or(from.Since, new(shape.Lineage))
 	edit.InTurn, edit.Widens = next.Language >= inTurnSince, next.Language >= inTurnSince
+	edit.Once = next.Language >= onceSince
 	if edit.Was = since.Heirs; from.Since == nil {
 		edit.Was = handover.Renames(from.Components, next.Components, back)
 	}
@@ -82,7 +86,7 @@ func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back b
 		o.attempt(func() {
 			state := e.withLegacy(e.state())
 			state.Holding, state.Hears = e.holding(), e.hears()
-			state.Reworded, state.PlainReworded = e.reworded()
+			state.Reworded, state.Readdressed = e.reworded()
 			edit.Leftovers = append(edit.Leftovers, e.gaps()...)
 			renamed := next.Language >= pairsHandedSince && after.Variables() != nil && !slices.Equal(variableNames(e.before), variableNames(after))
 			if renamed || !slices.EqualFunc(e.before.Variables(), after.Variables(), func(a, b shape.Link) bool { return a.Component == was[b.Component] }) {
@@ -274,8 +278,10 @@ func (e editor) gaps() []shape.Leftover {
 }
 
 // reworded gives the fields of shape.StateEdit by that name.
-func (e editor) reworded() (some, plain bool) {
-	type worded interface{ Expressions() (all, plain string) }
+func (e editor) reworded() (reworded, readdressed bool) {
+	type worded interface {
+		Fingerprints() (expressions string, address int64)
+	}
 	before, tells := e.running.Effect.(worded)
 	if !tells || e.language < inTurnSince || e.before.Kind != e.after.Kind || e.before.Config == e.after.Config {
 		return false, false
@@ -284,9 +290,9 @@ func (e editor) reworded() (some, plain bool) {
 	if !tells {
 		return false, false
 	}
-	was, wasPlain := before.Expressions()
-	is, isPlain := after.Expressions()
-	return was != is, wasPlain != isPlain
+	said, went := before.Fingerprints()
+	says, goes := after.Fingerprints()
+	return said != says, said != says && went != goes && e.language >= onceSince
 }
 
 // grown reports whether a standard device has other types than before. Those depend on the language alone.

@@ -14,12 +14,12 @@ import (
 )
 
 // Cause is the value from which an order was made. It travels with the order and its answer, and names its own
-// type, so that whichever program runs by then can make the order anew and read the answer.
+// type, so that whichever program runs by then can read the answer.
 type Cause struct {
 	// Now is when the order was made, in nanoseconds, and Frame is that of the effect that made it.
 	Now, Frame int64
-	// Value has this Type. If it was too large to keep, there is only the Recipe that made the order.
-	// An order that read variables has both.
+	// Value has this Type, unless it was too large to keep. Recipe starts as that of the expressions which made the order.
+	// Earlier releases gave one only to an order that read variables, or had no Value.
 	Type          *string
 	Value, Recipe *[]byte
 }
@@ -47,10 +47,7 @@ func originOf[O any](order *O) *Provenance {
 // carriedBytes bounds a value that is carried although no expression needs it, so that a large order still fits.
 const carriedBytes = 1 << 20
 
-var (
-	errNoCause     = errors.New("the value that asked for it was not kept")
-	errNoVariables = errors.New("the variables that it reads were not kept")
-)
+var errNoCause = errors.New("the value that asked for it was not kept")
 
 // FrameOf fingerprints the constants that an effect joins to its orders.
 func FrameOf(constants ...any) int64 {
@@ -66,32 +63,23 @@ type exprTracer interface {
 type Recipe struct {
 	hash.Hash
 	Gist hash.Hash
-	// plain is the gist of those that name no variable.
-	plain hash.Hash
 }
 
 // RecipeOf fills a recipe as b goes on to compile those.
 func RecipeOf(b component.Builder) Recipe {
-	r := Recipe{sha256.New(), sha256.New(), sha256.New()}
+	r := Recipe{sha256.New(), sha256.New()}
 	b.(exprTracer).TraceExprs(func(attribute string) (trace, gist io.Writer) {
 		if attribute == "emit" {
 			return io.Discard, io.Discard
 		}
-		if gist = r.Gist; !b.(Variables).NamesVariable(attribute) {
-			gist = io.MultiWriter(r.Gist, r.plain)
-		}
-		_, _ = fmt.Fprintf(io.MultiWriter(r, gist), "%q\n", attribute) // a hash never fails
-		return r, gist
+		_, _ = fmt.Fprintf(io.MultiWriter(r, r.Gist), "%q\n", attribute) // a hash never fails
+		return r, r.Gist
 	})
 	return r
 }
 
-// Wording tells a deploy whether it edits an effect's expressions: any of them, or those that name no variable.
-type Wording struct{ all, plain string }
-
-func (r Recipe) Wording() Wording { return Wording{string(r.Gist.Sum(nil)), string(r.plain.Sum(nil))} }
-
-func (w Wording) Expressions() (all, plain string) { return w.all, w.plain }
+// Wording tells a deploy whether it edits an effect's expressions.
+func (r Recipe) Wording() string { return string(r.Gist.Sum(nil)) }
 
 // value returns the value, as one of type to. The cause may be nil.
 func (c *Cause) value(to *component.Type) (v component.Value, err error) {

@@ -24,11 +24,9 @@ func TestAWaitingValueKeepsItsMeaningThroughAnEdit(t *testing.T) {
 	}
 	const two, three, named = `enum("hall", "study")`, `enum("attic", "hall", "study")`, `url_path = [value] ; emit = "${request} ${value}"`
 	for name, c := range map[string]struct{ before, after, want string }{
-		"a wider type":   {block(two, "", named), block(three, "", named), `"hall /hall"`},
-		"its rollback":   {block(three, "", named), block(two, "", named), `"hall /hall"`},
-		"a first emit":   {block(two, "", "url_path = [value]"), block(two, "", named), `"hall /hall"`},
-		"another URL":    {block(two, "/v1", `url_path = ["lamp", value]`), block(two, "/v1/lamp", "url_path = [value]"), `"/v1/lamp/hall"`},
-		"an unlike type": {block(two, "", "url_path = [value] ; emit = upper(value)"), block("int", "", "emit = upper(value)"), `"/HALL"`},
+		"a wider type": {block(two, "", named), block(three, "", named), `"hall /hall"`},
+		"its rollback": {block(three, "", named), block(two, "", named), `"hall /hall"`},
+		"a first emit": {block(two, "", "url_path = [value]"), block(two, "", named), `"hall /hall"`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := rig.Waits(t, "hall", c.before, c.after)
@@ -37,15 +35,18 @@ func TestAWaitingValueKeepsItsMeaningThroughAnEdit(t *testing.T) {
 		})
 	}
 	err := rig.Waits(t, "hall", block(two, "", named), block("int", "/v2", "")).CarryOut()
-	rig.Mentions(t, err, `"hall", is no int`)
+	rig.Mentions(t, err, "was not carried out")
 	rig.Equal(t, []string{rig.Fate(err)}, "failed")
 }
 
-func TestAWaitingCommandGetsTheNewProgramsArguments(t *testing.T) {
-	r := rig.Waits(t, "on", `exec "it" { ; from = in ; command = ["echo"] ; args = ["lamp", value] ; }`,
-		`exec "it" { ; from = in ; command = ["echo", "lamp"] ; args = [value] ; }`)
+func TestAWaitingCommandNeverGetsAMixOfTwoProgramsArguments(t *testing.T) {
+	const before = `exec "it" { ; from = in ; command = ["echo"] ; args = ["lamp", value] ; }`
+	r := rig.Waits(t, "on", before, `exec "it" { ; from = in ; command = ["echo", "lamp"] ; args = [value] ; }`)
+	rig.Mentions(t, r.CarryOut(), "was not carried out")
+	rig.Equal(t, r.Emitted)
+	r = rig.Waits(t, "on", before, `exec "it" { ; from = in ; command = ["echo", "hall"] ; args = ["lamp", value] ; }`)
 	must(t, r.CarryOut())
-	rig.Equal(t, r.Emitted, `"lamp on"`)
+	rig.Equal(t, r.Emitted, `"hall lamp on"`)
 }
 
 func TestAnOrderOfFormat2IsCarriedOutAsItWasMade(t *testing.T) {
@@ -58,9 +59,12 @@ func TestAnOrderOfFormat2IsCarriedOutAsItWasMade(t *testing.T) {
 }
 
 func TestAWaitingLineIsWrittenByOneProgram(t *testing.T) {
-	r := rig.Waits(t, "on", `file "it" { ; from = in ; path = "old" ; line = "old ${value}" ; }`, `file "it" { ; from = in ; path = "new" ; line = "new ${value}" ; }`)
+	const block = `file "it" { ; from = in ; path = %q ; line = "%s ${value}" ; }`
+	before := fmt.Sprintf(block, "old", "old")
+	rig.Mentions(t, rig.Waits(t, "on", before, fmt.Sprintf(block, "new", "new")).CarryOut(), "was not carried out")
+	r := rig.Waits(t, "on", before, fmt.Sprintf(block, "old", "new"))
 	must(t, r.CarryOut())
-	rig.Equal(t, r.Lines("new"), "new on")
+	rig.Equal(t, r.Lines("old"), "old on")
 	rig.Equal(t, []string{r.Shape.LineField}, "line")
 }
 
@@ -107,6 +111,6 @@ func TestAValueTooLargeToCarryOutlastsAnEditOfItsDestination(t *testing.T) {
 	rig.Equal(t, r.Emitted, `"/V2/LAMP"`)
 
 	// Half of this one would come from each program.
-	rig.Mentions(t, rig.Waits(t, large, request("/v1", `url_path = ["lamp"]`), request("/v1/lamp", "")).CarryOut(), "was not kept")
-	rig.Mentions(t, rig.Waits(t, large, request("", ""), request("", `method = "POST"`)).CarryOut(), "was not kept")
+	rig.Mentions(t, rig.Waits(t, large, request("/v1", `url_path = ["lamp"]`), request("/v1/lamp", "")).CarryOut(), "was not carried out")
+	rig.Mentions(t, rig.Waits(t, large, request("", ""), request("", `method = "POST"`)).CarryOut(), "was not carried out")
 }

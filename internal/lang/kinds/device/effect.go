@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"log/slog"
@@ -28,8 +29,8 @@ type Effect[O any] struct {
 	From  *component.Type
 	Frame int64
 	// Recipe stands for the expressions in Prepare. It is nil if Prepare also depends on the frame.
-	Recipe []byte
-	Wording
+	Recipe  []byte
+	Wording string
 	// Answers is nil if the component emits nothing.
 	Answers *Answers
 	// Repeatable is the default of that attribute.
@@ -45,11 +46,14 @@ type Effect[O any] struct {
 	orders, said form[O]
 	expiry       time.Duration
 	claimsAhead  bool
-	// readsVariables is set if an order depends on more than its cause, and so cannot be made again.
+	// readsVariables is set if an order depends on more than its cause.
 	readsVariables bool
-	// keptRecipe is the Recipe as such an order keeps it.
-	keptRecipe []byte
+	// keptRecipe is the Recipe as such an order keeps it, and shortRecipe as any other does.
+	keptRecipe, shortRecipe []byte
 }
+
+// shortRecipeBytes is how much of its Recipe most orders keep. A host of version 5 needs all of it in the others.
+const shortRecipeBytes = 8
 
 // Declare reads the attributes that every effect has, and makes the block this effect.
 func (e *Effect[O]) Declare(b component.Builder) component.Processor {
@@ -63,6 +67,7 @@ func (e *Effect[O]) Declare(b component.Builder) component.Processor {
 	if e.keptRecipe = e.Recipe; e.Answers != nil && b.Language() >= stampedRecipesSince {
 		e.keptRecipe = stampedRecipe(e.Recipe, e.Answers.Reader.Stamp)
 	}
+	e.shortRecipe = e.keptRecipe[:len(e.keptRecipe)-max(len(e.Recipe)-shortRecipeBytes, 0)]
 	b.(describer).FirstTypes(firstInbox, formerOrders[O]().saved.String())
 	b.(describer).Shape().LineField = e.LineField
 	b.Effect(e, spec)
@@ -102,7 +107,7 @@ func (e *Effect[O]) Process(ctx component.Context, input int, v component.Value)
 }
 
 func (e *Effect[O]) causeOf(now time.Time, v component.Value) *Cause {
-	c := &Cause{Now: now.UnixNano(), Frame: e.Frame}
+	c := &Cause{Now: now.UnixNano(), Frame: e.Frame, Recipe: &e.shortRecipe}
 	if data := e.From.Append(nil, v); len(data) <= carriedBytes || e.Answers != nil && e.Answers.usesRequest {
 		c.Type, c.Value = new(e.From.String()), &data
 	}
@@ -123,7 +128,7 @@ func (e *Effect[O]) open(action component.Value) (order O, cause *Cause) {
 
 func (e *Effect[O]) Act(ctx context.Context, site component.Site, action component.Action) ([]component.Value, error) {
 	order, cause := e.open(action.Value)
-	order, older, err := e.renew(order, cause)
+	older, err := e.makerOf(order, cause)
 	var address int64
 	if err == nil && e.Answers != nil {
 		address, err = e.addressOf(order)
@@ -152,40 +157,59 @@ func (e *Effect[O]) addressOf(order O) (int64, error) {
 // wouldSend reports whether this block makes the very same action from a cause. The answer is then as good as its own,
 // whatever else an edit has changed.
 func (e *Effect[O]) wouldSend(action *Sent, cause *Cause) bool {
-	v, err := cause.value(e.From)
-	if err != nil || cause.isBare() || action == nil || action.Address == nil {
-		return false
-	}
-	order, err := e.Prepare(Moment{Now: time.Unix(0, cause.Now)}, v)
-	if err != nil {
+	order, known := e.wouldMake(cause)
+	if !known || action == nil || action.Address == nil {
 		return false
 	}
 	address, err := e.addressOf(order)
 	return err == nil && address == *action.Address
 }
 
-// renew makes an order again from its cause, since the block may have been edited while it waited.
-// If it has to stay as an older block made it, renew also returns that one's stamp, where it is known.
-func (e *Effect[O]) renew(order O, cause *Cause) (_ O, older *Stamp, _ error) {
-	if cause == nil || cause.isBare() {
-		return order, nil, nil
-	}
+// wouldMake returns the order that this block makes from a cause, if that says enough.
+func (e *Effect[O]) wouldMake(cause *Cause) (order O, known bool) {
 	v, err := cause.value(e.From)
-	if err == nil && e.readsVariables {
-		err = errNoVariables
+	if err != nil || cause.isBare() {
+		return order, false
+	}
+	order, err = e.Prepare(Moment{Now: time.Unix(0, cause.Now)}, v)
+	return order, err == nil
+}
+
+var errMixed = errors.New("an edit has changed both what the action says and where it goes, so it was not carried out")
+
+// makerOf returns the stamp of the block that made an order, or nil if that is as good as this one. An order is final,
+// and an edit changes only where it goes. So one that this block would neither make nor send to the same place is refused.
+// See journal/bugs/waiting-action-mixes-programs.md.
+func (e *Effect[O]) makerOf(order O, cause *Cause) (older *Stamp, _ error) {
+	if cause == nil || cause.isBare() {
+		return nil, nil
 	}
 	recipe, older := cause.recipe()
-	switch {
-	case err == nil:
-		order, err = e.Prepare(Moment{Now: time.Unix(0, cause.Now)}, v)
-		return order, nil, err
-	case e.Recipe != nil && bytes.Equal(recipe, e.Recipe): // it would come out the same
-		return order, nil, nil
-	case cause.Frame != e.Frame:
-		return order, nil, fmt.Errorf("an edit has changed what the action does, and %w", err)
+	if len(recipe) > 0 && bytes.HasPrefix(e.Recipe, recipe) {
+		return nil, nil
 	}
-	return order, older, nil
+	if !e.readsVariables {
+		own, known := e.wouldMake(cause)
+		if known && e.areSame(own, order) {
+			return nil, nil
+		} else if known && older == nil {
+			older = &unknownStamp
+		}
+	}
+	if cause.Frame != e.Frame {
+		return nil, errMixed
+	}
+	return older, nil
 }
+
+func (e *Effect[O]) areSame(a, b O) bool {
+	first, err := e.orders.encode(a)
+	second, other := e.orders.encode(b)
+	return err == nil && other == nil && first.Equal(second)
+}
+
+// Fingerprints tell a deploy what it edits.
+func (e *Effect[O]) Fingerprints() (expressions string, address int64) { return e.Wording, e.Frame }
 
 func (e *Effect[O]) Expiry() time.Duration { return e.expiry }
 

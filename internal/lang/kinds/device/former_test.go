@@ -58,7 +58,7 @@ func TestAnOrderAndAnAnswerKeepTheirCauseInANewLanguage(t *testing.T) {
 	t.Parallel()
 	const block = `request "it" { ; from = in ; url = %q ; url_path = [%q, value] ; emit = "${request} ${value}" ; }`
 	url := rig.Serve(t, func(w http.ResponseWriter, r *http.Request) { _, _ = io.WriteString(w, r.URL.Path) }).URL
-	old, next := rig.Former(t, block, url, "old"), rig.New(t, block, url, "new")
+	old, next := rig.Former(t, block, url, "old"), rig.New(t, block, url, "old")
 	_ = old.Expect("hall", "done")
 	rig.Equal(t, old.Emitted, `"hall /old/hall"`)
 	answers, err := old.Effect.Act(t.Context(), old, component.Action{Value: old.Handed[0], Lease: func() error { return nil }})
@@ -67,7 +67,14 @@ func TestAnOrderAndAnAnswerKeepTheirCauseInANewLanguage(t *testing.T) {
 	next.Hand(widened(t, old.Handed[0], old.Outbox, next.Outbox))
 	testkit.Must(t, next.CarryOut())
 	testkit.Must(t, next.Processor.Process(next, component.Inbox, widened(t, answers[0], old.Inbox, next.Inbox)))
-	rig.Equal(t, next.Emitted, `"hall /new/hall"`, `"hall /old/hall"`)
+	rig.Equal(t, next.Emitted, `"hall /old/hall"`, `"hall /old/hall"`)
+
+	// Such an order does not say how its answer was to be read.
+	edited := rig.New(t, block, url, "new")
+	edited.Hand(widened(t, old.Handed[0], old.Outbox, edited.Outbox))
+	rig.Mentions(t, edited.CarryOut(), `"/old/hall" is from before an edit`)
+	testkit.Must(t, edited.Processor.Process(edited, component.Inbox, widened(t, answers[0], old.Inbox, edited.Inbox)))
+	rig.Equal(t, edited.Emitted, `"hall /old/hall"`)
 
 	answer := device.Messages.Decode(rig.Taken(t, fmt.Sprintf(block, url, "new")))
 	if answer.Request != nil || answer.Cause == nil || answer.Sent == nil || answer.Stamp == nil {

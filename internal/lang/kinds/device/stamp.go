@@ -15,6 +15,9 @@ type Stamp struct {
 	Address, Reading int64
 }
 
+// unknownStamp stands for an earlier block whose action, which an earlier release made, does not name it.
+var unknownStamp Stamp
+
 // Stamped returns a message as it is saved.
 func (r *Reader) Stamped(m Message) component.Value { return r.stampedAs(m, &r.Stamp) }
 
@@ -43,6 +46,8 @@ func (r *Reader) Open(v component.Value) (Message, Stamp) {
 func (s Stamp) Check(m Message, taken Stamp) error {
 	if taken.Address == s.Address || taken.Reading == s.Reading {
 		return nil
+	} else if taken == unknownStamp {
+		return fmt.Errorf("the payload %.1000q is from before an edit, which may have changed how payloads are read", m.Data())
 	}
 	return fmt.Errorf("the payload %.1000q is from before an edit that changed both where payloads come from and how they are read", m.Data())
 }

@@ -2,6 +2,7 @@ package mqtt_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -354,10 +355,11 @@ func TestAWaitingPublicationIsCarriedOutByOneProgram(t *testing.T) {
 	t.Parallel()
 	broker := testbroker.Start(t)
 	published := broker.Subscribe("#")
-	r := rig.Waits(t, "on", `mqtt_out "it" { ; from = in ; broker = "mqtt://old.example" ; topic = "old" ; }`,
-		`mqtt_out "it" { ; from = in ; broker = "`+broker.URL+`" ; topic = "new" ; }`)
-	must(t, r.CarryOut())
-	rig.Equal(t, []string{rig.Receive(t, published)}, "new on")
+	const block = `mqtt_out "it" { ; from = in ; broker = %q ; topic = %q ; }`
+	before := fmt.Sprintf(block, "mqtt://old.example", "old")
+	rig.Mentions(t, rig.Waits(t, "on", before, fmt.Sprintf(block, broker.URL, "new")).CarryOut(), "was not carried out")
+	must(t, rig.Waits(t, "on", before, fmt.Sprintf(block, broker.URL, "old")).CarryOut())
+	rig.Equal(t, []string{rig.Receive(t, published)}, "old on")
 }
 
 func TestAPublicationThatMayHaveReachedNobodyIsAPossibleLoss(t *testing.T) {
