@@ -1,11 +1,13 @@
-# A command that made its turn was dropped as expired (open)
+# A command that made its turn was dropped as expired
 
 **Found by** an independent tester (a model), on recent fixes to MQTT.
 
 **How it shows.** ON and OFF enter a `rate_limit` with `excess = "latest"`, or a `delay` with `spacing`, of 12 s. OFF first waits 5 s for a leader, and is still emitted at 12 s. An output with an `expiry` of 3 s drops it, with a report, so the lamp stays on.
 
-**Cause.** This is from reading. Those kinds pass on a value's lateness even if their planned wait has absorbed it. Since `bc5d8829`, [a message's wait at its host](broker-outage-keeps-old-command.md) is such lateness.
+**Cause.** Those kinds pass on a value's lateness even if their planned wait has absorbed it. Since `bc5d8829`, [a message's wait at its host](broker-outage-keeps-old-command.md) is such lateness.
 
 **Why that change stays.** Without it, an old UNLOCK is carried out unreported, which is worse.
 
-**What is left.** Those kinds could take the planned wait off the lateness. No fix has been tried, and there is no test.
+**Fix.** A value leaves with the earlier of its turn and [its birth](../births.md) plus the whole period or spacing. One that would have waited anyway is so new, and one from before that period stays old.
+
+**Test.** `TestATurnAbsorbsOnlyTheLatenessOfACommandThatWouldHaveWaitedForIt` failed before.

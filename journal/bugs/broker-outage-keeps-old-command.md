@@ -69,5 +69,5 @@ An independent tester (a model), on recent fixes, found three faults in that fix
 **Cost.** A message that waits a second for credit in a flood now counts that toward an `expiry` too.
 Those million messages still took a host to between 113 and 139 MiB in seven runs, and to 195 in an eighth. We keep their ages all the same, since an old command would otherwise be carried out.
 
-**Still open.** A value has only one age. Behind both a join and a block that may have timers, a history needs that to date a value which was overtaken, and so also counts the wait at the host. A second age in each origin has not been tried.
-`TestAHistoryBehindAJoinAndATimerDatesSuchAReadingByItsEntry` is marked to fail.
+**A history behind a join and a timer** still counted the wait at the host, since it needed the age to date a value that was overtaken. [A birth](../births.md) now keeps that wait apart.
+`TestAHistoryBehindAJoinAndATimerDatesSuchAReadingByItsEntry` failed before.

@@ -24,4 +24,4 @@ An independent tester (a model) found the same cost in [the question about waiti
 If a healthy effect reads a variable and always has an action under way, the deploy finds no moment when none waits. So it asks about every edit of the effect's expressions, until the traffic pauses.
 If the owner confirms, the actions that wait just then keep what the old expressions gave.
 
-No fix has been tried. `TestABusyEffectThatReadsAVariableCanBeEdited` is marked to fail.
+That question has gone, since [an action is now final](waiting-action-mixes-programs.md#final-actions). `TestABusyEffectThatReadsAVariableCanBeEdited` failed before.

@@ -18,4 +18,9 @@ An edit of the condition itself still judges the last reading by today's variabl
 **What that fix broke.** Another independent tester (a model) edited the `start` of a variable that had never had a host. It began with the new one, but its gate kept the old. An edit of a variable that has yet to run now fills its readers again.
 `TestReadersFollowAnEditedStartOnlyIfTheVariableHasYetToRun` fails without that.
 
-**Still open.** That tester also showed that renaming the variable opens the gate, since the block that names it counts as edited. No fix has been tried. `TestRenamingAVariableJudgesNoOldReadingAgain` is marked to fail.
+**The cause, removed.** That tester also showed that renaming the variable opened the gate, since the block that names it counts as edited. A third fingerprint would have been a third patch.
+From version 6, no edit fills a kept `by` or field again through a block that reads variables (`Edit.Once`). Blocks that read `now` already had that rule, for the same reason. An edit of the condition so takes effect with the next reading, as a change of the variable does.
+
+Other edits still fill a kept `by`, since they give just what the new program would have given for that reading. To leave those alone too would keep an inverted `armed` wrong until it next changed.
+
+`TestRenamingAVariableJudgesNoOldReadingAgain` and `TestNoEditJudgesAnOldReadingByANewVariable`, which is the test above with its last case turned round, failed before.

@@ -18,11 +18,13 @@ Giving them the old epoch would move them in the order. So in a program of versi
 Their timers now get a birth if they count from before the outage, and a moved timer keeps its age.
 They still carry on no lateness, so a `held` that a late timer starts speaks of the present. A `window` expires as a whole if its first value is that old.
 
-A wait that its variable ends at once still forgets the outage, since the change's call has one age for all that it emits. `ca8f14e6` left such a wait to its timer.
-An independent tester (a model) showed that an old ON then followed a newer OFF, after any restart of all hosts. That is worse, so it was undone. `TestWaitsThatOneVariableEndsKeepTheirOrderAfterAnOutage` guards the order, and two cases of `TestAValueAgesThroughAnOutageBehindAnyWait` are marked to fail.
+A wait that its variable ended at once still forgot the outage, since the change's call had one age for all that it emitted. `ca8f14e6` left such a wait to its timer.
+An independent tester (a model) showed that an old ON then followed a newer OFF, after any restart of all hosts. That is worse, so it was undone. `TestWaitsThatOneVariableEndsKeepTheirOrderAfterAnOutage` guards the order.
 
-That tester also showed that a wait which an old value starts on the wrong date ends late by the outage, since only its age follows the step of the clock. Its action used to be carried out that late behind a `held`, `sequence` or `window`.
-It now goes to `errors` if that is past its `expiry`, as behind a `delay`. Moving the timer has not been tried. `TestAWaitThatAnOldValueStartsOnAWrongDateCountsTheOutage` is marked to fail.
+That tester also showed that a wait which an old value starts on the wrong date ended late by the outage, since only its age followed the step of the clock. Its action used to be carried out that late behind a `held`, `sequence` or `window`.
+
+**Births.** The fields above have since given way to [one birth](../births.md), which `held`, `sequence` and `window` carry on like any other wait. Each value that a call emits can have its own, so a wait that its variable ends keeps the outage.
+A wait that counts from its value's own time now follows that time when the date is set. `TestAWaitThatAnOldValueStartsOnAWrongDateCountsTheOutage` and two cases of `TestAValueAgesThroughAnOutageBehindAnyWait` failed before.
 
 **What is left.** A wait that began before the outage, and ends before the date is set, gives a value whose age starts at that end. The outage then does not count for it.
 Commit `ddd5c85c` gave every wait from before an outage a birth, and passed the marked test. But on boards without a time service, a flicker of two seconds then expired the action that shuts a valve an hour later. So it was undone.

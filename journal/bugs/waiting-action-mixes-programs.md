@@ -29,6 +29,21 @@ If only expressions over variables change, along with a variable's meaning, the 
 
 **Tests.** `TestADeployAsksAboutWaitingActionsThatCannotFollowIt` and those beside it. They replace two marked tests that gave an edited effect an old action with no deploy in between, which is now what an owner confirms.
 
-**Still open.** If one deploy changes the source and a later one the expressions, neither asks, since nothing records which program an action was made under. `TestADeployAsksAboutActionsWhoseSourceAnEarlierOneReplaced` is marked to fail.
-An edited `emit` also still reads the answer to an old action that has no stamp: one from before version 5, or one whose block first reads a variable, or another type, after the edit. The deploy now asks first in the cases above.
-`TestAnEditedEmitDoesNotReadTheAnswerToAnActionOfAnotherType` is marked to fail.
+That left two holes. If one deploy changed the source and a later one the expressions, neither asked. And an edited `emit` still read the answer to an old action that had no stamp.
+
+## Final actions
+
+All these faults came from making an action again. So an action is now final, and an edit changes only where it goes. If it changes both the address and what the action would say, the action goes to `errors`, and the deploy asks first.
+The three questions above went, along with the second evaluation of every action. Only the one about values that wait in front of the effect stays.
+
+Each action now keeps 8 bytes of its recipe, and its block's stamp if that reads answers, which is about 15 more. An action of an earlier release may have neither. It is compared with what the block would make, and if that differs, its answer goes to `errors`.
+
+| Option | Why not |
+|---|---|
+| Store nothing, and always compare | After an edit of the expressions alone, nothing would say whether `emit` was edited too, so every such answer would be refused. |
+| Note the program that each action was made under | It would still have to guess whether an edit upstream changes a meaning. |
+| Send a mixed action to the new address | `url = "/v1"` with `["lamp", value]` becomes `/v1/lamp` with `[value]`, and the device gets `/v1/lamp/lamp/on`. |
+
+**Cost.** A rollback no longer mends actions that a mistaken program has made. The deploy says that they stay, and `settle` drops one that is stuck.
+
+**Tests.** `TestAnEditChangesOnlyWhereAWaitingActionGoes` and `TestAnEditedEmitDoesNotReadTheAnswerToAnActionOfAnotherType` failed before. `TestAWaitingActionIsFinalThoughTwoDeploysEditItsSourceAndExpressions` replaces a marked test that wanted a question.
