@@ -37,7 +37,7 @@ These are three edits under about 200 messages a second, with Mosquitto 2.0 abou
 
 | The two requests | Messages missed in each run |
 |---|---|
-| With a round trip between them | 15, 15, 15 |
+| With a round trip between them (`227dc42b`) | 15, 15, 15 |
 | In one write | 0, 1, 0 |
 
 A session whose broker has gained MQTT 5 has the same gap once.
