@@ -27,4 +27,5 @@ Comparing at once after each change of holders would have kept them as they were
 
 **Test.** `TestAStandInDoesNotDecideADisputeForTheLeaderThatFilledIt` was marked to fail. It now keeps enough log for the absent holder, and times no recovery while the Body is meant to stand still.
 `TestAStandInThatWasFilledBeforeADisputeIsNoWitnessEither` fails without the sources, and `TestACopyBecomesAWitnessOnceAllHoldersHaveAgreed` if they are never forgotten.
-`TestACopyFromBeforeVersion5IsNoWitness` was marked to fail, and `TestALoneHolderAndItsLaterCopyDoNotOverruleItsEarlierOne` fails with the other exception.
+`TestAStateFromBeforeVersion5MayBeACopyOfAnyOther` fails with one exception, and `TestALoneHolderAndItsLaterCopyDoNotOverruleItsEarlierOne` with the other.
+The first replaces a marked story, which the fix passed while the simulator could still run version 4.

@@ -115,7 +115,7 @@ func TestACopyBecomesAWitnessOnceAllHoldersHaveAgreed(t *testing.T) {
 	})(1), 1)
 }
 
-func TestACopyFromBeforeVersion5IsNoWitness(t *testing.T) {
+func TestACopyIsNoWitnessAfterAnUpgradeEither(t *testing.T) {
 	t.Parallel()
 	requirePass(t, scripted(3, func(w *world) { w.foundedOld = true }, func(w *world) {
 		wrong, refilled := w.leader(), w.follower()
