@@ -100,6 +100,7 @@ func (a *app) upgrade() *cobra.Command {
 				}
 				identity.Views = append(identity.Views[:0], v)
 			}
+			u.Dir = string(upgrade.In(a.hostFolder()))
 			return coop.UpgradeHome(cmd.Context(), identity, u.Upgrade)
 		},
 	}

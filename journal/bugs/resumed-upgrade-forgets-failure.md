@@ -24,13 +24,23 @@ The command hears of these trials from the hosts that answer, and treats a silen
 
 Each host on trial already knows which members were up when it began. Going by that would need no record, but it would blame a host that never tried the binary, and miss the first wave.
 
-**What is left.** The record needs version 5, and `776ca872` begins its trials without one. A host with no majority in reach, and a remote holder, announce no trial either.
+**What that left.** The record needs version 5, and `776ca872` begins its trials without one. A host with no majority in reach, and a remote holder, announce no trial either.
 An independent tester (a model), on this fix, showed two more cases. A host that is alone in its Body has nobody to tell, so a resumed `coop upgrade` forgets it.
-No fix has been tried for that.
 And a host that was missed for 5 minutes became a sleeper, whose trial did not count. That is fixed: every announced trial counts, and a host that is a sleeper already announces none.
 `TestASilentTrialCountsUnlessItsHostWasASleeperAtItsStart` fails without either half. It sets the flag by a battery, and so does not wait those 5 minutes.
 
 **Cost.** Up to two more records in a Body's history for each member that is upgraded.
 
 **Test.** `TestAnUpgradeThatIsRunAgainCountsAHostThatFellSilentOnTrial` was marked to fail.
-`TestAnUpgradeCountsASilentHostThatBeganItsTrialWithoutAMajority` and `TestACoopsUpgradeCountsASilentHostThatIsAloneInItsBody` still are.
+
+## The command keeps its own record
+
+**Fix.** The command writes each host to `trials.json` before it tells that host to try, and takes it out once it has seen the trial end. A later run treats each listed host that is silent just as the first run would have.
+If it finds a host on trial that is not listed, the rollout was begun elsewhere, and it counts every silent host that is no sleeper.
+
+Counting every silent host whenever the file is missing was rejected, since a first run has no file either, and a display that is switched off would fail each upgrade.
+The announcements were to go, and stay. They are all that an older command has, and they cover a first wave that is resumed from another machine.
+
+**What no command can know.** A rollout is resumed from another folder, and its only host on trial is silent and could tell no Body. Nothing in reach then differs from a host that is off.
+
+**Tests.** `e2e/upgrade/resumed_test.go` replaces two tests that were marked to fail. Those began their trials through the API, behind the command's back, which is the case above. The new ones interrupt the real command.

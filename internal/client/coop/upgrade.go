@@ -48,6 +48,8 @@ type Upgrade struct {
 	Paths []string
 	// Wait is how long to watch for the hosts that are left, once no other can be upgraded.
 	Wait time.Duration
+	// Dir is where the command notes the trials that it begins. An Operator uses its own folder.
+	Dir string
 	// Retired lists what the new release would not run of a deployed program.
 	Retired func(*protocol.Program) []error
 }
@@ -56,6 +58,7 @@ type Upgrade struct {
 type target struct {
 	protocol.Contact
 	body, bodyName string
+	sleeps         bool
 }
 
 // Upgrade upgrades each member of the selected Bodies.
@@ -67,9 +70,11 @@ func (o *Operator) Upgrade(ctx context.Context, u Upgrade) error {
 	if len(bodies) == 0 {
 		return errors.New("no Body is selected")
 	}
-	if err := u.screen(ctx, o.deployments(bodies)); err != nil {
+	reached := slices.DeleteFunc(slices.Clone(bodies), func(b Body) bool { return !b.Reached })
+	if err := u.screen(ctx, reached, func(b Body) *client.Client { return o.connect(b, ident.Key{}) }); err != nil {
 		return err
 	}
+	u.Dir = o.dir
 	return u.run(ctx, &o.certificate, membersOf(bodies), func(ctx context.Context) ([]target, error) {
 		bodies, err := o.Survey(ctx, u.Selection)
 		return membersOf(bodies), err
@@ -84,7 +89,7 @@ func membersOf(bodies []Body) []target {
 	for _, b := range append(slices.DeleteFunc(bodies, func(b Body) bool { return !b.current() }), stale...) {
 		for _, m := range b.Members {
 			if !seen[m.Key] {
-				seen[m.Key], targets = true, append(targets, target{m.Contact, b.Body, b.Name()})
+				seen[m.Key], targets = true, append(targets, target{m.Contact, b.Body, b.Name(), m.Sleeps})
 			}
 		}
 	}
@@ -95,7 +100,7 @@ func membersOf(bodies []Body) []target {
 func UpgradeHome(ctx context.Context, identity *hostdir.Identity, u Upgrade) error {
 	self := target{Contact: protocol.Contact{Name: "this host", Key: identity.Key, Addrs: []string{identity.Local}}}
 	var targets []target
-	var deployed []*deployment
+	var bodies []Body
 	owned := map[string]bool{}
 	for _, v := range identity.Views {
 		owner := v.Owner(identity.Key)
@@ -103,17 +108,14 @@ func UpgradeHome(ctx context.Context, identity *hostdir.Identity, u Upgrade) err
 			continue
 		}
 		self.Name, owned[v.Body.String()] = owner.Name, true
-		if !v.Program.IsZero() {
-			name := Body{Summary: protocol.Summary{Body: v.Body.String(), Labels: v.Labels}}.Name()
-			deployed = append(deployed, &deployment{[]string{name}, func() *client.Client { return client.AsHost(identity, v.Body.String()) }})
-		}
+		bodies = append(bodies, Body{Summary: protocol.Summary{Body: v.Body.String(), Labels: v.Labels}})
 		for _, contact := range protocol.Contacts(v) {
 			if contact.Key != self.Key && !slices.ContainsFunc(targets, func(t target) bool { return t.Key == contact.Key }) {
-				targets = append(targets, target{Contact: contact, body: v.Body.String()})
+				targets = append(targets, target{Contact: contact, body: v.Body.String(), sleeps: v.MemberByKey(contact.Key).Sleeper})
 			}
 		}
 	}
-	if err := u.screen(ctx, deployed); err != nil {
+	if err := u.screen(ctx, bodies, func(b Body) *client.Client { return client.AsHost(identity, b.Body) }); err != nil {
 		return err
 	}
 	// Later it asks the host, since this binary may not read the folder of a newer release.
@@ -161,6 +163,8 @@ type upgrading struct {
 	told     []Result
 	finished int
 	declines map[int]int
+	// listed is what the trialsFile has of the targets. It is nil until the first poll.
+	listed map[ident.Key]trial
 }
 
 // run begins with targets, and asks members for any that have joined since.
@@ -189,7 +193,16 @@ func (u Upgrade) run(ctx context.Context, certificate *tls.Certificate, targets 
 		if ctx.Err() != nil {
 			return errors.New("interrupted; the same command resumes, and with --back the hosts on trial go back")
 		}
+		if r.listed == nil {
+			if err := r.resume(); err != nil {
+				return err
+			}
+		}
 		steps, idle := r.plan.Next(time.Since(began), r.news)
+		// A full disk must not keep hosts from ending their trials.
+		if err := r.listTrials(); err != nil && slices.ContainsFunc(steps, func(s waves.Step) bool { return s.Action == waves.Try }) {
+			return err
+		}
 		if slices.ContainsFunc(steps, func(s waves.Step) bool { return s.Action == waves.Keep }) || idle && time.Since(listed) >= listPause {
 			// A newcomer tries the binary while the others can still go back. If this look fails, the last one counts.
 			if joined, _ := r.takeInNewcomers(ctx); joined {
@@ -198,6 +211,7 @@ func (u Upgrade) run(ctx context.Context, certificate *tls.Certificate, targets 
 			listed = time.Now()
 		}
 		r.take(ctx, steps)
+		_ = r.listTrials() // That only drops the hosts that have declined.
 		if idle && deadline.IsZero() {
 			deadline = time.Now().Add(r.Wait)
 		}
@@ -263,6 +277,10 @@ func (r *upgrading) poll(ctx context.Context) {
 		if r.news[i] = nil; r.plan.Settled(i) {
 			continue
 		}
+		if len(r.targets[i].Addrs) == 0 {
+			r.plan.Declined(waves.Step{Host: i}, "it only dials out and has no relay, so nothing can reach it; run `bodyline upgrade` on it, or set a relay")
+			continue
+		}
 		asking.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, hostPatience)
 			defer cancel()
@@ -297,7 +315,7 @@ func (r *upgrading) noteSilentTrials() {
 	}
 	for i, t := range r.targets {
 		if r.news[i] == nil && announced[protocol.TrialTag(t.Key, r.Release)] {
-			r.plan.Announced(i)
+			r.plan.Resume(i, false)
 		}
 	}
 }

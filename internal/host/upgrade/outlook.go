@@ -98,7 +98,7 @@ func (s sight) deserted(before Outlook) bool {
 }
 
 // trouble says what lasting condition has come about since before. Events are for a tally to judge,
-// and a remote holder falls behind whenever the home is busier than its uplink.
+// and a remote holder falls behind whenever the home is busier than its uplink. A value may begin to wait for a member that was away all along.
 func (s sight) trouble(before Outlook) string {
 	if s.deserted(before) {
 		return ""
@@ -106,8 +106,10 @@ func (s sight) trouble(before Outlook) string {
 	if !s.Majority {
 		return "one of its Bodies has lost its majority"
 	}
+	someAway := len(s.Up) < len(s.View.Members)
 	for _, kind := range s.troubles {
-		if !isEvent(kind) && kind != record.Behind && !slices.Contains(before.Troubles, kind) {
+		excused := isEvent(kind) || kind == record.Behind || kind == record.Waiting && someAway
+		if !excused && !slices.Contains(before.Troubles, kind) {
 			return "one of its Bodies has the trouble `" + string(kind) + "`"
 		}
 	}

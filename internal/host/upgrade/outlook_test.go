@@ -85,3 +85,14 @@ func TestAHolderThatAloneJoinsTheOthersCannotBeSpared(t *testing.T) {
 		t.Errorf("it gave %q and %q", obstacle, pause)
 	}
 }
+
+// journal/bugs/upgrade-blames-own-restart.md
+func TestAValueThatWaitsWhileAMemberIsAwayFailsNoTrial(t *testing.T) {
+	for members, counts := range map[string]bool{"HHA": false, "HHH": true} {
+		s := seen(members, true)
+		s.troubles = []protocol.TroubleKind{record.Waiting}
+		if trouble := s.trouble(Outlook{Up: s.Up}); (trouble != "") != counts {
+			t.Errorf("%s gave %q", members, trouble)
+		}
+	}
+}

@@ -14,15 +14,12 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
-	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/access"
 )
 
 const (
-	// announcedSince is the first version whose log can say that a holder is about to restart.
-	announcedSince   version.Number = 5
-	announcePatience                = 3 * time.Second
+	announcePatience = 3 * time.Second
 	// mostDither parts two hosts that have announced at the same moment, so that their next tries do not meet too.
 	mostDither = 300 * time.Millisecond
 )
@@ -86,7 +83,7 @@ func (in *Installer) announce(ctx context.Context, restarting bool, trying strin
 	for _, b := range in.host.Bodies() {
 		v := b.View()
 		self := v.MemberByKey(in.host.Key())
-		if self == nil || v.Version < announcedSince || len(v.Members) == 1 {
+		if self == nil || len(v.Members) == 1 {
 			continue
 		}
 		update, holds := record.Update{Name: self.Name}, v.Needed().Votes(self.ReplicaID)

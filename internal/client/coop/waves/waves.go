@@ -109,12 +109,18 @@ func (p *Plan) Declined(s Step, refusal string) {
 	}
 }
 
-// Announced says that a host has told its Bodies of a trial of the release. If it has yet to answer, an earlier Plan began that trial.
-func (p *Plan) Announced(i int) {
-	if h := &p.hosts[i]; h.last.Release == "" && h.refusal == "" && !p.Retry {
-		h.trying = true
+// Resume says that a host has begun a trial of the release. If it has yet to answer, an earlier Plan began that.
+func (p *Plan) Resume(i int, sleeps bool) {
+	if h := &p.hosts[i]; !p.Heard(i) && h.refusal == "" && !p.Retry {
+		h.trying, h.last.Sleeps = true, sleeps
 	}
 }
+
+// Heard reports whether a host has ever answered.
+func (p *Plan) Heard(i int) bool { return p.hosts[i].last.Release != "" }
+
+// Sleeps reports whether a host's silence is no sign of a failure.
+func (p *Plan) Sleeps(i int) bool { return p.hosts[i].last.Sleeps }
 
 // Settled reports whether the Plan needs no more news of a host.
 func (p *Plan) Settled(i int) bool {

@@ -1,0 +1,96 @@
+package upgrade
+
+import (
+	"strings"
+	"testing"
+
+	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
+)
+
+// See journal/bugs/resumed-upgrade-forgets-failure.md.
+
+// interruptAt runs an upgrade until a host is on trial, and then stops both.
+func interruptAt(d *Device, command ...string) {
+	job := Start(d.T, append(command, "--soak", "1h")...)
+	awaitBinary(d, "v1.1.0", protocol.OnTrial)
+	job.Stop()
+	d.Host.Stop()
+}
+
+func expectNoneToKeep(t *testing.T, command ...string) {
+	t.Helper()
+	out := Expect(t, 1, "it has fallen silent", "", append(command, "--soak", "0s", "--wait", "0s", "--patience", "5s")...)
+	if strings.Contains(out, ": done") {
+		t.Errorf("a host kept the binary: %s", out)
+	}
+}
+
+func TestAnUpgradeCountsASilentHostThatBeganItsTrialWithoutAMajority(t *testing.T) {
+	testkit.Long(t)
+	server, display, maker := homeThatTrusts(t)
+	upgrade := []string{"upgrade", maker.Release("v1.1.0", "exec BODYLINE"), "--dir", display.Dir}
+	server.Host.Stop()
+	display.Await("no majority", func(s protocol.Status) bool { return !s.Majority })
+	interruptAt(display, upgrade...)
+	server.Run().Await("a majority", HasMajority)
+	expectNoneToKeep(t, upgrade...)
+}
+
+// loneHomes returns two Bodies of one host each, and the command that upgrades them.
+func loneHomes(t *testing.T) (first, second *Device, binary string, upgrade []string) {
+	e, maker := NewCoop(t), NewSigner(t)
+	first, second = NewDevice(t, "first").Found("storage"), NewDevice(t, "second").Found("storage")
+	for _, d := range []*Device{first, second} {
+		d.Do("label", "name="+d.Name)
+		admitted := Fetch[struct{ Addr, Key string }](t, "coop", "admit", e.Key, "--dir", d.Dir)
+		e.Coop(0, "", "add", admitted.Addr, admitted.Key)
+		d.Do("upgrade", "trust", maker.Key)
+	}
+	binary = maker.Release("v1.1.0", "exec BODYLINE")
+	return first, second, binary, []string{"coop", "upgrade", binary, "--all", "--operator", e.Dir("operator")}
+}
+
+func TestACoopsUpgradeCountsASilentHostThatIsAloneInItsBody(t *testing.T) {
+	testkit.Long(t)
+	first, _, _, upgrade := loneHomes(t)
+	interruptAt(first, upgrade...)
+	expectNoneToKeep(t, upgrade...)
+}
+
+func TestAnUpgradeThatWasBegunElsewhereCountsEachSilentHost(t *testing.T) {
+	testkit.Long(t)
+	first, second, binary, upgrade := loneHomes(t)
+	for _, d := range []*Device{first, second} {
+		try := deliver(d, binary)
+		Eventually(t, "a trial", func() bool { return try() == nil })
+		awaitBinary(d, "v1.1.0", protocol.OnTrial)
+	}
+	first.Host.Stop()
+	expectNoneToKeep(t, upgrade...)
+}
+
+func TestAHostThatHasKeptTheBinaryMayBeOffLater(t *testing.T) {
+	first, second, _, upgrade := loneHomes(t)
+	upgrade = append(upgrade, "--soak", "0s", "--wait", "0s", "--patience", "5s")
+	second.Host.Stop()
+	Expect(t, 1, "first of first: done", "", upgrade...)
+	first.Host.Stop()
+	second.Run()
+	Expect(t, 1, "second of second: done", "", upgrade...)
+}
+
+func TestAnUpgradeSaysWhyItCannotReachAMemberThatOnlyDialsOut(t *testing.T) {
+	t.Parallel()
+	server, phone, maker := NewDevice(t, "server").Found("storage"), NewDevice(t, "phone"), NewSigner(t)
+	phone.Do("join", server.Invite(), "--name", "phone", "--offer", "display", "--listen", "none")
+	phone.Run()
+	server.AwaitUp("phone")
+	binary := maker.Release("v1.1.0", "exec BODYLINE")
+	for _, d := range []*Device{server, phone} {
+		d.Do("upgrade", "trust", maker.Key)
+	}
+	Expect(t, 1, "phone: skipped it only dials out", "", "upgrade", binary, "--dir", server.Dir, "--soak", "0s", "--wait", "0s")
+	Expect(t, 0, "phone: done", "", "upgrade", binary, "--dir", phone.Dir, "--soak", "0s")
+}
