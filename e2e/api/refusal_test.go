@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -79,4 +80,20 @@ func refuseTwoWebhooks(t *testing.T) (pi, porch *Device) {
 	hook.Expect("POST /v1/hook/in", "1", http.StatusServiceUnavailable, "")
 	hook.Expect("POST /v1/hook/in", "7", http.StatusServiceUnavailable, "")
 	return pi, porch
+}
+
+func TestAWebhookThatIsTurnedAwayAtTheDoorIsNotBlamedOnItsToken(t *testing.T) {
+	t.Parallel()
+	pi := NewDevice(t, "pi").Found("storage")
+	pi.Deploy(PassOn(1))
+	hook := HookAt(pi)
+	w := hook.Dial()
+	_, err := fmt.Fprintf(w, "POST /v1/hook/in?value=7&token=%s HTTP/1.1\r\nHost: body\r\nBodyline-Deadline: 1\r\n\r\n", hook.Token)
+	Must(t, err)
+	if status, content := w.Answer(); status != http.StatusServiceUnavailable {
+		t.Fatalf("it was answered %d: %s", status, content)
+	}
+	Eventually(t, "a report", func() bool { return strings.Contains(pi.Do("losses")+pi.Do("status"), "webhook") })
+	Expect(t, 0, "1 webhook got 503", "", "losses", "--dir", pi.Dir)
+	Succeed(t, "health", "--dir", pi.Dir)
 }

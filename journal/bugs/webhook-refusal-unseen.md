@@ -39,6 +39,7 @@ That left three faults. A restart erased the count. `health` failed until `dismi
 A tally's first webhook is written at once, and before the answer if its token is good. Later ones wait up to a minute, or for a clean stop, so a flood costs one write a minute.
 To sync each was not built: an overloaded host answers 503 most, and those syncs would compete with its log's.
 We first wrote the last counts when the API closed, which is after the Bodies have stopped, and the restart test got 1 for 2. The Body's own end now writes them.
+We also first took every request that was not let in for one with a bad token, though a busy host turns good ones away there too. The token itself now decides.
 
 **Cost.** Anyone who can reach the host and knows an input's name can make its `health` fail; the trouble gives their address. Other members do not show it. A report whose saving is in doubt is made again, so a refusal can be counted twice.
 

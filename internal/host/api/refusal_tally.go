@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/access"
@@ -65,16 +66,23 @@ func reportOf(b *host.Body, t hooktally.Tally) record.Command {
 		last := fmt.Sprintf("the last, at %s, had %.100s: %s", when, failure.Value, failure.Cause)
 		return record.Command{Unconfirmed: &record.Unconfirmed{Input: failure.Component, Count: t.Count, Last: last}}
 	}
-	failure.Cause = fmt.Sprintf("%s could not enter for certain, and any that was not sent again may be lost; the last, at %s: %s",
+	failure.Cause = fmt.Sprintf("%s could not enter, or went unconfirmed, and any that was not sent again may be lost; the last, at %s: %s",
 		english.Plural(int(t.Count), "webhook", ""), when, failure.Cause)
 	return record.Command{Refused: &failure}
 }
 
-// tallyBadToken counts a webhook for an input that exists. It keeps nothing that the caller chose, since that may be anyone.
-func (s *Server) tallyBadToken(r *http.Request) {
+// tallyUnadmitted counts a webhook that was not let in as one. Unless its token is good, that is only for an input that exists,
+// and nothing is kept that the caller chose, since that may be anyone.
+func (s *Server) tallyUnadmitted(r *http.Request) {
 	b, input := s.hookBody(r), r.PathValue("input")
-	if b == nil || b.Program() == nil {
+	if b == nil || b.Program() == nil || b.View().Owner(s.host.Key()) == nil {
 		return
+	}
+	if bearer, err := protocol.ParseBearer(bearerOf(r)); err == nil {
+		if owned := hookInput(b.View(), ident.Sum(bearer.Secret)); owned != "" {
+			tally(b, hooktally.Unconfirmed, record.Failure{Component: owned, Cause: "the host did not take the request", Value: refusedValue(r.URL.Query(), nil)})
+			return
+		}
 	}
 	if c, err := access.Find(b.Program(), input); err != nil || !c.TakesSends() {
 		return
@@ -85,7 +93,7 @@ func (s *Server) tallyBadToken(r *http.Request) {
 	}
 }
 
-// hookBody returns the Body that a request without a good token is for, or nil if nothing tells.
+// hookBody returns the Body that a request is for which was not let in, or nil if nothing tells.
 func (s *Server) hookBody(r *http.Request) (meant *host.Body) {
 	prefix := r.URL.Query().Get("body")
 	candidates := s.gate.Candidates(r.Context(), prefix)

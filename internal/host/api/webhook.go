@@ -19,6 +19,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/host/stream"
 	"github.com/hearthnet/bodyline/internal/lang/payload"
@@ -47,7 +48,7 @@ func (s *Server) hook(w http.ResponseWriter, r *http.Request) {
 	r = r.WithContext(context.WithoutCancel(r.Context()))
 	owned, probes := "", r.Method == http.MethodHead || r.Method == http.MethodOptions
 	s.guard(protocol.Hook, func(r *Request) (any, error) {
-		owned = hookInput(r.Grant)
+		owned = hookInput(r.Body.View(), r.Grant.Token)
 		call := payload.Call{Query: ownQuery(r.URL.RawQuery), ContentType: r.Header.Get("Content-Type")}
 		saved, err := s.takeHook(r, owned, &call)
 		if err != nil && owned != "" && !probes {
@@ -60,14 +61,14 @@ func (s *Server) hook(w http.ResponseWriter, r *http.Request) {
 		return saved, err
 	})(w, r)
 	if owned == "" && !probes {
-		s.tallyBadToken(r)
+		s.tallyUnadmitted(r)
 	}
 }
 
 // hookInput returns the input that a webhook's token was issued for, or "" for any other credential.
-func hookInput(g access.Grant) string {
-	for _, token := range g.Body.View().Tokens {
-		if g.Role == protocol.Hook && token.Secret == g.Token {
+func hookInput(v *view.View, secret ident.Hash) string {
+	for _, token := range v.Tokens {
+		if token.Role == string(protocol.Hook) && token.Secret == secret {
 			return token.Name
 		}
 	}
