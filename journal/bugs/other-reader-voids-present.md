@@ -13,12 +13,12 @@ Emitting if any reader lacks the value would repeat an action for the others, so
 
 **Cost.** The plan of such a deploy is a little larger. A `random` on the way is drawn for each reader by itself, as it is for new readers.
 
-**Still open.** A component with state or timers that both readers share still withholds the value from both. Commit `afbfa74c` had it emit a present value that any of its readers lacked, and passed the marked test.
+**A shared state.** A component with state or timers that both readers share withholds the value from both. Commit `afbfa74c` had it emit a present value that any of its readers lacked, and passed the marked test.
 But a lock that had already acted on the value then acted again at the deploy, which is worse, so it was undone. `TestASharedStateDoesNotRepeatAPresentValueForAReaderThatHasHeard` guards that.
-Its readers cannot work out what it would emit while values are on their way to its state, or while it waits. They could if it is idle and has no timers, but that has not been built.
+Its readers cannot work out what it would emit while values are on their way to its state, or while it waits. So the deploy now asks, and names the first reader on each path that goes without (`handover/unserved.go`). It asks even if that source has yet to have a value.
 
 **Tests.** `TestAReaderOfAJoinGetsAPresentValueThatAnotherHasHeard` failed before, and the rest of `runner/presents_heard_test.go` covers slots, two sources and absences.
-`TestAReaderGetsAPresentValueThroughAStateThatItSharesWithOneThatHasHeard` is marked to fail.
+`TestADeployNamesAReaderThatASharedStateKeepsFromAPresentValue` failed before, in the four cases that ask.
 
 ## Older values that are stuck
 
@@ -36,4 +36,5 @@ A newer value that was [marked as passing](join-and-bypass-swap.md) could also s
 **What that fix broke.** An independent tester (a model) also connected a second variable straight to the reader. If that emitted during the wait, the withheld value was lost, since a reader takes all of a deploy's present values in one call.
 The withheld value is now taken in that call. `TestAWithheldValueOutlastsAValueOfAnotherNewSource` failed before.
 
-It then passes the stuck values, as it did before the fix, and `TestAWithheldValueKeepsItsPlaceThoughAnotherNewSourceEmits` is marked to fail. Until the second variable emits, its present value waits too. A call for each connection would mend both, but has not been tried.
+It then passes the stuck values, as it did before the fix. So a deploy that would leave a reader with a withheld value and another one waits up to 3 s for the values on the way to that reader, and then asks.
+`TestADeployAsksBeforeAnotherNewSourceCouldTakeAWithheldValuePastStuckOnes` failed before, for one deploy and for two. A call for each connection would need no question, but a new form of saved debt, and was not tried.

@@ -137,7 +137,9 @@ type planner struct {
 //
 // A connection is primed if it is new, or if it fills a slot and the deploy has changed what it would
 // hold. The value acts only if it stems from an origin that nothing downstream has heard from before.
-func (change Change) Plan() Plan {
+func (change Change) Plan() Plan { return change.planned().plan }
+
+func (change Change) planned() *planner {
 	change.Was = WithTwins(change.After, change.Was)
 	n := len(change.After)
 	p := &planner{
@@ -158,7 +160,7 @@ func (change Change) Plan() Plan {
 	for c, part := range p.plan {
 		part.Withheld = p.withheld[c]
 	}
-	return p.plan
+	return p
 }
 
 // closeLoops primes the components that come before what they read, now that that has been visited.

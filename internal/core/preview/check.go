@@ -37,6 +37,7 @@ func CheckPreview(t *ledger.Speculative, program *shape.Program, changes []recor
 func carryToCheck(t *ledger.Speculative, deploy *record.Deploy, queued Queued) *judge.Carry {
 	if deploy.Program == nil || t.Graph.Hash != t.Saved().Graph.Hash ||
 		len(queued) == 0 && !slices.Contains(t.Behind(), true) && !deploy.Program.TellsByKind() && !anyHoldsUncaused(&t.Metadata) && !anyHoldsActions(&t.Metadata) &&
+			!slices.ContainsFunc(t.Graph.Components, hasPresentValue) &&
 			!slices.ContainsFunc(t.Graph.Components, isHistory) && !widensState(deploy.Program) && !mayLeaveBehind(&t.Metadata, deploy.Program) {
 		return nil
 	}
@@ -58,7 +59,8 @@ func carryFor(b *judge.Metadata, deploy *record.Deploy) *judge.Carry {
 func noteUpsets(t *ledger.Speculative, changes []record.Change, k *judge.Carry, offers [][]string) []record.Change {
 	unprimed := t.Saved().Unprimed()
 	maps.DeleteFunc(unprimed, func(c int, _ *handover.Part) bool { return !unprimed.Due(c, t.Accounts[c].Version) })
-	plan, listed := t.PlanFor(k, nil), changeList{changes: changes}
+	plan, unserved := t.ChangeFor(k, nil).Preview()
+	listed := changeList{changes: changes}
 	upset, needs := unfinished(t, k, plan, unprimed), plan.Needs(k.Graph.Components, func(c int) bool { return t.Accounts[k.States[c]].Bytes > 0 })
 	for c := range k.Graph.Components {
 		if len(upset[c]) > 0 {
@@ -72,6 +74,7 @@ func noteUpsets(t *ledger.Speculative, changes []record.Change, k *judge.Carry, 
 			change.Discards = append(change.Discards, "a present value, since no member in reach offers "+strings.Join(all, " and "))
 		}
 	}
+	noteUnserved(&listed, k, unserved)
 	noteOldActions(&t.Metadata, &listed, k)
 	noteTightQuotas(&t.Metadata, &listed, k)
 	noteWideStates(t.Saved(), &listed, k)

@@ -31,6 +31,7 @@ func unfinished(t *ledger.Speculative, k *judge.Carry, plan, unprimed handover.P
 	} else {
 		note(overqueued, "the list of keys among its many waiting values, so that new readers may get a key twice")
 	}
+	note(crowded(k, plan, unprimed, behind), "the place of a present value behind the values that wait on the way to it")
 	note(uncaused(t, k), "the meaning of any actions from before the upgrade that wait or are in doubt")
 	note(misreading(&t.Metadata, k), "the meaning of values that wait for it, since its new expressions would get values from before the edit")
 	note(holdingOldActions(&t.Metadata, k, true), "actions that wait or are in doubt, which go to errors, since both their address and their expressions change")

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/record"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
@@ -78,14 +77,28 @@ func TestAbsencesChangeNothingThatAJoinWithholds(t *testing.T) {
 	}
 }
 
-func TestAReaderGetsAPresentValueThroughAStateThatItSharesWithOneThatHasHeard(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "out has , not 7") {
-		return
+func TestADeployNamesAReaderThatASharedStateKeepsFromAPresentValue(t *testing.T) {
+	t.Parallel()
+	const panel, out = `output "panel" { from = [it, window] };`, `output "out" { from = it }`
+	const changed = `changed "it" { from = doors };`
+	for name, c := range map[string]struct{ rest, asks, gets string }{
+		"behind the join":    {rest: changed + panel + out, asks: "out"},
+		"a timer":            {rest: `debounce "it" {; from = doors; for = "1s";};` + panel + out, asks: "out"},
+		"the join itself":    {rest: `changed "it" { from = [front, back] };` + panel + out, asks: "out"},
+		"a further block":    {rest: changed + panel + `map "on" {; from = it; to = value;}; output "out" { from = on }`, asks: "on"},
+		"nobody has heard":   {rest: changed + out, gets: "7"},
+		"all have heard":     {rest: changed + panel + `output "out" { from = [it, window] }`, gets: "7"},
+		"a state of its own": {rest: changed + `output "panel" { from = [doors, window] };` + out, gets: "7"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			source := plainDoors + c.rest
+			o, edited := newOwner(t, source), strings.ReplaceAll(source, "[front, back]", "[front, back, window]")
+			o.asks(edited, c.asks)
+			o.put(edited)
+			o.live(o.now + int64(time.Minute))
+			o.shows("out", c.gets)
+		})
 	}
-	const source = plainDoors + `changed "it" { from = doors }; output "panel" { from = [it, window] }; output "out" { from = it }`
-	o := newOwner(t, source)
-	o.put(withWindow(source))
-	o.shows("out", "7")
 }
 
 func TestASharedStateDoesNotRepeatAPresentValueForAReaderThatHasHeard(t *testing.T) {
@@ -203,11 +216,25 @@ func TestAWithheldValueOutlastsAValueOfAnotherNewSource(t *testing.T) {
 	}
 }
 
-func TestAWithheldValueKeepsItsPlaceThoughAnotherNewSourceEmits(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "chime has 7 100 101 1") {
-		return
-	}
-	if got := chimeBesideSmoke(t, 0); got != "100 101 1 7" {
-		t.Errorf("chime has %s", got)
+func TestADeployAsksBeforeAnotherNewSourceCouldTakeAWithheldValuePastStuckOnes(t *testing.T) {
+	t.Parallel()
+	const source = heardWindow + `; variable "smoke" { start = 100 };`
+	edited := strings.Replace(withWindow(source), `"chime" { from = doors }`, `"chime" { from = [doors, smoke] }`, 1)
+	for _, twoDeploys := range []bool{false, true} {
+		t.Run(fmt.Sprint(twoDeploys), func(t *testing.T) {
+			o := newOwner(t, source)
+			o.scatter("doors")
+			o.tellLater("front", "1")
+			o.asks(withWindow(source), "")
+			if twoDeploys {
+				o.putScattered(withWindow(source), "doors")
+			}
+			o.asks(edited, "chime")
+			o.scatter("")
+			o.asks(edited, "")
+			o.putScattered(edited, "")
+			o.tellLater("smoke", "101")
+			o.shows("chime", "1 7 100 101")
+		})
 	}
 }
