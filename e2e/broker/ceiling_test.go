@@ -3,6 +3,7 @@ package broker
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -68,4 +69,26 @@ func raiseAtCeiling(t *testing.T, h *BrokerHost, limitMiB int64) {
 		t.Errorf("an output waits at only %d bytes", stored)
 	}
 	Succeed(t, "set", "limit", "1GiB", "--dir", h.Dir)
+}
+
+// raiseOnReport raises the limit in the background, once an output waits at the ceiling. Any other wait must end by itself.
+func raiseOnReport(t *testing.T, h *BrokerHost) {
+	reports := Start(t, "recv", "errors", "--dir", h.Dir)
+	var owner sync.WaitGroup
+	t.Cleanup(owner.Wait)
+	owner.Go(func() {
+		for {
+			select {
+			case line, open := <-reports.Lines:
+				if open && !strings.Contains(line, atCeiling) {
+					continue
+				}
+				if open {
+					Succeed(t, "set", "limit", "1GiB", "--dir", h.Dir)
+				}
+			case <-t.Context().Done():
+			}
+			return
+		}
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 const chainReadings = 300
@@ -68,18 +69,64 @@ func TestAFullBodyDrainsAChainThatStaysBelowTheCeiling(t *testing.T) {
 	t.Parallel()
 	for name, chain := range map[string]struct {
 		ways  int
+		path  string
 		steps []string
 	}{
-		"a fork":                 {2, []string{"ab", "bc", "bc", "cd", "dz"}},
-		"a scene of three lamps": {3, []string{"ab", "bc", "bc", "bc", "cz"}},
-		"a fork behind a timer":  {3, []string{"ab", "bc", "bc", "bc", "cd.", "dz"}},
+		"a fork":                 {2, "bcdz", []string{"ab", "bc", "bc", "cd", "dz"}},
+		"a scene of three lamps": {3, "bcz", []string{"ab", "bc", "bc", "bc", "cz"}},
+		"a fork behind a timer":  {3, "bcdz", []string{"ab", "bc", "bc", "bc", "cd.", "dz"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			_, lamp := fillChain(t, "2MiB", 1, chain.steps...)
-			for range chain.ways * chainReadings {
-				lamp.Send(&packets.Puback{PacketID: NextPacket[*packets.Publish](lamp).PacketID})
-			}
+			expectAnswers(t, lamp, chain.ways, 1, chain.path)
 		})
+	}
+}
+
+func TestAForkThatOutgrowsTheCeilingWaitsAndLosesNothing(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	for name, chain := range map[string]struct {
+		ways  int
+		path  string
+		steps []string
+	}{
+		"a fork":                 {2, "bcdz", []string{"ab", "bc", "bc", "cd", "dz"}},
+		"a scene of three lamps": {3, "bcz", []string{"ab", "bc", "bc", "bc", "cz"}},
+		"a fork behind a timer":  {2, "bcdz", []string{"ab", "bc", "bc", "cd.", "dz"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h, lamp := fillChain(t, "1MiB", 2, chain.steps...)
+			raiseAtCeiling(t, h, 1)
+			expectAnswers(t, lamp, chain.ways, 2, chain.path)
+		})
+	}
+}
+
+// expectAnswers takes the answer to each reading once for each way along a path. The ways may pass each other.
+func expectAnswers(t *testing.T, lamp *WireClient, ways, times int, path string) {
+	t.Helper()
+	readings := map[string]int{}
+	for n := range chainReadings {
+		answer := fmt.Sprintf("a%08000d", n)
+		for _, step := range path {
+			answer = string(step) + strings.Repeat(answer, times)
+		}
+		readings[answer] = n
+	}
+	var counts [chainReadings]int
+	for range ways * chainReadings {
+		p := NextPacket[*packets.Publish](lamp)
+		n, known := readings[string(p.Payload)]
+		if !known {
+			t.Fatalf("got %.30q, which answers no reading", p.Payload)
+		}
+		counts[n]++
+		if counts[n] > ways || n > 0 && counts[n] > counts[n-1] {
+			t.Fatalf("answer %d to reading %d is a copy, or has passed an earlier one", counts[n], n)
+		}
+		lamp.Send(&packets.Puback{PacketID: p.PacketID})
 	}
 }

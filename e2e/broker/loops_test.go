@@ -10,6 +10,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // answering is a program that reads NAME/# and answers each reading at a topic, at so many times its length.
@@ -34,17 +35,24 @@ func answering(name, topic string, times int) string {
 // journal/bugs/broker-output-waits-for-itself.md
 func TestAFullBodyDrainsThoughItsAnswersAreLongerAndComeBack(t *testing.T) {
 	t.Parallel()
-	for name, routes := range map[string][][2]string{
-		"own topic":           {{"home", "home/lamp"}},
-		"each other's topics": {{"home", "shed/lamp"}, {"shed", "home/lamp"}},
+	own, crossed := [][2]string{{"home", "home/lamp"}}, [][2]string{{"home", "shed/lamp"}, {"shed", "home/lamp"}}
+	for name, load := range map[string]struct {
+		routes   [][2]string
+		times    int
+		outgrows bool
+	}{
+		"own topic":                   {own, 3, false},
+		"own topic, past the ceiling": {own, 4, true},
+		"each other's topics":         {crossed, 4, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			routes := load.routes
 			h := OpenBrokerHosts(t, 1)[0]
 			Succeed(t, "offer", "storage", "--dir", h.Dir)
 			var program strings.Builder
 			for _, r := range routes {
-				program.WriteString(answering(r[0], r[1], 3))
+				program.WriteString(answering(r[0], r[1], load.times))
 			}
 			Succeed(t, "deploy", "--dir", h.Dir, Write(t, "home.hcl", program.String()))
 			lamp, sensor := ConnectWire(t, h.Addr, Lasting("lamp")), ConnectWire(t, h.Addr, &packets.Connect{})
@@ -56,9 +64,12 @@ func TestAFullBodyDrainsThoughItsAnswersAreLongerAndComeBack(t *testing.T) {
 			}
 			Succeed(t, "set", "limit", "4MiB", "--dir", h.Dir)
 			Succeed(t, "offer", "storage,display", "--dir", h.Dir)
+			if load.outgrows {
+				raiseOnReport(t, h)
+			}
 			for range count {
 				p := NextPacket[*packets.Publish](lamp)
-				if string(p.Payload) != strings.Repeat(strings.ToUpper(reading), 3) {
+				if string(p.Payload) != strings.Repeat(strings.ToUpper(reading), load.times) {
 					t.Fatalf("got %.100q on %s, want an answer", p.Payload, p.Topic)
 				}
 				lamp.Send(&packets.Puback{PacketID: p.PacketID})
@@ -95,16 +106,27 @@ func TestAnOutputWaitsForAFullInputThatDoesNotLeadBackToIt(t *testing.T) {
 // Each reading passes two topics and grows, and its answer comes back to the first input, where the filter ends it.
 func TestAFullBodyLosesNothingInALoopThatEndsByItself(t *testing.T) {
 	t.Parallel()
+	endLoop(t, 1, 3, false)
+}
+
+func TestALoopThatEndsByItselfPastTheCeilingWaitsAndLosesNothing(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	endLoop(t, 4, 2, true)
+}
+
+// endLoop has readings grow so many times at each of two topics.
+func endLoop(t *testing.T, first, second int, outgrows bool) {
 	h := OpenBrokerHosts(t, 1)[0]
 	Succeed(t, "offer", "storage", "--dir", h.Dir)
-	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "home.hcl", answering("home", "mid", 1)+`mqtt_in "mid" {
+	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "home.hcl", answering("home", "mid", first)+`mqtt_in "mid" {
 		  topic   = "mid"
 		  payload = string
 		}
 		mqtt_out "lamp" {
 		  from    = mid
 		  topic   = "home/lamp"
-		  payload = "${value}${value}${value}"
+		  payload = "`+strings.Repeat("${value}", second)+`"
 		}`))
 	lamp, sensor := ConnectWire(t, h.Addr, Lasting("lamp")), ConnectWire(t, h.Addr, &packets.Connect{})
 	lamp.Subscribe("home/lamp", 1)
@@ -115,9 +137,12 @@ func TestAFullBodyLosesNothingInALoopThatEndsByItself(t *testing.T) {
 	}
 	Succeed(t, "set", "limit", "2MiB", "--dir", h.Dir)
 	Succeed(t, "offer", "storage,display", "--dir", h.Dir)
+	if outgrows {
+		raiseOnReport(t, h)
+	}
 	for n := range count {
 		p := NextPacket[*packets.Publish](lamp)
-		if string(p.Payload) != strings.Repeat(strings.ToUpper(reading(n)), 3) {
+		if string(p.Payload) != strings.Repeat(strings.ToUpper(reading(n)), first*second) {
 			t.Fatalf("got %.30q, want the answer to reading %d", strings.Fields(string(p.Payload)), n)
 		}
 		if n == 0 {
