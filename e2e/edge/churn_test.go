@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/lab"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
@@ -23,7 +25,7 @@ func (h *home) deploy(source string, args ...any) {
 	h.t.Helper()
 	path := filepath.Join(h.dir, "program.hcl")
 	must(h.t, os.WriteFile(path, fmt.Appendf(nil, source, args...), 0o600))
-	h.on("", "", "deploy", path)
+	h.on("", "", append([]string{"deploy", path}, h.consent...)...)
 }
 
 // churn is a component that is edited, renamed and moved at random. It needs "net".
@@ -157,8 +159,19 @@ func TestABusyEffectKeepsOrderAndAnswersThroughEditsMovesAndRestarts(t *testing.
 
 func TestNumberedMessagesComeOnceAndInOrderThroughEditsMovesAndStops(t *testing.T) {
 	t.Parallel()
-	broker := testbroker.Start(t)
-	filters, edits := []string{`"home/meter"`, `"home/meter", "hall/+"`, `"+/door", "home/meter"`, `"garden/#", "home/meter"`}, 0
+	churnTopics(t, false, `"home/meter"`, `"home/meter", "hall/+"`, `"shed/door", "home/meter"`, `"garden/#", "home/meter"`)
+}
+
+func TestEachEditBetweenOverlappingTopicsLeavesAtMostOneGapThroughMovesAndStops(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	churnTopics(t, true, `"home/meter"`, `"home/+"`, `"home/#"`, `"+/meter"`)
+}
+
+// churnTopics has each edit take the next filters. If those overlap, it may leave one gap, which it must list.
+func churnTopics(t *testing.T, overlap bool, filters ...string) {
+	broker := testbroker.Start(t, "allow_duplicate_messages "+fmt.Sprint(overlap))
+	edits, rollbacks, gaps := 0, 0, 0
 	c := newChurn(t, func(name, more string) string {
 		edits++
 		url := broker.URL
@@ -168,6 +181,9 @@ func TestNumberedMessagesComeOnceAndInOrderThroughEditsMovesAndStops(t *testing.
 		return strings.ReplaceAll(fmt.Sprintf(`output "out" { from = %s }
 			mqtt_in %[1]q {; needs = ["net"]; broker = %q; topics = [%s]; type = int; %s; }`, name, url, filters[edits%len(filters)], more), ";", "\n")
 	})
+	if overlap {
+		c.consent = []string{"--yes"}
+	}
 	c.listen(broker, "home/meter", "0", "0")
 	broker.Publish("home/meter", "", true)
 	var published atomic.Int32
@@ -186,14 +202,23 @@ func TestNumberedMessagesComeOnceAndInOrderThroughEditsMovesAndStops(t *testing.
 	received := 0
 	catchUp := func() {
 		c.eventually("more are published", func() bool { return int(published.Load()) > received })
-		through := int(published.Load())
-		equal(t, c.recv("out", through-received), counting(received+1, through)...)
-		received = through
+		for _, text := range c.recv("out", int(published.Load())-received) {
+			n, err := strconv.Atoi(text)
+			must(t, err)
+			if n > received+1 {
+				gaps++
+			}
+			if n <= received || gaps > 0 && !overlap || gaps > edits-1+rollbacks {
+				t.Fatalf("%d came after %d, with %d gaps so far", n, received, gaps)
+			}
+			received = n
+		}
 	}
 	undo := func() {
 		c.deploy("%s", c.program("other", fmt.Sprintf("renamed_from = %q", c.name)))
 		catchUp()
-		c.on("", "", "rollback")
+		c.on("", "", append([]string{"rollback"}, c.consent...)...)
+		rollbacks++
 	}
 	restart := func() {
 		host := c.hostOf(c.name)
@@ -202,6 +227,10 @@ func TestNumberedMessagesComeOnceAndInOrderThroughEditsMovesAndStops(t *testing.
 		c.awaitWhole()
 	}
 	c.shuffled(catchUp, c.edit, c.rename, c.move, undo, restart)
+	listed := fmt.Sprint(c.losses().Unseen)
+	if strings.Contains(listed, "by one that overlaps it") != overlap {
+		t.Errorf("after %d gaps, the possible losses are %s", gaps, listed)
+	}
 	for _, trouble := range c.status().Troubles {
 		if !strings.Contains(fmt.Sprint(trouble), "cannot read the payload") { // the empty message
 			t.Errorf("a trouble: %+v", trouble)

@@ -44,6 +44,8 @@ type home struct {
 	dir string
 	// pids holds the hosts that are running and not paused.
 	pids map[string]int
+	// consent has the flags with which deploy confirms what it is asked.
+	consent []string
 }
 
 func up(t testing.TB, count int, program string, args ...any) *home {
