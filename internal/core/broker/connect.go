@@ -21,7 +21,7 @@ func (b *Broker) connect(l *listener, e brokerlink.Event) {
 	}
 	next.Came = b.arrivalOf(next.Member, &next.Hello)
 	s, last := b.sessions[nameOf(&next.Hello)], b.lastVisit(nameOf(&next.Hello))
-	switch tooLate := b.whyTooLate(&next, last.Came); {
+	switch tooLate := b.orderAfter(&next, last.Came); {
 	case code != brokerlink.Success:
 		b.order(l, &brokerlink.Order{Kind: brokerlink.ConnAck, Conn: e.Conn, Codes: []byte{code}})
 	case next.Hello.Asked < last.SavedFrom, next.Hello.Age > 0 && next.Hello.Asked < b.firstIndex: // That age leaves out the election.

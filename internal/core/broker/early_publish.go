@@ -17,6 +17,7 @@ import (
 const (
 	heldReport       = "dropped a connection, and any messages that came with it, because a host held it "
 	supersededReport = heldReport + "until the client had connected again elsewhere"
+	doubtReport      = heldReport + "so long that it cannot be shown to be newer than the client's last one"
 	staleReport      = heldReport + "for over a minute"
 )
 
@@ -26,6 +27,7 @@ const arrivalSlack, repeatMargin = 50 * time.Millisecond, time.Second
 
 // arrival says where and when a client made a connection. It is zero in a session that was stored before version 5.
 type arrival struct {
+	// Member is 0 if the arrival stands for two, whose order is unknown.
 	Member view.MemberID `json:"member"`
 	// At is the latest that it can have been, and Doubt how much earlier.
 	At    view.Noted    `json:"at"`
@@ -64,20 +66,28 @@ func (b *Broker) lastVisit(name sessionName) visit {
 	}
 }
 
-// whyTooLate returns the report for a connection that must not count, or nothing. Each host keeps its own in order.
-// An outage that no calendar has timed makes the latest seem younger than it is, which can only refuse more.
-func (b *Broker) whyTooLate(next *successor, latest arrival) string {
+// orderAfter sets a connection against its client's latest, and returns the report for one that must not count, or nothing.
+// Each host keeps its own in order. After an outage the latest may be any older than it seems, since only calendars
+// time that, and warily. See journal/bugs/broker-refuses-after-power-cut.md.
+func (b *Broker) orderAfter(next *successor, latest arrival) string {
 	slack, ago := arrivalSlack, max(-b.until(latest.At), 0) // An outage can move a time past the present.
 	if next.Hello.Repeatable {
 		slack = -repeatMargin
-	} else if next.Hello.Patient { // It has no message that could come out of order.
-		slack += latest.Doubt
 	}
+	age := next.Hello.Age
+	isLater := latest == arrival{} || latest.Member == next.Member || age <= ago+slack
+	mayBeLater := age <= ago+arrivalSlack+latest.Doubt || b.facts.View.Clock.HasOutageSince(latest.At.Epoch)
 	switch {
-	case latest != arrival{} && latest.Member != next.Member && next.Hello.Age > ago+slack:
+	case !isLater && !mayBeLater:
 		return supersededReport
-	case next.Hello.Age > staleAge:
+	case !isLater && !next.Hello.Patient: // A patient client has no message that could come out of order.
+		return doubtReport
+	case age > staleAge:
 		return staleReport
+	case !isLater: // Either may be the latest, so the next one must follow both, whichever host it comes from.
+		later := b.now()
+		later.At -= int64(ago)
+		next.Came = arrival{At: later, Doubt: next.Came.Doubt + age - ago}
 	}
 	return ""
 }

@@ -103,12 +103,46 @@ func TestAConnectionThatWaitedForAColdStartWithoutACalendarCounts(t *testing.T) 
 func TestAConnectionFromBeforeAnUndatedOutageDoesNotFollowALaterOne(t *testing.T) {
 	r, door := newRig(t), hello{Client: "door", Clean: true}
 	watcher := r.client(hello{Client: "watcher"}, filter{Text: "door"})
+	r.facts.View.Plan.Epoch = 1
 	r.hosts[1].findHasty(door, 0, "shut")
-	r.facts.View.Plan.Epoch, r.facts.View.Clock.Since, r.facts.View.Clock.Unset = 1, 1, true
-	r.elect()
+	r.startCold()
 	r.hosts[2].findHasty(door, 10*time.Second, "open") // This host was cut off, and has stayed up.
 	watcher.expect("door=shut q0")
-	r.expectReports(`client "door": ` + supersededReport)
+	r.expectReports(`client "door": ` + doubtReport)
+}
+
+// startCold elects a leader after an outage that no calendar has timed.
+func (r *rig) startCold() {
+	v := r.facts.View
+	v.Plan.Epoch++
+	v.Clock.Since, v.Clock.Unset = v.Plan.Epoch, true
+	r.elect()
+}
+
+func patiently(hello hello, age time.Duration) hello {
+	hello.Patient, hello.Age = true, age
+	return hello
+}
+
+// journal/bugs/broker-refuses-after-power-cut.md
+func TestAClientThatWaitsThroughAnOutageIsServed(t *testing.T) {
+	r, door := newRig(t), lasting("door")
+	watcher := r.client(hello{Client: "watcher"}, filter{Text: "door"})
+	r.facts.View.Plan.Epoch = 1
+	r.hosts[1].findHasty(door, 0, "shut")
+	r.startCold()
+	r.hosts[2].connect(patiently(door, 10*time.Second)).expect()
+	r.expectReports()
+
+	// That has not made anything else look newer than the connection from before the outage.
+	r.hosts[2].findHasty(door, 9*time.Second, "open")
+	r.hosts[1].findHasty(door, 11*time.Second, "open")
+	watcher.expect("door=shut q0")
+	r.expectReports(`client "door": `+doubtReport, `client "door": `+supersededReport)
+
+	// Those that have waited keep their order among themselves.
+	r.hosts[1].connect(patiently(door, 12*time.Second)).expect("refused 89")
+	r.hosts[1].connect(patiently(door, 5*time.Second)).expect()
 }
 
 // journal/bugs/broker-outage-keeps-old-command.md
