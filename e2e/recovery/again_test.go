@@ -44,6 +44,7 @@ func TestAnUnconfirmedMemberDoesNotRecoverALiveBody(t *testing.T) {
 	founder := NewDevice(t, "founder").Found("storage")
 	a, b := NewDevice(t, "a").Join(founder, "storage"), NewDevice(t, "b").Join(founder, "storage")
 	NewDevice(t, "c").Join(founder, "storage")
+	a.Await("three holders", Whole) // A Body does not grow by unconfirmed members.
 	a.Do("remove", "founder")
 	a.HeldBy("a", "b", "c")
 	b.Host.Stop()
