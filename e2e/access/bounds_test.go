@@ -9,12 +9,12 @@ import (
 	. "github.com/hearthnet/bodyline/e2e/harness"
 )
 
-// guestScript deploys a script in a later Body that may use 64 MiB, and runs it once. Its argument is a folder of that Body's.
+// guestScript deploys a script in a later Body whose commands may use 64 MiB, and runs it once. Its argument is a folder of that Body's.
 func guestScript(t *testing.T, script string) *Device {
 	shared := NewDevice(t, "shared").Found("storage")
 	guest, body := GuestOn(t, shared, "exec")
 	Succeed(t, "allow", "command", "--dir", shared.Dir, "--body", body, "--", "sh")
-	shared.Do("allow", "memory", "64MiB", "--body", body)
+	shared.Do("allow", "memory", "128MiB", "--body", body)
 	guest.Deploy(fmt.Sprintf("input \"in\" { type = int }\nexec \"try\" {\n from = in\n command = [\"sh\", \"-c\", %q, \"script\", %q]\n}\noutput \"out\" { from = try }\n",
 		script, offerFolder(shared, body)))
 	guest.Send("in", "1")

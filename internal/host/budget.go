@@ -15,6 +15,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/host/allow"
 	"github.com/hearthnet/bodyline/internal/host/hardware"
 	"github.com/hearthnet/bodyline/internal/host/schedule"
 )
@@ -29,6 +30,9 @@ const (
 	laterShare = 4
 	// leastCallBytes keeps ordinary calls going when modules have taken all of an allowance.
 	leastCallBytes = 8 << 20
+	// A host with under smallBytes to use, as on a board of under 256 MiB, lets a call build only smallCallBytes by default.
+	// Its program's own pages take 40 MiB there. See journal/bugs/many-large-results-kill-host.md.
+	smallBytes, smallCallBytes = 192 << 20, 4 << 20
 	// A Body is busy if it has had busyBytes of events in a surveyEvery. The host looks at its disk
 	// after each lookBytes of any Body's, so that no burst outruns what it knows.
 	busyBytes  = 256 << 10
@@ -41,6 +45,7 @@ type budget struct {
 	bytes int64
 	// later is the allowance of a later Body, unless the operator has set one.
 	later int64
+	small bool
 	// look asks for a survey.
 	look chan struct{}
 	// arrears is the part in which all Bodies catch up on large values.
@@ -57,6 +62,7 @@ func laterBytes() int64 { return machineBytes() / laterShare }
 
 func (b *budget) open() {
 	b.bytes, b.later = machineBytes()/budgetShare, laterBytes()
+	b.small = machineBytes() < smallBytes
 	b.look = make(chan struct{}, 1)
 	b.arrears = semaphore.NewWeighted(max(b.pooled()/arrearsShare, 2*shape.MaxValueBytes))
 }
@@ -146,17 +152,27 @@ func (b *budget) review() {
 	}
 }
 
-// memoryAllowance is the most that the Body may use, or 0 if it has no bound of its own.
+// memoryAllowance is the most that the Body may use beside its commands, or 0 if it has no bound of its own.
 func (b *Body) memoryAllowance() int64 {
 	a := b.Allowance()
-	if a.MemoryBytes > 0 || a.Open || a.IsFirst() {
-		return a.MemoryBytes
+	share := a.MemoryBytes
+	if share == 0 && !a.Open && !a.IsFirst() {
+		share = b.host.budget.later
 	}
-	return b.host.budget.later
+	if !a.Open && !a.IsUnconfined() && a.Offers(allow.Exec) && len(a.Commands) > 0 {
+		return share - forCommands(share)
+	}
+	return share
 }
+
+// forCommands is the part of a Body's share that its confined commands get.
+func forCommands(share int64) int64 { return share / 2 }
 
 // callBytes is what the allowance leaves for one call beside the modules, or 0 if there is no bound.
 func (b *Body) callBytes() int64 {
+	if b.host.budget.small && b.Allowance().MemoryBytes == 0 {
+		return smallCallBytes
+	}
 	allowance := b.memoryAllowance()
 	if allowance == 0 {
 		return 0

@@ -43,7 +43,7 @@ func (p Resources) Confinement(argv []string) (*spawn.Confinement, error) {
 		Host:    scratchMark(p.host),
 		Body:    p.body.String(),
 
-		MemoryBytes: cmp.Or(a.MemoryBytes, laterBytes()),
+		MemoryBytes: forCommands(cmp.Or(a.MemoryBytes, laterBytes())),
 	}
 	if err := cmp.Or(p.checkApart(slices.Concat(c.Read, c.Write)), c.Check(program)); err != nil {
 		return nil, fmt.Errorf("the command cannot be confined, since %w, and %w", err, p.denial(nil, "run one otherwise", "allow unconfined"))

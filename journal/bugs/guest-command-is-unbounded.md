@@ -30,11 +30,12 @@ Since the host keeps some of the bounds, a confined job no longer outlives it. T
 **A wrong guess.** `mount_setattr` first failed with "busy", because the warden still had `oom_score_adj` open for writing.
 
 **What is left.** A command can pass its memory, or the free part of a disk, by what it takes in about 0.1 s. If memory runs out meanwhile, the kernel ends the command first. The kernel's buffers are estimated, at 256 KiB for each open descriptor.
-Files in an offered folder do not count toward `allow disk`, and a Body's commands have their share of memory beside that of its components.
+Files in an offered folder do not count toward `allow disk`.
 
 **Cost.** A system that gives ordinary users no namespaces now runs no confined command. A running command does not see a drive that is mounted later, and keeps hold of one that is unmounted. Other users' files appear to it as `nobody`'s.
 
 **Test.** `TestAGuestsCommandChangesThePermissionsAndTimesOfOnlyItsOwnFiles` and `TestAGuestsCommandIsStoppedAtItsShareOfMemory` failed before. The tests in `spawn/meter_linux_test.go` cover the other bounds and the refusal.
 
-**Still open.** A Body can take its share twice, once in commands and once in components. No fix has been built. Halving the share would refuse work that fits, and a common count would kill a command, perhaps in the middle of an action, for a call's passing peak.
-`TestAGuestsCommandsAndCallsFitOneShareOfMemory` is marked to fail.
+**One share for both.** A Body could take its share twice, once in commands and once in components. If it may run confined commands, each side now gets half.
+That refuses some work which would have fitted, but it is known beforehand. A common count would kill a command, perhaps in the middle of an action, for a call's passing peak.
+`TestAGuestsCommandsAndCallsFitOneShareOfMemory` was marked to fail, and now expects each side to stop at its half.

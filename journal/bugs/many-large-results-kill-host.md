@@ -26,5 +26,19 @@ The peak is then 144 to 153 MiB in ten runs. Three such hosts also gave each of 
 
 **Tests.** `TestASmallHostMakesAndKeepsFewLargeResultsAtOnce` and `TestASmallHostKeepsToItsBudgetBeforeItsFirstSurvey` fail without the fix.
 
-**Still open.** A single such map takes the host to 91 MiB, of which 41 are the pages of the program's file. `TestManyLargeResultsFitASmallHost` asks for 96 with all forty, and is marked to fail. Its mark covers no peak above 220.
-`TestManyLargeResultsFitASmallHost` is marked to fail.
+**A host that is too small refuses them.** A single such map takes the host to 91 MiB, of which 41 are the pages of the program's file, so no order of turns fits forty into 96.
+On a machine of under 256 MiB a call now has the bound that `allow memory` gives, at 4 MiB. A larger call moves to another host, or waits with the reason. An explicit `allow memory` lifts that.
+
+| Forty lists of | Peak in MiB, in four runs |
+|---|---|
+| 500,000 numbers, which are refused | 52 to 54 |
+| 170,000 | 105 to 110 |
+| 85,000 | 100 to 104 |
+| 60,000 | 89 to 99 |
+| 35,000 | 84 to 85 |
+
+The usual least bound of 8 MiB was the first guess, but it lets 170,000 through. A long call is taken to have built 3 MB on the loop already, so 4 MiB leaves about 28,000 items, or 650 KB of new text.
+
+**Cost.** Such a host no longer runs one expression of that size either, though it might have fitted.
+
+**Test.** `TestManyLargeResultsFitASmallHost` was marked to fail. It keeps its limit of 96 MiB, and now expects the refusal. It also sends the largest lists that pass.

@@ -1,0 +1,46 @@
+package limits
+
+import (
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+
+	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
+)
+
+// journal/bugs/many-large-results-kill-host.md
+func TestManyLargeResultsFitASmallHost(t *testing.T) {
+	if testing.Short() || testkit.Raced {
+		t.Skip("it measures memory, and fills much")
+	}
+	t.Parallel()
+	// These make 12 MB each, and then just under what a small host lets one call build.
+	t.Run("too large", func(t *testing.T) {
+		onSmallHost(t, 500_000, func(d *Device) { d.AwaitRefusal("m0", "`bodyline allow memory`") })
+	})
+	t.Run("as large as may be", func(t *testing.T) {
+		onSmallHost(t, 27_000, func(d *Device) { d.Do("recv", "out", "--count", fmt.Sprint(maps)) })
+	})
+}
+
+const maps = 40
+
+func onSmallHost(t *testing.T, numbers int, await func(*Device)) {
+	var program strings.Builder
+	var sizes []string
+	for n := range maps {
+		fmt.Fprintf(&program, "map \"m%[1]d\" {\nfrom = in\nto = range(value)\n}\nmap \"size%[1]d\" {\nfrom = m%[1]d\nto = length(value)\n}\n", n)
+		sizes = append(sizes, fmt.Sprint("size", n))
+	}
+	d := NewDevice(t, "pi", "env", "GOMEMLIMIT=72MiB", "GOMAXPROCS=4").Found("storage")
+	d.Deploy(fmt.Sprintf("input \"in\" { type = int }\n%soutput \"out\" { from = [%s] }\n", &program, strings.Join(sizes, ", ")))
+	d.Send("in", fmt.Sprint(numbers))
+	await(d)
+	d.Host.Stop()
+	peak := d.Host.Cmd.ProcessState.SysUsage().(*syscall.Rusage).Maxrss >> 10
+	if t.Logf("of a machine with 96 MiB, the host took %d", peak); peak > 96 {
+		t.Fail()
+	}
+}
