@@ -1,4 +1,4 @@
-# Timers that are due together can swap (open in one form)
+# Timers that are due together can swap
 
 **Found by** the developers (models), by reading, who listed it in [the entry on order](../order.md#what-is-left).
 
@@ -56,4 +56,4 @@ In today's test, 6 of 1,000 differ without the fix. Another 6 differ where an ou
 
 **What lost,** on paper. Putting timers that fire after a deploy last swaps them whenever the first one's host slept instead. An order by name would survive deploys, but changes what `bodyline test` gives for programs that exist.
 
-**Tests.** `TestADeployThatShiftsAnOverdueTimerWaitsForIt`, which fails without the fix. `TestAWaitThatALateTimerStartsKeepsItsPlace` failed before its fix. `TestAWaitKeepsItsPlaceThoughTheLateTimerThatStartedItWasSeen` is marked as expected to fail. `TestAWaitThatALateTimerStartsHoldsUpNoValue` and `TestAScriptThatTicksForgetsThatItWasLate` are the other two rows.
+**Tests.** `TestADeployThatShiftsAnOverdueTimerWaitsForIt`, which fails without the fix. `TestAWaitThatALateTimerStartsKeepsItsPlace` failed before its fix. `TestAWaitThatALateTimerStartsRunsItsFullLengthIfThatWasSeen` replaces a test that was marked to fail, and wanted the order of a case without the absence. [A case can now have it](../late-timers.md). `TestAWaitThatALateTimerStartsHoldsUpNoValue` and `TestAScriptThatTicksForgetsThatItWasLate` are the other two rows.

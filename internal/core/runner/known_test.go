@@ -81,17 +81,16 @@ func TestManyUnlikeKeysTravelAsABlob(t *testing.T) {
 
 func TestAWaitThatALateTimerStartsKeepsItsPlace(t *testing.T) {
 	t.Parallel()
-	startAWaitLate(t, "")
+	startAWaitLate(t, "", "1 2")
 }
 
 // journal/bugs/timers-swap-when-due-together.md
-func TestAWaitKeepsItsPlaceThoughTheLateTimerThatStartedItWasSeen(t *testing.T) {
-	if t.Parallel(); !known.Bug(t, "out has 2 1, not 1 2") {
-		startAWaitLate(t, `; output "valve" { from = a }`)
-	}
+func TestAWaitThatALateTimerStartsRunsItsFullLengthIfThatWasSeen(t *testing.T) {
+	t.Parallel()
+	startAWaitLate(t, `; output "valve" { from = a }`, "2 1")
 }
 
-func startAWaitLate(t *testing.T, reader string) {
+func startAWaitLate(t *testing.T, reader, want string) {
 	o := newOwner(t, `input "in" { type = int }; delay "a" {; from = in; for = "10s";}; delay "b" {; from = a; for = "10s";};
 		map "twice" {; from = in; to = 2 * value;}; delay "c" {; from = twice; for = "21s";}; output "out" { from = [b, c] }`+reader)
 	o.tell("in", "1")
@@ -101,7 +100,8 @@ func startAWaitLate(t *testing.T, reader string) {
 		o.now += int64(time.Second)
 		o.runUntil(o.now)
 	}
-	o.shows("out", "1 2")
+	o.shows("out", want)
+	o.agreeWithTrial(o.running, "send \"in\" { value = 1 }\naway \"a\" { for = \"15s\" }\nwait { for = \"27s\" }\n")
 }
 
 func TestAGateCanBeRewiredOnPathsThatNeverEmpty(t *testing.T) {

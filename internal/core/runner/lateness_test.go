@@ -23,8 +23,8 @@ func TestAnActionBehindTwoTimersAgesThroughAnOutage(t *testing.T) {
 		`delay "second" {; from = first; for = "10s";}`:                           {13, 13},
 		`delay "second" {; from = first; spacing = "10s";}`:                       {3, 13},
 		`rate_limit "second" {; from = first; every = "10s"; excess = "latest";}`: {3, 13},
-		// Its second alarm is about the present.
-		`watchdog "second" {; from = first; for = "10s";}`: {3, 3, 3610},
+		// Its first alarm was due 10 s after the deploy, and its second is about the present.
+		`watchdog "second" {; from = first; for = "10s";}`: {10, 3, 3610},
 	} {
 		t.Run(second, func(t *testing.T) {
 			w := startWorld(t, fmt.Sprintf(`input "in" { type = int }; delay "first" {; from = in; for = "3s";};

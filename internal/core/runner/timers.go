@@ -140,9 +140,9 @@ type ring struct {
 func (u *unit) ringOf(t *timer, last, next *record.Origin) ring {
 	origin := u.originOf(t, last)
 	now := max(origin.Now, last.Now, u.clock)
+	ended := origin.Noted(u.runner.Plan.Epoch)
 	origin.Lower(*next)
 	origin.Now = now
-	ended := origin.Noted(u.runner.Plan.Epoch)
 	if u.live && !u.instance.Paced { // It speaks of the present.
 		ended = view.Noted{At: now, Epoch: u.runner.Plan.Epoch}
 	}

@@ -21,13 +21,26 @@ type call struct {
 	component      int
 	undo, announce []func()
 	postponed      bool
+	// It has this origin, and sees the time now. ringing is set if it is for a timer.
+	origin  record.Origin
+	now     time.Time
+	ringing bool
+	// birth is that of what it emits next, and emitted counts what it has.
+	birth   record.Birth
+	emitted int
 }
 
 // Postpone implements resident.Postponer.
 func (c *call) Postpone() { c.postponed = true }
 
 func (m *machine) call(index int, run func(component.Context) error) {
-	c := &call{machine: m, component: index}
+	m.perform(&call{component: index, origin: m.present()}, run)
+}
+
+// perform makes a call, of which the component and the origin are given.
+func (m *machine) perform(c *call, run func(component.Context) error) {
+	c.machine, c.now, c.birth = m, m.timeFor(c.component, c.origin.Now), c.origin.Birth
+	m.clocks[c.component] = c.now
 	m.calls++
 	if err := c.guard(run); err != nil {
 		for i := len(c.undo) - 1; i >= 0; i-- {
@@ -88,7 +101,7 @@ func (c *call) Evaluator() *component.Evaluator { return &component.Evaluator{No
 
 // A case's clock is never corrected, so its stamps need no epoch.
 func (c *call) Stamp(at time.Time) component.Stamp {
-	return component.Stamp{Nanos: int64(at.Sub(time.Unix(0, 0)))}
+	return component.Stamp{Nanos: nanos(at)}
 }
 func (c *call) When(stamp component.Stamp) time.Time { return time.Unix(0, stamp.Nanos) }
 
@@ -97,6 +110,10 @@ func (c *call) Emit(port int, v component.Value) {
 }
 
 func (c *call) Hand(v component.Value) {
+	if cause := c.expired(); cause != "" {
+		c.Report(cause)
+		return
+	}
 	of := c.instances[c.component].Outbox
 	if name := c.program.Components[c.component].LineField; name != "" {
 		line, _ := of.FieldIndex(name)
@@ -111,13 +128,23 @@ func (c *call) put(port int, of *component.Type, v component.Value) {
 		spare = value.Wrapping
 	}
 	v = decode(of, encode(of, v, spare))
+	origin, nth := c.origin, c.emitted
+	origin.Now, origin.Birth, c.emitted = nanos(c.now), c.birth, nth+1
 	c.announce = append(c.announce, func() {
 		on := stream{Component: c.component, Port: port}
 		if seen, watched := c.seen[on]; watched {
 			c.seen[on] = append(seen, v)
 		}
-		for _, r := range c.readers[on] {
-			c.pending = append(c.pending, delivery{r, v})
+		for branch, r := range c.readers[on] {
+			d := delivery{reader: r, value: v, origin: origin}
+			if c.away != nil {
+				d.origin = origin.Step(nth).Step(branch)
+			}
+			if c.away != nil && c.away.over { // Others of its turn may have got further before they had to wait.
+				c.pending = insertInOrder(c.pending, d)
+			} else {
+				c.pending = append(c.pending, d)
+			}
 		}
 	})
 }
@@ -137,16 +164,19 @@ func (c *call) Store(key string, v component.Value) {
 func (c *call) Delete(key string) { delete(c.state, remember(c, c.state, key)) }
 
 func (c *call) SetTimer(name string, at time.Time) {
-	timer := remember(c, c.timers, name)
-	c.timers[timer] = at
-	heap.Push(&c.alarms, alarm{timer, at})
+	if t, set := c.timers[slot{c.component, name}]; set && t.due.Equal(at) {
+		return
+	}
+	named := remember(c, c.timers, name)
+	c.timers[named] = timer{due: at, turn: max(nanos(at), c.origin.Time)}
+	heap.Push(&c.alarms, alarm{named, at})
 }
 
 func (c *call) CancelTimer(name string) { delete(c.timers, remember(c, c.timers, name)) }
 
 func (c *call) Timer(name string) (time.Time, bool) {
-	due, set := c.timers[slot{c.component, name}]
-	return due, set
+	t, set := c.timers[slot{c.component, name}]
+	return t.due, set
 }
 
 func (c *call) Report(cause string) {

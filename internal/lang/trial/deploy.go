@@ -55,6 +55,9 @@ func (s *script) deploy(step *hclsyntax.Block, watched *[]stream) func(*machine)
 
 // deploy replaces the machine's program as a Body would, and watches these streams of the new one.
 func (m *machine) deploy(p *shape.Program, discard []string, watched []stream) error {
+	if m.away != nil {
+		return errAway
+	}
 	m.endStays()
 	old := *m
 	*m = *newMachine(p, old.kinds, old.now)
@@ -131,10 +134,10 @@ func (m *machine) inherit(old *machine, change handover.Change, discard []string
 		}
 		return at, false
 	}
-	for at, due := range old.timers {
+	for at, t := range old.timers {
 		if at, kept := heirOf(at); kept {
-			m.timers[at] = due
-			heap.Push(&m.alarms, alarm{at, due})
+			m.timers[at] = t
+			heap.Push(&m.alarms, alarm{at, t.due})
 		}
 	}
 	for at, data := range old.state {

@@ -131,7 +131,9 @@ func (s *script) wait(step *hclsyntax.Block) func(*machine) error {
 		if until.Before(m.now) || !value.TimeFits(until) {
 			return fmt.Errorf("the clock cannot go from %s to %s", m.now.Format(time.RFC3339), until.Format(time.RFC3339))
 		}
-		if down {
+		if down && m.away != nil {
+			return errAway
+		} else if down {
 			m.now = until
 			if err := m.load(); err != nil {
 				return err

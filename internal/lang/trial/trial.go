@@ -146,6 +146,8 @@ func (s *script) oneCase(block *hclsyntax.Block) *trialCase {
 			run = s.send(inner)
 		case "wait", "down":
 			run = s.wait(inner)
+		case "away":
+			run = s.away(inner)
 		case "deploy":
 			for _, check := range ending {
 				c.steps = append(c.steps, step{inner.DefRange(), check.run})
@@ -160,7 +162,7 @@ func (s *script) oneCase(block *hclsyntax.Block) *trialCase {
 			run, rest = s.expect(inner, c)
 			ending = append(ending, step{block.CloseBraceRange, rest})
 		default:
-			reject(inner.TypeRange, "unknown step %q%s", inner.Type, expr.Suggest(inner.Type, []string{"send", "expect", "query", "wait", "down", "deploy"}))
+			reject(inner.TypeRange, "unknown step %q%s", inner.Type, expr.Suggest(inner.Type, []string{"send", "expect", "query", "wait", "down", "away", "deploy"}))
 		}
 		c.steps = append(c.steps, step{inner.DefRange(), run})
 	}
