@@ -29,3 +29,8 @@ Comparing at once after each change of holders would have kept them as they were
 `TestAStandInThatWasFilledBeforeADisputeIsNoWitnessEither` fails without the sources, and `TestACopyBecomesAWitnessOnceAllHoldersHaveAgreed` if they are never forgotten.
 `TestAStateFromBeforeVersion5MayBeACopyOfAnyOther` fails with one exception, and `TestALoneHolderAndItsLaterCopyDoNotOverruleItsEarlierOne` with the other.
 The first replaces a marked story, which the fix passed while the simulator could still run version 4.
+
+**Two samples of seeds.** The source's id in a lone holder's offer gave every simulated seed a new meaning, and two sampled tests then failed.
+A marked miss no longer showed in its 30 seeds, so it may now take 500, like its sibling. And in one seed of `narrow-large-state`, of about 750 that we played, a holder and its clone took each other's sessions three times a second. Each turn began a new copy, and the outputs stood still for a minute.
+The real transport refuses the second process, and the simulator lets them take turns only to strain the log. On the code from before this fix, a scripted clone made 6 of 100 recoveries late when they took turns, and none when the second was refused.
+So that story now refuses it, and `TestClonesThatTakeTurnsOnANarrowLinkHarmNothing` keeps the turns, under every check but that of time.

@@ -32,7 +32,7 @@ func TestAHolderCatchesUpOnALinkThatTheLoadKeepsFull(t *testing.T) {
 
 // It misses up to 3.8 MB, which is two minutes of its whole link. So it must gain at half of that speed.
 func TestAHolderCatchesUpOnSuchALinkAfterALongerAbsence(t *testing.T) {
-	showsAHolderBehind(t, 30, returnOfAWorkingHolder(15*time.Second, 4*time.Minute))
+	showsAHolderBehind(t, 500, returnOfAWorkingHolder(15*time.Second, 4*time.Minute))
 }
 
 // returnToAFullLink brings a holder back while values of 4 KiB are over six times what the links carry.
