@@ -99,7 +99,7 @@ func TestReplacingTheOnlyHost(t *testing.T) {
 			Must(e.T, err)
 			identity, err := client.Inspect(e.Dir("new"))
 			Must(e.T, err)
-			_, err = client.Apply(e.Context(), identity.Certificate, invite, protocol.Application{Secret: invite.Secret, Name: "new"})
+			_, err = client.Apply(e.Context(), identity.Certificate, invite, protocol.Application{Secret: invite.Secret, Name: "new"}, nil)
 			Must(e.T, err)
 		},
 	} {

@@ -31,6 +31,7 @@ func Main(m *testing.M) {
 	if os.Getenv("BODYLINE_TEST_COMMAND") != "" {
 		bodyline.Main()
 	}
+	_ = os.Setenv("BODYLINE_MEMBERS_AT", "any") // as a co-op does, since every host here has a private address
 	testkit.RunTidily(m)
 }
 

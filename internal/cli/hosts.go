@@ -100,6 +100,10 @@ func (a *app) enrol(e *enrolling, verb string, running func(*client.Client) (*pr
 	if len(membership.Dials) > 0 {
 		next += "\nThis host will look for its members at " + list(membership.Dials) + ", at public addresses, and where one has called from."
 	}
+	if len(membership.Undialled) > 0 {
+		next += fmt.Sprintf("\nIt will not dial %s. If a member there cannot call this host, run: bodyline allow network ADDRESS --body %.12s",
+			list(membership.Undialled), membership.Body)
+	}
 	if membership.SleepRisk != "" {
 		next += "\nThe Body now depends on a member that sleeps: " + membership.SleepRisk + "."
 	}
@@ -181,6 +185,8 @@ func (a *app) join() *cobra.Command {
 	}
 	cmd.Flags().BoolVar(&replaces, "replace", false, "leave the Body that this one was recovered from, and bring its secrets, folders and allowance; stop the host first")
 	cmd.Flags().BoolVar(&beside, "beside", false, "stay in the Body that this one was recovered from too, as in a drill")
+	cmd.Flags().StringSliceVar(&e.MembersAt, "members-at", nil,
+		"network `rules` for the private addresses at which a host with another Body may look for this one's members")
 	cmd.MarkFlagsMutuallyExclusive("replace", "beside")
 	e.flags(cmd)
 	return cmd

@@ -49,7 +49,7 @@ func (a *app) joinInstead(cmd *cobra.Command, e *enrolling) error {
 
 func replace(ctx context.Context, h *host.Host, old ident.Body, enrolment protocol.Enrolment) (*protocol.Membership, error) {
 	left := h.Body(old)
-	_, welcome, err := api.Apply(ctx, h, enrolment, left.Allowance().Guest, func(v *view.View) error {
+	_, welcome, err := api.Apply(ctx, h, enrolment, old, left.Allowance().Guest, func(v *view.View) error {
 		if !v.DescendsFrom(old) {
 			return fmt.Errorf("this host is unchanged, since Body %s was not recovered from Body %s; give the same code without --replace, or with another --body", v.Body.Short(), old.Short())
 		}
@@ -61,7 +61,7 @@ func replace(ctx context.Context, h *host.Host, old ident.Body, enrolment protoc
 	if err := keepOldData(h, left); err != nil {
 		return nil, fmt.Errorf("this host is unchanged, since it cannot keep its old data as a backup: %w; join from a new folder", err)
 	}
-	heir, err := h.Follow(left, &welcome.View, welcome.Admission, enrolment.Offers)
+	heir, err := h.Follow(left, &welcome.View, welcome.Admission, api.Terms(enrolment))
 	if err != nil {
 		return nil, err
 	}

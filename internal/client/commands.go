@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -181,13 +182,15 @@ func (c *Client) enrol(ctx context.Context, path string, request any) (*protocol
 
 // Apply shows an invite to its inviter, proving the joiner's key, and returns the Body as it is
 // with the joiner in it. An application that OnlyAsks enrols nobody, except at an inviter of format 4.
-func Apply(ctx context.Context, certificate tls.Certificate, invite protocol.Invite, application protocol.Application) (*protocol.Welcome, error) {
+func Apply(ctx context.Context, certificate tls.Certificate, invite protocol.Invite, application protocol.Application,
+	dial func(context.Context, string) (net.Conn, error),
+) (*protocol.Welcome, error) {
 	application.Version = version.Newest
-	welcome, err := apply(ctx, certificate, invite, application)
+	welcome, err := apply(ctx, certificate, invite, application, dial)
 	if isRejected(err) {
 		// An inviter that can read an application with a version gets as far as denying one for no Body.
 		invite.Body = ident.Body{}
-		if _, probed := apply(ctx, certificate, invite, protocol.Application{Version: version.Newest}); isRejected(probed) {
+		if _, probed := apply(ctx, certificate, invite, protocol.Application{Version: version.Newest}, dial); isRejected(probed) {
 			return nil, protocol.ErrOtherVersion
 		}
 	}
@@ -197,8 +200,10 @@ func Apply(ctx context.Context, certificate tls.Certificate, invite protocol.Inv
 	return welcome, err
 }
 
-func apply(ctx context.Context, certificate tls.Certificate, invite protocol.Invite, application protocol.Application) (*protocol.Welcome, error) {
-	c := newClient(Options{Body: invite.Body.String()})
+func apply(ctx context.Context, certificate tls.Certificate, invite protocol.Invite, application protocol.Application,
+	dial func(context.Context, string) (net.Conn, error),
+) (*protocol.Welcome, error) {
+	c := newClient(Options{Body: invite.Body.String(), Dial: dial})
 	defer c.Close()
 	c.certificate = &certificate
 	c.members = []protocol.Contact{{Key: invite.Inviter, Addrs: invite.Addrs}}

@@ -110,6 +110,16 @@ type Terms struct {
 	Offers []string
 	// Rank, if set, is the place that the Body had on a host that this one replaces. Otherwise the order of arrival decides.
 	Rank *allow.Rank
+	// MembersAt has network rules for the private addresses that a later Body may list as it is joined.
+	MembersAt []string
+}
+
+// comesFirst reports whether a Body that joins these is the host's first.
+func comesFirst(all []*Body, rank *allow.Rank) bool {
+	if rank != nil { // Bodies are handed over in any order
+		return rank.First && !slices.ContainsFunc(all, func(b *Body) bool { return b.Allowance().IsFirst() })
+	}
+	return len(all) == 0
 }
 
 // Guest reports whether a Body that the host joins now would be its guest.
@@ -142,17 +152,14 @@ func (h *Host) enrol(m membership, terms Terms) (*Body, error) {
 		}
 		b.Review()
 	}
-	first := len(all) == 0
-	if terms.Rank != nil { // Bodies are handed over in any order
-		first = terms.Rank.First && !slices.ContainsFunc(all, func(b *Body) bool { return b.Allowance().IsFirst() })
-	}
+	first := comesFirst(all, terms.Rank)
 	p := h.identity.resources(m.View.Body)
 	// A host that joins the same Body again keeps what its operator has decided.
 	isNew := !exists(p.allowancePath())
 	err := p.Allow(func(a *allow.Allowance) error {
 		a.Open, a.Capabilities = first && len(all) == 0 && (isNew || a.Open), terms.Offers
 		a.Unconfined = new(first && isNew || a.Open || a.IsUnconfined())
-		a.NoteMembers(othersAddrs(m.View, h.Key())...)
+		terms.noteMembers(a, m.View, h.Key())
 		a.Guest = h.Guest(terms.Rank) && (a.Guest || isNew && len(m.View.Members) > 1)
 		return nil
 	})

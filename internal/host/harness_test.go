@@ -71,15 +71,20 @@ func form(t *testing.T, hosts []*Host) []*Body {
 
 func join(t *testing.T, through *Body, h *Host, offers []string) *Body {
 	t.Helper()
+	return joinOn(t, through, h, Terms{Offers: offers, MembersAt: []string{"127.0.0.0/8"}})
+}
+
+func joinOn(t *testing.T, through *Body, h *Host, terms Terms) *Body {
+	t.Helper()
 	name := filepath.Base(h.Dir())
 	secret := ident.Sum([]byte(name))
 	submit(t, through, record.Command{Invite: &view.Invite{Secret: secret, Expires: time.Now().Add(time.Hour).UnixNano()}})
-	member := view.Member{Name: name, Key: h.Key(), Offers: offers, Addrs: h.Addrs()}
+	member := view.Member{Name: name, Key: h.Key(), Offers: terms.Offers, Addrs: h.Addrs()}
 	submit(t, through, record.Command{Join: &record.Join{Secret: secret, Member: member}})
 	eventually(t, "the join is in the view", func() bool { return through.View().MemberByKey(h.Key()) != nil })
 	admitted, err := through.Admit(through.View().MemberByKey(h.Key()))
 	must(t, err)
-	b, err := h.Add(through.View(), admitted, Terms{Offers: offers})
+	b, err := h.Add(through.View(), admitted, terms)
 	must(t, err)
 	return b
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // A Body chooses its members' addresses. So that a later Body cannot have its host probe the operator's network, its members
-// are dialled at a private address only if that was listed when the operator joined it, or a member has called from there.
+// are dialled at a private address only if the operator has allowed that, or a member has called from there.
 
 // mayDial reports whether the host may look for a Body's member at an address.
 func (h *Host) mayDial(id ident.Body, name string, addr netip.AddrPort) bool {

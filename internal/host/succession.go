@@ -21,7 +21,7 @@ var errUnfinishedRecovery = errors.New("a recovery is unfinished; `bodyline reco
 // may use here, and the old one is forgotten. Once the new membership is saved, any Open finishes the job,
 // and the new Body is returned even with an error.
 func (h *Host) Succeed(old *Body, name string, offers []string, image body.Image) (*Body, error) {
-	heir, err := h.found(name, offers, image, func(m membership) (*Body, error) { return h.enrolHeir(m, old, offers) })
+	heir, err := h.found(name, offers, image, func(m membership) (*Body, error) { return h.enrolHeir(m, old, Terms{Offers: offers}) })
 	if err != nil {
 		return nil, err
 	}
@@ -29,11 +29,11 @@ func (h *Host) Succeed(old *Body, name string, offers []string, image body.Image
 }
 
 // Follow is Succeed for any other survivor, which the recovered Body has let join.
-func (h *Host) Follow(old *Body, view *view.View, admitted admission.Chain, offers []string) (*Body, error) {
+func (h *Host) Follow(old *Body, view *view.View, admitted admission.Chain, terms Terms) (*Body, error) {
 	if view.MemberByKey(h.Key()) == nil || h.Body(view.Body) != nil {
 		return nil, fmt.Errorf("this host is no newcomer to Body %s, so that cannot replace another here", view.Body.Short())
 	}
-	heir, err := h.enrolHeir(membership{View: view, Share: rand.Uint64(), Admission: admitted}, old, offers)
+	heir, err := h.enrolHeir(membership{View: view, Share: rand.Uint64(), Admission: admitted}, old, terms)
 	if err != nil {
 		return nil, err
 	}
@@ -45,13 +45,13 @@ func (b *Body) HasCopy() bool {
 	return exists(b.host.storage.dir) && (b.host.hasCopy(b.View()) || b.View().MemberByKey(b.host.Key()) == nil)
 }
 
-func (h *Host) enrolHeir(m membership, old *Body, offers []string) (*Body, error) {
+func (h *Host) enrolHeir(m membership, old *Body, terms Terms) (*Body, error) {
 	allowed, err := old.Resources().Allowance()
 	if err != nil {
 		return nil, err
 	}
-	allowed.Capabilities = offers
-	allowed.NoteMembers(othersAddrs(m.View, h.Key())...)
+	allowed.Capabilities = terms.Offers
+	terms.noteMembers(&allowed, m.View, h.Key())
 	err = h.identity.resources(m.View.Body).Allow(func(a *allow.Allowance) error {
 		*a = allowed
 		return nil

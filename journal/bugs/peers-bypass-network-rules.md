@@ -29,13 +29,25 @@ A folder of an older version starts with its members' present addresses. What is
 **Cost.** One small synced write on a shared host for each address at which it first meets a later Body's member. Two shared hosts that both move need discovery, `locate` or a rule, and so does a public name that leads to a private address.
 Without local discovery, a shared host that only dials out needs a rule for each private member that joins after it. Until then the Body may survive no loss, as a tester (a model) showed: `health` fails on that host, and the others' `status` says who meets only through a third.
 Taking a third member's word for the address would end that, but the tenant can give its own machine any private address.
-A member that has joined but never run is `barred` on shared hosts until it does. The operator sees the list only after the join, so false members that are planted before it can still be greeted.
-A later Body's tokens, page and other members do not see that host's dial errors.
+A member that has joined but never run is `barred` on shared hosts until it does. A later Body's tokens, page and other members do not see that host's dial errors.
 
 **Test.** `TestOnlyItsOperatorLearnsWhyAHostCouldNotDialForALaterBody` and `TestALaterBodyCannotHaveItsHostDialAnAddress`, which failed before, `TestSharedHostsFindEachOtherAfterEitherHasMoved` and `TestAMembersAddressAllowsNothingElse`.
 
-**Still open.** Addresses that are planted before the join are greeted. Commit `377b74ea` noted only the inviter's and the relays', and this bug's marked test then passed. But two shared hosts that one member had invited never met without discovery (30 s, against 0.4 s), since neither might dial first.
-A co-op's servers on a private network are such hosts, and their Bodies would survive no loss until each operator had added rules. The tenant could also still plant addresses as its own, or in the invite. So that was undone.
+## Addresses that were planted before the join
 
-No host can [tell the true addresses from the false](shared-dialler-misses-newcomer.md). What is left is for `join` to show them and ask first, which stops every script that joins a Body at private addresses.
-`TestASharedHostDialsNoFalseAddressThatWasListedBeforeItJoined` is marked to fail, and `TestSharedHostsThatOneMemberInvitedMeetEachOther` failed with the attempt.
+Those were still greeted, and so were the addresses in the invite. Commit `377b74ea` noted only the inviter's and the relays'. But two shared hosts that one member had invited never met without discovery (30 s, against 0.4 s), since neither might dial first.
+A co-op's servers on a private network are such hosts. The tenant could also still plant addresses as its own, or in the invite. So that was undone.
+
+**Fix.** No host can [tell the true addresses from the false](shared-dialler-misses-newcomer.md), so the operator says beforehand which private ones a join may use: with `join --members-at`, or once in the host's `BODYLINE_MEMBERS_AT`.
+The rules select among the addresses that the invite and the Body list at that moment, and only those are saved. So they open nothing to programs, or to members that are listed later.
+If no address of the invite is allowed, `join` sends nothing, and prints the flag to give. Other members' addresses are left out, and `join` names them.
+
+| Option | Why it lost, on paper |
+|---|---|
+| Refusing every join that lists an address which no rule allows | Nearly every home lists its own LAN addresses. A co-op on the internet would have to allow those in its own network, which is the hole itself. |
+| Trusting the invite, since the operator typed it | It is an opaque code that the tenant writes. |
+| `allow network` before the join | The Body has no allowance yet, and that rule opens the address to its programs too. |
+
+**Cost.** A second Body on the host's own network needs one flag, and so does a drill with `--beside`. Memberships from before keep their addresses.
+
+**Tests.** `TestASharedHostDialsNoFalseAddressThatWasListedBeforeItJoined` failed before. `TestALaterJoinDialsOnlyThePrivateAddressesThatItsOperatorAllows` plants addresses in an invite, on real hosts.

@@ -88,6 +88,8 @@ type Enrolment struct {
 	Offers []string `json:"offers,omitempty"`
 	// Rank is for a join in another host's place, and is what the Body had there.
 	Rank *allow.Rank `json:"rank,omitempty"`
+	// MembersAt has network rules. A host that has a Body already dials the new one's private addresses only as far as they allow.
+	MembersAt []string `json:"members_at,omitempty"`
 	// UnlessSurvivor has a join fail if the host belongs to the Body's ancestor. The host can then use the Code again.
 	UnlessSurvivor bool `json:"unless_survivor,omitempty"`
 }
@@ -104,6 +106,8 @@ type Membership struct {
 	SleepRisk string `json:"sleep_risk,omitempty"`
 	// Dials comes with the join of a later Body. It lists the addresses, beyond public ones, at which the host will look for its members.
 	Dials []string `json:"dials,omitempty"`
+	// Undialled lists the private addresses that the Body gave and no rule allows.
+	Undialled []string `json:"undialled,omitempty"`
 }
 
 // Removal retires a member. Shrink accepts that fewer than three holders remain.

@@ -39,8 +39,8 @@ type Allowance struct {
 	Commands [][]string `json:"commands"`
 	// Network holds rules as CheckRule takes them.
 	Network []string `json:"network"`
-	// Members holds the addresses that the Body's members had when the host joined, and those that members have since
-	// called from. They may be dialled to look for a member, and for nothing else. Older versions left it out.
+	// Members holds the addresses that the Body's members had when the host joined, as far as its operator allowed them,
+	// and those that members have since called from. They may be dialled to look for a member, and for nothing else. Older versions left it out.
 	Members []string `json:"member_addrs,omitzero"`
 	// MemoryBytes and DiskBytes are the Body's shares of the host. Zero means no bound of its own.
 	MemoryBytes int64 `json:"memory_bytes,omitempty"`

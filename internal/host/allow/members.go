@@ -18,6 +18,17 @@ func (a *Allowance) Dials(name string, addr netip.AddrPort, near Near) bool {
 	return a.DialsAnywhere() || near.isOutside(bare(addr.Addr()), networkBits) || places.Reaches(name, addr, near)
 }
 
+// Bars reports whether a member's address is private and allowed by no rule, without looking up its name.
+// A name in the public DNS is judged only when it is dialled.
+func (a *Allowance) Bars(addr string, near Near) bool {
+	name, port, _ := splitRule(addr)
+	ip, err := netip.ParseAddr(name)
+	if err != nil && !isLocalName(name) {
+		return false
+	}
+	return !a.Dials(name, netip.AddrPortFrom(ip, port), near)
+}
+
 // NoteMembers adds addresses to Members. Past a bound, the oldest go.
 func (a *Allowance) NoteMembers(addrs ...string) {
 	noted := append([]string{}, a.Members...)

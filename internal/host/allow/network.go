@@ -84,9 +84,11 @@ func RuleFor(name string, addr netip.AddrPort, near Near) string {
 	return net.JoinHostPort(name, strconv.Itoa(int(addr.Port())))
 }
 
-func (n Near) standsFor(name string, ip netip.Addr) bool {
+func (n Near) standsFor(name string, ip netip.Addr) bool { return n.IsPublic(ip) || isLocalName(name) }
+
+func isLocalName(name string) bool {
 	name = plain(name)
-	return n.IsPublic(ip) || !strings.Contains(name, ".") ||
+	return !strings.Contains(name, ".") ||
 		slices.ContainsFunc(localEndings, func(ending string) bool { return strings.HasSuffix(name, ending) })
 }
 

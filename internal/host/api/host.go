@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
@@ -119,7 +120,7 @@ func Join(ctx context.Context, h *host.Host, enrolment protocol.Enrolment) (*pro
 	if err != nil {
 		return nil, err
 	}
-	inviter, welcome, err := Apply(ctx, h, enrolment, h.Guest(enrolment.Rank), func(v *view.View) error {
+	inviter, welcome, err := Apply(ctx, h, enrolment, invite.Body, h.Guest(enrolment.Rank), func(v *view.View) error {
 		for _, ancestor := range v.Ancestry() {
 			if enrolment.UnlessSurvivor && h.Body(ancestor) != nil && h.Body(v.Body) == nil {
 				return protocol.Errorf(service.Rejected, "Body %s says that it was recovered from Body %s, to which this host belongs. "+
@@ -131,33 +132,49 @@ func Join(ctx context.Context, h *host.Host, enrolment protocol.Enrolment) (*pro
 	if err != nil {
 		return nil, err
 	}
-	b, err := h.Add(&welcome.View, welcome.Admission, host.Terms{Offers: enrolment.Offers, Rank: enrolment.Rank})
+	b, err := h.Add(&welcome.View, welcome.Admission, Terms(enrolment))
 	if err != nil {
 		return nil, err
 	}
 	return Joined(h, b, &welcome.View), b.CatchUp(ctx, &welcome.View, inviter, welcome.Admission)
 }
 
-// Apply has a Body let h in, and changes nothing on h. It can be repeated.
+// Terms are those of a join.
+func Terms(e protocol.Enrolment) host.Terms {
+	return host.Terms{Offers: e.Offers, Rank: e.Rank, MembersAt: e.MembersAt}
+}
+
+// Apply has a Body let h in, and changes nothing on h. It can be repeated. It dials as the allowance of the Body like does.
 // If h has a Body already, suits first judges the new one's ancestry, so that a refusal changes nothing there either.
-func Apply(ctx context.Context, h *host.Host, enrolment protocol.Enrolment, guest bool, suits func(*view.View) error) (inviter ident.Key, welcome *protocol.Welcome, err error) {
+func Apply(ctx context.Context, h *host.Host, enrolment protocol.Enrolment, like ident.Body, guest bool,
+	suits func(*view.View) error,
+) (inviter ident.Key, welcome *protocol.Welcome, err error) {
 	invite, err := protocol.ParseInvite(enrolment.Code)
 	if err != nil {
 		return inviter, nil, err
+	}
+	search, err := h.Search(like, Terms(enrolment))
+	if err != nil {
+		return inviter, nil, protocol.Errorf(service.Rejected, "%v", err)
+	}
+	if search.BarsAll(invite.Addrs) {
+		return inviter, nil, protocol.Errorf(service.Rejected, "this host has a Body already, so it dials no private address that another names "+
+			"unless you allow it. If the inviter is there, give the same code with --members-at %s, or with your network's range",
+			strings.Join(search.Barred(invite.Addrs), ","))
 	}
 	declines := h.Declines() || guest && !slices.Contains(enrolment.Offers, view.Storage)
 	application := protocol.Application{Secret: invite.Secret, Name: enrolment.Name, Offers: enrolment.Offers, Addrs: h.Addrs(), Declines: declines}
 	if len(h.Bodies()) > 0 {
 		question := application
 		question.OnlyAsks = true
-		if welcome, err = client.Apply(ctx, h.Certificate(), invite, question); err == nil {
+		if welcome, err = client.Apply(ctx, h.Certificate(), invite, question, search.Dial); err == nil {
 			err = suits(&welcome.View)
 		}
 		if err != nil {
 			return inviter, nil, err
 		}
 	}
-	welcome, err = client.Apply(ctx, h.Certificate(), invite, application)
+	welcome, err = client.Apply(ctx, h.Certificate(), invite, application, search.Dial)
 	return invite.Inviter, welcome, err
 }
 
@@ -166,7 +183,7 @@ func Joined(h *host.Host, b *host.Body, v *view.View) *protocol.Membership {
 	membership := Membership(v, h.Key())
 	membership.SleepRisk = report.SleepRisk(withSleeper(*v, h.Key(), h.Portable()))
 	if a := b.Allowance(); !a.DialsAnywhere() {
-		membership.Dials = a.Members
+		membership.Dials, membership.Undialled = a.Members, b.Undialled(v)
 	}
 	return membership
 }

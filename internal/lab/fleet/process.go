@@ -61,7 +61,7 @@ func (p *process) start(ctx context.Context) (heap int64, err error) {
 	}
 	defer log.Close()
 	cmd := exec.Command(p.run.Command[0], slices.Concat(p.run.Command[1:], []string{p.dir, p.run.addr(p.site), fmt.Sprint("--consent=", !p.wary)})...)
-	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", p.run.Threads))
+	cmd.Env = append(os.Environ(), "BODYLINE_MEMBERS_AT=any", fmt.Sprint("GOMAXPROCS=", p.run.Threads))
 	if path := p.profile("heap"); path != "" {
 		cmd.Env = append(cmd.Env, heapProfileVariable+"="+path)
 	}

@@ -128,7 +128,7 @@ func (h *Host) Start(ctx context.Context, args ...string) error {
 	}
 	args = slices.Concat(h.Under, []string{h.binary, cmp.Or(h.Verb, "run"), "--json", "--dir", h.Dir}, h.Flags, args)
 	cmd := exec.Command(args[0], args[1:]...)
-	cmd.Env = append(os.Environ(), "BODYLINE_CONDITIONS="+lab.ConditionsFile(h.Dir))
+	cmd.Env = append(os.Environ(), "BODYLINE_MEMBERS_AT=any", "BODYLINE_CONDITIONS="+lab.ConditionsFile(h.Dir))
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = announce, log, lab.Child()
 	if err := errors.Join(cmd.Start(), announce.Close()); err != nil {
 		return errors.Join(err, ready.Close())

@@ -84,7 +84,7 @@ func (r *row) start(street string, cmd *exec.Cmd) error {
 	defer log.Close()
 	r.logs = append(r.logs, log.Name())
 	// Threads that wake each other would take a third of the homes' CPU.
-	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=300", "BODYLINE_CONDITIONS="+lab.ConditionsFile(street))
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=300", "BODYLINE_MEMBERS_AT=any", "BODYLINE_CONDITIONS="+lab.ConditionsFile(street))
 	cmd.Stderr, cmd.SysProcAttr = log, lab.Child()
 	profiles, err := cmd.StdinPipe()
 	if err != nil {

@@ -11,14 +11,11 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/transport"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // See journal/bugs/peers-bypass-network-rules.md.
 func TestASharedHostDialsNoFalseAddressThatWasListedBeforeItJoined(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "the host dialled it") {
-		return
-	}
+	t.Parallel()
 	private, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	defer private.Close()
@@ -43,7 +40,7 @@ func TestASharedHostDialsNoFalseAddressThatWasListedBeforeItJoined(t *testing.T)
 	if dials(tenant) {
 		t.Fatal("a call came before the join")
 	}
-	if dials(join(t, tenant, hosts[1], storageOnly)) {
+	if dials(joinOn(t, tenant, hosts[1], Terms{Offers: storageOnly, MembersAt: hosts[0].Addrs()})) {
 		t.Error("no rule allows the address, but the host dialled it")
 	}
 }
