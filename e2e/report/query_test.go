@@ -14,7 +14,6 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/reckoner"
 	"github.com/hearthnet/bodyline/internal/lang/zone"
 )
@@ -223,7 +222,7 @@ func TestAHistoryThatOutgrowsTheBodysLimitBlocksNoInput(t *testing.T) {
 func TestAHistoryKeepsAllAndStaysWithinAShareThatIsLoweredLater(t *testing.T) {
 	t.Parallel()
 	d, fill := withHistory(NewDevice(t, "pi"), "16MiB")
-	d.Do("allow", "disk", "2MiB")
+	d.Do("allow", "disk", "3277KiB") // which sets a limit of 2 MiB
 	fill(9, "")
 	isTold := func() bool { return strings.Contains(d.Do("status"), "kept cannot grow") }
 	Eventually(t, "the warning", isTold)
@@ -239,9 +238,7 @@ func TestAHistoryKeepsAllAndStaysWithinAShareThatIsLoweredLater(t *testing.T) {
 }
 
 func TestAHistoryThatIsSentMoreThanItsShareStaysWithinIt(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "it keeps 2") {
-		return
-	}
+	t.Parallel()
 	d, _ := withHistory(NewDevice(t, "pi"), "16MiB")
 	d.Do("allow", "disk", "2MiB")
 	noise, data, saved := rand.NewChaCha8([32]byte{}), make([]byte, 50_000), uint64(0)

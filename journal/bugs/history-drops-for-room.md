@@ -14,12 +14,27 @@ Skipping new values and marking the gap was rejected, since the sender has been 
 **Cost.** When a majority has no room, or an allowance is reached, rules that share an input with a history stop [again](history-fills-a-lowered-share.md), until the owner makes room or lowers the quota. One short holder can fill up sooner.
 Summaries that an earlier release spoiled stay unmarked, since it did not save when it skipped.
 
-**What is left.** An allowance is no exact bound. A history or a backlog can pass it by one value, and other branches by a quarter. `TestAValueThatIsLargerThanAShareOfDiskDoesNotWaitInIt` is marked to fail.
-
 **A fix that was undone.** `c5b98cba` refused a send to an input that feeds a history if it might not fit. An independent tester (a model) showed that this judged the wrong size, since a program may reduce or drop a value before its history.
 One picture that was larger than the free room left an `mqtt_in` deaf to all later messages, while the Body was not full and `health` passed. Batches of small values were refused with room to spare.
 That is worse than an allowance that is passed by one value. A whole fix must judge the value at the history itself.
 
 **Test.** `TestOneShortHolderCostsAHistoryNothing`, `TestAHistoryKeepsAllAndStaysWithinAShareThatIsLoweredLater` and `TestAHistoryOnAFullDiskDropsNothingAndBlocksNoOtherInput` play the faults of the three tests that required the drops, and count every value.
 
-The test of a lowered share had lost its upper bound in this fix, which a review of the changed tests (by a model) noticed. `TestAHistoryThatIsSentMoreThanItsShareStaysWithinIt` has it again, and is marked to fail: the history keeps 22,585 bytes too many.
+The test of a lowered share had lost its upper bound in this fix, which a review of the changed tests (by a model) noticed. `TestAHistoryThatIsSentMoreThanItsShareStaysWithinIt` has it again. It failed until the change below, since the history kept 22,585 bytes too many.
+
+## The allowance was the limit, and a limit is only where refusals begin
+
+A history or a backlog could pass `allow disk` by one value, and other branches by a quarter.
+
+**Fix.** The limit is now five eighths of the allowance. Other branches add a quarter of that, and the error stream nine sixty-fourths, which leaves an eighth of the allowance for the value that was entering. From 128 MiB on, that holds the largest value.
+A client's large values are also refused if they would not fit the whole allowance, with those that are on their way. That differs from the fix that was undone in two ways. A value alone is refused only if it is over an eighth of the allowance, and a source is never refused by size, so none goes deaf.
+A newcomer is asked to hold only if the Body is within the limit that its allowance would set.
+
+Refusing every allowance under 128 MiB was weighed. It would not give an exact bound either, since several components can each make a large value at once, and it would forbid the small shares that most homes need.
+
+**Cost.** A Body can fill only five eighths of an allowance with one backlog, so an operator who meant all of it must raise it by three fifths. A history that was sized for half of the allowance fits only while programs take under a fifth.
+
+**Tests.** `TestAValueThatIsLargerThanAShareOfDiskDoesNotWaitInIt`, `TestAHistoryThatIsSentMoreThanItsShareStaysWithinIt` and `TestEveryBranchTogetherStaysWithinAShareOfDisk` failed before.
+
+**Still open.** What a program makes, or a device publishes, is not judged by its size. If that is over an eighth of the allowance at once, it passes the allowance, and only then is the Body paused. The broker's queues also have at least 1 MiB each.
+A whole fix must hold back the step that would pass it. `TestAValueThatAProgramMakesStaysWithinAShareOfDisk` is marked to fail.

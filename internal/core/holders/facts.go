@@ -91,5 +91,5 @@ func (host *Host) hasDisk() bool {
 // allows reports whether the member's host lets the Body store so much.
 func (host *Host) allows(bytes int64) bool {
 	c := &host.Hello.Condition
-	return (c.DiskShare == 0 || c.DiskShare >= bytes) && (c.DiskRoom == 0 || c.DiskRoom >= bytes)
+	return (c.DiskShare == 0 || view.LimitWithin(c.DiskShare) >= bytes) && (c.DiskRoom == 0 || c.DiskRoom >= bytes)
 }

@@ -69,8 +69,8 @@ func TestAStandbyReplacesASilentHolderOnlyAfterAWhile(t *testing.T) {
 func TestANewcomerGetsAReplicaOnlyIfItHasRoom(t *testing.T) {
 	var s Steward
 	f := household(3)
-	f.Stored, f.View.Members = 1000, append(f.View.Members, view.Member{ID: 4, Offers: []string{view.Storage}})
-	f.Hosts = append(f.Hosts, Host{Host: view.Host{Member: 4}, Greeted: true, Hello: msg.Hello{Stores: true, Condition: msg.Condition{DiskShare: 999}}})
+	f.Stored, f.View.Members = 1001, append(f.View.Members, view.Member{ID: 4, Offers: []string{view.Storage}})
+	f.Hosts = append(f.Hosts, Host{Host: view.Host{Member: 4}, Greeted: true, Hello: msg.Hello{Stores: true, Condition: msg.Condition{DiskShare: 1600}}})
 	if change, _ := s.decide(f); change != nil || !s.TooSmall().Has(4) {
 		t.Errorf("without room, the change is %+v, and those too small are %q", change, s.TooSmall())
 	}

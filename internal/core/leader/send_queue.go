@@ -142,13 +142,15 @@ func (l *Leader) obstacle(sender *judge.KnownSender, send record.Send, input int
 	busy := func(reason string) *service.Error {
 		return &service.Error{Code: service.Busy, Reason: reason, RetryAfter: timing.QueueTime}
 	}
-	switch {
+	switch passes := l.passesShare(sender, send); {
 	case l.health != "" && !again:
 		return busy(l.health)
 	case l.storage.Blocked[sender.Input] != "":
 		return busy(l.storage.Blocked[sender.Input])
 	case l.storage.TooLarge(send):
 		return busy(l.storage.Reason())
+	case passes != "":
+		return busy(passes)
 	case sender.Source || again || !l.speculative.Live(l.term) || l.speculative.Graph.Hash != l.saved.Graph.Hash:
 		return nil
 	}

@@ -83,8 +83,8 @@ func (s *Storage) leastLimit(v *view.View) limit {
 // One that is nearly so keeps the Body from growing, but not from passing values through, or keeping its histories.
 func (s *Storage) leastBound(v *view.View) limit {
 	least := limit{bytes: min(cmp.Or(v.Settings.LimitBytes, view.DefaultLimitBytes), math.MaxInt64/2) + s.histories, histories: s.histories}
-	if member := v.LeastShare(); member != nil && s.besidePrograms(member.DiskShare) < least.bytes {
-		least = limit{bytes: s.besidePrograms(member.DiskShare), share: member.DiskShare, by: member.Name}
+	if member := v.LeastShare(); member != nil && s.limitWithin(member.DiskShare) < least.bytes {
+		least = limit{bytes: s.limitWithin(member.DiskShare), share: member.DiskShare, by: member.Name}
 	}
 	for _, d := range s.Disks {
 		member := v.Member(d.Host.Member)
@@ -100,22 +100,14 @@ func (s *Storage) leastBound(v *view.View) limit {
 			return limit{by: member.Name, host: d.Host, stream: d.Stream}
 		case d.Full && v.Holders.Votes(d.ReplicaID) && !s.majorityHasOver(v, 0):
 			least = limit{bytes: min(least.bytes, passingBytes), by: member.Name, host: d.Host, stream: d.Stream}
-		case room > 0 && room < least.bytes && (d.Share == 0 || room < s.besidePrograms(d.Share)):
+		case room > 0 && room < least.bytes && (d.Share == 0 || room < s.limitWithin(d.Share)):
 			least = limit{bytes: room, histories: histories, by: member.Name, host: d.Host, stream: d.Stream}
-		case d.Share > 0 && s.besidePrograms(d.Share) < least.bytes:
-			least = limit{bytes: s.besidePrograms(d.Share), share: d.Share, by: member.Name}
+		case d.Share > 0 && s.limitWithin(d.Share) < least.bytes:
+			least = limit{bytes: s.limitWithin(d.Share), share: d.Share, by: member.Name}
 		}
 	}
 	return least
 }
-
-// besidePrograms is what a share leaves for state and backlog. That is never none, since no reader could empty such a Body.
-func (s *Storage) besidePrograms(share int64) int64 {
-	return share - min(s.programs, ForPrograms(share))
-}
-
-// ForPrograms is the most of a share that a deploy may give to programs. They have more only if it is lowered afterwards.
-func ForPrograms(share int64) int64 { return share - share/8 }
 
 // majorityHasOver reports whether a majority of holders has room for more than so many bytes.
 func (s *Storage) majorityHasOver(v *view.View, bytes int64) bool {

@@ -18,7 +18,7 @@ func TestTheLimitGoesByTheDisksThatCannotBeDoneWithout(t *testing.T) {
 		by    string
 	}{
 		"no bounds":              {bytes: view.DefaultLimitBytes},
-		"the least share":        {[4]Disk{{Share: 9 << 20}, {Share: 8 << 20}}, 8 << 20, "b"},
+		"the least share":        {[4]Disk{{Share: 9 << 20}, {Share: 8 << 20}}, 5 << 20, "b"},
 		"a host with no replica": {[4]Disk{3: {Share: 1}}, view.DefaultLimitBytes, ""},
 		"one nearly full disk":   {[4]Disk{{Room: 1}}, passingBytes, "a"},
 		"one spent disk":         {[4]Disk{{Full: true, Spent: true}}, view.DefaultLimitBytes, ""},
