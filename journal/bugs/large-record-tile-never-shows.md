@@ -13,9 +13,10 @@ A user's own output gives the value only until a reader takes it, which the manu
 
 **Test.** `TestATileShowsAFieldOfALargeRecord`.
 
-**What is left.** A second tester sent one record that was larger than the Body's whole limit. The new output kept it, so the Body refused the input that would have replaced it.
-Any output with `keep = 1` does that, and so does a picture's tile. The fix stays, since records of over 1 KiB are common and such limits are not. Raising the limit ends the wait.
-`TestAKeptValueThatFillsTheBodyCanBeReplaced` is marked to fail.
+## A kept value blocked the input that would replace it
+
+A second tester sent one record that was larger than the Body's whole limit. The new output kept it, so the Body refused the input that would have replaced it.
+Any output with `keep = 1` does that, and so does a picture's tile. Only a higher limit ended the wait.
 
 **What failed.** `590c2db9` let an output that has reached its count block none of its inputs. A send could be an eighth larger than the mean of the kept values, and the pause of an overfull Body was to bound any other growth.
 That passed the tester's script, and replaced values of 9 MiB in a Body of 8 MiB through elections. A third independent tester (a model) found two faults, with a camera whose pictures grow at dawn, and it was undone.
@@ -30,3 +31,13 @@ The wrong guess was that a pause is as harmless as a refusal. A fix must refuse 
 | Leave kept values out of the limit | An output that keeps 100,000 values could fill the disk. |
 | Leave out 16 MiB of them | That only moves the size at which the input is blocked. |
 | Admit only a smaller send, to an input that the output reads directly | It helps no camera, and the input's other readers could still pile up until it is paused. |
+
+**Fix.** The newest value of each such output is outside the owner's limit, as a history is. The program bounds those beforehand, at 16 MiB for each output, so nothing has to be judged by its size. Everything on its way there counts as before,
+and the Body behaves as it would with a reader that took each value at once.
+
+**Cost.** A Body can store that much more than its limit. Disks and allowances still count it.
+
+**Tests.** `TestAKeptValueThatFillsTheBodyCanBeReplaced` failed before. `TestKeptPicturesThatOutgrowTheLimitStopNothing` has pictures grow to several times the limit, on a path that a door shares.
+
+**Still open.** The older values of a larger `keep` can fill the Body as those of any unread output do, until they are read or the limit is raised. So can a kept value that fills an allowance or a disk.
+`TestSeveralKeptValuesThatFillTheBodyCanBeReplaced` is marked to fail.

@@ -11,7 +11,7 @@ func TestHistoriesOutgrowOnlyADiskThatAMajorityCanDoWithout(t *testing.T) {
 	v := &view.View{Holders: view.Holders{Voters: []uint64{1, 2, 3}}, Members: []view.Member{
 		{ID: 1, Name: "a", ReplicaID: 1}, {ID: 2, Name: "b", ReplicaID: 2}, {ID: 3, Name: "c", ReplicaID: 3},
 	}}
-	s := Storage{stored: 9 << 20, histories: 9 << 20}
+	s := Storage{stored: 9 << 20, exempt: 9 << 20}
 	for _, member := range v.Members {
 		s.Disks = append(s.Disks, Disk{Host: view.Host{Member: member.ID}, ReplicaID: member.ReplicaID})
 	}
@@ -19,7 +19,7 @@ func TestHistoriesOutgrowOnlyADiskThatAMajorityCanDoWithout(t *testing.T) {
 	if s.limit = s.leastLimit(v); s.CappedBy() != "c" {
 		t.Fatalf("a nearly full disk gives the limit %+v", s.limit)
 	}
-	s.stored, s.histories = 20<<20, 20<<20
+	s.stored, s.exempt = 20<<20, 20<<20
 	s.noteLevel(s.stored)
 	if s.limit = s.leastLimit(v); s.Full() || s.limit.own() != passingBytes {
 		t.Errorf("one short disk gives the limit %+v", s.limit)

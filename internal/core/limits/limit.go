@@ -28,9 +28,9 @@ type Disk struct {
 // limit is the most that a Body may store.
 type limit struct {
 	bytes int64
-	// histories is what they add to the owner's limit, since each has a quota of its own, or to that of a disk which a majority
+	// exempt is what histories and the newest kept values add to the owner's limit, or to that of a disk which a majority
 	// can do without. Toward any other limit they count.
-	histories int64
+	exempt int64
 	// share is the host's allowance that sets it, if one does.
 	share int64
 	// cappedBy names a holder whose room they will soon have filled.
@@ -43,7 +43,7 @@ type limit struct {
 }
 
 // own is the limit for all that counts toward it.
-func (b limit) own() int64 { return b.bytes - b.histories }
+func (b limit) own() int64 { return b.bytes - b.exempt }
 
 func (b limit) lacksRoom() bool { return b.host != view.Host{} }
 
@@ -72,7 +72,7 @@ func (s *Storage) leastLimit(v *view.View) limit {
 	if s.limit.cappedBy != "" { // so that it does not come and go with each value
 		spare += least.bytes / 8
 	}
-	if s.histories > s.stored/blameShare && s.stored >= least.bytes-spare {
+	if s.exempt > s.stored/blameShare && s.stored >= least.bytes-spare {
 		least.cappedBy = least.by
 	}
 	return least
@@ -82,7 +82,7 @@ func (s *Storage) leastLimit(v *view.View) limit {
 // or has room for. A disk that something else has filled is a fault, which a majority can do without.
 // One that is nearly so keeps the Body from growing, but not from passing values through, or keeping its histories.
 func (s *Storage) leastBound(v *view.View) limit {
-	least := limit{bytes: min(cmp.Or(v.Settings.LimitBytes, view.DefaultLimitBytes), math.MaxInt64/2) + s.histories, histories: s.histories}
+	least := limit{bytes: min(cmp.Or(v.Settings.LimitBytes, view.DefaultLimitBytes), math.MaxInt64/2) + s.exempt, exempt: s.exempt}
 	if member := v.LeastShare(); member != nil && s.limitWithin(member.DiskShare) < least.bytes {
 		least = limit{bytes: s.limitWithin(member.DiskShare), share: member.DiskShare, by: member.Name}
 	}
@@ -91,9 +91,9 @@ func (s *Storage) leastBound(v *view.View) limit {
 		if member == nil || member.ReplicaID == 0 {
 			continue
 		}
-		room, histories := d.Room, int64(0)
-		if needed := s.level + s.histories + passingBytes; room > 0 && room < needed && s.majorityHasOver(v, room) {
-			room, histories = needed, s.histories
+		room, exempt := d.Room, int64(0)
+		if needed := s.level + s.exempt + passingBytes; room > 0 && room < needed && s.majorityHasOver(v, room) {
+			room, exempt = needed, s.exempt
 		}
 		switch {
 		case d.Spent && v.Holders.Votes(d.ReplicaID) && !s.majorityCan(v, func(d Disk) bool { return !d.Spent }):
@@ -101,7 +101,7 @@ func (s *Storage) leastBound(v *view.View) limit {
 		case d.Full && v.Holders.Votes(d.ReplicaID) && !s.majorityHasOver(v, 0):
 			least = limit{bytes: min(least.bytes, passingBytes), by: member.Name, host: d.Host, stream: d.Stream}
 		case room > 0 && room < least.bytes && (d.Share == 0 || room < s.limitWithin(d.Share)):
-			least = limit{bytes: room, histories: histories, by: member.Name, host: d.Host, stream: d.Stream}
+			least = limit{bytes: room, exempt: exempt, by: member.Name, host: d.Host, stream: d.Stream}
 		case d.Share > 0 && s.limitWithin(d.Share) < least.bytes:
 			least = limit{bytes: s.limitWithin(d.Share), share: d.Share, by: member.Name}
 		}

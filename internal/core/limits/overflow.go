@@ -169,14 +169,11 @@ func allowance(limit, peak int64) int64 {
 
 // kept is the size of a component's state. That includes its outbox and its doubts, which no other component can empty either.
 func (r review) kept(c int) int64 {
-	if !r.counts(c) {
-		return 0
-	}
 	bytes := r.saved.Accounts[c].Bytes + r.saved.Doubted(c)
 	if outbox := r.saved.Graph.Nodes[c].Outbox; outbox != graph.None {
 		bytes += r.saved.BytesAfter(outbox, r.saved.Gone(outbox))
 	}
-	return bytes
+	return r.counted(c, bytes)
 }
 
 // reviewStates gives the growth of the states that have grown since the Body became overfull, and lists those that have with no value

@@ -49,12 +49,13 @@ type Storage struct {
 	limit                  limit
 	// stored leaves out the error stream, which has failures.
 	stored, failures int64
-	// histories is their part of what is stored.
-	histories int64
+	// exempt is the part of what is stored that the owner's limit leaves out.
+	exempt int64
 	// programs is the size of the deployed program and the kept ones, as of the last NotePrograms.
 	programs int64
 	deployed *graph.Graph
-	// While the Body is squeezed, some disk has no room for what it stores, and level is the least that it has stored since, besides histories.
+	// While the Body is squeezed, some disk has no room for what it stores.
+	// level is the least that it has stored since, besides what is exempt.
 	squeezed bool
 	level    int64
 	overflow overflow
@@ -101,12 +102,11 @@ func (s *Storage) Measure(saved *ledger.Ledger) {
 	// The error stream has a bound of its own, so that one component's failures refuse nobody else's input.
 	s.failures = saved.Backlog(graph.ErrorStream)
 	s.stored, s.appliedBytes = saved.StoredBytes()-s.failures, 0
-	s.histories = 0
+	s.exempt = 0
 	hasHistory := false
 	for c := range saved.Accounts {
-		if saved.Graph.Components[c].History {
-			s.histories, hasHistory = s.histories+saved.Accounts[c].Bytes, true
-		}
+		s.exempt += exemptBytes(saved, c)
+		hasHistory = hasHistory || saved.Graph.Components[c].History
 	}
 	s.noteLevel(s.stored)
 	s.limit = s.leastLimit(saved.View)
@@ -121,11 +121,11 @@ func (s *Storage) Decide(saved *ledger.Ledger, speculative *ledger.Speculative, 
 	r := review{s, saved, speculative}
 	s.Blocked, s.Blamed = nil, nil
 	if s.Full() {
-		r.block(s.limit.own(), s.stored-s.limit.histories)
+		r.block(s.limit.own(), s.stored-s.limit.exempt)
 	}
 	r.reviewErrors(s.failures)
 	reasons := r.floodReasons()
-	forRoom, lasting := r.overfull(s.limit.own(), s.stored-s.limit.histories)
+	forRoom, lasting := r.overfull(s.limit.own(), s.stored-s.limit.exempt)
 	maps.Copy(reasons, forRoom)
 	verdict := Verdict{Marks: r.marksToLog(now), Retell: r.hold(reasons, lasting)}
 	if len(s.flooding) > 0 || s.Full() {
@@ -165,7 +165,7 @@ func (s *Storage) TooLarge(send record.Send) bool {
 }
 
 func (s *Storage) noteLevel(stored int64) {
-	if own := stored - s.histories; !s.squeezed || own < s.level {
+	if own := stored - s.exempt; !s.squeezed || own < s.level {
 		s.level = own
 	}
 	s.squeezed = slices.ContainsFunc(s.Disks, func(d Disk) bool {
@@ -173,20 +173,14 @@ func (s *Storage) noteLevel(stored int64) {
 	})
 }
 
-// counts reports whether a component's state counts toward the limit.
-func (r review) counts(c int) bool {
-	return r.limit.histories == 0 || !r.saved.Graph.Components[c].History
-}
-
 // block refuses the inputs that feed the components holding most of a full Body. Other branches
-// go on, unless they take it a quarter past its limit. Histories that are past it by themselves leave them room to pass values through.
+// go on, unless they take it a quarter past its limit. If what is exempt from the owner's limit is past a host's
+// by itself, they keep room to pass values through.
 func (r review) block(limit, stored int64) {
 	graph := r.saved.Graph
 	held, largest := make([]int64, len(graph.Nodes)), make([]int, len(graph.Nodes))
 	for c := range held {
-		if largest[c] = c; r.counts(c) {
-			held[c] = r.saved.Holding(c)
-		}
+		largest[c], held[c] = c, r.counted(c, r.saved.Holding(c))
 	}
 	// An input's reason names the largest that it feeds.
 	slices.SortStableFunc(largest, func(a, b int) int { return cmp.Compare(held[b], held[a]) })
@@ -196,7 +190,7 @@ func (r review) block(limit, stored int64) {
 		large := bytes >= max(held[largest[0]]/blameShare, min(r.saved.BrokerBytes()/blameShare, trifleBytes))
 		// What is paused passes nothing on, so its values would pile up until every input is refused.
 		large = large || r.Paused[graph.Components[c].Name] != "" && bytes > limit/loopShare && stored >= limit+limit/8
-		if !large && stored < max(limit+limit/4, r.histories-r.limit.histories+min(limit, passingBytes)) {
+		if !large && stored < max(limit+limit/4, r.exempt-r.limit.exempt+min(limit, passingBytes)) {
 			continue
 		}
 		reason := fmt.Sprintf("%s, %d MiB of it at %s", r.limit.reached(), bytes>>20, graph.Components[c].Name)
