@@ -91,6 +91,7 @@ today's are in [performance](../docs/performance.md).
 | [Effects](effects.md) | Claim, act and confirm. |
 | [MQTT](mqtt.md) | One session, and an account of every message. |
 | [An input's session](mqtt-live-subscriptions.md) | It carries only new messages, and a guest fetches the retained ones. |
+| [An input's subscriptions](mqtt-no-overlaps.md) | They never overlap, and an edit lists its gap. |
 | [The broker](broker.md) | Listeners save nothing, and its state is a component's. |
 | [The cost of a device's message](device-path.md) | Sockets are on the loop, and acknowledgements ride. |
 | [Two cores](two-cores.md) | Short callbacks stay on the reader's thread, and a runner's host gets entries first. |
