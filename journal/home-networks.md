@@ -45,6 +45,9 @@ Our first test passed its lamp on the old code. Its second network had the highe
 | Multicast, and the DNS if that fails | Not built. A plug that is switched off still leads to the provider's machine, and a name that the router serves waits 1.6 s at each dial. |
 | The hosts file, then multicast, and after one question also the DNS, whose answer counts only if a made-up name does not get it too | The plug gets each command, and an absent one gets an error. A name that only the router serves takes 0.4 s longer to dial. |
 
+That last option broke two homes, as a second independent tester (a model) showed. With the internet down, the made-up name got no answer, so a name that the router itself serves never worked: no command in 45 s, against 0.1 s before.
+And an owner's own rule for `*.local` was refused. So the made-up name now rules out only a public address. A private one counts at once if it is particular to the name, and otherwise once multicast has failed, after 1.6 s.
+
 A provider that gives a different address for each name would still be believed.
 
 A firewall with port 5353 open dropped the answers to our questions, which came from another port. The lookup now asks from both. It asks four times and no longer three, because a device answers the group only once a second.

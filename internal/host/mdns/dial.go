@@ -49,7 +49,7 @@ func resolve(ctx context.Context, resolver *net.Resolver, name string) (string, 
 		case <-time.After(askGap):
 		case <-ctx.Done():
 		}
-		answers <- served(ctx, resolver, name)
+		answers <- served(ctx, resolver, name, unanswered)
 	}()
 	for range cap(answers) {
 		if answer := <-answers; answer != "" {
@@ -62,16 +62,35 @@ func resolve(ctx context.Context, resolver *net.Resolver, name string) (string, 
 	return "", &net.DNSError{Name: name, Err: "no such host answers by multicast DNS", IsNotFound: true}
 }
 
-// served returns the name if a DNS has it, and otherwise nothing. Some providers give an address for every name,
-// so an answer counts only if a made-up name does not get it too.
-func served(ctx context.Context, resolver *net.Resolver, name string) string {
+// served returns the name if a DNS has it, and otherwise nothing. Some give an address for every name, which shows
+// when a made-up name gets it too. A public one is then a provider's, and never counts. A private one is the owner's
+// doing, so it counts once multicast has gone unanswered, even if the made-up name still waits for the internet.
+func served(ctx context.Context, resolver *net.Resolver, name string, unanswered <-chan struct{}) string {
 	addrs, err := resolver.LookupNetIP(ctx, "ip", name)
 	if err != nil {
 		return ""
 	}
-	forAny, _ := resolver.LookupNetIP(ctx, "ip", rand.Text()+".local")
-	if slices.ContainsFunc(addrs, func(addr netip.Addr) bool { return slices.Contains(forAny, addr) }) {
-		return ""
+	particular := make(chan bool, 1)
+	go func() {
+		forAny, _ := resolver.LookupNetIP(ctx, "ip", rand.Text()+".local")
+		particular <- !slices.ContainsFunc(addrs, func(addr netip.Addr) bool { return slices.Contains(forAny, addr) })
+	}()
+	if !slices.ContainsFunc(addrs, netip.Addr.IsPrivate) {
+		unanswered = nil
 	}
-	return name
+	for {
+		select {
+		case is := <-particular:
+			if is {
+				return name
+			}
+			if unanswered == nil {
+				return ""
+			}
+		case <-unanswered:
+			return name
+		case <-ctx.Done():
+			return ""
+		}
+	}
 }

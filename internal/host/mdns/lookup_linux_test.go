@@ -98,17 +98,22 @@ func respond(t *testing.T, device *net.Interface, addrs map[string][4]byte, fire
 	})
 }
 
-// nameServer stands in for the home's DNS. It gives the address under "*" for any name that it does not have.
+// nameServer stands in for the home's DNS. It gives the address under "*" for any name that it does not have,
+// and is silent on those if that is the zero address.
 func nameServer(t *testing.T, addrs map[string][4]byte) *net.Resolver {
 	conn, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	testkit.Must(t, err)
 	go serve(conn, func(m *dns.Message, from *net.UDPAddr) *net.UDPAddr {
+		silent := false
 		m.RCode = dns.RCodeNameError
 		for _, name := range []string{"*", strings.ToLower(m.Questions[0].Name.String())} {
 			if addr, known := addrs[name]; known {
-				m.RCode = dns.RCodeSuccess
+				m.RCode, silent = dns.RCodeSuccess, addr == [4]byte{}
 				addAnswer(m, addr)
 			}
+		}
+		if silent {
+			return nil
 		}
 		return from
 	})
@@ -124,7 +129,9 @@ func expectAt(t *testing.T, resolver *net.Resolver, want map[string][4]byte) {
 	defer server.Close()
 	for name, addr := range want {
 		reached := netip.IPv4Unspecified()
-		conn, err := Dial(t.Context(), &net.Dialer{Resolver: resolver}, name+":1883")
+		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second) // A silent DNS takes 5 s for each try.
+		defer cancel()
+		conn, err := Dial(ctx, &net.Dialer{Resolver: resolver}, name+":1883")
 		if err == nil {
 			reached = conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
 		}
@@ -153,6 +160,19 @@ func TestADNSThatKnowsEveryNameMisleadsNoLocalOne(t *testing.T) {
 		respond(t, device, map[string][4]byte{"plug.local.": plug}, false)
 		resolver := nameServer(t, map[string][4]byte{"*": stranger, "nas.local.": reflected})
 		expectAt(t, resolver, map[string][4]byte{"plug.local": plug, "unplugged.local": {}, "nas.local": reflected, "any.lan": stranger})
+	}
+}
+
+func TestTheRoutersOwnLocalNameNeedsNoInternet(t *testing.T) {
+	if isolate(t) != nil {
+		expectAt(t, nameServer(t, map[string][4]byte{"*": {}, "nas.local.": reflected}), map[string][4]byte{"nas.local": reflected})
+	}
+}
+
+func TestAnOwnersRuleForEveryLocalNameYieldsOnlyToMulticast(t *testing.T) {
+	if device := isolate(t); device != nil {
+		respond(t, device, map[string][4]byte{"plug.local.": plug}, false)
+		expectAt(t, nameServer(t, map[string][4]byte{"*": reflected}), map[string][4]byte{"plug.local": plug, "proxied.local": reflected})
 	}
 }
 
