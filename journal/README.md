@@ -22,6 +22,8 @@ today's are in [performance](../docs/performance.md).
 | [Sleepers](sleepers.md) | Seats, the lead and work go to the members that stay on. |
 | [Versions](versions.md) | A version gates what is written, never a verdict. |
 | [Rolling binaries out](rollout.md) | The old binary guards the new, and versions are held until all have tried it. |
+| [Retired settings](retired-settings.md) | A setting is cut without stopping a house. |
+| [Households' programs](household-programs.md) | A rollout replaces only what its operator sent. |
 | [Holders that differ](accord.md) | A replica that rejects a record stops, and a majority says who is right. |
 | [Admissions](admissions.md) | A newcomer proves its join by signatures. |
 | [Time](time.md) | A step of the time is part of a plan. |
@@ -92,6 +94,7 @@ today's are in [performance](../docs/performance.md).
 | [MQTT](mqtt.md) | One session, and an account of every message. |
 | [An input's session](mqtt-live-subscriptions.md) | It carries only new messages, and a guest fetches the retained ones. |
 | [An input's subscriptions](mqtt-no-overlaps.md) | They never overlap, and an edit lists its gap. |
+| [Sensors' commands](sensor-commands.md) | A lease keeps each on one host. |
 | [The broker](broker.md) | Listeners save nothing, and its state is a component's. |
 | [The cost of a device's message](device-path.md) | Sockets are on the loop, and acknowledgements ride. |
 | [Two cores](two-cores.md) | Short callbacks stay on the reader's thread, and a runner's host gets entries first. |

@@ -5,7 +5,7 @@ import "testing"
 func TestChaosCatchesTheMutantsOfHistoriesTracesAndBackups(t *testing.T) {
 	const (
 		chaos = "chaos --seed 1 --hosts 3 --shape merges --size 5 --rate 100 --brief --alone --faults kill,pause,isolate --duration 15s"
-		keep  = "w.add(key.Text(), entered(ctx, input), text)"
+		keep  = "w.add(key.Text(), entered(ctx), text)"
 		note  = "t.texts = of.AppendJSON(t.texts, v)"
 	)
 	catch(t, chaos, map[string]mutant{
