@@ -159,7 +159,8 @@ func Apply(ctx context.Context, h *host.Host, enrolment protocol.Enrolment, like
 	}
 	if search.BarsAll(invite.Addrs) {
 		return inviter, nil, protocol.Errorf(service.Rejected, "this host has a Body already, so it dials no private address that another names "+
-			"unless you allow it. If the inviter is there, give the same code with --members-at %s, or with your network's range",
+			"unless you allow it. If the inviter is there, give the same code with --members-at %s, "+
+			"or run the host with your network's range in $BODYLINE_MEMBERS_AT",
 			strings.Join(search.Barred(invite.Addrs), ","))
 	}
 	declines := h.Declines() || guest && !slices.Contains(enrolment.Offers, view.Storage)
