@@ -63,7 +63,18 @@ Three other orders were rejected with it. Frontiers across hosts let a sleeping 
 
 ## Cost
 
-An origin is 8 bytes smaller in memory.
+An origin is 8 bytes smaller in memory. These are nanoseconds for each input in the benchmarks of `internal/core/runner`, on four cores of an otherwise idle AMD EPYC. They are the median and range of four alternating runs of `3704ac94` and its parent.
+
+| Benchmark | Before | After |
+|---|---|---|
+| `Input/reference` | 389 (359 to 458) | 392 (381 to 471) |
+| `Input/mixed` | 7,851 (6,886 to 9,266) | 7,356 (7,046 to 7,986) |
+| `Input/fan-in` | 521 (464 to 575) | 569 (523 to 582) |
+| `Kind/delay` | 3,595 (3,379 to 3,669) | 3,625 (3,411 to 3,799) |
+| `Kind/debounce` | 1,822 (1,758 to 2,073) | 2,022 (1,896 to 2,436) |
+| `Kind/timed` | 2,365 (2,120 to 2,748) | 2,833 (2,279 to 3,554) |
+
+All the ranges overlap. The last two may still be a tenth or a fifth slower, since each value now looks up its timer once more, and a timed `window` notes a birth for each value.
 
 More old commands expire: all steps of a `sequence` that a late value starts, or whose earlier wait an outage made late, and the result of a `held` or `window` whose last value was late.
 
