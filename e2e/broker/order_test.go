@@ -10,8 +10,8 @@ import (
 
 	"github.com/eclipse/paho.golang/packets"
 
+	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 // See journal/bugs/broker-outputs-swap.md.
@@ -60,9 +60,7 @@ func TestTwoOutputsKeepTheOrderOfOneBatchFromAnotherSource(t *testing.T) {
 }
 
 func TestTwoOutputsKeepTheOrderOfOneBatchBehindAJoin(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "on lamp, want") {
-		return
-	}
+	t.Parallel()
 	switchLamp(t, `input "hall" { type = bool }
 		input "porch" { type = bool }
 		merge "motion" { from = [hall, porch] }`, func(h *BrokerHost) {
@@ -133,9 +131,7 @@ func TestTwoOutputsWhoseTopicsVaryKeepTheOrderOfALongBurst(t *testing.T) {
 }
 
 func TestAnOutputWaitsForAnOlderValueOnItsWayToAnother(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "on lamp, want") {
-		return
-	}
+	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	Succeed(t, "offer", "storage", "--dir", h.Dir)
 	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "lamp.hcl", `input "motion" { type = bool }
@@ -184,5 +180,69 @@ func TestOutputsWithVeryManyTopicsKeepTheOrderOfOneThatTheyShare(t *testing.T) {
 	Expect(t, 0, "saved", burst.String(), "send", "in", "--dir", h.Dir)
 	for n := 0; n < count; n += 3 {
 		lamp.Expect("lamp", fmt.Sprint(n))
+	}
+}
+
+// withoutADisplay deploys a program in which whatever needs a display has no host, until that is offered.
+func withoutADisplay(t *testing.T, program string) (h *BrokerHost, lamp *WireClient, offer func()) {
+	h = OpenBrokerHosts(t, 1)[0]
+	Succeed(t, "offer", "storage", "--dir", h.Dir)
+	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "lamp.hcl", strings.ReplaceAll(program, ";", "\n")))
+	lamp = ConnectWire(t, h.Addr, Lasting("lamp"))
+	lamp.Subscribe("home/#", 0)
+	return h, lamp, func() { Succeed(t, "offer", "storage,display", "--dir", h.Dir) }
+}
+
+func TestOnlyAnOutputThatCanShareATopicWaitsAndStatusNamesIt(t *testing.T) {
+	t.Parallel()
+	h, lamp, offer := withoutADisplay(t, `input "in" { type = int }
+		filter "first" {; from = in; when = value == 1; needs = ["display"];}
+		filter "rest" {; from = in; when = value > 1;}
+		mqtt_out "on" {; from = first; topic = "home/${value % 1}/lamp";}
+		mqtt_out "off" {; from = rest; topic = "home/0/lamp";}
+		mqtt_out "siren" {; from = rest; topic = "home/${value % 1}/siren";}`)
+	Expect(t, 0, "saved", "1\n2\n", "send", "in", "--dir", h.Dir)
+	lamp.Expect("home/0/siren", "2")
+	Await(t, h.Dir, "the output wait", func(s bodyline.Status) bool {
+		return slices.ContainsFunc(s.Troubles, func(trouble bodyline.Trouble) bool {
+			return trouble.Kind == "waiting" && strings.Contains(trouble.Summary, "off") && strings.Contains(trouble.Summary, "first")
+		})
+	})
+	h.Kill()
+	h.Serve(t)
+	lamp = ConnectWire(t, h.Addr, Lasting("lamp"))
+	offer()
+	lamp.Expect("home/0/lamp", "1")
+	lamp.Expect("home/0/lamp", "2")
+}
+
+func TestAnotherSourceDoesNotWaitWithAnOutputsKin(t *testing.T) {
+	t.Parallel()
+	h, lamp, offer := withoutADisplay(t, `input "motion" { type = int }; input "button" { type = int }
+		mqtt_out "off" {; from = motion; topic = "home/lamp"; payload = -value; needs = ["display"];}
+		filter "late" {; from = motion; when = value > 1;}
+		mqtt_out "on" {; from = [late, button]; topic = "home/lamp";}`)
+	Expect(t, 0, "saved", "1\n", "send", "motion", "--dir", h.Dir)
+	Expect(t, 0, "saved", "7\n", "send", "button", "--dir", h.Dir)
+	lamp.Expect("home/lamp", "7")
+	Expect(t, 0, "saved", "2\n", "send", "motion", "--dir", h.Dir)
+	offer()
+	for _, payload := range []string{"-1", "-2", "2"} {
+		lamp.Expect("home/lamp", payload)
+	}
+}
+
+func TestAnOutputWaitsForAnOverdueTimerOnTheWayToAnother(t *testing.T) {
+	t.Parallel()
+	h, lamp, offer := withoutADisplay(t, `input "motion" { type = int }
+		debounce "still" {; from = motion; for = "300ms"; needs = ["display"];}
+		mqtt_out "on" {; from = motion; topic = "home/lamp";}
+		mqtt_out "off" {; from = still; topic = "home/lamp"; payload = -value;}`)
+	Expect(t, 0, "saved", "1\n", "send", "motion", "--dir", h.Dir)
+	time.Sleep(500 * time.Millisecond)
+	Expect(t, 0, "saved", "2\n", "send", "motion", "--dir", h.Dir)
+	offer()
+	for _, payload := range []string{"1", "-1", "2", "-2"} {
+		lamp.Expect("home/lamp", payload)
 	}
 }

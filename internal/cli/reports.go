@@ -95,6 +95,9 @@ func showStatus(p *page, s *protocol.Status) {
 	if s.SleepRisk != "" {
 		p.line("Sleepers\t%s", s.SleepRisk)
 	}
+	if len(s.Undecided) > 0 {
+		p.line("Order\tin an outage, one source's paths can change places behind %s; bodyline check says how to mend that", list(s.Undecided))
+	}
 	if u := s.Upgrade; u != nil && len(u.WaitsFor) > 0 {
 		p.line("Version\t%d; to reach %d, %s", s.Version, u.To, u.Advice)
 	} else if s.Version != 0 {

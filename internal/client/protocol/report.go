@@ -33,6 +33,8 @@ type Status struct {
 	Paused map[string]string `json:"paused,omitempty"`
 	// Troubles lists all that needs the owner's attention.
 	Troubles []Trouble `json:"troubles"`
+	// Undecided names the joins of a program from before version 6 that a deploy would refuse without if_stuck. They let others pass.
+	Undecided []string `json:"undecided_joins,omitempty"`
 	// Survives counts the further holders that can be lost. When it is 0, Advice says what to do.
 	Survives int    `json:"survives"`
 	Advice   string `json:"advice,omitempty"`

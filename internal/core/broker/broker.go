@@ -146,7 +146,7 @@ func (b *Broker) Due() time.Duration {
 		due = min(due, l.due())
 	}
 	for _, s := range b.ports {
-		if len(s.Port.chunks) > 0 {
+		if len(s.Port.chunks) > 0 && !s.Port.waits {
 			due = min(due, s.Port.retryAt)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -42,6 +43,7 @@ func (b *Broker) findKin() {
 		c := s.Port.component
 		if family := byEldest[c]; family != nil {
 			b.families = append(b.families, family)
+			noteBeside(family, g.Kin)
 		}
 		_, feeds := elder[c]
 		s.Port.forks = feeds && len(byEldest[eldest(c)]) > 1
@@ -54,15 +56,33 @@ func (b *Broker) findKin() {
 	}
 }
 
+func noteBeside(family []*session, kin shape.Kin) {
+	outputs := make([]int, len(family))
+	for i, s := range family {
+		outputs[i] = s.Port.component
+	}
+	beside := kin.Beside(outputs)
+	for _, s := range family {
+		s.Port.beside = beside
+	}
+}
+
 // tendPorts publishes what the outputs hold.
 func (b *Broker) tendPorts() {
+	for _, s := range b.ports {
+		s.Port.waits = false // One that this step does not get to is due in the next.
+	}
 	for i, family := range b.families {
 		lanes := b.families[i : i+1]
 		if len(family) > 1 {
 			lanes = b.lanesOf(family)
 		}
+		var coming []underway
+		if len(lanes) > 0 {
+			coming = b.underwayTo(family)
+		}
 		for _, lane := range lanes {
-			if b.publishInOrder(lane) || b.tired() { // The others go first in the next step.
+			if b.publishInOrder(lane, coming) || b.tired() { // The others go first in the next step.
 				first := slices.Index(family, lane[0])
 				b.families[i] = slices.Concat(family[first+1:], family[:first+1])
 				break
@@ -153,23 +173,32 @@ func (b *Broker) readsOn(p *port) (ready, strays bool) {
 	return ready, strays
 }
 
-// publishInOrder passes over an output that must wait, since the others may be what makes room.
+// publishInOrder passes over an output that must wait, since the others may be what makes room. Only its kin wait with it.
 // It leaves the rest to the next step once the lanes may have changed, and reports that.
-func (b *Broker) publishInOrder(lane []*session) (changed bool) {
+func (b *Broker) publishInOrder(lane []*session, coming []underway) (changed bool) {
 	next := turns[record.Origin]{compare: func(x, y record.Origin) int { return x.Compare(&y) }}
 	line := func(s *session) {
 		p := s.Port
 		ready, strays := b.readsOn(p)
 		if changed = changed || strays; ready {
-			next.add(firstOrigin(&p.chunks[0]).Corrected(&b.facts.View.Clock, p.chunks[0].Epoch), s)
+			next.add(b.originOf(&p.chunks[0]), s)
 		}
 	}
 	for _, s := range lane {
 		line(s)
 	}
+	var left []underway
 	for len(next.all) > 0 && !b.tired() && !changed {
-		if s := next.take(); b.publishNext(s) {
+		s := next.take()
+		p := s.Port
+		p.awaits, p.follows = b.olderThanNext(p, left)
+		if p.waits = p.follows; !p.follows {
+			p.awaits, p.waits = b.olderThanNext(p, coming)
+		}
+		if !p.waits && b.publishNext(s) {
 			line(s)
+		} else {
+			left = append(left, underway{b.originOf(&p.chunks[0]), p.component, p.component})
 		}
 	}
 	return changed

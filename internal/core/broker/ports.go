@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -28,6 +29,8 @@ type Program interface {
 	// Readable reports whether Read can be used on an outbox, which it cannot while a deploy is being saved.
 	Readable(outbox int) bool
 	Read(outbox int, seq uint64, maxBytes int) []record.Chunk
+	// Underway is that of stall.Stops.
+	Underway(c int) iter.Seq2[int, record.Origin]
 	// NewQueue returns one that fetches large values.
 	NewQueue(unpack.Reader) *unpack.Queue
 }
@@ -55,6 +58,11 @@ type port struct {
 	deadline view.Noted
 	// retryAt, unless it is 0, is when an output that has found no room tries again.
 	retryAt time.Duration
+	// beside is shape.Kin.Beside for an output's family.
+	beside []int
+	// waits is set if its next value waits for an older one at the component awaits. With follows, that is ready, but waits itself.
+	waits, follows bool
+	awaits         int
 	// atCeiling is set if it waits only because the Body has grown too far. draining is for isDraining.
 	atCeiling, draining bool
 	// forks is set for an input whose messages each need a time of their own, since outputs are ordered by that.
@@ -122,7 +130,7 @@ func (b *Broker) QueuedForInputs() map[uint64]int {
 func (b *Broker) portsHaveWork() bool {
 	return b.program.Metadata().View != b.followed || slices.ContainsFunc(b.ports, func(s *session) bool {
 		return b.hasUnread(s.Port) || b.mayAdvance(s)
-	}) || slices.ContainsFunc(b.rests, b.isOver)
+	}) || slices.ContainsFunc(b.rests, b.isOver) || slices.ContainsFunc(b.families, b.mayStopWaiting)
 }
 
 // cutPorts moves what the step has done to inboxes and outboxes into its record.

@@ -28,6 +28,8 @@ type Graph struct {
 	Edges   []Edge
 	// UsesBroker is set if any component uses the Body's MQTT broker.
 	UsesBroker bool
+	// Kin has the outputs whose paths meet there.
+	Kin shape.Kin
 	// HearsErrors and HearsTroubles are nil unless the program reads that stream.
 	HearsErrors, HearsTroubles *shape.Listener
 	byName                     map[string]int
@@ -105,6 +107,7 @@ func decodeGraph(hash ident.Hash, data []byte) (*Graph, error) {
 	g.listPorts()
 	g.findBypasses()
 	g.findCompared()
+	g.Kin = shape.FindKin(g.Components)
 	g.HearsErrors, g.HearsTroubles = g.Listeners()
 	return g, nil
 }

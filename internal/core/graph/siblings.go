@@ -1,10 +1,13 @@
 package graph
 
-// Siblings marks the outputs to the Body's broker that have the same one source as another, and no join on the way from it.
-// The broker orders their values as a meeting would, if their origins are as exact. See journal/bugs/broker-outputs-swap.md.
+// Siblings marks the outputs whose values the Body's broker orders as a meeting would, so that their origins must be as exact.
+// A program of version 5 does not say which are Kin. There it marks those that have the same one source, and no join on the way from it.
 func (g *Graph) Siblings() []bool {
 	siblings := make([]bool, len(g.Nodes))
-	if !g.UsesBroker || g.Language < 5 {
+	for c := range siblings {
+		siblings[c] = g.Kin.Has(c)
+	}
+	if !g.UsesBroker || g.Language != 5 {
 		return siblings
 	}
 	source, eldest := make([]int, len(g.Nodes)), map[int]int{}

@@ -2,6 +2,7 @@ package leader
 
 import (
 	"fmt"
+	"iter"
 	"math"
 	"time"
 
@@ -221,6 +222,10 @@ func (l brokerProgram) Readable(outbox int) bool {
 
 func (l brokerProgram) Read(outbox int, seq uint64, maxBytes int) []record.Chunk {
 	return l.speculative.Read(outbox, seq, maxBytes, nil)
+}
+
+func (l brokerProgram) Underway(c int) iter.Seq2[int, record.Origin] {
+	return l.stops().Underway(l.speculative, c)
 }
 
 func (l brokerProgram) NewQueue(r unpack.Reader) *unpack.Queue { return l.member.Unpack.NewQueue(r) }

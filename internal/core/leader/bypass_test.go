@@ -14,7 +14,10 @@ import (
 
 // See journal/bugs/join-and-bypass-swap.md.
 func TestNothingEntersAtATimeThatABypassedJoinWasToldIsOver(t *testing.T) {
-	askAndEnter(t, `merge "doors" { from = [a, b] }
+	askAndEnter(t, `merge "doors" {
+			from     = [a, b]
+			if_stuck = "pass"
+		}
 		output "panel" { from = [a, b, doors] }`)
 }
 

@@ -148,8 +148,31 @@ func (l *Leader) waitingTroubles() (list record.Troubles) {
 			awaited[c] = wait.For
 		}
 	}
+	l.addWaitingOutputs(awaited)
 	for _, c := range slices.Sorted(maps.Keys(awaited)) {
 		list = list.Add(record.Trouble{Kind: record.Waiting, Component: g.Components[c].Name, Count: 1, Cause: g.Components[awaited[c]].Name})
 	}
 	return list
+}
+
+func (l *Leader) stops() stall.Stops {
+	return stall.Stops{Graph: l.speculative.Graph, Plan: &l.speculative.View.Plan, Paused: l.storage.Held}
+}
+
+// addWaitingOutputs adds those to the broker whose wait leads to a component that does not run.
+func (l *Leader) addWaitingOutputs(awaited map[int]int) {
+	if l.broker == nil || !l.storage.MayStall(l.saved.Graph, l.speculative) {
+		return
+	}
+	outputs := l.broker.Awaited()
+	for known := -1; known < len(awaited); {
+		known = len(awaited)
+		for output, at := range outputs {
+			if cause, waits := awaited[at]; l.stops().Has(at) {
+				awaited[output] = at
+			} else if waits {
+				awaited[output] = cause
+			}
+		}
+	}
 }

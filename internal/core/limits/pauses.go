@@ -63,10 +63,10 @@ func (p *Pauses) stalls(saved *graph.Graph, speculative *ledger.Speculative, pau
 	return stall.Waits{}
 }
 
-// MayStall reports whether a component that does not run has others after it.
+// MayStall reports whether a component that does not run has others after it, or kin.
 func (p *Pauses) MayStall(saved *graph.Graph, speculative *ledger.Speculative) bool {
 	stops, known := p.stops(saved, speculative, p.Held)
-	return known && stops.Downstream() != nil
+	return known && (stops.Downstream() != nil || stops.HeldKin() != nil)
 }
 
 // Waits returns what has to wait for the components that do not run. It takes the saved program.

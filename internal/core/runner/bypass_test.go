@@ -92,12 +92,6 @@ func TestASirenDoesNotWaitWithAStrictJoin(t *testing.T) {
 	}
 }
 
-func TestPathsKeepTheirOrderThoughAStrictJoinLetsAnotherSourcePass(t *testing.T) {
-	if t.Parallel(); !known.Bug(t, "panel has 2 -2 -1 1, not") {
-		passStrictJoin(t, secondJoin).shows("panel", "2 -2 1 -1")
-	}
-}
-
 func TestAnotherSourceDoesNotWaitBehindAValueThatWaitsForItsSibling(t *testing.T) {
 	if t.Parallel(); known.Bug(t, "out has , not 99") {
 		return

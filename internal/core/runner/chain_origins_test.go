@@ -44,7 +44,7 @@ func TestChainsGiveTheOriginsThatOrdinaryCallsDo(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		source := strings.Replace(randomOrderedProgram(random, blocks), "from = in\n", "from = [in, other]\n", 1) + `input "other" { type = int }`
 		w := newWorld(t, seed, Config{CacheBytes: 1 << 20, WindowBytes: 1 << 20, UnsavedBytes: 1 << 20, LargeBytes: 1 << 20, SpreadValues: random.IntN(2)})
-		compiled, err := program.Compile("it.hcl", []byte(source), kinds.Builtin(), nil)
+		compiled, err := compileLettingPass(source, kinds.Builtin())
 		w.must(err)
 		plain, chained := program.Load(compiled, kinds.Builtin()), program.Load(compiled, kinds.Builtin())
 		for c := range plain {

@@ -53,7 +53,7 @@ func (o *owner) build(custom ...component.Kind) {
 
 func (o *owner) checked(source string, back bool) *shape.Program {
 	o.Helper()
-	next, err := program.Compile("test.hcl", []byte(strings.ReplaceAll(source, ";", "\n")), o.kinds, nil)
+	next, err := compileLettingPass(source, o.kinds)
 	o.must(err)
 	running := program.Deployed{Components: o.saved.Graph.Components, Instances: o.config.Instances}
 	if back {

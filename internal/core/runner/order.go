@@ -45,7 +45,7 @@ type standing struct {
 	meets, fine bool
 	// wary is set if its values may have to wait for a component that does not run. Only the leader can tell.
 	wary bool
-	// judged is set if it joins connections whose values are compared, there or further on, or is bypassed.
+	// judged is set if it joins connections whose values are compared, there or further on, or is bypassed or told to wait.
 	judged bool
 	// mixed is that of its shape.Bypass, and mayOvertake is set while it marks the values of its loose inlets.
 	// overtakes is that as of its last choice, which an errand can outlast.
@@ -88,7 +88,8 @@ func (r *Runner) findMeetings() {
 		if u := r.units[c]; u != nil {
 			bypass := r.graph.Bypass(c)
 			u.meets, u.fine, u.mixed = meets[c], fine[c], bypass.Mixed
-			u.judged = judged[c] && len(u.inlets) > 1 || bypass.Strict || bypass.Open
+			waits := judged[c] || r.graph.Components[c].IfStuck == shape.Wait
+			u.judged = waits && len(u.inlets) > 1 || bypass.Strict || bypass.Open
 		}
 	}
 	r.fine = fine

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/lang/kinds"
 )
 
 // Programs of any shape, with several sources. See journal/bugs/join-and-bypass-swap.md.
@@ -52,11 +53,11 @@ func drawGraph(random *rand.Rand) (p anyGraph) {
 		random.Shuffle(len(drawn), func(i, j int) { drawn[i], drawn[j] = drawn[j], drawn[i] })
 		return strings.Join(drawn[:min(len(drawn), 1+random.IntN(2)+random.IntN(2))], ", "), drawn[len(drawn)-1]
 	}
-	kinds := trackingBlocks[:len(trackingBlocks)-random.IntN(2)] // a gate puts all before it in order, and so hides much
+	blocks := trackingBlocks[:len(trackingBlocks)-random.IntN(2)] // a gate puts all before it in order, and so hides much
 	for i := range 1 + random.IntN(6) {
 		name := fmt.Sprint("m", i+1)
 		some, one := draw()
-		block := strings.ReplaceAll(kinds[random.IntN(len(kinds))], "STAMP", trackedStamp)
+		block := strings.ReplaceAll(blocks[random.IntN(len(blocks))], "STAMP", trackedStamp)
 		p.source += strings.NewReplacer("NAME", name, "SOME", some, "ONE", one, "DIGIT", fmt.Sprint(i+1)).Replace(block) + ";"
 		names = append(names, name)
 	}
@@ -104,58 +105,77 @@ func mayFollowAJoin(first, second tracked, joins func(digit rune) bool) bool {
 	return false
 }
 
+// mishaps has, for each sort, one in how many chances it happens, or 0.
+type mishaps struct{ away, paused, replans int }
+
+// Every join that needs a choice is told to wait, and nothing is excused. Then each is told either, and judged by that.
 func TestEachSourceKeepsItsOrderInAProgramOfAnyShape(t *testing.T) {
-	for name, way := range map[string]struct{ away, paused, replans int }{
+	for name, way := range map[string]mishaps{
 		"under load": {}, "through plans": {replans: 5}, "while hosts are away": {away: 5, replans: 5},
 		"while components are paused": {paused: 5}, "through all of those": {away: 8, paused: 8, replans: 6},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			seeds, stops := *modelSeeds, way.away+way.paused > 0
+			seeds := *modelSeeds
 			if testing.Short() {
 				seeds /= 10
 			}
 			for seed := range seeds {
-				random := rand.New(rand.NewPCG(seed, 2))
-				oneIn := func(n int) bool { return n > 0 && random.IntN(n) == 0 }
-				p, senders, steps := drawGraph(random), make([]string, 40), ""
-				for n := range senders {
-					senders[n] = p.inputs[random.IntN(len(p.inputs))]
-					steps += fmt.Sprintf("send %q { value = %d }\n", senders[n], n)
-				}
-				calm := newOwner(t, p.source)
-				want := p.play(calm, senders, calm.rest)
-				calm.agreeWithTrial(calm.running, steps)
-
-				o := newOwner(t, p.source)
-				for c := range o.config.Instances {
-					o.config.Instances[c].Apart = oneIn(6)
-				}
-				o.random, o.away, o.config.WindowBytes = random, way.away, []int{32, 1 << 20}[random.IntN(2)]
-				o.replan(1 + random.IntN(3))
-				got := p.play(o, senders, func() {
-					for range random.IntN(12) {
-						o.advance(o.sites[random.IntN(len(o.sites))])
+				coin := rand.New(rand.NewPCG(seed, 3))
+				either := func() shape.IfStuck { return []shape.IfStuck{shape.Wait, shape.Pass, shape.Pass}[coin.IntN(3)] }
+				for _, choose := range []func() shape.IfStuck{alwaysWait, either} {
+					random := rand.New(rand.NewPCG(seed, 2))
+					p := drawGraph(random)
+					p.source = decide(p.source, kinds.Builtin(), choose)
+					if err := p.keepsOrder(t, random, way); err != nil {
+						t.Errorf("seed %d: %v, in %s", seed, err, strings.ReplaceAll(p.source, "\n", ";"))
 					}
-					if oneIn(10) {
-						o.now += int64(2 * time.Second)
-					}
-					if oneIn(way.replans) {
-						o.replan(len(o.sites))
-					}
-					if way.paused > 0 && oneIn(5) {
-						o.pause(slices.DeleteFunc(upTo(len(o.config.Instances)), func(int) bool { return !oneIn(way.paused) })...)
-					}
-				})
-				for i, output := range p.outputs {
-					if err := o.sameForEachSource(got[i], want[i], senders, o.maySwap(output, stops)); err != nil {
-						t.Errorf("seed %d: at %s, %v, in %s", seed, output, err, p.source)
+					if !strings.Contains(p.source, "if_stuck") {
 						break
 					}
 				}
 			}
 		})
 	}
+}
+
+func (p anyGraph) keepsOrder(t *testing.T, random *rand.Rand, way mishaps) error {
+	oneIn := func(n int) bool { return n > 0 && random.IntN(n) == 0 }
+	senders, steps := make([]string, 40), ""
+	for n := range senders {
+		senders[n] = p.inputs[random.IntN(len(p.inputs))]
+		steps += fmt.Sprintf("send %q { value = %d }\n", senders[n], n)
+	}
+	calm := newOwner(t, p.source)
+	want := p.play(calm, senders, calm.rest)
+	calm.agreeWithTrial(calm.running, steps)
+
+	o := newOwner(t, p.source)
+	for c := range o.config.Instances {
+		o.config.Instances[c].Apart = oneIn(6)
+	}
+	o.random, o.away, o.config.WindowBytes = random, way.away, []int{32, 1 << 20}[random.IntN(2)]
+	o.replan(1 + random.IntN(3))
+	got := p.play(o, senders, func() {
+		for range random.IntN(12) {
+			o.advance(o.sites[random.IntN(len(o.sites))])
+		}
+		if oneIn(10) {
+			o.now += int64(2 * time.Second)
+		}
+		if oneIn(way.replans) {
+			o.replan(len(o.sites))
+		}
+		if way.paused > 0 && oneIn(5) {
+			o.pause(slices.DeleteFunc(upTo(len(o.config.Instances)), func(int) bool { return !oneIn(way.paused) })...)
+		}
+	})
+	for i, output := range p.outputs {
+		if err := o.sameForEachSource(got[i], want[i], senders, o.maySwap(output, way.away+way.paused > 0)); err != nil {
+			return fmt.Errorf("at %s, %w", output, err)
+		}
+	}
+	return nil
 }
 
 // inputsOf names those that lead to a component.
@@ -170,15 +190,15 @@ func (o *owner) inputsOf(c int) map[string]bool {
 	return inputs
 }
 
-// maySwap names the inputs whose order at an output the open bug can change if components stop: those of a strict join that
-// leads to no gate, if a meeting lies between it and the output. TestPathsKeepTheirOrderThoughAStrictJoinLetsAnotherSourcePass shows that bug.
+// maySwap names the inputs whose order at an output the program has given up if components stop: those of a join that
+// is told to let others pass, if a meeting lies between it and the output.
 func (o *owner) maySwap(output string, stops bool) map[string]bool {
 	g, inputs := o.saved.Graph, map[string]bool{}
 	meets, judged := g.Meetings(), shape.Judged(g.Components)
 	c, _ := g.Index(output)
 	g.Upstream(c, func(meeting int) bool {
 		g.Upstream(meeting, func(join int) bool {
-			if stops && meets[meeting] && join != meeting && g.Bypass(join).Strict && !judged[join] {
+			if stops && meets[meeting] && join != meeting && g.Components[join].IfStuck == shape.Pass && !judged[join] {
 				maps.Copy(inputs, o.inputsOf(join))
 			}
 			return true

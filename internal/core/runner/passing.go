@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/stall"
 	"github.com/hearthnet/bodyline/internal/core/version"
 )
 
@@ -15,7 +16,14 @@ import (
 const passingSince version.Number = 5
 
 // noteOvertaking has open joins mark their loose values while any component from there on may have to wait.
-func (r *Runner) noteOvertaking(heldUp []bool) {
+func (r *Runner) noteOvertaking(stops stall.Stops) {
+	heldUp := stops.Downstream()
+	for _, c := range stops.HeldKin() {
+		if heldUp == nil {
+			heldUp = make([]bool, len(r.units))
+		}
+		heldUp[c] = true
+	}
 	for c := range slices.Backward(heldUp) {
 		for from := range r.graph.Before(c) {
 			heldUp[from] = heldUp[from] || heldUp[c]

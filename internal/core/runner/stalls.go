@@ -33,7 +33,7 @@ func (r *Runner) Hold(components []int) {
 func (r *Runner) noteStops(paused []int) {
 	stops := stall.Stops{Graph: r.graph, Plan: r.Plan, Paused: paused}
 	mayWait := stops.MayWait()
-	r.noteOvertaking(stops.Downstream())
+	r.noteOvertaking(stops)
 	for c, u := range r.units {
 		if u == nil {
 			continue

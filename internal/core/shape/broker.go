@@ -9,6 +9,8 @@ type BrokerUse struct {
 	Retained bool     `json:"retained,omitempty"`
 	// Expiry, unless it is 0, is how old an effect's value may be when it goes to a subscriber.
 	Expiry time.Duration `json:"expiry,omitempty"`
+	// Topics are those that an effect may publish to. One without any has no Kin.
+	Topics []Topic `json:"topics,omitempty" since:"6"`
 }
 
 // The types of the values that the broker writes to such a source's inbox, and reads from such an effect's outbox.

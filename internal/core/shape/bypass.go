@@ -36,6 +36,10 @@ const (
 
 // Bypasses returns those of a program's components.
 func Bypasses(components []Component) []Bypass {
+	return bypassesOf(withBroker(components))[:len(components)]
+}
+
+func bypassesOf(components []Component) []Bypass {
 	found, ways := make([]Bypass, len(components)), traceWays(components)
 	bypassed, judged := ways.bypassed(), Judged(components)
 	beforeStrict := make([]bool, len(components))

@@ -106,6 +106,8 @@ type Component struct {
 	Steered bool `json:"steered,omitempty" since:"5"`
 	// Twin is set if it repeats the component just before it, for readers that must not wait with that one. Only that one reports failures.
 	Twin bool `json:"twin,omitempty" since:"5"`
+	// IfStuck is the attribute if_stuck.
+	IfStuck IfStuck `json:"if_stuck,omitempty" since:"6"`
 	// Presents is set if its state tells what its main port stands at, and Passes if that port repeats
 	// its input once its timers have run out. A Plain component has no timers, and any host can run it.
 	Presents bool `json:"presents,omitempty"`

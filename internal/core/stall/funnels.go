@@ -22,6 +22,7 @@ func (s Stops) MayWait() func(c int, meets bool) bool {
 
 // A funnel joins several connections, or one and its clients, whose values are compared there or further on.
 // A value that overtook another there would stay ahead of it, and the two would be judged out of turn.
+// A join whose author has told it to wait is one too.
 type funnel uint8
 
 const (
@@ -57,6 +58,8 @@ func findFunnels(g *graph.Graph) []funnel {
 			funnels[c] = watchedFunnel
 		} else if g.Nodes[c].Ins < 2 {
 			funnels[c] = noFunnel
+		} else if spec.IfStuck == shape.Wait {
+			funnels[c] = plainFunnel
 		}
 	}
 	return funnels

@@ -43,10 +43,11 @@ func (f *search) hasEmitted(c int) bool {
 	return slices.ContainsFunc(f.log.Flows[first:first+len(f.Graph.Components[c].Ports)], func(flow judge.StreamProgress) bool { return flow.Head > 0 })
 }
 
-// beforeJoins marks the components whose values go on to one that reads several.
+// beforeJoins marks the components whose values go on to one that reads several, or meet others in the broker.
 func beforeJoins(g *graph.Graph) []bool {
 	marked := make([]bool, len(g.Nodes))
 	for c := range slices.Backward(marked) {
+		marked[c] = marked[c] || g.Kin.Has(c)
 		for from := range g.Before(c) {
 			marked[from] = marked[from] || marked[c] || len(g.Components[c].From) > 1
 		}

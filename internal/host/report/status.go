@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/access"
+	language "github.com/hearthnet/bodyline/internal/lang/program"
 )
 
 // Status reports what this host knows of a Body.
@@ -65,7 +66,7 @@ func Describe(s body.Status, links dials, program *body.Program) *protocol.Statu
 	}
 	planned := program != nil && program.Hash == v.Plan.Program
 	if planned {
-		report.Program = program.Name
+		report.Program, report.Undecided = program.Name, language.UndecidedJoins(program.Program)
 		for c, reason := range refusals(&v.Plan) {
 			report.Refused[program.Components[c].Name] = reason
 		}

@@ -145,7 +145,11 @@ func (r Rollout) found(ctx context.Context, cluster *hosts.Cluster, load *lab.Lo
 		if err != nil {
 			return err
 		}
-		if err := body.Deploy(ctx, program.Source()); err != nil {
+		status, err := body.Client().Status(ctx)
+		if err != nil {
+			return err
+		}
+		if err := body.Deploy(ctx, program.In(status.Version).Source()); err != nil {
 			return err
 		}
 		if b.client, err = body.Connect(bodyline.Options{Dir: members[0].Dir, PreferLeader: true}); err != nil {

@@ -93,9 +93,9 @@ func drawBulkLoad(seed uint64) bulkLoad {
 }
 
 func (w *world) compile(revision int) *shape.Program {
-	source := w.workload.Source()
+	source := w.workload.In(dialect.Language).Source()
 	if revision > 0 {
-		source = w.workload.Revised(revision)
+		source = w.workload.In(dialect.Language).Revised(revision)
 	} else if w.first != nil {
 		return w.first
 	}

@@ -82,6 +82,7 @@ func Generate(shape Shape, seed uint64, size int) (*Program, error) {
 		return nil, fmt.Errorf("unknown shape %q: the shapes are %v", shape, Shapes)
 	}
 	g.inputs = uniform(len(g.Inputs))
+	g.findPassing()
 	return g.Program, nil
 }
 

@@ -63,6 +63,8 @@ type Program struct {
 	largeBytes int
 	// largeInputs, unless nil, holds the positions of the only inputs that get large values.
 	largeInputs []int
+	// passing names the joins that say that they let others pass.
+	passing []string
 }
 
 // Enlarged returns the same program, with a pad of so many bytes, at most 2 MiB, in one value out
@@ -142,6 +144,9 @@ func (p *Program) write(b *strings.Builder, c *Component) {
 	}
 	if len(c.Needs) > 0 {
 		line("needs", `["%s"]`, strings.Join(c.Needs, `", "`))
+	}
+	if slices.Contains(p.passing, c.Name) {
+		line("if_stuck", "%q", "pass")
 	}
 	switch c.Kind {
 	case Map:

@@ -58,6 +58,9 @@ func (d Dialect) Compile(filename string, src []byte, kinds *component.Registry,
 			return nil, Mistakes{expr.Mistakef(startOf(filename), "a program may have %d components at most, and a join that serves both a gate and an output counts twice", shape.MaxComponents)}
 		}
 	}
+	if err := o.checkChoices(p.Components); err != nil {
+		return nil, err
+	}
 	if o.zone != nil && d.Language >= view.ZoneRulesSince {
 		p.Zone = o.zone.String()
 	}
