@@ -143,7 +143,7 @@ func (b *Broker) LastWords(report string) []byte {
 func (b *Broker) Due() time.Duration {
 	due := min(b.timersDue, b.stepDue, b.pulseDue, b.sweepDue())
 	for _, l := range b.listeners {
-		due = min(due, l.due())
+		due = min(due, l.due(), b.absenceDue(l))
 	}
 	for _, s := range b.ports {
 		if len(s.Port.chunks) > 0 && !s.Port.waits {
@@ -199,6 +199,7 @@ func (b *Broker) Step(facts Facts) *Proposal {
 	b.keepPulse()
 	b.reportMoves()
 	b.forgetAbsentListeners()
+	b.noteAbsences()
 	b.fireTimers()
 	b.endRests()
 	b.sweepRetained()

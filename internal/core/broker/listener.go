@@ -34,9 +34,10 @@ type listener struct {
 	// wide lists the connections that have a wide window.
 	wide []uint64
 
-	// stream is nil while the listener is out of reach, as it has been since lostAt.
-	stream Stream
-	lostAt time.Duration
+	// stream is nil while the listener is out of reach, as it has been since lostAt. That takes in the time for which
+	// earlier leaders missed it. waited is as much of it as is stored.
+	stream         Stream
+	lostAt, waited time.Duration
 	// missed is set once it has lost a stream in this term, or if its first came late.
 	missed bool
 	// heardAt is for lastHeard. Unlike lostAt, it outlasts the term.
@@ -80,6 +81,10 @@ func (b *Broker) loadListeners() {
 		if r.More() {
 			l.left, l.heardAt = r.Bool(), view.Noted{Epoch: r.Uint(), At: r.Int()}
 		}
+		if r.More() {
+			l.waited = time.Duration(r.Int())
+			l.lostAt -= l.waited
+		}
 		b.store.check(r.Err())
 	}
 }
@@ -121,7 +126,7 @@ func (b *Broker) Take(from Stream, id uint64, data []byte, now time.Duration, pr
 	}
 	if l.stream != from {
 		l.missed = l.missed || l.stream != nil || now > l.lostAt+brokerlink.ShakyTime/2
-		l.stream, l.told, l.changed = from, wave.Received, true
+		l.stream, l.told, l.waited, l.changed = from, wave.Received, 0, true
 		if wave.Known {
 			l.shakyUntil = now + brokerlink.ShakyTime
 		}
@@ -198,6 +203,23 @@ func (b *Broker) takeEvent(l *listener) {
 	}
 	l.taken, l.changed = l.taken+1, true
 	b.handle(l, event.Older(wait, func(uint64) bool { return false }))
+}
+
+// absenceDue is when a step should next store how long a listener has been out of reach, for the next leader to count on from.
+func (b *Broker) absenceDue(l *listener) time.Duration {
+	if l.stream != nil || b.facts.View.Version < absenceVersion {
+		return timing.Never
+	}
+	return l.lostAt + l.waited + absenceGap
+}
+
+func (b *Broker) noteAbsences() {
+	for _, l := range b.listeners {
+		if b.facts.Now >= b.absenceDue(l) {
+			l.waited, l.changed = b.facts.Now-l.lostAt, true
+			b.hurry()
+		}
+	}
 }
 
 // forgetAbsentListeners leaves their sessions to tend, which ends their connections.
@@ -284,6 +306,9 @@ func (b *Broker) storeListener(l *listener) news {
 	heard := b.lastHeard(l)
 	place := wire.AppendBool(wire.AppendUints(make([]byte, 0, 32), l.taken, l.confirmed, l.batches), l.left)
 	place = wire.AppendInt(wire.AppendUints(place, heard.Epoch), heard.At)
+	if l.waited > 0 {
+		place = wire.AppendInt(place, int64(l.waited))
+	}
 	b.store.note(listenerTable, numberKey(l.id), place)
 	l.news++
 	n := news{l, l.stream, l.news, l.taken, l.batches, l.delivers, batch}

@@ -104,3 +104,34 @@ func TestAHostThatDoesNotKnowOfItsPauseCostsNoDeviceItsTwin(t *testing.T) {
 		watcher.expect()
 	}
 }
+
+func TestElectionsDoNotRestartTheWaitForALostHostsWills(t *testing.T) {
+	r := newRig(t)
+	watcher := r.client(hello{Client: "watcher"}, filter{Text: "state"})
+	r.hosts[1].client(hello{Client: "lock", Will: offline})
+	r.hosts[1].vanish()
+	for range ListenerGrace / time.Second {
+		watcher.expect()
+		r.elect()
+		r.wait(time.Second)
+	}
+	watcher.expect("state=offline q0")
+}
+
+func TestOnlyTheTimeUnderALeaderSinceAHostsLastReturnCountsTowardItsWills(t *testing.T) {
+	r := newRig(t)
+	watcher, h := r.client(hello{Client: "watcher"}, filter{Text: "state"}), r.hosts[1]
+	h.client(hello{Client: "lock", Will: offline})
+	for range 2 {
+		h.away = true
+		r.elect()
+		r.waitSeconds(3)
+		r.tick(time.Hour)
+		r.elect()
+		r.waitSeconds(1)
+		h.away = false
+		r.settle()
+	}
+	r.wait(time.Minute)
+	watcher.expect()
+}
