@@ -117,6 +117,20 @@ func TestAShrinkDoesNotWaitForAMemberThatIsOff(t *testing.T) {
 	a.HeldBy("a")
 }
 
+func TestAShrinkEndsAnEarlierRemovalsWaitForAnHeir(t *testing.T) {
+	t.Parallel()
+	a := NewDevice(t, "a").Found("storage")
+	NewDevice(t, "b").Join(a, "storage")
+	NewDevice(t, "c").Join(a, "storage").HeldBy("a", "b", "c")
+	NewDevice(t, "off").Enrol(a.Invite(), "storage")
+	Expect(t, 1, "", "", "remove", "c", "--timeout", "1s", "--dir", a.Dir)
+	a.Await("its retirement", someoneRetires)
+	a.Do("remove", "off", "--shrink")
+	a.Do("remove", "b", "--shrink")
+	a.HeldBy("a")
+	a.Await("both removals", func(s bodyline.Status) bool { return len(s.Members) == 1 })
+}
+
 func TestWorkComesBackFromAPhone(t *testing.T) {
 	t.Parallel()
 	server := NewDevice(t, "server").Found("storage,sensor")

@@ -79,8 +79,9 @@ func (r review) chooseStandIns() {
 	} else if r.shrinkAt = cmp.Or(r.shrinkAt, now+timing.SwapAfter); r.passed(r.shrinkAt) {
 		r.eligible = len(able)
 	}
-	// The member that was to take a retiring holder's place may have declined or left since.
-	if slices.ContainsFunc(v.Members, func(m view.Member) bool { return m.Retiring && !m.Hasty && v.Holders.Votes(m.ReplicaID) }) && len(v.Holders.Voters) >= 3 {
+	// The member that was to take a retiring holder's place may have declined or left since. A shrink that the owner
+	// accepts is the Body's, so it ends that wait too.
+	if needsHeir && !hasty && len(v.Holders.Voters) >= 3 {
 		r.eligible = max(r.eligible, 3)
 	}
 	r.standIns = StandIns(able, len(v.Holders.Voters), r.eligible)

@@ -121,3 +121,18 @@ func TestANewLeaderAwaitsAnHeirThatTheLastFoundUnfit(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAcceptedShrinkDoesNotWaitBehindAnEarlierRemoval(t *testing.T) {
+	var s Steward
+	f := household(3)
+	f.View.Members[2].Retiring, f.Hosts[0].Holdings.Height = true, f.SavedHeight
+	if change, _ := s.decide(f); change != nil {
+		t.Fatalf("nobody has accepted a shrink, and the change is %+v", change)
+	}
+	f.View.Members[1].Retiring, f.View.Members[1].Hasty = true, true
+	s.Review(f)
+	f.Now += timing.SwapAfter
+	if change, _ := s.decide(f); change == nil || !slices.Equal(change.Holders.Voters, []uint64{1}) {
+		t.Errorf("the change is %+v", change)
+	}
+}
