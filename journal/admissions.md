@@ -61,13 +61,29 @@ were placed, on loopback on a busy 32-core machine. One second of each is the ro
 | 90 s | 4 s | 8 | 1.4 to 4.2 s |
 | 90 s | 1 s | 8 | 1.4 to 2.2 s |
 
-A chain keeps 64 links, so that its size and cost are bounded. A member can outsleep that only if 64 hosts in a row each let in the next, and all those that it knew are gone.
-It then shares no key with the Body, and nothing but the owner could tell it whom to trust, so it must join again.
+## Chains of any length
+
+A chain first kept 64 links, so that its size and cost were bounded, and we thought that nobody would outsleep those. But where a host is replaced every few minutes,
+and each lets in the next, that is one night. An independent tester (a model) stranded a phone with 70 joins in 3 runs of 3, while 60 passed.
+
+From version 6, a chain keeps each link that the eldest member may lack, at about 170 bytes a link. A knock carries the newest 64, and a 65th to say that there are more.
+If those lead to nobody whom S knows, S gives its height, and X sends the links above that in pages, oldest first. S checks each page before it asks for the next.
+
+| Option | Why it lost (all were only argued) |
+|---|---|
+| A higher bound | It moves the failure, and a caller that has proved nothing could make a host keep that much. |
+| The eldest member signs for each newcomer again | When all are replaced in turn, that shortens the chain only by the number of hosts. |
+| X streams the whole chain, oldest first | S keeps little, but must read from a stranger for as long as that likes. |
+| X tries one page at each knock | It tells a stranger nothing, but takes a second a page, and S must remember what it has checked between knocks. |
+| **S asks for pages** | Chosen. A stranger gets two messages of 16 KiB read, and a copied chain is read to its end once a knock. |
+
+The price is that a caller who knows the Body's id can learn the height of a member's View, by showing 65 invented links. It learns no name or key.
+`TestAMemberThatSleptThroughSeventyJoinsIsFound` plays the find on real processes, and `TestALongChainLetsNoStrangerIn` guards the pages.
 
 ## What an outsider can cost
 
 Signatures are checked from the known member's end. From the caller's end, anyone could have 63 good signatures of their own
-checked first. These are for the longest chain, of 64 links (`go test ./internal/core/admission -bench .`), and come on top of TLS.
+checked first. These are for a page of 64 links (`go test ./internal/core/admission -bench .`), and come on top of TLS.
 
 | Chain | Refused after |
 |---|---|

@@ -1,12 +1,14 @@
 package holders
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // The sleeper and the newcomer are two of the three holders, and have never met.
@@ -106,4 +108,22 @@ func TestADialOutMemberThatMissedEveryJoinFindsTheNewcomer(t *testing.T) {
 		SendNumbers(t, second.Dir, 1, 3)
 		ReceiveSums(t, sleeper.Dir, 1, 3)
 	}
+}
+
+// Each newcomer is let in by the one before, so the last one's proof takes two pages.
+func TestAMemberThatSleptThroughSeventyJoinsIsFound(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	current := NewDevice(t, "first").Found("storage")
+	sleeper := NewDevice(t, "sleeper").Join(current, "display")
+	current.AwaitUp("sleeper")
+	sleeper.Kill()
+	for n := range 70 {
+		next := NewDevice(t, fmt.Sprint("heir", n)).Join(current, "storage")
+		next.AwaitUp(current.Name)
+		next.Do("remove", current.Name, "--keep-tokens")
+		current.Kill()
+		current = next
+	}
+	sleeper.Run().AwaitUp(current.Name)
 }

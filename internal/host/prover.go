@@ -12,11 +12,13 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
 // Admit signs for a member whose join is saved, so that it can prove it to those who were away.
 func (b *Body) Admit(member *view.Member) (admission.Chain, error) {
-	return b.admission.Extend(b.host.Certificate().PrivateKey.(crypto.Signer), b.id, member)
+	chain, err := b.admission.Extend(b.host.Certificate().PrivateKey.(crypto.Signer), b.id, member)
+	return chain.Trimmed(b.View()), err
 }
 
 // Admission is this host's own proof of its join.
@@ -34,7 +36,15 @@ func (p *prover) Proof(id ident.Body, peer ident.Key) []byte {
 	if self == nil {
 		return nil
 	}
-	return admission.Claim{ID: self.ID, Chain: b.admission}.Encode()
+	return admission.Claim{ID: self.ID, Chain: b.admission.Opening()}.Encode()
+}
+
+func (p *prover) Explain(id ident.Body, question []byte) []byte {
+	b := (*Host)(p).Body(id)
+	if b == nil {
+		return nil
+	}
+	return b.admission.Page(p.identity.key, question)
 }
 
 func (p *prover) News(id ident.Body, peer ident.Key) ([]byte, error) {
@@ -50,7 +60,7 @@ func (p *prover) Led(ctx context.Context, id ident.Body) (led bool) {
 	return b != nil && b.Call(ctx, func(m *body.Member) { led = m.Led() }) == nil && led
 }
 
-func (p *prover) Judge(ctx context.Context, id ident.Body, caller ident.Key, proof []byte) ([]byte, func([]byte) error, error) {
+func (p *prover) Judge(ctx context.Context, id ident.Body, caller ident.Key, proof []byte, ask transport.Ask) ([]byte, func([]byte) error, error) {
 	b := (*Host)(p).Body(id)
 	if b == nil {
 		return nil, nil, errNotJoined(id)
@@ -60,7 +70,7 @@ func (p *prover) Judge(ctx context.Context, id ident.Body, caller ident.Key, pro
 		return nil, nil, err
 	}
 	judged := b.View()
-	finding, err := admission.DecodeClaim(proof).Judge(judged, caller)
+	finding, err := admission.DecodeClaim(proof).Examine(judged, caller, ask)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -92,7 +92,7 @@ func TestASleeperTrustsARemovedMemberOnlyUntilItHearsAnother(t *testing.T) {
 	must(t, err)
 	woken := run(t, hosts[2].options)
 	letsIn := func() bool {
-		_, take, _ := (*prover)(woken).Judge(t.Context(), home.ID(), stranger.Key, admission.Claim{ID: stranger.ID, Chain: proof}.Encode())
+		_, take, _ := (*prover)(woken).Judge(t.Context(), home.ID(), stranger.Key, admission.Claim{ID: stranger.ID, Chain: proof}.Encode(), nil)
 		return take != nil
 	}
 	eventually(t, "the sleeper takes the removed member's word, as it must an honest one's", letsIn)

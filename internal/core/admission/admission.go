@@ -6,6 +6,7 @@
 package admission
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/rand"
@@ -19,8 +20,12 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// maxLinks bounds a Chain, to about 11 KiB. Its oldest links fall off.
-const maxLinks = 64
+const (
+	// pageLinks, which take about 11 KiB, are sent at a time.
+	pageLinks = 64
+	// pagesVersion is the first at which a Chain may be longer than a page.
+	pagesVersion = 6
+)
 
 // Chain is a host's admission, then its inviter's, and so on. A founder's is empty.
 // It is no secret: it proves nothing without the host's private key.
@@ -44,8 +49,25 @@ func (c Chain) Extend(inviter crypto.Signer, body ident.Body, member *view.Membe
 	if err != nil {
 		return nil, err
 	}
-	links := append([]link{{id: member.ID, signer: public, signature: signature}}, c.links()...)
-	return encode(links[:min(len(links), maxLinks)]), nil
+	return append(encode([]link{{id: member.ID, signer: public, signature: signature}}), c...), nil
+}
+
+// Trimmed drops the links past the first page that are news to none of a View's members, since each knows of its own join.
+func (c Chain) Trimmed(v *view.View) Chain {
+	links, needed := c.links(), pageLinks
+	if v.Version >= pagesVersion && len(v.Members) > 0 {
+		eldest := slices.MinFunc(v.Members, func(a, b view.Member) int { return cmp.Compare(a.ID, b.ID) })
+		needed = max(needed, len(since(links, uint64(eldest.ID))))
+	}
+	return encode(links[:min(len(links), needed)])
+}
+
+// since returns the links up to the first that is no news at a height.
+func since(links []link, height uint64) []link {
+	if old := slices.IndexFunc(links, func(l link) bool { return uint64(l.id) <= height }); old >= 0 {
+		return links[:old]
+	}
+	return links
 }
 
 // The reasons for which Verify refuses.
@@ -98,7 +120,7 @@ func statement(body ident.Body, subject ident.Key, id view.MemberID) []byte {
 
 // links decodes the Chain as far as it is well formed.
 func (c Chain) links() (links []link) {
-	for in := wire.NewReader(c); in.More() && len(links) < maxLinks; {
+	for in := wire.NewReader(c); in.More(); {
 		l := link{id: view.MemberID(in.Uint()), signer: in.Bytes(), signature: in.Bytes()}
 		if in.Err() != nil {
 			break

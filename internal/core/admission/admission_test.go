@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/x509"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
@@ -94,12 +96,69 @@ func TestVerify(t *testing.T) {
 	}
 }
 
-func TestALongChainKeepsItsNewestLinks(t *testing.T) {
-	hosts := lineage(t, maxLinks+1)
-	last := hosts[maxLinks+1]
-	must(t, last.chain.Verify(viewAt(2, hosts[1]), last.Key))
-	if err := last.chain.Verify(viewAt(1, hosts[0]), last.Key); !errors.Is(err, ErrUnknown) || len(last.chain) > 11<<10 {
-		t.Errorf("a chain of %d bytes that should not reach the founder: %v", len(last.chain), err)
+func TestAChainKeepsAPageAndWhateverItsEldestMemberMayLack(t *testing.T) {
+	hosts := lineage(t, 2*pageLinks)
+	last := hosts[2*pageLinks]
+	for _, c := range []struct {
+		at           version.Number
+		eldest, want int
+	}{{5, 0, pageLinks}, {6, 0, 2 * pageLinks}, {6, 10, 2*pageLinks - 10}, {6, 100, pageLinks}} {
+		v := viewAt(1000, hosts[c.eldest], last)
+		v.Version = c.at
+		if got := last.chain.Trimmed(v); len(got.links()) != c.want || !bytes.HasPrefix(last.chain, got) {
+			t.Errorf("%+v: %d links are kept", c, len(got.links()))
+		}
+	}
+}
+
+// examine has a caller answer with the pages of a chain, and counts those.
+func examine(t *testing.T, v *view.View, caller ident.Key, chain Chain, owner ident.Key) (pages int, err error) {
+	small := func(message []byte) []byte {
+		if len(message) > 12<<10 {
+			t.Errorf("%d bytes are sent at once", len(message))
+		}
+		return message
+	}
+	finding, err := DecodeClaim(small(Claim{Chain: chain.Opening()}.Encode())).Examine(v, caller, func(question []byte) ([]byte, error) {
+		pages++
+		return small(chain.Page(owner, question)), nil
+	})
+	if (err == nil) != (finding == Joined) {
+		t.Errorf("the finding is %v, with the error %v", finding, err)
+	}
+	return pages, err
+}
+
+func TestASleeperOfAnyAgeBelievesALongChain(t *testing.T) {
+	hosts := lineage(t, 3*pageLinks+8)
+	last := hosts[len(hosts)-1]
+	for i, known := range hosts[:len(hosts)-1] {
+		if _, err := examine(t, viewAt(uint64(known.ID), known), last.Key, last.chain, last.Key); err != nil {
+			t.Errorf("after %d joins: %v", len(hosts)-1-i, err)
+		}
+	}
+}
+
+func TestALongChainLetsNoStrangerIn(t *testing.T) {
+	hosts, stranger := lineage(t, 3*pageLinks), newHost(t, 250)
+	last, v := hosts[3*pageLinks], viewAt(1, hosts[0])
+	links := last.chain.links()
+	gapped := encode(slices.Concat(links[:pageLinks], links[2*pageLinks:]))
+	for what, c := range map[string]struct {
+		view          *view.View
+		caller, owner ident.Key
+		chain         Chain
+		pages         int
+	}{
+		"a copy":                       {v, stranger.Key, stranger.Key, last.chain, 3},
+		"a copy in its owner's name":   {v, stranger.Key, last.Key, last.chain, 4},
+		"a chain with a page left out": {v, last.Key, last.Key, gapped, 1},
+		"a chain from no member":       {viewAt(1, stranger), last.Key, last.Key, last.chain, 1},
+		"a chain from a removed one":   {viewAt(20, hosts[0]), last.Key, last.Key, last.chain, 1},
+	} {
+		if pages, err := examine(t, c.view, c.caller, c.chain, c.owner); err == nil || pages != c.pages {
+			t.Errorf("%s: %v after %d pages", what, err, pages)
+		}
 	}
 }
 
@@ -122,8 +181,8 @@ func FuzzVerify(f *testing.F) {
 }
 
 func BenchmarkVerify(b *testing.B) {
-	hosts, stranger := lineage(b, maxLinks), newHost(b, 99)
-	v, longest := viewAt(1, hosts[0]), hosts[maxLinks].chain
+	hosts, stranger := lineage(b, pageLinks), newHost(b, 99)
+	v, longest := viewAt(1, hosts[0]), hosts[pageLinks].chain
 	forged := slices.Clone(longest)
 	forged[len(forged)-1]++
 	run := func(name string, view *view.View, chain Chain) {

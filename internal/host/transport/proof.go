@@ -20,25 +20,31 @@ import (
 //
 //	caller: the Body's id, a proof     peer: yes     caller: news     peer: yes
 //
-// The peer says no by hanging up. In place of its first yes it can send a notice, which ends the knock. A knock opens no channel. It only gives the peer's Body a reason
+// The peer says no by hanging up. In place of its first yes it can send a notice, which ends the knock.
+// Before either, it can ask questions about the proof. A knock opens no channel. It only gives the peer's Body a reason
 // to call SetPeers.
 
 // proofProtocol is the ALPN name of a knock.
 const proofProtocol = "bodyline-knock/1"
 
-// maxProofBytes is all that is read from a caller that has proved nothing.
+// maxProofBytes bounds a proof, and each answer to a question about it.
 const maxProofBytes = 16 << 10
+
+// Ask puts a question to a caller, and returns what its Prover explains.
+type Ask = func(question []byte) ([]byte, error)
 
 // Prover makes and judges proofs of membership. Its methods are called from any goroutine, and may block.
 type Prover interface {
 	// Proof shows that this host belongs to a Body. It is empty if this host no longer believes so.
 	Proof(body ident.Body, peer ident.Key) []byte
+	// Explain answers a peer's question about the proof.
+	Explain(body ident.Body, question []byte) []byte
 	// News is what a peer that accepts the proof is told.
 	News(body ident.Body, peer ident.Key) ([]byte, error)
 	// Led reports whether a Body is in touch with its leader, and so needs no news from strangers.
 	Led(ctx context.Context, body ident.Body) bool
 	// Judge checks a caller's proof. Unless it fails, it returns either a notice for the caller, or the function that takes its news.
-	Judge(ctx context.Context, body ident.Body, caller ident.Key, proof []byte) (notice []byte, take func(news []byte) error, err error)
+	Judge(ctx context.Context, body ident.Body, caller ident.Key, proof []byte, ask Ask) (notice []byte, take func(news []byte) error, err error)
 	// Notify takes the notice with which a peer has answered this host's proof.
 	Notify(ctx context.Context, body ident.Body, peer ident.Key, notice []byte) error
 }
@@ -149,6 +155,12 @@ func (t *Transport) visit(ctx context.Context, key ident.Key, socket *socket) (l
 // plead is the caller's side of a knock.
 func (t *Transport) plead(ctx context.Context, conn io.ReadWriter, body ident.Body, peer ident.Key, proof []byte) error {
 	reply, err := ask(conn, slices.Concat(body[:], proof))
+	for err == nil && reply == replyQuestion {
+		var question []byte
+		if question, err = readSized(conn, maxProofBytes); err == nil {
+			reply, err = ask(conn, t.config.Prover.Explain(body, question))
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -176,7 +188,12 @@ func answer(ctx context.Context, prover Prover, conn io.ReadWriter, caller ident
 		return wire.ErrMalformed
 	}
 	proof := request[copy(body[:], request):]
-	notice, take, err := prover.Judge(ctx, body, caller, proof)
+	notice, take, err := prover.Judge(ctx, body, caller, proof, func(question []byte) ([]byte, error) {
+		if _, err := conn.Write(appendSized([]byte{replyQuestion}, question)); err != nil {
+			return nil, err
+		}
+		return readSized(conn, maxProofBytes)
+	})
 	if err != nil {
 		return err
 	}
@@ -194,6 +211,7 @@ func answer(ctx context.Context, prover Prover, conn io.ReadWriter, caller ident
 const (
 	replyYes = iota + 1
 	replyNotice
+	replyQuestion
 )
 
 var errNo = errors.New("it declined")

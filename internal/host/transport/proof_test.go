@@ -18,11 +18,13 @@ type password struct{ heard []byte }
 func (*password) Proof(ident.Body, ident.Key) []byte         { return []byte("friend") }
 func (*password) News(ident.Body, ident.Key) ([]byte, error) { return []byte("news"), nil }
 
+func (*password) Explain(ident.Body, []byte) []byte { return nil }
+
 func (*password) Led(context.Context, ident.Body) bool { return false }
 
 func (*password) Notify(context.Context, ident.Body, ident.Key, []byte) error { return nil }
 
-func (p *password) Judge(_ context.Context, body ident.Body, caller ident.Key, proof []byte) ([]byte, func([]byte) error, error) {
+func (p *password) Judge(_ context.Context, body ident.Body, caller ident.Key, proof []byte, _ Ask) ([]byte, func([]byte) error, error) {
 	if !bytes.Equal(proof, p.Proof(body, caller)) {
 		return nil, nil, errors.New("wrong")
 	}

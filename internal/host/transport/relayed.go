@@ -226,11 +226,11 @@ type doorman struct {
 	body ident.Body
 }
 
-func (d doorman) Judge(ctx context.Context, body ident.Body, caller ident.Key, proof []byte) ([]byte, func([]byte) error, error) {
+func (d doorman) Judge(ctx context.Context, body ident.Body, caller ident.Key, proof []byte, ask Ask) ([]byte, func([]byte) error, error) {
 	if body != d.body {
 		return nil, nil, errOtherBody
 	}
-	return d.Prover.Judge(ctx, body, caller, proof)
+	return d.Prover.Judge(ctx, body, caller, proof, ask)
 }
 
 // carries reports whether a session may have a Body's channel. One that names no relay never crosses one. It needs t.mu.

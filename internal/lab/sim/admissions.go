@@ -68,7 +68,10 @@ func (w *world) prove(caller, peer *process) {
 		if self == nil {
 			return
 		}
-		finding, err := admission.Claim{ID: self.ID, Chain: caller.admission}.Judge(judged, caller.key)
+		claim := admission.Claim{ID: self.ID, Chain: caller.admission.Opening()}
+		finding, err := claim.Examine(judged, caller.key, func(question []byte) ([]byte, error) {
+			return caller.admission.Page(caller.key, question), nil
+		})
 		if err != nil || !passes() {
 			w.trace(peer.name, "does not answer the knock of", caller.name, err)
 			return

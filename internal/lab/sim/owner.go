@@ -125,7 +125,7 @@ func (w *world) admit(m *machine, then func()) {
 				if view := p.member.View(); view.MemberByKey(m.key) != nil && done() {
 					chain, err := p.admission.Extend(p.private, view.Body, view.MemberByKey(m.key))
 					w.must(err)
-					m.view, m.admission = view, chain
+					m.view, m.admission = view, chain.Trimmed(view)
 					w.chores--
 					w.after(w.about(20*ms), m.start)
 					then()
