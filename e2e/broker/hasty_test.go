@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -134,6 +135,10 @@ func completeElsewhere(t *testing.T, closes bool) {
 	NextPacket[*packets.Pubcomp](device)
 	panel.Expect("t", "press")
 	hosts[2].Signal(syscall.SIGCONT)
-	Expect(t, 0, "had connected again", "", "recv", "errors", "--count", "1", "--dir", hosts[0].Dir)
+	// The broker knows which connection was later only if they came over 50 ms apart.
+	report := Expect(t, 0, "dropped a connection", "", "recv", "errors", "--count", "1", "--dir", hosts[0].Dir)
+	if !strings.Contains(report, "had connected again") && !strings.Contains(report, "cannot be shown to be newer") {
+		t.Errorf("the report is %s", report)
+	}
 	panel.ExpectNoMore()
 }
