@@ -24,9 +24,16 @@ func (b *Broker) underwayTo(family []*session) (all []underway) {
 		}
 	}
 	for _, s := range family {
-		if origin, has := b.firstUnread(s.Port); has {
-			all = append(all, underway{origin, s.Port.component, s.Port.component})
+		p := s.Port
+		origin, has := b.firstUnread(p)
+		if !has {
+			continue
 		}
+		// A value that is marked as passing still follows those before it. To wait for it with an older one could be to wait for good.
+		if len(p.chunks) > 0 && origin.Compare(new(b.originOf(&p.chunks[0]))) < 0 {
+			origin = b.originOf(&p.chunks[0])
+		}
+		all = append(all, underway{origin, p.component, p.component})
 	}
 	slices.SortStableFunc(all, func(x, y underway) int { return x.origin.Compare(&y.origin) })
 	return all
