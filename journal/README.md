@@ -87,6 +87,8 @@ today's are in [performance](../docs/performance.md).
 | [Variables in expressions](variables.md) | A gate-like component brings them, and waits move by the difference. |
 | [A program's cost](program-cost.md) | It is counted before it is paid. |
 | [Order](order.md) | Every value carries its origin. |
+| [Births](births.md) | A value has one birth, and a centre that takes turns was not built. |
+| [Late timers](late-timers.md) | What a case's `away` plays, and what comparing it with the runner found. |
 | [Edits](edits.md) | A deploy starts from present values. |
 | [Text and numbers](text-and-numbers.md) | Text is never normalised. |
 | [The sun](sun.md) | A period's order is decided once. |
