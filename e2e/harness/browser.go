@@ -76,7 +76,8 @@ func (b *Tab) Do(steps ...chromedp.Action[chromedp.Void]) {
 }
 
 func (b *Tab) desktop() { b.Do(chromedp.EmulateViewport(1280, 900)) }
-func (b *Tab) Phone()   { b.Do(chromedp.EmulateViewport(390, 844, chromedp.EmulateMobile)) }
+
+func (b *Tab) Phone() { b.Do(chromedp.EmulateViewport(390, 844, chromedp.EmulateMobile)) }
 
 func (b *Tab) Scheme(name string) {
 	_, err := chromedp.Call(b.Ctx, emulation.SetEmulatedMedia, emulation.SetEmulatedMediaParams{

@@ -32,6 +32,30 @@ func Issue(t *testing.T, dir, role string) Caller {
 	return Caller{T: t, Host: token.Hosts[issuer], Token: token.Token}
 }
 
+// Confined issues a token with the given flags, for a caller of the device.
+func (d *Device) Confined(name string, flags ...string) Caller {
+	token := Fetch[bodyline.Token](d.T, append([]string{"token", "issue", name, "--dir", d.Dir}, flags...)...)
+	here := slices.IndexFunc(token.Hosts, func(h protocol.Contact) bool { return h.Name == d.Name })
+	return Caller{T: d.T, Host: token.Hosts[here], Token: token.Token}
+}
+
+// As gives the flags with which a token is used at a device.
+func (d *Device) As(token bodyline.Token, args ...string) []string {
+	for _, host := range token.Hosts {
+		if host.Name == d.Name {
+			args = append(args, "--addr", host.Addrs[0], "--key", host.Key.String())
+		}
+	}
+	return append(args, "--token", token.Token)
+}
+
+// HookAt returns a caller of the webhook "in" at a device.
+func HookAt(d *Device) Caller {
+	c := Issue(d.T, d.Dir, "watch")
+	c.Token = Fetch[bodyline.Token](d.T, "token", "issue", "in", "--role", "hook", "--dir", d.Dir).Token
+	return c
+}
+
 func (c Caller) Open(route, content string) *http.Response {
 	c.T.Helper()
 	response, err := c.Try(route, content)

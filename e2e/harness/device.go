@@ -1,13 +1,11 @@
 package harness
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
-	"syscall"
 	"testing"
-	"time"
 
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/internal/lab"
@@ -21,7 +19,7 @@ type Device struct {
 	Host      *Process
 	// Conditions is nil unless the host runs under lab conditions.
 	Conditions map[string]any
-	// SmallDisk is where the test sees the disk of a cramped device.
+	// SmallDisk is where the test sees the disk of a Cramped device.
 	SmallDisk string
 }
 
@@ -41,22 +39,10 @@ func VacantAddr(t *testing.T) string {
 	return addr
 }
 
-// LabDevice is a device whose clock and disk the test controls. Its clock starts at offset.
-func LabDevice(t *testing.T, name string, offset time.Duration) *Device {
-	path := filepath.Join(t.TempDir(), "conditions.json")
-	d := NewDevice(t, name, "env", "BODYLINE_CONDITIONS="+path)
-	Must(t, os.Symlink(lab.ConditionsFile(d.Dir), path))
-	d.Conditions = map[string]any{}
-	d.Impose("clock_offset", offset.String())
+func DialOnly(t *testing.T, name string) *Device {
+	d := NewDevice(t, name)
+	d.Listen = "none"
 	return d
-}
-
-func (d *Device) Impose(condition string, value any) {
-	d.Conditions[condition] = value
-	Must(d.T, lab.WriteConditions(d.Dir, d.Conditions))
-	if d.Host != nil && !d.Host.HasEnded() {
-		Must(d.T, d.Host.Cmd.Process.Signal(syscall.SIGUSR1))
-	}
 }
 
 func (d *Device) Do(args ...string) string {
@@ -91,11 +77,6 @@ func (d *Device) Run(flags ...string) *Device {
 	return d
 }
 
-func (d *Device) Kill() {
-	Must(d.T, d.Host.Cmd.Process.Kill())
-	d.Host.Wait()
-}
-
 func (d *Device) Deploy(source string) string {
 	d.T.Helper()
 	return d.Do("deploy", Write(d.T, "program.hcl", source))
@@ -106,22 +87,33 @@ func (d *Device) Send(input string, values ...string) {
 	Expect(d.T, 0, "saved", strings.Join(values, "\n"), "send", input, "--dir", d.Dir)
 }
 
-func (d *Device) Await(what string, wanted func(bodyline.Status) bool) bodyline.Status {
-	d.T.Helper()
-	return Await(d.T, d.Dir, what, wanted)
-}
-
-// AwaitUp waits until the Body has settled, and this device is in touch with these members.
-func (d *Device) AwaitUp(names ...string) bodyline.Status {
-	d.T.Helper()
-	return d.Await(strings.Join(names, ", ")+" up", func(s bodyline.Status) bool {
-		return s.Settled && !slices.ContainsFunc(names, func(name string) bool {
-			return !slices.ContainsFunc(s.Members, func(m bodyline.MemberStatus) bool { return m.Name == name && m.Up })
-		})
-	})
-}
-
 func (d *Device) Traffic() bodyline.Traffic {
 	d.T.Helper()
 	return Fetch[bodyline.Traffic](d.T, "traffic", "--dir", d.Dir)
+}
+
+// Owned is all that those requests would change.
+func (d *Device) Owned() (report string) {
+	for _, args := range [][]string{{"program"}, {"set"}, {"offer"}, {"label"}, {"invite", "list"}, {"token", "list"}} {
+		report += d.Do(args...)
+	}
+	status, traffic := d.Await("a settled Body", Settled), d.Traffic().Components
+	return fmt.Sprintln(report, len(status.Members), "members;", traffic["in"].In, "values in;", traffic["out"].Unacknowledged, "unread")
+}
+
+func Redeploy(t *testing.T, dir, program string) {
+	t.Helper()
+	Succeed(t, "deploy", Write(t, "page.hcl", program), "--dir", dir)
+}
+
+// Values reads an output's next values, and checks that they are these.
+func Values(t *testing.T, dir, output string, want ...string) {
+	t.Helper()
+	Expect(t, 0, strings.Join(want, "\n")+"\n", "", "recv", output, "--dir", dir, "--count", fmt.Sprint(len(want)))
+}
+
+func BackupKey(t *testing.T) (file, recipient string) {
+	t.Helper()
+	file = filepath.Join(t.TempDir(), "key")
+	return file, strings.TrimSpace(Succeed(t, "backup", "key", file))
 }

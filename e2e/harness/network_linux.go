@@ -5,49 +5,10 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/hearthnet/bodyline"
 )
-
-// Only these tests let a host listen beyond loopback, and so use multicast. Every device and the
-// switch between them has a network namespace of its own, with no link to the real machine's.
-
-// Namespace is the command line that enters one.
-type Namespace []string
-
-// NewNamespace lasts as long as a process that waits for the test to end.
-func NewNamespace(t *testing.T) (_ Namespace, pid string) {
-	t.Helper()
-	for _, tool := range []string{"ip", "nsenter"} {
-		if _, err := exec.LookPath(tool); err != nil {
-			t.Skipf("network namespaces need %s, from iproute2 and util-linux", tool)
-		}
-	}
-	keeper := exec.Command("cat")
-	keeper.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
-	stdin, err := keeper.StdinPipe()
-	Must(t, err)
-	if err := keeper.Start(); err != nil {
-		t.Skipf("no right to make a network namespace; run as root, or under `unshare -r`: %v", err)
-	}
-	t.Cleanup(func() {
-		stdin.Close()
-		Must(t, keeper.Wait())
-	})
-	pid = fmt.Sprint(keeper.Process.Pid)
-	return Namespace{"nsenter", "--net", "--target", pid}, pid
-}
-
-func (n Namespace) Ip(t *testing.T, commands ...string) {
-	t.Helper()
-	cmd := exec.Command(n[0], slices.Concat(n[1:], []string{"ip", "-batch", "-"})...)
-	cmd.Stdin = strings.NewReader(strings.Join(commands, "\n") + "\n")
-	if output, err := cmd.CombinedOutput(); err != nil {
-		t.Fatalf("ip %q: %v\n%s", commands, err, output)
-	}
-}
 
 // LAN is a switch.
 type LAN struct {
@@ -61,7 +22,7 @@ func NewLAN(t *testing.T) LAN {
 	return LAN{t, n}
 }
 
-// Machine is a device on a lan.
+// Machine is a device on a LAN.
 type Machine struct {
 	*Device
 	Namespace
@@ -75,6 +36,17 @@ func (l LAN) Plug(name, address string) Machine {
 	m.Listen = ":7447"
 	m.Move(address)
 	return m
+}
+
+func (m Machine) Ask(command ...string) string {
+	output, err := exec.Command(m.Namespace[0], slices.Concat([]string(m.Namespace[1:]), command)...).Output()
+	Must(m.T, err)
+	return string(output)
+}
+
+// Has reports whether the machine's kernel has an address.
+func (m Machine) Has(address string) bool {
+	return strings.Contains(m.Ask("ip", "-o", "address"), " "+address+"/")
 }
 
 func (m Machine) Move(address string) {

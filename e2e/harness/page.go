@@ -10,8 +10,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
-const Family = "../testdata/family.hcl"
-
 // WithPass holds the pass of a link. like reaches the link's host.
 func WithPass(t *testing.T, like Caller, link string) Caller {
 	t.Helper()
@@ -31,14 +29,6 @@ func SignedIn(t *testing.T, like Caller, link string) Caller {
 
 func InTile(name, part string) string { return fmt.Sprintf("[data-tile=%q] %s", name, part) }
 
-// ComesToStand waits until the Body itself has a value.
-func ComesToStand(t *testing.T, dir, name, want string) {
-	t.Helper()
-	Eventually(t, name+" at "+want, func() bool {
-		return string(Fetch[protocol.Values](t, "show", name, "--dir", dir).Components[0].Value) == want
-	})
-}
-
 // PastWarning accepts a host's own certificate, as a person would.
 func (b *Tab) PastWarning() {
 	b.T.Helper()
@@ -50,20 +40,6 @@ func (b *Tab) PastWarning() {
 func (b *Tab) Dims(tiles string) {
 	b.T.Helper()
 	b.Await(fmt.Sprintf("[...document.querySelectorAll('.stopped')].map((tile) => tile.dataset.tile) == %q", tiles))
-}
-
-// Explains waits until why, asked about goal, gives just these reasons for values that have stopped.
-func Explains(t *testing.T, dir, goal string, want ...string) {
-	t.Helper()
-	Eventually(t, strings.Join(want, "\n"), func() bool {
-		var reasons []string
-		for _, s := range Fetch[protocol.Values](t, "why", goal, "--dir", dir).Components {
-			if s.Why != "" && s.Why != "no value has reached it" {
-				reasons = append(reasons, s.Name+": "+s.Why)
-			}
-		}
-		return strings.Join(reasons, "\n") == strings.Join(want, "\n")
-	})
 }
 
 // Tap has the page send numbers at once, as if so many milliseconds ago, and returns what it says of each.
@@ -90,11 +66,6 @@ func Link(t *testing.T, dir string, args ...string) string {
 func HomeLink(t *testing.T, dir string, args ...string) string {
 	t.Helper()
 	return Fetch[protocol.PageLink](t, append([]string{"page", "--dir", dir}, args...)...).URLs[0]
-}
-
-func Redeploy(t *testing.T, dir, program string) {
-	t.Helper()
-	Succeed(t, "deploy", Write(t, "page.hcl", program), "--dir", dir)
 }
 
 // HoldSends keeps the page's values back until it calls release(), and lists them in sent.

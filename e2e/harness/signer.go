@@ -1,8 +1,6 @@
 package harness
 
 import (
-	"archive/zip"
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,23 +8,6 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/client/signed"
 )
-
-func Unpack(t *testing.T, path string) (root string) {
-	t.Helper()
-	archive, err := zip.OpenReader(path)
-	Must(t, err)
-	defer archive.Close()
-	root = t.TempDir()
-	Must(t, os.CopyFS(root, archive))
-	// Each copy gets markers of its own, as on another machine. Only the lab lets one be vouched for.
-	conditions := Write(t, "conditions.json", fmt.Sprintf(`{"marker_dir": %q, "unpacked": true}`, t.TempDir()))
-	folders, err := os.ReadDir(root)
-	Must(t, err)
-	for _, folder := range folders {
-		Launchers.Store(filepath.Join(root, folder.Name()), []string{"env", "BODYLINE_CONDITIONS=" + conditions, os.Args[0]})
-	}
-	return root
-}
 
 // Signer makes releases. Each is a script, which is quick to make and to send; a good one runs this binary.
 type Signer struct {

@@ -5,12 +5,9 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/hearthnet/bodyline"
 )
 
 // Listener is a server of the test's own, which reports the Key header of each request.
@@ -53,15 +50,4 @@ func (l *Listener) Expect(key string) {
 
 func (l *Listener) Program(extra string) string {
 	return fmt.Sprintf("input \"in\" { type = int }\nhttp \"call\" {\n from = in\n url = %q\n secret_headers = { Key = \"key\" }\n%s\n}\n", l.URL, extra)
-}
-
-func (d *Device) AwaitRefusal(component, saying string) {
-	d.T.Helper()
-	d.Await(component+" refused for "+saying, func(s bodyline.Status) bool { return strings.Contains(s.Refused[component], saying) })
-}
-
-// GuestOn makes a Body of one new device and the shared one.
-func GuestOn(t *testing.T, shared *Device, offers string) (guest *Device, body string) {
-	guest = NewDevice(t, "guest").Found("storage")
-	return guest, Fetch[bodyline.Membership](t, "join", guest.Invite(), "--name", shared.Name, "--offer", offers, "--dir", shared.Dir).Body
 }

@@ -3,9 +3,7 @@ package harness
 import (
 	"encoding/json"
 	"fmt"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
@@ -99,30 +97,4 @@ func SellThroughAKill(t *testing.T, program, counter string) {
 		}
 		seen[number] = true
 	}
-}
-
-var ExampleClients = map[string]string{"python3": "bodyline.py", "node": "bodyline.mjs"}
-
-func ExampleClient(t *testing.T, program string) string {
-	path, err := filepath.Abs(filepath.Join("../../examples/clients", ExampleClients[program]))
-	Must(t, err)
-	return path
-}
-
-func Script(t *testing.T, program string, args ...string) string {
-	t.Helper()
-	cmd := exec.CommandContext(t.Context(), program, args...)
-	cmd.Env = append(os.Environ(), "PYTHONDONTWRITEBYTECODE=1", "PYTHONPATH="+filepath.Dir(ExampleClient(t, "python3")))
-	out, err := cmd.CombinedOutput()
-	if err != nil {
-		t.Fatalf("%s: %v\n%s", program, err, out)
-	}
-	return string(out)
-}
-
-// HookAt returns a caller of the webhook "in" at a device.
-func HookAt(d *Device) Caller {
-	c := Issue(d.T, d.Dir, "watch")
-	c.Token = Fetch[bodyline.Token](d.T, "token", "issue", "in", "--role", "hook", "--dir", d.Dir).Token
-	return c
 }

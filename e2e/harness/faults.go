@@ -4,21 +4,26 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
-	"testing"
+	"time"
 
 	"github.com/hearthnet/bodyline"
 )
 
-// OnBoard has the device find this serial number at its next start, or none if it is empty.
-func (d *Device) OnBoard(serial string) *Device {
-	sys := d.T.TempDir()
-	if tree := filepath.Join(sys, "firmware/devicetree/base"); serial != "" {
-		Must(d.T, os.MkdirAll(tree, 0o700))
-		Must(d.T, os.WriteFile(filepath.Join(tree, "serial-number"), []byte(serial), 0o600))
+func (d *Device) Signal(signal syscall.Signal) { Must(d.T, d.Host.Cmd.Process.Signal(signal)) }
+
+func (d *Device) Kill() {
+	Must(d.T, d.Host.Cmd.Process.Kill())
+	d.Host.Wait()
+}
+
+// KillTogether leaves no majority to see the others go.
+func KillTogether(devices ...*Device) {
+	for _, d := range devices {
+		Must(d.T, d.Host.Cmd.Process.Signal(syscall.SIGSTOP))
 	}
-	d.Impose("machine_dir", sys)
-	d.Impose("marker_dir", d.T.TempDir())
-	return d
+	for _, d := range devices {
+		d.Kill()
+	}
 }
 
 // Outlive kills another device, and waits for a plan without it.
@@ -26,6 +31,37 @@ func (d *Device) Outlive(other *Device) {
 	before := d.Await("a settled Body", Settled).Epoch
 	other.Kill()
 	d.Await("a plan without it", func(s bodyline.Status) bool { return s.Majority && s.Epoch > before })
+}
+
+// Freeze returns once the host's process has stopped. It goes on when the test ends.
+func (d *Device) Freeze() {
+	d.Signal(syscall.SIGSTOP)
+	d.T.Cleanup(func() { d.Signal(syscall.SIGCONT) })
+	_, err := syscall.Wait4(d.Host.Cmd.Process.Pid, nil, syscall.WUNTRACED, nil)
+	Must(d.T, err)
+}
+
+// ShutDown stops a host with the news that its machine is shutting down.
+func (d *Device) ShutDown() {
+	d.Signal(syscall.SIGUSR2)
+	if status := d.Host.Wait(); status != 0 {
+		d.T.Fatalf("%s ended with status %d", d.Name, status)
+	}
+}
+
+// Reboot starts a stopped device with nothing in its machine's memory.
+func (d *Device) Reboot() *Device { return d.OnBoard("").Run() }
+
+// DownUntil kills every device, and restarts them with their calendars at offset. That is the one
+// way to make time pass without waiting, since a calendar that merely jumps fires no timer.
+func DownUntil(offset time.Duration, devices ...*Device) {
+	for _, d := range devices {
+		d.Kill()
+		d.Impose("clock_offset", offset.String())
+	}
+	for _, d := range devices {
+		d.Run()
+	}
 }
 
 // TakeImage stands for an image of a host's whole disk, which keeps the identity of every file. The store looks only at that
@@ -56,38 +92,3 @@ func (d *Device) ChangeMode() *Device {
 	Must(d.T, os.Chmod(filepath.Join(d.Dir, "data", "current", "anchor"), 0o640))
 	return d.OnBoard("")
 }
-
-// HoldersWithSums returns a Body that has saved the numbers 1 to 3.
-func HoldersWithSums(t *testing.T) (a, b, c *Device) {
-	t.Parallel()
-	return SumsOnThree(t)
-}
-
-func SumsOnThree(t *testing.T) (a, b, c *Device) {
-	a = LabDevice(t, "a", 0).OnBoard("").Found("storage,sensor,display")
-	b = LabDevice(t, "b", 0).OnBoard("").Join(a, "storage")
-	c = LabDevice(t, "c", 0).OnBoard("").Join(a, "storage")
-	a.Do("deploy", Sums)
-	for _, d := range []*Device{a, b, c} {
-		d.Await("three holders", func(s bodyline.Status) bool { return s.Settled && len(s.Holders) == 3 })
-	}
-	SendNumbers(t, a.Dir, 1, 3)
-	return a, b, c
-}
-
-// KillTogether leaves no majority to see the others go.
-func KillTogether(devices ...*Device) {
-	for _, d := range devices {
-		Must(d.T, d.Host.Cmd.Process.Signal(syscall.SIGSTOP))
-	}
-	for _, d := range devices {
-		d.Kill()
-	}
-}
-
-// Reboot starts a stopped device with nothing in its machine's memory.
-func (d *Device) Reboot() *Device { return d.OnBoard("").Run() }
-
-func HasMajority(s bodyline.Status) bool { return s.Majority }
-
-const PassOnText = "input \"in\" { type = string }\noutput \"out\" { from = in }\n"

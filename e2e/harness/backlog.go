@@ -7,8 +7,6 @@ import (
 	"testing"
 )
 
-const RelayProgram = "input \"in\" { type = string }\noutput \"out\" { from = in }\n"
-
 func WithBacklog(t *testing.T, mib int) *Device {
 	d := NewDevice(t, "large").Found("storage")
 	d.Deploy(RelayProgram)

@@ -7,12 +7,9 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"slices"
-	"syscall"
 	"testing"
 	"time"
 
-	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/host/transport"
@@ -67,35 +64,4 @@ func (w Wire) AskForStream() Wire {
 	_, err := fmt.Fprintf(w, "GET /v1/stream HTTP/1.1\r\nHost: body\r\nAuthorization: Bearer %s\r\nUpgrade: %s\r\n\r\n", w.Token, protocol.Upgrade)
 	Must(w.t, err)
 	return w
-}
-
-func PassOn(version int) string {
-	return fmt.Sprintf("name = \"v%d\"\ninput \"in\" { type = int }\noutput \"out\" { from = in }\n", version)
-}
-
-// WithLaptop returns the only holder of a Body, and a member that can come and go.
-func WithLaptop(t *testing.T) (pi, laptop *Device) {
-	pi = LabDevice(t, "pi", 0).Found("storage")
-	laptop = LabDevice(t, "laptop", 0).Join(pi, "storage")
-	pi.Deploy(PassOn(1))
-	laptop.AwaitUp("pi")
-	return pi, laptop
-}
-
-func (d *Device) Signal(signal syscall.Signal) { Must(d.T, d.Host.Cmd.Process.Signal(signal)) }
-
-func (d *Device) AwaitAway(name string) {
-	d.T.Helper()
-	d.Await(name+" away", func(s bodyline.Status) bool {
-		return s.Majority && slices.ContainsFunc(s.Members, func(m bodyline.MemberStatus) bool { return m.Name == name && !m.Up })
-	})
-}
-
-// Owned is all that those requests would change.
-func (d *Device) Owned() (report string) {
-	for _, args := range [][]string{{"program"}, {"set"}, {"offer"}, {"label"}, {"invite", "list"}, {"token", "list"}} {
-		report += d.Do(args...)
-	}
-	status, traffic := d.Await("a settled Body", Settled), d.Traffic().Components
-	return fmt.Sprintln(report, len(status.Members), "members;", traffic["in"].In, "values in;", traffic["out"].Unacknowledged, "unread")
 }
