@@ -22,3 +22,23 @@ func TestSocketsCountAsUnwatchedUntilACheckComesOnTime(t *testing.T) {
 		}
 	}
 }
+
+// MQTT connections and HTTP requests are both dated by this.
+func TestGapsAddUpOnlyIfTheHostHasNotRunBetweenThem(t *testing.T) {
+	const gap = 2 * time.Second
+	for name, c := range map[string]struct{ echo, want time.Duration }{
+		"it ran":                          {starvation, gap - starvation},
+		"it stopped again at once":        {gap, 2 * gap},
+		"the echo is of the earlier beat": {0, 2 * gap},
+	} {
+		var p pulse
+		p.beat(time.Hour)
+		p.beat(time.Hour + gap)
+		p.echo(time.Hour + gap + c.echo)
+		before := p.unwatched(time.Hour + 2*gap)
+		p.beat(time.Hour + 2*gap)
+		if after := p.unwatched(time.Hour + 2*gap); before != c.want || after != c.want {
+			t.Errorf("%s: %v and %v, want %v", name, before, after, c.want)
+		}
+	}
+}

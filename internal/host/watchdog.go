@@ -41,9 +41,12 @@ func (s *sighting) stuck(steps uint64, late time.Duration) bool {
 func (h *Host) watchWorkers() {
 	last := make([]sighting, len(h.workers))
 	due := time.Now()
+	echo := h.loop.NewLateJob(func() { h.pulse.echo(nonblock.Uptime()) })
 	var job *loop.Job
 	job = h.loop.NewJob(func() {
-		h.pulse.beat(nonblock.Uptime())
+		if h.pulse.beat(nonblock.Uptime()) {
+			echo.WakeAfter(starvation)
+		}
 		at := time.Now()
 		for i, w := range h.workers {
 			if stuck := last[i].stuck(w.steps.Load(), at.Sub(due)); w.stuck.Swap(stuck) != stuck {
