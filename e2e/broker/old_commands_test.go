@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"fmt"
 	"runtime"
 	"syscall"
 	"testing"
@@ -184,4 +185,53 @@ func TestAHistoryBehindAJoinAndATimerDatesSuchAReadingByItsEntry(t *testing.T) {
 		  for  = "10ms"
 		}
 		history "kept" { from = later }`)
+}
+
+// Each phone is quiet until its turn, which comes between two stalls.
+func TestShortStallsDoNotAddUpToExpireAFreshCommand(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	h := OpenBrokerHosts(t, 1)[0]
+	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "door.hcl", expiringLock))
+	lock := ConnectWire(t, h.Addr, Lasting("lock"))
+	lock.Subscribe("lock", 0)
+	phones := make([]*WireClient, 7)
+	for i := range phones {
+		phones[i] = ConnectWire(t, h.Addr, &packets.Connect{})
+	}
+	for i, phone := range phones {
+		h.Signal(syscall.SIGSTOP)
+		time.Sleep(1100 * time.Millisecond)
+		h.Signal(syscall.SIGCONT)
+		time.Sleep(100 * time.Millisecond)
+		phone.Send(&packets.Publish{Topic: "phone", Payload: fmt.Append(nil, i)})
+		time.Sleep(100 * time.Millisecond)
+	}
+	for i := range phones {
+		lock.Expect("lock", fmt.Sprint(i))
+	}
+}
+
+// The other hosts give the paused one up, so it ends its connections unread when it wakes.
+func TestACommandThatIsSentAgainAfterItsHostWasLostKeepsItsAge(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	hosts := OpenBrokerHosts(t, 3)
+	Succeed(t, "deploy", "--dir", hosts[0].Dir, Write(t, "door.hcl", expiringLock))
+	AwaitWhole(t, hosts)
+	lock, phone := ConnectWire(t, hosts[0].Addr, Lasting("lock")), ConnectWire(t, hosts[2].Addr, Lasting("phone"))
+	lock.Subscribe("lock", 0)
+	hosts[2].Signal(syscall.SIGSTOP)
+	time.Sleep(time.Second) // Its threads stop one by one.
+	unlock := &packets.Publish{Topic: "phone", Payload: []byte("unlock"), QoS: 1, PacketID: 1}
+	phone.Send(unlock)
+	time.Sleep(12 * time.Second)
+	hosts[2].Kill()
+	phone, unlock.Duplicate = ConnectWire(t, hosts[1].Addr, Lasting("phone")), true
+	phone.Send(unlock)
+	NextPacket[*packets.Puback](phone)
+	phone.Publish("phone", "ring", false)
+	lock.Expect("lock", "ring")
+	phone.Send(&packets.Publish{Topic: "phone", Payload: []byte("knock"), QoS: 1, PacketID: 9, Duplicate: true})
+	lock.Expect("lock", "knock") // It follows a new one, so it is not from the lost connection.
 }

@@ -56,6 +56,34 @@ A message that passes its own MQTT expiry on the way to the broker is now report
 
 A wait on the client's side of the link stays unseen, as when a sleeping host's kernel takes nothing. MQTT gives a message no date, so those bytes equal a later message's.
 
+## Short stalls added up
+
+**Found by** an independent tester (a model). A host stalled for 1.1 s at a time, and ran for 0.2 s between. Of 15 commands that were each acknowledged within 10 ms, 12 expired, the last after "19.75s".
+
+**Cause.** A gap lasted until a check came on time. Checks are half a second apart, so none did, and a quiet connection's message counted from the first stall. An HTTP request on a kept connection is dated by the same pulse.
+
+**Fix.** The pulse looks again 40 ms after each gap, which is the watchdog's measure of a starved process. If the host has run until then, the next gap counts from there. A message is so aged by one stall and what follows it, and stalls add up only if the host had no time between them.
+
+| Option | Why not, on paper |
+|---|---|
+| Ending the gap at that second look | A request's last bytes, or a reader off the loop, may come later than that, and an old command would be new. |
+| A date from the loop for each socket | It would be exact, but WebSockets, HTTP and new connections are not read on the loop. |
+
+**Tests.** `TestShortStallsDoNotAddUpToExpireAFreshCommand` failed before. `TestGapsAddUpOnlyIfTheHostHasNotRunBetweenThem` guards the other side.
+
+## A command that was sent again
+
+**Found by** the same tester. A host was paused for 12 s, so the broker gave it up, and it closed its connections unread. The client sent UNLOCK again, which passed an `expiry` of 2 s.
+
+**Fix.** From version 6, a session stores when the broker lost its host. A message that the client's next connection marks as a repeat counts from then, in whole seconds. The first unmarked one above QoS 0 ends that.
+
+When the host was last *heard* would give the greatest age. But that is stored only with the host's traffic, so in a quiet home each quick failover would expire the command that it interrupted.
+
+**Cost.** A client that is slow to notice a dead host may send a fresh command into the dead connection. Its repeat counts as old, and can expire, with a report.
+The time that the broker took to notice the loss is not counted. If an election comes before the broker gives the host up, the count starts there.
+
+**Test.** `TestACommandThatIsSentAgainAfterItsHostWasLostKeepsItsAge` failed before.
+
 ## Credit, histories and memory
 
 An independent tester (a model), on recent fixes, found three faults in that fix, commit bc5d8829.

@@ -51,7 +51,7 @@ func (b *Broker) lastHeard(l *listener) view.Noted {
 // noteHeardAt comes just before the end of a session's connection.
 func (b *Broker) noteHeardAt(s *session) {
 	if s.listener != nil {
-		s.HeardAt = b.lastHeard(s.listener)
+		s.HeardAt, s.LostAt = b.lastHeard(s.listener), b.lossOf(s.listener)
 	}
 	if b.until(s.HeardAt) < b.until(s.Since) {
 		s.HeardAt = s.Since

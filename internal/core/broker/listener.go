@@ -235,7 +235,7 @@ func (b *Broker) forgetAbsentListeners() {
 		b.reportLost(l)
 		b.wakeSessionsOf(l)
 		for _, s := range l.sessions {
-			s.listener, s.HeardAt = nil, l.heardAt
+			s.listener, s.HeardAt, s.LostAt = nil, l.heardAt, b.lossOf(l)
 		}
 		b.hurry()
 		return true

@@ -16,11 +16,15 @@ import (
 func (b *Broker) takePublish(s *session, e brokerlink.Event) bool {
 	e, wait := e.Unaged()
 	message, ok := brokerlink.DecodeMessage(e.Body)
+	if ok && message.QoS > 0 {
+		wait = max(wait, b.waitOfRepeat(s, e.Packet))
+	}
 	switch {
 	case !ok:
 	case message.QoS == 0:
 		b.publishAfter(wait, s, &message, e.Body)
 	case message.QoS == 1:
+		s.duplicate = 0
 		b.acknowledge(s, brokerlink.PubAck, e.Packet, b.publishAfter(wait, s, &message, e.Body))
 	default:
 		b.publishOnce(s, &message, e, wait)

@@ -46,6 +46,8 @@ type terms struct {
 	Stranded bool `json:"stranded,omitempty"`
 	// HeardAt is when that connection's host was last heard.
 	HeardAt view.Noted `json:"heard_at,omitzero"`
+	// LostAt is when the broker lost that host, for as long as the client may yet repeat what it had sent there.
+	LostAt view.Noted `json:"lost_at,omitzero" since:"6"`
 	// Unserved counts the seconds since then in which no broker ran.
 	Unserved uint32 `json:"unserved,omitempty"`
 	// Grace is the least delay of its will, in seconds.
@@ -102,7 +104,7 @@ type session struct {
 	unwritten int
 	// unsure counts the fleeting deliveries in the batches that its listener has not settled.
 	unsure int
-	// duplicate is the identifier of the QoS 2 message that comes next, if the client has marked that as a repeat.
+	// duplicate is the identifier of the message that comes next, if the client has marked that as a repeat.
 	duplicate uint16
 	// oldReceipts are those of the Body that this one was recovered from.
 	oldReceipts []receipt

@@ -14,6 +14,9 @@ const (
 	StaleAge = 65 * time.Second
 )
 
+// RepeatsSince is the first version in which a message that is sent again after the loss of its host has an age.
+const RepeatsSince = 6
+
 // ageStep lets messages of about the same age be stored together.
 const ageStep = LateAge / 4
 

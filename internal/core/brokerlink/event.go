@@ -24,7 +24,7 @@ const (
 	Written                          // a varint: the Weight of deliveries that the socket has taken
 	Ping                             // a PINGREQ that follows events which are not saved yet
 	Seed                             // a Message to retain for the owner, unless its topic has one
-	Duplicate                        // the next Publish, at QoS 2, has the DUP flag; since version 5
+	Duplicate                        // the next Publish has the DUP flag; since version 5, and at QoS 1 since RepeatsSince
 	Belated                          // a Late that has waited for over StaleAge, and whose client has gone; since version 5
 	Late                             // a varint and a Message, which has waited so many milliseconds at its host; since version 5
 )

@@ -40,6 +40,8 @@ type conn struct {
 	foreign bool
 	// framed is set for a WebSocket, which stays off the loop because its library waits on locks of its own.
 	framed bool
+	// datesRepeats is set if the broker wants to know of those at QoS 1 too.
+	datesRepeats bool
 	// log is told of a panic in reading or writing, which ends only this connection.
 	log shield.Log
 	// place is held until the broker has answered the CONNECT.

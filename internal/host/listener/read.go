@@ -117,7 +117,7 @@ func (c *conn) takePublish(pk *packets.Packet, send sender) error {
 	default:
 		pk.TopicName = c.aliases[alias-1]
 	}
-	if pk.FixedHeader.Dup && pk.FixedHeader.Qos == 2 {
+	if pk.FixedHeader.Dup && (pk.FixedHeader.Qos == 2 || pk.FixedHeader.Qos == 1 && c.datesRepeats) {
 		if err := send(brokerlink.Duplicate, pk.PacketID, nil); err != nil {
 			return err
 		}
