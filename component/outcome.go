@@ -14,11 +14,17 @@ var (
 	ErrFailed = errors.New("the action failed for good")
 	// ErrInDoubt matches errors from InDoubt.
 	ErrInDoubt = errors.New("the action may have happened")
+	// ErrUnheeded matches errors from Unheeded.
+	ErrUnheeded = errors.New("the action reached nobody")
 )
 
 // NotDone marks an error from Effect.Act after which the action has certainly not happened, such
 // as a refused connection. The action is tried again, and those behind it wait.
 func NotDone(err error) error { return outcomeError{err, ErrNotDone} }
+
+// Unheeded is NotDone for an action that reached nobody, if that may be as intended. The Effect must give it only for a
+// limited time. The wait is no trouble, and a value that would expire in it counts as done, with a possible loss.
+func Unheeded(err error) error { return outcomeError{NotDone(err), ErrUnheeded} }
 
 // Failed marks an error from Effect.Act that trying again would not cure. The value goes to the
 // error stream.

@@ -1,9 +1,13 @@
 package edge
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
@@ -20,5 +24,25 @@ func TestAnOutputThatStartsJustAfterItsBrokerWaitsForSubscribers(t *testing.T) {
 		equal(t, []string{got}, "lamp 1")
 	case <-time.After(10 * time.Second):
 		t.Error("the command did not wait for its lamp")
+	}
+}
+
+func TestAHomeStaysHealthyWhileAnOutputThatNobodyReadsWaitsForSubscribers(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	for name, setting := range map[string]string{"without an expiry": "", "with an expiry": `expiry = "5s"`} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := up(t, 1, lampOutput, testbroker.Start(t).URL, setting)
+			h.hostOf("lamp")
+			h.send(1, 3)
+			time.Sleep(timing.TroublePatience + 4*time.Second)
+			if troubles := h.status().Troubles; len(troubles) > 0 {
+				t.Errorf("its troubles are %+v", troubles)
+			}
+			if listed := fmt.Sprint(h.losses().Unseen); setting != "" && !strings.Contains(listed, "nobody has subscribed") {
+				t.Errorf("the possible losses are %s", listed)
+			}
+		})
 	}
 }

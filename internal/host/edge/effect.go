@@ -2,6 +2,7 @@ package edge
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -61,6 +62,8 @@ type effect struct {
 	done uint64
 	// obstacle is why the last attempt failed, until that value is done. Each claim carries it.
 	obstacle *record.Obstacle
+	// unheeded is set if the obstacle is no fault, so that claims leave it out.
+	unheeded bool
 	// tried is the last value on which an attempt, here or in an earlier tenure, may have taken effect and is to be repeated.
 	tried uint64
 	// overran is a value whose action outlasted the lease. It is 0 again once the ledger shows that no successor had begun.
@@ -354,9 +357,10 @@ func (f *effect) act() {
 	if count == 0 {
 		return
 	}
+	retry := f.resting.retry
 	r := &round{
 		tenure: f.tenure, tasks: f.waiting[:count:count], early: f.early, clock: f.edges.Env.Now, expires: f.lease.expires,
-		view: f.edges.view, tried: f.tried,
+		view: f.edges.view, tried: f.tried, pause: retry.next(actRetry),
 		restUntil: f.restUntil, began: now, bodyTime: f.edges.Member.Time(), bodyClock: f.edges.Member.View().Clock,
 	}
 	r.acting.site = f.site
@@ -396,6 +400,7 @@ func (f *effect) acted() {
 			f.log("an action will be tried again", "seq", r.tasks[count].seq, "reason", clipped(r.obstacle))
 		}
 		f.window, f.obstacle = 1, &record.Obstacle{Seq: r.tasks[count].seq, Cause: clipped(r.obstacle)}
+		f.unheeded = errors.Is(r.obstacle, component.ErrUnheeded)
 		f.resting.failed(f.edges, actRetry, f)
 		f.edges.suspect(f.shape.Name)
 	}

@@ -18,8 +18,11 @@ const overrun = time.Second
 
 // hindrance is the obstacle that a claim carries: the last failure, or else an action that has not ended when it should.
 func (f *effect) hindrance(now time.Duration) *record.Obstacle {
-	if f.obstacle != nil || f.round == nil {
+	if f.obstacle != nil && !f.unheeded {
 		return f.obstacle
+	}
+	if f.round == nil {
+		return nil
 	}
 	if action := f.round.current.Load(); action != nil && now-action.began-overrun > f.timeout() {
 		if f.suspected != action.seq { // if its device hangs, so does the probe, and the effect moves

@@ -39,7 +39,7 @@ func TestOnlyAnOutputWithOneTopicWaitsForSubscribersAtFirstContact(t *testing.T)
 	}
 }
 
-// Waiting would fail health, and so the trial of an upgrade, each time that a host restarts.
+// Waiting would hold up its messages each time that a host restarts.
 func TestAnOutputDoesNotWaitAtABrokerThatHasRunForAMinute(t *testing.T) {
 	t.Parallel()
 	url := relay(t, testbroker.Start(t), func(to io.Writer, from io.Reader) {

@@ -163,7 +163,7 @@ func (p *publisher) Perform(ctx context.Context, site component.Site, action com
 		return nil, err
 	}
 	if early {
-		err = component.NotDone(fmt.Errorf("the broker has just started, and nobody has subscribed to %.200q yet", order.Topic))
+		err = p.contact(site).await(order.Topic)
 	} else {
 		err = p.taken(site, action, order.Topic, client.Old, unheard)
 	}

@@ -47,7 +47,7 @@ type contact struct {
 	since time.Time
 	// wasAway is set once the broker has been found away.
 	wasAway bool
-	// unread has the topics that had no subscriber at a time when the devices were there.
+	// unread has the topics that had no subscriber at a time when no outage was known.
 	unread map[string]bool
 }
 
@@ -96,6 +96,16 @@ func (p *publisher) mayBeEarly(ctx context.Context, site component.Site, client 
 	}
 	uptime, _ := parseUptime(client.Peek(ctx, uptimeTopic)) // One that is hidden rules nothing out.
 	return uptime < devicesReturn
+}
+
+// await is the outcome of such a publication. The backlog that gathers behind it is no sign of an outage.
+func (c *contact) await(topic string) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.wasAway && len(c.unread) < maxUnread {
+		c.unread[topic] = true
+	}
+	return component.Unheeded(fmt.Errorf("its broker may have just started, and nobody has subscribed to %.200q yet", topic))
 }
 
 // judge returns the outcome of an unretained publication that the broker has taken. It is unheard if the broker said that nobody subscribes.
