@@ -77,7 +77,7 @@ output "news" {
 	first, _ := app.CurlCallWithin("1s", "key", 0)
 	d.Deploy(fmt.Sprintf(source, ""))
 	Eventually(t, "the answer", func() bool { return d.Traffic().Components["news"].Unacknowledged == 1 })
-	if again, _ := app.CurlCall("key", 0); first != 504 && again != first {
+	if again, _ := app.CurlCall("key", 0); first != 504 || again != 200 {
 		t.Errorf("the call gave %d, and its repeat %d", first, again)
 	}
 }
