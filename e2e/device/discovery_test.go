@@ -63,8 +63,8 @@ func TestAnAnnouncedValueFollowsItsProgramToANewNameAndBroker(t *testing.T) {
 	viewer.Subscribe("bodyline/+/target", 1)
 	viewer.Expect("bodyline/cottage/target", "22")
 	Succeed(t, "discover", "mqtt://"+other.Addr, "cottage")
-	// Its entity stays. The blocks at an outside broker have receipts of their own.
-	Succeed(t, "deploy", Write(t, "house.hcl", `variable "target" { start = 20 }`), "--discard", "target.set,target.state,target.announcement", "--dir", host.Dir)
+	// Its entity stays.
+	Succeed(t, "deploy", Write(t, "house.hcl", `variable "target" { start = 20 }`), "--discard", "target.announcement", "--dir", host.Dir)
 }
 
 func TestDiscoverReachesABrokerAsABlockDoes(t *testing.T) {

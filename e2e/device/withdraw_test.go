@@ -115,3 +115,18 @@ func TestABlockThatIsNotAnnouncedNeedsNoBroker(t *testing.T) {
 	}
 	pi.Deploy(unannounced)
 }
+
+func TestWithdrawingAVariableFromAnOutsideBrokerAsksNothing(t *testing.T) {
+	t.Parallel()
+	broker := testbroker.Start(t)
+	pi := NewDevice(t, "pi").Found("storage")
+	deploy := func(program string) { Succeed(t, "deploy", Write(t, "house.hcl", program), "--dir", pi.Dir) }
+	deploy(announcedVariable("target", fmt.Sprintf("{ broker = %q }", broker.URL)))
+	Eventually(t, "a setting from the broker", func() bool {
+		broker.Publish("bodyline/home/target/set", "22", false)
+		return pi.Traffic().Components["target.set"].Out > 0
+	})
+	deploy(announcedVariable("target", fmt.Sprintf("{ broker = %q, withdrawn = true }", broker.URL)))
+	awaitEntities(t, broker.URL)
+	deploy(unannounced)
+}

@@ -42,3 +42,11 @@ The first and third have one cause: the withdrawal went beside the program's own
 
 **Test.** `TestAnAnnouncedValueFollowsItsProgramToANewNameAndBroker`, which failed at the rename before.
 `TestAnEntityGoesWithItsAnnounce`, `TestADeployAsksBeforeItLeavesAnEntityBehind`, `TestAnEntityIsWithdrawnFromAnOutsideBrokerThatWasAway` and `TestARenamedBlockTakesItsEntityAlong` failed before the second fix.
+
+## The remedy itself asked
+
+**Found by** an independent tester (a model). Withdrawing a variable at an outside broker needed `--discard NAME.set`, since the input that `announce` adds keeps notes on its session.
+
+**Fix.** From version 6 a deploy marks the state of `NAME.set` and `NAME.state` as spent when it removes them. It still asks about values that wait there. Keeping the input while the entity is withdrawn would only have put the question off, and left the variable open to the broker.
+
+**Test.** `TestWithdrawingAVariableFromAnOutsideBrokerAsksNothing` failed before.

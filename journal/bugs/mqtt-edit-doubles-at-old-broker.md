@@ -9,3 +9,12 @@
 **Fix.** The deploy asks, the old filter goes first, and the gap is listed as a possible loss. [No subscriptions overlap](../mqtt-no-overlaps.md) has the options.
 
 **Test.** `TestAnEditBetweenOverlappingTopicsDoublesNothingAtAnOldBroker`, which was marked to fail.
+
+## At version 5
+
+**Found by** an independent tester (a model). A deploy can store its question only from version 6, but an upgraded host swaps at once. So during an upgrade such an edit missed messages unasked.
+
+**Fix.** An upgraded host refuses that deploy until the version has risen. To subscribe first at version 5 would bring back the code for copies, and the duplicates.
+A host of the earlier release cannot know to refuse. If it takes the deploy while an upgraded one runs the input, the gap is only listed.
+
+**Test.** `TestAnEditBetweenOverlappingTopicsIsRefusedUntilTheBodyCanAsk` failed before.

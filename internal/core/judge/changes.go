@@ -23,7 +23,7 @@ func (b *Metadata) Changes(k *Carry, state func(c int, of string) string) []reco
 			change.Action, change.To = "renamed", after.Name
 		}
 		edit := k.Edit.Of(after.Name)
-		if account := b.Accounts[old]; states[old] == graph.None && account.Bytes > 0 && (c == graph.None || !edit.Void) && !before.Copies {
+		if account := b.Accounts[old]; states[old] == graph.None && account.Bytes > 0 && (c == graph.None || !edit.Void) && !before.Copies && !edit.Spent {
 			change.Discards = []string{state(old, edit.Type)}
 		}
 		if states[old] == graph.None {

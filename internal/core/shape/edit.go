@@ -64,6 +64,8 @@ type StateEdit struct {
 	// a connection that is gone, and nobody is asked.
 	Dropped bool `json:"dropped,omitempty"`
 	Void    bool `json:"void,omitempty"`
+	// Spent is set if a removed component's state is of no use without it, so that nobody is asked.
+	Spent bool `json:"spent,omitempty" since:"6"`
 	// Recast says that the two programs mean different things by the state.
 	Recast bool `json:"recast,omitempty"`
 	// Same is set if the component's Config differs only in the names of its sources.

@@ -105,7 +105,7 @@ func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back b
 	}
 	for old, instance := range from.Instances {
 		if name := from.Components[old].Name; !stays[old] && instance.State != nil && !named[name] {
-			edit.States[name] = shape.StateEdit{Type: instance.State.String()}
+			edit.States[name] = shape.StateEdit{Type: instance.State.String(), Spent: next.Language >= withdrawnSince && from.servesEntity(name)}
 		}
 	}
 	if next.Language >= withdrawnSince {
@@ -261,20 +261,26 @@ func (e editor) hears() bool {
 // gapsSince is the first language whose Bodies all know shape.Edit.Leftovers.
 const gapsSince = 6
 
-// gaps has what an edited source says that it would miss while it changes over.
+// gaps has what an edited source says that it would miss while it changes over. A Body that cannot ask about that refuses it.
 func (e editor) gaps() []shape.Leftover {
 	type changer interface {
 		GapAfter(before component.Source) (risk, remedy string)
 	}
-	if _, tells := e.running.Source.(changer); !tells || e.language < gapsSince || e.before.Config == e.after.Config {
+	if _, tells := e.running.Source.(changer); !tells || e.before.Config == e.after.Config {
 		return nil
 	}
-	if edited, tells := e.built().instance.Source.(changer); tells {
-		if risk, remedy := edited.GapAfter(e.running.Source); risk != "" {
-			return []shape.Leftover{{Component: e.before.Name, Risk: risk, Remedy: remedy}}
-		}
+	edited, tells := e.built().instance.Source.(changer)
+	if !tells {
+		return nil
 	}
-	return nil
+	risk, remedy := edited.GapAfter(e.running.Source)
+	if risk == "" {
+		return nil
+	}
+	if e.language < gapsSince {
+		reject(e.built().block.DefRange(), "%s would miss %s; finish the upgrade, and the deploy will ask about that", e.after.Name, risk)
+	}
+	return []shape.Leftover{{Component: e.before.Name, Risk: risk, Remedy: remedy}}
 }
 
 // reworded gives the fields of shape.StateEdit by that name.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/handover"
@@ -58,6 +59,14 @@ func entityOf(instance *component.Instance) (e entity) {
 		e.broker, e.topics = announcer.Entity()
 	}
 	return e
+}
+
+// servesEntity reports whether announce has added a component, to speak to the broker.
+func (from Deployed) servesEntity(name string) bool {
+	return slices.ContainsFunc(from.Components, func(c shape.Component) bool {
+		block, added := strings.CutSuffix(c.Name, "."+announcementKind)
+		return added && c.Kind == announcementKind && (name == block+".set" || name == block+".state")
+	})
 }
 
 // leftovers lists what the deployed announcements may leave behind. was matches the next components to them.
