@@ -11,6 +11,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -234,4 +235,26 @@ func TestACommandThatIsSentAgainAfterItsHostWasLostKeepsItsAge(t *testing.T) {
 	lock.Expect("lock", "ring")
 	phone.Send(&packets.Publish{Topic: "phone", Payload: []byte("knock"), QoS: 1, PacketID: 9, Duplicate: true})
 	lock.Expect("lock", "knock") // It follows a new one, so it is not from the lost connection.
+}
+
+// See journal/bugs/broker-outage-keeps-old-command.md.
+func TestACommandThatIsSentAgainAfterAnOutageOfAllKeepsItsAge(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "unlock") {
+		return
+	}
+	h := OpenBrokerHosts(t, 1)[0]
+	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "door.hcl", expiringLock))
+	phone := ConnectWire(t, h.Addr, Lasting("phone"))
+	h.Kill()
+	time.Sleep(8 * time.Second)
+	h.Serve(t)
+	lock := ConnectWire(t, h.Addr, Lasting("lock"))
+	lock.Subscribe("lock", 0)
+	Must(t, phone.Conn.Close())
+	phone = ConnectWire(t, h.Addr, Lasting("phone"))
+	phone.Send(&packets.Publish{Topic: "phone", Payload: []byte("unlock"), QoS: 1, PacketID: 1, Duplicate: true})
+	NextPacket[*packets.Puback](phone)
+	phone.Publish("phone", "ring", false)
+	lock.Expect("lock", "ring")
 }
