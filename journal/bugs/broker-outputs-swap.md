@@ -24,8 +24,7 @@ It orders outputs together if any of the values that they have read, up to 64 Ki
 
 **Tests.** `TestTwoOutputsKeepTheOrderOfOneBatchFromAnotherSource` and `TestTwoOutputsWhoseTopicsVaryKeepTheOrderOfALongBurst` failed before.
 
-**Still open.** Nothing waits for a value that is still on its way to the other output. A whole fix would make the broker a place where paths meet, at which one stuck path holds up the others, whatever their topics. That has not been tried.
-`TestAnOutputWaitsForAnOlderValueOnItsWayToAnother` is marked to fail. The values of one batch can also still swap behind a join, and `TestTwoOutputsKeepTheOrderOfOneBatchBehindAJoin` is marked too.
+Nothing then waited for a value that was still on its way to the other output, and the values of one batch could swap behind a join.
 
 ## Very many topics
 
@@ -38,3 +37,23 @@ It orders outputs together if any of the values that they have read, up to 64 Ki
 **Cost.** A backlog at one such output holds up the later values of another, even if they have no topic in common.
 
 **Test.** `TestOutputsWithVeryManyTopicsKeepTheOrderOfOneThatTheyShare` guards the order, and passed before too. No test in the project times this.
+
+## The broker is a meeting
+
+**Fix.** From version 6, a program records which topics each output can publish to: a constant, or the fixed start and end of a template, for each branch of a condition. Outputs that share a source and can share a topic are *kin*.
+The analysis of joins sees a reader behind them, so their origins stay exact, and a join on their way may need [a choice](../join-choice.md). Before the broker publishes a value, it looks in the log for an older value or timer
+of the same source between the fork and another of the kin, and for that one's first unread value. What is on the output's own way has been sorted by the time that it arrives.
+
+| Other design | Why not (argued, not built) |
+|---|---|
+| Compile kin into one hidden output behind a `merge` | Each has its own outbox, expiry and reports, and a deploy would have to move waiting values between them. |
+| Wait among all outputs of a source | A siren would wait for a stuck log, as in `73ab1339`. |
+| Refuse two outputs on one topic | One for ON and one for OFF is how people write it. |
+
+**What failed.** An output's first unread value could be marked as passing, which sorts first, while its own next value waited for the other output. That one then waited for the marked value, for good.
+A test of random programs on a real host hung in 2 of its first 18. An unread value now counts as no older than those before it.
+
+**Cost.** An output whose whole topic is computed is kin to every other of its source, so those wait for what is stuck on the way to it. `status` lists them as waiting. The look at the log has not been timed.
+
+**Tests.** `TestEachSourceKeepsItsOrderOnATopicWhileComponentsComeAndGo` fails for 16 of 20 programs without the topics, and for none of 400 with them.
+`TestAnOutputWaitsForAnOlderValueOnItsWayToAnother` and `TestTwoOutputsKeepTheOrderOfOneBatchBehindAJoin` were marked to fail. The simulator's programs have no kin yet.

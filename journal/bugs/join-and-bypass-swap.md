@@ -92,3 +92,7 @@ The undoing had marked three whole modes of the random test, which then guarded 
 All modes now run unmarked. In an outage they excuse only the order between different paths of a source that passes a strict join, at outputs behind a later meeting. That is 194 of the 541 pairs of a source and an output in 100 programs.
 None of 2,000 programs fails in any of the three modes. With the marks of open joins switched off, 2, 7 and 3 of 100 do.
 `TestASirenDoesNotWaitWithAStrictJoin` passes, and `TestPathsKeepTheirOrderThoughAStrictJoinLetsAnotherSourcePass` is marked to fail.
+
+## Closed
+
+From version 6, [a check refuses such a join unless it says whether it waits](../join-choice.md). The marked test became `TestPathsKeepTheirOrderAtJoinsThatWait`, and the random test excuses only a join that is told to let others pass.

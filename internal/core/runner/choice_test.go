@@ -9,6 +9,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/lang/kinds"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
@@ -86,5 +87,19 @@ func TestAWaitBehindAJoinThatWaitsEndsInTurn(t *testing.T) {
 	o.live(o.now + int64(time.Minute))
 	o.without()
 	o.live(o.now + int64(time.Minute))
+	o.shows("panel", "1 -1 2")
+}
+
+func TestPathsKeepTheirOrderAtAJoinInFrontOfAWatchdogAndAGate(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, decide(`input "front" { type = int }; input "back" { type = int };
+		fold "doors" {; from = [front, back]; start = 0; next = value;}; watchdog "dog" {; from = doors; for = "1h";};
+		gate "g" {; from = back; by = dog; when = true;};
+		map "same" {; from = front; to = value;}; map "warning" {; from = same; to = -value;}; output "panel" { from = [doors, warning] }`,
+		kinds.Builtin(), alwaysWait))
+	o.without("front")
+	o.tellLater("front", "1")
+	o.tellLater("back", "2")
+	o.without()
 	o.shows("panel", "1 -1 2")
 }

@@ -8,7 +8,7 @@ import (
 // IfStuck is what a join does with the values of other sources while those of one are stuck in front of it.
 type IfStuck string
 
-// The choices. A join without one lets others pass, unless it is Judged.
+// The choices. A join without one lets others pass, unless it is a Funnel.
 const (
 	Wait IfStuck = "wait"
 	Pass IfStuck = "pass"
@@ -23,9 +23,9 @@ type Dilemma struct {
 
 // Undecided lists the joins that are in a Dilemma, and have no IfStuck.
 func Undecided(components []Component) (joins []int) {
-	judged, w := Judged(components), traceWays(components)
+	funnels, w := Funnels(components), traceWays(components)
 	for c, bypass := range Bypasses(components) {
-		if bypass.Strict && !judged[c] && !w.hasCommonSource(c) && components[c].IfStuck == "" {
+		if bypass.Strict && !funnels[c].Waits() && !w.hasCommonSource(c) && components[c].IfStuck == "" {
 			joins = append(joins, c)
 		}
 	}

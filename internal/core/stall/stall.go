@@ -102,7 +102,7 @@ type search struct {
 	sources    []big.Int
 	reaches    []reach
 	joinsLater []bool
-	funnels    []funnel
+	funnels    []shape.Funnel
 	// owed has, for each component, what is stuck and will come out of it.
 	owed [][]stuck
 }
@@ -114,7 +114,7 @@ func (s Stops) Find(log *ledger.Speculative) Waits {
 		return Waits{}
 	}
 	n := len(s.Graph.Nodes)
-	f := search{s, Waits{map[int]Wait{}, map[int]Wait{}, map[int]Wait{}}, log, make([]big.Int, n), make([]reach, n), beforeJoins(s.Graph), findFunnels(s.Graph), make([][]stuck, n)}
+	f := search{s, Waits{map[int]Wait{}, map[int]Wait{}, map[int]Wait{}}, log, make([]big.Int, n), make([]reach, n), beforeJoins(s.Graph), shape.Funnels(s.Graph.Components), make([][]stuck, n)}
 	for c := range n {
 		f.findSources(c)
 		if f.findReach(c); downstream[c] || s.holdsUp(c) {
@@ -214,7 +214,7 @@ func BeforeTimers(log *ledger.Speculative, c int) (origin record.Origin, known b
 // holdValues finds the waits of a running component's edges, and adds the values that wait to what is stuck.
 // Each of those can hold up further edges in turn.
 func (f *search) holdValues(c int, edges []int, all []stuck) []stuck {
-	if node := f.Graph.Nodes[c]; f.funnels[c] != noFunnel && node.Inbox != graph.None {
+	if node := f.Graph.Nodes[c]; f.funnels[c] != shape.NoFunnel && node.Inbox != graph.None {
 		edges = append(edges, node.In+node.Ins-1)
 	}
 	for known := 0; known < len(all); {

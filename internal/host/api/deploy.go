@@ -101,7 +101,7 @@ func (s *Server) deployText(r *Request, request protocol.DeployRequest, asWritte
 		return nil, err
 	}
 	// Every member must be able to build the program, so its language is the Body's version, and not this build's.
-	dialect := program.Dialect{Language: max(r.Body.View().Version, version.Oldest), AsWritten: asWritten}
+	dialect := program.Dialect{Language: max(r.Body.View().Version, version.Oldest), AsWritten: asWritten, Kept: !back.IsZero()}
 	checked, err := s.compile(r.Context(), request, dialect)
 	if err == nil {
 		err = checkQuotas(r.Body.View(), checked)

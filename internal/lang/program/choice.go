@@ -42,18 +42,15 @@ func (b *builder) readChoice() {
 
 // checkChoices refuses a join that needs a choice and has none, or has one that it cannot keep. The components include twins.
 func (o *outline) checkChoices(components []shape.Component) error {
-	if o.language < choicesSince {
-		return nil
-	}
 	declared := map[string]*declaration{}
 	for _, d := range o.components {
 		declared[d.Name] = d
 	}
-	for c, judged := range shape.Judged(components) {
+	for c, funnel := range shape.Funnels(components) {
 		block := &components[c]
 		hasTwin := c+1 < len(components) && components[c+1].Twin
 		paired := len(block.From) > 0 && components[block.From[0].Component].Kind == PairKind
-		if block.IfStuck == shape.Pass && (judged && !hasTwin || paired) {
+		if block.IfStuck == shape.Pass && (funnel.Waits() && !hasTwin || paired) {
 			o.mistakes = append(o.mistakes, expr.Mistakef(declared[writtenName(block)].block.Body.Attributes[choiceAttribute].Range(),
 				"%s always waits, since it reads a variable, judges one input by another or leads to a block that does; leave %s out", writtenName(block), choiceAttribute))
 		}
@@ -88,11 +85,8 @@ func explainDilemma(components []shape.Component, d shape.Dilemma) string {
 		name(d.Source), name(d.Meeting), name(d.Join), choiceAttribute, shape.Wait, shape.Pass)
 }
 
-// UndecidedJoins names the blocks that a check would refuse for want of a choice. Only an older program can have any.
+// UndecidedJoins names the blocks that a check would refuse for want of a choice. Only an older program, or one that was rolled back to, can have any.
 func UndecidedJoins(p *shape.Program) (names []string) {
-	if p.Language >= choicesSince {
-		return nil
-	}
 	for _, c := range shape.Undecided(p.Components) {
 		names = append(names, writtenName(&p.Components[c]))
 	}

@@ -79,6 +79,20 @@ func TestAProgramOfVersion5KeepsItsJoinAndHasItNamed(t *testing.T) {
 	}
 }
 
+func TestARollbackNeedsNoChoice(t *testing.T) {
+	former, err := compileWithDoors(5, `merge "it" { from = [front, back] }; output "panel" { from = [it, front, back] }`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	p, err := program.Dialect{Language: version.Newest, AsWritten: true, Kept: true}.Compile("doors.hcl", []byte(former.Source), kinds.Builtin(), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := program.UndecidedJoins(p); !slices.Equal(got, []string{"it"}) {
+		t.Errorf("the undecided joins are %v", got)
+	}
+}
+
 func TestAChoiceThatCannotBeKeptIsRefused(t *testing.T) {
 	for _, c := range []struct {
 		language     version.Number

@@ -27,10 +27,12 @@ func Compile(filename string, src []byte, kinds *component.Registry, readFile fu
 	return Dialect{Language: version.Newest, AsWritten: true}.Compile(filename, src, kinds, readFile)
 }
 
-// Dialect says how a program's text is read. Its fields are those of shape.Program.
+// Dialect says how a program's text is read. Its first fields are those of shape.Program.
 type Dialect struct {
 	Language  version.Number
 	AsWritten bool
+	// Kept is set for a text that the Body has run before. Its joins need no choice, since a rollback cannot add one.
+	Kept bool
 }
 
 // Compile checks a program in this dialect.
@@ -58,8 +60,10 @@ func (d Dialect) Compile(filename string, src []byte, kinds *component.Registry,
 			return nil, Mistakes{expr.Mistakef(startOf(filename), "a program may have %d components at most, and a join that serves both a gate and an output counts twice", shape.MaxComponents)}
 		}
 	}
-	if err := o.checkChoices(p.Components); err != nil {
-		return nil, err
+	if d.Language >= choicesSince && !d.Kept {
+		if err := o.checkChoices(p.Components); err != nil {
+			return nil, err
+		}
 	}
 	if o.zone != nil && d.Language >= view.ZoneRulesSince {
 		p.Zone = o.zone.String()

@@ -1,0 +1,56 @@
+package shape
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A Funnel joins several connections, or one and its clients, whose values are compared there or further on.
+// A value that overtook another there would stay ahead of it, and the two would be judged out of turn.
+// A join whose author has told it to wait is one too.
+type Funnel uint8
+
+// The sorts of Funnel.
+const (
+	NoFunnel Funnel = iota
+	PlainFunnel
+	// A TimedFunnel has timers that a value can move or cancel, or a component on each of its ways has.
+	TimedFunnel
+	// In a WatchedFunnel, each way has those of a watchdog or a clock.
+	WatchedFunnel
+)
+
+// Waits reports whether the join holds up its other sources wherever the values of one are stuck.
+func (f Funnel) Waits() bool { return f == PlainFunnel || f == TimedFunnel }
+
+// Funnels returns those of a program's components.
+func Funnels(components []Component) []Funnel {
+	funnels := make([]Funnel, len(components))
+	for c, judged := range slices.Backward(Judged(components)) {
+		spec, way := &components[c], max(funnels[c], PlainFunnel)
+		if spec.Compares() || spec.Steered {
+			way = PlainFunnel
+		}
+		switch {
+		case !judged:
+			way = NoFunnel
+		case spec.Kind == "watchdog":
+			way = WatchedFunnel
+		case spec.Edge == Inner && !spec.Plain && !spec.Delays:
+			way = max(way, TimedFunnel)
+		}
+		for _, link := range spec.From {
+			if from := link.Component; from < c && way != NoFunnel { // of several ways, the one that needs most order counts
+				funnels[from] = min(cmp.Or(funnels[from], way), way)
+			}
+		}
+		if funnels[c] = way; spec.FollowsOnly() {
+			funnels[c] = WatchedFunnel
+		} else if len(spec.From)+min(len(spec.Inbox), 1) < 2 {
+			funnels[c] = NoFunnel
+		} else if spec.IfStuck == Wait {
+			funnels[c] = PlainFunnel
+		}
+	}
+	return funnels
+}
