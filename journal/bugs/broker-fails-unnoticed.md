@@ -41,5 +41,5 @@ If another holder cannot read its state either, or there is no other, copies go 
 
 **Cost.** While only the spoilt holder and one that needs a copy are up, the Body waits for the third, and `status` says why. That was so in 6 of the 24 seeds. Before, it ran without its broker, and stopped for good once the third was back.
 
-**Test.** `TestALeaderThatCannotReadItsBrokersStateSpoilsNoOtherHolder` was marked to fail. It now takes that reason in `status` as a report too.
-Two of its seeds met a false alarm: the spoilt holder rightly restarted to give up its copy, and the record check took that for an absence without a fault. The check now knows that a holder which was spoilt is no undisturbed one.
+**Test.** `TestALeaderThatCannotReadItsBrokersStateSpoilsNoOtherHolder` was marked to fail. It now takes that reason in `status` as a report too, provided that a saved report or a refill follows the third holder's return.
+Two of its seeds met a false alarm: the spoilt holder rightly restarted to give up its copy, and the record check took that for an absence without a fault. The check now excuses a holder for 5 s after it has found that its state differs.

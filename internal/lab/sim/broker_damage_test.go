@@ -10,6 +10,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
@@ -43,12 +44,15 @@ func electSpoilt(seed uint64, mayNeedCopy bool, adjust func(*world)) Result {
 	play := func(w *world) {
 		spoilt := w.follower()
 		w.spoilSession(spoilt)
-		isReported := func() bool {
-			const fault = "cannot read the broker's state"
-			s := spoilt.process.member.Status()
-			return mayNeedCopy && strings.Contains(s.Reason, fault) ||
-				slices.ContainsFunc(s.Troubles, func(t record.Trouble) bool { return strings.Contains(t.Cause, fault) })
+		const fault = "cannot read the broker's state"
+		isSaved := func() bool {
+			troubles := spoilt.process.member.Status().Troubles
+			return slices.ContainsFunc(troubles, func(t record.Trouble) bool { return strings.Contains(t.Cause, fault) })
 		}
+		isReported := func() bool {
+			return isSaved() || mayNeedCopy && strings.Contains(spoilt.process.member.Status().Reason, fault)
+		}
+		first := w.newest.MemberByKey(spoilt.key).ReplicaID
 		// It must lead before an audit has it refilled, so it is left with the longest log.
 		w.wait(time.Second)
 		leader := w.leader()
@@ -59,8 +63,14 @@ func electSpoilt(seed uint64, mayNeedCopy bool, adjust func(*world)) Result {
 		if !w.watchFor(6*time.Second, isReported) {
 			w.fail("nothing is reported")
 		}
+		saved := isSaved()
 		on()
 		w.wait(10 * time.Second)
+		if !saved {
+			w.await("a saved report, or a refill", 2*timing.AuditInterval, func() bool {
+				return w.newest.MemberByKey(spoilt.key).ReplicaID != first || spoilt.running() && isSaved()
+			})
+		}
 	}
 	config := Config{Seed: seed, MQTT: true, adjust: func(w *world) {
 		adjust(w)

@@ -54,6 +54,8 @@ type machine struct {
 	sound []uint64
 	// suspect is set while the host has reason to give up its replica id, and restart for that.
 	suspect bool
+	// restartingUntil ends the time in which it may be silent because it has found that its state differs.
+	restartingUntil time.Duration
 	// backup is an image of the drive, taken some time ago.
 	backup backup
 
@@ -348,6 +350,9 @@ func (p *process) Restart(err error) {
 // Log implements body.Env.
 func (p *process) Log(message string, attrs ...any) {
 	p.trace(p.name, message, attrs)
+	if message == divergence.Differs {
+		p.restartingUntil = p.now + history.RecoveryLimit
+	}
 	if message == divergence.Differs && !p.suspect && !p.outsidePromises {
 		p.fail("%s rejected a committed record: %v", p.name, attrs)
 	}

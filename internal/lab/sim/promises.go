@@ -61,7 +61,7 @@ func (w *world) describePlan(claim *history.Claim, plan *view.Plan, graph *graph
 	for _, m := range w.fit() {
 		if plan.Epoch > w.newest.Plan.Epoch && w.newest.MemberByKey(m.key) != nil && !m.retiring && !m.remote {
 			claim.Live = append(claim.Live, m.name)
-			if calm && !m.suspect && slices.Contains(w.recoveringOn, m.name) {
+			if calm && w.now >= m.restartingUntil && slices.Contains(w.recoveringOn, m.name) {
 				claim.Undisturbed = append(claim.Undisturbed, m.name)
 			}
 		}
@@ -234,9 +234,7 @@ func replicatesAsDue(v *view.View, member *view.Member) bool {
 		return false
 	case member.Remote && member.ReplicaID != 0:
 		return votes && len(wakeful) <= len(v.Holders.Voters)
-	case v.Barred(member):
-		return member.ReplicaID == 0 || votes && storers < len(v.Holders.Voters)
-	case member.Stores():
+	case member.Stores() && !v.Barred(member):
 		return member.ReplicaID != 0 && (votes || sleeps || storers > len(v.Holders.Voters))
 	}
 	return member.ReplicaID == 0 || votes && !member.Declines && storers < len(v.Holders.Voters)
