@@ -41,6 +41,7 @@ If it finds a host on trial that is not listed, the rollout was begun elsewhere,
 Counting every silent host whenever the file is missing was rejected, since a first run has no file either, and a display that is switched off would fail each upgrade.
 The announcements were to go, and stay. They are all that an older command has, and they cover a first wave that is resumed from another machine.
 
-**What no command can know.** A rollout is resumed from another folder, and its only host on trial is silent and could tell no Body. Nothing in reach then differs from a host that is off.
+**Still open.** A rollout is resumed from another folder, and its only host on trial is silent and could tell no Body. Nothing in reach then differs from a host that is off, so the others keep the binary.
+We first took that for a limit of any command. An independent tester (a model) noted that the first run reaches the other hosts, and could leave word with them before it begins a trial. `TestAnUpgradeThatIsResumedElsewhereCountsItsOnlyTrial` is marked to fail.
 
 **Tests.** `e2e/upgrade/resumed_test.go` replaces two tests that were marked to fail. Those began their trials through the API, behind the command's back, which is the case above. The new ones interrupt the real command.
