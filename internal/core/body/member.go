@@ -55,6 +55,8 @@ type Member struct {
 	backups      []*backup
 	// mendingUntil is a while after the last plan that had lost a host.
 	mendingUntil time.Duration
+	// onlySyncs is set while the replica puts applying off.
+	onlySyncs bool
 	// loading is the program that is being built.
 	loading      ident.Hash
 	stopLoading  func()
@@ -213,6 +215,7 @@ func (m *Member) advance() {
 	if m.local.Replica == nil || !m.healthy() {
 		return
 	}
+	m.reviewApplying()
 	m.local.Replica.Advance()
 	if !m.healthy() {
 		return

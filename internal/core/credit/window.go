@@ -49,6 +49,8 @@ type Path struct {
 	// Drains is set while a host with many busy Bodies leads one through an old backlog. A return starts many of
 	// those at once, and each answer then waits for the others' turns however little is in the window.
 	Drains bool
+	// OnlySyncs is set during a drain, while nothing waits for a follower to apply the log.
+	OnlySyncs bool
 }
 
 // Widest is the part of a Body's room for unsaved bytes that a runner may fill on this path. The leader holds each

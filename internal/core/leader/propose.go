@@ -232,5 +232,8 @@ func (l *Leader) Applied(result record.Result, rejection *record.Rejection) {
 
 // path is what the members' credit needs from the leader. The commit's time is coarse, so that it is seldom news.
 func (l *Leader) path() credit.Path {
-	return credit.Path{Commit: l.quickest.Truncate(timing.QueueTime / 4), Alone: l.company.Alone, Drains: l.drains(), Crowded: l.member.Condition.Crowded}
+	return credit.Path{
+		Commit: l.quickest.Truncate(timing.QueueTime / 4), Alone: l.company.Alone, Drains: l.drains(), Crowded: l.member.Condition.Crowded,
+		OnlySyncs: l.drains() && len(l.speculative.Reserved) == 0, // A holder fetches a blob once it has applied its reservation.
+	}
 }

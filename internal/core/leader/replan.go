@@ -176,11 +176,13 @@ func (l *Leader) openEpoch(change *record.Reconfiguration, holders view.Holders,
 	if !l.speculative.KeepsReports {
 		l.decide(record.Command{KeepReports: &struct{}{}}, nil)
 	}
-	l.decide(record.Command{Plan: plan, Reconfiguration: change, Forward: l.toForward(plan)}, func(record.Result) {
+	forward := l.toForward(plan)
+	l.decide(record.Command{Plan: plan, Reconfiguration: change, Forward: forward}, func(record.Result) {
 		l.member.Env.Log("new plan", "epoch", plan.Epoch, "cause", plan.Cause)
 		l.start(plan, links)
 		then()
 	})
+	l.noteForwarded(forward)
 	if !l.broken && l.mayStartAhead(plan) {
 		l.start(plan, links)
 	}

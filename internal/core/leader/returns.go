@@ -12,17 +12,16 @@ import (
 // backlog goes first. The replica then gets a snapshot of what little is left, and is spared both the backlog
 // and the log of working it off. journal/returns.md has the measurements.
 
-const (
-	// A replica waits for at most postponeTime from its greeting, so that it is not swapped for lagging.
-	postponeTime = timing.SwapAfter * 3 / 5
-	// drainSlack is how long a drain may take to show after its plan, and its last values to be read.
-	drainSlack = 500 * time.Millisecond
-)
+// drainSlack is how long a drain may take to show after its plan, and its last values to be read.
+const drainSlack = 500 * time.Millisecond
 
 // returns decides which replicas wait for a backlog to go.
 type returns struct {
 	postponed   []uint64
 	drainsUntil time.Duration
+	// forwarded has the backlogs that plans have handed to their outputs, the last at forwardedAt.
+	forwarded   []forwardedBacklog
+	forwardedAt time.Duration
 }
 
 // drains is set from before a drain's plan, so that runners know of it when they start.
@@ -31,7 +30,7 @@ func (l *Leader) drains() bool { return l.member.Now < l.drainsUntil }
 // ReviewReturns is part of Poll. It must also come between a greeting and the probe of that replica.
 func (l *Leader) ReviewReturns() {
 	m := l.member
-	if m.Condition.Shared && (l.paths.Draining() || l.maySoonPlace()) {
+	if m.Condition.Shared && (l.paths.Draining() || l.maySoonPlace() || l.readsForwarded()) {
 		l.drainsUntil = m.Now + drainSlack
 	}
 	if !l.drains() && len(l.postponed) == 0 {
@@ -39,7 +38,7 @@ func (l *Leader) ReviewReturns() {
 	}
 	l.postponed = l.postponed[:0]
 	for _, p := range l.peers.All {
-		if p.ReplicaID != 0 && !m.Due(min(l.drainsUntil, p.GreetedAt+postponeTime)) {
+		if p.ReplicaID != 0 && !m.Due(min(l.drainsUntil, p.GreetedAt+timing.PostponeTime)) {
 			l.postponed = append(l.postponed, p.ReplicaID)
 		}
 	}
@@ -51,7 +50,7 @@ func (l *Leader) maySoonPlace() bool {
 	v := l.saved.View
 	return len(v.Plan.Refusals) > 0 && slices.ContainsFunc(l.peers.All, func(p *peers.Peer) bool {
 		member := v.MemberByKey(p.Key)
-		return p.Greeted && l.member.Now < p.GreetedAt+postponeTime && member != nil && !member.Remote && !countsOn(v, member.ID)
+		return p.Greeted && l.member.Now < p.GreetedAt+timing.PostponeTime && member != nil && !member.Remote && !countsOn(v, member.ID)
 	})
 }
 

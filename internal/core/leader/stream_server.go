@@ -178,7 +178,8 @@ func (link *streamServer) flush() {
 	if path := link.leader.path(); path != link.Told {
 		link.Told = path
 		link.travelling.Path = link.Path()
-		link.Put(msg.DownPath, uint64(path.Commit), wire.AppendBool(wire.AppendBool(wire.AppendBool(nil, path.Alone), path.Drains), path.Crowded))
+		flags := wire.AppendBool(wire.AppendBool(wire.AppendBool(nil, path.Alone), path.Drains), path.Crowded)
+		link.Put(msg.DownPath, uint64(path.Commit), wire.AppendBool(flags, path.OnlySyncs))
 	}
 	if link.untold > 0 && (link.Pending() || link.awaitedSteps > 0 || link.untold >= link.member.Tuning.CacheBytes/16) {
 		link.PutUints(msg.DownStepsSaved, link.epoch, link.savedSteps, link.leader.saved.Index, uint64(link.leader.storage.Room()))

@@ -39,7 +39,7 @@ func (l *Leader) pollUpkeep() {
 	}
 	if l.member.Disputed {
 		l.pollDispute()
-	} else if l.sinceAudit > 0 && now-l.auditedAt >= timing.AuditInterval {
+	} else if l.sinceAudit > 0 && now-l.auditedAt >= timing.AuditInterval && len(l.forwarded) == 0 { // It would read values that are about to go.
 		l.auditedAt, l.sinceAudit = now, 0
 		l.decide(record.Command{Barrier: &struct{}{}, Audit: true, Inspect: l.nextStretch()}, nil)
 	}

@@ -53,8 +53,8 @@ type consensus struct {
 	// postponed lists those that are sent no backlog, unless commits wait for them.
 	postponed []uint64
 	checks    leadChecks
-	// syncFirst is what SyncBeforeSending set.
-	syncFirst bool
+	// syncFirst is what SyncBeforeSending set, and applyLater what PostponeApplying did.
+	syncFirst, applyLater bool
 }
 
 // Start joins Raft. The replica must be Sound, and its boot synced.
@@ -202,7 +202,7 @@ func (r *Replica) Advance() {
 func (r *Replica) SyncBeforeSending(first bool) { r.syncFirst = first }
 
 func (r *Replica) applyWaiting() {
-	for len(r.applies) > 0 && r.Dissent().Index == 0 && !r.Congested() && r.Err() == nil {
+	for len(r.applies) > 0 && r.Dissent().Index == 0 && !r.Congested() && !r.onlySyncs() && r.Err() == nil {
 		request := r.applies[0]
 		r.applies = slices.Delete(r.applies, 0, 1)
 		height, reserved := r.ledger.View.Height, r.ledger.LastReserved()

@@ -46,6 +46,13 @@ func (r *Replica) postpones(replicaID uint64) bool {
 	return slices.Contains(r.postponed, replicaID) && r.commitsWithout(replicaID) && r.ledger.StoredBytes() > int64(r.ChunkBytes)
 }
 
+// PostponeApplying has a follower only sync and acknowledge entries. It still applies what would take too much memory or disk.
+func (r *Replica) PostponeApplying(postpone bool) { r.applyLater = postpone }
+
+func (r *Replica) onlySyncs() bool {
+	return r.applyLater && r.leading == 0 && !r.cramped && !r.room.short() && r.log.bytesAfter(r.ledger.Index) <= LagBytes
+}
+
 // noteCaughtUp lets a follower have another shortcut.
 func (r *Replica) noteCaughtUp(replicaID, match uint64) {
 	if at := slices.Index(r.shortcuts, replicaID); at >= 0 && r.log.bytesAfter(match) <= int64(r.ChunkBytes) {

@@ -75,6 +75,9 @@ const FounderInterval = 5 * time.Second
 
 // Changes of holders.
 const (
+	// PostponeTime bounds how long a replica's catching up waits for a backlog to go, so that it is not swapped for lagging.
+	PostponeTime = SwapAfter * 3 / 5
+
 	// A holder is swapped after SwapAfter of silence, if there is a standby. After ShrinkAfter
 	// five become three, or a member without storage stands in, which costs a copy of the state.
 	SwapAfter   = 10 * time.Second

@@ -55,6 +55,7 @@ var settings = map[string]func(*world){
 	"far-hub":                 (*world).widenWindows,
 	"far-plans":               func(w *world) { w.widenWindows(); w.light = false },
 	"far-hosts":               (*world).widenWindows,
+	darkStory:                 func(w *world) { w.onDisplays, w.shared = true, w.oneIn(2) },
 	"overload-2":              (*world).crowdSlowHosts,
 	"overload-10":             (*world).crowdSlowHosts,
 	"strained-hosts":          (*world).crowdSlowHosts,
@@ -107,6 +108,8 @@ type rigours struct {
 	relayed bool
 	// heavy has one value in eight large, and pieces so small that the others are too. light has none large.
 	heavy, light bool
+	// onDisplays has every output need a display, and nothing else need one.
+	onDisplays bool
 	// largeState has the program whose values and keys have 4 KiB each.
 	largeState bool
 	// remarks are added to each revision of the program, to make it large.

@@ -50,7 +50,7 @@ func (w *world) drawProgram(withStorage bool) {
 		c := &w.workload.Components[i]
 		c.Needs = filter(c.Needs, func(need string) bool { return withStorage || need != view.Storage })
 	}
-	if w.result.Story == darkStory {
+	if w.onDisplays {
 		w.showOnDisplays()
 	}
 	w.kinds = kinds.Builtin()

@@ -12,7 +12,6 @@ const darkStory = "dark-displays"
 
 var backlogStories = []story{{darkStory, 0, 3, (*world).darkDisplays}}
 
-// showOnDisplays has every output need a display, and nothing else need one.
 func (w *world) showOnDisplays() {
 	for i := range w.workload.Components {
 		c := &w.workload.Components[i]
