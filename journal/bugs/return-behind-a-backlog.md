@@ -34,6 +34,8 @@ Distance adds next to nothing, so no window is too narrow. The `delay` kept both
 **A fix that failed.** Commit `e2172342` shut the inputs once 2,000 values waited for a component without a host. Of 60 simulated seeds, 12 had been late, and now one was, at 8.9 s. With a bound of 200, that seed still took 6.7 s.
 But values must wait for a sleeping device, and `TestAHostStaysSmallWhateverWaitsForIt` could no longer send its backlog. A refused reading is worse than a late one, so it was undone.
 
+**What has been mended.** Values that wait for an `output` or `display` are now [handed over by number](../backlogs.md). Those that wait for a component that computes are not.
+
 **Test.** `TestNewValuesFlowSoonAfterTheOnlyHostOfANeedReturns`, in the simulator, is marked to fail. About one seed in five shows it. On real processes, use two cores:
 
     bodylab chaos --mqtt --seed 813077109 --hosts 3 --faults long-pause --episodes 1
