@@ -21,13 +21,6 @@ import (
 
 var schemes = []string{"mqtt", "mqtts", "ws", "wss"}
 
-// serveDoors starts the host, and returns where it serves MQTT.
-func serveDoors(h *BrokerHost, t *testing.T, flags ...string) []string {
-	t.Helper()
-	h.Process = Start(t, append([]string{"run", "--dir", h.Dir, "--json", "--tethered"}, flags...)...)
-	return Decode[struct{ MQTT []string }](t, h.Line())[0].MQTT
-}
-
 // reopen restarts the host with a door of each scheme, and returns their addresses.
 func reopen(h *BrokerHost, t *testing.T) []string {
 	t.Helper()
@@ -36,7 +29,7 @@ func reopen(h *BrokerHost, t *testing.T) []string {
 	for _, scheme := range schemes {
 		flags = append(flags, "--mqtt", scheme+"://127.0.0.1:0")
 	}
-	return serveDoors(h, t, flags...)
+	return h.ServeDoors(t, flags...)
 }
 
 func trustingOnly(t *testing.T, certificate string) *tls.Config {
@@ -95,15 +88,15 @@ func TestOneCertificateIsGoodAtEveryDoorOfEveryHostAndDoorsAreRemembered(t *test
 				subscriber.Expect(topic, payload)
 			}
 		}
-		if doors[i] = serveDoors(lost, t); len(doors[i]) != len(schemes) {
+		if doors[i] = lost.ServeDoors(t); len(doors[i]) != len(schemes) {
 			t.Fatalf("the host remembers %v", doors[i])
 		}
 		AwaitWhole(t, hosts)
 	}
 	hosts[0].Stop()
-	serveDoors(hosts[0], t, "--mqtt", "none")
+	hosts[0].ServeDoors(t, "--mqtt", "none")
 	hosts[0].Stop()
-	if left := serveDoors(hosts[0], t); len(left) > 0 {
+	if left := hosts[0].ServeDoors(t); len(left) > 0 {
 		t.Fatalf("the host still serves %v", left)
 	}
 }
@@ -168,7 +161,7 @@ func TestARememberedDoorStaysWithItsBodyAndWaitsForItsPort(t *testing.T) {
 	doors := h.Dir + "/identity/mqtt.json"
 	Must(t, os.WriteFile(doors, []byte(strings.Replace(Read(t, doors), "127.0.0.1:0", addr, 1)), 0o600))
 	Succeed(t, "init", "--dir", h.Dir, "--another")
-	serveDoors(h, t)
+	h.ServeDoors(t)
 	squatter.Close()
 	for deadline := time.Now().Add(Patience); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
 		if conn, err := net.Dial("tcp", addr); err == nil {

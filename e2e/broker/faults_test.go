@@ -39,7 +39,7 @@ func TestADeviceThatVanishesWithItsHostGetsItsWillOnce(t *testing.T) {
 
 	lost.Signal(syscall.SIGSTOP)
 	defer lost.Signal(syscall.SIGCONT)
-	_, err := syscall.Wait4(lost.Cmd.Process.Pid, nil, syscall.WUNTRACED, nil) // Until one thread has taken the signal, the others serve on.
+	_, err := syscall.Wait4(lost.Host.Cmd.Process.Pid, nil, syscall.WUNTRACED, nil) // Until one thread has taken the signal, the others serve on.
 	Must(t, err)
 	back := device(other, "moved")
 	back.Publish("state/moved", "online", false)

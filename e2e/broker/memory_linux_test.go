@@ -17,7 +17,7 @@ import (
 
 // expectPeak bounds the most memory that a host has had resident, without its own code.
 func expectPeak(t *testing.T, h *BrokerHost, mostMiB int) {
-	text := Read(t, fmt.Sprintf("/proc/%d/status", h.Cmd.Process.Pid))
+	text := Read(t, fmt.Sprintf("/proc/%d/status", h.Host.Cmd.Process.Pid))
 	field := func(name string) (kib int) {
 		_, rest, _ := strings.Cut(text, name)
 		_, err := fmt.Sscan(rest, &kib)

@@ -30,7 +30,7 @@ func TestMQTTJSWorksThroughTheLossOfEachHost(t *testing.T) {
 			flags, ports[scheme] = append(flags, "--mqtt", scheme+"://"+addr), append(ports[scheme], netip.MustParseAddrPort(addr).Port())
 		}
 		h.Stop()
-		serveDoors(h, t, flags...)
+		h.ServeDoors(t, flags...)
 		AwaitWhole(t, hosts)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*Patience)
@@ -58,7 +58,7 @@ func TestMQTTJSWorksThroughTheLossOfEachHost(t *testing.T) {
 		lost.Kill()
 		fmt.Fprintln(questions)
 		hear("flowing")
-		serveDoors(lost, t)
+		lost.ServeDoors(t)
 		AwaitWhole(t, hosts)
 	}
 	questions.Close()

@@ -103,7 +103,7 @@ func TestALaterPacketDoesNotRenewACommandThatAHostWithoutALeaderLeftUnread(t *te
 func TestACommandsWaitOnItsWayToAPausedLeaderCountsTowardsItsExpiry(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
-	hosts := append(OpenBrokerHosts(t, 1), &BrokerHost{Dir: t.TempDir()})
+	hosts := append(OpenBrokerHosts(t, 1), NewBrokerHost(t, "standby"))
 	invite := Fetch[struct{ Code string }](t, "invite", "--dir", hosts[0].Dir)
 	Succeed(t, "join", invite.Code, "--dir", hosts[1].Dir, "--name", "standby", "--listen", "127.0.0.1:0")
 	hosts[1].Serve(t)

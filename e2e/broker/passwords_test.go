@@ -65,7 +65,7 @@ func TestABackupHasOnlyStrongHashesAndEveryBrokerHostAQuickOne(t *testing.T) {
 	awaitSeals(first, 1)
 
 	// A host that comes later gets its seals though no device connects, and importing again undoes nothing.
-	second := &BrokerHost{Name: "second", Dir: filepath.Join(t.TempDir(), "second")}
+	second := NewBrokerHost(t, "second")
 	Succeed(t, "join", Fetch[struct{ Code string }](t, "invite", "--dir", first.Dir).Code, "--dir", second.Dir, "--name", second.Name, "--listen", "127.0.0.1:0")
 	second.Serve(t)
 	awaitSeals(first, 2)

@@ -1,7 +1,6 @@
 package broker
 
 import (
-	"path/filepath"
 	"testing"
 
 	"github.com/eclipse/paho.golang/packets"
@@ -15,19 +14,19 @@ func TestFlagsThatStartedAHostStillDoWhenItsBodiesChange(t *testing.T) {
 	for _, door := range []string{"127.0.0.1:0", "elm=127.0.0.1:0"} {
 		t.Run(door, func(t *testing.T) {
 			t.Parallel()
-			h := &BrokerHost{Dir: filepath.Join(t.TempDir(), "host")}
+			h := NewBrokerHost(t, "host")
 			home := Fetch[struct{ Body string }](t, "init", "--dir", h.Dir, "--listen", "127.0.0.1:0").Body
-			serveDoors(h, t)
+			h.ServeDoors(t)
 			Succeed(t, "label", "name=elm", "--dir", h.Dir)
 			Succeed(t, "set", "mqtt-anonymous", "true", "--dir", h.Dir)
 			h.Stop()
-			ConnectWire(t, serveDoors(h, t, "--mqtt", door)[0], &packets.Connect{}).Publish("whose", "home", true)
+			ConnectWire(t, h.ServeDoors(t, "--mqtt", door)[0], &packets.Connect{}).Publish("whose", "home", true)
 
 			Succeed(t, "label", "name=oak", "--dir", h.Dir, "--body", home)
 			neighbour := Fetch[struct{ Body string }](t, "init", "--dir", h.Dir, "--another").Body
 			Succeed(t, "label", "name=elm", "--dir", h.Dir, "--body", neighbour)
 			h.Stop()
-			device := ConnectWire(t, serveDoors(h, t, "--mqtt", door)[0], &packets.Connect{})
+			device := ConnectWire(t, h.ServeDoors(t, "--mqtt", door)[0], &packets.Connect{})
 			device.Subscribe("whose", 0)
 			device.Expect("whose", "home")
 		})

@@ -17,26 +17,14 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/host"
-	"github.com/hearthnet/bodyline/internal/lab/hosts"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 const patience = 30 * time.Second
 
-var binary string
-
-func TestMain(m *testing.M) {
-	dir, err := os.MkdirTemp("", "bodyline")
-	if err == nil {
-		defer os.RemoveAll(dir)
-		binary, err = hosts.Build(context.Background(), dir)
-	}
-	if err != nil {
-		panic(err)
-	}
-	testkit.RunTidily(m)
-}
+func TestMain(m *testing.M) { harness.MainWithBuild(m) }
 
 // home is a Body started by `bodyline up`.
 type home struct {
@@ -52,19 +40,8 @@ func up(t testing.TB, count int, program string, args ...any) *home {
 	h := &home{t: t, dir: t.TempDir(), pids: map[string]int{}}
 	path := filepath.Join(h.dir, "program.hcl")
 	must(t, os.WriteFile(path, fmt.Appendf(nil, program, args...), 0o600))
-	cmd := exec.Command(binary, "up", path, "--json", "--dir", h.dir, "--hosts", fmt.Sprint(count))
-	stdout, err := cmd.StdoutPipe()
-	must(t, err)
-	h.start(cmd)
-	var ready struct {
-		Hosts []struct {
-			Name string
-			Pid  int
-		}
-	}
-	must(t, json.NewDecoder(stdout).Decode(&ready))
-	for _, host := range ready.Hosts {
-		h.pids[host.Name] = host.Pid
+	for _, host := range harness.Up(t, h.dir, path, "--hosts", fmt.Sprint(count)).Hosts {
+		h.pids[host.Name] = host.PID
 	}
 	t.Cleanup(func() {
 		for name := range h.pids {
@@ -75,18 +52,6 @@ func up(t testing.TB, count int, program string, args ...any) *home {
 		}
 	})
 	return h
-}
-
-func (h *home) start(cmd *exec.Cmd) {
-	var stderr bytes.Buffer
-	cmd.Stderr = &stderr
-	must(h.t, cmd.Start())
-	h.t.Cleanup(func() {
-		_ = cmd.Process.Signal(syscall.SIGTERM)
-		if _ = cmd.Wait(); h.t.Failed() {
-			h.t.Logf("%v: %s", cmd.Args, &stderr)
-		}
-	})
 }
 
 func (h *home) logs() string {
@@ -134,9 +99,7 @@ func (h *home) pause(name string) (wake func()) {
 func (h *home) restart(name string) {
 	h.t.Helper()
 	h.eventually(name+" has let go of its folder", func() bool { return !host.Running(filepath.Join(h.dir, name)) })
-	cmd := exec.Command(binary, "run", "--dir", filepath.Join(h.dir, name))
-	h.start(cmd)
-	h.pids[name] = cmd.Process.Pid
+	h.pids[name] = harness.Start(h.t, "run", "--dir", filepath.Join(h.dir, name)).Cmd.Process.Pid
 }
 
 func (h *home) try(host, stdin string, args ...string) ([]byte, error) {
@@ -145,14 +108,11 @@ func (h *home) try(host, stdin string, args ...string) ([]byte, error) {
 	}
 	ctx, cancel := context.WithTimeout(h.t.Context(), patience)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, binary, append(args, "--json", "--dir", filepath.Join(h.dir, host))...)
-	var stderr bytes.Buffer
-	cmd.Stdin, cmd.Stderr = strings.NewReader(stdin), &stderr
-	out, err := cmd.Output()
-	if err != nil {
-		err = fmt.Errorf("%v: %w: %s%s", args, err, out, &stderr)
+	r := harness.AttemptUntil(ctx, h.t, stdin, append(args, "--json", "--dir", filepath.Join(h.dir, host))...)
+	if r.Status != 0 {
+		return []byte(r.Stdout), fmt.Errorf("%v: exit status %d: %s%s", args, r.Status, r.Stdout, r.Stderr)
 	}
-	return out, err
+	return []byte(r.Stdout), nil
 }
 
 // on runs a command on a host, or on any that is running if host is empty.
@@ -176,11 +136,7 @@ func (h *home) losses() bodyline.Losses { return ask[bodyline.Losses](h, "losses
 // send sends the numbers from first to last to the input named "in".
 func (h *home) send(first, last int) {
 	h.t.Helper()
-	var lines strings.Builder
-	for n := first; n <= last; n++ {
-		fmt.Fprintln(&lines, n)
-	}
-	h.on("", lines.String(), "send", "in")
+	h.on("", harness.Numbers(first, last), "send", "in")
 }
 
 // recv returns an output's next values as JSON.

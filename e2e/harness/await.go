@@ -14,7 +14,7 @@ import (
 var Eventually = testkit.Poller(100*time.Millisecond, Patience)
 
 // Await polls a host's status until it is as wanted.
-func Await(t *testing.T, dir, what string, wanted func(bodyline.Status) bool) bodyline.Status {
+func Await(t testing.TB, dir, what string, wanted func(bodyline.Status) bool) bodyline.Status {
 	t.Helper()
 	for deadline := time.Now().Add(Patience); ; time.Sleep(50 * time.Millisecond) {
 		r := Attempt(t, "", "status", "--dir", dir, "--json")
@@ -99,7 +99,7 @@ func stopping(s bodyline.Status) (all string) {
 	return strings.TrimSpace(all)
 }
 
-func AwaitHealth(t *testing.T, dir string, status int, saying string) {
+func AwaitHealth(t testing.TB, dir string, status int, saying string) {
 	t.Helper()
 	var last Result
 	Eventually(t, "health say "+saying, func() bool {
@@ -113,7 +113,7 @@ func AwaitHealth(t *testing.T, dir string, status int, saying string) {
 }
 
 // ComesToStand waits until the Body itself has a value.
-func ComesToStand(t *testing.T, dir, name, want string) {
+func ComesToStand(t testing.TB, dir, name, want string) {
 	t.Helper()
 	Eventually(t, name+" at "+want, func() bool {
 		return string(Fetch[protocol.Values](t, "show", name, "--dir", dir).Components[0].Value) == want
@@ -121,7 +121,7 @@ func ComesToStand(t *testing.T, dir, name, want string) {
 }
 
 // Explains waits until why, asked about goal, gives just these reasons for values that have stopped.
-func Explains(t *testing.T, dir, goal string, want ...string) {
+func Explains(t testing.TB, dir, goal string, want ...string) {
 	t.Helper()
 	Eventually(t, strings.Join(want, "\n"), func() bool {
 		var reasons []string

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"sync/atomic"
-	"syscall"
 	"testing"
 
 	"github.com/hearthnet/bodyline"
@@ -12,32 +11,41 @@ import (
 
 // BrokerHost is a host that serves MQTT.
 type BrokerHost struct {
-	*Process
-	Name, Dir, Addr string
+	*Device
+	Addr string
 	// Live is Addr for other goroutines. It is nil after a kill, since another test may then get the port.
 	Live atomic.Pointer[string]
+}
+
+func NewBrokerHost(t *testing.T, name string) *BrokerHost {
+	return &BrokerHost{Device: NewDevice(t, name)}
 }
 
 // Serve starts the host, with MQTT at a new port.
 func (h *BrokerHost) Serve(t *testing.T) {
 	t.Helper()
-	h.Process = Start(t, "run", "--dir", h.Dir, "--json", "--tethered", "--mqtt", "127.0.0.1:0")
-	h.Addr = Decode[struct{ MQTT []string }](t, h.Line())[0].MQTT[0]
+	h.Addr = h.ServeDoors(t, "--mqtt", "127.0.0.1:0")[0]
 	h.Live.Store(new(h.Addr))
 }
 
-func (h *BrokerHost) Signal(signal syscall.Signal) { Must(h.T, h.Cmd.Process.Signal(signal)) }
+// ServeDoors starts the host with these flags until t ends, and returns where it serves MQTT.
+func (h *BrokerHost) ServeDoors(t *testing.T, flags ...string) []string {
+	t.Helper()
+	h.T = t
+	return Decode[struct{ MQTT []string }](t, h.Start(flags...))[0].MQTT
+}
+
+func (h *BrokerHost) Stop() int { return h.Host.Stop() }
 
 func (h *BrokerHost) Kill() {
 	h.Live.Store(nil)
-	h.Signal(syscall.SIGKILL)
-	h.Wait()
+	h.Device.Kill()
 }
 
 // Recovered founds and starts a new Body from a backup of the host's.
 func (h *BrokerHost) Recovered(t *testing.T) *BrokerHost {
 	t.Helper()
-	file, heir := filepath.Join(t.TempDir(), "backup"), &BrokerHost{Dir: filepath.Join(t.TempDir(), "heir")}
+	file, heir := filepath.Join(t.TempDir(), "backup"), NewBrokerHost(t, "heir")
 	Succeed(t, "backup", file, "--dir", h.Dir)
 	Succeed(t, "recover", file, "--keep-devices", "--dir", heir.Dir, "--listen", "127.0.0.1:0")
 	heir.Serve(t)
@@ -47,10 +55,8 @@ func (h *BrokerHost) Recovered(t *testing.T) *BrokerHost {
 // BrokerHosts founds a Body of so many hosts. It has no program, and nobody may connect yet.
 func BrokerHosts(t *testing.T, count int) (hosts []*BrokerHost) {
 	t.Helper()
-	root := t.TempDir()
 	for i := range count {
-		h := &BrokerHost{Name: fmt.Sprint("host", i)}
-		h.Dir = filepath.Join(root, h.Name)
+		h := NewBrokerHost(t, fmt.Sprint("host", i))
 		enrol := []string{"init"}
 		if i > 0 {
 			enrol = []string{"join", Fetch[struct{ Code string }](t, "invite", "--dir", hosts[0].Dir).Code}

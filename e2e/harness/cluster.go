@@ -20,7 +20,7 @@ type Cluster struct {
 	}
 }
 
-func Up(t *testing.T, root string, args ...string) *Cluster {
+func Up(t testing.TB, root string, args ...string) *Cluster {
 	t.Helper()
 	t.Cleanup(func() {
 		logs, _ := filepath.Glob(filepath.Join(root, "*.log"))

@@ -2,6 +2,7 @@ package harness
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"os"
 	"os/exec"
@@ -9,14 +10,13 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 )
 
 // Launchers gives, for the folder of a device, the command line that stands for bodyline there.
 var Launchers sync.Map
 
-func Command(t *testing.T, args ...string) *exec.Cmd {
-	cmd := exec.Command(os.Args[0], args...)
+func Command(t testing.TB, args ...string) *exec.Cmd {
+	cmd := exec.Command(binary, args...)
 	for _, arg := range args {
 		if launcher, found := Launchers.Load(arg); found {
 			words := slices.Concat(launcher.([]string), args)
@@ -32,19 +32,27 @@ type Result struct {
 	Status         int
 }
 
-func Attempt(t *testing.T, stdin string, args ...string) Result {
+func Attempt(t testing.TB, stdin string, args ...string) Result {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(context.Background(), Patience)
+	defer cancel()
+	return AttemptUntil(ctx, t, stdin, args...)
+}
+
+// AttemptUntil kills the command when ctx ends.
+func AttemptUntil(ctx context.Context, t testing.TB, stdin string, args ...string) Result {
 	t.Helper()
 	var stdout, stderr bytes.Buffer
 	cmd := Command(t, args...)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = strings.NewReader(stdin), &stdout, &stderr
 	Must(t, cmd.Start())
-	defer time.AfterFunc(Patience, func() { _ = cmd.Process.Kill() }).Stop()
+	defer context.AfterFunc(ctx, func() { _ = cmd.Process.Kill() })()
 	_ = cmd.Wait()
 	return Result{stdout.String(), stderr.String(), cmd.ProcessState.ExitCode()}
 }
 
 // Expect runs a command, and checks its exit status and that it said something like saying.
-func Expect(t *testing.T, status int, saying, stdin string, args ...string) string {
+func Expect(t testing.TB, status int, saying, stdin string, args ...string) string {
 	t.Helper()
 	r := Attempt(t, stdin, args...)
 	if r.Status != status || !strings.Contains(r.Stdout+r.Stderr, saying) {
@@ -53,12 +61,12 @@ func Expect(t *testing.T, status int, saying, stdin string, args ...string) stri
 	return r.Stdout
 }
 
-func Succeed(t *testing.T, args ...string) string {
+func Succeed(t testing.TB, args ...string) string {
 	t.Helper()
 	return Expect(t, 0, "", "", args...)
 }
 
-func Decode[T any](t *testing.T, text string) (items []T) {
+func Decode[T any](t testing.TB, text string) (items []T) {
 	t.Helper()
 	for line := range strings.Lines(text) {
 		var item T
@@ -70,7 +78,7 @@ func Decode[T any](t *testing.T, text string) (items []T) {
 	return items
 }
 
-func Fetch[T any](t *testing.T, args ...string) T {
+func Fetch[T any](t testing.TB, args ...string) T {
 	t.Helper()
 	return Decode[T](t, Succeed(t, append(args, "--json")...))[0]
 }

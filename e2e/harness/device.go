@@ -2,7 +2,6 @@ package harness
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -27,7 +26,7 @@ type Device struct {
 func NewDevice(t *testing.T, name string, wrapper ...string) *Device {
 	// A host that has lost its address and knows no live member is not found.
 	d := &Device{T: t, Name: name, Dir: filepath.Join(t.TempDir(), name), Listen: VacantAddr(t)}
-	Launchers.Store(d.Dir, append(wrapper, os.Args[0]))
+	Launchers.Store(d.Dir, append(wrapper, binary))
 	return d
 }
 
@@ -72,9 +71,15 @@ func (d *Device) Enrol(code, offers string) {
 
 func (d *Device) Run(flags ...string) *Device {
 	d.T.Helper()
-	d.Host = Start(d.T, append([]string{"run", "--dir", d.Dir, "--json", "--tethered"}, flags...)...)
-	d.Host.Line()
+	d.Start(flags...)
 	return d
+}
+
+// Start is Run, and returns the line with which the host says that it is ready.
+func (d *Device) Start(flags ...string) string {
+	d.T.Helper()
+	d.Host = Start(d.T, append([]string{"run", "--dir", d.Dir, "--json", "--tethered"}, flags...)...)
+	return d.Host.Line()
 }
 
 func (d *Device) Deploy(source string) string {

@@ -34,7 +34,7 @@ func Unpack(t *testing.T, path string) (root string) {
 	folders, err := os.ReadDir(root)
 	Must(t, err)
 	for _, folder := range folders {
-		Launchers.Store(filepath.Join(root, folder.Name()), []string{"env", "BODYLINE_CONDITIONS=" + conditions, os.Args[0]})
+		Launchers.Store(filepath.Join(root, folder.Name()), []string{"env", "BODYLINE_CONDITIONS=" + conditions, binary})
 	}
 	return root
 }

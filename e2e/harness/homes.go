@@ -1,7 +1,6 @@
 package harness
 
 import (
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -13,7 +12,7 @@ import (
 func Alone(t *testing.T, wrapper ...string) (dir string, host *Process) {
 	t.Helper()
 	dir = filepath.Join(t.TempDir(), "one")
-	Launchers.Store(dir, append(wrapper, os.Args[0]))
+	Launchers.Store(dir, append(wrapper, binary))
 	Succeed(t, "init", "--dir", dir, "--name", "one", "--offer", "storage,sensor,display", "--listen", "127.0.0.1:0")
 	host = RunHost(t, dir)
 	Expect(t, 0, "Deployed", "", "deploy", Sums, "--dir", dir)

@@ -3,16 +3,18 @@
 package harness
 
 import (
+	"context"
 	"os"
 	"testing"
 	"time"
 
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lab/hosts"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
-// Main is the TestMain of every topic. The tests run their own binary as the bodyline command, so every host is a
+// Main is the TestMain of a topic. The tests run their own binary as the bodyline command, so every host is a
 // process of its own.
 func Main(m *testing.M) {
 	if os.Getenv("BODYLINE_TEST_KINDS") != "" {
@@ -22,6 +24,22 @@ func Main(m *testing.M) {
 		bodyline.Main()
 	}
 	_ = os.Setenv("BODYLINE_MEMBERS_AT", "any") // as a co-op does, since every host here has a private address
+	testkit.RunTidily(m)
+}
+
+// binary is the bodyline command, unless Launchers has another.
+var binary = os.Args[0]
+
+// MainWithBuild is Main for a topic whose hosts are an ordinary build, which the race detector does not slow.
+func MainWithBuild(m *testing.M) {
+	dir, err := os.MkdirTemp("", "bodyline")
+	if err == nil {
+		defer os.RemoveAll(dir)
+		binary, err = hosts.Build(context.Background(), dir)
+	}
+	if err != nil {
+		panic(err)
+	}
 	testkit.RunTidily(m)
 }
 

@@ -13,7 +13,7 @@ import (
 
 // Process is a command that is running.
 type Process struct {
-	T      *testing.T
+	T      testing.TB
 	Cmd    *exec.Cmd
 	Stdin  io.WriteCloser
 	Lines  chan string
@@ -86,7 +86,7 @@ func (l *LiveLog) String() string {
 	return l.text.String()
 }
 
-func Start(t *testing.T, args ...string) *Process {
+func Start(t testing.TB, args ...string) *Process {
 	t.Helper()
 	p := &Process{T: t, Cmd: Command(t, args...), Lines: make(chan string, 1<<16), ended: make(chan struct{})}
 	p.Cmd.Stderr = &p.Stderr
@@ -114,7 +114,7 @@ func Start(t *testing.T, args ...string) *Process {
 
 func tail(log []byte) []byte { return log[max(0, len(log)-4000):] }
 
-func RunHost(t *testing.T, dir string) *Process {
+func RunHost(t testing.TB, dir string) *Process {
 	t.Helper()
 	p := Start(t, "run", "--dir", dir, "--json", "--tethered")
 	p.Line()

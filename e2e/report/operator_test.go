@@ -18,7 +18,7 @@ import (
 )
 
 // scrape parses a host's metrics as Prometheus would. A series' key is its name and the values of its labels.
-func scrape(t *testing.T, dir string) map[string]float64 {
+func scrape(t testing.TB, dir string) map[string]float64 {
 	t.Helper()
 	text := Succeed(t, "metrics", "--dir", dir)
 	if problems, err := promlint.New(strings.NewReader(text)).Lint(); len(problems) > 0 || err != nil {
