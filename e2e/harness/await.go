@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"encoding/json"
 	"slices"
 	"strings"
 	"testing"
@@ -17,14 +18,13 @@ var Eventually = testkit.Poller(100*time.Millisecond, Patience)
 func Await(t testing.TB, dir, what string, wanted func(bodyline.Status) bool) bodyline.Status {
 	t.Helper()
 	for deadline := time.Now().Add(Patience); ; time.Sleep(50 * time.Millisecond) {
-		r := Attempt(t, "", "status", "--dir", dir, "--json")
-		if r.Status == 0 {
-			if status := Decode[bodyline.Status](t, r.Stdout)[0]; wanted(status) {
-				return status
-			}
+		status, err := askStatus(t, dir)
+		if err == nil && wanted(status) {
+			return status
 		}
 		if time.Now().After(deadline) {
-			t.Fatalf("never saw %s; at last: %s%s", what, r.Stdout, r.Stderr)
+			last, _ := json.Marshal(status)
+			t.Fatalf("never saw %s; at last: %s\nerror: %v", what, last, err)
 		}
 	}
 }
