@@ -108,7 +108,7 @@ func mayFollowAJoin(first, second tracked, joins func(digit rune) bool) bool {
 // mishaps has, for each sort, one in how many chances it happens, or 0.
 type mishaps struct{ away, paused, replans int }
 
-// Every join that needs a choice is told to wait, and nothing is excused. Then each is told either, and judged by that.
+// Every join that needs a choice is told to wait, and nothing is excused. Then all, and then some, are told to pass, and judged by that.
 func TestEachSourceKeepsItsOrderInAProgramOfAnyShape(t *testing.T) {
 	for name, way := range map[string]mishaps{
 		"under load": {}, "through plans": {replans: 5}, "while hosts are away": {away: 5, replans: 5},
@@ -123,7 +123,7 @@ func TestEachSourceKeepsItsOrderInAProgramOfAnyShape(t *testing.T) {
 			for seed := range seeds {
 				coin := rand.New(rand.NewPCG(seed, 3))
 				either := func() shape.IfStuck { return []shape.IfStuck{shape.Wait, shape.Pass, shape.Pass}[coin.IntN(3)] }
-				for _, choose := range []func() shape.IfStuck{alwaysWait, either} {
+				for _, choose := range []func() shape.IfStuck{alwaysWait, alwaysPass, either} {
 					random := rand.New(rand.NewPCG(seed, 2))
 					p := drawGraph(random)
 					p.source = decide(p.source, kinds.Builtin(), choose)
@@ -198,7 +198,8 @@ func (o *owner) maySwap(output string, stops bool) map[string]bool {
 	c, _ := g.Index(output)
 	g.Upstream(c, func(meeting int) bool {
 		g.Upstream(meeting, func(join int) bool {
-			if stops && meets[meeting] && join != meeting && g.Components[join].IfStuck == shape.Pass && !judged[join] {
+			passes := g.Components[join].IfStuck == shape.Pass && g.Bypass(join).Strict
+			if stops && meets[meeting] && join != meeting && passes && !judged[join] {
 				maps.Copy(inputs, o.inputsOf(join))
 			}
 			return true
