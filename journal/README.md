@@ -36,6 +36,7 @@ today's are in [performance](../docs/performance.md).
 | [A recovery's steps](recovery-steps.md) | Traces, indexing and a second plan wait until values flow again. |
 | [Placement](placement.md) | Work is packed onto few hosts. |
 | [Catching up](catch-up.md) | A new holder votes before it has the state. |
+| [Backlogs by number](backlogs.md) | A plan hands an output its backlog, and a returned replica applies after the drain. |
 | [Finding members](finding-members.md) | Introductions, then mDNS. |
 | [Tunnels](tunnels.md) | A tunnel through any one member. |
 | [Home networks](home-networks.md) | Hosts ask by ARP who hears them, and a DNS must not know every `.local` name. |

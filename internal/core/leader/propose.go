@@ -234,6 +234,7 @@ func (l *Leader) Applied(result record.Result, rejection *record.Rejection) {
 func (l *Leader) path() credit.Path {
 	return credit.Path{
 		Commit: l.quickest.Truncate(timing.QueueTime / 4), Alone: l.company.Alone, Drains: l.drains(), Crowded: l.member.Condition.Crowded,
-		OnlySyncs: l.drains() && len(l.speculative.Reserved) == 0, // A holder fetches a blob once it has applied its reservation.
+		// A holder fetches a blob once it has applied its reservation.
+		OnlySyncs: l.drains() && len(l.speculative.Reserved) == 0 && l.saved.View.Version >= record.ForwardVersion,
 	}
 }

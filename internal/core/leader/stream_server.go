@@ -179,7 +179,10 @@ func (link *streamServer) flush() {
 		link.Told = path
 		link.travelling.Path = link.Path()
 		flags := wire.AppendBool(wire.AppendBool(wire.AppendBool(nil, path.Alone), path.Drains), path.Crowded)
-		link.Put(msg.DownPath, uint64(path.Commit), wire.AppendBool(flags, path.OnlySyncs))
+		if path.OnlySyncs { // since version 6
+			flags = wire.AppendBool(flags, true)
+		}
+		link.Put(msg.DownPath, uint64(path.Commit), flags)
 	}
 	if link.untold > 0 && (link.Pending() || link.awaitedSteps > 0 || link.untold >= link.member.Tuning.CacheBytes/16) {
 		link.PutUints(msg.DownStepsSaved, link.epoch, link.savedSteps, link.leader.saved.Index, uint64(link.leader.storage.Room()))

@@ -146,8 +146,8 @@ type Accord struct {
 	// Sources is that of its replica.
 	Sources replica.Kin `json:"sources,omitempty"`
 	// Unreadable says that it could not read its state when it last tried, and Withholds why it gives a holder no copy.
-	Unreadable bool   `json:"unreadable,omitempty"`
-	Withholds  string `json:"withholds,omitempty"`
+	Unreadable bool   `json:"unreadable,omitempty" since:"6"`
+	Withholds  string `json:"withholds,omitempty" since:"6"`
 	// Refill is the replica that a leader wants given up.
 	Refill uint64 `json:"refill,omitempty"`
 	// The rest is set only before the rules record. Stateless says that its disk works, and has no state to tally.
