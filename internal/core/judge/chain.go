@@ -126,6 +126,9 @@ func (b *Metadata) adoptPlan(next *view.View, term uint64, plan *view.Plan) *rec
 		slices.ContainsFunc(plan.Hosts, func(h view.Host) bool { return next.Member(h.Member) == nil }) {
 		return record.Reject(record.Invalid, "the plan does not fit the program and the members")
 	}
+	if last := &b.View.Plan; plan.Continues != 0 && (plan.Continues != last.RunnersEpoch() || !b.Live(term) || !plan.MovesNothing(last)) {
+		return record.Reject(record.Invalid, "the runners of epoch %d cannot work on under this plan", plan.Continues)
+	}
 	if next.Plan = *plan; !next.RosterHolds() {
 		return record.Reject(record.Invalid, "the plan does not name the true holders")
 	}

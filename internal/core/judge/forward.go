@@ -30,10 +30,10 @@ func relays(c *shape.Component) bool {
 
 func (b *Metadata) checkForward(c *record.Command) *record.Rejection {
 	unfit := func(output int) bool {
-		return c.Plan == nil || b.RelayedQueue(output) == graph.None || output >= len(c.Plan.Placement) || c.Plan.Placement[output] == 0
+		return c.Plan == nil || c.Plan.Continues != 0 || b.RelayedQueue(output) == graph.None || output >= len(c.Plan.Placement) || c.Plan.Placement[output] == 0
 	}
 	if slices.ContainsFunc(c.Forward, unfit) {
-		return record.Reject(record.Invalid, "a backlog is forwarded only to an output that the same record places")
+		return record.Reject(record.Invalid, "a backlog is forwarded only to an output that the same record gives a new runner")
 	}
 	return nil
 }

@@ -34,12 +34,12 @@ func (b *Metadata) applyStepRecord(term, kind uint64, r *wire.Reader) *record.Re
 
 // fence ends an epoch. A plan record seals the one before it just by being in the log:
 // from that position on, every replica rejects the old epoch's steps here, whatever their
-// host believes and however late they come.
+// host believes and however late they come. Only a plan that moves nothing may leave the runners at work.
 //
 // The term matters because hosts run ahead of the commit. A step may have consumed values that
 // only its leader's log held, and another leader's log could hold others under the same numbers.
 func (b *Metadata) fence(term uint64, s *record.Step) *record.Rejection {
-	if s.Epoch != b.View.Plan.Epoch || !b.Live(term) {
+	if s.Epoch != b.View.Plan.RunnersEpoch() || !b.Live(term) {
 		return record.Reject(record.Superseded, "epoch %d is over", s.Epoch)
 	}
 	return nil
@@ -72,7 +72,13 @@ func (b *Metadata) applyStep(term uint64, s *record.Step) *record.Rejection {
 
 // beginVersions follows a plan. A runner that started from an earlier position of the log has a lower version.
 func (b *Metadata) beginVersions(plan *view.Plan) {
+	before := b.HostVersions
 	b.HostVersions = slices.Repeat([][2]uint64{{b.Steps, b.Steps}}, len(plan.Hosts))
+	for i, host := range plan.Hosts {
+		if was := slices.Index(b.View.Plan.Hosts, host); plan.Continues != 0 && was >= 0 {
+			b.HostVersions[i] = before[was]
+		}
+	}
 }
 
 // isPlacedOn reports whether all that the step names exists, and has this place in the plan.

@@ -104,7 +104,7 @@ func (l *Leader) reconsider(before *view.View) {
 		l.deployed = true
 		l.Replan("the program changed", 0)
 	}
-	if view.Program != before.Program || view.Plan.Epoch != before.Plan.Epoch {
+	if view.Program != before.Program || view.Plan.RunnersEpoch() != before.Plan.RunnersEpoch() {
 		l.running = 0
 		for _, link := range l.servers {
 			link.fed = false
@@ -162,10 +162,20 @@ func (l *Leader) pollPlan() {
 	}
 }
 
+// mayContinue reports whether a plan moves nothing, and each host that has work still has its runner. See journal/continued-plans.md.
+func (l *Leader) mayContinue(plan *view.Plan, links []*streamServer) bool {
+	v := l.speculative.View
+	return v.Version >= view.ContinueVersion && l.running != 0 && plan.MovesNothing(&v.Plan) &&
+		!slices.ContainsFunc(links, func(link *streamServer) bool { return link.epoch != l.running && plan.Employs(link.host) })
+}
+
 // openEpoch appends a plan for these holders, in one record with the change that brings them if there is one.
 func (l *Leader) openEpoch(change *record.Reconfiguration, holders view.Holders, then func()) {
 	l.causes, l.idle = withCauses(l.causes, l.idle.causes...), idlePlan{}
 	plan, links := l.makePlan(holders)
+	if l.mayContinue(plan, links) {
+		plan.Continues = l.running
+	}
 	l.plannedAt = l.member.Now
 	l.planDue, l.causes, l.placed = timing.Never, nil, l.speculative.Graph
 	for _, link := range l.servers {

@@ -22,7 +22,7 @@ func (l *Leader) mayStartAhead(plan *view.Plan) bool {
 func (l *Leader) start(plan *view.Plan, links []*streamServer) {
 	invariant.Check(plan.Term == l.term && (l.saved.View.Plan.Epoch == plan.Epoch || l.mayStartAhead(plan)), "hosts start from saved state, under a plan of this term")
 	l.member.WakeAt(l.member.Now)
-	if l.running == plan.Epoch || l.speculative.View.Plan.Epoch != plan.Epoch || !l.speculative.Live(l.term) || l.speculative.Graph.Hash != l.saved.Graph.Hash {
+	if l.running == plan.Epoch || plan.Continues != 0 || l.speculative.View.Plan.Epoch != plan.Epoch || !l.speculative.Live(l.term) || l.speculative.Graph.Hash != l.saved.Graph.Hash {
 		return
 	}
 	l.running = plan.Epoch

@@ -25,6 +25,9 @@ func (r *Runner) Leave() Estate {
 	return estate
 }
 
+// Through returns the Estate of a Runner that later plans, up to an epoch, had left at work.
+func (e Estate) Through(epoch uint64) Estate { return Estate{epoch, e.states} }
+
 // Serves reports whether the Estate may be of use in an epoch, or in the next.
 func (e Estate) Serves(epoch uint64) bool { return epoch <= e.epoch+1 }
 

@@ -199,6 +199,8 @@ type Plan struct {
 	Retiming *Retiming `json:"retiming,omitempty"`
 	// Zone has the rules by which every host reads the program's zone, whatever its own build has.
 	Zone *ZoneRules `json:"zone,omitempty" since:"5"`
+	// Continues, if it is set, is an earlier epoch whose runners work on, since no plan has moved anything from then on.
+	Continues uint64 `json:"continues,omitempty" since:"6"`
 }
 
 // Host is one boot of a member.

@@ -47,7 +47,7 @@ func (l runnerLink) Step(step *record.Step) int {
 
 func (l runnerLink) Read(c int, key string, floor uint64) ([]byte, bool) {
 	saved, plan := l.member.Saved(), l.plan
-	if saved == nil || saved.Index < floor || saved.View.Plan.Epoch > plan.Epoch || saved.Graph.Hash != plan.Program {
+	if saved == nil || saved.Index < floor || saved.View.Plan.RunnersEpoch() > plan.Epoch || saved.Graph.Hash != plan.Program {
 		return nil, false
 	}
 	stored := saved.State(c, []byte(key))

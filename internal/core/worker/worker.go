@@ -1,6 +1,6 @@
 // Package worker joins a member's runner to its leader stream.
 //
-// A runner lasts no longer than its epoch or its leader stream. The next one starts again from the log.
+// A runner lasts until a plan moves something, or its leader stream ends. The next one starts again from the log.
 //
 // The caller ends the leader stream if a round fails.
 package worker
@@ -59,14 +59,15 @@ func (w *Worker) Stop() {
 // begin replaces the work.
 func (w *Worker) begin(next work) {
 	if w.close(); w.runner != nil {
-		w.estate, w.lastCredit = w.runner.Leave(), steps{window: w.steps.window, room: w.steps.room}
+		w.estate, w.lastCredit = w.runner.Leave().Through(w.latest.Epoch), steps{window: w.steps.window, room: w.steps.room}
 	}
 	w.work = next
 }
 
 // work is this member's part in one epoch. It lasts no longer than the leader stream that started it.
 type work struct {
-	plan *view.Plan
+	// plan has the epoch in which the runner starts, and latest is the last that has left it at work.
+	plan, latest *view.Plan
 	// start waits for the program and the time, and watches and held, if not nil, with it.
 	start   []byte
 	earlier map[int]handover.Built
@@ -88,13 +89,17 @@ func (w *Worker) Running() *view.Plan {
 	if w.runner == nil {
 		return nil
 	}
-	return w.plan
+	return w.latest
 }
 
 // FollowPlan stops work that a newer view has ended.
 func (w *Worker) FollowPlan(view *view.View) {
-	if plan := w.plan; plan != nil && (view.Plan.Epoch > plan.Epoch || view.Program != plan.Program) {
+	switch plan := w.plan; {
+	case plan == nil:
+	case view.Plan.RunnersEpoch() > plan.Epoch || view.Program != plan.Program:
 		w.begin(work{})
+	case view.Plan.Continues == plan.Epoch && view.Plan.Term == plan.Term:
+		w.latest = &view.Plan
 	}
 	if !w.estate.Serves(view.Plan.Epoch) || !view.Plan.Employs(w.member.Self) {
 		w.estate = runner.Estate{}
@@ -108,8 +113,10 @@ func (w *Worker) Start(from *leaderstream.Stream, epoch uint64, start []byte) {
 	if w.ahead != nil && w.ahead.Epoch >= plan.Epoch {
 		plan = w.ahead
 	}
-	if w.ahead = nil; plan.Epoch == epoch && plan.Program == view.Program {
-		w.begin(work{plan: plan, start: start, steps: w.firstCredit(from)})
+	if w.ahead = nil; plan.RunnersEpoch() == epoch && plan.Program == view.Program {
+		first := *plan // News of a plan that continues it can overtake a start.
+		first.Epoch = epoch
+		w.begin(work{plan: &first, latest: plan, start: start, steps: w.firstCredit(from)})
 		w.leaderStream = from
 		w.completeStart()
 		w.member.WakeAt(w.member.Now)

@@ -21,7 +21,7 @@ var mutantSeeds = flag.Int("mutants", 0, "build each broken variant of the core,
 type edit overlay.Edit
 
 var (
-	noEpochCheck   = edit{"judge/step.go", "s.Epoch != b.View.Plan.Epoch || !b.Live(term)", "false"}
+	noEpochCheck   = edit{"judge/step.go", "s.Epoch != b.View.Plan.RunnersEpoch() || !b.Live(term)", "false"}
 	noHostCheck    = edit{"judge/step.go", " || !b.isPlacedOn(byte(host+1), s)", ""}
 	noVersionCheck = edit{"judge/step.go", "s.Version != *version", "false"}
 )

@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/record"
+)
+
+// withPhone deploys a branch, and plays with a member that holds and runs nothing.
+func withPhone(t *testing.T, branch string, play func(w *world, phone *machine)) {
+	t.Parallel()
+	for seed, played := uint64(0), 0; played < 2; seed++ {
+		result := scripted(5, (*world).widenWindows, func(w *world) {
+			edited, err := dialect.Compile("sim.hcl", []byte(w.opening().Source+branch), w.kinds, nil)
+			w.must(err)
+			before := w.newest.Program
+			w.command(record.Command{Deploy: &record.Deploy{Program: edited}}, func(record.Result) {})
+			w.await("its plan", settleLimit, func() bool { return w.newest.Program != before && w.newest.Plan.Program == w.newest.Program })
+			idle := filter(without(w.members(), w.leader()), func(m *machine) bool { return !w.newest.Plan.Employs(m.process.member.Self()) })
+			if len(idle) > 0 && len(w.newest.Plan.Refusals) == 0 {
+				played++
+				play(w, idle[0])
+			}
+		})(seed)
+		if result.Failure != "" || seed > 100 {
+			t.Fatalf("seed %d: %s", seed, result.Failure)
+		}
+	}
+}
+
+func TestAMemberThatRunsNothingDoesNotStarveASlowCall(t *testing.T) {
+	const branch = "variable \"once\" { start = 8 }\ndawdler \"slow\" { from = once }\n"
+	withPhone(t, branch, func(w *world, phone *machine) {
+		first := w.newest.Plan.Epoch
+		for range 2 {
+			on := w.kill(phone)
+			w.wait(3 * time.Second)
+			on()
+			w.wait(3 * time.Second)
+		}
+		plans := w.newest.Plan.Epoch - first
+		if slow := w.ask(body.Question{Traffic: true}).Traffic["slow"]; slow.Out != 1 || plans < 3 {
+			w.fail("a call of 8 s has come to %+v after 12 s and %d plans", slow, plans)
+		}
+	})
+}
