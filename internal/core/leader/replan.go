@@ -10,6 +10,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
@@ -28,6 +29,8 @@ type replanner struct {
 	placed *graph.Graph
 	// running is the epoch whose runners are being served, or 0 between epochs.
 	running uint64
+	// startedAt is the Body's version as those started. They write for no later one.
+	startedAt version.Number
 	// deployed is set from a deploy until its first plan has been weighed against other leaders.
 	deployed bool
 	idle     idlePlan
@@ -165,7 +168,7 @@ func (l *Leader) pollPlan() {
 // mayContinue reports whether a plan moves nothing, and each host that has work still has its runner. See journal/continued-plans.md.
 func (l *Leader) mayContinue(plan *view.Plan, links []*streamServer) bool {
 	v := l.speculative.View
-	return v.Version >= view.ContinueVersion && l.running != 0 && plan.MovesNothing(&v.Plan) &&
+	return v.Version >= view.ContinueVersion && v.Version == l.startedAt && l.running != 0 && plan.MovesNothing(&v.Plan) &&
 		!slices.ContainsFunc(links, func(link *streamServer) bool { return link.epoch != l.running && plan.Employs(link.host) })
 }
 

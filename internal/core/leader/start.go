@@ -25,7 +25,7 @@ func (l *Leader) start(plan *view.Plan, links []*streamServer) {
 	if l.running == plan.Epoch || plan.Continues != 0 || l.speculative.View.Plan.Epoch != plan.Epoch || !l.speculative.Live(l.term) || l.speculative.Graph.Hash != l.saved.Graph.Hash {
 		return
 	}
-	l.running = plan.Epoch
+	l.running, l.startedAt = plan.Epoch, l.saved.View.Version
 	began := l.saved.Time
 	if l.saved.View.Plan.Epoch != plan.Epoch {
 		began = l.speculative.Time

@@ -46,3 +46,24 @@ func TestAMemberThatRunsNothingDoesNotStarveASlowCall(t *testing.T) {
 		}
 	})
 }
+
+// A runner writes for the version at which it started.
+func TestNoPlanContinuesRunnersFromBeforeARise(t *testing.T) {
+	t.Parallel()
+	requireSeeds(t, 3, scripted(4, func(w *world) { w.foundedOld = true }, func(w *world) {
+		away := without(w.members(), w.holders()...)[0]
+		restart := w.kill(away)
+		w.roll(nextRelease, without(w.members(), away))
+		away.install(nextRelease)
+		w.wait(15 * time.Second)
+		w.command(record.Command{Update: &record.Update{Name: away.name, Forgone: nextRelease}}, func(record.Result) {})
+		w.await("the version rises", time.Minute, func() bool { return w.newest.Version == nextRelease })
+		before, offers := w.newest.Plan.Epoch, append([]string{"spare"}, w.newest.MemberByKey(away.key).Offers...)
+		w.command(record.Command{Update: &record.Update{Name: away.name, Offers: &offers}}, func(record.Result) {})
+		w.await("a plan", settleLimit, func() bool { return w.newest.Plan.Epoch > before })
+		if w.newest.Plan.RunnersEpoch() <= before {
+			w.fail("the runners of epoch %d work on", w.newest.Plan.RunnersEpoch())
+		}
+		restart()
+	}))
+}
