@@ -13,13 +13,15 @@ linters:
     depguard:
       rules:
         product:
-          files: ["**/internal/core/**", "**/internal/lang/**", "**/internal/host/**", "**/internal/client/**", "**/internal/cli/**", "!**/testbroker/**", "!**/device/rig/**", "!$test"]
+          files: ["**/internal/core/**", "**/internal/lang/**", "**/internal/host/**", "**/api/*.go", "**/client/*.go", "**/internal/client/**", "**/internal/cli/**", "!**/testbroker/**", "!**/device/rig/**", "!$test"]
           deny:
             - { pkg: github.com/hearthnet/bodyline/internal/lab, desc: the product does not use its test apparatus }
         core:
           files: ["**/internal/core/**", "!$test"]
           deny:
             - { pkg: github.com/hearthnet/bodyline/internal/host, desc: the core is below the host }
+            - { pkg: github.com/hearthnet/bodyline/api, desc: the core is below the client }
+            - { pkg: github.com/hearthnet/bodyline/client, desc: the core is below the client }
             - { pkg: github.com/hearthnet/bodyline/internal/client, desc: the core is below the client }
             - { pkg: os, desc: the core is free of I/O }
             - { pkg: net/http, desc: the core is free of I/O }

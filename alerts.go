@@ -1,16 +1,18 @@
 package bodyline
 
-import "github.com/hearthnet/bodyline/internal/client/protocol"
+import (
+	"github.com/hearthnet/bodyline/api"
+)
 
 type (
 	// Stops says what would stop with a member.
-	Stops = protocol.Stops
+	Stops = api.Stops
 	// Stopping is the components that would for one reason.
-	Stopping = protocol.Stopping
+	Stopping = api.Stopping
 	// Wait describes a Body that waits after a reboot.
-	Wait = protocol.Wait
+	Wait = api.Wait
 	// Secret is what Client.SetSecret stores.
-	Secret = protocol.Secret
+	Secret = api.Secret
 	// SecretOutcome says whether one member has stored it.
-	SecretOutcome = protocol.SecretOutcome
+	SecretOutcome = api.SecretOutcome
 )

@@ -1,10 +1,8 @@
 package bodyline
 
 import (
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
-	"github.com/hearthnet/bodyline/internal/core/body"
-	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 )
 
 // Connect makes a Client for one Body. It dials when first used, and moves to another member
@@ -60,120 +58,120 @@ const (
 // Reports.
 type (
 	// Status is what one host knows of a Body.
-	Status = protocol.Status
+	Status = api.Status
 	// Address says who has the Body's one address, and AddressMember what one member can do for it.
-	Address       = protocol.Address
-	AddressMember = protocol.AddressMember
+	Address       = api.Address
+	AddressMember = api.AddressMember
 	// MemberStatus describes one member.
-	MemberStatus = protocol.MemberStatus
+	MemberStatus = api.MemberStatus
 	// Trouble is one thing about a Body that its owner should see.
-	Trouble = protocol.Trouble
+	Trouble = api.Trouble
 	// Dismissal lists the troubles that were dismissed.
-	Dismissal = protocol.Dismissal
+	Dismissal = api.Dismissal
 	// Progress says how far a copy of the state has come.
-	Progress = protocol.Progress
+	Progress = api.Progress
 	// Plan says where the components run, and why.
-	Plan = protocol.Plan
+	Plan = api.Plan
 	// Placed is one component in a Plan.
-	Placed = protocol.Placed
+	Placed = api.Placed
 	// History is the continuity chain.
-	History = protocol.History
+	History = api.History
 	// Record is one link of the chain.
-	Record = protocol.Record
+	Record = api.Record
 	// Losses lists lost readings, and actions that are in doubt.
-	Losses = protocol.Losses
+	Losses = api.Losses
 	// Loss is readings that a source took but the Body never saved.
-	Loss = protocol.Loss
+	Loss = api.Loss
 	// LossSum counts a source's older reports of losses.
-	LossSum = protocol.LossSum
+	LossSum = api.LossSum
 	// Unseen is a reason for which readings may not have reached a source.
-	Unseen = protocol.Unseen
+	Unseen = api.Unseen
 	// Doubt is a value that an effect claimed and never confirmed.
-	Doubt = protocol.Doubt
+	Doubt = api.Doubt
 	// Traffic counts what has passed through each component.
-	Traffic = protocol.Traffic
+	Traffic = api.Traffic
 	// Flow is one component's Traffic.
-	Flow = protocol.Flow
+	Flow = api.Flow
 )
 
 // Commands and their results.
 type (
 	// DeployRequest carries a program and the files that it names.
-	DeployRequest = protocol.DeployRequest
+	DeployRequest = api.DeployRequest
 	// Deployment says what a deploy changed, or would change.
-	Deployment = protocol.Deployment
+	Deployment = api.Deployment
 	// Versions lists the programs that a Body keeps.
-	Versions = protocol.Versions
+	Versions = api.Versions
 	// Version is one of them, and Program its text and files.
-	Version = protocol.Version
-	Program = protocol.Program
+	Version = api.Version
+	Program = api.Program
 	// Change says what a deploy does to one component.
-	Change = record.Change
+	Change = api.Change
 	// Invitation lets one host join.
-	Invitation = protocol.Invitation
+	Invitation = api.Invitation
 	// Enrolment makes a host a member of a Body.
-	Enrolment = protocol.Enrolment
+	Enrolment = api.Enrolment
 	// Membership is a host's place in one Body.
-	Membership = protocol.Membership
+	Membership = api.Membership
 	// Token is a client's credential for one Body.
-	Token = protocol.Token
+	Token = api.Token
 	// Removal retires a member, and Revocation ends a token.
-	Removal    = protocol.Removal
-	Revocation = protocol.Revocation
+	Removal    = api.Removal
+	Revocation = api.Revocation
 	// Ended lists the tokens and invites that ended with a member or token.
-	Ended = protocol.Ended
+	Ended = api.Ended
 	// ReleaseRequest lets a recovered Body act, and Release says what that left in doubt.
-	ReleaseRequest = protocol.ReleaseRequest
-	Release        = protocol.Release
+	ReleaseRequest = api.ReleaseRequest
+	Release        = api.Release
 	// Contact says where a member is, and by which key to know it.
-	Contact = protocol.Contact
+	Contact = api.Contact
 	// Role is what a Token allows.
-	Role = protocol.Role
+	Role = api.Role
 	// Settlement decides values in doubt.
-	Settlement = protocol.Settlement
+	Settlement = api.Settlement
 	// Verdict is the decision in a Settlement.
-	Verdict = record.Verdict
+	Verdict = api.Decision
 	// Settings are the owner's choices for the whole Body.
-	Settings = protocol.Settings
+	Settings = api.Settings
 	// Relays describes the relays that a Body names, with a RelayStatus for each.
-	Relays = protocol.Relays
+	Relays = api.Relays
 	// RelayStatus says whether a host can be reached through one relay, and at which address.
-	RelayStatus = protocol.RelayStatus
+	RelayStatus = api.RelayStatus
 	// SettingsChange changes the settings that it sets.
-	SettingsChange = protocol.SettingsChange
+	SettingsChange = api.SettingsChange
 )
 
 // The roles. From Watch on, each allows everything that the one before does.
 const (
-	Hook  = protocol.Hook  // only webhooks to the input that the token is named after
-	Watch = protocol.Watch // reports and taps
-	Use   = protocol.Use   // senders and receivers
-	Owner = protocol.Owner // everything that a member may do, but for what only a host's operator decides
+	Hook  = api.Hook  // only webhooks to the input that the token is named after
+	Watch = api.Watch // reports and taps
+	Use   = api.Use   // senders and receivers
+	Owner = api.Owner // everything that a member may do, but for what only a host's operator decides
 )
 
 // The verdicts.
 const (
-	Done    = record.Done    // the action happened
-	NotDone = record.NotDone // only a host says this: it did not happen, and the value is kept for the owner
-	Retry   = record.Retry   // act on the value again
-	Drop    = record.Drop    // give it up
+	Done    = api.Done    // the action happened
+	NotDone = api.NotDone // only a host says this: it did not happen, and the value is kept for the owner
+	Retry   = api.Retry   // act on the value again
+	Drop    = api.Drop    // give it up
 )
 
 type (
 	// Error says why the Body did not do something. If Unsure is set, it may have after all.
-	Error = protocol.Error
+	Error = api.Error
 	// Code classifies an Error.
-	Code = body.Code
+	Code = api.Code
 )
 
 // The codes.
 const (
-	Rejected    = body.Rejected        // the request is wrong
-	Busy        = body.Busy            // a limit was reached, or the component is not placed
-	Closed      = body.Closed          // the sender, receiver or stream is superseded or gone
-	Unavailable = body.Unavailable     // no majority could be reached
-	Denied      = protocol.Denied      // the credential is missing, unknown or revoked
-	Forbidden   = protocol.Forbidden   // the token's role does not allow it
-	Invalid     = protocol.Invalid     // the program has mistakes
-	Unconfirmed = protocol.Unconfirmed // the deploy would discard data that Discard does not name
+	Rejected    = api.Rejected    // the request is wrong
+	Busy        = api.Busy        // a limit was reached, or the component is not placed
+	Closed      = api.Closed      // the sender, receiver or stream is superseded or gone
+	Unavailable = api.Unavailable // no majority could be reached
+	Denied      = api.Denied      // the credential is missing, unknown or revoked
+	Forbidden   = api.Forbidden   // the token's role does not allow it
+	Invalid     = api.Invalid     // the program has mistakes
+	Unconfirmed = api.Unconfirmed // the deploy would discard data that Discard does not name
 )

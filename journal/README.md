@@ -28,6 +28,7 @@ today's are in [performance](../docs/performance.md).
 | [Admissions](admissions.md) | A newcomer proves its join by signatures. |
 | [Time](time.md) | A step of the time is part of a plan. |
 | [The core's packages](core-layout.md) | One job each, around shared facts. |
+| [A public client](public-client.md) | The client and its types are packages of their own. |
 
 | Losses and networks | Decision |
 |---|---|

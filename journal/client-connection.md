@@ -44,7 +44,7 @@ A client whose host had lost the majority dialled all others in one race, and ga
 member could not delay the next. A hello takes up to four round trips, so at 200 to 300 ms each no race was ever won:
 values waited until the cut healed, 11.6 to 14.8 s. Every earlier test of this had near members.
 
-Now each member is asked by a scout of its own (`internal/client/scout.go`), whose answer counts whenever it comes within the
+Now each member is asked by a scout of its own (`client/scout.go`), whose answer counts whenever it comes within the
 dial's 3 s. A longer race was not built: it would let one silent member delay the second look that follows an election.
 A distant member that is still electing is listened to rather than dialled again; a near one is dialled again, which is
 sooner than its next beat.
@@ -72,4 +72,4 @@ Single runs on a shared 32-core VM with a load average above 40, so rough.
 
 In that run, at 5,000 inputs a second, the client's process used 127 µs of CPU per input, its load generator and checker
 included. The largest part of the client's own share was the system calls of writing at once. These figures are from
-before the client gathered its writes into waves (`internal/client/wave.go`).
+before the client gathered its writes into waves (`client/wave.go`).

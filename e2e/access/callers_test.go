@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/component"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
@@ -53,7 +54,7 @@ func TestARevokedTokenChangesNothingThroughAMemberThatSlept(t *testing.T) {
 	pi, laptop := WithLaptop(t)
 	pi.Send("in", "1")
 	Issue(t, pi.Dir, "watch")
-	requests := changes(Fetch[protocol.Invitation](t, "invite", "--dir", pi.Dir).ID)
+	requests := changes(Fetch[api.Invitation](t, "invite", "--dir", pi.Dir).ID)
 	thief, hook := Issue(t, laptop.Dir, "owner"), Issue(t, laptop.Dir, "use")
 	hook.Token = Fetch[bodyline.Token](t, "token", "issue", "in", "--role", "hook", "--dir", laptop.Dir).Token
 	reader := thief.Open("POST /v1/recv/out?count=1", "")
@@ -136,8 +137,8 @@ func TestWhatWasRevokedOpensNoWayInThroughAMemberThatSlept(t *testing.T) {
 	send, frames := framesOf(thief)
 	send(1)
 	Eventually(t, "the stream works", func() bool { return pi.Traffic().Components["out"].Unacknowledged == 1 })
-	invitation := Fetch[protocol.Invitation](t, "invite", "--dir", laptop.Dir)
-	invite, err := protocol.ParseInvite(invitation.Code)
+	invitation := Fetch[api.Invitation](t, "invite", "--dir", laptop.Dir)
+	invite, err := api.ParseInvite(invitation.Code)
 	Must(t, err)
 	private, err := transport.NewPrivateKey()
 	Must(t, err)
@@ -151,14 +152,14 @@ func TestWhatWasRevokedOpensNoWayInThroughAMemberThatSlept(t *testing.T) {
 	pi.Do("invite", "revoke", invitation.ID)
 	before := pi.Owned()
 	send(2)
-	join.Ask("POST /v1/join", string(encoding.MustJSON(protocol.Application{Version: version.Newest, Secret: invite.Secret, Name: "stale"})))
+	join.Ask("POST /v1/join", string(encoding.MustJSON(api.Application{Version: version.Newest, Secret: invite.Secret, Name: "stale"})))
 	link.Ask("POST /v1/page/link", "{}")
 	stream.AskForStream()
 	laptop.Signal(syscall.SIGCONT)
 
 	if status, content := link.Answer(); status == 200 { // the member had not heard yet
 		browser := thief
-		_, browser.Token, _ = strings.Cut(Decode[protocol.PageLink](t, content)[0].URLs[0], "#")
+		_, browser.Token, _ = strings.Cut(Decode[api.PageLink](t, content)[0].URLs[0], "#")
 		browser.Dial().Ask("POST /v1/page/login", "").Answer()
 	}
 	if status, content := join.Answer(); status == 200 {
@@ -204,7 +205,7 @@ func TestAnAbandonedRequestDoesNotUndoALaterOne(t *testing.T) {
 	pi, laptop := WithLaptop(t)
 	pi.Send("in", "1")
 	Issue(t, pi.Dir, "watch")
-	requests := changes(Fetch[protocol.Invitation](t, "invite", "--dir", pi.Dir).ID)
+	requests := changes(Fetch[api.Invitation](t, "invite", "--dir", pi.Dir).ID)
 	owner := Issue(t, laptop.Dir, "owner")
 	var wires []Wire
 	for range requests {
@@ -272,7 +273,7 @@ func TestAHostThatIsBehindBuildsOnTheBodysPresentState(t *testing.T) {
 	for status, _ := w.Answer(); status != 200; status, _ = w.Answer() {
 		w.Ask("POST /v1/settings", change)
 	}
-	if settings := Fetch[protocol.Settings](t, "set", "--dir", pi.Dir); settings.LimitBytes != 8<<30 {
+	if settings := Fetch[api.Settings](t, "set", "--dir", pi.Dir); settings.LimitBytes != 8<<30 {
 		t.Errorf("setting another put the limit back to %d", settings.LimitBytes)
 	}
 }

@@ -5,7 +5,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 )
 
 func TestAnUnconfirmedMemberHasNoRightsUntilItIsKept(t *testing.T) {
@@ -22,7 +22,7 @@ func TestAnUnconfirmedMemberHasNoRightsUntilItIsKept(t *testing.T) {
 	pi.Do("remove", "laptop", "--shrink")
 	stranger.Await("the question", func(s bodyline.Status) bool { return len(s.Troubles) > 0 && len(s.Members) == 2 })
 
-	identity, err := client.Inspect(pi.Dir)
+	identity, err := hostdir.Require(pi.Dir)
 	Must(t, err)
 	for _, as := range [][]string{{"--dir", stranger.Dir}, {"--token", token, "--addr", pi.Listen, "--key", identity.Key.String()}} {
 		for _, command := range [][]string{{"invite"}, {"token", "issue", "mine"}, {"deploy", program}, {"send", "in"}, {"recv", "out"}, {"backup", "-"}, {"remove", "pi"}} {

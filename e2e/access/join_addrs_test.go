@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
 // See journal/bugs/peers-bypass-network-rules.md.
@@ -20,7 +20,7 @@ func TestALaterJoinDialsOnlyThePrivateAddressesThatItsOperatorAllows(t *testing.
 	_, port, _ := net.SplitHostPort(printer.Addr().String())
 	shared := NewDevice(t, "shared", "env", "BODYLINE_MEMBERS_AT=").Found("storage")
 	tenant := NewDevice(t, "tenant").Found("storage")
-	invite, err := protocol.ParseInvite(strings.TrimSpace(tenant.Invite()))
+	invite, err := api.ParseInvite(strings.TrimSpace(tenant.Invite()))
 	Must(t, err)
 	invite.Addrs = append([]string{printer.Addr().String(), "localhost:" + port}, invite.Addrs...)
 	join := []string{"join", invite.Code(), "--name", "shared", "--dir", shared.Dir}

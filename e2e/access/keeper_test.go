@@ -4,14 +4,14 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 )
 
 // byTokenOf returns the flags that ask one host with an owner's token from another, or from itself.
 func byTokenOf(t *testing.T, issuer, asked *Device) []string {
-	identity, err := client.Inspect(asked.Dir)
+	identity, err := hostdir.Require(asked.Dir)
 	Must(t, err)
 	return []string{"--token", Issue(t, issuer.Dir, "owner").Token, "--addr", asked.Listen, "--key", identity.Key.String()}
 }
@@ -48,7 +48,7 @@ func TestKeepDoesNotLockOutItsCaller(t *testing.T) {
 func TestAConfirmedRemoteHolderLeavesKeepingToTheMembers(t *testing.T) {
 	e := NewCoop(t)
 	e.HomeWithRemote()
-	token := Fetch[protocol.Token](t, "token", "issue", "last", "--role", "owner", "--dir", e.Dir("oak"))
+	token := Fetch[api.Token](t, "token", "issue", "last", "--role", "owner", "--dir", e.Dir("oak"))
 	Start(t, "remove", "oak", "--shrink", "--keep", "nas", "--token", token.Token, "--addr", token.Hosts[0].Addrs[0])
 	Await(t, e.Dir("old"), "the question", func(s bodyline.Status) bool { return len(s.Members) == 2 && s.Members[0].Unconfirmed && s.Majority })
 	e.On("old", "keep", "old")

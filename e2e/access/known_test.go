@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
 // See journal/bugs/members-outlive-their-inviter.md.
@@ -20,7 +20,7 @@ func TestAnUnconfirmedMemberRunsNoComponent(t *testing.T) {
 	NewDevice(t, "stranger").Join(laptop, "display", "--hold=false").AwaitUp("pi")
 	const program = "input \"in\" { type = int }\nlog %q {\nfrom = in\nneeds = [\"display\"]\n}\n"
 	employed := func() bool {
-		return slices.ContainsFunc(Fetch[bodyline.Plan](t, "plan", "--dir", pi.Dir).Components, func(c protocol.Placed) bool { return c.Host == "stranger" })
+		return slices.ContainsFunc(Fetch[bodyline.Plan](t, "plan", "--dir", pi.Dir).Components, func(c api.Placed) bool { return c.Host == "stranger" })
 	}
 	pi.Deploy(fmt.Sprintf(program, "before"))
 	Eventually(t, "the stranger runs it", employed)

@@ -8,8 +8,8 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
 func TestAMemberThatKeepsItselfCannotLockTheOwnerOut(t *testing.T) {
@@ -30,7 +30,7 @@ func TestAMemberThatKeepsItselfCannotLockTheOwnerOut(t *testing.T) {
 func withAStrangersUser(t *testing.T) *BrokerHost {
 	pi := OpenBrokerHosts(t, 1)[0]
 	laptop := NewDevice(t, "laptop")
-	laptop.Enrol(Fetch[protocol.Invitation](t, "invite", "--dir", pi.Dir).Code, "")
+	laptop.Enrol(Fetch[api.Invitation](t, "invite", "--dir", pi.Dir).Code, "")
 	laptop.Run("--hold=false").AwaitUp(pi.Name)
 	stranger := NewDevice(t, "stranger").Join(laptop, "", "--hold=false")
 	stranger.AwaitUp(pi.Name)
@@ -43,7 +43,7 @@ func TestAnUnconfirmedMembersMQTTUserIsListedAsSuspended(t *testing.T) {
 	t.Parallel()
 	pi := withAStrangersUser(t)
 	suspended := func() bool {
-		return slices.ContainsFunc(Fetch[protocol.MQTTUsers](t, "mqtt", "users", "--dir", pi.Dir).Users, func(user protocol.MQTTUser) bool {
+		return slices.ContainsFunc(Fetch[api.MQTTUsers](t, "mqtt", "users", "--dir", pi.Dir).Users, func(user api.MQTTUser) bool {
 			return user.Name == "guest" && user.Suspended
 		})
 	}

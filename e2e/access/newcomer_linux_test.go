@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
 // withALaterMember returns three holders at the usual port. The second is shared and only dials out, and the third has joined after it.
@@ -43,7 +43,7 @@ func TestATenantsWordDoesNotOpenTheUsualPortOfAPrivateAddress(t *testing.T) {
 			t.Fatal("b has dialled an address that only its tenant gave it")
 		}
 		troubles := Fetch[bodyline.Status](t, "status", "--body", body, "--dir", b.Dir).Troubles
-		return slices.ContainsFunc(troubles, func(trouble bodyline.Trouble) bool { return trouble.Kind == protocol.Barred })
+		return slices.ContainsFunc(troubles, func(trouble bodyline.Trouble) bool { return trouble.Kind == api.Barred })
 	})
 	b.Do("allow", "network", "192.0.2.3:7447", "--body", body)
 	survives(a, c)

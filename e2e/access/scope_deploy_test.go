@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -34,7 +35,7 @@ func TestATokenDoesNotCoverWhatLaterTakesItsName(t *testing.T) {
 	app.Expect("POST /v1/send/ask", "1", 200, "saved")
 	viewer.Expect("GET /v1/watch/told?after=0&count=1", "", 401, "denied")
 	// This connection was open throughout.
-	refusal(protocol.Forbidden, func(out *protocol.Buffer) {
+	refusal(api.Forbidden, func(out *protocol.Buffer) {
 		out.JSON(protocol.KindCall, 1, protocol.Call{OpenReader: &record.OpenReader{Output: "told", Reader: 1}})
 	})
 	if listed := d.Do("token", "list"); strings.Contains(listed, "told") || strings.Contains(listed, "viewer") {

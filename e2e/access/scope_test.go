@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
@@ -61,11 +62,11 @@ func TestAConfinedTokenReachesOnlyWhatItNames(t *testing.T) {
 		{OpenReader: &record.OpenReader{Output: "private_out", Reader: 1}}, {Ack: &protocol.Ack{Output: "private_out", Seq: 1}},
 		{Tap: &protocol.Tap{From: "private_in", To: "private_out"}, OpenSender: &record.OpenSender{Input: "ask", Nonce: 1}},
 	} {
-		refusal(protocol.Forbidden, func(out *protocol.Buffer) { out.JSON(protocol.KindCall, 1, call) })
+		refusal(api.Forbidden, func(out *protocol.Buffer) { out.JSON(protocol.KindCall, 1, call) })
 	}
 	for _, follow := range []body.Follow{{Component: "private_out", Outbox: true}, {Component: "errors", Outbox: true}, {Component: "private_in"}, {Component: "told"}} {
 		follow.Next, follow.Type = 1, "int"
-		refusal(protocol.Forbidden, func(out *protocol.Buffer) { out.JSON(protocol.KindFollow, 1, follow) })
+		refusal(api.Forbidden, func(out *protocol.Buffer) { out.JSON(protocol.KindFollow, 1, follow) })
 	}
 	var private uint64
 	_, err := fmt.Sscanf(Fetch[bodyline.Delivery](t, "recv", "private_out", "--watch", "--after", "0", "--count", "1", "--dir", d.Dir).Stream[9:], "%d", &private)
@@ -73,7 +74,7 @@ func TestAConfinedTokenReachesOnlyWhatItNames(t *testing.T) {
 	refusal(body.Closed, func(out *protocol.Buffer) {
 		out.JSON(protocol.KindFollow, 1, body.Follow{Component: "told", Outbox: true, Next: 1, Type: "int", Stream: private})
 	})
-	refusal(protocol.Forbidden, func(out *protocol.Buffer) {
+	refusal(api.Forbidden, func(out *protocol.Buffer) {
 		out.Bytes(protocol.KindAcks, 1, record.Acks(nil).Add("told", 1, 1).Add("private_out", 1, 1))
 	})
 

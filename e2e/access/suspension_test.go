@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
 // withAThiefsMember returns a founder, its laptop, and a member that the laptop has let in.
@@ -40,7 +40,7 @@ func TestAnUnconfirmedMemberHasNoRightsWhileAnyConfirmedOneRuns(t *testing.T) {
 
 	pi.Do("keep", "stranger")
 	Eventually(t, "the kept member runs it", func() bool {
-		return slices.ContainsFunc(Fetch[bodyline.Plan](t, "plan", "--dir", pi.Dir).Components, func(c protocol.Placed) bool { return c.Host == "stranger" })
+		return slices.ContainsFunc(Fetch[bodyline.Plan](t, "plan", "--dir", pi.Dir).Components, func(c api.Placed) bool { return c.Host == "stranger" })
 	})
 }
 

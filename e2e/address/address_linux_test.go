@@ -18,8 +18,8 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/broker"
 	"github.com/hearthnet/bodyline/internal/host/mdns"
 )
@@ -94,7 +94,7 @@ func TestAFormerOwnerKeepsNoConnectionAtTheAddress(t *testing.T) {
 func addressTrouble(saying string) func(bodyline.Status) bool {
 	return func(s bodyline.Status) bool {
 		return slices.ContainsFunc(s.Troubles, func(t bodyline.Trouble) bool {
-			return t.Kind == protocol.BadAddress && strings.Contains(t.Summary, saying)
+			return t.Kind == api.BadAddress && strings.Contains(t.Summary, saying)
 		})
 	}
 }
@@ -166,7 +166,7 @@ func TestTheAddressServesHostsThatListenAtTheirOwn(t *testing.T) {
 			}
 		}
 		time.Sleep(2500 * time.Millisecond) // A host looks at its own addresses every two seconds.
-		invite, err := protocol.ParseInvite(owner.Invite())
+		invite, err := api.ParseInvite(owner.Invite())
 		Must(t, err)
 		if said := fmt.Sprint(invite, owner.AwaitUp().Members); strings.Contains(said, OneAddress) {
 			t.Errorf("the address counts as a host's own: %s", said)

@@ -12,13 +12,13 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
 // accessTo issues a token, and lists some hosts ahead of the Body's own.
-func accessTo(t *testing.T, dir string, ahead ...protocol.Contact) string {
-	token := Fetch[protocol.Token](t, "token", "issue", "script", "--role", "use", "--dir", dir)
+func accessTo(t *testing.T, dir string, ahead ...api.Contact) string {
+	token := Fetch[api.Token](t, "token", "issue", "script", "--role", "use", "--dir", dir)
 	token.Hosts = append(ahead, token.Hosts...)
 	text, err := json.Marshal(token)
 	Must(t, err)
@@ -30,7 +30,7 @@ func TestTheExampleClientsMoveOnFromAnyOneMember(t *testing.T) {
 	dir, _ := Alone(t)
 	// A host of another Body denies the token, as a member does that has yet to hear of it.
 	stranger, _ := Alone(t)
-	access := accessTo(t, dir, Fetch[protocol.Token](t, "token", "issue", "other", "--dir", stranger).Hosts...)
+	access := accessTo(t, dir, Fetch[api.Token](t, "token", "issue", "other", "--dir", stranger).Hosts...)
 	for i, program := range []string{"python3", "node"} {
 		Script(t, program, ExampleClient(t, program), access, "send", "numbers", fmt.Sprint(i+1))
 		CheckSum(t, Decode[bodyline.Delivery](t, Script(t, program, ExampleClient(t, program), access, "watch", "screen", "1"))[0], 1)
@@ -67,8 +67,8 @@ func TestTheJavaScriptClientMovesOnWithManyCallsAtOnce(t *testing.T) {
 		access.hosts[1].addrs.length = 1;
 		const body = new Body(access, %d);
 		await Promise.all([body.send("numbers", 1), body.send("numbers", 1)]);`,
-		ExampleClient(t, "node"), accessTo(t, dir, protocol.Contact{Addrs: []string{sleeper.Addr().String()}}), Patience/2/time.Millisecond))
-	if in := Fetch[protocol.Values](t, "show", "numbers", "--dir", dir).Components[0].Flow; in.In+in.Waiting != 2 {
+		ExampleClient(t, "node"), accessTo(t, dir, api.Contact{Addrs: []string{sleeper.Addr().String()}}), Patience/2/time.Millisecond))
+	if in := Fetch[api.Values](t, "show", "numbers", "--dir", dir).Components[0].Flow; in.In+in.Waiting != 2 {
 		t.Errorf("the input has had %+v", in)
 	}
 }
@@ -99,7 +99,7 @@ func TestThePythonClientSendsMoreThanASocketHolds(t *testing.T) {
 	dir, _ := Alone(t)
 	Redeploy(t, dir, `input "in" { type = string }`)
 	Script(t, "python3", "-c", fmt.Sprintf(`import bodyline, json; bodyline.Body(json.load(open(%q))).send("in", *["x" * 30] * 600_000)`, accessTo(t, dir)))
-	if in := Fetch[protocol.Values](t, "show", "in", "--dir", dir).Components[0].Flow; in.In+in.Waiting != 600_000 {
+	if in := Fetch[api.Values](t, "show", "in", "--dir", dir).Components[0].Flow; in.In+in.Waiting != 600_000 {
 		t.Errorf("the input has had %+v", in)
 	}
 }

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
 // See journal/bugs/examples-leave-a-hole.md.
@@ -27,7 +27,7 @@ except bodyline.Refused as refusal: print(refusal)`, access))
 	if python != want || node != want {
 		t.Errorf("the clients said %q and %q", python, node)
 	}
-	if in := Fetch[protocol.Values](t, "show", "in", "--dir", dir).Components[0].Flow; in.In+in.Waiting != 2*1998 {
+	if in := Fetch[api.Values](t, "show", "in", "--dir", dir).Components[0].Flow; in.In+in.Waiting != 2*1998 {
 		t.Errorf("the input has had %+v", in)
 	}
 }

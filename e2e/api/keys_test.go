@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
 const notes = `
@@ -58,7 +58,7 @@ func TestKeysArePagedWholeAndForgottenThroughALostHost(t *testing.T) {
 	write(a, second)
 	a.Kill()
 	c.AwaitAway("a")
-	c.Await("a majority", func(s protocol.Status) bool { return s.Majority })
+	c.Await("a majority", func(s api.Status) bool { return s.Majority })
 
 	check := func(how string, keys map[string]json.RawMessage) {
 		t.Helper()
@@ -71,8 +71,8 @@ func TestKeysArePagedWholeAndForgottenThroughALostHost(t *testing.T) {
 			t.Fatalf("%s, there are %d keys, want %d", how, len(keys), len(want))
 		}
 	}
-	show := func(d *Device, args ...string) protocol.Standing {
-		return Fetch[protocol.Values](t, append([]string{"show", "notes", "--dir", d.Dir}, args...)...).Components[0]
+	show := func(d *Device, args ...string) api.Standing {
+		return Fetch[api.Values](t, append([]string{"show", "notes", "--dir", d.Dir}, args...)...).Components[0]
 	}
 	check("by show --all", show(b, "--all").Keys)
 	if page := show(c); len(page.Keys) != 100 || !strings.Contains(string(page.Keys["long"]), "too large") || len(show(c, "--after", *page.LastKey).Keys) != 100 {
@@ -83,8 +83,8 @@ func TestKeysArePagedWholeAndForgottenThroughALostHost(t *testing.T) {
 	}
 
 	reader, paged := c.Confined("reader", "--role", "watch"), map[string]json.RawMessage{}
-	for page := (protocol.Standing{MoreKeys: true, LastKey: new("")}); page.MoreKeys; {
-		page = Decode[protocol.Values](t, reader.Expect("GET /v1/values/notes?whole=true&limit=43&after="+url.QueryEscape(*page.LastKey), "", 200, ""))[0].Components[0]
+	for page := (api.Standing{MoreKeys: true, LastKey: new("")}); page.MoreKeys; {
+		page = Decode[api.Values](t, reader.Expect("GET /v1/values/notes?whole=true&limit=43&after="+url.QueryEscape(*page.LastKey), "", 200, ""))[0].Components[0]
 		if len(page.Keys) == 0 || len(page.Keys) > 43 {
 			t.Fatalf("a page has %d keys", len(page.Keys))
 		}

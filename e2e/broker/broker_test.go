@@ -13,8 +13,8 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
 func TestNobodyConnectsToTheBrokerUntilTheOwnerSaysSo(t *testing.T) {
@@ -184,7 +184,7 @@ func TestASubscriberThatReadsNothingHoldsUpNobodyAndItsDropsAreReported(t *testi
 		publisher.Publish("camera", payload(n), false)
 		reader.Expect("camera", payload(n))
 	}
-	s := Fetch[protocol.MQTTClients](t, "mqtt", "clients", "--dir", h.Dir).Clients[0]
+	s := Fetch[api.MQTTClients](t, "mqtt", "clients", "--dir", h.Dir).Clients[0]
 	if s.ID != "deaf" || s.Host != h.Name || s.Dropped == 0 || s.InFlight+s.Waiting+int(s.Dropped) != count {
 		t.Fatalf("the deaf subscriber is listed as %+v", s)
 	}

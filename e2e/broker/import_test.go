@@ -9,8 +9,8 @@ import (
 
 	"github.com/eclipse/paho.golang/packets"
 
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
@@ -179,7 +179,7 @@ func TestMQTTUsersAreSuspendedWithWhoeverAddedThem(t *testing.T) {
 		return ConnectWire(t, home.Addr, back(name))
 	}
 	byToken := func(name string) []string {
-		token := Fetch[protocol.Token](t, "token", "issue", name, "--role", "owner", "--dir", home.Dir)
+		token := Fetch[api.Token](t, "token", "issue", name, "--role", "owner", "--dir", home.Dir)
 		return []string{"--token", token.Token, "--addr", token.Hosts[0].Addrs[0]}
 	}
 	lent := byToken("lent")
@@ -204,7 +204,7 @@ func TestMQTTUsersAreSuspendedWithWhoeverAddedThem(t *testing.T) {
 	}
 	heir := home.Recovered(t)
 	for dir, issuer := range map[string]string{home.Dir: home.Name, heir.Dir: Await(t, heir.Dir, "a plan", Settled).Host} {
-		for _, user := range Fetch[protocol.MQTTUsers](t, "mqtt", "users", "--dir", dir).Users {
+		for _, user := range Fetch[api.MQTTUsers](t, "mqtt", "users", "--dir", dir).Users {
 			if user.Suspended != (user.Name == "revoked") || !user.Suspended && user.Issuer != "member "+issuer {
 				t.Errorf("in %s there is %+v", dir, user)
 			}

@@ -10,8 +10,8 @@ import (
 
 	"github.com/eclipse/paho.golang/packets"
 
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
 // journal/bugs/broker-takeover-drops-last-words.md
@@ -258,8 +258,8 @@ func TestAFloodIsHeldToThePaceOfASlowProgram(t *testing.T) {
 	for end := time.Now().Add(3 * time.Second); time.Now().Before(end); sent++ {
 		NextPacket[*packets.Puback](flooder)
 	}
-	clients := Fetch[protocol.MQTTClients](t, "mqtt", "clients", "--dir", h.Dir).Clients
-	done := clients[slices.IndexFunc(clients, func(c protocol.MQTTClient) bool { return c.ID == "watcher" })].Waiting
+	clients := Fetch[api.MQTTClients](t, "mqtt", "clients", "--dir", h.Dir).Clients
+	done := clients[slices.IndexFunc(clients, func(c api.MQTTClient) bool { return c.ID == "watcher" })].Waiting
 	if sent-done > mostAhead {
 		t.Fatalf("the broker took %d messages, and the program %d", sent, done)
 	}

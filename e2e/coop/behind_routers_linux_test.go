@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/lab"
 )
 
@@ -51,7 +51,7 @@ func servedBy(h House, coop Machine, relay, operator, signingKey string) servedH
 	admitted := Fetch[struct{ Addr, Key string }](t, "coop", "admit", operator, "--dir", server.Dir)
 	Succeed(t, "coop", "add", admitted.Addr, admitted.Key, "--operator", coop.Dir+"/operator", "--dir", coop.Dir)
 
-	device := []string{"--dir", gadget.Dir, "--addr", h.Network + ".2:7447", "--token", Fetch[protocol.Token](t, "token", "issue", "gadget", "--dir", server.Dir).Token}
+	device := []string{"--dir", gadget.Dir, "--addr", h.Network + ".2:7447", "--token", Fetch[api.Token](t, "token", "issue", "gadget", "--dir", server.Dir).Token}
 	values := StartFlow(t, 20*time.Millisecond, device, device)
 	values.CatchUp()
 	return servedHome{server, pi, laptop, values}

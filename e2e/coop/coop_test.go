@@ -15,11 +15,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/internal/client/ashost"
 	"github.com/hearthnet/bodyline/internal/client/coop"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 )
 
 var coopBodies = flag.Int("coop-bodies", 12, "how many Bodies TestCoop looks after; it logs each command's time")
@@ -28,16 +30,16 @@ var coopBodies = flag.Int("coop-bodies", 12, "how many Bodies TestCoop looks aft
 func foundMany(t *testing.T, dirs []string, bodies int) {
 	var founding errgroup.Group
 	founding.SetLimit(16)
-	enrolment := func(h int) protocol.Enrolment {
-		return protocol.Enrolment{Name: filepath.Base(dirs[h%len(dirs)]), Offers: []string{"storage", "sensor", "display"}}
+	enrolment := func(h int) api.Enrolment {
+		return api.Enrolment{Name: filepath.Base(dirs[h%len(dirs)]), Offers: []string{"storage", "sensor", "display"}}
 	}
 	var hosts []*client.Client
 	var doors []func(body string) *client.Client
 	for _, dir := range dirs {
-		identity, err := client.Inspect(dir)
+		identity, err := hostdir.Require(dir)
 		Must(t, err)
 		door := func(body string) *client.Client {
-			return client.AsHost(identity, body)
+			return ashost.Connect(identity, body)
 		}
 		hosts, doors = append(hosts, door("")), append(doors, door)
 	}
@@ -50,7 +52,7 @@ func foundMany(t *testing.T, dirs []string, bodies int) {
 			owner := doors[i%len(dirs)](made.Body)
 			_, err = owner.Label(t.Context(), map[string]string{"name": fmt.Sprintf("home-%04d", i), "half": fmt.Sprint(i % 2)})
 			for h := i + 1; h < i+4 && err == nil; h++ {
-				var invite *protocol.Invitation
+				var invite *api.Invitation
 				if invite, err = owner.Invite(t.Context(), 0); err == nil {
 					joiner := enrolment(h)
 					joiner.Code = invite.Code

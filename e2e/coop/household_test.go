@@ -6,9 +6,10 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/client/ashost"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 )
 
 const askHousehold = "bodyline coop agree"
@@ -79,19 +80,19 @@ func TestARolloutLeavesAProgramThatIsEditedDuringIt(t *testing.T) {
 func TestADeployIsRefusedIfAnotherProgramHasComeSinceTheLook(t *testing.T) {
 	e := NewCoop(t)
 	e.Found("maple")
-	identity, err := client.Inspect(e.Dir("maple"))
+	identity, err := hostdir.Require(e.Dir("maple"))
 	Must(t, err)
-	c := client.AsHost(identity, "")
+	c := ashost.Connect(identity, "")
 	defer c.Close()
 	replace := func(version string) error {
-		_, err := c.Deploy(t.Context(), protocol.DeployRequest{Source: Read(t, rule(t, "late")), Replaces: version})
+		_, err := c.Deploy(t.Context(), api.DeployRequest{Source: Read(t, rule(t, "late")), Replaces: version})
 		return err
 	}
 	e.On("maple", "deploy", rule(t, "first"))
-	first, err := c.Program(t.Context(), protocol.Running)
+	first, err := c.Program(t.Context(), api.Running)
 	Must(t, err)
 	e.On("maple", "deploy", rule(t, "siren"))
-	for _, version := range []string{protocol.NoProgram, first.Version.Version} {
+	for _, version := range []string{api.NoProgram, first.Version.Version} {
 		if err := replace(version); err == nil || !strings.Contains(err.Error(), "nothing was deployed") {
 			t.Errorf("a deploy in place of %s gave %v", version, err)
 		}

@@ -9,11 +9,12 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/coop"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/host/allow"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 )
 
 func TestAScrapeKeepsWhatWasAddedMeanwhile(t *testing.T) {
@@ -95,11 +96,11 @@ func TestReplacingTheOnlyHost(t *testing.T) {
 			e.Join("new", "old", "storage")
 		},
 		"after a join that was cut short": func(e *Coop) {
-			invite, err := protocol.ParseInvite(e.Invite("old"))
+			invite, err := api.ParseInvite(e.Invite("old"))
 			Must(e.T, err)
-			identity, err := client.Inspect(e.Dir("new"))
+			identity, err := hostdir.Require(e.Dir("new"))
 			Must(e.T, err)
-			_, err = client.Apply(e.Context(), identity.Certificate, invite, protocol.Application{Secret: invite.Secret, Name: "new"}, nil)
+			_, err = client.Apply(e.Context(), identity.Certificate, invite, api.Application{Secret: invite.Secret, Name: "new"}, nil)
 			Must(e.T, err)
 		},
 	} {
@@ -134,7 +135,7 @@ func TestAnOfferThatTheOldHostRefusedIsNotPassedOn(t *testing.T) {
 	e.Hosts["old"].Stop()
 	e.On("home", "offer", "--member", "old", "--add", "camera")
 	e.Coop(0, "without camera", "replace", "old", "new", "--dir", e.Dir("new"))
-	if offers := Fetch[protocol.Offer](t, "offer", "--dir", e.Dir("new")).Offers; !slices.Equal(offers, []string{"sensor"}) {
+	if offers := Fetch[api.Offer](t, "offer", "--dir", e.Dir("new")).Offers; !slices.Equal(offers, []string{"sensor"}) {
 		t.Errorf("the new host offers %v", offers)
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -116,7 +116,7 @@ func AwaitHealth(t testing.TB, dir string, status int, saying string) {
 func ComesToStand(t testing.TB, dir, name, want string) {
 	t.Helper()
 	Eventually(t, name+" at "+want, func() bool {
-		return string(Fetch[protocol.Values](t, "show", name, "--dir", dir).Components[0].Value) == want
+		return string(Fetch[api.Values](t, "show", name, "--dir", dir).Components[0].Value) == want
 	})
 }
 
@@ -125,7 +125,7 @@ func Explains(t testing.TB, dir, goal string, want ...string) {
 	t.Helper()
 	Eventually(t, strings.Join(want, "\n"), func() bool {
 		var reasons []string
-		for _, s := range Fetch[protocol.Values](t, "why", goal, "--dir", dir).Components {
+		for _, s := range Fetch[api.Values](t, "why", goal, "--dir", dir).Components {
 			if s.Why != "" && s.Why != "no value has reached it" {
 				reasons = append(reasons, s.Name+": "+s.Why)
 			}

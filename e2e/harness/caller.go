@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
@@ -25,17 +25,17 @@ type Caller struct {
 // Issue returns a caller of the host that issued its token.
 func Issue(t *testing.T, dir, role string) Caller {
 	token := Fetch[bodyline.Token](t, "token", "issue", role, "--role", role, "--dir", dir)
-	bearer, err := protocol.ParseBearer(token.Token)
+	bearer, err := api.ParseBearer(token.Token)
 	Must(t, err)
 	// Another host may not have heard of the token yet.
-	issuer := slices.IndexFunc(token.Hosts, func(h protocol.Contact) bool { return h.Key == bearer.Issuer })
+	issuer := slices.IndexFunc(token.Hosts, func(h api.Contact) bool { return h.Key == bearer.Issuer })
 	return Caller{T: t, Host: token.Hosts[issuer], Token: token.Token}
 }
 
 // Confined issues a token with the given flags, for a caller of the device.
 func (d *Device) Confined(name string, flags ...string) Caller {
 	token := Fetch[bodyline.Token](d.T, append([]string{"token", "issue", name, "--dir", d.Dir}, flags...)...)
-	here := slices.IndexFunc(token.Hosts, func(h protocol.Contact) bool { return h.Name == d.Name })
+	here := slices.IndexFunc(token.Hosts, func(h api.Contact) bool { return h.Name == d.Name })
 	return Caller{T: d.T, Host: token.Hosts[here], Token: token.Token}
 }
 

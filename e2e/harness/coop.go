@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/client/coop"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
 // Coop is an operator, and hosts that are known by name.
@@ -62,7 +62,7 @@ func (e *Coop) Join(name, through, offers string) {
 }
 
 // Listed returns the only Body's members, once it needs no attention.
-func (e *Coop) Listed(through string) []protocol.MemberSummary {
+func (e *Coop) Listed(through string) []api.MemberSummary {
 	e.Helper()
 	Await(e.T, e.Dir(through), "a settled Body", func(s bodyline.Status) bool { return s.Settled && len(s.Troubles) == 0 })
 	return Decode[coop.Body](e.T, e.Coop(0, "", "list"))[0].Members

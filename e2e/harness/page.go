@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 )
 
 // WithPass holds the pass of a link. like reaches the link's host.
@@ -65,7 +65,7 @@ func Link(t *testing.T, dir string, args ...string) string {
 
 func HomeLink(t *testing.T, dir string, args ...string) string {
 	t.Helper()
-	return Fetch[protocol.PageLink](t, append([]string{"page", "--dir", dir}, args...)...).URLs[0]
+	return Fetch[api.PageLink](t, append([]string{"page", "--dir", dir}, args...)...).URLs[0]
 }
 
 // HoldSends keeps the page's values back until it calls release(), and lists them in sent.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 )
 
 func TestARemoteHolderTakesAHomeThroughADeathAndAPowerCut(t *testing.T) {
@@ -66,7 +66,7 @@ func TestARemoteHolderHasNoOtherRight(t *testing.T) {
 			t.Errorf("%s on the remote holder: %+v", command[0], r)
 		}
 	}
-	identity, err := client.Inspect(coop.Dir)
+	identity, err := hostdir.Require(coop.Dir)
 	Must(t, err)
 	home := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{Certificates: []tls.Certificate{identity.Certificate}, InsecureSkipVerify: true}}, Timeout: time.Minute}
 	answer, err := home.Post("https://"+address+"/v1/invite", "application/json", nil)

@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
 const (
@@ -253,7 +253,7 @@ func TestALinkSignsInOnce(t *testing.T) {
 
 	// A link is no better than whoever made it.
 	owner := Issue(t, dir, "owner")
-	address, err := url.Parse(Decode[protocol.PageLink](t, owner.Expect("POST /v1/page/link", "", 200, "urls"))[0].URLs[0])
+	address, err := url.Parse(Decode[api.PageLink](t, owner.Expect("POST /v1/page/link", "", 200, "urls"))[0].URLs[0])
 	Must(t, err)
 	Succeed(t, "token", "revoke", "owner", "--dir", dir)
 	holding(address.Fragment).Expect("POST /v1/page/login", "", 401, "denied")

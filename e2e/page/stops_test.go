@@ -9,8 +9,8 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
@@ -94,7 +94,7 @@ output "lamp" { from = occupied }`, broker.URL))
 	Eventually(t, "the last message has failed", func() bool { return pi.Traffic().Components["occupied"].Failed == 1 })
 	b.Sees("#detail", "Handled1")
 	b.Await("document.querySelector('[data-name=occupied] .now').textContent == 'true'")
-	if s := Fetch[protocol.Values](t, "show", "occupied", "--dir", pi.Dir).Components[0]; string(s.Value) != "true" || s.Keys != nil || s.Flow.In != 2 {
+	if s := Fetch[api.Values](t, "show", "occupied", "--dir", pi.Dir).Components[0]; string(s.Value) != "true" || s.Keys != nil || s.Flow.In != 2 {
 		t.Errorf("show gives the value %s and the keys %s, after %d messages", s.Value, s.Keys, s.Flow.In)
 	}
 }
@@ -132,7 +132,7 @@ output "alarm" { from = hot }`, file)
 	pi.Deploy("input \"added\" { type = int }\n" + program)
 	pi.Host.Stop()
 	pi.Run().Await("a majority", func(s bodyline.Status) bool { return s.Majority })
-	s := Fetch[protocol.Values](t, "show", "boiler", "--dir", pi.Dir).Components[0]
+	s := Fetch[api.Values](t, "show", "boiler", "--dir", pi.Dir).Components[0]
 	if string(s.Value) != "61.5" || !s.Stopped || s.ReadAt.Before(began.Add(-2*time.Second)) || s.ReadAt.After(stopped.Add(2*time.Second)) {
 		t.Errorf("of a reading between %v and %v, show gives %s at %v, stopped: %v", began, stopped, s.Value, s.ReadAt, s.Stopped)
 	}

@@ -11,8 +11,8 @@ import (
 	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
 
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
 // pageOf opens the page of a lone host that runs a program.
@@ -205,7 +205,7 @@ http "broken" {
 	b.Sees("[data-name=visits] .now", "for each key")
 	b.Sees("[data-name=bell] .now", "nothing left to do")
 	b.Sees("[data-name=broken] .now", "404")
-	if taken := Fetch[protocol.Values](t, "show", "bell", "--dir", dir).Components[0].Value; string(taken) != `"hall"` {
+	if taken := Fetch[api.Values](t, "show", "bell", "--dir", dir).Components[0].Value; string(taken) != `"hall"` {
 		t.Errorf("show gives an effect's value as %s", taken)
 	}
 	b.Look("cards")

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/lab/seaweed"
 )
 
@@ -72,7 +72,7 @@ func TestABackupThatHangsHoldsUpNoLaterOne(t *testing.T) {
 	d.Do("folder", "add", good)
 	hangBackup(d, "http://"+VacantAddr(t)+"/bucket", recipient)
 	Start(t, "backup", "schedule", good, "--recipient", recipient, "--dir", d.Dir)
-	awaitBackups(t, d.Dir, "a backup in the good folder", func(b protocol.Backups) bool { return b.Last != nil })
+	awaitBackups(t, d.Dir, "a backup in the good folder", func(b api.Backups) bool { return b.Last != nil })
 }
 
 // journal/bugs/hung-backup-blocks-later-ones.md
@@ -89,12 +89,12 @@ func TestAPausedTakerDoesNotRecordItsBackupOverALaterOne(t *testing.T) {
 	proceed := hangBackup(a, bucket, recipient)
 	a.Signal(syscall.SIGSTOP)
 	b.AwaitAway("a")
-	later := awaitBackups(t, b.Dir, "another's backup", func(b protocol.Backups) bool { return b.Last != nil }).Last
+	later := awaitBackups(t, b.Dir, "another's backup", func(b api.Backups) bool { return b.Last != nil }).Last
 	proceed()
 	a.Signal(syscall.SIGCONT)
 	b.AwaitUp("a")
 	time.Sleep(3 * time.Second) // Nothing tells when its turn has ended.
-	if now := Fetch[protocol.Backups](t, "backup", "status", "--dir", b.Dir).Last; now.File != later.File {
+	if now := Fetch[api.Backups](t, "backup", "status", "--dir", b.Dir).Last; now.File != later.File {
 		t.Errorf("the last backup is %+v, not %+v", now, later)
 	}
 }

@@ -17,16 +17,16 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/host/backup/archive"
 	"github.com/hearthnet/bodyline/internal/lab/seaweed"
 )
 
-func awaitBackups(t *testing.T, dir, what string, wanted func(protocol.Backups) bool) protocol.Backups {
+func awaitBackups(t *testing.T, dir, what string, wanted func(api.Backups) bool) api.Backups {
 	t.Helper()
 	for deadline := time.Now().Add(Patience); ; time.Sleep(50 * time.Millisecond) {
-		b := Fetch[protocol.Backups](t, "backup", "status", "--dir", dir)
+		b := Fetch[api.Backups](t, "backup", "status", "--dir", dir)
 		if wanted(b) {
 			return b
 		} else if time.Now().After(deadline) {
@@ -36,7 +36,7 @@ func awaitBackups(t *testing.T, dir, what string, wanted func(protocol.Backups) 
 }
 
 func hasBackupTrouble(s bodyline.Status) bool {
-	return slices.ContainsFunc(s.Troubles, func(t protocol.Trouble) bool { return t.Kind == protocol.NoBackup })
+	return slices.ContainsFunc(s.Troubles, func(t api.Trouble) bool { return t.Kind == api.NoBackup })
 }
 
 // withBucketKeys runs a command as an owner who has the keys of the test's bucket.
@@ -77,13 +77,13 @@ func TestScheduledBackupsOutliveAHostAndBringTheDevicesBack(t *testing.T) {
 func backUpAndRestore(t *testing.T, hosts []*BrokerHost, to string) {
 	home := hosts[0].Dir
 	Succeed(t, "deploy", Write(t, "pass.hcl", "input \"door\" { type = string }\noutput \"log\" { from = door }"), "--dir", home)
-	hook := Fetch[protocol.Token](t, "token", "issue", "door", "--role", "hook", "--dir", home).Token
+	hook := Fetch[api.Token](t, "token", "issue", "door", "--role", "hook", "--dir", home).Token
 	Succeed(t, "token", "issue", "admin", "--role", "owner", "--dir", home)
 	Expect(t, 0, "", "lamp's password", "mqtt", "user", "lamp", "--dir", home)
 	authority := Succeed(t, "mqtt", "certificate", "--dir", home)
 	key, recipient := BackupKey(t)
 
-	first := Fetch[protocol.Backups](t, "backup", "schedule", to, "--recipient", recipient, "--every", "1s",
+	first := Fetch[api.Backups](t, "backup", "schedule", to, "--recipient", recipient, "--every", "1s",
 		"--keep-recent", "2", "--keep-daily", "0", "--keep-weekly", "0", "--keep-monthly", "0", "--dir", home)
 	taker := slices.IndexFunc(hosts, func(h *BrokerHost) bool { return h.Name == first.Last.Member })
 	hosts[taker].Kill()
@@ -92,7 +92,7 @@ func backUpAndRestore(t *testing.T, hosts []*BrokerHost, to string) {
 	Expect(t, 0, "", `"after the loss"`, "send", "door", "--dir", home)
 	for range 3 {
 		since := time.Now()
-		awaitBackups(t, home, "a survivor's backup", func(b protocol.Backups) bool { return b.Last.At.After(since) })
+		awaitBackups(t, home, "a survivor's backup", func(b api.Backups) bool { return b.Last.At.After(since) })
 	}
 	if metrics := Succeed(t, "metrics", "--dir", home); !strings.Contains(metrics, "bodyline_backup_age_seconds{body=") {
 		t.Errorf("no age among the metrics:\n%s", metrics)
@@ -173,12 +173,12 @@ func TestABackupStaysWithinWhatTheHostAllowsAndTellsWhy(t *testing.T) {
 
 	Succeed(t, "folder", "add", to, "--dir", dir)
 	SendNumbers(t, dir, 1, 3)
-	file := Fetch[protocol.Backups](t, "backup", "schedule", to, "--recipient", recipient, "--dir", dir).Last.File
+	file := Fetch[api.Backups](t, "backup", "schedule", to, "--recipient", recipient, "--dir", dir).Last.File
 	Await(t, dir, "no trouble", func(s bodyline.Status) bool { return !hasBackupTrouble(s) })
-	if again := Fetch[protocol.Backups](t, "backup", "now", "--dir", dir).Last.File; again == file {
+	if again := Fetch[api.Backups](t, "backup", "now", "--dir", dir).Last.File; again == file {
 		t.Errorf("no new backup after %s", file)
 	}
-	if off := Fetch[protocol.Backups](t, "backup", "off", "--dir", dir); off.Schedule != nil || off.Due || off.Last == nil {
+	if off := Fetch[api.Backups](t, "backup", "off", "--dir", dir); off.Schedule != nil || off.Due || off.Last == nil {
 		t.Errorf("after off: %+v", off)
 	}
 

@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
 func isHeld(s bodyline.Status) bool {
-	return s.Majority && slices.ContainsFunc(s.Troubles, func(t bodyline.Trouble) bool { return t.Kind == protocol.Held })
+	return s.Majority && slices.ContainsFunc(s.Troubles, func(t bodyline.Trouble) bool { return t.Kind == api.Held })
 }
 
 func TestADrillWithoutEffectsWritesNoBackupUntilItsRelease(t *testing.T) {
@@ -46,7 +46,7 @@ func TestASharedTokenIsTheHomesUntilItsHeirIsReleased(t *testing.T) {
 	home.Host.Stop()
 	old := home.Run("--webhooks", webhooks).Await("the home", Settled).Body
 	home.Deploy(MeterProgram)
-	token := Fetch[protocol.Token](t, "token", "issue", "meter", "--role", "hook", "--dir", home.Dir).Token
+	token := Fetch[api.Token](t, "token", "issue", "meter", "--role", "hook", "--dir", home.Dir).Token
 	post := func(query string) {
 		t.Helper()
 		response, err := http.Get("http://" + webhooks + "/v1/hook/meter?token=" + token + query)

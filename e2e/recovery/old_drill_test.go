@@ -9,9 +9,9 @@ import (
 
 	"github.com/eclipse/paho.golang/packets"
 
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
@@ -19,7 +19,7 @@ import (
 func drill(d *Device, body string) string {
 	backup := filepath.Join(d.T.TempDir(), "backup")
 	d.Do("backup", backup, "--body", body)
-	return Fetch[protocol.Membership](d.T, "recover", backup, "--keep-devices", "--name", d.Name, "--dir", d.Dir).Body
+	return Fetch[api.Membership](d.T, "recover", backup, "--keep-devices", "--name", d.Name, "--dir", d.Dir).Body
 }
 
 func TestAnOldDrillDoesNotGetTheSurvivorsMQTTPort(t *testing.T) {
@@ -45,7 +45,7 @@ func TestADrillGetsNothingThatTheHomeTurnsAway(t *testing.T) {
 	old := board.Run("--webhooks", webhooks).Await("the board", Settled).Body
 	home.Deploy("input \"kept\" { type = int }\ninput \"revoked\" { type = int }\ninput \"new\" { type = int }\noutput \"all\" { from = [kept, revoked, new] }\n")
 	issue := func(at *Device, name, body string) string {
-		return name + "?value=1&token=" + Fetch[protocol.Token](t, "token", "issue", name, "--role", "hook", "--dir", at.Dir, "--body", body).Token
+		return name + "?value=1&token=" + Fetch[api.Token](t, "token", "issue", name, "--role", "hook", "--dir", at.Dir, "--body", body).Token
 	}
 	awaitAnswer := func(what, hook string, want int) {
 		t.Helper()
@@ -71,10 +71,10 @@ func TestAnOldDrillGetsNothingThatTheRecoveredHomeTurnsAway(t *testing.T) {
 	t.Parallel()
 	home := NewDevice(t, "home").Found("storage")
 	old := home.Await("the home", Settled).Body
-	token := Fetch[protocol.Token](t, "token", "issue", "app", "--role", "watch", "--dir", home.Dir)
+	token := Fetch[api.Token](t, "token", "issue", "app", "--role", "watch", "--dir", home.Dir)
 	drill(home, old)
 	home.Host.Stop()
-	heir := Fetch[protocol.Membership](t, "recover", "--yes", "--keep-devices", "--body", old, "--dir", home.Dir).Body
+	heir := Fetch[api.Membership](t, "recover", "--yes", "--keep-devices", "--body", old, "--dir", home.Dir).Body
 	home.Run().Do("release", "--yes", "--body", heir)
 	Expect(t, 0, heir[:12], "", home.As(token, "status")...)
 	home.Do("token", "revoke", "app", "--body", heir)
@@ -103,10 +103,10 @@ func TestARemovalFromAnotherBodyKeepsNoTokenFromAHeldOne(t *testing.T) {
 	spare := NewDevice(t, "spare").Join(club, "storage")
 	club.Do("remove", "spare", "--shrink")
 	Eventually(t, "the host know of its removal", func() bool { return strings.Contains(spare.Do("status"), "removed") })
-	token, backup := Fetch[protocol.Token](t, "token", "issue", "app", "--role", "watch", "--dir", home.Dir), filepath.Join(t.TempDir(), "backup")
+	token, backup := Fetch[api.Token](t, "token", "issue", "app", "--role", "watch", "--dir", home.Dir), filepath.Join(t.TempDir(), "backup")
 	home.Do("backup", backup)
-	heir := Fetch[protocol.Membership](t, "recover", backup, "--keep-devices", "--dir", spare.Dir).Body
-	identity, err := client.Inspect(spare.Dir)
+	heir := Fetch[api.Membership](t, "recover", backup, "--keep-devices", "--dir", spare.Dir).Body
+	identity, err := hostdir.Require(spare.Dir)
 	Must(t, err)
 	Expect(t, 0, heir[:12], "", "status", "--timeout", "5s", "--token", token.Token, "--addr", spare.Listen, "--key", identity.Key.String())
 }
@@ -124,16 +124,16 @@ func handOver(d *Device, body string) (server *Device) {
 // askSecondRestore has a spare restore a backup, hand that Body over, and restore it again. It then shows the spare an inherited token.
 func askSecondRestore(t *testing.T, releaseFirst bool) Result {
 	home, spare := NewDevice(t, "home").Found("storage"), NewDevice(t, "spare").Found("storage")
-	token, backup := Fetch[protocol.Token](t, "token", "issue", "app", "--role", "watch", "--dir", home.Dir), filepath.Join(t.TempDir(), "backup")
+	token, backup := Fetch[api.Token](t, "token", "issue", "app", "--role", "watch", "--dir", home.Dir), filepath.Join(t.TempDir(), "backup")
 	home.Do("backup", backup)
 	restore := func() string {
-		return Fetch[protocol.Membership](t, "recover", backup, "--keep-devices", "--name", "spare", "--dir", spare.Dir).Body
+		return Fetch[api.Membership](t, "recover", backup, "--keep-devices", "--name", "spare", "--dir", spare.Dir).Body
 	}
 	if server := handOver(spare, restore()); releaseFirst {
 		server.Do("release", "--yes")
 	}
 	restore()
-	identity, err := client.Inspect(spare.Dir)
+	identity, err := hostdir.Require(spare.Dir)
 	Must(t, err)
 	return Attempt(t, "", "status", "--timeout", "3s", "--token", token.Token, "--addr", spare.Listen, "--key", identity.Key.String())
 }
@@ -159,10 +159,10 @@ func TestAnOldDrillGetsNothingOfAHomeThatLeftBeforeItsRelease(t *testing.T) {
 	t.Parallel()
 	home := NewDevice(t, "home").Found("storage")
 	old := home.Await("the home", Settled).Body
-	token := Fetch[protocol.Token](t, "token", "issue", "app", "--role", "watch", "--dir", home.Dir)
+	token := Fetch[api.Token](t, "token", "issue", "app", "--role", "watch", "--dir", home.Dir)
 	drill(home, old)
 	home.Host.Stop()
-	heir := Fetch[protocol.Membership](t, "recover", "--yes", "--keep-devices", "--body", old, "--dir", home.Dir).Body
+	heir := Fetch[api.Membership](t, "recover", "--yes", "--keep-devices", "--body", old, "--dir", home.Dir).Body
 	handOver(home.Run(), heir).Do("release", "--yes")
 	Expect(t, 1, "has been removed", "", home.As(token, "status", "--timeout", "1s")...)
 }

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
 // recoverElsewhere runs a new Body from a backup of this one, which goes on.
@@ -110,7 +110,7 @@ func TestAJoinThatIsRefusedEnrolsNobody(t *testing.T) {
 			t.Errorf("%s has %d members", inviter.Name, len(members))
 		}
 	}
-	if joined := Fetch[protocol.Membership](t, "join", code, "--replace", "--dir", panel.Dir); joined.Name != "panel" || !slices.Equal(joined.Offers, []string{"display"}) {
+	if joined := Fetch[api.Membership](t, "join", code, "--replace", "--dir", panel.Dir); joined.Name != "panel" || !slices.Equal(joined.Offers, []string{"display"}) {
 		t.Errorf("it joined as %+v", joined)
 	}
 }

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
 // walk takes a machine from one house to another.
@@ -54,7 +54,7 @@ func TestAHomeBehindItsRouterIsReachedThroughRelays(t *testing.T) {
 	}
 
 	// The values enter on the phone, and a client in another house takes the sums.
-	token := Fetch[protocol.Token](t, "token", "issue", "visitor", "--dir", server.Dir).Token
+	token := Fetch[api.Token](t, "token", "issue", "visitor", "--dir", server.Dir).Token
 	outside := []string{"--dir", visitor.Dir, "--token", token, "--addr", relays[0].Addr + "," + relays[1].Addr}
 	values := StartFlow(t, 20*time.Millisecond, []string{"--dir", phone.Dir}, outside)
 	values.CatchUp()
@@ -95,9 +95,9 @@ func TestAHomeBehindItsRouterIsReachedThroughRelays(t *testing.T) {
 	browse := func(path string, flags ...string) string {
 		return visitor.Output(t, "", slices.Concat([]string{"curl", "-sS", "--noproxy", "*", "--cacert", chain, "--connect-to", "::203.0.113.1:7447", "https://" + site + path}, flags)...)
 	}
-	link, err := url.Parse(Fetch[protocol.PageLink](t, "page", "--dir", server.Dir).URLs[0])
+	link, err := url.Parse(Fetch[api.PageLink](t, "page", "--dir", server.Dir).URLs[0])
 	Must(t, err)
-	signedIn := Decode[protocol.Token](t, browse("/v1/page/login", "-X", "POST", "--oauth2-bearer", link.Fragment))[0]
+	signedIn := Decode[api.Token](t, browse("/v1/page/login", "-X", "POST", "--oauth2-bearer", link.Fragment))[0]
 	page, stranger, owner := browse("/"), browse("/v1/page/layout"), browse("/v1/page/layout", "--oauth2-bearer", signedIn.Token)
 	if !strings.Contains(page, "<html") || !strings.Contains(stranger, `"denied"`) || !strings.Contains(owner, "numbers") {
 		t.Fatalf("the page is %.80q; a stranger sees %.80q, and the owner %.80q", page, stranger, owner)

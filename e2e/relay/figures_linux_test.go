@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
 var relayLosses = flag.Int("relay-figures", 0, "measure the figures of docs/relay.md, with so many `losses` of a relay")
@@ -47,7 +47,7 @@ func TestRelayFigures(t *testing.T) {
 	Start(t, "recv", "lamp", "--dir", pi.Dir)
 
 	reach := server.AwaitRelays()
-	token := Fetch[protocol.Token](t, "token", "issue", "visitor", "--dir", server.Dir).Token
+	token := Fetch[api.Token](t, "token", "issue", "visitor", "--dir", server.Dir).Token
 	near, far := []string{"--dir", neighbour.Dir, "--token", token, "--addr", "192.168.1.2:7447"}, []string{"--dir", visitor.Dir, "--token", token, "--addr", reach[0].Addr}
 	for _, way := range []struct {
 		name  string

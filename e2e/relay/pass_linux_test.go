@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -26,7 +26,7 @@ func TestMembersOutsideFollowTheirHomeToANewPass(t *testing.T) {
 	phone.Join(server.Device, "sensor", "--hold=false").AwaitRelays()
 	sleeper.Join(server.Device, "", "--hold=false").Kill()
 	server.Do("deploy", Sums)
-	token := Fetch[protocol.Token](t, "token", "issue", "visitor", "--role", "owner", "--dir", server.Dir).Token
+	token := Fetch[api.Token](t, "token", "issue", "visitor", "--role", "owner", "--dir", server.Dir).Token
 	outside := []string{"--dir", visitor.Dir, "--token", token, "--addr", relays[0].Addr}
 	values := StartFlow(t, 20*time.Millisecond, []string{"--dir", phone.Dir}, outside)
 	values.CatchUp()

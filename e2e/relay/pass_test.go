@@ -7,7 +7,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/host/relay"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
@@ -31,7 +31,7 @@ func (h relayedHome) comesAndGoes(name string, flags ...string) (served func() b
 	t := h.hub.T
 	member := NewDevice(t, name)
 	member.Enrol(h.hub.Invite(), "")
-	identity, err := client.Inspect(member.Dir)
+	identity, err := hostdir.Require(member.Dir)
 	Must(t, err)
 	h.hub.Do(append([]string{"remove", name, "--shrink"}, flags...)...)
 	last := identity.Views[0]

@@ -21,8 +21,8 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/host/relay"
@@ -65,7 +65,7 @@ func TestOneBodysRelayOpensNothingElseOfASharedHost(t *testing.T) {
 	at := RelayOn(NewDevice(t, "relay"), "--open")
 	d := NewDevice(t, "shared").Found("storage")
 	quiet := d.AwaitUp().Body
-	loud := Fetch[protocol.Membership](t, "init", "--another", "--name", "shared", "--dir", d.Dir).Body
+	loud := Fetch[api.Membership](t, "init", "--another", "--name", "shared", "--dir", d.Dir).Body
 	Eventually(t, "the second Body", func() bool { return Attempt(t, "", "label", "name=loud", "--body", loud, "--dir", d.Dir).Status == 0 })
 
 	// A later Body cannot have its host dial the operator's network by calling it a relay.
@@ -76,9 +76,9 @@ func TestOneBodysRelayOpensNothingElseOfASharedHost(t *testing.T) {
 	addr, home := reach.Addr, reach.Home
 
 	tokenOf := func(body string) string {
-		return Fetch[protocol.Token](t, "token", "issue", "t", "--role", "owner", "--body", body, "--dir", d.Dir).Token
+		return Fetch[api.Token](t, "token", "issue", "t", "--role", "owner", "--body", body, "--dir", d.Dir).Token
 	}
-	link, err := url.Parse(Fetch[protocol.PageLink](t, "page", "--body", quiet, "--dir", d.Dir).URLs[0])
+	link, err := url.Parse(Fetch[api.PageLink](t, "page", "--body", quiet, "--dir", d.Dir).URLs[0])
 	Must(t, err)
 	identity, err := hostdir.Inspect(d.Dir)
 	Must(t, err)
@@ -150,7 +150,7 @@ func TestHostsWithoutAPortServeABrowserAndAGoClientThroughARelay(t *testing.T) {
 	Must(t, err)
 	checked.Close()
 
-	c, err := bodyline.Connect(bodyline.Options{Addr: reach.Addr, Token: Fetch[protocol.Token](t, "token", "issue", "app", "--dir", hub.Dir).Token})
+	c, err := bodyline.Connect(bodyline.Options{Addr: reach.Addr, Token: Fetch[api.Token](t, "token", "issue", "app", "--dir", hub.Dir).Token})
 	Must(t, err)
 	defer c.Close()
 	SendNumbers(t, phone.Dir, 1, 3)
@@ -159,7 +159,7 @@ func TestHostsWithoutAPortServeABrowserAndAGoClientThroughARelay(t *testing.T) {
 	}
 	ReceiveSums(t, phone.Dir, 1, 3)
 
-	links := Fetch[protocol.PageLink](t, "page", "--dir", hub.Dir).URLs
+	links := Fetch[api.PageLink](t, "page", "--dir", hub.Dir).URLs
 	link := links[len(links)-1]
 	if !strings.HasPrefix(link, "https://"+reach.Name+":") {
 		t.Fatalf("the links are %q", links)
@@ -189,7 +189,7 @@ func TestAClientLeavesTheRelayOnceItCanDialTheHost(t *testing.T) {
 	var atHome atomic.Bool
 	var relayed atomic.Int64
 	c, err := bodyline.Connect(bodyline.Options{
-		Addr: d.AwaitRelays()[0].Addr, Token: Fetch[protocol.Token](t, "token", "issue", "app", "--dir", d.Dir).Token,
+		Addr: d.AwaitRelays()[0].Addr, Token: Fetch[api.Token](t, "token", "issue", "app", "--dir", d.Dir).Token,
 		Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 			if addr != at.Listen && !atHome.Load() {
 				return nil, errors.New("no route")
@@ -224,7 +224,7 @@ func TestAnOperatorFindsEachBodyOfASharedHostThroughItsRelay(t *testing.T) {
 	at := RelayOn(NewDevice(t, "relay"), "--open")
 	d, operator := NewDevice(t, "shared"), t.TempDir()
 	d.Listen = "none"
-	bodies := []string{d.Found("storage").AwaitUp().Body, Fetch[protocol.Membership](t, "init", "--another", "--name", "shared", "--dir", d.Dir).Body}
+	bodies := []string{d.Found("storage").AwaitUp().Body, Fetch[api.Membership](t, "init", "--another", "--name", "shared", "--dir", d.Dir).Body}
 	for _, body := range bodies {
 		d.Do("allow", "network", at.Listen, "--body", body)
 		d.Do("set", "relay", at.Relay, "--body", body)

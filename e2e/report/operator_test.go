@@ -12,8 +12,8 @@ import (
 	"github.com/prometheus/common/expfmt"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/host"
 )
 
@@ -67,7 +67,7 @@ func TestTroubledBodiesAreCountedAndListed(t *testing.T) {
 	}
 	k.Signal(syscall.SIGKILL, "host3")
 	AwaitHealth(t, dir, 1, "bring back host2 or host3")
-	survey := Decode[protocol.Survey](t, Expect(t, 1, "1 of 6 Bodies", "", "health", "--json", "--dir", dir))[0]
+	survey := Decode[api.Survey](t, Expect(t, 1, "1 of 6 Bodies", "", "health", "--json", "--dir", dir))[0]
 	if len(survey.Troubled) != 1 || survey.Troubled[0].Body != k.Body || survey.Troubled[0].Majority || scrape(t, dir)["bodyline_bodies_without_majority"] != 1 {
 		t.Errorf("without a majority: %+v", survey)
 	}

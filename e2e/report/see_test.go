@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
 const alarmProgram = `
@@ -45,11 +45,11 @@ func TestAnOwnerSeesValuesTimersAndWhyAValueStopped(t *testing.T) {
 	Expect(t, 0, "saved", "\"back\"\n\"front\"\n\"back\"\n", "send", "door", "--dir", dir)
 	Succeed(t, "recv", "counts", "--count", "3", "--dir", dir)
 	Expect(t, 0, "its `by` last gave false", "", "why", "alarm", "--dir", dir)
-	if path := Fetch[protocol.Values](t, "why", "alarm", "--dir", dir).Components; len(path) != 5 {
+	if path := Fetch[api.Values](t, "why", "alarm", "--dir", dir).Components; len(path) != 5 {
 		t.Errorf("the path to the alarm is %+v", path)
 	}
-	one := func(args ...string) protocol.Standing {
-		return Fetch[protocol.Values](t, append([]string{"show", "--dir", dir}, args...)...).Components[0]
+	one := func(args ...string) api.Standing {
+		return Fetch[api.Values](t, append([]string{"show", "--dir", dir}, args...)...).Components[0]
 	}
 	got := fmt.Sprintf("%s %s %s %s %s", one("armed").Value, one("door").Value, one("openings").Keys, one("openings", "front").Keys, one("counts").Value)
 	if want := `false "back" map[back:2 front:1] map[front:1] 2`; got != want {

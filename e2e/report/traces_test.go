@@ -11,14 +11,14 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
 const night = "../testdata/night.hcl"
 
 // outline writes each step as its component and what it took and gave, with its sides in brackets.
-func outline(steps []protocol.TraceStep) string {
+func outline(steps []api.TraceStep) string {
 	var words []string
 	for _, s := range steps {
 		word := fmt.Sprintf("%s:%s>%s", s.Component, s.Took, s.Gave)
@@ -34,10 +34,10 @@ func outline(steps []protocol.TraceStep) string {
 }
 
 // awaitTrace waits for a value to arrive at a component, or to stop on the way.
-func awaitTrace(t *testing.T, dir, name, value string) (found protocol.Trace) {
+func awaitTrace(t *testing.T, dir, name, value string) (found api.Trace) {
 	t.Helper()
 	Eventually(t, "a trace of "+value+" for "+name, func() bool {
-		traces := Fetch[protocol.Values](t, "why", name, "--limit", "20", "--dir", dir).Traces
+		traces := Fetch[api.Values](t, "why", name, "--limit", "20", "--dir", dir).Traces
 		for _, found = range slices.Concat(traces.Values, traces.Stops) {
 			if string(found.Value) == value {
 				return true
@@ -48,7 +48,7 @@ func awaitTrace(t *testing.T, dir, name, value string) (found protocol.Trace) {
 	return found
 }
 
-func checkTrace(t *testing.T, dir, name, value, want string) protocol.Trace {
+func checkTrace(t *testing.T, dir, name, value, want string) api.Trace {
 	t.Helper()
 	found := awaitTrace(t, dir, name, value)
 	if got := outline(found.Steps); got != want {
@@ -65,7 +65,7 @@ func walkPast(t *testing.T, dir string) {
 	awaitTrace(t, dir, "level", "11")
 	Expect(t, 0, "saved", "5", "send", "lux", "--dir", dir)
 	for _, slot := range []string{"at_night", "allowed", "strong.variables", "later.variables"} {
-		Eventually(t, "a value at "+slot, func() bool { return Fetch[protocol.Values](t, "show", slot, "--dir", dir).Components[0].State != nil })
+		Eventually(t, "a value at "+slot, func() bool { return Fetch[api.Values](t, "show", slot, "--dir", dir).Components[0].State != nil })
 	}
 	Expect(t, 0, "saved", "3\n12", "send", "motion", "--dir", dir)
 	awaitTrace(t, dir, "level", "0")
@@ -101,7 +101,7 @@ func TestTracesOutlastLostHostsAndADeploy(t *testing.T) {
 
 	// The traces have the numbers and values that a reader gets.
 	delivered := Decode[bodyline.Delivery](t, Succeed(t, "recv", "level", "--count", "4", "--json", "--dir", dir))
-	traces := Fetch[protocol.Values](t, "why", "level", "--dir", dir).Traces.Values
+	traces := Fetch[api.Values](t, "why", "level", "--dir", dir).Traces.Values
 	for i, d := range delivered {
 		if got := traces[3-i]; got.Seq != d.Seq || string(got.Value) != string(d.Value) {
 			t.Errorf("value %d is %s, and its trace is %+v", d.Seq, d.Value, got)

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
 // journal/bugs/reports-that-misled.md
@@ -23,8 +23,8 @@ func TestShowFindsTheFirstTimerAndAKeysOwnAmongMany(t *testing.T) {
 	}
 	d.Send("in", rooms...)
 	Eventually(t, "all heard", func() bool { return d.Traffic().Components["quiet"].In == 151 })
-	timers := func(args ...string) []protocol.Timer {
-		for _, c := range Fetch[protocol.Values](t, append([]string{"show", "--dir", d.Dir}, args...)...).Components {
+	timers := func(args ...string) []api.Timer {
+		for _, c := range Fetch[api.Values](t, append([]string{"show", "--dir", d.Dir}, args...)...).Components {
 			if c.Name == "quiet" {
 				return c.Timers
 			}

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/host/backup/archive"
@@ -54,7 +54,7 @@ func eachOrchard(t *testing.T, archive string, test func(t *testing.T, o *orchar
 }
 
 // runApart runs the holders, which do not yet know each other's addresses, and returns where their logs end.
-func (o *orchard) runApart() (ends []protocol.LogEnd) {
+func (o *orchard) runApart() (ends []api.LogEnd) {
 	for _, d := range o.holders {
 		vouchForCopy(d)
 		d.Await("the end of its log", func(s bodyline.Status) bool {
@@ -148,7 +148,7 @@ func TestAnOldProgramIsDeployedAgainWithNoChangeAndRolledBack(t *testing.T) {
 		o.compareHolders()
 		a := o.holders[0]
 		for _, args := range [][]string{{"deploy", Write(t, "same.hcl", a.Do("program"))}, {"rollback"}} {
-			done := Fetch[protocol.Deployment](t, append(args, "--dir", a.Dir)...)
+			done := Fetch[api.Deployment](t, append(args, "--dir", a.Dir)...)
 			if !done.Deployed || len(done.Changes) > 0 {
 				t.Errorf("%s gave %+v", args[0], done)
 			}
@@ -197,7 +197,7 @@ func (o *orchard) carryOnRecovered(heir *Device, visitsOfCy int) {
 }
 
 func (o *orchard) doubts(d *Device) (doubts []string) {
-	for _, doubt := range Fetch[protocol.Losses](o.t, "losses", "--dir", d.Dir).Doubts {
+	for _, doubt := range Fetch[api.Losses](o.t, "losses", "--dir", d.Dir).Doubts {
 		doubts = append(doubts, fmt.Sprint(doubt.Component, " ", doubt.Seq))
 	}
 	slices.Sort(doubts)
@@ -217,9 +217,9 @@ func (o *orchard) checkReports(d *Device) {
 	if doubts := o.doubts(d); !slices.Equal(doubts, []string{"act 2", "act 4", "redone 1", "slow 1", "stale 1"}) {
 		o.t.Errorf("the doubts are %q", doubts)
 	}
-	losses := Fetch[protocol.Losses](o.t, "losses", "--dir", d.Dir).Losses
+	losses := Fetch[api.Losses](o.t, "losses", "--dir", d.Dir).Losses
 	for component, host := range map[string]string{"meter": "shed", "gauge": "shed", "idle": "a"} {
-		if !slices.ContainsFunc(losses, func(l protocol.Loss) bool { return l.Component == component && l.Host == host }) {
+		if !slices.ContainsFunc(losses, func(l api.Loss) bool { return l.Component == component && l.Host == host }) {
 			o.t.Errorf("no loss is reported of %s on %s: %+v", component, host, losses)
 		}
 	}

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/lab"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
@@ -99,7 +99,7 @@ func (o *oldOrchard) leaveDoubts() {
 	a := o.a
 	a.Send("orders", "1", "2", "3")
 	a.Await("two doubts", func(bodyline.Status) bool {
-		return len(Fetch[protocol.Losses](o.t, "losses", "--dir", a.Dir).Doubts) == 2
+		return len(Fetch[api.Losses](o.t, "losses", "--dir", a.Dir).Doubts) == 2
 	})
 	a.Do("offer", "--drop", "tools")
 	a.Await("no host for act", func(s bodyline.Status) bool { return s.Refused["act"] != "" })

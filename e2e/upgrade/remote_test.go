@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
 // journal/bugs/two-upgrades-take-a-majority.md
@@ -27,7 +27,7 @@ func TestAHomeMayRestartOnceItsRemoteHolderIsBack(t *testing.T) {
 		try := deliver(d, binary)
 		Eventually(t, "a trial", func() bool { return try() == nil })
 	}
-	awaitBinary(pi, "v1.1.0", protocol.OnTrial)
+	awaitBinary(pi, "v1.1.0", api.OnTrial)
 }
 
 func TestARemoteHolderWithdrawsARestartThatWasSavedAfterItGaveUp(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -14,7 +14,7 @@ import (
 // interruptAt runs an upgrade until a host is on trial, and then stops both.
 func interruptAt(d *Device, command ...string) {
 	job := Start(d.T, append(command, "--soak", "1h")...)
-	awaitBinary(d, "v1.1.0", protocol.OnTrial)
+	awaitBinary(d, "v1.1.0", api.OnTrial)
 	job.Stop()
 	d.Host.Stop()
 }
@@ -32,7 +32,7 @@ func TestAnUpgradeCountsASilentHostThatBeganItsTrialWithoutAMajority(t *testing.
 	server, display, maker := homeThatTrusts(t)
 	upgrade := []string{"upgrade", maker.Release("v1.1.0", "exec BODYLINE"), "--dir", display.Dir}
 	server.Host.Stop()
-	display.Await("no majority", func(s protocol.Status) bool { return !s.Majority })
+	display.Await("no majority", func(s api.Status) bool { return !s.Majority })
 	interruptAt(display, upgrade...)
 	server.Run().Await("a majority", HasMajority)
 	expectNoneToKeep(t, upgrade...)
@@ -65,7 +65,7 @@ func TestAnUpgradeThatWasBegunElsewhereCountsEachSilentHost(t *testing.T) {
 	for _, d := range []*Device{first, second} {
 		try := deliver(d, binary)
 		Eventually(t, "a trial", func() bool { return try() == nil })
-		awaitBinary(d, "v1.1.0", protocol.OnTrial)
+		awaitBinary(d, "v1.1.0", api.OnTrial)
 	}
 	first.Host.Stop()
 	expectNoneToKeep(t, upgrade...)

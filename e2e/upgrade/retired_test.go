@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/component"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -100,7 +100,7 @@ func TestATrialFailsBesideARetiredSettingThatTheCommandDoesNotKnow(t *testing.T)
 	binary := maker.Release("v1.1.0", dialRelease+"=new exec BODYLINE")
 	Expect(t, 1, dialEdit, "", "upgrade", binary, "--dir", server.Dir, "--soak", "0s")
 	for _, d := range []*Device{server, spare} {
-		awaitBinary(d, protocol.BuildVersion(), protocol.Steady)
+		awaitBinary(d, api.BuildVersion(), api.Steady)
 	}
 	server.Send("in", "7")
 	Values(t, server.Dir, "dialled", "7")
@@ -115,5 +115,5 @@ func TestATrialFailsBesideAWorkerThatAnswersOnStandardOutput(t *testing.T) {
 	d.Deploy(fmt.Sprintf("input \"in\" { type = int }\nworker \"it\" {\nfrom = in\ntype = int\ncommand = [\"sh\", \"-c\", %q, %q]\n}", script, mark))
 	d.Do("upgrade", "trust", maker.Key)
 	Expect(t, 1, "descriptor 3", "", "upgrade", maker.Release("v1.1.0", "touch '"+mark+"'; exec BODYLINE"), "--dir", d.Dir, "--soak", "2s")
-	awaitBinary(d, protocol.BuildVersion(), protocol.Steady)
+	awaitBinary(d, api.BuildVersion(), api.Steady)
 }

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
 // The rollout runs throughout. It cannot end before the kill, since the second host's start is held,
@@ -24,7 +24,7 @@ func TestARolloutOutlastsTheDeathOfAHostThatItIsChecking(t *testing.T) {
 	}
 	founder.Do("deploy", Sums)
 	for _, d := range hosts {
-		d.Await("five holders", func(s protocol.Status) bool { return s.Settled && s.Survives == 2 })
+		d.Await("five holders", func(s api.Status) bool { return s.Settled && s.Survives == 2 })
 		d.Do("upgrade", "trust", maker.Key)
 	}
 	finish := trickle(t, founder.Dir)
@@ -37,14 +37,14 @@ func TestARolloutOutlastsTheDeathOfAHostThatItIsChecking(t *testing.T) {
 	})
 	arguments := Read(t, filepath.Join(marks, "first", "arguments"))
 	victim := hosts[slices.IndexFunc(hosts, func(d *Device) bool { return strings.Contains(arguments, d.Dir) })]
-	awaitBinary(victim, release, protocol.OnTrial)
+	awaitBinary(victim, release, api.OnTrial)
 	victim.Kill()
 	Must(t, os.WriteFile(filepath.Join(marks, "go"), nil, 0o600))
 
 	// Each further restart follows a round of questions in which the victim was silent.
 	for _, d := range hosts {
 		if d != victim {
-			awaitBinary(d, release, protocol.OnTrial)
+			awaitBinary(d, release, api.OnTrial)
 		}
 	}
 	if rollout.HasEnded() {
@@ -54,7 +54,7 @@ func TestARolloutOutlastsTheDeathOfAHostThatItIsChecking(t *testing.T) {
 		t.Fatalf("the rollout failed: %s", &rollout.Stderr)
 	}
 	for _, d := range hosts {
-		awaitBinary(d, release, protocol.Steady)
+		awaitBinary(d, release, api.Steady)
 	}
 	finish()
 }

@@ -10,23 +10,25 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/internal/client/ashost"
 	"github.com/hearthnet/bodyline/internal/client/coop"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/client/signed"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 )
 
 // ask returns a client for the host alone.
 func ask(d *Device) *client.Client {
-	identity, err := client.Inspect(d.Dir)
+	identity, err := hostdir.Require(d.Dir)
 	Must(d.T, err)
-	c := client.AsHost(identity, "")
+	c := ashost.Connect(identity, "")
 	d.T.Cleanup(func() { c.Close() })
 	return c
 }
 
-func awaitBinary(d *Device, release string, stage protocol.Stage) {
+func awaitBinary(d *Device, release string, stage api.Stage) {
 	d.T.Helper()
 	c := ask(d)
 	Eventually(d.T, fmt.Sprint(d.Name, " ", stage, " at ", release), func() bool {
@@ -92,7 +94,7 @@ func TestACoopUpgradesAHomeThroughItsRelay(t *testing.T) {
 		t.Fatalf("the rollout said:\n%s", out)
 	}
 	for _, d := range []*Device{server, pi, nas, laptop} {
-		awaitBinary(d, protocol.BuildVersion(), protocol.Steady)
+		awaitBinary(d, api.BuildVersion(), api.Steady)
 	}
 
 	// A good one goes on past a host that is killed on trial, and waits for the sleeper.
@@ -107,7 +109,7 @@ func TestACoopUpgradesAHomeThroughItsRelay(t *testing.T) {
 	})
 	Must(t, rollout.Cmd.Process.Signal(syscall.SIGSTOP))
 	Must(t, os.WriteFile(filepath.Join(marks, "go"), nil, 0o600))
-	awaitBinary(pi, "v1.2.0", protocol.OnTrial)
+	awaitBinary(pi, "v1.2.0", api.OnTrial)
 	pi.Kill()
 	Must(t, rollout.Cmd.Process.Signal(syscall.SIGCONT))
 	pi.Run()
@@ -126,7 +128,7 @@ func TestACoopUpgradesAHomeThroughItsRelay(t *testing.T) {
 	if status := nas.Host.Stop(); status != 0 {
 		t.Errorf("a host that had been upgraded stopped with %d", status)
 	}
-	awaitBinary(nas.Run(), "v1.2.0", protocol.Steady)
+	awaitBinary(nas.Run(), "v1.2.0", api.Steady)
 }
 
 func TestAHostTakesOnlyWhatItsOperatorTrusts(t *testing.T) {
@@ -144,7 +146,7 @@ func TestAHostTakesOnlyWhatItsOperatorTrusts(t *testing.T) {
 		t.Helper()
 		err := c.Deliver(t.Context(), b, strings.NewReader(content), Patience)
 		if err == nil {
-			err = c.Try(t.Context(), protocol.Trial{Release: b.Release, Patience: time.Minute})
+			err = c.Try(t.Context(), api.Trial{Release: b.Release, Patience: time.Minute})
 		}
 		if err == nil || !strings.Contains(err.Error(), saying) {
 			t.Errorf("want %q, got %v", saying, err)
@@ -190,11 +192,11 @@ func TestAHostGoesBackWithNobodyToReachIt(t *testing.T) {
 		b, err := signed.Read(path)
 		Must(t, err)
 		Must(t, c.Deliver(t.Context(), b, strings.NewReader(Read(t, path)), Patience))
-		Eventually(t, "a trial", func() bool { return c.Try(t.Context(), protocol.Trial{Release: b.Release, Patience: wait}) == nil })
+		Eventually(t, "a trial", func() bool { return c.Try(t.Context(), api.Trial{Release: b.Release, Patience: wait}) == nil })
 	}
 	wentBack := func(because string) {
 		t.Helper()
-		awaitBinary(d, "v1.1.0", protocol.Steady)
+		awaitBinary(d, "v1.1.0", api.Steady)
 		if found, err := c.Installation(t.Context()); err != nil || !strings.Contains(found.Failure, because) {
 			t.Fatalf("want %q, got %+v, %v", because, found, err)
 		}
@@ -215,12 +217,12 @@ func TestAHostGoesBackWithNobodyToReachIt(t *testing.T) {
 
 	// A trial outlasts a second `run` and a stop, and can be undone.
 	try("exec BODYLINE", Patience)
-	awaitBinary(d, "v1.2.0", protocol.OnTrial)
+	awaitBinary(d, "v1.2.0", api.OnTrial)
 	Expect(t, 1, "already running", "", "run", "--dir", d.Dir)
 	if status := d.Host.Stop(); status != 0 {
 		t.Errorf("a host on trial stopped with %d", status)
 	}
-	awaitBinary(d.Run(), "v1.2.0", protocol.OnTrial)
+	awaitBinary(d.Run(), "v1.2.0", api.OnTrial)
 	Expect(t, 0, "went back", "", "upgrade", "--back", "--dir", d.Dir)
 	wentBack("")
 
@@ -230,17 +232,17 @@ func TestAHostGoesBackWithNobodyToReachIt(t *testing.T) {
 	for _, path := range kept {
 		Must(t, os.Truncate(path, 5))
 	}
-	awaitBinary(d.Run(), protocol.BuildVersion(), protocol.Steady)
+	awaitBinary(d.Run(), api.BuildVersion(), api.Steady)
 }
 
 func TestAnUpgradeWaitsWhileABodyNeedsTheHolder(t *testing.T) {
 	t.Parallel()
 	server, maker := NewDevice(t, "server").Found("storage"), NewSigner(t)
 	pi, laptop := NewDevice(t, "pi").Join(server, "storage"), NewDevice(t, "laptop").Join(server, "storage")
-	server.Await("three holders", func(s protocol.Status) bool { return s.Settled && s.Survives == 1 })
+	server.Await("three holders", func(s api.Status) bool { return s.Settled && s.Survives == 1 })
 	laptop.Kill()
-	server.Await("two holders", func(s protocol.Status) bool { return s.Majority && s.Survives == 0 })
-	pi.Await("two holders", func(s protocol.Status) bool { return s.Majority && s.Survives == 0 })
+	server.Await("two holders", func(s api.Status) bool { return s.Majority && s.Survives == 0 })
+	pi.Await("two holders", func(s api.Status) bool { return s.Majority && s.Survives == 0 })
 	server.Do("upgrade", "trust", maker.Key)
 	pi.Do("upgrade", "trust", maker.Key)
 	upgrade := []string{"upgrade", maker.Release("v1.1.0", "exec BODYLINE"), "--dir", server.Dir, "--soak", "0s", "--wait", "0s"}
@@ -249,6 +251,6 @@ func TestAnUpgradeWaitsWhileABodyNeedsTheHolder(t *testing.T) {
 	}
 	// Neither restart counts as a reboot, after which the two would wait for the laptop.
 	Expect(t, 1, "1 of 3 hosts are left", "", append(upgrade, "--pause")...)
-	awaitBinary(pi, "v1.1.0", protocol.Steady)
-	server.Await("a majority", func(s protocol.Status) bool { return s.Majority })
+	awaitBinary(pi, "v1.1.0", api.Steady)
+	server.Await("a majority", func(s api.Status) bool { return s.Majority })
 }

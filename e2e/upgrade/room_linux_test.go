@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/client/signed"
 )
 
@@ -49,8 +49,8 @@ func try(d *Device, binary string) {
 	b, err := signed.Read(binary)
 	Must(t, err)
 	Must(t, c.Deliver(t.Context(), b, strings.NewReader(Read(t, binary)), Patience))
-	Eventually(t, "a trial", func() bool { return c.Try(t.Context(), protocol.Trial{Release: b.Release, Patience: Patience}) == nil })
-	awaitBinary(d, b.Release, protocol.OnTrial)
+	Eventually(t, "a trial", func() bool { return c.Try(t.Context(), api.Trial{Release: b.Release, Patience: Patience}) == nil })
+	awaitBinary(d, b.Release, api.OnTrial)
 }
 
 // onTrial leaves a host with a small disk on trial of a binary.
@@ -89,7 +89,7 @@ func TestATrialThatCannotBeEndedKeepsItsBinary(t *testing.T) {
 	d.Do("upgrade", binary, "--soak", "0s")
 	d.Host.Stop()
 	d.Run()
-	awaitBinary(outside, "v1.1.0", protocol.Steady)
+	awaitBinary(outside, "v1.1.0", api.Steady)
 }
 
 func TestGoingBackSparesAKeptBinaryThatWasSignedAgain(t *testing.T) {
@@ -102,5 +102,5 @@ func TestGoingBackSparesAKeptBinaryThatWasSignedAgain(t *testing.T) {
 	Succeed(t, "upgrade", "sign", maker.File, binary, "--release", "v1.2.0", "--platform", signed.Platform)
 	try(outside, binary)
 	d.Do("upgrade", "--back")
-	awaitBinary(outside, "v1.1.0", protocol.Steady)
+	awaitBinary(outside, "v1.1.0", api.Steady)
 }

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
 // journal/bugs/resumed-upgrade-forgets-failure.md
@@ -18,13 +18,13 @@ func TestAnUpgradeThatIsRunAgainCountsAHostThatFellSilentOnTrial(t *testing.T) {
 	for _, d := range []*Device{server, display} {
 		try := deliver(d, binary)
 		Eventually(t, "a trial", func() bool { return try() == nil })
-		awaitBinary(d, "v1.1.0", protocol.OnTrial)
+		awaitBinary(d, "v1.1.0", api.OnTrial)
 	}
 	display.Host.Stop()
 	if r := Attempt(t, "", "upgrade", binary, "--dir", server.Dir, "--soak", "0s", "--patience", "1s", "--wait", "0s"); strings.Contains(r.Stdout, "server: done") {
 		t.Error("the server kept the binary")
 	}
-	awaitBinary(server, protocol.BuildVersion(), protocol.Steady)
+	awaitBinary(server, api.BuildVersion(), api.Steady)
 	Expect(t, 1, "server: done", "", "upgrade", binary, "--dir", server.Dir, "--soak", "0s", "--wait", "0s", "--retry")
 }
 
@@ -38,7 +38,7 @@ func TestASilentTrialCountsUnlessItsHostWasASleeperAtItsStart(t *testing.T) {
 			display := Mains(t, "display").Join(server, "display")
 			becomeSleeper := func() {
 				display.Host.Stop()
-				display.WithBattery().Run().Await("a sleeper", func(s protocol.Status) bool { return s.Settled && s.Members[1].Sleeper })
+				display.WithBattery().Run().Await("a sleeper", func(s api.Status) bool { return s.Settled && s.Members[1].Sleeper })
 			}
 			if display.Await("its Body", Settled); wasSleeper {
 				becomeSleeper()
@@ -48,7 +48,7 @@ func TestASilentTrialCountsUnlessItsHostWasASleeperAtItsStart(t *testing.T) {
 				d.Do("upgrade", "trust", maker.Key)
 				try := deliver(d, binary)
 				Eventually(t, "a trial", func() bool { return try() == nil })
-				awaitBinary(d, "v1.1.0", protocol.OnTrial)
+				awaitBinary(d, "v1.1.0", api.OnTrial)
 				display.Await("a majority", HasMajority)
 			}
 			verdict := "server: done"

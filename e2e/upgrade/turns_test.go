@@ -4,8 +4,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 )
 
 func TestTwoHoldersThatAreToldAtOnceDoNotBothRestart(t *testing.T) {
@@ -13,7 +13,7 @@ func TestTwoHoldersThatAreToldAtOnceDoNotBothRestart(t *testing.T) {
 	server, maker := NewDevice(t, "server").Found("storage"), NewSigner(t)
 	pi, nas := NewDevice(t, "pi").Join(server, "storage"), NewDevice(t, "nas").Join(server, "storage")
 	for _, d := range []*Device{pi, nas} {
-		d.Await("three holders", func(s protocol.Status) bool { return s.Settled && s.Survives == 1 })
+		d.Await("three holders", func(s api.Status) bool { return s.Settled && s.Survives == 1 })
 		d.Do("upgrade", "trust", maker.Key)
 	}
 	tellAtOnce(t, maker, pi, nas)

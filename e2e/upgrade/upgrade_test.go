@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/lab"
 )
 
@@ -191,7 +191,7 @@ func receiveWhatWasLeft(d *Device) {
 	d.T.Helper()
 	ReceiveFrames(d.T, d.Dir, 2)
 	Expect(d.T, 0, `"timers":1`, "", "traffic", "--json", "--dir", d.Dir)
-	if doubts := Fetch[protocol.Losses](d.T, "losses", "--dir", d.Dir).Doubts; len(doubts) != 1 || doubts[0].Seq != 3 {
+	if doubts := Fetch[api.Losses](d.T, "losses", "--dir", d.Dir).Doubts; len(doubts) != 1 || doubts[0].Seq != 3 {
 		d.T.Errorf("the doubts are %+v", doubts)
 	}
 }

@@ -8,8 +8,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/client/signed"
 )
 
@@ -20,7 +20,7 @@ func deliver(d *Device, path string) (try func() error) {
 	b, err := signed.Read(path)
 	Must(d.T, err)
 	Must(d.T, c.Deliver(d.T.Context(), b, strings.NewReader(Read(d.T, path)), Patience))
-	return func() error { return c.Try(d.T.Context(), protocol.Trial{Release: b.Release, Patience: Patience}) }
+	return func() error { return c.Try(d.T.Context(), api.Trial{Release: b.Release, Patience: Patience}) }
 }
 
 // homeThatTrusts has a holder and a display, which take the signer's releases.
@@ -39,11 +39,11 @@ func TestAnUpgradeThatIsRunAgainCountsAFailureThatItMissed(t *testing.T) {
 	once := maker.Release("v1.1.0", fmt.Sprintf("mkdir '%s/crashed' && exit 3; exec BODYLINE", t.TempDir()))
 	try := deliver(display, once)
 	Eventually(t, "a trial", func() bool { return try() == nil })
-	awaitBinary(display, protocol.BuildVersion(), protocol.Steady)
+	awaitBinary(display, api.BuildVersion(), api.Steady)
 
 	upgrade := []string{"upgrade", once, "--dir", server.Dir, "--soak", "0s"}
 	Expect(t, 1, "v1.1.0 failed on display", "", upgrade...)
-	awaitBinary(server, protocol.BuildVersion(), protocol.Steady)
+	awaitBinary(server, api.BuildVersion(), api.Steady)
 	Expect(t, 0, "display: done", "", append(upgrade, "--retry")...)
 }
 
@@ -77,7 +77,7 @@ func TestAnUpgradeTakesInAMemberThatJoinsMeanwhile(t *testing.T) {
 			rollout.LineWith("trying")
 			Must(t, rollout.Cmd.Process.Signal(syscall.SIGSTOP))
 			Must(t, os.WriteFile(proceed, nil, 0o600))
-			awaitBinary(server, "v1.1.0", protocol.OnTrial)
+			awaitBinary(server, "v1.1.0", api.OnTrial)
 			late := NewDevice(t, "late").Join(server, "display")
 			late.Do("upgrade", "trust", maker.Key)
 			Must(t, rollout.Cmd.Process.Signal(syscall.SIGCONT))

@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -43,7 +43,7 @@ func TestAHomeOfFormat1CarriesOn(t *testing.T) {
 	Expect(t, 0, "saved", Numbers(1, 25), "send", "numbers", "--sender", "file", "--addr", addrs["a"], "--token", Read(t, filepath.Join(root, "token")))
 	carryOn(t, dir)
 	Values(t, dir, "acted", strings.Fields(Numbers(1, 2)+Numbers(4, 30))...)
-	if doubts := Fetch[protocol.Losses](t, "losses", "--dir", dir).Doubts; len(doubts) != 1 || doubts[0].Seq != 3 {
+	if doubts := Fetch[api.Losses](t, "losses", "--dir", dir).Doubts; len(doubts) != 1 || doubts[0].Seq != 3 {
 		t.Errorf("the doubts are %+v", doubts)
 	}
 	Succeed(t, "offer", "--add", "absent", "--dir", dir)
@@ -107,9 +107,9 @@ func answerAsAnOlderVersion(t *testing.T, addr string) {
 func TestAJoinerOfAnotherVersionIsRefused(t *testing.T) {
 	t.Parallel()
 	server, old := NewDevice(t, "server").Found("storage"), NewDevice(t, "old").Found("storage")
-	invite, err := protocol.ParseInvite(server.Invite())
+	invite, err := api.ParseInvite(server.Invite())
 	Must(t, err)
-	identity, err := client.Inspect(old.Dir)
+	identity, err := hostdir.Require(old.Dir)
 	Must(t, err)
 	joiner := http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{Certificates: []tls.Certificate{identity.Certificate}, InsecureSkipVerify: true}}}
 	defer joiner.CloseIdleConnections()

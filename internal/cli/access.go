@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 )
 
 func keepTokensFlag(cmd *cobra.Command, keep *bool) {
@@ -17,7 +17,7 @@ func keepTokensFlag(cmd *cobra.Command, keep *bool) {
 }
 
 // sayEnded reports a removal or revocation. verb is its key in JSON, and sentence opens the text.
-func (a *app) sayEnded(verb, sentence, name string, ended *protocol.Ended) error {
+func (a *app) sayEnded(verb, sentence, name string, ended *api.Ended) error {
 	return a.print(map[string]any{verb: name, "ended": ended}, func(p *page) {
 		p.line("%s %s.", sentence, name)
 		if len(ended.Tokens) > 0 {
@@ -65,7 +65,7 @@ func (a *app) inviteCommands() []*cobra.Command {
 
 func (a *app) release() *cobra.Command {
 	var yes bool
-	var request protocol.ReleaseRequest
+	var request api.ReleaseRequest
 	cmd := &cobra.Command{
 		Use: "release", Short: "Let a recovered Body's sources and effects work", Args: takes(0, 0),
 		Long: "A recovered Body is held, so that it acts neither twice nor beside the old one. Release puts the\n" +
@@ -78,7 +78,7 @@ func (a *app) release() *cobra.Command {
 			ctx, cancel := a.bounded(ctx)
 			defer cancel()
 			released, err := c.Release(ctx, request)
-			if failure, _ := errors.AsType[*protocol.Error](err); failure != nil && failure.Code == protocol.Unconfirmed {
+			if failure, _ := errors.AsType[*api.Error](err); failure != nil && failure.Code == api.Unconfirmed {
 				return fmt.Errorf("%w with --with-timers", err)
 			} else if err != nil {
 				return err

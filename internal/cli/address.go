@@ -3,10 +3,10 @@ package cli
 import (
 	"cmp"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 )
 
-func showAddress(p *page, a *protocol.Address) {
+func showAddress(p *page, a *api.Address) {
 	if a == nil {
 		return
 	}

@@ -10,11 +10,12 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/allow"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 )
 
 // onResources runs f on what this host keeps for the chosen Body, whether or not the host is
@@ -24,14 +25,14 @@ func (a *app) onResources(ctx context.Context, f func(p host.Resources, offers [
 		return usagef("this works only on the host's own machine, with --dir")
 	}
 	dir := a.hostFolder()
-	identity, err := client.Inspect(dir)
+	identity, err := hostdir.Require(dir)
 	if err != nil {
 		return err
 	}
 	var id ident.Body
 	var offers []string
 	if len(identity.Views) > 0 || a.body != "" {
-		view, err := client.Pick(identity.Views, a.body)
+		view, err := hostdir.Pick(identity.Views, a.body)
 		if err != nil {
 			return err
 		}
@@ -191,7 +192,7 @@ func showAllowance(p *page, allowed allow.Allowance) {
 
 // offerHere changes the offers of this host's own member. Only those that the operator has named
 // gain its consent: others in the Body's record may have come from a token.
-func (a *app) offerHere(ctx context.Context, c *client.Client, change protocol.Offer, before []string) (offer *protocol.Offer, err error) {
+func (a *app) offerHere(ctx context.Context, c *client.Client, change api.Offer, before []string) (offer *api.Offer, err error) {
 	edit := func(f func([]string) []string) error {
 		return a.onResources(ctx, func(p host.Resources, _ []string) error {
 			return p.Allow(func(allowed *allow.Allowance) error {

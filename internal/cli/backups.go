@@ -12,9 +12,9 @@ import (
 	"filippo.io/age"
 	"github.com/spf13/cobra"
 
-	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/client/coop"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/host/backup/archive"
 	"github.com/hearthnet/bodyline/internal/host/backup/place"
 	"github.com/hearthnet/bodyline/internal/host/backup/rota"
@@ -56,16 +56,16 @@ func recipientFlag(cmd *cobra.Command, keys *[]string) {
 }
 
 // scheduleFlags returns a function that gives the schedule for a place. It checks what must not reach a host by mistake.
-func scheduleFlags(cmd *cobra.Command) func(to string) (protocol.BackupSchedule, error) {
-	keep := protocol.DefaultRetention
-	schedule := protocol.BackupSchedule{Keep: &keep}
+func scheduleFlags(cmd *cobra.Command) func(to string) (api.BackupSchedule, error) {
+	keep := api.DefaultRetention
+	schedule := api.BackupSchedule{Keep: &keep}
 	recipientFlag(cmd, &schedule.Recipients)
 	cmd.Flags().StringVar(&schedule.Every, "every", "24h", "the `time` from one backup to the next")
 	cmd.Flags().IntVar(&keep.Recent, "keep-recent", keep.Recent, "keep this `many` of the newest")
 	cmd.Flags().IntVar(&keep.Daily, "keep-daily", keep.Daily, "also keep the last of this `many` days")
 	cmd.Flags().IntVar(&keep.Weekly, "keep-weekly", keep.Weekly, "also keep the last of this `many` weeks")
 	cmd.Flags().IntVar(&keep.Monthly, "keep-monthly", keep.Monthly, "also keep the last of this `many` months")
-	return func(to string) (protocol.BackupSchedule, error) {
+	return func(to string) (api.BackupSchedule, error) {
 		schedule.To = to
 		_, err := archive.Recipients(schedule.Recipients)
 		if err := errors.Join(place.Check(to), err); err != nil {
@@ -85,7 +85,7 @@ func (a *app) backupSchedule() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return a.awaitBackup(ctx, c, func(ctx context.Context) (*protocol.Backups, error) { return c.ScheduleBackups(ctx, schedule) })
+		return a.awaitBackup(ctx, c, func(ctx context.Context) (*api.Backups, error) { return c.ScheduleBackups(ctx, schedule) })
 	})
 	return cmd
 }
@@ -100,8 +100,8 @@ func (a *app) backupNow() *cobra.Command {
 }
 
 // awaitBackup begins a round, and waits for as long as the Body answers. The backup does not depend on it.
-func (a *app) awaitBackup(ctx context.Context, c *client.Client, begin func(context.Context) (*protocol.Backups, error)) error {
-	ask := func(request func(context.Context) (*protocol.Backups, error)) (*protocol.Backups, error) {
+func (a *app) awaitBackup(ctx context.Context, c *client.Client, begin func(context.Context) (*api.Backups, error)) error {
+	ask := func(request func(context.Context) (*api.Backups, error)) (*api.Backups, error) {
 		ctx, cancel := a.bounded(ctx)
 		defer cancel()
 		return request(ctx)
@@ -151,7 +151,7 @@ func (a *app) backupOff() *cobra.Command {
 	}
 }
 
-func (a *app) showBackups(b *protocol.Backups) error {
+func (a *app) showBackups(b *api.Backups) error {
 	return a.print(b, func(p *page) {
 		if s := b.Schedule; s == nil {
 			p.line("Schedule\tnone; see `bodyline backup schedule --help`")

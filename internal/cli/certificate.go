@@ -7,14 +7,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 )
 
 func (a *app) certificate() *cobra.Command {
 	showing := func(f func(c host.Certificates, args []string) ([]host.WebName, error)) action {
 		return func(_ *cobra.Command, args []string) error {
-			if _, err := client.Inspect(a.hostFolder()); err != nil {
+			if _, err := hostdir.Require(a.hostFolder()); err != nil {
 				return err
 			}
 			names, err := f(host.Certificates(a.hostFolder()), args)

@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/client"
 )
 
 // profiles are what the hosts of `up` offer, in turn.

@@ -24,9 +24,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/host/node"
 )
 
@@ -62,12 +62,12 @@ func Main(kinds ...component.Kind) int {
 
 	a := &app{registry: registry}
 	command, err := a.root().ExecuteContextC(ctx)
-	failure, _ := errors.AsType[*protocol.Error](err)
+	failure, _ := errors.AsType[*api.Error](err)
 	_, misused := errors.AsType[usageError](err)
 	switch {
 	case err == nil:
 		return 0
-	case failure != nil && failure.Code == protocol.Invalid:
+	case failure != nil && failure.Code == api.Invalid:
 		fmt.Fprintln(stderr, err) // Editors look for file:line:column at the start.
 		return exitUsage
 	case misused || !a.began:

@@ -6,11 +6,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/client"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 )
 
 func (a *app) completeBodies(*cobra.Command, []string, string) (names []string, _ cobra.ShellCompDirective) {
-	if identity, err := client.Inspect(a.hostFolder()); err == nil {
+	if identity, err := hostdir.Require(a.hostFolder()); err == nil {
 		for _, view := range identity.Views {
 			names = append(names, view.Body.Short())
 		}

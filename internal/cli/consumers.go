@@ -11,8 +11,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/host/durable"
 )
@@ -122,7 +122,7 @@ func (h handled) acknowledge(seq uint64) error {
 	h.receiver.Ack(seq)
 	for h.ctx.Err() == nil {
 		err := h.receiver.SaveAck(h.ctx)
-		if failure, ok := errors.AsType[*protocol.Error](err); h.ctx.Err() == nil && (!ok || failure.Code != service.Unavailable) {
+		if failure, ok := errors.AsType[*api.Error](err); h.ctx.Err() == nil && (!ok || failure.Code != service.Unavailable) {
 			return err
 		}
 	}

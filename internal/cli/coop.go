@@ -16,9 +16,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/internal/client/ashost"
 	"github.com/hearthnet/bodyline/internal/client/coop"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/host/relay"
@@ -78,7 +78,7 @@ func (c *coopApp) create() *cobra.Command {
 }
 
 func (c *coopApp) admit() *cobra.Command {
-	var admission protocol.Admission
+	var admission api.Admission
 	var all bool
 	cmd := &cobra.Command{
 		Use: "admit KEY", Short: "As a Body's owner, let an operator in", Args: takes(1, 1),
@@ -87,7 +87,7 @@ func (c *coopApp) admit() *cobra.Command {
 			if err := admission.Key.UnmarshalText([]byte(args[0])); err != nil {
 				return usagef("the operator's key: %v", err)
 			}
-			identity, err := client.Inspect(c.hostFolder())
+			identity, err := hostdir.Require(c.hostFolder())
 			if err != nil {
 				return err
 			}
@@ -109,13 +109,13 @@ func (c *coopApp) admit() *cobra.Command {
 	return cmd
 }
 
-func (c *coopApp) admitTo(ctx context.Context, identity *hostdir.Identity, bodies []string, admission protocol.Admission) error {
+func (c *coopApp) admitTo(ctx context.Context, identity *hostdir.Identity, bodies []string, admission api.Admission) error {
 	failures, addr := make([]error, len(bodies)), identity.Local
 	var relayed []string
 	var admitting errgroup.Group
 	admitting.SetLimit(32)
 	for i, prefix := range bodies {
-		view, err := client.Pick(identity.Views, prefix)
+		view, err := hostdir.Pick(identity.Views, prefix)
 		if err != nil {
 			return err
 		}
@@ -126,7 +126,7 @@ func (c *coopApp) admitTo(ctx context.Context, identity *hostdir.Identity, bodie
 		admitting.Go(func() error {
 			ctx, cancel := c.bounded(ctx)
 			defer cancel()
-			owner := client.AsHost(identity, view.Body.String())
+			owner := ashost.Connect(identity, view.Body.String())
 			defer owner.Close()
 			if err := owner.Admit(ctx, admission); err != nil {
 				failures[i] = fmt.Errorf("%s: %w", view.Body.Short(), err)

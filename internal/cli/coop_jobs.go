@@ -6,9 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/client/coop"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 )
 
 func (c *coopApp) rollOut() *cobra.Command {
@@ -54,12 +55,12 @@ func (c *coopApp) agree() *cobra.Command {
 }
 
 func (c *coopApp) replace() *cobra.Command {
-	var removal protocol.Removal
+	var removal api.Removal
 	cmd := &cobra.Command{
 		Use: "replace MEMBER NEW-NAME", Short: "Put the running host in --dir in another's place, in all its Bodies", Args: takes(2, 2),
 		Long: "MEMBER is a name, or the start of a key. The new host offers what the old one did and allowed, except exec.\nWhat the old host issued ends, as with `bodyline remove`.",
 		RunE: c.operating(func(ctx context.Context, o *coop.Operator, job coop.Job, args []string) error {
-			identity, err := client.Inspect(c.hostFolder())
+			identity, err := hostdir.Require(c.hostFolder())
 			if err != nil {
 				return err
 			}
@@ -72,7 +73,7 @@ func (c *coopApp) replace() *cobra.Command {
 }
 
 func (c *coopApp) revoke() *cobra.Command {
-	var removal protocol.Removal
+	var removal api.Removal
 	cmd := &cobra.Command{
 		Use: "revoke MEMBER", Short: "Remove a host from all its Bodies, and end what it issued", Args: takes(1, 1),
 		RunE: c.operating(func(ctx context.Context, o *coop.Operator, job coop.Job, args []string) error {

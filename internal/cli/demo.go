@@ -14,8 +14,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 )
 
 //go:embed demo.hcl
@@ -23,7 +23,7 @@ var demoSource string
 
 const demoName = "bodyline-demo"
 
-func (k *cluster) show(ctx context.Context, p *page, status *protocol.Status) {
+func (k *cluster) show(ctx context.Context, p *page, status *api.Status) {
 	p.line("Body %.12s is running on %d hosts, led by %s.\n", k.Body, len(k.Hosts), status.Leader)
 	p.line("HOST\tPID\tOFFERS\tMQTT\tRUNS")
 	for _, c := range k.Hosts {
@@ -35,7 +35,7 @@ func (k *cluster) show(ctx context.Context, p *page, status *protocol.Status) {
 		}
 		p.line("%s\t%d\t%s\t%s\t%s", c.Name, c.PID, list(c.Offers), c.MQTT, brief(runs))
 	}
-	for _, change := range changes(&protocol.Status{Majority: true, Placement: status.Placement, Members: status.Members}, status) {
+	for _, change := range changes(&api.Status{Majority: true, Placement: status.Placement, Members: status.Members}, status) {
 		p.line("%s", change)
 	}
 	k.showLink(ctx, p, status)
@@ -49,10 +49,10 @@ func (k *cluster) show(ctx context.Context, p *page, status *protocol.Status) {
 }
 
 // showBroker gives the user "up" a new password, and suggests clients at hosts that the suggested kill spares.
-func (k *cluster) showBroker(ctx context.Context, p *page, status *protocol.Status) {
+func (k *cluster) showBroker(ctx context.Context, p *page, status *api.Status) {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	user := protocol.MQTTUser{Name: "up", Password: cryptorand.Text()[:12]}
+	user := api.MQTTUser{Name: "up", Password: cryptorand.Text()[:12]}
 	if err := k.host(status.Host).with(k.Body, func(c *client.Client) error { return c.SetMQTTUsers(ctx, user) }); err != nil {
 		p.line("The MQTT broker has no user: %v", err)
 		return
@@ -80,7 +80,7 @@ func brief(names []string) string {
 }
 
 // victim picks the host whose loss shows most: the one with the demo's state, or else the leader.
-func (k *cluster) victim(status *protocol.Status) *child {
+func (k *cluster) victim(status *api.Status) *child {
 	if status.Survives == 0 {
 		return nil
 	}
@@ -91,7 +91,7 @@ func (k *cluster) victim(status *protocol.Status) *child {
 }
 
 // narrate tells what happens to the Body until ctx ends, and plays the demo if asked to.
-func (k *cluster) narrate(ctx context.Context, last *protocol.Status, demo bool) error {
+func (k *cluster) narrate(ctx context.Context, last *api.Status, demo bool) error {
 	c, err := client.Connect(client.Options{Dir: k.host(last.Host).Dir, Body: k.Body})
 	if err != nil {
 		return err
@@ -142,7 +142,7 @@ func ticks(ctx context.Context, interval time.Duration) func(func() bool) {
 }
 
 // changes describes how one status differs from the one before.
-func changes(before, after *protocol.Status) (lines []string) {
+func changes(before, after *api.Status) (lines []string) {
 	switch {
 	case before.Majority && !after.Majority && after.Survives == 0:
 		lines = append(lines, "No majority: "+after.Reason)

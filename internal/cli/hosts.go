@@ -14,11 +14,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
-	"github.com/hearthnet/bodyline/internal/host/api"
+	hostapi "github.com/hearthnet/bodyline/internal/host/api"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/host/node"
 	"github.com/hearthnet/bodyline/internal/host/upgrade"
@@ -36,7 +36,7 @@ func addressFlags(cmd *cobra.Command, options *host.Options) {
 
 // enrolling is what init, join and recover share.
 type enrolling struct {
-	protocol.Enrolment
+	api.Enrolment
 	options host.Options
 }
 
@@ -70,10 +70,10 @@ func tidy(names []string) []string {
 }
 
 // enrol adds a membership: through the host if it is running, and otherwise in its folder.
-func (a *app) enrol(e *enrolling, verb string, running func(*client.Client) (*protocol.Membership, error), stopped func(*host.Host) (*protocol.Membership, error)) error {
+func (a *app) enrol(e *enrolling, verb string, running func(*client.Client) (*api.Membership, error), stopped func(*host.Host) (*api.Membership, error)) error {
 	dir := a.folderGiven()
 	e.options.Dir, e.options.Registry = dir, a.registry
-	var membership *protocol.Membership
+	var membership *api.Membership
 	next := ""
 	h, err := host.Open(e.options)
 	switch {
@@ -94,7 +94,7 @@ func (a *app) enrol(e *enrolling, verb string, running func(*client.Client) (*pr
 	if err != nil {
 		return err
 	}
-	if identity, err := client.Inspect(dir); err == nil && len(identity.Views) > 1 {
+	if identity, err := hostdir.Require(dir); err == nil && len(identity.Views) > 1 {
 		next += fmt.Sprintf("\nThis host now belongs to %d Bodies; pick this one with --body %.12s. Each may use only what `bodyline allow` lists for it.", len(identity.Views), membership.Body)
 	}
 	if len(membership.Dials) > 0 {
@@ -108,7 +108,7 @@ func (a *app) enrol(e *enrolling, verb string, running func(*client.Client) (*pr
 		next += "\nThe Body now depends on a member that sleeps: " + membership.SleepRisk + "."
 	}
 	if membership.Held {
-		next += "\nIt is held: " + protocol.HeldSummary + "; " + protocol.HeldAdvice + "."
+		next += "\nIt is held: " + api.HeldSummary + "; " + api.HeldAdvice + "."
 	}
 	return a.say(membership, "%s Body %.12s as %s, offering %s.%s", verb, membership.Body, membership.Name, list(membership.Offers), next)
 }
@@ -140,7 +140,7 @@ func (a *app) found() *cobra.Command {
 			if err := e.settle(); err != nil {
 				return err
 			}
-			if identity, err := client.Inspect(a.folderGiven()); err == nil && !another {
+			if identity, err := hostdir.Require(a.folderGiven()); err == nil && !another {
 				for _, view := range identity.Views {
 					if view.MemberByKey(identity.Key) != nil {
 						return fmt.Errorf("this host already belongs to Body %s; start it with `bodyline run`, or found one more with --another", view.Body.Short())
@@ -150,8 +150,8 @@ func (a *app) found() *cobra.Command {
 			ctx, cancel := a.bounded(cmd.Context())
 			defer cancel()
 			return a.enrol(&e, "Founded",
-				func(c *client.Client) (*protocol.Membership, error) { return c.Found(ctx, e.Enrolment) },
-				func(h *host.Host) (*protocol.Membership, error) { return api.Found(h, e.Enrolment) })
+				func(c *client.Client) (*api.Membership, error) { return c.Found(ctx, e.Enrolment) },
+				func(h *host.Host) (*api.Membership, error) { return hostapi.Found(h, e.Enrolment) })
 		},
 	}
 	cmd.Flags().BoolVar(&another, "another", false, "found a Body although this host already belongs to one")
@@ -166,7 +166,7 @@ func (a *app) join() *cobra.Command {
 		Use: "join CODE", Short: "Join a Body with a code from `invite`", Args: takes(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			e.Code = args[0]
-			if _, err := protocol.ParseInvite(e.Code); err != nil {
+			if _, err := api.ParseInvite(e.Code); err != nil {
 				return usageError{err}
 			}
 			if replaces {
@@ -179,8 +179,8 @@ func (a *app) join() *cobra.Command {
 			ctx, cancel := a.bounded(cmd.Context())
 			defer cancel()
 			return a.enrol(&e, "Joined",
-				func(c *client.Client) (*protocol.Membership, error) { return c.Join(ctx, e.Enrolment) },
-				func(h *host.Host) (*protocol.Membership, error) { return api.Join(ctx, h, e.Enrolment) })
+				func(c *client.Client) (*api.Membership, error) { return c.Join(ctx, e.Enrolment) },
+				func(h *host.Host) (*api.Membership, error) { return hostapi.Join(ctx, h, e.Enrolment) })
 		},
 	}
 	cmd.Flags().BoolVar(&replaces, "replace", false, "leave the Body that this one was recovered from, and bring its secrets, folders and allowance; stop the host first")
@@ -220,7 +220,7 @@ func (a *app) run() *cobra.Command {
 				return err
 			}
 			// A slip in --dir must not start a new, empty host.
-			if _, err := client.Inspect(options.Dir); err != nil && options.Listen == "" {
+			if _, err := hostdir.Require(options.Dir); err != nil && options.Listen == "" {
 				return err
 			}
 			if tethered {
@@ -233,7 +233,7 @@ func (a *app) run() *cobra.Command {
 			node.OwnProcess()
 			var installer *upgrade.Installer
 			options.Release, options.Ceiling = process.Release(), process.Ceiling()
-			n, err := node.Start(options, func(h *host.Host, s *api.Server) {
+			n, err := node.Start(options, func(h *host.Host, s *hostapi.Server) {
 				installer = process.Attach(ctx, h)
 				s.ServeUpgrades(installer)
 			})
@@ -285,12 +285,12 @@ func (a *app) bodies() *cobra.Command {
 	return &cobra.Command{
 		Use: "bodies", Short: "List the Bodies that this host has joined", Args: takes(0, 0),
 		RunE: func(*cobra.Command, []string) error {
-			identity, err := client.Inspect(a.hostFolder())
+			identity, err := hostdir.Require(a.hostFolder())
 			if err != nil {
 				return err
 			}
 			for _, view := range identity.Views {
-				m := api.Membership(view, identity.Key)
+				m := hostapi.Membership(view, identity.Key)
 				if err := a.say(m, "%.12s  %s  offers %s", m.Body, cmp.Or(m.Name, "(removed)"), list(m.Offers)); err != nil {
 					return err
 				}

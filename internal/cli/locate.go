@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 )
 
 func (a *app) locate() *cobra.Command {
@@ -15,7 +15,7 @@ func (a *app) locate() *cobra.Command {
 		Long: "Use it when every address has changed and mDNS cannot find the others. It needs no majority.\n" +
 			"Once this host has met each member, it tells them where the rest are.",
 		RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) error {
-			where := protocol.Location{Member: args[0], Addr: args[1]}
+			where := api.Location{Member: args[0], Addr: args[1]}
 			if err := c.Locate(ctx, where); err != nil {
 				return err
 			}

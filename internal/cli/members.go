@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/host/relay"
 )
 
@@ -55,7 +55,7 @@ func (a *app) remove() *cobra.Command {
 		Use: "remove NAME", Short: "Retire a member, and end the tokens and invites that it issued", Args: takes(1, 1),
 		ValidArgsFunction: a.completeMembers(),
 		RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) error {
-			ended, err := c.Retire(ctx, protocol.Removal{Name: args[0], Shrink: shrink, Strand: strand, KeepTokens: keep, Keep: tidy(known)})
+			ended, err := c.Retire(ctx, api.Removal{Name: args[0], Shrink: shrink, Strand: strand, KeepTokens: keep, Keep: tidy(known)})
 			if err != nil {
 				if strings.Contains(err.Error(), "accept the shrink") {
 					return fmt.Errorf("%w with --shrink", err)
@@ -97,7 +97,7 @@ func (a *app) offer() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			i := slices.IndexFunc(status.Members, func(m protocol.MemberStatus) bool {
+			i := slices.IndexFunc(status.Members, func(m api.MemberStatus) bool {
 				return m.Name == name || name == "" && m.Key == c.HomeKey()
 			})
 			if i < 0 && name == "" {
@@ -107,11 +107,11 @@ func (a *app) offer() *cobra.Command {
 			}
 			before := status.Members[i].Offers
 			// Only the change is sent, since the host that gave the status may be behind.
-			change := protocol.Offer{Name: status.Members[i].Name, Add: tidy(add), Drop: tidy(drop)}
+			change := api.Offer{Name: status.Members[i].Name, Add: tidy(add), Drop: tidy(drop)}
 			if len(args) > 0 {
 				change.Offers = append([]string{}, tidy(strings.Split(args[0], ","))...)
 			}
-			offer := &protocol.Offer{Name: change.Name, Offers: before}
+			offer := &api.Offer{Name: change.Name, Offers: before}
 			switch {
 			case len(args)+len(change.Add)+len(change.Drop) == 0:
 			case a.addr == "" && status.Members[i].Key == c.HomeKey():
@@ -133,14 +133,14 @@ func (a *app) offer() *cobra.Command {
 }
 
 // showTokenUse gives examples for this host, or else for the first member that can be dialled.
-func showTokenUse(token *protocol.Token, homeKey string) {
-	hosts := slices.DeleteFunc(token.Hosts, func(h protocol.Contact) bool { return len(h.Addrs) == 0 })
+func showTokenUse(token *api.Token, homeKey string) {
+	hosts := slices.DeleteFunc(token.Hosts, func(h api.Contact) bool { return len(h.Addrs) == 0 })
 	if len(hosts) == 0 {
 		return
 	}
-	h := hosts[max(0, slices.IndexFunc(hosts, func(h protocol.Contact) bool { return h.Key.String() == homeKey }))]
+	h := hosts[max(0, slices.IndexFunc(hosts, func(h api.Contact) bool { return h.Key.String() == homeKey }))]
 	reach := func(path string) string { return curlWords(h.Addrs[0], path) }
-	if token.Role == protocol.Hook {
+	if token.Role == api.Hook {
 		fmt.Fprintf(stderr, "With the token in $BODYLINE_TOKEN, and a value in place of JSON, try this (--json lists every member):\n"+
 			"  curl -k --pinnedpubkey %s -H \"Authorization: Bearer $BODYLINE_TOKEN\" %s --data-binary JSON\n",
 			h.Pin, reach("/v1/hook/"+url.PathEscape(token.Name)))
@@ -180,10 +180,10 @@ func (a *app) tokens() *cobra.Command {
 	issue := &cobra.Command{
 		Use: "issue NAME", Aliases: []string{"create", "add"}, Short: "Make a token; it is shown only now", Args: takes(1, 1),
 		RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) error {
-			if !slices.Contains([]protocol.Role{protocol.Hook, protocol.Watch, protocol.Use, protocol.Owner}, protocol.Role(role)) {
+			if !slices.Contains([]api.Role{api.Hook, api.Watch, api.Use, api.Owner}, api.Role(role)) {
 				return usagef("--role is hook, watch, use or owner, not %q", role)
 			}
-			token, err := c.Issue(ctx, protocol.Token{Name: args[0], Role: protocol.Role(role), Inputs: inputs, Outputs: outputs})
+			token, err := c.Issue(ctx, api.Token{Name: args[0], Role: api.Role(role), Inputs: inputs, Outputs: outputs})
 			if err != nil {
 				return err
 			}
@@ -193,14 +193,14 @@ func (a *app) tokens() *cobra.Command {
 			return a.say(token, "%s", token.Token)
 		}),
 	}
-	issue.Flags().StringVar(&role, "role", string(protocol.Use), "watch (reports and taps), use (also send and recv), owner (everything) or hook (only webhooks to the input NAME)")
+	issue.Flags().StringVar(&role, "role", string(api.Use), "watch (reports and taps), use (also send and recv), owner (everything) or hook (only webhooks to the input NAME)")
 	issue.Flags().StringArrayVar(&inputs, "input", nil, "confine the token to the inputs and outputs that are named; repeat it for several")
 	issue.Flags().StringArrayVar(&outputs, "output", nil, "as --input, for an output")
 	_ = issue.RegisterFlagCompletionFunc("role", completeChoices("hook", "watch", "use", "owner"))
 	revoke := &cobra.Command{
 		Use: "revoke NAME", Short: "End a token, its open streams, and all that it issued", Args: takes(1, 1),
 		RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) error {
-			ended, err := c.Revoke(ctx, protocol.Revocation{Name: args[0], KeepTokens: keep})
+			ended, err := c.Revoke(ctx, api.Revocation{Name: args[0], KeepTokens: keep})
 			if err != nil {
 				return err
 			}

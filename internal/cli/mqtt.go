@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 )
 
 func (a *app) mqtt() *cobra.Command {
@@ -35,7 +35,7 @@ func (a *app) mqttForget() *cobra.Command {
 	cmd := &cobra.Command{Use: "forget CLIENT", Short: "End a client's session, and discard what waits for it", Args: takes(1, 1)}
 	user := cmd.Flags().String("user", "", "whose session, if several users have that client id; empty for an anonymous client's")
 	cmd.RunE = a.briefly(func(ctx context.Context, c *client.Client, args []string) error {
-		session := protocol.MQTTSession{ID: args[0]}
+		session := api.MQTTSession{ID: args[0]}
 		if cmd.Flags().Changed("user") {
 			session.User = user
 		}
@@ -48,25 +48,25 @@ func (a *app) mqttForget() *cobra.Command {
 }
 
 // ruleFlags adds the flags that limit a client's topics, and returns what reads them.
-func ruleFlags(cmd *cobra.Command) (rules func() []protocol.MQTTRule) {
+func ruleFlags(cmd *cobra.Command) (rules func() []api.MQTTRule) {
 	cmd.Long = "With none of these flags, every topic is allowed. With --topic, --read or --write, only those given are. --deny overrules them.\n" +
 		"Each flag can be repeated. In a filter, %u stands for the user's name and %c for the client id."
 	deny := cmd.Flags().StringArray("deny", nil, "a topic `filter` that is closed in both directions")
 	both := cmd.Flags().StringArray("topic", nil, "a topic `filter` to read and publish to")
 	read := cmd.Flags().StringArray("read", nil, "a topic `filter` to read")
 	write := cmd.Flags().StringArray("write", nil, "a topic `filter` to publish to")
-	return func() (rules []protocol.MQTTRule) {
-		add := func(access protocol.MQTTAccess, filters ...string) {
+	return func() (rules []api.MQTTRule) {
+		add := func(access api.MQTTAccess, filters ...string) {
 			for _, f := range filters {
-				rules = append(rules, protocol.MQTTRule{Access: access, Topic: f, Pattern: strings.Contains(f, "%u") || strings.Contains(f, "%c")})
+				rules = append(rules, api.MQTTRule{Access: access, Topic: f, Pattern: strings.Contains(f, "%u") || strings.Contains(f, "%c")})
 			}
 		}
-		add(protocol.MQTTDeny, *deny...)
-		add(protocol.MQTTReadWrite, *both...)
-		add(protocol.MQTTRead, *read...)
-		add(protocol.MQTTWrite, *write...)
+		add(api.MQTTDeny, *deny...)
+		add(api.MQTTReadWrite, *both...)
+		add(api.MQTTRead, *read...)
+		add(api.MQTTWrite, *write...)
 		if len(rules) > 0 && len(rules) == len(*deny) {
-			add(protocol.MQTTReadWrite, "#")
+			add(api.MQTTReadWrite, "#")
 		}
 		return rules
 	}
@@ -85,7 +85,7 @@ func (a *app) mqttUser() *cobra.Command {
 		}
 		ctx, cancel := a.bounded(ctx)
 		defer cancel()
-		user := protocol.MQTTUser{Name: args[0], Password: password, Rules: rules()}
+		user := api.MQTTUser{Name: args[0], Password: password, Rules: rules()}
 		if err := c.SetMQTTUsers(ctx, user); err != nil {
 			return err
 		}
@@ -103,10 +103,10 @@ func (a *app) mqttKeep() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			kept, names := []protocol.MQTTUser{}, []string{}
+			kept, names := []api.MQTTUser{}, []string{}
 			for _, user := range report.Users {
 				if slices.Contains(named, user.Name) || len(named) == 0 && user.Suspended && user.Awaits == "" {
-					kept, names = append(kept, protocol.MQTTUser{Name: user.Name, Rules: user.Rules}), append(names, user.Name)
+					kept, names = append(kept, api.MQTTUser{Name: user.Name, Rules: user.Rules}), append(names, user.Name)
 				}
 			}
 			for _, name := range named {
@@ -126,7 +126,7 @@ func (a *app) mqttAnonymous() *cobra.Command {
 	cmd := &cobra.Command{Use: "anonymous", Short: "Choose the topics of the clients that `set mqtt-anonymous true` lets in", Args: takes(0, 0)}
 	rules := ruleFlags(cmd)
 	cmd.RunE = a.briefly(func(ctx context.Context, c *client.Client, _ []string) error {
-		nobody := protocol.MQTTUser{Rules: rules()}
+		nobody := api.MQTTUser{Rules: rules()}
 		if err := c.SetMQTTUsers(ctx, nobody); err != nil {
 			return err
 		}
@@ -135,16 +135,16 @@ func (a *app) mqttAnonymous() *cobra.Command {
 	return cmd
 }
 
-func topicsOf(rules []protocol.MQTTRule) string {
+func topicsOf(rules []api.MQTTRule) string {
 	var read, write, denied []string
 	for _, rule := range rules {
-		if rule.Access == protocol.MQTTRead || rule.Access == protocol.MQTTReadWrite {
+		if rule.Access == api.MQTTRead || rule.Access == api.MQTTReadWrite {
 			read = append(read, rule.Topic)
 		}
-		if rule.Access == protocol.MQTTWrite || rule.Access == protocol.MQTTReadWrite {
+		if rule.Access == api.MQTTWrite || rule.Access == api.MQTTReadWrite {
 			write = append(write, rule.Topic)
 		}
-		if rule.Access == protocol.MQTTDeny {
+		if rule.Access == api.MQTTDeny {
 			denied = append(denied, rule.Topic)
 		}
 	}
@@ -197,7 +197,7 @@ func (a *app) mqttCertificate() *cobra.Command {
 				}
 				own += text + "\n"
 			}
-			var certificate *protocol.MQTTCertificate
+			var certificate *api.MQTTCertificate
 			switch {
 			case renew && own != "":
 				return usagef("give your own certificate or --renew, not both")

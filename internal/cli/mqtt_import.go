@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/host/mosquitto"
 	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
 )
@@ -126,8 +126,8 @@ func (a *app) mqttImport() *cobra.Command {
 }
 
 // keepRules gives users the rules of those whom they replace.
-func keepRules(users, present []protocol.MQTTUser) {
-	rules := map[string][]protocol.MQTTRule{}
+func keepRules(users, present []api.MQTTUser) {
+	rules := map[string][]api.MQTTRule{}
 	for _, user := range present {
 		rules[user.Name] = user.Rules
 	}
@@ -151,8 +151,8 @@ func (a *app) mqttCopy() *cobra.Command {
 				return fmt.Errorf("the old broker: %w", err)
 			}
 			var leftOut []string
-			messages = slices.DeleteFunc(messages, func(m protocol.MQTTMessage) bool {
-				fits := len(m.Payload) <= protocol.MaxMQTTPayloadBytes && mqtttopic.ValidTopic(m.Topic)
+			messages = slices.DeleteFunc(messages, func(m api.MQTTMessage) bool {
+				fits := len(m.Payload) <= api.MaxMQTTPayloadBytes && mqtttopic.ValidTopic(m.Topic)
 				if !fits {
 					leftOut = append(leftOut, m.Topic)
 				}

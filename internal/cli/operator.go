@@ -13,9 +13,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 )
 
 const linkAdvice = "The link signs in one browser, within 15 minutes. Expect a warning: hosts sign their own certificates."
@@ -27,12 +28,12 @@ func (a *app) webPage() *cobra.Command {
 		Use: "page", Short: "Print a link that signs a browser in to the Body's page", Args: takes(0, 0),
 		RunE: a.briefly(func(ctx context.Context, c *client.Client, _ []string) error {
 			if person != "" {
-				role = cmp.Or(role, string(protocol.Family))
+				role = cmp.Or(role, string(api.Family))
 			}
 			if role != "" && !slices.Contains(roles, role) {
 				return usagef("--role is family, watch, use or owner, not %q", role)
 			}
-			link, err := c.PageLink(ctx, protocol.LinkRequest{Role: protocol.Role(role), For: person})
+			link, err := c.PageLink(ctx, api.LinkRequest{Role: api.Role(role), For: person})
 			if err != nil {
 				return err
 			}
@@ -42,7 +43,7 @@ func (a *app) webPage() *cobra.Command {
 					return err
 				}
 				fmt.Fprint(os.Stderr, code) // It needs its colours, and holds nobody's text.
-				fmt.Fprintf(stderr, "Scan this with the phone. It stays signed in until `bodyline token revoke %s%s`.\n", protocol.PersonPrefix, person)
+				fmt.Fprintf(stderr, "Scan this with the phone. It stays signed in until `bodyline token revoke %s%s`.\n", api.PersonPrefix, person)
 			}
 			if !a.json {
 				fmt.Fprintln(stderr, linkAdvice)
@@ -61,7 +62,7 @@ func (a *app) webPage() *cobra.Command {
 }
 
 // showLink offers the page of a host other than the one that the user is invited to kill.
-func (k *cluster) showLink(ctx context.Context, p *page, status *protocol.Status) {
+func (k *cluster) showLink(ctx context.Context, p *page, status *api.Status) {
 	server := k.Hosts[0]
 	if server == k.victim(status) {
 		server = k.Hosts[len(k.Hosts)-1]
@@ -69,7 +70,7 @@ func (k *cluster) showLink(ctx context.Context, p *page, status *protocol.Status
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	err := server.with(k.Body, func(c *client.Client) error {
-		link, err := c.PageLink(ctx, protocol.LinkRequest{})
+		link, err := c.PageLink(ctx, api.LinkRequest{})
 		if err == nil {
 			p.line("\nWatch it at %s\n%s\n", strings.Replace(link.URLs[0], "/?", "/hosts?", 1), linkAdvice)
 		}
@@ -102,7 +103,7 @@ func (a *app) health() *cobra.Command {
 	}
 }
 
-func showSurvey(p *page, s *protocol.Survey) {
+func showSurvey(p *page, s *api.Survey) {
 	if s.Healthy {
 		p.line("Host\thealthy")
 	}
@@ -118,7 +119,7 @@ func showSurvey(p *page, s *protocol.Survey) {
 		p.line("\nBODY\tPROGRAM\tTROUBLE")
 	}
 	for _, b := range s.Troubled {
-		p.troubles(b.Troubles, func(protocol.Trouble) []any { return []any{fmt.Sprintf("%.12s", b.Body), cmp.Or(b.Program, "-")} })
+		p.troubles(b.Troubles, func(api.Trouble) []any { return []any{fmt.Sprintf("%.12s", b.Body), cmp.Or(b.Program, "-")} })
 	}
 }
 
@@ -142,7 +143,7 @@ func (a *app) metrics() *cobra.Command {
 				return show(cmd, args)
 			}
 			dir := a.hostFolder()
-			if _, err := client.Inspect(dir); err != nil {
+			if _, err := hostdir.Require(dir); err != nil {
 				return err
 			}
 			if revoke {

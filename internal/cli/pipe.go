@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/client"
 )
 
 const (

@@ -14,22 +14,22 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
-func badProgram(err error) error { return protocol.Errorf(protocol.Invalid, "%v", err) }
+func badProgram(err error) error { return api.Errorf(api.Invalid, "%v", err) }
 
 // readProgram checks a program here, so that mistakes carry the path that the user typed.
-func (a *app) readProgram(path string) (protocol.DeployRequest, *shape.Program, error) {
+func (a *app) readProgram(path string) (api.DeployRequest, *shape.Program, error) {
 	defer roomyHeap()()
 	checked, err := program.CompileFile(path, a.registry)
 	if err != nil {
-		return protocol.DeployRequest{}, nil, badProgram(err)
+		return api.DeployRequest{}, nil, badProgram(err)
 	}
-	return protocol.DeployRequest{Filename: filepath.Base(path), Source: checked.Source, Files: checked.Files}, checked, nil
+	return api.DeployRequest{Filename: filepath.Base(path), Source: checked.Source, Files: checked.Files}, checked, nil
 }
 
 func (a *app) check() *cobra.Command {
@@ -119,8 +119,8 @@ func discardFlag(cmd *cobra.Command, names *[]string) {
 }
 
 func isUnconfirmed(err error) bool {
-	failure, ok := errors.AsType[*protocol.Error](err)
-	return ok && failure.Code == protocol.Unconfirmed
+	failure, ok := errors.AsType[*api.Error](err)
+	return ok && failure.Code == api.Unconfirmed
 }
 
 func withDiscardHint(err error) error {
@@ -163,13 +163,13 @@ func (a *app) deploy() *cobra.Command {
 }
 
 type deployer interface {
-	Deploy(context.Context, protocol.DeployRequest) (*protocol.Deployment, error)
+	Deploy(context.Context, api.DeployRequest) (*api.Deployment, error)
 }
 
-func (a *app) deployTo(ctx context.Context, c deployer, request protocol.DeployRequest, asked deployFlags) error {
+func (a *app) deployTo(ctx context.Context, c deployer, request api.DeployRequest, asked deployFlags) error {
 	dryRun, yes := asked.dryRun, asked.yes
 	request.Discard = asked.discard
-	attempt := func(dry bool) (*protocol.Deployment, error) {
+	attempt := func(dry bool) (*api.Deployment, error) {
 		ctx, cancel := a.bounded(ctx)
 		defer cancel()
 		request.DryRun = dry
@@ -208,7 +208,7 @@ func (a *app) deployTo(ctx context.Context, c deployer, request protocol.DeployR
 	return a.say(deployment, "Deployed %s.", request.Filename)
 }
 
-func showDeployment(p *page, deployment *protocol.Deployment) {
+func showDeployment(p *page, deployment *api.Deployment) {
 	plain := map[string][]string{"kept": deployment.Kept}
 	var detailed []string
 	for _, change := range deployment.Changes {

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 )
 
@@ -88,14 +88,14 @@ func (a *app) awaitSettled(ctx context.Context, c *client.Client) error {
 // planLag tells a plan that has been put off from one that is on its way, and may yet move work to a member that is back.
 type planLag struct{ since time.Time }
 
-func (l *planLag) outlasts(s *protocol.Status) bool {
+func (l *planLag) outlasts(s *api.Status) bool {
 	if !s.PlanLags || l.since.IsZero() {
 		l.since = time.Now()
 	}
 	return time.Since(l.since) > timing.MaxReturnDelay+timing.MaxRoundTrip
 }
 
-func unsettled(s *protocol.Status, homeKey string) error {
+func unsettled(s *api.Status, homeKey string) error {
 	switch {
 	case fromAnother(s, homeKey):
 		return errors.New("this host is not answering")

@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/history"
 )
 
@@ -24,7 +24,7 @@ const pointTime = "2006-01-02 15:04:05 -07:00"
 func (a *app) query() *cobra.Command {
 	var key string
 	var asCSV bool
-	q := protocol.Query{Limit: history.MaxLimit}
+	q := api.Query{Limit: history.MaxLimit}
 	cmd := &cobra.Command{
 		Use: "query HISTORY", Short: "Print what a history block has kept, or its minimum, mean, maximum and sum in each step", Args: takes(1, 1),
 		Long: "Query prints a history's values with their times, oldest first, and consumes nothing. A time is an age such as\n" +
@@ -81,7 +81,7 @@ func (a *app) query() *cobra.Command {
 	return cmd
 }
 
-func remarkOnNothing(q protocol.Query) {
+func remarkOnNothing(q api.Query) {
 	remark := "bodyline: the history has nothing that matches"
 	if q.Step != "" {
 		remark += "; --step sums up only numbers and bools"
@@ -89,7 +89,7 @@ func remarkOnNothing(q protocol.Query) {
 	fmt.Fprintln(stderr, remark)
 }
 
-func remarkOnSeries(series *protocol.Series) {
+func remarkOnSeries(series *api.Series) {
 	if series.Stale {
 		fmt.Fprintln(stderr, fromOwnCopy)
 	}
@@ -98,7 +98,7 @@ func remarkOnSeries(series *protocol.Series) {
 	}
 }
 
-func writePointsAsJSON(out io.Writer, points []protocol.Point) {
+func writePointsAsJSON(out io.Writer, points []api.Point) {
 	encoder := json.NewEncoder(printable{out})
 	encoder.SetEscapeHTML(false)
 	for i := range points {
@@ -107,7 +107,7 @@ func writePointsAsJSON(out io.Writer, points []protocol.Point) {
 }
 
 // writePointsAsText leaves out the columns that are empty.
-func writePointsAsText(out io.Writer, points []protocol.Point, first bool) {
+func writePointsAsText(out io.Writer, points []api.Point, first bool) {
 	var keyed, fielded bool
 	for _, p := range points {
 		keyed, fielded = keyed || p.Key != "", fielded || p.Field != ""

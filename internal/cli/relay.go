@@ -14,8 +14,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/host/relay"
@@ -156,7 +156,7 @@ func (a *app) withRelay(set *cobra.Command) *cobra.Command {
 }
 
 func (a *app) setRelay(ctx context.Context, c *client.Client, value []string) (err error) {
-	var found *protocol.Relays
+	var found *api.Relays
 	switch {
 	case len(value) == 0:
 		found, err = c.Relays(ctx)

@@ -17,15 +17,16 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
+	"github.com/hearthnet/bodyline/internal/client/ashost"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/replica"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
-	"github.com/hearthnet/bodyline/internal/host/api"
+	hostapi "github.com/hearthnet/bodyline/internal/host/api"
 	"github.com/hearthnet/bodyline/internal/host/backup"
 	"github.com/hearthnet/bodyline/internal/host/backup/archive"
 	"github.com/hearthnet/bodyline/internal/host/backup/place"
@@ -53,14 +54,14 @@ func (a *app) settle() *cobra.Command {
 	}
 }
 
-func parseSettlement(component, numbers string, verdict record.Verdict) (protocol.Settlement, error) {
+func parseSettlement(component, numbers string, verdict record.Verdict) (api.Settlement, error) {
 	from, to, ranged := strings.Cut(numbers, "-")
 	if !ranged {
 		to = from
 	}
 	first, firstErr := strconv.ParseUint(from, 10, 64)
 	last, lastErr := strconv.ParseUint(to, 10, 64)
-	settlement := protocol.Settlement{Component: component, First: first, Last: last, Verdict: verdict}
+	settlement := api.Settlement{Component: component, First: first, Last: last, Verdict: verdict}
 	switch {
 	case firstErr != nil || lastErr != nil || last < first:
 		return settlement, usagef("give a value's number or a range such as 7-9, not %q", numbers)
@@ -226,15 +227,15 @@ func (a *app) recoverBackup(ctx context.Context, e *enrolling, where, identity s
 		return err
 	}
 	err = a.enrol(e, "Recovered",
-		func(c *client.Client) (*protocol.Membership, error) {
-			recovery := protocol.Recovery{Enrolment: e.Enrolment, Backup: path, Identity: keys.Identity, KeepDevices: keepDevices}
+		func(c *client.Client) (*api.Membership, error) {
+			recovery := api.Recovery{Enrolment: e.Enrolment, Backup: path, Identity: keys.Identity, KeepDevices: keepDevices}
 			if place.IsURL(path) {
 				recovery.AccessKey, recovery.SecretKey = keys.Access, keys.Secret
 			}
 			return c.RecoverWith(ctx, recovery)
 		},
-		func(h *host.Host) (*protocol.Membership, error) {
-			return api.Recover(ctx, h, e.Enrolment, file, keepDevices)
+		func(h *host.Host) (*api.Membership, error) {
+			return hostapi.Recover(ctx, h, e.Enrolment, file, keepDevices)
 		})
 	return a.tellOfDevices(err, keepDevices)
 }
@@ -254,13 +255,13 @@ var errStillRunning = errors.New("stop this host before recovering from its data
 
 func (a *app) recoverSurvivor(cmd *cobra.Command, e *enrolling, yes, keepDevices bool, without []string) error {
 	dir := a.folderGiven()
-	identity, err := client.Inspect(dir)
+	identity, err := hostdir.Require(dir)
 	if err != nil {
 		return err
 	}
-	running := func(*client.Client) (*protocol.Membership, error) { return nil, errStillRunning }
+	running := func(*client.Client) (*api.Membership, error) { return nil, errStillRunning }
 	if a.repeatsRecovery(identity) { // opening the host finishes it
-		return a.enrol(e, "Recovered", running, func(h *host.Host) (*protocol.Membership, error) { return api.Membership(identity.Heir, h.Key()), nil })
+		return a.enrol(e, "Recovered", running, func(h *host.Host) (*api.Membership, error) { return hostapi.Membership(identity.Heir, h.Key()), nil })
 	}
 	view, err := a.settleAsBefore(cmd, e, identity, view.Storage)
 	if err != nil {
@@ -286,7 +287,7 @@ func (a *app) recoverSurvivor(cmd *cobra.Command, e *enrolling, yes, keepDevices
 		}
 	}
 	defer showProgress(func() string { return "copying this host's data" })()
-	return a.tellOfDevices(a.enrol(e, "Recovered", running, func(h *host.Host) (*protocol.Membership, error) {
+	return a.tellOfDevices(a.enrol(e, "Recovered", running, func(h *host.Host) (*api.Membership, error) {
 		return succeed(h, view, e.Enrolment, keepDevices, survivors, without)
 	}), keepDevices)
 }
@@ -294,7 +295,7 @@ func (a *app) recoverSurvivor(cmd *cobra.Command, e *enrolling, yes, keepDevices
 // settleAsBefore picks the Body that a survivor leaves, whose name and offers it keeps unless others are given.
 // The offers that it keeps are joined by those that are needed.
 func (a *app) settleAsBefore(cmd *cobra.Command, e *enrolling, identity *hostdir.Identity, needed ...string) (*view.View, error) {
-	view, err := client.Pick(identity.Views, a.body)
+	view, err := hostdir.Pick(identity.Views, a.body)
 	if err != nil {
 		return nil, err
 	}
@@ -316,7 +317,7 @@ func (a *app) settleAsBefore(cmd *cobra.Command, e *enrolling, identity *hostdir
 // repeatsRecovery reports whether the command may mean either Body of an unfinished recovery.
 func (a *app) repeatsRecovery(identity *hostdir.Identity) bool {
 	return identity.Heir != nil && slices.ContainsFunc(identity.Views, func(v *view.View) bool {
-		_, err := client.Pick([]*view.View{v}, a.body)
+		_, err := hostdir.Pick([]*view.View{v}, a.body)
 		return err == nil && (v == identity.Heir || v.Body == identity.Heir.Ancestor)
 	})
 }
@@ -340,7 +341,7 @@ func (a *app) foreseeGap(dir string, id ident.Body) (gap string, err error) {
 func (a *app) checkGone(ctx context.Context, dir string, identity *hostdir.Identity, old *view.View) (map[string]replica.Position, error) {
 	ctx, cancel := a.bounded(ctx)
 	defer cancel()
-	if key, _ := old.RemoteHolder(); key == identity.Key && client.HomeHasMajority(ctx, identity, old) {
+	if key, _ := old.RemoteHolder(); key == identity.Key && ashost.HomeHasMajority(ctx, identity, old) {
 		return nil, errAlive("its home")
 	}
 	c, err := client.Connect(client.Options{Dir: dir, Body: a.body})
@@ -349,10 +350,10 @@ func (a *app) checkGone(ctx context.Context, dir string, identity *hostdir.Ident
 	}
 	defer c.Close()
 	status, err := c.Status(ctx)
-	if refusal, ok := errors.AsType[*protocol.Error](err); ok && refusal.Code == protocol.Forbidden {
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.Forbidden {
 		return nil, fmt.Errorf("the Body may be alive, since another member answers; do this there, or stop that one first. It says: %w", err)
 	} else if err != nil {
-		status = &protocol.Status{} // nobody is in reach
+		status = &api.Status{} // nobody is in reach
 	}
 	if status.Majority {
 		return nil, errAlive(status.Host)
@@ -365,7 +366,7 @@ func errAlive(where string) error {
 }
 
 // succeed founds the new Body, and keeps the old one's data as a backup in the host's folder if there is room.
-func succeed(h *host.Host, old *view.View, enrolment protocol.Enrolment, keepDevices bool, survivors map[string]replica.Position, without []string) (*protocol.Membership, error) {
+func succeed(h *host.Host, old *view.View, enrolment api.Enrolment, keepDevices bool, survivors map[string]replica.Position, without []string) (*api.Membership, error) {
 	image, err := h.Salvage(old.Body)
 	if err != nil {
 		return nil, withRoomAdvice(err)
@@ -374,7 +375,7 @@ func succeed(h *host.Host, old *view.View, enrolment protocol.Enrolment, keepDev
 	maps.Copy(seen, h.Body(old.Body).Further())
 	maps.Copy(seen, survivors)
 	maps.DeleteFunc(seen, func(name string, _ replica.Position) bool { return slices.Contains(without, name) })
-	if further := furtherThan(new(protocol.LogEnd(image.End)), seen); len(further) > 0 {
+	if further := furtherThan(new(api.LogEnd(image.End)), seen); len(further) > 0 {
 		image.Close()
 		return nil, fmt.Errorf("nothing was changed: this host has less than %s; recover there, or if that is gone too, add --without %s", list(further), strings.Join(further, ","))
 	}
@@ -400,7 +401,7 @@ func succeed(h *host.Host, old *view.View, enrolment protocol.Enrolment, keepDev
 	if kept == "" {
 		fmt.Fprintln(stderr, "The disk had no room to keep the old data as a backup too; take one with `bodyline backup`.")
 	}
-	return api.Membership(heir.View(), h.Key()), nil
+	return hostapi.Membership(heir.View(), h.Key()), nil
 }
 
 // keepBackup returns no path if the file could take room that the new Body needs.

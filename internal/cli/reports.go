@@ -11,8 +11,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 )
 
 const fromOwnCopy = "bodyline: this host reaches no majority, so this is from its own copy, and may be out of date"
@@ -66,11 +66,11 @@ func (a *app) status() *cobra.Command {
 }
 
 // fromAnother reports whether another member answered in place of the one that was asked.
-func fromAnother(s *protocol.Status, homeKey string) bool {
-	return slices.ContainsFunc(s.Members, func(m protocol.MemberStatus) bool { return m.Name == s.Host && m.Key != homeKey })
+func fromAnother(s *api.Status, homeKey string) bool {
+	return slices.ContainsFunc(s.Members, func(m api.MemberStatus) bool { return m.Name == s.Host && m.Key != homeKey })
 }
 
-func showStatus(p *page, s *protocol.Status) {
+func showStatus(p *page, s *api.Status) {
 	p.line("Body\t%.12s, as %s knows it", s.Body, cmp.Or(s.Host, "a former member"))
 	if s.Ancestor != "" {
 		p.line("Ancestor\t%.12s", s.Ancestor)
@@ -160,15 +160,15 @@ func showStatus(p *page, s *protocol.Status) {
 	}
 	showStops(p, s)
 	// The lines above have the majority and the disk.
-	rest := slices.DeleteFunc(slices.Clone(s.Troubles), func(t protocol.Trouble) bool { return t.Kind == protocol.NoMajority || t.Kind == protocol.BadDisk })
+	rest := slices.DeleteFunc(slices.Clone(s.Troubles), func(t api.Trouble) bool { return t.Kind == api.NoMajority || t.Kind == api.BadDisk })
 	if len(rest) > 0 {
 		p.line("\nTROUBLE\tWHAT")
-		p.troubles(rest, func(t protocol.Trouble) []any { return []any{t.Kind} })
+		p.troubles(rest, func(t api.Trouble) []any { return []any{t.Kind} })
 	}
 }
 
 func (a *app) plan() *cobra.Command {
-	return report(a, "plan", "Show where each component runs, and why", (*client.Client).Plan, func(p *page, plan *protocol.Plan) {
+	return report(a, "plan", "Show where each component runs, and why", (*client.Client).Plan, func(p *page, plan *api.Plan) {
 		p.line("Epoch %d, led by %s, over %s: %s", plan.Epoch, cmp.Or(plan.Leader, "nobody"), list(plan.Hosts), plan.Cause)
 		p.line("\nCOMPONENT\tKIND\tHOST\tWHY")
 		for _, c := range plan.Components {
@@ -178,7 +178,7 @@ func (a *app) plan() *cobra.Command {
 }
 
 func (a *app) history() *cobra.Command {
-	return report(a, "history", "List the Body's own joins, deploys and plans; for a history block, use `query`", (*client.Client).History, func(p *page, history *protocol.History) {
+	return report(a, "history", "List the Body's own joins, deploys and plans; for a history block, use `query`", (*client.Client).History, func(p *page, history *api.History) {
 		var last uint64
 		for _, r := range history.Records {
 			if r.Height > last+1 {
@@ -192,7 +192,7 @@ func (a *app) history() *cobra.Command {
 }
 
 func (a *app) traffic() *cobra.Command {
-	return report(a, "traffic", "Count what has passed through each component", (*client.Client).Traffic, func(p *page, traffic *protocol.Traffic) {
+	return report(a, "traffic", "Count what has passed through each component", (*client.Client).Traffic, func(p *page, traffic *api.Traffic) {
 		p.line("COMPONENT\tIN\tOUT\tFAILED\tWAITING\tUNACKNOWLEDGED\tSTATE\tTIMERS")
 		for _, name := range slices.Sorted(maps.Keys(traffic.Components)) {
 			f := traffic.Components[name]

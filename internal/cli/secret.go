@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/host"
 )
 
@@ -43,7 +43,7 @@ func (a *app) setSecret() *cobra.Command {
 				return usagef("a secret for other members must be UTF-8 text; set this one on each host")
 			}
 			return a.briefly(func(ctx context.Context, c *client.Client, _ []string) error {
-				return a.spreadSecret(ctx, c, protocol.Secret{Name: args[0], Value: secret}, members)
+				return a.spreadSecret(ctx, c, api.Secret{Name: args[0], Value: secret}, members)
 			})(cmd, args)
 		},
 	}
@@ -52,7 +52,7 @@ func (a *app) setSecret() *cobra.Command {
 	return cmd
 }
 
-func (a *app) spreadSecret(ctx context.Context, c *client.Client, secret protocol.Secret, members []string) error {
+func (a *app) spreadSecret(ctx context.Context, c *client.Client, secret api.Secret, members []string) error {
 	outcomes, err := c.SetSecret(ctx, secret, members...)
 	if err != nil {
 		return err

@@ -17,8 +17,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/host/systemd"
 )
 
@@ -40,12 +40,12 @@ func (a *app) service() *cobra.Command {
 			if run := a.run(); run.ParseFlags(flags) != nil || run.Flags().NArg() > 0 {
 				return nil, usagef("after -- come flags of `bodyline run`, such as --capacity 50, not %q", strings.Join(flags, " "))
 			}
-			_, err := client.Inspect(dir)
+			_, err := hostdir.Require(dir)
 			return append([]string{"run", "--dir", dir, "--watch-sleep"}, flags...), err
 		},
 		running: func() bool { return host.Running(a.folderGiven()) },
 		addr: func() (string, error) {
-			identity, err := client.Inspect(a.folderGiven())
+			identity, err := hostdir.Require(a.folderGiven())
 			if err != nil {
 				return "", err
 			}

@@ -16,8 +16,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/host"
 )
 
@@ -39,7 +39,7 @@ func (a *app) set() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				fetch = func(ctx context.Context) (*protocol.Settings, error) { return c.Set(ctx, change) }
+				fetch = func(ctx context.Context) (*api.Settings, error) { return c.Set(ctx, change) }
 			}
 			settings, err := fetch(ctx)
 			if err != nil {
@@ -51,7 +51,7 @@ func (a *app) set() *cobra.Command {
 	}
 }
 
-func parseSetting(args []string) (change protocol.SettingsChange, err error) {
+func parseSetting(args []string) (change api.SettingsChange, err error) {
 	switch {
 	case len(args) < 2:
 		return change, usagef("give a value after %s", args[0])

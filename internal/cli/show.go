@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 )
 
 func (a *app) show() *cobra.Command {
@@ -46,13 +46,13 @@ func (a *app) show() *cobra.Command {
 	return cmd
 }
 
-func valuesToShow(ctx context.Context, c *client.Client, args []string, all bool, after *string) (*protocol.Values, error) {
+func valuesToShow(ctx context.Context, c *client.Client, args []string, all bool, after *string) (*api.Values, error) {
 	if len(args) == 0 {
 		return c.Values(ctx)
 	}
 	page := client.Page{After: after, Whole: all || len(args) == 2}
 	if all {
-		page.Limit = protocol.MaxPageKeys
+		page.Limit = api.MaxPageKeys
 	}
 	values, err := c.State(ctx, page, args...)
 	if err != nil || !all {
@@ -74,7 +74,7 @@ func valuesToShow(ctx context.Context, c *client.Client, args []string, all bool
 	return values, nil
 }
 
-func showOverview(p *page, components []protocol.Standing, now time.Time) {
+func showOverview(p *page, components []api.Standing, now time.Time) {
 	p.line("COMPONENT\tKIND\tVALUE\tTIMER")
 	for _, s := range components {
 		if value, timer := briefValue(s), briefTimer(s, now); value != "" || timer != "" {
@@ -83,7 +83,7 @@ func showOverview(p *page, components []protocol.Standing, now time.Time) {
 	}
 }
 
-func briefValue(s protocol.Standing) string {
+func briefValue(s api.Standing) string {
 	if s.Remark != "" {
 		return "(" + s.Remark + ")"
 	}
@@ -97,7 +97,7 @@ func briefValue(s protocol.Standing) string {
 	return text
 }
 
-func briefTimer(s protocol.Standing, now time.Time) string {
+func briefTimer(s api.Standing, now time.Time) string {
 	switch {
 	case len(s.Timers) == 0:
 		return ""
@@ -107,11 +107,11 @@ func briefTimer(s protocol.Standing, now time.Time) string {
 	return due(s.Timers[0], now)
 }
 
-func due(timer protocol.Timer, now time.Time) string {
+func due(timer api.Timer, now time.Time) string {
 	return fmt.Sprintf("%s, in %v", timer.Due.Local().Format(time.DateTime), timer.Due.Sub(now).Round(time.Second))
 }
 
-func showStanding(p *page, s protocol.Standing, now time.Time) {
+func showStanding(p *page, s api.Standing, now time.Time) {
 	p.line("%s\t%s", s.Kind, s.Name)
 	if s.Value != nil {
 		p.line("value\t%s", s.Value)
@@ -140,7 +140,7 @@ func showStanding(p *page, s protocol.Standing, now time.Time) {
 
 func (a *app) why() *cobra.Command {
 	var before string
-	var query protocol.TraceQuery
+	var query api.TraceQuery
 	cmd := &cobra.Command{
 		Use: "why COMPONENT", Short: "Show what led to a component's recent values, and where others stopped", Args: takes(1, 1),
 		RunE: a.briefly(func(ctx context.Context, c *client.Client, args []string) (err error) {
@@ -161,6 +161,6 @@ func (a *app) why() *cobra.Command {
 		}),
 	}
 	cmd.Flags().StringVar(&before, "before", "", "show traces up to this `TIME`, such as 03:10, 8h or 2026-01-05T03:10")
-	cmd.Flags().IntVar(&query.Limit, "limit", 0, fmt.Sprintf("show up to `N` values, and as many that stopped (default %d)", protocol.DefaultTraces))
+	cmd.Flags().IntVar(&query.Limit, "limit", 0, fmt.Sprintf("show up to `N` values, and as many that stopped (default %d)", api.DefaultTraces))
 	return cmd
 }

@@ -4,24 +4,24 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 )
 
 // namedStopping bounds the components that status names for one reason. Its JSON has them all.
 const namedStopping = 8
 
 // butWhatStops qualifies the count of holders that can be lost.
-func butWhatStops(s *protocol.Status) string {
+func butWhatStops(s *api.Status) string {
 	switch {
 	case s.StopsUnknown:
 		return "; the leader has not said which components would stop"
-	case slices.ContainsFunc(s.Members, func(m protocol.MemberStatus) bool { return m.Stops != nil }):
+	case slices.ContainsFunc(s.Members, func(m api.MemberStatus) bool { return m.Stops != nil }):
 		return " with its data, but not with all its work: see what stops, below"
 	}
 	return ""
 }
 
-func showStops(p *page, s *protocol.Status) {
+func showStops(p *page, s *api.Status) {
 	heading := "\nWITHOUT\tTHIS STOPS"
 	for _, m := range s.Members {
 		for _, what := range stopsInWords(m.Stops) {
@@ -34,7 +34,7 @@ func showStops(p *page, s *protocol.Status) {
 	}
 }
 
-func stopsInWords(stops *protocol.Stops) (lines []string) {
+func stopsInWords(stops *api.Stops) (lines []string) {
 	if stops == nil {
 		return nil
 	}

@@ -4,7 +4,7 @@ import (
 	"io"
 	"os"
 
-	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/client"
 )
 
 // Text is printed through these, since much of it comes from values, devices and other members.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/history"
 )
 
@@ -27,7 +27,7 @@ func parseBefore(text string, now time.Time) (time.Time, error) {
 	return time.UnixMilli(millis), nil
 }
 
-func showTraces(p *page, name string, traces *protocol.Traces) {
+func showTraces(p *page, name string, traces *api.Traces) {
 	if traces == nil { // The host is of an earlier release.
 		return
 	}
@@ -51,7 +51,7 @@ func showTraces(p *page, name string, traces *protocol.Traces) {
 	}
 }
 
-func showEach(p *page, traces []protocol.Trace) {
+func showEach(p *page, traces []api.Trace) {
 	for _, t := range traces {
 		p.line("")
 		p.line("%s  %s", t.Time.Local().Format(time.DateTime), t.Summary)
@@ -59,7 +59,7 @@ func showEach(p *page, traces []protocol.Trace) {
 	}
 }
 
-func showSteps(p *page, steps []protocol.TraceStep, end time.Time, indent string) {
+func showSteps(p *page, steps []api.TraceStep, end time.Time, indent string) {
 	for _, s := range steps {
 		if s.CauseNotKept {
 			p.line("  \t\t%s…\twhat led to the next step is not kept", indent)

@@ -9,13 +9,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 )
 
 // troubles adds a row for each, after the columns that label gives. Advice that a run of them
 // shares is given once.
-func (p *page) troubles(list []protocol.Trouble, label func(protocol.Trouble) []any) {
+func (p *page) troubles(list []api.Trouble, label func(api.Trouble) []any) {
 	for i, t := range list {
 		columns := label(t)
 		p.line(strings.Repeat("%s\t", len(columns))+"%s", append(columns, t.Summary)...)
@@ -48,12 +48,12 @@ func (a *app) dismiss() *cobra.Command {
 
 func (a *app) losses() *cobra.Command {
 	var all bool
-	cmd := report(a, "losses", "Show what was lost or is in doubt", (*client.Client).Losses, func(p *page, losses *protocol.Losses) {
+	cmd := report(a, "losses", "Show what was lost or is in doubt", (*client.Client).Losses, func(p *page, losses *api.Losses) {
 		if len(losses.Losses)+len(losses.Unseen)+len(losses.Summed)+len(losses.Doubts) == 0 && losses.DroppedFailures == 0 {
 			p.line("Nothing is lost or in doubt.")
 		}
 		showDoubts(p, losses.Doubts)
-		var possible []protocol.Loss
+		var possible []api.Loss
 		for _, l := range losses.Losses {
 			if l.Exact {
 				p.line("lost\t%s\treadings %d to %d\t%s", l.Component, l.First, l.Last, taken(l))
@@ -74,11 +74,11 @@ func (a *app) losses() *cobra.Command {
 	return cmd
 }
 
-func taken(l protocol.Loss) string {
+func taken(l api.Loss) string {
 	return fmt.Sprintf("taken on %s before epoch %d, %s", l.Host, l.Epoch, l.Time.Local().Format(time.DateTime))
 }
 
-func showDoubts(p *page, doubts []protocol.Doubt) {
+func showDoubts(p *page, doubts []api.Doubt) {
 	for _, d := range doubts {
 		state := "in doubt"
 		if d.NotDone {
@@ -95,7 +95,7 @@ func showDoubts(p *page, doubts []protocol.Doubt) {
 }
 
 // showPossible sums up the reports that every crash leaves, one for each source, in one line.
-func showPossible(p *page, possible []protocol.Loss, all bool) {
+func showPossible(p *page, possible []api.Loss, all bool) {
 	if all {
 		for _, l := range possible {
 			p.line("possible\t%s\tany readings from %d on\t%s", l.Component, l.First, taken(l))
@@ -107,7 +107,7 @@ func showPossible(p *page, possible []protocol.Loss, all bool) {
 	}
 }
 
-func showSummed(p *page, sums []protocol.LossSum) {
+func showSummed(p *page, sums []api.LossSum) {
 	for _, sum := range sums {
 		source, since := cmp.Or(sum.Component, "other sources"), sum.Since.Local().Format(time.DateTime)
 		if sum.Readings > 0 {

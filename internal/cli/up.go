@@ -11,10 +11,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 )
 
 // formLimit bounds the wait for the hosts of `up` to become one Body.
@@ -35,7 +36,7 @@ func (a *app) up() *cobra.Command {
 			"It does not restart a host that dies. Run again on the same folder, it resumes the same Body.",
 		ValidArgsFunction: completePrograms,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			var program *protocol.DeployRequest
+			var program *api.DeployRequest
 			if len(args) > 0 {
 				request, _, err := a.readProgram(args[0])
 				if err != nil {
@@ -84,7 +85,7 @@ func countHosts(dir string, wanted int, explicit bool) (int, error) {
 	return wanted, nil
 }
 
-func (a *app) runCluster(ctx context.Context, dir string, count int, program *protocol.DeployRequest) error {
+func (a *app) runCluster(ctx context.Context, dir string, count int, program *api.DeployRequest) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
@@ -113,7 +114,7 @@ func (a *app) runCluster(ctx context.Context, dir string, count int, program *pr
 
 // form makes the hosts one Body with a program, and returns once its plan is live on all of them.
 // Without a program it keeps the one that the Body has, or else deploys the demo.
-func (k *cluster) form(ctx context.Context, program *protocol.DeployRequest) (*protocol.Status, error) {
+func (k *cluster) form(ctx context.Context, program *api.DeployRequest) (*api.Status, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, formLimit, fmt.Errorf("the Body was not ready within %v", formLimit))
 	defer cancel()
 	for _, c := range k.Hosts {
@@ -130,7 +131,7 @@ func (k *cluster) form(ctx context.Context, program *protocol.DeployRequest) (*p
 		return status, err
 	}
 	if program == nil {
-		program = &protocol.DeployRequest{Filename: "demo.hcl", Source: demoSource}
+		program = &api.DeployRequest{Filename: "demo.hcl", Source: demoSource}
 	}
 	err = k.host(status.Host).with(k.Body, func(c *client.Client) error {
 		_, err := c.Deploy(ctx, *program)
@@ -147,7 +148,7 @@ func (k *cluster) form(ctx context.Context, program *protocol.DeployRequest) (*p
 func (k *cluster) sortOut() (strangers []*child, inviter *child, _ error) {
 	var newest uint64
 	for _, c := range k.Hosts {
-		identity, err := client.Inspect(c.Dir)
+		identity, err := hostdir.Require(c.Dir)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -155,7 +156,7 @@ func (k *cluster) sortOut() (strangers []*child, inviter *child, _ error) {
 			strangers = append(strangers, c)
 			continue
 		}
-		view, err := client.Pick(identity.Views, k.Body)
+		view, err := hostdir.Pick(identity.Views, k.Body)
 		switch {
 		case err != nil && inviter == nil:
 			return nil, nil, err
@@ -176,7 +177,7 @@ func (k *cluster) enrol(ctx context.Context) error {
 		return err
 	}
 	for _, c := range strangers {
-		enrolment, enrol := protocol.Enrolment{Name: c.Name, Offers: c.Offers}, (*client.Client).Found
+		enrolment, enrol := api.Enrolment{Name: c.Name, Offers: c.Offers}, (*client.Client).Found
 		if member == nil {
 			member = c
 		} else {
@@ -199,7 +200,7 @@ func (k *cluster) enrol(ctx context.Context) error {
 	return nil
 }
 
-func inviteInto(ctx context.Context, inviter *client.Client, enrolment *protocol.Enrolment) error {
+func inviteInto(ctx context.Context, inviter *client.Client, enrolment *api.Enrolment) error {
 	invitation, err := inviter.Invite(ctx, formLimit)
 	if err == nil {
 		enrolment.Code = invitation.Code
@@ -207,7 +208,7 @@ func inviteInto(ctx context.Context, inviter *client.Client, enrolment *protocol
 	return err
 }
 
-func (k *cluster) awaitReady(ctx context.Context) (*protocol.Status, error) {
+func (k *cluster) awaitReady(ctx context.Context) (*api.Status, error) {
 	for {
 		for _, c := range k.Hosts {
 			if !c.alive() {
@@ -227,9 +228,9 @@ func (k *cluster) awaitReady(ctx context.Context) (*protocol.Status, error) {
 }
 
 // ready returns the status that all the hosts agree on, or what stands in the way.
-func (k *cluster) ready(ctx context.Context) (agreed *protocol.Status, obstacle error) {
+func (k *cluster) ready(ctx context.Context) (agreed *api.Status, obstacle error) {
 	for _, c := range k.Hosts {
-		if agreed != nil && !slices.ContainsFunc(agreed.Members, func(m protocol.MemberStatus) bool { return m.Name == c.Name }) {
+		if agreed != nil && !slices.ContainsFunc(agreed.Members, func(m api.MemberStatus) bool { return m.Name == c.Name }) {
 			continue // It has been removed.
 		}
 		obstacle = c.with(k.Body, func(asked *client.Client) error {
@@ -258,8 +259,8 @@ func (k *cluster) ready(ctx context.Context) (agreed *protocol.Status, obstacle 
 }
 
 // awaits reports whether one of our hosts is a member that is not yet up.
-func (k *cluster) awaits(status *protocol.Status) bool {
-	return slices.ContainsFunc(status.Members, func(m protocol.MemberStatus) bool { return !m.Up && k.host(m.Name) != nil })
+func (k *cluster) awaits(status *api.Status) bool {
+	return slices.ContainsFunc(status.Members, func(m api.MemberStatus) bool { return !m.Up && k.host(m.Name) != nil })
 }
 
 func (k *cluster) host(name string) *child {

@@ -12,10 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/client/coop"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/client/signed"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
@@ -55,7 +54,7 @@ func (u *upgradeFlags) settle(job coop.Job, paths []string, kinds *component.Reg
 		return usagef("--patience is from 1s to 1h")
 	}
 	u.Job, u.Paths = job, paths
-	u.Retired = func(p *protocol.Program) []error {
+	u.Retired = func(p *api.Program) []error {
 		return program.Retired(p.Filename, []byte(p.Source), kinds, p.Files)
 	}
 	return nil
@@ -94,7 +93,7 @@ func (a *app) upgrade() *cobra.Command {
 				return err
 			}
 			if a.body != "" {
-				v, err := client.Pick(identity.Views, a.body)
+				v, err := hostdir.Pick(identity.Views, a.body)
 				if err != nil {
 					return err
 				}
@@ -115,7 +114,7 @@ func (a *app) localIdentity() (*hostdir.Identity, error) {
 	if a.addr != "" {
 		return nil, usagef("this works only on the host's own machine, with --dir")
 	}
-	return client.Inspect(a.hostFolder())
+	return hostdir.Require(a.hostFolder())
 }
 
 func (a *app) signingKey() *cobra.Command {

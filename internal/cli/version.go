@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
@@ -24,7 +24,7 @@ type build struct {
 
 func thisBuild() build {
 	return build{
-		Version: protocol.BuildVersion(), Platform: runtime.GOOS + "/" + runtime.GOARCH, Go: runtime.Version(),
+		Version: api.BuildVersion(), Platform: runtime.GOOS + "/" + runtime.GOARCH, Go: runtime.Version(),
 		Protocol: transport.Protocols[0], BodyVersions: version.Range{Oldest: version.Oldest, Newest: version.Newest},
 	}
 }
@@ -50,7 +50,7 @@ func (a *app) forgo() *cobra.Command {
 			if err := c.Forgo(ctx, args[0]); err != nil {
 				return err
 			}
-			return a.say(protocol.Forgo{Name: args[0]}, "The upgrade no longer waits for %s.", args[0])
+			return a.say(api.Forgo{Name: args[0]}, "The upgrade no longer waits for %s.", args[0])
 		}),
 	}
 }

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 )
 
 func versionNamed(args []string, fallback string) string {
@@ -31,7 +31,7 @@ func (a *app) program() *cobra.Command {
 			if all {
 				return a.listVersions(ctx, c)
 			}
-			program, err := c.Program(ctx, versionNamed(args, protocol.Running))
+			program, err := c.Program(ctx, versionNamed(args, api.Running))
 			warnIfStale(err == nil && program.Stale)
 			switch {
 			case err != nil:
@@ -77,7 +77,7 @@ func (a *app) listVersions(ctx context.Context, c *client.Client) error {
 	return a.print(kept, func(p *page) {
 		p.line("VERSION\tFILE\tREPLACED")
 		for _, v := range kept.Versions {
-			replaced := protocol.Running
+			replaced := api.Running
 			if !v.Replaced.IsZero() {
 				replaced = v.Replaced.Local().Format(time.DateTime)
 			}
@@ -87,7 +87,7 @@ func (a *app) listVersions(ctx context.Context, c *client.Client) error {
 }
 
 // saveProgram writes through a Root, since whoever deployed the program chose the names.
-func (a *app) saveProgram(program *protocol.Program, dir string) error {
+func (a *app) saveProgram(program *api.Program, dir string) error {
 	if err := os.Mkdir(dir, 0o700); err != nil {
 		return err
 	}
@@ -121,11 +121,11 @@ func (a *app) rollback() *cobra.Command {
 			brief, cancel := a.bounded(ctx)
 			defer cancel()
 			// By its hash, so that a retry or another deploy cannot change which one is meant.
-			program, err := c.Program(brief, versionNamed(args, protocol.Previous))
+			program, err := c.Program(brief, versionNamed(args, api.Previous))
 			if err != nil {
 				return err
 			}
-			return a.deployTo(ctx, c, protocol.DeployRequest{Version: program.Version.Version, Filename: program.Filename}, asked)
+			return a.deployTo(ctx, c, api.DeployRequest{Version: program.Version.Version, Filename: program.Filename}, asked)
 		}),
 	}
 	asked.add(cmd)

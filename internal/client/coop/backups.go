@@ -3,13 +3,13 @@ package coop
 import (
 	"context"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 )
 
 // ScheduleBackups gives each selected Body the same schedule. They can share a place, since each touches only its own files.
-func (o *Operator) ScheduleBackups(ctx context.Context, job Job, schedule protocol.BackupSchedule) error {
-	_, bodies, err := o.begin(ctx, job, protocol.Contact{})
+func (o *Operator) ScheduleBackups(ctx context.Context, job Job, schedule api.BackupSchedule) error {
+	_, bodies, err := o.begin(ctx, job, api.Contact{})
 	if err != nil {
 		return err
 	}

@@ -8,8 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
+	"github.com/hearthnet/bodyline/internal/client/ashost"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -25,13 +26,13 @@ type Heir struct {
 	Name     string
 }
 
-func (h *Heir) contact() protocol.Contact {
-	return protocol.Contact{Key: h.Identity.Key, Addrs: []string{h.Identity.Local}}
+func (h *Heir) contact() api.Contact {
+	return api.Contact{Key: h.Identity.Key, Addrs: []string{h.Identity.Local}}
 }
 
 // bequeath returns the Body with the heir in it, once that is at work there and offers what the old host did.
 // Any step may have been done before, or have been cut short.
-func (o *Operator) bequeath(ctx context.Context, s Swap, b Body, old protocol.MemberSummary) (_ Body, remark string, err error) {
+func (o *Operator) bequeath(ctx context.Context, s Swap, b Body, old api.MemberSummary) (_ Body, remark string, err error) {
 	switch {
 	case b.Remote == nil:
 	case b.Remote.Key == old.Key: // The heir would get a member's rights, which the old host never had.
@@ -47,7 +48,7 @@ func (o *Operator) bequeath(ctx context.Context, s Swap, b Body, old protocol.Me
 	if listed != nil {
 		name = listed.Name
 	}
-	c, heir := o.connect(b, old.Key), client.AsHost(s.Heir.Identity, b.Body)
+	c, heir := o.connect(b, old.Key), ashost.Connect(s.Heir.Identity, b.Body)
 	defer c.Close()
 	defer heir.Close()
 	// A Body lists a joiner before the joiner knows, so even one that is listed joins again.
@@ -55,24 +56,24 @@ func (o *Operator) bequeath(ctx context.Context, s Swap, b Body, old protocol.Me
 	if err != nil {
 		return b, "", err
 	}
-	if _, err = heir.Join(ctx, protocol.Enrolment{Code: invite.Code, Name: name, Offers: offers, Rank: rankOf(old)}); err != nil || listed != nil {
+	if _, err = heir.Join(ctx, api.Enrolment{Code: invite.Code, Name: name, Offers: offers, Rank: rankOf(old)}); err != nil || listed != nil {
 		err = errors.Join(err, c.RevokeInvite(ctx, invite.ID)) // It was not used up.
 	}
 	if err == nil && listed != nil {
-		err = s.Heir.offer(ctx, heir, c, b, protocol.Offer{Name: name, Add: offers})
+		err = s.Heir.offer(ctx, heir, c, b, api.Offer{Name: name, Add: offers})
 	}
 	if err == nil {
 		err = awaitHeir(ctx, heir, name)
 	}
 	if listed == nil {
-		b.Members = append(slices.Clone(b.Members), protocol.MemberSummary{Contact: s.Heir.contact(), Up: true})
+		b.Members = append(slices.Clone(b.Members), api.MemberSummary{Contact: s.Heir.contact(), Up: true})
 	}
 	return b, remark, err
 }
 
 // inheritance leaves out commands, which only the new host's operator may allow, and what a token
 // has put in the Body's record against the old host's will.
-func inheritance(old protocol.MemberSummary) (offers, withheld []string) {
+func inheritance(old api.MemberSummary) (offers, withheld []string) {
 	for _, offer := range old.Offers {
 		switch {
 		case offer == allow.Exec:
@@ -86,7 +87,7 @@ func inheritance(old protocol.MemberSummary) (offers, withheld []string) {
 }
 
 // rankOf is the Body's place on the old host. If that never said, no Body is first on a guess, and none loses a stand-in.
-func rankOf(old protocol.MemberSummary) *allow.Rank {
+func rankOf(old api.MemberSummary) *allow.Rank {
 	if old.Consent != nil && old.Consent.Rank != nil {
 		return old.Consent.Rank
 	}
@@ -94,7 +95,7 @@ func rankOf(old protocol.MemberSummary) *allow.Rank {
 }
 
 // offer does for a host that is a member already what a join does for a new one.
-func (h *Heir) offer(ctx context.Context, heir, others *client.Client, b Body, change protocol.Offer) error {
+func (h *Heir) offer(ctx context.Context, heir, others *client.Client, b Body, change api.Offer) error {
 	var id ident.Body
 	if err := id.UnmarshalText([]byte(b.Body)); err != nil || len(change.Add) == 0 {
 		return err
@@ -129,7 +130,7 @@ func awaitHeir(ctx context.Context, heir *client.Client, name string) error {
 }
 
 // heirsDisk keeps a host that cannot store the Body from replacing one that can.
-func heirsDisk(status *protocol.Status) error {
+func heirsDisk(status *api.Status) error {
 	for _, m := range status.Members {
 		if m.Name == status.Host && slices.Contains(m.Offers, view.Storage) && slices.Contains(cannotStore, msg.Disk(m.Disk)) {
 			return fmt.Errorf("%s has joined, but its disk is %s", m.Name, m.Disk)

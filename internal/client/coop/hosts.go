@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 )
 
@@ -17,14 +17,14 @@ type Swap struct {
 	// Old is a member's name, or the start of its key.
 	Old string
 	// Removal says what becomes of its tokens, and whether a Body may shrink. Its Name is ignored.
-	Removal protocol.Removal
+	Removal api.Removal
 	// Heir, if set, takes its place first.
 	Heir *Heir
 }
 
 // Swap returns nil once it has seen that no selected Body has the old host.
 func (o *Operator) Swap(ctx context.Context, s Swap) error {
-	var heir protocol.Contact
+	var heir api.Contact
 	if s.Heir != nil {
 		heir = s.Heir.contact()
 	}
@@ -83,7 +83,7 @@ func (o *Operator) Swap(ctx context.Context, s Swap) error {
 
 // Keep confirms a host, given by its name or key, in each selected Body that has it.
 func (o *Operator) Keep(ctx context.Context, job Job, name string) error {
-	_, bodies, err := o.begin(ctx, job, protocol.Contact{})
+	_, bodies, err := o.begin(ctx, job, api.Contact{})
 	if err != nil {
 		return err
 	}
@@ -103,7 +103,7 @@ func (o *Operator) Keep(ctx context.Context, job Job, name string) error {
 
 // small reports whether a Body has too few copies to survive a loss. An older version reports none.
 func (b Body) small() bool {
-	copies := len(slices.DeleteFunc(slices.Clone(b.Everyone()), func(m protocol.MemberSummary) bool { return !m.Holds }))
+	copies := len(slices.DeleteFunc(slices.Clone(b.Everyone()), func(m api.MemberSummary) bool { return !m.Holds }))
 	return copies == 1 || copies == 2
 }
 

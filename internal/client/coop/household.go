@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 )
 
@@ -23,12 +23,12 @@ type skip struct{ error }
 var errHouseholds = skip{errors.New("its household has deployed this program, and can let it be replaced with `bodyline coop agree`")}
 
 // Agree lets the next rollout replace the running program, and returns that. A later deploy of other text voids it.
-func Agree(ctx context.Context, c *client.Client) (*protocol.Program, error) {
-	running, err := c.Program(ctx, protocol.Running)
+func Agree(ctx context.Context, c *client.Client) (*api.Program, error) {
+	running, err := c.Program(ctx, api.Running)
 	if err != nil {
 		return nil, err
 	}
-	_, err = c.Label(ctx, map[string]string{AgreementLabel: protocol.TextDigest(running.Source, running.Files)})
+	_, err = c.Label(ctx, map[string]string{AgreementLabel: api.TextDigest(running.Source, running.Files)})
 	return running, err
 }
 
@@ -38,10 +38,10 @@ func (known *inventory) mayReplace(b Body, text string) bool {
 }
 
 // replace deploys to one Body, unless its program is the household's by then.
-func (o *Operator) replace(ctx context.Context, known *inventory, b Body, request protocol.DeployRequest) error {
+func (o *Operator) replace(ctx context.Context, known *inventory, b Body, request api.DeployRequest) error {
 	c := o.connect(b, ident.Key{})
 	defer c.Close()
-	request.Replaces = protocol.NoProgram
+	request.Replaces = api.NoProgram
 	kept, err := c.Versions(ctx)
 	if err != nil {
 		return err
@@ -55,7 +55,7 @@ func (o *Operator) replace(ctx context.Context, known *inventory, b Body, reques
 		if b.Labels, err = c.Label(ctx, nil); err != nil {
 			return err
 		}
-		if !known.mayReplace(b, protocol.TextDigest(running.Source, running.Files)) {
+		if !known.mayReplace(b, api.TextDigest(running.Source, running.Files)) {
 			return errHouseholds
 		}
 		request.Replaces = running.Version.Version

@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/host/durable"
 )
@@ -19,8 +19,8 @@ const inventoryFile = "inventory.json"
 
 // inventory holds what a job needs to know of those that no longer answer.
 type inventory struct {
-	Hosts  map[ident.Key][]string      `json:"hosts"`
-	Bodies map[string]protocol.Summary `json:"bodies"`
+	Hosts  map[ident.Key][]string `json:"hosts"`
+	Bodies map[string]api.Summary `json:"bodies"`
 	// Texts gives the program that each Body was last sent, or seen to take up.
 	Texts map[string]string `json:"texts"`
 	// Own gives the texts that each Body was sent, oldest first, from the last that it is known to have run.
@@ -37,7 +37,7 @@ type inventory struct {
 
 func (o *Operator) recall() (inventory, error) {
 	known := inventory{
-		Hosts: map[ident.Key][]string{}, Bodies: map[string]protocol.Summary{}, Texts: map[string]string{}, Unsoaked: map[string]bool{},
+		Hosts: map[ident.Key][]string{}, Bodies: map[string]api.Summary{}, Texts: map[string]string{}, Unsoaked: map[string]bool{},
 		Leaving: map[string]ident.Key{}, Small: map[string][]string{}, Ended: map[string]bool{}, Own: map[string][]string{},
 	}
 	path := filepath.Join(o.dir, inventoryFile)

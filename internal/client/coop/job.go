@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 )
 
 const (
@@ -50,7 +50,7 @@ type Job struct {
 }
 
 // begin surveys for a job. It gives Bodies that are between leaders time to choose one.
-func (o *Operator) begin(ctx context.Context, j Job, also protocol.Contact) (*survey, []Body, error) {
+func (o *Operator) begin(ctx context.Context, j Job, also api.Contact) (*survey, []Body, error) {
 	for deadline := time.Now().Add(min(j.Timeout, electionPatience)); ; time.Sleep(200 * time.Millisecond) {
 		s, err := o.survey(ctx, also)
 		if err != nil {

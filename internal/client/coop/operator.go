@@ -13,8 +13,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/host/durable"
 	"github.com/hearthnet/bodyline/internal/host/transport"
@@ -66,7 +66,7 @@ func write(path string, content []byte) error {
 
 // connect prefers the members that are up. It leaves out one that is on its way out, unless no other could answer.
 func (o *Operator) connect(b Body, without ident.Key) *client.Client {
-	var up, down []protocol.Contact
+	var up, down []api.Contact
 	for _, member := range b.Members {
 		switch {
 		case member.Key == without:

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 )
 
 // waveGrowth is how many times larger each wave is than the last.
@@ -17,7 +17,7 @@ const waveGrowth = 4
 // Rollout deploys one program in waves.
 type Rollout struct {
 	Job
-	Request protocol.DeployRequest
+	Request api.DeployRequest
 	// First is the size of the first wave. Each is watched for Soak before the next.
 	First int
 	Soak  time.Duration
@@ -30,14 +30,14 @@ type Rollout struct {
 // Deploy stops as soon as a deploy fails, or a Body that runs the program is in trouble. So a rollout
 // that has stopped stays stopped until that is dealt with.
 func (o *Operator) Deploy(ctx context.Context, r Rollout) error {
-	found, bodies, err := o.begin(ctx, r.Job, protocol.Contact{})
+	found, bodies, err := o.begin(ctx, r.Job, api.Contact{})
 	if err != nil {
 		return err
 	}
 	if len(bodies) == 0 {
 		return errors.New("no Body is selected")
 	}
-	text, t := protocol.TextDigest(r.Request.Source, r.Request.Files), r.count(len(bodies))
+	text, t := api.TextDigest(r.Request.Source, r.Request.Files), r.count(len(bodies))
 	// The program may be why a Body cannot say what it runs.
 	changed := slices.DeleteFunc(slices.Clone(bodies), func(b Body) bool {
 		silent := !b.current() || b.Text == "" && b.Program != ""

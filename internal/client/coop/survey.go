@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/core/admission"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -28,7 +28,7 @@ const (
 
 // Body is the best account of a Body that a survey got.
 type Body struct {
-	protocol.Summary
+	api.Summary
 	// Reached is false if no member answered. The Summary is then the last one heard.
 	Reached bool `json:"reached"`
 	// Versions gives the version of each member that answered, by name.
@@ -73,13 +73,13 @@ func (b Body) Health() (summary string, needsAttention bool) {
 func (b Body) current() bool { return b.Reached && b.Majority }
 
 // member finds a host that may speak for the Body, which its remote holder may not.
-func (b Body) member(key ident.Key) *protocol.MemberSummary { return withKey(b.Members, key) }
+func (b Body) member(key ident.Key) *api.MemberSummary { return withKey(b.Members, key) }
 
 // host finds any host that belongs to the Body.
-func (b Body) host(key ident.Key) *protocol.MemberSummary { return withKey(b.Everyone(), key) }
+func (b Body) host(key ident.Key) *api.MemberSummary { return withKey(b.Everyone(), key) }
 
-func withKey(members []protocol.MemberSummary, key ident.Key) *protocol.MemberSummary {
-	if i := slices.IndexFunc(members, func(m protocol.MemberSummary) bool { return m.Key == key }); i >= 0 {
+func withKey(members []api.MemberSummary, key ident.Key) *api.MemberSummary {
+	if i := slices.IndexFunc(members, func(m api.MemberSummary) bool { return m.Key == key }); i >= 0 {
 		return &members[i]
 	}
 	return nil
@@ -100,7 +100,7 @@ func (s Selection) picks(b Body) bool {
 // Survey asks every known host about its Bodies, and then the hosts that those name. It returns the
 // selected Bodies in order of name, reached or not.
 func (o *Operator) Survey(ctx context.Context, selection Selection) ([]Body, error) {
-	s, err := o.survey(ctx, protocol.Contact{})
+	s, err := o.survey(ctx, api.Contact{})
 	if err != nil {
 		return nil, err
 	}
@@ -109,12 +109,12 @@ func (o *Operator) Survey(ctx context.Context, selection Selection) ([]Body, err
 
 // Add is a Survey that also starts from this host, whose addresses have commas between them. It fails unless all the host's Bodies are then known through it.
 func (o *Operator) Add(ctx context.Context, key ident.Key, addr string) ([]Body, error) {
-	s, err := o.survey(ctx, protocol.Contact{Key: key, Addrs: strings.Split(addr, ",")})
+	s, err := o.survey(ctx, api.Contact{Key: key, Addrs: strings.Split(addr, ",")})
 	if err != nil {
 		return nil, err
 	}
 	if _, answered := s.versions[key]; !answered {
-		if refusal, ok := errors.AsType[*protocol.Error](s.failures[key]); ok && refusal.Code == protocol.Denied {
+		if refusal, ok := errors.AsType[*api.Error](s.failures[key]); ok && refusal.Code == api.Denied {
 			return nil, fmt.Errorf("the host at %s has no Body that admits this operator", addr)
 		}
 		return nil, fmt.Errorf("cannot ask the host at %s: %w", addr, s.failures[key])
@@ -138,7 +138,7 @@ type survey struct {
 	versions map[ident.Key]string
 	// partial has the hosts that have answered only through relays.
 	partial     map[ident.Key]bool
-	consents    map[membership]*protocol.Consent
+	consents    map[membership]*api.Consent
 	disbelieved map[ident.Key][]string
 	// failures says why each host that gave no census did not.
 	failures map[ident.Key]error
@@ -149,14 +149,14 @@ type membership struct {
 	host ident.Key
 }
 
-func (o *Operator) survey(ctx context.Context, also protocol.Contact) (*survey, error) {
+func (o *Operator) survey(ctx context.Context, also api.Contact) (*survey, error) {
 	before, err := o.recall()
 	if err != nil {
 		return nil, err
 	}
 	s := &survey{
 		before: before, asked: map[ident.Key][]string{}, bodies: map[string]Body{}, versions: map[ident.Key]string{},
-		partial: map[ident.Key]bool{}, consents: map[membership]*protocol.Consent{}, disbelieved: map[ident.Key][]string{}, failures: map[ident.Key]error{},
+		partial: map[ident.Key]bool{}, consents: map[membership]*api.Consent{}, disbelieved: map[ident.Key][]string{}, failures: map[ident.Key]error{},
 	}
 	hosts := maps.Clone(before.Hosts)
 	if len(also.Addrs) > 0 {
@@ -167,7 +167,7 @@ func (o *Operator) survey(ctx context.Context, also protocol.Contact) (*survey, 
 		asking.SetLimit(hostsAtOnce)
 		for key, addrs := range hosts {
 			s.asked[key] = append(s.asked[key], addrs...)
-			asking.Go(func() error { return s.ask(ctx, o, protocol.Contact{Key: key, Addrs: addrs}) })
+			asking.Go(func() error { return s.ask(ctx, o, api.Contact{Key: key, Addrs: addrs}) })
 		}
 		_ = asking.Wait() // A host that fails shows in the Bodies that nobody reports.
 		hosts = hostsOf(s.bodies)
@@ -183,10 +183,10 @@ func (o *Operator) survey(ctx context.Context, also protocol.Contact) (*survey, 
 }
 
 // ask gets a host's census. A relay's address opens only one Body, so if that is what answers, each other Body's is asked too.
-func (s *survey) ask(ctx context.Context, o *Operator, host protocol.Contact) error {
+func (s *survey) ask(ctx context.Context, o *Operator, host api.Contact) error {
 	census, err := s.askAt(ctx, o, host)
-	refusal, _ := errors.AsType[*protocol.Error](err)
-	if err == nil && !census.Partial || err != nil && (refusal == nil || refusal.Code != protocol.Denied) {
+	refusal, _ := errors.AsType[*api.Error](err)
+	if err == nil && !census.Partial || err != nil && (refusal == nil || refusal.Code != api.Denied) {
 		return err
 	}
 	byLabel := map[string][]string{}
@@ -202,14 +202,14 @@ func (s *survey) ask(ctx context.Context, o *Operator, host protocol.Contact) er
 	asking.SetLimit(hostsAtOnce / 8)
 	for _, addrs := range byLabel {
 		asking.Go(func() error {
-			_, err := s.askAt(ctx, o, protocol.Contact{Key: host.Key, Addrs: addrs})
+			_, err := s.askAt(ctx, o, api.Contact{Key: host.Key, Addrs: addrs})
 			return err
 		})
 	}
 	return asking.Wait()
 }
 
-func (s *survey) askAt(ctx context.Context, o *Operator, host protocol.Contact) (*protocol.Census, error) {
+func (s *survey) askAt(ctx context.Context, o *Operator, host api.Contact) (*api.Census, error) {
 	ctx, cancel := context.WithTimeout(ctx, hostPatience)
 	defer cancel()
 	c := client.WithKey(&o.certificate, "", host)

@@ -13,9 +13,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
+	"github.com/hearthnet/bodyline/internal/client/ashost"
 	"github.com/hearthnet/bodyline/internal/client/coop/waves"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/client/signed"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/service"
@@ -51,12 +52,12 @@ type Upgrade struct {
 	// Dir is where the command notes the trials that it begins. An Operator uses its own folder.
 	Dir string
 	// Retired lists what the new release would not run of a deployed program.
-	Retired func(*protocol.Program) []error
+	Retired func(*api.Program) []error
 }
 
 // target is a host, with a Body in which the key is known there.
 type target struct {
-	protocol.Contact
+	api.Contact
 	body, bodyName string
 	sleeps         bool
 }
@@ -98,7 +99,7 @@ func membersOf(bodies []Body) []target {
 
 // UpgradeHome upgrades the host on this machine and the other members of its Bodies, with that host's key.
 func UpgradeHome(ctx context.Context, identity *hostdir.Identity, u Upgrade) error {
-	self := target{Contact: protocol.Contact{Name: "this host", Key: identity.Key, Addrs: []string{identity.Local}}}
+	self := target{Contact: api.Contact{Name: "this host", Key: identity.Key, Addrs: []string{identity.Local}}}
 	var targets []target
 	var bodies []Body
 	owned := map[string]bool{}
@@ -108,14 +109,14 @@ func UpgradeHome(ctx context.Context, identity *hostdir.Identity, u Upgrade) err
 			continue
 		}
 		self.Name, owned[v.Body.String()] = owner.Name, true
-		bodies = append(bodies, Body{Summary: protocol.Summary{Body: v.Body.String(), Labels: v.Labels}})
-		for _, contact := range protocol.Contacts(v) {
+		bodies = append(bodies, Body{Summary: api.Summary{Body: v.Body.String(), Labels: v.Labels}})
+		for _, contact := range api.Contacts(v) {
 			if contact.Key != self.Key && !slices.ContainsFunc(targets, func(t target) bool { return t.Key == contact.Key }) {
 				targets = append(targets, target{Contact: contact, body: v.Body.String(), sleeps: v.MemberByKey(contact.Key).Sleeper})
 			}
 		}
 	}
-	if err := u.screen(ctx, bodies, func(b Body) *client.Client { return client.AsHost(identity, b.Body) }); err != nil {
+	if err := u.screen(ctx, bodies, func(b Body) *client.Client { return ashost.Connect(identity, b.Body) }); err != nil {
 		return err
 	}
 	// Later it asks the host, since this binary may not read the folder of a newer release.
@@ -125,7 +126,7 @@ func UpgradeHome(ctx context.Context, identity *hostdir.Identity, u Upgrade) err
 		}
 		ctx, cancel := context.WithTimeout(ctx, u.Timeout)
 		defer cancel()
-		c := client.AsHost(identity, "")
+		c := ashost.Connect(identity, "")
 		defer c.Close()
 		census, err := c.Census(ctx)
 		if err != nil {
@@ -158,7 +159,7 @@ type upgrading struct {
 	members     func(context.Context) ([]target, error)
 	parcels     map[string]parcel
 	plan        *waves.Plan
-	news        []*protocol.Installation
+	news        []*api.Installation
 	// told is the last that was reported of each host, and finished counts the Results that were final.
 	told     []Result
 	finished int
@@ -185,7 +186,7 @@ func (u Upgrade) run(ctx context.Context, certificate *tls.Certificate, targets 
 		defer file.Close()
 		r.Release, r.parcels[b.Platform] = b.Release, parcel{b, file}
 	}
-	r.plan, r.news, r.told = waves.New(r.Options, len(targets)), make([]*protocol.Installation, len(targets)), make([]Result, len(targets))
+	r.plan, r.news, r.told = waves.New(r.Options, len(targets)), make([]*api.Installation, len(targets)), make([]Result, len(targets))
 	began, listed := time.Now(), time.Now()
 	var deadline time.Time
 	for {
@@ -259,7 +260,7 @@ func (r *upgrading) connect(i int) *client.Client {
 
 // refusal returns the reason if a host has said no for good, and sure unless it may have done as it was told.
 func refusal(err error) (reason string, sure bool) {
-	failure, answered := errors.AsType[*protocol.Error](err)
+	failure, answered := errors.AsType[*api.Error](err)
 	switch {
 	case !answered || failure.Unsure:
 		return "", false
@@ -314,7 +315,7 @@ func (r *upgrading) noteSilentTrials() {
 		}
 	}
 	for i, t := range r.targets {
-		if r.news[i] == nil && announced[protocol.TrialTag(t.Key, r.Release)] {
+		if r.news[i] == nil && announced[api.TrialTag(t.Key, r.Release)] {
 			r.plan.Resume(i, false)
 		}
 	}
@@ -350,7 +351,7 @@ func (r *upgrading) order(ctx context.Context, step waves.Step) (bool, error) {
 	if step.Action == waves.Try {
 		p, found := r.parcels[host.Platform]
 		if !found {
-			return false, protocol.Errorf(service.Rejected, "no binary was given for %s", host.Platform)
+			return false, api.Errorf(service.Rejected, "no binary was given for %s", host.Platform)
 		}
 		if err := c.Deliver(ctx, p.Binary, p.file, piecePatience); err != nil {
 			return false, err
@@ -359,9 +360,9 @@ func (r *upgrading) order(ctx context.Context, step waves.Step) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
 	if step.Action == waves.Try {
-		return true, c.Try(ctx, protocol.Trial{Release: r.Release, Patience: r.Patience, Pause: r.Pause})
+		return true, c.Try(ctx, api.Trial{Release: r.Release, Patience: r.Patience, Pause: r.Pause})
 	}
-	verdict := protocol.Verdict{Release: host.Release, Keep: step.Action == waves.Keep, Pause: r.Pause, Failure: r.plan.Failure(step.Host)}
+	verdict := api.Verdict{Release: host.Release, Keep: step.Action == waves.Keep, Pause: r.Pause, Failure: r.plan.Failure(step.Host)}
 	err := c.Judge(ctx, verdict)
 	if reason, _ := refusal(err); reason != "" && verdict.Failure != "" { // A binary that does not know the field must go back all the same.
 		verdict.Failure = ""

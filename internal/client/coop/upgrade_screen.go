@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/core/version"
 )
 
@@ -67,12 +67,12 @@ func (u Upgrade) findings(ctx context.Context, c *client.Client, text string, ed
 	if known, is := edits.Load(text); is {
 		return known.([]error)
 	}
-	program, err := c.Program(ctx, protocol.Running)
+	program, err := c.Program(ctx, api.Running)
 	if err != nil {
 		return nil
 	}
 	found := u.Retired(program)
-	edits.Store(protocol.TextDigest(program.Source, program.Files), found)
+	edits.Store(api.TextDigest(program.Source, program.Files), found)
 	return found
 }
 

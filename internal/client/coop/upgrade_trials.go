@@ -8,7 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/host/durable"
 )
@@ -42,7 +42,7 @@ func (r *upgrading) resume() (err error) {
 	}
 	elsewhere := false
 	for i, news := range r.news {
-		if news != nil && news.Stage == protocol.OnTrial && news.Release == r.Release && r.listed[r.targets[i].Key].Release != r.Release {
+		if news != nil && news.Stage == api.OnTrial && news.Release == r.Release && r.listed[r.targets[i].Key].Release != r.Release {
 			elsewhere = true
 		}
 	}

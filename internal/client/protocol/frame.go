@@ -1,8 +1,4 @@
-// Package protocol is what clients and hosts say to each other: the JSON of the HTTP API, the
-// codes that people copy between devices, and the frames of the stream connection.
-//
-// An error says whether its request may yet take effect. Whoever makes one must mark it unsure unless it is
-// certain that there was none.
+// Package protocol is the frames of the stream connection between a client and a host.
 package protocol
 
 import (

@@ -6,8 +6,8 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/credit"
-	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -15,7 +15,7 @@ import (
 
 var (
 	testBatch   = record.Send{Sender: 1, TypeTag: 9, After: 1, First: 2, Count: 1, Values: wire.AppendBytes(nil, "v")}
-	testReceipt = service.Receipt{Epoch: 3, Forgotten: 4, Credit: credit.Grant{Times: 1, Plus: 2, Most: 3, Quickest: 4}, Lost: []record.Range{{First: 5, Last: 6}}, Err: &Error{Code: service.Busy, Reason: "full", Unsure: true, RetryAfter: 7}}
+	testReceipt = service.Receipt{Epoch: 3, Forgotten: 4, Credit: credit.Grant{Times: 1, Plus: 2, Most: 3, Quickest: 4}, Lost: []record.Range{{First: 5, Last: 6}}, Err: &api.Error{Code: service.Busy, Reason: "full", Unsure: true, RetryAfter: 7}}
 )
 
 func written(t testing.TB, chunk record.Chunk) []byte {
@@ -76,41 +76,6 @@ func FuzzFrames(f *testing.F) {
 			if _, _, chunk, err := ReadChunk(new(wire.NewReader(frame.Payload))); err == nil && chunk.Count > len(chunk.Values) {
 				t.Fatalf("%d values in %d bytes", chunk.Count, len(chunk.Values))
 			}
-		}
-	})
-}
-
-var testInvite = Invite{Body: ident.Sum([]byte("b")), Inviter: ident.Sum([]byte("k")), Secret: make([]byte, secretBytes), Addrs: []string{"pi:1", "[::1]:2"}}
-
-func TestAnInviteSurvivesFoldingButNoSlip(t *testing.T) {
-	code := testInvite.Code()
-	if got, err := ParseInvite(" " + code[:40] + "\r\n" + code[40:] + "\n"); err != nil || !reflect.DeepEqual(got, testInvite) {
-		t.Fatalf("got %+v, %v", got, err)
-	}
-	for i := range code {
-		other := "A"
-		if code[i] == 'A' {
-			other = "B"
-		}
-		for _, slip := range []string{code[:i], code[:i] + other + code[i+1:]} {
-			if _, err := ParseInvite(slip); err == nil {
-				t.Errorf("accepted %s", slip)
-			}
-		}
-	}
-	if _, err := ParseBearer(code); err == nil {
-		t.Error("took an invite for a token")
-	}
-}
-
-func FuzzCodes(f *testing.F) {
-	f.Add(testInvite.Code())
-	f.Add(Bearer{Secret: make([]byte, secretBytes)}.Token())
-	f.Fuzz(func(t *testing.T, text string) {
-		invite, inviteErr := ParseInvite(text)
-		bearer, bearerErr := ParseBearer(text)
-		if inviteErr == nil && len(invite.Secret) != secretBytes || bearerErr == nil && len(bearer.Secret) != secretBytes {
-			t.Fatal("accepted a secret of the wrong size")
 		}
 	})
 }

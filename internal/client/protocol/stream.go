@@ -1,74 +1,23 @@
 package protocol
 
 import (
-	"encoding/base64"
-	"fmt"
-	"slices"
 	"time"
+
+	"github.com/hearthnet/bodyline/api"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/service"
-	"github.com/hearthnet/bodyline/internal/core/view"
-	"github.com/hearthnet/bodyline/internal/host/relay"
 )
-
-// Error says why a request failed.
-type Error = service.Error
-
-// Codes that the API adds to those of the gateway.
-const (
-	// Denied means that the credential is missing, unknown or revoked.
-	Denied = service.Denied
-	// Forbidden means that the credential's role does not allow the request.
-	Forbidden service.Code = "forbidden"
-	// Invalid means that a program has mistakes.
-	Invalid service.Code = "invalid"
-	// Failed means that a component failed on a call's value.
-	Failed service.Code = "failed"
-	// Unconfirmed means that a deploy would discard saved data that the request did not name.
-	Unconfirmed service.Code = "unconfirmed"
-)
-
-// Errorf makes an Error.
-func Errorf(code service.Code, format string, args ...any) *Error {
-	return &Error{Code: code, Reason: fmt.Sprintf(format, args...)}
-}
-
-// Problem is the content of every failed HTTP response.
-type Problem struct {
-	Error *Error `json:"error"`
-}
-
-// Contact says where a member is, and by which key to know it.
-type Contact struct {
-	Name string    `json:"name"`
-	Key  ident.Key `json:"key"`
-	// Pin is Key as curl's --pinnedpubkey takes it.
-	Pin   string   `json:"pin"`
-	Addrs []string `json:"addrs,omitempty"`
-}
-
-// Contacts lists the members of a Body, each with its own addresses and then those at the relays.
-func Contacts(view *view.View) []Contact {
-	contacts := make([]Contact, 0, len(view.Members))
-	for _, m := range view.Members {
-		if m.Remote { // which must never be shown a token
-			continue
-		}
-		contacts = append(contacts, Contact{Name: m.Name, Key: m.Key, Pin: "sha256//" + base64.StdEncoding.EncodeToString(m.Key[:]), Addrs: slices.Concat(m.Addrs, relay.Addrs(view, m.Key))})
-	}
-	return contacts
-}
 
 // Hello tells a client whom it has reached and where else it could go.
 type Hello struct {
-	Body     ident.Body `json:"body"`
-	Host     string     `json:"host"`
-	Leader   string     `json:"leader,omitempty"`
-	Majority bool       `json:"majority"`
-	Reason   string     `json:"reason,omitempty"`
-	Members  []Contact  `json:"members"`
+	Body     ident.Body    `json:"body"`
+	Host     string        `json:"host"`
+	Leader   string        `json:"leader,omitempty"`
+	Majority bool          `json:"majority"`
+	Reason   string        `json:"reason,omitempty"`
+	Members  []api.Contact `json:"members"`
 	// Planned names the members that the plan counts on.
 	Planned []string `json:"planned,omitempty"`
 	// Gap is the least time that a streaming client should leave between its writes.
@@ -112,7 +61,7 @@ type Tap struct {
 
 // Reply answers a Call.
 type Reply struct {
-	Err    *Error         `json:"error,omitempty"`
+	Err    *api.Error     `json:"error,omitempty"`
 	Sender *record.Sender `json:"sender,omitempty"`
 	// Type is the text of an input's type.
 	Type   string          `json:"type,omitempty"`

@@ -3,6 +3,7 @@ package protocol
 import (
 	"time"
 
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/service"
@@ -47,7 +48,7 @@ func ReadReceipt(payload []byte) (count int, receipt service.Receipt, err error)
 		receipt.Lost = append(receipt.Lost, record.Range{First: r.Uint(), Last: r.Uint()})
 	}
 	if r.More() {
-		receipt.Err = &Error{Code: service.Code(r.Bytes()), Reason: string(r.Bytes()), Unsure: r.Bool(), RetryAfter: time.Duration(r.Int())}
+		receipt.Err = &api.Error{Code: service.Code(r.Bytes()), Reason: string(r.Bytes()), Unsure: r.Bool(), RetryAfter: time.Duration(r.Int())}
 	}
 	return count, receipt, r.Err()
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/host"
@@ -12,7 +12,7 @@ import (
 
 const canvassPause = 25 * time.Millisecond
 
-var errUnconfirmed = protocol.Errorf(body.Unavailable,
+var errUnconfirmed = api.Errorf(body.Unavailable,
 	"this host cannot reach most of the holders, so the credential may have been revoked; run the command on the host itself, with --dir")
 
 // Confirm checks ctx's caller against what the other members know. It is for requests that no leader judges,

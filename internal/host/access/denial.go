@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/host"
@@ -25,10 +25,10 @@ const (
 	refreshPatience = 3 * time.Second
 )
 
-var errUnheardOf = protocol.Errorf(body.Unavailable, "this member does not know that token or key, and reaches no majority that might; ask another member")
+var errUnheardOf = api.Errorf(body.Unavailable, "this member does not know that token or key, and reaches no majority that might; ask another member")
 
 // mayBeNewIn returns the Bodies that may know a credential though this member does not.
-func (c Credential) mayBeNewIn(bodies []*host.Body, bearer protocol.Bearer) []*host.Body {
+func (c Credential) mayBeNewIn(bodies []*host.Body, bearer api.Bearer) []*host.Body {
 	if c.Token.IsZero() && c.Key.IsZero() {
 		return nil
 	}

@@ -4,20 +4,20 @@ import (
 	"context"
 	"errors"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/host"
 )
 
 // AsFailure never blames the request for work that was cut short, nor says that such work had no effect.
-func AsFailure(err error) *protocol.Error {
-	if failure, ok := errors.AsType[*protocol.Error](err); ok {
+func AsFailure(err error) *api.Error {
+	if failure, ok := errors.AsType[*api.Error](err); ok {
 		return failure
 	}
 	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, host.ErrStopped) {
-		return &protocol.Error{Code: body.Unavailable, Reason: "the request was cut short: " + err.Error(), Unsure: true}
+		return &api.Error{Code: body.Unavailable, Reason: "the request was cut short: " + err.Error(), Unsure: true}
 	}
-	return protocol.Errorf(body.Rejected, "%v", err)
+	return api.Errorf(body.Rejected, "%v", err)
 }
 
 // WithDoubt says whether the request that failed with err, which may be nil, may have had an effect.

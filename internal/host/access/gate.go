@@ -10,12 +10,12 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 )
 
@@ -31,9 +31,9 @@ func NewGate(h *host.Host) *Gate { return &Gate{host: h} }
 
 // Admit finds what a client may do. The client shows a token or, if token is nil, a key that it has proved.
 // The Body is the one that prefix names, or else the only one that the credential is good for.
-func (g *Gate) Admit(ctx context.Context, token *protocol.Bearer, key ident.Key, prefix string) (Grant, error) {
+func (g *Gate) Admit(ctx context.Context, token *api.Bearer, key ident.Key, prefix string) (Grant, error) {
 	c := Credential{Here: g.host.Key()}
-	var bearer protocol.Bearer
+	var bearer api.Bearer
 	if token == nil {
 		c.Key = key
 	} else {
@@ -51,9 +51,9 @@ func (g *Gate) Admit(ctx context.Context, token *protocol.Bearer, key ident.Key,
 	if err != nil {
 		return Grant{}, err
 	}
-	view, err := client.Pick(views, prefix)
+	view, err := hostdir.Pick(views, prefix)
 	if err != nil && token != nil {
-		if home, ambiguous := client.Pick(acting(views), prefix); ambiguous == nil {
+		if home, ambiguous := hostdir.Pick(acting(views), prefix); ambiguous == nil {
 			view, err = home, nil
 		}
 	}
@@ -69,14 +69,14 @@ func (g *Gate) Admit(ctx context.Context, token *protocol.Bearer, key ident.Key,
 		return Grant{}, ErrDenied
 	}
 	role, scope := c.RoleIn(view)
-	return Grant{Body: b, Role: role, Scope: scope, Credential: c, hook: role == protocol.Hook}, nil
+	return Grant{Body: b, Role: role, Scope: scope, Credential: c, hook: role == api.Hook}, nil
 }
 
 // remoteDenial tells the remote holder of a Body that has just saved a record from a stranger, so that it does not recover that Body.
 func (c Credential) remoteDenial(refreshed []*host.Body) error {
 	for _, b := range refreshed {
 		if member := b.View().MemberByKey(c.Key); member != nil && member.Remote {
-			return &protocol.Error{Code: protocol.Denied, Case: service.RemoteHolder, Reason: "this is the key of the Body's remote holder, which only keeps its data and votes"}
+			return &api.Error{Code: api.Denied, Case: service.RemoteHolder, Reason: "this is the key of the Body's remote holder, which only keeps its data and votes"}
 		}
 	}
 	return nil
@@ -100,7 +100,7 @@ func (g *Gate) homeBeside(held *view.View, prefix string) *host.Body {
 		v := home.View()
 		kin := held.DescendsFrom(v.Body) || !v.Held && slices.ContainsFunc(v.Ancestry(), held.DescendsFrom)
 		// A removed host no longer knows the name of its Body.
-		if _, ambiguous := client.Pick([]*view.View{held, v}, prefix); kin && (ambiguous != nil || v.MemberByKey(g.host.Key()) == nil) {
+		if _, ambiguous := hostdir.Pick([]*view.View{held, v}, prefix); kin && (ambiguous != nil || v.MemberByKey(g.host.Key()) == nil) {
 			return home
 		}
 	}

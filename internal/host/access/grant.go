@@ -5,7 +5,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/service"
@@ -16,7 +16,7 @@ import (
 // Grant is what one credential may do in one Body.
 type Grant struct {
 	Body *host.Body
-	Role protocol.Role
+	Role api.Role
 	// Scope is nil unless the token names its inputs and outputs. Whatever may outlast a deploy asks ScopeIn.
 	Scope *view.Scope
 	Credential
@@ -31,22 +31,22 @@ type Credential struct {
 
 var (
 	ErrDenied  = service.Denial()
-	ErrFamily  = protocol.Errorf(protocol.Forbidden, "this token may only use the tiles of the family's page")
-	errRemoved = protocol.Errorf(protocol.Denied, "this host has been removed from the Body")
+	ErrFamily  = api.Errorf(api.Forbidden, "this token may only use the tiles of the family's page")
+	errRemoved = api.Errorf(api.Denied, "this host has been removed from the Body")
 	// errElsewhere is for a credential that may well be good, which a removed host cannot know.
-	errElsewhere = protocol.Errorf(body.Unavailable, "this host has been removed from the Body, or is only its remote holder; ask another member")
-	errRemote    = protocol.Errorf(protocol.Forbidden, "this host is the Body's remote holder, which only keeps its data and votes")
-	errSuspended = protocol.Errorf(protocol.Forbidden, "an unconfirmed member and its tokens cannot confirm any member, or do anything else, until the owner runs `bodyline keep` on another")
-	Ranks        = []protocol.Role{protocol.Watch, protocol.Use, protocol.Owner}
+	errElsewhere = api.Errorf(body.Unavailable, "this host has been removed from the Body, or is only its remote holder; ask another member")
+	errRemote    = api.Errorf(api.Forbidden, "this host is the Body's remote holder, which only keeps its data and votes")
+	errSuspended = api.Errorf(api.Forbidden, "an unconfirmed member and its tokens cannot confirm any member, or do anything else, until the owner runs `bodyline keep` on another")
+	Ranks        = []api.Role{api.Watch, api.Use, api.Owner}
 )
 
 // RoleIn returns "" for a stranger. A removed host hears of no revocation, so it admits nobody, and nor does a remote holder.
-func (c Credential) RoleIn(v *view.View) (protocol.Role, *view.Scope) {
+func (c Credential) RoleIn(v *view.View) (api.Role, *view.Scope) {
 	if v.Owner(c.Here) == nil {
 		return "", nil
 	}
 	role, scope := v.RoleOf(view.Credential{Token: c.Token, Key: c.Key})
-	return protocol.Role(role), scope
+	return api.Role(role), scope
 }
 
 // KnownTo reports whether the credential has any role.
@@ -65,22 +65,22 @@ func (g Grant) ScopeIn(v *view.View) *view.Scope {
 }
 
 // Allow fails unless the grant covers role. The owner of a removed or suspended host may still read its reports.
-func (g Grant) Allow(role protocol.Role) error {
+func (g Grant) Allow(role api.Role) error {
 	switch {
-	case g.suspended() && (role != protocol.Watch || g.Key != g.Here):
+	case g.suspended() && (role != api.Watch || g.Key != g.Here):
 		return errSuspended
-	case g.Role == protocol.Family && role != protocol.Family:
+	case g.Role == api.Family && role != api.Family:
 		return ErrFamily
-	case g.Role != protocol.Family && role == protocol.Family:
-		return g.Allow(protocol.Watch)
-	case g.Role == "" && role == protocol.Watch && g.Key == g.Here:
+	case g.Role != api.Family && role == api.Family:
+		return g.Allow(api.Watch)
+	case g.Role == "" && role == api.Watch && g.Key == g.Here:
 		return nil
 	case g.Role == "" && g.Body.View().MemberByKey(g.Here) != nil:
 		return errRemote
 	case g.Role == "":
 		return errRemoved
 	case slices.Index(Ranks, g.Role) < slices.Index(Ranks, role):
-		return protocol.Errorf(protocol.Forbidden, "this token's role is %s, and that takes %s", g.Role, role)
+		return api.Errorf(api.Forbidden, "this token's role is %s, and that takes %s", g.Role, role)
 	}
 	return nil
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/service"
@@ -34,7 +34,7 @@ func Alive(ctx context.Context, b *host.Body) (*host.MemberRun, error) {
 	defer cancel()
 	memberRun, err := b.Await(ctx)
 	if err != nil {
-		return nil, protocol.Errorf(body.Unavailable, "the Body is not running on this host at present")
+		return nil, api.Errorf(body.Unavailable, "the Body is not running on this host at present")
 	}
 	return memberRun, nil
 }
@@ -70,7 +70,7 @@ func OnLoop[T any](ctx context.Context, b *host.Body, start func(*body.Member, f
 		}
 		return o.result, nil
 	default:
-		return none, &protocol.Error{Code: body.Unavailable, Reason: "the host stopped before the Body answered", Unsure: true}
+		return none, &api.Error{Code: body.Unavailable, Reason: "the host stopped before the Body answered", Unsure: true}
 	}
 }
 
@@ -134,9 +134,9 @@ func Deployed(ctx context.Context, b *host.Body) (*body.Program, error) {
 	})
 	switch {
 	case err != nil:
-		return nil, protocol.Errorf(body.Unavailable, "this host has not received the program yet")
+		return nil, api.Errorf(body.Unavailable, "this host has not received the program yet")
 	case v.Program.IsZero():
-		return nil, protocol.Errorf(body.Rejected, "the Body has no program; deploy one first")
+		return nil, api.Errorf(body.Rejected, "the Body has no program; deploy one first")
 	}
 	return program, nil
 }

@@ -1,7 +1,7 @@
 package access
 
 import (
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -11,7 +11,7 @@ import (
 func Find(program *body.Program, name string) (*shape.Component, error) {
 	c, ok := program.Index(name)
 	if !ok {
-		return nil, protocol.Errorf(body.Rejected, "the program has no component named %q", name)
+		return nil, api.Errorf(body.Rejected, "the program has no component named %q", name)
 	}
 	return &program.Components[c], nil
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/host/transport"
@@ -18,12 +18,12 @@ var confinedRoutes = []string{"GET /v1/stream", "GET /v1/watch/{output}", "POST 
 // the only one that its credential is good for.
 func (s *Server) Authenticate(r *http.Request) (access.Grant, error) {
 	var key ident.Key
-	var bearer *protocol.Bearer
+	var bearer *api.Bearer
 	if header := r.Header.Get("Authorization"); header == "" {
 		key, _ = transport.KeyOf(r.TLS)
 	} else {
 		scheme, token, _ := strings.Cut(header, " ")
-		parsed, err := protocol.ParseBearer(token)
+		parsed, err := api.ParseBearer(token)
 		if err != nil || !strings.EqualFold(scheme, "Bearer") {
 			return access.Grant{}, access.ErrDenied
 		}
@@ -36,7 +36,7 @@ func (s *Server) Authenticate(r *http.Request) (access.Grant, error) {
 	if grant.Scope != nil && !slices.Contains(confinedRoutes, r.Pattern) {
 		return access.Grant{}, access.ErrConfined
 	}
-	if grant.Role == protocol.Family && !strings.Contains(r.Pattern, " /v1/page/") {
+	if grant.Role == api.Family && !strings.Contains(r.Pattern, " /v1/page/") {
 		return access.Grant{}, access.ErrFamily
 	}
 	if err := s.seat(r, grant); err != nil {
@@ -59,7 +59,7 @@ func (s *Server) isOwner(r *http.Request) bool {
 func (s *Server) HandleMonitor(pattern string, handler Handler) {
 	s.Mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		if isRelayed(r) || !s.isOwner(r) && !s.host.IsMonitorToken(bearerOf(r)) {
-			respond(w, nil, protocol.Errorf(protocol.Denied, "this needs the host's own key, or a token from `bodyline metrics --new-token`"))
+			respond(w, nil, api.Errorf(api.Denied, "this needs the host's own key, or a token from `bodyline metrics --new-token`"))
 			return
 		}
 		result, err := handler(&Request{Request: r, Writer: w})

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -17,30 +17,30 @@ import (
 const maxBackupInterval = 366 * 24 * time.Hour
 
 func (s *Server) routeBackups() {
-	s.Handle("GET /v1/backups", protocol.Watch, backups)
-	s.Handle("POST /v1/backups", protocol.Owner, changing(scheduleBackups))
-	s.Handle("POST /v1/backups/now", protocol.Owner, changing(backUpNow))
-	s.Handle("POST /v1/backups/off", protocol.Owner, changing(func(r *Request) (any, error) { return beginRound(r, view.BackupSchedule{}) }))
+	s.Handle("GET /v1/backups", api.Watch, backups)
+	s.Handle("POST /v1/backups", api.Owner, changing(scheduleBackups))
+	s.Handle("POST /v1/backups/now", api.Owner, changing(backUpNow))
+	s.Handle("POST /v1/backups/off", api.Owner, changing(func(r *Request) (any, error) { return beginRound(r, view.BackupSchedule{}) }))
 }
 
 func backups(r *Request) (any, error) { return report.Backups(r.Body.View(), time.Now()), nil }
 
 func scheduleBackups(r *Request) (any, error) {
-	var asked protocol.BackupSchedule
+	var asked api.BackupSchedule
 	if err := r.Decode(&asked); err != nil {
 		return nil, err
 	}
 	_, err := archive.Recipients(asked.Recipients)
 	if err := cmp.Or(place.Check(asked.To), err); err != nil {
-		return nil, protocol.Errorf(body.Rejected, "%v", err)
+		return nil, api.Errorf(body.Rejected, "%v", err)
 	}
 	every, err := time.ParseDuration(cmp.Or(asked.Every, "24h"))
 	if err != nil || every < time.Second || every > maxBackupInterval {
-		return nil, protocol.Errorf(body.Rejected, "every is a duration from a second to a year, such as 30m, 24h or 168h")
+		return nil, api.Errorf(body.Rejected, "every is a duration from a second to a year, such as 30m, 24h or 168h")
 	}
-	keep := *cmp.Or(asked.Keep, &protocol.DefaultRetention)
+	keep := *cmp.Or(asked.Keep, &api.DefaultRetention)
 	if keep.Recent < 1 || min(keep.Daily, keep.Weekly, keep.Monthly) < 0 {
-		return nil, protocol.Errorf(body.Rejected, "keep at least 1 recent backup, and 0 or more daily, weekly and monthly ones")
+		return nil, api.Errorf(body.Rejected, "keep at least 1 recent backup, and 0 or more daily, weekly and monthly ones")
 	}
 	return beginRound(r, view.BackupSchedule{Every: every, To: asked.To, Recipients: asked.Recipients, Keep: keep})
 }
@@ -48,7 +48,7 @@ func scheduleBackups(r *Request) (any, error) {
 func backUpNow(r *Request) (any, error) {
 	schedule := r.Body.View().Backups.Schedule
 	if schedule.Every == 0 {
-		return nil, protocol.Errorf(body.Rejected, "the Body has no schedule of backups; give it one with `bodyline backup schedule`")
+		return nil, api.Errorf(body.Rejected, "the Body has no schedule of backups; give it one with `bodyline backup schedule`")
 	}
 	return beginRound(r, schedule)
 }

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -50,16 +50,16 @@ func carriesCall(typeText string) bool {
 // callPathOf finds the one output to which an input's calls lead.
 func callPathOf(program *body.Program, input string) (callPath, error) {
 	if c, err := access.Find(program, input); err != nil || c.Edge != shape.Input {
-		return callPath{}, protocol.Errorf(body.Rejected, "the program has no input named %q", input)
+		return callPath{}, api.Errorf(body.Rejected, "the program has no input named %q", input)
 	} else if !carriesCall(c.Inbox) {
-		return callPath{}, protocol.Errorf(body.Rejected, "to be called, %s must be a record with the field %s = string", input, callField)
+		return callPath{}, api.Errorf(body.Rejected, "to be called, %s must be a record with the field %s = string", input, callField)
 	}
 	paths := callPathsThrough(program, input, func(c *shape.Component) bool { return c.Name == input })
 	switch {
 	case len(paths) != 1:
-		return callPath{}, protocol.Errorf(body.Rejected, "to be called, %s must lead to one output whose values have the field %s = string, not %d", input, callField, len(paths))
+		return callPath{}, api.Errorf(body.Rejected, "to be called, %s must lead to one output whose values have the field %s = string, not %d", input, callField, len(paths))
 	case !paths[0].keeps: // or it would fill the Body, since calls acknowledge nothing
-		return callPath{}, protocol.Errorf(body.Rejected, `the output that answers %s must say how long it keeps answers, as in keep = "1h"`, input)
+		return callPath{}, api.Errorf(body.Rejected, `the output that answers %s must say how long it keeps answers, as in keep = "1h"`, input)
 	}
 	return paths[0], nil
 }
@@ -111,7 +111,7 @@ func (s *Server) answerCall(r *Request) (json.RawMessage, error) {
 	case err != nil:
 		return nil, err
 	case patience > longestCall:
-		return nil, protocol.Errorf(body.Rejected, "a call's timeout is at most %v", longestCall)
+		return nil, api.Errorf(body.Rejected, "a call's timeout is at most %v", longestCall)
 	case !r.Grant.Scope.HasInput(input):
 		return nil, access.ErrConfined
 	}
@@ -152,7 +152,7 @@ func (s *Server) answerCall(r *Request) (json.RawMessage, error) {
 		expected.stop()
 		expected = d.expect(id, true)
 	}
-	ctx, cancel := context.WithTimeoutCause(r.Context(), patience, protocol.Errorf(body.Unavailable, "the value is saved, but no answer has come in %v", patience))
+	ctx, cancel := context.WithTimeoutCause(r.Context(), patience, api.Errorf(body.Unavailable, "the value is saved, but no answer has come in %v", patience))
 	defer cancel()
 	var setback string
 	for {
@@ -163,7 +163,7 @@ func (s *Server) answerCall(r *Request) (json.RawMessage, error) {
 			switch {
 			case failure.setback != "":
 				setback = failure.setback
-			case saved.Epoch == 0 && access.AsFailure(failure.err).Code == protocol.Failed:
+			case saved.Epoch == 0 && access.AsFailure(failure.err).Code == api.Failed:
 				return d.answerOr(ctx, r.Body, id, failure.err)
 			default:
 				return nil, failure.err
@@ -171,7 +171,7 @@ func (s *Server) answerCall(r *Request) (json.RawMessage, error) {
 		case <-ctx.Done():
 			err := context.Cause(ctx)
 			if setback != "" {
-				err = protocol.Errorf(body.Unavailable, "%s; it has failed at %s, but the program could still answer it", access.AsFailure(err).Reason, setback)
+				err = api.Errorf(body.Unavailable, "%s; it has failed at %s, but the program could still answer it", access.AsFailure(err).Reason, setback)
 			}
 			return nil, access.WithDoubt(err, true)
 		}
@@ -186,7 +186,7 @@ func (r *Request) callValue() ([]byte, error) {
 	}
 	var fields map[string]json.RawMessage
 	if json.Unmarshal(content, &fields) != nil || fields == nil || fields[callField] != nil {
-		return nil, protocol.Errorf(body.Rejected, "a call takes a JSON object without the field %s, which the host fills in", callField)
+		return nil, api.Errorf(body.Rejected, "a call takes a JSON object without the field %s, which the host fills in", callField)
 	}
 	// The caller's own text goes on, so that the input judges it as it would any send.
 	if len(fields) > 0 {

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -123,7 +123,7 @@ func (d *callWatcher) watch(ctx context.Context, c *client.Client, b *host.Body,
 		if !final {
 			return callResult{setback: cause}, onTheWay
 		}
-		return callResult{err: protocol.Errorf(protocol.Failed, "%s", cause)}, onTheWay
+		return callResult{err: api.Errorf(api.Failed, "%s", cause)}, onTheWay
 	})
 	return err
 }

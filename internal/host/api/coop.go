@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -27,9 +27,9 @@ func (s *Server) routeCoop() {
 		census, err := s.census(r, &texts)
 		respond(w, census, err)
 	})
-	s.Handle("POST /v1/operators", protocol.Owner, changing(admitOperator))
-	s.Handle("GET /v1/labels", protocol.Watch, func(r *Request) (any, error) { return labelsOf(r.Body.View()), nil })
-	s.Handle("POST /v1/labels", protocol.Owner, changing(setLabels))
+	s.Handle("POST /v1/operators", api.Owner, changing(admitOperator))
+	s.Handle("GET /v1/labels", api.Watch, func(r *Request) (any, error) { return labelsOf(r.Body.View()), nil })
+	s.Handle("POST /v1/labels", api.Owner, changing(setLabels))
 }
 
 func labelsOf(view *view.View) map[string]string {
@@ -44,7 +44,7 @@ func setLabels(r *Request) (any, error) {
 		return nil, err
 	}
 	if len(changes) == 0 {
-		return nil, protocol.Errorf(body.Rejected, "give at least one label")
+		return nil, api.Errorf(body.Rejected, "give at least one label")
 	}
 	err := access.Save(r.Context(), r.Body, record.Command{Label: changes}, func(v *view.View) bool {
 		return !slices.ContainsFunc(slices.Collect(maps.Keys(changes)), func(key string) bool { return v.Labels[key] != changes[key] })
@@ -55,13 +55,13 @@ func setLabels(r *Request) (any, error) {
 // admitOperator makes a token of a key. A bearer's secret would not do, since each host that saw it
 // could use it in every other Body.
 func admitOperator(r *Request) (any, error) {
-	var admission protocol.Admission
+	var admission api.Admission
 	if err := r.Decode(&admission); err != nil {
 		return nil, err
 	}
-	role := cmp.Or(admission.Role, protocol.Owner)
+	role := cmp.Or(admission.Role, api.Owner)
 	if !slices.Contains(access.Ranks, role) || admission.Key.IsZero() {
-		return nil, protocol.Errorf(body.Rejected, "give a key, and a role of watch, use or owner")
+		return nil, api.Errorf(body.Rejected, "give a key, and a role of watch, use or owner")
 	}
 	if has, scope := (access.Credential{Key: admission.Key, Here: r.Grant.Here}).RoleIn(r.Body.View()); has == role && scope == nil {
 		return done, nil
@@ -70,7 +70,7 @@ func admitOperator(r *Request) (any, error) {
 	return done, access.Save(r.Context(), r.Body, record.Command{Grant: &rec}, func(v *view.View) bool { return v.HasToken(rec) })
 }
 
-func (s *Server) census(r *http.Request, texts *textDigests) (*protocol.Census, error) {
+func (s *Server) census(r *http.Request, texts *textDigests) (*api.Census, error) {
 	c := access.Credential{Here: s.host.Key()}
 	c.Key, _ = transport.KeyOf(r.TLS)
 	var visible []*Request
@@ -84,7 +84,7 @@ func (s *Server) census(r *http.Request, texts *textDigests) (*protocol.Census, 
 	if len(visible) == 0 {
 		return nil, access.ErrDenied
 	}
-	census := &protocol.Census{Version: cmp.Or(s.host.Release(), protocol.BuildVersion()), Partial: isRelayed(r), Bodies: make([]protocol.Summary, len(visible))}
+	census := &api.Census{Version: cmp.Or(s.host.Release(), api.BuildVersion()), Partial: isRelayed(r), Bodies: make([]api.Summary, len(visible))}
 	var asking errgroup.Group
 	for i, request := range visible {
 		asking.Go(func() error {
@@ -95,14 +95,14 @@ func (s *Server) census(r *http.Request, texts *textDigests) (*protocol.Census, 
 	return census, asking.Wait()
 }
 
-func summarise(r *Request, texts *textDigests) protocol.Summary {
+func summarise(r *Request, texts *textDigests) api.Summary {
 	status, err := access.MemberStatus(r.Context(), r.Body)
 	if err != nil {
 		status = body.Status{View: r.Body.View(), Reason: "the Body does not answer on this host"}
 	}
 	view, program := status.View, r.Body.Program()
 	described := report.Describe(status, r.Body, program)
-	summary := protocol.Summary{
+	summary := api.Summary{
 		Body: described.Body, Labels: view.Labels, Height: view.Height, Program: described.Program,
 		Majority: described.Majority, Settled: described.Settled, Survives: described.Survives, Troubles: described.Troubles, Admission: r.Body.Admission(),
 	}
@@ -113,18 +113,18 @@ func summarise(r *Request, texts *textDigests) protocol.Summary {
 		summary.Text = texts.of(r, view.Program)
 		summary.OlderLanguage = program != nil && program.Hash == view.Program && program.Language < view.Version
 	}
-	describe := func(contact protocol.Contact) protocol.MemberSummary {
+	describe := func(contact api.Contact) api.MemberSummary {
 		member := view.MemberByKey(contact.Key)
-		up := slices.ContainsFunc(described.Members, func(m protocol.MemberStatus) bool { return m.Name == member.Name && m.Up })
-		return protocol.MemberSummary{Contact: contact, Offers: member.Offers, Up: up, Holds: member.ReplicaID != 0, Sleeps: member.Dozes}
+		up := slices.ContainsFunc(described.Members, func(m api.MemberStatus) bool { return m.Name == member.Name && m.Up })
+		return api.MemberSummary{Contact: contact, Offers: member.Offers, Up: up, Holds: member.ReplicaID != 0, Sleeps: member.Dozes}
 	}
 	if key, _ := view.RemoteHolder(); !key.IsZero() {
-		summary.Remote = new(describe(protocol.Contact{Name: view.MemberByKey(key).Name, Key: key}))
+		summary.Remote = new(describe(api.Contact{Name: view.MemberByKey(key).Name, Key: key}))
 	}
-	for i, contact := range protocol.Contacts(view) {
+	for i, contact := range api.Contacts(view) {
 		summary.Members = append(summary.Members, describe(contact))
 		if allowed := r.Body.Allowance(); contact.Key == r.Grant.Here && allowed != nil {
-			summary.Members[i].Consent = &protocol.Consent{Open: allowed.Open, Capabilities: allowed.Capabilities, Rank: new(r.Body.Rank())}
+			summary.Members[i].Consent = &api.Consent{Open: allowed.Open, Capabilities: allowed.Capabilities, Rank: new(r.Body.Rank())}
 		}
 	}
 	return summary
@@ -146,7 +146,7 @@ func (t *textDigests) of(r *Request, program ident.Hash) string {
 	if err != nil {
 		return ""
 	}
-	digest := protocol.TextDigest(kept.Source, kept.Files)
+	digest := api.TextDigest(kept.Source, kept.Files)
 	t.byBody.Store(r.Body.ID(), textDigest{program, digest})
 	return digest
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -28,9 +28,9 @@ func issuerName(view *view.View, issuer view.Issuer) string {
 }
 
 func tokens(r *Request) (any, error) {
-	view, list := r.Body.View(), []protocol.Token{}
+	view, list := r.Body.View(), []api.Token{}
 	for _, token := range view.Tokens {
-		listed := protocol.Token{Name: token.Name, Role: protocol.Role(token.Role), Issuer: issuerName(view, token.Issuer)}
+		listed := api.Token{Name: token.Name, Role: api.Role(token.Role), Issuer: issuerName(view, token.Issuer)}
 		if scope := token.Scope; scope != nil {
 			listed.Inputs, listed.Outputs = scope.Inputs, scope.Outputs
 		}
@@ -41,29 +41,29 @@ func tokens(r *Request) (any, error) {
 
 func invites(r *Request) (any, error) {
 	now, err := access.BodyTime(r.Context(), r.Body)
-	view, list := r.Body.View(), []protocol.Invitation{}
+	view, list := r.Body.View(), []api.Invitation{}
 	for _, invite := range view.Invites {
 		if expires := time.Unix(0, view.EndOf(invite)).UTC(); !expires.Before(now) {
-			list = append(list, protocol.Invitation{ID: invite.Secret.Short(), Expires: expires, Issuer: issuerName(view, invite.Issuer), Remote: invite.Remote})
+			list = append(list, api.Invitation{ID: invite.Secret.Short(), Expires: expires, Issuer: issuerName(view, invite.Issuer), Remote: invite.Remote})
 		}
 	}
 	return list, err
 }
 
 func issueToken(r *Request) (any, error) {
-	var token protocol.Token
+	var token api.Token
 	if err := r.Decode(&token); err != nil {
 		return nil, err
 	}
-	if token.Role = cmp.Or(token.Role, protocol.Use); !slices.Contains(access.Ranks, token.Role) && token.Role != protocol.Hook {
-		return nil, protocol.Errorf(body.Rejected, "a role is hook, watch, use or owner, not %q", token.Role)
+	if token.Role = cmp.Or(token.Role, api.Use); !slices.Contains(access.Ranks, token.Role) && token.Role != api.Hook {
+		return nil, api.Errorf(body.Rejected, "a role is hook, watch, use or owner, not %q", token.Role)
 	}
 	return issue(r.Context(), r.Grant, token)
 }
 
 // issue saves a token with the given name, role, inputs and outputs, and fills in the rest.
-func issue(ctx context.Context, g access.Grant, token protocol.Token) (protocol.Token, error) {
-	bearer := protocol.NewBearer(g.Body.ID(), g.Here)
+func issue(ctx context.Context, g access.Grant, token api.Token) (api.Token, error) {
+	bearer := api.NewBearer(g.Body.ID(), g.Here)
 	rec := view.Token{Name: token.Name, Secret: ident.Sum(bearer.Secret), Role: string(token.Role), Issuer: g.Issuer()}
 	if token.Inputs != nil || token.Outputs != nil {
 		program, err := access.Deployed(ctx, g.Body)
@@ -77,12 +77,12 @@ func issue(ctx context.Context, g access.Grant, token protocol.Token) (protocol.
 	}
 	err := access.Save(ctx, g.Body, record.Command{Grant: &rec}, func(v *view.View) bool { return v.HasToken(rec) })
 	v := g.Body.View()
-	token.Token, token.Hosts, token.Issuer = bearer.Token(), protocol.Contacts(v), issuerName(v, rec.Issuer)
+	token.Token, token.Hosts, token.Issuer = bearer.Token(), api.Contacts(v), issuerName(v, rec.Issuer)
 	return token, err
 }
 
 func revokeToken(r *Request) (any, error) {
-	var request protocol.Revocation
+	var request api.Revocation
 	if err := r.Decode(&request); err != nil {
 		return nil, err
 	}
@@ -90,11 +90,11 @@ func revokeToken(r *Request) (any, error) {
 	// A slip in the name must not pass for a revocation.
 	i := slices.IndexFunc(v.Tokens, func(t view.Token) bool { return t.Name == request.Name })
 	if i < 0 {
-		return nil, protocol.Errorf(body.Rejected, "no token is named %q", request.Name)
+		return nil, api.Errorf(body.Rejected, "no token is named %q", request.Name)
 	}
 	token := v.Tokens[i]
 	ending := view.Ending{
-		Secret: token.Secret, Name: token.Name, Unnamed: token.Issuer == view.Issuer{} && token.Role == string(protocol.Owner),
+		Secret: token.Secret, Name: token.Name, Unnamed: token.Issuer == view.Issuer{} && token.Role == string(api.Owner),
 		Keep: request.KeepTokens, Heir: r.Grant.Issuer(),
 	}
 	answer, err := brokerUsers(r)
@@ -105,7 +105,7 @@ func revokeToken(r *Request) (any, error) {
 }
 
 func revokeInvite(r *Request) (any, error) {
-	var request protocol.Invitation
+	var request api.Invitation
 	if err := r.Decode(&request); err != nil {
 		return nil, err
 	}
@@ -114,7 +114,7 @@ func revokeInvite(r *Request) (any, error) {
 			return done, revoke(r.Context(), r.Body, view.Ending{Secret: invite.Secret})
 		}
 	}
-	return nil, protocol.Errorf(body.Rejected, "no open invite has the id %q", request.ID)
+	return nil, api.Errorf(body.Rejected, "no open invite has the id %q", request.ID)
 }
 
 func revoke(ctx context.Context, b *host.Body, ending view.Ending) error {
@@ -125,8 +125,8 @@ func revoke(ctx context.Context, b *host.Body, ending view.Ending) error {
 }
 
 // ended says what goes with root, and which members it has let in.
-func ended(v *view.View, users []record.BrokerUser, root view.Issuer, ending view.Ending) protocol.Ended {
-	report := protocol.Ended{Tokens: []string{}, Invites: []string{}, Admitted: []string{}}
+func ended(v *view.View, users []record.BrokerUser, root view.Issuer, ending view.Ending) api.Ended {
+	report := api.Ended{Tokens: []string{}, Invites: []string{}, Admitted: []string{}}
 	if ending.Keep {
 		return report
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/graph"
@@ -29,17 +30,17 @@ const maxDeployBytes = 48 << 20
 
 // previewed is the program of the last dry run, which the deploy that follows need not check again.
 type previewed struct {
-	request protocol.DeployRequest
+	request api.DeployRequest
 	dialect program.Dialect
 	checked *shape.Program
 }
 
-func (p *previewed) is(request protocol.DeployRequest, dialect program.Dialect) bool {
+func (p *previewed) is(request api.DeployRequest, dialect program.Dialect) bool {
 	return p != nil && p.dialect == dialect && p.request.Filename == request.Filename &&
 		p.request.Source == request.Source && maps.EqualFunc(p.request.Files, request.Files, bytes.Equal)
 }
 
-func (s *Server) compile(ctx context.Context, request protocol.DeployRequest, dialect program.Dialect) (*shape.Program, error) {
+func (s *Server) compile(ctx context.Context, request api.DeployRequest, dialect program.Dialect) (*shape.Program, error) {
 	if last := s.previewed.Swap(nil); last.is(request, dialect) {
 		return last.checked, nil
 	}
@@ -49,7 +50,7 @@ func (s *Server) compile(ctx context.Context, request protocol.DeployRequest, di
 	defer s.intakes.Programs.Release(1)
 	checked, err := dialect.Compile(cmp.Or(request.Filename, "program.hcl"), []byte(request.Source), s.registry, program.Among(request.Files))
 	if err != nil {
-		return nil, protocol.Errorf(protocol.Invalid, "%v", err)
+		return nil, api.Errorf(api.Invalid, "%v", err)
 	}
 	if request.DryRun {
 		s.previewed.Store(&previewed{request, dialect, checked})
@@ -66,7 +67,7 @@ func (s *Server) deploy(r *Request) (any, error) {
 		defer done()
 		r.Request.Body = io.NopCloser(stream.DuringTurn(r.Request.Body, r.cutReading))
 	}
-	var request protocol.DeployRequest
+	var request api.DeployRequest
 	if err := r.decodeUpTo(maxDeployBytes, &request); err != nil {
 		return nil, err
 	}
@@ -76,12 +77,12 @@ func (s *Server) deploy(r *Request) (any, error) {
 	return r.change(func(r *Request) (any, error) { return s.deployRequest(r, request) })
 }
 
-func (s *Server) deployRequest(r *Request, request protocol.DeployRequest) (*protocol.Deployment, error) {
+func (s *Server) deployRequest(r *Request, request api.DeployRequest) (*api.Deployment, error) {
 	if request.Version == "" {
 		return s.deployText(r, request, true, ident.Hash{})
 	}
 	if request.Source != "" {
-		return nil, protocol.Errorf(protocol.Invalid, "give source or version, not both")
+		return nil, api.Errorf(api.Invalid, "give source or version, not both")
 	}
 	version, stale, err := keptVersion(r, request.Version)
 	if err != nil {
@@ -96,7 +97,7 @@ func (s *Server) deployRequest(r *Request, request protocol.DeployRequest) (*pro
 }
 
 // deployText deploys a program, which in a rollback is the kept one named back. It starts again if this host's program turns out to be behind.
-func (s *Server) deployText(r *Request, request protocol.DeployRequest, asWritten bool, back ident.Hash) (*protocol.Deployment, error) {
+func (s *Server) deployText(r *Request, request api.DeployRequest, asWritten bool, back ident.Hash) (*api.Deployment, error) {
 	if err := checkShare(r, request); err != nil {
 		return nil, err
 	}
@@ -110,7 +111,7 @@ func (s *Server) deployText(r *Request, request protocol.DeployRequest, asWritte
 		return nil, err
 	}
 	for {
-		var report *protocol.Deployment
+		var report *api.Deployment
 		if checked, err = s.withEdit(r, *checked, back); err == nil {
 			err = checkReplaces(request.Replaces, checked.Edit.From)
 		}
@@ -129,7 +130,7 @@ func (s *Server) deployText(r *Request, request protocol.DeployRequest, asWritte
 }
 
 // checkShare refuses a program that, with those kept for a rollback, would not leave the values their part of what a holder allows the Body.
-func checkShare(r *Request, request protocol.DeployRequest) error {
+func checkShare(r *Request, request api.DeployRequest) error {
 	size := int64(len(request.Source))
 	for _, file := range request.Files {
 		size += int64(len(file))
@@ -151,7 +152,7 @@ func checkShare(r *Request, request protocol.DeployRequest) error {
 		}
 	}
 	if size > room {
-		return protocol.Errorf(body.Rejected, "the program takes %s, and the Body may store %s (`bodyline allow disk` on %s), of which values and earlier programs leave it %s",
+		return api.Errorf(body.Rejected, "the program takes %s, and the Body may store %s (`bodyline allow disk` on %s), of which values and earlier programs leave it %s",
 			humanize.IBytes(uint64(size)), humanize.IBytes(uint64(least.DiskShare)), least.Name, humanize.IBytes(uint64(room)))
 	}
 	return nil
@@ -178,7 +179,7 @@ func (s *Server) withEdit(r *Request, next shape.Program, back ident.Hash) (*sha
 	}
 	defer s.intakes.Programs.Release(1)
 	if next.Edit, err = from.Edit(&next, s.registry, !back.IsZero()); err != nil {
-		return nil, protocol.Errorf(protocol.Invalid, "%v", err)
+		return nil, api.Errorf(api.Invalid, "%v", err)
 	}
 	next.Edit.From = running.Hash
 	return &next, nil
@@ -205,7 +206,7 @@ func whenFinished(ctx context.Context, confirmed []string, attempt func() ([]rec
 	}
 }
 
-func deployChecked(r *Request, checked *shape.Program, request protocol.DeployRequest) (*protocol.Deployment, error) {
+func deployChecked(r *Request, checked *shape.Program, request api.DeployRequest) (*api.Deployment, error) {
 	if request.DryRun {
 		changes, err := whenFinished(r.Context(), nil, func() ([]record.Change, error) {
 			answer, err := access.Ask(r.Context(), r.Body, body.Question{Preview: checked, Current: true})
@@ -220,7 +221,7 @@ func deployChecked(r *Request, checked *shape.Program, request protocol.DeployRe
 	report := deployment(checked, changes)
 	if err != nil {
 		if failure := access.AsFailure(err); failure.Code == body.Rejected && len(report.Discarding()) > 0 {
-			return nil, protocol.Errorf(protocol.Unconfirmed, "%s", failure.Reason)
+			return nil, api.Errorf(api.Unconfirmed, "%s", failure.Reason)
 		}
 		return nil, err
 	}
@@ -236,8 +237,8 @@ func deployChecked(r *Request, checked *shape.Program, request protocol.DeployRe
 	return report, nil
 }
 
-func deployment(checked *shape.Program, changes []record.Change) *protocol.Deployment {
-	report := &protocol.Deployment{Kept: []string{}, Changes: append([]record.Change{}, changes...)}
+func deployment(checked *shape.Program, changes []record.Change) *api.Deployment {
+	report := &api.Deployment{Kept: []string{}, Changes: append([]record.Change{}, changes...)}
 	changed := map[string]bool{}
 	for _, change := range changes {
 		changed[change.Name()] = change.Action != "removed"

@@ -12,8 +12,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/host/access"
 )
@@ -33,13 +33,13 @@ func wantsEvents(r *http.Request) bool {
 // handleFollowing adds a route that gives JSON lines or server-sent events.
 func (s *Server) handleFollowing(pattern string, handler Handler) {
 	parameters := []string{"after", "stream", "count", "token", "body"}
-	guarded := s.guard(protocol.Watch, func(r *Request) (any, error) {
+	guarded := s.guard(api.Watch, func(r *Request) (any, error) {
 		if err := checkQuery(r.URL.RawQuery, parameters); err != nil {
 			return nil, err
 		}
 		// An EventSource can set no header. Addresses end up in logs, so one may hold only a token that can do little.
-		if r.URL.Query().Has("token") && (r.Grant.Role != protocol.Watch || r.Grant.Scope == nil) {
-			return nil, protocol.Errorf(protocol.Forbidden,
+		if r.URL.Query().Has("token") && (r.Grant.Role != api.Watch || r.Grant.Scope == nil) {
+			return nil, api.Errorf(api.Forbidden,
 				"an address may hold only a token from `bodyline token issue NAME --role watch --output OUTPUT`; revoke this one if the address was logged")
 		}
 		return handler(r)
@@ -62,9 +62,9 @@ type eventWriter struct{ http.ResponseWriter }
 func (w *eventWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 // problem writes the event with which a stream ends.
-func (w *eventWriter) problem(failure *protocol.Error) {
+func (w *eventWriter) problem(failure *api.Error) {
 	setType(w, eventsType)
-	text, _ := json.Marshal(protocol.Problem{Error: failure}) // It holds only strings and numbers.
+	text, _ := json.Marshal(api.Problem{Error: failure}) // It holds only strings and numbers.
 	fmt.Fprintf(w, "%sevent: problem\ndata: %s\n\n", retryField, text)
 }
 
@@ -77,7 +77,7 @@ func resume(r *Request, options *client.ReceiverOptions) error {
 	stream, seq, _ := strings.Cut(id, ":")
 	after, err := strconv.ParseUint(seq, 10, 63)
 	if err != nil || stream == "" {
-		return protocol.Errorf(body.Rejected, "Last-Event-ID must be the id of an event, not %q", id)
+		return api.Errorf(body.Rejected, "Last-Event-ID must be the id of an event, not %q", id)
 	}
 	options.Stream, options.After = stream, &after
 	return nil

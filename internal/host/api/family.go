@@ -8,8 +8,8 @@ import (
 	"strings"
 	"unicode"
 
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -21,21 +21,21 @@ import (
 const maxPersonBytes = 40
 
 // checkLink finds now what would otherwise fail only on the phone.
-func checkLink(r *Request, role protocol.Role, person string) error {
+func checkLink(r *Request, role api.Role, person string) error {
 	v, program := r.Body.View(), r.Body.Program()
-	if role == protocol.Family && program != nil && program.Hash == v.Program && program.Tiles == nil {
-		return protocol.Errorf(body.Rejected, `the program has no tiles, so the family would see nothing; add one for each thing that they may use, as in tile "lamp" {}, or give --role use`)
+	if role == api.Family && program != nil && program.Hash == v.Program && program.Tiles == nil {
+		return api.Errorf(body.Rejected, `the program has no tiles, so the family would see nothing; add one for each thing that they may use, as in tile "lamp" {}, or give --role use`)
 	}
-	name := protocol.PersonPrefix + person
+	name := api.PersonPrefix + person
 	if len(person) > maxPersonBytes || strings.ContainsFunc(person, func(r rune) bool { return !unicode.In(r, unicode.L, unicode.M, unicode.N) && r != '-' && r != '_' }) {
-		return protocol.Errorf(body.Rejected, "a name has letters, digits, - and _, and %d bytes at most", maxPersonBytes)
+		return api.Errorf(body.Rejected, "a name has letters, digits, - and _, and %d bytes at most", maxPersonBytes)
 	} else if slices.ContainsFunc(v.Tokens, func(t view.Token) bool { return t.Name == name }) {
-		return protocol.Errorf(body.Rejected, "%s is signed in already; choose another name for a second device, or first run `bodyline token revoke %s`", person, name)
+		return api.Errorf(body.Rejected, "%s is signed in already; choose another name for a second device, or first run `bodyline token revoke %s`", person, name)
 	}
 	return nil
 }
 
-var errSpent = protocol.Errorf(protocol.Denied, "this name has signed in by another link since this one was made; `bodyline page` prints a new one")
+var errSpent = api.Errorf(api.Denied, "this name has signed in by another link since this one was made; `bodyline page` prints a new one")
 
 // checkUnspent fails if the link's person has signed in since it was made, at any host. Otherwise a link
 // that was left over would undo the revocation of that sign-in.
@@ -54,7 +54,7 @@ func (p pass) checkUnspent(ctx context.Context) error {
 			break
 		} else if err := json.Unmarshal(link.Record, &c); err != nil {
 			return err
-		} else if c.Grant != nil && c.Grant.Name == protocol.PersonPrefix+p.person {
+		} else if c.Grant != nil && c.Grant.Name == api.PersonPrefix+p.person {
 			return errSpent
 		} else if link.Height == p.height+1 {
 			return nil
@@ -68,10 +68,10 @@ func (p pass) isSpent(ctx context.Context) bool { return errors.Is(p.checkUnspen
 
 // SendFromPage sends one value that a tile has permitted. Requests with the same Idempotency-Key enter once, at whichever members they arrive.
 func (s *Server) SendFromPage(r *Request, tile *shape.Tile, content []byte) (client.Outcome, error) {
-	if r.Grant.Role == protocol.Family {
-		r.Grant.Role = protocol.Use // for this one value
+	if r.Grant.Role == api.Family {
+		r.Grant.Role = api.Use // for this one value
 	}
-	if err := r.Grant.Allow(protocol.Use); err != nil {
+	if err := r.Grant.Allow(api.Use); err != nil {
 		return client.Outcome{}, err
 	}
 	// The sender is named after the tile, which a rename of the input leaves alone.

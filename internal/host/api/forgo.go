@@ -3,7 +3,7 @@ package api
 import (
 	"slices"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/host/access"
@@ -11,7 +11,7 @@ import (
 
 // forgo lets the upgrade that is under way go on without a member that is away.
 func forgo(r *Request) (any, error) {
-	var request protocol.Forgo
+	var request api.Forgo
 	if err := r.Decode(&request); err != nil {
 		return nil, err
 	}
@@ -21,11 +21,11 @@ func forgo(r *Request) (any, error) {
 	}
 	switch member := status.View.MemberByName(request.Name); {
 	case member == nil:
-		return nil, protocol.Errorf(body.Rejected, "no member is named %q", request.Name)
+		return nil, api.Errorf(body.Rejected, "no member is named %q", request.Name)
 	case !slices.Contains(status.Rollout.Awaited, member.ID):
-		return nil, protocol.Errorf(body.Rejected, "no upgrade waits for %s", member.Name)
+		return nil, api.Errorf(body.Rejected, "no upgrade waits for %s", member.Name)
 	case slices.Contains(status.Rollout.InTouch, member.ID):
-		return nil, protocol.Errorf(body.Rejected, "%s is running, and version %d would stop it; upgrade it or remove it", member.Name, status.Rollout.Target)
+		return nil, api.Errorf(body.Rejected, "%s is running, and version %d would stop it; upgrade it or remove it", member.Name, status.Rollout.Target)
 	}
 	_, err = access.Submit(r.Context(), r.Body, record.Command{Update: &record.Update{Name: request.Name, Forgone: status.Rollout.Target}})
 	return request, err

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -23,7 +23,7 @@ import (
 func (s *Server) HandleHost(pattern string, handler Handler) {
 	s.Mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		if !s.isOwner(r) {
-			respond(w, nil, protocol.Errorf(protocol.Denied, "this needs the host's own key"))
+			respond(w, nil, api.Errorf(api.Denied, "this needs the host's own key"))
 			return
 		}
 		result, err := handler(&Request{Request: r, Writer: w})
@@ -45,22 +45,22 @@ func taking[T any](f func(context.Context, T) (any, error)) Handler {
 func (s *Server) routeHost() {
 	h := s.host
 	s.HandleHost("GET /v1/host/bodies", func(*Request) (any, error) { return Memberships(h), nil })
-	s.HandleHost("POST /v1/host/init", taking(func(ctx context.Context, e protocol.Enrolment) (any, error) { return foundAndServe(ctx, h, e) }))
-	s.HandleHost("POST /v1/host/join", taking(func(ctx context.Context, e protocol.Enrolment) (any, error) { return Join(ctx, h, e) }))
-	s.HandleHost("POST /v1/host/recover", taking(func(ctx context.Context, r protocol.Recovery) (any, error) {
+	s.HandleHost("POST /v1/host/init", taking(func(ctx context.Context, e api.Enrolment) (any, error) { return foundAndServe(ctx, h, e) }))
+	s.HandleHost("POST /v1/host/join", taking(func(ctx context.Context, e api.Enrolment) (any, error) { return Join(ctx, h, e) }))
+	s.HandleHost("POST /v1/host/recover", taking(func(ctx context.Context, r api.Recovery) (any, error) {
 		file, err := archive.Open(ctx, r.Backup, archive.Keys{Identity: r.Identity, Access: r.AccessKey, Secret: r.SecretKey})
 		if err != nil {
 			return nil, err
 		}
 		return Recover(ctx, h, r.Enrolment, file, r.KeepDevices)
 	}))
-	s.HandleHost("POST /v1/host/locate", taking(func(_ context.Context, l protocol.Location) (any, error) { return done, h.Locate(l.Member, l.Addr) }))
+	s.HandleHost("POST /v1/host/locate", taking(func(_ context.Context, l api.Location) (any, error) { return done, h.Locate(l.Member, l.Addr) }))
 	s.routeResources()
 }
 
 // Memberships lists the Bodies that a host has joined.
-func Memberships(h *host.Host) []*protocol.Membership {
-	list := []*protocol.Membership{}
+func Memberships(h *host.Host) []*api.Membership {
+	list := []*api.Membership{}
 	for _, b := range h.Bodies() {
 		list = append(list, Membership(b.View(), h.Key()))
 	}
@@ -68,8 +68,8 @@ func Memberships(h *host.Host) []*protocol.Membership {
 }
 
 // Membership describes the place in a Body of the host with this key. A removed host has no name.
-func Membership(view *view.View, key ident.Key) *protocol.Membership {
-	membership := &protocol.Membership{Body: view.Body.String(), Offers: []string{}, Held: view.Held}
+func Membership(view *view.View, key ident.Key) *api.Membership {
+	membership := &api.Membership{Body: view.Body.String(), Offers: []string{}, Held: view.Held}
 	if !view.Ancestor.IsZero() {
 		membership.Ancestor = view.Ancestor.String()
 	}
@@ -80,12 +80,12 @@ func Membership(view *view.View, key ident.Key) *protocol.Membership {
 }
 
 // Found makes h, which need not have started, the founder of a new Body.
-func Found(h *host.Host, enrolment protocol.Enrolment) (*protocol.Membership, error) {
+func Found(h *host.Host, enrolment api.Enrolment) (*api.Membership, error) {
 	return found(h, enrolment, nil)
 }
 
 // foundAndServe is Found for a running host. It returns once the Body has its leader, so that the next request is served.
-func foundAndServe(ctx context.Context, h *host.Host, enrolment protocol.Enrolment) (*protocol.Membership, error) {
+func foundAndServe(ctx context.Context, h *host.Host, enrolment api.Enrolment) (*api.Membership, error) {
 	b, err := h.Init(enrolment.Name, enrolment.Offers)
 	if err != nil {
 		return nil, err
@@ -94,7 +94,7 @@ func foundAndServe(ctx context.Context, h *host.Host, enrolment protocol.Enrolme
 	return Membership(b.View(), h.Key()), nil
 }
 
-func found(h *host.Host, enrolment protocol.Enrolment, ancestor body.Image) (*protocol.Membership, error) {
+func found(h *host.Host, enrolment api.Enrolment, ancestor body.Image) (*api.Membership, error) {
 	b, err := h.Recover(enrolment.Name, enrolment.Offers, ancestor)
 	if err != nil {
 		return nil, err
@@ -112,8 +112,8 @@ func withSleeper(v view.View, key ident.Key, sleeper bool) *view.View {
 }
 
 // Join makes h, which need not have started, a member of the Body that it is invited to.
-func Join(ctx context.Context, h *host.Host, enrolment protocol.Enrolment) (*protocol.Membership, error) {
-	invite, err := protocol.ParseInvite(enrolment.Code)
+func Join(ctx context.Context, h *host.Host, enrolment api.Enrolment) (*api.Membership, error) {
+	invite, err := api.ParseInvite(enrolment.Code)
 	if err == nil {
 		err = h.CheckSharing(invite.Body) // before the Body lists this host
 	}
@@ -123,7 +123,7 @@ func Join(ctx context.Context, h *host.Host, enrolment protocol.Enrolment) (*pro
 	inviter, welcome, err := Apply(ctx, h, enrolment, invite.Body, h.Guest(enrolment.Rank), func(v *view.View) error {
 		for _, ancestor := range v.Ancestry() {
 			if enrolment.UnlessSurvivor && h.Body(ancestor) != nil && h.Body(v.Body) == nil {
-				return protocol.Errorf(service.Rejected, "Body %s says that it was recovered from Body %s, to which this host belongs. "+
+				return api.Errorf(service.Rejected, "Body %s says that it was recovered from Body %s, to which this host belongs. "+
 					"If that is gone for good, stop this host and give the same code with --replace; to belong to both, add --beside", v.Body.Short(), ancestor.Short())
 			}
 		}
@@ -140,31 +140,31 @@ func Join(ctx context.Context, h *host.Host, enrolment protocol.Enrolment) (*pro
 }
 
 // Terms are those of a join.
-func Terms(e protocol.Enrolment) host.Terms {
+func Terms(e api.Enrolment) host.Terms {
 	return host.Terms{Offers: e.Offers, Rank: e.Rank, MembersAt: e.MembersAt}
 }
 
 // Apply has a Body let h in, and changes nothing on h. It can be repeated. It dials as the allowance of the Body like does.
 // If h has a Body already, suits first judges the new one's ancestry, so that a refusal changes nothing there either.
-func Apply(ctx context.Context, h *host.Host, enrolment protocol.Enrolment, like ident.Body, guest bool,
+func Apply(ctx context.Context, h *host.Host, enrolment api.Enrolment, like ident.Body, guest bool,
 	suits func(*view.View) error,
-) (inviter ident.Key, welcome *protocol.Welcome, err error) {
-	invite, err := protocol.ParseInvite(enrolment.Code)
+) (inviter ident.Key, welcome *api.Welcome, err error) {
+	invite, err := api.ParseInvite(enrolment.Code)
 	if err != nil {
 		return inviter, nil, err
 	}
 	search, err := h.Search(like, Terms(enrolment))
 	if err != nil {
-		return inviter, nil, protocol.Errorf(service.Rejected, "%v", err)
+		return inviter, nil, api.Errorf(service.Rejected, "%v", err)
 	}
 	if search.BarsAll(invite.Addrs) {
-		return inviter, nil, protocol.Errorf(service.Rejected, "this host has a Body already, so it dials no private address that another names "+
+		return inviter, nil, api.Errorf(service.Rejected, "this host has a Body already, so it dials no private address that another names "+
 			"unless you allow it. If the inviter is there, give the same code with --members-at %s, "+
 			"or run the host with your network's range in $BODYLINE_MEMBERS_AT",
 			strings.Join(search.Barred(invite.Addrs), ","))
 	}
 	declines := h.Declines() || guest && !slices.Contains(enrolment.Offers, view.Storage)
-	application := protocol.Application{Secret: invite.Secret, Name: enrolment.Name, Offers: enrolment.Offers, Addrs: h.Addrs(), Declines: declines}
+	application := api.Application{Secret: invite.Secret, Name: enrolment.Name, Offers: enrolment.Offers, Addrs: h.Addrs(), Declines: declines}
 	if len(h.Bodies()) > 0 {
 		question := application
 		question.OnlyAsks = true
@@ -180,7 +180,7 @@ func Apply(ctx context.Context, h *host.Host, enrolment protocol.Enrolment, like
 }
 
 // Joined describes a new membership, as of the view that it was welcomed with.
-func Joined(h *host.Host, b *host.Body, v *view.View) *protocol.Membership {
+func Joined(h *host.Host, b *host.Body, v *view.View) *api.Membership {
 	membership := Membership(v, h.Key())
 	membership.SleepRisk = report.SleepRisk(withSleeper(*v, h.Key(), h.Portable()))
 	if a := b.Allowance(); !a.DialsAnywhere() {

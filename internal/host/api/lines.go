@@ -11,7 +11,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/timing"
@@ -36,14 +37,14 @@ type lineStream struct {
 
 func (r *Request) takeStreamPlace() (release func(), _ error) {
 	if !r.places.streams.TryAcquire(1) {
-		return nil, &protocol.Error{Code: body.Busy, RetryAfter: time.Second, Reason: fmt.Sprintf("this host serves at most %d streams and calls of one Body over plain HTTP", maxStreams)}
+		return nil, &api.Error{Code: body.Busy, RetryAfter: time.Second, Reason: fmt.Sprintf("this host serves at most %d streams and calls of one Body over plain HTTP", maxStreams)}
 	}
 	return func() { r.places.streams.Release(1) }, nil
 }
 
 func streamLines(r *Request, run func(*lineStream) error) (any, error) {
 	if r.Grant.Role == "" {
-		return nil, r.Grant.Allow(protocol.Use)
+		return nil, r.Grant.Allow(api.Use)
 	}
 	release, err := r.takeStreamPlace()
 	if err != nil {
@@ -72,7 +73,7 @@ func streamLines(r *Request, run func(*lineStream) error) (any, error) {
 		if err != nil && s.events != nil {
 			s.events.problem(access.AsFailure(err))
 		} else if err != nil {
-			_ = json.NewEncoder(r.Writer).Encode(protocol.Problem{Error: access.AsFailure(err)})
+			_ = json.NewEncoder(r.Writer).Encode(api.Problem{Error: access.AsFailure(err)})
 		}
 		return nil, nil
 	}
@@ -126,7 +127,7 @@ func send(r *Request) (any, error) {
 func flag(r *Request, name string) (bool, error) {
 	given := r.URL.Query().Get(name)
 	if given != "" && given != "true" && given != "false" {
-		return false, protocol.Errorf(body.Rejected, "%s must be true or false, not %q", name, given)
+		return false, api.Errorf(body.Rejected, "%s must be true or false, not %q", name, given)
 	}
 	return given == "true", nil
 }
@@ -231,7 +232,7 @@ func whileInTouch(parent context.Context, b *host.Body) (_ context.Context, stop
 				heard = time.Now()
 			}
 		}
-		cancel(protocol.Errorf(body.Unavailable, "this member has reached no majority for %v; another may do", outOfTouch))
+		cancel(api.Errorf(body.Unavailable, "this member has reached no majority for %v; another may do", outOfTouch))
 	}()
 	return ctx, func() { cancel(nil) }
 }
@@ -255,7 +256,7 @@ func (r *Request) number(name string) (*uint64, error) {
 	}
 	n, err := strconv.ParseUint(text, 10, 63)
 	if err != nil {
-		return nil, protocol.Errorf(body.Rejected, "%s must be a whole number, not %q", name, text)
+		return nil, api.Errorf(body.Rejected, "%s must be a whole number, not %q", name, text)
 	}
 	return &n, nil
 }
@@ -266,7 +267,7 @@ func duration(name, text string, fallback time.Duration) (time.Duration, error) 
 	}
 	d, err := time.ParseDuration(text)
 	if err != nil || d <= 0 {
-		return 0, protocol.Errorf(body.Rejected, "%s must be a positive duration such as 30s, not %q", name, text)
+		return 0, api.Errorf(body.Rejected, "%s must be a positive duration such as 30s, not %q", name, text)
 	}
 	return d, nil
 }

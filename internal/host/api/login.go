@@ -13,7 +13,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -35,12 +35,12 @@ const (
 	maxBrowsers   = 32
 )
 
-var errLink = protocol.Errorf(protocol.Denied, "this link has been used or has expired; `bodyline page` prints a new one")
+var errLink = api.Errorf(api.Denied, "this link has been used or has expired; `bodyline page` prints a new one")
 
 // pass is a link or a visit. It is good only while its issuer is an owner of the Body.
 type pass struct {
 	issuer access.Grant
-	role   protocol.Role
+	role   api.Role
 	// person names the token, which then never makes way for another browser's.
 	person string
 	// height is that of the Body's chain when the link was made.
@@ -51,11 +51,11 @@ type pass struct {
 }
 
 // visitorRole only lets a browser look, and at no more than its link was for.
-func (p pass) visitorRole() protocol.Role {
-	if p.role == protocol.Family {
+func (p pass) visitorRole() api.Role {
+	if p.role == api.Family {
 		return p.role
 	}
-	return protocol.Watch
+	return api.Watch
 }
 
 // passes holds the open links and visits, by the hash of their secret.
@@ -77,7 +77,7 @@ func (p *passes) add(added pass) (secret string, err error) {
 		}
 	}
 	if ours >= maxPasses {
-		return "", protocol.Errorf(body.Busy, "a Body has at most %d unused links on a host", maxPasses)
+		return "", api.Errorf(body.Busy, "a Body has at most %d unused links on a host", maxPasses)
 	}
 	if p.open == nil {
 		p.open = map[ident.Hash]pass{}
@@ -103,7 +103,7 @@ func (p *passes) find(ctx context.Context, secret string, visit bool) (pass, boo
 		return found, false
 	}
 	role, _ := found.issuer.RoleIn(found.issuer.Body.View()) // An owner has no scope.
-	return found, role == protocol.Owner
+	return found, role == api.Owner
 }
 
 func (p *passes) drop(secret string) {
@@ -113,22 +113,22 @@ func (p *passes) drop(secret string) {
 }
 
 func (s *Server) routeLogin() {
-	s.Handle("POST /v1/page/link", protocol.Owner, s.link)
+	s.Handle("POST /v1/page/link", api.Owner, s.link)
 	s.Mux.HandleFunc("POST /v1/page/login", func(w http.ResponseWriter, r *http.Request) {
 		token, err := s.login(r)
 		respond(w, token, err)
 	})
-	s.HandlePage("POST /v1/page/logout", protocol.Family, s.logout)
-	s.HandlePage("POST /v1/page/vouch", protocol.Watch, s.vouchOnPage)
+	s.HandlePage("POST /v1/page/logout", api.Family, s.logout)
+	s.HandlePage("POST /v1/page/vouch", api.Watch, s.vouchOnPage)
 }
 
 // asOwner returns the grant under which a browser may vouch. A visitor whose link was an owner's has that of its issuer,
 // since no token can be saved before the vouch.
 func (s *Server) asOwner(r *Request) (access.Grant, error) {
-	if visit, ok := s.passes.find(r.Context(), bearerOf(r.Request), true); ok && visit.role == protocol.Owner && !visit.isSpent(r.Context()) {
+	if visit, ok := s.passes.find(r.Context(), bearerOf(r.Request), true); ok && visit.role == api.Owner && !visit.isSpent(r.Context()) {
 		return visit.issuer, nil
 	}
-	return r.Grant, r.Grant.Allow(protocol.Owner)
+	return r.Grant, r.Grant.Allow(api.Owner)
 }
 
 // MayVouch reports whether a page's request is an owner's.
@@ -144,14 +144,14 @@ func (s *Server) vouchOnPage(r *Request) (any, error) {
 		return nil, err
 	}
 	if !awaitsOwner(r) {
-		return nil, protocol.Errorf(body.Rejected, "the Body is not waiting after a reboot, or not only for that")
+		return nil, api.Errorf(body.Rejected, "the Body is not waiting after a reboot, or not only for that")
 	}
 	r.Grant, r.Request = grant, r.WithContext(access.WithCaller(r.Context(), grant.Caller(r.Context())))
 	return vouch(r)
 }
 
 // HandlePage adds a route for whoever has at least the given role, visitors included.
-func (s *Server) HandlePage(pattern string, role protocol.Role, handler Handler) {
+func (s *Server) HandlePage(pattern string, role api.Role, handler Handler) {
 	s.Mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		grant, err := s.Authenticate(r)
 		if visit, ok := s.passes.find(r.Context(), bearerOf(r), true); ok && !visit.isSpent(r.Context()) {
@@ -170,13 +170,13 @@ func (s *Server) HandlePage(pattern string, role protocol.Role, handler Handler)
 }
 
 func (s *Server) link(r *Request) (any, error) {
-	var request protocol.LinkRequest
+	var request api.LinkRequest
 	if err := r.Decode(&request); err != nil {
 		return nil, err
 	}
-	link := protocol.PageLink{Role: cmp.Or(request.Role, protocol.Use), Expires: time.Now().Add(linkLife)}
-	if !slices.Contains(access.Ranks, link.Role) && link.Role != protocol.Family {
-		return nil, protocol.Errorf(body.Rejected, "a browser's role is family, watch, use or owner, not %q", link.Role)
+	link := api.PageLink{Role: cmp.Or(request.Role, api.Use), Expires: time.Now().Add(linkLife)}
+	if !slices.Contains(access.Ranks, link.Role) && link.Role != api.Family {
+		return nil, api.Errorf(body.Rejected, "a browser's role is family, watch, use or owner, not %q", link.Role)
 	}
 	if err := checkLink(r, link.Role, request.For); err != nil {
 		return nil, err
@@ -202,14 +202,14 @@ func (s *Server) link(r *Request) (any, error) {
 	return link, nil
 }
 
-func (s *Server) login(r *http.Request) (protocol.Token, error) {
+func (s *Server) login(r *http.Request) (api.Token, error) {
 	link, ok := s.passes.find(r.Context(), bearerOf(r), false)
 	if !ok {
 		return s.stay(r)
 	}
 	token, err := enrolBrowser(r.Context(), link)
 	if awaitsMajority(err) && link.checkUnspent(r.Context()) == nil {
-		token = protocol.Token{Name: "visitor", Role: link.visitorRole()}
+		token = api.Token{Name: "visitor", Role: link.visitorRole()}
 		link.visit, link.expires = true, nonblock.Uptime()+visitLife
 		token.Token, err = s.passes.add(link)
 	}
@@ -221,10 +221,10 @@ func awaitsMajority(err error) bool {
 }
 
 // stay gives a visitor the token that could not be saved when it came.
-func (s *Server) stay(r *http.Request) (protocol.Token, error) {
+func (s *Server) stay(r *http.Request) (api.Token, error) {
 	visit, ok := s.passes.find(r.Context(), bearerOf(r), true)
 	if !ok {
-		return protocol.Token{}, errLink
+		return api.Token{}, errLink
 	}
 	token, err := enrolBrowser(r.Context(), visit)
 	if !awaitsMajority(err) {
@@ -233,7 +233,7 @@ func (s *Server) stay(r *http.Request) (protocol.Token, error) {
 	return token, err
 }
 
-func enrolBrowser(ctx context.Context, link pass) (protocol.Token, error) {
+func enrolBrowser(ctx context.Context, link pass) (api.Token, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*access.CatchUp)
 	defer cancel()
 	ctx = access.WithCaller(ctx, link.issuer.Caller(ctx))
@@ -243,25 +243,25 @@ func enrolBrowser(ctx context.Context, link pass) (protocol.Token, error) {
 			err = link.checkUnspent(ctx)
 		}
 		if err != nil {
-			return protocol.Token{}, err
+			return api.Token{}, err
 		}
-		return issue(ctx, link.issuer, protocol.Token{Name: protocol.PersonPrefix + link.person, Role: link.role})
+		return issue(ctx, link.issuer, api.Token{Name: api.PersonPrefix + link.person, Role: link.role})
 	}
 	b := link.issuer.Body
 	browsers := slices.DeleteFunc(slices.Clone(b.View().Tokens), func(t view.Token) bool { return !strings.HasPrefix(t.Name, browserPrefix) })
 	for _, oldest := range browsers[:max(0, len(browsers)+1-maxBrowsers)] {
 		if err := revoke(ctx, b, view.Ending{Secret: oldest.Secret, Name: oldest.Name}); err != nil {
-			return protocol.Token{}, err
+			return api.Token{}, err
 		}
 	}
 	name := browserPrefix + time.Now().Format(time.DateOnly) + ":" + strings.ToLower(rand.Text()[:6])
-	return issue(ctx, link.issuer, protocol.Token{Name: name, Role: link.role})
+	return issue(ctx, link.issuer, api.Token{Name: name, Role: link.role})
 }
 
 func (s *Server) logout(r *Request) (any, error) {
 	s.passes.drop(bearerOf(r.Request))
 	for _, token := range r.Body.View().Tokens {
-		if token.Secret == r.Grant.Token && (strings.HasPrefix(token.Name, browserPrefix) || strings.HasPrefix(token.Name, protocol.PersonPrefix)) {
+		if token.Secret == r.Grant.Token && (strings.HasPrefix(token.Name, browserPrefix) || strings.HasPrefix(token.Name, api.PersonPrefix)) {
 			return done, revoke(r.Context(), r.Body, view.Ending{Secret: token.Secret, Name: token.Name})
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -23,7 +23,7 @@ const (
 )
 
 func (s *Server) invite(r *Request) (any, error) {
-	var request protocol.InviteRequest
+	var request api.InviteRequest
 	if err := r.Decode(&request); err != nil {
 		return nil, err
 	}
@@ -32,11 +32,11 @@ func (s *Server) invite(r *Request) (any, error) {
 		return nil, err
 	}
 	if ttl > maxInviteTTL {
-		return nil, protocol.Errorf(body.Rejected, "an invite lasts at most 30 days")
+		return nil, api.Errorf(body.Rejected, "an invite lasts at most 30 days")
 	}
-	invite := protocol.Invite{Body: r.Body.ID(), Inviter: s.host.Key(), Secret: protocol.NewSecret(), Addrs: r.Body.Addrs()}
+	invite := api.Invite{Body: r.Body.ID(), Inviter: s.host.Key(), Secret: api.NewSecret(), Addrs: r.Body.Addrs()}
 	if len(invite.Addrs) == 0 {
-		return nil, protocol.Errorf(body.Unavailable, "this host can only dial out, so nobody could reach it with an invite; name a relay with `bodyline set relay`, or invite from another member")
+		return nil, api.Errorf(body.Unavailable, "this host can only dial out, so nobody could reach it with an invite; name a relay with `bodyline set relay`, or invite from another member")
 	}
 	rec, err := access.OnLoop(r.Context(), r.Body, func(m *body.Member, done func(view.Invite, *body.Error)) {
 		rec := view.Invite{Secret: ident.Sum(invite.Secret), Expires: m.Time().Add(ttl).UnixNano(), Issuer: r.Grant.Issuer(), Remote: request.Remote}
@@ -52,9 +52,9 @@ func (s *Server) invite(r *Request) (any, error) {
 		return slices.ContainsFunc(v.Invites, func(saved view.Invite) bool { return saved.Secret == rec.Secret })
 	})
 	if issuer := r.Body.View().Member(rec.Issuer.Member); err != nil && access.AsFailure(err).Code == body.Rejected && issuer != nil && issuer.Retiring {
-		return nil, protocol.Errorf(body.Rejected, "%s is being removed; invite from another running member", issuer.Name)
+		return nil, api.Errorf(body.Rejected, "%s is being removed; invite from another running member", issuer.Name)
 	}
-	return protocol.Invitation{ID: rec.Secret.Short(), Issuer: issuerName(r.Body.View(), rec.Issuer), Code: invite.Code(), Expires: time.Unix(0, rec.Expires).UTC(), Remote: rec.Remote}, err
+	return api.Invitation{ID: rec.Secret.Short(), Issuer: issuerName(r.Body.View(), rec.Issuer), Code: invite.Code(), Expires: time.Unix(0, rec.Expires).UTC(), Remote: rec.Remote}, err
 }
 
 // admit answers a joiner, whose credential is the invite's secret.
@@ -63,12 +63,12 @@ func (s *Server) admit(w http.ResponseWriter, r *http.Request) {
 	respond(w, welcome, err)
 }
 
-func (s *Server) admitted(r *Request) (*protocol.Welcome, error) {
+func (s *Server) admitted(r *Request) (*api.Welcome, error) {
 	key, ok := transport.KeyOf(r.TLS)
 	if !ok {
-		return nil, protocol.Errorf(protocol.Denied, "a joiner must prove its key with a client certificate")
+		return nil, api.Errorf(api.Denied, "a joiner must prove its key with a client certificate")
 	}
-	var application protocol.Application
+	var application api.Application
 	if err := r.Decode(&application); err != nil {
 		return nil, err
 	}
@@ -79,14 +79,14 @@ func (s *Server) admitted(r *Request) (*protocol.Welcome, error) {
 	}
 	bodies := s.gate.Candidates(r.Context(), r.URL.Query().Get("body"))
 	if len(bodies) != 1 || !invited(bodies[0].View()) {
-		return nil, protocol.Errorf(protocol.Denied, "the invite is used, expired or not from this Body; make another with `bodyline invite`")
+		return nil, api.Errorf(api.Denied, "the invite is used, expired or not from this Body; make another with `bodyline invite`")
 	}
 	if application.Version < version.Oldest {
-		return nil, protocol.ErrOtherVersion
+		return nil, api.ErrOtherVersion
 	}
 	b := bodies[0]
 	if v := b.View(); r.URL.Query().Get("only_ask") == "true" {
-		return &protocol.Welcome{View: view.View{Body: v.Body, Ancestor: v.Ancestor, Forebears: v.Forebears}}, nil
+		return &api.Welcome{View: view.View{Body: v.Body, Ancestor: v.Ancestor, Forebears: v.Forebears}}, nil
 	}
 	joined := func(v *view.View) bool { return v.MemberByKey(key) != nil }
 	member := view.Member{Name: application.Name, Key: key, Offers: application.Offers, Addrs: application.Addrs, Declines: application.Declines, Newest: application.Version}
@@ -95,23 +95,23 @@ func (s *Server) admitted(r *Request) (*protocol.Welcome, error) {
 	}
 	if v := b.View(); joined(v) {
 		admission, err := b.Admit(v.MemberByKey(key))
-		return &protocol.Welcome{View: *v, Admission: admission}, err
+		return &api.Welcome{View: *v, Admission: admission}, err
 	}
-	return nil, &protocol.Error{Code: body.Unavailable, Unsure: true, Reason: "the inviter has fallen behind; join again with the same code"}
+	return nil, &api.Error{Code: body.Unavailable, Unsure: true, Reason: "the inviter has fallen behind; join again with the same code"}
 }
 
 func offer(r *Request) (any, error) {
-	var offer protocol.Offer
+	var offer api.Offer
 	if err := r.Decode(&offer); err != nil {
 		return nil, err
 	}
 	if offer.Offers == nil && offer.Add == nil && offer.Drop == nil {
-		return nil, protocol.Errorf(body.Rejected, "offers is missing; to offer nothing, give []")
+		return nil, api.Errorf(body.Rejected, "offers is missing; to offer nothing, give []")
 	}
 	name := cmp.Or(offer.Name, r.Grant.Name())
 	member := r.Body.View().MemberByName(name)
 	if member == nil {
-		return nil, protocol.Errorf(body.Rejected, "no member is named %q", name)
+		return nil, api.Errorf(body.Rejected, "no member is named %q", name)
 	}
 	if offer.Offers == nil {
 		offer.Offers = member.Offers
@@ -124,10 +124,10 @@ func offer(r *Request) (any, error) {
 	}
 	// The host may still have its operator's consent from before another member dropped the offer.
 	if slices.Contains(offers, allow.Exec) && !slices.Contains(member.Offers, allow.Exec) && r.Grant.Key != member.Key {
-		return nil, protocol.Errorf(protocol.Forbidden, "only the operator of %s can offer exec: run `bodyline offer` there, with its folder", name)
+		return nil, api.Errorf(api.Forbidden, "only the operator of %s can offer exec: run `bodyline offer` there, with its folder", name)
 	}
 	update := record.Update{Name: name, Offers: &offers}
-	return protocol.Offer{Name: name, Offers: offers}, access.Save(r.Context(), r.Body, record.Command{Update: &update}, func(v *view.View) bool {
+	return api.Offer{Name: name, Offers: offers}, access.Save(r.Context(), r.Body, record.Command{Update: &update}, func(v *view.View) bool {
 		member := v.MemberByName(name)
 		return member == nil || slices.Equal(member.Offers, offers)
 	})
@@ -144,10 +144,10 @@ func awaitsOwner(r *Request) bool {
 
 // vouch is for an owner. The host's own key will do even while it is suspended, since without a leader no plan can lift that.
 func vouch(r *Request) (any, error) {
-	if r.Grant.Role != protocol.Owner {
-		return nil, r.Grant.Allow(protocol.Owner)
+	if r.Grant.Role != api.Owner {
+		return nil, r.Grant.Allow(api.Owner)
 	}
-	var request protocol.Vouch
+	var request api.Vouch
 	if err := r.Decode(&request); err != nil {
 		return nil, err
 	}

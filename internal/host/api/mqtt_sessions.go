@@ -3,7 +3,7 @@ package api
 import (
 	"slices"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/broker"
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -11,7 +11,7 @@ import (
 )
 
 func forgetMQTTClient(r *Request) (any, error) {
-	var request protocol.MQTTSession
+	var request api.MQTTSession
 	if err := r.Decode(&request); err != nil {
 		return nil, err
 	}
@@ -24,9 +24,9 @@ func forgetMQTTClient(r *Request) (any, error) {
 	})
 	switch {
 	case len(found) == 0:
-		return nil, protocol.Errorf(body.Rejected, "the broker has no such session for the client %.100q; `bodyline mqtt clients` lists them", request.ID)
+		return nil, api.Errorf(body.Rejected, "the broker has no such session for the client %.100q; `bodyline mqtt clients` lists them", request.ID)
 	case len(found) > 1:
-		return nil, protocol.Errorf(body.Rejected, "%d users have a session for the client %.100q; choose one with --user, which is empty for an anonymous client", len(found), request.ID)
+		return nil, api.Errorf(body.Rejected, "%d users have a session for the client %.100q; choose one with --user, which is empty for an anonymous client", len(found), request.ID)
 	}
 	forget := []record.BrokerSession{{User: found[0].User, Client: found[0].ID}}
 	_, err = access.Submit(r.Context(), r.Body, record.Command{BrokerAccess: &record.BrokerAccess{Forget: forget}})

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"unicode"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -37,17 +37,17 @@ func changeAccess(r *Request, change record.BrokerAccess) (any, error) {
 	return done, err
 }
 
-var accessOf = map[[2]bool]protocol.MQTTAccess{
-	{true, true}: protocol.MQTTReadWrite, {true, false}: protocol.MQTTRead, {false, true}: protocol.MQTTWrite, {}: protocol.MQTTDeny,
+var accessOf = map[[2]bool]api.MQTTAccess{
+	{true, true}: api.MQTTReadWrite, {true, false}: api.MQTTRead, {false, true}: api.MQTTWrite, {}: api.MQTTDeny,
 }
 
 func mqttUsers(r *Request) (any, error) {
 	answer, err := brokerUsers(r)
-	report := protocol.MQTTUsers{Users: []protocol.MQTTUser{}, Anonymous: answer.BrokerAnonymous}
+	report := api.MQTTUsers{Users: []api.MQTTUser{}, Anonymous: answer.BrokerAnonymous}
 	for _, user := range answer.BrokerUsers {
-		var rules []protocol.MQTTRule
+		var rules []api.MQTTRule
 		for _, rule := range user.Rules {
-			rules = append(rules, protocol.MQTTRule{Access: accessOf[[2]bool{rule.Read, rule.Write}], Topic: rule.Filter, Pattern: rule.Pattern})
+			rules = append(rules, api.MQTTRule{Access: accessOf[[2]bool{rule.Read, rule.Write}], Topic: rule.Filter, Pattern: rule.Pattern})
 		}
 		if user.Name == "" {
 			report.AnonymousRules = rules
@@ -58,8 +58,8 @@ func mqttUsers(r *Request) (any, error) {
 	return report, err
 }
 
-func listedUser(v *view.View, user record.BrokerUser, rules []protocol.MQTTRule) protocol.MQTTUser {
-	listed := protocol.MQTTUser{Name: user.Name, Rules: rules, Issuer: issuerName(v, user.Issuer), Suspended: user.Suspended}
+func listedUser(v *view.View, user record.BrokerUser, rules []api.MQTTRule) api.MQTTUser {
+	listed := api.MQTTUser{Name: user.Name, Rules: rules, Issuer: issuerName(v, user.Issuer), Suspended: user.Suspended}
 	if !user.Suspended && v.Suspended(user.Issuer) {
 		listed.Suspended, listed.Awaits = true, v.Sponsor(user.Issuer).Name
 	}
@@ -67,28 +67,28 @@ func listedUser(v *view.View, user record.BrokerUser, rules []protocol.MQTTRule)
 }
 
 // storedUser checks a user, and hashes its password. If it has none or the same, it keeps that of the user whom it replaces.
-func storedUser(user protocol.MQTTUser, replaced record.BrokerUser, issuer view.Issuer, readers password.Readers) (record.BrokerUser, error) {
+func storedUser(user api.MQTTUser, replaced record.BrokerUser, issuer view.Issuer, readers password.Readers) (record.BrokerUser, error) {
 	stored := record.BrokerUser{Name: user.Name, Hash: user.Hash, Issuer: issuer, Suspended: user.Suspended && user.Name != ""}
 	if old, err := password.Parse(replaced.Hash); err == nil && user.Hash == "" && user.Password != "" && old.Matches([]byte(user.Password)) {
 		user.Password = ""
 	}
 	switch {
 	case len(user.Name) > maxMQTTNameBytes || strings.ContainsFunc(user.Name, unicode.IsControl):
-		return stored, protocol.Errorf(body.Rejected, "%.100q: a user's name has 1 to %d bytes, and no control characters", user.Name, maxMQTTNameBytes)
+		return stored, api.Errorf(body.Rejected, "%.100q: a user's name has 1 to %d bytes, and no control characters", user.Name, maxMQTTNameBytes)
 	case len(user.Rules) > maxMQTTRules:
-		return stored, protocol.Errorf(body.Rejected, "%q: a user has at most %d rules", user.Name, maxMQTTRules)
+		return stored, api.Errorf(body.Rejected, "%q: a user has at most %d rules", user.Name, maxMQTTRules)
 	case user.Name == "" && user.Password+user.Hash != "":
-		return stored, protocol.Errorf(body.Rejected, "a user needs a name")
+		return stored, api.Errorf(body.Rejected, "a user needs a name")
 	case user.Password+user.Hash == "" && replaced.Hash != "":
 		stored.Stamp = replaced.Stamp
 	case user.Name != "" && (user.Password == "") == (user.Hash == ""):
-		return stored, protocol.Errorf(body.Rejected, "%q: a user needs a password, or else its hash", user.Name)
+		return stored, api.Errorf(body.Rejected, "%q: a user needs a password, or else its hash", user.Name)
 	case user.Password != "":
 		stored.Hash = password.New([]byte(user.Password))
 	}
 	if user.Password+user.Hash != "" {
 		if _, err := password.Parse(stored.Hash); err != nil {
-			return stored, protocol.Errorf(body.Rejected, "%q: %v", user.Name, err)
+			return stored, api.Errorf(body.Rejected, "%q: %v", user.Name, err)
 		}
 		stamp := ident.Sum([]byte(stored.Hash)) // so importing a file again closes no connection
 		stored.Stamp = stamp[:12]
@@ -100,11 +100,11 @@ func storedUser(user protocol.MQTTUser, replaced record.BrokerUser, issuer view.
 	}
 	for _, rule := range user.Rules {
 		if err := mosquitto.CheckRule(rule); err != nil {
-			return stored, protocol.Errorf(body.Rejected, "%v", err)
+			return stored, api.Errorf(body.Rejected, "%v", err)
 		}
-		both := rule.Access == protocol.MQTTReadWrite
+		both := rule.Access == api.MQTTReadWrite
 		stored.Rules = append(stored.Rules, record.BrokerRule{
-			Filter: rule.Topic, Pattern: rule.Pattern, Read: both || rule.Access == protocol.MQTTRead, Write: both || rule.Access == protocol.MQTTWrite,
+			Filter: rule.Topic, Pattern: rule.Pattern, Read: both || rule.Access == api.MQTTRead, Write: both || rule.Access == api.MQTTWrite,
 		})
 	}
 	return stored, nil
@@ -112,12 +112,12 @@ func storedUser(user protocol.MQTTUser, replaced record.BrokerUser, issuer view.
 
 // setMQTTUsers saves all of a list, or none.
 func setMQTTUsers(r *Request) (any, error) {
-	var users []protocol.MQTTUser
+	var users []api.MQTTUser
 	if err := r.decodeUpTo(maxMQTTUserBytes, &users); err != nil {
 		return nil, err
 	}
-	if plain := slices.DeleteFunc(slices.Clone(users), func(u protocol.MQTTUser) bool { return u.Password == "" }); len(plain) > maxPlainPasswords {
-		return nil, protocol.Errorf(body.Rejected, "one request has at most %d passwords that are not hashed; send the rest in others", maxPlainPasswords)
+	if plain := slices.DeleteFunc(slices.Clone(users), func(u api.MQTTUser) bool { return u.Password == "" }); len(plain) > maxPlainPasswords {
+		return nil, api.Errorf(body.Rejected, "one request has at most %d passwords that are not hashed; send the rest in others", maxPlainPasswords)
 	}
 	return r.change(func(r *Request) (any, error) {
 		answer, err := brokerUsers(r)
@@ -140,14 +140,14 @@ func setMQTTUsers(r *Request) (any, error) {
 		}
 		size := len(wire.MustJSON(all))
 		if delete(all, ""); len(all) > maxMQTTUsers || size > maxMQTTUserBytes {
-			return nil, protocol.Errorf(body.Rejected, "the broker has at most %d users, who take at most %d MiB with their rules", maxMQTTUsers, maxMQTTUserBytes>>20)
+			return nil, api.Errorf(body.Rejected, "the broker has at most %d users, who take at most %d MiB with their rules", maxMQTTUsers, maxMQTTUserBytes>>20)
 		}
 		return changeAccess(r, record.BrokerAccess{Put: put})
 	})
 }
 
 func removeMQTTUser(r *Request) (any, error) {
-	var request protocol.MQTTUser
+	var request api.MQTTUser
 	if err := r.Decode(&request); err != nil {
 		return nil, err
 	}
@@ -156,7 +156,7 @@ func removeMQTTUser(r *Request) (any, error) {
 		return nil, err
 	}
 	if len(answer.BrokerUsers) == 0 || request.Name == "" {
-		return nil, protocol.Errorf(body.Rejected, "the broker has no user named %q", request.Name)
+		return nil, api.Errorf(body.Rejected, "the broker has no user named %q", request.Name)
 	}
 	return changeAccess(r, record.BrokerAccess{Remove: []string{request.Name}})
 }
@@ -170,12 +170,12 @@ func mqttCertificate(r *Request) (any, error) {
 }
 
 // publicPart checks a certificate and its key, and leaves the key out.
-func publicPart(stored []byte) (*protocol.MQTTCertificate, error) {
+func publicPart(stored []byte) (*api.MQTTCertificate, error) {
 	pair, err := tls.X509KeyPair(stored, stored)
 	if err != nil {
-		return nil, protocol.Errorf(body.Rejected, "want a certificate and its unencrypted private key, in PEM: %v", err)
+		return nil, api.Errorf(body.Rejected, "want a certificate and its unencrypted private key, in PEM: %v", err)
 	}
-	public := &protocol.MQTTCertificate{Authority: listener.IsAuthority(pair.Leaf), Expires: pair.Leaf.NotAfter}
+	public := &api.MQTTCertificate{Authority: listener.IsAuthority(pair.Leaf), Expires: pair.Leaf.NotAfter}
 	for _, encoded := range pair.Certificate {
 		public.PEM += string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}))
 	}
@@ -184,7 +184,7 @@ func publicPart(stored []byte) (*protocol.MQTTCertificate, error) {
 
 // setMQTTCertificate makes a new authority if it is given nothing.
 func setMQTTCertificate(r *Request) (_ any, err error) {
-	var request protocol.MQTTCertificate
+	var request api.MQTTCertificate
 	if err := r.Decode(&request); err != nil {
 		return nil, err
 	}

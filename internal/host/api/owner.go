@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -20,20 +20,20 @@ const minLimitBytes = 1 << 20
 func settings(r *Request) (any, error) { return report.Settings(r.Body.View().Settings), nil }
 
 func set(r *Request) (any, error) {
-	var change protocol.SettingsChange
+	var change api.SettingsChange
 	if err := r.Decode(&change); err != nil {
 		return nil, err
 	}
 	next := r.Body.View().Settings
 	if change.LimitBytes != nil {
 		if next.LimitBytes = *change.LimitBytes; next.LimitBytes < minLimitBytes {
-			return nil, protocol.Errorf(body.Rejected, "the limit must be at least 1 MiB")
+			return nil, api.Errorf(body.Rejected, "the limit must be at least 1 MiB")
 		}
 	}
 	if change.ErrorsKeep != nil {
 		var err error
 		if next.ErrorsKeep, err = view.ParseKeep(*change.ErrorsKeep); err != nil {
-			return nil, protocol.Errorf(body.Rejected, "errors-keep: %v", err)
+			return nil, api.Errorf(body.Rejected, "errors-keep: %v", err)
 		}
 	}
 	if change.StrictRollCall != nil {
@@ -45,21 +45,21 @@ func set(r *Request) (any, error) {
 	if change.Address != nil {
 		var err error
 		if next.Address, err = r.Body.View().ParseAddress(*change.Address); err != nil {
-			return nil, protocol.Errorf(body.Rejected, "address: %v", err)
+			return nil, api.Errorf(body.Rejected, "address: %v", err)
 		}
 	}
 	if change.TrustReboots != nil {
 		next.TrustReboots = *change.TrustReboots
 	}
 	if change.StrictRollCall != nil && *change.StrictRollCall && next.TrustReboots {
-		return nil, protocol.Errorf(body.Rejected, "strict-roll-call and trust-reboots cannot both be true; set the other to false first")
+		return nil, api.Errorf(body.Rejected, "strict-roll-call and trust-reboots cannot both be true; set the other to false first")
 	}
 	return report.Settings(next), access.Save(r.Context(), r.Body, record.Command{Settings: &next}, func(v *view.View) bool { return v.Settings == next })
 }
 
 func writeBackup(r *Request) (any, error) {
 	if v := r.Body.View(); !slices.ContainsFunc(v.Members, func(m view.Member) bool { return m.Key == r.Grant.Here && m.ReplicaID != 0 }) {
-		return nil, protocol.Errorf(body.Unavailable, "this host keeps no copy of the Body; ask a holder")
+		return nil, api.Errorf(body.Unavailable, "this host keeps no copy of the Body; ask a holder")
 	}
 	image, err := access.Image(r.Context(), r.Body)
 	if err != nil {

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/ident"
@@ -18,8 +18,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/host/access"
 )
 
-func describeVersion(kept ledger.Version) protocol.Version {
-	version := protocol.Version{Version: kept.Hash.Short(), Filename: kept.Name}
+func describeVersion(kept ledger.Version) api.Version {
+	version := api.Version{Version: kept.Hash.Short(), Filename: kept.Name}
 	if kept.Replaced != 0 {
 		version.Replaced = time.Unix(0, kept.Replaced).UTC()
 	}
@@ -28,7 +28,7 @@ func describeVersion(kept ledger.Version) protocol.Version {
 
 func versions(r *Request) (any, error) {
 	answer, err := access.Ask(r.Context(), r.Body, body.Question{Versions: true})
-	report := protocol.Versions{Versions: []protocol.Version{}, Stale: answer.Own}
+	report := api.Versions{Versions: []api.Version{}, Stale: answer.Own}
 	for _, kept := range answer.Versions {
 		report.Versions = append(report.Versions, describeVersion(kept))
 	}
@@ -38,22 +38,22 @@ func versions(r *Request) (any, error) {
 func findVersion(kept []ledger.Version, name string) (ledger.Version, error) {
 	switch {
 	case len(kept) == 0:
-		return ledger.Version{}, protocol.Errorf(body.Rejected, "the Body has no program; deploy one first")
-	case name == protocol.Running:
+		return ledger.Version{}, api.Errorf(body.Rejected, "the Body has no program; deploy one first")
+	case name == api.Running:
 		return kept[0], nil
-	case name == protocol.Previous && len(kept) == 1:
-		return ledger.Version{}, protocol.Errorf(body.Rejected, "the Body keeps no earlier program")
-	case name == protocol.Previous:
+	case name == api.Previous && len(kept) == 1:
+		return ledger.Version{}, api.Errorf(body.Rejected, "the Body keeps no earlier program")
+	case name == api.Previous:
 		return kept[1], nil
 	}
 	kept = slices.DeleteFunc(kept, func(v ledger.Version) bool { return !strings.HasPrefix(v.Hash.String(), name) })
 	if len(kept) != 1 {
-		return ledger.Version{}, protocol.Errorf(body.Rejected, "%d of the programs that the Body keeps start with %.70q; `bodyline program --list` shows them", len(kept), name)
+		return ledger.Version{}, api.Errorf(body.Rejected, "%d of the programs that the Body keeps start with %.70q; `bodyline program --list` shows them", len(kept), name)
 	}
 	return kept[0], nil
 }
 
-func keptProgram(r *Request, name string) (*protocol.Program, error) {
+func keptProgram(r *Request, name string) (*api.Program, error) {
 	kept, stale, err := keptVersion(r, name)
 	if err != nil {
 		return nil, err
@@ -63,23 +63,23 @@ func keptProgram(r *Request, name string) (*protocol.Program, error) {
 
 func keptVersion(r *Request, name string) (kept ledger.Version, stale bool, err error) {
 	// A rollback builds on the answer. The barrier shows that the leader who gives it has not been deposed.
-	if name == protocol.Previous {
+	if name == api.Previous {
 		if _, err := access.Submit(r.Context(), r.Body, record.Command{Barrier: &struct{}{}}); err != nil {
 			return kept, false, access.WithDoubt(err, false)
 		}
 	}
-	answer, err := access.Ask(r.Context(), r.Body, body.Question{Versions: true, Current: name == protocol.Previous})
+	answer, err := access.Ask(r.Context(), r.Body, body.Question{Versions: true, Current: name == api.Previous})
 	if err != nil {
 		return kept, false, err
 	}
 	if kept, err = findVersion(answer.Versions, name); err != nil && answer.Own {
-		err = protocol.Errorf(body.Unavailable, "this host reaches no majority, and as far as it knows: %v", err)
+		err = api.Errorf(body.Unavailable, "this host reaches no majority, and as far as it knows: %v", err)
 	}
 	return kept, answer.Own, err
 }
 
-func textOf(r *Request, kept ledger.Version, stale bool) (*protocol.Program, error) {
-	program := &protocol.Program{Version: describeVersion(kept), Stale: stale}
+func textOf(r *Request, kept ledger.Version, stale bool) (*api.Program, error) {
+	program := &api.Program{Version: describeVersion(kept), Stale: stale}
 	return program, readKept(r.Context(), r.Body, kept.Hash, program)
 }
 
@@ -88,7 +88,7 @@ func readKept(ctx context.Context, b *host.Body, hash ident.Hash, into any) erro
 	if err != nil {
 		return err
 	} else if len(answer.Program) == 0 {
-		return protocol.Errorf(body.Rejected, "the Body no longer keeps the program %s", hash.Short())
+		return api.Errorf(body.Rejected, "the Body no longer keeps the program %s", hash.Short())
 	}
 	return json.Unmarshal(answer.Program, into)
 }
@@ -102,7 +102,7 @@ func lineageOf(r *Request, hash, running ident.Hash) (*shape.Lineage, error) {
 		if err != nil {
 			return nil, err
 		} else if answer.LookedAt != running {
-			return nil, protocol.Errorf(body.Rejected, "%s", record.ErrOvertaken.Reason)
+			return nil, api.Errorf(body.Rejected, "%s", record.ErrOvertaken.Reason)
 		} else if answer.Lineage != nil && since == nil {
 			return answer.Lineage, nil
 		}

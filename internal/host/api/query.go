@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/host/report"
@@ -16,24 +16,24 @@ import (
 const queryPattern = "GET /v1/query/{history}"
 
 func (s *Server) routeQuery() {
-	s.Handle(queryPattern, protocol.Watch, queryHistory, "since", "end", "step", "key", "field", "limit", "format", "own_copy")
+	s.Handle(queryPattern, api.Watch, queryHistory, "since", "end", "step", "key", "field", "limit", "format", "own_copy")
 }
 
-func readQuery(r *Request) (q protocol.Query, asCSV bool, err error) {
+func readQuery(r *Request) (q api.Query, asCSV bool, err error) {
 	given := r.URL.Query()
-	q = protocol.Query{History: r.PathValue("history"), Since: given.Get("since"), End: given.Get("end"), Step: given.Get("step"), Field: given.Get("field")}
+	q = api.Query{History: r.PathValue("history"), Since: given.Get("since"), End: given.Get("end"), Step: given.Get("step"), Field: given.Get("field")}
 	if given.Has("key") {
 		q.Key = new(given.Get("key"))
 	}
 	limit, err := r.number("limit")
 	if limit != nil && (*limit == 0 || *limit > history.MaxLimit) {
-		return q, false, protocol.Errorf(body.Rejected, "limit is from 1 to %d", history.MaxLimit)
+		return q, false, api.Errorf(body.Rejected, "limit is from 1 to %d", history.MaxLimit)
 	} else if limit != nil {
 		q.Limit = int(*limit)
 	}
 	format := given.Get("format")
 	if format != "" && format != "json" && format != "csv" {
-		return q, false, protocol.Errorf(body.Rejected, "format is json or csv, not %q", format)
+		return q, false, api.Errorf(body.Rejected, "format is json or csv, not %q", format)
 	}
 	return q, format == "csv", err
 }
@@ -70,7 +70,7 @@ func queryHistory(r *Request) (any, error) {
 	return nil, err
 }
 
-func findInTurn(r *Request, q protocol.Query, ownCopy bool) (*report.Found, error) {
+func findInTurn(r *Request, q api.Query, ownCopy bool) (*report.Found, error) {
 	find := report.Series
 	if ownCopy {
 		find = report.OwnSeries
@@ -87,14 +87,14 @@ func startAnswer(r *Request, contentType string) io.Writer {
 	return r.Writer
 }
 
-func writeCSV(r *Request, q protocol.Query, ownCopy bool) error {
+func writeCSV(r *Request, q api.Query, ownCopy bool) error {
 	const csv = "text/csv; charset=utf-8"
 	found, err := findInTurn(r, q, ownCopy)
 	switch {
 	case err != nil:
 		return err
 	case found.Stale:
-		return protocol.Errorf(body.Unavailable, "this host reaches no majority, and CSV could not say that it may be out of date; ask for JSON, or use `bodyline query --csv`")
+		return api.Errorf(body.Unavailable, "this host reaches no majority, and CSV could not say that it may be out of date; ask for JSON, or use `bodyline query --csv`")
 	case !found.KeptSince.IsZero():
 		r.Writer.Header().Set("Bodyline-Kept-Since", found.KeptSince.Format(time.RFC3339Nano))
 	}

@@ -9,7 +9,7 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -29,14 +29,14 @@ const (
 // reportRefusal tells the owner of a webhook that is not known to have entered, since a device tells nobody what it was answered.
 // A request that would be refused again goes to the error stream at once. Others are tallied,
 // since their senders may try again many times, and the Body may be unable to save anything.
-func reportRefusal(r *Request, input string, refusal *protocol.Error, content []byte) {
+func reportRefusal(r *Request, input string, refusal *api.Error, content []byte) {
 	reason := fmt.Sprintf("%.500s", strings.TrimPrefix(refusal.Reason, "refused: "))
 	if last, now := r.places.refusalLogged.Load(), access.Clock(); now-last >= refusalLogGap.Milliseconds() && r.places.refusalLogged.CompareAndSwap(last, now) {
 		r.Body.Logger().Warn("refused a webhook", "input", input, "reason", reason)
 	}
 	failure := record.Failure{Component: input, Cause: reason, Value: refusedValue(r.URL.Query(), content)}
 	switch {
-	case refusal.Code != body.Rejected && refusal.Code != protocol.Forbidden:
+	case refusal.Code != body.Rejected && refusal.Code != api.Forbidden:
 		tally(r.Body, hooktally.Unconfirmed, failure)
 	case !saveRefusal(r, failure):
 		tally(r.Body, hooktally.Faulty, failure)

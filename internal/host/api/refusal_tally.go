@@ -9,7 +9,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/host"
@@ -78,7 +78,7 @@ func (s *Server) tallyUnadmitted(r *http.Request) {
 	if b == nil || b.Program() == nil || b.View().Owner(s.host.Key()) == nil {
 		return
 	}
-	if bearer, err := protocol.ParseBearer(bearerOf(r)); err == nil {
+	if bearer, err := api.ParseBearer(bearerOf(r)); err == nil {
 		if owned := hookInput(b.View(), ident.Sum(bearer.Secret)); owned != "" {
 			tally(b, hooktally.Unconfirmed, record.Failure{Component: owned, Cause: "the host did not take the request", Value: refusedValue(r.URL.Query(), nil)})
 			return
@@ -100,7 +100,7 @@ func (s *Server) hookBody(r *http.Request) (meant *host.Body) {
 	if len(candidates) == 1 {
 		return candidates[0]
 	}
-	if bearer, err := protocol.ParseBearer(bearerOf(r)); err == nil && prefix == "" {
+	if bearer, err := api.ParseBearer(bearerOf(r)); err == nil && prefix == "" {
 		prefix = fmt.Sprintf("%x", bearer.Body)
 	}
 	for _, b := range candidates {

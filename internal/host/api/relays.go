@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -21,8 +21,8 @@ import (
 const firstAnswer = 3 * time.Second
 
 func (s *Server) routeRelays() {
-	s.Handle("GET /v1/relays", protocol.Watch, relays)
-	s.Handle("POST /v1/relays", protocol.Owner, changing(setRelays))
+	s.Handle("GET /v1/relays", api.Watch, relays)
+	s.Handle("POST /v1/relays", api.Owner, changing(setRelays))
 }
 
 func relays(r *Request) (any, error) {
@@ -30,23 +30,23 @@ func relays(r *Request) (any, error) {
 }
 
 func setRelays(r *Request) (any, error) {
-	var choice protocol.RelayChoice
+	var choice api.RelayChoice
 	if err := r.Decode(&choice); err != nil {
 		return nil, err
 	}
 	if choice.Relays == nil {
-		return nil, protocol.Errorf(body.Rejected, "relays is missing; to name none, give []")
+		return nil, api.Errorf(body.Rejected, "relays is missing; to name none, give []")
 	}
 	chosen, err := relay.Parse(strings.Join(choice.Relays, ","))
 	if err != nil {
-		return nil, protocol.Errorf(body.Rejected, "%v", err)
+		return nil, api.Errorf(body.Rejected, "%v", err)
 	}
 	next := r.Body.View().Settings
 	// The secret lasts while there is any relay, so that adding a second keeps the home's admission at the first.
 	if next.Relays = relay.Format(chosen); next.Relays == "" {
 		next.RelaySecret = ident.Hash{}
 	} else if next.RelaySecret.IsZero() {
-		next.RelaySecret = ident.Sum(protocol.NewSecret())
+		next.RelaySecret = ident.Sum(api.NewSecret())
 	}
 	if err := access.Save(r.Context(), r.Body, record.Command{Settings: &next}, func(v *view.View) bool { return v.Settings == next }); err != nil {
 		return nil, err

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -18,12 +18,12 @@ import (
 // release lets a recovered Body's sources and effects work. Whatever is due by now must first have
 // reached its effect's outbox, or it would pass for new.
 func release(r *Request) (any, error) {
-	var request protocol.ReleaseRequest
+	var request api.ReleaseRequest
 	if err := r.Decode(&request); err != nil {
 		return nil, err
 	}
 	if v := r.Body.View(); !v.Held && v.Recovery == nil {
-		return nil, protocol.Errorf(body.Rejected, "the Body is not held")
+		return nil, api.Errorf(body.Rejected, "the Body is not held")
 	}
 	// The barrier shows that this member has a leader, and so the Body's time.
 	if _, err := access.Submit(r.Context(), r.Body, record.Command{Barrier: &struct{}{}}); err != nil {
@@ -40,18 +40,18 @@ func release(r *Request) (any, error) {
 		} else if found.behind == "" {
 			break
 		} else if time.Now().After(deadline) {
-			return nil, protocol.Errorf(body.Busy, "the Body is still held, because %s", found.behind)
+			return nil, api.Errorf(body.Busy, "the Body is still held, because %s", found.behind)
 		}
 	}
 	if len(found.timed) > 0 && !request.WithTimers {
-		return nil, protocol.Errorf(protocol.Unconfirmed, "the Body is still held, because %s set timers since the recovery, and the old Body may have "+
+		return nil, api.Errorf(api.Unconfirmed, "the Body is still held, because %s set timers since the recovery, and the old Body may have "+
 			"done what they lead to; wait until they have run out, or let them act", strings.Join(found.timed, ", "))
 	}
 	if len(found.undated) > 0 && !request.WithTimers {
-		return nil, protocol.Errorf(protocol.Unconfirmed, "the Body is still held, because the calendar was behind the backup, and the old Body may have "+
+		return nil, api.Errorf(api.Unconfirmed, "the Body is still held, because the calendar was behind the backup, and the old Body may have "+
 			"reached the timers of %s; set the calendar and recover again, wait until they have run out, or let them act", strings.Join(found.undated, ", "))
 	}
-	return protocol.Release{InDoubt: found.actions}, access.Save(r.Context(), r.Body, record.Command{Release: &struct{}{}}, func(v *view.View) bool { return !v.Held && v.Recovery == nil })
+	return api.Release{InDoubt: found.actions}, access.Save(r.Context(), r.Body, record.Command{Release: &struct{}{}}, func(v *view.View) bool { return !v.Held && v.Recovery == nil })
 }
 
 // backlog is what lies on the way to a held Body's effects.

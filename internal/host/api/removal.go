@@ -9,7 +9,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -20,14 +20,14 @@ import (
 )
 
 func remove(r *Request) (any, error) {
-	var removal protocol.Removal
+	var removal api.Removal
 	if err := r.Decode(&removal); err != nil {
 		return nil, err
 	}
 	v := r.Body.View()
 	member := v.MemberByName(removal.Name)
 	if member == nil {
-		return nil, protocol.Errorf(body.Rejected, "no member is named %q", removal.Name)
+		return nil, api.Errorf(body.Rejected, "no member is named %q", removal.Name)
 	}
 	ending := view.Ending{Unnamed: true, Keep: removal.KeepTokens, Heir: r.Grant.Issuer(), Spare: r.Grant.Key}
 	retire := record.Retire{Name: removal.Name, KeepThree: !removal.Shrink, Strand: removal.Strand, Ending: &ending}
@@ -55,7 +55,7 @@ func remove(r *Request) (any, error) {
 	}
 	if heir := lostHeir(v, last); heir != "" {
 		reason := fmt.Sprintf("%s was removed, but the new holder %s is away, and may lack the state; bring it back, or add a member", member.Name, heir)
-		return nil, &protocol.Error{Code: body.Unavailable, Unsure: true, Reason: reason}
+		return nil, &api.Error{Code: body.Unavailable, Unsure: true, Reason: reason}
 	}
 	result := ended(v, answer.BrokerUsers, view.Issuer{Member: member.ID}, ending)
 	result.Unconfirmed = report.Unconfirmed(r.Body.View())
@@ -88,7 +88,7 @@ func submitRetire(r *Request, retire record.Retire) error {
 		select {
 		case <-time.After(100 * time.Millisecond):
 		case <-ctx.Done():
-			return &protocol.Error{Code: body.Rejected, Reason: refusal.Reason, Unsure: refusal.Unsure}
+			return &api.Error{Code: body.Rejected, Reason: refusal.Reason, Unsure: refusal.Unsure}
 		}
 	}
 }
@@ -109,7 +109,7 @@ func lostHeir(before *view.View, s body.Status) string {
 func checkMembers(v *view.View, names []string) error {
 	for _, name := range names {
 		if v.MemberByName(name) == nil {
-			return protocol.Errorf(body.Rejected, "no member is named %q", name)
+			return api.Errorf(body.Rejected, "no member is named %q", name)
 		}
 	}
 	return nil
@@ -117,24 +117,24 @@ func checkMembers(v *view.View, names []string) error {
 
 // keep confirms members. One that is itself unconfirmed may do so only if no other is left to.
 func keep(r *Request) (any, error) {
-	var keeping protocol.Keeping
+	var keeping api.Keeping
 	if err := r.Decode(&keeping); err != nil {
 		return nil, err
 	}
 	v := r.Body.View()
 	if len(keeping.Names) == 0 {
-		return nil, protocol.Errorf(body.Rejected, "names is missing")
+		return nil, api.Errorf(body.Rejected, "names is missing")
 	} else if err := checkMembers(v, keeping.Names); err != nil {
 		return nil, err
 	}
 	if own := v.Sponsor(r.Grant.Issuer()); own != nil && own.Unconfirmed {
 		if keeper := v.Keeper(); keeper != nil {
-			return nil, protocol.Errorf(protocol.Forbidden, "an unconfirmed member cannot confirm any; run this on another, such as %s", keeper.Name)
+			return nil, api.Errorf(api.Forbidden, "an unconfirmed member cannot confirm any; run this on another, such as %s", keeper.Name)
 		}
 		// Once one member is kept, the unconfirmed can keep no more, so the first must be the caller's.
 		at := slices.Index(keeping.Names, own.Name)
 		if at < 0 {
-			return nil, protocol.Errorf(body.Rejected, "your rights come from %s, which is unconfirmed too; keep it first, or run this on a member that you keep", own.Name)
+			return nil, api.Errorf(body.Rejected, "your rights come from %s, which is unconfirmed too; keep it first, or run this on a member that you keep", own.Name)
 		}
 		keeping.Names[0], keeping.Names[at] = own.Name, keeping.Names[0]
 	}
@@ -180,22 +180,22 @@ func awaitRemoval(r *Request, member *view.Member, shrink bool) (body.Status, er
 		if !keptForMissing(status, member.ID) {
 			wholeAt = time.Now()
 		} else if time.Since(wholeAt) > timing.SwapAfter/2 {
-			return last, &protocol.Error{Code: body.Unavailable, Unsure: true, Reason: name + " is retiring, but stays while it runs and a large value is missing; see `bodyline status`"}
+			return last, &api.Error{Code: body.Unavailable, Unsure: true, Reason: name + " is retiring, but stays while it runs and a large value is missing; see `bodyline status`"}
 		}
 		switch small, away := wantingHeirs(status, name); {
 		case shrink || len(small)+len(away) == 0:
 			wantedAt = time.Now()
 		case len(away) == 0:
-			return last, protocol.Errorf(body.Rejected, "%s is retiring, but no member has room to take its place; %s, "+acceptShrink, name, report.MakeRoom(small))
+			return last, api.Errorf(body.Rejected, "%s is retiring, but no member has room to take its place; %s, "+acceptShrink, name, report.MakeRoom(small))
 		case time.Since(wantedAt) > timing.SwapAfter:
 			remedy := "bring back " + english.WordSeries(away, "or")
 			if len(small) > 0 {
 				remedy += ", " + report.MakeRoom(small)
 			}
-			return last, &protocol.Error{Code: body.Unavailable, Unsure: true, Reason: name + " is retiring, but no running member can take its place; " + remedy + ", " + acceptShrink}
+			return last, &api.Error{Code: body.Unavailable, Unsure: true, Reason: name + " is retiring, but no running member can take its place; " + remedy + ", " + acceptShrink}
 		}
 	}
-	return last, &protocol.Error{Code: body.Unavailable, Unsure: true, Reason: name + " is retiring, and leaves once its place is handed over"}
+	return last, &api.Error{Code: body.Unavailable, Unsure: true, Reason: name + " is retiring, and leaves once its place is handed over"}
 }
 
 // keptForMissing reports whether a member is a running holder, whose copy of a missing large value may yet be read.

@@ -3,7 +3,7 @@ package api
 import (
 	"context"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/host/access"
@@ -17,7 +17,7 @@ func inTurn(report Handler) Handler {
 			ctx, cancel := context.WithTimeout(r.Context(), 2*access.CatchUp)
 			defer cancel()
 			if r.places.reports.Acquire(ctx, 1) != nil {
-				return nil, protocol.Errorf(body.Unavailable, "too many reports are being asked of this member; another may do")
+				return nil, api.Errorf(body.Unavailable, "too many reports are being asked of this member; another may do")
 			}
 			defer r.places.reports.Release(1)
 		}
@@ -34,8 +34,8 @@ func readPage(r *Request, look *ledger.Look) error {
 	switch {
 	case err != nil:
 		return err
-	case limit != nil && (*limit == 0 || *limit > protocol.MaxPageKeys):
-		return protocol.Errorf(body.Rejected, "limit is from 1 to %d", protocol.MaxPageKeys)
+	case limit != nil && (*limit == 0 || *limit > api.MaxPageKeys):
+		return api.Errorf(body.Rejected, "limit is from 1 to %d", api.MaxPageKeys)
 	case limit != nil:
 		look.Limit = int(*limit)
 	}
@@ -56,8 +56,8 @@ func (s *Server) routeValues() {
 		values, _, err := report.Values(r.Context(), r.Body, look)
 		return values, err
 	}
-	s.Handle("GET /v1/values", protocol.Watch, inTurn(look))
-	s.Handle("GET /v1/values/{component}", protocol.Watch, inTurn(look), "after", "limit", "whole")
-	s.Handle(oneKey, protocol.Watch, inTurn(look), "whole")
-	s.Handle("GET /v1/why/{component}", protocol.Watch, inTurn(why), "before", "limit")
+	s.Handle("GET /v1/values", api.Watch, inTurn(look))
+	s.Handle("GET /v1/values/{component}", api.Watch, inTurn(look), "after", "limit", "whole")
+	s.Handle(oneKey, api.Watch, inTurn(look), "whole")
+	s.Handle("GET /v1/why/{component}", api.Watch, inTurn(why), "before", "limit")
 }

@@ -1,12 +1,12 @@
 package api
 
 import (
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/allow"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 )
 
 // routeResources adds the routes by which a host's operator says what one Body may use there.
@@ -22,7 +22,7 @@ func (s *Server) routeResources() {
 	}
 	handle("GET /v1/host/secrets", func(_ *Request, p host.Resources) (any, error) { return listed(p.Secrets()) })
 	handle("POST /v1/host/secrets", func(r *Request, p host.Resources) (any, error) {
-		var secret protocol.Secret
+		var secret api.Secret
 		if err := r.Decode(&secret); err != nil {
 			return nil, err
 		}
@@ -69,7 +69,7 @@ func OnResources(h *host.Host, prefix string, f func(host.Resources) error) erro
 		}
 		return f(p)
 	}
-	v, err := client.Pick(views, prefix)
+	v, err := hostdir.Pick(views, prefix)
 	if err != nil {
 		return err
 	}

@@ -4,16 +4,16 @@ import (
 	"cmp"
 	"context"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/access"
 )
 
-var errCramps = protocol.Errorf(body.Rejected, "this restore would leave the disk nearly full, with too little room for the Bodies that this host has already; make room, or restore on another disk")
+var errCramps = api.Errorf(body.Rejected, "this restore would leave the disk nearly full, with too little room for the Bodies that this host has already; make room, or restore on another disk")
 
 // Recover is Found for a Body that starts from a backup of another.
-func Recover(ctx context.Context, h *host.Host, enrolment protocol.Enrolment, backup body.Image, keepDevices bool) (*protocol.Membership, error) {
+func Recover(ctx context.Context, h *host.Host, enrolment api.Enrolment, backup body.Image, keepDevices bool) (*api.Membership, error) {
 	if len(h.Bodies()) > 0 {
 		backup = besideOthers{backup, h, access.LargestBody(ctx, h)}
 	}

@@ -21,8 +21,8 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/access"
@@ -100,45 +100,45 @@ func (s *Server) route() {
 	s.Mux.HandleFunc("GET /healthz", s.health)
 	s.Mux.HandleFunc("POST /v1/join", s.admit)
 	s.Mux.HandleFunc("/v1/", func(w http.ResponseWriter, r *http.Request) {
-		reply(w, http.StatusNotFound, protocol.Problem{Error: protocol.Errorf(body.Rejected, "the API has no %s %s", r.Method, r.URL.Path)})
+		reply(w, http.StatusNotFound, api.Problem{Error: api.Errorf(body.Rejected, "the API has no %s %s", r.Method, r.URL.Path)})
 	})
 
-	s.Handle("GET /v1/status", protocol.Watch, inTurn(func(r *Request) (any, error) { return report.Status(r.Context(), r.Body) }))
-	s.Handle("GET /v1/plan", protocol.Watch, inTurn(func(r *Request) (any, error) { return report.Plan(r.Context(), r.Body) }))
-	s.Handle("GET /v1/history", protocol.Watch, inTurn(func(r *Request) (any, error) { return report.History(r.Context(), r.Body) }))
-	s.Handle("GET /v1/losses", protocol.Watch, inTurn(func(r *Request) (any, error) { return report.Losses(r.Context(), r.Body) }))
-	s.Handle("GET /v1/traffic", protocol.Watch, inTurn(func(r *Request) (any, error) { return report.Traffic(r.Context(), r.Body) }))
-	s.Handle("GET /v1/settings", protocol.Watch, settings)
-	s.Handle("GET /v1/stream", protocol.Watch, s.upgrade)
+	s.Handle("GET /v1/status", api.Watch, inTurn(func(r *Request) (any, error) { return report.Status(r.Context(), r.Body) }))
+	s.Handle("GET /v1/plan", api.Watch, inTurn(func(r *Request) (any, error) { return report.Plan(r.Context(), r.Body) }))
+	s.Handle("GET /v1/history", api.Watch, inTurn(func(r *Request) (any, error) { return report.History(r.Context(), r.Body) }))
+	s.Handle("GET /v1/losses", api.Watch, inTurn(func(r *Request) (any, error) { return report.Losses(r.Context(), r.Body) }))
+	s.Handle("GET /v1/traffic", api.Watch, inTurn(func(r *Request) (any, error) { return report.Traffic(r.Context(), r.Body) }))
+	s.Handle("GET /v1/settings", api.Watch, settings)
+	s.Handle("GET /v1/stream", api.Watch, s.upgrade)
 	s.handleFollowing("GET /v1/tap/{from}/{to}", tap)
 	s.handleFollowing("GET /v1/watch/{output}", watch)
 
-	s.Handle("POST /v1/send/{input}", protocol.Use, send, "sender", "timeout", "held_back")
-	s.Handle("POST /v1/recv/{output}", protocol.Use, recv, "after", "count", "ack")
-	s.Handle("POST /v1/call/{input}", protocol.Use, s.call, "timeout")
+	s.Handle("POST /v1/send/{input}", api.Use, send, "sender", "timeout", "held_back")
+	s.Handle("POST /v1/recv/{output}", api.Use, recv, "after", "count", "ack")
+	s.Handle("POST /v1/call/{input}", api.Use, s.call, "timeout")
 	s.Mux.HandleFunc(hookPattern, s.hook)
-	s.Handle("POST /v1/ack", protocol.Use, ack)
+	s.Handle("POST /v1/ack", api.Use, ack)
 
-	s.Handle("POST /v1/deploy", protocol.Owner, s.deploy)
-	s.Handle("GET /v1/programs", protocol.Watch, inTurn(versions))
-	s.Handle("GET /v1/programs/{version}", protocol.Owner, programText)
-	s.Handle("POST /v1/invite", protocol.Owner, changing(s.invite))
-	s.Handle("GET /v1/invites", protocol.Owner, invites)
-	s.Handle("POST /v1/invites/revoke", protocol.Owner, changing(revokeInvite))
-	s.Handle("POST /v1/release", protocol.Owner, changing(release))
-	s.Handle("POST /v1/remove", protocol.Owner, changing(remove))
-	s.Handle("POST /v1/keep", protocol.Owner, changing(keep))
-	s.Handle("POST /v1/offer", protocol.Owner, changing(offer))
-	s.Handle("GET /v1/tokens", protocol.Owner, tokens)
-	s.Handle("POST /v1/tokens", protocol.Owner, changing(issueToken))
-	s.Handle("POST /v1/tokens/revoke", protocol.Owner, changing(revokeToken))
-	s.Handle("POST /v1/settle", protocol.Owner, changing(settle))
-	s.Handle("POST /v1/dismiss", protocol.Owner, changing(dismiss))
-	s.Handle("POST /v1/settings", protocol.Owner, changing(set))
-	s.Handle("POST /v1/forgo", protocol.Owner, forgo)
-	s.Handle("POST /v1/vouch", protocol.Watch, vouch) // It requires an owner itself.
-	s.Handle("POST /v1/secrets", protocol.Owner, setSecret)
-	s.Handle("GET /v1/backup", protocol.Owner, writeBackup)
+	s.Handle("POST /v1/deploy", api.Owner, s.deploy)
+	s.Handle("GET /v1/programs", api.Watch, inTurn(versions))
+	s.Handle("GET /v1/programs/{version}", api.Owner, programText)
+	s.Handle("POST /v1/invite", api.Owner, changing(s.invite))
+	s.Handle("GET /v1/invites", api.Owner, invites)
+	s.Handle("POST /v1/invites/revoke", api.Owner, changing(revokeInvite))
+	s.Handle("POST /v1/release", api.Owner, changing(release))
+	s.Handle("POST /v1/remove", api.Owner, changing(remove))
+	s.Handle("POST /v1/keep", api.Owner, changing(keep))
+	s.Handle("POST /v1/offer", api.Owner, changing(offer))
+	s.Handle("GET /v1/tokens", api.Owner, tokens)
+	s.Handle("POST /v1/tokens", api.Owner, changing(issueToken))
+	s.Handle("POST /v1/tokens/revoke", api.Owner, changing(revokeToken))
+	s.Handle("POST /v1/settle", api.Owner, changing(settle))
+	s.Handle("POST /v1/dismiss", api.Owner, changing(dismiss))
+	s.Handle("POST /v1/settings", api.Owner, changing(set))
+	s.Handle("POST /v1/forgo", api.Owner, forgo)
+	s.Handle("POST /v1/vouch", api.Watch, vouch) // It requires an owner itself.
+	s.Handle("POST /v1/secrets", api.Owner, setSecret)
+	s.Handle("GET /v1/backup", api.Owner, writeBackup)
 
 	s.HandleMonitor("GET /v1/host/health", func(*Request) (any, error) { return s.surveyor.Within(s.host, 0), nil })
 	s.routeValues()
@@ -153,7 +153,7 @@ func (s *Server) route() {
 
 // Handle adds a route about one Body, for callers who have at least the given role in it. Its query
 // may have body and the parameters named.
-func (s *Server) Handle(pattern string, role protocol.Role, handler Handler, parameters ...string) {
+func (s *Server) Handle(pattern string, role api.Role, handler Handler, parameters ...string) {
 	parameters = append(parameters, "body")
 	s.Mux.HandleFunc(pattern, s.guard(role, func(r *Request) (any, error) {
 		if err := checkQuery(r.URL.RawQuery, parameters); err != nil {
@@ -163,7 +163,7 @@ func (s *Server) Handle(pattern string, role protocol.Role, handler Handler, par
 	}))
 }
 
-func (s *Server) guard(role protocol.Role, handler Handler) http.HandlerFunc {
+func (s *Server) guard(role api.Role, handler Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		grant, err := s.Authenticate(r)
 		if err == nil {
@@ -174,7 +174,7 @@ func (s *Server) guard(role protocol.Role, handler Handler) http.HandlerFunc {
 			ctx := withDeadline(r)
 			r = r.WithContext(access.WithCaller(ctx, grant.Caller(ctx)))
 			if access.Overdue(ctx) {
-				err = protocol.Errorf(body.Unavailable, "the host did not get to it in time")
+				err = api.Errorf(body.Unavailable, "the host did not get to it in time")
 			} else {
 				result, err = handler(&Request{Request: r, Writer: w, Body: grant.Body, Grant: grant, intake: s.intakes.OfBody(grant.Body), places: s.placesOf(grant.Body.ID())})
 			}
@@ -187,11 +187,11 @@ func (s *Server) guard(role protocol.Role, handler Handler) http.HandlerFunc {
 func checkQuery(text string, known []string) error {
 	query, err := url.ParseQuery(text)
 	if err != nil {
-		return protocol.Errorf(body.Rejected, "the query: %v", err)
+		return api.Errorf(body.Rejected, "the query: %v", err)
 	}
 	for name := range query {
 		if !slices.Contains(known, name) {
-			return protocol.Errorf(body.Rejected, "unknown parameter %q; this route takes %s", name, strings.Join(known, ", "))
+			return api.Errorf(body.Rejected, "unknown parameter %q; this route takes %s", name, strings.Join(known, ", "))
 		}
 	}
 	return nil
@@ -267,13 +267,13 @@ func (r *Request) decodeUpTo(limit int64, into any) error {
 		}
 	}
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
-		return protocol.Errorf(body.Rejected, "this request may be at most %d KiB", limit>>10)
+		return api.Errorf(body.Rejected, "this request may be at most %d KiB", limit>>10)
 	}
 	if err != nil && !errors.Is(err, io.EOF) {
-		return protocol.Errorf(body.Rejected, "the request's JSON: %v", err)
+		return api.Errorf(body.Rejected, "the request's JSON: %v", err)
 	}
 	return controller.SetReadDeadline(time.Time{})
 }
 
 // Survey reports on the host and all its Bodies. The caller must not modify the result.
-func (s *Server) Survey() *protocol.Survey { return s.surveyor.Within(s.host, report.SurveyLife) }
+func (s *Server) Survey() *api.Survey { return s.surveyor.Within(s.host, report.SurveyLife) }

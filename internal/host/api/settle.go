@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/host/access"
@@ -12,7 +12,7 @@ import (
 )
 
 func settle(r *Request) (any, error) {
-	var settlement protocol.Settlement
+	var settlement api.Settlement
 	if err := r.Decode(&settlement); err != nil {
 		return nil, err
 	}
@@ -27,16 +27,16 @@ func settle(r *Request) (any, error) {
 	switch {
 	case slices.ContainsFunc(answer.Doubts, func(d record.Doubt) bool { return meant(d.Component, d.Seq) }):
 	case !slices.ContainsFunc(answer.Stalls, func(t record.Trouble) bool { return meant(t.Component, t.Seq) }):
-		return nil, protocol.Errorf(body.Rejected, "%s has no such value in doubt or stuck; `bodyline losses` and `bodyline status` list them", settlement.Component)
+		return nil, api.Errorf(body.Rejected, "%s has no such value in doubt or stuck; `bodyline losses` and `bodyline status` list them", settlement.Component)
 	case settlement.Verdict != record.Drop && settlement.Verdict != record.Done:
-		return nil, protocol.Errorf(body.Rejected, "%s is still trying that value; say drop to give it up", settlement.Component)
+		return nil, api.Errorf(body.Rejected, "%s is still trying that value; say drop to give it up", settlement.Component)
 	}
 	_, err = access.Submit(r.Context(), r.Body, record.Command{Settle: &settlement})
 	return done, err
 }
 
 func dismiss(r *Request) (any, error) {
-	var request protocol.Dismiss
+	var request api.Dismiss
 	if err := r.Decode(&request); err != nil {
 		return nil, err
 	}
@@ -46,5 +46,5 @@ func dismiss(r *Request) (any, error) {
 	}
 	badTokens := r.Body.Refusals().BadTokens(request.Component)
 	r.Body.Refusals().Clear(badTokens...)
-	return protocol.Dismissal{Dismissed: append(report.ExplainAll(result.Dismissed), report.BadTokens(badTokens)...)}, nil
+	return api.Dismissal{Dismissed: append(report.ExplainAll(result.Dismissed), report.BadTokens(badTokens)...)}, nil
 }

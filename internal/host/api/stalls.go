@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/host/access"
 	"github.com/hearthnet/bodyline/internal/host/transport"
@@ -46,7 +46,7 @@ func (s *Server) track(conn net.Conn, state http.ConnState) {
 	}
 }
 
-var errCrowded = protocol.Errorf(body.Unavailable, "this host has no room for another connection with this credential; close some, or ask another member")
+var errCrowded = api.Errorf(body.Unavailable, "this host has no room for another connection with this credential; close some, or ask another member")
 
 // seat recognises a Body's caller, if there is room. There always is for the host's own key.
 func (s *Server) seat(r *http.Request, grant access.Grant) error {

@@ -3,7 +3,7 @@ package api
 import (
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/trace"
 	"github.com/hearthnet/bodyline/internal/host/report"
@@ -22,7 +22,7 @@ func why(r *Request) (any, error) {
 }
 
 // Traces answers with what add makes of those of a component. Its route takes the parameters before and limit.
-func Traces(r *Request, component string, add func(*Request, *protocol.Traces) (any, error)) (any, error) {
+func Traces(r *Request, component string, add func(*Request, *api.Traces) (any, error)) (any, error) {
 	return inTurn(func(r *Request) (any, error) {
 		traces, err := tracesOf(r, component)
 		if err != nil {
@@ -32,20 +32,20 @@ func Traces(r *Request, component string, add func(*Request, *protocol.Traces) (
 	})(r)
 }
 
-func tracesOf(r *Request, component string) (*protocol.Traces, error) {
-	var q protocol.TraceQuery
+func tracesOf(r *Request, component string) (*api.Traces, error) {
+	var q api.TraceQuery
 	limit, err := r.number("limit")
 	switch {
 	case err != nil:
 		return nil, err
 	case limit != nil && (*limit == 0 || *limit > trace.MostKept):
-		return nil, protocol.Errorf(body.Rejected, "limit is from 1 to %d", trace.MostKept)
+		return nil, api.Errorf(body.Rejected, "limit is from 1 to %d", trace.MostKept)
 	case limit != nil:
 		q.Limit = int(*limit)
 	}
 	if text := r.URL.Query().Get("before"); text != "" {
 		if q.Before, err = time.Parse(time.RFC3339, text); err != nil {
-			return nil, protocol.Errorf(body.Rejected, "before is a time such as 2026-01-05T03:10:00Z, not %.40q", text)
+			return nil, api.Errorf(body.Rejected, "before is a time such as 2026-01-05T03:10:00Z, not %.40q", text)
 		}
 	}
 	return report.Traces(r.Context(), r.Body, component, q)

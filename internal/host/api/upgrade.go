@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/host/access"
@@ -12,10 +13,10 @@ import (
 
 func (s *Server) upgrade(r *Request) (any, error) {
 	if r.Header.Get("Upgrade") != protocol.Upgrade {
-		return nil, protocol.Errorf(body.Rejected, "this host speaks the stream protocol %s", protocol.Upgrade)
+		return nil, api.Errorf(body.Rejected, "this host speaks the stream protocol %s", protocol.Upgrade)
 	}
 	if r.Grant.Role == "" {
-		return nil, r.Grant.Allow(protocol.Use)
+		return nil, r.Grant.Allow(api.Use)
 	}
 	memberRun, err := access.Alive(r.Context(), r.Body)
 	if err != nil {

@@ -13,9 +13,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/client/pipeline"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -47,7 +47,7 @@ func (s *Server) hook(w http.ResponseWriter, r *http.Request) {
 	// The request's own context ends when a device closes its half of the connection.
 	r = r.WithContext(context.WithoutCancel(r.Context()))
 	owned, probes := "", r.Method == http.MethodHead || r.Method == http.MethodOptions
-	s.guard(protocol.Hook, func(r *Request) (any, error) {
+	s.guard(api.Hook, func(r *Request) (any, error) {
 		owned = hookInput(r.Body.View(), r.Grant.Token)
 		call := payload.Call{Query: ownQuery(r.URL.RawQuery), ContentType: r.Header.Get("Content-Type")}
 		saved, err := s.takeHook(r, owned, &call)
@@ -68,7 +68,7 @@ func (s *Server) hook(w http.ResponseWriter, r *http.Request) {
 // hookInput returns the input that a webhook's token was issued for, or "" for any other credential.
 func hookInput(v *view.View, secret ident.Hash) string {
 	for _, token := range v.Tokens {
-		if token.Role == string(protocol.Hook) && token.Secret == secret {
+		if token.Role == string(api.Hook) && token.Secret == secret {
 			return token.Name
 		}
 	}
@@ -88,17 +88,17 @@ func ownQuery(query string) string {
 func (s *Server) takeHook(r *Request, owned string, call *payload.Call) (any, error) {
 	switch input := r.PathValue("input"); {
 	case input != owned:
-		return nil, protocol.Errorf(protocol.Forbidden,
+		return nil, api.Errorf(api.Forbidden,
 			"this webhook takes only the token from `bodyline token issue %s --role hook`; revoke this one if it travelled unencrypted", input)
 	case r.Method != http.MethodGet && r.Method != http.MethodPost && r.Method != http.MethodPut:
-		return nil, protocol.Errorf(body.Rejected, "a webhook takes GET, POST or PUT")
+		return nil, api.Errorf(body.Rejected, "a webhook takes GET, POST or PUT")
 	}
 	content, release, err := r.hookContent()
 	defer release()
 	if call.Content = content; err != nil {
 		return nil, err
 	}
-	r.Grant.Role = protocol.Use // for this one value
+	r.Grant.Role = api.Use // for this one value
 	r.Request = r.WithContext(access.HookSpoken(r.Context()))
 	return s.sendHook(r, *call)
 }
@@ -118,16 +118,16 @@ func (r *Request) hookContent() (content []byte, release func(), err error) {
 		content, err = io.ReadAll(io.MultiReader(bytes.NewReader(content), limited))
 	}
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
-		return content, release, protocol.Errorf(body.Rejected, "a webhook's content may be at most %d MiB", shape.MaxPayloadBytes>>20)
+		return content, release, api.Errorf(body.Rejected, "a webhook's content may be at most %d MiB", shape.MaxPayloadBytes>>20)
 	} else if err != nil {
-		return content, release, protocol.Errorf(body.Rejected, "the request's content broke off: %v", err)
+		return content, release, api.Errorf(body.Rejected, "the request's content broke off: %v", err)
 	}
 	return content, release, controller.SetReadDeadline(time.Time{})
 }
 
-var errTooManyHooks = &protocol.Error{Code: body.Unavailable, RetryAfter: time.Second, Reason: "too many webhooks are waiting on this host"}
+var errTooManyHooks = &api.Error{Code: body.Unavailable, RetryAfter: time.Second, Reason: "too many webhooks are waiting on this host"}
 
-var errInputReplaced = &protocol.Error{Code: body.Unavailable, RetryAfter: time.Second, Reason: "a deploy has just renamed or replaced this input"}
+var errInputReplaced = &api.Error{Code: body.Unavailable, RetryAfter: time.Second, Reason: "a deploy has just renamed or replaced this input"}
 
 // hookSender names the sender after the request's Idempotency-Key, so that a repeat finds its value saved.
 // Without that header, the sender has no name.
@@ -157,7 +157,7 @@ func firstNameOf(r *Request) (string, error) {
 func (s *Server) sendHook(r *Request, call payload.Call) (client.Outcome, error) {
 	deployed := r.Body.Program()
 	if deployed == nil && !r.Body.View().Program.IsZero() {
-		return client.Outcome{}, &protocol.Error{Code: body.Unavailable, RetryAfter: time.Second, Reason: "this host does not have the program yet"}
+		return client.Outcome{}, &api.Error{Code: body.Unavailable, RetryAfter: time.Second, Reason: "this host does not have the program yet"}
 	}
 	firstName, err := firstNameOf(r)
 	if err != nil {
@@ -184,9 +184,9 @@ func (s *Server) sendOne(r *Request, firstName string, size int, read func(*valu
 	case o.Outcome == client.Saved:
 		return o, nil
 	case o.Outcome == client.Unknown:
-		return o, &protocol.Error{Code: body.Unavailable, Reason: o.Reason, Unsure: true}
+		return o, &api.Error{Code: body.Unavailable, Reason: o.Reason, Unsure: true}
 	case time.Since(began) > laneLife:
-		return o, protocol.Errorf(body.Unavailable, "%s: %s", o.Outcome, o.Reason)
+		return o, api.Errorf(body.Unavailable, "%s: %s", o.Outcome, o.Reason)
 	}
 	return s.sendAlone(r, input, sender, read)
 }
@@ -222,17 +222,17 @@ func (s *Server) sendAlone(r *Request, input string, sender client.SenderOptions
 	case o.Outcome == client.Saved:
 		return o, nil
 	case o.Outcome == client.Unknown && strings.Contains(o.Reason, pipeline.OtherValues):
-		return o, protocol.Errorf(body.Rejected, "another value has been saved under this Idempotency-Key")
+		return o, api.Errorf(body.Rejected, "another value has been saved under this Idempotency-Key")
 	case o.Outcome == client.Unknown:
-		return o, &protocol.Error{Code: body.Unavailable, Reason: o.Reason, Unsure: true}
+		return o, &api.Error{Code: body.Unavailable, Reason: o.Reason, Unsure: true}
 	case ctx.Err() != nil:
 		return o, access.WithDoubt(context.Cause(ctx), false)
 	case o.N == 0:
 		return o, access.WithDoubt(err, false)
 	case misfit:
-		return o, protocol.Errorf(body.Rejected, "%s: %s", o.Outcome, o.Reason)
+		return o, api.Errorf(body.Rejected, "%s: %s", o.Outcome, o.Reason)
 	default: // senders try again only after a 5xx
-		return o, protocol.Errorf(body.Unavailable, "%s: %s", o.Outcome, o.Reason)
+		return o, api.Errorf(body.Unavailable, "%s: %s", o.Outcome, o.Reason)
 	}
 }
 

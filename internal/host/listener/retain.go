@@ -5,17 +5,17 @@ import (
 	"crypto/rand"
 	"errors"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/broker"
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-var errLinkEnded = &protocol.Error{Code: body.Unavailable, Reason: "this host lost touch with the broker", Unsure: true}
+var errLinkEnded = &api.Error{Code: body.Unavailable, Reason: "this host lost touch with the broker", Unsure: true}
 
 // Retain gives messages to the topics that have no retained one, and returns once that is saved.
-func (l *Listener) Retain(ctx context.Context, messages []protocol.MQTTMessage) error {
+func (l *Listener) Retain(ctx context.Context, messages []api.MQTTMessage) error {
 	h, err := l.currentHub()
 	if err != nil {
 		return errLinkEnded
@@ -40,7 +40,7 @@ func (l *Listener) Retain(ctx context.Context, messages []protocol.MQTTMessage) 
 		}
 		for _, order := range ch.takeOrders(nil) {
 			if answers++; order.Code() >= brokerlink.FirstFailure {
-				return protocol.Errorf(body.Rejected, "the broker has no room for more; `bodyline set limit` gives it some")
+				return api.Errorf(body.Rejected, "the broker has no room for more; `bodyline set limit` gives it some")
 			}
 		}
 	}

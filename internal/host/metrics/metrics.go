@@ -11,16 +11,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/host"
-	"github.com/hearthnet/bodyline/internal/host/api"
+	hostapi "github.com/hearthnet/bodyline/internal/host/api"
 	"github.com/hearthnet/bodyline/internal/host/listener"
 	"github.com/hearthnet/bodyline/internal/host/store"
 )
 
 // Mount adds GET /metrics to a host's API.
-func Mount(server *api.Server, h *host.Host, listeners *listener.Set) {
-	server.HandleMonitor("GET /metrics", func(r *api.Request) (any, error) {
+func Mount(server *hostapi.Server, h *host.Host, listeners *listener.Set) {
+	server.HandleMonitor("GET /metrics", func(r *hostapi.Request) (any, error) {
 		registry := collect(server.Survey(), h.StoreStats())
 		collectBackups(registry, h)
 		collectMQTT(r.Context(), registry, listeners.Served())
@@ -30,7 +30,7 @@ func Mount(server *api.Server, h *host.Host, listeners *listener.Set) {
 }
 
 // collect makes a new registry, so a host keeps nothing between scrapes.
-func collect(survey *protocol.Survey, disk store.Stats) *prometheus.Registry {
+func collect(survey *api.Survey, disk store.Stats) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	gauge := func(name string, value int64, help string) {
 		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value) }))
@@ -44,9 +44,9 @@ func collect(survey *protocol.Survey, disk store.Stats) *prometheus.Registry {
 	}, []string{"body", "program", "kind"})
 	registry.MustRegister(troubles, collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 
-	bodiesWith, counts := map[protocol.TroubleKind]int64{}, map[protocol.TroubleKind]int64{}
+	bodiesWith, counts := map[api.TroubleKind]int64{}, map[api.TroubleKind]int64{}
 	for _, b := range survey.Troubled {
-		seen := map[protocol.TroubleKind]bool{}
+		seen := map[api.TroubleKind]bool{}
 		for _, t := range b.Troubles {
 			troubles.WithLabelValues(b.Body, b.Program, string(t.Kind)).Add(float64(t.Count))
 			counts[t.Kind] += int64(t.Count)
@@ -58,14 +58,14 @@ func collect(survey *protocol.Survey, disk store.Stats) *prometheus.Registry {
 	gauge("bodyline_bodies", int64(survey.Bodies), "Bodies that the host belongs to.")
 	gauge("bodyline_bodies_troubled", int64(len(survey.Troubled)), "Bodies that need attention. bodyline_trouble says which, and why.")
 	gauge("bodyline_bodies_leading", int64(survey.Leading), "Bodies that the host leads.")
-	gauge("bodyline_bodies_without_majority", bodiesWith[protocol.NoMajority], "Bodies in which the host cannot get work saved.")
-	gauge("bodyline_bodies_with_refusals", bodiesWith[protocol.NotRunning], "Bodies with components that no live member can run.")
+	gauge("bodyline_bodies_without_majority", bodiesWith[api.NoMajority], "Bodies in which the host cannot get work saved.")
+	gauge("bodyline_bodies_with_refusals", bodiesWith[api.NotRunning], "Bodies with components that no live member can run.")
 	gauge("bodyline_bodies_fragile", int64(survey.Fragile), "Bodies with a majority that survive no further loss.")
-	gauge("bodyline_bodies_without_disk", bodiesWith[protocol.BadDisk], "Bodies for which the host's copy of the log is out of use.")
+	gauge("bodyline_bodies_without_disk", bodiesWith[api.BadDisk], "Bodies for which the host's copy of the log is out of use.")
 	gauge("bodyline_bodies_copying", int64(survey.Copying), "Bodies whose state the host is fetching.")
 	gauge("bodyline_bodies_stuck", int64(survey.Stuck), "Bodies on a loop that has stopped turning.")
 	gauge("bodyline_components_placed", int64(survey.Components), "Components placed on the host.")
-	gauge("bodyline_components_refused", counts[protocol.NotRunning], "Components that no live member can run.")
+	gauge("bodyline_components_refused", counts[api.NotRunning], "Components that no live member can run.")
 	gauge("bodyline_peers", int64(survey.Peers), "Hosts that share a Body with this one.")
 	gauge("bodyline_peers_up", int64(survey.PeersUp), "Peers that are connected.")
 	gauge("bodyline_epochs", int64(survey.Epochs), "The sum of the Bodies' epochs. It rises by one for each plan.")

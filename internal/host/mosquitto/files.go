@@ -10,7 +10,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/host/password"
 	"github.com/hearthnet/bodyline/internal/lang/mqtttopic"
 )
@@ -42,7 +42,7 @@ func checkLineEnds(text string) error {
 
 // ParsePasswords reads a password_file, and remarks on the lines that have no effect in Mosquitto.
 // Its remarks and errors start with a line's number, and quote no password.
-func ParsePasswords(text string) (users []protocol.MQTTUser, remarks []string, _ error) {
+func ParsePasswords(text string) (users []api.MQTTUser, remarks []string, _ error) {
 	if err := checkLineEnds(text); err != nil {
 		return nil, nil, err
 	}
@@ -64,7 +64,7 @@ func ParsePasswords(text string) (users []protocol.MQTTUser, remarks []string, _
 			seen[name], users[earlier.user].Hash = place{number, earlier.user}, hash
 		default:
 			seen[name] = place{number, len(users)}
-			users = append(users, protocol.MQTTUser{Name: name, Hash: hash})
+			users = append(users, api.MQTTUser{Name: name, Hash: hash})
 		}
 	}
 	if len(users) == 0 && len(remarks) > 0 { // It is some other file.
@@ -76,8 +76,8 @@ func ParsePasswords(text string) (users []protocol.MQTTUser, remarks []string, _
 // ACL is an acl_file.
 type ACL struct {
 	// byUser has the rules for anonymous clients under no name.
-	byUser   map[string][]protocol.MQTTRule
-	patterns []protocol.MQTTRule
+	byUser   map[string][]api.MQTTRule
+	patterns []api.MQTTRule
 }
 
 // ParseACL reads an acl_file, and remarks on the rules that have no effect in Mosquitto. Its remarks and errors start with a line's number.
@@ -85,12 +85,12 @@ func ParseACL(text string) (_ *ACL, remarks []string, _ error) {
 	if err := checkLineEnds(text); err != nil {
 		return nil, nil, err
 	}
-	acl, user := &ACL{byUser: map[string][]protocol.MQTTRule{}}, ""
+	acl, user := &ACL{byUser: map[string][]api.MQTTRule{}}, ""
 	for number, line := range lines(text) {
 		keyword, rest := firstWord(line)
-		rule := protocol.MQTTRule{Access: protocol.MQTTReadWrite, Topic: rest, Pattern: keyword == "pattern"}
+		rule := api.MQTTRule{Access: api.MQTTReadWrite, Topic: rest, Pattern: keyword == "pattern"}
 		if access, topic := firstWord(rest); topic != "" {
-			rule.Access, rule.Topic = protocol.MQTTAccess(access), topic
+			rule.Access, rule.Topic = api.MQTTAccess(access), topic
 		}
 		switch {
 		case keyword == "user" && rest != "":
@@ -116,8 +116,8 @@ func firstWord(text string) (word, rest string) {
 }
 
 // CheckRule says what is wrong with a rule, if anything.
-func CheckRule(rule protocol.MQTTRule) error {
-	if !slices.Contains([]protocol.MQTTAccess{protocol.MQTTRead, protocol.MQTTWrite, protocol.MQTTReadWrite, protocol.MQTTDeny}, rule.Access) {
+func CheckRule(rule api.MQTTRule) error {
+	if !slices.Contains([]api.MQTTAccess{api.MQTTRead, api.MQTTWrite, api.MQTTReadWrite, api.MQTTDeny}, rule.Access) {
 		return fmt.Errorf("the access is read, write, readwrite or deny, not %.100q", rule.Access)
 	}
 	if !mqtttopic.ValidFilter(rule.Topic) || mqtttopic.Shared(rule.Topic) {
@@ -128,18 +128,18 @@ func CheckRule(rule protocol.MQTTRule) error {
 
 // rules returns a user's, in the order in which Mosquitto tries them: its own before the patterns, and denials first
 // among each. One who has none may use no topic.
-func (acl *ACL) rules(user string) (rules []protocol.MQTTRule) {
-	for _, group := range [][]protocol.MQTTRule{acl.byUser[user], acl.patterns} {
+func (acl *ACL) rules(user string) (rules []api.MQTTRule) {
+	for _, group := range [][]api.MQTTRule{acl.byUser[user], acl.patterns} {
 		for _, denials := range []bool{true, false} {
 			for _, rule := range group {
-				if (rule.Access == protocol.MQTTDeny) == denials {
+				if (rule.Access == api.MQTTDeny) == denials {
 					rules = append(rules, rule)
 				}
 			}
 		}
 	}
 	if len(rules) == 0 {
-		return []protocol.MQTTRule{{Access: protocol.MQTTDeny, Topic: "#"}}
+		return []api.MQTTRule{{Access: api.MQTTDeny, Topic: "#"}}
 	}
 	return rules
 }
@@ -149,12 +149,12 @@ const maxRules = 100_000
 
 // Apply gives users their rules, and adds the nameless one that holds those of anonymous clients.
 // It also names the users that only the ACL has.
-func (acl *ACL) Apply(users []protocol.MQTTUser) (all []protocol.MQTTUser, leftOut []string, _ error) {
+func (acl *ACL) Apply(users []api.MQTTUser) (all []api.MQTTUser, leftOut []string, _ error) {
 	if (len(users)+1)*len(acl.patterns) > maxRules {
 		return nil, nil, fmt.Errorf("%d patterns for each of %d users are too many", len(acl.patterns), len(users))
 	}
 	unknown := maps.Clone(acl.byUser)
-	for _, user := range append(slices.Clip(users), protocol.MQTTUser{}) {
+	for _, user := range append(slices.Clip(users), api.MQTTUser{}) {
 		delete(unknown, user.Name)
 		user.Rules = acl.rules(user.Name)
 		all = append(all, user)

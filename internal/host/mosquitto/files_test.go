@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/host/password"
 )
 
@@ -62,7 +62,7 @@ func FuzzACL(f *testing.F) {
 		if err != nil {
 			return
 		}
-		users, _, _ := acl.Apply([]protocol.MQTTUser{{Name: "lamp"}})
+		users, _, _ := acl.Apply([]api.MQTTUser{{Name: "lamp"}})
 		for _, user := range users {
 			if len(user.Rules) == 0 {
 				t.Fatalf("%q may use every topic", user.Name)

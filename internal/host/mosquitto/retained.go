@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt/mqttclient"
 )
 
@@ -24,12 +24,12 @@ const (
 //
 // Mosquitto drops the end of an answer that outgrows its queue, and says nothing. So once a topic is known, all are asked
 // for again with that one after them. The answer is whole if that came twice.
-func Retained(ctx context.Context, broker mqttclient.Options, wanted ...string) (messages []protocol.MQTTMessage, whole bool, _ error) {
-	found, filters := map[string]protocol.MQTTMessage{}, wanted
+func Retained(ctx context.Context, broker mqttclient.Options, wanted ...string) (messages []api.MQTTMessage, whole bool, _ error) {
+	found, filters := map[string]api.MQTTMessage{}, wanted
 	for pass := 0; pass < maxPasses && !whole; pass++ {
 		first, lasts := "", 0
 		err := read(ctx, broker, filters, func(m *mqttclient.Message) {
-			message := protocol.MQTTMessage{Topic: m.Topic, Payload: m.Payload}
+			message := api.MQTTMessage{Topic: m.Topic, Payload: m.Payload}
 			if m.Properties != nil && m.Properties.MessageExpiry != nil {
 				message.Expiry = *m.Properties.MessageExpiry
 			}
@@ -47,13 +47,13 @@ func Retained(ctx context.Context, broker mqttclient.Options, wanted ...string) 
 			filters = append(slices.Clip(wanted), first)
 		}
 	}
-	return slices.SortedFunc(maps.Values(found), func(a, b protocol.MQTTMessage) int { return strings.Compare(a.Topic, b.Topic) }), whole, nil
+	return slices.SortedFunc(maps.Values(found), func(a, b api.MQTTMessage) int { return strings.Compare(a.Topic, b.Topic) }), whole, nil
 }
 
 // read passes on the retained messages that one subscription brings. At QoS 1, Mosquitto would never send more than its queue holds.
 func read(ctx context.Context, options mqttclient.Options, filters []string, take func(*mqttclient.Message)) error {
 	heard := make(chan struct{}, 1)
-	options.ID, options.Lossy, options.MaxPayload = "bodyline"+rand.Text()[:12], true, protocol.MaxMQTTPayloadBytes
+	options.ID, options.Lossy, options.MaxPayload = "bodyline"+rand.Text()[:12], true, api.MaxMQTTPayloadBytes
 	dial := options.Dial
 	options.Dial = func(ctx context.Context) (net.Conn, error) {
 		conn, err := dial(ctx)

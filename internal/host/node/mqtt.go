@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
@@ -116,6 +115,6 @@ func (n *Node) bodyAt(door hostdir.Door) (*host.Body, error) {
 	if name == "" && len(views) > 1 {
 		return nil, fmt.Errorf("this host belongs to %d Bodies; say whose port this is, as BODY=HOST:PORT", len(views))
 	}
-	picked, err := client.Pick(views, name)
+	picked, err := hostdir.Pick(views, name)
 	return bodies[picked], err
 }

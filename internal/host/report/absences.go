@@ -8,7 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/news"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -94,7 +94,7 @@ func advise(s body.Status, links dials) (survives int, advice string) {
 
 // explainAbsences gives a member's problem if it costs the majority or will not mend by itself.
 // A Body chooses its members' addresses, so only a caller who is trusted with the host's network learns how a dial went.
-func explainAbsences(report *protocol.Status, s body.Status, links dials, trusted bool) {
+func explainAbsences(report *api.Status, s body.Status, links dials, trusted bool) {
 	if trusted {
 		report.Troubles = append(report.Troubles, barred(s, links, true)...)
 	}
@@ -109,7 +109,7 @@ func explainAbsences(report *protocol.Status, s body.Status, links dials, truste
 
 // barred reports the members that this host may not dial, and that have not called it.
 // It takes those with a name among their addresses, or those without, since only a caller who is trusted with the host's network may learn where a name leads.
-func barred(s body.Status, links dials, named bool) (list []protocol.Trouble) {
+func barred(s body.Status, links dials, named bool) (list []api.Trouble) {
 	if len(s.Up) >= len(s.View.Members) && len(s.Via) == 0 {
 		return nil
 	}
@@ -121,8 +121,8 @@ func barred(s body.Status, links dials, named bool) (list []protocol.Trouble) {
 	for _, m := range s.View.Members {
 		isBarred := slices.ContainsFunc(all, func(l transport.Link) bool { return l.Key == m.Key && l.Barred })
 		if isBarred && len(m.Addrs) > 0 && slices.ContainsFunc(m.Addrs, isName) == named {
-			list = append(list, protocol.Trouble{
-				Kind: protocol.Barred, Count: 1,
+			list = append(list, api.Trouble{
+				Kind: api.Barred, Count: 1,
 				Summary: fmt.Sprintf("this shared host may not look for %s at %s, and %[1]s has not called it", m.Name, news.OneLine(strings.Join(m.Addrs, ", "))),
 				Advice:  fmt.Sprintf("start %s, or have this host's operator run `bodyline allow network ADDRESS --body %s`", m.Name, s.View.Body.Short()),
 			})

@@ -5,23 +5,23 @@ import (
 	"strings"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // Backups describes a Body's scheduled backups.
-func Backups(v *view.View, now time.Time) *protocol.Backups {
+func Backups(v *view.View, now time.Time) *api.Backups {
 	b := &v.Backups
-	describe := func(a view.BackupAttempt) protocol.BackupAttempt {
-		described := protocol.BackupAttempt{Round: a.Round, Member: "a former member", At: time.Unix(0, a.At).UTC(), File: a.File, Bytes: a.Bytes, Failure: a.Failure}
+	describe := func(a view.BackupAttempt) api.BackupAttempt {
+		described := api.BackupAttempt{Round: a.Round, Member: "a former member", At: time.Unix(0, a.At).UTC(), File: a.File, Bytes: a.Bytes, Failure: a.Failure}
 		if member := v.Member(a.Member); member != nil {
 			described.Member = member.Name
 		}
 		return described
 	}
-	report := &protocol.Backups{Round: b.Round, Due: b.Due(now), Held: v.Held}
+	report := &api.Backups{Round: b.Round, Due: b.Due(now), Held: v.Held}
 	if s := b.Schedule; s.Every > 0 {
-		report.Schedule = &protocol.BackupSchedule{To: s.To, Recipients: s.Recipients, Every: s.Every.String(), Keep: &s.Keep}
+		report.Schedule = &api.BackupSchedule{To: s.To, Recipients: s.Recipients, Every: s.Every.String(), Keep: &s.Keep}
 	}
 	if b.Last.File != "" {
 		report.Last = new(describe(b.Last))
@@ -38,12 +38,12 @@ func Backups(v *view.View, now time.Time) *protocol.Backups {
 	return report
 }
 
-func backupTroubles(v *view.View, now time.Time) []protocol.Trouble {
+func backupTroubles(v *view.View, now time.Time) []api.Trouble {
 	summary := v.BackupTrouble(now)
 	if summary == "" {
 		return nil
 	}
-	return []protocol.Trouble{{Kind: protocol.NoBackup, Count: 1, Summary: summary, Advice: "mend what `bodyline backup status` shows, and run `bodyline backup now`"}}
+	return []api.Trouble{{Kind: api.NoBackup, Count: 1, Summary: summary, Advice: "mend what `bodyline backup status` shows, and run `bodyline backup now`"}}
 }
 
 func describeBackupSchedule(s *view.BackupSchedule) string {

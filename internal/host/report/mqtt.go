@@ -6,18 +6,18 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/access"
 )
 
 // MQTTClients lists the broker's sessions, oldest first.
-func MQTTClients(ctx context.Context, b *host.Body) (*protocol.MQTTClients, error) {
+func MQTTClients(ctx context.Context, b *host.Body) (*api.MQTTClients, error) {
 	answer, err := access.Ask(ctx, b, body.Question{Current: true, BrokerClients: true})
-	v, report := b.View(), &protocol.MQTTClients{Clients: []protocol.MQTTClient{}}
+	v, report := b.View(), &api.MQTTClients{Clients: []api.MQTTClient{}}
 	for _, c := range answer.BrokerClients {
-		client := protocol.MQTTClient{
+		client := api.MQTTClient{
 			ID: c.ID, User: c.User, Connected: c.Connected, Address: c.Address, Waiting: c.Waiting, InFlight: c.InFlight, Dropped: c.Dropped,
 		}
 		if client.Component = c.Component; !c.Component {
@@ -38,7 +38,7 @@ type Devices struct {
 	// Waiting counts the messages that their clients have not acknowledged, sent or not.
 	Waiting int `json:"waiting"`
 	// Listed has those for which most waits, then those with drops, and then those that are away.
-	Listed []protocol.MQTTClient `json:"listed"`
+	Listed []api.MQTTClient `json:"listed"`
 }
 
 // MQTTDevices lists so many sessions at most.
@@ -47,8 +47,8 @@ func MQTTDevices(ctx context.Context, b *host.Body, most int) (*Devices, error) 
 	if err != nil {
 		return nil, err
 	}
-	clients, d := slices.DeleteFunc(all.Clients, func(c protocol.MQTTClient) bool { return c.Component }), &Devices{}
-	away := func(c protocol.MQTTClient) int {
+	clients, d := slices.DeleteFunc(all.Clients, func(c api.MQTTClient) bool { return c.Component }), &Devices{}
+	away := func(c api.MQTTClient) int {
 		if c.Connected {
 			return 0
 		}
@@ -57,7 +57,7 @@ func MQTTDevices(ctx context.Context, b *host.Body, most int) (*Devices, error) 
 	for _, c := range clients {
 		d.Connected, d.Away, d.Waiting = d.Connected+1-away(c), d.Away+away(c), d.Waiting+c.Waiting+c.InFlight
 	}
-	slices.SortFunc(clients, func(a, b protocol.MQTTClient) int {
+	slices.SortFunc(clients, func(a, b api.MQTTClient) int {
 		return cmp.Or(cmp.Compare(b.Waiting, a.Waiting), cmp.Compare(b.Dropped, a.Dropped), away(b)-away(a), cmp.Compare(a.ID, b.ID), cmp.Compare(a.User, b.User))
 	})
 	d.Listed = slices.Clone(clients[:min(len(clients), most)])

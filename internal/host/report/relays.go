@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"net"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/news"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -18,10 +18,10 @@ type lines interface{ RelayProblem(relay.Relay) error }
 
 // Relays describes a Body's relays as the host with this key finds them. A Body chooses their addresses,
 // so only a caller who is trusted with the host's network learns how a dial went.
-func Relays(v *view.View, self ident.Key, host lines, trusted bool) protocol.Relays {
-	report, addrs := protocol.Relays{Relays: []protocol.RelayStatus{}, Exposed: v.Settings.RelayPass != view.PassSound}, relay.Addrs(v, self)
+func Relays(v *view.View, self ident.Key, host lines, trusted bool) api.Relays {
+	report, addrs := api.Relays{Relays: []api.RelayStatus{}, Exposed: v.Settings.RelayPass != view.PassSound}, relay.Addrs(v, self)
 	for i, r := range relay.Of(v) {
-		status := protocol.RelayStatus{Relay: r.String(), Home: relay.Home(relay.Pass(v.Settings.RelaySecret, r)), Addr: addrs[i]}
+		status := api.RelayStatus{Relay: r.String(), Home: relay.Home(relay.Pass(v.Settings.RelaySecret, r)), Addr: addrs[i]}
 		status.Name, _, _ = net.SplitHostPort(relay.WebHost(status.Addr))
 		switch err := host.RelayProblem(r); {
 		case err == nil:
@@ -43,15 +43,15 @@ func Relays(v *view.View, self ident.Key, host lines, trusted bool) protocol.Rel
 }
 
 // lostRelays has a trouble for each relay that does not serve this host.
-func lostRelays(v *view.View, self view.MemberID, host lines) (list []protocol.Trouble) {
+func lostRelays(v *view.View, self view.MemberID, host lines) (list []api.Trouble) {
 	member := v.Member(self)
 	if member == nil {
 		return nil
 	}
 	for i, status := range Relays(v, member.Key, host, false).Relays {
 		if r := relay.Of(v)[i]; !status.Up && !errors.Is(host.RelayProblem(r), relay.ErrDialling) {
-			list = append(list, protocol.Trouble{
-				Kind: protocol.NoRelay, Count: 1, Advice: status.Advice,
+			list = append(list, api.Trouble{
+				Kind: api.NoRelay, Count: 1, Advice: status.Advice,
 				Summary: fmt.Sprintf("the relay at %s does not serve %s: %s", r.Addr, member.Name, status.Problem),
 			})
 		}

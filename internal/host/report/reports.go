@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize/english"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -23,8 +23,8 @@ import (
 )
 
 // Settings reports a Body's settings.
-func Settings(s view.Settings) protocol.Settings {
-	return protocol.Settings{
+func Settings(s view.Settings) api.Settings {
+	return api.Settings{
 		LimitBytes: cmp.Or(s.LimitBytes, view.DefaultLimitBytes), ErrorsKeep: s.ErrorsKeep.String(),
 		StrictRollCall: !s.LaxRollCall && !s.TrustReboots, TrustReboots: s.TrustReboots, MQTTAnonymous: s.MQTTAnonymous,
 		Address: s.Address.String(),
@@ -32,18 +32,18 @@ func Settings(s view.Settings) protocol.Settings {
 }
 
 // History reports a Body's continuity chain, after verifying it.
-func History(ctx context.Context, b *host.Body) (*protocol.History, error) {
+func History(ctx context.Context, b *host.Body) (*api.History, error) {
 	answer, err := access.Ask(ctx, b, body.Question{History: true})
 	if err != nil {
 		return nil, err
 	}
-	history := &protocol.History{Staleness: protocol.Staleness{Stale: answer.Own}, Body: b.ID().String()}
+	history := &api.History{Staleness: api.Staleness{Stale: answer.Own}, Body: b.ID().String()}
 	names := memberNames{}
 	for _, member := range b.View().Members {
 		names[member.ID] = member.Name
 	}
 	for _, link := range answer.History {
-		record := protocol.Record{Height: link.Height, Time: time.Unix(0, link.Time).UTC(), Hash: link.Hash.String(), Record: string(link.Record)}
+		record := api.Record{Height: link.Height, Time: time.Unix(0, link.Time).UTC(), Hash: link.Hash.String(), Record: string(link.Record)}
 		record.Kind, record.Summary = names.summarize(link)
 		history.Records = append(history.Records, record)
 	}
@@ -163,12 +163,12 @@ func (names memberNames) summarize(link record.Link) (kind, summary string) {
 }
 
 // Losses reports a Body's lost readings and the actions that are in doubt.
-func Losses(ctx context.Context, b *host.Body) (*protocol.Losses, error) {
+func Losses(ctx context.Context, b *host.Body) (*api.Losses, error) {
 	answer, err := access.Ask(ctx, b, body.Question{Losses: true})
 	if err != nil {
 		return nil, err
 	}
-	report := &protocol.Losses{Staleness: protocol.Staleness{Stale: answer.Own}, Losses: []protocol.Loss{}, Doubts: []protocol.Doubt{}}
+	report := &api.Losses{Staleness: api.Staleness{Stale: answer.Own}, Losses: []api.Loss{}, Doubts: []api.Doubt{}}
 	for _, l := range answer.Losses {
 		if l.Dismissed {
 			continue
@@ -177,19 +177,19 @@ func Losses(ctx context.Context, b *host.Body) (*protocol.Losses, error) {
 			l.Unseen = fmt.Sprintf("%s got 503 or 504, and any that was not sent again may be lost; %s", english.Plural(int(l.Webhooks), "webhook", ""), l.Unseen)
 		}
 		if l.Unseen != "" {
-			report.Unseen = append(report.Unseen, protocol.Unseen{Component: l.Component, Cause: l.Unseen, Time: time.Unix(0, l.Time).UTC()})
+			report.Unseen = append(report.Unseen, api.Unseen{Component: l.Component, Cause: l.Unseen, Time: time.Unix(0, l.Time).UTC()})
 			continue
 		}
 		list := &report.Losses
 		if l.Exact && !l.Certain() {
 			list = &report.Cleared
 		}
-		*list = append(*list, protocol.Loss{
+		*list = append(*list, api.Loss{
 			Component: l.Component, Host: l.Host, Tenure: l.Tenure, Epoch: l.Epoch, Time: time.Unix(0, l.Time).UTC(), First: l.First, Last: l.Last, Exact: l.Exact,
 		})
 	}
 	for _, t := range answer.SummedLosses {
-		sum := protocol.LossSum{Component: t.Component, Since: time.Unix(0, t.Since).UTC()}
+		sum := api.LossSum{Component: t.Component, Since: time.Unix(0, t.Since).UTC()}
 		if t.Kind == record.Lost {
 			sum.Readings = t.Count
 		} else {
@@ -203,7 +203,7 @@ func Losses(ctx context.Context, b *host.Body) (*protocol.Losses, error) {
 		}
 	}
 	for _, d := range answer.Doubts {
-		report.Doubts = append(report.Doubts, protocol.Doubt{
+		report.Doubts = append(report.Doubts, api.Doubt{
 			Component: d.Component, Seq: d.Seq, Host: d.Host, Epoch: d.Epoch, Cause: d.Cause, NotDone: d.NotDone, Value: doubtful(b.Program(), d),
 		})
 	}
@@ -236,7 +236,7 @@ func doubtful(program *body.Program, doubt record.Doubt) json.RawMessage {
 }
 
 // Traffic counts what has passed through each of a Body's components.
-func Traffic(ctx context.Context, b *host.Body) (*protocol.Traffic, error) {
+func Traffic(ctx context.Context, b *host.Body) (*api.Traffic, error) {
 	answer, err := access.Ask(ctx, b, body.Question{Traffic: true})
 	if err != nil {
 		return nil, err
@@ -244,10 +244,10 @@ func Traffic(ctx context.Context, b *host.Body) (*protocol.Traffic, error) {
 	return trafficIn(answer), nil
 }
 
-func trafficIn(answer body.Answer) *protocol.Traffic {
-	report := &protocol.Traffic{Staleness: protocol.Staleness{Stale: answer.Own}, StoredBytes: answer.StoredBytes, Components: map[string]protocol.Flow{}}
+func trafficIn(answer body.Answer) *api.Traffic {
+	report := &api.Traffic{Staleness: api.Staleness{Stale: answer.Own}, StoredBytes: answer.StoredBytes, Components: map[string]api.Flow{}}
 	for name, traffic := range answer.Traffic {
-		report.Components[name] = protocol.Flow(traffic)
+		report.Components[name] = api.Flow(traffic)
 	}
 	return report
 }

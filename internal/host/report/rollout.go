@@ -5,17 +5,17 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/version"
 )
 
 // describeRollout returns nil unless an upgrade is under way.
-func describeRollout(s body.Status) *protocol.Rollout {
+func describeRollout(s body.Status) *api.Rollout {
 	if s.Rollout.Target <= s.View.Version || s.Needs != 0 {
 		return nil
 	}
-	report := &protocol.Rollout{To: s.Rollout.Target, WaitsFor: []string{}}
+	report := &api.Rollout{To: s.Rollout.Target, WaitsFor: []string{}}
 	var steps []string
 	for _, id := range s.Rollout.Awaited {
 		name := s.View.NameOf(id)
@@ -33,12 +33,12 @@ func describeRollout(s body.Status) *protocol.Rollout {
 }
 
 // outdated lists the members that are running, but take no part because their release is too old.
-func outdated(s body.Status) (list []protocol.Trouble) {
+func outdated(s body.Status) (list []api.Trouble) {
 	needed := max(s.View.Version, s.Needs)
 	for _, member := range s.View.Members {
 		if newest := s.Rollout.Newest[member.ID]; newest < needed && slices.Contains(s.Rollout.InTouch, member.ID) {
-			list = append(list, protocol.Trouble{
-				Kind: protocol.Outdated, Count: 1,
+			list = append(list, api.Trouble{
+				Kind: api.Outdated, Count: 1,
 				Summary: fmt.Sprintf("%s takes no part, because it can run only version %d and the Body is at version %d", member.Name, newest, needed),
 				Advice:  installAdvice(needed, member.Name),
 			})

@@ -6,8 +6,8 @@ import (
 	"io"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/handover"
@@ -21,27 +21,27 @@ import (
 const replicaPatience, replicaPoll = 500 * time.Millisecond, time.Millisecond
 
 // ErrNoCopy is the failure of OwnSeries at a member that has nothing to answer from.
-var ErrNoCopy = protocol.Errorf(body.Unavailable, "this member has no current copy of the history; a holder in reach can answer")
+var ErrNoCopy = api.Errorf(body.Unavailable, "this member has no current copy of the history; a holder in reach can answer")
 
 // Found is the answer to a query, with its points apart.
 type Found struct {
-	protocol.Series
+	api.Series
 	Each history.Points
 }
 
 // Series answers a query of a history block. The answer has all that the block had saved before the call,
 // unless it is Stale. A member without a copy asks one that has.
-func Series(ctx context.Context, b *host.Body, q protocol.Query) (*Found, error) {
+func Series(ctx context.Context, b *host.Body, q api.Query) (*Found, error) {
 	if found, err := OwnSeries(ctx, b, q); !errors.Is(err, ErrNoCopy) {
 		return found, err
 	}
-	var series protocol.Series
+	var series api.Series
 	err := AskHolder(ctx, b, q, client.ReadSeries(&series))
 	return &Found{series, history.Listed(series.Points)}, err
 }
 
 // AskHolder gives read the JSON of a member that has a copy. It asks as a client with this host's key.
-func AskHolder(ctx context.Context, b *host.Body, q protocol.Query, read func(io.Reader) error) error {
+func AskHolder(ctx context.Context, b *host.Body, q api.Query, read func(io.Reader) error) error {
 	others, err := client.Connect(client.Options{Dir: b.Host().Dir(), Body: b.ID().String()})
 	if err != nil {
 		return ErrNoCopy
@@ -51,7 +51,7 @@ func AskHolder(ctx context.Context, b *host.Body, q protocol.Query, read func(io
 }
 
 // OwnSeries is Series from this member's replica alone. The work is done off the loop.
-func OwnSeries(ctx context.Context, b *host.Body, q protocol.Query) (*Found, error) {
+func OwnSeries(ctx context.Context, b *host.Body, q api.Query) (*Found, error) {
 	latest, err := access.Ask(ctx, b, body.Question{})
 	if err != nil {
 		return nil, err
@@ -62,9 +62,9 @@ func OwnSeries(ctx context.Context, b *host.Body, q protocol.Query) (*Found, err
 	}
 	c, found := program.Index(q.History)
 	if !found || !program.Components[c].History {
-		return nil, protocol.Errorf(body.Rejected, "the program has no history named %q", q.History)
+		return nil, api.Errorf(body.Rejected, "the program has no history named %q", q.History)
 	} else if err := program.Instances[c].Err; err != nil {
-		return nil, protocol.Errorf(body.Unavailable, "this host cannot build %s: %v", q.History, err)
+		return nil, api.Errorf(body.Unavailable, "this host cannot build %s: %v", q.History, err)
 	}
 	now, err := access.BodyTime(ctx, b)
 	if err != nil {
@@ -72,7 +72,7 @@ func OwnSeries(ctx context.Context, b *host.Body, q protocol.Query) (*Found, err
 	}
 	search, err := q.Parse(now, program.Instances[c].Zone)
 	if err != nil {
-		return nil, protocol.Errorf(body.Rejected, "%v", err)
+		return nil, api.Errorf(body.Rejected, "%v", err)
 	}
 	frozen := freeze(ctx, b, program, c, latest.Index)
 	if frozen == nil {
@@ -83,9 +83,9 @@ func OwnSeries(ctx context.Context, b *host.Body, q protocol.Query) (*Found, err
 	if errors.Is(err, history.ErrTooManyFields) {
 		return nil, err
 	} else if err != nil { // Another member may do better.
-		return nil, protocol.Errorf(body.Unavailable, "this member could not read %s: %v", q.History, err)
+		return nil, api.Errorf(body.Unavailable, "this member could not read %s: %v", q.History, err)
 	}
-	return &Found{protocol.Series{Staleness: protocol.Staleness{Stale: latest.Own}, Answer: answer}, points}, nil
+	return &Found{api.Series{Staleness: api.Staleness{Stale: latest.Own}, Answer: answer}, points}, nil
 }
 
 // freeze returns nil unless this member has a replica that soon reaches the index.

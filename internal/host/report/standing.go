@@ -9,8 +9,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/handover"
@@ -27,9 +27,9 @@ var (
 	mayBeSecret = json.RawMessage(`"(not shown, since it may hold a secret)"`)
 )
 
-func standingOf(program *body.Program, c int, glance ledger.Glance, clock view.Clock) protocol.Standing {
+func standingOf(program *body.Program, c int, glance ledger.Glance, clock view.Clock) api.Standing {
 	spec, instance := &program.Components[c], program.Instances[c]
-	s := protocol.Standing{Name: spec.Name, Kind: spec.Kind, MoreKeys: glance.More}
+	s := api.Standing{Name: spec.Name, Kind: spec.Kind, MoreKeys: glance.More}
 	switch {
 	case spec.Edge == shape.Source:
 		showReading(&s, instance, glance, clock)
@@ -72,14 +72,14 @@ func standingOf(program *body.Program, c int, glance ledger.Glance, clock view.C
 	}
 	for _, timer := range glance.Timers {
 		due := runner.TimerDue(instance.Processor, clock, timer.Due, timer.Epoch)
-		s.Timers = append(s.Timers, protocol.Timer{Key: timer.Name, Due: time.Unix(0, due).UTC()})
+		s.Timers = append(s.Timers, api.Timer{Key: timer.Name, Due: time.Unix(0, due).UTC()})
 	}
-	slices.SortStableFunc(s.Timers, func(a, b protocol.Timer) int { return a.Due.Compare(b.Due) })
+	slices.SortStableFunc(s.Timers, func(a, b api.Timer) int { return a.Due.Compare(b.Due) })
 	return s
 }
 
 // showReading gives a source the value that it last emitted. What it was sent is in a form of its own.
-func showReading(s *protocol.Standing, instance component.Instance, glance ledger.Glance, clock view.Clock) {
+func showReading(s *api.Standing, instance component.Instance, glance ledger.Glance, clock view.Clock) {
 	if glance.Read != nil && len(instance.Ports) > 0 {
 		s.Value, _ = instance.Ports[0].ToJSON(nil, glance.Read)
 		s.ReadAt = time.Unix(0, clock.Corrected(glance.Reading.Time, glance.Reading.Epoch)).UTC()
@@ -101,7 +101,7 @@ func lastTaken(instance component.Instance, action []byte) json.RawMessage {
 }
 
 // remarkOn speaks for a source without a reading, and for the kinds whose state is bookkeeping.
-func remarkOn(s protocol.Standing, spec *shape.Component) string {
+func remarkOn(s api.Standing, spec *shape.Component) string {
 	switch {
 	case spec.Edge == shape.Source && s.Flow.Out == 0:
 		return "no reading yet"

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host"
@@ -15,7 +15,7 @@ import (
 )
 
 // Status reports what this host knows of a Body.
-func Status(ctx context.Context, b *host.Body) (*protocol.Status, error) {
+func Status(ctx context.Context, b *host.Body) (*api.Status, error) {
 	status, err := access.MemberStatus(ctx, b)
 	if err != nil {
 		return nil, err
@@ -27,12 +27,12 @@ func Status(ctx context.Context, b *host.Body) (*protocol.Status, error) {
 }
 
 // Describe turns a member's status into a report. program may be nil.
-func Describe(s body.Status, links dials, program *body.Program) *protocol.Status {
+func Describe(s body.Status, links dials, program *body.Program) *api.Status {
 	v, roster := s.View, s.View.Roster()
 	s.Up = slices.Concat(s.Up, upByHearsay(s))
 	s = heedCopies(s, links)
 	s.Relayed = isRelayed(v, links)
-	report := &protocol.Status{
+	report := &api.Status{
 		Body: v.Body.String(), Host: access.NameOf(v, s.Self.Member), Epoch: v.Plan.Epoch,
 		Majority: s.Majority, Reason: s.Reason, Leader: access.NameOf(v, s.Leader),
 		Holders: view.Names(roster.Holders), Outgoing: view.Names(roster.Outgoing), Standbys: []string{}, Placement: map[string]string{}, Refused: map[string]string{},
@@ -42,12 +42,12 @@ func Describe(s body.Status, links dials, program *body.Program) *protocol.Statu
 		report.Ancestor = v.Ancestor.String()
 	}
 	if s.CopyTotal > 0 {
-		report.Copy = &protocol.Progress{Bytes: s.Copied, Total: s.CopyTotal}
+		report.Copy = &api.Progress{Bytes: s.Copied, Total: s.CopyTotal}
 	}
 	report.Fetching, report.Address = s.LacksBytes, describeAddress(s)
 	known := knownSleepers(s)
 	for _, m := range v.Members {
-		member := protocol.MemberStatus{
+		member := api.MemberStatus{
 			Name: m.Name, Key: m.Key.String(), Offers: append([]string{}, m.Offers...), Addrs: append([]string{}, m.Addrs...),
 			Up: slices.Contains(s.Up, m.ID), Role: "member", Retiring: m.Retiring, Declines: m.Declines, Disk: string(s.Disks[m.ID]),
 			Via: s.Via[m.ID], Sleeper: known.Sleeps(known.Member(m.ID)), Remote: m.Remote, Unconfirmed: m.Unconfirmed, Version: s.Rollout.Newest[m.ID],
@@ -60,7 +60,7 @@ func Describe(s body.Status, links dials, program *body.Program) *protocol.Statu
 			member.Role, report.Standbys = "standby", append(report.Standbys, m.Name)
 		}
 		if end, known := s.LogEnds[m.Name]; known {
-			member.Log = new(protocol.LogEnd(end))
+			member.Log = new(api.LogEnd(end))
 		}
 		report.Members = append(report.Members, member)
 	}
@@ -112,7 +112,7 @@ func refusals(plan *view.Plan) map[int]string {
 }
 
 // Plan reports where a Body's components run, and why.
-func Plan(ctx context.Context, b *host.Body) (*protocol.Plan, error) {
+func Plan(ctx context.Context, b *host.Body) (*api.Plan, error) {
 	ctx, cancel := context.WithTimeout(ctx, access.CatchUp)
 	defer cancel()
 	var v *view.View
@@ -122,12 +122,12 @@ func Plan(ctx context.Context, b *host.Body) (*protocol.Plan, error) {
 		return v.Program.IsZero() || program != nil && program.Hash == v.Plan.Program
 	})
 	if err != nil {
-		return nil, protocol.Errorf(body.Unavailable, "this host has no plan for the deployed program yet")
+		return nil, api.Errorf(body.Unavailable, "this host has no plan for the deployed program yet")
 	}
 	plan := &v.Plan
-	report := &protocol.Plan{
+	report := &api.Plan{
 		Body: v.Body.String(), Epoch: plan.Epoch, Cause: plan.Cause, Leader: access.NameOf(v, plan.Leader),
-		Hosts: []string{}, Components: []protocol.Placed{},
+		Hosts: []string{}, Components: []api.Placed{},
 	}
 	for _, h := range plan.Hosts {
 		report.Hosts = append(report.Hosts, access.NameOf(v, h.Member))
@@ -135,7 +135,7 @@ func Plan(ctx context.Context, b *host.Body) (*protocol.Plan, error) {
 	reasons := refusals(plan)
 	for c := range plan.Placement {
 		component := &program.Components[c]
-		placed := protocol.Placed{Name: component.Name, Kind: component.Kind, From: access.Sources(program, component), Needs: component.Needs, Why: reasons[c]}
+		placed := api.Placed{Name: component.Name, Kind: component.Kind, From: access.Sources(program, component), Needs: component.Needs, Why: reasons[c]}
 		if on, ok := plan.HostOf(c); ok {
 			placed.Host, placed.Why = access.NameOf(v, on.Member), explain(plan, program, c)
 		}

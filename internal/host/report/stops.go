@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/news"
 	"github.com/hearthnet/bodyline/internal/core/query"
@@ -18,7 +18,7 @@ import (
 const reliancePatience = 500 * time.Millisecond
 
 // explainStops asks the leader, which alone knows what each member can run.
-func explainStops(ctx context.Context, report *protocol.Status, s body.Status, b *host.Body) {
+func explainStops(ctx context.Context, report *api.Status, s body.Status, b *host.Body) {
 	if !report.Majority {
 		return
 	}
@@ -28,7 +28,7 @@ func explainStops(ctx context.Context, report *protocol.Status, s body.Status, b
 	describeStops(report, s, answer.Reliance)
 }
 
-func describeStops(report *protocol.Status, s body.Status, reliance *query.Reliance) {
+func describeStops(report *api.Status, s body.Status, reliance *query.Reliance) {
 	if report.StopsUnknown = reliance == nil; reliance == nil {
 		reliance = &query.Reliance{}
 	}
@@ -38,16 +38,16 @@ func describeStops(report *protocol.Status, s body.Status, reliance *query.Relia
 		if !m.Up {
 			continue
 		}
-		stops := protocol.Stops{Majority: !outlives(s, s.View.Members[i].ID)}
+		stops := api.Stops{Majority: !outlives(s, s.View.Members[i].ID)}
 		moves := false
 		if a := report.Address; a != nil {
-			moves = slices.ContainsFunc(a.Members, func(other protocol.AddressMember) bool { return other.Able && other.Name != m.Name })
+			moves = slices.ContainsFunc(a.Members, func(other api.AddressMember) bool { return other.Able && other.Name != m.Name })
 			stops.Address = !moves && (a.Owner == m.Name || a.Answers == m.Name)
 		}
 		stops.MQTT = !moves && slices.Contains(reliance.MQTT, m.Name)
 		for _, sole := range reliance.Soles {
 			if sole.Candidate == m.Name && len(s.Up) > 1 { // Of a lone member, the majority says it all.
-				stops.Components = append(stops.Components, protocol.Stopping{Names: sole.Components, Why: news.OneLine(sole.Why)})
+				stops.Components = append(stops.Components, api.Stopping{Names: sole.Components, Why: news.OneLine(sole.Why)})
 			}
 		}
 		if stops.Majority || stops.Address || stops.MQTT || len(stops.Components) > 0 {
@@ -68,11 +68,11 @@ func outlives(s body.Status, lost view.MemberID) bool {
 }
 
 // describeWait returns nil unless holders that have rebooted wait for others.
-func describeWait(s body.Status) *protocol.Wait {
+func describeWait(s body.Status) *api.Wait {
 	if !s.Vouchable || !s.Waits || s.Disk != "" {
 		return nil
 	}
-	wait := &protocol.Wait{For: []string{}, Off: s.SilentKeepers}
+	wait := &api.Wait{For: []string{}, Off: s.SilentKeepers}
 	for _, holder := range s.View.Roster().All() {
 		if !slices.Contains(s.Up, holder.Member) || slices.Contains(s.Unfit, holder.Member) && s.Disks[holder.Member] != "" {
 			wait.For = append(wait.For, holder.Name)

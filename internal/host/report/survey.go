@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/access"
@@ -24,12 +24,12 @@ const (
 // Surveyor keeps the latest survey.
 type Surveyor struct {
 	mu     sync.Mutex
-	latest *protocol.Survey
+	latest *api.Survey
 	taken  time.Time
 }
 
 // Within returns a survey of the host that is no older than age. It keeps what it finds, so that no later report is older than one that has been given.
-func (s *Surveyor) Within(h *host.Host, age time.Duration) *protocol.Survey {
+func (s *Surveyor) Within(h *host.Host, age time.Duration) *api.Survey {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if time.Since(s.taken) >= age {
@@ -39,7 +39,7 @@ func (s *Surveyor) Within(h *host.Host, age time.Duration) *protocol.Survey {
 	return s.latest
 }
 
-func survey(h *host.Host) *protocol.Survey {
+func survey(h *host.Host) *api.Survey {
 	ctx, cancel := context.WithTimeout(context.Background(), SurveyPatience)
 	defer cancel()
 	bodies := h.Bodies()
@@ -56,7 +56,7 @@ func survey(h *host.Host) *protocol.Survey {
 	asking.Wait()
 
 	health := h.Health()
-	report := &protocol.Survey{Storage: health.Storage, Stuck: health.Stuck, Peers: health.Peers, PeersUp: health.PeersUp, Troubled: []protocol.TroubledBody{}}
+	report := &api.Survey{Storage: health.Storage, Stuck: health.Stuck, Peers: health.Peers, PeersUp: health.PeersUp, Troubled: []api.TroubledBody{}}
 	for i, status := range statuses {
 		if !status.Removed {
 			tally(report, status, bodies[i])
@@ -66,7 +66,7 @@ func survey(h *host.Host) *protocol.Survey {
 	return report
 }
 
-func tally(report *protocol.Survey, s body.Status, b *host.Body) {
+func tally(report *api.Survey, s body.Status, b *host.Body) {
 	plan, program := &s.View.Plan, b.Program()
 	survives, _ := margin(s)
 	report.Bodies++
@@ -93,7 +93,7 @@ func tally(report *protocol.Survey, s body.Status, b *host.Body) {
 	if len(list) == 0 {
 		return
 	}
-	trouble := protocol.TroubledBody{Body: s.View.Body.String(), Troubles: list, Majority: s.Majority, Reason: s.Reason, Disk: s.Disk, Refused: map[string]int{}}
+	trouble := api.TroubledBody{Body: s.View.Body.String(), Troubles: list, Majority: s.Majority, Reason: s.Reason, Disk: s.Disk, Refused: map[string]int{}}
 	if program != nil {
 		trouble.Program = program.Name
 	}
@@ -107,7 +107,7 @@ func tally(report *protocol.Survey, s body.Status, b *host.Body) {
 }
 
 // Outline is Status without a line for each component, so its cost does not grow with it. Only withStops does it ask the leader.
-func Outline(ctx context.Context, b *host.Body, withStops bool) (*protocol.Status, error) {
+func Outline(ctx context.Context, b *host.Body, withStops bool) (*api.Status, error) {
 	status, err := access.MemberStatus(ctx, b)
 	if err != nil {
 		return nil, err

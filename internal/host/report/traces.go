@@ -5,7 +5,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/trace"
 	"github.com/hearthnet/bodyline/internal/host"
@@ -14,8 +14,8 @@ import (
 )
 
 // Traces reports the chains behind a component's values. It needs a majority, since an old chain could pass for the last.
-func Traces(ctx context.Context, b *host.Body, name string, q protocol.TraceQuery) (*protocol.Traces, error) {
-	search := trace.Search{Component: name, Limit: cmp.Or(q.Limit, protocol.DefaultTraces)}
+func Traces(ctx context.Context, b *host.Body, name string, q api.TraceQuery) (*api.Traces, error) {
+	search := trace.Search{Component: name, Limit: cmp.Or(q.Limit, api.DefaultTraces)}
 	if !q.Before.IsZero() {
 		search.Before = max(1, int64(q.Before.Sub(time.Unix(0, 0)))) // Unlike UnixNano, this saturates.
 	}
@@ -24,7 +24,7 @@ func Traces(ctx context.Context, b *host.Body, name string, q protocol.TraceQuer
 		return nil, err
 	}
 	found := cmp.Or(answer.Traces, &trace.Found{})
-	traces := &protocol.Traces{Values: []protocol.Trace{}, Stops: []protocol.Trace{}, Partial: found.Partial}
+	traces := &api.Traces{Values: []api.Trace{}, Stops: []api.Trace{}, Partial: found.Partial}
 	var traced uint64
 	for _, arrival := range found.Arrived {
 		traces.Values, traced = append(traces.Values, story.OfArrival(arrival)), max(traced, arrival.First+arrival.Count-1)

@@ -9,7 +9,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/news"
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -23,35 +23,35 @@ const (
 )
 
 // troubles lists all that a Body's owner should see, the gravest first. program may be nil.
-func troubles(s body.Status, links dials, program *body.Program) []protocol.Trouble {
-	list := []protocol.Trouble{}
+func troubles(s body.Status, links dials, program *body.Program) []api.Trouble {
+	list := []api.Trouble{}
 	s = heedCopies(s, links)
 	twice, _ := copies(s, links)
 	for _, summary := range twice {
-		list = append(list, protocol.Trouble{Kind: protocol.Copied, Count: 1, Summary: summary, Advice: stopTheCopy})
+		list = append(list, api.Trouble{Kind: api.Copied, Count: 1, Summary: summary, Advice: stopTheCopy})
 	}
 	list = append(append(list, strays(s)...), outdated(s)...)
 	if !s.Majority && s.Needs == 0 {
 		reason := strings.TrimPrefix(s.Reason, "no majority of holders is reachable: ")
-		lack := protocol.Trouble{Kind: protocol.NoMajority, Count: 1, Summary: "no majority: " + reason}
+		lack := api.Trouble{Kind: api.NoMajority, Count: 1, Summary: "no majority: " + reason}
 		if len(s.Up) > 0 && !s.Vouchable {
 			_, lack.Advice = advise(s, links)
 		}
 		list = append(list, lack)
 	}
 	if s.Disk != "" {
-		list = append(list, protocol.Trouble{Kind: protocol.BadDisk, Count: 1, Summary: "this host's disk: " + s.Disk})
+		list = append(list, api.Trouble{Kind: api.BadDisk, Count: 1, Summary: "this host's disk: " + s.Disk})
 	}
 	list = append(list, slices.Concat(barred(s, links, false), lostRelays(s.View, s.Self.Member, links), addressTroubles(s), backupTroubles(s.View, time.Now()))...)
 	if names := Unconfirmed(s.View); len(names) > 0 {
-		list = append(list, protocol.Trouble{
-			Kind: protocol.UnconfirmedMember, Count: uint64(len(names)),
+		list = append(list, api.Trouble{
+			Kind: api.UnconfirmedMember, Count: uint64(len(names)),
 			Summary: "a device that was removed may have let in " + english.WordSeries(names, "and") + ", perhaps for a thief",
 			Advice:  "run `bodyline keep NAME` for each that you know, and `bodyline remove NAME` for any other",
 		})
 	}
 	if s.View.Held {
-		list = append(list, protocol.Trouble{Kind: protocol.Held, Count: 1, Summary: protocol.HeldSummary, Advice: protocol.HeldAdvice})
+		list = append(list, api.Trouble{Kind: api.Held, Count: 1, Summary: api.HeldSummary, Advice: api.HeldAdvice})
 	}
 	list = append(append(list, notRunning(&s.View.Plan, program)...), ExplainAll(s.Troubles)...)
 	return append(list, BadTokens(links.BadTokens())...)
@@ -68,13 +68,13 @@ func Unconfirmed(v *view.View) (names []string) {
 }
 
 // strays reports the members that ran alone from an old disk image, since they may have called values saved that the Body lacks.
-func strays(s body.Status) (list []protocol.Trouble) {
+func strays(s body.Status) (list []api.Trouble) {
 	for _, name := range slices.Sorted(maps.Keys(s.Strays)) {
 		summary := name + " ran apart from the Body after an old disk image was restored, and has stopped; what it saved meanwhile is not in the Body"
 		if at := s.Strays[name].LastSent; at != 0 {
 			summary += " (it took its last value at " + time.Unix(0, at).UTC().Format(time.RFC3339) + ")"
 		}
-		list = append(list, protocol.Trouble{Kind: protocol.OldImage, Count: 1, Summary: summary, Advice: salvageStray(s.View, name)})
+		list = append(list, api.Trouble{Kind: api.OldImage, Count: 1, Summary: summary, Advice: salvageStray(s.View, name)})
 	}
 	return list
 }
@@ -99,7 +99,7 @@ func paused(troubles record.Troubles) map[string]string {
 	return reasons
 }
 
-func notRunning(plan *view.Plan, program *body.Program) (list []protocol.Trouble) {
+func notRunning(plan *view.Plan, program *body.Program) (list []api.Trouble) {
 	for _, refusal := range plan.Refusals {
 		count := len(refusal.Components)
 		if len(list) > listedRefusals {
@@ -108,7 +108,7 @@ func notRunning(plan *view.Plan, program *body.Program) (list []protocol.Trouble
 			rest.Summary = fmt.Sprintf("%d refused for other reasons; `bodyline plan` has them", rest.Count)
 			continue
 		}
-		t := protocol.Trouble{Kind: protocol.NotRunning, Count: uint64(count), Summary: fmt.Sprintf("%d refused: %s", count, news.OneLine(refusal.Reason))}
+		t := api.Trouble{Kind: api.NotRunning, Count: uint64(count), Summary: fmt.Sprintf("%d refused: %s", count, news.OneLine(refusal.Reason))}
 		if program != nil && program.Hash == plan.Program {
 			var names []string
 			for _, c := range refusal.Components[:min(count, namedRefused)] {
@@ -127,10 +127,10 @@ func notRunning(plan *view.Plan, program *body.Program) (list []protocol.Trouble
 }
 
 // ExplainAll puts the ledger's troubles into words.
-func ExplainAll(found []record.Trouble) []protocol.Trouble {
-	list := make([]protocol.Trouble, len(found))
+func ExplainAll(found []record.Trouble) []api.Trouble {
+	list := make([]api.Trouble, len(found))
 	for i, t := range found {
-		list[i] = protocol.Trouble{Kind: t.Kind, Component: t.Component, Count: t.Count, Seq: t.Seq}
+		list[i] = api.Trouble{Kind: t.Kind, Component: t.Component, Count: t.Count, Seq: t.Seq}
 		if t.Since != 0 {
 			list[i].Since = time.Unix(0, t.Since).UTC()
 		}

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -13,7 +13,7 @@ import (
 )
 
 // Values reports saved values and timers, and the traffic at that moment. It needs a majority, since an old value could pass for the present one.
-func Values(ctx context.Context, b *host.Body, look ledger.Look) (*protocol.Values, *protocol.Traffic, error) {
+func Values(ctx context.Context, b *host.Body, look ledger.Look) (*api.Values, *api.Traffic, error) {
 	report, answer, err := valuesOf(ctx, b, look, "")
 	if err != nil {
 		return nil, nil, err
@@ -22,12 +22,12 @@ func Values(ctx context.Context, b *host.Body, look ledger.Look) (*protocol.Valu
 }
 
 // valuesOf reports on the components that look selects and that lead to goal, if that is not empty.
-func valuesOf(ctx context.Context, b *host.Body, look ledger.Look, goal string) (*protocol.Values, body.Answer, error) {
+func valuesOf(ctx context.Context, b *host.Body, look ledger.Look, goal string) (*api.Values, body.Answer, error) {
 	answer, err := access.Ask(ctx, b, body.Question{Look: &look, Traffic: true, Current: true})
 	if err != nil {
 		return nil, answer, err
 	}
-	report := &protocol.Values{Components: []protocol.Standing{}}
+	report := &api.Values{Components: []api.Standing{}}
 	if answer.LookedAt.IsZero() {
 		return report, answer, nil
 	}
@@ -35,14 +35,14 @@ func valuesOf(ctx context.Context, b *host.Body, look ledger.Look, goal string) 
 	defer cancel()
 	var program *body.Program
 	if access.UntilBuilt(waiting, b, func() bool { program = b.Program(); return program != nil && program.Hash == answer.LookedAt }) != nil {
-		return nil, answer, protocol.Errorf(body.Unavailable, "the program is changing; ask again")
+		return nil, answer, api.Errorf(body.Unavailable, "the program is changing; ask again")
 	}
 	status, err := access.MemberStatus(ctx, b)
 	if err != nil {
 		return nil, answer, err
 	}
 	if !status.Majority {
-		return nil, answer, protocol.Errorf(body.Unavailable, "%s", status.Reason)
+		return nil, answer, api.Errorf(body.Unavailable, "%s", status.Reason)
 	}
 	now, err := access.BodyTime(ctx, b)
 	if err != nil {
@@ -59,7 +59,7 @@ func valuesOf(ctx context.Context, b *host.Body, look ledger.Look, goal string) 
 				}
 			}
 			standing := standingOf(program, c, glance, status.View.Clock)
-			standing.Flow = WithoutNotices(spec, protocol.Flow(answer.Traffic[spec.Name]))
+			standing.Flow = WithoutNotices(spec, api.Flow(answer.Traffic[spec.Name]))
 			standing.Remark = remarkOn(standing, spec)
 			reasons, held := ways.turnings(c, spec, glance)
 			if spec.Edge == shape.Source {
@@ -74,13 +74,13 @@ func valuesOf(ctx context.Context, b *host.Body, look ledger.Look, goal string) 
 		}
 	}
 	if named := cmp.Or(look.Component, goal); named != "" && len(report.Components) == 0 {
-		return nil, answer, protocol.Errorf(body.Rejected, "the program has no component named %q", named)
+		return nil, answer, api.Errorf(body.Rejected, "the program has no component named %q", named)
 	}
 	return report, answer, nil
 }
 
 // WithoutNotices counts as a component's input only what it has emitted or failed on, if it also sends itself notices.
-func WithoutNotices(spec *shape.Component, flow protocol.Flow) protocol.Flow {
+func WithoutNotices(spec *shape.Component, flow api.Flow) api.Flow {
 	if spec.Notices {
 		flow.In = min(flow.In, flow.Out+flow.Failed)
 	}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
@@ -19,7 +19,7 @@ const (
 	blobPoll     = 5 * time.Millisecond
 )
 
-var errStateNotHere = protocol.Errorf(body.Unavailable, "a large value has changed, or has not reached this member in time; ask again")
+var errStateNotHere = api.Errorf(body.Unavailable, "a large value has changed, or has not reached this member in time; ask again")
 
 // wholeStates returns pairs in which state that is stored as a blob has its bytes.
 func wholeStates(ctx context.Context, b *host.Body, pairs []ledger.Pair) ([]ledger.Pair, error) {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -18,7 +18,7 @@ import (
 )
 
 // Why reports on a component and everything upstream of it.
-func Why(ctx context.Context, b *host.Body, name string) (*protocol.Values, error) {
+func Why(ctx context.Context, b *host.Body, name string) (*api.Values, error) {
 	report, _, err := valuesOf(ctx, b, ledger.Look{}, name)
 	return report, err
 }
@@ -83,7 +83,7 @@ func (w ways) turnings(c int, spec *shape.Component, glance ledger.Glance) (reas
 }
 
 // silence says why a source has emitted nothing.
-func silence(spec *shape.Component, glance ledger.Glance, flow protocol.Flow) string {
+func silence(spec *shape.Component, glance ledger.Glance, flow api.Flow) string {
 	switch {
 	case glance.Heard != nil || flow.In > 0:
 		return "nothing that has come to it gave a reading"
@@ -102,7 +102,7 @@ func hindrancesOf(status body.Status, links dials, program *body.Program) map[st
 		}
 	}
 	for _, trouble := range troubles(status, links, program) {
-		if trouble.Component != "" && trouble.Kind != protocol.NotRunning {
+		if trouble.Component != "" && trouble.Kind != api.NotRunning {
 			found[trouble.Component] = append(found[trouble.Component], trouble.Summary)
 		}
 	}
@@ -143,7 +143,7 @@ func isShut(instance component.Instance, glance ledger.Glance, now time.Time) bo
 }
 
 // whyValuesStop works from counts and present state, so it covers the values that were not traced too.
-func whyValuesStop(s protocol.Standing, spec *shape.Component, held uint64, because string, shut bool, hindrances []string, now time.Time) string {
+func whyValuesStop(s api.Standing, spec *shape.Component, held uint64, because string, shut bool, hindrances []string, now time.Time) string {
 	reasons, flow := hindrances, s.Flow
 	add := func(format string, args ...any) { reasons = append(reasons, fmt.Sprintf(format, args...)) }
 	values := func(n uint64) string { return english.Plural(int(n), "value", "") }

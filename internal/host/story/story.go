@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/trace"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lang/program"
@@ -70,11 +70,11 @@ func stepsOf(chain trace.Chain) (steps []step) {
 }
 
 // OfArrival tells what led to a value.
-func OfArrival(arrival trace.Arrival) protocol.Trace {
+func OfArrival(arrival trace.Arrival) api.Trace {
 	steps := stepsOf(arrival.Chain)
 	first, last := steps[0], steps[len(steps)-1]
 	value := cmp.Or(last.held, last.took)
-	told := protocol.Trace{Time: at(last.Time), Seq: arrival.First, Count: arrival.Count, Value: value.raw(), Steps: tell(steps)}
+	told := api.Trace{Time: at(last.Time), Seq: arrival.First, Count: arrival.Count, Value: value.raw(), Steps: tell(steps)}
 	cause := first.beginning()
 	if first.Facts.Has(trace.Orphan) {
 		cause += ", for a reason that is not kept"
@@ -90,18 +90,18 @@ func OfArrival(arrival trace.Arrival) protocol.Trace {
 }
 
 // OfStop tells how far a value came.
-func OfStop(chain trace.Chain) protocol.Trace {
+func OfStop(chain trace.Chain) api.Trace {
 	steps := stepsOf(chain)
 	last := &steps[len(steps)-1]
 	last.stopped = true
-	return protocol.Trace{Time: at(last.Time), Value: last.took.raw(), Summary: last.Name + " " + last.words(), Steps: tell(steps)}
+	return api.Trace{Time: at(last.Time), Value: last.took.raw(), Summary: last.Name + " " + last.words(), Steps: tell(steps)}
 }
 
 func at(nanos int64) time.Time { return time.Unix(0, nanos).UTC() }
 
-func tell(steps []step) (all []protocol.TraceStep) {
+func tell(steps []step) (all []api.TraceStep) {
 	for _, s := range steps {
-		told := protocol.TraceStep{
+		told := api.TraceStep{
 			Time: at(s.Time), Component: s.Name, Kind: s.Kind, Host: s.Host, Cause: s.cause(), CauseNotKept: s.Facts.Has(trace.Orphan), Port: s.by, Error: string(s.Failure), Says: s.words(),
 		}
 		raw := func(name string, t text) json.RawMessage {
@@ -119,7 +119,7 @@ func tell(steps []step) (all []protocol.TraceStep) {
 			if last := len(sideSteps) - 1; last > 0 && !sideSteps[last].Facts.Has(trace.Orphan) { // That only fills the slot.
 				sideSteps = sideSteps[:last]
 			}
-			told.Sides = append(told.Sides, protocol.TraceSide{Name: side.Slot, Steps: tell(sideSteps)})
+			told.Sides = append(told.Sides, api.TraceSide{Name: side.Slot, Steps: tell(sideSteps)})
 		}
 		all = append(all, told)
 	}

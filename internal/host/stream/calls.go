@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/graph"
@@ -18,7 +19,7 @@ import (
 func answer(ctx context.Context, grant access.Grant, call protocol.Call) protocol.Reply {
 	var reply protocol.Reply
 	b := grant.Body
-	err := grant.Allow(protocol.Use)
+	err := grant.Allow(api.Use)
 	switch {
 	case call.Watch != nil:
 		reply, err = followOutput(ctx, b, *call.Watch)
@@ -34,7 +35,7 @@ func answer(ctx context.Context, grant access.Grant, call protocol.Call) protoco
 	case call.Ack != nil:
 		err = Acknowledge(ctx, b, *call.Ack)
 	default:
-		err = protocol.Errorf(body.Rejected, "this host does not know that request")
+		err = api.Errorf(body.Rejected, "this host does not know that request")
 	}
 	if err != nil {
 		return protocol.Reply{Err: access.AsFailure(err)}
@@ -97,7 +98,7 @@ func arrived(ctx context.Context, b *host.Body, name string) (found *shape.Compo
 		return found != nil
 	})
 	if err != nil {
-		return nil, protocol.Errorf(body.Unavailable, "this host has not received the program yet")
+		return nil, api.Errorf(body.Unavailable, "this host has not received the program yet")
 	}
 	return found, nil
 }
@@ -117,13 +118,13 @@ func withChoices(err error, grant access.Grant, name string, edge shape.Edge) er
 	if len(names) == 0 || len(names) > 12 || name == shape.Errors || slices.Contains(names, name) {
 		return err
 	}
-	return protocol.Errorf(body.Rejected, "%s; it has %s", failure.Reason, strings.Join(names, ", "))
+	return api.Errorf(body.Rejected, "%s; it has %s", failure.Reason, strings.Join(names, ", "))
 }
 
 // Acknowledge saves that an output's reader has taken its values up to a number.
 func Acknowledge(ctx context.Context, b *host.Body, ack protocol.Ack) error {
 	if _, effect := b.View().Tenures[ack.Output]; effect {
-		return protocol.Errorf(protocol.Forbidden, "only its own host confirms the actions of %s", ack.Output)
+		return api.Errorf(api.Forbidden, "only its own host confirms the actions of %s", ack.Output)
 	}
 	if ack.Reader == 0 {
 		answer, err := access.Ask(ctx, b, body.Question{Stream: &graph.StreamName{Component: ack.Output, Outbox: true}, Current: true})
@@ -131,9 +132,9 @@ func Acknowledge(ctx context.Context, b *host.Body, ack protocol.Ack) error {
 		case err != nil:
 			return err
 		case answer.Reader == 0:
-			return protocol.Errorf(body.Rejected, "no output named %q has had a reader", ack.Output)
+			return api.Errorf(body.Rejected, "no output named %q has had a reader", ack.Output)
 		case answer.Reused != 0 && ack.Seq >= answer.Reused:
-			return protocol.Errorf(body.Rejected, "number %d of %s may have meant another value before a recovery or a rename; resume with `recv --after` first", ack.Seq, ack.Output)
+			return api.Errorf(body.Rejected, "number %d of %s may have meant another value before a recovery or a rename; resume with `recv --after` first", ack.Seq, ack.Output)
 		}
 		ack.Reader = answer.Reader
 	}
@@ -155,7 +156,7 @@ func followOutput(ctx context.Context, b *host.Body, name string) (protocol.Repl
 		return protocol.Reply{}, err
 	}
 	if follow.Type = output.Outbox; follow.Type == "" {
-		return protocol.Reply{}, protocol.Errorf(body.Rejected, "%s is no output; tap one of its connections instead", name)
+		return protocol.Reply{}, api.Errorf(body.Rejected, "%s is no output; tap one of its connections instead", name)
 	}
 	return fromNow(ctx, b, follow)
 }
@@ -201,7 +202,7 @@ func followConnection(ctx context.Context, b *host.Body, tap protocol.Tap) (prot
 		})
 	}
 	if i < 0 {
-		return protocol.Reply{}, protocol.Errorf(body.Rejected, "%s does not read from %q; it reads from [%s]", tap.To, tap.From, strings.Join(names, ", "))
+		return protocol.Reply{}, api.Errorf(body.Rejected, "%s does not read from %q; it reads from [%s]", tap.To, tap.From, strings.Join(names, ", "))
 	}
 	source := &program.Components[reader.From[i].Component]
 	port := source.Ports[reader.From[i].Port]

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -83,12 +84,12 @@ func (s *session) reply(id uint64, reply protocol.Reply) {
 }
 
 func (s *session) acknowledge(id uint64, acks record.Acks) {
-	if err := s.grant.Allow(protocol.Use); err != nil {
+	if err := s.grant.Allow(api.Use); err != nil {
 		s.reply(id, protocol.Reply{Err: access.AsFailure(err)})
 		return
 	}
 	if len(acks) > protocol.MaxBatchBytes {
-		s.reply(id, protocol.Reply{Err: protocol.Errorf(body.Rejected, "acknowledgements that come together have at most %d KiB", protocol.MaxBatchBytes>>10)})
+		s.reply(id, protocol.Reply{Err: api.Errorf(body.Rejected, "acknowledgements that come together have at most %d KiB", protocol.MaxBatchBytes>>10)})
 		return
 	}
 	if !mayAcknowledge(s.scope(), acks) {
@@ -110,7 +111,7 @@ func (s *session) acknowledge(id uint64, acks record.Acks) {
 func (s *session) follow(m *body.Member, id uint64, request body.Follow, stump protocol.Stump) {
 	failed := func(err *body.Error) { s.fail(id, err) }
 	s.unfollow(id)
-	if err := s.grant.Allow(protocol.Use); request.Reader != 0 && err != nil {
+	if err := s.grant.Allow(api.Use); request.Reader != 0 && err != nil {
 		failed(access.AsFailure(err))
 		return
 	}
@@ -119,7 +120,7 @@ func (s *session) follow(m *body.Member, id uint64, request body.Follow, stump p
 		return
 	}
 	if len(s.follows) >= maxFollows {
-		failed(protocol.Errorf(body.Rejected, "one connection follows at most %d streams", maxFollows))
+		failed(api.Errorf(body.Rejected, "one connection follows at most %d streams", maxFollows))
 		return
 	}
 	f := &following{stump: stump}
@@ -152,7 +153,7 @@ func (s *session) deliver(id uint64, f *following, host string, chunk record.Chu
 	})
 	if f.uncredited += len(chunk.Values); !room {
 		s.unfollow(id)
-		s.fail(id, protocol.Errorf(body.Busy, "this connection has over %d MiB of values unread", maxUnwrittenBytes>>20))
+		s.fail(id, api.Errorf(body.Busy, "this connection has over %d MiB of values unread", maxUnwrittenBytes>>20))
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -35,7 +36,7 @@ func TestOnlyALoneValueMayOutgrowABatch(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &session{grant: access.Grant{Role: protocol.Use}, types: map[uint32]*value.Type{0: text}}
+	s := &session{grant: access.Grant{Role: api.Use}, types: map[uint32]*value.Type{0: text}}
 	for _, c := range []struct {
 		count, size int
 		taken       bool

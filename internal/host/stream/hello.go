@@ -3,6 +3,7 @@ package stream
 import (
 	"time"
 
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -75,7 +76,7 @@ func (s *session) hello(status body.Status) protocol.Hello {
 	s.stumps = nil
 	hello.Gap, hello.Hold = s.grant.Body.Host().WaveGap()
 	if s.roaming {
-		hello.Members = protocol.Contacts(view)
+		hello.Members = api.Contacts(view)
 		for _, host := range view.Plan.Hosts {
 			hello.Planned = append(hello.Planned, access.NameOf(view, host.Member))
 		}

@@ -11,7 +11,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
@@ -95,7 +96,7 @@ func (in Intake) awaitFrame(ctx context.Context, size int, memberOver <-chan str
 	return takeTurn(ctx, in.frames, int64(min(size, frameRoom)), memberOver)
 }
 
-var errNoTurn = &protocol.Error{Code: body.Busy, RetryAfter: time.Second, Reason: client.ErrNoTurn.Error()}
+var errNoTurn = &api.Error{Code: body.Busy, RetryAfter: time.Second, Reason: client.ErrNoTurn.Error()}
 
 // AwaitLine waits for a turn to read a large piece of JSON, which ends with ctx at the latest.
 func (in Intake) AwaitLine(ctx context.Context, patience time.Duration) (done func(), err error) {

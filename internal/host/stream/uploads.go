@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/timing"
@@ -43,7 +44,7 @@ type clientID struct {
 
 // source is nameless for a client that may not send.
 func (in Intake) source(grant access.Grant, cut func()) *source {
-	if grant.Allow(protocol.Use) != nil {
+	if grant.Allow(api.Use) != nil {
 		return &source{cut: cut}
 	}
 	return &source{client: clientID{grant.Body.ID(), grant.Credential, in.Client}, cut: cut}

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/graph"
@@ -79,26 +80,26 @@ func (r *run) answered(at, count int, receipt body.Receipt) {
 
 // check trusts nothing that the client encoded.
 func (s *session) check(batch *record.Send) error {
-	if err := s.grant.Allow(protocol.Use); err != nil {
+	if err := s.grant.Allow(api.Use); err != nil {
 		return err
 	}
 	typ := s.types[batch.TypeTag]
 	switch {
 	case !record.OpenedByClient(batch.Sender):
-		return protocol.Errorf(protocol.Forbidden, "no client opened this sender; only its own host sends for a source")
+		return api.Errorf(api.Forbidden, "no client opened this sender; only its own host sends for a source")
 	case typ == nil:
-		return protocol.Errorf(body.Early, "the batch's type must be named first")
+		return api.Errorf(body.Early, "the batch's type must be named first")
 	case batch.Count == 0 || !wire.Holds(batch.Values, batch.Count, shape.MaxValueBytes):
-		return protocol.Errorf(body.Rejected, "a value is malformed, or over the limit of %d MiB", shape.MaxValueBytes>>20)
+		return api.Errorf(body.Rejected, "a value is malformed, or over the limit of %d MiB", shape.MaxValueBytes>>20)
 	case batch.Count > 1 && len(batch.Values) > protocol.MaxBatchBytes:
-		return protocol.Errorf(body.Rejected, "a batch of several values has at most %d KiB", protocol.MaxBatchBytes>>10)
+		return api.Errorf(body.Rejected, "a batch of several values has at most %d KiB", protocol.MaxBatchBytes>>10)
 	}
 	return typ.ValidateRows(batch.Values)
 }
 
 // learnType passes over the types of a client that may not send, whose batches will be refused.
 func (s *session) learnType(text string) error {
-	if known := s.types[graph.TypeTag(text)]; known != nil && known.String() == text || s.grant.Allow(protocol.Use) != nil {
+	if known := s.types[graph.TypeTag(text)]; known != nil && known.String() == text || s.grant.Allow(api.Use) != nil {
 		return nil
 	}
 	typ, err := value.ParseType(text)

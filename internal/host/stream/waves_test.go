@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/graph"
@@ -20,7 +21,7 @@ import (
 )
 
 func TestAWrongBatchIsRefusedAndTheRestOfItsWaveGoesOn(t *testing.T) {
-	s := &session{grant: access.Grant{Role: protocol.Use}, types: map[uint32]*value.Type{}, wake: func() {}, heartbeat: newHeartbeat(func(time.Duration) {})}
+	s := &session{grant: access.Grant{Role: api.Use}, types: map[uint32]*value.Type{}, wake: func() {}, heartbeat: newHeartbeat(func(time.Duration) {})}
 	s.room = sync.NewCond(&s.mu)
 	if err := s.learnType("bool"); err != nil {
 		t.Fatal(err)

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/client/signed"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/news"
@@ -32,7 +32,7 @@ type Installer struct {
 	host    *host.Host
 
 	mu      sync.Mutex
-	stage   protocol.Stage
+	stage   api.Stage
 	failure string
 	// leaving is set once the host has been told to stop for a restart.
 	leaving bool
@@ -43,9 +43,9 @@ type Installer struct {
 
 // Attach makes the Installer of the host that the Process runs, until ctx ends.
 func (p *Process) Attach(ctx context.Context, h *host.Host) *Installer {
-	in := &Installer{process: p, host: h, stage: protocol.Steady, failure: p.failure, began: time.Now(), tallies: map[string]*tally{}}
+	in := &Installer{process: p, host: h, stage: api.Steady, failure: p.failure, began: time.Now(), tallies: map[string]*tally{}}
 	if p.ceiling != 0 {
-		in.stage = protocol.Restarting
+		in.stage = api.Restarting
 		go in.awaitRejoin(ctx)
 	}
 	go in.keepWithdrawing(ctx)
@@ -108,7 +108,7 @@ func (in *Installer) awaitRejoin(ctx context.Context) {
 		}
 		if rejoined && in.process.folder.editTrial(func(t *Trial) { t.Starts, t.Proven = 0, true }) == nil {
 			in.mu.Lock()
-			in.stage = protocol.OnTrial
+			in.stage = api.OnTrial
 			in.mu.Unlock()
 			return
 		}
@@ -116,7 +116,7 @@ func (in *Installer) awaitRejoin(ctx context.Context) {
 }
 
 // Installation reports on the host.
-func (in *Installer) Installation(ctx context.Context) (*protocol.Installation, error) {
+func (in *Installer) Installation(ctx context.Context) (*api.Installation, error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if !in.leaving {
@@ -126,12 +126,12 @@ func (in *Installer) Installation(ctx context.Context) (*protocol.Installation, 
 	return found, err
 }
 
-func (in *Installer) assess(ctx context.Context) (*protocol.Installation, map[string]Outlook, error) {
+func (in *Installer) assess(ctx context.Context) (*api.Installation, map[string]Outlook, error) {
 	state, err := in.process.folder.Read()
 	if err != nil {
 		return nil, nil, err
 	}
-	found := &protocol.Installation{
+	found := &api.Installation{
 		Release: in.process.release, Platform: signed.Platform, Stage: in.stage, Failure: cmp.Or(in.failure, state.Failure), Sleeps: in.host.Portable(),
 	}
 	if found.Failure != "" && state.Offered != nil {
@@ -142,12 +142,12 @@ func (in *Installer) assess(ctx context.Context) (*protocol.Installation, map[st
 			found.Bodies, found.Sleeps = append(found.Bodies, tag(b.ID())), found.Sleeps || v.MemberByKey(in.host.Key()).Sleeper
 			for _, m := range v.Members {
 				if m.Trying != "" {
-					found.Trials = append(found.Trials, protocol.TrialTag(m.Key, m.Trying))
+					found.Trials = append(found.Trials, api.TrialTag(m.Key, m.Trying))
 				}
 			}
 		}
 	}
-	onTrial := in.stage == protocol.OnTrial && state.Trial != nil
+	onTrial := in.stage == api.OnTrial && state.Trial != nil
 	sights, failed := in.look(ctx)
 	switch {
 	case failed != nil && onTrial:
@@ -182,8 +182,8 @@ func (in *Installer) admit(s *State, b signed.Binary) error {
 		return fmt.Errorf("it refuses the binary: %w", err)
 	}
 	switch {
-	case in.stage != protocol.Steady:
-		return protocol.Errorf(body.Busy, "it is in the middle of an upgrade")
+	case in.stage != api.Steady:
+		return api.Errorf(body.Busy, "it is in the middle of an upgrade")
 	case b.Platform != signed.Platform:
 		return fmt.Errorf("it is %s, and the binary is for %s", signed.Platform, b.Platform)
 	case !signed.Newer(b.Release, in.process.release):
@@ -195,7 +195,7 @@ func (in *Installer) admit(s *State, b signed.Binary) error {
 }
 
 // Offer readies the host for the pieces of a binary. It keeps those that it has from an earlier offer of the same.
-func (in *Installer) Offer(ctx context.Context, b signed.Binary) (has protocol.Received, err error) {
+func (in *Installer) Offer(ctx context.Context, b signed.Binary) (has api.Received, err error) {
 	largest := access.LargestBody(ctx, in.host)
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -225,8 +225,8 @@ func (in *Installer) Receive(digest string, at int64, piece []byte) error {
 	switch {
 	case err != nil:
 		return err
-	case in.stage != protocol.Steady || s.Offered == nil || s.Offered.Digest.String() != digest:
-		return protocol.Errorf(body.Busy, "it does not expect that binary")
+	case in.stage != api.Steady || s.Offered == nil || s.Offered.Digest.String() != digest:
+		return api.Errorf(body.Busy, "it does not expect that binary")
 	case at < 0 || at > s.Offered.Size-int64(len(piece)):
 		return errors.New("the piece lies outside the binary")
 	}
@@ -240,7 +240,7 @@ func (in *Installer) Receive(digest string, at int64, piece []byte) error {
 }
 
 // Try restarts the host into the binary that it has received, if each of its Bodies can spare it.
-func (in *Installer) Try(ctx context.Context, trial protocol.Trial) error {
+func (in *Installer) Try(ctx context.Context, trial api.Trial) error {
 	if trial.Patience < time.Second || trial.Patience > time.Hour {
 		return errors.New("the patience is from a second to an hour")
 	}
@@ -248,7 +248,7 @@ func (in *Installer) Try(ctx context.Context, trial protocol.Trial) error {
 	defer in.mu.Unlock()
 	err := in.process.folder.edit(func(s *State) error {
 		if s.Offered == nil || s.Offered.Release != trial.Release {
-			return protocol.Errorf(body.Busy, "it has not been offered that release")
+			return api.Errorf(body.Busy, "it has not been offered that release")
 		}
 		if err := in.admit(s, *s.Offered); err != nil {
 			return err
@@ -268,11 +268,11 @@ func (in *Installer) Try(ctx context.Context, trial protocol.Trial) error {
 }
 
 // Judge ends a trial.
-func (in *Installer) Judge(ctx context.Context, verdict protocol.Verdict) error {
+func (in *Installer) Judge(ctx context.Context, verdict api.Verdict) error {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if in.stage != protocol.OnTrial || verdict.Release != in.process.release {
-		return protocol.Errorf(body.Busy, "it has no trial of that release to end")
+	if in.stage != api.OnTrial || verdict.Release != in.process.release {
+		return api.Errorf(body.Busy, "it has no trial of that release to end")
 	}
 	err := in.process.folder.edit(func(s *State) (err error) {
 		if verdict.Keep {
@@ -286,7 +286,7 @@ func (in *Installer) Judge(ctx context.Context, verdict protocol.Verdict) error 
 	case err != nil:
 	case verdict.Keep:
 		in.process.logger.Info("keeping the new binary", "release", verdict.Release)
-		in.stage = protocol.Steady
+		in.stage = api.Steady
 		in.host.LiftCeiling()
 		_ = in.withdraw(ctx) // Installation tries again.
 	default:
@@ -297,6 +297,6 @@ func (in *Installer) Judge(ctx context.Context, verdict protocol.Verdict) error 
 
 func (in *Installer) restart(why, release string) {
 	in.process.logger.Info(why, "release", release)
-	in.stage, in.leaving = protocol.Restarting, true
+	in.stage, in.leaving = api.Restarting, true
 	in.process.stop()
 }

@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/client/signed"
 	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/host"
@@ -56,7 +56,7 @@ type Process struct {
 func Launch(ctx context.Context, dir string, logger *slog.Logger, stop func()) (*Process, error) {
 	// A thread that has started a command has given up the privileges that the next binary needs.
 	runtime.LockOSThread()
-	p := &Process{folder: In(dir), logger: logger, stop: stop, release: protocol.BuildVersion(), installed: takeVariable(installedVariable)}
+	p := &Process{folder: In(dir), logger: logger, stop: stop, release: api.BuildVersion(), installed: takeVariable(installedVariable)}
 	s, err := p.folder.Read()
 	if err != nil {
 		logger.Warn("this binary runs the host, since it cannot tell whether it has a newer one", "error", err)

@@ -5,7 +5,7 @@ import (
 	"encoding/hex"
 	"slices"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -14,14 +14,14 @@ import (
 
 // Outlook is how a Body looks from this host.
 type Outlook struct {
-	Up       []view.MemberID        `json:"up"`
-	Troubles []protocol.TroubleKind `json:"troubles,omitempty"`
+	Up       []view.MemberID   `json:"up"`
+	Troubles []api.TroubleKind `json:"troubles,omitempty"`
 }
 
 // sight is all that an upgrade needs to know of one Body.
 type sight struct {
 	body.Status
-	troubles []protocol.TroubleKind
+	troubles []api.TroubleKind
 	// program may be nil.
 	program *body.Program
 }

@@ -3,7 +3,7 @@ package upgrade
 import (
 	"testing"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -53,14 +53,14 @@ func TestWhenABodyCanSpareAHost(t *testing.T) {
 }
 
 func TestOnlyANewTroubleThatNoAbsenceExplainsCounts(t *testing.T) {
-	before := Outlook{Up: []view.MemberID{1, 2, 3}, Troubles: []protocol.TroubleKind{"old"}}
+	before := Outlook{Up: []view.MemberID{1, 2, 3}, Troubles: []api.TroubleKind{"old"}}
 	for _, c := range []struct {
 		members          string
-		trouble          protocol.TroubleKind
+		trouble          api.TroubleKind
 		majority, counts bool
 	}{{"HHH", "old", true, false}, {"HHH", "new", true, true}, {"HHA", "new", true, false}, {"HHH", "old", false, true}, {"HAA", "old", false, false}} {
 		s := seen(c.members, c.majority)
-		if s.troubles = []protocol.TroubleKind{c.trouble}; (s.trouble(before) != "") != c.counts {
+		if s.troubles = []api.TroubleKind{c.trouble}; (s.trouble(before) != "") != c.counts {
 			t.Errorf("%+v gave %q", c, s.trouble(before))
 		}
 	}
@@ -70,7 +70,7 @@ func TestOnlyANewTroubleThatNoAbsenceExplainsCounts(t *testing.T) {
 func TestARemoteHolderThatFallsBehindFailsNoTrial(t *testing.T) {
 	s := seen("HHC", true)
 	before := Outlook{Up: s.Up}
-	if s.troubles = []protocol.TroubleKind{record.Behind}; s.trouble(before) != "" {
+	if s.troubles = []api.TroubleKind{record.Behind}; s.trouble(before) != "" {
 		t.Errorf("the binary is blamed: %s", s.trouble(before))
 	}
 	if s.troubles = append(s.troubles, record.Overloaded); s.trouble(before) == "" {
@@ -90,7 +90,7 @@ func TestAHolderThatAloneJoinsTheOthersCannotBeSpared(t *testing.T) {
 func TestAValueThatWaitsWhileAMemberIsAwayFailsNoTrial(t *testing.T) {
 	for members, counts := range map[string]bool{"HHA": false, "HHH": true} {
 		s := seen(members, true)
-		s.troubles = []protocol.TroubleKind{record.Waiting}
+		s.troubles = []api.TroubleKind{record.Waiting}
 		if trouble := s.trouble(Outlook{Up: s.Up}); (trouble != "") != counts {
 			t.Errorf("%s gave %q", members, trouble)
 		}

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/host"
@@ -36,8 +36,8 @@ func (in *Installer) mayRestart(ctx context.Context, trying string, pause bool) 
 		return nil, err
 	}
 	// A binary on trial that can save nothing must still go back.
-	if err := in.announce(ctx, true, trying); err != nil && !pause && in.stage != protocol.OnTrial {
-		return nil, protocol.Errorf(body.Busy, "it could not announce its restart in one of its Bodies")
+	if err := in.announce(ctx, true, trying); err != nil && !pause && in.stage != api.OnTrial {
+		return nil, api.Errorf(body.Busy, "it could not announce its restart in one of its Bodies")
 	}
 	outlooks, err := in.spared(ctx, pause)
 	if err != nil {
@@ -50,7 +50,7 @@ func (in *Installer) mayRestart(ctx context.Context, trying string, pause bool) 
 func (in *Installer) spared(ctx context.Context, pause bool) (map[string]Outlook, error) {
 	found, outlooks, err := in.assess(ctx)
 	if err == nil && (found.Obstacle != "" || found.Pause != "" && !pause) {
-		err = protocol.Errorf(body.Busy, "%s", cmp.Or(found.Obstacle, found.Pause))
+		err = api.Errorf(body.Busy, "%s", cmp.Or(found.Obstacle, found.Pause))
 	}
 	return outlooks, err
 }
@@ -68,7 +68,7 @@ func (in *Installer) keepWithdrawing(ctx context.Context) {
 
 // withdraw takes back whatever this host has announced that no longer holds.
 func (in *Installer) withdraw(ctx context.Context) error {
-	if in.stage == protocol.Steady {
+	if in.stage == api.Steady {
 		return in.announce(ctx, false, "")
 	}
 	return in.announce(ctx, false, in.process.release)

@@ -1,15 +1,15 @@
 package web
 
 import (
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/shape"
-	"github.com/hearthnet/bodyline/internal/host/api"
+	hostapi "github.com/hearthnet/bodyline/internal/host/api"
 	"github.com/hearthnet/bodyline/internal/host/report"
 )
 
 // spans each give about as many points as a phone can draw.
-var spans = map[string]protocol.Query{
+var spans = map[string]api.Query{
 	"hour":  {Since: "1h", Step: "1m"},
 	"day":   {Since: "24h", Step: "10m"},
 	"week":  {Since: "7d", Step: "1h"},
@@ -23,16 +23,16 @@ var stepSeconds = map[string]int{"1m": 60, "10m": 600, "1h": 3600, "4h": 4 * 360
 
 // chartSeries has the Step in seconds, by which the page tells where values are missing.
 type chartSeries struct {
-	protocol.Series
+	api.Series
 	Step int `json:"step"`
 }
 
-func chart(r *api.Request, _ *home, t *boardTile) (any, error) {
+func chart(r *hostapi.Request, _ *home, t *boardTile) (any, error) {
 	query, known := spans[r.URL.Query().Get("span")]
 	if t.As != shape.Chart {
-		return nil, protocol.Errorf(body.Rejected, "%s is not a chart", t.Label)
+		return nil, api.Errorf(body.Rejected, "%s is not a chart", t.Label)
 	} else if !known {
-		return nil, protocol.Errorf(body.Rejected, "span is hour, day, week, month or year")
+		return nil, api.Errorf(body.Rejected, "span is hour, day, week, month or year")
 	}
 	if query.History, query.Field = t.From, t.Field; t.Key != "" {
 		query.Key = &t.Key

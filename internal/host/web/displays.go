@@ -11,7 +11,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -90,7 +90,7 @@ func newDisplays(b *host.Body, program *body.Program) *displays {
 }
 
 // sample asks for the values that traffic shows to be new.
-func (d *displays) sample(traffic *protocol.Traffic) {
+func (d *displays) sample(traffic *api.Traffic) {
 	memberRun := d.body.Current()
 	if memberRun == nil {
 		return
@@ -113,11 +113,11 @@ func (d *displays) sample(traffic *protocol.Traffic) {
 }
 
 // recall gives a tile the last value of its output, if a reader has taken that before the tile could. Its time is not known.
-func (d *displays) recall(values *protocol.Values) {
+func (d *displays) recall(values *api.Values) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, t := range d.tiles {
-		i := slices.IndexFunc(values.Components, func(s protocol.Standing) bool { return s.Name == t.Name })
+		i := slices.IndexFunc(values.Components, func(s api.Standing) bool { return s.Name == t.Name })
 		if i < 0 {
 			continue
 		}
@@ -183,7 +183,7 @@ func (t *tile) take(chunk record.Chunk) {
 
 // shown marks the tiles that are stale, or have been behind for longer than lag, by the traffic that a majority
 // has vouched for. If that is nil, it marks them all.
-func (d *displays) shown(traffic *protocol.Traffic, marks map[string]staleness, lag time.Duration) []display {
+func (d *displays) shown(traffic *api.Traffic, marks map[string]staleness, lag time.Duration) []display {
 	list := []display{}
 	if d == nil {
 		return list

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/host/access"
-	"github.com/hearthnet/bodyline/internal/host/api"
+	hostapi "github.com/hearthnet/bodyline/internal/host/api"
 	"github.com/hearthnet/bodyline/internal/host/stream"
 	"github.com/hearthnet/bodyline/internal/lang/value"
 )
@@ -19,10 +19,10 @@ import (
 const maxEntryBytes = 1000
 
 // mountFamily adds the only routes that a family token may use. They name tiles, and never components.
-func mountFamily(server *api.Server, scenes *stage) {
-	homeOf := func(r *api.Request) *home { return &scenes.of(r.Body).home }
-	server.HandlePage("GET /v1/page/tiles", protocol.Family, func(r *api.Request) (any, error) { return homeOf(r).tiles().shownTo(r.Grant.Role), nil })
-	server.HandlePage("GET /v1/page/now", protocol.Family, func(r *api.Request) (any, error) {
+func mountFamily(server *hostapi.Server, scenes *stage) {
+	homeOf := func(r *hostapi.Request) *home { return &scenes.of(r.Body).home }
+	server.HandlePage("GET /v1/page/tiles", api.Family, func(r *hostapi.Request) (any, error) { return homeOf(r).tiles().shownTo(r.Grant.Role), nil })
+	server.HandlePage("GET /v1/page/now", api.Family, func(r *hostapi.Request) (any, error) {
 		now := homeOf(r).current().shownTo(r.Grant.Role)
 		return map[string]any{
 			"moment": now, "body": r.Body.View().Body.String(),
@@ -30,10 +30,10 @@ func mountFamily(server *api.Server, scenes *stage) {
 		}, nil
 	})
 
-	onTile := func(pattern string, handle func(*api.Request, *home, *boardTile) (any, error), parameters ...string) {
-		server.Handle(pattern, protocol.Family, func(r *api.Request) (any, error) {
+	onTile := func(pattern string, handle func(*hostapi.Request, *home, *boardTile) (any, error), parameters ...string) {
+		server.Handle(pattern, api.Family, func(r *hostapi.Request) (any, error) {
 			if access.Stranded(r.Context(), r.Body) { // Waiting would leave a tap in doubt.
-				return nil, protocol.Errorf(body.Unavailable, "too few hosts are running")
+				return nil, api.Errorf(body.Unavailable, "too few hosts are running")
 			}
 			if _, err := stream.Latest(r.Context(), r.Body); err != nil { // A deploy may have withdrawn the tile.
 				return nil, err
@@ -41,12 +41,12 @@ func mountFamily(server *api.Server, scenes *stage) {
 			h := homeOf(r)
 			t := h.tiles().shownTo(r.Grant.Role).byName[r.PathValue("tile")]
 			if t == nil {
-				return nil, protocol.Errorf(body.Rejected, "the page has no tile named %q", r.PathValue("tile"))
+				return nil, api.Errorf(body.Rejected, "the page has no tile named %q", r.PathValue("tile"))
 			}
 			return handle(r, h, t)
 		}, parameters...)
 	}
-	onTile("POST /v1/page/tiles/{tile}", func(r *api.Request, h *home, t *boardTile) (any, error) {
+	onTile("POST /v1/page/tiles/{tile}", func(r *hostapi.Request, h *home, t *boardTile) (any, error) {
 		var content json.RawMessage
 		if err := r.Decode(&content); err != nil {
 			return nil, err
@@ -59,7 +59,7 @@ func mountFamily(server *api.Server, scenes *stage) {
 	})
 	onTile("GET /v1/page/tiles/{tile}/chart", chart, "span")
 	onTile("GET /v1/page/tiles/{tile}/why", why, "before", "limit")
-	onTile("GET /v1/page/tiles/{tile}/picture", func(r *api.Request, h *home, t *boardTile) (any, error) {
+	onTile("GET /v1/page/tiles/{tile}/picture", func(r *hostapi.Request, h *home, t *boardTile) (any, error) {
 		picture, err := h.pictures.newest(r.Context(), r.Body, t)
 		if err == nil {
 			write(r.Writer, http.DetectContentType(picture), picture)
@@ -71,14 +71,14 @@ func mountFamily(server *api.Server, scenes *stage) {
 // permit fails unless the tile's control could have made the value.
 func (t *boardTile) permit(content []byte) error {
 	if t.inbox == nil {
-		return protocol.Errorf(protocol.Forbidden, "%s is not a control", t.Label)
+		return api.Errorf(api.Forbidden, "%s is not a control", t.Label)
 	}
 	v, err := t.inbox.ParseJSON(content)
 	if err != nil {
-		return protocol.Errorf(body.Rejected, "%v", err)
+		return api.Errorf(body.Rejected, "%v", err)
 	}
 	if t.Choices != nil && !slices.ContainsFunc(t.Choices, func(c shape.Choice) bool { return c.JSON == string(t.inbox.AppendJSON(nil, v)) }) {
-		return protocol.Errorf(body.Rejected, "that is not one of the choices")
+		return api.Errorf(body.Rejected, "that is not one of the choices")
 	}
 	switch v.Kind() {
 	case value.KindInt:
@@ -87,17 +87,17 @@ func (t *boardTile) permit(content []byte) error {
 		return t.within(v.Float())
 	case value.KindDuration:
 		if t.As == shape.Entry && v.Duration() < 0 {
-			return protocol.Errorf(body.Rejected, "a length of time cannot be negative")
+			return api.Errorf(body.Rejected, "a length of time cannot be negative")
 		}
 	case value.KindString:
 		if _, err := time.Parse("15:04", v.Text()); t.As == shape.Clock && err != nil {
-			return protocol.Errorf(body.Rejected, "enter a time of day, such as 06:30")
+			return api.Errorf(body.Rejected, "enter a time of day, such as 06:30")
 		} else if len(v.Text()) > maxEntryBytes {
-			return protocol.Errorf(body.Rejected, "the text may have %d bytes at most", maxEntryBytes)
+			return api.Errorf(body.Rejected, "the text may have %d bytes at most", maxEntryBytes)
 		}
 	case value.KindNull:
 		if t.As == shape.Switch || t.As == shape.Slider {
-			return protocol.Errorf(body.Rejected, "a %s cannot be cleared", t.As)
+			return api.Errorf(body.Rejected, "a %s cannot be cleared", t.As)
 		}
 	}
 	return nil
@@ -105,9 +105,9 @@ func (t *boardTile) permit(content []byte) error {
 
 func (t *boardTile) within(number float64) error {
 	if t.Min != nil && number < *t.Min {
-		return protocol.Errorf(body.Rejected, "the least is %v", *t.Min)
+		return api.Errorf(body.Rejected, "the least is %v", *t.Min)
 	} else if t.Max != nil && number > *t.Max {
-		return protocol.Errorf(body.Rejected, "the most is %v", *t.Max)
+		return api.Errorf(body.Rejected, "the most is %v", *t.Max)
 	}
 	return nil
 }

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
@@ -47,8 +47,8 @@ type board struct {
 }
 
 // shownTo gives the family only tiles that the program has asked for. Otherwise, removing the last would open every input to them.
-func (b *board) shownTo(role protocol.Role) *board {
-	if role == protocol.Family && b.program != nil && b.program.Tiles == nil {
+func (b *board) shownTo(role api.Role) *board {
+	if role == api.Family && b.program != nil && b.program.Tiles == nil {
 		return boardOf(nil)
 	}
 	return b
@@ -104,7 +104,7 @@ type moment struct {
 	board *board
 }
 
-func (m moment) shownTo(role protocol.Role) moment {
+func (m moment) shownTo(role api.Role) moment {
 	if shown := m.board.shownTo(role); shown != m.board {
 		if m.Board = shown.Version; m.Values != nil {
 			m.Values = map[string]tileValue{}
@@ -199,8 +199,8 @@ func (h *home) entrances() []entrance {
 	return list
 }
 
-func (h *home) show(ctx context.Context, b *board, values *protocol.Values, marks map[string]staleness) map[string]tileValue {
-	byName := make(map[string]*protocol.Standing, len(values.Components))
+func (h *home) show(ctx context.Context, b *board, values *api.Values, marks map[string]staleness) map[string]tileValue {
+	byName := make(map[string]*api.Standing, len(values.Components))
 	for i := range values.Components {
 		byName[values.Components[i].Name] = &values.Components[i]
 	}

@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 	"strings"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -24,7 +24,7 @@ type fetchedField struct {
 }
 
 // fieldOfLarge returns a tile's field of an output's last value, or nil if that is not kept or the field is large too.
-func (h *home) fieldOfLarge(ctx context.Context, t *boardTile, kept *protocol.Standing) json.RawMessage {
+func (h *home) fieldOfLarge(ctx context.Context, t *boardTile, kept *api.Standing) json.RawMessage {
 	if known := h.large[t]; known.seq == kept.Flow.Out {
 		return known.json
 	}

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/host"
@@ -28,7 +28,7 @@ type pictures struct {
 
 func (p *pictures) newest(ctx context.Context, b *host.Body, t *boardTile) ([]byte, error) {
 	if t.As != shape.Picture {
-		return nil, protocol.Errorf(body.Rejected, "%s is not a picture", t.Label)
+		return nil, api.Errorf(body.Rejected, "%s is not a picture", t.Label)
 	}
 	ctx, cancel := context.WithTimeout(ctx, picturePatience)
 	defer cancel()
@@ -45,7 +45,7 @@ func (p *pictures) newest(ctx context.Context, b *host.Body, t *boardTile) ([]by
 	switch flow := traffic.Components[t.From]; {
 	case p.tile == t && p.seq == flow.Out:
 	case flow.Unacknowledged == 0:
-		return nil, protocol.Errorf(body.Rejected, "the last picture is not kept")
+		return nil, api.Errorf(body.Rejected, "the last picture is not kept")
 	default:
 		v, _, err := fieldFrom(ctx, b, output, flow.Out, t.Field)
 		if err != nil {
@@ -63,7 +63,7 @@ func (p *pictures) newest(ctx context.Context, b *host.Body, t *boardTile) ([]by
 // pictureIn passes only bytes that a browser will draw, and so never a document or a script.
 func pictureIn(v value.Value) ([]byte, error) {
 	if v.Kind() != value.KindBytes || !strings.HasPrefix(http.DetectContentType(v.Bytes()), "image/") {
-		return nil, protocol.Errorf(body.Rejected, "the last value is not a JPEG, PNG, GIF or WebP picture")
+		return nil, api.Errorf(body.Rejected, "the last value is not a JPEG, PNG, GIF or WebP picture")
 	}
 	return v.Bytes(), nil
 }

@@ -5,17 +5,17 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/host"
 	"github.com/hearthnet/bodyline/internal/host/report"
 )
 
 // reports holds the newest of the chain's records, the possible losses and the doubts.
 type reports struct {
-	Events []event           `json:"events"`
-	Losses []protocol.Loss   `json:"losses"`
-	Unseen []protocol.Unseen `json:"unseen"`
-	Doubts []doubt           `json:"doubts"`
+	Events []event      `json:"events"`
+	Losses []api.Loss   `json:"losses"`
+	Unseen []api.Unseen `json:"unseen"`
+	Doubts []doubt      `json:"doubts"`
 	// AllLosses and AllDoubts also count those that are not listed.
 	AllLosses int `json:"all_losses"`
 	AllDoubts int `json:"all_doubts"`
@@ -25,7 +25,7 @@ type reports struct {
 }
 
 type doubt struct {
-	protocol.Doubt
+	api.Doubt
 	Text string `json:"text"`
 }
 
@@ -46,7 +46,7 @@ func (r *reports) refresh(ctx context.Context, b *host.Body, height uint64) {
 	}
 	r.lossesStale = time.Now().Add(lossesLife)
 	// The certain ones are among the troubles.
-	losses.Losses = slices.DeleteFunc(losses.Losses, func(l protocol.Loss) bool { return l.Exact })
+	losses.Losses = slices.DeleteFunc(losses.Losses, func(l api.Loss) bool { return l.Exact })
 	r.AllLosses, r.AllDoubts = len(losses.Losses), len(losses.Doubts)
 	r.Losses, r.Doubts = slices.Clone(losses.Losses[max(0, r.AllLosses-listed):]), nil
 	slices.Reverse(r.Losses)

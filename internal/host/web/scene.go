@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -81,9 +81,9 @@ type pulse struct {
 	// Layout names the layout that Counts is in the order of.
 	Layout string `json:"layout"`
 	// Time is in Unix milliseconds, and Pace is how many of them there are between pulses.
-	Time   int64            `json:"time"`
-	Pace   int64            `json:"pace"`
-	Status *protocol.Status `json:"status"`
+	Time   int64       `json:"time"`
+	Pace   int64       `json:"pace"`
+	Status *api.Status `json:"status"`
 	// Counts is nil while no saved state is in reach.
 	Counts   *counts   `json:"counts"`
 	Displays []display `json:"displays"`
@@ -147,7 +147,7 @@ func (s *scene) refresh() error {
 	}
 	pace := paceOf(program)
 	next := pulse{Layout: s.version, Status: status}
-	var vouched *protocol.Traffic
+	var vouched *api.Traffic
 	var marks map[string]staleness
 	if program != nil {
 		if status.Majority {
@@ -194,7 +194,7 @@ func (s *scene) arrange(view *view.View, program *body.Program) (err error) {
 	return err
 }
 
-func count(program *body.Program, traffic *protocol.Traffic) *counts {
+func count(program *body.Program, traffic *api.Traffic) *counts {
 	n := len(program.Components)
 	c := &counts{Handled: make([]uint64, n), Failed: make([]uint64, n), Waiting: make([]uint64, n), Unacknowledged: make([]uint64, n), StoredBytes: traffic.StoredBytes}
 	for i := range n {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -26,7 +26,7 @@ const (
 )
 
 // stalenessIn judges each component, by name, for both views.
-func stalenessIn(ctx context.Context, b *host.Body, program *body.Program, values *protocol.Values) (map[string]staleness, error) {
+func stalenessIn(ctx context.Context, b *host.Body, program *body.Program, values *api.Values) (map[string]staleness, error) {
 	status, err := access.MemberStatus(ctx, b)
 	if err != nil || program == nil || status.View.Plan.Program != program.Hash {
 		return nil, err
@@ -34,7 +34,7 @@ func stalenessIn(ctx context.Context, b *host.Body, program *body.Program, value
 	return stalenessOf(program.Components, status, values), nil
 }
 
-func stalenessOf(components []shape.Component, status body.Status, values *protocol.Values) map[string]staleness {
+func stalenessOf(components []shape.Component, status body.Status, values *api.Values) map[string]staleness {
 	backlog := map[string]bool{}
 	for i := range values.Components {
 		s := &values.Components[i]
@@ -68,7 +68,7 @@ func stalenessOf(components []shape.Component, status body.Status, values *proto
 }
 
 // hasBacklog reports whether a component has yet to take a value, or has a timer that is overdue.
-func hasBacklog(s *protocol.Standing, now time.Time) bool {
+func hasBacklog(s *api.Standing, now time.Time) bool {
 	return s.Flow.Waiting > 0 || len(s.Timers) > 0 && s.Timers[0].Due.Before(now)
 }
 

@@ -3,7 +3,7 @@ package web
 import (
 	"testing"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -34,7 +34,7 @@ func TestAWatchdogIsFreshOnlyIfTheSilenceIsItsSources(t *testing.T) {
 	} {
 		plan := view.Plan{Refusals: []view.Refusal{{Reason: "no host", Components: c.refused}}}
 		status := body.Status{View: &view.View{Held: c.held, Plan: plan}, Troubles: record.Troubles{c.trouble}}
-		values := &protocol.Values{Components: []protocol.Standing{{Name: "scaled", Flow: protocol.Flow{Waiting: c.waiting}}}}
+		values := &api.Values{Components: []api.Standing{{Name: "scaled", Flow: api.Flow{Waiting: c.waiting}}}}
 		if got := stalenessOf(components, status, values)["quiet"]; got != c.want {
 			t.Errorf("with %s, its staleness is %d, want %d", name, got, c.want)
 		}

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
@@ -29,7 +29,7 @@ type standing struct {
 	Old bool `json:"old,omitempty"`
 }
 
-func standings(values *protocol.Values, program *body.Program, marks map[string]staleness) map[string]standing {
+func standings(values *api.Values, program *body.Program, marks map[string]staleness) map[string]standing {
 	all := map[string]standing{}
 	edges := make(map[string]shape.Edge, len(program.Components))
 	for i := range program.Components {
@@ -65,7 +65,7 @@ func standings(values *protocol.Values, program *body.Program, marks map[string]
 }
 
 // progress says how an effect is doing, once a value has reached it.
-func progress(effect protocol.Standing) string {
+func progress(effect api.Standing) string {
 	if effect.Flow.In+effect.Flow.Waiting == 0 {
 		return ""
 	}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -26,8 +26,8 @@ type event struct {
 var routine = []string{"token", "revoke", "invite", "holders", "loss", "backup"}
 
 // timeline lists the latest events, newest first.
-func timeline(records []protocol.Record, v *view.View, program *body.Program) []event {
-	records = slices.DeleteFunc(records, func(r protocol.Record) bool { return slices.Contains(routine, r.Kind) })
+func timeline(records []api.Record, v *view.View, program *body.Program) []event {
+	records = slices.DeleteFunc(records, func(r api.Record) bool { return slices.Contains(routine, r.Kind) })
 	var events []event
 	var before *view.Plan
 	for _, rec := range records[max(0, len(records)-listed):] {

@@ -1,4 +1,4 @@
-// What the host sends to the family's page: boardTile, moment and tileValue in home.go, and protocol.Series.
+// What the host sends to the family's page: boardTile, moment and tileValue in home.go, and api.Series.
 
 export interface Tile {
   name: string;

@@ -14,9 +14,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/host/access"
-	"github.com/hearthnet/bodyline/internal/host/api"
+	hostapi "github.com/hearthnet/bodyline/internal/host/api"
 )
 
 //go:embed assets
@@ -42,7 +42,7 @@ var contentTypes = map[string]string{
 }
 
 // Mount adds the page to a host's API. The files are the same on every host, and need no login.
-func Mount(server *api.Server) {
+func Mount(server *hostapi.Server) {
 	for pattern, name := range map[string]string{"GET /{$}": "index.html", "GET /hosts": "hosts.html", "GET /worker.js": "worker.js"} {
 		server.Mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) { serveAsset(w, r, name) })
 	}
@@ -52,12 +52,12 @@ func Mount(server *api.Server) {
 	scenes := new(stage)
 	mountFamily(server, scenes)
 	serve := func(pattern string, part func(*frame) []byte) {
-		server.HandlePage(pattern, protocol.Watch, func(r *api.Request) (any, error) {
+		server.HandlePage(pattern, api.Watch, func(r *hostapi.Request) (any, error) {
 			current, err := scenes.of(r.Body).current()
 			if err == nil {
 				r.Writer.Header().Set("Bodyline-Role", string(r.Grant.Role))
 				r.Writer.Header().Set("Bodyline-May-Vouch", strconv.FormatBool(server.MayVouch(r)))
-				r.Writer.Header().Set(api.ClockHeader, strconv.FormatInt(access.Clock(), 10))
+				r.Writer.Header().Set(hostapi.ClockHeader, strconv.FormatInt(access.Clock(), 10))
 				write(r.Writer, "application/json", part(current))
 			}
 			return nil, err

@@ -1,16 +1,16 @@
 package web
 
 import (
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/host/access"
-	"github.com/hearthnet/bodyline/internal/host/api"
+	hostapi "github.com/hearthnet/bodyline/internal/host/api"
 	"github.com/hearthnet/bodyline/internal/host/report"
 )
 
 // explanation is what "Why?" shows. A value that no component has taken has no trace yet, so Waits tells of those.
 type explanation struct {
-	*protocol.Traces
+	*api.Traces
 	Waits []wait `json:"waits,omitempty"`
 }
 
@@ -19,11 +19,11 @@ type wait struct {
 	Why       string `json:"why"`
 }
 
-func why(r *api.Request, _ *home, t *boardTile) (any, error) {
-	if r.Grant.Role == protocol.Family && !t.Why { // A trace shows components that have no tile.
-		return nil, protocol.Errorf(protocol.Forbidden, "the family may not see what led to %s, unless its tile has why = true", t.Label)
+func why(r *hostapi.Request, _ *home, t *boardTile) (any, error) {
+	if r.Grant.Role == api.Family && !t.Why { // A trace shows components that have no tile.
+		return nil, api.Errorf(api.Forbidden, "the family may not see what led to %s, unless its tile has why = true", t.Label)
 	}
-	return api.Traces(r, t.From, func(r *api.Request, traces *protocol.Traces) (any, error) {
+	return hostapi.Traces(r, t.From, func(r *hostapi.Request, traces *api.Traces) (any, error) {
 		told := explanation{Traces: traces}
 		if r.URL.Query().Get("before") != "" { // What waits now says nothing of then.
 			return told, nil

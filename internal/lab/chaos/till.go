@@ -14,7 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host/transport"
@@ -104,7 +104,7 @@ func (t *till) anyDesk() *desk {
 }
 
 func (t *till) begin() error {
-	token, err := t.entrance().IssueToken(t.ctx, "till", protocol.Hook)
+	token, err := t.entrance().IssueToken(t.ctx, "till", api.Hook)
 	if err != nil {
 		return fmt.Errorf("issuing a webhook's token: %w", err)
 	}

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/lab"
 	"github.com/hearthnet/bodyline/internal/lab/history"
@@ -133,7 +133,7 @@ func (s *stage) wrote(client *bodyline.Client) (record, field bool) {
 }
 
 func isOutdated(s *bodyline.Status) bool {
-	return slices.ContainsFunc(s.Troubles, func(t protocol.Trouble) bool { return t.Kind == protocol.Outdated })
+	return slices.ContainsFunc(s.Troubles, func(t api.Trouble) bool { return t.Kind == api.Outdated })
 }
 
 // Two Bodies share five holders. The owner of the first forgoes the sleeper, and the second waits for it.

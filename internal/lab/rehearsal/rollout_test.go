@@ -8,9 +8,10 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
-	"github.com/hearthnet/bodyline/internal/client"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/internal/client/ashost"
 	"github.com/hearthnet/bodyline/internal/core/version"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/lab"
 )
 
@@ -28,11 +29,11 @@ func TestABodysVersionRisesOnlyOnceItsHostsKeepTheRelease(t *testing.T) {
 	rollout := exec.CommandContext(t.Context(), s.this, "upgrade", s.next, "--dir", home, "--first", "3", "--soak", "1h")
 	s.check(rollout.Start())
 	for _, h := range s.hosts {
-		own := client.AsHost(must(client.Inspect(h.Dir)), "")
+		own := ashost.Connect(must(hostdir.Require(h.Dir)), "")
 		defer own.Close()
 		if !lab.Await(t.Context(), time.Minute, func() bool {
 			found, err := own.Installation(t.Context())
-			return err == nil && found.Stage == protocol.OnTrial
+			return err == nil && found.Stage == api.OnTrial
 		}) {
 			t.Fatalf("%s never came on trial", h.Name)
 		}

@@ -15,7 +15,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hearthnet/bodyline"
-	"github.com/hearthnet/bodyline/internal/client"
+	"github.com/hearthnet/bodyline/internal/client/ashost"
+	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/host/relay"
 	"github.com/hearthnet/bodyline/internal/host/relay/server"
 	"github.com/hearthnet/bodyline/internal/lab"
@@ -100,7 +101,7 @@ func (t *town) build(ctx context.Context, cluster *hosts.Cluster) (err error) {
 	if err := t.startCoop(ctx, cluster); err != nil {
 		return err
 	}
-	holder, err := client.Inspect(t.holder.Dir)
+	holder, err := hostdir.Require(t.holder.Dir)
 	if err != nil {
 		return err
 	}
@@ -156,11 +157,11 @@ func (t *town) eachHome(ctx context.Context, do func(context.Context, int) error
 
 // enrol has a running host found a Body, or join one if there is a code.
 func enrol(ctx context.Context, dir string, e bodyline.Enrolment) error {
-	identity, err := client.Inspect(dir)
+	identity, err := hostdir.Require(dir)
 	if err != nil {
 		return err
 	}
-	own := client.AsHost(identity, "")
+	own := ashost.Connect(identity, "")
 	defer own.Close()
 	if e.Code == "" {
 		_, err = own.Found(ctx, e)

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/internal/client/signed"
 )
 
@@ -56,7 +56,7 @@ type Step struct {
 
 type host struct {
 	// last is what it last said. If that was not just now, it has been silent since hushed.
-	last   protocol.Installation
+	last   api.Installation
 	hushed time.Duration
 	silent bool
 	// trying is set while it may be on trial, and moving while it may be restarting.
@@ -125,13 +125,13 @@ func (p *Plan) Sleeps(i int) bool { return p.hosts[i].last.Sleeps }
 // Settled reports whether the Plan needs no more news of a host.
 func (p *Plan) Settled(i int) bool {
 	h := &p.hosts[i]
-	return h.refusal != "" || h.last.Stage == protocol.Steady && !h.trying && (h.failure != "" || p.Returning() || p.Has(i))
+	return h.refusal != "" || h.last.Stage == api.Steady && !h.trying && (h.failure != "" || p.Returning() || p.Has(i))
 }
 
 // Has reports whether a host runs the release, or a later one, for good.
 func (p *Plan) Has(i int) bool {
 	h := &p.hosts[i]
-	return p.Release != "" && h.last.Stage == protocol.Steady && !h.trying && !signed.Newer(p.Release, h.last.Release)
+	return p.Release != "" && h.last.Stage == api.Steady && !h.trying && !signed.Newer(p.Release, h.last.Release)
 }
 
 // Trying reports whether a host may be on trial.
@@ -160,7 +160,7 @@ func (p *Plan) Hindrance(i int) string {
 
 // Next takes what each host says now, or nil if it is silent or Settled, and returns steps that may be taken side by
 // side. If idle, there will be none until a host returns or a Body can spare one.
-func (p *Plan) Next(now time.Duration, news []*protocol.Installation) (steps []Step, idle bool) {
+func (p *Plan) Next(now time.Duration, news []*api.Installation) (steps []Step, idle bool) {
 	busy, waiting := map[string]bool{}, false
 	for i := range p.hosts {
 		if h := &p.hosts[i]; !p.Settled(i) {
@@ -237,13 +237,13 @@ func (p *Plan) due(i int) Action {
 	case p.Settled(i):
 	case h.trying && (p.Returning() || h.failure != ""):
 		return GoBack
-	case !h.trying && !p.Returning() && h.last.Stage == protocol.Steady:
+	case !h.trying && !p.Returning() && h.last.Stage == api.Steady:
 		return Try
 	}
 	return 0
 }
 
-func (p *Plan) hear(now time.Duration, i int, news *protocol.Installation) {
+func (p *Plan) hear(now time.Duration, i int, news *api.Installation) {
 	h := &p.hosts[i]
 	if news == nil {
 		if !h.silent {
@@ -259,9 +259,9 @@ func (p *Plan) hear(now time.Duration, i int, news *protocol.Installation) {
 	if troubled := news.Trouble != ""; h.silent || news.Stage != h.last.Stage || troubled != h.troubled {
 		h.since, h.troubled = now, troubled
 	}
-	h.last, h.silent, h.moving = *news, false, news.Stage == protocol.Restarting
+	h.last, h.silent, h.moving = *news, false, news.Stage == api.Restarting
 	switch news.Stage {
-	case protocol.Steady:
+	case api.Steady:
 		switch {
 		case news.Failure == "" || h.returning:
 		case h.trying:
@@ -273,9 +273,9 @@ func (p *Plan) hear(now time.Duration, i int, news *protocol.Installation) {
 			p.fail(i, "it went back earlier from a binary that may be this one, because "+news.Failure+" (--retry overlooks that)")
 		}
 		h.trying = false
-	case protocol.Restarting:
+	case api.Restarting:
 		h.trying = true
-	case protocol.OnTrial:
+	case api.OnTrial:
 		if h.trying, h.tried = true, true; p.Release != "" && news.Release != p.Release {
 			h.refusal = fmt.Sprintf("it is trying %s; finish that rollout, or undo it with --back", news.Release)
 		} else if !h.troubled {

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/api"
 )
 
 var seeds = flag.Int("seeds", 2, "how many seeds each story of a co-op takes")
@@ -92,18 +92,18 @@ func (w *world) spared(m *machine) bool {
 	})
 }
 
-func (w *world) news(m *machine) *protocol.Installation {
+func (w *world) news(m *machine) *api.Installation {
 	if w.now < m.wakes || w.now < m.ready && w.rng.IntN(2) == 0 || w.rng.IntN(100) == 0 || m.trial && w.flaw(m) == "silence" {
 		return nil
 	}
-	said := &protocol.Installation{Release: before, Platform: m.platform, Stage: protocol.Steady, Bodies: m.bodies, Sleeps: m.sleeper, Failure: m.failure}
+	said := &api.Installation{Release: before, Platform: m.platform, Stage: api.Steady, Bodies: m.bodies, Sleeps: m.sleeper, Failure: m.failure}
 	if m.kept || m.trial {
 		said.Release = after
 	}
 	if w.now < m.ready {
-		said.Stage = protocol.Restarting
+		said.Stage = api.Restarting
 	} else if m.trial {
-		if said.Stage = protocol.OnTrial; w.flaw(m) == "trouble" {
+		if said.Stage = api.OnTrial; w.flaw(m) == "trouble" {
 			said.Trouble = "a trouble"
 		}
 	}
@@ -140,7 +140,7 @@ func (w *world) obey(s Step) {
 // run ends when nothing is left to do, or after limit, as when the command is interrupted.
 func (w *world) run(options Options, limit time.Duration) *Plan {
 	options.First, options.Soak, options.Patience = 1, soak, patience
-	p, news := New(options, len(w.machines)), make([]*protocol.Installation, len(w.machines))
+	p, news := New(options, len(w.machines)), make([]*api.Installation, len(w.machines))
 	for end := w.now + limit; w.now < end; w.now += tick {
 		w.churn()
 		open := 0

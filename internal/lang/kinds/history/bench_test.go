@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/component"
-	"github.com/hearthnet/bodyline/internal/client/protocol"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/history"
 )
 
@@ -51,7 +51,7 @@ func BenchmarkQuery(b *testing.B) {
 	}
 	for _, q := range []history.Query{{Since: "1h"}, {Since: "1d", Step: "15m"}, {Since: "7d", Step: "30m"}, {Since: "7d", Step: "1h"}, {Since: "365d", Step: "1d"}} {
 		q.Limit = history.MaxLimit
-		name, series := q.Since+"/"+q.Step, protocol.Series{}
+		name, series := q.Since+"/"+q.Step, api.Series{}
 		search, err := q.Parse(h.now, h.instance.Zone)
 		h.must(err)
 		var points history.Points
@@ -71,6 +71,6 @@ func BenchmarkQuery(b *testing.B) {
 		}
 		run("find", find)
 		run("write", func() { h.must(series.WriteJSON(io.Discard, points)) })
-		run("read", func() { h.must(new(protocol.Series).ReadJSON(bytes.NewReader(text.Bytes()))) })
+		run("read", func() { h.must(new(api.Series).ReadJSON(bytes.NewReader(text.Bytes()))) })
 	}
 }
