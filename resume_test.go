@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // brittlePath has connections that break once they have carried so many bytes.
@@ -58,6 +59,7 @@ func (c *brittleConn) Close() error {
 }
 
 func TestLargeValuesCrossConnectionsThatKeepBreaking(t *testing.T) {
+	testkit.Long(t)
 	for name, unheard := range map[string]bool{"the host sees each break": false, "the host sees none": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

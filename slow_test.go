@@ -6,9 +6,11 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestACustomKindThatHangsFailsOnlyItsValue(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	hang := make(chan struct{})
 	defer close(hang)

@@ -9,6 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/service"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // duringAHold plays a script that begins as two senders have each had a value saved, in one wave.
@@ -32,6 +33,7 @@ func duringAHold(t *testing.T, script func(s *stage, h *actor, sender watchedSen
 }
 
 func TestHeldValuesLeaveTogetherWhenTheHoldEnds(t *testing.T) {
+	testkit.Long(t)
 	duringAHold(t, func(s *stage, h *actor, sender watchedSender) {
 		began := time.Now()
 		for range 4 {
@@ -49,6 +51,7 @@ func TestHeldValuesLeaveTogetherWhenTheHoldEnds(t *testing.T) {
 }
 
 func TestNeitherAFlushNorARepeatWaitsForAHold(t *testing.T) {
+	testkit.Long(t)
 	duringAHold(t, func(s *stage, h *actor, sender watchedSender) {
 		began := time.Now()
 		sender.Send(2)

@@ -15,6 +15,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/service"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 type watchedSender struct {
@@ -141,6 +142,7 @@ func TestNoMajorityAnywhereRefusesAtOnce(t *testing.T) {
 }
 
 func TestASilentHostIsLeftWithinItsLimit(t *testing.T) {
+	testkit.Long(t)
 	play(t, func(s *stage) {
 		h := s.host("a", true)
 		sender := h.sender(SenderOptions{}, record.Sender{ID: 7})

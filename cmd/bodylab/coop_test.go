@@ -6,11 +6,13 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lab/town"
 )
 
 func TestHomesOutliveTheirCoopAndThenTheirServers(t *testing.T) {
-	if testing.Short() {
+	testkit.Long(t)
+	if testkit.Short() {
 		t.Skip("it builds and runs other processes")
 	}
 	t.Parallel()

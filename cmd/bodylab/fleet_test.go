@@ -11,6 +11,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // buildSelf is for fleets, whose hosts are processes of bodylab itself.
@@ -24,7 +26,8 @@ func buildSelf(t *testing.T) string {
 
 // TestFleetOnTwoMachines runs each share as a process of its own, so that they share nothing.
 func TestFleetOnTwoMachines(t *testing.T) {
-	if testing.Short() {
+	testkit.Long(t)
+	if testkit.Short() {
 		t.Skip("it builds and runs other processes, for half a minute")
 	}
 	t.Parallel()

@@ -13,6 +13,7 @@ import (
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/hosts"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
 
@@ -58,6 +59,7 @@ func bodylab(t *testing.T, line string, more ...string) (result outcome) {
 }
 
 func TestBench(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	plot := filepath.Join(t.TempDir(), "loss.svg")
 	result := bodylab(t, "bench --json --seed 1 --rate 1000 --warmup 200ms --duration 1s --kinds kill --losses 2 --away 0 --rest 0",
@@ -71,6 +73,7 @@ func TestBench(t *testing.T) {
 }
 
 func TestChaos(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	result := bodylab(t, "chaos --seed 1 --hosts 4 --shape merges --size 20 --rate 500 --brief --episodes 3 --faults isolate,power-cut-all,empty-disk",
 		"--binary", binary)

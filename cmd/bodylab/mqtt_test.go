@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/lab/mqttmodel"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 var mutants = flag.Bool("mutants", false, "build each broken variant of the product, and require that chaos catches it")
@@ -14,6 +15,7 @@ var mutants = flag.Bool("mutants", false, "build each broken variant of the prod
 const mqttChaos = "chaos --mqtt --seed 1 --hosts 3 --shape merges --size 5 --rate 100 --brief --alone --faults kill,pause,isolate,power-cut-all"
 
 func TestChaosJudgesMQTTTraffic(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	if result := bodylab(t, mqttChaos, "--episodes", "4", "--binary", binary); result.MQTT == 0 {
 		t.Errorf("no MQTT traffic was checked: %+v", result)

@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"strings"
 	"testing"
+
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestWideTimesAndChecksItsJobs(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	var out, complaints bytes.Buffer
 	args := []string{"wide", "--trees", "../..", "--repeats", "1", "--factor", "0.01", "--only", "cli,http,go,deploy,hosts", "--dir", t.TempDir()}

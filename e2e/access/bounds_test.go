@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // guestScript deploys a script in a later Body whose commands may use 64 MiB, and runs it once. Its argument is a folder of that Body's.
@@ -22,6 +23,7 @@ func guestScript(t *testing.T, script string) *Device {
 }
 
 func TestAGuestsCommandChangesThePermissionsAndTimesOfOnlyItsOwnFiles(t *testing.T) {
+	testkit.Long(t)
 	if ranElsewhere(t) {
 		return
 	}
@@ -37,6 +39,7 @@ func TestAGuestsCommandChangesThePermissionsAndTimesOfOnlyItsOwnFiles(t *testing
 }
 
 func TestAGuestsCommandIsStoppedAtItsShareOfMemory(t *testing.T) {
+	testkit.Long(t)
 	if ranElsewhere(t) {
 		return
 	}

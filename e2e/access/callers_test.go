@@ -25,6 +25,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/version"
 	encoding "github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host/transport"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // changes has a request for each route that changes a Body, as withLaptop makes it.
@@ -50,6 +51,7 @@ func changes(invite string) [][2]string {
 }
 
 func TestARevokedTokenChangesNothingThroughAMemberThatSlept(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi, laptop := WithLaptop(t)
 	pi.Send("in", "1")
@@ -131,6 +133,7 @@ func framesOf(c Caller) (send func(n int64), rest *bufio.Reader) {
 
 // A stream, a link and a join each lead to something else that changes the Body.
 func TestWhatWasRevokedOpensNoWayInThroughAMemberThatSlept(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi, laptop := WithLaptop(t)
 	thief := Issue(t, laptop.Dir, "owner")
@@ -201,6 +204,7 @@ func TestARequestThatBeganBeforeItsTokenWasRevokedIsDenied(t *testing.T) {
 }
 
 func TestAnAbandonedRequestDoesNotUndoALaterOne(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi, laptop := WithLaptop(t)
 	pi.Send("in", "1")
@@ -239,6 +243,7 @@ func TestAnAbandonedRequestDoesNotUndoALaterOne(t *testing.T) {
 }
 
 func TestAHostThatIsBehindBuildsOnTheBodysPresentState(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi, laptop := WithLaptop(t)
 	laptop.Deploy(PassOn(2))

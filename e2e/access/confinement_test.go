@@ -30,6 +30,7 @@ func offerFolder(d *Device, body string) string {
 }
 
 func TestACommandThatCannotBeConfinedWaitsForTheOperator(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	shared := NewDevice(t, "shared").Found("storage")
 	guest, body := GuestOn(t, shared, "exec")
@@ -46,6 +47,7 @@ func TestACommandThatCannotBeConfinedWaitsForTheOperator(t *testing.T) {
 }
 
 func TestALaterBodysCommandGetsOnlyWhatTheBodyIsAllowed(t *testing.T) {
+	testkit.Long(t)
 	if ranElsewhere(t) {
 		return
 	}
@@ -65,6 +67,7 @@ func TestALaterBodysCommandGetsOnlyWhatTheBodyIsAllowed(t *testing.T) {
 }
 
 func TestALaterBodysSensorFollowsARotatedLogButReadsNoSecret(t *testing.T) {
+	testkit.Long(t)
 	if ranElsewhere(t) {
 		return
 	}
@@ -86,6 +89,7 @@ func TestALaterBodysSensorFollowsARotatedLogButReadsNoSecret(t *testing.T) {
 }
 
 func TestTheFirstBodysScriptsWorkOnASharedHost(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	shared := NewDevice(t, "shared").Found("storage,exec")
 	const script = `echo made > "$1.new" && mv "$1.new" "$1" && cat "$1" || echo refused`
@@ -104,6 +108,7 @@ func TestTheFirstBodysScriptsWorkOnASharedHost(t *testing.T) {
 }
 
 func TestAnAllowedCommandCannotReadAnotherBodysSecret(t *testing.T) {
+	testkit.Long(t)
 	if ranElsewhere(t) {
 		return
 	}
@@ -125,6 +130,7 @@ func TestAnAllowedCommandCannotReadAnotherBodysSecret(t *testing.T) {
 }
 
 func TestTheOperatorSaysWhoseCommandsAreConfined(t *testing.T) {
+	testkit.Long(t)
 	if ranElsewhere(t) {
 		return
 	}
@@ -141,6 +147,7 @@ func TestTheOperatorSaysWhoseCommandsAreConfined(t *testing.T) {
 }
 
 func TestAConfinedTailOfTwoLogsRepeatsNothingWhenOneIsRotated(t *testing.T) {
+	testkit.Long(t)
 	if ranElsewhere(t) {
 		return
 	}
@@ -161,6 +168,7 @@ func TestAConfinedTailOfTwoLogsRepeatsNothingWhenOneIsRotated(t *testing.T) {
 }
 
 func TestAChangeOfConfinementReachesARunningSensor(t *testing.T) {
+	testkit.Long(t)
 	if ranElsewhere(t) {
 		return
 	}
@@ -180,6 +188,7 @@ func TestAChangeOfConfinementReachesARunningSensor(t *testing.T) {
 }
 
 func TestTheFirstBodysCommandCannotReadAGuestsSecret(t *testing.T) {
+	testkit.Long(t)
 	if ranElsewhere(t) {
 		return
 	}
@@ -203,6 +212,7 @@ func TestTheFirstBodysCommandCannotReadAGuestsSecret(t *testing.T) {
 }
 
 func TestAFirstBodysCommandsWaitForTheOperatorOnAHostThatIsSharedAlready(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	shared := NewDevice(t, "shared").Found("storage,exec")
 	first := shared.Await("a settled Body", Settled).Body
@@ -217,6 +227,7 @@ func TestAFirstBodysCommandsWaitForTheOperatorOnAHostThatIsSharedAlready(t *test
 }
 
 func TestAKilledHostLeavesNoTemporaryFolderOfACommand(t *testing.T) {
+	testkit.Long(t)
 	if ranElsewhere(t) {
 		return
 	}

@@ -8,6 +8,7 @@ import (
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // See journal/bugs/history-drops-for-room.md.
@@ -35,6 +36,7 @@ func withShare(t *testing.T, mib int, program string) *Device {
 }
 
 func TestEveryBranchTogetherStaysWithinAShareOfDisk(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	var program strings.Builder
 	for n := range 5 {

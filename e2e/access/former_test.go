@@ -6,6 +6,7 @@ import (
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestAnUnconfirmedMemberHasNoRightsUntilItIsKept(t *testing.T) {
@@ -36,6 +37,7 @@ func TestAnUnconfirmedMemberHasNoRightsUntilItIsKept(t *testing.T) {
 }
 
 func TestAStolenHubLosesItsRightsWhileNoOtherMemberListens(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	hub := NewDevice(t, "hub").Found("storage")
 	p := DialOnly(t, "p").Join(hub, "storage")

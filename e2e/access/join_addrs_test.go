@@ -9,10 +9,12 @@ import (
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // See journal/bugs/peers-bypass-network-rules.md.
 func TestALaterJoinDialsOnlyThePrivateAddressesThatItsOperatorAllows(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	printer, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	Must(t, err)
@@ -40,6 +42,7 @@ func TestALaterJoinDialsOnlyThePrivateAddressesThatItsOperatorAllows(t *testing.
 }
 
 func TestALaterJoinSaysWhichMembersItWillNotDial(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	shared := NewDevice(t, "shared", "env", "BODYLINE_MEMBERS_AT=").Found("storage")
 	tenant, absent := NewDevice(t, "tenant").Found("storage"), NewDevice(t, "absent")

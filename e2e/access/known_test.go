@@ -9,6 +9,7 @@ import (
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // See journal/bugs/members-outlive-their-inviter.md.
@@ -52,7 +53,8 @@ func TestUnconfirmedMembersRunTheProgramIfTheirDeciderDies(t *testing.T) {
 }
 
 func TestAProgramAndItsValuesFitOneShareOfDisk(t *testing.T) {
-	if testing.Short() {
+	testkit.Long(t)
+	if testkit.Short() {
 		t.Skip("it parses megabytes")
 	}
 	t.Parallel()
@@ -61,6 +63,7 @@ func TestAProgramAndItsValuesFitOneShareOfDisk(t *testing.T) {
 
 // See journal/bugs/program-passes-share.md.
 func TestProgramsMustLeaveAnEighthOfAShareForValues(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	a := NewDevice(t, "a").Found("storage")
 	a.Do("allow", "disk", "1MiB")

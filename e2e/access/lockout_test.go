@@ -10,6 +10,7 @@ import (
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestAMemberThatKeepsItselfCannotLockTheOwnerOut(t *testing.T) {
@@ -85,6 +86,7 @@ func TestTheOwnerIsNotLockedOutIfTheOnlyConfirmedMemberDies(t *testing.T) {
 }
 
 func TestASuspendedMemberCanVouchWhenItsDeciderIsDead(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	founder := LabDevice(t, "founder", 0).OnBoard("").Found("storage")
 	join := func(name string) *Device { return LabDevice(t, name, 0).OnBoard("").Join(founder, "storage") }

@@ -7,9 +7,11 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestATenantCannotFloodItsHostsLog(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	const program, lines = "input \"in\" { type = string }\nlog \"note\" { from = in }", 200
 	flood := strings.Repeat(`"`+strings.Repeat("x", 20_000)+"\"\n", lines)

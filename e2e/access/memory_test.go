@@ -10,6 +10,7 @@ import (
 
 // See journal/bugs/guest-command-is-unbounded.md.
 func TestAGuestsCommandsAndCallsFitOneShareOfMemory(t *testing.T) {
+	testkit.Long(t)
 	if testkit.Raced {
 		t.Skip("the race detector adds to the memory of the command's warden")
 	}

@@ -9,9 +9,11 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestADeniedCommandStopsThoughAnotherBodyIsNamedAfterItsBody(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	shared := NewDevice(t, "shared").Found("storage,sensor,exec")
 	first := shared.Await("a settled Body", Settled).Body

@@ -7,6 +7,7 @@ import (
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // withALaterMember returns three holders at the usual port. The second is shared and only dials out, and the third has joined after it.
@@ -30,6 +31,7 @@ func survives(lost, other Machine) {
 }
 
 func TestASharedHostThatOnlyDialsOutDiscoversALaterMember(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	a, _, c, _ := withALaterMember(t)
 	survives(a, c)

@@ -7,9 +7,11 @@ import (
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestAGuestsCommandLinksAFileIntoAnotherOfItsFolders(t *testing.T) {
+	testkit.Long(t)
 	if ranElsewhere(t) {
 		return
 	}

@@ -9,9 +9,11 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestEachBodyOnAHostHasItsOwnSecretsAndNetwork(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	mine, theirs, later := Listen(t), Listen(t), Listen(t)
 	shared := NewDevice(t, "shared").Found("storage")
@@ -49,6 +51,7 @@ func TestEachBodyOnAHostHasItsOwnSecretsAndNetwork(t *testing.T) {
 }
 
 func TestNoTokenWidensWhatAHostOffers(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	shared := NewDevice(t, "shared").Found("storage")
 	folder := t.TempDir()
@@ -121,6 +124,7 @@ func TestATokenCannotOfferExecEvenForAHostsOnlyBody(t *testing.T) {
 }
 
 func TestNoSettingTakesABodyPastItsShareOfDisk(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	shared := NewDevice(t, "shared").Found("storage")
 	guest, body := GuestOn(t, shared, "storage")

@@ -9,9 +9,11 @@ import (
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestARevokedTokenCannotVouchAtMembersThatHaveOnlyLoggedThat(t *testing.T) {
+	testkit.Long(t)
 	a, b, c := HoldersWithSums(t)
 	stolen := Issue(t, a.Dir, "owner")
 	a.Kill()

@@ -22,9 +22,11 @@ import (
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/core/broker"
 	"github.com/hearthnet/bodyline/internal/host/mdns"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestTheLightWorksAfterAnyLossOfTheAddressesHost(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := NewThreeHosts(t, ServingMQTT)
 	hall := h.NewHall()
@@ -56,6 +58,7 @@ func TestTheLightWorksAfterAnyLossOfTheAddressesHost(t *testing.T) {
 
 // The lamp has a clean session and a will, and is slow to come back. The former owner is back first.
 func TestAFormerOwnerKeepsNoConnectionAtTheAddress(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := NewThreeHosts(t, ServingMQTT)
 	h.Hosts[0].Do("set", "address", OneNetwork)
@@ -100,6 +103,7 @@ func addressTrouble(saying string) func(bodyline.Status) bool {
 }
 
 func TestAStrangersAddressIsLeftAlone(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := NewThreeHosts(t, ServingMQTT)
 	server, printer := h.Hosts[0], h.Plug("printer", OneAddress)
@@ -142,6 +146,7 @@ func TestAStrangersAddressIsLeftAlone(t *testing.T) {
 
 // The hosts also have a kernel that answers ARP only for each interface's own addresses.
 func TestTheAddressServesHostsThatListenAtTheirOwn(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := NewThreeHosts(t, func(m Machine) []string {
 		own := OwnAddress(m.Name)
@@ -190,6 +195,7 @@ func runWith(m Machine, capabilities string) {
 }
 
 func TestANameServesUntilAHostHasThePrivileges(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := NewThreeHosts(t, func(m Machine) []string {
 		runWith(m, "-all")
@@ -320,6 +326,7 @@ func TestTheServiceForTheAddressHasJustItsPrivileges(t *testing.T) {
 }
 
 func TestALaterBodyHasAnAddressOnlyWithTheOperatorsLeave(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	NeedTUN(t)
 	m := NewLAN(t).Plug("server", "192.0.2.1")

@@ -7,6 +7,7 @@ import (
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // twoHouses has the cottage lead, which would otherwise make it the first choice. See journal/bugs/address-to-another-house.md.
@@ -32,6 +33,7 @@ func twoHouses(t *testing.T) (server, pi, cottage Machine, ownerAfter func(last 
 }
 
 func TestTheAddressStaysBehindTheRouterThatMostHostsHave(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	server, pi, _, ownerAfter := twoHouses(t)
 	first := ownerAfter("")

@@ -7,6 +7,7 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // listenAtTheAddress connects a client that never pings, so only a reset tells it that its connection is over.
@@ -22,6 +23,7 @@ func listenAtTheAddress(t *testing.T, on Namespace, id string) *WireClient {
 }
 
 func TestAClientOnTheOwnersMachineHearsOfAMove(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := NewThreeHosts(t, ServingMQTT)
 	h.Hosts[0].Do("set", "address", OneNetwork)
@@ -36,6 +38,7 @@ func TestAClientOnTheOwnersMachineHearsOfAMove(t *testing.T) {
 
 // No other machine has a route to a container, so its own host must tell it.
 func TestAContainerOnTheOwnersMachineHearsOfAMove(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := NewThreeHosts(t, ServingMQTT)
 	h.Hosts[0].Do("set", "address", OneNetwork)

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // overhearARP returns a function that counts the packets, since its last call, in which a machine has told m that it has the address.
@@ -48,6 +49,7 @@ func overhearARP(m Machine, speaker Machine) (claims func() int) {
 
 // One word from it would turn the devices to its kernel, which would reset their connections to the new owner.
 func TestAFormerOwnerWakesInSilence(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := NewThreeHosts(t, func(m Machine) []string {
 		m.Ask("sh", "-c", "echo 1 > /proc/sys/net/ipv4/conf/all/arp_ignore") // Whatever is said is then the host's own.

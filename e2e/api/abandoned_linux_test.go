@@ -25,6 +25,7 @@ func expectDoor(d *Device, want string) {
 
 // The client has left the house, so the host never hears it hang up.
 func TestARequestThatWaitedOutAPauseDoesNotUndoALaterOne(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi, laptop := WithLaptop(t)
 	owner := Issue(t, laptop.Dir, "owner")
@@ -62,6 +63,7 @@ func TestLaterBytesDoNotRenewARequestThatWaitedOutAPause(t *testing.T) {
 }
 
 func TestAWebhookThatWasGivenUpAtACutOffHostStaysOut(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := NewThreeHosts(t, func(Machine) []string { return []string{"--webhooks", ":8080"} })
 	first, cut, sensor := h.Hosts[0], h.Hosts[2], h.Plug("sensor", "192.0.2.101")
@@ -93,6 +95,7 @@ func TestAWebhookThatWasGivenUpAtACutOffHostStaysOut(t *testing.T) {
 }
 
 func TestAWebhookStaysOutThoughItsDeviceSaidGoodbye(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi, laptop := WithLaptop(t)
 	pi.Deploy(PassOn(1) + "\nvariable \"hook\" { start = \"ajar\" }")

@@ -7,10 +7,12 @@ import (
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // See journal/bugs/repeated-call-changes-outcome.md.
 func TestAFailureEndsACallOnlyIfItsValueCannotHaveForked(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	const fails = `filter "checked" {; from = %s; when = 1 % value.seats < 0;}; `
 	for name, c := range map[string]struct {

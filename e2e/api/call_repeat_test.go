@@ -7,9 +7,11 @@ import (
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestARepeatedCallGetsItsAnswerThoughItAlsoFailed(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	NeedCurl(t)
 	d := NewDevice(t, "pi").Found("storage")

@@ -17,6 +17,7 @@ import (
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/host/transport"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // switchboard stands for the Body's one address. It passes each connection to the member in target, while open is not locked.
@@ -42,6 +43,7 @@ func switchboard(t *testing.T, target *atomic.Pointer[string], open *sync.RWMute
 }
 
 func TestAnEventSourceResumesAtAnotherMember(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	if exec.Command("node", "--experimental-eventsource", "-e", "EventSource").Run() != nil {
 		t.Skip("this needs node 20.18 or later, for its EventSource")

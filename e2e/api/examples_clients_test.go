@@ -14,6 +14,7 @@ import (
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // accessTo issues a token, and lists some hosts ahead of the Body's own.
@@ -26,6 +27,7 @@ func accessTo(t *testing.T, dir string, ahead ...api.Contact) string {
 }
 
 func TestTheExampleClientsMoveOnFromAnyOneMember(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	dir, _ := Alone(t)
 	// A host of another Body denies the token, as a member does that has yet to hear of it.
@@ -95,6 +97,7 @@ func TestTheExampleClientsChangeNoValue(t *testing.T) {
 }
 
 func TestThePythonClientSendsMoreThanASocketHolds(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	dir, _ := Alone(t)
 	Redeploy(t, dir, `input "in" { type = string }`)

@@ -11,12 +11,13 @@ import (
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // Clients cannot be impaired, so the test waits out their trips. See journal/bugs/far-single-sends.md.
 func TestASingleSendFromAfarPassesACutLinkInFiveSeconds(t *testing.T) {
 	const trip, late = 500 * time.Millisecond, "the value took"
-	if testing.Short() {
+	if testkit.Short() {
 		t.Skip("it waits out many long round trips")
 	}
 	if t.Parallel(); known.Bug(t, late) {

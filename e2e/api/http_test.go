@@ -8,9 +8,11 @@ import (
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/host/transport"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestNothingIsOpenByDefault(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	dir, _ := Alone(t)
 	watch, use, owner := Issue(t, dir, "watch"), Issue(t, dir, "use"), Issue(t, dir, "owner")

@@ -9,9 +9,11 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestAStreamEndsAtAMemberThatIsCutOff(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi, laptop := WithLaptop(t)
 	user := Issue(t, laptop.Dir, "use")
@@ -21,6 +23,7 @@ func TestAStreamEndsAtAMemberThatIsCutOff(t *testing.T) {
 }
 
 func TestTheLastAcknowledgementOutlastsALostMajority(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi, laptop := WithLaptop(t)
 	pi.Send("in", "1", "2")
@@ -48,6 +51,7 @@ func TestTheLastAcknowledgementOutlastsALostMajority(t *testing.T) {
 }
 
 func TestACutOffMemberDeniesNothingThatMayBeNew(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for name, end := range map[string]struct {
 		stop   func(*Device)

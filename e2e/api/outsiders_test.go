@@ -12,9 +12,11 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestTheExampleClientsOutliveTheirMember(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for program, script := range map[string]string{"python3": "bodyline.py", "node": "bodyline.mjs"} {
 		t.Run(program, func(t *testing.T) {

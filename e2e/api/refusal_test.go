@@ -8,10 +8,12 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // journal/bugs/webhook-refusal-unseen.md
 func TestTheOwnerHearsOfWebhooksThatFoundNoMajority(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi, _ := refuseTwoWebhooks(t)
 	pi.Run().AwaitUp("porch")
@@ -22,6 +24,7 @@ func TestTheOwnerHearsOfWebhooksThatFoundNoMajority(t *testing.T) {
 }
 
 func TestTheOwnerHearsOfARefusedWebhookAfterItsHostRestarts(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi, porch := refuseTwoWebhooks(t)
 	porch.Host.Stop()
@@ -31,6 +34,7 @@ func TestTheOwnerHearsOfARefusedWebhookAfterItsHostRestarts(t *testing.T) {
 }
 
 func TestTheOwnerHearsOfARefusedWebhookAfterItsHostIsKilled(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi, porch := refuseTwoWebhooks(t)
 	porch.Kill()

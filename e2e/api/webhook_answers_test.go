@@ -11,10 +11,12 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // A device reads only the status. After any but 200 and 504 it may send the value again, so that must not have been saved.
 func TestAWebhookAnswersTrulyWhileItsHostStopsOrLosesItsRights(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	var hosts []*Device
 	hooks := map[*Device]string{}

@@ -8,9 +8,11 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestABurstOfWebhooksWaitsItsTurn(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi, addr := LabDevice(t, "pi", 0), VacantAddr(t)
 	pi.Impose("sync_delay", "200ms") // so that all are under way at once

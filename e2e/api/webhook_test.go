@@ -9,9 +9,11 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestAWebhookIsServedToADeviceThatClosesItsHalfOfTheConnection(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi := LabDevice(t, "pi", 0).Found("storage")
 	pi.Deploy(PassOn(1))
@@ -80,6 +82,7 @@ func TestWatchersLeaveRoomForWebhooks(t *testing.T) {
 }
 
 func TestAMemberWithoutAMajorityDoesNotJudgeAWebhookByItsOldProgram(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi, laptop := WithLaptop(t)
 	hook := HookAt(laptop)

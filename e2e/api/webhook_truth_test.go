@@ -10,9 +10,11 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestWebhooksAreAnsweredTrulyWhileTheirHostOrTokenEnds(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for name, end := range map[string]func(pi, laptop *Device){
 		"stopped": func(_, laptop *Device) { laptop.Host.Stop() },

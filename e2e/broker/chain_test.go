@@ -66,6 +66,7 @@ func TestAChainThatOutgrowsTheCeilingWaitsAndLosesNothing(t *testing.T) {
 }
 
 func TestAFullBodyDrainsAChainThatStaysBelowTheCeiling(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for name, chain := range map[string]struct {
 		ways  int

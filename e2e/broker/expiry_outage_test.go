@@ -5,10 +5,12 @@ import (
 	"time"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // See journal/bugs/small-step-early-timer.md.
 func TestAnOutputsExpiryCountsTheWholeOfARestart(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	Succeed(t, "offer", "storage", "--dir", h.Dir)

@@ -23,9 +23,11 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestADeviceThatVanishesWithItsHostGetsItsWillOnce(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	hosts := OpenBrokerHosts(t, 3)
 	lost := AwaitWhole(t, hosts)
@@ -57,6 +59,7 @@ func TestADeviceThatVanishesWithItsHostGetsItsWillOnce(t *testing.T) {
 }
 
 func TestClientsWaitForAMajorityAndNoneIsRefused(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	hosts := OpenBrokerHosts(t, 3)
 	leader := AwaitWhole(t, hosts)
@@ -224,6 +227,7 @@ func retryUntilNil(t *testing.T, try func() error) {
 }
 
 func TestMQTTTrafficKeepsItsPromisesThroughKillsAndPauses(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	hosts := OpenBrokerHosts(t, 3)
 	Succeed(t, "deploy", ownBroker, "--dir", hosts[0].Dir)

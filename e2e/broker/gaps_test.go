@@ -10,10 +10,12 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // journal/bugs/broker-hasty-in-a-cut.md
 func TestAHastyMessageThatDiesWithItsHostIsListedAsAPossibleLoss(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	hosts := OpenBrokerHosts(t, 3)
 	AwaitWhole(t, hosts)

@@ -8,10 +8,12 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // journal/bugs/broker-hasty-publish.md
 func TestALateGoodbyeDoesNotMakeAnOldConnectionNew(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	hosts := OpenBrokerHosts(t, 3)
 	hosts[2].Signal(syscall.SIGSTOP)
@@ -32,6 +34,7 @@ func TestALateGoodbyeDoesNotMakeAnOldConnectionNew(t *testing.T) {
 
 // The burst is far more than a host reads before it answers, so its end is then still in the sender's kernel.
 func TestALargeHastyBurstIsPublishedToItsEnd(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	panel := ConnectWire(t, h.Addr, Lasting("panel"))
@@ -53,6 +56,7 @@ func TestALargeHastyBurstIsPublishedToItsEnd(t *testing.T) {
 
 // journal/bugs/broker-large-hasty-message.md
 func TestAHastyClientThatStaysIsAnswered(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	for _, gap := range []time.Duration{time.Hour, 20 * time.Millisecond, 0} {

@@ -8,10 +8,12 @@ import (
 	"time"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // journal/bugs/broker-hasty-in-a-cut.md
 func TestAHastyMessageOutlastsItsHostsWaitForALeader(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	hosts := OpenBrokerHosts(t, 3)
 	for _, h := range hosts[:2] {

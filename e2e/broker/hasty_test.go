@@ -12,6 +12,7 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // The host is paused while each sensor speaks, so it always finds that the sensor has hung up.
@@ -72,6 +73,7 @@ func TestAHastyClientsConnectionsToOneHostKeepTheirOrder(t *testing.T) {
 }
 
 func TestAHastyMessageAtAPausedHostDoesNotFollowALaterOne(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	hosts := OpenBrokerHosts(t, 3)
 	hosts[2].Signal(syscall.SIGSTOP)
@@ -89,6 +91,7 @@ func TestAHastyMessageAtAPausedHostDoesNotFollowALaterOne(t *testing.T) {
 }
 
 func TestAConnectionThatWasLeftOpenAtAPausedHostDoesNotFollowALaterOne(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	hosts := OpenBrokerHosts(t, 3)
 	hosts[2].Signal(syscall.SIGSTOP)

@@ -11,6 +11,7 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // journal/bugs/broker-group-member-swallows.md
@@ -163,6 +164,7 @@ func TestAMessageThatWaitedInAHeldBodyIsJudgedBeforeALaterValueOfAVariable(t *te
 }
 
 func TestAHeldBodysQueueHoldsUpNoOtherTimerAndWaitsThoughThatFires(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "bell.hcl", `mqtt_in "button" { topic = "button" }
@@ -182,6 +184,7 @@ func TestAHeldBodysQueueHoldsUpNoOtherTimerAndWaitsThoughThatFires(t *testing.T)
 }
 
 func TestAMessageThatWaitsInAHeldBodyGoesBeforeALaterTimer(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	const program = `mqtt_in "motion" { topic = "motion" }

@@ -34,6 +34,7 @@ func answering(name, topic string, times int) string {
 
 // journal/bugs/broker-output-waits-for-itself.md
 func TestAFullBodyDrainsThoughItsAnswersAreLongerAndComeBack(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	own, crossed := [][2]string{{"home", "home/lamp"}}, [][2]string{{"home", "shed/lamp"}, {"shed", "home/lamp"}}
 	for name, load := range map[string]struct {
@@ -105,6 +106,7 @@ func TestAnOutputWaitsForAFullInputThatDoesNotLeadBackToIt(t *testing.T) {
 
 // Each reading passes two topics and grows, and its answer comes back to the first input, where the filter ends it.
 func TestAFullBodyLosesNothingInALoopThatEndsByItself(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	endLoop(t, 1, 3, false)
 }
@@ -153,6 +155,7 @@ func endLoop(t *testing.T, first, second int, outgrows bool) {
 }
 
 func TestANewLeaderGivesAGrowingLoopNoMoreRoom(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	Succeed(t, "set", "limit", "1MiB", "--dir", h.Dir)
@@ -179,6 +182,7 @@ func TestANewLeaderGivesAGrowingLoopNoMoreRoom(t *testing.T) {
 }
 
 func TestABacklogOfSmallValuesGivesAGrowingLoopNoMoreRoom(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	Succeed(t, "offer", "storage", "--dir", h.Dir)
@@ -209,6 +213,7 @@ func TestABacklogOfSmallValuesGivesAGrowingLoopNoMoreRoom(t *testing.T) {
 }
 
 func TestJobsThatWentRoundBeforeTheBodyFilledAreFinished(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	Succeed(t, "offer", "storage", "--dir", h.Dir)

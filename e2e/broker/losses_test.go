@@ -12,6 +12,7 @@ import (
 
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // journal/bugs/broker-takeover-drops-last-words.md
@@ -38,6 +39,7 @@ func TestAMessageThatASlowHostHoldsOutlastsItsClientsNextConnection(t *testing.T
 
 // journal/bugs/broker-output-overflows-subscriber.md
 func TestAnOutputsBacklogWaitsForAConnectedSubscriber(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	Succeed(t, "set", "limit", "16MiB", "--dir", h.Dir)
@@ -92,6 +94,7 @@ func TestABacklogThatFillsTheBodyReachesEveryReaderAndWaitsForNone(t *testing.T)
 
 // The devices behave as Tasmota does: clean sessions, QoS 0, a retained will and a retained birth message.
 func TestCommandsAndWillsOfCleanSessionsThroughTheLossOfTheLeader(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	hosts := OpenBrokerHosts(t, 3)
 	Succeed(t, "deploy", "--dir", hosts[0].Dir, Write(t, "lamps.hcl", `mqtt_in "switch" { topic = "switch" }
@@ -132,6 +135,7 @@ func TestCommandsAndWillsOfCleanSessionsThroughTheLossOfTheLeader(t *testing.T) 
 }
 
 func TestAnOutputsExpiryHoldsInItsOutboxAndInQueues(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "door.hcl", `input "in" { type = string }
@@ -237,6 +241,7 @@ func TestAScriptThatRunsAgainAtOnceLosesNothingAtQoS0(t *testing.T) {
 }
 
 func TestAFloodIsHeldToThePaceOfASlowProgram(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "slow.hcl", `mqtt_in "texts" { topic = "text" }

@@ -12,9 +12,11 @@ import (
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/lab"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestMQTTJSWorksThroughTheLossOfEachHost(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	if exec.Command("node", "-e", `require("mqtt")`).Run() != nil {
 		t.Skip("MQTT.js is not installed: npm install mqtt, and set NODE_PATH")

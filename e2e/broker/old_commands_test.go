@@ -17,6 +17,7 @@ import (
 
 // journal/bugs/broker-outage-keeps-old-command.md
 func TestACommandsWaitForALeaderCountsTowardsItsExpiry(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	hosts := OpenBrokerHosts(t, 3)
 	Succeed(t, "deploy", "--dir", hosts[0].Dir, Write(t, "door.hcl", expiringLock))
@@ -65,11 +66,13 @@ func unlockAtAPausedHost(t *testing.T, later ...packets.Packet) {
 }
 
 func TestACommandsWaitAtAPausedHostCountsTowardsItsExpiry(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	unlockAtAPausedHost(t)
 }
 
 func TestALaterPacketDoesNotMakeAnUnreadCommandNew(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	unlockAtAPausedHost(t, &packets.Publish{Topic: "battery"})
 }
@@ -125,6 +128,7 @@ func TestACommandsWaitOnItsWayToAPausedLeaderCountsTowardsItsExpiry(t *testing.T
 }
 
 func TestACommandsWaitBehindOtherClientsCountsTowardsItsExpiry(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	hosts := OpenBrokerHosts(t, 3)
 	Succeed(t, "deploy", "--dir", hosts[0].Dir, Write(t, "door.hcl", expiringLock))
@@ -168,6 +172,7 @@ func keepAfterAPause(t *testing.T, program string) {
 }
 
 func TestAHistoryDatesAReadingThatWaitedAtItsHostByItsEntry(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	keepAfterAPause(t, `input "other" { type = int }
 		merge "both" { from = [meter, other] }
@@ -175,6 +180,7 @@ func TestAHistoryDatesAReadingThatWaitedAtItsHostByItsEntry(t *testing.T) {
 }
 
 func TestAHistoryBehindAJoinAndATimerDatesSuchAReadingByItsEntry(t *testing.T) {
+	testkit.Long(t)
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux dates what lies unread")
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // See journal/bugs/broker-outputs-swap.md.
@@ -131,6 +132,7 @@ func TestTwoOutputsWhoseTopicsVaryKeepTheOrderOfALongBurst(t *testing.T) {
 }
 
 func TestAnOutputWaitsForAnOlderValueOnItsWayToAnother(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	Succeed(t, "offer", "storage", "--dir", h.Dir)

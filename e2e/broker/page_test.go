@@ -8,6 +8,7 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 const oddClient = `<img src=x onerror=alert(1)> "shed" \`
@@ -27,6 +28,7 @@ func homeWithDevices(t *testing.T) (h *BrokerHost, lamp *WireClient) {
 }
 
 func TestThePageShowsWhoIsConnectedAndWhatWaits(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b := NewBrowser(t)
 	h, lamp := homeWithDevices(t)

@@ -17,6 +17,7 @@ import (
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // backedUpUser returns what a backup shows of an MQTT user.
@@ -34,6 +35,7 @@ func backedUpUser(t *testing.T, h *BrokerHost, name string) (user record.BrokerU
 }
 
 func TestABackupHasOnlyStrongHashesAndEveryBrokerHostAQuickOne(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	first := BrokerHosts(t, 1)[0]
 	check := func(h *BrokerHost) {

@@ -8,10 +8,12 @@ import (
 	"github.com/eclipse/paho.golang/packets"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // journal/bugs/broker-pings-keep-no-will.md
 func TestADeviceThatOnlyPingsKeepsItsWillThroughAnElection(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	dieAfterAnElection(t, func(attic *WireClient) {
 		attic.Send(&packets.Pingreq{})
@@ -20,6 +22,7 @@ func TestADeviceThatOnlyPingsKeepsItsWillThroughAnElection(t *testing.T) {
 }
 
 func TestASilentDeviceKeepsItsWillThroughAnElection(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	dieAfterAnElection(t, func(*WireClient) {})
 }

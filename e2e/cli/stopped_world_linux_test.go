@@ -16,6 +16,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // embeddedVariable names the folder of a host that the process embeds, in place of being the command.
@@ -58,10 +59,14 @@ func stopTheWorldAsCallsBegin() {
 }
 
 // The command waits for its program, and so has as few timers of its own as a host that is starting.
-func TestACommandOutlastsAStopOfTheWorldThatMissesASystemCall(t *testing.T) { outlastStops(t, "") }
+func TestACommandOutlastsAStopOfTheWorldThatMissesASystemCall(t *testing.T) {
+	testkit.Long(t)
+	outlastStops(t, "")
+}
 
 // The host gets no further than its folder, and so has yet to set any other timer.
 func TestAnEmbeddedHostOutlastsAStopOfTheWorldThatMissesASystemCall(t *testing.T) {
+	testkit.Long(t)
 	notAFolder := filepath.Join(t.TempDir(), "file")
 	Must(t, os.WriteFile(notAFolder, nil, 0o600))
 	outlastStops(t, notAFolder)

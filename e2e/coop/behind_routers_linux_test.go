@@ -12,6 +12,7 @@ import (
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/lab"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // rebootable gives a machine a memory that reboot can empty.
@@ -58,6 +59,7 @@ func servedBy(h House, coop Machine, relay, operator, signingKey string) servedH
 }
 
 func TestACoopHoldsUpgradesAndBacksUpHomesBehindTheirRouters(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	internet, maker := NewLAN(t), NewSigner(t)
 	maple, birch := internet.House("maple", "203.0.113.10", "192.168.1"), internet.House("birch", "203.0.113.20", "192.168.1")

@@ -22,6 +22,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/coop"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 var coopBodies = flag.Int("coop-bodies", 12, "how many Bodies TestCoop looks after; it logs each command's time")
@@ -66,6 +67,7 @@ func foundMany(t *testing.T, dirs []string, bodies int) {
 }
 
 func TestCoop(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	n, root := *coopBodies, t.TempDir()
 	var dirs []string

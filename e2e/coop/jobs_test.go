@@ -15,6 +15,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/coop"
 	"github.com/hearthnet/bodyline/internal/host/allow"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestAScrapeKeepsWhatWasAddedMeanwhile(t *testing.T) {
@@ -43,6 +44,7 @@ func TestALabelCannotPassForAnIdentity(t *testing.T) {
 }
 
 func TestARevocationFailsUntilEveryBodyIsChecked(t *testing.T) {
+	testkit.Long(t)
 	e := NewCoop(t)
 	e.Found("maple")
 	e.Found("oak")
@@ -88,6 +90,7 @@ func TestABodyIsFoundAfterAllItsMembersHaveChanged(t *testing.T) {
 }
 
 func TestReplacingTheOnlyHost(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for name, before := range map[string]func(*Coop){
 		"with a stranger": func(*Coop) {},
@@ -141,6 +144,7 @@ func TestAnOfferThatTheOldHostRefusedIsNotPassedOn(t *testing.T) {
 }
 
 func TestAReplacementKeepsEachBodysRank(t *testing.T) {
+	testkit.Long(t)
 	e := NewCoop(t)
 	e.Run("old")
 	e.Run("new")
@@ -183,6 +187,7 @@ func TestAReplacementLeavesAsManyMembersAsItFound(t *testing.T) {
 }
 
 func TestAnEndedBodyIsForgottenThoughAMemberStillAnswers(t *testing.T) {
+	testkit.Long(t)
 	e := NewCoop(t)
 	e.Found("hub")
 	e.Found("maple")
@@ -202,6 +207,7 @@ func TestAnEndedBodyIsForgottenThoughAMemberStillAnswers(t *testing.T) {
 }
 
 func TestARolloutLeavesOutABodyThatIsNoLongerSelected(t *testing.T) {
+	testkit.Long(t)
 	e := NewCoop(t)
 	for _, name := range []string{"maple", "oak"} {
 		e.Found(name, "sensor", "display")

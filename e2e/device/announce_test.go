@@ -11,6 +11,7 @@ import (
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/lab"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
@@ -20,6 +21,7 @@ func announcedAt(t *testing.T, url string) (file string) {
 
 // See journal/bugs/broker-restart-erases-announcement.md.
 func TestAValueIsAnnouncedAgainToABrokerThatHasForgottenIt(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	broker := testbroker.Start(t)
 	dir, _ := Alone(t)

@@ -13,6 +13,7 @@ import (
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // slowValve holds its first action until it is released, or its caller hangs up.
@@ -65,6 +66,7 @@ func hasBadDisk(d *Device, s bodyline.Status) bool {
 }
 
 func TestAStoreThatFailsBehindARelayLeavesNoActionBesideTheNext(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	hub := NewDevice(t, "hub").Found("display")
 	var holders []*Device
@@ -94,6 +96,7 @@ func TestAStoreThatFailsBehindARelayLeavesNoActionBesideTheNext(t *testing.T) {
 }
 
 func TestAnActionOutlastsAStoreThatFailsAndComesBack(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for name, others := range map[string][]string{"alone": nil, "one of three": {"a", "b"}} {
 		t.Run(name, func(t *testing.T) {

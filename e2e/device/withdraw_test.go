@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
@@ -64,6 +65,7 @@ func TestADeployAsksBeforeItLeavesAnEntityBehind(t *testing.T) {
 }
 
 func TestAnEntityIsWithdrawnFromAnOutsideBrokerThatWasAway(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	broker := testbroker.Start(t, "persistence true", "persistence_location "+t.TempDir()+"/")
 	dir, _ := Alone(t)
@@ -85,6 +87,7 @@ func TestAnEntityIsWithdrawnFromAnOutsideBrokerThatWasAway(t *testing.T) {
 }
 
 func TestARenamedBlockTakesItsEntityAlong(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	host := OpenBrokerHosts(t, 1)[0]
 	url := "mqtt://" + host.Addr

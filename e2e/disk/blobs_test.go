@@ -15,11 +15,13 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // In each archive two frames are in the checkpoint and the backup, and two only in the log.
 // The host of format 1 was killed with 0.9 MB of a fifth in its log.
 func TestLargeValuesOfEveryFormatOpen(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	archives, _ := filepath.Glob("../testdata/formats/large/*.zip")
 	if len(archives) == 0 {

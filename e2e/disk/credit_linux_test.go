@@ -29,6 +29,7 @@ func peakMiB(d *Device) int {
 }
 
 func TestABodyThatFillsItsDisksHarmsNoOtherAndCanBeEmptied(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	hosts := []*Device{Cramped(t, "a", 160).Found("storage")}
 	a := hosts[0]
@@ -90,13 +91,14 @@ func TestABodyThatFillsItsDisksHarmsNoOtherAndCanBeEmptied(t *testing.T) {
 }
 
 func TestTheLimitHoldsAProgramThatMakesMoreThanItIsSent(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for name, c := range map[string]struct{ maker, values string }{
 		"window": {"window \"more\" {\nfrom = in\nneeds = [\"maker\"]\ncount = 1000\nsliding = true\n}\n", Numbers(1_000_000, 1_030_000)},
 		"script": {"script \"more\" {\nfrom = in\nneeds = [\"maker\"]\nstart = 0\nnext = 0\nsend = range(value)\n}\n", strings.Repeat("100000\n", 1000)},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if testing.Short() && name == "window" {
+			if testkit.Short() && name == "window" {
 				t.Skip("under the race detector, making ten million items takes a minute")
 			}
 			t.Parallel()
@@ -119,6 +121,7 @@ func TestTheLimitHoldsAProgramThatMakesMoreThanItIsSent(t *testing.T) {
 }
 
 func TestAHostStaysSmallWhateverWaitsForIt(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	inputs, each := 16, 150_000
 	if testkit.Raced {
@@ -154,6 +157,7 @@ func TestAHostStaysSmallWhateverWaitsForIt(t *testing.T) {
 }
 
 func TestClientsThatDoNotReadCostAHostLittle(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	d := NewDevice(t, "one").Found("storage")
 	d.Deploy(RelayProgram)
@@ -197,6 +201,7 @@ func TestIdleConnectionsKeepNobodyOut(t *testing.T) {
 }
 
 func TestModulesCountAgainstABodysMemory(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	d := NewDevice(t, "one").Found("storage")
 	folder := t.TempDir()

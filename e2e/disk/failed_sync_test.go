@@ -6,12 +6,14 @@ import (
 	"testing"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // After a failed sync, Linux keeps a file's pages in its cache and marks them clean. The file then reads as sound, a second
 // sync succeeds without writing, and the bytes are gone at the next power cut. The test leaves b's file as such a sync would,
 // and later empties that same file through a link. By then b is the only holder left that has had the value.
 func TestALargeValueWhoseSyncOnceFailedSurvivesTheLossOfTheOtherCopy(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	a := NewDevice(t, "a").Found("storage")
 	b, c := NewDevice(t, "b").Join(a, "storage"), NewDevice(t, "c").Join(a, "storage")

@@ -8,10 +8,12 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // journal/bugs/early-image-stops-body.md
 func TestAnEarlyImageOfARemovedFounderStops(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	a := Mains(t, "a").Found("storage,sensor,display")
 	a.Do("deploy", Sums)

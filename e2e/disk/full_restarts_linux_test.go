@@ -8,12 +8,14 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 const memberRestarts = "the member stopped and will restart"
 
 // journal/bugs/full-holder-keeps-restarting.md
 func TestAFullDiskDeclinesACopyWithoutARestart(t *testing.T) {
+	testkit.Long(t)
 	small, _ := WithTenant(t, 200)
 	large := WithBacklog(t, 1)
 	body := Fetch[bodyline.Membership](t, "join", large.Invite(), "--name", "small", "--dir", small.Dir).Body

@@ -53,6 +53,7 @@ func foundOnLAN(t *testing.T) (LAN, Machine) {
 }
 
 func TestAnEarlyImageOfAMemberStopsAtAnotherAddress(t *testing.T) {
+	testkit.Long(t)
 	home, founder := foundOnLAN(t)
 	other, restart := earlyImage(t, home, founder)
 	restart()
@@ -62,6 +63,7 @@ func TestAnEarlyImageOfAMemberStopsAtAnotherAddress(t *testing.T) {
 }
 
 func TestAnEarlyImageOfARemovedFounderStopsAtAnotherAddress(t *testing.T) {
+	testkit.Long(t)
 	home, founder := foundOnLAN(t)
 	other, restart := earlyImage(t, home, founder)
 	other.Do("remove", "a", "--keep-tokens")
@@ -69,6 +71,7 @@ func TestAnEarlyImageOfARemovedFounderStopsAtAnotherAddress(t *testing.T) {
 }
 
 func TestAnImageOfARemovedMemberThatWasOnceAloneStops(t *testing.T) {
+	testkit.Long(t)
 	home, founder := foundOnLAN(t)
 	heir := home.Plug("heir", "192.0.2.5")
 	heir.Join(founder.Device, "storage,sensor,display").AwaitUp("a")

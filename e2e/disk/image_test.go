@@ -11,11 +11,13 @@ import (
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // The leader counts an acknowledgement that a restored disk has forgotten, and only then reaches a third holder. On a slow machine
 // the leader notices first, and the race is missed. The simulator's story forgotten-acknowledgement always forces it.
 func TestOneImageAmongFiveHoldersLosesNothing(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	a := Mains(t, "a").Found("storage")
 	join := func(name string) *Device { return Mains(t, name).Join(a, "storage") }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // These are the tests of journal/bugs/old-folder-forks-body.md.
@@ -31,6 +32,7 @@ func runCopy(t *testing.T, original *Device, sameMachine bool) *Device {
 }
 
 func TestACopySavesNothingThatItsOriginalCouldLose(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for where, sameMachine := range map[string]bool{"on the same machine": true, "on another": false} {
 		t.Run(where, func(t *testing.T) {

@@ -9,9 +9,11 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestRestartedProcessesWaitForNobody(t *testing.T) {
+	testkit.Long(t)
 	a, b, c := HoldersWithSums(t)
 	KillTogether(a, b, c)
 	a.Run()
@@ -40,6 +42,7 @@ func TestAWaitForAHolderWhoseStoreIsBrokenNamesItsEnd(t *testing.T) {
 }
 
 func TestALoneHolderThatRebootsWaitsForItsStandby(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	a := LabDevice(t, "a", 0).OnBoard("").Found("storage")
 	b := LabDevice(t, "b", 0).OnBoard("").Join(a, "storage")
@@ -59,6 +62,7 @@ func TestALoneHolderThatRebootsWaitsForItsStandby(t *testing.T) {
 }
 
 func TestARebootWaitsForAHolderThatMayKnowBetter(t *testing.T) {
+	testkit.Long(t)
 	const bothWait = "a and b rebooted, so the Body waits for c"
 	a, b, c := HoldersWithSums(t)
 	KillTogether(a, b, c)
@@ -105,6 +109,7 @@ func TestATokenVouchesWithoutWaitingForALeaderThatCannotCome(t *testing.T) {
 }
 
 func TestTheOwnerChoosesWhomARebootWaitsFor(t *testing.T) {
+	testkit.Long(t)
 	a, b, c := HoldersWithSums(t)
 	a.Do("set", "trust-reboots", "true")
 	Expect(t, 1, "cannot both be true", "", "set", "strict-roll-call", "true", "--dir", a.Dir)

@@ -15,6 +15,7 @@ import (
 )
 
 func TestACopyThatDoesNotFitHarmsNoOtherBody(t *testing.T) {
+	testkit.Long(t)
 	small, unharmed := WithTenant(t, 110)
 	// A member that is too small already is not asked to hold, so the Body grows while it is away.
 	large := WithBacklog(t, 1)
@@ -31,6 +32,7 @@ func TestACopyThatDoesNotFitHarmsNoOtherBody(t *testing.T) {
 }
 
 func TestABackupThatDoesNotFitHarmsNoOtherBody(t *testing.T) {
+	testkit.Long(t)
 	small, unharmed := WithTenant(t, 110)
 	backup := filepath.Join(t.TempDir(), "backup")
 	WithBacklog(t, 130).Do("backup", backup)
@@ -39,6 +41,7 @@ func TestABackupThatDoesNotFitHarmsNoOtherBody(t *testing.T) {
 }
 
 func TestManyBodiesDoNotEachTakeTheHeadroom(t *testing.T) {
+	testkit.Long(t)
 	d, unharmed := WithTenant(t, 110)
 	program := Write(t, "relay.hcl", RelayProgram)
 	for range 10 {
@@ -50,6 +53,7 @@ func TestManyBodiesDoNotEachTakeTheHeadroom(t *testing.T) {
 }
 
 func TestFailingValuesDoNotFillADisk(t *testing.T) {
+	testkit.Long(t)
 	d, unharmed := WithTenant(t, 100)
 	body := Fetch[bodyline.Membership](t, "init", "--another", "--name", "small", "--dir", d.Dir).Body
 	d.Do("deploy", Write(t, "parse.hcl", "input \"in\" { type = string }\nparse \"read\" {\nfrom = in\ntype = int\n}"), "--body", body)
@@ -64,6 +68,7 @@ func TestFailingValuesDoNotFillADisk(t *testing.T) {
 }
 
 func TestAnswersStopAtTheLimit(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	const orders, limit = 400, 4 << 20
 	camera := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, strings.Repeat("x", 100_000)) }))
@@ -87,6 +92,7 @@ func TestAnswersStopAtTheLimit(t *testing.T) {
 }
 
 func TestASurvivorRecoversWithRoomForTwoMoreCopies(t *testing.T) {
+	testkit.Long(t)
 	if t.Parallel(); testkit.Raced {
 		t.Skip("the full run has it")
 	}
@@ -119,6 +125,7 @@ func recoverWithRoom(t *testing.T, bodyMiB, freeMiB int) {
 }
 
 func TestABackupNeedsNoRoomForACheckpoint(t *testing.T) {
+	testkit.Long(t)
 	backUpFromAFullDisk(t, func(d *Device) {
 		d.Await("the news of a full disk", func(s bodyline.Status) bool { return s.Members[0].Disk != "" })
 	})
@@ -148,6 +155,7 @@ func backUpFromAFullDisk(t *testing.T, onceFull func(*Device)) {
 }
 
 func TestRoomComesBackAfterAFloodThatLeavesLittle(t *testing.T) {
+	testkit.Long(t)
 	d, _ := WithTenant(t, 110)
 	d.Deploy(RelayProgram + "input \"flood\" { type = string }\nmap \"size\" {\nfrom = flood\nto = length(value)\n}")
 	var lines strings.Builder

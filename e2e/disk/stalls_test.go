@@ -17,6 +17,7 @@ import (
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/client/protocol"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // randomLine is a line of JSON that does not compress.
@@ -45,6 +46,7 @@ func TestAStalledBackupDoesNotKeepTheStoreFromReopening(t *testing.T) {
 }
 
 func TestABackupPassesOverAHolderWhoseDiskHasStalled(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi, laptop := WithLaptop(t)
 	laptop.Await("a copy", func(s bodyline.Status) bool { return s.Settled && slices.Contains(s.Standbys, "laptop") })
@@ -65,6 +67,7 @@ func largeLine(c Caller, query string) string {
 }
 
 func TestALargeLineWaitsBehindStalledUploadsOnlyForItsTimeout(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi := LabDevice(t, "pi", 0).Found("storage")
 	pi.Deploy(PassOnText)
@@ -96,6 +99,7 @@ func TestALargeLineWaitsBehindStalledUploadsOnlyForItsTimeout(t *testing.T) {
 }
 
 func TestBodiesWithoutAMajorityLeaveTheTurnsToOthers(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	shared, far := LabDevice(t, "shared", 0).Found("storage"), LabDevice(t, "far", 0).Found("storage")
 	shared.Deploy(PassOnText)
@@ -130,6 +134,7 @@ func TestBodiesWithoutAMajorityLeaveTheTurnsToOthers(t *testing.T) {
 }
 
 func TestStrangersCannotUseUpAHostsDescriptors(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	const limit = 256
 	if _, err := os.Stat("/usr/bin/prlimit"); err != nil {

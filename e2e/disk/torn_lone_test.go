@@ -5,10 +5,12 @@ import (
 	"testing"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // journal/bugs/second-cut-hides-lost-write.md
 func TestALoneHolderReportsItsLostWriteAfterASecondPowerCut(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	a := Mains(t, "a").Found("storage,sensor,display")
 	a.Do("deploy", Sums)

@@ -14,6 +14,7 @@ import (
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/host/store"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // damageLastWrite has a stopped device's log end in a write that was synced, and in which a bit has since flipped.
@@ -34,6 +35,7 @@ func damageLastWrite(d *Device) {
 
 // journal/bugs/torn-end-votes.md
 func TestATornLogVotesOnlyAfterTheHoldersThatCouldHaveItsEnd(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for _, name := range []string{"another disk is lost", "reboots are trusted"} {
 		t.Run(name, func(t *testing.T) {

@@ -6,12 +6,14 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func isVouchable(s bodyline.Status) bool { return s.Vouchable }
 
 // journal/bugs/second-cut-hides-lost-write.md
 func TestALostWriteIsReportedAfterAVouchAndAKill(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	a := Mains(t, "a").Found("storage")
 	b := Mains(t, "b").Join(a, "storage")

@@ -4,10 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
 func TestAnOutputThatHasYetToPublishNoticesItsBrokersRestart(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	broker := testbroker.Start(t)
 	h := up(t, 1, lampOutput, broker.URL, "")

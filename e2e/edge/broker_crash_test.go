@@ -5,12 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
 // By default the retained uptime can be 10 s old, and the report must wait as long for a live one.
 func TestACrashIsReportedAtTheBrokersDefaultInterval(t *testing.T) {
-	if testing.Short() {
+	testkit.Long(t)
+	if testkit.Short() {
 		t.Skip("it waits for the broker's uptime")
 	}
 	t.Parallel()

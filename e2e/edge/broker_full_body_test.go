@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
@@ -39,7 +40,8 @@ func behindRefusedBacklog(t *testing.T, broker *testbroker.Broker) *home {
 
 // See journal/bugs/full-body-replays-old-readings.md.
 func TestMessagesOfQoS0ThatWaitedBehindARefusedBacklogNeverEnter(t *testing.T) {
-	if testing.Short() {
+	testkit.Long(t)
+	if testkit.Short() {
 		t.Skip("the refusal lasts 8 s")
 	}
 	t.Parallel()
@@ -55,7 +57,8 @@ func TestMessagesOfQoS0ThatWaitedBehindARefusedBacklogNeverEnter(t *testing.T) {
 }
 
 func TestMessagesOfQoS0ThatWaitedWhileRoomTrickledInNeverEnter(t *testing.T) {
-	if testing.Short() {
+	testkit.Long(t)
+	if testkit.Short() {
 		t.Skip("the refusal lasts 8 s")
 	}
 	t.Parallel()

@@ -13,6 +13,7 @@ import (
 
 // See journal/bugs/mqtt-out-misses-restart.md.
 func TestAnOutputThatStartsJustAfterItsBrokerWaitsForSubscribers(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	broker := testbroker.Start(t)
 	h := up(t, 1, lampOutput, broker.URL, "")

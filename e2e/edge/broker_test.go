@@ -9,6 +9,7 @@ import (
 
 	"github.com/eclipse/paho.mqtt.golang/packets"
 
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
@@ -72,6 +73,7 @@ func hangingUpBroker(t *testing.T, denied string) (url string, taken <-chan stri
 }
 
 func TestAMessageOnWhichTheBrokerHangsUpGoesIntoDoubtAndTheRestGoOn(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for _, qos := range []string{"0", "1"} {
 		t.Run("qos "+qos, func(t *testing.T) {
@@ -94,6 +96,7 @@ func TestAMessageOnWhichTheBrokerHangsUpGoesIntoDoubtAndTheRestGoOn(t *testing.T
 
 // The broker's copy has the session as the input left it, so only its uptime shows the crash.
 func TestABrokerThatForgetsItsQueueInACrashIsReported(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	broker := testbroker.Start(t, "persistence true", "persistence_location "+t.TempDir()+"/", "sys_interval 1")
 	uptimes := broker.Subscribe("$SYS/broker/uptime")

@@ -123,6 +123,7 @@ func (d *door) taken() []string {
 }
 
 func TestABusyEffectKeepsOrderAndAnswersThroughEditsMovesAndRestarts(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	addr, reservation, err := lab.ReserveAddr()
 	must(t, err)

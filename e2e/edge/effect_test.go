@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // request is what an http effect sent. The receiver answers once it is released.
@@ -87,6 +88,7 @@ func TestKilledEffectLeavesADoubtForTheOwner(t *testing.T) {
 }
 
 func TestPausedEffectSettlesItsOwnDoubt(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	url, requests := receiver(t)
 	h := up(t, 3, caller, url, "")
@@ -103,6 +105,7 @@ func TestPausedEffectSettlesItsOwnDoubt(t *testing.T) {
 }
 
 func TestAnActionThatALaterOneMayHaveOvertakenIsReported(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for _, repeatable := range []bool{false, true} {
 		t.Run(fmt.Sprint("repeatable=", repeatable), func(t *testing.T) {
@@ -241,6 +244,7 @@ output "out" { from = echo }`)
 }
 
 func TestBusyEffectRepeatsNothingAndAccountsForEverything(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	const count = 2000
 	url, requests := receiver(t)
@@ -280,6 +284,7 @@ func TestBusyEffectRepeatsNothingAndAccountsForEverything(t *testing.T) {
 }
 
 func TestARemovedHostFinishesItsActionUnlessItIsLost(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for _, lost := range []bool{false, true} {
 		t.Run(fmt.Sprint("lost=", lost), func(t *testing.T) {

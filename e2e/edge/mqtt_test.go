@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
@@ -139,6 +140,7 @@ mqtt_out "lamp" {
 
 // journal/bugs/stale-retained-fills-gate.md
 func TestANewGateDoesNotStartFromAStaleRetainedMessage(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	broker := testbroker.Start(t)
 	const source = `

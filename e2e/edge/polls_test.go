@@ -8,9 +8,11 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestOfPollsThatHavePiledUpOnlyTheLastIsMade(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	awake := make(chan struct{})
 	wake := sync.OnceFunc(func() { close(awake) })
@@ -77,6 +79,7 @@ asks "commands" { from = [tick, press] }`, server.URL)
 }
 
 func TestEqualCommandsThatHavePiledUpAreAllCarriedOut(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	const asleep = 20
 	url, requests := receiver(t)

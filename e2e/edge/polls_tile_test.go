@@ -8,9 +8,11 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestATileMakesNoPollsOfActions(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	const asleep = 20
 	var doses atomic.Uint64

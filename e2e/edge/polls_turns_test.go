@@ -6,9 +6,12 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestEveryPollHasItsTurnBehindOneThatOutlastsTheTick(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for name, first := range map[string]func(http.ResponseWriter){
 		"slow":    func(http.ResponseWriter) { time.Sleep(time.Second) },

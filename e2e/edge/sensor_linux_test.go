@@ -25,6 +25,7 @@ func (h *home) wire(host string, folders ...string) {
 }
 
 func TestACommandsLastLinesAreKeptButNotItsHalfLine(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := up(t, 3, `
 sensor "meter" { command = ["sh", "-c", "printf 'a\\nb\\nc\\nhal'; exit 1"] }
@@ -55,6 +56,7 @@ output "out" { from = meter }`, `echo >>$0; n=$(wc -l <$0); [ -e $0.dead -o $((n
 }
 
 func TestASerialPortAcrossARestartAndAReplacedPipe(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	folder, port := t.TempDir(), testkit.NewPort(t)
 	name := filepath.Join(folder, "meter")

@@ -12,6 +12,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/internal/lab/history"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
@@ -163,6 +164,7 @@ func TestMQTTInputMovesWithoutLosingOrRepeating(t *testing.T) {
 }
 
 func TestBrokerOutage(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	broker := testbroker.Start(t)
 	h := up(t, 3, subscriber+`
@@ -192,6 +194,7 @@ mqtt_out "lamp" {
 
 // The example runs as it is shipped, but for its broker and the length of its wait.
 func TestWasherNotifiesOnceThoughItsHostsAreKilledMidTimer(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	const wait = 2 * history.RecoveryLimit
 	example, err := os.ReadFile("../../examples/washer/program.hcl")

@@ -9,9 +9,11 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestAHomeOutlivesItsOnlyStorageHost(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	server := NewDevice(t, "server").Found("storage")
 	alone := server.HeldBy("server")
@@ -33,6 +35,7 @@ func TestAHomeOutlivesItsOnlyStorageHost(t *testing.T) {
 }
 
 func TestStandInsMakeWayForBetterMembers(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	board := NewDevice(t, "board").Found("sensor")
 	DialOnly(t, "phone").Join(board, "display")
@@ -69,6 +72,7 @@ func TestAHostDeclinesAndStatusSaysWhatThatCosts(t *testing.T) {
 }
 
 func TestAFullDiskShowsEverywhereAndFreeingItHelps(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	a := NewDevice(t, "a").Found("storage,sensor,display")
 	b, c := NewDevice(t, "b").Join(a, "storage"), LabDevice(t, "c", 0).Join(a, "storage")
@@ -93,6 +97,7 @@ func TestAFullDiskShowsEverywhereAndFreeingItHelps(t *testing.T) {
 }
 
 func TestTheLeadLeavesASlowDisk(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	slow := LabDevice(t, "slow", 0)
 	slow.Impose("sync_delay", "60ms")
@@ -108,6 +113,7 @@ func TestTheLeadLeavesASlowDisk(t *testing.T) {
 }
 
 func TestAShrinkDoesNotWaitForAMemberThatIsOff(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	a := NewDevice(t, "a").Found("storage")
 	NewDevice(t, "b").Join(a, "storage")
@@ -148,6 +154,7 @@ func TestWorkComesBackFromAPhone(t *testing.T) {
 }
 
 func TestAMemberWithoutRoomForTheBodyIsNotAskedToHold(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	server := NewDevice(t, "server").Found("storage")
 	server.Deploy("input \"in\" { type = string }\noutput \"out\" { from = in }")
@@ -167,6 +174,7 @@ func TestAMemberWithoutRoomForTheBodyIsNotAskedToHold(t *testing.T) {
 }
 
 func TestARemovalSaysWhyNobodyTakesThePlace(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	server := NewDevice(t, "server").Found("storage")
 	server.Deploy("input \"in\" { type = string }\noutput \"out\" { from = in }")

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func withStandby(t *testing.T) (holder, standby *Device) {
@@ -18,6 +19,7 @@ func withStandby(t *testing.T) (holder, standby *Device) {
 }
 
 func TestTheLastStandbyOfADamagedHolderKeepsItsCopy(t *testing.T) {
+	testkit.Long(t)
 	a, b := withStandby(t)
 	a.Deploy("input \"in\" { type = string }\noutput \"out\" { from = in }")
 	a.Send("in", `"unread`+strings.Repeat(".", 10_000)+`"`)

@@ -8,11 +8,13 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // journal/bugs/remove-returns-while-heir-restarts.md
 func TestTheAPISaysThatARemovalHasLostItsHeir(t *testing.T) {
-	if testing.Short() {
+	testkit.Long(t)
+	if testkit.Short() {
 		t.Skip("it waits 10 s for the heir")
 	}
 	t.Parallel()

@@ -8,9 +8,11 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestMembersMeetAgainAfterEveryAddressChanges(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	home := NewLAN(t)
 	server, laptop, pi := home.Plug("server", "192.0.2.1"), home.Plug("laptop", "192.0.2.2"), home.Plug("pi", "192.0.2.3")
@@ -47,6 +49,7 @@ func TestMembersMeetAgainAfterEveryAddressChanges(t *testing.T) {
 
 // The member that stays keeps no log, so the Body's records cannot be what brings the others together.
 func TestMembersMeetAgainAfterASpellWithoutAddresses(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	home := NewLAN(t)
 	server, pi := home.Plug("server", "192.0.2.1"), home.Plug("pi", "192.0.2.2")
@@ -67,6 +70,7 @@ func TestMembersMeetAgainAfterASpellWithoutAddresses(t *testing.T) {
 }
 
 func TestMembersMeetAgainThroughOneThatStayed(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	home := NewLAN(t)
 	server, laptop, pi := home.Plug("server", "192.0.2.1"), home.Plug("laptop", "192.0.2.2"), home.Plug("pi", "192.0.2.3")
@@ -97,6 +101,7 @@ func TestMembersMeetAgainThroughOneThatStayed(t *testing.T) {
 
 // The Body has no majority without the phone, so nothing can be done for it from the Body's side.
 func TestAStrandedMemberThatOnlyDialsOutIsFoundOnceItListens(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	home := NewLAN(t)
 	server, laptop, phone := home.Plug("server", "192.0.2.1"), home.Plug("laptop", "192.0.2.2"), home.Plug("phone", "192.0.2.3")
@@ -125,6 +130,7 @@ func TestAStrandedMemberThatOnlyDialsOutIsFoundOnceItListens(t *testing.T) {
 }
 
 func TestHostsOnOneMachineUseNoMulticast(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	m := NewLAN(t).Plug("server", "192.0.2.1")
 	m.Found("storage")

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestHoldersThatOnlyDialOutElectThroughAMemberWithoutAReplica(t *testing.T) {
@@ -34,6 +35,7 @@ func TestHoldersThatOnlyDialOutElectThroughAMemberWithoutAReplica(t *testing.T) 
 }
 
 func TestAHostCutFromTheLeaderAloneKeepsWorking(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	leader := NewDevice(t, "leader").Found("storage,sensor")
 	third := NewDevice(t, "third").Join(leader, "storage")

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestACleanRebootAtNightWaitsForNobody(t *testing.T) {
@@ -37,6 +38,7 @@ func TestALossOrAPowerCutAtNightWaitsForTheLaptop(t *testing.T) {
 }
 
 func TestAThirdHostThatStaysOnOutlivesTheWholeNight(t *testing.T) {
+	testkit.Long(t)
 	server, pi, _ := Nightfall(t)
 	if risk := server.Do("status"); !strings.Contains(risk, "only server and pi stay on") || !strings.Contains(risk, "add a third member that stays on") {
 		t.Errorf("status does not tell of the risk:\n%s", risk)
@@ -90,6 +92,7 @@ func TestLaptopsLeaveTheSeatsAndTheWorkToHostsThatStayOn(t *testing.T) {
 }
 
 func TestAVouchPastAKeeperNeedsTheOwnersWordThatItIsOff(t *testing.T) {
+	testkit.Long(t)
 	server, pi, laptop := Nightfall(t)
 	pi.ShutDown()
 	restore := pi.TakeImage()
@@ -124,10 +127,11 @@ func requireNoMajority(holder, image *Device) {
 }
 
 func TestAnImageOfAFarewellLosesNothing(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for _, restarts := range []int{0, 40} { // so many make the image's chain forget the boots that would give it away
 		t.Run(fmt.Sprint(restarts, " restarts"), func(t *testing.T) {
-			if restarts > 0 && testing.Short() {
+			if restarts > 0 && testkit.Short() {
 				t.Skip("the full run has it")
 			}
 			server, pi, laptop := Nightfall(t)

@@ -11,9 +11,11 @@ import (
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestARemoteHolderTakesAHomeThroughADeathAndAPowerCut(t *testing.T) {
+	testkit.Long(t)
 	server, pi, _ := WithRemote(t)
 	for i, pair := range [][2]*Device{{server, pi}, {pi, server}} {
 		lost, left := pair[0], pair[1]
@@ -35,6 +37,7 @@ func TestARemoteHolderTakesAHomeThroughADeathAndAPowerCut(t *testing.T) {
 }
 
 func TestAHomeWithARemoteHolderWorksWithoutItsUplink(t *testing.T) {
+	testkit.Long(t)
 	server, pi, coop := WithRemote(t)
 	coop.Freeze()
 	SendNumbers(t, pi.Dir, 4, 4)
@@ -82,6 +85,7 @@ func TestARemoteHolderHasNoOtherRight(t *testing.T) {
 }
 
 func TestARemoteHolderGivesWayToAThirdHostAtHomeAndCanBeRemoved(t *testing.T) {
+	testkit.Long(t)
 	server, _, coop := WithRemote(t)
 	Mains(t, "board").Join(server, "sensor").HeldBy("server", "pi", "board")
 	coop.Await("that it keeps no copy", func(s bodyline.Status) bool { return s.Settled && !slices.Contains(s.Standbys, "coop") })

@@ -15,6 +15,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestARetiringHolderWorksAndInvitesWhileNobodyElseCan(t *testing.T) {
@@ -62,6 +63,7 @@ func TestAHostThatIsRemovedDoesNotSayThatItsCallerWas(t *testing.T) {
 }
 
 func TestTheLastMemberWithAnAddressIsNotRemovedFromBetweenOthers(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	t.Run("they only dial", func(t *testing.T) { removesNoHub(t, func(d *Device) []string { d.Listen = "none"; return nil }) })
 	t.Run("nobody reaches them", func(t *testing.T) {
@@ -90,6 +92,7 @@ func removesNoHub(t *testing.T, hide func(*Device) (flags []string)) {
 }
 
 func TestADeadMemberIsRemovedThoughItHadTheLastAddress(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	p := NewDevice(t, "p").Found("storage")
 	hub, q := NewDevice(t, "hub"), NewDevice(t, "q")
@@ -122,6 +125,7 @@ func rotLargeValue(t *testing.T, devices ...*Device) {
 }
 
 func TestAHandoverThatCouldNotEndDoesNotBegin(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	t.Run("the heir has no copy", func(t *testing.T) { staysWithItsHolder(t, false) })
 	t.Run("the heir's copy is damaged too", func(t *testing.T) { staysWithItsHolder(t, true) })
@@ -148,6 +152,7 @@ func staysWithItsHolder(t *testing.T, copied bool) {
 }
 
 func TestAMissingLargeValueKeepsNoDeadHolder(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	a := NewDevice(t, "a").Found("storage")
 	b, c := NewDevice(t, "b").Join(a, "storage"), NewDevice(t, "c").Join(a, "storage")
@@ -163,6 +168,7 @@ func TestAMissingLargeValueKeepsNoDeadHolder(t *testing.T) {
 }
 
 func TestALoneHolderHandsOverOnlyToASoundState(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	a := NewDevice(t, "a").Found("storage")
 	a.Deploy("input \"in\" { type = string }\noutput \"out\" { from = in }")
@@ -228,6 +234,7 @@ func TestThreeHoldersShrinkOnlyToOneWithASoundLog(t *testing.T) {
 }
 
 func TestAStolenHubIsRemovedOnceAnotherMemberListens(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	hub, p, q := NewDevice(t, "hub").Found("storage"), NewDevice(t, "p"), NewDevice(t, "q")
 	for _, d := range []*Device{p, q} {
@@ -246,6 +253,7 @@ func TestAStolenHubIsRemovedOnceAnotherMemberListens(t *testing.T) {
 }
 
 func TestARemovalSaysThatItWaitsForAMissingLargeValue(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	a := NewDevice(t, "a").Found("storage")
 	b, c := NewDevice(t, "b").Join(a, "storage"), NewDevice(t, "c").Join(a, "storage")
@@ -260,6 +268,7 @@ func TestARemovalSaysThatItWaitsForAMissingLargeValue(t *testing.T) {
 }
 
 func TestARetiringHolderSaysWhoCanInviteItsHeir(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	a := NewDevice(t, "a").Found("storage")
 	NewDevice(t, "absent").Enrol(a.Invite(), "storage")
@@ -286,6 +295,7 @@ func TestARetiringHolderSaysWhoCanInviteItsHeir(t *testing.T) {
 
 // A member that has just started uses a tunnel until its own dial gets through. A short cut stands in for that slow dial.
 func TestARemovalWaitsForALinkThatIsAboutToComeUp(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	server := NewDevice(t, "server").Found("storage")
 	NewDevice(t, "laptop").Join(server, "display")

@@ -13,6 +13,7 @@ import (
 
 // The sleeper and the newcomer are two of the three holders, and have never met.
 func TestAHolderThatMissedAJoinMakesAMajorityWithTheNewcomer(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	common := NewDevice(t, "common").Found("storage,sensor")
 	old := NewDevice(t, "old").Join(common, "storage")

@@ -5,9 +5,11 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestALoneHolderWithASlowDiskCanBeReplaced(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	slow := LabDevice(t, "slow", 0)
 	slow.Impose("sync_delay", "100ms")

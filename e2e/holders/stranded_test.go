@@ -6,6 +6,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // serverAndPhone returns a Body of a server, and of a phone that only dials out and is switched off.
@@ -45,6 +46,7 @@ func TestASessionWithARemovedHostDoesNotKeepASleeperFromTheNewcomer(t *testing.T
 }
 
 func TestARemovedMemberThatComesBackDoesNotKeepASleeperFromTheNewcomer(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	old, phone := NewDevice(t, "old").Found("storage"), NewDevice(t, "phone")
 	board := NewDevice(t, "board").Join(old, "sensor", "--hold=false")

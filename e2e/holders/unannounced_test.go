@@ -9,10 +9,12 @@ import (
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // journal/bugs/reboot-at-night.md
 func TestARebootAfterAPlainStopWaitsForNoSleeper(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	server := Mains(t, "server").Found("storage,sensor,display")
 	pi := Mains(t, "pi").Join(server, "storage,sensor,display")
@@ -30,6 +32,7 @@ func TestARebootAfterAPlainStopWaitsForNoSleeper(t *testing.T) {
 }
 
 func TestARestartOfBothProcessesAtNightWaitsForNobody(t *testing.T) {
+	testkit.Long(t)
 	server, pi, _ := Nightfall(t)
 	pi.Host.Stop()
 	server.Host.Stop() // and with it goes pi's farewell
@@ -41,7 +44,7 @@ func TestARestartOfBothProcessesAtNightWaitsForNobody(t *testing.T) {
 
 // journal/bugs/laptops-take-the-majority.md
 func TestBoardsStandInForLaptopsThatNothingMarksAsSleepers(t *testing.T) {
-	if t.Parallel(); testing.Short() {
+	if t.Parallel(); testkit.Short() {
 		t.Skip("the full run has it")
 	}
 	const stopped = "the laptops have taken the majority with them"
@@ -68,6 +71,7 @@ func TestBoardsStandInForLaptopsThatNothingMarksAsSleepers(t *testing.T) {
 
 // journal/bugs/swap-spoils-clean-reboot.md
 func TestAShutdownAmidASwapLeavesAFarewell(t *testing.T) {
+	testkit.Long(t)
 	server, pi, _ := Nightfall(t)
 	Portable(t, "laptop2").Join(server, "storage")
 	follower := pi

@@ -9,10 +9,12 @@ import (
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // journal/bugs/large-record-tile-never-shows.md
 func TestAKeptValueThatFillsTheBodyCanBeReplaced(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	dir, _ := Alone(t)
 	Succeed(t, "set", "limit", "8MiB", "--dir", dir)

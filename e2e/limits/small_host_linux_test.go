@@ -12,7 +12,7 @@ import (
 
 // journal/bugs/many-large-results-kill-host.md
 func TestManyLargeResultsFitASmallHost(t *testing.T) {
-	if testing.Short() || testkit.Raced {
+	if testkit.Short() || testkit.Raced {
 		t.Skip("it measures memory, and fills much")
 	}
 	t.Parallel()

@@ -8,6 +8,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 const fortyRooms = `
@@ -31,6 +32,7 @@ output "printer" {
 }`
 
 func TestTheOperatorsViewOnAPhone(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	first, _, host := pageOf(t, fortyRooms)
 	step := func(name string, use func(b *Tab)) {

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // familyHost runs a lone host with the family's program.
@@ -145,6 +146,7 @@ func TestOneNameSignsInOneBrowser(t *testing.T) {
 }
 
 func TestAHostThatIsBehindHonoursNoWithdrawnTile(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi := NewDevice(t, "pi").Found("storage")
 	tv := NewDevice(t, "tv").Join(pi, "")

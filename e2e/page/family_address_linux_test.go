@@ -8,9 +8,11 @@ import (
 	"github.com/chromedp/chromedp"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestThePageAtTheBodysAddressOpensAfterItsHostIsLost(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := NewThreeHosts(t, ServingMQTT)
 	h.Hosts[0].Deploy(Read(t, Family))

@@ -8,9 +8,11 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestTheExampleHousesPageWorksThroughALostLeader(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b := NewBrowser(t)
 	k := Up(t, t.TempDir(), "../../examples/house/program.hcl")

@@ -17,6 +17,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func sendPicture(t *testing.T, dir, input string, picture image.Image) {
@@ -29,6 +30,7 @@ func sendPicture(t *testing.T, dir, input string, picture image.Image) {
 }
 
 func TestEachTileWorksByTouchAndKey(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b := NewBrowser(t)
 	dir, _ := familyHost(t)
@@ -101,6 +103,7 @@ func TestEachTileWorksByTouchAndKey(t *testing.T) {
 }
 
 func TestTheFamilysPageCarriesOnThroughLostHosts(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b := NewBrowser(t, chromedp.Flag("ignore-certificate-errors", false))
 	k := Up(t, t.TempDir(), Family)
@@ -160,6 +163,7 @@ func TestTheFamilysPageCarriesOnThroughLostHosts(t *testing.T) {
 }
 
 func TestTheInstalledPageOpensWithoutItsHost(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b := NewBrowser(t) // It takes every certificate for one that browsers accept.
 	k := Up(t, t.TempDir(), Family)

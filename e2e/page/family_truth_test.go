@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // familyPageOf opens the family's page of a lone host that runs a program.
@@ -20,6 +21,7 @@ func familyPageOf(t *testing.T, program string) (b *Tab, dir string) {
 }
 
 func TestATileIsDimmedWhenAnythingThatItRestsOnHasStopped(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b, dir := familyPageOf(t, `
 variable "limit" { start = 25 }
@@ -40,6 +42,7 @@ tile "either" {}`)
 }
 
 func TestATapEntersOnceThoughItsInputIsRenamedBeforeTheRetry(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	const program = `input "%[1]s" {; type = int; %[2]s;}; fold "portions" {; from = %[1]s; start = 0; next = state + value;}; tile "cat" { set = %[1]s }`
 	b, dir := familyPageOf(t, fmt.Sprintf(program, "feed", ""))
@@ -58,6 +61,7 @@ func TestATapEntersOnceThoughItsInputIsRenamedBeforeTheRetry(t *testing.T) {
 }
 
 func TestATileShowsAFieldOfALargeRecord(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b, dir := familyPageOf(t, `
 input "weather" { type = { now = float, hourly = list(float) } }
@@ -72,6 +76,7 @@ tile "kept" { field = "now" }`)
 }
 
 func TestAChartFallsBackOnSummariesOfValuesThatAreNoLongerKept(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b, dir := familyPageOf(t, `input "watts" { type = float }; history "power" {; from = watts; quota = "64KiB";}; tile "power" {}`)
 	values := "9000"
@@ -85,6 +90,7 @@ func TestAChartFallsBackOnSummariesOfValuesThatAreNoLongerKept(t *testing.T) {
 }
 
 func TestAChartSaysThatEvenItsSummariesAreNoLongerKept(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b, dir := familyPageOf(t, `input "watts" { type = { plug = string, n = float } }; history "power" {; from = watts; key = value.plug; quota = "64KiB";};
 		tile "power" {; key = "0"; field = "n";}`)
@@ -98,6 +104,7 @@ func TestAChartSaysThatEvenItsSummariesAreNoLongerKept(t *testing.T) {
 }
 
 func TestAChartDrawsNumbersThatAreHugeOrHardlyDiffer(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b, dir := familyPageOf(t, `input "in" { type = { flat = float, near = { a = float, b = float }, most = { a = float, b = float } } }; history "all" { from = in }
 tile "flat" {; from = all; field = "flat";}; tile "near" {; from = all; field = "near";}; tile "most" {; from = all; field = "most";}`)

@@ -4,10 +4,12 @@ import (
 	"testing"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // See journal/bugs/watchdog-tile-dims-its-alarm.md.
 func TestAWatchdogsTileIsNotDimmedForTheDeadSensorThatItReports(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b, dir := familyPageOf(t, `
 sensor "freezer" { simulate = n % 10 }

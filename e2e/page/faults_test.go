@@ -7,6 +7,7 @@ import (
 	"time"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // See journal/bugs/page-misleads-a-new-user.md.
@@ -17,6 +18,7 @@ tile "armed" {; label = "Alarm"; on = "Armed"; off = "Disarmed"; why = true;}`
 func withLines(program string) string { return strings.ReplaceAll(program, ";", "\n") }
 
 func TestALinkThatFailsDoesNotLeaveGreaterRightsUnasked(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b := NewBrowser(t)
 	dir, _ := Alone(t)
@@ -46,6 +48,7 @@ func TestALinkThatFailsDoesNotLeaveGreaterRightsUnasked(t *testing.T) {
 }
 
 func TestALinkOfOneHostCanBePastedIntoAnothersPage(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b := NewBrowser(t)
 	pi := NewDevice(t, "pi").Found("storage")
@@ -59,6 +62,7 @@ func TestALinkOfOneHostCanBePastedIntoAnothersPage(t *testing.T) {
 }
 
 func TestAChartDrawsNothingWhereThereWasNoReading(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b := NewBrowser(t)
 	pi := LabDevice(t, "pi", 0).Found("storage")
@@ -88,6 +92,7 @@ func TestAChartDrawsNothingWhereThereWasNoReading(t *testing.T) {
 }
 
 func TestWhyNamesAValueThatWaitsWhereNothingRuns(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b, dir := familyPageOf(t, `
 input "photos" { type = bool }
@@ -103,6 +108,7 @@ tile "lamp" { why = true }`)
 }
 
 func TestWhyClosesWhenItsSignInEnds(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b, dir := familyPageOf(t, alarm)
 	b.Click(InTile("armed", ".ask"))
@@ -115,6 +121,7 @@ func TestWhyClosesWhenItsSignInEnds(t *testing.T) {
 }
 
 func TestASearchHidesNoOutage(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b := NewBrowser(t)
 	pi := NewDevice(t, "pi").Found("storage")
@@ -132,6 +139,7 @@ func TestASearchHidesNoOutage(t *testing.T) {
 }
 
 func TestAFailedTapSaysWhichWayItWent(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b := NewBrowser(t)
 	pi := NewDevice(t, "pi").Found("storage")
@@ -146,6 +154,7 @@ func TestAFailedTapSaysWhichWayItWent(t *testing.T) {
 }
 
 func TestASwitchShowsItsWholeWordOnAPhone(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	program := strings.Replace(alarm, "true }", "false }", 1)
 	for n := range 3 {
@@ -167,6 +176,7 @@ func TestASwitchShowsItsWholeWordOnAPhone(t *testing.T) {
 }
 
 func TestADurationsFieldTakesNoNegativeOne(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b, dir := familyPageOf(t, `variable "linger" {; type = duration; start = "2m";}; tile "linger" {}`)
 	enter := func(text string) {

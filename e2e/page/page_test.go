@@ -13,6 +13,7 @@ import (
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 const (
@@ -21,6 +22,7 @@ const (
 )
 
 func TestThePageThroughTheLossOfHosts(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b := NewBrowser(t)
 	k := Up(t, t.TempDir(), home)
@@ -84,6 +86,7 @@ func TestThePageThroughTheLossOfHosts(t *testing.T) {
 }
 
 func TestThePageShowsMarkupAsText(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b := NewBrowser(t)
 	failing := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { w.WriteHeader(http.StatusInternalServerError) }))
@@ -147,6 +150,7 @@ sensor "tick" {
 }
 
 func TestThePageSendsOnceForADoubleClickAndMeasuresSlowRates(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b := NewBrowser(t)
 	dir, _ := Alone(t)
@@ -188,6 +192,7 @@ func TestThePageSendsOnceForADoubleClickAndMeasuresSlowRates(t *testing.T) {
 }
 
 func TestThePageAtTwoHundredComponents(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b := NewBrowser(t)
 	k := Up(t, t.TempDir(), rooms(t, 25))
@@ -215,6 +220,7 @@ func rooms(t *testing.T, count int) string {
 }
 
 func TestALinkSignsInOnce(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	dir, _ := Alone(t)
 	use := Issue(t, dir, "use")

@@ -4,10 +4,12 @@ import (
 	"testing"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // journal/bugs/page-offers-remote-holder.md
 func TestThePageOffersNoRemoteHolderToContinueOn(t *testing.T) {
+	testkit.Long(t)
 	_, pi, _ := WithRemote(t)
 	b := NewBrowser(t)
 	b.Open(Link(t, pi.Dir))

@@ -9,10 +9,12 @@ import (
 	"github.com/chromedp/chromedp"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // See journal/bugs/page-cannot-continue-after-restore.md.
 func TestAPageThatOutlivedARestoreContinuesOnAnotherHost(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b, old := NewBrowser(t), NewDevice(t, "old").Found("storage")
 	b.Open(Link(t, old.Dir))

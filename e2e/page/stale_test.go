@@ -5,10 +5,12 @@ import (
 	"testing"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // See journal/bugs/waiting-tile-looks-current.md.
 func TestATileIsDimmedWhileASavedValueIsStuckOnItsWay(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b, dir := familyPageOf(t, `
 input "photos" { type = bool }
@@ -33,6 +35,7 @@ tile "siren" {}`)
 
 // See journal/bugs/waiting-tile-looks-current.md.
 func TestTheOperatorsViewMarksWhatRestsOnAStoppedSensor(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b, dir, _ := pageOf(t, `
 sensor "freezer" { simulate = n % 10 }
@@ -49,6 +52,7 @@ display "panel" { from = news }`)
 
 // See journal/bugs/waiting-tile-looks-current.md.
 func TestATileIsDimmedWhileAFullBodyRefusesItsReadings(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b, dir := familyPageOf(t, `
 input "note" { type = string }

@@ -11,10 +11,12 @@ import (
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
 func TestAQuickTapOnTheNextButtonIsNoDoubleClick(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b, dir, _ := pageOf(t, "input \"armed\" { type = bool }\noutput \"out\" { from = armed }")
 	// The mouse counts on from one button to the next, as it does when the clicks are a few pixels apart.
@@ -28,6 +30,7 @@ func TestAQuickTapOnTheNextButtonIsNoDoubleClick(t *testing.T) {
 }
 
 func TestWhyNamesValuesThatLeftByAnotherPort(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	in := func(d time.Duration) string { return time.Now().UTC().Add(d).Format("15:04") }
 	b, dir, _ := pageOf(t, fmt.Sprintf(`
@@ -66,6 +69,7 @@ output "excess" { from = calm.dropped }`, in(3*time.Hour), in(5*time.Hour)))
 }
 
 func TestASourceShowsItsReadingAndNotItsBookkeeping(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b, broker := NewBrowser(t), testbroker.Start(t)
 	pi := NewDevice(t, "pi").Found("storage,network")
@@ -100,6 +104,7 @@ output "lamp" { from = occupied }`, broker.URL))
 }
 
 func TestAReadingHasItsTimeAndIsMarkedWhileItsSensorDoesNotRun(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b := NewBrowser(t)
 	pi := NewDevice(t, "pi").Found("storage")

@@ -5,9 +5,11 @@ import (
 	"testing"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestATapThatIsOverdueWhenItsHostReadsItIsNotSaved(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b := NewBrowser(t)
 	dir, _ := Alone(t)
@@ -21,6 +23,7 @@ func TestATapThatIsOverdueWhenItsHostReadsItIsNotSaved(t *testing.T) {
 }
 
 func TestTapsAreSavedInTheirOrder(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b := NewBrowser(t)
 	dir, _ := Alone(t)

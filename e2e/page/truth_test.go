@@ -13,6 +13,7 @@ import (
 
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // pageOf opens the page of a lone host that runs a program.
@@ -27,6 +28,7 @@ func pageOf(t *testing.T, program string) (b *Tab, dir string, host *Process) {
 }
 
 func TestWhyNamesTheComponentThatStoppedAValue(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	const program = `
 input "motion" { type = int }
@@ -77,6 +79,7 @@ output "lamp" { from = calm }`
 }
 
 func TestThePageMarksWhatMayBeOld(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	const program = `
 input "level" { type = int }
@@ -107,6 +110,7 @@ display "gauge" { from = level }`
 }
 
 func TestACardSendsOnceAndTiesEachOutcomeToItsValue(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b, _, host := pageOf(t, "input \"level\" { type = int }\ninput \"other\" { type = int }")
 	const field, set = "[data-name=level] input", "[data-name=level] button"
@@ -137,6 +141,7 @@ func TestACardSendsOnceAndTiesEachOutcomeToItsValue(t *testing.T) {
 }
 
 func TestADeployTakesNothingFromAFieldAndRedirectsNoValue(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	const inputs = "input \"first\" { type = bool }\ninput \"warmth\" { type = float }\n"
 	b, dir, _ := pageOf(t, inputs+`
@@ -168,6 +173,7 @@ input "guarding" {
 }
 
 func TestCardsTellApartWhatHasNoPlainValue(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/missing" {

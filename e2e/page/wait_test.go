@@ -8,9 +8,11 @@ import (
 	"github.com/chromedp/chromedp"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestThePageSaysWhatStopsWithEachHost(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b := NewBrowser(t)
 	siren := httptest.NewServer(http.NotFoundHandler())
@@ -25,6 +27,7 @@ func TestThePageSaysWhatStopsWithEachHost(t *testing.T) {
 }
 
 func TestAnOwnerEndsTheWaitAfterAPowerCutFromAPhone(t *testing.T) {
+	testkit.Long(t)
 	server, pi, _ := Nightfall(t)
 	owner := NewBrowser(t)
 	guest := NewTab(t, owner.Ctx, chromedp.WithNewBrowserContext())
@@ -55,6 +58,7 @@ func TestAnOwnerEndsTheWaitAfterAPowerCutFromAPhone(t *testing.T) {
 }
 
 func TestALinkFromDuringTheWaitVouchesAndThePageAsksAboutTheKeeper(t *testing.T) {
+	testkit.Long(t)
 	server, pi, laptop := Nightfall(t)
 	b := NewBrowser(t)
 	pi.ShutDown()

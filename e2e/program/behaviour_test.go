@@ -13,6 +13,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 const waits = "../testdata/waits.hcl"
@@ -92,6 +93,7 @@ func TestABoardThatBootsIn1970MisfiresNothing(t *testing.T) {
 }
 
 func TestStatusIsNotHealthyWhileWritesAreWedged(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	server, laptop, pi := threeHolders(t, 0, 0)
 	for _, d := range []*Device{server, laptop, pi} {
@@ -140,6 +142,7 @@ func TestCheckAndDeployAgreeOnWordsWithoutQuotes(t *testing.T) {
 }
 
 func TestAnIdleBodyWritesNothing(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	server, laptop, pi := threeHolders(t, time.Until(noon), time.Until(noon))
 	files := func() string {
@@ -162,6 +165,7 @@ func TestAnIdleBodyWritesNothing(t *testing.T) {
 }
 
 func TestASlowBackupShowsItsProgress(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	home := NewDevice(t, "home").Found("storage")
 	home.Deploy("input \"in\" { type = string }\noutput \"out\" { from = in }\n")

@@ -5,9 +5,11 @@ import (
 	"testing"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestABurstBeforeAFailingMapLosesNoLine(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	const lines = 100_000
 	program := "input \"in\" { type = int }\nmap \"odd\" {\nfrom = in\nto = value % 10000 == 0 ? value : div(1, value - value)\n}\noutput \"out\" { from = odd }"

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 const livedIn = `
@@ -33,6 +34,7 @@ output "alarm" { from = breach }
 `
 
 func TestANewGateStartsFromTheMomentOfItsDeploy(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	k := Up(t, t.TempDir(), Write(t, "1.hcl", livedIn))
 	dir := k.Hosts[1].Dir
@@ -82,6 +84,7 @@ func TestEditsKeepWhatTheyCanAndAskForTheRest(t *testing.T) {
 }
 
 func TestRollingBack(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	k := Up(t, t.TempDir(), Write(t, "first.hcl", livedIn))
 	dir := k.Hosts[2].Dir
@@ -183,6 +186,7 @@ func TestADeployLeavesWhatKeepDroppedAsMissed(t *testing.T) {
 }
 
 func TestADeployLetsTheOldProgramFinishOrAsks(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	dir, _ := Alone(t)
 	old := livedIn + backDoor + `variable "other" { start = true }`

@@ -12,6 +12,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // noon is when the tests of time begin. They move the clocks rather than wait, so a busy machine
@@ -129,6 +130,7 @@ func TestEveryStatefulKindOutlivesItsKilledHost(t *testing.T) {
 
 // The hour passes while no host can run the movers, so every timer fires on one that never restarted.
 func TestAFreshHostFiresEveryTimerOfAKilledOne(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	offset := time.Until(noon)
 	home, first, check := startMovers(t, offset, `"2031-03-03T12:5`)
@@ -165,6 +167,7 @@ func TestACustomKindRunsOnlyOnHostsThatHaveIt(t *testing.T) {
 }
 
 func TestANewReaderRunsWhereAGoKindCanTellItsPresentValue(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	const inputs = "input \"in\" { type = int }\ninput \"spare\" { type = int }\n"
 	const counted = inputs + "tally \"count\" { from = in }\noutput \"out\" { from = count }\n"
@@ -183,6 +186,7 @@ func TestANewReaderRunsWhereAGoKindCanTellItsPresentValue(t *testing.T) {
 }
 
 func TestAConfirmedDeployLeavesNoReaderWaitingForAGoKindsHost(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	reader := func(from string) string {
 		return "input \"in\" { type = int }\ninput \"spare\" { type = int }\ntally \"count\" { from = in }\noutput \"out\" { from = count }\n" +
@@ -204,6 +208,7 @@ func TestAConfirmedDeployLeavesNoReaderWaitingForAGoKindsHost(t *testing.T) {
 
 // 25 rooms of 8 components each, with named ports and feedback through a delay.
 func TestOneGroupMakesTwentyFiveRooms(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	source := Read(t, "../testdata/rooms.hcl")
 	var rooms []string

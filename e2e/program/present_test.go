@@ -8,6 +8,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestAGateDoesNotRaceItsVariableOnAFirstDeploy(t *testing.T) {
@@ -84,6 +85,7 @@ output "seen" { from = same }
 }
 
 func TestEachKeyIsHandedOverOnceOrTheDeployAsks(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	const (
 		keys = 20_000

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 const slowPaths = `
@@ -53,7 +54,8 @@ output "out" { from = sound }
 `
 
 func TestSlowValuesHoldUpNothingElse(t *testing.T) {
-	if testing.Short() {
+	testkit.Long(t)
+	if testkit.Short() {
 		t.Skip("under the race detector, the match that should succeed takes half a minute of CPU")
 	}
 	t.Parallel()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 const following = `
@@ -31,6 +32,7 @@ output "out" { from = twice }`
 
 // There are more waits than one call may move on the loop.
 func TestWaitsFollowAVariableThroughALostHostAndADeploy(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	const keys = 32_000
 	pi := NewDevice(t, "pi").Found("storage")
@@ -61,6 +63,7 @@ func TestWaitsFollowAVariableThroughALostHostAndADeploy(t *testing.T) {
 }
 
 func TestABacklogOutlastsEditsOfWhatItsBlockReadsAndALostHost(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	a := NewDevice(t, "a").Found("storage")
 	b, c := NewDevice(t, "b").Join(a, "storage"), NewDevice(t, "c").Join(a, "storage")

@@ -27,6 +27,7 @@ func TestAWorkerThatAnswersOnStandardOutputIsRefused(t *testing.T) {
 }
 
 func TestNothingThatAWorkerPrintsIsTakenForAnAnswerOnItsOwnDescriptor(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	answerAfterADraft(t, "echo loading"+saysReady)
 	answerAfterADraft(t, "exec >/dev/null"+saysReady)

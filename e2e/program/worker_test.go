@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // pythonTickets is tickets with a worker, which misbehaves for some numbers of seats. Its first line is given.
@@ -69,6 +70,7 @@ func awaitExit(t *testing.T, pid int) {
 }
 
 func TestAWorkerStaysWarmAndItsFailuresChangeNothing(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	d := NewDevice(t, "pi").Found("storage,exec")
 	d.Deploy(pythonTickets(t, "", `timeout = "5s"`))
@@ -106,6 +108,7 @@ func TestValuesWaitForAWorkerThatCannotStart(t *testing.T) {
 }
 
 func TestAGuestsWorkerNeedsTheOperatorsLeave(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	guest, _ := GuestOn(t, NewDevice(t, "shared").Found("storage,exec"), "exec")
 	guest.Deploy(pythonTickets(t, "", ""))
@@ -113,6 +116,7 @@ func TestAGuestsWorkerNeedsTheOperatorsLeave(t *testing.T) {
 }
 
 func TestAWorkerCountsEachCallOnceWhileItsHostIsKilled(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	SellThroughAKill(t, pythonTickets(t, "", ""), "seller")
 }

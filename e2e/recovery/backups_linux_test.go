@@ -11,9 +11,11 @@ import (
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/lab/seaweed"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestBackupsStopShortOfTheRoomThatBodiesNeed(t *testing.T) {
+	testkit.Long(t)
 	d, unharmed := WithTenant(t, 400)
 	d.Hoard(8)
 	_, recipient := BackupKey(t)
@@ -66,6 +68,7 @@ func hangBackup(d *Device, bucket, recipient string) (proceed func()) {
 }
 
 func TestABackupThatHangsHoldsUpNoLaterOne(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	d, good := NewDevice(t, "home").Found("storage"), t.TempDir()
 	_, recipient := BackupKey(t)

@@ -21,6 +21,7 @@ import (
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/host/backup/archive"
 	"github.com/hearthnet/bodyline/internal/lab/seaweed"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func awaitBackups(t *testing.T, dir, what string, wanted func(api.Backups) bool) api.Backups {
@@ -52,6 +53,7 @@ func withBucketKeys(t *testing.T, args ...string) string {
 }
 
 func TestScheduledBackupsOutliveAHostAndBringTheDevicesBack(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for _, kind := range []string{"folder", "bucket"} {
 		t.Run(kind, func(t *testing.T) {
@@ -147,6 +149,7 @@ func backUpAndRestore(t *testing.T, hosts []*BrokerHost, to string) {
 }
 
 func TestABackupStaysWithinWhatTheHostAllowsAndTellsWhy(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	dir, _ := Alone(t)
 	key, recipient := BackupKey(t)

@@ -9,9 +9,11 @@ import (
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/host/mdns"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestADrillLeavesTheAddressAndTheNameOfAHomeThatIsOff(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	h := NewThreeHosts(t, ServingMQTT)
 	server, phone, file := h.Hosts[0], h.Plug("phone", "192.0.2.103"), filepath.Join(t.TempDir(), "backup")

@@ -12,6 +12,7 @@ import (
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func isHeld(s bodyline.Status) bool {
@@ -19,6 +20,7 @@ func isHeld(s bodyline.Status) bool {
 }
 
 func TestADrillWithoutEffectsWritesNoBackupUntilItsRelease(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	home, drill, nas := NewDevice(t, "home").Found("storage"), NewDevice(t, "drill"), t.TempDir()
 	key, recipient := BackupKey(t)
@@ -41,6 +43,7 @@ func TestADrillWithoutEffectsWritesNoBackupUntilItsRelease(t *testing.T) {
 }
 
 func TestASharedTokenIsTheHomesUntilItsHeirIsReleased(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	home, drill, webhooks := NewDevice(t, "home").Found("storage"), NewDevice(t, "drill"), VacantAddr(t)
 	home.Host.Stop()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // calling makes an effect that sends the name of what it reads as its Key.
@@ -78,6 +79,7 @@ func TestARecoveredBodyIsHeldAndRepeatsNothing(t *testing.T) {
 }
 
 func TestReleaseWaitsForWhatTheOldBodyMayHaveDone(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	server := Listen(t)
 	home := NewDevice(t, "home").Found("storage,attic")
@@ -119,6 +121,7 @@ func TestReleaseRefusesTimersAfterASecondRecoveryOrUnderASlowCalendar(t *testing
 }
 
 func TestALaterDeployIsHeldAndItsPresentValueEndsInDoubt(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	server := Listen(t)
 	const program = "input \"in\" { type = int }\nchanged \"later\" { from = in }\n"
@@ -139,7 +142,10 @@ func TestALaterDeployIsHeldAndItsPresentValueEndsInDoubt(t *testing.T) {
 	}
 }
 
-func TestRecoverRefusesOnASurvivorThatHasSeenOneWithMore(t *testing.T) { refusesBehind(t, false) }
+func TestRecoverRefusesOnASurvivorThatHasSeenOneWithMore(t *testing.T) {
+	testkit.Long(t)
+	refusesBehind(t, false)
+}
 
 func TestASurvivorWhoseFolderWasCopiedCountsForRecover(t *testing.T) { refusesBehind(t, true) }
 
@@ -193,6 +199,7 @@ func TestRecoverGivesUpNoLargeValueThatAnotherSurvivorMayHave(t *testing.T) {
 }
 
 func TestALargeValueThatNobodyHasIsATroubleAndHoldsUpNoNewHolder(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	a := NewDevice(t, "a").Found("storage")
 	a.Deploy(Frames)
@@ -218,6 +225,7 @@ func TestALargeValueThatNobodyHasIsATroubleAndHoldsUpNoNewHolder(t *testing.T) {
 }
 
 func TestAHolderWhoseLargeValueIsMissingStaysUntilItCanBeRead(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	a := NewDevice(t, "a").Found("storage")
 	a.Deploy(Frames)

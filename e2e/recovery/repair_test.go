@@ -14,6 +14,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestVouchingForFilesWithANewMode(t *testing.T) {
@@ -30,6 +31,7 @@ func TestVouchingForFilesWithANewMode(t *testing.T) {
 }
 
 func TestAVouchForFilesIsOnDiskWhenItReturns(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	d := Mains(t, "one").Found("storage")
 	d.Await("a settled Body", Settled)

@@ -6,9 +6,11 @@ import (
 	"testing"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestADrillLeavesTheRoomThatTheHomeNeeds(t *testing.T) {
+	testkit.Long(t)
 	d, unharmed := WithTenant(t, 400)
 	file := filepath.Join(t.TempDir(), "backup")
 	d.Hoard(30).Do("backup", file)
@@ -21,6 +23,7 @@ func TestADrillLeavesTheRoomThatTheHomeNeeds(t *testing.T) {
 }
 
 func TestWhatAnInterruptedBackupLeftMakesRoomForTheNext(t *testing.T) {
+	testkit.Long(t)
 	d, _ := WithTenant(t, 400)
 	_, recipient := BackupKey(t)
 	drive := filepath.Join(d.SmallDisk, "backups")

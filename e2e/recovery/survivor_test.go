@@ -10,6 +10,7 @@ import (
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // recoverElsewhere runs a new Body from a backup of this one, which goes on.
@@ -21,6 +22,7 @@ func recoverElsewhere(d *Device) *Device {
 }
 
 func TestASurvivorThatJoinsTheRecoveredBodyIsHealthy(t *testing.T) {
+	testkit.Long(t)
 	for _, offer := range []string{"display", "storage"} {
 		t.Run(offer, func(t *testing.T) {
 			t.Parallel()

@@ -13,6 +13,7 @@ import (
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // walk takes a machine from one house to another.
@@ -29,6 +30,7 @@ func connectionsTo(m Machine, ip string) int {
 }
 
 func TestAHomeBehindItsRouterIsReachedThroughRelays(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	if _, err := exec.LookPath("curl"); err != nil {
 		t.Skip("the page is fetched with curl")

@@ -26,6 +26,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/host/relay"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // webCertificate stands in for one that a public authority has signed. It is its own authority.
@@ -61,6 +62,7 @@ func askThrough(t *testing.T, addr, method, path, bearer string, keys ...tls.Cer
 }
 
 func TestOneBodysRelayOpensNothingElseOfASharedHost(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	at := RelayOn(NewDevice(t, "relay"), "--open")
 	d := NewDevice(t, "shared").Found("storage")
@@ -128,6 +130,7 @@ func TestOneBodysRelayOpensNothingElseOfASharedHost(t *testing.T) {
 }
 
 func TestHostsWithoutAPortServeABrowserAndAGoClientThroughARelay(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	at := RelayOn(NewDevice(t, "relay"), "--open", "--advertise", "localhost")
 	hub, phone := NewDevice(t, "hub"), NewDevice(t, "phone")
@@ -181,6 +184,7 @@ func (w watchedConn) Close() error {
 }
 
 func TestAClientLeavesTheRelayOnceItCanDialTheHost(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	at := RelayOn(NewDevice(t, "relay"), "--open")
 	d := NewDevice(t, "hub").Found("storage,sensor,display")

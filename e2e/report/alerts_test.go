@@ -16,6 +16,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // topic is one of a real ntfy server.
@@ -208,6 +209,7 @@ output "alert" { from = grave }
 `
 
 func TestAFullErrorStreamIsToldOfAndADeployRepeatsNoFailure(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	d := Mains(t, "server").Found("storage")
 	d.Deploy(flooding)

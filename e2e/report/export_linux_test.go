@@ -52,6 +52,7 @@ func TestAnExportFailsIfItsRestIsStale(t *testing.T) {
 }
 
 func TestADownloadBreaksIfItsRestIsDroppedMeanwhile(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	d, fill := withHistory(NewDevice(t, "pi"), "32MiB")
 	fill(50, "") // more than a connection's buffers take

@@ -15,6 +15,7 @@ import (
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/host"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // scrape parses a host's metrics as Prometheus would. A series' key is its name and the values of its labels.
@@ -107,6 +108,7 @@ func TestMetricsTakeTheirOwnToken(t *testing.T) {
 }
 
 func TestABrokenDiskIsNotHealthy(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	conditions := Write(t, "conditions.json", "{}")
 	dir, running := Alone(t, "env", host.ConditionsVariable+"="+conditions)
@@ -129,6 +131,7 @@ func TestABrokenDiskIsNotHealthy(t *testing.T) {
 }
 
 func TestARollingRestartLosesNothing(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	k := Up(t, t.TempDir(), Sums)
 	send := Start(t, "send", "numbers", "--dir", k.Root)

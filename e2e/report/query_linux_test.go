@@ -8,9 +8,11 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestAHistoryOnAFullDiskDropsNothingAndBlocksNoOtherInput(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	d, fill := withHistory(Cramped(t, "small", 200), "16MiB")
 	fill(10, "")
@@ -21,6 +23,7 @@ func TestAHistoryOnAFullDiskDropsNothingAndBlocksNoOtherInput(t *testing.T) {
 
 // journal/bugs/history-drops-for-room.md
 func TestOneShortHolderCostsAHistoryNothing(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	a, fill := withHistory(NewDevice(t, "a"), "16MiB")
 	b, c := NewDevice(t, "b").Join(a, "storage"), Cramped(t, "c", 200).Join(a, "storage")

@@ -15,6 +15,7 @@ import (
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/lab/reckoner"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/zone"
 )
 
@@ -84,6 +85,7 @@ func (c *chronicler) check(after string, devices ...*Device) {
 }
 
 func TestAHistoryStaysTrueThroughLossesEditsClocksAndARestore(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	c := &chronicler{t: t, history: "climate", random: rand.New(rand.NewPCG(1, 2))}
 	offset := time.Until(time.Date(2031, time.October, 25, 22, 10, 0, 0, time.UTC)) // just into a day of 25 hours
@@ -220,6 +222,7 @@ func TestAHistoryThatOutgrowsTheBodysLimitBlocksNoInput(t *testing.T) {
 
 // journal/bugs/history-drops-for-room.md
 func TestAHistoryKeepsAllAndStaysWithinAShareThatIsLoweredLater(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	d, fill := withHistory(NewDevice(t, "pi"), "16MiB")
 	d.Do("allow", "disk", "3277KiB") // which sets a limit of 2 MiB

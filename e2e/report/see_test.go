@@ -9,6 +9,7 @@ import (
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 const alarmProgram = `
@@ -38,6 +39,7 @@ output "counts" { from = openings }
 `
 
 func TestAnOwnerSeesValuesTimersAndWhyAValueStopped(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	k := Up(t, t.TempDir(), Write(t, "alarm.hcl", alarmProgram), "--hosts", "3")
 	dir := k.Dir("host1")

@@ -5,11 +5,13 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // The server gets the mark of a sleeper from a battery that it then lacks, since an outage takes five minutes to earn it.
 // journal/bugs/alerts-miss-large-outages.md
 func TestTheDeathOfAServerIsToldThoughItIsMarkedAsASleeper(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	pi := Mains(t, "pi").Found("storage")
 	server, laptop := Portable(t, "server").Join(pi, "display"), Portable(t, "laptop").Join(pi, "display")

@@ -13,6 +13,7 @@ import (
 	"github.com/hearthnet/bodyline"
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 const night = "../testdata/night.hcl"
@@ -116,6 +117,7 @@ func TestTracesOutlastLostHostsAndADeploy(t *testing.T) {
 }
 
 func TestThePageSaysWhyToThoseWhoMayKnow(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b := NewBrowser(t)
 	dir, _ := Alone(t)

@@ -13,6 +13,7 @@ import (
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // showsEverywhere waits for status, health and the metrics of every host to have a trouble.
@@ -37,6 +38,7 @@ func healthyEverywhere(k *Cluster) {
 }
 
 func TestStuckAndDoubtfulActionsShowUntilTheyAreSettled(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b := NewBrowser(t)
 	done := make(chan string, 10)
@@ -88,6 +90,7 @@ http "bell" {
 }
 
 func TestFailedValuesShowUntilTheyAreDismissed(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b := NewBrowser(t)
 	k := Up(t, t.TempDir(), Sums)
@@ -130,6 +133,7 @@ func TestFailedValuesShowUntilTheyAreDismissed(t *testing.T) {
 }
 
 func TestALargeFailedValueIsKeptWhole(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	source := `input "texts" { type = string }` + "\n"
 	for i := range 3 {
@@ -137,7 +141,7 @@ func TestALargeFailedValueIsKeptWhole(t *testing.T) {
 	}
 	dir := Up(t, t.TempDir(), Write(t, "large.hcl", source), "--hosts", "3").Dir("host2")
 	sizes := []int{2 << 20, 15 << 20}
-	if testing.Short() {
+	if testkit.Short() {
 		sizes = sizes[:1] // the race detector makes a reader of 60 MiB of JSON too slow
 	}
 	for _, size := range sizes {
@@ -153,6 +157,7 @@ func TestALargeFailedValueIsKeptWhole(t *testing.T) {
 }
 
 func TestAFullBodySaysSo(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b := NewBrowser(t)
 	k := Up(t, t.TempDir(), Write(t, "heap.hcl", `

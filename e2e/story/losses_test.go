@@ -11,6 +11,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // The lost host is also the one that send and recv go through.
@@ -117,6 +118,7 @@ func TestValuesWaitForADisplay(t *testing.T) {
 }
 
 func TestTheDemoSurvivesWhatItSuggests(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	demo := Start(t, "up", "--dir", t.TempDir())
 	pid, err := strconv.Atoi(regexp.MustCompile(`kill -9 (\d+)`).FindStringSubmatch(demo.LineWith("kill -9"))[1])

@@ -10,6 +10,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // cottageArchives has an archive for each format since 4, with the folders of three holders, a backup, and what the released
@@ -57,6 +58,7 @@ func eachCottage(t *testing.T, test func(c *cottage)) {
 }
 
 func TestAnOldHomeWithDevicesOpensWhole(t *testing.T) {
+	testkit.Long(t)
 	eachCottage(t, func(c *cottage) {
 		a := c.holders[0]
 		a.Run("--listen", a.Listen, "--mdns=false", "--mqtt", c.mqtt).Await("doubt about the copy", func(s bodyline.Status) bool { return s.Vouchable })

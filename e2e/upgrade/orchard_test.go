@@ -72,6 +72,7 @@ func (o *orchard) runApart() (ends []api.LogEnd) {
 
 // Only a has the last entry, and c lacks saved values. If a takes part in the election, its old entry is saved now.
 func TestAnOldUnsavedTailCanBeSavedAfterTheUpgrade(t *testing.T) {
+	testkit.Long(t)
 	eachOrchard(t, "unequal", func(t *testing.T, o *orchard) {
 		if ends := o.runApart(); ends[0].Index <= ends[1].Index || ends[1].Index <= ends[2].Index {
 			t.Fatalf("the logs end at %+v", ends)
@@ -85,6 +86,7 @@ func TestAnOldUnsavedTailCanBeSavedAfterTheUpgrade(t *testing.T) {
 }
 
 func TestAnOldUnsavedTailCanBeOverwrittenAfterTheUpgrade(t *testing.T) {
+	testkit.Long(t)
 	eachOrchard(t, "unequal", func(_ *testing.T, o *orchard) {
 		o.runApart()
 		b, c := o.holders[1], o.holders[2]
@@ -98,6 +100,7 @@ func TestAnOldUnsavedTailCanBeOverwrittenAfterTheUpgrade(t *testing.T) {
 
 // The tail of a has a value that a later leader of the old version had already replaced.
 func TestATailThatWasOverwrittenBeforeTheUpgradeStaysOut(t *testing.T) {
+	testkit.Long(t)
 	eachOrchard(t, "overwritten", func(t *testing.T, o *orchard) {
 		if ends := o.runApart(); ends[0].Term >= ends[1].Term || ends[0].Term >= ends[2].Term {
 			t.Fatalf("the logs end at %+v", ends)
@@ -108,6 +111,7 @@ func TestATailThatWasOverwrittenBeforeTheUpgradeStaysOut(t *testing.T) {
 }
 
 func TestAChangeOfHoldersEndsAfterTheUpgrade(t *testing.T) {
+	testkit.Long(t)
 	eachOrchard(t, "joint", func(_ *testing.T, o *orchard) {
 		o.runApart()
 		a := o.holders[0]
@@ -142,6 +146,7 @@ func TestAnOldFolderIsRecoveredWithItsTail(t *testing.T) {
 
 // The deploy widens all that waits. The rollback then goes to a program that the old version stored.
 func TestAnOldProgramIsDeployedAgainWithNoChangeAndRolledBack(t *testing.T) {
+	testkit.Long(t)
 	eachOrchard(t, "overwritten", func(t *testing.T, o *orchard) {
 		o.runApart()
 		introduce(o.holders...)

@@ -6,10 +6,12 @@ import (
 
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // journal/bugs/two-upgrades-take-a-majority.md
 func TestARemoteHolderAndOneAtHomeDoNotBothRestart(t *testing.T) {
+	testkit.Long(t)
 	server, pi, coop := WithRemote(t)
 	maker := NewSigner(t)
 	pi.Do("upgrade", "trust", maker.Key)
@@ -19,6 +21,7 @@ func TestARemoteHolderAndOneAtHomeDoNotBothRestart(t *testing.T) {
 }
 
 func TestAHomeMayRestartOnceItsRemoteHolderIsBack(t *testing.T) {
+	testkit.Long(t)
 	_, pi, coop := WithRemote(t)
 	maker := NewSigner(t)
 	binary := maker.Release("v1.1.0", "exec BODYLINE")
@@ -31,6 +34,7 @@ func TestAHomeMayRestartOnceItsRemoteHolderIsBack(t *testing.T) {
 }
 
 func TestARemoteHolderWithdrawsARestartThatWasSavedAfterItGaveUp(t *testing.T) {
+	testkit.Long(t)
 	server, pi, coop := WithRemote(t)
 	maker := NewSigner(t)
 	binary := maker.Release("v1.1.0", "exec BODYLINE")

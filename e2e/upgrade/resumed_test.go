@@ -82,6 +82,7 @@ func TestAHostThatHasKeptTheBinaryMayBeOffLater(t *testing.T) {
 }
 
 func TestAnUpgradeSaysWhyItCannotReachAMemberThatOnlyDialsOut(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	server, phone, maker := NewDevice(t, "server").Found("storage"), NewDevice(t, "phone"), NewSigner(t)
 	phone.Do("join", server.Invite(), "--name", "phone", "--offer", "display", "--listen", "none")

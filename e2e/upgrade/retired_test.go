@@ -90,6 +90,7 @@ func TestAnUpgradeNamesARetiredSettingBeforeAnyHostRestarts(t *testing.T) {
 }
 
 func TestATrialFailsBesideARetiredSettingThatTheCommandDoesNotKnow(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	server, maker := homeWithDial(t), NewSigner(t)
 	spare := NewDevice(t, "spare", "env", dialRelease+"=old").Join(server, "display") // It could run the block meanwhile.

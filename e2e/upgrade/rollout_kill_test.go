@@ -10,11 +10,13 @@ import (
 
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // The rollout runs throughout. It cannot end before the kill, since the second host's start is held,
 // and five holders keep a majority without both.
 func TestARolloutOutlastsTheDeathOfAHostThatItIsChecking(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	const all, release = "storage,sensor,display", "v1.1.0"
 	founder, maker, marks := NewDevice(t, "a").Found(all), NewSigner(t), t.TempDir()

@@ -17,6 +17,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/client/coop"
 	"github.com/hearthnet/bodyline/internal/client/signed"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // ask returns a client for the host alone.
@@ -65,6 +66,7 @@ func trickle(t *testing.T, dir string) (finish func()) {
 }
 
 func TestACoopUpgradesAHomeThroughItsRelay(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	const all = "storage,sensor,display"
 	at := RelayOn(NewDevice(t, "relay"), "--open")
@@ -181,6 +183,7 @@ func TestAHostTakesOnlyWhatItsOperatorTrusts(t *testing.T) {
 }
 
 func TestAHostGoesBackWithNobodyToReachIt(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	d, maker := NewDevice(t, "one").Found("storage"), NewSigner(t)
 	d.Do("upgrade", "trust", maker.Key)
@@ -236,6 +239,7 @@ func TestAHostGoesBackWithNobodyToReachIt(t *testing.T) {
 }
 
 func TestAnUpgradeWaitsWhileABodyNeedsTheHolder(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	server, maker := NewDevice(t, "server").Found("storage"), NewSigner(t)
 	pi, laptop := NewDevice(t, "pi").Join(server, "storage"), NewDevice(t, "laptop").Join(server, "storage")

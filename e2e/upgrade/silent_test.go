@@ -9,10 +9,12 @@ import (
 
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // journal/bugs/resumed-upgrade-forgets-failure.md
 func TestAnUpgradeThatIsRunAgainCountsAHostThatFellSilentOnTrial(t *testing.T) {
+	testkit.Long(t)
 	server, display, maker := homeThatTrusts(t)
 	binary := maker.Release("v1.1.0", "exec BODYLINE")
 	for _, d := range []*Device{server, display} {
@@ -30,6 +32,7 @@ func TestAnUpgradeThatIsRunAgainCountsAHostThatFellSilentOnTrial(t *testing.T) {
 
 // A member that is missed for five minutes becomes a sleeper. A battery does that at once.
 func TestASilentTrialCountsUnlessItsHostWasASleeperAtItsStart(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for name, wasSleeper := range map[string]bool{"a sleeper since": false, "a sleeper before": true} {
 		t.Run(name, func(t *testing.T) {
@@ -63,6 +66,7 @@ func TestASilentTrialCountsUnlessItsHostWasASleeperAtItsStart(t *testing.T) {
 }
 
 func TestAHostWithdrawsAnAnnouncementWithoutBeingAsked(t *testing.T) {
+	testkit.Long(t)
 	server, display, maker := homeThatTrusts(t)
 	gate := filepath.Join(t.TempDir(), "gate")
 	try := deliver(display, maker.Release("v1.1.0", "until [ -e '"+gate+"' ]; do sleep 0.05; done; exit 3"))

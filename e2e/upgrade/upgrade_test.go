@@ -17,6 +17,7 @@ import (
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/lab"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 var releases = flag.String("releases", "", "write testdata/formats/holders with these binaries of formats 1 and 2, separated by a comma")
@@ -113,6 +114,7 @@ func handLeadTo(heir *Device, holders []*Device) {
 // The released versions wrote these, with each holder's checkpoint at another place, and were killed.
 // In "split", format 2 has run on the folders of format 1, which left two holders rejecting every step.
 func TestHoldersOfEveryReleaseAgreeAfterTheUpgrade(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for archive, sent := range map[string]int{"1": 20, "2": 20, "split": 25} {
 		t.Run(archive, func(t *testing.T) {
@@ -148,6 +150,7 @@ func TestHoldersOfEveryReleaseAgreeAfterTheUpgrade(t *testing.T) {
 
 // The power goes while the folders are first opened, and then again and again while the holders compare and change their rules.
 func TestHoldersAgreeAfterPowerCutsDuringTheUpgrade(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for archive, sent := range map[string]int{"1": 20, "2": 20, "split": 25} {
 		t.Run(archive, func(t *testing.T) {
@@ -207,6 +210,7 @@ func actedUpTo(first bool, last int) (answers []string) {
 }
 
 func TestTheUpgradeWaitsForAHolderThatMayHaveComeFurther(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	_, holders := reopen(t, "2")
 	a, b := holders[0], holders[1]
@@ -243,6 +247,7 @@ func TestTheUpgradeCanGoOnWithoutARunningHolderWhoseFolderWasCopied(t *testing.T
 
 // In "torn", a reader has acknowledged values on one holder, and another has then led and made more.
 func TestHoldersThatEachLackSomethingStopUntilOneIsRecovered(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	_, holders := reopen(t, "torn")
 	introduce(holders...)

@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/api"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/client/signed"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // deliver gives a host a binary, as the command does, and returns the order that starts its trial.
@@ -35,6 +36,7 @@ func homeThatTrusts(t *testing.T) (server, display *Device, maker Signer) {
 }
 
 func TestAnUpgradeThatIsRunAgainCountsAFailureThatItMissed(t *testing.T) {
+	testkit.Long(t)
 	server, display, maker := homeThatTrusts(t)
 	once := maker.Release("v1.1.0", fmt.Sprintf("mkdir '%s/crashed' && exit 3; exec BODYLINE", t.TempDir()))
 	try := deliver(display, once)
@@ -48,6 +50,7 @@ func TestAnUpgradeThatIsRunAgainCountsAFailureThatItMissed(t *testing.T) {
 }
 
 func TestAnUpgradeSaysThatHostsHaveKeptABinaryThatFailsLater(t *testing.T) {
+	testkit.Long(t)
 	server, display, maker := homeThatTrusts(t)
 	display.Host.Stop()
 	upgrade := []string{
@@ -61,6 +64,7 @@ func TestAnUpgradeSaysThatHostsHaveKeptABinaryThatFailsLater(t *testing.T) {
 }
 
 func TestAnUpgradeTakesInAMemberThatJoinsMeanwhile(t *testing.T) {
+	testkit.Long(t)
 	for _, by := range []string{"owner", "co-op"} {
 		t.Run(by, func(t *testing.T) {
 			server, _, maker := homeThatTrusts(t)

@@ -15,6 +15,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
@@ -71,6 +72,7 @@ func TestAPanicRestartsOnlyItsOwnMember(t *testing.T) {
 }
 
 func TestAStuckLoopIsDownForItsPeers(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	hosts := runHosts(t, 3)
 	bodies := form(t, hosts)

@@ -9,6 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/msg"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestAStoreThatDropsOutIsAwaited(t *testing.T) {
@@ -80,6 +81,7 @@ func TestAStoreIsGivenUpForAReadErrorOnlyIfNoBodyNeedsIt(t *testing.T) {
 
 // journal/bugs/freed-disk-still-refuses.md
 func TestAStoreThatReturnsIsNotJudgedByAnOlderSurvey(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	hosts := runHosts(t, 1)
 	h, b := hosts[0], form(t, hosts)[0]

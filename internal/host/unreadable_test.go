@@ -7,10 +7,12 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // journal/bugs/state-bad-sector.md
 func TestAMemberThatCannotReadItsDiskSaysWhatToDo(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	b := form(t, runHosts(t, 1))[0]
 	eventually(t, "advice", func() bool {

@@ -12,6 +12,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 type block struct{ kind, setting string }
@@ -79,7 +80,7 @@ func (s *solo) outcome() map[string]string {
 // all a host. It passes that Body to check, with one that had room and hosts throughout.
 func drainEach(t *testing.T, seeds uint64, timed []block, check func(t *testing.T, full, roomy *solo)) {
 	const batches, batch = 5, 150
-	if testing.Short() {
+	if testkit.Short() {
 		seeds /= 10
 	}
 	for seed := range seeds {
@@ -117,7 +118,10 @@ func sameOutcome(t *testing.T, full, roomy *solo) {
 	}
 }
 
-func TestAnOverfullBodyDrainsInOrder(t *testing.T) { drainEach(t, 40, nil, sameOutcome) }
+func TestAnOverfullBodyDrainsInOrder(t *testing.T) {
+	testkit.Long(t)
+	drainEach(t, 40, nil, sameOutcome)
+}
 
 func TestTimersKeepTheirPlaceWhileAnOverfullBodyDrains(t *testing.T) {
 	drainEach(t, 20, []block{{"debounce", `for = "500ms"`}}, sameOutcome)

@@ -12,6 +12,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/mqttmodel"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func (r *rig) Barred(string) func() bool { return nil }
@@ -59,7 +60,8 @@ func (d *device) read() bool {
 }
 
 func TestNothingAcknowledgedIsLostReorderedOrDoubledUnderFaults(t *testing.T) {
-	seeds := map[bool]uint64{true: 20, false: 200}[testing.Short()]
+	testkit.Long(t)
+	seeds := map[bool]uint64{true: 20, false: 200}[testkit.Short()]
 	for seed := range 2 * seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

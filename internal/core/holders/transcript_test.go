@@ -9,12 +9,14 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // TestTranscripts plays testdata/*. Each "choose" lists the members, one to a line, with the words
 // that are true of them, and is answered with the holders once every wanted replica has caught up.
 // Rewrite the answers with -rewrite.
 func TestTranscripts(t *testing.T) {
+	testkit.Long(t)
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		datadriven.RunTest(t, path, func(_ *testing.T, d *datadriven.TestData) string { return choose(d.Input) })
 	})

@@ -20,6 +20,7 @@ var alterations = flag.Int("alterations", 2, "alter records at this many places 
 // A leader judges a record without storing it, so whatever it accepts first meets the ledger after the commit, on every holder.
 // The stored logs have every kind of record, with traces, deploys and the broker's keys.
 func TestWhatALeaderAcceptsNoHolderStumblesOver(t *testing.T) {
+	testkit.Long(t)
 	paths, _ := filepath.Glob("testdata/*.verdicts")
 	for _, path := range paths {
 		for i, log := range readPacked[[]judgedLog](t, path) {

@@ -184,6 +184,7 @@ func (h *darkHouse) finishWriting(f *follower) {
 }
 
 func TestForwardedValuesReadAlikeWhereverTheyLie(t *testing.T) {
+	testkit.Long(t)
 	loans, orphans := 0, 0
 	for seed := range uint64(25) {
 		h := newDarkHouse(t, seed, 2)

@@ -193,9 +193,10 @@ func answers(l *Ledger) map[string]string {
 }
 
 func TestLedgersWithOneLogAnswerAlike(t *testing.T) {
+	testkit.Long(t)
 	for run := range uint64(80) {
 		seed, spends := run/2, run%2 == 1 // holders still replay deploys from before Edit.Spends
-		if !spends && testing.Short() {
+		if !spends && testkit.Short() {
 			continue
 		}
 		t.Run(fmt.Sprint(seed, spends), func(t *testing.T) {

@@ -48,6 +48,7 @@ type observation map[string]string
 // Holders replay old records at different times and under different versions, so a record must keep its verdict and its
 // effect for ever. The files are never rewritten. If this fails, give the new behaviour a new record or field.
 func TestEveryReleasedRecordKeepsItsVerdictAndItsEffect(t *testing.T) {
+	testkit.Long(t)
 	paths, _ := filepath.Glob("testdata/*.verdicts")
 	if len(paths) == 0 {
 		t.Fatal("no verdicts are stored")

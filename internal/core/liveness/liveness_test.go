@@ -7,11 +7,13 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/liveness"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 const busy = 5 * ms
 
 func TestALossIsNoticedInTimeAndNoLiveHostIsGivenUp(t *testing.T) {
+	testkit.Long(t)
 	// Each has the most for a busy mesh, and for an idle one.
 	limits := map[string][2]time.Duration{
 		"wire":                  {70 * ms, 1100 * ms},
@@ -23,7 +25,7 @@ func TestALossIsNoticedInTimeAndNoLiveHostIsGivenUp(t *testing.T) {
 	for _, s := range settings {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
-			for seed := range map[bool]uint64{false: 10, true: 1}[testing.Short()] {
+			for seed := range map[bool]uint64{false: 10, true: 1}[testkit.Short()] {
 				for i, every := range []time.Duration{busy, 0} {
 					limit := limits[s.name][i]
 					if limit == 0 {

@@ -9,6 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
@@ -105,7 +106,7 @@ func editBeforeUpgrade(t *testing.T, address string, deploys bool) {
 
 // See journal/bugs/large-value-fails-in-state.md.
 func TestTheLargestValueIsRoutedToSixPorts(t *testing.T) {
-	if testing.Short() {
+	if testkit.Short() {
 		t.Skip("it copies much")
 	}
 	if t.Parallel(); known.Bug(t, "more than 96 MiB") {

@@ -75,6 +75,7 @@ func (w *world) results() map[string][]string {
 
 // However its chains are cut, held up and interrupted, a program must do just what ordinary calls do in calm.
 func TestChainsMatchOrdinaryCalls(t *testing.T) {
+	testkit.Long(t)
 	matchOrdinaryCalls(t, *modelSeeds, randomTree, func(random *rand.Rand, pick func(...int) int) []byte {
 		return fmt.Appendf(nil, `{"n": %d, "x": %d.5, "s": %q, "o": %s, "l": [], "r": {"on": %v, "w": %q}}`, random.IntN(1000),
 			random.IntN(9)-4, strings.Repeat("é", pick(0, 1, 2, 3, 30)), []string{"null", "3"}[pick(0, 1)], pick(0, 1) == 0, "ab"[pick(0, 1):][:1])

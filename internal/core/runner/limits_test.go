@@ -35,7 +35,7 @@ func (w *world) expectNoFailure() {
 func lines(source string) string { return strings.ReplaceAll(source, ";", "\n") }
 
 func TestTheLargestValuesPassTheKindsThatKeepThem(t *testing.T) {
-	if testing.Short() {
+	if testkit.Short() {
 		t.Skip("it copies much")
 	}
 	for of, v := range map[string]component.Value{

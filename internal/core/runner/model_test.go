@@ -13,6 +13,7 @@ import (
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 var modelSeeds = flag.Uint64("model.seeds", 100, "how many random graphs to run")
@@ -20,6 +21,7 @@ var modelSeeds = flag.Uint64("model.seeds", 100, "how many random graphs to run"
 // However a graph is placed, ordered, cached, delayed and interrupted, it must leave behind just
 // what evaluating it one call at a time does.
 func TestAnyRunMatchesSequentialEvaluation(t *testing.T) {
+	testkit.Long(t)
 	for seed := range *modelSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
 )
 
@@ -117,7 +118,7 @@ func TestEachSourceKeepsItsOrderInAProgramOfAnyShape(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			seeds := *modelSeeds
-			if testing.Short() {
+			if testkit.Short() {
 				seeds /= 10
 			}
 			for seed := range seeds {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 	"github.com/hearthnet/bodyline/internal/lang/trial"
@@ -133,6 +134,7 @@ func (w *world) agreeWithTrial(compiled *shape.Program, steps string) {
 var trialStart = time.Date(2026, time.January, 5, 12, 0, 0, 0, time.UTC).UnixNano()
 
 func TestRunsGiveWhatTheTestCommandDoes(t *testing.T) {
+	testkit.Long(t)
 	for _, way := range []struct {
 		name string
 		// The runners see to one value in so many as it comes. One component in apart runs so, and one value in replans brings a plan.
@@ -171,7 +173,7 @@ func TestRunsGiveWhatTheTestCommandDoes(t *testing.T) {
 		{name: "with workers", every: 6, replans: 8, hosts: 3, away: 4, more: []string{workerBlock}},
 	} {
 		seeds := *modelSeeds / 2
-		if testing.Short() {
+		if testkit.Short() {
 			seeds /= 5
 		}
 		drawn := slices.Clone(way.restless)

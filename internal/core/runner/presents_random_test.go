@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
@@ -145,6 +146,7 @@ func playEdits(t *testing.T, seed uint64, lively, absences bool) (out, story str
 }
 
 func TestAbsencesChangeNothingThatRandomDeploysHandOver(t *testing.T) {
+	testkit.Long(t)
 	for seed := range uint64(450) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/preview"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
@@ -90,6 +91,7 @@ func playSlots(t *testing.T, seed uint64, absences bool) (out, story string) {
 
 // Each deploy waits until the leader would not ask about it.
 func TestAbsencesLeaveEverySlotAtItsPresentValue(t *testing.T) {
+	testkit.Long(t)
 	for seed := range uint64(100) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

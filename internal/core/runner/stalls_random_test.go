@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // See journal/bugs/stuck-value-overtaken-before-a-gate.md.
@@ -123,7 +125,7 @@ func TestOutagesChangeNothingThatAGateOfManySourcesPasses(t *testing.T) {
 				t.Run(fmt.Sprintf("%s/%v/%d waits", how, pace, mostWaits), func(t *testing.T) {
 					t.Parallel()
 					seeds := *modelSeeds
-					if testing.Short() {
+					if testkit.Short() {
 						seeds /= 10
 					}
 					for seed := range seeds {

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // See journal/bugs/many-waits-ignore-their-variable.md.
@@ -45,6 +47,7 @@ func manyWaits(t *testing.T) *owner {
 }
 
 func TestEachOfManyTimersMovesOnceThoughAPlanAndAValueComeBetweenTheCalls(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	o := manyWaits(t)
 	c, _ := o.saved.Graph.Index("still")

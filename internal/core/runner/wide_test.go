@@ -40,7 +40,7 @@ func randomWideProgram(random *rand.Rand, fields int) string {
 
 // The cap is on all that is allocated, which bounds the peak, and does not depend on when the collector runs.
 func TestWideTypesAndLargeValuesPassOrFailUnderACapOnMemory(t *testing.T) {
-	if testing.Short() || testkit.Raced {
+	if testkit.Short() || testkit.Raced {
 		t.Skip("it has one goroutine, and copies much")
 	}
 	const most = 500 << 20 // building the long list at its full width takes at least 1.8 GB

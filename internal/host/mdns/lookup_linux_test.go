@@ -142,6 +142,7 @@ func expectAt(t *testing.T, resolver *net.Resolver, want map[string][4]byte) {
 }
 
 func TestDialFindsALocalName(t *testing.T) {
+	testkit.Long(t)
 	if device := isolate(t); device != nil {
 		respond(t, device, map[string][4]byte{"hub.local.": plug, "liar.local.": {127, 0, 0, 1}}, false)
 		expectAt(t, nameServer(t, nil), map[string][4]byte{"hub.local": plug, "Hub.Local.": plug, "liar.local": {}, "absent.local": {}})

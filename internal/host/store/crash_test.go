@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 var (
@@ -130,6 +131,7 @@ func (p *progress) play(opts Options, steps []step) error {
 }
 
 func TestCrashAtEveryWrite(t *testing.T) {
+	testkit.Long(t)
 	withBothSegments(t, func(t *testing.T, opts Options, padding int) {
 		steps, random := paddedScript(*crashSeed, 120, padding), rand.New(rand.NewPCG(*crashSeed, 2))
 		var p progress
@@ -164,6 +166,7 @@ func TestCrashAtEveryWrite(t *testing.T) {
 }
 
 func TestFailureAtEveryWrite(t *testing.T) {
+	testkit.Long(t)
 	withSmallFiles(t, func(t *testing.T, opts Options) {
 		steps := script(*crashSeed+1, 60)
 		for failAt, reached := 1, true; reached; failAt += stride {

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 const testCurrent = testDir + "/" + currentName
@@ -95,6 +96,7 @@ func outcome(t *testing.T, opts Options, trusted disk.Lineage, allowed []step, i
 // Each injury must be noticed, or change nothing. There is a witness in each case: the
 // manifest after a clean stop and a reboot, and the marker after the process was killed.
 func TestInjuriesNeverGoUnnoticed(t *testing.T) {
+	testkit.Long(t)
 	withBothSegments(t, func(t *testing.T, opts Options, padding int) {
 		steps, random, outcomes := paddedScript(*crashSeed+5, 150, padding), rand.New(rand.NewPCG(*crashSeed, 4)), map[string]int{}
 		for _, clean := range []bool{true, false} {

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 var errWrongAnswer = errors.New("a wrong answer")
@@ -101,6 +102,7 @@ func openAndRead(opts Options, read func(*Store, model) error, want model) (setA
 
 // An error that passes may cost the call, but no answer is wrong, and nothing is thrown away.
 func TestAnErrorAtEachReadCostsNothing(t *testing.T) {
+	testkit.Long(t)
 	for name, read := range readings {
 		t.Run(name, func(t *testing.T) {
 			withSmallFiles(t, func(t *testing.T, opts Options) {
@@ -137,6 +139,7 @@ func TestAnErrorAtEachReadCostsNothing(t *testing.T) {
 }
 
 func TestAFlippedBitInAnyBlockIsNeverRead(t *testing.T) {
+	testkit.Long(t)
 	for name, read := range readings {
 		t.Run(name, func(t *testing.T) {
 			withSmallFiles(t, func(t *testing.T, opts Options) {

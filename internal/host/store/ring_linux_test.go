@@ -5,10 +5,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // Each confined command ends a thread, and Linux cancels the writes that a thread leaves under way.
 func TestAppendsOutlastTheThreadsThatBeganThem(t *testing.T) {
+	testkit.Long(t)
 	s := mustOpen(t, t.TempDir(), Options{MarkerDir: t.TempDir(), Loop: newLoop(t)})
 	if s.log.direct.writer == nil {
 		t.Skip("this system has no direct writes")

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // journal/bugs/torn-end-votes.md
@@ -34,6 +35,7 @@ func TestDamageToTheLastFrameIsToldAfterAReboot(t *testing.T) {
 
 // journal/bugs/garbled-header-is-not-torn.md
 func TestALastFrameThatIsGarbledWithItsHeaderIsToldAfterAReboot(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	const frameBytes = 20 << 10 // so that the last frame comes at every place in new segments and recycled ones
 	for frames := range uint64(20) {

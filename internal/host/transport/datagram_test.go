@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 	"github.com/hearthnet/bodyline/internal/host/transport/impair"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func sendIn(c *transport.Channel, lane wire.Lane, texts ...string) {
@@ -64,6 +65,7 @@ func TestOneLargeMessageShowsUpEveryLinkThatPassesOnlySmallPackets(t *testing.T)
 }
 
 func TestWithoutUDPASessionStaysUpAndCarriesVotesInOrder(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	a, b := startImpaired(t), startImpaired(t)
 	onA, onB, toB, _ := pair(t, kitchen, a, b)

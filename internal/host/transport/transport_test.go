@@ -15,6 +15,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/host/transport"
 	"github.com/hearthnet/bodyline/internal/host/transport/impair"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestMessagesKeepTheirOrderInEachLane(t *testing.T) {
@@ -195,6 +196,7 @@ func TestACloneIsRefusedWhileTheOriginalRuns(t *testing.T) {
 }
 
 func TestACutIsNoticedFromBothSidesAndHeals(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for _, rule := range []impair.Rule{{Cut: true}, {Deaf: true}, {Cut: true, Deaf: true}} {
 		t.Run(fmt.Sprintf("%+v", rule), func(t *testing.T) {

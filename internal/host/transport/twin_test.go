@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // slowUplink passes one connection on to a node at about 100 kB/s. It goes on after the sender has hung up.
@@ -40,6 +42,7 @@ func slowUplink(t *testing.T, to *node) *node {
 }
 
 func TestAHostThatRestartsBehindItsLastBytesIsNoClone(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	a, old := start(t), start(t)
 	onA := a.run(t, kitchen, false, old)

@@ -7,6 +7,7 @@
 //	}
 //
 // The test then runs in a process of its own, since a testing.T cannot take a failure back.
+// It counts as a long test.
 // It must force its trigger, so that it fails every time: there is no mark that passes either way.
 package known
 
@@ -18,6 +19,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // showing names the test that this process is to run unmarked. Set it by hand to work on the bug.
@@ -30,6 +33,7 @@ func Bug(t *testing.T, failure string) (done bool) {
 	if os.Getenv(showing) == t.Name() {
 		return false
 	}
+	testkit.Long(t)
 	switch output, failed := runApart(t); {
 	case !failed:
 		t.Errorf("the known bug no longer shows: remove its mark and its row in docs/known-issues.md\n%s", output)

@@ -4,6 +4,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestAMarkedFailurePasses(t *testing.T) {
@@ -14,6 +16,7 @@ func TestAMarkedFailurePasses(t *testing.T) {
 }
 
 func TestAMarkThatIsWrongFails(t *testing.T) {
+	testkit.Long(t)
 	const inner = "KNOWN_TEST_INNER"
 	for name, want := range map[string]string{"passes": "no longer shows", "differs": "but not with"} {
 		t.Run(name, func(t *testing.T) {

@@ -9,6 +9,8 @@ import (
 	"maps"
 	"strings"
 	"testing"
+
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 var deep = flag.Bool("deep", false, "search safe worlds with one more power cut, with longer logs, and with a clone among five holders")
@@ -29,6 +31,7 @@ func judge(t *testing.T, safe bool, result Result) {
 }
 
 func TestSafeWorlds(t *testing.T) {
+	testkit.Long(t)
 	for name, config := range map[string]Config{
 		"power cuts retire no healthy disk": {PowerCuts: 1},
 		"empty disk":                        {Fault: EmptyDisk, Policy: Trusting},
@@ -58,6 +61,7 @@ func TestSafeWorlds(t *testing.T) {
 
 // Each world here is safe with its rule.
 func TestEachRuleIsNeeded(t *testing.T) {
+	testkit.Long(t)
 	for name, without := range map[string]struct {
 		rule Rule
 		Config
@@ -85,6 +89,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 
 // What is left takes a holder that is recorded as away to come back, unknown to those who answer.
 func TestWhatIsLeft(t *testing.T) {
+	testkit.Long(t)
 	for name, config := range map[string]Config{
 		"image, its own holder back":  {Fault: ImageRebooted, Away: A, Returns: true},
 		"image, another back":         {Fault: ImageRebooted, Away: C, Returns: true},
@@ -99,6 +104,7 @@ func TestWhatIsLeft(t *testing.T) {
 
 // Marks alone lag behind what is saved in two ways, and in no other.
 func TestWhyMarksAreNotEnough(t *testing.T) {
+	testkit.Long(t)
 	marks := Config{Fault: ImageRebooted, Rules: AllRules &^ (Guard | SaveBoot), PowerCuts: 1}
 	with := func(syncFirst, calmCuts bool) Config {
 		marks.SyncFirst, marks.CalmCuts = syncFirst, calmCuts
@@ -110,6 +116,7 @@ func TestWhyMarksAreNotEnough(t *testing.T) {
 }
 
 func TestFiveHolders(t *testing.T) {
+	testkit.Long(t)
 	worlds := map[string]FiveConfig{
 		"image":                 {Rules: AllFiveRules, Terms: 2},
 		"without HighestTerm":   {Rules: AllFiveRules &^ HighestTerm, Terms: 2},
@@ -156,6 +163,7 @@ func (c NightConfig) without(rule NightRule) NightConfig {
 }
 
 func TestANight(t *testing.T) {
+	testkit.Long(t)
 	three := night("ABC", "", 2)
 	worlds := map[string]NightConfig{
 		"image":               three,

@@ -18,6 +18,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/hosts"
 	"github.com/hearthnet/bodyline/internal/lab/overlay"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
 
@@ -48,7 +49,7 @@ func (s *stage) check(err error) {
 
 func nextRelease(t testing.TB) (flag string) {
 	flag = "-overlay=" + must(overlay.Write(t.TempDir(), "../..", Edits))
-	if testing.Short() {
+	if testkit.Short() {
 		t.Skip("the edits still apply; building them takes longer")
 	}
 	return flag
@@ -138,6 +139,7 @@ func isOutdated(s *bodyline.Status) bool {
 
 // Two Bodies share five holders. The owner of the first forgoes the sleeper, and the second waits for it.
 func TestHostsRollForwardBackAndForwardAgainUnderLoad(t *testing.T) {
+	testkit.Long(t)
 	s := newStage(t, slices.Repeat([][]string{{"storage", "display", "sensor"}}, 5), 2, 40, 300)
 	awake, sleeper, hasty, patient := s.hosts[:4], s.hosts[4], s.clients[0], s.clients[1]
 	waitsForSleeper := func(s *bodyline.Status) bool {
@@ -203,6 +205,7 @@ func TestHostsRollForwardBackAndForwardAgainUnderLoad(t *testing.T) {
 }
 
 func TestTheSimulatorRollsToTheNextRelease(t *testing.T) {
+	testkit.Long(t)
 	flag := nextRelease(t)
 	for _, story := range []string{"rolling-upgrade", "churn"} {
 		sweep := exec.CommandContext(t.Context(), "go", "run", flag, "../../../cmd/bodylab", "sim", "--story", story, "--seeds", "1-30")

@@ -13,6 +13,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/lab"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func (s *stage) command(args ...string) string {
@@ -23,6 +24,7 @@ func (s *stage) command(args ...string) string {
 }
 
 func TestABodysVersionRisesOnlyOnceItsHostsKeepTheRelease(t *testing.T) {
+	testkit.Long(t)
 	s := newStage(t, slices.Repeat([][]string{{"storage", "display", "sensor"}}, 3), 1, 40, 300)
 	s.check(sign(t.Context(), s.cluster, s.next))
 	home := s.hosts[0].Dir

@@ -9,6 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/address"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 var addressSeeds = flag.Uint64("address-seeds", 4, "how many seeds of each story to play with one address")
@@ -137,13 +138,14 @@ func playWithAddress(t *testing.T, name string, play func(*segment, story)) {
 		if result.Failure != "" {
 			t.Errorf("seed %d: %s", seed, result.Failure)
 		}
-		if testing.Short() {
+		if testkit.Short() {
 			return
 		}
 	}
 }
 
 func TestOneHostEndsUpWithTheAddress(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for _, name := range []string{"chaos", "churn", "power-cuts", "long-pause"} {
 		t.Run(name, func(t *testing.T) { playWithAddress(t, name, func(net *segment, s story) { s.play(net.world) }) })

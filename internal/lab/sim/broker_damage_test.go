@@ -12,6 +12,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // spoilSession makes a session unreadable in one holder's checkpoint, without the disk noticing.
@@ -81,12 +82,14 @@ func electSpoilt(seed uint64, mayNeedCopy bool, adjust func(*world)) Result {
 
 // journal/bugs/broker-fails-unnoticed.md
 func TestABrokerThatCannotReadItsStateIsReportedAndReplaced(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	requireSeeds(t, 3, func(seed uint64) Result { return electSpoilt(seed, false, keepsLongLog) })
 }
 
 // With a short log, the holder that returns needs a copy of the state.
 func TestALeaderThatCannotReadItsBrokersStateSpoilsNoOtherHolder(t *testing.T) {
+	testkit.Long(t)
 	const stands = "the Body stands still"
 	t.Parallel()
 	for seed := range uint64(24) {

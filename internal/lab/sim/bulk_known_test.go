@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // silentLeaderAmongLargeValues plays the hardest fault of the story large-values, on links that are a third slower than its slowest.
@@ -31,6 +33,7 @@ func TestKnownMissesBesideLargeValues(t *testing.T) {
 }
 
 func TestMissesBesideLargeValuesStayBounded(t *testing.T) {
+	testkit.Long(t)
 	boundMisses(t, map[string]survey{
 		"a silent leader on full links": {silentLeaderAmongLargeValues, 12, bound{worst: Miss{Late: longestWay}, usual: secondTry, late: 6}},
 	})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 const staysBehind = "the holder stayed behind for as long as its link was full"
@@ -27,11 +28,13 @@ func showsAHolderBehind(t *testing.T, seeds uint64, play func(uint64) Result) {
 
 // This holder must also run components. See journal/bugs/copy-never-finishes.md.
 func TestAHolderCatchesUpOnALinkThatTheLoadKeepsFull(t *testing.T) {
+	testkit.Long(t)
 	showsAHolderBehind(t, 500, returnOfAWorkingHolder(5*time.Second, 2*settleLimit))
 }
 
 // It misses up to 3.8 MB, which is two minutes of its whole link. So it must gain at half of that speed.
 func TestAHolderCatchesUpOnSuchALinkAfterALongerAbsence(t *testing.T) {
+	testkit.Long(t)
 	showsAHolderBehind(t, 500, returnOfAWorkingHolder(15*time.Second, 4*time.Minute))
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // crowdedLoad is several times what slow hosts can save.
@@ -23,6 +24,7 @@ func storm(w *world) { w.outlast(w.powerCut(w.leader())) }
 
 // The samples are small, since each seed plays up to twelve Bodies. Two of the stories are late too often for a count to tell.
 func TestMissesOfCrowdedHostsStayBounded(t *testing.T) {
+	testkit.Long(t)
 	boundMisses(t, map[string]survey{
 		"loss-after-a-return": {scripted(3, crowded(7, 150), (*world).loseAfterAReturn), 6, bound{worst: Miss{Late: 90 * time.Second}, usual: 25 * time.Second, late: 5}},
 		"overload":            {scripted(3, crowded(11, 200), (*world).loseUnderOverload), 6, bound{worst: Miss{Late: 45 * time.Second}, usual: 15 * time.Second, late: 6}},
@@ -32,6 +34,7 @@ func TestMissesOfCrowdedHostsStayBounded(t *testing.T) {
 
 // This test and the next show what is left of journal/bugs/crowded-hosts.md.
 func TestCrowdedHosts(t *testing.T) {
+	testkit.Long(t)
 	showMisses(t, map[string]trigger{
 		"loss-after-a-return": {scripted(3, crowded(7, 150), (*world).loseAfterAReturn), 80, Miss{Late: 45 * time.Second}},
 		"overload":            {scripted(3, crowded(11, 200), (*world).loseUnderOverload), 60, Miss{Late: 45 * time.Second}},

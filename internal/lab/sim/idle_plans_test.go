@@ -6,6 +6,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // withIdleMember plays on hosts with many busy Bodies, with a member that runs nothing.
@@ -50,6 +51,7 @@ func TestTheLaxRollCallPutsNoPlanOff(t *testing.T) {
 
 // The checker compares what is delivered with the program's own results, and times the recovery, whether or not plans are put off.
 func TestASecondLossDoesNotWaitForAPlanThatWasPutOff(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	unlessShort(t)
 	putOff := 0

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/known"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 const knownMiss = "a known miss of promise 4: "
@@ -79,6 +80,7 @@ var misses = map[string]bound{
 }
 
 func TestKnownMissesStayRare(t *testing.T) {
+	testkit.Long(t)
 	unlessShort(t)
 	t.Parallel()
 	for story, bound := range misses {
@@ -158,6 +160,7 @@ func withLargeValues(w *world) { w.light = false }
 var farAndLarge = Miss{Late: longestWay}
 
 func TestKnownMisses(t *testing.T) {
+	testkit.Long(t)
 	showMisses(t, map[string]trigger{
 		"flapping links":               {named("far-flapping", nil), 1000, misses["far-flapping"].worst},
 		"narrow links":                 {named("narrow-large-state", nil), 300, misses["narrow-large-state"].worst},
@@ -170,6 +173,7 @@ func TestKnownMisses(t *testing.T) {
 }
 
 func TestScriptedMissesStayBounded(t *testing.T) {
+	testkit.Long(t)
 	boundMisses(t, map[string]survey{
 		"several faults at a distance": {scripted(5, (*world).widenWindows, (*world).farLossBesideFlapping), 30, bound{worst: Miss{Late: 15 * time.Second}, usual: secondTry, late: 12}},
 		"cold starts at a distance":    {scripted(3, (*world).widenWindows, (*world).farRestarts), 12, bound{worst: Miss{Late: secondTry}, late: 3}},
@@ -246,6 +250,7 @@ func TestALateRecoveryHidesNothing(t *testing.T) {
 // The far stories and those of slow hosts leave out large values, so that no lateness need be excused in them. Here they have them.
 // The runs that are late hide nothing, since all must pass in every other way first.
 func TestFarStoriesWithLargeValues(t *testing.T) {
+	testkit.Long(t)
 	unlessShort(t)
 	t.Parallel()
 	for story, bound := range map[string]bound{

@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // devicesOnLinksOf kills a leader whose links carry so many bytes a second. The devices would put about 35 kB a second in the log.
@@ -23,7 +25,7 @@ func devicesOnLinksOf(rate int) func(seed uint64) Result {
 func TestBusyDevicesLeaveRoomForARecoveryOnNarrowLinks(t *testing.T) {
 	t.Parallel()
 	sample := *mqttSeeds
-	if testing.Short() {
+	if testkit.Short() {
 		sample = 1
 	}
 	// Links that are too slow for their load are a known miss, which about one seed in 200 has here.
@@ -31,11 +33,13 @@ func TestBusyDevicesLeaveRoomForARecoveryOnNarrowLinks(t *testing.T) {
 }
 
 func TestMissesOfTheBrokerStayBounded(t *testing.T) {
+	testkit.Long(t)
 	boundMisses(t, map[string]survey{
 		"links that carry half the load": {devicesOnLinksOf(18 << 10), 12, bound{worst: Miss{Late: longestWay}, usual: 15 * time.Second, late: 9}},
 	})
 }
 
 func TestKnownMissesOfTheBroker(t *testing.T) {
+	testkit.Long(t)
 	showMisses(t, map[string]trigger{"links that carry half the load": {devicesOnLinksOf(18 << 10), 200, Miss{Late: longestWay}}})
 }

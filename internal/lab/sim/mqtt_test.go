@@ -9,11 +9,13 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/lab/mqttmodel"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 var mqttSeeds = flag.Uint64("mqtt-seeds", 6, "how many seeds of each story to play with MQTT traffic")
 
 func TestMQTTTrafficKeepsItsPromises(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for _, name := range []string{"chaos", "churn", "power-cuts", "long-pause", "failed-reads", "live-edits", "saved-then-dark", "full-body"} {
 		t.Run(name, func(t *testing.T) {
@@ -22,7 +24,7 @@ func TestMQTTTrafficKeepsItsPromises(t *testing.T) {
 				if result := Run(Config{Seed: seed, Story: name, MQTT: true}); result.Failure != "" {
 					t.Errorf("seed %d: %s", seed, result.Failure)
 				}
-				if testing.Short() {
+				if testkit.Short() {
 					return
 				}
 			}

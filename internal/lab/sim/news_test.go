@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 var newsSeeds = flag.Uint64("news-seeds", 3, "how many seeds the story of a program that hears of trouble plays")
@@ -114,7 +115,7 @@ func (w *world) hearsOfTrouble() {
 func TestAProgramHearsOfEachTroubleOnce(t *testing.T) {
 	t.Parallel()
 	for seed := range *newsSeeds {
-		if seed > 0 && testing.Short() {
+		if seed > 0 && testkit.Short() {
 			break
 		}
 		result := runStory(Config{Seed: seed}, func(w *world) story {

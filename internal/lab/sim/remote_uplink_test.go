@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/lab/history"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // See journal/bugs/slow-uplink-stalls-home.md.
 func TestAHomeSavesAsFastWithASlowUplinkAsWithNone(t *testing.T) {
+	testkit.Long(t)
 	unlessShort(t)
 	t.Parallel()
 	for seed := range uint64(10) {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func play(t *testing.T, story string, seed uint64) Result {
@@ -24,7 +26,7 @@ func requirePass(t *testing.T, result Result, seed uint64) {
 // unlessShort skips more of the same. A run uses one goroutine, so the race detector can find only
 // what runs share, and one seed of each kind of story shows that.
 func unlessShort(t *testing.T) {
-	if testing.Short() {
+	if testkit.Short() {
 		t.Skip("the full run has it")
 	}
 }
@@ -54,6 +56,7 @@ func TestStories(t *testing.T) {
 }
 
 func TestChaos(t *testing.T) {
+	testkit.Long(t)
 	unlessShort(t)
 	t.Parallel()
 	faults := map[string]int{}
@@ -74,6 +77,7 @@ func TestChaos(t *testing.T) {
 // Each of these failed once. A seed changes its meaning as the code changes, so the bugs also have
 // stories that aim at them.
 func TestSeedsThatOnceFailed(t *testing.T) {
+	testkit.Long(t)
 	unlessShort(t)
 	t.Parallel()
 	for _, kept := range []struct {
@@ -136,9 +140,10 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	digests := map[uint64]bool{}
-	for seed := range map[bool]uint64{false: 8, true: 1}[testing.Short()] {
+	for seed := range map[bool]uint64{false: 8, true: 1}[testkit.Short()] {
 		var first, second strings.Builder
 		digest := Run(Config{Seed: seed}).Digest
 		a, b := Run(Config{Seed: seed, Trace: &first}), Run(Config{Seed: seed, Trace: &second})

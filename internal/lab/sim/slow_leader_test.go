@@ -1,9 +1,14 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
+)
 
 // In these seeds, few bytes reach the leader once it is slow. See journal/bugs/slow-leader-stays.md.
 func TestASlowLeaderAlwaysGivesWay(t *testing.T) {
+	testkit.Long(t)
 	unlessShort(t)
 	t.Parallel()
 	for _, seed := range []uint64{28, 80, 93} {

@@ -3,10 +3,13 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // It can miss 4 MB, which takes over a minute beside half of the load. See journal/bugs/copy-never-finishes.md.
 func TestAStandbyCatchesUpOnLinksThatTheLoadKeepsFull(t *testing.T) {
+	testkit.Long(t)
 	unlessShort(t)
 	t.Parallel()
 	requireSeeds(t, 12, scripted(4, settings["catch-up-under-load"], func(w *world) {
@@ -15,6 +18,7 @@ func TestAStandbyCatchesUpOnLinksThatTheLoadKeepsFull(t *testing.T) {
 }
 
 func TestAnIdleHolderCatchesUpOnALinkThatTheLoadKeepsFull(t *testing.T) {
+	testkit.Long(t)
 	unlessShort(t)
 	t.Parallel()
 	requireSeeds(t, 5, scripted(3, settings["catch-up-under-load"], func(w *world) {

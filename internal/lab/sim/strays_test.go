@@ -8,6 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/history"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestAnImageOfALoneHolderWaitsForItsStandbyAndForksNothing(t *testing.T) {
@@ -28,6 +29,7 @@ func TestAnImageOfALoneHolderWaitsForItsStandbyAndForksNothing(t *testing.T) {
 
 // An image that waits for no standby sees just what an honest reboot does, so it cannot be kept from running alone.
 func TestOnlyTheImageOfALoneHolderStopsWhenItMeetsTheBody(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		hosts, storers int

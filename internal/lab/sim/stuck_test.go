@@ -7,11 +7,12 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func requireSeeds(t *testing.T, seeds uint64, play func(seed uint64) Result) {
 	t.Helper()
-	if testing.Short() {
+	if testkit.Short() {
 		seeds = 1
 	}
 	for seed := range seeds {
@@ -77,6 +78,7 @@ func TestAMemberThatGoesBackAsTheVersionRisesIsToldWhatToInstall(t *testing.T) {
 // A member that hears only a trickle must not pass for prompt because it is not measured. The load rises in small
 // steps, so that at one of them only the leader hears more. See journal/bugs/needless-hand-over.md.
 func TestHostsThatAreAllSlowKeepTheirLeaderUnderAnyLoad(t *testing.T) {
+	testkit.Long(t)
 	unlessShort(t)
 	t.Parallel()
 	play := scripted(3, (*world).widenWindows, func(w *world) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 var rewrite = flag.Bool("rewrite", false, "put what happens in place of what the transcripts expect")
@@ -19,6 +20,7 @@ var rewrite = flag.Bool("rewrite", false, "put what happens in place of what the
 // A transcript has comments, commands after "> ", and what they print. Its first command says how many
 // hosts there are. All hold; A leads at first. It must read the same whatever the seed, and keep every promise.
 func TestTranscripts(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	paths, _ := filepath.Glob("testdata/*.txt")
 	for _, path := range paths {

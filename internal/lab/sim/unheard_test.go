@@ -1,11 +1,15 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
+)
 
 // journal/bugs/busy-leader-outwaits-silence.md
 func TestALeaderThatHearsNobodyResignsThoughUnsavedWorkPilesUp(t *testing.T) {
 	t.Parallel()
-	for seed := range map[bool]uint64{true: 2, false: 12}[testing.Short()] {
+	for seed := range map[bool]uint64{true: 2, false: 12}[testkit.Short()] {
 		if result := Run(Config{Seed: seed, MQTT: true, Story: "unheard-leader"}); result.Failure != "" {
 			t.Errorf("seed %d: %s", seed, result.Failure)
 		}

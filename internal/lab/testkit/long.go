@@ -16,3 +16,6 @@ func Long(t testing.TB) {
 		t.Skip("a long test; set BODYLINE_FULL=1 to run it")
 	}
 }
+
+// Short reports whether a test is to try fewer seeds or smaller sizes, as it does unless the run is Full and lacks -short.
+func Short() bool { return !Full || testing.Short() }

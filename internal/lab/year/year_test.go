@@ -4,9 +4,12 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestTheModelAgreesWithRealHosts(t *testing.T) {
+	testkit.Long(t)
 	text, err := os.ReadFile("testdata/stories.txt")
 	if err != nil {
 		t.Fatal(err)
@@ -24,6 +27,7 @@ func TestTheModelAgreesWithRealHosts(t *testing.T) {
 }
 
 func TestBoardsKeepAHomeUpWhileItsLaptopsSleep(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	if got := Live("board1 board2 board3 laptop1 laptop2", Year, 1, Options{}); got.Down > 0.05 {
 		t.Errorf("it is down %.3f%% of the time", got.Down)
@@ -31,6 +35,7 @@ func TestBoardsKeepAHomeUpWhileItsLaptopsSleep(t *testing.T) {
 }
 
 func TestFarewellsSpareAHomeMostOfItsWaiting(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	const home = "server pi laptop1"
 	with, without := Live(home, 10*Year, 1, Options{}), Live(home, 10*Year, 1, Options{Unannounced: true})

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
@@ -30,7 +31,8 @@ func filter(from, when string) string {
 }
 
 func TestAShortTextCannotAskForMuch(t *testing.T) {
-	if testing.Short() {
+	testkit.Long(t)
+	if testkit.Short() {
 		t.Skip("it uses one goroutine, and takes minutes under the race detector")
 	}
 	const memory, steps = "limit of 64 MiB in memory", "limit of 200 million steps"

@@ -59,7 +59,7 @@ func tryGrowing(way string, fields, count int, constant bool) (causes []string) 
 
 // Built first and measured afterwards, the least of these takes 1.4 GB.
 func TestWideValuesFailBeforeTheyAreBuilt(t *testing.T) {
-	if testing.Short() {
+	if testkit.Short() {
 		t.Skip("the full run has it")
 	}
 	random := rand.New(rand.NewPCG(1, 1))

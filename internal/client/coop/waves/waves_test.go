@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 var seeds = flag.Int("seeds", 2, "how many seeds each story of a co-op takes")
@@ -185,6 +186,7 @@ func story(t *testing.T, name string, tell func(*world)) {
 }
 
 func TestAThousandBodiesUnderChurn(t *testing.T) {
+	testkit.Long(t)
 	kept := func(m *machine) bool { return m.kept }
 	story(t, "a good binary reaches every host, though the command is interrupted", func(w *world) {
 		w.run(Options{Release: after}, soak)

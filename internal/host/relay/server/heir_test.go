@@ -4,9 +4,11 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/host/relay"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestAnOldPassIsServedUntilItsHeirDisownsIt(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	s, at := startRelay(t, Config{})
 	old, heir, rival := newHome(), newHome(), newHome()

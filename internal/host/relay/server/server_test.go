@@ -16,6 +16,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/host/relay"
 	"github.com/hearthnet/bodyline/internal/host/transport"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func noise(size int) []byte {
@@ -25,6 +26,7 @@ func noise(size int) []byte {
 }
 
 func TestOnlyAnAdmittedHomeIsServed(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	s, at := startRelay(t, Config{})
 	home := newHome()

@@ -7,9 +7,12 @@ import (
 	"net/http/httptest"
 	"testing"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestATicketEndsTheWaitForAServersVerdict(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	server := httptest.NewUnstartedServer(http.NotFoundHandler())
 	server.TLS = &tls.Config{ClientAuth: tls.RequestClientCert}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
 )
 
@@ -35,6 +36,7 @@ func cut(t *testing.T, socket syscall.Conn, on bool) {
 }
 
 func TestAnActionThatACutHeldUpDoesNotArriveAfterItHeals(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for name, block := range map[string]string{
 		"http":      `http "it" { ; from = in ; url = "http://%s" ; timeout = "1m" ; }`,
@@ -87,7 +89,8 @@ func TestAnActionThatACutHeldUpDoesNotArriveAfterItHeals(t *testing.T) {
 }
 
 func TestALargePublicationGivesUpOnADeadConnection(t *testing.T) {
-	if testing.Short() {
+	testkit.Long(t)
+	if testkit.Short() {
 		t.Skip("it takes 11 s")
 	}
 	t.Parallel()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
@@ -123,7 +124,8 @@ func TestPublicationsAtQoS0ShareARoundTrip(t *testing.T) {
 }
 
 func TestALargePublicationMayOutlastTheClientsPatience(t *testing.T) {
-	if testing.Short() {
+	testkit.Long(t)
+	if testkit.Short() {
 		t.Skip("it takes 12 s")
 	}
 	t.Parallel()

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
@@ -281,6 +282,7 @@ func TestAStaleRetainedMessageDoesNotFollowWhatWasQueuedDuringTheUpgrade(t *test
 
 // journal/bugs/retained-overtakes-queue.md. A broker that is not known as Mosquitto shows it soonest.
 func TestARetainedMessageDoesNotOvertakeASlowQueue(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	acl := filepath.Join(t.TempDir(), "acl")
 	must(t, os.WriteFile(acl, []byte("topic readwrite #\n"), 0o600)) // which leaves out $SYS
@@ -302,7 +304,8 @@ func TestARetainedMessageDoesNotOvertakeASlowQueue(t *testing.T) {
 
 // journal/bugs/retained-overtakes-queue.md
 func TestARetainedMessageDoesNotOvertakeTheQueueAfterAnEditOfTheTopics(t *testing.T) {
-	if testing.Short() {
+	testkit.Long(t)
+	if testkit.Short() {
 		t.Skip("it takes 20 s")
 	}
 	t.Parallel()

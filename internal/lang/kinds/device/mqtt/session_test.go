@@ -21,6 +21,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/lab"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/mqtt/mqttclient"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
@@ -174,6 +175,7 @@ func TestOneHangUpDoesNotMakeABrokerOld(t *testing.T) {
 }
 
 func TestABrokerThatCrashesBackBringsNoFilterBack(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	broker := testbroker.Start(t, "persistence true", "persistence_location "+t.TempDir()+"/")
 	s := listen(t, broker, broker.URL, "")
@@ -242,7 +244,7 @@ const numberedMessage = `{"payload":"%d","topic":"a","packet":%d,"duplicate":%v}
 
 // afterLaps returns an input that has found 2 to 99 queued, has gone on to last, and has just connected again.
 func afterLaps(t *testing.T, last int) *rig.Rig {
-	if testing.Short() {
+	if testkit.Short() {
 		t.Skip("a lap is slow under the race detector")
 	}
 	r := rig.New(t, intInput, "mqtt://hub.example", `"a"`)
@@ -311,6 +313,7 @@ func TestRepeatsAreKnownAcrossGapsAndTwinsOfALapAgoAreNew(t *testing.T) {
 }
 
 func TestABrokerThatHidesItsUptimeIsAPossibleLoss(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	acl := filepath.Join(t.TempDir(), "acl")
 	must(t, os.WriteFile(acl, []byte("topic readwrite a\ntopic read $SYS/broker/version\n"), 0o600))
@@ -350,7 +353,8 @@ func TestABurstWithQoS1MayCostMessagesWithQoS0(t *testing.T) {
 }
 
 func TestAMessageThatOutlastsTheClientsPatienceArrives(t *testing.T) {
-	if testing.Short() {
+	testkit.Long(t)
+	if testkit.Short() {
 		t.Skip("it takes 12 s")
 	}
 	t.Parallel()

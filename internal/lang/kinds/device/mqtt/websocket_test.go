@@ -9,11 +9,13 @@ import (
 	"testing"
 
 	"github.com/hearthnet/bodyline/internal/lab"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
 func TestABrokerIsReachedByWebSocketAndByItsOwnCertificate(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	own, folder := rig.Certify(t, nil, "shed"), t.TempDir()
 	pair := filepath.Join(folder, "pair.pem")

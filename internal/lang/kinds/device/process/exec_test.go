@@ -19,6 +19,7 @@ func shellRig(t *testing.T, timeout, script string) (r *rig.Rig, folder string) 
 }
 
 func TestAnAnswerThatAChildStillPrintsIsNotEmittedInPart(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	r, _ := shellRig(t, "1m", "printf 123; (sleep 4; echo slow >&2; echo 45) &")
 	must(t, r.Act(""))
@@ -32,6 +33,7 @@ func TestAnAnswerThatStillGrowsAtTheTimeoutFails(t *testing.T) {
 }
 
 func TestAJobLivesOnAndMayPrint(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for redirection, fate := range map[string]string{">/dev/null": "done", "": "failed"} {
 		r, folder := shellRig(t, "3s", `echo 7; while [ -d "$0" ]; do [ -d "$0/ping" ] && echo pong && echo warning >&2 && rmdir "$0/ping"; sleep 0.1; done `+redirection+" &")
@@ -45,6 +47,7 @@ func TestAJobLivesOnAndMayPrint(t *testing.T) {
 }
 
 func TestAnAnswerThatPausesUntilPastTheTimeoutIsNotEmittedInPart(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	// The pause lasts until the test has ended.
 	r, _ := shellRig(t, "3s", `printf 123; (while [ -d "$0" ]; do sleep 0.1; done; echo 45) &`)

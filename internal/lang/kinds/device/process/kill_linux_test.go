@@ -7,10 +7,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
 )
 
 func TestAllThatACommandStartedEndsAtItsTimeout(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	for name, script := range map[string]string{
 		"in another group": `timeout 50 sh -c "$1" "$0"; true`, "an orphan": `(timeout 50 sh -c "$1" "$0" &); sleep 50`, "in another session": `setsid sh -c "$1" "$0"; true`,

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/sensor"
 )
@@ -188,6 +189,7 @@ func TestStoppingASensorLeavesNoHalfLine(t *testing.T) {
 }
 
 func TestSensorFollowsItsName(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	r := rig.New(t, `sensor "it" { ; file = "pipe" ; type = int ; }`)
 	path := filepath.Join(r.Folder, "pipe")

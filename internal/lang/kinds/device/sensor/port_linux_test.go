@@ -129,6 +129,7 @@ func TestTwoSensorsOnOnePortEachGetEveryLine(t *testing.T) {
 
 // A port that was quiet when it was opened costs each sensor exactly one line, and each reports it.
 func TestTwoSensorsOnAQuietPortEachReportOnlyTheFirstLine(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	watts := rig.New(t, `sensor "it" { ; file = "port" ; emit = int(split(" ", value)[0]) ; }`)
 	volts := watts.Edited(`sensor "it" { ; file = "port" ; emit = int(split(" ", value)[1]) ; }`)

@@ -3,9 +3,12 @@ package spawn
 import (
 	"os/exec"
 	"testing"
+
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 func TestForksAndOpenFilesCountOnlyForWhatTheyTake(t *testing.T) {
+	testkit.Long(t)
 	if _, err := exec.LookPath("perl"); err != nil {
 		t.Skip("this system has no Perl")
 	}
