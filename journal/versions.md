@@ -73,3 +73,17 @@ For the same reason, the state layouts that format 3 released stay as they are, 
 ## Not done
 
 New kinds of message between members have no tag that the leader checks. A member that meets one ends its leader stream, which costs a plan and no answer.
+
+## The end of version 4
+
+With version 6, a Body runs only at 5 or 6. About fifty branches had served only to keep one running at 4, and each new field would have doubled some of them. The judge's old rules and the readers of old data stay, since no holder knows which of its last entries are committed, and so none can convert as it opens.
+
+A leader raises an older Body to 5 at once, as it always has for formats 1 to 3. That is the one danger: a host that tries this binary beside such a Body could no longer go back.
+
+| Option | Why it stands or lost |
+|---|---|
+| Keep gating what a host writes to its own disk, such as the log's end marks | It lost. A lone host would still raise its Body, so going back would work only by luck. |
+| Have only the `upgrade` command refuse | It is not enough, since an older command may drive the trial. |
+| Refuse in the command, and again in a host that is on trial, before it opens its store | It stands. A host that is upgraded by hand is not refused, since its owner has stopped all hosts for that. |
+
+A review of the new code (by a model) found three fields that were sent before the version had risen. Older hosts would have passed over them, but they now wait too. Nothing checks messages for this, as the judge does records.

@@ -31,8 +31,8 @@ var (
 )
 
 // A host needs no network to start, and dials its peers until there is one. It is ordered after the network so that it
-// stops first, and can say its farewell. Only the host itself gets SIGTERM,
-// so that the commands it runs for a program can finish during the hand-over.
+// stops first, and can say its farewell. Only the host itself gets SIGTERM, so that the commands it runs for a program
+// can finish during the hand-over.
 const unit = `[Unit]
 Description=Bodyline %s
 StartLimitIntervalSec=0
