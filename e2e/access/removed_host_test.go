@@ -16,7 +16,7 @@ func TestWebhooksThatAreUnderWayAtARemovedHostAreSentElsewhere(t *testing.T) {
 	home, webhooks := NewDevice(t, "home").Found("storage"), VacantAddr(t)
 	board := NewDevice(t, "board").Join(home, "storage")
 	board.Host.Stop()
-	board.Run("--webhooks", webhooks)
+	board.Run("--webhooks", webhooks).AwaitUp("home", "board")
 	home.Deploy(MeterProgram)
 	token := Fetch[struct{ Token string }](t, "token", "issue", "meter", "--role", "hook", "--dir", home.Dir).Token
 	conn, err := net.Dial("tcp", webhooks)

@@ -4,6 +4,7 @@ package harness
 
 import (
 	"context"
+	"flag"
 	"os"
 	"testing"
 	"time"
@@ -24,7 +25,7 @@ func Main(m *testing.M) {
 		bodyline.Main()
 	}
 	_ = os.Setenv("BODYLINE_MEMBERS_AT", "any") // as a co-op does, since every host here has a private address
-	testkit.RunTidily(m)
+	run(m)
 }
 
 // binary is the bodyline command, unless Launchers has another.
@@ -40,6 +41,13 @@ func MainWithBuild(m *testing.M) {
 	if err != nil {
 		panic(err)
 	}
+	run(m)
+}
+
+// run has two tests of a topic run at a time, unless -parallel says otherwise. Each has several processes, and go test
+// already runs as many topics at once as there are cores.
+func run(m *testing.M) {
+	_ = flag.Set("test.parallel", "2") // The command line is read afterwards.
 	testkit.RunTidily(m)
 }
 
