@@ -93,6 +93,7 @@ func (c command) attend(ctx context.Context, site component.Site, p *spawn.Proce
 			}
 		case <-mute:
 		case <-ctx.Done():
+			p.Stdout.Detach() // What it prints in answer to SIGTERM is no reading.
 			p.Stop()
 		}
 		p.Kill()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,6 +21,9 @@ type Outlet struct {
 	closed chan struct{}
 	pipe   *os.File
 	to     io.Writer
+
+	detached sync.Once
+	whole    bool
 }
 
 func newOutlet(pipe *os.File, to io.Writer) *Outlet {
@@ -32,7 +36,13 @@ func newOutlet(pipe *os.File, to io.Writer) *Outlet {
 }
 
 // Detach copies what has been printed so far, and reports whether that is all. Whatever comes later is read and discarded.
+// A second call only repeats the answer.
 func (o *Outlet) Detach() (whole bool) {
+	o.detached.Do(func() { o.whole = o.detach() })
+	return o.whole
+}
+
+func (o *Outlet) detach() (whole bool) {
 	_ = o.pipe.SetReadDeadline(time.Now())
 	<-o.Ended
 	_ = o.pipe.SetReadDeadline(time.Time{})
