@@ -123,3 +123,48 @@ func TestASensorsCommandStartsAgainAfterItsLoneHostWasPaused(t *testing.T) {
 		t.Errorf("the pause counted as the command's failure: %s", log)
 	}
 }
+
+// A doorbell gives no reading for days, and misses a press whenever its command is stopped.
+func TestAQuietSensorsCommandWaitsOnlyAfterACrash(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	d, pi := newDiary(t), NewDevice(t, "pi").Found("storage,sensor,exec")
+	edits, runs := 0, 0
+	edit := func() {
+		edits++
+		const script = `echo $$ >>"$0"; exec sleep 1000`
+		pi.Deploy(fmt.Sprintf("sensor \"bell\" {\ncommand = [\"sh\", \"-c\", %q, %q, \"%d\"]\n}\n", script, d.path, edits))
+	}
+	gapAfter := func(act func()) time.Duration {
+		act()
+		began := time.Now()
+		runs++
+		d.await(runs)
+		return time.Since(began)
+	}
+	gapAfter(edit)
+	if gap := gapAfter(func() { pi.Kill(); pi.Run(); edit() }); gap < 4*time.Second {
+		t.Errorf("an edit cut the wait for a crashed host's lease to %v", gap)
+	}
+	for i, act := range []func(){edit, func() { pi.Host.Stop(); pi.Run() }, edit} {
+		if gap := gapAfter(act); gap > 4*time.Second {
+			t.Errorf("step %d left the command stopped for %v", i+1, gap)
+		}
+	}
+}
+
+func TestWhatASensorsCommandPrintsAsItStopsIsNoReading(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	const script = `trap 'echo Exiting; echo saved >>"$0"; exit' TERM; echo began >>"$0"; while :; do sleep 0.05; done`
+	d, pi := newDiary(t), NewDevice(t, "pi").Found("storage,sensor,exec")
+	for edit := range 2 {
+		pi.Deploy(fmt.Sprintf("sensor \"it\" {\ncommand = [\"sh\", \"-c\", %q, %q, \"%d\"]\ntype = int\n}\noutput \"o\" { from = it }\n",
+			script, d.path, edit))
+		d.await(2*edit + 1)
+	}
+	pi.Host.Stop()
+	pi.Run()
+	d.await(5)
+	pi.Do("health")
+}

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -12,7 +13,8 @@ import (
 )
 
 // The judge keeps a deposed source's readings out, but not what its command does to the world. So such a source runs under
-// a lease, and a successor begins once the earlier tenures have reported their ends, or their leases have run out.
+// a lease, and a successor begins once the last tenure has reported its end, or its lease has run out.
+// A tenure reports only after those before it have ended, so that its word covers them too.
 // See journal/sensor-commands.md.
 
 const (
@@ -37,12 +39,20 @@ type exclusion struct {
 	// earlierEnd is when the leases of all earlier tenures have run out, or 0 until this one is known to be saved.
 	earlierEnd time.Duration
 	looking    backoff
+	// alone is set once all earlier tenures are known to have ended, and readMark once their bookmark has been read.
+	alone, readMark bool
+	// saidExited is set while the bookmark may be this tenure's exitMark, and marking while that is being changed.
+	saidExited, marking bool
 	// until is the end of the present run's lease, and is nil between runs.
 	until *atomic.Int64
 }
 
-// startExclusively is confirmAndStart for an exclusive source.
+// startExclusively is confirmAndStart for an exclusive source. For an ended tenure, it only waits for the earlier ones.
 func (s *source) startExclusively() {
+	if s.saidExited { // The host has resumed, and that must not stand while the command runs.
+		s.mark("resumed", func() { s.saidExited = false })
+		return
+	}
 	asked := s.edges.Env.Now()
 	s.starting.busy = true
 	s.edges.Member.Ask(body.Question{Current: true, Losses: true}, func(answer body.Answer, err *body.Error) {
@@ -52,14 +62,11 @@ func (s *source) startExclusively() {
 			return
 		}
 		s.starting.succeeded()
-		if !s.stands() {
+		if !s.ended && !s.stands() || !s.awaitEarlier(answer.Losses) {
 			return
 		}
-		if s.earlierEnd == 0 {
-			s.earlierEnd = now + sourceLease + leaseMargin
-		}
-		if now < s.earlierEnd && mayStillRun(answer.Losses, s.shape.Name) {
-			s.starting.pause(s.edges, min(s.looking.next(requestRetry), s.earlierEnd-now), s)
+		if s.ended {
+			s.advance()
 			return
 		}
 		until := new(atomic.Int64)
@@ -70,19 +77,68 @@ func (s *source) startExclusively() {
 	})
 }
 
-// mayStillRun reports whether an earlier tenure of a source has yet to report its end.
-// One that has taken a reading had seen the end of all those before it.
-func mayStillRun(losses []record.Loss, name string) bool {
-	for _, loss := range slices.Backward(losses) {
-		switch {
-		case loss.Component != name || loss.Unseen != "" || loss.Refused:
-		case !loss.Exact:
-			return true
-		case loss.Last > 0:
-			return false
-		}
+// awaitEarlier reports whether the commands of all earlier tenures have ended. If not, it has the driver look again later.
+func (s *source) awaitEarlier(losses []record.Loss) bool {
+	now := s.edges.Env.Now()
+	if s.earlierEnd == 0 {
+		s.earlierEnd = now + sourceLease + leaseMargin
+	}
+	last := predecessor(losses, s.shape.Name, s.ID)
+	switch {
+	case s.alone || now >= s.earlierEnd || last == nil || last.Exact:
+		s.alone = true
+		return true
+	case !s.readMark && !s.ended:
+		s.starting.busy = true
+		read := record.Bookmark{Component: s.shape.Name, Tenure: s.ID}
+		s.edges.Member.Submit(record.Command{Bookmark: &read}, func(result record.Result, err *body.Error) {
+			s.readMark, s.alone = err == nil, err == nil && result.Bookmark == exitMark(last.Tenure)
+			s.starting.pause(s.edges, s.looking.next(requestRetry), s)
+		})
+	default:
+		s.starting.pause(s.edges, min(s.looking.next(requestRetry), s.earlierEnd-now), s)
 	}
 	return false
+}
+
+// predecessor returns the report on the tenure of a source that came before the given one, or nil.
+func predecessor(losses []record.Loss, name string, tenure uint64) *record.Loss {
+	for _, loss := range slices.Backward(losses) {
+		switch {
+		case loss.Unseen != "" || loss.Refused:
+		case loss.Tenure == tenure: // It has ended, perhaps by a rename.
+			name = loss.Component
+		case loss.Component == name && loss.Tenure < tenure:
+			return &loss
+		}
+	}
+	return nil
+}
+
+// exitMark is the bookmark by which a tenure that still stands says that its command has exited.
+func exitMark(tenure uint64) string { return fmt.Sprint("exited in tenure ", tenure) }
+
+// sayExited leaves the exitMark as the host stops. If no other takes over, the tenure outlasts the host, and nobody reports its end.
+func (s *source) sayExited() {
+	if s.alone && !s.saidExited && !s.ended && s.stopDevice == nil && !s.starting.busy && s.edges.draining.Load() {
+		s.saidExited = true
+		s.mark(exitMark(s.ID), func() {})
+	}
+}
+
+// mark makes one attempt to set the bookmark.
+func (s *source) mark(text string, saved func()) {
+	s.marking, s.starting.busy = true, true
+	mark := record.Bookmark{Component: s.shape.Name, Tenure: s.ID, Text: &text}
+	s.edges.Member.Submit(record.Command{Bookmark: &mark}, func(_ record.Result, err *body.Error) {
+		if s.marking = false; err != nil {
+			s.starting.failed(s.edges, requestRetry, s)
+			return
+		}
+		saved()
+		s.starting.succeeded()
+		s.advance()
+	})
 }
 
 // renew extends the lease of one run, for as long as that lasts. It asks the leader, and writes nothing to the log.

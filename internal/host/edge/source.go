@@ -83,7 +83,14 @@ func (s *source) advance() {
 	if len(s.unsaved) > 0 && !s.sending.busy {
 		s.send()
 	}
-	if s.ended && s.idle() && !s.reported {
+	s.sayExited()
+	switch {
+	case !s.ended || !s.idle() || s.reported:
+	case isExclusive(s.instance.Source) && !s.alone:
+		if !s.starting.busy {
+			s.startExclusively()
+		}
+	default:
 		// A report of no loss matters too: it turns "any from here on" into "none".
 		s.reported = true
 		s.closeDevice(s.instance.Source)
@@ -93,7 +100,7 @@ func (s *source) advance() {
 }
 
 func (s *source) end()           { s.ended = true }
-func (s *source) idle() bool     { return s.stopDevice == nil && len(s.unsaved) == 0 }
+func (s *source) idle() bool     { return s.stopDevice == nil && len(s.unsaved) == 0 && !s.marking }
 func (s *source) finished() bool { return s.reported && s.reports == 0 }
 
 func (s *source) abort() {
