@@ -9,8 +9,8 @@ A clean stop also killed the command without SIGTERM, so a program that saves on
 **Decision.** Such a source has a lease of 6 s, counted from when its host asked the leader whether the tenure stands. It asks each second, by the question that writes nothing to the log.
 
 - The [warden](command-warden.md) has the deadline, on the clock that counts suspend. It sends SIGTERM 2 s before, and kills at it, so it needs nothing from the host. Where there is no warden, the shell does the same with `sleep`.
-- The log already has the fact that a successor needs. Each ended tenure leaves a loss report, which its host makes exact once the device has ended. A successor begins at once if the earlier reports are exact, and otherwise after 6.2 s.
-  It looks back only as far as a tenure that took a reading, so a host that died for good does not delay every later edit.
+- The log already has the fact that a successor needs. Each ended tenure leaves a loss report, which its host makes exact once the device has ended. A successor begins at once if the last report is exact, and otherwise after 6.2 s.
+  The last report covers those before it, so a host that died for good does not delay every later edit.
 - A stop sends SIGTERM to the command's group, and ends the renewals. The rest of the lease is its time to exit, and a host that is stopping waits for that.
 
 Nothing new is stored or sent, so this works at version 5.
@@ -31,3 +31,26 @@ Nothing new is stored or sent, so this works at version 5.
 **What no system can prevent.** If a whole machine is suspended, its command wakes together with its warden, and may run for the instant until that has killed it. Only the receiver could refuse what it does then.
 
 **Tests.** `e2e/device/sensor_command_test.go` and `spawn/lease_test.go`. The simulator has no commands, so it does not run this.
+
+## Two regressions
+
+An independent tester (a model) found both.
+
+**A quiet sensor was stopped for 6.2 s at every edit and restart,** against 0.2 s before the lease, so a doorbell missed presses. There were two causes.
+
+- The search for earlier ends stopped only at a tenure that had taken a reading, so it found one old crash again and again. Now a tenure reports its end only once it knows that all before it have ended, and a successor looks at the last report alone.
+  To trust any exact report without that delay would let an edit cut the wait short. The test has an edit during the wait for that reason.
+- A lone host exited as soon as it had said that it was leaving, before it had reported the end of the tenure. It now waits for that report, within the 2 s of a handover. The first guess was that the lease had broken this report, but the release before did not make it either.
+
+The next wrong guess was that a lone host's tenure outlasts its stop. A bookmark that said "exited" was built for that, and passed the tests. The host's log then showed that a plan does end the tenure, so the wait replaced it.
+It would not do to trust a report only because it names this host, since a Body can start again within one process while its command is still exiting.
+
+**A line printed at SIGTERM became a reading,** which failed or was lost, and `health` failed. The output is now read up to the signal, and discarded from there. The pipe stays open, so the command can still print and save.
+
+Both tests failed first, the one with three gaps of 6.2 s.
+
+**What is left.**
+
+- A command that takes over 1 s to exit as its host stops may go unreported, and the next start then waits out the lease once.
+- If the warden sends SIGTERM because the host is paused, the command's last line is still a reading. The host cannot tell it from those before.
+- A sensor without a command reports its end at once. So if a host is cut off, and within 6 s one edit takes the command away and another brings it back, the new one does not wait. Before, that needed a reading between the edits too. This is from reading the code.

@@ -159,7 +159,7 @@ func (l *MemberRun) leave(ctx context.Context) {
 				l.leaving = true
 				l.declare()
 			}
-			gone = !wanted || l.leaving && status.Idle
+			gone = !wanted || l.leaving && status.Idle && (stranded || !l.edges.OwesReport())
 		})
 		if err != nil || !gone && within(ctx.Done(), 5*time.Millisecond) {
 			return

@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -39,20 +38,14 @@ type exclusion struct {
 	// earlierEnd is when the leases of all earlier tenures have run out, or 0 until this one is known to be saved.
 	earlierEnd time.Duration
 	looking    backoff
-	// alone is set once all earlier tenures are known to have ended, and readMark once their bookmark has been read.
-	alone, readMark bool
-	// saidExited is set while the bookmark may be this tenure's exitMark, and marking while that is being changed.
-	saidExited, marking bool
+	// alone is set once all earlier tenures are known to have ended.
+	alone bool
 	// until is the end of the present run's lease, and is nil between runs.
 	until *atomic.Int64
 }
 
 // startExclusively is confirmAndStart for an exclusive source. For an ended tenure, it only waits for the earlier ones.
 func (s *source) startExclusively() {
-	if s.saidExited { // The host has resumed, and that must not stand while the command runs.
-		s.mark("resumed", func() { s.saidExited = false })
-		return
-	}
 	asked := s.edges.Env.Now()
 	s.starting.busy = true
 	s.edges.Member.Ask(body.Question{Current: true, Losses: true}, func(answer body.Answer, err *body.Error) {
@@ -84,21 +77,11 @@ func (s *source) awaitEarlier(losses []record.Loss) bool {
 		s.earlierEnd = now + sourceLease + leaseMargin
 	}
 	last := predecessor(losses, s.shape.Name, s.ID)
-	switch {
-	case s.alone || now >= s.earlierEnd || last == nil || last.Exact:
-		s.alone = true
-		return true
-	case !s.readMark && !s.ended:
-		s.starting.busy = true
-		read := record.Bookmark{Component: s.shape.Name, Tenure: s.ID}
-		s.edges.Member.Submit(record.Command{Bookmark: &read}, func(result record.Result, err *body.Error) {
-			s.readMark, s.alone = err == nil, err == nil && result.Bookmark == exitMark(last.Tenure)
-			s.starting.pause(s.edges, s.looking.next(requestRetry), s)
-		})
-	default:
+	s.alone = s.alone || now >= s.earlierEnd || last == nil || last.Exact
+	if !s.alone {
 		s.starting.pause(s.edges, min(s.looking.next(requestRetry), s.earlierEnd-now), s)
 	}
-	return false
+	return s.alone
 }
 
 // predecessor returns the report on the tenure of a source that came before the given one, or nil.
@@ -115,29 +98,12 @@ func predecessor(losses []record.Loss, name string, tenure uint64) *record.Loss 
 	return nil
 }
 
-// exitMark is the bookmark by which a tenure that still stands says that its command has exited.
-func exitMark(tenure uint64) string { return fmt.Sprint("exited in tenure ", tenure) }
-
-// sayExited leaves the exitMark as the host stops. If no other takes over, the tenure outlasts the host, and nobody reports its end.
-func (s *source) sayExited() {
-	if s.alone && !s.saidExited && !s.ended && s.stopDevice == nil && !s.starting.busy && s.edges.draining.Load() {
-		s.saidExited = true
-		s.mark(exitMark(s.ID), func() {})
-	}
-}
-
-// mark makes one attempt to set the bookmark.
-func (s *source) mark(text string, saved func()) {
-	s.marking, s.starting.busy = true, true
-	mark := record.Bookmark{Component: s.shape.Name, Tenure: s.ID, Text: &text}
-	s.edges.Member.Submit(record.Command{Bookmark: &mark}, func(_ record.Result, err *body.Error) {
-		if s.marking = false; err != nil {
-			s.starting.failed(s.edges, requestRetry, s)
-			return
-		}
-		saved()
-		s.starting.succeeded()
-		s.advance()
+// OwesReport reports whether a source's command has exited, and the Body has yet to learn so.
+// A host that is leaving waits for that, or the next tenure would have to wait out the lease.
+func (e *Edges) OwesReport() bool {
+	return slices.ContainsFunc(e.all(), func(d driver) bool {
+		s, is := d.(*source)
+		return is && s.alone && s.idle() && !s.finished()
 	})
 }
 

@@ -83,7 +83,6 @@ func (s *source) advance() {
 	if len(s.unsaved) > 0 && !s.sending.busy {
 		s.send()
 	}
-	s.sayExited()
 	switch {
 	case !s.ended || !s.idle() || s.reported:
 	case isExclusive(s.instance.Source) && !s.alone:
@@ -100,7 +99,7 @@ func (s *source) advance() {
 }
 
 func (s *source) end()           { s.ended = true }
-func (s *source) idle() bool     { return s.stopDevice == nil && len(s.unsaved) == 0 && !s.marking }
+func (s *source) idle() bool     { return s.stopDevice == nil && len(s.unsaved) == 0 }
 func (s *source) finished() bool { return s.reported && s.reports == 0 }
 
 func (s *source) abort() {
