@@ -39,7 +39,7 @@ An independent tester (a model) found both.
 **A quiet sensor was stopped for 6.2 s at every edit and restart,** against 0.2 s before the lease, so a doorbell missed presses. There were two causes.
 
 - The search for earlier ends stopped only at a tenure that had taken a reading, so it found one old crash again and again. Now a tenure reports its end only once it knows that all before it have ended, and a successor looks at the last report alone.
-  To trust any exact report without that delay would let an edit cut the wait short. The test has an edit during the wait for that reason.
+  To trust any exact report without that delay would let an edit cut the wait short. So could two edits that take the command away and bring it back, which the first fix allowed. The test makes these edits during the wait.
 - A lone host exited as soon as it had said that it was leaving, before it had reported the end of the tenure. It now waits for that report, within the 2 s of a handover. The first guess was that the lease had broken this report, but the release before did not make it either.
 
 The next wrong guess was that a lone host's tenure outlasts its stop. A bookmark that said "exited" was built for that, and passed the tests. The host's log then showed that a plan does end the tenure, so the wait replaced it.
@@ -53,4 +53,5 @@ Both tests failed first, the one with three gaps of 6.2 s.
 
 - A command that takes over 1 s to exit as its host stops may go unreported, and the next start then waits out the lease once.
 - If the warden sends SIGTERM because the host is paused, the command's last line is still a reading. The host cannot tell it from those before.
-- A sensor without a command reports its end at once. So if a host is cut off, and within 6 s one edit takes the command away and another brings it back, the new one does not wait. Before, that needed a reading between the edits too. This is from reading the code.
+- A sensor without a command delays its report only if its host has seen the command under that name since it started. Two commands could still overlap if, within 6 s of a cut, an edit took the command away,
+  a host started afresh and took the sensor, and another edit brought the command back. This is from reading the code. Closing it needs a stored fact, or a delay in the reports of every source.

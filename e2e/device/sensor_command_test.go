@@ -143,8 +143,16 @@ func TestAQuietSensorsCommandWaitsOnlyAfterACrash(t *testing.T) {
 		return time.Since(began)
 	}
 	gapAfter(edit)
-	if gap := gapAfter(func() { pi.Kill(); pi.Run(); edit() }); gap < 4*time.Second {
-		t.Errorf("an edit cut the wait for a crashed host's lease to %v", gap)
+	crashAndEdit := func() {
+		pi.Kill()
+		pi.Run()
+		edit()
+		pi.Deploy(`sensor "bell" { simulate = n }`)
+		time.Sleep(500 * time.Millisecond)
+		edit()
+	}
+	if gap := gapAfter(crashAndEdit); gap < 3*time.Second {
+		t.Errorf("the edits cut the wait for a crashed host's lease to %v", gap)
 	}
 	for i, act := range []func(){edit, func() { pi.Host.Stop(); pi.Run() }, edit} {
 		if gap := gapAfter(act); gap > 4*time.Second {

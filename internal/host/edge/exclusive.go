@@ -33,6 +33,15 @@ func isExclusive(source component.Source) bool {
 	return ok && s.Exclusive()
 }
 
+// noteExclusive remembers the program's exclusive sources, since an edit may take a command away and the next bring it back.
+func (e *Edges) noteExclusive() {
+	for c := range e.program.Components {
+		if isExclusive(e.program.Instances[c].Source) {
+			e.exclusive[e.program.Components[c].Name] = true
+		}
+	}
+}
+
 // exclusion is what an exclusive source adds to its tenure. Moments are by the Env's clock.
 type exclusion struct {
 	// earlierEnd is when the leases of all earlier tenures have run out, or 0 until this one is known to be saved.

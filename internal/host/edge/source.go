@@ -85,7 +85,7 @@ func (s *source) advance() {
 	}
 	switch {
 	case !s.ended || !s.idle() || s.reported:
-	case isExclusive(s.instance.Source) && !s.alone:
+	case s.edges.exclusive[s.shape.Name] && !s.alone: // Its report will speak for the earlier tenures too.
 		if !s.starting.busy {
 			s.startExclusively()
 		}
