@@ -42,7 +42,7 @@ An independent tester (a model) found both.
   To trust any exact report without that delay would let an edit cut the wait short. So could two edits that take the command away and bring it back, which the first fix allowed. The test makes these edits during the wait.
 - A lone host exited as soon as it had said that it was leaving, before it had reported the end of the tenure. It now waits for that report, within the 2 s of a handover. The first guess was that the lease had broken this report, but the release before did not make it either.
 
-The next wrong guess was that a lone host's tenure outlasts its stop. A bookmark that said "exited" was built for that, and passed the tests. The host's log then showed that a plan does end the tenure, so the wait replaced it.
+The next wrong guess was that a lone host's tenure outlasts its stop. A bookmark that said "exited" was built for that (bd2f9c87), and passed the tests. The host's log then showed that a plan does end the tenure, so the wait replaced it.
 It would not do to trust a report only because it names this host, since a Body can start again within one process while its command is still exiting.
 
 **A line printed at SIGTERM became a reading,** which failed or was lost, and `health` failed. The output is now read up to the signal, and discarded from there. The pipe stays open, so the command can still print and save.
