@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -93,15 +94,18 @@ func TestALeaderThatCannotReadItsBrokersStateSpoilsNoOtherHolder(t *testing.T) {
 	const stands = "the Body stands still"
 	t.Parallel()
 	for seed := range uint64(24) {
-		var played *world
-		result := electSpoilt(seed, true, func(w *world) { played, w.tuning.KeptLogBytes = w, 1<<10 })
-		for _, m := range filter(played.machines, (*machine).running) {
-			if reason := m.process.member.Status().Reason; strings.Contains(reason, "differs") {
-				t.Fatalf("seed %d: %s: %s", seed, stands, reason)
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			var played *world
+			result := electSpoilt(seed, true, func(w *world) { played, w.tuning.KeptLogBytes = w, 1<<10 })
+			for _, m := range filter(played.machines, (*machine).running) {
+				if reason := m.process.member.Status().Reason; strings.Contains(reason, "differs") {
+					t.Fatalf("seed %d: %s: %s", seed, stands, reason)
+				}
 			}
-		}
-		if result.Failure != "" {
-			t.Errorf("seed %d: %s", seed, result.Failure)
-		}
+			if result.Failure != "" {
+				t.Errorf("seed %d: %s", seed, result.Failure)
+			}
+		})
 	}
 }
