@@ -87,3 +87,18 @@ A leader raises an older Body to 5 at once, as it always has for formats 1 to 3.
 | Refuse in the command, and again in a host that is on trial, before it opens its store | It stands. A host that is upgraded by hand is not refused, since its owner has stopped all hosts for that. |
 
 A review of the new code (by a model) found three fields that were sent before the version had risen. Older hosts would have passed over them, but they now wait too. Nothing checks messages for this, as the judge does records.
+
+## What version 6 has cost so far
+
+Three alternating runs of `bodylab bench --cores 2 --duration 8s --losses 0 --seed 70110` on a quiet machine, of `3b4e5495` and `8f95c263`:
+
+| Shape | Figure | Before | After |
+|---|---|---|---|
+| `reference` | p50, ms | 2.05, 2.08, 2.02 | 2.11, 1.92, 2.03 |
+| | p99, ms | 4.5, 5.1, 3.8 | 5.6, 4.2, 4.4 |
+| | CPU an input, µs | 98, 103, 98 | 104, 94, 105 |
+| `mixed` | p50, ms | 4.42, 4.48, 4.42 | 4.48, 4.48, 4.48 |
+| | p99, ms | 10.9, 10.9, 8.8 | 11.1, 9.3, 11.1 |
+| | CPU an input, µs | 166, 182, 167 | 180, 173, 181 |
+
+All ranges overlap, but the medians of CPU are 7 and 8% higher, so a small cost is likely.
