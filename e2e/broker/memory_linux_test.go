@@ -41,6 +41,9 @@ func connectMany(t *testing.T, h *BrokerHost, count int) (clients []*WireClient)
 // journal/bugs/broker-cameras-exhaust-a-board.md
 func TestAHundredCamerasFitOnABoard(t *testing.T) {
 	testkit.Long(t)
+	if testkit.Raced {
+		t.Skip("the race detector multiplies a host's memory")
+	}
 	t.Setenv("GOMEMLIMIT", "192MiB") // as on a board of 256 MiB
 	h := OpenBrokerHosts(t, 1)[0]
 	picture := make([]byte, 2_000_000)
@@ -68,6 +71,9 @@ func TestAHundredCamerasFitOnABoard(t *testing.T) {
 // journal/bugs/two-inputs-take-much-memory.md
 func TestAFloodThatTwoInputsReadTakesLittleMemory(t *testing.T) {
 	testkit.Long(t)
+	if testkit.Raced {
+		t.Skip("the race detector multiplies a host's memory")
+	}
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	var program string

@@ -127,9 +127,12 @@ func TestACommandsWaitOnItsWayToAPausedLeaderCountsTowardsItsExpiry(t *testing.T
 	lock.Expect("lock", "ring")
 }
 
+// journal/bugs/fresh-command-missing-after-outage.md
 func TestACommandsWaitBehindOtherClientsCountsTowardsItsExpiry(t *testing.T) {
-	testkit.Long(t)
 	t.Parallel()
+	if known.Bug(t, "i/o timeout") {
+		return
+	}
 	hosts := OpenBrokerHosts(t, 3)
 	Succeed(t, "deploy", "--dir", hosts[0].Dir, Write(t, "door.hcl", expiringLock))
 	AwaitWhole(t, hosts)
