@@ -127,12 +127,9 @@ func TestACommandsWaitOnItsWayToAPausedLeaderCountsTowardsItsExpiry(t *testing.T
 	lock.Expect("lock", "ring")
 }
 
-// journal/bugs/fresh-command-missing-after-outage.md
 func TestACommandsWaitBehindOtherClientsCountsTowardsItsExpiry(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
-	if known.Bug(t, "i/o timeout") {
-		return
-	}
 	hosts := OpenBrokerHosts(t, 3)
 	Succeed(t, "deploy", "--dir", hosts[0].Dir, Write(t, "door.hcl", expiringLock))
 	AwaitWhole(t, hosts)
@@ -153,6 +150,7 @@ func TestACommandsWaitBehindOtherClientsCountsTowardsItsExpiry(t *testing.T) {
 	hosts[0].Serve(t)
 	hosts[1].Serve(t)
 	AwaitWhole(t, hosts)
+	phone.Publish("elsewhere", "", false) // What comes before the host reads on may have waited too, and counts as old.
 	phone.Publish("phone", "ring", false)
 	lock.Expect("lock", "ring")
 }
