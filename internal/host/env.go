@@ -1,8 +1,9 @@
 package host
 
 import (
+	"crypto/rand"
+	"encoding/binary"
 	"errors"
-	"math/rand/v2"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
@@ -18,8 +19,14 @@ type env MemberRun
 
 func (e *env) Now() time.Duration { return now() }
 func (e *env) Wall() time.Time    { return e.body.host.wall() }
-func (e *env) Random() uint64     { return rand.Uint64() }
 func (e *env) Post(f func())      { (*MemberRun)(e).post(f) }
+
+// Random asks the system each time, since keys and nonces come from it, and a generator's state could be copied with the machine.
+func (e *env) Random() uint64 {
+	var bytes [8]byte
+	rand.Read(bytes[:])
+	return binary.LittleEndian.Uint64(bytes[:])
+}
 
 func (e *env) Log(message string, attrs ...any) { e.body.logger.Info(message, attrs...) }
 

@@ -102,6 +102,8 @@ type Member struct {
 	Trying string `json:"trying,omitempty" since:"5"`
 	// MQTTKey is the public key for the member's seals of MQTT passwords, if it has ever served MQTT. Each start makes another.
 	MQTTKey []byte `json:"mqtt_key,omitempty"`
+	// SealKey lets a leader seal for the member what a blind holder keeps, which must never see it. It lasts as long as Key.
+	SealKey []byte `json:"seal_key,omitempty" since:"6"`
 	// Inviter made the invite by which the member joined.
 	Inviter Issuer `json:"inviter,omitzero"`
 	// Unconfirmed marks a member that was let in by a device which has since been removed as if stolen, until the owner keeps it.

@@ -1,0 +1,14 @@
+// Package seal encrypts what a blind holder keeps, and opens it again at home.
+//
+// A leader draws a [Key], which exists only in its memory, and gives the blind holder an [Envelope] that
+// wraps the key to an [Audience]. A [Ring] opens envelopes, and then whatever their keys have sealed.
+// A blob outlives every key, so its name and its key derive from its hash and the Body's [Secret].
+//
+// The primitives are HPKE for members, age for backup keys, HKDF, and XChaCha20-Poly1305.
+// Every nonce under a Key is random, so none depends on a counter that a restart or an image could set back.
+//
+// The caller's duties:
+//   - Draw a new Key in each term, and whenever the Audience changes.
+//   - Have an Envelope synced before anything that its key has sealed.
+//   - Keep each member's Reader and the Secret from the blind holder. With a Reader it could forge an envelope.
+package seal
