@@ -68,9 +68,10 @@ type Config struct {
 	CacheBytes, WindowBytes, UnsavedBytes int
 	// What a call makes is shipped if it is more than LargeBytes.
 	LargeBytes int
-	// Keepsakes and Tracer may be nil.
+	// Keepsakes, Tracer and Witness may be nil.
 	Keepsakes keepsake.Box
 	Tracer    *tracer.Tracer
+	Witness   Witness
 	// SpreadValues, unless it is zero, stands for spreadValues.
 	SpreadValues int
 	// Retries has a panic in a standard kind end the Runner, and not fail the value. See Defect.
@@ -98,6 +99,7 @@ type Runner struct {
 	ready  []uint64
 	resume int // where the last round ran out of room
 	rounds uint64
+	paused []int // as of the last Hold
 
 	shared map[int]*window // by stream
 	feeds

@@ -15,6 +15,7 @@ import (
 // Hold keeps these components, which are in order, from taking values and firing timers until the next Hold.
 // The caller repeats it whenever one of them has gone on a little, before its own host heard of it.
 func (r *Runner) Hold(components []int) {
+	r.paused = components
 	r.noteStops(components)
 	for c, u := range r.units {
 		if u != nil {

@@ -132,6 +132,9 @@ func (r *Runner) compose(units []*unit) *record.Step {
 		}
 		u.inStep, u.emitted = false, false
 	}
+	if r.Witness != nil {
+		r.Witness.Composed(step)
+	}
 	return step
 }
 

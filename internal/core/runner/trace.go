@@ -22,6 +22,9 @@ func (in *inlet) valueType() *component.Type {
 // trace tells the Tracer of a call that will not be made again.
 func (c *call) trace(err error, in *inlet, v *item) {
 	r, u := c.runner, c.unit
+	if r.Witness != nil {
+		c.testify(in)
+	}
 	if in == nil {
 		r.Tracer.Count(&u.meter, r.now, 1, false)
 	}

@@ -206,6 +206,7 @@ func (u *unit) drain(in *inlet, limit record.Origin, t *taking) {
 		if leads {
 			if taken, bytes = u.chain.run(&rest.items, &origins, share); taken > 0 {
 				t.refusals = 0
+				in.testifyToChain(taken)
 			}
 		}
 		if taken == 0 {

@@ -1,0 +1,46 @@
+package runner
+
+import (
+	"github.com/hearthnet/bodyline/internal/core/record"
+)
+
+// A Witness hears of a Runner's calls, in order, and of the steps that hold them. Only the simulator has one.
+// Unlike a Tracer, it misses no choice of the Runner's, and changes none.
+type Witness interface {
+	Called(Testimony)
+	// Composed follows the calls of the step's components.
+	Composed(*record.Step)
+}
+
+// Testimony tells of one call, or of several for the next values of one input. Of a chain, only the head has any.
+type Testimony struct {
+	Component int
+	// It took Count values from the Input at that position. If none, it was for a Timer, or else the component's first.
+	Input, Count int
+	Timer        *string
+	// The call had this Origin, and saw the time Now. Both are zero for a chain's.
+	Origin record.Origin
+	Now    int64
+	// Present is the Body's time on its host, and Paused lists the components that the leader was holding.
+	Present int64
+	Paused  []int
+}
+
+// testify follows a call that will not be made again.
+func (c *call) testify(in *inlet) {
+	r := c.runner
+	told := Testimony{Component: c.unit.index, Origin: c.origin, Now: c.now, Present: r.now, Paused: r.paused}
+	if in != nil {
+		told.Input, told.Count = in.position(), 1
+	} else if c.ringing {
+		told.Timer = new(c.timer)
+	}
+	r.Witness.Called(told)
+}
+
+// testifyToChain follows values that a chain has taken.
+func (in *inlet) testifyToChain(count int) {
+	if r := in.unit.runner; r.Witness != nil {
+		r.Witness.Called(Testimony{Component: in.unit.index, Input: in.position(), Count: count, Present: r.now, Paused: r.paused})
+	}
+}
