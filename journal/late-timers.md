@@ -16,7 +16,7 @@ Values in a case now have [births](births.md), through the same `record.Birth` a
 | A late timer always sees the present | A component's time never goes back, so its whole backlog would see the present, and a door that was open for ten minutes would give no warning. |
 | A late timer always sees its due time | A valve that opens eight hours late would be shut at once. |
 
-A case refuses an absence whose outcome it cannot tell: behind a twin, a block that always sees the present, or a join of several sources whose paths also meet. The last is [an open bug](bugs/join-and-bypass-swap.md).
+A case refuses an absence whose outcome it cannot tell: behind a twin, a block that always sees the present, or a join of several sources whose paths also meet. The last is [the author's choice](join-choice.md).
 
 ## The check
 
@@ -33,10 +33,23 @@ It found a fault at each stage.
 After those fixes, none of 11,631 differed, with 10,877 expired actions among them. A further 369 absences were refused.
 Three runners that were broken on purpose each failed within 300 programs: 32 times if a late timer always saw the present, once if it always saw its due time, and twice if timers kept no lateness.
 
-## What is left
+## The same on any host
 
-The check runs all blocks on one host. With one to three hosts, 5 of 2,897 programs differed. A value that a timer has made counts as a later one only where it is fed from the log, so a late timer behind a returning block can see its due time on another host, and the present on the same.
-`TestALateTimerSeesTheSameTimeOnAnyHost` is marked to fail.
+That check ran all blocks on one host. With one to three hosts, 4 of 2,897 programs differed. A late timer sees its due time if a later value has been saved, and each runner judged that by what it had been fed.
+So the value that one late timer made counted as a later one for a timer on another host, and not for one on the same.
 
-Counting only values that have entered would be the same everywhere, but the backlog of an `interval` would then see the present. Counting those of earlier plans too would still miss a block that was only paused. Neither was built.
-A whole fix needs the log to say when each timer fired, as the [ticks](births.md#a-centre-ticks-and-a-cut) would have.
+| Option | Result |
+|---|---|
+| Count only values that have entered | Argued. The backlog of an `interval` or a `delay` would see the present. |
+| Count those of earlier plans too | Argued. It misses a block that was only paused. |
+| A late timer sees the time of the next thing on its way | Argued. A filter may or may not have dropped that thing yet, so it is a race. |
+| The judge notes the latest value that is saved for a block without a host | Argued. Pauses are not in the log, and values that wait at a gate would not count. |
+| **The leader fixes the answer once, as the block comes back** | Chosen. None of those 2,897 programs differs. |
+
+With each start, and each end of a pause, the leader sends every runner a `briefing.Return`: that moment, and the time of the latest value that had entered or was waiting on any connection.
+A timer that was due by then is judged by that alone. It costs one read for each stream that has a backlog, and stores nothing. It needs version 6.
+
+A timer that falls due later is late only if its host is slow. It is still judged by what that host has been fed, since no moment of return exists.
+A second plan in the middle of catching up is a new return, at which the values that late timers have made so far are waiting, and count.
+
+`TestALateTimerSeesTheSameTimeOnAnyHost` failed before, and the random check now uses one to three hosts.

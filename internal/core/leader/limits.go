@@ -110,6 +110,9 @@ func (link *streamServer) tellHeld(again bool) {
 	if !again && slices.Equal(link.held, l.storage.Held) {
 		return
 	}
+	if slices.ContainsFunc(link.held, func(c int) bool { return !slices.Contains(l.storage.Held, c) }) {
+		link.putReturn(l.returnAt(l.clock.BodyTime(l.speculative)))
+	}
 	link.held = l.storage.Held
 	var held []uint64
 	for _, c := range link.held {

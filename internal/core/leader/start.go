@@ -32,6 +32,7 @@ func (l *Leader) start(plan *view.Plan, links []*streamServer) {
 	}
 	var down briefing.Span
 	down.From, down.Until = l.speculative.Down()
+	back := l.returnAt(began)
 	for i, link := range links {
 		if link.closed || !slices.Contains(plan.Placement, byte(i+1)) {
 			continue
@@ -40,9 +41,24 @@ func (l *Leader) start(plan *view.Plan, links []*streamServer) {
 		if l.saved.View.Plan.Epoch != plan.Epoch {
 			link.PutJSON(msg.DownPlan, plan.Epoch, plan)
 		}
+		link.putReturn(back)
 		link.putStart(briefing.AppendStart(nil, l.saved, plan, link.host, !link.hasReplica() || link.farBehind(), began, down))
 		link.tellHeld(false)
 		link.putFirstValues(plan)
+	}
+}
+
+// returnAt encodes a briefing.Return, or is nil if the runners may not know those.
+func (l *Leader) returnAt(at int64) []byte {
+	if l.startedAt < briefing.ReturnsSince || l.speculative.Graph.Hash != l.saved.Graph.Hash {
+		return nil
+	}
+	return briefing.ReturnAt(at, l.speculative).Append(nil)
+}
+
+func (link *streamServer) putReturn(encoded []byte) {
+	if encoded != nil {
+		link.Put(msg.DownReturn, link.epoch, encoded)
 	}
 }
 

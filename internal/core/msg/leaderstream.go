@@ -77,6 +77,7 @@ const (
 	DownCapped     // epoch; whether histories must keep their size
 
 	DownBrokerArrived // bytes of UpBroker that have come
+	DownReturn        // epoch; a briefing.Return, ahead of the start or DownHold that it is for
 )
 
 // Hello is what a leader needs to know to plan for a member.

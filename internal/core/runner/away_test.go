@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
 	"github.com/hearthnet/bodyline/internal/lang/trial"
 )
@@ -74,7 +73,8 @@ func TestACaseWithAnAbsenceGivesWhatABodyDoes(t *testing.T) {
 		if strings.Contains(source, `watchdog "`+block+`_"`) {
 			block += "_"
 		}
-		o := newOwner(t, source)
+		o, hosts := newOwner(t, source), 1+int(seed%3)
+		o.replan(hosts)
 		start, steps := o.now, "wait { for = \"1s\" }\n"
 		leaves, span := 1+random.IntN(6), 1+random.IntN(12)
 		for second := 1; second < 25; second++ {
@@ -82,12 +82,12 @@ func TestACaseWithAnAbsenceGivesWhatABodyDoes(t *testing.T) {
 			switch second {
 			case leaves:
 				c, _ := o.saved.Graph.Index(block)
-				o.placement = slices.Repeat([]byte{1}, len(o.saved.Graph.Nodes))
+				o.placement = slices.Clone(o.saved.View.Plan.Placement)
 				o.placement[c] = 0
-				o.replan(1)
+				o.replan(hosts)
 				steps += fmt.Sprintf("away %q { for = \"%ds\" }\n", block, span)
 			case leaves + span:
-				o.replan(1)
+				o.replan(hosts)
 			}
 			if o.rest(); second < 15 && random.IntN(2) == 0 {
 				input := []string{"a", "b"}[random.IntN(2)]
@@ -117,9 +117,7 @@ func TestACaseWithAnAbsenceGivesWhatABodyDoes(t *testing.T) {
 }
 
 func TestALateTimerSeesTheSameTimeOnAnyHost(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "and on two") {
-		return
-	}
+	t.Parallel()
 	play := func(others byte) string {
 		o := newOwner(t, `input "in" { type = int }; watchdog "dog" {; from = in; for = "1s";};
 			rate_limit "it" {; from = dog; every = "3500ms"; excess = "latest";};

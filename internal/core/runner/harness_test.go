@@ -248,6 +248,7 @@ func (w *world) correct(hosts int, by time.Duration) {
 		estates[s.Host] = s.Leave()
 	}
 	w.sites, w.paused = nil, nil
+	back := w.returned()
 	for _, host := range plan.Hosts {
 		s := &site{world: w, stores: w.random.IntN(2) == 0 && !w.far, supplies: map[uint64]*supply{}}
 		config := w.config
@@ -266,12 +267,27 @@ func (w *world) correct(hosts int, by time.Duration) {
 		var err error
 		s.Runner, err = New(config, start)
 		w.must(err)
+		s.Returned = back
 		w.sites = append(w.sites, s)
 	}
 }
 
+// returned is the Return that a leader would tell of now.
+func (w *world) returned() briefing.Return {
+	if cmp.Or(w.config.Version, version.Newest) < briefing.ReturnsSince {
+		return briefing.Return{}
+	}
+	return briefing.ReturnAt(w.now, w.speculative)
+}
+
 // pause has the leader hold some components, which each host hears of in its own time.
 func (w *world) pause(components ...int) {
+	if slices.ContainsFunc(w.paused, func(c int) bool { return !slices.Contains(components, c) }) {
+		back := w.returned()
+		for _, s := range w.sites {
+			s.down = append(s.down, func() { s.Returned = back })
+		}
+	}
 	w.paused = components
 	for _, s := range w.sites {
 		s.down = append(s.down, func() { s.Hold(components) })

@@ -68,6 +68,8 @@ type ordering struct {
 	down         briefing.Span
 	// seen is the latest time at which a value is known to have been saved.
 	seen int64
+	// Returned is the last Return of this epoch. The caller sets it before the first Round, and before a Hold that ends a pause.
+	Returned briefing.Return
 	// fine is that of each component, here or elsewhere.
 	fine    []bool
 	blocked []*unit
@@ -268,12 +270,21 @@ func (u *unit) originOf(t *timer, last *record.Origin) record.Origin {
 	switch origin.Now = t.order; {
 	case u.live:
 		origin.Now = max(t.due, r.now-int64(r.Margin))
-	case t.order > r.seen && !u.unseen:
+	case !r.hasValueAfter(t.order) && !u.unseen:
 		origin.Now = max(t.due, r.now-int64(r.Slack))
 	case r.down.From < t.order && t.order < r.down.Until:
 		origin.Now = r.down.Until
 	}
 	return origin
+}
+
+// hasValueAfter reports whether a value was saved since a timer was due. If that was before a Return, only what the leader
+// then had counts. What this host has seen since depends on the placement, and includes what other late timers have made.
+func (r *Runner) hasValueAfter(due int64) bool {
+	if due <= r.Returned.At {
+		return due <= r.Returned.Latest
+	}
+	return due <= r.seen
 }
 
 // horizon is the earliest origin that may be on its way to a unit on this host.

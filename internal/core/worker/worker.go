@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/bodytime"
+	"github.com/hearthnet/bodyline/internal/core/briefing"
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/handover"
 	"github.com/hearthnet/bodyline/internal/core/ident"
@@ -33,6 +34,9 @@ type Worker struct {
 	leaderStream *leaderstream.Stream
 	// ahead is the last plan that came before it was saved.
 	ahead *view.Plan
+	// back is the last Return that the leader has told of, which was in the epoch backIn.
+	back   briefing.Return
+	backIn uint64
 	// intake outlasts each runner, since the next works at much the same pace.
 	intake     credit.Intake
 	estate     runner.Estate
@@ -130,6 +134,10 @@ func (w *Worker) Take(kind, epoch uint64, in *wire.Reader) bool {
 		w.ahead = &plan
 		return ok
 	}
+	if kind == msg.DownReturn {
+		w.back, w.backIn = briefing.ReadReturn(in), epoch
+		return true
+	}
 	if w.plan == nil || w.plan.Epoch != epoch {
 		return true
 	}
@@ -189,6 +197,9 @@ func (w *Worker) Round() (err error) {
 	}
 	for _, watch := range w.watches {
 		w.runner.Watch(watch.stream, watch.on)
+	}
+	if w.backIn == w.plan.Epoch {
+		w.runner.Returned = w.back
 	}
 	if w.held != nil {
 		w.runner.Hold(w.held)
