@@ -13,6 +13,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/admission"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/seal"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/host/transport"
@@ -23,6 +24,7 @@ type identity struct {
 	dir         string
 	key         ident.Key
 	certificate tls.Certificate
+	opener      seal.Opener
 	settings    settings
 	making      sync.Mutex
 }
@@ -74,7 +76,7 @@ func readIdentity(dir string) (*identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &identity{dir: folder, key: key, certificate: certificate, settings: settings(saved)}, nil
+	return &identity{dir: folder, key: key, certificate: certificate, opener: hostdir.Opener(certificate), settings: settings(saved)}, nil
 }
 
 // raiseFormat comes before any other write. An older version would ignore what each Body is

@@ -160,6 +160,7 @@ func (l *MemberRun) open() {
 	var self view.Host
 	config := body.Config{
 		Key:       h.Key(),
+		Opener:    h.identity.opener,
 		View:      l.body.View(),
 		Needs:     l.body.needs,
 		Arrears:   &l.loans,

@@ -11,6 +11,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/query"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/seal"
 	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/version"
@@ -48,6 +49,8 @@ const (
 // Config is what a Member starts from.
 type Config struct {
 	Key ident.Key
+	// Opener derives from the private half of Key.
+	Opener seal.Opener
 	// View is the newest that the host remembers, from Found, a join or an earlier Member.
 	View *view.View
 	// Storage is nil on a host that has no working disk, and NoStorage then says why.

@@ -76,7 +76,7 @@ func New(config Config, env Env) (*Member, error) {
 	if config.Needs != 0 {
 		config.Storage = nil
 	}
-	self := &local.Facts{Needs: config.Needs, Env: env, Key: config.Key, Tuning: config.Tuning, Started: env.Now()}
+	self := &local.Facts{Needs: config.Needs, Env: env, Key: config.Key, Opener: config.Opener, Tuning: config.Tuning, Started: env.Now()}
 	self.Now, self.Self.Boot = self.Started, self.Draw()
 	m := &Member{config: config, local: self, peers: peers.NewSet(self)}
 	m.router = tunnel.New(self, env, sessions{m})

@@ -37,6 +37,8 @@ type streamClient struct {
 	// holdings is what the leader was last told of the blobs here.
 	holdings msg.Holdings
 	batches  batches
+	// offeredKey is set once offerSealKey has had its try.
+	offeredKey bool
 }
 
 func (u *streamClient) flush() {
@@ -94,6 +96,7 @@ func (m *Member) pollStreamClient() {
 			u.leaderStream.Put(msg.UpHello, 0, text)
 		}
 	}
+	m.offerSealKey()
 	if hash := m.View().Program; u.welcomed && m.lacks(hash) && u.asked != hash {
 		u.asked = hash
 		u.leaderStream.Put(msg.UpProgram, 0, nil)

@@ -131,6 +131,9 @@ func applyUpdate(v *view.View, update *record.Update) *record.Rejection {
 	if update.MQTTKey != nil {
 		member.MQTTKey = update.MQTTKey
 	}
+	if update.SealKey != nil {
+		member.SealKey = update.SealKey
+	}
 	if update.Addrs != nil {
 		member.Addrs = (*update.Addrs)[:min(len(*update.Addrs), maxListed)]
 	}

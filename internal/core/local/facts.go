@@ -16,6 +16,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/query"
 	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/seal"
 	"github.com/hearthnet/bodyline/internal/core/service"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/unpack"
@@ -28,6 +29,7 @@ type Facts struct {
 	timing.Round
 	Env    Env
 	Key    ident.Key
+	Opener seal.Opener
 	Self   view.Host
 	Tuning Tuning
 	// Started is when this boot began.

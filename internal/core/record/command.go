@@ -159,6 +159,8 @@ type Update struct {
 	Keep bool `json:"keep,omitempty"`
 	// MQTTKey comes from the member itself, once it serves MQTT.
 	MQTTKey []byte `json:"mqtt_key,omitempty"`
+	// SealKey does too, once.
+	SealKey []byte `json:"seal_key,omitempty" since:"6"`
 	// Restarting comes from the member itself: the boot that it is about to end for an upgrade, or 0 if it stays after all.
 	Restarting *uint64 `json:"restarting,omitempty" since:"5"`
 	// Trying does too: the release that it is about to try, or nothing once that trial is over.

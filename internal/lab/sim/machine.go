@@ -132,7 +132,7 @@ func (m *machine) start() {
 	}
 	p := &process{machine: m, diskless: m.cannotOpen(), proofs: map[*machine]proving{}, channels: map[ident.Key]*end{}}
 	p.task.Owner = p
-	config := body.Config{Key: m.key, View: m.view, Load: m.load, Tuning: m.tuning}
+	config := body.Config{Key: m.key, Opener: m.opener(), View: m.view, Load: m.load, Tuning: m.tuning}
 	m.drawRelease()
 	config.Tuning.DiskScale, config.Tuning.Newest, config.Needs = diskScale, m.installed, m.needs
 	if p.diskless {

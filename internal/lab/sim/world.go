@@ -56,6 +56,8 @@ type Result struct {
 
 // world is one run.
 type world struct {
+	// sealKeys gives each machine that starts an Opener.
+	sealKeys bool
 	// refusesClones makes a host keep its session with an original, as the real transport does.
 	refusesClones bool
 

@@ -1,0 +1,4 @@
+package view
+
+// SealVersion is the first in which a Member has a SealKey.
+const SealVersion = 6
