@@ -86,6 +86,8 @@ type world struct {
 	// Each plan leaves out one component in away, unless that is zero. paused is what the leader holds in the present plan.
 	away   int
 	paused []int
+	// lasting is set if those pauses will not end as backlogs are worked off.
+	lasting bool
 	// frozen is set while a host of the plan is left out of sites. Others then ask about it again and again, so only time ends their pauses.
 	frozen bool
 
@@ -454,7 +456,11 @@ func (s *site) Fetch(c int, keys []string) {
 func (s *site) Ask(question []byte) {
 	s.up = append(s.up, func() {
 		w := s.world
-		answer, ok := briefing.Source{Saved: w.saved, Speculative: w.speculative, Host: s.Host, Held: w.paused, Now: w.speculative.LastTurn.Through(w.now)}.Answer(question)
+		source := briefing.Source{Saved: w.saved, Speculative: w.speculative, Host: s.Host, Held: w.paused, Now: w.speculative.LastTurn.Through(w.now)}
+		if w.lasting {
+			source.Lasting = w.paused
+		}
+		answer, ok := source.Answer(question)
 		s.down = append(s.down, func() {
 			if !ok || !s.Answered(answer) {
 				w.Fatal("a question or its answer makes no sense")

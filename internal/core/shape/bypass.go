@@ -20,6 +20,8 @@ type Bypass struct {
 	Mixed bool
 	// Tied is set if the paths of one of its sources meet further on.
 	Tied bool
+	// Awaited is set for a Strict join that waits for what is stuck, and for all in front of it.
+	Awaited bool
 	// Inputs is nil unless it is Mixed. It has the links, and then the inbox.
 	Inputs []Freedom
 }
@@ -42,7 +44,7 @@ func Bypasses(components []Component) []Bypass {
 func bypassesOf(components []Component) []Bypass {
 	found, ways := make([]Bypass, len(components)), traceWays(components)
 	bypassed, judged := ways.bypassed(), Judged(components)
-	beforeStrict := make([]bool, len(components))
+	beforeStrict, funnels := make([]bool, len(components)), Funnels(components)
 	for c := range slices.Backward(found) {
 		b := &found[c]
 		if b.Tied = overlap(&ways.sources[c], &ways.tied[c]); bypassed[c] {
@@ -50,8 +52,10 @@ func bypassesOf(components []Component) []Bypass {
 			b.Strict = unlike || loose && (judged[c] || beforeStrict[c] || overlap(&ways.sources[c], &ways.timed[c]))
 			b.Open = loose && !b.Strict
 		}
+		b.Awaited = b.Awaited || b.Strict && funnels[c].Waits(*b)
 		for from := range ways.through(c) {
 			beforeStrict[from] = beforeStrict[from] || beforeStrict[c] || b.Strict
+			found[from].Awaited = found[from].Awaited || b.Awaited
 		}
 	}
 	for c := range found {

@@ -20,8 +20,9 @@ const (
 	WatchedFunnel
 )
 
-// Waits reports whether the join holds up its other sources wherever the values of one are stuck.
-func (f Funnel) Waits() bool { return f == PlainFunnel || f == TimedFunnel }
+// Waits reports whether a join holds up its other sources wherever its Bypass needs that. In front of timers, it lets
+// them pass a component whose pause is lasting, which matters only if it is Strict.
+func (f Funnel) Waits(b Bypass) bool { return f == PlainFunnel || f == TimedFunnel && !b.Strict }
 
 // Funnels returns those of a program's components.
 func Funnels(components []Component) []Funnel {

@@ -43,6 +43,7 @@ func (s Stops) IsPlaced(c int) bool {
 
 // holdsUp reports whether a component is stopped, and others may have to wait for it. Nothing waits for a device, a clock
 // or a loop, whose values enter the order only as it emits them, or for a component that emits nothing.
+// But the readings and answers that a device has saved are waited for if their paths could change places otherwise.
 func (s Stops) holdsUp(c int) bool {
 	if !s.Has(c) {
 		return false
@@ -50,6 +51,9 @@ func (s Stops) holdsUp(c int) bool {
 	spec := &s.Graph.Components[c]
 	closesLoop := slices.ContainsFunc(spec.From, func(link shape.Link) bool { return link.Component >= c })
 	isInput := spec.Edge == shape.Input || spec.Edge == shape.Source && spec.Broker != nil // The broker's messages enter the order as they are saved.
+	if spec.Inbox != "" && s.Graph.Bypass(c).Awaited {
+		return true
+	}
 	return isInput || spec.Edge == shape.Inner && len(spec.From) > 0 && len(spec.Ports) > 0 && !closesLoop && !spec.FollowsOnly()
 }
 
@@ -141,6 +145,10 @@ func (f *search) findSources(c int) {
 
 func (f *search) visit(c int) {
 	spec, edges := &f.Graph.Components[c], f.links(c)
+	if spec.Edge == shape.Effect && f.holdsUp(c) { // Only its answers go on.
+		f.passOn(c, f.stuckAt(c, nil))
+		return
+	}
 	var all []stuck
 	for _, edge := range edges {
 		for _, s := range f.owed[f.writer(edge)] {

@@ -1,0 +1,79 @@
+package runner
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/lang/kinds"
+)
+
+// See journal/join-choice.md.
+
+func TestPathsKeepTheirOrderAtAJoinInFrontOfTimersAndAGateThroughALastingPause(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, decide(`input "front" { type = int }; input "back" { type = int }; map "far" {; from = front; to = value;};
+		fold "doors" {; from = [far, back]; start = 0; next = value;}; debounce "calm" {; from = doors; for = "1h";};
+		gate "g" {; from = back; by = calm; when = true;};
+		map "same" {; from = far; to = value;}; map "warning" {; from = same; to = -value;}; output "panel" { from = [doors, warning] }`,
+		kinds.Builtin(), alwaysWait))
+	o.lasting = true
+	o.sleep("far")
+	o.tellLater("front", "1")
+	o.tellLater("back", "2")
+	o.pause()
+	o.live(o.now + int64(time.Second))
+	o.shows("panel", "1 -1 2")
+}
+
+const twoDoorsRoundAJoin = `input "back" { type = int }; merge "doors" {; from = [front, back]; if_stuck = "wait";}; map "less" {; from = back; to = -value;};
+	map "warning" {; from = front; to = -value;}; map "text" {; from = doors; to = value;}; output "panel" { from = [text, warning, less] }`
+
+func TestPathsOfADevicesSavedReadingsKeepTheirOrder(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"unplaced", "paused"} {
+		stop := outages[name]
+		t.Run(name, func(t *testing.T) {
+			o := newOwner(t, `mqtt_in "front" {; broker = "mqtt://hub.example"; topic = "front"; payload = int; emit = value;};`+twoDoorsRoundAJoin)
+			o.sleep("front")
+			o.hear("front", `{"payload":"1","topic":"front"}`, `{"payload":"3","topic":"front"}`)
+			end := stop(o, "front")
+			o.tellLater("back", "2")
+			end()
+			o.live(o.now + int64(time.Second))
+			o.shows("panel", "-1 1 -3 3 -2 2")
+		})
+	}
+}
+
+func TestAJoinThatWaitsGoesOnWhileADeviceWithoutAHostHasNoReadingSaved(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, `mqtt_in "front" {; broker = "mqtt://hub.example"; topic = "front"; payload = int; emit = value;};`+twoDoorsRoundAJoin)
+	o.without("front")
+	o.tellLater("back", "2")
+	o.shows("panel", "-2 2")
+}
+
+func TestPathsOfAnEffectsSavedAnswersKeepTheirOrder(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, `input "in" { type = int }; exec "front" {; from = in; command = ["true"]; payload = int; emit = value;};`+twoDoorsRoundAJoin)
+	o.tell("in", "0", "0")
+	o.sleep("front")
+	o.answer("front", 1, "1")
+	o.answer("front", 2, "3")
+	o.without("front")
+	o.tellLater("back", "2")
+	o.without()
+	o.shows("panel", "-1 1 -3 3 -2 2")
+}
+
+// answer saves what a command has printed for an action, as the effect's host would.
+func (o *owner) answer(effect string, seq uint64, printed string) {
+	c, _ := o.saved.Graph.Index(effect)
+	result, err := o.config.Instances[c].Inbox.FromJSON(nil, fmt.Appendf(nil, `{"payload":%q}`, printed))
+	o.must(err)
+	tenure := o.saved.View.Tenures[effect].ID
+	o.command(record.Command{Claim: &record.Claim{Component: effect, Tenure: tenure, Seq: seq}})
+	o.command(record.Command{Ack: &record.Ack{Component: effect, Reader: tenure, Seq: seq, Results: [][]byte{result}}})
+}
