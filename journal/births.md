@@ -78,7 +78,7 @@ All the ranges overlap. The last two may still be a tenth or a fifth slower, sin
 
 More old commands expire: all steps of a `sequence` that a late value starts, or whose earlier wait an outage made late, and the result of a `held` or `window` whose last value was late.
 
-## What is left
+## What no clock can know
 
 A wait from before an outage that ends before the date is set still forgets the outage, as do the timers of a `watchdog` or `script`. No clock can tell that case from a flicker.
 An old value that reaches a wait behind a newer one sees the newer time, so its wait ends late by the difference, on any date.

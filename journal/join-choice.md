@@ -38,7 +38,17 @@ Without the wait, 23 of 100 programs swap in each of the three modes with outage
 - We took every join in front of a gate to wait already. One in front of a `watchdog` does not wait for an `input` without a host, so that the watchdog can report it. Its paths swapped, so it needs a choice too.
 - A rollback checks the old text again, and so was refused for a join that its author could no longer edit. A kept text now needs no choice, and `status` names the join.
 
-## What is left
+## Two shapes that the first rule missed
 
-A join with timers between it and a gate lets others pass a component that is paused for an unread output or the like, since its timers may be what makes room. It is not refused. `"wait"` holds it there too.
-Nothing waits for a device without a host, so readings that it has saved but not yet emitted can be passed even at a join that waits. Both are from reading the code, and neither has been tried.
+Both were found by reading, and then shown by the tests in `runner/choice_timed_test.go`.
+
+A join with timers between it and a gate lets others pass a component whose pause is lasting, since those timers may be what makes room. A panel so got `-1 2 1` for `1 -1 2`.
+Making it wait unasked would let its timers fire for want of the other source's values, so that is a real choice too, and `check` now asks for it.
+
+Nothing waited for a device that does not run, even if it had saved readings or answers. Those kept their old place on the path round the join, and got a later one in it: `-2 2 -1 -3 1 3` for `-1 1 -3 3 -2 2`, although the join said `"wait"`.
+
+| Option | Result |
+|---|---|
+| Give such readings a new turn when the device returns | Argued. A device that only moved must keep its turn, or a door would pass its "disarm", and no record tells the two apart after a second plan. |
+| Wait for the saved readings of every device | Argued. A sensor that died just after saving a reading would stop every gate behind it, and all those gates would have to ask the leader about each value. |
+| **Wait for them only if the device leads to a strict join that waits** | Chosen. The device then counts as an `input` does. With nothing saved, it holds up nobody. |

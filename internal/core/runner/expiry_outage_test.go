@@ -9,7 +9,6 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
 )
 
@@ -141,12 +140,13 @@ func TestAnAnswerAgesThroughAnOutageThatShowsOnlyLater(t *testing.T) {
 	}
 }
 
-func TestAWaitFromBeforeAnOutageAgesThroughItThoughItEndsBeforeTheDateIsSet(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "the actions are [0] hours old") {
-		return
-	}
-	if got := ageThroughHiddenOutage(t, `delay "it" {; from = front; for = "8s";}; exec "act" {; command = ["true"]; from = it;}`); !slices.Equal(got, []int{3}) {
-		t.Errorf("the actions are %v hours old", got)
+func TestAValveThatAWaitOpenedOnTheWrongDateIsShutOnceTheDateIsSet(t *testing.T) {
+	t.Parallel()
+	const source = `delay "opens" {; from = front; for = "8s";}; output "valve" { from = opens };
+		delay "shuts" {; from = opens; for = "1h";}; exec "act" {; command = ["true"]; from = shuts;}`
+	got := ageThroughHiddenOutage(t, source, func(o *owner) { o.shows("valve", "1") })
+	if !slices.Equal(got, []int{0}) {
+		t.Errorf("the actions that shut it are %v hours old", got)
 	}
 }
 
