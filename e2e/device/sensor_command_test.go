@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -109,16 +110,19 @@ func TestASensorsCommandMovesWithoutAWaitOnceItHasExited(t *testing.T) {
 	}
 }
 
-func TestASensorsCommandStartsAgainAfterItsLoneHostWasPaused(t *testing.T) {
+func TestASensorsCommandGivesOnlyReadingsThroughAPauseOfItsLoneHost(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
+	const script = `trap 'echo Exiting; exit' TERM; echo $$ >>"$0"; sleep 1; echo open; while :; do sleep 0.05; done`
 	d, pi := newDiary(t), NewDevice(t, "pi").Found("storage,sensor,exec")
-	pi.Deploy(d.program(`echo saved >>"$0"; exit`))
+	pi.Deploy(fmt.Sprintf("sensor \"it\" { command = [\"sh\", \"-c\", %q, %q] }\noutput \"out\" { from = it }\n", script, d.path))
 	d.await(1)
 	pi.Freeze()
-	d.await(2)
+	command, err := strconv.Atoi(d.turns()[0])
+	Must(t, err)
+	Eventually(t, "the command's end", func() bool { return syscall.Kill(command, 0) != nil })
 	pi.Signal(syscall.SIGCONT)
-	d.await(3)
+	Values(t, pi.Dir, "out", `"open"`, `"open"`)
 	if log := pi.Host.Stderr.String(); strings.Contains(log, "a source failed") {
 		t.Errorf("the pause counted as the command's failure: %s", log)
 	}

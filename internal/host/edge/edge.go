@@ -108,8 +108,6 @@ type Edges struct {
 	offers map[string]*offer
 	unable map[string]string
 	outage *outageWatch
-	// exclusive has the names of the sources that are exclusive, or were in an earlier program.
-	exclusive map[string]bool
 
 	draining atomic.Bool
 	drained  func()
@@ -133,7 +131,7 @@ type driver interface {
 
 // New returns Edges that do nothing until Changed is called.
 func New(config Config) *Edges {
-	return &Edges{Config: config, drivers: map[string]driver{}, offers: map[string]*offer{}, exclusive: map[string]bool{}}
+	return &Edges{Config: config, drivers: map[string]driver{}, offers: map[string]*offer{}}
 }
 
 // Changed catches up with the Member's View and Program. Call it once after New, and after each
@@ -146,7 +144,6 @@ func (e *Edges) Changed() {
 	e.view, e.program = view, program
 	e.endTenures()
 	if program != nil && program.Instances != nil && program.Hash == view.Program {
-		e.noteExclusive()
 		e.reviewOffers()
 		e.reviewOutageWatch()
 		// Until the new program is placed, the tenures are those of the old one.

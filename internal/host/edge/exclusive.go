@@ -13,7 +13,8 @@ import (
 
 // The judge keeps a deposed source's readings out, but not what its command does to the world. So such a source runs under
 // a lease, and a successor begins once the last tenure has reported its end, or its lease has run out.
-// A tenure reports only after those before it have ended, so that its word covers them too.
+// The tenure of any source reports only after those before it have ended, so that its word covers them too.
+// An edit may have taken a command away that the next brings back.
 // See journal/sensor-commands.md.
 
 const (
@@ -23,7 +24,7 @@ const (
 	sourceRenewal = time.Second
 	// leaseMargin covers clocks that run at different rates, and the time that it takes to kill.
 	leaseMargin = 200 * time.Millisecond
-	// A lease with only lapse left is not renewed, since the news might reach the command's warden too late.
+	// A lease with only lapse left is not renewed. The host stops the command instead, while that still has time to exit.
 	lapse = spawn.Notice + 2*spawn.LeaseCheck
 )
 
@@ -33,16 +34,7 @@ func isExclusive(source component.Source) bool {
 	return ok && s.Exclusive()
 }
 
-// noteExclusive remembers the program's exclusive sources, since an edit may take a command away and the next bring it back.
-func (e *Edges) noteExclusive() {
-	for c := range e.program.Components {
-		if isExclusive(e.program.Instances[c].Source) {
-			e.exclusive[e.program.Components[c].Name] = true
-		}
-	}
-}
-
-// exclusion is what an exclusive source adds to its tenure. Moments are by the Env's clock.
+// exclusion keeps a tenure apart from the others of its source. Moments are by the Env's clock.
 type exclusion struct {
 	// earlierEnd is when the leases of all earlier tenures have run out, or 0 until this one is known to be saved.
 	earlierEnd time.Duration
@@ -53,13 +45,13 @@ type exclusion struct {
 	until *atomic.Int64
 }
 
-// startExclusively is confirmAndStart for an exclusive source. For an ended tenure, it only waits for the earlier ones.
+// startExclusively is confirmAndStart for an exclusive source. For an ended tenure of any source, it only waits for the earlier ones.
 func (s *source) startExclusively() {
 	asked := s.edges.Env.Now()
 	s.starting.busy = true
 	s.edges.Member.Ask(body.Question{Current: true, Losses: true}, func(answer body.Answer, err *body.Error) {
 		now := s.edges.Env.Now()
-		if err != nil || asked+sourceLease-now <= lapse {
+		if err != nil || !s.ended && asked+sourceLease-now <= lapse {
 			s.starting.failed(s.edges, requestRetry, s)
 			return
 		}
@@ -79,14 +71,23 @@ func (s *source) startExclusively() {
 	})
 }
 
+// noteSaved follows any proof that the tenure is saved. No earlier one can renew its lease from then on.
+func (s *source) noteSaved() {
+	if s.earlierEnd == 0 {
+		s.earlierEnd = s.edges.Env.Now() + sourceLease + leaseMargin
+	}
+}
+
+func (s *source) isAlone() bool {
+	return s.alone || s.earlierEnd != 0 && s.edges.Env.Now() >= s.earlierEnd
+}
+
 // awaitEarlier reports whether the commands of all earlier tenures have ended. If not, it has the driver look again later.
 func (s *source) awaitEarlier(losses []record.Loss) bool {
 	now := s.edges.Env.Now()
-	if s.earlierEnd == 0 {
-		s.earlierEnd = now + sourceLease + leaseMargin
-	}
+	s.noteSaved()
 	last := predecessor(losses, s.shape.Name, s.ID)
-	s.alone = s.alone || now >= s.earlierEnd || last == nil || last.Exact
+	s.alone = s.isAlone() || last == nil || last.Exact
 	if !s.alone {
 		s.starting.pause(s.edges, min(s.looking.next(requestRetry), s.earlierEnd-now), s)
 	}
@@ -107,12 +108,12 @@ func predecessor(losses []record.Loss, name string, tenure uint64) *record.Loss 
 	return nil
 }
 
-// OwesReport reports whether a source's command has exited, and the Body has yet to learn so.
+// OwesReport reports whether a source has stopped, and the Body can soon learn so.
 // A host that is leaving waits for that, or the next tenure would have to wait out the lease.
 func (e *Edges) OwesReport() bool {
 	return slices.ContainsFunc(e.all(), func(d driver) bool {
 		s, is := d.(*source)
-		return is && s.alone && s.idle() && !s.finished()
+		return is && s.idle() && !s.finished() && (s.isAlone() || s.ended && s.looking == backoff{})
 	})
 }
 
@@ -132,7 +133,7 @@ func (s *source) renew(until *atomic.Int64) {
 	})
 }
 
-// lapsed reports whether the command may have been told to stop for want of a renewal. Its end is then no failure.
+// lapsed reports whether the command may have been stopped for want of a renewal. Its end is then no failure.
 func (s *source) lapsed() bool {
 	return s.until != nil && time.Duration(s.until.Load())-s.edges.Env.Now() <= lapse
 }

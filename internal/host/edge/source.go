@@ -85,7 +85,7 @@ func (s *source) advance() {
 	}
 	switch {
 	case !s.ended || !s.idle() || s.reported:
-	case s.edges.exclusive[s.shape.Name] && !s.alone: // Its report will speak for the earlier tenures too.
+	case !s.isAlone(): // Its report will speak for the earlier tenures too.
 		if !s.starting.busy {
 			s.startExclusively()
 		}
@@ -124,8 +124,11 @@ func (s *source) confirmAndStart() {
 			return
 		}
 		s.starting.succeeded()
+		s.noteSaved()
 		if s.stands() {
 			s.start(nil)
+		} else if s.ended {
+			s.advance()
 		}
 	})
 }

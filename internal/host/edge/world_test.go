@@ -47,6 +47,8 @@ type world struct {
 	starts, stops int
 	saved         []int64
 	losses        []record.LossReport
+	// ends has the Body's reports on earlier tenures.
+	ends []record.Loss
 	// givenUp has a range for each such reading, which is 0 in saved.
 	givenUp []record.Range
 
@@ -280,7 +282,11 @@ func (w *world) Send(wave body.Wave, done service.Answered) {
 	})
 }
 
-func (w *world) Ask(body.Question, func(body.Answer, *body.Error)) {}
+func (w *world) Ask(question body.Question, done func(body.Answer, *body.Error)) {
+	if question.Losses {
+		w.request(func() *body.Error { return nil }, func(err *body.Error) { done(body.Answer{Losses: w.ends}, err) })
+	}
+}
 
 // Follow starts from the value asked for even if it is confirmed, as a lagging replica might.
 func (w *world) Follow(request body.Follow, deliver func(record.Chunk), _ func(*body.Error)) body.Subscription {

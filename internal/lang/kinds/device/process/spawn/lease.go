@@ -5,17 +5,15 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/hearthnet/bodyline/internal/lang/kinds/device/process/warden"
 )
 
 // Lease says how much longer a command may run. The moment that it stands for never comes nearer.
-// The command gets SIGTERM once only Notice is left, and is killed at the end, even if the host is paused.
+// The command is killed at the end, even if the host is paused.
 type Lease func() time.Duration
 
 const (
-	// Notice is the least time that a command with a Lease has to exit by itself.
-	Notice = time.Duration(warden.Notice)
+	// Notice is how long before the end of its Lease a command must be told to Stop, so that it can exit by itself.
+	Notice = 2 * time.Second
 	// A Lease is passed on every LeaseCheck, and the end of a command that was told to stop is looked for every exitCheck.
 	LeaseCheck, exitCheck = 250 * time.Millisecond, 20 * time.Millisecond
 )

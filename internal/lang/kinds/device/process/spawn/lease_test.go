@@ -27,12 +27,11 @@ func TestACommandEndsWithItsLeaseThoughItsHostDoesNothing(t *testing.T) {
 		must(t, err)
 		defer p.Kill()
 		end.Store(new(end.Load().Add(time.Second)))
-		eventually(t, "it was told", func() bool { return strings.Contains(out.String(), "told") })
-		if left := c.Lease(); left > Notice {
-			t.Errorf("it was told with %v left of a lease that was renewed", left)
-		}
 		select {
 		case <-p.Exited:
+			if left := c.Lease(); left > time.Millisecond || strings.Contains(out.String(), "told") {
+				t.Errorf("it printed %q, and ended with %v left of a lease that was renewed", out, left)
+			}
 		case <-time.After(c.Lease() + time.Second):
 			t.Error("it has outlived its lease")
 		}

@@ -10,7 +10,7 @@ import (
 
 // shellTether serves where there can be no warden. A shell waits on a pipe that only the host holds, and kills the
 // command's process group if that ends without an empty line, with the groups that it has started, as far as ps and awk find them.
-// As in killSession, parents are stopped first and killed last. Any other line has the seconds until SIGTERM, and from that to the kill.
+// As in killSession, parents are stopped first and killed last. Any other line has the seconds until the kill.
 type shellTether struct {
 	command *os.Process
 	pipe    *os.File
@@ -29,9 +29,9 @@ end() {
 	kill -s KILL -- $groups
 }
 read -r first || exit
-while read -r left notice; ended=$?; [ -z "$timer" ] || kill -s KILL $timer; [ $ended = 0 ]; do
+while read -r left; ended=$?; [ -z "$timer" ] || kill -s KILL $timer; [ $ended = 0 ]; do
 	[ -n "$left" ] || exit
-	{ sleep $left; kill -s TERM -- -$first; sleep $notice; end; } &
+	{ sleep $left; end; } &
 	timer=$!
 done
 end`
@@ -85,8 +85,7 @@ func (t shellTether) kill() {
 }
 
 func (t shellTether) renew(lease Lease) {
-	left := max(lease(), 0)
-	_, _ = fmt.Fprintf(t.pipe, "%.3f %.3f\n", max(left-Notice, 0).Seconds(), min(left, Notice).Seconds())
+	_, _ = fmt.Fprintf(t.pipe, "%.3f\n", max(lease(), 0).Seconds())
 }
 
 func (t shellTether) release() { _, _ = fmt.Fprintln(t.pipe) }

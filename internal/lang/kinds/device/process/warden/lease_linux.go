@@ -18,7 +18,7 @@ func Now() int64 {
 }
 
 // awaitRelease takes the host's deadlines for a command, and returns false if the tether ends without a release.
-func awaitRelease(command int) bool {
+func awaitRelease() bool {
 	var deadline atomic.Int64
 	for message := make([]byte, len(Deadline(0))); readFull(TetherFD, message[:1]); {
 		if message[0] == Release {
@@ -28,33 +28,25 @@ func awaitRelease(command int) bool {
 			break
 		}
 		if deadline.Swap(deadlineIn(message)) == 0 {
-			go enforce(command, &deadline)
+			go enforce(&deadline)
 		}
 	}
 	return false
 }
 
-// enforce ends the command by its deadline, even while the host is paused.
-func enforce(command int, deadline *atomic.Int64) {
-	if awaitDeadline(deadline, Notice) {
-		_ = syscall.Kill(-command, syscall.SIGTERM) // It may have ended.
-	}
-	if awaitDeadline(deadline, 0) {
-		killDescendants()
-	}
-}
-
-// awaitDeadline returns so long before a deadline that only grows. It returns false if that has been lifted.
-func awaitDeadline(deadline *atomic.Int64, before int64) bool {
-	for {
-		at := deadline.Load()
-		if at == 0 || Now() >= at-before {
-			return at != 0
+// enforce kills the command at a deadline that only grows, unless that is lifted. It sends no SIGTERM first,
+// since a host that is paused could not tell the answer to that from what the command printed before.
+func enforce(deadline *atomic.Int64) {
+	for at := deadline.Load(); at != 0; at = deadline.Load() {
+		if Now() >= at {
+			killDescendants()
+			return
 		}
-		until := syscall.NsecToTimespec(at - before)
+		until := syscall.NsecToTimespec(at)
 		_, _, errno := syscall.Syscall6(syscall.SYS_CLOCK_NANOSLEEP, clockBoottime, timerAbstime, uintptr(unsafe.Pointer(&until)), 0, 0, 0)
 		if errno != 0 && !errors.Is(errno, syscall.EINTR) {
-			return true
+			killDescendants()
+			return
 		}
 	}
 }

@@ -82,7 +82,7 @@ func watch(role string) {
 			leave()
 		}
 	}()
-	if !awaitRelease(command) {
+	if !awaitRelease() {
 		select {
 		case <-exited:
 		default:

@@ -35,9 +35,6 @@ const (
 // Release is the byte on TetherFD that lets the command's descendants live on.
 const Release = 0
 
-// Notice is how many nanoseconds before its deadline a command gets SIGTERM.
-const Notice = 2_000_000_000
-
 // Deadline is the message on TetherFD that says when, by Now, the command is to be killed. 0 lifts that for good.
 func Deadline(at int64) []byte {
 	return appendNumber(appendNumber([]byte{Release + 1}, int(at>>32)), int(at))
