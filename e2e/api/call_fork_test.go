@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -39,9 +38,8 @@ func TestAFailureEndsACallOnlyIfItsValueCannotHaveForked(t *testing.T) {
 
 func TestARepeatedCallHasOneOutcomeThoughADeployTakesItsForkAway(t *testing.T) {
 	NeedCurl(t)
-	if t.Parallel(); known.Bug(t, "a repeat gave 422, and the next 200") {
-		return
-	}
+	testkit.Long(t)
+	t.Parallel()
 	const source = `input "order" { type = { call = string, seats = int } }; input "other" { type = { call = string, seats = int } }
 delay "later" {; from = %s; for = "3s";}
 filter "checked" {; from = order; when = 1 %% value.seats < 0;}
@@ -55,5 +53,41 @@ output "news" {; from = [checked, later]; keep = "1h";}`
 	Eventually(t, "the answer", func() bool { return d.Traffic().Components["news"].Unacknowledged == 1 })
 	if again, _ := app.CurlCall("key", 0); again != first {
 		t.Errorf("a repeat gave %d, and the next %d", first, again)
+	}
+}
+
+func TestARepeatedCallGetsItsFailureOnceAnEarlierProgramsCopyHasGone(t *testing.T) {
+	NeedCurl(t)
+	t.Parallel()
+	const source = `input "order" { type = { call = string, seats = int } }; input "other" { type = { call = string, seats = int } }
+delay "later" {; from = %s; for = "1s";}
+filter "some" {; from = later; when = value.seats > 0;}
+filter "checked" {; from = order; when = 1 %% value.seats < 0;}
+output "news" {; from = [checked, some]; keep = "1h";}`
+	d := NewDevice(t, "pi").Found("storage")
+	d.Deploy(strings.ReplaceAll(fmt.Sprintf(source, "order"), ";", "\n"))
+	app := Issue(t, d.Dir, "use")
+	app.CurlCallWithin("100ms", "key", 0)
+	d.Deploy(strings.ReplaceAll(fmt.Sprintf(source, "other"), ";", "\n"))
+	if status, _ := app.CurlCall("key", 0); status != 422 || d.Traffic().Components["later"].Out != 1 {
+		t.Errorf("the repeat gave %d, with the delay at %+v", status, d.Traffic().Components["later"])
+	}
+}
+
+func TestARepeatedCallGetsItsFailureWhileAnotherIsHeldOnTheWay(t *testing.T) {
+	NeedCurl(t)
+	t.Parallel()
+	d := NewDevice(t, "pi").Found("storage")
+	d.Deploy(strings.ReplaceAll(`input "order" { type = { call = string, seats = int } }
+route "r" {; from = order; ports = { few = value.seats < 5 };}
+delay "later" {; from = r.other; for = "1h";}
+filter "checked" {; from = r.few; when = 1 % value.seats < 0;}
+output "news" {; from = [checked, later]; keep = "1h";}`, ";", "\n"))
+	app := Issue(t, d.Dir, "use")
+	app.CurlCallWithin("100ms", "held", 9)
+	for try := range 2 {
+		if status, _ := app.CurlCallWithin("5s", "key", 0); status != 422 {
+			t.Errorf("try %d gave %d", try+1, status)
+		}
 	}
 }

@@ -114,9 +114,9 @@ output "logged" { from = log }`)
 	}
 }
 
-func TestACallGetsItsFailureThoughItsInputWasRenamedToo(t *testing.T) {
-	t.Parallel()
-	const source = `input %[1]q {
+// pricing is a program whose map fails on no seats. It takes the names of its input and its map, and a further line for each.
+func pricing(input, name, inputLine, mapLine string) string {
+	return fmt.Sprintf(`input %[1]q {
   type = { call = string, seats = int }
   %[3]s
 }
@@ -128,20 +128,40 @@ map %[2]q {
 output "tickets" {
   from = %[2]s
   keep = "1h"
-}`
+}`, input, name, inputLine, mapLine)
+}
+
+// failAcross has a call with the key "a" wait at the map "first" until the next program is deployed, in which it must fail.
+func failAcross(t *testing.T, next string) (d *Device, repeat func() int) {
 	NeedCurl(t)
-	d := NewDevice(t, "pi").Found("storage")
-	d.Deploy(fmt.Sprintf(source, "order", "first", "", `needs = ["display"]`))
+	d = NewDevice(t, "pi").Found("storage")
+	d.Deploy(pricing("order", "first", "", `needs = ["display"]`))
 	app, statuses := Issue(t, d.Dir, "use"), make(chan int, 1)
-	go func() {
+	repeat = func() int {
 		status, _ := app.CurlCall("a", 0)
-		statuses <- status
-	}()
+		return status
+	}
+	go func() { statuses <- repeat() }()
 	Eventually(t, "the call's value", func() bool { return d.Traffic().Components["first"].Waiting == 1 })
-	d.Deploy(fmt.Sprintf(source, "booking", "second", `renamed_from = "order"`, `renamed_from = "first"`))
+	d.Deploy(next)
 	if status := <-statuses; status != 422 {
 		t.Errorf("the call that waited gave %d", status)
 	}
+	return d, repeat
+}
+
+func TestACallGetsItsFailureAcrossARename(t *testing.T) {
+	t.Parallel()
+	d, repeat := failAcross(t, pricing("order", "second", "", `renamed_from = "first"`))
+	d.Deploy(pricing("order", "third", "", `renamed_from = "second"`))
+	if status := repeat(); status != 422 {
+		t.Errorf("its repeat gave %d", status)
+	}
+}
+
+func TestACallGetsItsFailureThoughItsInputWasRenamedToo(t *testing.T) {
+	t.Parallel()
+	failAcross(t, pricing("booking", "second", `renamed_from = "order"`, `renamed_from = "first"`))
 }
 
 func TestARepeatedCallGetsItsFailureAfterSeveralRenames(t *testing.T) {
@@ -158,21 +178,11 @@ func TestARepeatedCallGetsItsFailureUnderANameThatNoKeptProgramHas(t *testing.T)
 }
 
 func callThroughRenames(t *testing.T, renames int, timeout string) {
-	const source = `input "order" { type = { call = string, seats = int } }
-map "priced%[1]d" {
-  from = order
-  to   = { call = value.call, each = 1 %% value.seats }
-  %[2]s
-}
-output "tickets" {
-  from = priced%[1]d
-  keep = "1h"
-}`
 	NeedCurl(t)
 	d := NewDevice(t, "pi").Found("storage")
 	app, former := Issue(t, d.Dir, "use"), ""
 	for n := range renames + 1 {
-		d.Deploy(fmt.Sprintf(source, n, former))
+		d.Deploy(pricing("order", fmt.Sprint("priced", n), "", former))
 		if status, _ := app.CurlCallWithin(timeout, "a", 0); status != 422 {
 			t.Fatalf("after %d renames the call gave %d", n, status)
 		}

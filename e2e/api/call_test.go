@@ -145,36 +145,3 @@ func TestCallsAtOnceAndTheirRepeatsEachGetTheirOwnResult(t *testing.T) {
 	brief.Expect("POST /v1/call/order", `{"seats":1}`, 401, "denied")
 	app.Expect("POST /v1/call/order", `{"seats":1}`, 200, `"ticket":20`)
 }
-
-func TestACallGetsItsFailureAcrossARename(t *testing.T) {
-	t.Parallel()
-	const source = `input "order" { type = { call = string, seats = int } }
-map "%[1]s" {
-  from = order
-  to   = { call = value.call, each = 1 %% value.seats }
-  %[2]s
-}
-output "tickets" {
-  from = %[1]s
-  keep = "1h"
-}`
-	NeedCurl(t)
-	d := NewDevice(t, "pi").Found("storage")
-	d.Deploy(fmt.Sprintf(source, "first", `needs = ["display"]`))
-	app, statuses := Issue(t, d.Dir, "use"), make(chan int, 1)
-	call := func() {
-		status, _ := app.CurlCall("a", 0)
-		statuses <- status
-	}
-	go call()
-	Eventually(t, "the call's value", func() bool { return d.Traffic().Components["first"].Waiting == 1 })
-	d.Deploy(fmt.Sprintf(source, "second", `renamed_from = "first"`))
-	if status := <-statuses; status != 422 {
-		t.Errorf("the call that waited gave %d", status)
-	}
-	d.Deploy(fmt.Sprintf(source, "third", `renamed_from = "second"`))
-	call()
-	if status := <-statuses; status != 422 {
-		t.Errorf("its repeat gave %d", status)
-	}
-}

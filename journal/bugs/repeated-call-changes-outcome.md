@@ -21,13 +21,25 @@ Giving whichever was saved first was rejected. Nothing stored orders two streams
 | Wait for the other paths | Undone; see below. |
 
 A forked call whose every value has failed now takes its whole `timeout`, and its outcome stays unknown. So does one that fails behind a worker.
-The shape is that of the present program, so a deploy that takes a fork away while a copy of the value is still on its way can still give a repeat 422 before 200. That is open, and `TestARepeatedCallHasOneOutcomeThoughADeployTakesItsForkAway` is marked: nothing tells a repeat which program its first try met.
 
 **A fix that was undone.** In `0a1a2424` the host first waited until each component on the other paths had taken what waited for it, and then looked for an answer. The marked test passed.
 We thought that this added no wait, since a later answer waits for those values at the output too. But an independent tester (a model) showed that every failed call behind a `route` got 504, even on a repeat, while another caller's value waited on the other branch.
 Each failed first try also read all kept answers, which took 479 ms against 10 ms behind a million. Counts do not tell whose values wait, so a fix must follow the call's own.
 The fix also missed an answer that `keep` had dropped during the wait, so 65 of 300 answered calls still got 422.
 
+**Third fix.** The shape was that of the present program, so after a deploy had taken a fork away, a copy that was still held gave a repeat 422 and then 200.
+A shape speaks only for values that have met no other program. So a failure now ends a repeat, or a call that has outlasted a deploy, only once the host has seen the way to the output empty under the present program (`api/call_leftovers.go`).
+It looks when calls begin, and remembers an empty way until the next deploy.
+
+| Option | Verdict |
+|---|---|
+| Put the program into the call's id | A repeat would differ from its first try, and be refused as another value. |
+| Store the program with each key | It needs version 6, and the shapes of all programs since, of which only 20 are kept. |
+| Judge by all kept programs | Wrong after 21 deploys, and one old fork would turn every repeated failure into a timeout. |
+
+If a way is never empty after a deploy or a host's start, as behind a busy `delay`, a repeat of a failed call gets 504 with the failure's cause. A first try still gets 422.
+A 422 speaks of the deployed program. A later deploy that leads a copy from a side branch to the output can still answer the call, which no answer could foresee.
+
 **Cost.** A repeat of a failed call reads the kept answers to their end, and asks the leader a few more times.
 
-**Test.** `TestARepeatedCallGetsItsAnswerThoughItAlsoFailed` failed before the first fix, and `TestACallThatFailsAndIsThenAnsweredHasOneOutcome` and `TestAFailureEndsACallOnlyIfItsValueCannotHaveForked` before the second.
+**Test.** `TestARepeatedCallGetsItsAnswerThoughItAlsoFailed` failed before the first fix, and `TestACallThatFailsAndIsThenAnsweredHasOneOutcome` and `TestAFailureEndsACallOnlyIfItsValueCannotHaveForked` before the second. `TestARepeatedCallHasOneOutcomeThoughADeployTakesItsForkAway` was marked to fail until the third.

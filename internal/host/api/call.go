@@ -160,13 +160,18 @@ func (s *Server) answerCall(r *Request) (json.RawMessage, error) {
 		case first := <-expected.answers:
 			return first.answer, first.err
 		case failure := <-expected.failures:
-			switch {
-			case failure.setback != "":
-				setback = failure.setback
-			case saved.Epoch == 0 && access.AsFailure(failure.err).Code == api.Failed:
-				return d.answerOr(ctx, r.Body, id, failure.err)
-			default:
+			if failure.err != nil {
 				return nil, failure.err
+			}
+			if setback = failure.cause; !failure.final {
+				continue
+			}
+			failed := api.Errorf(api.Failed, "%s", failure.cause)
+			switch ended, sole := d.awaitEnd(ctx, r, failure.failedAt, saved.Epoch != 0, expected); {
+			case sole:
+				return nil, failed
+			case ended:
+				return d.answerOr(ctx, r.Body, id, failed)
 			}
 		case <-ctx.Done():
 			err := context.Cause(ctx)

@@ -17,8 +17,9 @@ import (
 type callResult struct {
 	answer json.RawMessage
 	err    error
-	// setback is set in their place, to the component and the cause of a failure that may not be the end of the call.
-	setback string
+	// failedAt and cause are set in their place for a failure. It is final if the program's shape leaves the call no other value.
+	failedAt, cause string
+	final           bool
 }
 
 // finder reads one output for many calls, and hands each the value that has its id.

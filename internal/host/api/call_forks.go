@@ -63,16 +63,24 @@ func reporterOf(program *body.Program, c int) string {
 
 // forks reports whether one value that a component takes can give these readers more than one.
 func forks(program *body.Program, c int, readers []pathEdge) bool {
-	spec, instance := &program.Components[c], new(component.Instance)
-	if c < len(program.Instances) { // An earlier program is not built.
-		instance = &program.Instances[c]
-	}
-	once := slices.Contains(passesOnce, spec.Kind) || spec.Kind == "fold" && instance.State != nil && !holdsText(instance.State.String())
 	ports := map[int]bool{}
 	for _, edge := range readers {
 		ports[edge.port] = true
 	}
-	return !once || spec.KindNeed() != "" || len(readers) > len(ports) || len(ports) > 1 && !picksOnePort(spec, instance)
+	return !passesEachOnce(program, c) || len(readers) > len(ports) ||
+		len(ports) > 1 && !picksOnePort(&program.Components[c], instanceOf(program, c))
+}
+
+func passesEachOnce(program *body.Program, c int) bool {
+	spec, state := &program.Components[c], instanceOf(program, c).State
+	return spec.KindNeed() == "" && (slices.Contains(passesOnce, spec.Kind) || spec.Kind == "fold" && state != nil && !holdsText(state.String()))
+}
+
+func instanceOf(program *body.Program, c int) *component.Instance {
+	if c >= len(program.Instances) { // An earlier program is not built.
+		return new(component.Instance)
+	}
+	return &program.Instances[c]
 }
 
 // holdsText reports whether a state of this type could keep a call's id.

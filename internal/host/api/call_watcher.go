@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hearthnet/bodyline/api"
 	"github.com/hearthnet/bodyline/client"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/graph"
@@ -47,6 +46,8 @@ type deskKey struct {
 type desks struct {
 	mu   sync.Mutex
 	open map[deskKey]*callWatcher
+	// cleared has, by output, the program under which its way has been seen empty.
+	cleared map[string]*body.Program
 }
 
 // deskOf returns the desk for a call, which may not be open yet. It stays until leave is called.
@@ -64,7 +65,7 @@ func (s *Server) deskOf(r *Request, program *body.Program) (_ *callWatcher, leav
 		}
 		d = &callWatcher{deskKey: key, callPath: path, opened: make(chan struct{}), idle: time.NewTimer(deskLife)}
 		all.open[key] = d
-		go d.run(s.open, r.Grant, r.intake, func(broken bool) bool {
+		go d.run(s.open, all, r.Grant, r.intake, func(broken bool) bool {
 			all.mu.Lock()
 			defer all.mu.Unlock()
 			if broken || d.calls == 0 {
@@ -84,7 +85,7 @@ func (s *Server) deskOf(r *Request, program *body.Program) (_ *callWatcher, leav
 }
 
 // run opens the desk, and keeps it until retire says that no call will find it any more.
-func (d *callWatcher) run(open context.Context, grant access.Grant, in stream.Intake, retire func(broken bool) bool) {
+func (d *callWatcher) run(open context.Context, all *desks, grant access.Grant, in stream.Intake, retire func(broken bool) bool) {
 	grant.Scope = nil                                                           // It reads errors too, of which each caller gets only its own.
 	c, ctx, done := sharedClient(open, grant, in, func() bool { return false }) // It only watches.
 	defer done()
@@ -97,6 +98,7 @@ func (d *callWatcher) run(open context.Context, grant access.Grant, in stream.In
 		close(d.opened)
 		return
 	}
+	all.hasCleared(ctx, grant.Body, d.program, d.output) // Its own calls may leave the way no empty moment.
 	close(d.opened)
 	for retired := false; !retired; retired = retire(ctx.Err() != nil) {
 		select {
@@ -119,11 +121,7 @@ func (d *callWatcher) watch(ctx context.Context, c *client.Client, b *host.Body,
 			return callResult{}, false
 		}
 		onTheWay, final := d.placeOf(ctx, b, f.Component)
-		cause := f.Component + ": " + strings.TrimSpace(f.Cause)
-		if !final {
-			return callResult{setback: cause}, onTheWay
-		}
-		return callResult{err: api.Errorf(api.Failed, "%s", cause)}, onTheWay
+		return callResult{failedAt: f.Component, cause: f.Component + ": " + strings.TrimSpace(f.Cause), final: final}, onTheWay
 	})
 	return err
 }
@@ -132,12 +130,7 @@ func (d *callWatcher) watch(ctx context.Context, c *client.Client, b *host.Body,
 // It asks the Body's other programs, newest first, about one that the watcher's own lacks. A call may outlast many deploys.
 func (d *callWatcher) placeOf(ctx context.Context, b *host.Body, name string) (onTheWay, final bool) {
 	if _, known := d.program.Index(name); known {
-		final = d.final[name]
-		if latest := b.Program(); final && latest != nil && latest != d.program { // The value may have waited for a deploy that forks it.
-			onTheWay, alone := placeIn(latest, name)
-			final = alone || !onTheWay
-		}
-		return d.way[name], final
+		return d.way[name], d.final[name]
 	}
 	kept, err := access.Ask(ctx, b, body.Question{Versions: true, Current: true})
 	if err != nil {

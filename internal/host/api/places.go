@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 )
 
@@ -31,7 +32,7 @@ func newPlaces() *places {
 	return &places{
 		streams: semaphore.NewWeighted(maxStreams), hooks: semaphore.NewWeighted(maxStreams),
 		largeHooks: semaphore.NewWeighted(maxLargeHooks), reports: semaphore.NewWeighted(maxReports),
-		lanes: lanes{open: map[errand]*sharedSender{}}, desks: desks{open: map[deskKey]*callWatcher{}},
+		lanes: lanes{open: map[errand]*sharedSender{}}, desks: desks{open: map[deskKey]*callWatcher{}, cleared: map[string]*body.Program{}},
 	}
 }
 
