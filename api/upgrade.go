@@ -37,6 +37,14 @@ type Installation struct {
 	Failed  string `json:"failed,omitempty"`
 	// Trials has a TrialTag for each member of its Bodies that has announced a trial. A sleeper announces none.
 	Trials []string `json:"trials,omitempty"`
+	// Word is the last that a command has left there.
+	Word string `json:"word,omitempty"`
+}
+
+// Word tells a host of another's trial, so that any later command learns of that though the other is silent.
+type Word struct {
+	// Trial is a TrialTag, or is empty once the trial is over.
+	Trial string `json:"trial"`
 }
 
 // TrialTag names one host's trial of a release, without giving either away.

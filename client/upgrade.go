@@ -59,3 +59,8 @@ func (c *Client) Try(ctx context.Context, trial api.Trial) error {
 func (c *Client) Judge(ctx context.Context, verdict api.Verdict) error {
 	return c.post(ctx, "/v1/upgrade/verdict", verdict)
 }
+
+// LeaveWord has the host remember another's trial.
+func (c *Client) LeaveWord(ctx context.Context, word api.Word) error {
+	return c.post(ctx, "/v1/upgrade/word", word)
+}

@@ -1,6 +1,8 @@
 package upgrade
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -94,4 +96,29 @@ func TestAnUpgradeSaysWhyItCannotReachAMemberThatOnlyDialsOut(t *testing.T) {
 	}
 	Expect(t, 1, "phone: skipped it only dials out", "", "upgrade", binary, "--dir", server.Dir, "--soak", "0s", "--wait", "0s")
 	Expect(t, 0, "phone: done", "", "upgrade", binary, "--dir", phone.Dir, "--soak", "0s")
+}
+
+// elsewhere has the next run know no more than an earlier copy of the operator's folder would.
+func elsewhere(t *testing.T, upgrade []string) {
+	Must(t, os.RemoveAll(filepath.Join(upgrade[len(upgrade)-1], "trials.json")))
+}
+
+func TestAnUpgradeThatIsResumedElsewhereCountsItsOnlyTrial(t *testing.T) {
+	testkit.Long(t)
+	first, second, _, upgrade := loneHomes(t)
+	interruptAt(first, upgrade...)
+	elsewhere(t, upgrade)
+	second.Host.Stop()
+	second.Run()
+	expectNoneToKeep(t, upgrade...)
+}
+
+func TestAHostThatWasTakenBackMayBeOffLater(t *testing.T) {
+	first, _, _, upgrade := loneHomes(t)
+	job := Start(t, append(upgrade, "--soak", "1h")...)
+	awaitBinary(first, "v1.1.0", api.OnTrial)
+	job.Stop()
+	Succeed(t, append([]string{"coop", "upgrade", "--back"}, upgrade[3:]...)...)
+	first.Host.Stop()
+	Expect(t, 1, "second of second: done", "", append(upgrade, "--soak", "0s", "--wait", "0s", "--patience", "5s")...)
 }

@@ -41,7 +41,17 @@ If it finds a host on trial that is not listed, the rollout was begun elsewhere,
 Counting every silent host whenever the file is missing was rejected, since a first run has no file either, and a display that is switched off would fail each upgrade.
 The announcements were to go, and stay. They are all that an older command has, and they cover a first wave that is resumed from another machine.
 
-**Still open.** A rollout is resumed from another folder, and its only host on trial is silent and could tell no Body. Nothing in reach then differs from a host that is off, so the others keep the binary.
-We first took that for a limit of any command. An independent tester (a model) noted that the first run reaches the other hosts, and could leave word with them before it begins a trial. `TestAnUpgradeThatIsResumedElsewhereCountsItsOnlyTrial` is marked to fail.
+## The command leaves word
+
+A rollout was resumed from another folder, and its only host on trial was silent and could tell no Body. Nothing in reach then differed from a host that is off, so the others kept the binary.
+We first took that for a limit of any command. An independent tester (a model) noted that the first run reaches the other hosts.
+
+**Fix.** Before a trial begins, the command tells each host that answers the tag of one trial that is under way, and the host saves it. A later run that finds the tag of a silent host counts that host, and knows that the rollout was begun elsewhere.
+One tag is enough for that, so a rollout costs each host two small writes. To tell all hosts of every trial would cost the square of their number. The tag goes once its host is seen out of its trial. A host that is off by then keeps it, which can stop a later run until `--retry`.
+
+**What no command can do.** Suppose that no host which the second run reaches could take word from the first, since each was off or ran `3b4e5495`. Compare a history in which there was no first run, and the silent host is switched off.
+The second run has the same folder and gets the same answers in both. It must finish in that history, or a display that is off would stop every upgrade, so it finishes in the first too.
+
+`TestAnUpgradeThatIsResumedElsewhereCountsItsOnlyTrial` was marked to fail.
 
 **Tests.** `e2e/upgrade/resumed_test.go` replaces two tests that were marked to fail. Those began their trials through the API, behind the command's back, which is the case above. The new ones interrupt the real command.

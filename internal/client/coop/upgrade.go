@@ -60,6 +60,7 @@ type target struct {
 	api.Contact
 	body, bodyName string
 	sleeps         bool
+	hearsay
 }
 
 // Upgrade upgrades each member of the selected Bodies.
@@ -90,7 +91,7 @@ func membersOf(bodies []Body) []target {
 	for _, b := range append(slices.DeleteFunc(bodies, func(b Body) bool { return !b.current() }), stale...) {
 		for _, m := range b.Members {
 			if !seen[m.Key] {
-				seen[m.Key], targets = true, append(targets, target{m.Contact, b.Body, b.Name(), m.Sleeps})
+				seen[m.Key], targets = true, append(targets, target{Contact: m.Contact, body: b.Body, bodyName: b.Name(), sleeps: m.Sleeps})
 			}
 		}
 	}
@@ -166,6 +167,8 @@ type upgrading struct {
 	declines map[int]int
 	// listed is what the trialsFile has of the targets. It is nil until the first poll.
 	listed map[ident.Key]trial
+	// word is the one that the hosts are to have.
+	word string
 }
 
 // run begins with targets, and asks members for any that have joined since.
@@ -211,8 +214,10 @@ func (u Upgrade) run(ctx context.Context, certificate *tls.Certificate, targets 
 			}
 			listed = time.Now()
 		}
+		r.leaveWord(ctx)
 		r.take(ctx, steps)
 		_ = r.listTrials() // That only drops the hosts that have declined.
+		r.leaveWord(ctx)
 		if idle && deadline.IsZero() {
 			deadline = time.Now().Add(r.Wait)
 		}
@@ -307,8 +312,10 @@ func (r *upgrading) poll(ctx context.Context) {
 // noteSilentTrials tells the silent hosts that were on trial from those that were off all along.
 func (r *upgrading) noteSilentTrials() {
 	announced := map[string]bool{}
-	for _, news := range r.news {
+	for i, news := range r.news {
 		if news != nil {
+			r.targets[i].hear(news)
+			announced[news.Word] = true
 			for _, trial := range news.Trials {
 				announced[trial] = true
 			}

@@ -42,9 +42,8 @@ func (r *upgrading) resume() (err error) {
 	}
 	elsewhere := false
 	for i, news := range r.news {
-		if news != nil && news.Stage == api.OnTrial && news.Release == r.Release && r.listed[r.targets[i].Key].Release != r.Release {
-			elsewhere = true
-		}
+		onTrial := r.plan.Trying(i) || news != nil && news.Stage == api.OnTrial && news.Release == r.Release
+		elsewhere = elsewhere || onTrial && r.listed[r.targets[i].Key].Release != r.Release
 	}
 	for i, t := range r.targets {
 		switch listed, is := r.listed[t.Key]; {

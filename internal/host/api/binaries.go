@@ -30,6 +30,7 @@ func (s *Server) ServeUpgrades(in *upgrade.Installer) {
 	handle("POST /v1/upgrade/offer", taking(func(ctx context.Context, b signed.Binary) (any, error) { return in.Offer(ctx, b) }))
 	handle("POST /v1/upgrade/trial", taking(func(ctx context.Context, t api.Trial) (any, error) { return done, in.Try(ctx, t) }))
 	handle("POST /v1/upgrade/verdict", taking(func(ctx context.Context, v api.Verdict) (any, error) { return done, in.Judge(ctx, v) }))
+	handle("POST /v1/upgrade/word", taking(func(_ context.Context, w api.Word) (any, error) { return done, in.TakeWord(w) }))
 	handle("PUT /v1/upgrade/binary/{digest}/{offset}", func(r *Request) (any, error) {
 		at, err := strconv.ParseInt(r.PathValue("offset"), 10, 64)
 		if err != nil {

@@ -38,6 +38,8 @@ type State struct {
 	Offered *signed.Binary `json:"offered,omitempty"`
 	Trial   *Trial         `json:"trial,omitempty"`
 	Failure string         `json:"failure,omitempty"`
+	// Word is that of an api.Word.
+	Word string `json:"word,omitempty"`
 }
 
 // Trial is that of State.Offered.

@@ -133,6 +133,7 @@ func (in *Installer) assess(ctx context.Context) (*api.Installation, map[string]
 	}
 	found := &api.Installation{
 		Release: in.process.release, Platform: signed.Platform, Stage: in.stage, Failure: cmp.Or(in.failure, state.Failure), Sleeps: in.host.Portable(),
+		Word: state.Word,
 	}
 	if found.Failure != "" && state.Offered != nil {
 		found.Failed = state.Offered.Release
@@ -265,6 +266,17 @@ func (in *Installer) Try(ctx context.Context, trial api.Trial) error {
 		in.restart("restarting to try a new binary", trial.Release)
 	}
 	return err
+}
+
+// TakeWord remembers another host's trial, in place of the last.
+func (in *Installer) TakeWord(word api.Word) error {
+	if word.Trial != "" && len(word.Trial) != len(api.TrialTag(in.host.Key(), "")) {
+		return errors.New("that is not the tag of a trial")
+	}
+	return in.process.folder.edit(func(s *State) error {
+		s.Word = word.Trial
+		return nil
+	})
 }
 
 // Judge ends a trial.

@@ -1,0 +1,83 @@
+package coop
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hearthnet/bodyline/api"
+)
+
+// A host that is alone in its Body, or has no majority, can tell nobody of its trial. So the command tells every host in reach
+// of one trial that is under way, before that begins. A run from any folder then knows that a rollout has begun.
+// See journal/bugs/resumed-upgrade-forgets-failure.md.
+
+// hearsay is what the command knows of the word at one host.
+type hearsay struct {
+	word string
+	// deaf is set once the host has refused one.
+	deaf bool
+	// tried is the release that the host itself was last seen to try, which a run with --back has no other way to know.
+	tried string
+}
+
+func (h *hearsay) hear(news *api.Installation) {
+	h.word = news.Word
+	if news.Stage == api.OnTrial {
+		h.tried = news.Release
+	}
+}
+
+// leaveWord brings the word of each host up to date. One that is silent, or of a release that takes none, goes without.
+func (r *upgrading) leaveWord(ctx context.Context) {
+	trials, over := r.tags()
+	word := r.chooseWord(trials)
+	var telling errgroup.Group
+	telling.SetLimit(hostsAtOnce)
+	for i := range r.targets {
+		h := &r.targets[i].hearsay
+		inReach := r.news[i] != nil || r.plan.Heard(i) && r.plan.Settled(i)
+		if !inReach || h.deaf || h.word == word || word == "" && !over[h.word] {
+			continue
+		}
+		h.word = word // The next poll corrects that.
+		telling.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, hostPatience)
+			defer cancel()
+			c := r.connect(i)
+			defer c.Close()
+			reason, _ := refusal(c.LeaveWord(ctx, api.Word{Trial: word}))
+			h.deaf = reason != ""
+			return nil
+		})
+	}
+	_ = telling.Wait()
+}
+
+// tags lists the trials whose hosts' silence would count as a failure, and those that are known not to be under way.
+func (r *upgrading) tags() (trials []string, over map[string]bool) {
+	over = map[string]bool{}
+	for i, t := range r.targets {
+		tag := api.TrialTag(t.Key, cmp.Or(r.Release, t.tried))
+		switch trying := r.plan.Trying(i); {
+		case trying && r.Release != "" && r.plan.Refusal(i) == "" && !r.plan.Sleeps(i):
+			trials = append(trials, tag)
+		case !trying && r.plan.Heard(i):
+			over[tag] = true
+		}
+	}
+	return trials, over
+}
+
+// chooseWord stays with one trial for as long as it lasts, so that most rounds have nothing to tell.
+func (r *upgrading) chooseWord(trials []string) string {
+	if !slices.Contains(trials, r.word) {
+		r.word = ""
+		if len(trials) > 0 {
+			r.word = trials[0]
+		}
+	}
+	return r.word
+}
