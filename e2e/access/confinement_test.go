@@ -33,8 +33,7 @@ func TestACommandThatCannotBeConfinedWaitsForTheOperator(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()
 	shared := NewDevice(t, "shared").Found("storage")
-	guest, body := GuestOn(t, shared, "exec")
-	Succeed(t, "allow", "command", "--dir", shared.Dir, "--body", body, "--", "echo")
+	guest, body := guestThatRuns(shared, "exec", "echo")
 	guest.Deploy("input \"in\" { type = int }\nexec \"say\" {\n from = in\n command = [\"echo\", \"ran\"]\n}\noutput \"out\" { from = say }\n")
 	if os.Geteuid() == 0 || !spawn.CanConfine() {
 		guest.AwaitRefusal("say", "allow unconfined")
@@ -73,8 +72,7 @@ func TestALaterBodysSensorFollowsARotatedLogButReadsNoSecret(t *testing.T) {
 	}
 	shared := NewDevice(t, "shared").Found("storage")
 	Expect(t, 0, "Stored", "the first's own", "secret", "set", "key", "--dir", shared.Dir)
-	guest, body := GuestOn(t, shared, "sensor,exec")
-	Succeed(t, "allow", "command", "--dir", shared.Dir, "--body", body, "--", "sh")
+	guest, body := guestThatRuns(shared, "sensor,exec", "sh")
 	log := filepath.Join(offerFolder(shared, body), "app.log")
 	Must(t, os.WriteFile(log, []byte("old\n"), 0o600))
 	script := `grep -rh --include=key own "$1"; exec tail -F "$2"`
@@ -115,8 +113,7 @@ func TestAnAllowedCommandCannotReadAnotherBodysSecret(t *testing.T) {
 	shared := NewDevice(t, "shared").Found("storage")
 	Expect(t, 0, "Stored", "the first's own", "secret", "set", "key", "--dir", shared.Dir)
 	first := shared.Await("a settled Body", Settled).Body
-	guest, body := GuestOn(t, shared, "exec")
-	Succeed(t, "allow", "command", "--dir", shared.Dir, "--body", body, "--", "sh")
+	guest, body := guestThatRuns(shared, "exec", "sh")
 	const script = `ln -s "$1" "$2/link"; grep -rh --include=key own "$1" "$2/link/"; mv "$1/identity" "$2"; grep -rh own "$2"; echo elsewhere > "$2/new"; cat "$2/new"`
 	guest.Deploy(fmt.Sprintf("input \"in\" { type = int }\nexec \"look\" {\n from = in\n command = [\"sh\", \"-c\", %q, \"script\", %q, %q]\n}\noutput \"out\" { from = look }\n",
 		script, shared.Dir, offerFolder(shared, body)))
@@ -135,15 +132,9 @@ func TestTheOperatorSaysWhoseCommandsAreConfined(t *testing.T) {
 		return
 	}
 	shared := NewDevice(t, "shared").Found("storage")
-	guest, body := GuestOn(t, shared, "exec")
-	Succeed(t, "allow", "command", "--dir", shared.Dir, "--body", body, "--", "sh")
-	guest.Deploy(fmt.Sprintf("input \"in\" { type = int }\nexec \"look\" {\n from = in\n command = [\"sh\", \"-c\", %q, \"script\", %q]\n}\noutput \"out\" { from = look }\n",
-		`(echo > "$1/identity/mark") && echo open || echo shut`, shared.Dir))
-	for _, c := range [][2]string{{"allow", `"open"`}, {"deny", `"shut"`}} {
-		Succeed(t, c[0], "unconfined", "--dir", shared.Dir, "--body", body)
-		guest.Send("in", "1")
-		Values(t, guest.Dir, "out", c[1])
-	}
+	guest, body := guestThatRuns(shared, "exec", "sh")
+	guest.Deploy(looking(`(echo > "$1/identity/mark") && echo open || echo shut`, shared.Dir))
+	toggleConfinement(shared, guest, body, func() { guest.Send("in", "1") })
 }
 
 func TestAConfinedTailOfTwoLogsRepeatsNothingWhenOneIsRotated(t *testing.T) {
@@ -152,8 +143,7 @@ func TestAConfinedTailOfTwoLogsRepeatsNothingWhenOneIsRotated(t *testing.T) {
 		return
 	}
 	shared := NewDevice(t, "shared").Found("storage")
-	guest, body := GuestOn(t, shared, "sensor,exec")
-	Succeed(t, "allow", "command", "--dir", shared.Dir, "--body", body, "--", "tail")
+	guest, body := guestThatRuns(shared, "sensor,exec", "tail")
 	logs := offerFolder(shared, body)
 	log, other := filepath.Join(logs, "app.log"), filepath.Join(logs, "other.log")
 	Must(t, os.WriteFile(log, nil, 0o600))
@@ -176,15 +166,11 @@ func TestAChangeOfConfinementReachesARunningSensor(t *testing.T) {
 	if said := shared.Do("deny", "unconfined"); strings.Contains(said, "any other network") {
 		t.Errorf("after a denial the first Body has %s", said)
 	}
-	guest, body := GuestOn(t, shared, "sensor,exec")
-	Succeed(t, "allow", "command", "--dir", shared.Dir, "--body", body, "--", "sh")
+	guest, body := guestThatRuns(shared, "sensor,exec", "sh")
 	guest.Deploy(fmt.Sprintf("sensor \"look\" { command = [\"sh\", \"-c\", %q, \"script\", %q] }\noutput \"out\" { from = look }\n",
 		`(echo > "$1/identity/mark") 2>&- && echo open || echo shut; exec sleep 600`, shared.Dir))
 	Values(t, guest.Dir, "out", `"shut"`)
-	for _, c := range [][2]string{{"allow", `"open"`}, {"deny", `"shut"`}} {
-		Succeed(t, c[0], "unconfined", "--dir", shared.Dir, "--body", body)
-		Values(t, guest.Dir, "out", c[1])
-	}
+	toggleConfinement(shared, guest, body, func() {})
 }
 
 func TestTheFirstBodysCommandCannotReadAGuestsSecret(t *testing.T) {
@@ -193,8 +179,7 @@ func TestTheFirstBodysCommandCannotReadAGuestsSecret(t *testing.T) {
 		return
 	}
 	shared := NewDevice(t, "shared").Found("storage,exec")
-	shared.Deploy(fmt.Sprintf("input \"in\" { type = int }\nexec \"look\" {\n from = in\n command = [\"sh\", \"-c\", %q, \"script\", %q]\n}\noutput \"out\" { from = look }\n",
-		`grep -rh --include=key own "$1" | grep own || echo nothing`, shared.Dir))
+	shared.Deploy(looking(`grep -rh --include=key own "$1" | grep own || echo nothing`, shared.Dir))
 	shared.Send("in", "1")
 	Values(t, shared.Dir, "out", `"nothing"`)
 	first := shared.Await("a settled Body", Settled).Body
@@ -256,4 +241,26 @@ func TestAKilledHostLeavesNoTemporaryFolderOfACommand(t *testing.T) {
 	d.Kill()
 	d.Run()
 	Eventually(t, "the folder's removal at the next start", gone)
+}
+
+// guestThatRuns founds a Body that a shared host joins, and lets it run one program there.
+func guestThatRuns(shared *Device, offers, program string) (guest *Device, body string) {
+	guest, body = GuestOn(shared.T, shared, offers)
+	Succeed(shared.T, "allow", "command", "--dir", shared.Dir, "--body", body, "--", program)
+	return guest, body
+}
+
+// looking is a program that runs a script on a folder for each value of "in".
+func looking(script, folder string) string {
+	const source = "input \"in\" { type = int }\nexec \"look\" {\n from = in\n command = [\"sh\", \"-c\", %q, \"script\", %q]\n}\n"
+	return fmt.Sprintf(source, script, folder) + `output "out" { from = look }`
+}
+
+// toggleConfinement expects a guest's output to say "open" once it is unconfined, and "shut" once it is confined again.
+func toggleConfinement(shared, guest *Device, body string, prompt func()) {
+	for _, c := range [][2]string{{"allow", `"open"`}, {"deny", `"shut"`}} {
+		shared.Do(c[0], "unconfined", "--body", body)
+		prompt()
+		Values(guest.T, guest.Dir, "out", c[1])
+	}
 }

@@ -6,6 +6,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
+	"syscall"
 	"testing"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
@@ -43,4 +45,29 @@ func TestWebhooksThatAreUnderWayAtARemovedHostAreSentElsewhere(t *testing.T) {
 		return bytes.Contains(reason, []byte("has been removed"))
 	})
 	say("1", http.StatusServiceUnavailable)
+}
+
+// A sender gives up at 401, and tries again at 503.
+func TestAHostThatHasYetToHearOfATokenNeverDeniesIt(t *testing.T) {
+	t.Parallel()
+	home, webhooks := NewDevice(t, "home").Found("storage"), VacantAddr(t)
+	board := NewDevice(t, "board").Join(home, "storage")
+	board.Host.Stop()
+	home.Deploy(MeterProgram)
+	token := Fetch[struct{ Token string }](t, "token", "issue", "meter", "--role", "hook", "--dir", home.Dir).Token
+	hook := func() int {
+		response, err := http.Post("http://"+webhooks+"/v1/hook/meter?token="+token, "", strings.NewReader("1"))
+		Must(t, err)
+		if response.Body.Close(); response.StatusCode != http.StatusOK && response.StatusCode != http.StatusServiceUnavailable {
+			t.Fatalf("a good token gets %s", response.Status)
+		}
+		return response.StatusCode
+	}
+	home.Freeze()
+	board.Run("--webhooks", webhooks)
+	if hook() == http.StatusOK {
+		t.Error("a webhook was saved without a majority")
+	}
+	home.Signal(syscall.SIGCONT)
+	Eventually(t, "a saved webhook", func() bool { return hook() == http.StatusOK })
 }

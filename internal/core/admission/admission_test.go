@@ -111,10 +111,16 @@ func TestAChainKeepsAPageAndWhateverItsEldestMemberMayLack(t *testing.T) {
 	}
 }
 
+func TestAChainOf64LinksIsSmall(t *testing.T) {
+	if chain := lineage(t, 64)[64].chain; len(chain.links()) != 64 || len(chain) > 11<<10 {
+		t.Errorf("%d links take %d bytes", len(chain.links()), len(chain))
+	}
+}
+
 // examine has a caller answer with the pages of a chain, and counts those.
 func examine(t *testing.T, v *view.View, caller ident.Key, chain Chain, owner ident.Key) (pages int, err error) {
 	small := func(message []byte) []byte {
-		if len(message) > 12<<10 {
+		if len(message) > 11<<10 {
 			t.Errorf("%d bytes are sent at once", len(message))
 		}
 		return message
