@@ -45,3 +45,16 @@ A session whose broker has gained MQTT 5 has the same gap once.
 In return the input has no subscription identifiers, runs of copies, spared numbers or stand-ins, and subscribes with one request.
 
 **Tests.** Those in `overlap_test.go`, and `TestAnEditBetweenOverlappingTopicsAsksAndKeepsWhatTheBrokerHasQueued` on a real host.
+
+## Why the gap is a limit
+
+Take a broker of 3.1.1, an edit from `b/c` to `b/+`, and a device that publishes to `b/c`. The broker serves the two requests one after the other, and may route a message in between.
+
+- If it ends the old filter first, that message matches nothing, and the broker neither keeps it nor says so.
+- If it adds the new one first, it may send one copy or two. Two copies of one message have the same bytes as one copy each of two equal messages, since a packet's number names a delivery. Whatever the input does with them, it doubles one message or drops another.
+
+A second session does not help. It has its own copies, and nothing says which of a run of equal messages was its first.
+To keep the old filter for ever leaves the second case for ever. So every input loses or doubles, and the most that it can do is to ask first and to list the gap.
+
+The proof is for 3.1.1. MQTT 5 can mark copies by subscription, so at a broker that keeps those marks faithfully an input could do better. Mosquitto 2.0.11 forgets them at a restart, which an input need not see, and the two designs that relied on them each lost messages unseen (above).
+There the gap is a choice, of a loss that the owner confirms over one that nobody sees.

@@ -8,7 +8,7 @@ A clean stop also killed the command without SIGTERM, so a program that saves on
 
 **Decision.** Such a source has a lease of 6 s, counted from when its host asked the leader whether the tenure stands. It asks each second, by the question that writes nothing to the log.
 
-- The [warden](command-warden.md) has the deadline, on the clock that counts suspend. It sends SIGTERM 2 s before, and kills at it, so it needs nothing from the host. Where there is no warden, the shell does the same with `sleep`.
+- The [warden](command-warden.md) has the deadline, on the clock that counts suspend. It kills at that, so it needs nothing from the host. A host that is awake sends SIGTERM at least 2 s before. Where there is no warden, the shell does the same with `sleep`.
 - The log already has the fact that a successor needs. Each ended tenure leaves a loss report, which its host makes exact once the device has ended. A successor begins at once if the last report is exact, and otherwise after 6.2 s.
   The last report covers those before it, so a host that died for good does not delay every later edit.
 - A stop sends SIGTERM to the command's group, and ends the renewals. The rest of the lease is its time to exit, and a host that is stopping waits for that.
@@ -49,9 +49,23 @@ It would not do to trust a report only because it names this host, since a Body 
 
 Both tests failed first, the one with three gaps of 6.2 s.
 
-**What is left.**
+**What is left.** A command that takes over 1 s to exit as its host stops may go unreported, and the next start then waits out the lease once.
 
-- A command that takes over 1 s to exit as its host stops may go unreported, and the next start then waits out the lease once.
-- If the warden sends SIGTERM because the host is paused, the command's last line is still a reading. The host cannot tell it from those before.
-- A sensor without a command delays its report only if its host has seen the command under that name since it started. Two commands could still overlap if, within 6 s of a cut, an edit took the command away,
-  a host started afresh and took the sensor, and another edit brought the command back. This is from reading the code. Closing it needs a stored fact, or a delay in the reports of every source.
+## Two holes that reading found
+
+**Two edits within a cut.** A sensor without a command delayed its report only if its host had seen the command under that name since it started. A host that had just started reported at once, and an edit that brought the command back then ran it beside the cut one.
+
+Now every source reports its end only once the earlier tenures have ended, and the host's list of names is gone. A tenure that has lasted a lease knows that already, and a shorter one asks the leader once.
+To store which tenures had a command would spare that question, but needs version 6 and a change to the judge. A host that is leaving waits for the answer, so no report comes too late because of it.
+`TestAnySourceReportsItsEndOnlyOnceEarlierTenuresHaveEnded` failed before. It plays the driver on a virtual clock.
+
+**A line at SIGTERM, while the host was paused.** The warden sent the signal, and on waking the host found the answer in the pipe behind true readings. `TestASensorsCommandGivesOnlyReadingsThroughAPauseOfItsLoneHost` gave `"Exiting"` as a reading.
+
+| Option | Verdict |
+|---|---|
+| Discard what is read after the lease has lapsed | It loses the true readings of the pause. |
+| The warden counts the bytes in the pipe | A host that is paused around a read cannot tell which side of the count that read was on. |
+| The warden writes a mark into the pipe | It fails at a full pipe, and the shell that stands in for a warden cannot do it. |
+| Only the host sends SIGTERM | Chosen. It stops reading first. |
+
+The cost is that a command whose host is paused past its lease is killed without notice, as it is when its host crashes.

@@ -30,6 +30,10 @@ Not waiting where the uptime is hidden would have left such a lamp without its O
 
 **A trap.** A host probes after each attempt that is not done. At a broker that gives a login one connection, that probe ended the output's connection, which looked like a new outage, so the minute never ended. The probe now passes without connecting if the broker has just answered.
 
+**Why the rest is a limit.** A broker tells a publisher at most that nobody subscribes just now. That answer is the same whether the device returns in a second or never. Whatever time an output waits, a device can return after it, and an output that waits for ever holds up every later value behind one that nobody reads.
+Nor does a subscriber show that the device has returned, since it may be a logger. So no publisher can ensure that the device gets the message. Only the broker can, by `retain` or the device's lasting session.
+How long to wait is then a choice. For a computed topic any wait held up a siren, three times over, and at another broker a second attempt can double what its rules have consumed. Those outputs list a possible loss at once.
+
 **Cost.** One idle connection for each host and login. A constant topic that nobody reads holds up its own output for Mosquitto's first minute.
 
 **Tests.** These failed before: `TestAnOutputThatHasYetToPublishNoticesItsBrokersRestart`, `TestAnOutputThatStartsJustAfterItsBrokerWaitsForSubscribers`, `TestAnOutputDoesNotWaitAtABrokerThatHasRunForAMinute`, `TestAHomeStaysHealthyWhileAnOutputThatNobodyReadsWaitsForSubscribers` and `TestAWaitingOutputKeepsItsConnectionAtABrokerThatGivesALoginOne`.
