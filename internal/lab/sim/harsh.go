@@ -56,6 +56,7 @@ var settings = map[string]func(*world){
 	"far-plans":               func(w *world) { w.widenWindows(); w.light = false },
 	"far-hosts":               (*world).widenWindows,
 	darkStory:                 func(w *world) { w.onDisplays, w.shared = true, w.oneIn(2) },
+	neededStory:               (*world).prepareNeededReturns,
 	"overload-2":              (*world).crowdSlowHosts,
 	"overload-10":             (*world).crowdSlowHosts,
 	"strained-hosts":          (*world).crowdSlowHosts,

@@ -10,7 +10,7 @@ import (
 
 const darkStory = "dark-displays"
 
-var backlogStories = []story{{darkStory, 0, 3, (*world).darkDisplays}}
+var backlogStories = []story{{darkStory, 0, 3, (*world).darkDisplays}, {neededStory, 0, 3, (*world).neededReturns}}
 
 func (w *world) showOnDisplays() {
 	for i := range w.workload.Components {
