@@ -32,18 +32,9 @@ func answering(name, topic string, times int) string {
 		`, name, topic, strings.Repeat("${value}", times))
 }
 
-// skipOpenStall leaves a test out under the race detector, where an open bug stalls it in some runs and so cannot be marked.
-// Remove it with the fix. See journal/bugs/slow-host-stalls-a-loop.md.
-func skipOpenStall(t *testing.T) {
-	if testkit.Raced {
-		t.Skip("an open bug: a slow host can stall a loop that would end")
-	}
-}
-
 // journal/bugs/broker-output-waits-for-itself.md
 func TestAFullBodyDrainsThoughItsAnswersAreLongerAndComeBack(t *testing.T) {
 	testkit.Long(t)
-	skipOpenStall(t)
 	t.Parallel()
 	own, crossed := [][2]string{{"home", "home/lamp"}}, [][2]string{{"home", "shed/lamp"}, {"shed", "home/lamp"}}
 	for name, load := range map[string]struct {
@@ -122,7 +113,6 @@ func TestAFullBodyLosesNothingInALoopThatEndsByItself(t *testing.T) {
 
 func TestALoopThatEndsByItselfPastTheCeilingWaitsAndLosesNothing(t *testing.T) {
 	testkit.Long(t)
-	skipOpenStall(t)
 	t.Parallel()
 	endLoop(t, 4, 2, true)
 }
@@ -224,7 +214,6 @@ func TestABacklogOfSmallValuesGivesAGrowingLoopNoMoreRoom(t *testing.T) {
 
 func TestJobsThatWentRoundBeforeTheBodyFilledAreFinished(t *testing.T) {
 	testkit.Long(t)
-	skipOpenStall(t)
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	Succeed(t, "offer", "storage", "--dir", h.Dir)
@@ -263,5 +252,27 @@ func TestJobsThatWentRoundBeforeTheBodyFilledAreFinished(t *testing.T) {
 	Succeed(t, "offer", "storage,display", "--dir", h.Dir)
 	if got := Start(t, "recv", "done", "--dir", h.Dir).Line(); got != fmt.Sprint(count) {
 		t.Fatalf("got %s, want %d", got, count)
+	}
+}
+
+// The readings wait in the input's inbox, so their answers come back behind them, as they do on a host that is slow.
+// See journal/bugs/slow-host-stalls-a-loop.md.
+func TestAnswersThatComeBackDoNotPileUpBehindTheirReadings(t *testing.T) {
+	t.Parallel()
+	h := OpenBrokerHosts(t, 1)[0]
+	Succeed(t, "offer", "storage", "--dir", h.Dir)
+	program := strings.Replace(answering("home", "home/lamp", 6), "payload = string", "payload = string\nneeds = [\"display\"]", 1)
+	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "home.hcl", program))
+	lamp, sensor := ConnectWire(t, h.Addr, Lasting("lamp")), ConnectWire(t, h.Addr, &packets.Connect{})
+	lamp.Subscribe("home/lamp", 1)
+	const count = 200
+	reading := func(n int) string { return fmt.Sprintf("reading %8000d", n) }
+	for n := range count {
+		sensor.Publish("home/hall", reading(n), false)
+	}
+	Succeed(t, "set", "limit", "1MiB", "--dir", h.Dir)
+	Succeed(t, "offer", "storage,display", "--dir", h.Dir)
+	for n := range count {
+		lamp.Expect("home/lamp", strings.Repeat(strings.ToUpper(reading(n)), 6))
 	}
 }

@@ -7,8 +7,8 @@ import (
 // In a full Body an output waits for its subscribers, unless its own backlog may be what keeps one of them full. Nothing
 // tells a runaway loop from a chain that will end, so that exception has a ceiling. See journal/bugs/broker-output-waits-for-itself.md.
 
-// ceilingTimes its room is the most that outputs take a Body to by publishing to full inputs.
-const ceilingTimes = 4
+// CeilingTimes its room is the most that outputs take a Body to by publishing to full inputs.
+const CeilingTimes = 4
 
 // hop is a way from an output to a full input. Topics are computed, so one is known only once it has been tried.
 type hop struct{ output, input *port }
@@ -32,6 +32,23 @@ func (b *Broker) feedersOf(output *port) map[int]bool {
 	return seen
 }
 
+// Loops returns the components at the ends of each hop that leads back to its output.
+func (b *Broker) Loops() (inputs, outputs []int) {
+	if b.followed != b.program.Metadata().View {
+		return nil, nil
+	}
+	feeders := map[*port]map[int]bool{}
+	for _, h := range b.hops {
+		if feeders[h.output] == nil {
+			feeders[h.output] = b.feedersOf(h.output)
+		}
+		if feeders[h.output][h.input.component] {
+			inputs, outputs = append(inputs, h.input.component), append(outputs, h.output.component)
+		}
+	}
+	return inputs, outputs
+}
+
 // waitsForInput reports whether an output's value in hand must wait for a full input.
 func (b *Broker) waitsForInput(output, input *port) bool {
 	if h := (hop{output, input}); !slices.Contains(b.hops, h) {
@@ -41,7 +58,7 @@ func (b *Broker) waitsForInput(output, input *port) bool {
 		return true
 	}
 	stored, room := b.bodyBytes()
-	output.atCeiling = stored/ceilingTimes >= room
+	output.atCeiling = stored/CeilingTimes >= room
 	return output.atCeiling
 }
 

@@ -40,7 +40,7 @@ func (b *Broker) publishNext(s *session) bool {
 		b.holdOutput(s, obstacle)
 		return false
 	}
-	p.retryAt = 0
+	p.retryAt, p.reported, p.reportedCeiling = 0, false, false
 	chunk.PassOrigins(1)
 	p.fetching.Done(len(chunk.Values) - len(r.Rest()))
 	if p.took, chunk.First, chunk.Count, chunk.Values = chunk.First, chunk.First+1, chunk.Count-1, r.Rest(); !r.More() {
@@ -50,18 +50,20 @@ func (b *Broker) publishNext(s *session) bool {
 	return true
 }
 
-// holdOutput leaves an output's next value in its outbox for a while.
+// holdOutput leaves an output's next value in its outbox for a while. It reports each wait that lasts until it may, and again at the ceiling.
 func (b *Broker) holdOutput(s, obstacle *session) {
-	if s.Port.retryAt == 0 && b.facts.Now >= s.quietUntil {
+	p := s.Port
+	if news := !p.reported || p.atCeiling && !p.reportedCeiling; news && b.facts.Now >= s.quietUntil {
+		p.reported, p.reportedCeiling = true, p.atCeiling
 		report := s.describe() + ": its next message waits, because " + obstacle.describeAsObstacle()
-		if s.Port.atCeiling {
+		if p.atCeiling {
 			report += ", and the Body has grown to four times its limit; break any loop through the broker, or raise the limit"
 		}
 		b.reports = append(b.reports, report)
 		s.quietUntil = b.facts.Now + reportGap
 		b.hurry()
 	}
-	s.Port.retryAt = b.facts.Now + reclaimGap
+	p.retryAt = b.facts.Now + reclaimGap
 }
 
 func (b *Broker) readOutbox(p *port) {

@@ -65,6 +65,8 @@ type port struct {
 	awaits         int
 	// atCeiling is set if it waits only because the Body has grown too far. draining is for isDraining.
 	atCeiling, draining bool
+	// reported is set once the wait of the value in hand has been, and reportedCeiling once the ceiling was named as its cause.
+	reported, reportedCeiling bool
 	// forks is set for an input whose messages each need a time of their own, since outputs are ordered by that.
 	forks bool
 	// overdraft is what an input has been given since a full Body stopped it.

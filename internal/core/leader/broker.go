@@ -10,6 +10,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/judge"
+	"github.com/hearthnet/bodyline/internal/core/limits"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/preview"
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -24,6 +25,7 @@ func (l *Leader) runningBroker() *broker.Broker {
 	if l.broker == nil {
 		l.brokerCredit.window.Narrow() // The term's first plan goes behind its first steps.
 		l.broker = broker.New(l.saved, brokerProgram{l}, l.brokerFacts())
+		l.storage.Broker = limits.Broker{Loops: l.broker.Loops, CeilingTimes: broker.CeilingTimes}
 	}
 	return l.broker
 }

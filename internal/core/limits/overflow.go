@@ -102,6 +102,9 @@ func (r review) overfull(limit, stored int64) (reasons map[int]string, lasting [
 	r.overflow.pace(piles)
 	stopped := slices.AppendSeq(slices.Clone(r.flooding), maps.Keys(reasons))
 	feeders := r.feeders(piles, stopped)
+	for _, c := range r.turnCircuit(piles, feeders, stopped) {
+		reasons[c] = feeds
+	}
 	for c := range feeders {
 		reasons[c] = feeds
 	}

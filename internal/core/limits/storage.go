@@ -38,6 +38,8 @@ const trifleBytes = 256 << 10
 type Storage struct {
 	// Disks has each member in touch, in the order in which they came. The caller keeps it up to date.
 	Disks []Disk
+	// Broker is for the caller to set, once the MQTT broker runs.
+	Broker Broker
 	// Blocked gives the reason for each component, by name, that feeds a full backlog. Inputs and sources among them are refused.
 	Blocked map[string]string
 	// Blamed has those of them that feed a large backlog, and are not just blocked because the Body is far past its limit.
