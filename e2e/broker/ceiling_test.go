@@ -92,3 +92,24 @@ func raiseOnReport(t *testing.T, h *BrokerHost) {
 		}
 	})
 }
+
+// The second wait begins while the output may make no report. See journal/bugs/slow-host-stalls-a-loop.md.
+func TestAWaitThatSoonFollowsAnotherIsReportedToo(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	h := OpenBrokerHosts(t, 1)[0]
+	Succeed(t, "set", "limit", "1MiB", "--dir", h.Dir)
+	program := "mqtt_in \"in\" {\n topic = \"loop\"\n payload = string\n}\n"
+	for _, name := range []string{"one", "other"} {
+		program += fmt.Sprintf("mqtt_out %q {\n from = in\n topic = \"loop\"\n}\n", name)
+	}
+	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "loop.hcl", program))
+	ConnectWire(t, h.Addr, &packets.Connect{}).Publish("loop", strings.Repeat("x", 8000), false)
+	reports := Start(t, "recv", "errors", "--dir", h.Dir)
+	for _, limit := range []string{"1280KiB", "1536KiB"} {
+		if first, second := reports.Line(), reports.Line(); !strings.Contains(first, atCeiling) || !strings.Contains(second, atCeiling) {
+			t.Fatalf("the outputs report %s and %s", first, second)
+		}
+		Succeed(t, "set", "limit", limit, "--dir", h.Dir)
+	}
+}

@@ -102,6 +102,30 @@ func TestALaterPacketDoesNotRenewACommandThatAHostWithoutALeaderLeftUnread(t *te
 	lock.Expect("lock", "ring")
 }
 
+// The host has not read on when the fresh command comes, which lies behind the old one. See journal/bugs/fresh-command-missing-after-outage.md.
+func TestAFreshCommandBehindAnOldOneThatLiesUnreadIsCarriedOut(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	hosts := OpenBrokerHosts(t, 3)
+	Succeed(t, "deploy", "--dir", hosts[0].Dir, Write(t, "door.hcl", expiringLock))
+	AwaitWhole(t, hosts)
+	lock, phone := ConnectWire(t, hosts[2].Addr, Lasting("lock")), ConnectWire(t, hosts[2].Addr, &packets.Connect{})
+	lock.Subscribe("lock", 0)
+	hosts[0].Signal(syscall.SIGSTOP)
+	hosts[1].Signal(syscall.SIGSTOP)
+	time.Sleep(time.Second) // Their threads stop one by one.
+	for range 2 {
+		phone.Send(&packets.Publish{Topic: "picture", Payload: make([]byte, 40_000)})
+	}
+	time.Sleep(2 * time.Second)
+	phone.Send(&packets.Publish{Topic: "phone", Payload: []byte("unlock")})
+	time.Sleep(6 * time.Second)
+	phone.Send(&packets.Publish{Topic: "phone", Payload: []byte("ring")})
+	hosts[0].Signal(syscall.SIGCONT)
+	hosts[1].Signal(syscall.SIGCONT)
+	lock.Expect("lock", "ring")
+}
+
 // A standby cannot take over, so the leader wakes and reads what was passed to it.
 func TestACommandsWaitOnItsWayToAPausedLeaderCountsTowardsItsExpiry(t *testing.T) {
 	testkit.Long(t)
@@ -150,7 +174,6 @@ func TestACommandsWaitBehindOtherClientsCountsTowardsItsExpiry(t *testing.T) {
 	hosts[0].Serve(t)
 	hosts[1].Serve(t)
 	AwaitWhole(t, hosts)
-	phone.Publish("elsewhere", "", false) // What comes before the host reads on may have waited too, and counts as old.
 	phone.Publish("phone", "ring", false)
 	lock.Expect("lock", "ring")
 }

@@ -109,8 +109,8 @@ func (c timely) Read(p []byte) (n int, err error) {
 	if c.place != nil && !c.place.timed && nonblock.CorkOf(c.socket).Arrived() == 0 {
 		c.place.dawdles()
 	}
-	c.beforeRead()
-	defer func() { c.lapse.afterWaiting(nonblock.Uptime()) }()
+	p = c.beforeRead(p)
+	defer func() { c.afterRead(n) }()
 	for due, looked := time.Now().Add(c.silence), false; ; {
 		if until := c.yielding.Load(); until != nil {
 			return c.readLastWords(p, *until)
@@ -199,8 +199,9 @@ func (c *conn) converse(ch *channel, first []brokerlink.Order) {
 		if c.expect(c.silence); c.parting.Load() {
 			c.part()
 		}
+		c.beforeAnswer()
 		out = newOutlet(c, ch, first, end)
-		farewell, err = c.read(ctx, task, ch.senderFor(task, &c.lapse))
+		farewell, err = c.read(ctx, task, ch.senderFor(task, c))
 		farewell.Stalled = !farewell.Orderly && c.hasStalled()
 		farewell.Attended = !farewell.Orderly && ch.wasAttended()
 	}

@@ -151,7 +151,7 @@ func (ch *channel) trySend(kind brokerlink.EventKind, packet uint16, content []b
 }
 
 // senderFor returns a send that waits apart from the loop, when it must. A rest is no lapse, or a long flood would grow stale.
-func (ch *channel) senderFor(task *loop.Task, l *lapse) sender {
+func (ch *channel) senderFor(task *loop.Task, c *conn) sender {
 	return func(kind brokerlink.EventKind, packet uint16, content []byte) error {
 		if ch.trySend(kind, packet, content) {
 			return nil
@@ -160,9 +160,9 @@ func (ch *channel) senderFor(task *loop.Task, l *lapse) sender {
 		task.Aside(func() {
 			if (brokerlink.Event{Kind: kind}).IsMessage() {
 				ch.awaitResume()
-				l.afterWaiting(nonblock.Uptime())
+				c.lapse.afterWaiting(nonblock.Uptime())
 			}
-			err = ch.send(kind, packet, content)
+			c.watching(func() { err = ch.send(kind, packet, content) })
 		})
 		return err
 	}

@@ -1,6 +1,7 @@
 package listener
 
 import (
+	"sync"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
@@ -8,7 +9,7 @@ import (
 )
 
 // A message waits in the kernel while its host is away, or has no room for it. No kernel says since when, so it counts as
-// having come when the host stopped reading. See journal/bugs/broker-outage-keeps-old-command.md.
+// having come when the host last saw that it had not. See journal/bugs/broker-outage-keeps-old-command.md.
 
 // lapse adds up the times for which a connection was not read. Only its reader uses it.
 type lapse struct {
@@ -18,7 +19,23 @@ type lapse struct {
 	span, countedAt time.Duration
 	// between is set while the reader waits for a packet to begin, or for a CONNECT.
 	between bool
+	// read counts the socket's bytes. marks are those that it has yet to reach, and forgiven is the sum of the last that it did.
+	read     int64
+	marks    []mark
+	forgiven time.Duration
 }
+
+// mark says that a client had sent just so many bytes when the connection's stops came to this sum.
+type mark struct {
+	bytes int64
+	sum   time.Duration
+}
+
+// markGap is the time between two looks at a socket that is not read. It is too short to count as a wait.
+const markGap = brokerlink.LateAge / 2
+
+// openBytes of unread input close no kernel's window. Behind more, the client's own kernel may hold what it sent long ago.
+const openBytes = 16 << 10
 
 // afterWork counts all the time since the last count, and afterWaiting only that for which the host was away.
 func (l *lapse) afterWork(now time.Duration)    { l.count(now, now) }
@@ -37,12 +54,68 @@ func (c *conn) beginLapse(unwatched func(time.Duration) time.Duration) {
 	c.lapse = lapse{unwatched: unwatched, countedAt: now - nonblock.Unanswered(c.socket, unwatched(now)), between: true}
 }
 
-// beforeRead ends a lapse once nothing is left of it. Within a packet, the client's own kernel may still have the rest.
-func (c *conn) beforeRead() {
+// markArrived records how much the client has sent by now, in a stop that counts.
+func (c *conn) markArrived() {
+	l, now := &c.lapse, nonblock.Uptime()
+	unread := nonblock.CorkOf(c.socket).Arrived()
+	if unread > openBytes {
+		return
+	}
+	next := mark{l.read + int64(unread), l.forgiven + l.span + now - l.countedAt}
+	if last := len(l.marks) - 1; last >= 0 && l.marks[last].bytes == next.bytes {
+		l.marks = l.marks[:last]
+	}
+	l.marks = append(l.marks, next)
+}
+
+// watching runs something that keeps the reader from its socket, and meanwhile marks what arrives.
+func (c *conn) watching(wait func()) {
+	var mu sync.Mutex
+	var look *time.Timer
+	mu.Lock()
+	look = time.AfterFunc(brokerlink.LateAge, func() {
+		mu.Lock()
+		defer mu.Unlock()
+		if look != nil {
+			c.markArrived()
+			look.Reset(markGap)
+		}
+	})
+	mu.Unlock()
+	wait()
+	mu.Lock()
+	defer mu.Unlock()
+	look.Stop()
+	look = nil
+}
+
+// beforeRead returns as much of a buffer as bytes of one age may fill. It ends a lapse once nothing is left of it.
+// Within a packet, the client's own kernel may still have the rest.
+func (c *conn) beforeRead(p []byte) []byte {
 	l := &c.lapse
 	l.afterWork(nonblock.Uptime())
 	if l.span > 0 && l.between && nonblock.CorkOf(c.socket).Arrived() == 0 {
-		l.span = 0
+		l.span, l.marks = 0, nil
+	}
+	for ; len(l.marks) > 0; l.marks = l.marks[1:] {
+		next := l.marks[0]
+		if next.bytes > l.read {
+			return p[:min(int64(len(p)), next.bytes-l.read)]
+		}
+		l.span, l.forgiven = max(l.span-(next.sum-l.forgiven), 0), next.sum
+	}
+	return p
+}
+
+func (c *conn) afterRead(bytes int) {
+	c.lapse.read += int64(bytes)
+	c.lapse.afterWaiting(nonblock.Uptime())
+}
+
+// beforeAnswer ends the wait for a CONNACK, so that it does not count for what the client sends in return.
+func (c *conn) beforeAnswer() {
+	if c.lapse.afterWork(nonblock.Uptime()); c.lapse.span > 0 {
+		c.markArrived()
 	}
 }
 

@@ -2,6 +2,7 @@ package listener
 
 import (
 	"bufio"
+	"net"
 	"testing"
 	"time"
 
@@ -39,5 +40,46 @@ func TestAnUndatedConnectionCountsFromTheStartOfItsHostsPause(t *testing.T) {
 	c.lapse.afterWork(nonblock.Uptime())
 	if c.came = c.arrival(); c.age() < time.Minute {
 		t.Fatalf("it is %v old", c.age())
+	}
+}
+
+// The unlock may be in the client's own kernel when the host looks, and must not count as having come after that.
+func TestNothingBehindAFullWindowIsTakenForNew(t *testing.T) {
+	door, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer door.Close()
+	client, err := net.Dial("tcp", door.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	socket, err := nonblock.Listener{Listener: door}.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	c := newConn(socket, alwaysAwake)
+	c.lapse.between = false
+	stall := func(stop time.Duration, bytes int) {
+		c.lapse.countedAt -= stop
+		c.markArrived()
+		if _, err := client.Write(make([]byte, bytes)); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	stall(time.Minute, 10)
+	stall(time.Minute, 2*openBytes)
+	stall(time.Minute, 10)
+	for _, want := range []struct {
+		bytes int
+		age   time.Duration
+	}{{10, 2 * time.Minute}, {2*openBytes + 10, time.Minute}} {
+		n, err := timely{socket, c}.Read(make([]byte, 4*openBytes))
+		if err != nil || n != want.bytes || c.lapse.span.Truncate(time.Minute) != want.age {
+			t.Fatalf("read %d bytes that are %v old (%v), want %+v", n, c.lapse.span, err, want)
+		}
 	}
 }
