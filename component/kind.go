@@ -1,5 +1,5 @@
 // Package component is the interface between a Body and the kinds of component that it runs.
-// The built-in kinds use nothing else, and a kind of your own is written the same way:
+// The built-in kinds are built on it too, and a kind of your own is written like this:
 //
 //	var scale = component.Kind{Name: "scale", Build: func(b component.Builder) component.Processor {
 //		factor := component.Optional(b, "factor", 1.0)

@@ -14,12 +14,13 @@ They wait only for a landing or a round, so two components of a loop cannot wait
 
 **Test.** `TestAMergeGoesOnWhileItsSourcesShipByTurns`, in which 1 of 40 values came out before.
 
-## Still open
+## A source that also goes round the merge
 
 In seed 7032451 at `c5b0c17c`, a merge took no value for 10 s, until a plan happened to come. Two inputs kept sending it values that the run treated as large, and one of them also fed a `fold` behind the merge.
 All were on one host. The merge was stopped in nearly every round that we logged, while 122 shipments of other components went out.
 
 By our reading, the merge gets its turn, but must then let the `fold` have one before it may ship. Meanwhile an input ships again, which stops both, and leaves the `fold` owed another turn.
-In a trial, `mayShip` also waited while a later component was deferred. That passed the test below. It was not kept, since it has not been searched for new waits in the simulator or on real hosts.
 
-`TestAMergeGoesOnThoughOneOfItsSourcesAlsoGoesRoundIt` is marked to fail. One value comes out, whether 40 or 200 are sent. Without the way round the merge, 36 of 40 do.
+**Fix.** A component that must wait to ship has not had its turn, so those before it now wait for it too, and it is owed its turn when it is let go. Only an earlier component waits for a later one, so a loop cannot wait for itself.
+
+**Test.** In `TestAMergeGoesOnThoughOneOfItsSourcesAlsoGoesRoundIt`, one value came out before, and 54 of 60 do now.

@@ -139,6 +139,7 @@ func (r *Runner) resumeDeferred() {
 		u := r.deferred[i]
 		r.deferred = slices.Delete(r.deferred, i, i+1)
 		if u.goOn(); u.mayRun() {
+			u.owedTurn = true
 			return
 		}
 	}
@@ -152,6 +153,10 @@ func (r *Runner) mayShip(u *unit) bool {
 	}
 	for later := range r.downstream([]*unit{u}) {
 		if later != u && later.owedTurn && r.turnIsComing(later) {
+			return false
+		}
+		// Its turn is not over until it has shipped. Round a loop, only the earlier of two waits for the other.
+		if later.index > u.index && slices.Contains(r.deferred, later) {
 			return false
 		}
 	}

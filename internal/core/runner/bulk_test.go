@@ -150,7 +150,16 @@ func TestOneShipmentTakesAllThatATurnMakes(t *testing.T) {
 }
 
 func TestAMergeGoesOnWhileItsSourcesShipByTurns(t *testing.T) {
-	source := "input \"in\" { type = bool }\nmerge \"both\" { from = [grow0, grow1] }\noutput \"out\" { from = both }"
+	shipByTurns(t, "output \"out\" { from = both }")
+}
+
+// See journal/bugs/merge-starved-by-bulk.md.
+func TestAMergeGoesOnThoughOneOfItsSourcesAlsoGoesRoundIt(t *testing.T) {
+	shipByTurns(t, "merge \"all\" { from = [both, grow1] }\noutput \"out\" { from = all }")
+}
+
+func shipByTurns(t *testing.T, rest string) {
+	source := "input \"in\" { type = bool }\nmerge \"both\" { from = [grow0, grow1] }\n" + rest
 	for i := range 2 {
 		source += fmt.Sprintf("\nfilter \"pick%d\" {\nfrom = in\nwhen = value == %t\n}", i, i == 1)
 		source += fmt.Sprintf("\nmap \"grow%d\" {\nfrom = pick%[1]d\nto = value ? %q : %[2]q\n}", i, strings.Repeat("x", 200))
