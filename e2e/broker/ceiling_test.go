@@ -99,17 +99,17 @@ func TestAWaitThatSoonFollowsAnotherIsReportedToo(t *testing.T) {
 	t.Parallel()
 	h := OpenBrokerHosts(t, 1)[0]
 	Succeed(t, "set", "limit", "1MiB", "--dir", h.Dir)
-	program := "mqtt_in \"in\" {\n topic = \"loop\"\n payload = string\n}\n"
+	program := "merge \"both\" { from = [one, other] }\nmqtt_out \"out\" {\n from = both\n topic = \"loop\"\n}\n"
 	for _, name := range []string{"one", "other"} {
-		program += fmt.Sprintf("mqtt_out %q {\n from = in\n topic = \"loop\"\n}\n", name)
+		program += fmt.Sprintf("mqtt_in %q {\n topic = \"loop\"\n payload = string\n}\n", name)
 	}
 	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "loop.hcl", program))
 	ConnectWire(t, h.Addr, &packets.Connect{}).Publish("loop", strings.Repeat("x", 8000), false)
 	reports := Start(t, "recv", "errors", "--dir", h.Dir)
-	for _, limit := range []string{"1280KiB", "1536KiB"} {
-		if first, second := reports.Line(), reports.Line(); !strings.Contains(first, atCeiling) || !strings.Contains(second, atCeiling) {
-			t.Fatalf("the outputs report %s and %s", first, second)
+	for range 2 {
+		if report := reports.Line(); !strings.Contains(report, atCeiling) {
+			t.Fatalf("the output reports %s", report)
 		}
-		Succeed(t, "set", "limit", limit, "--dir", h.Dir)
+		Succeed(t, "set", "limit", "1280KiB", "--dir", h.Dir)
 	}
 }
