@@ -44,6 +44,8 @@ type Status struct {
 	Wait *Wait `json:"wait,omitempty"`
 	// SleepRisk says how the Body depends on members that sleep, and what would mend that.
 	SleepRisk string `json:"sleep_risk,omitempty"`
+	// DiskRisk says what a dead disk would cost, if the owner has chosen one holder.
+	DiskRisk string `json:"disk_risk,omitempty"`
 	// Settled is set when the plan covers the deployed program and every member that is up, and
 	// no change of holders is due.
 	Settled bool `json:"settled"`

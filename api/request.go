@@ -69,6 +69,9 @@ type Application struct {
 	Declines bool `json:"declines,omitempty"`
 	// OnlyAsks wants just the Body's ancestry. It goes in the query, which an inviter of format 4 passes over.
 	OnlyAsks bool `json:"-"`
+	// Sleeps says that the host is a laptop or a phone, and Holders is as in an Enrolment. Both go in the query too.
+	Sleeps  bool   `json:"-"`
+	Holders string `json:"-"`
 }
 
 // ErrOtherVersion means that a joiner and its inviter have no version in common.
@@ -92,6 +95,8 @@ type Enrolment struct {
 	MembersAt []string `json:"members_at,omitempty"`
 	// UnlessSurvivor has a join fail if the host belongs to the Body's ancestor. The host can then use the Code again.
 	UnlessSurvivor bool `json:"unless_survivor,omitempty"`
+	// Holders is the owner's choice of that setting. It counts only if the join would be refused without one.
+	Holders string `json:"holders,omitempty"`
 }
 
 // Membership is a host's place in one Body.
@@ -165,6 +170,8 @@ type Settings struct {
 	MQTTAnonymous bool `json:"mqtt_anonymous,omitempty"`
 	// Address follows a live host. It is an IP address such as "192.168.1.50/24", "local" for only a name, or empty.
 	Address string `json:"address,omitempty"`
+	// Holders says how many hold while fewer than three members stay on: "one", "three", or nothing until the owner has chosen.
+	Holders string `json:"holders,omitempty"`
 }
 
 // SettingsChange changes the settings that it sets.
@@ -174,6 +181,7 @@ type SettingsChange struct {
 	TrustReboots   *bool   `json:"trust_reboots,omitempty"`
 	ErrorsKeep     *string `json:"errors_keep,omitempty"`
 	MQTTAnonymous  *bool   `json:"mqtt_anonymous,omitempty"`
+	Holders        *string `json:"holders,omitempty"`
 	// Address can also be "none".
 	Address *string `json:"address,omitempty"`
 }

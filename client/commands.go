@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
 
@@ -207,7 +208,8 @@ func apply(ctx context.Context, certificate tls.Certificate, invite api.Invite, 
 	defer c.Close()
 	c.certificate = &certificate
 	c.members = []api.Contact{{Key: invite.Inviter, Addrs: invite.Addrs}}
-	return fetch[api.Welcome](ctx, c, http.MethodPost, fmt.Sprint("/v1/join?only_ask=", application.OnlyAsks), application)
+	path := fmt.Sprintf("/v1/join?only_ask=%v&sleeps=%v&holders=%s", application.OnlyAsks, application.Sleeps, url.QueryEscape(application.Holders))
+	return fetch[api.Welcome](ctx, c, http.MethodPost, path, application)
 }
 
 func isRejected(err error) bool {

@@ -48,6 +48,7 @@ func Portable(t *testing.T, name string) *Device { return Mains(t, name).WithBat
 
 func (d *Device) WithBattery() *Device {
 	t := d.T
+	d.battery = true
 	for file, content := range map[string]string{"power/state": "freeze mem\n", "class/power_supply/BAT0/type": "Battery\n"} {
 		path := filepath.Join(d.Conditions["machine_dir"].(string), file)
 		Must(t, os.MkdirAll(filepath.Dir(path), 0o700))

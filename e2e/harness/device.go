@@ -20,6 +20,8 @@ type Device struct {
 	Conditions map[string]any
 	// SmallDisk is where the test sees the disk of a Cramped device.
 	SmallDisk string
+	// battery is set on a laptop, whose owner chooses three holders if a join asks.
+	battery bool
 }
 
 // NewDevice runs all of a device's commands through a wrapper, such as env or nsenter.
@@ -66,7 +68,11 @@ func (d *Device) Invite() string { return strings.TrimSpace(d.Do("invite")) }
 // Enrol joins a Body without running the host.
 func (d *Device) Enrol(code, offers string) {
 	d.T.Helper()
-	d.Do("join", code, "--name", d.Name, "--offer", offers, "--listen", d.Listen)
+	args := []string{"join", code, "--name", d.Name, "--offer", offers, "--listen", d.Listen}
+	if d.battery {
+		args = append(args, "--holders", "three")
+	}
+	d.Do(args...)
 }
 
 func (d *Device) Run(flags ...string) *Device {

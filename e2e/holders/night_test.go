@@ -71,7 +71,7 @@ func TestLaptopsLeaveTheSeatsAndTheWorkToHostsThatStayOn(t *testing.T) {
 	server := Mains(t, "server").Join(laptop1, "storage,sensor")
 	server.HeldBy("server")
 	laptop2 := Portable(t, "laptop2")
-	said := laptop2.Do("join", server.Invite(), "--name", "laptop2", "--offer", "storage", "--listen", laptop2.Listen)
+	said := laptop2.Do("join", server.Invite(), "--name", "laptop2", "--offer", "storage", "--listen", laptop2.Listen, "--holders", "three")
 	if !strings.Contains(said, "only server stays on, so the Body stops while laptop1 and laptop2 sleep; add a member that stays on") {
 		t.Errorf("the join says:\n%s", said)
 	}

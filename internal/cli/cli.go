@@ -253,10 +253,16 @@ func counted(n int, one, many string) string {
 
 // confirm asks a person. Without a terminal there is nobody to ask, and the answer is no.
 func confirm(ctx context.Context, question string) bool {
+	answer := askPerson(ctx, question+" [y/N]")
+	return answer == "y" || answer == "yes"
+}
+
+// askPerson returns a line in lower case, or nothing without a terminal.
+func askPerson(ctx context.Context, question string) string {
 	if !term.IsTerminal(int(os.Stdin.Fd())) {
-		return false
+		return ""
 	}
-	fmt.Fprintf(stderr, "%s [y/N] ", question)
+	fmt.Fprintf(stderr, "%s ", question)
 	answers := make(chan string, 1)
 	go func() {
 		answer, _ := bufio.NewReader(io.LimitReader(os.Stdin, 1024)).ReadString('\n')
@@ -264,8 +270,8 @@ func confirm(ctx context.Context, question string) bool {
 	}()
 	select {
 	case answer := <-answers:
-		return answer == "y" || answer == "yes"
+		return answer
 	case <-ctx.Done():
-		return false
+		return ""
 	}
 }

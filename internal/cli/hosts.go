@@ -170,23 +170,27 @@ func (a *app) join() *cobra.Command {
 				return usageError{err}
 			}
 			if replaces {
-				return a.joinInstead(cmd, &e)
+				return choosingSeats(cmd.Context(), &e, func() error { return a.joinInstead(cmd, &e) })
 			}
 			e.UnlessSurvivor = !beside
 			if err := e.settle(); err != nil {
 				return err
 			}
-			ctx, cancel := a.bounded(cmd.Context())
-			defer cancel()
-			return a.enrol(&e, "Joined",
-				func(c *client.Client) (*api.Membership, error) { return c.Join(ctx, e.Enrolment) },
-				func(h *host.Host) (*api.Membership, error) { return hostapi.Join(ctx, h, e.Enrolment) })
+			return choosingSeats(cmd.Context(), &e, func() error {
+				ctx, cancel := a.bounded(cmd.Context())
+				defer cancel()
+				return a.enrol(&e, "Joined",
+					func(c *client.Client) (*api.Membership, error) { return c.Join(ctx, e.Enrolment) },
+					func(h *host.Host) (*api.Membership, error) { return hostapi.Join(ctx, h, e.Enrolment) })
+			})
 		},
 	}
 	cmd.Flags().BoolVar(&replaces, "replace", false, "leave the Body that this one was recovered from, and bring its secrets, folders and allowance; stop the host first")
 	cmd.Flags().BoolVar(&beside, "beside", false, "stay in the Body that this one was recovered from too, as in a drill")
 	cmd.Flags().StringSliceVar(&e.MembersAt, "members-at", nil,
 		"network `rules` for the private addresses at which a host with another Body may look for this one's members")
+	cmd.Flags().StringVar(&e.Holders, "holders", "", "`one|three`: your answer, if the Body would come to depend on this laptop or phone; see \"bodyline set\"")
+	_ = cmd.RegisterFlagCompletionFunc("holders", completeChoices("one", "three"))
 	cmd.MarkFlagsMutuallyExclusive("replace", "beside")
 	e.flags(cmd)
 	return cmd

@@ -92,6 +92,9 @@ func showStatus(p *page, s *api.Status) {
 	case s.Advice != "":
 		p.line("Survives\tno loss: %s", s.Advice)
 	}
+	if s.DiskRisk != "" {
+		p.line("One disk\t%s", s.DiskRisk)
+	}
 	if s.SleepRisk != "" {
 		p.line("Sleepers\t%s", s.SleepRisk)
 	}

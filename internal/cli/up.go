@@ -177,7 +177,7 @@ func (k *cluster) enrol(ctx context.Context) error {
 		return err
 	}
 	for _, c := range strangers {
-		enrolment, enrol := api.Enrolment{Name: c.Name, Offers: c.Offers}, (*client.Client).Found
+		enrolment, enrol := api.Enrolment{Name: c.Name, Offers: c.Offers, Holders: "three"}, (*client.Client).Found
 		if member == nil {
 			member = c
 		} else {

@@ -3,6 +3,7 @@ package body
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
@@ -18,6 +19,8 @@ import (
 type Status struct {
 	View *view.View
 	Self view.Host
+	// Time is the Body's.
+	Time time.Time
 	// Majority is set if this member is in touch with a leader that can save. Otherwise Reason says why not.
 	Majority bool
 	Reason   string
@@ -78,6 +81,7 @@ type Status struct {
 func (m *Member) Status() Status {
 	v := m.View()
 	s := Status{View: v, Self: m.local.Self, Removed: m.local.Removed, Forked: m.local.Forked, Disk: m.config.NoStorage, Stationary: !m.local.Condition.Battery}
+	s.Time = m.Time()
 	s.Disks, s.Via = map[view.MemberID]msg.Disk{}, map[view.MemberID]string{}
 	s.Rollout, s.Needs = rollout.Assess(v, m.peers.Newest), m.local.Needs
 	s.Reaches, s.Strays, s.Address = m.peers.Links(v), m.strays(), m.addressStatus()

@@ -58,7 +58,7 @@ func (r review) swapVoters() *record.Reconfiguration {
 	v := r.View
 	voters := ChooseVoters(r.rated, r.storers(), r.eligible, r.Own)
 	next := view.Holders{Voters: voters, Outgoing: v.Holders.Voters}
-	if slices.Equal(voters, v.Holders.Voters) || !v.Holders.Majority(r.seesItThrough) {
+	if slices.Equal(voters, v.Holders.Voters) || r.bringsNight(voters) || !v.Holders.Majority(r.seesItThrough) {
 		return nil
 	}
 	if !r.couldHandOver(next) {

@@ -84,5 +84,9 @@ func (r review) chooseStandIns() {
 	if needsHeir && !hasty && len(v.Holders.Voters) >= 3 {
 		r.eligible = max(r.eligible, 3)
 	}
-	r.standIns = StandIns(able, len(v.Holders.Voters), r.eligible)
+	if v.KeepsOneSeat() {
+		r.eligible, r.standIns = 1, standInsForOne(able)
+	} else {
+		r.standIns = StandIns(able, len(v.Holders.Voters), r.eligible)
+	}
 }

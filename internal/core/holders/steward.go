@@ -6,6 +6,7 @@
 //   - The voters are one, three or five, and two members that are alike never trade places.
 //   - No change lowers the losses that the Body survives, unless the owner or a host has asked for it, or a sleeper or a barred member gives way.
 //   - A member that stays on goes before a sleeper, and sleepers never make five holders.
+//   - If the owner has chosen one seat, there is one voter while fewer than three members stay on.
 //   - A barred member has a replica only as a holder that no other could replace, or to take a retiring holder's place.
 //   - A joint state cannot be taken back, so one begins only if both the old and the new voters can save at once.
 //     It ends only when a majority of the new voters has the blobs.

@@ -78,7 +78,7 @@ func ChooseVoters(replicas []Replica, storers, eligible int, leader uint64) []ui
 	case count(false, Serving, Standby) >= 5:
 		size = 5
 	case eligible < 3:
-		size = 1 // only after a shrink that the owner accepted, or once a host declines
+		size = 1 // only after a shrink that the owner accepted or chose, or once a host declines
 	case size == 5 && storers-count(false, Gone) < 5, size == 1 && count(true, Serving, Standby) >= 3:
 		size = 3
 	}

@@ -33,11 +33,14 @@ type Member struct {
 // that could be asked whatever their state.
 //
 // A holder gives way only to a member of a better kind that has settled, so two that are alike never trade places.
-func StandIns(members []Member, voters, eligible int) (chosen []view.MemberID) {
-	size := 1
+func StandIns(members []Member, voters, eligible int) []view.MemberID {
 	if len(members) >= 3 || voters >= 3 && eligible >= 3 {
-		size = 3
+		return standIns(members, 3)
 	}
+	return standIns(members, 1)
+}
+
+func standIns(members []Member, size int) (chosen []view.MemberID) {
 	if size == 1 {
 		members = slices.DeleteFunc(slices.Clone(members), func(m Member) bool { return m.Remote })
 	}

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
@@ -74,6 +75,7 @@ func (b *Metadata) extendChain(term uint64, c *record.Command, rec, program []by
 		next.Settings = *c.Settings
 		copy(next.Settings.RelaySecret[:], program)
 		next.Settings.RelayPass = b.View.Settings.RelayPass
+		next.Settings.Holders = cmp.Or(next.Settings.Holders, b.View.Settings.Holders)
 		if next.Settings.Relays == "" {
 			next.Settings.RelayPass = view.PassSound
 		} else if c.Renews != 0 {

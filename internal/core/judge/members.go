@@ -112,11 +112,14 @@ func applyJoin(v *view.View, join *record.Join, now int64) *record.Rejection {
 	}
 	joiner, inviter := &v.Members[len(v.Members)-1], v.Invites[i].Issuer
 	joiner.Remote = v.Invites[i].Remote
+	joiner.Sleeper = join.Sleeps && !joiner.Remote
+	joiner.Dozes = joiner.Sleeper
 	joiner.Inviter, joiner.Unconfirmed = inviter, v.Unconfirmed(inviter)
 	if sponsor := v.Sponsor(inviter); sponsor != nil {
 		joiner.Decider = sponsor.Decider
 	}
 	v.Invites = slices.Delete(slices.Clone(v.Invites), i, i+1)
+	v.Settings.Holders = cmp.Or(v.Settings.Holders, join.Holders)
 	return nil
 }
 

@@ -19,7 +19,7 @@ func (l *Leader) makePlan(holders view.Holders) (*view.Plan, []*streamServer) {
 		Epoch: v.Plan.Epoch + 1, Term: l.term, Leader: m.Self.Member, Program: v.Program, Roster: v.Name(holders), Away: l.away(holders),
 	}
 	plan.Zone = l.zoneRules()
-	plan.AwaySince = l.steward.DateAbsences(plan.Away, &v.Plan, m.Now, l.clock.BodyTime(l.speculative))
+	plan.AwaySince = l.steward.DateAbsences(l.dated(plan.Away, holders), &v.Plan, m.Now, l.clock.BodyTime(l.speculative))
 	if r := l.clock.Retiming(l.speculative); r != (view.Retiming{Unset: v.Clock.Unset}) {
 		plan.Retiming = &r
 	}

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -205,7 +206,7 @@ func (link *streamServer) submit(by *service.Caller, operation uint64, command r
 		command.Invite = l.datedNow(*command.Invite)
 	}
 	if command.Join != nil {
-		if rejection := l.checkJoin(command.Join); rejection != nil {
+		if rejection := cmp.Or(l.checkJoin(command.Join), l.checkSeats(command.Join)); rejection != nil {
 			link.refuse(operation, record.Result{}, rejection)
 			return
 		}

@@ -136,7 +136,13 @@ type Join struct {
 	// Secret is the hash of the secret that the joiner showed.
 	Secret ident.Hash  `json:"secret"`
 	Member view.Member `json:"member"`
+	// Sleeps says that the joiner is a laptop or a phone. Holders is the owner's choice, if that join needs one.
+	Sleeps  bool       `json:"sleeps,omitempty" since:"6"`
+	Holders view.Seats `json:"holders,omitempty" since:"6"`
 }
+
+// ChooseSeats ends the refusal of a Join that needs such a choice.
+const ChooseSeats = "Run `bodyline set holders one` or `bodyline set holders three` on a member, or join with --holders. The code is still good."
 
 // Update replaces those facts about a member that are set.
 type Update struct {

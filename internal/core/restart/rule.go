@@ -65,11 +65,11 @@ func complete(v *view.View, own uint64, answered hasAnswered) bool {
 // this disk's time, they would be its first new holders. Their logs set no vote guard, since they saved nothing.
 func silentStandbys(v *view.View, own uint64, answered hasAnswered) (names []string) {
 	holders := v.Holders
-	if v.Settings.TrustReboots || v.Settings.LaxRollCall || len(holders.Outgoing) > 0 || !slices.Equal(holders.Voters, []uint64{own}) {
+	if len(holders.Outgoing) > 0 || !slices.Equal(holders.Voters, []uint64{own}) {
 		return nil
 	}
 	for _, replicaID := range holders.Learners {
-		if member := v.MemberByReplica(replicaID); member != nil && !answered(member.ID) {
+		if member := v.MemberByReplica(replicaID); member != nil && v.AwaitsStandby(member) && !answered(member.ID) {
 			names = append(names, member.Name)
 		}
 	}

@@ -160,6 +160,8 @@ type Settings struct {
 	// and with TrustReboots for none. Format 2 was lax unless it said otherwise; its Bodies are now strict too.
 	LaxRollCall  bool `json:"lax_roll_call,omitempty"`
 	TrustReboots bool `json:"trust_reboots,omitempty"`
+	// Holders is never emptied again.
+	Holders Seats `json:"holders,omitempty" since:"6"`
 	// MQTTAnonymous lets clients use the MQTT broker without a user.
 	MQTTAnonymous bool `json:"mqtt_anonymous,omitempty"`
 	// Address follows a live host.
@@ -191,6 +193,7 @@ type Plan struct {
 	// Away has the replicas of the holders that could not vote or write. A rebooted holder does not wait for them.
 	Away []uint64 `json:"away,omitempty"`
 	// AwaySince dates each of those absences in the Body's time, so that an election does not begin it again.
+	// Under OneSeat it dates those of the standbys too.
 	AwaySince map[uint64]int64 `json:"away_since,omitempty"`
 	// Placement has, for each component, its position in Hosts plus one, or 0 if it is refused.
 	Placement []byte    `json:"placement,omitempty"`

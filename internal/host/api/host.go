@@ -165,6 +165,7 @@ func Apply(ctx context.Context, h *host.Host, enrolment api.Enrolment, like iden
 	}
 	declines := h.Declines() || guest && !slices.Contains(enrolment.Offers, view.Storage)
 	application := api.Application{Secret: invite.Secret, Name: enrolment.Name, Offers: enrolment.Offers, Addrs: h.Addrs(), Declines: declines}
+	application.Sleeps, application.Holders = h.Portable(), enrolment.Holders
 	if len(h.Bodies()) > 0 {
 		question := application
 		question.OnlyAsks = true

@@ -90,7 +90,11 @@ func (s *Server) admitted(r *Request) (*api.Welcome, error) {
 	}
 	joined := func(v *view.View) bool { return v.MemberByKey(key) != nil }
 	member := view.Member{Name: application.Name, Key: key, Offers: application.Offers, Addrs: application.Addrs, Declines: application.Declines, Newest: application.Version}
-	if err := access.Save(r.Context(), b, record.Command{Join: &record.Join{Secret: secret, Member: member}}, joined); err != nil {
+	join := &record.Join{Secret: secret, Member: member}
+	if err := addChoice(join, b.View(), r.URL.Query()); err != nil {
+		return nil, err
+	}
+	if err := access.Save(r.Context(), b, record.Command{Join: join}, joined); err != nil {
 		return nil, err
 	}
 	if v := b.View(); joined(v) {

@@ -48,6 +48,12 @@ func set(r *Request) (any, error) {
 			return nil, api.Errorf(body.Rejected, "address: %v", err)
 		}
 	}
+	if change.Holders != nil {
+		var err error
+		if next.Holders, err = parseSeats(r.Body.View(), *change.Holders); err != nil {
+			return nil, err
+		}
+	}
 	if change.TrustReboots != nil {
 		next.TrustReboots = *change.TrustReboots
 	}

@@ -121,6 +121,9 @@ func someOf(names []string, n int) string {
 
 // moreHolders says why a Body whose holders are all well has fewer than three.
 func moreHolders(s body.Status) string {
+	if s.View.KeepsOneSeat() {
+		return "add " + english.Plural(3-s.View.StayOn(), "member that stays on", "members that stay on") + ", or run `bodyline set holders three`"
+	}
 	var declining, away, small, ailing, barred []string
 	for _, m := range s.View.Members {
 		switch {
@@ -169,7 +172,7 @@ func settled(s body.Status, idleAside bool) bool {
 		planned := slices.ContainsFunc(v.Plan.Hosts, func(h view.Host) bool {
 			return h.Member == m.ID && (m.ID != s.Self.Member || h == s.Self)
 		})
-		sound, stores := up && m.MayHold() && s.Disks[m.ID] == "" && (votes || !v.Barred(&m)), v.KeepsCopy(&m)
+		sound, stores := up && m.MayHold() && s.Disks[m.ID] == "" && (votes || !v.Barred(&m)), v.KeepsCopy(&m) || m.Remote && m.MayHold() && v.KeepsOneSeat()
 		aside := m.Remote || idleAside && !slices.ContainsFunc(v.Plan.Hosts, func(h view.Host) bool { return h.Member == m.ID && v.Plan.Employs(h) })
 		if up != planned && !aside || m.Retiring || sound && stores && m.ReplicaID == 0 || votes && slices.Contains(s.Unfit, m.ID) || m.ReplicaID != 0 && !votes && !stores {
 			return false
@@ -194,6 +197,9 @@ func settled(s body.Status, idleAside bool) bool {
 	}
 	// Holders come in ones, threes and fives, and members that offer storage go first, but sleepers last.
 	voters := v.Holders.Voters
+	if v.KeepsOneSeat() {
+		return len(voters) == 1 && v.MemberByReplica(voters[0]) != nil && (sleepers == 0 || wakeful == 0)
+	}
 	if len(voters) == 1 && v.Storers() == 0 { // A sleeper keeps a sole seat from members without storage.
 		sleepers = 0
 	}

@@ -40,16 +40,18 @@ func SleepRisk(v *view.View) string {
 	case len(wakeful) == 0:
 		return fmt.Sprintf("only %s may hold, so the Body stops while %s; let a member that stays on hold",
 			all, english.PluralWord(len(sleepers), "it sleeps", "they sleep"))
+	case v.KeepsOneSeat() && len(v.Holders.Voters) == 1:
+		return ""
 	case alone && standby && v.Storers() == 0:
 		return fmt.Sprintf("%s holds alone, so the Body stops while it sleeps; offer storage on %s if that stays on, and add a third member", all, wakeful[0])
 	case alone && (!standby || v.Settings.LaxRollCall || v.Settings.TrustReboots):
 		return ""
 	case alone:
 		return fmt.Sprintf("if %s reboots while its standby %s sleeps, the Body stops until that wakes; "+
-			"add two members that stay on, or run %[2]s with --hold=false and do without its copy", wakeful[0], all)
+			"add two members that stay on, or run `bodyline set holders one`", wakeful[0], all)
 	case len(wakeful) == 1:
 		return fmt.Sprintf("only %s stays on, so the Body stops while %s sleep; add a member that stays on, and better two, as even small boards will do; "+
-			"or run the sleepers with --hold=false, which leaves the only copy of the data on %[1]s", wakeful[0], all)
+			"or run `bodyline set holders one`, which leaves the only current copy of the data on %[1]s", wakeful[0], all)
 	}
 	return fmt.Sprintf("only %s stay on, so while %s %s, a power cut or the loss of either stops the Body; add a third member that stays on, as even a small board will do",
 		english.WordSeries(wakeful, "and"), all, english.PluralWord(len(sleepers), "sleeps", "sleep"))

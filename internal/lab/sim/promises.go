@@ -230,6 +230,8 @@ func replicatesAsDue(v *view.View, member *view.Member) bool {
 	wakeful := filter(v.Members, func(m view.Member) bool { return m.MayHold() && !v.Sleeps(&m) })
 	storers, votes := v.Storers(), v.Holders.Votes(member.ReplicaID)
 	switch sleeps := v.Sleeps(member); {
+	case v.KeepsOneSeat():
+		return standsAsChosen(v, member)
 	case sleeps && votes && len(wakeful) >= len(v.Holders.Voters) && (len(v.Holders.Voters) > 1 || storers > 0 || !member.Stores()):
 		return false
 	case member.Remote && member.ReplicaID != 0:
@@ -262,7 +264,7 @@ func (w *world) settled() bool {
 		return false
 	}
 	wanted := 3
-	if view.Eligible() < 3 {
+	if view.Eligible() < 3 || view.KeepsOneSeat() {
 		wanted = 1
 	}
 	return len(view.Needed().Outgoing) == 0 && len(view.Holders.Voters) >= wanted && view.Plan.Program == view.Program

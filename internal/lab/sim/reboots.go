@@ -30,7 +30,10 @@ func (m *machine) mayWait(clique []*machine) bool {
 	}
 	if holders := view.Holders; len(holders.Voters) == 1 && len(holders.Outgoing) == 0 && !view.Settings.LaxRollCall && !view.Settings.TrustReboots {
 		lone := view.MemberByReplica(holders.Voters[0])
-		return lone != nil && lone.Key == m.key && slices.ContainsFunc(holders.Learners, absent)
+		return lone != nil && lone.Key == m.key && slices.ContainsFunc(filter(holders.Learners, absent), func(replicaID uint64) bool {
+			standby := view.MemberByReplica(replicaID)
+			return view.Settings.Holders != "one" || !standby.Sleeper && !standby.Remote
+		})
 	}
 	for _, half := range [][]uint64{view.Holders.Voters, view.Holders.Outgoing} {
 		working := filter(half, func(replicaID uint64) bool { return !slices.Contains(view.Plan.Away, replicaID) })
