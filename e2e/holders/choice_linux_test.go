@@ -43,6 +43,5 @@ func TestAJoinAtATerminalAsksForTheHolders(t *testing.T) {
 		if got := chosen(server); got != c.choice {
 			t.Fatalf("the answer %q chose %q", c.typed, got)
 		}
-		t.Logf("%s", said)
 	}
 }

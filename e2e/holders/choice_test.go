@@ -8,6 +8,7 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // joining is a join that makes no choice of holders.
@@ -28,6 +29,7 @@ func requireChoice(t *testing.T, args []string) {
 func chosen(d *Device) string { return Fetch[bodyline.Settings](d.T, "set", "--dir", d.Dir).Holders }
 
 func TestALaptopJoinsALoneServerOnlyWithTheOwnersChoice(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
 	server := Mains(t, "server").Found("storage,sensor,display")
 	server.Do("deploy", Sums)

@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -20,18 +19,22 @@ func (l *Leader) checkSeats(join *record.Join) *record.Rejection {
 	if join.Holders != "" {
 		return nil
 	}
-	return record.Reject(record.Invalid, "%s sleeps, and fewer than three members stay on, so the owner must choose:\n%s\n%s",
-		join.Member.Name, seatPrices(v.StayOn()), record.ChooseSeats)
+	return record.Reject(record.Invalid, "%s sleeps, and fewer than three members stay on, so choose how many hold the Body's data:\n"+
+		"  one    The house runs on one host, also at night.\n"+
+		"         If that host's disk dies, you run `bodyline recover`, and lose all since another host was last awake.\n"+
+		"  three  %s\n%s", join.Member.Name, priceOfThree(v, join.Member.Name), record.ChooseSeats)
 }
 
-func seatPrices(stayOn int) string {
-	stops := "it stops whenever the sleepers are needed: all night once there are two of them, or until one wakes after a reboot"
-	if stayOn == 2 {
-		stops = "after a power cut at night, or the loss of a host, it stops until a sleeper wakes"
+func priceOfThree(v *view.View, joiner string) string {
+	const safe, but = "A disk that dies loses nothing.", "\n         But the house stops "
+	switch {
+	case v.Eligible() == 1:
+		return "Once there is a third member, a disk that dies loses nothing." + but +
+			"after a reboot until " + joiner + " wakes, and every night if the third sleeps too."
+	case v.StayOn() == 1:
+		return safe + but + "whenever both other holders sleep, as at night."
 	}
-	return fmt.Sprintf("  one    The house runs on one host, whether or not the sleepers are awake. If that host's disk dies, "+
-		"you run `bodyline recover`, and lose all that was saved since another host was last awake.\n"+
-		"  three  With three members, no dead disk loses anything or stops the house for good. But %s.", stops)
+	return safe + but + "after a power cut at night, or the loss of a host, until " + joiner + " wakes."
 }
 
 // dated lists the replicas whose absence a plan dates. With one seat, the owner is told how old the standbys' copies are.

@@ -1,0 +1,39 @@
+# One holder or three
+
+**The decision.** A join that would make the Body seat or await a sleeper is refused until the owner has chosen `one` or `three`. Under `one`, the Body has a single voter while fewer than three members stay on.
+
+## The problem
+
+A lone server is down 0.15% of a modelled year. Joining two laptops made that 70.9%, since the three became holders, and joining one made it 4.8%, since a rebooted holder waits for its standby.
+`join` said so afterwards. The only remedy, `--hold=false`, also gave up the laptop's copy.
+
+No default can mend this. Suppose that the server saves a value while every other disk sleeps. Only its disk has the value, so that disk's death or old image loses it.
+So either the Body does not save then, or one disk can lose saved values. Only the owner can weigh the two.
+
+## What it is
+
+| Question | Answer | Why |
+|---|---|---|
+| Who is asked? | A joiner with a battery, if it would be the lone holder's standby or the third member that may hold | Any other join changes no seat for the worse, or is of a machine that stays on. Bodies that have seated sleepers keep them. |
+| Who checks? | The leader, against its unsaved view | Two joins at once must not both pass as the second member. The judge only records the answer, so the question can change. |
+| When is the joiner a sleeper? | From its join's record | Its first greeting would be too late for the next join. |
+| What does `--holders` do if nothing is asked? | Nothing | A script that joins a tenth laptop must not undo the owner's choice. |
+| Whom does a reboot await under `one`? | Standbys at home that stay on | That costs no night, and they would be the first new holders, so they can still expose an image. |
+| How old is the other copy? | The plan dates the standbys' absences under `one` | The leader's memory would make every copy fresh again at a reboot. |
+
+## Options that lost
+
+| Option | Verdict |
+|---|---|
+| `one` as the silent default | It would weaken the promise on disks without a word. |
+| Two voters, the server and a co-op | 0.34% down in the model, but the death of either would end the Body. |
+| Under `one`, keep three seats once they exist | A tablet whose battery is not recognised is seated as a machine that stays on, and would then stop the house every night against the choice. The price of the simple rule is that a long absence of one of three boards leaves one voter for three days. |
+| Hand `ChooseVoters` only a smaller count | The first draft. If the server was off when the owner chose, the two laptops gave the only seat to one of themselves. A change to or from one seat now waits for members that stay on. |
+
+## What it does not catch
+
+A machine that sleeps without a battery is known only once it has slept. And a machine that stays on is never refused, although it may be the third member that seats an earlier laptop without `storage`. `join` and `status` state the risk in both cases.
+
+## Evidence
+
+Five stories run in the simulator under all its checkers (`go test ./internal/lab/sim -run 'Seat|ChoiceOfHolders' -seat-seeds 20`), and `e2e/holders/choice_test.go` has the join and the night on real hosts.
