@@ -28,7 +28,7 @@ So either the Body does not save then, or one disk can lose saved values. Only t
 | `one` as the silent default | It would weaken the promise on disks without a word. |
 | Two voters, the server and a co-op | 0.34% down in the model, but the death of either would end the Body. |
 | Under `one`, keep three seats once they exist | A tablet whose battery is not recognised is seated as a machine that stays on, and would then stop the house every night against the choice. The price of the simple rule is that a long absence of one of three boards leaves one voter for three days. |
-| Hand `ChooseVoters` only a smaller count | The first draft. If the server was off when the owner chose, the two laptops gave the only seat to one of themselves. A change to or from one seat now waits for members that stay on. |
+| Hand `ChooseVoters` only a smaller count | In the simulator, with the server off when the owner chose, the two laptops gave the only seat to one of themselves. A change to or from one seat now waits for members that stay on. |
 
 ## What it does not catch
 
