@@ -26,6 +26,17 @@ func (f Funnel) Waits(b Bypass) bool { return f == PlainFunnel || f == TimedFunn
 
 // Funnels returns those of a program's components.
 func Funnels(components []Component) []Funnel {
+	funnels := Ways(components)
+	for c := range components {
+		if spec := &components[c]; !spec.FollowsOnly() && len(spec.From)+min(len(spec.Inbox), 1) < 2 {
+			funnels[c] = NoFunnel
+		}
+	}
+	return funnels
+}
+
+// Ways is Funnels, but also has the sort of each component that joins nothing and leads to a comparison. Its timers wait as a Funnel's do.
+func Ways(components []Component) []Funnel {
 	funnels := make([]Funnel, len(components))
 	for c, judged := range slices.Backward(Judged(components)) {
 		spec, way := &components[c], max(funnels[c], PlainFunnel)
@@ -47,8 +58,6 @@ func Funnels(components []Component) []Funnel {
 		}
 		if funnels[c] = way; spec.FollowsOnly() {
 			funnels[c] = WatchedFunnel
-		} else if len(spec.From)+min(len(spec.Inbox), 1) < 2 {
-			funnels[c] = NoFunnel
 		} else if spec.IfStuck == Wait {
 			funnels[c] = PlainFunnel
 		}

@@ -103,10 +103,10 @@ type search struct {
 	Waits
 	log *ledger.Speculative
 	// sources has, for each component, a bit for each source that its values may stem from.
-	sources    []big.Int
-	reaches    []reach
-	joinsLater []bool
-	funnels    []shape.Funnel
+	sources       []big.Int
+	reaches       []reach
+	joinsLater    []bool
+	funnels, ways []shape.Funnel
 	// owed has, for each component, what is stuck and will come out of it.
 	owed [][]stuck
 }
@@ -118,7 +118,7 @@ func (s Stops) Find(log *ledger.Speculative) Waits {
 		return Waits{}
 	}
 	n := len(s.Graph.Nodes)
-	f := search{s, Waits{map[int]Wait{}, map[int]Wait{}, map[int]Wait{}}, log, make([]big.Int, n), make([]reach, n), beforeJoins(s.Graph), shape.Funnels(s.Graph.Components), make([][]stuck, n)}
+	f := search{s, Waits{map[int]Wait{}, map[int]Wait{}, map[int]Wait{}}, log, make([]big.Int, n), make([]reach, n), beforeJoins(s.Graph), shape.Funnels(s.Graph.Components), shape.Ways(s.Graph.Components), make([][]stuck, n)}
 	for c := range n {
 		f.findSources(c)
 		if f.findReach(c); downstream[c] || s.holdsUp(c) {
@@ -255,7 +255,7 @@ func (f *search) shareASource(a, b int) bool {
 // the component has other sources to serve.
 func (f *search) holdTimers(c int, all []stuck) {
 	first := slices.IndexFunc(all, func(s stuck) bool {
-		return f.holdsUpTimers(s) && (f.holdsAll(c, s) || s.behind != graph.None && f.sources[s.behind].Cmp(&f.sources[c]) == 0)
+		return f.holdsUpTimers(s) && (f.waitsAt(f.ways[c], s) || s.behind != graph.None && f.sources[s.behind].Cmp(&f.sources[c]) == 0)
 	})
 	if first >= 0 {
 		timer, known := BeforeTimers(f.log, c)
