@@ -1,6 +1,8 @@
 package runner
 
 import (
+	"time"
+
 	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
@@ -24,12 +26,14 @@ type Testimony struct {
 	// Present is the Body's time on its host, and Paused lists the components that the leader was holding.
 	Present int64
 	Paused  []int
+	// Margin is the Runner's.
+	Margin time.Duration
 }
 
 // testify follows a call that will not be made again.
 func (c *call) testify(in *inlet) {
 	r := c.runner
-	told := Testimony{Component: c.unit.index, Origin: c.origin, Now: c.now, Present: r.now, Paused: r.paused}
+	told := Testimony{Component: c.unit.index, Origin: c.origin, Now: c.now, Present: r.now, Paused: r.paused, Margin: r.Margin}
 	if in != nil {
 		told.Input, told.Count = in.position(), 1
 	} else if c.ringing {

@@ -258,3 +258,6 @@ func (r *Router) advertise() {
 		}
 	}
 }
+
+// Unwrap returns the host's own Env.
+func (r *Router) Unwrap() local.Env { return r.Env }

@@ -254,12 +254,8 @@ func (w *Worker) startRunner() error {
 		return nil
 	}
 	w.tracer.Begin(program.Graph, program.Instances, tuning.ChunkBytes)
-	var witness runner.Witness
-	if env, watches := w.member.Env.(interface{ Witness() runner.Witness }); watches {
-		witness = env.Witness()
-	}
 	started, err := runner.New(runner.Config{
-		Link: runnerLink{w}, Witness: witness, Estate: w.estate, Keepsakes: w.keeping.keepsakes, Tracer: &w.tracer, Retries: w.retried != program.Hash, Version: w.member.View().Version,
+		Link: runnerLink{w}, Witness: witnessOf(w.member.Env), Estate: w.estate, Keepsakes: w.keeping.keepsakes, Tracer: &w.tracer, Retries: w.retried != program.Hash, Version: w.member.View().Version,
 		Graph: program.Graph, Instances: program.Instances, Earlier: w.earlier, Plan: w.plan, Clock: w.member.View().Clock, Margin: w.clock.Margin(), Slack: timing.HoldTime, Host: w.member.Self,
 		CacheBytes: tuning.CacheBytes, WindowBytes: w.member.Condition.Memory.Of(tuning.WindowBytes), UnsavedBytes: tuning.UnsavedBytes, LargeBytes: tuning.LargeBytes(),
 	}, w.start)

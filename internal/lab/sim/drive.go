@@ -129,6 +129,9 @@ func (d *drive) apply(b disk.Batch) {
 	if len(kept) < len(d.entries) {
 		kept = slices.Clip(kept)
 	}
+	if o := d.world.order; o != nil {
+		o.keep(kept, b.Entries)
+	}
 	d.entries = append(kept, b.Entries...)
 	for _, entry := range b.Entries {
 		d.world.matchLogs(entry)

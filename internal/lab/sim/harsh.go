@@ -115,6 +115,8 @@ type rigours struct {
 	largeState bool
 	// remarks are added to each revision of the program, to make it large.
 	remarks string
+	// order, unless nil, has the program and the clients, in place of a workload.
+	order *ordering
 }
 
 func harshStories() (list []story) {

@@ -20,7 +20,10 @@ const settleLimit = 60 * time.Second
 
 // tell plays a story from the founding of the Body to the last delivery.
 func (w *world) tell(s story) {
-	w.drawHabits()
+	if w.drawHabits(); w.order != nil {
+		w.order.tell()
+		return
+	}
 	w.withDevices = w.withDevices || slices.ContainsFunc(timeStories, func(other story) bool { return other.name == s.name })
 	w.found(w.drawOffers(s.hosts, s.storers))
 	for range w.crowd {
@@ -100,6 +103,9 @@ func (w *world) build(offers [][]string) {
 	view, err := body.Found(*founder.drive.storage(), tuning, founder.member(), w.random.Uint64(), dawn, nil)
 	w.must(err)
 	founder.view, founder.sound, w.newest = view, []uint64{0}, view
+	if w.order != nil {
+		w.order.founded = founder.drive.state
+	}
 	founder.start()
 	for _, offer := range offers[1:] {
 		w.join(offer, func() {})

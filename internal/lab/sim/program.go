@@ -93,11 +93,12 @@ func drawBulkLoad(seed uint64) bulkLoad {
 }
 
 func (w *world) compile(revision int) *shape.Program {
+	if revision == 0 && w.first != nil {
+		return w.first
+	}
 	source := w.workload.In(dialect.Language).Source()
 	if revision > 0 {
 		source = w.workload.In(dialect.Language).Revised(revision)
-	} else if w.first != nil {
-		return w.first
 	}
 	if w.withDevices {
 		source += devicesSource

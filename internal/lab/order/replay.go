@@ -1,0 +1,293 @@
+package order
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/runner"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/lang/trial"
+)
+
+// placed is an origin as of an epoch. It is the place that a case gives, which no join moves.
+type placed struct {
+	record.Origin
+	epoch uint64
+}
+
+func (p placed) at(clock *view.Clock) record.Origin { return p.Corrected(clock, p.epoch) }
+
+// value is one that the machine has made, or that was sent.
+type value struct {
+	component.Value
+	placed
+	// from is the call that emitted it, or nil.
+	from *call
+}
+
+// call is one that the machine has repeated.
+type call struct {
+	// number counts the component's calls. input is that of its value, or noInput.
+	component, number, input int
+	placed
+	// cause emitted its value, or set its timer.
+	cause *call
+	rings bool
+	// overtaken is set if a call that belongs after it went first.
+	overtaken bool
+	// behindTimer is set if that was for a timer which did not wait for it.
+	behindTimer bool
+	// stopped lists the components that were paused or had no host, and away the latter.
+	stopped, away []int
+	present       int64
+}
+
+const noInput = -1
+
+// part is one component.
+type part struct {
+	inlets []*inlet
+	// follows is set if it has no choices, so that the log's counts tell its calls.
+	follows, timed, live bool
+	rules
+	calls []*call
+	// clock is the latest time that a call has seen.
+	clock view.Noted
+	// branches counts what the calls that share the last one's place have emitted.
+	branches int
+	// setters has the call that set each timer.
+	setters map[string]*call
+	handed  []*value
+	// compared counts those whose births have been, and called is set if it has had a call since its state was.
+	compared int
+	called   bool
+	// free is set once it has done other than an ordinary case, as the rules allow.
+	free bool
+}
+
+type inlet struct {
+	waiting []*value
+	taken   uint64
+}
+
+func (j *Judge) makeParts() {
+	for c, node := range j.graph.Nodes {
+		processor := j.replay.Instance(c).Processor
+		_, timed := processor.(component.Waker)
+		_, begins := processor.(component.Beginner)
+		p := &part{follows: node.Ins == 1 && !timed && !begins, timed: timed, live: j.replay.IsLive(c), setters: map[string]*call{}}
+		for range node.Ins {
+			p.inlets = append(p.inlets, new(inlet))
+		}
+		p.free = p.live && timed
+		j.parts = append(j.parts, p)
+	}
+	j.findRules()
+}
+
+// runFollowers takes what the log says that they have taken, as far as it has been made.
+func (j *Judge) runFollowers() {
+	for c, p := range j.parts {
+		for p.follows && len(p.inlets[0].waiting) > 0 && p.inlets[0].taken < j.log.Cursors[j.graph.Nodes[c].In] && j.failure == nil {
+			j.take(runner.Testimony{Component: c, Present: j.log.Time})
+		}
+	}
+}
+
+func (j *Judge) repeat(told runner.Testimony) {
+	switch {
+	case told.Count > 0:
+		for range told.Count {
+			j.take(told)
+		}
+	case told.Timer != nil:
+		j.ring(told)
+	default:
+		j.begin(told)
+	}
+}
+
+func (j *Judge) newCall(told runner.Testimony, input int, origin record.Origin) *call {
+	made := &call{
+		component: told.Component, number: len(j.parts[told.Component].calls), input: input,
+		placed: placed{origin, j.runners}, stopped: slices.Clone(told.Paused), present: told.Present,
+	}
+	for c, host := range j.plan.Placement {
+		if host == 0 {
+			made.stopped, made.away = append(made.stopped, c), append(made.away, c)
+		}
+	}
+	return made
+}
+
+func (j *Judge) clockOf(p *part) int64 { return j.log.Corrected(p.clock) }
+
+func (j *Judge) take(told runner.Testimony) {
+	c, p := told.Component, j.parts[told.Component]
+	in := p.inlets[told.Input]
+	if len(in.waiting) == 0 {
+		j.failf(c, "takes a value of its input %d that a case has not made", told.Input)
+		return
+	}
+	v := in.waiting[0]
+	in.waiting, in.taken = in.waiting[1:], in.taken+1
+	made := j.newCall(told, told.Input, v.at(&j.clock))
+	made.cause, made.Now = v.from, max(made.Now, j.clockOf(p))
+	now := j.checkValueTime(made, told)
+	input := told.Input
+	if input == len(j.graph.Components[c].From) {
+		input = component.Inbox
+	}
+	j.make(made, trial.Call{Input: input, Value: &v.Value, Now: now, Margin: told.Margin})
+}
+
+func (j *Judge) ring(told runner.Testimony) {
+	c, p := told.Component, j.parts[told.Component]
+	timers := j.replay.Timers(c)
+	if len(timers) == 0 || timers[0].Name != *told.Timer {
+		j.failf(c, "fires the timer %q, but a case has %+v", *told.Timer, timers)
+		return
+	}
+	t := timers[0]
+	made := j.newCall(told, noInput, j.placeOfTimer(c, t, told))
+	made.cause, made.rings, made.Now = p.setters[t.Name], true, told.Origin.Now
+	ended := made.Noted(j.runners)
+	if p.live && !j.replay.Instance(c).Paced {
+		ended = view.Noted{At: made.Now, Epoch: j.runners}
+	}
+	made.Birth = t.Late.Birth(ended)
+	j.checkTimerTime(made, t, told)
+	j.shareNextPlace(made, t, told)
+	j.Tally["timers"]++
+	j.make(made, trial.Call{Timer: &t, Now: told.Now, Margin: told.Margin})
+}
+
+// placeOfTimer is by when it is due, and then by its component. One that was overdue as it was set follows what set it.
+func (j *Judge) placeOfTimer(c int, t trial.Timer, told runner.Testimony) record.Origin {
+	p := j.parts[c]
+	origin := record.Origin{Time: t.Due, Seq: record.TimerSeq, Tie: uint64(c) << 32}
+	if p.live { // Its host's clock has placed it.
+		origin.Time = told.Origin.Time
+	}
+	if len(p.calls) > 0 {
+		if last := p.calls[len(p.calls)-1].at(&j.clock); origin.Compare(&last) <= 0 {
+			return origin.Behind(&last)
+		}
+	}
+	return origin
+}
+
+// shareNextPlace follows a timer that has gone before an earlier value, since that value sees a time at which the timer is due.
+func (j *Judge) shareNextPlace(made *call, t trial.Timer, told runner.Testimony) {
+	for _, in := range j.parts[made.component].inlets {
+		if len(in.waiting) == 0 {
+			continue
+		}
+		next := in.waiting[0].at(&j.clock)
+		if next.Time <= told.Origin.Time+1 && next.Time >= told.Origin.Time && max(next.Now, j.clockOf(j.parts[made.component])) >= t.Due && next.Compare(&made.Origin) < 0 {
+			next.Now, next.Birth = made.Now, made.Birth
+			made.Origin, j.parts[made.component].free = next, true
+		}
+	}
+}
+
+func (j *Judge) begin(told runner.Testimony) {
+	p, before := j.parts[told.Component], j.replay.Timers(told.Component)
+	made := j.newCall(told, noInput, told.Origin)
+	j.make(made, trial.Call{Now: told.Now})
+	if made.number == 0 && len(j.replay.Timers(told.Component)) > len(before) && !p.live {
+		p.clock = view.Noted{At: made.Now, Epoch: j.runners}
+	}
+}
+
+// make has the machine make a call, and passes on what that emits.
+func (j *Judge) make(made *call, what trial.Call) {
+	c, p := made.component, j.parts[made.component]
+	what.Component, what.Birth = c, made.Birth
+	j.traceCall(made, what)
+	if n := len(p.calls); n == 0 || new(p.calls[n-1].at(&j.clock)).Compare(&made.Origin) != 0 {
+		p.branches = 0
+	}
+	if made.Seq != record.BeginSeq || what.Value != nil {
+		j.checkOrder(made)
+		p.calls = append(p.calls, made)
+	}
+	if made.Seq != record.BeginSeq {
+		p.clock = view.Noted{At: made.Now, Epoch: j.runners}
+	}
+	var before []trial.Timer
+	if p.called = true; p.timed {
+		before = j.replay.Timers(c)
+	}
+	emissions, err := j.replay.Make(what)
+	if err != nil {
+		j.failf(c, "fails in a case: %v", err)
+	}
+	if p.timed {
+		j.noteSetters(made, before)
+	}
+	for _, e := range emissions {
+		origin := made.Step(p.branches)
+		origin.Birth, p.branches, j.latestMade = e.Birth, p.branches+1, max(j.latestMade, origin.Now)
+		j.pass(e, origin, made)
+	}
+	j.Tally["calls"]++
+}
+
+func (j *Judge) noteSetters(made *call, before []trial.Timer) {
+	p, now := j.parts[made.component], j.replay.Timers(made.component)
+	maps.DeleteFunc(p.setters, func(name string, _ *call) bool {
+		return !slices.ContainsFunc(now, func(t trial.Timer) bool { return t.Name == name })
+	})
+	for _, t := range now {
+		if !slices.Contains(before, t) {
+			p.setters[t.Name] = made
+			p.free = p.free || made.rings && made.Now != made.Time // It may count from when the last was seen.
+		}
+	}
+}
+
+func (j *Judge) pass(e trial.Emission, origin record.Origin, from *call) {
+	if p := j.parts[from.component]; e.Port < 0 {
+		p.handed = append(p.handed, &value{e.Value, placed{origin, j.runners}, from})
+		return
+	}
+	for _, edge := range j.graph.Streams[j.graph.Nodes[from.component].Out+e.Port].Readers {
+		reader := j.graph.Edges[edge].Reader
+		in := j.parts[reader].inlets[edge-j.graph.Nodes[reader].In]
+		in.waiting = append(in.waiting, &value{e.Value, placed{origin.Step(j.graph.BranchOf(edge)), j.runners}, from})
+	}
+}
+
+func (j *Judge) traceCall(made *call, what trial.Call) {
+	var deed any = "begins"
+	if what.Timer != nil {
+		deed = []any{"rings", what.Timer.Name, moment(what.Timer.Due)}
+	} else if from := j.graph.Components[made.component].From; what.Value != nil && made.input < len(from) {
+		of := j.replay.Instance(from[made.input].Component).Ports[from[made.input].Port]
+		deed = []any{"takes", lazy(func() string { return of.Format(*what.Value) }), "from", j.name(from[made.input].Component)}
+	} else if what.Value != nil {
+		deed = []any{"takes", what.Value.Int()}
+	}
+	j.Trace(j.name(made.component), deed, lazy(made.String), "sees", moment(what.Now), "at", moment(made.present), "stopped", made.stopped)
+}
+
+// lazy is a text that is made only if it is printed.
+type lazy func() string
+
+func (l lazy) String() string {
+	text := l()
+	return text[:min(len(text), 80)]
+}
+
+// isSource reports whether values begin at a component.
+func (j *Judge) isSource(c int) bool {
+	for range j.graph.Before(c) {
+		return j.graph.Nodes[c].Inbox != graph.None && j.graph.Components[c].Edge != shape.Effect
+	}
+	return true
+}

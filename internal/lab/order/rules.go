@@ -1,0 +1,234 @@
+package order
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+)
+
+// These are the rules of docs/order.md on which call may go first. Each way in which a call may pass another names its rule.
+
+// BehindATimer counts, in a Tally, the times that an open bug has swapped two paths. See journal/bugs/path-falls-behind-a-timer.md.
+const BehindATimer = "paths that fell behind a timer"
+
+// rules is what the program's text says of one component's order.
+type rules struct {
+	// judged is set if it judges one input by another, or is on the way to one that does.
+	judged bool
+	// watched is set for a watchdog, and for what is in front of one.
+	watched bool
+	// unseen is set for a wait whose values all go into one further wait.
+	unseen bool
+	// upstream has the components that can reach it, and sources those of them at which its values begin.
+	upstream, sources map[int]bool
+}
+
+func (j *Judge) findRules() {
+	for c, p := range slices.Backward(j.parts) {
+		described := &j.graph.Components[c]
+		p.judged = p.judged || described.Compares() || described.Steered
+		p.watched = p.watched || described.Kind == "watchdog"
+		for from := range j.graph.Before(c) {
+			before := j.parts[from]
+			before.judged, before.watched = before.judged || p.judged, before.watched || p.watched
+		}
+	}
+	is := func(c int, kinds ...string) bool {
+		return slices.Contains(kinds, j.graph.Components[c].Kind) && !j.replay.Instance(c).Live
+	}
+	nextWaits := j.graph.NextWaits(func(c int) bool { return is(c, "delay", "debounce") })
+	for c, p := range j.parts {
+		p.unseen = nextWaits[c] != graph.None && is(c, "delay", "debounce", "held", "watchdog")
+		p.upstream, p.sources = map[int]bool{}, map[int]bool{}
+		for input, link := range j.graph.Components[c].From {
+			if from := link.Component; from < c {
+				p.upstream[from] = true
+				maps.Copy(p.upstream, j.parts[from].upstream)
+				if !j.graph.Components[c].IsSetting(input) {
+					maps.Copy(p.sources, j.parts[from].sources)
+				}
+			}
+		}
+		if j.isSource(c) {
+			p.sources[c] = true
+		}
+	}
+}
+
+func (c *call) String() string {
+	return fmt.Sprintf("(call %d: %v #%d, tie %x, depth %d, path %x)", c.number, moment(c.Time), c.Seq, c.Tie, c.Depth, c.Path)
+}
+
+// ancestry gives a call and its causes, back to where its value began.
+func (j *Judge) ancestry(c *call) (calls []*call) {
+	for ; c != nil; c = c.cause {
+		if calls = append(calls, c); j.closesLoop(c.component) && c.rings || len(calls) > 60 {
+			break
+		}
+	}
+	return calls
+}
+
+func (j *Judge) closesLoop(c int) bool {
+	return slices.ContainsFunc(j.graph.Components[c].From, func(link shape.Link) bool { return link.Component >= c })
+}
+
+// checkOrder holds a call against those that its component has made before.
+func (j *Judge) checkOrder(later *call) {
+	p := j.parts[later.component]
+	if p.follows || j.closesLoop(later.component) { // Nothing waits for the values on their way back.
+		return
+	}
+	const recent = 40
+	for i, first := range slices.Backward(p.calls) {
+		if first.input == later.input || j.replay.Instance(later.component).Paced && first.rings != later.rings { // Its timers only set the pace.
+			continue
+		}
+		origin := first.at(&j.clock)
+		belongsAfter := origin.Compare(&later.Origin) > 0
+		if !belongsAfter && len(p.calls)-i > recent {
+			break
+		}
+		if belongsAfter {
+			later.overtaken, p.free = true, true
+			later.behindTimer = later.behindTimer || first.rings
+		}
+		if origin.Time == later.Time && !p.judged && first.source() != later.source() { // A case takes them as they were saved.
+			p.free, later.overtaken = true, true
+		}
+		rule := j.brokenRule(first, later, belongsAfter, origin.Time == later.Time)
+		if rule != "" && slices.ContainsFunc(j.ancestry(later)[1:], func(c *call) bool { return c.behindTimer }) {
+			j.Tally[BehindATimer]++
+		} else if rule != "" {
+			j.failf(later.component, "made %v before %v, though %s", first, later, rule)
+			return
+		}
+	}
+	if later.overtaken {
+		j.Tally["calls that were overtaken"]++
+	}
+}
+
+// source is the component at which a call's value began, or the one that set its timer did.
+func (c *call) source() int {
+	for c.cause != nil {
+		c = c.cause
+	}
+	return c.component
+}
+
+// brokenRule says why first must not have gone before later, or is empty.
+func (j *Judge) brokenRule(first, later *call, belongsAfter, sameTime bool) string {
+	c, p := later.component, j.parts[later.component]
+	firsts, laters := j.ancestry(first), j.ancestry(later)
+	stopped := slices.DeleteFunc(slices.Clone(first.stopped), func(s int) bool { return !p.upstream[s] })
+	overtakenBefore := slices.ContainsFunc(laters[1:], func(c *call) bool { return c.overtaken })
+	if p.judged {
+		if belongsAfter && !overtakenBefore && !j.isExempt(first, laters) {
+			return "it judges one input by another, or leads to a block that does"
+		}
+		return ""
+	}
+	parted, otherParted := lastShared(j.carriers(firsts[1:]), j.carriers(laters[1:]))
+	if parted != nil && parted.Turn() != otherParted.Turn() && !rang(firsts, parted) && !rang(laters, otherParted) {
+		// Paths that meet behind a component keep the order that it chose.
+		if parted.number > otherParted.number && !j.wasPassed(laters[1:], otherParted) {
+			return j.name(parted.component) + " took them the other way round"
+		}
+		return ""
+	}
+	if !belongsAfter || j.isExempt(first, laters) {
+		return ""
+	}
+	switch {
+	case first.rings && len(p.sources) > 1 && len(stopped) > 0: // Its timers go on, since it has other sources to serve.
+		return ""
+	case j.wasPassed(laters[1:], nil):
+		return ""
+	case first.rings && overtakenBefore:
+		return ""
+	case first.rings:
+		return "a value that was saved before a timer was due goes first"
+	case parted != nil && overtakenOnBoth(firsts[1:], laters[1:]):
+		return ""
+	case parted != nil:
+		return "they are paths from one source"
+	case sameTime || overtakenBefore:
+		return ""
+	case j.graph.Components[c].IfStuck == shape.Wait:
+		return "it was told to wait"
+	case j.graph.Components[c].IfStuck == shape.Pass && len(stopped) == 0:
+		return "it lets others pass only what is stuck"
+	case j.hasWaited(first) && !slices.ContainsFunc(firsts, func(c *call) bool { return len(c.stopped) > 0 }):
+		return "values that have waited are taken oldest first"
+	}
+	return ""
+}
+
+// carriers ends an ancestry where a setting has changed, since that is no source of what goes on from there.
+func (j *Judge) carriers(ancestry []*call) []*call {
+	for i, c := range ancestry {
+		if described := &j.graph.Components[c.component]; c.input != noInput && c.input < len(described.From) && described.IsSetting(c.input) {
+			return ancestry[:i+1]
+		}
+	}
+	return ancestry
+}
+
+// lastShared returns the last calls that two ancestries have at one component.
+func lastShared(a, b []*call) (*call, *call) {
+	for _, one := range a {
+		for _, other := range b {
+			if one.component == other.component {
+				return one, other
+			}
+		}
+	}
+	return nil, nil
+}
+
+// rang reports whether an ancestry has a timer's call after one of its calls.
+func rang(ancestry []*call, since *call) bool {
+	return slices.ContainsFunc(ancestry[:slices.Index(ancestry, since)], func(c *call) bool { return c.rings })
+}
+
+// overtakenOnBoth reports whether a value was overtaken at a component that the other has passed too, which then chose their order.
+func overtakenOnBoth(firsts, laters []*call) bool {
+	return slices.ContainsFunc(laters, func(c *call) bool {
+		return c.overtaken && slices.ContainsFunc(firsts, func(other *call) bool { return other.component == c.component })
+	})
+}
+
+// wasPassed reports whether a value was overtaken, after one of its calls, at a join that was told to let others pass.
+func (j *Judge) wasPassed(ancestry []*call, since *call) bool {
+	for _, c := range ancestry {
+		if c == since {
+			break
+		}
+		if c.overtaken && j.graph.Components[c.component].IfStuck == shape.Pass {
+			j.Tally["paths that a join let change places"]++
+			return true
+		}
+	}
+	return false
+}
+
+// isExempt reports whether a call is one of those that do not wait for the value with this ancestry.
+func (j *Judge) isExempt(first *call, ancestry []*call) bool {
+	p, began := j.parts[first.component], ancestry[len(ancestry)-1].component
+	// Nothing waits for a clock or a loop that is stopped, or for the first call of a component that has never run.
+	if j.parts[began].live && j.parts[began].timed || ancestry[0].Seq == record.BeginSeq {
+		return slices.Contains(first.stopped, began)
+	}
+	// In a full Body, timers may be what makes room.
+	if first.rings && slices.ContainsFunc(first.stopped, func(s int) bool { return p.upstream[s] && !slices.Contains(first.away, s) }) {
+		return true
+	}
+	// What is stuck in an input without a host holds up only the components where all sources wait, and no watchdog.
+	inInput := j.graph.Components[began].Edge == shape.Input && slices.Contains(first.away, began)
+	return inInput && (p.watched || !p.judged && j.graph.Components[first.component].IfStuck != shape.Wait)
+}

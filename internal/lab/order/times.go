@@ -1,0 +1,167 @@
+package order
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/runner"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/lang/trial"
+)
+
+// These are the rules of docs/order.md on which time a call sees.
+
+const (
+	// A host knows the Body's time to within leeway, and that is how much later a timer may fire and be on time.
+	leeway = int64(500 * time.Millisecond)
+	// A value has waited once it is that old.
+	stale = int64(time.Second)
+)
+
+// timeline is what the log has said of the time.
+type timeline struct {
+	deployed view.Noted
+	entered  []entry
+	// last is the time of the last record, which had that term. down is between the last two terms.
+	last view.Noted
+	term uint64
+	down struct{ from, until view.Noted }
+	// The present runners were planned, and took their firstStep, at these times. paused is set once any has been held.
+	planned, firstStep int64
+	paused             bool
+	// These are the times of the latest values: that had entered, that had entered or were waiting, and that were made since.
+	enteredAtPlan, latestAtPlan, latestAtFirstStep, latestMade int64
+}
+
+// entry is a value that was saved for an input.
+type entry struct {
+	input int
+	*value
+}
+
+func (j *Judge) followTime() {
+	if j.deployed.At == 0 {
+		j.deployed = j.log.Deployed
+	}
+	if j.log.View.Plan.Term != j.term {
+		j.term, j.down.from, j.down.until = j.log.View.Plan.Term, j.last, j.log.Now()
+	}
+	if j.log.Term == j.term {
+		j.last = j.log.Now()
+	}
+}
+
+func (j *Judge) hasWaited(c *call) bool { return c.Time < c.present-stale }
+
+// checkValueTime returns the time that a call for a value sees.
+func (j *Judge) checkValueTime(made *call, told runner.Testimony) int64 {
+	c, p := made.component, j.parts[made.component]
+	if made.Now != made.Time && (p.timed || j.graph.Components[c].Timely) {
+		p.free = true
+	}
+	if p.live && told.Now != 0 {
+		return told.Now
+	}
+	if told.Now < made.Now && told.Now >= max(made.Time, j.clockOf(p)) && made.Now > made.Time+stale {
+		made.Now = told.Now // A late timer's value has met a backlog.
+	}
+	if told.Now != 0 && told.Now != made.Now {
+		j.failf(c, "sees %v for %v, but a case sees %v", moment(told.Now), made, moment(made.Now))
+	}
+	if p.timed {
+		if timers := j.replay.Timers(c); len(timers) > 0 && timers[0].Due <= min(made.Now, told.Present) {
+			j.failf(c, "takes a value that sees %v before its timer of %v", moment(made.Now), moment(timers[0].Due))
+		}
+	}
+	return made.Now
+}
+
+// checkTimerTime judges the time that a timer's call has seen.
+func (j *Judge) checkTimerTime(made *call, t trial.Timer, told runner.Testimony) {
+	c, p := made.component, j.parts[made.component]
+	if told.Now < t.Due || told.Now > told.Present || told.Present > j.log.Time+leeway {
+		j.failf(c, "sees %v, at %v, for a timer of %v", moment(told.Now), moment(told.Present), moment(t.Due))
+	}
+	if p.live {
+		if told.Now < told.Present-leeway && !j.replay.Instance(c).Apart {
+			j.failf(c, "sees %v at %v, and not the present", moment(told.Now), moment(told.Present))
+		}
+		return
+	}
+	earliest, present := max(t.Due, j.clockOf(p)), told.Present-int64(timing.HoldTime)
+	switch {
+	case present < earliest+stale/10: // It is on time, or all rules agree.
+	case told.Now == earliest:
+		j.Tally["late timers that saw their own time"]++
+		if !p.unseen && t.Due > j.latestAtMost(t.Due) {
+			j.failf(c, "sees %v at %v, though no value is later than its timer", moment(told.Now), moment(told.Present))
+		}
+	case t.Due > j.log.Corrected(j.down.from) && told.Now == j.log.Corrected(j.down.until):
+		j.Tally["late timers that saw the end of an outage"]++
+	case told.Now >= present:
+		j.Tally["late timers that saw the present"]++
+		if p.unseen || t.Due <= j.latestAtLeast(t.Due) {
+			j.failf(c, "sees the present, %v, for a timer of %v, though a value is later", moment(told.Now), moment(t.Due))
+		}
+	default:
+		j.failf(c, "sees %v at %v, for a timer of %v; the Body was down %+v", moment(told.Now), moment(told.Present), moment(t.Due), j.down)
+	}
+}
+
+// latestAtLeast and latestAtMost bound the time of the latest value that counts for a timer: one that had entered,
+// or was waiting, when its block could run again. The log does not show just when that was.
+func (j *Judge) latestAtLeast(due int64) int64 {
+	if due > j.planned {
+		return math.MinInt64
+	}
+	if j.paused {
+		return j.enteredAtPlan
+	}
+	return j.latestAtPlan
+}
+
+func (j *Judge) latestAtMost(due int64) int64 {
+	if due > j.planned || j.paused {
+		return max(j.log.LastSent(), j.latestMade)
+	}
+	return j.latestAtFirstStep
+}
+
+// notePlan follows one that starts runners.
+func (j *Judge) notePlan() {
+	j.planned, j.firstStep, j.paused, j.enteredAtPlan, j.latestAtPlan = j.log.Time, 0, false, j.log.LastSent(), j.log.LastSent()
+	for _, p := range j.parts {
+		for _, in := range p.inlets {
+			for _, v := range in.waiting {
+				j.latestAtPlan = max(j.latestAtPlan, v.at(&j.clock).Now)
+			}
+		}
+	}
+	j.latestMade = j.latestAtPlan
+}
+
+// noteStep comes before the calls of one.
+func (j *Judge) noteStep(calls []runner.Testimony) {
+	if j.firstStep == 0 && len(calls) > 0 {
+		j.firstStep, j.latestAtFirstStep = j.log.Time, max(j.latestAtPlan, j.log.LastSent())
+	}
+	j.paused = j.paused || slices.ContainsFunc(calls, func(told runner.Testimony) bool { return told.Paused != nil })
+}
+
+// checkRest requires that nothing is left to do.
+func (j *Judge) checkRest() {
+	const longest = int64(3 * time.Second)
+	for c, p := range j.parts {
+		waits := func(in *inlet) bool {
+			return len(in.waiting) > 0 && in.waiting[0].at(&j.clock).Time < j.log.Time-longest
+		}
+		if slices.ContainsFunc(p.inlets, waits) {
+			j.failf(c, "has never taken a value")
+		}
+		if timers := j.replay.Timers(c); len(timers) > 0 && timers[0].Due < j.log.Time-longest {
+			j.failf(c, "has never fired its timer of %v", moment(timers[0].Due))
+		}
+	}
+}

@@ -1,0 +1,309 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/graph"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/runner"
+	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lab/history"
+	"github.com/hearthnet/bodyline/internal/lab/order"
+	"github.com/hearthnet/bodyline/internal/lab/workload"
+	"github.com/hearthnet/bodyline/internal/lang/kinds"
+	"github.com/hearthnet/bodyline/internal/lang/program"
+)
+
+// OrderResult is the outcome of RunOrder.
+type OrderResult struct {
+	Result
+	Program string
+	Tally   order.Tally
+}
+
+// RunOrder runs a random program under faults, and has package order judge the log. trace may be nil.
+func RunOrder(seed uint64, trace io.Writer) OrderResult {
+	o := &ordering{entries: map[logPosition]loggedEntry{}, delivered: map[string]map[uint64]int64{}}
+	o.Sent, o.Steps = map[string][]int64{}, order.Steps{}
+	result := runStory(Config{Seed: seed, Story: "order", Trace: trace}, func(w *world) story {
+		o.world, w.order = w, o
+		return story{name: "order"}
+	})
+	return OrderResult{result, o.text, o.tally}
+}
+
+// ordering is such a run.
+type ordering struct {
+	*world
+	program *order.Program
+	// text is the program as it began, and deployed as it is now, or will be once deploying is over.
+	text      string
+	deployed  *shape.Program
+	deploying bool
+	// limit is the one that the Body is to have.
+	limit int64
+	tally order.Tally
+	order.Run
+	// founded is the first state, and entries has all that any disk has had of the log.
+	founded table
+	entries map[logPosition]loggedEntry
+	inputs  []*orderInput
+	// delivered has what has come out of each output and sink, by number.
+	delivered map[string]map[uint64]int64
+	// count is the last value that was sent. judging is set while the kinds serve the judge.
+	count   int64
+	judging bool
+}
+
+type loggedEntry struct {
+	data []byte
+	// before is the term of the entry before, or 0 if no disk has shown that.
+	before uint64
+}
+
+func (o *ordering) tell() {
+	w := o.world
+	w.tuning.PieceBytes = pick(&w.timeline, 0, 64)
+	w.kinds = kinds.Builtin()
+	w.must(w.kinds.Add(o.slowKind(), o.sinkKind()))
+	var err error
+	o.program, err = order.Draw(w.random, w.kinds)
+	w.must(err)
+	for _, name := range slices.Concat(o.program.Outputs, o.program.Sinks) {
+		o.delivered[name] = map[uint64]int64{}
+	}
+	o.text = o.program.String()
+	w.trace("the program", "is\n"+o.text)
+	w.first = o.compile()
+	o.Program, o.deployed, o.Kinds = w.first, w.first, w.kinds
+	w.workload, err = workload.Generate(workload.Reference, 0, 4) // It is never deployed, so the checker judges only the members.
+	w.must(err)
+	w.checker = history.New(w.workload)
+	w.every(50*ms, w.tendNetwork)
+	w.every(400*ms, w.survey)
+	w.build(o.drawOffers())
+	o.startClients()
+	o.misbehave()
+	o.comeToRest()
+	o.judge()
+}
+
+func (o *ordering) compile() *shape.Program {
+	compiled, err := program.Compile("order.hcl", []byte(o.program.Source()), o.kinds, nil)
+	o.must(err)
+	return compiled
+}
+
+// drawOffers leaves most capabilities to one host, so that its loss is an absence.
+func (o *ordering) drawOffers() [][]string {
+	offers := make([][]string, pick(&o.timeline, 3, 3, 4, 5))
+	for i := range offers[:3] {
+		offers[i] = []string{view.Storage}
+	}
+	for _, capability := range order.Capabilities {
+		for _, i := range o.random.Perm(len(offers))[:pick(&o.timeline, 1, 1, 1, 2)] {
+			offers[i] = append(offers[i], capability)
+		}
+	}
+	return offers
+}
+
+// slowKind passes values on, and takes up to a second and a half over some.
+func (o *ordering) slowKind() component.Kind {
+	return component.Kind{Name: "slow", Standard: true, Unbounded: true, Build: func(b component.Builder) component.Processor {
+		b.Port("", b.From())
+		return component.ProcessFunc(func(ctx component.Context, _ int, v component.Value) error {
+			if !o.judging && o.oneIn(8) {
+				o.dawdle(o.between(0, pick(&o.timeline, 30*ms, 300*ms, 1500*ms)))
+			}
+			ctx.Emit(0, v)
+			return nil
+		})
+	}}
+}
+
+func (o *ordering) sinkKind() component.Kind {
+	return component.Kind{Name: "sink", Standard: true, Build: func(b component.Builder) component.Processor {
+		b.Effect(sink{o}, component.EffectSpec{Actions: b.From(), Repeatable: true})
+		return component.Relay{}
+	}}
+}
+
+type sink struct{ *ordering }
+
+func (s sink) Act(_ context.Context, site component.Site, action component.Action) ([]component.Value, error) {
+	s.deliver(site.Component(), action.Seq, action.Value)
+	return nil, nil
+}
+
+func (o *ordering) deliver(name string, seq uint64, v component.Value) {
+	if first, repeated := o.delivered[name][seq]; repeated && first != v.Int() {
+		o.fail("order: %s gave both %d and %d as number %d", name, first, v.Int(), seq)
+	}
+	o.delivered[name][seq] = v.Int()
+}
+
+// Witness is what a worker asks for as it starts a runner.
+func (p *process) Witness() runner.Witness {
+	if p.order == nil {
+		return nil
+	}
+	return p.order.Steps.Witness(p.member.Program().Graph)
+}
+
+// keep notes entries that a disk has just put after others.
+func (o *ordering) keep(before, entries []disk.Entry) {
+	term := uint64(0)
+	if len(before) > 0 {
+		term = before[len(before)-1].Term
+	}
+	for _, entry := range entries {
+		at, data := logPosition{entry.Index, entry.Term}, entry.Data
+		if pb.EntryType(entry.Type) == pb.EntryConfChangeV2 {
+			var change pb.ConfChangeV2
+			o.must(proto.Unmarshal(data, &change))
+			data = change.Context
+		}
+		o.entries[at], term = loggedEntry{slices.Clone(data), max(term, o.entries[at].before)}, entry.Term
+	}
+}
+
+// orderInput sends one input's values, a batch at a time.
+type orderInput struct {
+	*ordering
+	name   string
+	sender record.Sender
+	saved  int
+	busy   bool
+}
+
+func (o *ordering) startClients() {
+	for _, name := range o.program.Inputs {
+		o.command(record.Command{OpenSender: &record.OpenSender{Input: name, Nonce: o.random.Uint64()}}, func(result record.Result) {
+			o.inputs = append(o.inputs, &orderInput{ordering: o, name: name, sender: *result.Sender})
+		})
+	}
+	for _, name := range o.program.Outputs {
+		o.startReader(name, func(seq uint64, _ record.Chunk, v component.Value) { o.deliver(name, seq, v) })
+	}
+	o.await("the senders to open", settleLimit, func() bool { return len(o.inputs) == len(o.program.Inputs) })
+	o.every(pick(&o.timeline, 150*ms, 500*ms, 1500*ms), o.sendSome)
+}
+
+// sendSome often sends to several inputs at once, which gives them one time.
+func (o *ordering) sendSome() {
+	for range pick(&o.timeline, 1, 1, 1, 2, 5) {
+		if in := pick(&o.timeline, o.inputs...); !o.draining && o.count < 250 {
+			o.count++
+			o.Sent[in.name] = append(o.Sent[in.name], o.count)
+			o.after(0, in.flush)
+		}
+	}
+}
+
+func (in *orderInput) flush() {
+	values := in.Sent[in.name][in.saved:]
+	if in.busy || len(values) == 0 {
+		return
+	}
+	of := in.instance(in.name).Inbox
+	batch := record.Send{Sender: in.sender.ID, TypeTag: graph.TypeTag(of.String()), First: uint64(in.saved + 1), Count: len(values)}
+	for _, v := range values {
+		batch.Values = wire.AppendBytes(batch.Values, of.Append(nil, component.Int(v)))
+	}
+	in.busy = true
+	in.insist(func(p *process, done func() bool) {
+		p.send(batch, true, func(receipt body.Receipt) {
+			if receipt.Err == nil && done() {
+				in.saved, in.busy = in.saved+len(values), false
+				in.after(0, in.flush)
+			}
+		})
+	})
+}
+
+// comeToRest waits until all that was sent has had its consequences, which waits in a row can put off.
+func (o *ordering) comeToRest() {
+	o.draining = true
+	o.settle()
+	o.await("the sends to be saved", settleLimit, func() bool {
+		return !slices.ContainsFunc(o.inputs, func(in *orderInput) bool { return in.saved < len(o.Sent[in.name]) })
+	})
+	for quiet, deadline := 0, o.now+5*settleLimit; quiet < 2; quiet++ {
+		o.wait(700 * ms)
+		traffic := o.ask(body.Question{Traffic: true}).Traffic
+		for c, ticks := range o.ticking() {
+			if flow := traffic[o.first.Components[c].Name]; flow.Waiting > 0 || flow.Timers > 0 && !ticks {
+				quiet = -1
+			}
+		}
+		if o.now > deadline {
+			o.fail("stuck: the traffic is %+v", traffic)
+		}
+	}
+}
+
+// ticking marks the components whose timers an interval can keep setting.
+func (o *ordering) ticking() (marked []bool) {
+	g, err := graph.Decode(graph.EncodeProgram(o.first))
+	o.must(err)
+	for _, c := range g.Components {
+		marked = append(marked, c.Kind == "interval")
+	}
+	g.Spread(marked)
+	return marked
+}
+
+// judge gives the judge the leader's log, once that is all saved.
+func (o *ordering) judge() {
+	o.chores++
+	o.command(record.Command{OpenSender: &record.OpenSender{Input: o.program.Inputs[0], Nonce: 1}}, func(record.Result) { o.chores-- })
+	o.await("a last entry", settleLimit, func() bool { return o.chores == 0 })
+	kept := o.leader().drive.entries
+	last := logPosition{kept[len(kept)-1].Index, kept[len(kept)-1].Term}
+	o.wait(3 * time.Second)
+
+	var log []logPosition
+	for at := last; at.index > 1; at.index-- {
+		log = append(log, at)
+		if before := o.entries[at].before; before != 0 {
+			at.term = before
+			continue
+		}
+		for at.term > 0 && at.index > 2 && !o.hasEntry(logPosition{at.index - 1, at.term}) {
+			at.term--
+		}
+	}
+	founded, err := ledger.Open(snapshot{o.founded, new(drive)}, 0)
+	o.must(err)
+	o.judging, o.Trace = true, func(what ...any) { o.trace("the judge", what...) }
+	judge, err := order.NewJudge(o.Run, founded)
+	o.must(err)
+	o.tally = judge.Tally
+	for _, at := range slices.Backward(log) {
+		if err := judge.Apply(at.term, o.entries[at].data); err != nil {
+			o.must(fmt.Errorf("order: %w", err))
+		}
+	}
+	if err := judge.Finish(o.delivered); err != nil {
+		o.must(fmt.Errorf("order: %w", err))
+	}
+}
+
+func (o *ordering) hasEntry(at logPosition) bool {
+	_, has := o.entries[at]
+	return has
+}

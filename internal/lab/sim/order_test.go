@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/hearthnet/bodyline/internal/lab/order"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
+)
+
+var orderSeeds = flag.String("order", "", "the seeds of TestOneOrder, as FIRST-LAST, or one seed to be traced")
+
+// See journal/one-test.md.
+func TestOneOrder(t *testing.T) {
+	t.Parallel()
+	first, last := uint64(1), uint64(60)
+	if testkit.Short() {
+		last = 6
+	}
+	var trace io.Writer
+	if n, _ := fmt.Sscanf(*orderSeeds, "%d-%d", &first, &last); n == 1 {
+		last, trace = first, os.Stdout
+	}
+	var mu sync.Mutex
+	var next atomic.Uint64
+	var players sync.WaitGroup
+	var known []uint64
+	tally, failed := order.Tally{}, 0
+	next.Store(first)
+	for range runtime.GOMAXPROCS(0) {
+		players.Go(func() {
+			for seed := next.Add(1) - 1; seed <= last; seed = next.Add(1) - 1 {
+				result := RunOrder(seed, trace)
+				mu.Lock()
+				for _, counts := range []map[string]int{result.Tally, result.Faults} {
+					for name, count := range counts {
+						tally[name] += count
+					}
+				}
+				if result.Tally[order.BehindATimer] > 0 {
+					known = append(known, seed)
+				}
+				if result.Failure != "" {
+					failed++
+					t.Errorf("seed %d: %s\n%s", seed, result.Failure, result.Program)
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	players.Wait()
+	t.Logf("%d seeds showed the known bug of a path that falls behind a timer: %v", len(known), known)
+	t.Logf("%d of %d seeds failed; they had %v", failed, last+1-first, tally)
+}
