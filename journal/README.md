@@ -39,7 +39,7 @@ today's are in [performance](../docs/performance.md).
 | [Placement](placement.md) | Work is packed onto few hosts. |
 | [Catching up](catch-up.md) | A new holder votes before it has the state. |
 | [Backlogs by number](backlogs.md) | A plan hands an output its backlog, and a returned replica applies after the drain. |
-| [Continued plans](continued-plans.md) | A plan that moves nothing leaves the runners at work. |
+| [Continued plans](continued-plans.md) | A plan that moves nothing leaves the runners at work, and slow calls and timers outlive any other. |
 | [Finding members](finding-members.md) | Introductions, then mDNS. |
 | [Tunnels](tunnels.md) | A tunnel through any one member. |
 | [Home networks](home-networks.md) | Hosts ask by ARP who hears them, and a DNS must not know every `.local` name. |

@@ -109,11 +109,11 @@ A maker with state was left out at first. Its keepsake now also has what the cal
 `TestSuchAValueIsSavedIfItsMakerHasState` failed before, and `TestALargeCallIsRepeatedOnlyOnTheStateThatItSaw` guards the rule.
 
 A call that read the time, or whose component has timers, was left out for longer. Repeating it could make the component's time go back, if another call had been saved in between.
-Such a call is now kept if it was the component's first in its runner. It is repeated only as the first again, and from the same version of the component's account, which proves that nothing came between.
+Such a call is now kept if it was the first of its errand, and followed only saved ones. It is repeated only from the same version of the component's account, which proves that nothing came between.
 It must also be under ten minutes old, with no deploy and no step of the Body's time since. That covers the calls of timers too.
 
-Small calls just before a large one would share its step, and be lost with it at each plan, so it would never be first. A runner's first errand therefore drops such a large result, and makes that call again after the others.
-That costs one more call for each plan. `TestSuchAValueIsSavedIfItsMakerReadsTheTime` and `TestSuchAValueIsSavedIfATimerMakesItAfterASmallCall` failed before,
+Small calls just before a large one would share its step, and be lost with it at each plan, so it would never be first. The keepsake then only marks that call, and [the next runner makes it first](continued-plans.md#work-that-outlives-its-runner).
+That costs one more call. `TestSuchAValueIsSavedIfItsMakerReadsTheTime` and `TestSuchAValueIsSavedIfATimerMakesItAfterASmallCall` failed before,
 and `TestALargeCallThatReadTheTimeIsRepeatedOnlyIfNothingCameBetween` guards the rule.
 
 Two others were argued and not built. Putting plans off while a value travels cannot apply to a loss. Letting the leader carry a step into the next epoch would cover state too, but it ends with the leader, and weakens the seal of a plan.

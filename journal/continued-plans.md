@@ -26,7 +26,7 @@ Every plan threw every runner away. An independent tester (a model) showed what 
 | **A new epoch that continues the last one's runners** | Chosen. The fence compares a step with the runners' epoch, and each host keeps its count of steps |
 | Restart only the hosts whose components change | Not built. A runner decides what waits for what by the whole placement, so it would have to take a new one while it runs |
 
-So a plan that moves one component still restarts all runners, and so does an election.
+So a plan that moves one component still restarts all runners, and so does an election. [Their slow work goes on](#work-that-outlives-its-runner).
 
 ## What it takes
 
@@ -41,3 +41,29 @@ In the simulator, a call of 8 s had no result after 12 s and four plans, and now
 
 We expected a fleet's return to gain too, since a change of holders makes two plans that move nothing. It did not: 59 late recoveries in six runs, against 50 without.
 We also tried to stop putting idle plans off, now that they restart nothing. That gave 49 against 13, so they are still put off.
+
+## Work that outlives its runner
+
+Elections and moves still starved slow work. In the simulator, with one of either every 3 s, none of three calls had ended after 36 s. Now all have, and one that takes too long has failed.
+An election must throw unsaved steps away, so restarting only some hosts would not have been enough. The two kinds of work that take long are handed on instead, in memory and on the same host. Nothing new is stored or sent.
+
+**A call of a custom kind** runs on against its old unit, which nothing changes any longer. The next runner waits for it, goes on counting its 10 s, and finds its result or its failure among the [keepsakes](blobs.md).
+So the rule that lets it count is the one for large results: the same program, value and state, and for a call that read the time or has timers, the same saved version of the component's account. Keys that it missed are handed on too.
+Calls now also come one at a time across plans, as the kind's contract says.
+
+| Option | Verdict |
+|---|---|
+| Let the new runner adopt the whole errand | Its results name the old runner's streams and origins, and the new one may choose another value first |
+| Keep every call's result | Each quick call would encode its values once more |
+| **Keep a call that a check has found twice, or whose runner has ended** | Chosen. No call reads the clock for it |
+| Let an errand go on after it has repeated a result | Our first version. The next slow call then replaced a result that was not yet saved, and two values took turns for ever |
+
+**Timers** are handed on by a component that has 2,048 or more, with as many pages as it has read. Comparing versions, as for state, would seldom do: a busy component nearly always has a step on its way when a plan comes.
+So each part notes what its timers were in the log, until it is saved, and the next runner undoes the parts that were lost. It then sorts them again, a page in each round, through the code that reads the leader's pages. A timer takes 24 bytes more for that.
+Asking the leader for the doubtful timers would have needed a new message, and a round trip.
+
+**What is left.** A built-in expression is made again, but its count of steps bounds it to a fraction of a second on a common processor. A call that read the time is made once more if quick calls shared its errand, or the step before it is not known to be saved.
+A deploy restarts everything. Timers are read again if another host has worked for the component, if the runner's first step was still on its way, or while present values of a deploy are owed.
+
+**Tests.** `TestASlowCallEndsThoughEachIsOvertakenByAPlan`, `TestManyTimersAreReadThoughPlansKeepComing` and the simulator's `TestSlowCallsEndThoughEveryPlanRestartsTheRunners` failed before.
+`TestTimersThatAreTakenOverAreThoseOfTheLog` loses steps at random. The runner's and the simulator's quick tests also passed once with the bound of 2,048 set to 1.

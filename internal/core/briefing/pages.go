@@ -18,6 +18,9 @@ const (
 // TimersInPage is the most timers of one component that a page holds.
 const TimersInPage = pageBytes/pagedTimerBytes + 1
 
+// TimersInStart is about as many as come with a start, if their names have 32 bytes.
+const TimersInStart = firstPageBytes / (2 * pagedTimerBytes)
+
 // A page has at most keysInPage keys, whose states have about pageBytes together.
 const keysInPage = 4096
 

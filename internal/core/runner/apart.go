@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/keepsake"
 	"github.com/hearthnet/bodyline/internal/core/keytable"
 	"github.com/hearthnet/bodyline/internal/core/record"
 )
@@ -37,6 +38,7 @@ type absence struct {
 	overdue      int
 	// heavy is the weight of its last call, unless that was light.
 	heavy int64
+	succession
 }
 
 // overseer follows a Runner's errands.
@@ -147,7 +149,7 @@ func (r *Runner) dispatch() {
 				return
 			}
 			if e.toKeep != nil {
-				r.Keepsakes.Keep(u.index, e.toKeep)
+				u.keep(e.toKeep)
 			}
 			u.comeBack()
 		})
@@ -158,15 +160,16 @@ func (r *Runner) dispatch() {
 // planErrand returns nil if the unit has nothing to do.
 func (u *unit) planErrand() *errand {
 	e := &errand{scope: scope{unit: u}, present: u.runner.now, soonest: math.MaxInt64, callRoom: u.runner.callRoom}
+	e.kept, e.version = u.runner.Keepsakes[u.index], u.nextVersion()
 	if !u.begun {
 		e.begins, e.first, e.count = true, u.firstCall(), 1
+		e.row = fmt.Append(nil, u.unprimed, u.place, u.passive, u.settledInputs(), u.signed, u.spent) // all that shapes the call
 		return e
 	}
 	next, any := u.choose()
 	if !any || !u.begun { // for its present values it must first take the Primer
 		return nil
 	}
-	e.kept, e.opens = u.runner.Keepsakes[u.index], u.parts == 0 && !u.inStep && len(u.turns) == 0
 	if next.timer != nil {
 		e.alarms = u.dueAlarms(&next.limit)
 		e.count = len(e.alarms)
@@ -210,12 +213,18 @@ func (u *unit) dueAlarms(limit *record.Origin) (alarms []ring) {
 
 func (u *unit) comeBack() {
 	r := u.runner
-	r.out = slices.DeleteFunc(r.out, func(other *unit) bool { return other == u })
+	r.stopOverseeing(u)
 	if u.away = false; u.held {
 		u.errand.grant(0)
 	}
 	u.returnPrimer(u.errand)
-	r.wake(u)
+	if r.wake(u); u.heir != nil {
+		u.heir.succeed()
+	}
+}
+
+func (r *Runner) stopOverseeing(u *unit) {
+	r.out = slices.DeleteFunc(r.out, func(other *unit) bool { return other == u })
 }
 
 // NextCheck returns when Oversee is next due, by Link.Now.
@@ -242,6 +251,8 @@ func (u *unit) check() bool {
 	defer e.mu.Unlock()
 	if u.checks++; !e.running || e.started != u.seen {
 		u.checks, u.seen = 0, e.started
+	} else if u.outlasts() {
+		e.slow.Store(true)
 	}
 	if u.checks < patience {
 		return false
@@ -251,6 +262,7 @@ func (u *unit) check() bool {
 		e.needs = append(e.needs, e.lacks...)
 	} else {
 		e.results = append(e.results, result{err: errOverdue, origin: e.origin, now: e.now})
+		u.keep(&keepsake.Result{Occasion: e.occasion(e.started - 1), Moment: e.moment(e.started - 1), Err: errOverdue})
 	}
 	return true
 }

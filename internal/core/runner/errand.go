@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hearthnet/bodyline/component"
@@ -35,9 +36,13 @@ type errand struct {
 	// firstSeq is that of the first value. kept is the unit's keepsake, if it has one, and toKeep the next.
 	firstSeq     uint64
 	kept, toKeep *keepsake.Result
-	sawTime      bool
-	// opens is set if the unit has made no call in this Runner.
-	opens bool
+	// sawTime and repeated are about the call in progress, whose value or timer row names.
+	sawTime, repeated bool
+	row               []byte
+	// version is the account's before the first call.
+	version uint64
+	// slow is set once a check has found the same call twice, or its Runner has ended.
+	slow atomic.Bool
 	// present is the time at which it left, and soonest the order of the first timer that it has set for then or before.
 	present, soonest int64
 	count            int
@@ -145,7 +150,10 @@ func (e *errand) run() {
 	defer func() { e.scratch, e.evaluator = nil, component.Evaluator{} }()
 	clock := e.unit.runner.Link.Now
 	for n, began := 0, clock(); n < e.count && clock()-began < errandTime; n++ {
-		if !e.prepare(n) || !e.attempt(n) {
+		if e.mustGoFirst(n) || !e.prepare(n) || !e.attempt(n) {
+			return
+		}
+		if e.repeated || e.slow.Load() { // Its result must be saved before another takes its place among the keepsakes.
 			return
 		}
 	}
@@ -161,12 +169,17 @@ func (e *errand) prepare(n int) bool {
 		alarm := &e.alarms[n]
 		e.begin(&alarm.origin, e.present)
 		e.ring(alarm)
+		e.row = []byte(alarm.name)
 		return e.timers[alarm.name] == 0 && e.soonest > alarm.origin.Time
 	}
 	origin, count := e.origins.peek()
 	e.origins.skip(1, &origin)
 	e.begin(&origin, e.present)
-	return count > 0 && !e.unit.isOverdue(e.soonest, &origin)
+	if count == 0 || e.unit.isOverdue(e.soonest, &origin) {
+		return false
+	}
+	e.row = e.values.next().row
+	return true
 }
 
 // attempt makes call number n, and reports whether to go on. After one that has missed a key, the
@@ -175,13 +188,16 @@ func (e *errand) attempt(n int) bool {
 	e.mu.Lock()
 	e.started, e.running = e.started+1, true
 	e.mu.Unlock()
-	e.firstAct, e.keys, e.sawTime = len(e.acts), e.keys[:0], false
+	e.firstAct, e.keys, e.sawTime, e.repeated = len(e.acts), e.keys[:0], false, false
 	e.evaluator.Made, e.evaluator.Room = quickBytes, e.callRoom-e.callRoom/8 // Go rounds sizes up by as much
 	err := guard(func() error { return e.call(n) })
+	if _, own := err.(panicked); err != nil && !own { //nolint:errorlint // to unwrap would run a kind's code
+		err = errors.New(fmt.Sprint(err)) // even an error's text is the kind's own code
+	}
+	if e.worthKeeping(err) {
+		err = guard(func() error { e.commemorate(n, err); return err })
+	}
 	if err != nil {
-		if _, own := err.(panicked); !own { //nolint:errorlint // to unwrap would run a kind's code
-			err = errors.New(fmt.Sprint(err)) // even an error's text is the kind's own code
-		}
 		e.undo()
 	}
 	weight := weigh(e.acts[e.firstAct:], e.bytes)
@@ -201,9 +217,6 @@ func (e *errand) attempt(n int) bool {
 		e.drop()
 		e.cramped = true
 		return false
-	case n > 0 && e.opens && err == nil && e.worthKeeping() && e.timed():
-		e.drop() // The calls before it are then saved without it, so it is the first after another plan, and can be kept.
-		return false
 	}
 	if e.long = e.evaluator.Spent > quickSteps; !e.admit(weight) {
 		e.drop()
@@ -215,22 +228,23 @@ func (e *errand) attempt(n int) bool {
 }
 
 func (e *errand) call(n int) error {
+	if e.alarms != nil {
+		e.do(act{verb: fired, name: e.alarms[n].name})
+		e.firstAct++ // whatever becomes of the call
+	}
 	switch {
+	case e.recalls(n):
+		return e.repeat()
 	case e.begins:
 		return e.first(e)
 	case e.alarms != nil:
-		e.do(act{verb: fired, name: e.alarms[n].name})
-		e.firstAct++ // whatever becomes of the call
-		return e.once(n, []byte(e.alarms[n].name), func() error { return e.unit.wakeUp(e, e.alarms[n].name, e.alarms[n].due) })
+		return e.unit.wakeUp(e, e.alarms[n].name, e.alarms[n].due)
 	}
-	row := e.values.next().row
-	return e.once(n, row, func() error {
-		v, err := e.decode(row)
-		if err != nil {
-			return unreadable(err)
-		}
-		return e.unit.instance.Processor.Process(e, e.input, v)
-	})
+	v, err := e.decode(e.row)
+	if err != nil {
+		return unreadable(err)
+	}
+	return e.unit.instance.Processor.Process(e, e.input, v)
 }
 
 // replay carries out a result.

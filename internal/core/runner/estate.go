@@ -2,10 +2,19 @@ package runner
 
 // An Estate is the cached state that a Runner leaves to the next, which so need not read it again. A table is
 // still right if no other epoch and no deploy came between, and the log has every part that its unit made.
-// See journal/input-cost.md.
+// See journal/input-cost.md. It also has the units that leave a running call, or many timers.
 type Estate struct {
 	epoch  uint64
 	states map[int]bequest // by component
+	units  map[int]*unit
+}
+
+// testator is what a Runner needs to leave an Estate.
+type testator struct {
+	// deployedIn is the epoch in which its program was deployed.
+	deployedIn uint64
+	// left is set once it has ended.
+	left bool
 }
 
 type bequest struct {
@@ -13,11 +22,18 @@ type bequest struct {
 	version uint64
 }
 
-// Leave ends the Runner. It leaves nothing unless a step was saved, since another plan could still take the number of its epoch.
+// Leave ends the Runner. It leaves no state unless a step was saved, since another plan could still take the number of its epoch.
 func (r *Runner) Leave() Estate {
-	estate := Estate{r.Plan.Epoch, map[int]bequest{}}
+	estate := Estate{r.Plan.Epoch, map[int]bequest{}, map[int]*unit{}}
+	r.left = true
 	for c, u := range r.units {
-		if r.savedSteps > 0 && r.defect == nil && u != nil && u.Cells > 0 && u.chain != nil && u.parts >= 0 && u.errand == nil && u.converter == nil && len(u.stale) == 0 {
+		if u == nil {
+			continue
+		}
+		if (u.bequeathCall() || u.hasManyTimers()) && r.defect == nil {
+			estate.units[c] = u
+		}
+		if r.savedSteps > 0 && r.defect == nil && u.Cells > 0 && u.chain != nil && u.parts >= 0 && u.errand == nil && u.converter == nil && len(u.stale) == 0 {
 			estate.states[c] = bequest{u.state, u.version + uint64(u.parts)}
 			u.state = newState(u.instance.State)
 		}
@@ -26,16 +42,24 @@ func (r *Runner) Leave() Estate {
 }
 
 // Through returns the Estate of a Runner that later plans, up to an epoch, had left at work.
-func (e Estate) Through(epoch uint64) Estate { return Estate{epoch, e.states} }
+func (e Estate) Through(epoch uint64) Estate { return Estate{epoch, e.states, e.units} }
 
-// Serves reports whether the Estate may be of use in an epoch, or in the next.
-func (e Estate) Serves(epoch uint64) bool { return epoch <= e.epoch+1 }
+// Serves reports whether the Estate may be of use in an epoch, or later.
+func (e Estate) Serves(epoch uint64) bool { return epoch <= e.epoch+1 || len(e.units) > 0 }
 
-// takeOver follows readState, for a program that was deployed in an epoch.
-func (u *unit) takeOver(estate Estate, deployedIn uint64) {
+// takeOver follows readState.
+func (u *unit) takeOver(estate Estate) {
 	r := u.runner
+	if old := estate.units[u.index]; old != nil && old.runner.graph.Hash == r.graph.Hash && old.runner.deployedIn == r.deployedIn && u.instance.Err == nil {
+		alone := estate.epoch+1 == r.Plan.Epoch && old.runner.savedSteps > 0
+		if alone && u.version == old.nextVersion() { // The log has all its parts, though it was not told so.
+			old.composedAt = progress{}
+		}
+		u.takeOverCall(old)
+		u.takeOverTimers(old, alone)
+	}
 	left, found := estate.states[u.index]
-	if !found || u.whole || left.version != u.version || estate.epoch+1 != r.Plan.Epoch || deployedIn >= estate.epoch {
+	if !found || u.whole || left.version != u.version || estate.epoch+1 != r.Plan.Epoch || r.deployedIn >= estate.epoch {
 		return
 	}
 	u.Table, u.whole = left.Table, left.whole

@@ -15,6 +15,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/handover"
+	"github.com/hearthnet/bodyline/internal/core/keepsake"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -245,9 +246,9 @@ func (w *world) correct(hosts int, by time.Duration) {
 	}
 	w.command(record.Command{Plan: plan})
 	w.save(w.last())
-	estates := map[view.Host]Estate{}
+	estates, before := map[view.Host]Estate{}, map[view.Host]*site{}
 	for _, s := range w.sites {
-		estates[s.Host] = s.Leave()
+		estates[s.Host], before[s.Host] = s.Leave(), s
 	}
 	w.sites, w.paused = nil, nil
 	back := w.returned()
@@ -258,6 +259,16 @@ func (w *world) correct(hosts int, by time.Duration) {
 		start := briefing.AppendStart(nil, w.saved, &w.saved.View.Plan, host, w.random.IntN(3) == 0 && !w.far, w.now, w.down)
 		config.Version = cmp.Or(config.Version, version.Newest)
 		config.Earlier, config.Estate = map[int]handover.Built{}, estates[host]
+		keepsakes := keepsake.Box{}
+		if old := before[host]; old != nil {
+			keepsakes, s.errands = old.Keepsakes, slices.DeleteFunc(old.errands, func(e *outing) bool { return e.then == nil })
+		}
+		for _, e := range s.errands {
+			s.await(e)
+		}
+		if config.Keepsakes == nil {
+			config.Keepsakes = keepsakes
+		}
 		config.Retries = config.Graph.Language != 0 // the components of a graph that was not compiled panic on purpose
 		for picture, encoded := range briefing.EarlierPrograms(start) {
 			config.Earlier[picture] = w.built(encoded)
@@ -359,6 +370,14 @@ type site struct {
 	aside      []func()
 	supplies   map[uint64]*supply
 	savedSteps uint64
+	// errands go on when a plan ends their Runner.
+	errands []*outing
+}
+
+// outing is an errand. Each of its functions is nil once it has been called.
+type outing struct {
+	work, then func()
+	worked     bool
 }
 
 type supply struct {
@@ -483,9 +502,24 @@ func (s *site) hurry() {
 
 // Apart takes as long as messages from the leader do, to start and again to end.
 func (s *site) Apart(work, then func()) {
+	e := &outing{work: work, then: then}
+	s.errands = append(slices.DeleteFunc(s.errands, func(e *outing) bool { return e.then == nil }), e)
+	s.await(e)
+}
+
+func (s *site) await(e *outing) {
 	s.down = append(s.down, func() {
-		work()
-		s.down = append(s.down, then)
+		if work := e.work; work != nil {
+			e.work = nil
+			work()
+			e.worked = true
+		}
+		s.down = append(s.down, func() {
+			if then := e.then; then != nil && e.worked {
+				e.then = nil
+				then()
+			}
+		})
 	})
 }
 

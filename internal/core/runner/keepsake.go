@@ -25,71 +25,98 @@ func (e *errand) Place() resident.Place {
 	return resident.Place{Edge: e.inlet.edge, Seq: e.firstSeq + uint64(e.started-1), Time: e.origin.Time}
 }
 
-// occasion is that of call number n, if it reads these keys and has changed nothing yet.
-func (e *errand) occasion(n int, row []byte, keys []string) keepsake.Occasion {
-	defer func(made int64) { e.evaluator.Made = made }(e.evaluator.Made) // The call does not pay for this.
-	state := keepsake.SumOfState(e.unit.instance.State, keys, e.Load)
-	occasion := keepsake.Occasion{Program: e.unit.runner.Graph.Hash, Value: ident.Sum(row), State: state}
-	if e.inlet != nil {
+// occasion is that of call number n, which is in progress, without the state that it reads.
+func (e *errand) occasion(n int) keepsake.Occasion {
+	occasion := keepsake.Occasion{Program: e.unit.runner.Graph.Hash, Value: ident.Sum(e.row)}
+	switch {
+	case e.begins:
+		occasion.Edge = keepsake.FirstCall
+	case e.inlet != nil:
 		occasion.Edge, occasion.Seq = e.inlet.edge, e.firstSeq+uint64(n)
 	}
 	return occasion
 }
 
-// once makes call number n, for a value or a timer's name, unless its result is kept.
-func (e *errand) once(n int, row []byte, call func() error) error {
-	if e.repeat(n, row) {
-		return nil
-	}
-	err := call()
-	if err == nil {
-		e.commemorate(n, row)
-	}
-	return err
+// sumOfState is for a call that has changed nothing yet.
+func (e *errand) sumOfState(keys []string) ident.Hash {
+	defer func(made int64) { e.evaluator.Made = made }(e.evaluator.Made) // The call does not pay for this.
+	return keepsake.SumOfState(e.unit.instance.State, keys, e.Load)
 }
 
 // worthKeeping and timed are about the call that has just been made.
-func (e *errand) worthKeeping() bool {
-	return e.bytes > e.unit.runner.LargeBytes && e.bytes <= keepsake.MostBytes && e.unit.instance.Apart && !e.missed &&
+func (e *errand) worthKeeping(err error) bool {
+	dear := e.slow.Load() || err == nil && e.bytes > e.unit.runner.LargeBytes
+	return dear && e.bytes <= keepsake.MostBytes && e.unit.instance.Apart && !e.missed && !e.repeated &&
 		!slices.ContainsFunc(e.acts[e.firstAct:], func(a act) bool { return a.verb > cancels && a.verb != reports })
 }
 
 func (e *errand) timed() bool {
 	_, wakes := e.unit.instance.Processor.(component.Waker)
-	return wakes || e.sawTime
+	return wakes || e.sawTime || e.begins
+}
+
+// moment is that of call number n. Only an errand's first call follows a version of the account.
+func (e *errand) moment(n int) *keepsake.Moment {
+	moment := &keepsake.Moment{Version: e.version, Epoch: e.unit.runner.Plan.Epoch, Now: e.now}
+	if n > 0 {
+		moment.Version = keepsake.NoVersion
+	}
+	return moment
 }
 
 // standsAt reports whether call number n could have been made at that moment, and been on its way ever since.
 func (e *errand) standsAt(n int, m *keepsake.Moment) bool {
 	age := time.Duration(e.now - m.Now)
-	return n == 0 && e.opens && m.Version == e.unit.version && m.Now >= e.unit.deployed &&
+	return n == 0 && m.Version == e.version && m.Version != keepsake.NoVersion && m.Now >= e.unit.deployed &&
 		age >= 0 && age <= keepsake.MostAge && e.unit.runner.Clock.Corrected(m.Now, m.Epoch) == m.Now
 }
 
-// repeat does what call number n did under an earlier plan, and reports false if that is not known.
-func (e *errand) repeat(n int, row []byte) bool {
-	if k := e.kept; k == nil || e.inlet != nil && k.Seq != e.firstSeq+uint64(n) || k.Moment != nil && !e.standsAt(n, k.Moment) || k.Occasion != e.occasion(n, row, k.Read) {
+// mustGoFirst reports whether call number n was worth keeping before, and can be kept only as the first of an errand.
+func (e *errand) mustGoFirst(n int) bool {
+	k := e.kept
+	switch {
+	case n == 0 || k == nil || k.Moment == nil:
 		return false
-	} else if err := k.Repeat(e); err != nil {
-		refuse("%w", unreadable(err))
+	case e.inlet == nil:
+		return k.Seq == 0 && k.Value == ident.Sum([]byte(e.alarms[n].name))
 	}
-	return true
+	return k.Edge == e.inlet.edge && k.Seq == e.firstSeq+uint64(n)
 }
 
-// commemorate follows call number n, which has succeeded.
-func (e *errand) commemorate(n int, row []byte) {
-	u, acts := e.unit, e.acts[e.firstAct:]
-	if !e.worthKeeping() || e.timed() && (n > 0 || !e.opens) {
-		return
+// recalls reports whether call number n need not be made: its result is kept, or the keys that would tell are missing.
+func (e *errand) recalls(n int) bool {
+	k := e.kept
+	if k == nil || e.inlet != nil && k.Seq != e.firstSeq+uint64(n) || k.Moment != nil && !e.standsAt(n, k.Moment) || k.Occasion != e.occasion(n) {
+		return false
 	}
-	acts, made := slices.Clone(acts), &keepsake.Result{Read: slices.Clone(e.keys)}
+	return k.State == e.sumOfState(k.Read) || e.missed
+}
+
+// repeat does what a call did under an earlier plan.
+func (e *errand) repeat() error {
+	if e.repeated = true; e.missed {
+		return nil
+	}
+	if err := e.kept.Repeat(e); err != nil {
+		return unreadable(err)
+	}
+	return e.kept.Err
+}
+
+// commemorate follows call number n, which has ended with err.
+func (e *errand) commemorate(n int, err error) {
+	u, acts := e.unit, slices.Clone(e.acts[e.firstAct:])
+	made := &keepsake.Result{Occasion: e.occasion(n), Read: slices.Clone(e.keys), Err: err}
 	if e.timed() {
-		made.Moment = &keepsake.Moment{Version: u.version, Epoch: u.runner.Plan.Epoch, Now: e.now}
+		made.Moment = e.moment(n)
 	}
 	e.undo()
-	made.Occasion, e.toKeep = e.occasion(n, row, made.Read), made
+	made.State = e.sumOfState(made.Read)
 	for _, a := range acts {
-		switch e.do(a); a.verb {
+		if e.do(a); err != nil || made.Moment != nil && n > 0 {
+			continue
+		}
+		switch a.verb {
 		case emits:
 			made.Emit(u.instance, slices.Index(u.outlets, a.window), a.window.valueType, a.value)
 		case stores:
@@ -103,5 +130,25 @@ func (e *errand) commemorate(n int, row []byte) {
 		default:
 			made.Delete(a.name)
 		}
+	}
+	e.toKeep = made
+}
+
+// keep puts a result of the unit's errand where the next Runner finds it.
+func (u *unit) keep(made *keepsake.Result) {
+	r := u.runner
+	r.Keepsakes.Keep(u.index, made)
+	if u.keptAfter = (progress{}); made.Moment != nil {
+		u.keptAfter = u.composedAt
+	}
+	if r.left {
+		u.vetKeepsake()
+	}
+}
+
+// vetKeepsake is for a Runner that has ended. A version that it has not seen saved may yet be given to another host's calls.
+func (u *unit) vetKeepsake() {
+	if !u.runner.hasSaved(u.keptAfter) {
+		delete(u.runner.Keepsakes, u.index)
 	}
 }

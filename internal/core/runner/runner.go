@@ -120,6 +120,7 @@ type Runner struct {
 	priming
 	paging
 	overseer
+	testator
 	*draft
 	shipper
 	// firstVersion is that of the first step, and of the first shipment.

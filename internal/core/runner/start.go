@@ -14,14 +14,15 @@ func (r *Runner) readStart(start []byte) error {
 	r.readFloor = in.Uint()
 	left, err := briefing.ReadInheritance(&in)
 	r.firstVersion, r.planned, r.down = in.Uint(), in.Int(), briefing.Span{From: in.Int(), Until: in.Int()}
-	estate, deployedIn := r.Estate, in.Uint()
+	estate := r.Estate
+	r.deployedIn = in.Uint()
 	r.handover, r.Estate = left.Plan, Estate{}
 	for c := range r.graph.Nodes {
 		if on, _ := r.Plan.HostOf(c); on == r.Host {
 			r.units[c] = r.readUnit(&in, c)
 			err = cmp.Or(err, r.units[c].inherit(left))
 			r.units[c].readState(&in)
-			r.units[c].takeOver(estate, deployedIn)
+			r.units[c].takeOver(estate)
 			r.units[c].suspectSignedZero()
 			r.units[c].begun = r.units[c].begun || !r.units[c].hasFirstCall()
 		}
@@ -71,7 +72,7 @@ func (r *Runner) readUnit(in *wire.Reader, c int) *unit {
 		r.shared[stream] = w
 	}
 	u.loading = in.Bool() && u.instance.Err == nil
-	u.savedDue, u.checksDue = in.Int(), u.loading
+	u.savedDue, u.checksDue, u.lacksPages = in.Int(), u.loading, u.loading
 	return u
 }
 

@@ -108,6 +108,7 @@ func (r *Runner) compose(units []*unit) *record.Step {
 		if u.parts, u.paid = u.parts+1, false; part.Owed {
 			u.parts = math.MinInt64
 		}
+		u.noteComposed()
 		if u.keepsClock || u.clock == u.floor {
 			part.Clock = u.clock
 		}
@@ -236,11 +237,15 @@ func (r *Runner) addCells(u *unit, part *record.Part) {
 
 func (r *Runner) addTimers(u *unit, part *record.Part) {
 	start := len(r.buffer)
+	if len(u.dirtyTimers) > 0 {
+		u.noteRewrite()
+	}
 	for _, t := range u.dirtyTimers {
 		var room [6 * binary.MaxVarintLen64]byte
 		stored := room[:0]
 		if t.set {
 			stored = appendLateness(wire.AppendUints(wire.AppendInt(stored, t.due), r.Plan.Epoch), t.late)
+			t.saved = saveTimer(t.due, r.Plan.Epoch, t.late)
 			part.Timers, part.Bytes = part.Timers+1, part.Bytes+int64(t.size())
 		}
 		if t.stored {

@@ -28,7 +28,8 @@ type timer struct {
 	asked int64
 	// inherited is the due that an earlier epoch left. Another clock set that, so firesAt adds the margin to it.
 	inherited, firesAt int64
-	// stored is whether the timer was set as of the last step.
+	// stored is whether the timer was set as of the last step, and saved is how.
+	saved  savedTimer
 	stored bool
 	dirty  bool
 	slot   int // in the heap, plus one

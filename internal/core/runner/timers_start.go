@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/briefing"
+	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/stall"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -14,8 +15,8 @@ import (
 // paging is how a Runner follows its pages. The leader's own gets an answer within the turn, so it asks for one
 // page at a time of the clock, which stands still during a turn.
 type paging struct {
-	wantsPage bool
-	pagedAt   int64
+	wantsPage, awaitsPage bool
+	pagedAt               int64
 }
 
 // readTimers takes a page.
@@ -25,20 +26,32 @@ func (r *Runner) readTimers(in *wire.Reader) bool {
 		if u == nil {
 			return false
 		}
+		wanted := u.wantsPage()
 		for range in.Count() {
 			name, stored := wire.View(in.Bytes()), wire.NewReader(in.Bytes())
-			if u.loading {
+			if wanted {
 				u.inheritTimer(name, &stored)
 			}
 		}
-		if u.loading && !more {
-			u.loading, u.lastLoaded = false, nil
-			u.begun = u.begun || !u.hasFirstCall()
-			r.wake(u)
+		if wanted && !more {
+			u.endLoading()
 		}
 	}
-	r.wantsPage = slices.ContainsFunc(r.units, func(u *unit) bool { return u != nil && u.loading })
+	r.awaitsPage = false
+	r.reviewPaging()
 	return in.Err() == nil
+}
+
+func (u *unit) wantsPage() bool { return u != nil && u.loading && len(u.unsorted) == 0 }
+
+func (u *unit) endLoading() {
+	u.loading, u.lacksPages, u.lastLoaded = false, false, nil
+	u.begun = u.begun || !u.hasFirstCall()
+	u.runner.wake(u)
+}
+
+func (r *Runner) reviewPaging() {
+	r.wantsPage = slices.ContainsFunc(r.units, func(u *unit) bool { return u.maySort() || u.wantsPage() && !r.awaitsPage })
 }
 
 // askForPage ends a round.
@@ -46,10 +59,15 @@ func (r *Runner) askForPage() {
 	if !r.wantsPage || r.pagedAt >= r.now {
 		return
 	}
-	r.wantsPage, r.pagedAt = false, r.now
+	r.pagedAt = r.now
+	defer r.reviewPaging()
+	if c := slices.IndexFunc(r.units, (*unit).maySort); c >= 0 {
+		r.units[c].sortTimers()
+		return
+	}
 	question := wire.AppendUints(nil, briefing.AboutTimers)
 	for _, u := range r.units {
-		if u == nil || !u.loading {
+		if !u.wantsPage() {
 			continue
 		}
 		var from string
@@ -58,12 +76,23 @@ func (r *Runner) askForPage() {
 		}
 		question = wire.AppendBytes(wire.AppendUints(question, uint64(u.index)), from)
 	}
+	r.awaitsPage = true
 	r.Link.Ask(question)
 }
 
 func (u *unit) inheritTimer(name string, stored *wire.Reader) {
-	t, saved, epoch, late := u.timer(name), stored.Int(), stored.Uint(), readLateness(stored)
-	t.stored, t.asked, t.inherited, u.lastLoaded = true, saved, u.corrected(saved, epoch), t
+	t := u.timer(name)
+	t.stored, t.saved, u.lastLoaded = true, saveTimer(stored.Int(), stored.Uint(), readLateness(stored)), t
+	u.placeTimer(t)
+}
+
+// placeTimer sets a timer as an earlier epoch has saved it.
+func (u *unit) placeTimer(t *timer) {
+	var late record.Lateness
+	if t.saved.late != nil {
+		late = *t.saved.late
+	}
+	t.asked, t.inherited = t.saved.due, u.corrected(t.saved.due, t.saved.epoch)
 	if end, fromBefore := late.End(); fromBefore {
 		t.inherited = u.runner.Clock.Corrected(end.At, end.Epoch)
 	}

@@ -58,7 +58,8 @@ type unit struct {
 	// lastLoaded is the last that came, while it is loading.
 	lastLoaded *timer
 	savedDue   int64
-	meter      tracer.Meter // of the calls that take no value
+	timerEstate
+	meter tracer.Meter // of the calls that take no value
 	absence
 }
 

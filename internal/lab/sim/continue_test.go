@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -66,4 +67,57 @@ func TestNoPlanContinuesRunnersFromBeforeARise(t *testing.T) {
 		}
 		restart()
 	}))
+}
+
+// The calls take 8 s, too long, and 8 s, on a member that holds nothing.
+func TestSlowCallsEndThoughEveryPlanRestartsTheRunners(t *testing.T) {
+	const branch = `variable "once" { start = 0 }
+script "seconds" {
+  from  = once
+  start = 0
+  next  = 0
+  send  = [8, 14, 8]
+}
+dawdler "slow" {
+  from  = seconds
+  needs = ["desk"]
+}
+map "rover" {
+  from  = once
+  to    = value
+  needs = ["spare"]
+}
+`
+	for name, disturb := range map[string]func(w *world, phone *machine, turn int){
+		"elections": func(w *world, _ *machine, _ int) { w.after(time.Second, w.kill(w.leader())) },
+		"moves":     func(w *world, phone *machine, turn int) { w.offer(phone, []string{"desk", "spare"}[:2-turn%2]...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			requireSeeds(t, 2, scripted(4, (*world).widenWindows, func(w *world) {
+				phone, restarts := without(w.members(), w.holders()...)[0], map[uint64]bool{}
+				w.offer(phone, "desk")
+				edited, err := dialect.Compile("sim.hcl", []byte(w.opening().Source+branch), w.kinds, nil)
+				w.must(err)
+				w.command(record.Command{Deploy: &record.Deploy{Program: edited}}, func(record.Result) {})
+				for turn := range 12 {
+					w.wait(3 * time.Second)
+					restarts[w.newest.Plan.RunnersEpoch()] = true
+					disturb(w, phone, turn)
+				}
+				if slow := w.ask(body.Question{Traffic: true}).Traffic["slow"]; slow.Out != 2 || slow.Failed != 1 || len(restarts) < 12 {
+					w.fail("three slow calls have come to %+v after 36 s and %d restarts", slow, len(restarts))
+				}
+				w.offer(phone, "desk", "spare")
+				w.wait(3 * time.Second)
+			}))
+		})
+	}
+}
+
+// offer has a member offer these, besides what its machine has.
+func (w *world) offer(m *machine, more ...string) {
+	offers := slices.Concat(m.offers, more)
+	w.checker.Offers(m.name, offers...)
+	w.command(record.Command{Update: &record.Update{Name: m.name, Offers: &offers}}, func(record.Result) {})
 }
