@@ -63,7 +63,7 @@ So each part notes what its timers were in the log, until it is saved, and the n
 Asking the leader for the doubtful timers would have needed a new message, and a round trip.
 
 **What is left.** A built-in expression is made again, but its count of steps bounds it to a fraction of a second on a common processor. A call that read the time is made once more if quick calls shared its errand, or the step before it is not known to be saved.
-A deploy restarts everything. Timers are read again if another host has worked for the component, if the runner's first step was still on its way, or while present values of a deploy are owed.
+A deploy restarts everything. Timers are read again if another host has worked for the component, or if an election comes while the runner's first step is on its way, or before it has had a deploy's present values.
 
 **Tests.** `TestASlowCallEndsThoughEachIsOvertakenByAPlan`, `TestManyTimersAreReadThoughPlansKeepComing` and the simulator's `TestSlowCallsEndThoughEveryPlanRestartsTheRunners` failed before.
 `TestTimersThatAreTakenOverAreThoseOfTheLog` loses steps at random. The runner's and the simulator's quick tests also passed once with the bound of 2,048 set to 1.

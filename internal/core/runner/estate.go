@@ -51,7 +51,8 @@ func (e Estate) Serves(epoch uint64) bool { return epoch <= e.epoch+1 || len(e.u
 func (u *unit) takeOver(estate Estate) {
 	r := u.runner
 	if old := estate.units[u.index]; old != nil && old.runner.graph.Hash == r.graph.Hash && old.runner.deployedIn == r.deployedIn && u.instance.Err == nil {
-		alone := estate.epoch+1 == r.Plan.Epoch && old.runner.savedSteps > 0
+		// Only a later leader can have given the old epoch's number to another plan.
+		alone := estate.epoch+1 == r.Plan.Epoch && (old.runner.savedSteps > 0 || old.runner.Plan.Term == r.Plan.Term)
 		if alone && u.version == old.nextVersion() { // The log has all its parts, though it was not told so.
 			old.composedAt = progress{}
 		}
