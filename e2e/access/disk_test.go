@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
+	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
 )
 
 // See journal/bugs/history-drops-for-room.md.
@@ -27,10 +27,15 @@ func TestAValueThatIsLargerThanAShareOfDiskDoesNotWaitInIt(t *testing.T) {
 func withShare(t *testing.T, mib int, program string) *Device {
 	a := NewDevice(t, "a").Found("storage")
 	a.Deploy(program)
+	return setShare(a, mib)
+}
+
+func setShare(a *Device, mib int) *Device {
+	t := a.T
 	a.Do("allow", "disk", fmt.Sprint(mib, "MiB"))
 	tooLarge := programOf(t, mib<<10+1)
 	Eventually(t, "the share is in force", func() bool {
-		return strings.Contains(Attempt(t, "", "deploy", tooLarge, "--dry-run", "--dir", a.Dir).Stderr, "`bodyline allow disk` on a")
+		return strings.Contains(Attempt(t, "", "deploy", tooLarge, "--dry-run", "--dir", a.Dir).Stderr, "`bodyline allow disk` on "+a.Name)
 	})
 	return a
 }
@@ -55,14 +60,92 @@ func TestEveryBranchTogetherStaysWithinAShareOfDisk(t *testing.T) {
 	}
 }
 
+// awaitRoom expects a component to wait within a share of 1 MiB, and to say why. It then raises the share.
+func awaitRoom(a *Device, component string) {
+	a.T.Helper()
+	Eventually(a.T, component+" to wait for room", func() bool {
+		if stored := a.Traffic().StoredBytes; stored > 1<<20 {
+			a.T.Fatalf("a share of 1 MiB holds %d bytes", stored)
+		}
+		r := Attempt(a.T, "", "health", "--dir", a.Dir)
+		return r.Status != 0 && strings.Contains(r.Stdout+r.Stderr, component) && strings.Contains(r.Stdout+r.Stderr, "`bodyline allow disk` on a")
+	})
+	a.Do("allow", "disk", "64MiB")
+}
+
 func TestAValueThatAProgramMakesStaysWithinAShareOfDisk(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "a share of 1 MiB holds") {
-		return
+	testkit.Long(t)
+	for name, block := range map[string]string{
+		"one value": `map "many" {; from = in; to = range(value); }`,
+		"a state":   `fold "many" {; from = in; start = [0]; next = range(value); emit = 1; }`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a := withShare(t, 1, strings.ReplaceAll(`input "in" { type = int }; input "bell" { type = int }; `+block+
+				`; output "out" { from = many }; output "rings" { from = bell }`, ";", "\n"))
+			a.Send("in", "900000")
+			a.Send("bell", "7")
+			Values(t, a.Dir, "rings", "7")
+			awaitRoom(a, "many")
+			Eventually(t, "the value is made", func() bool { return a.Traffic().Components["out"].Unacknowledged == 1 })
+		})
 	}
-	a := withShare(t, 1, "input \"in\" { type = int }\nmap \"many\" {\nfrom = in\nto = range(value)\n}\noutput \"out\" { from = many }")
-	a.Send("in", "900000")
-	Eventually(t, "the value is made", func() bool { return a.Traffic().Components["many"].In == 1 })
-	if stored := a.Traffic().StoredBytes; stored > 1<<20 {
-		t.Errorf("a share of 1 MiB holds %d bytes", stored)
+}
+
+func TestValuesThatAreMadeAtOnceStayWithinAShareOfDisk(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	program := "input \"in\" { type = int }\n"
+	for n := range 8 {
+		program += fmt.Sprintf("map \"many%[1]d\" {\nfrom = in\nto = range(value + %[1]d)\n}\noutput \"out%[1]d\" { from = many%[1]d }\n", n)
+	}
+	a := withShare(t, 1, program)
+	a.Send("in", "130000")
+	awaitRoom(a, "many")
+}
+
+func TestAStateOfMostOfAShareOfDiskCanBeReplaced(t *testing.T) {
+	t.Parallel()
+	a := withShare(t, 4, "input \"in\" { type = int }\nfold \"f\" {\nfrom = in\nstart = [0]\nnext = range(value)\nemit = value\n}\noutput \"out\" { from = f }")
+	for _, count := range []string{"720000", "720001"} {
+		a.Send("in", count)
+		Values(t, a.Dir, "out", count)
+	}
+	if state := a.Traffic().Components["f"].StateBytes; state <= 2<<20 {
+		t.Errorf("the state has only %d bytes", state)
+	}
+}
+
+func TestADevicesMessageWaitsAtItsBrokerForAShareOfDisk(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	broker := testbroker.Start(t)
+	a := withShare(t, 1, fmt.Sprintf("mqtt_in \"camera\" {\nbroker = %q\ntopic = \"picture\"\ntype = string\n}\noutput \"out\" { from = camera }", broker.URL))
+	holds := func(count uint64) {
+		Eventually(t, "a picture", func() bool { return a.Traffic().Components["out"].Unacknowledged == count })
+	}
+	broker.Publish("picture", Noise(400_000), true)
+	holds(1)
+	broker.Publish("picture", Noise(900_000), false)
+	awaitRoom(a, "camera")
+	holds(2)
+}
+
+func TestTheBrokersQueuesStayWithinAShareOfDisk(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	h := OpenBrokerHosts(t, 1)[0]
+	h.Deploy(RelayProgram)
+	setShare(h.Device, 1)
+	camera, taken := ConnectWire(t, h.Addr, Lasting("camera")), 0
+	for n := range 8 {
+		topic := fmt.Sprint("picture", n)
+		ConnectWire(t, h.Addr, Lasting(topic)).Subscribe(topic, 1) // It never acknowledges.
+		if camera.Publish(topic, Noise(300_000), false) == 0 {
+			taken++
+		}
+	}
+	if stored := h.Traffic().StoredBytes; stored > 1<<20 || taken != 3 {
+		t.Errorf("a share of 1 MiB holds %d bytes, in %d pictures", stored, taken)
 	}
 }

@@ -26,6 +26,8 @@ type Program interface {
 	Lagging() bool
 	// Storage returns what the whole Body has saved, and what its limit and its disks allow.
 	Storage() (stored, room int64)
+	// ShareForValues is what the hosts allow of that. The room lies below it by a margin.
+	ShareForValues() int64
 	// Readable reports whether Read can be used on an outbox, which it cannot while a deploy is being saved.
 	Readable(outbox int) bool
 	Read(outbox int, seq uint64, maxBytes int) []record.Chunk

@@ -67,6 +67,8 @@ type noProgram struct {
 
 func (p noProgram) Lagging() bool { return p.rig.lagging }
 
+func (noProgram) ShareForValues() int64 { return math.MaxInt64 }
+
 func (p noProgram) Storage() (stored, room int64) {
 	return p.rig.stored + p.rig.others, p.rig.broker.limit()
 }

@@ -4,9 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/graph"
-	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/limits"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -23,6 +21,8 @@ type limiter struct {
 	pace         limits.Pace
 	// replicas is kept between reviews only for its memory.
 	replicas []limits.Replica
+	// oversized has the components, by name, whose values would pass a host's share.
+	oversized map[string]*spell
 }
 
 // noteDisks must follow each change of the leader streams or their hellos, so that polls need not gather anything.
@@ -70,35 +70,6 @@ func (l *Leader) pollStorage() {
 	for _, link := range l.servers {
 		link.tellHeld(verdict.Retell)
 	}
-}
-
-// passesShare says why a client's large values may not enter beside those that are on their way, or is empty.
-// A source is spared, since it has nobody to tell, and could not get past the value.
-func (l *Leader) passesShare(sender *judge.KnownSender, send record.Send) string {
-	if sender.Source || l.saved.View.LeastShare() == nil {
-		return ""
-	}
-	unmeasured := map[blob.ID]bool{}
-	note := func(blobs []blob.ID) {
-		for _, id := range blobs {
-			if l.saved.Reservation(id) == 0 {
-				unmeasured[id] = true
-			}
-		}
-	}
-	if note(blob.AppendIDs(nil, send.Values)); len(unmeasured) == 0 {
-		return ""
-	}
-	for _, link := range l.servers {
-		for _, p := range link.pending {
-			note(p.blobs)
-		}
-	}
-	var bytes int64
-	for id := range unmeasured {
-		bytes += int64(id.Size)
-	}
-	return l.storage.PassesShare(l.saved.View, bytes)
 }
 
 // tellHeld tells the runner of a change. With again it does so anyway, so that the runner asks anew what waits for those that are held.

@@ -142,7 +142,7 @@ func (l *Leader) obstacle(sender *judge.KnownSender, send record.Send, input int
 	busy := func(reason string) *service.Error {
 		return &service.Error{Code: service.Busy, Reason: reason, RetryAfter: timing.QueueTime}
 	}
-	switch passes := l.passesShare(sender, send); {
+	switch passes := l.sendPassesShare(sender, send); {
 	case l.health != "" && !again:
 		return busy(l.health)
 	case l.storage.Blocked[sender.Input] != "":

@@ -70,7 +70,7 @@ func (l *Leader) pollTroubles() {
 }
 
 func (l *Leader) refuses() bool {
-	return len(l.storage.Blocked)+len(l.storage.Paused) > 0 || l.storage.CappedBy() != "" || l.overloaded.cause != "" || l.remoteBehind.cause != "" ||
+	return len(l.storage.Blocked)+len(l.storage.Paused)+len(l.oversized) > 0 || l.storage.CappedBy() != "" || l.overloaded.cause != "" || l.remoteBehind.cause != "" ||
 		l.missingBlobs() > 0 || l.brokerFailed
 }
 
@@ -89,7 +89,7 @@ func (l *Leader) tellTroubles() {
 	if l.stallsOf = 0; l.storage.MayStall(l.saved.Graph, l.speculative) {
 		l.stallsOf = l.saved.Index
 	}
-	list := slices.Concat(l.refusals(), l.waitingTroubles(), l.saved.Troubles())
+	list := slices.Concat(l.refusals(), l.oversizedTroubles(), l.waitingTroubles(), l.saved.Troubles())
 	if slices.Equal(list, l.troubles) {
 		return
 	}

@@ -1,0 +1,139 @@
+package leader
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/blob"
+	"github.com/hearthnet/bodyline/internal/core/credit"
+	"github.com/hearthnet/bodyline/internal/core/judge"
+	"github.com/hearthnet/bodyline/internal/core/limits"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/timing"
+)
+
+// Limits act on what is stored already. Anything large is also weighed against the hosts' `allow disk` before it enters,
+// or travels. See journal/bugs/history-drops-for-room.md.
+
+// unmeasured is the size of the large records that have been let in, and that the Body's last measurement lacks.
+func (l *Leader) unmeasured() (bytes int64) {
+	for _, link := range l.servers {
+		for _, p := range link.pending {
+			if p.waits != nil {
+				continue
+			}
+			bytes += int64(p.bytes)
+			for _, id := range p.blobs {
+				if l.saved.Reservation(id) == 0 {
+					bytes += int64(id.Size)
+				}
+			}
+		}
+	}
+	return bytes
+}
+
+// passesShare says why packed values may not enter beside those that are on their way, or is empty.
+// A batch of small values can be split, and its sender's credit keeps it within the limit's margins.
+func (l *Leader) passesShare(values []byte, count int, blobs []blob.ID) string {
+	if l.saved.View.LeastShare() == nil {
+		return ""
+	}
+	var bytes int64
+	for _, id := range blobs {
+		if l.speculative.Reservation(id) == 0 && !l.isAwaited(id) {
+			bytes += int64(id.Size)
+		}
+	}
+	if count == 1 && len(values) > credit.Initial {
+		bytes += int64(len(values))
+	}
+	if bytes == 0 {
+		return ""
+	}
+	return l.storage.PassesShare(l.saved.View, bytes+l.unmeasured())
+}
+
+func (l *Leader) isAwaited(id blob.ID) bool {
+	return slices.ContainsFunc(l.servers, func(link *streamServer) bool {
+		return slices.ContainsFunc(link.pending, func(p pending) bool { return p.waits == nil && slices.Contains(p.blobs, id) })
+	})
+}
+
+// sendPassesShare is passesShare for a send. A source has no client to tell, so its refusal is a trouble.
+func (l *Leader) sendPassesShare(sender *judge.KnownSender, send record.Send) string {
+	if l.saved.View.LeastShare() == nil {
+		return ""
+	}
+	reason := l.passesShare(send.Values, send.Count, blob.AppendIDs(nil, send.Values))
+	if sender.Source {
+		l.noteOversized(sender.Input, reason)
+	}
+	return reason
+}
+
+// stepWaits returns the test of whether a shipped step must wait for room, or nil if none can have to.
+// Only the components in that step stand still meanwhile, and the later shipments of their runner.
+func (l *Leader) stepWaits(rec []byte) func() bool {
+	var step record.Step
+	if l.saved.View.LeastShare() == nil || !step.Read(rec) {
+		return nil
+	}
+	var due time.Duration
+	return func() bool {
+		if !l.member.Due(due) {
+			return true
+		}
+		if l.speculative.Graph.Hash == l.saved.Graph.Hash { // Otherwise it waits until the deploy is saved.
+			reason := l.stepPassesShare(&step)
+			if reason == "" {
+				return false
+			}
+			for _, part := range step.Parts {
+				if part.Component < len(l.saved.Graph.Components) {
+					l.noteOversized(l.saved.Graph.Components[part.Component].Name, reason)
+				}
+			}
+		}
+		due = l.member.Now + timing.QueueTime
+		l.member.WakeAt(due)
+		return true
+	}
+}
+
+func (l *Leader) stepPassesShare(step *record.Step) string {
+	growth := limits.Growth(step, l.saved, l.speculative.Cursors)
+	if growth <= 0 {
+		return ""
+	}
+	return l.storage.PassesShare(l.saved.View, growth+l.unmeasured()+int64(l.unsavedBytes))
+}
+
+// noteOversized notes that a component's value has found no room, if there is a reason, and has the Body measured again.
+func (l *Leader) noteOversized(name, reason string) {
+	if reason == "" {
+		return
+	}
+	if l.oversized[name] == nil {
+		if l.oversized == nil {
+			l.oversized = map[string]*spell{}
+		}
+		l.oversized[name] = new(spell)
+	}
+	l.prolong(l.oversized[name], reason)
+	l.admissionDue = 0
+}
+
+// oversizedTroubles lists the components whose values have kept finding no room.
+func (l *Leader) oversizedTroubles() (list record.Troubles) {
+	maps.DeleteFunc(l.oversized, func(_ string, s *spell) bool { return !s.lasts(l.member.Now) })
+	for _, name := range slices.Sorted(maps.Keys(l.oversized)) {
+		if s := l.oversized[name]; s.last > s.first {
+			list = list.Add(record.Trouble{Kind: record.Paused, Component: name, Count: 1, Cause: s.cause})
+		}
+	}
+	return list
+}
+
+func (l brokerProgram) ShareForValues() int64 { return l.storage.ShareForValues(l.saved.View) }
