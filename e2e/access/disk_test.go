@@ -149,3 +149,34 @@ func TestTheBrokersQueuesStayWithinAShareOfDisk(t *testing.T) {
 		t.Errorf("a share of 1 MiB holds %d bytes, in %d pictures", stored, taken)
 	}
 }
+
+func TestAnEffectsAnswerWaitsForAShareOfDisk(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	a := NewDevice(t, "a").Found("storage,exec")
+	a.Deploy(strings.ReplaceAll(`input "in" { type = int }; output "out" { from = photo }
+exec "photo" {; from = in; command = ["sh", "-c", "head -c 450000 /dev/urandom | base64"]; }`, ";", "\n"))
+	setShare(a, 1)
+	for count := range uint64(2) {
+		a.Send("in", "1")
+		if count == 1 {
+			awaitRoom(a, "photo")
+		}
+		Eventually(t, "an answer", func() bool { return a.Traffic().Components["out"].Unacknowledged == count+1 })
+	}
+	if ran := a.Traffic().Components["photo"]; ran.Failed != 0 {
+		t.Errorf("the effect has %+v", ran)
+	}
+}
+
+func TestValuesThatTravelInTheLogStayWithinASmallShareOfDisk(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	program := "input \"in\" { type = string }\n"
+	for n := range 8 {
+		program += fmt.Sprintf("map \"many%[1]d\" {\nfrom = in\nto = \"%[1]d${value}\"\n}\noutput \"out%[1]d\" { from = many%[1]d }\n", n)
+	}
+	a := withShare(t, 1, program)
+	a.Send("in", strings.TrimSpace(Noise(300_000)))
+	awaitRoom(a, "many")
+}

@@ -36,5 +36,24 @@ Refusing every allowance under 128 MiB was weighed. It would not give an exact b
 
 **Tests.** `TestAValueThatIsLargerThanAShareOfDiskDoesNotWaitInIt`, `TestAHistoryThatIsSentMoreThanItsShareStaysWithinIt` and `TestEveryBranchTogetherStaysWithinAShareOfDisk` failed before.
 
-**Still open.** What a program makes, or a device publishes, is not judged by its size. If that is over an eighth of the allowance at once, it passes the allowance, and only then is the Body paused. The broker's queues also have at least 1 MiB each.
-A whole fix must hold back the step that would pass it. `TestAValueThatAProgramMakesStaysWithinAShareOfDisk` is marked to fail.
+## What a program makes, or a device publishes
+
+Those were not judged by size, so the Body passed its allowance and was paused only then. A share of 1 MiB held 2.7 MB of one `range`, 3.1 MB of eight at once, and 2.4 MB in the broker's queues.
+
+**Fix.** The leader weighs whatever is large before it enters or travels (`leader/share.go`).
+
+| What | If it does not fit |
+|---|---|
+| A step that is shipped, as any with a large call is | It waits at the leader. Only its components stand still, and later large steps of that host. |
+| A source's reading | It is refused, as in a full Body: an outside broker keeps its message, and any other reading is reported lost. |
+| An effect's answer | Its host keeps it, and the effect waits. |
+| A client's message at the Body's broker | It is refused and reported. |
+
+The first three are the trouble `paused`, which names the component and the allowance. The fix that was undone failed for want of that, and for judging the wrong size. An `mqtt_in` still stands behind a message that has no room, but now because that message itself must be stored, and `health` says so.
+A step counts only by how much it adds, less the state that it replaces and the values that it is the last to read. Otherwise a state of over half the share could never change, and a full Body could not work its values off.
+
+To refuse every call that makes over an eighth of the share was weighed. It needs no leader, but stops values that fit, and does not bound several at once.
+
+**What is left.** A step that replaces something needs both on disk until it is saved. Steps and answers of under 320 KiB are not weighed. Credit lets each host have about one of those unsaved in a full Body, which the eighth covers from a share of about 4 MiB for each host that runs components. The simulator sets no shares, so it does not run this.
+
+**Tests.** The last six in `e2e/access/disk_test.go`. All but that of the replaced state failed before.

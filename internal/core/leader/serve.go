@@ -172,6 +172,10 @@ func (link *streamServer) takeSubmit(operation uint64, text []byte) {
 		command.ShelveSenders != nil || command.ForgetSenders != nil || command.KeepReports != nil || command.Inspect != nil || command.Disputed:
 		link.reply(operation, msg.Reply{Err: &service.Error{Code: service.Rejected, Reason: "only the leader makes such a record"}})
 	default:
+		if reason := link.leader.answersPassShare(&command); reason != "" {
+			link.turnDown(operation, &service.Error{Code: service.Busy, Reason: reason})
+			return
+		}
 		by := link.caller
 		link.await(pending{order: msg.Order(&command), blobs: command.Blobs(), enter: func() { link.submit(by, operation, command) }})
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
 	"github.com/hearthnet/bodyline/internal/core/credit"
+	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/limits"
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -34,20 +35,12 @@ func (l *Leader) unmeasured() (bytes int64) {
 	return bytes
 }
 
-// passesShare says why packed values may not enter beside those that are on their way, or is empty.
-// A batch of small values can be split, and its sender's credit keeps it within the limit's margins.
-func (l *Leader) passesShare(values []byte, count int, blobs []blob.ID) string {
-	if l.saved.View.LeastShare() == nil {
-		return ""
-	}
-	var bytes int64
+// passesShare says why so many bytes and some blobs may not enter beside those that are on their way, or is empty.
+func (l *Leader) passesShare(bytes int64, blobs []blob.ID) string {
 	for _, id := range blobs {
 		if l.speculative.Reservation(id) == 0 && !l.isAwaited(id) {
 			bytes += int64(id.Size)
 		}
-	}
-	if count == 1 && len(values) > credit.Initial {
-		bytes += int64(len(values))
 	}
 	if bytes == 0 {
 		return ""
@@ -66,10 +59,29 @@ func (l *Leader) sendPassesShare(sender *judge.KnownSender, send record.Send) st
 	if l.saved.View.LeastShare() == nil {
 		return ""
 	}
-	reason := l.passesShare(send.Values, send.Count, blob.AppendIDs(nil, send.Values))
+	var inline int64
+	if send.Count == 1 && len(send.Values) > credit.Initial { // Credit bounds a batch of small values, but never splits one.
+		inline = int64(len(send.Values))
+	}
+	reason := l.passesShare(inline, blob.AppendIDs(nil, send.Values))
 	if sender.Source {
 		l.noteOversized(sender.Input, reason)
 	}
+	return reason
+}
+
+// answersPassShare is passesShare for an effect's answers. Its host keeps them, and offers them again before any others.
+func (l *Leader) answersPassShare(command *record.Command) string {
+	ack, g := command.Ack, l.speculative.Graph
+	if ack == nil || l.saved.View.LeastShare() == nil {
+		return ""
+	}
+	c, found := g.Index(ack.Component)
+	if !found || g.Nodes[c].Outbox == graph.None || ack.Seq <= l.speculative.Flows[g.Nodes[c].Outbox].Acked {
+		return ""
+	}
+	reason := l.passesShare(0, command.Blobs())
+	l.noteOversized(ack.Component, reason)
 	return reason
 }
 

@@ -9,8 +9,8 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 )
 
-// SizeOf is what packed values take, with the blobs that they name.
-func SizeOf(values []byte) int64 {
+// sizeOf is what packed values take, with the blobs that they name.
+func sizeOf(values []byte) int64 {
 	size := int64(len(values))
 	for _, id := range blob.AppendIDs(nil, values) {
 		size += int64(id.Size)
@@ -21,12 +21,12 @@ func SizeOf(values []byte) int64 {
 // Growth is about how much more the Body will store after a step. What the step replaces, or is the last to read,
 // counts against what it makes, so that a full Body can still work its values off.
 func Growth(step *record.Step, saved *ledger.Ledger, cursors []uint64) int64 {
-	growth := SizeOf(step.Failures)
+	growth := sizeOf(step.Failures)
 	for _, part := range step.Parts {
 		growth += part.Bytes
 	}
 	for _, e := range step.Emissions {
-		growth += SizeOf(e.Values)
+		growth += sizeOf(e.Values)
 	}
 	g, after, read := saved.Graph, slices.Clone(cursors), map[int]bool{}
 	for _, take := range step.Takes {
