@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/testbroker"
@@ -60,8 +61,8 @@ func TestEveryBranchTogetherStaysWithinAShareOfDisk(t *testing.T) {
 	}
 }
 
-// awaitRoom expects a component to wait within a share of 1 MiB, and to say why. It then raises the share.
-func awaitRoom(a *Device, component string) {
+// expectWait expects a component to wait within a share of 1 MiB, and to say why.
+func expectWait(a *Device, component string) {
 	a.T.Helper()
 	Eventually(a.T, component+" to wait for room", func() bool {
 		if stored := a.Traffic().StoredBytes; stored > 1<<20 {
@@ -70,6 +71,12 @@ func awaitRoom(a *Device, component string) {
 		r := Attempt(a.T, "", "health", "--dir", a.Dir)
 		return r.Status != 0 && strings.Contains(r.Stdout+r.Stderr, component) && strings.Contains(r.Stdout+r.Stderr, "`bodyline allow disk` on a")
 	})
+}
+
+// awaitRoom is expectWait, and then raises the share.
+func awaitRoom(a *Device, component string) {
+	a.T.Helper()
+	expectWait(a, component)
 	a.Do("allow", "disk", "64MiB")
 }
 
@@ -179,4 +186,23 @@ func TestValuesThatTravelInTheLogStayWithinASmallShareOfDisk(t *testing.T) {
 	a := withShare(t, 1, program)
 	a.Send("in", strings.TrimSpace(Noise(300_000)))
 	awaitRoom(a, "many")
+}
+
+func TestAValueThatWaitsForAShareOfDiskOutlastsALeaderAndAnEdit(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	const source = "input \"in\" { type = int }\nmap \"many\" {\nfrom = in\nto = range(%s)\n}\noutput \"out\" { from = many }"
+	b := NewDevice(t, "b").Found("storage")
+	a := NewDevice(t, "a").Join(b, "storage")
+	NewDevice(t, "c").Join(b, "storage").HeldBy("b", "a", "c")
+	a.Deploy(fmt.Sprintf(source, "value"))
+	setShare(a, 1)
+	a.Send("in", "900000", "1")
+	expectWait(a, "many")
+	b.Kill()
+	a.Await("another leader", func(s bodyline.Status) bool { return s.Majority && s.Leader != "b" })
+	expectWait(a, "many")
+	a.Deploy(fmt.Sprintf(source, "value % 7"))
+	Values(t, a.Dir, "out", "[0,1,2]", "[0]")
+	Eventually(t, "the end of the trouble", func() bool { return !strings.Contains(a.Do("status"), "allow disk") })
 }
