@@ -54,6 +54,9 @@ A step counts only by how much it adds, less the state that it replaces and the 
 
 To refuse every call that makes over an eighth of the share was weighed. It needs no leader, but stops values that fit, and does not bound several at once.
 
-**What is left.** A step that replaces something needs both on disk until it is saved. Steps and answers of under 320 KiB are not weighed. Credit lets each host have about one of those unsaved in a full Body, which the eighth covers from a share of about 4 MiB for each host that runs components. The simulator sets no shares, so it does not run this.
+With only that, eight values of 300 KB that travel in the log still made 1.8 MB. So a runner now ships any call of over a sixteenth of the share.
 
-**Tests.** The last six in `e2e/access/disk_test.go`. All but that of the replaced state failed before.
+**What is left.** A step that replaces something needs both on disk until it is saved. Smaller steps are not weighed, and only the margins and credit bound them.
+Whatever follows a waiting component on its host waits too, as behind any large step. The simulator sets no shares, so it does not run this.
+
+**Tests.** The last eight in `e2e/access/disk_test.go`. Six failed before, and the others guard a replaced state, and a wait across a lost leader and an edit.
