@@ -36,8 +36,17 @@ A later Body's share is a quarter of the machine by default.
 **Calls at once.** The bound was for each call, and a Body runs up to two long calls for each core. A host now runs only as many of a Body's long expressions at once as would fit its share at 1.2 GB each, and at least one.
 One budget that all draw on as they go was weighed, and not built. Two calls that each fit could then both be dropped half done, again and again.
 
-The cost is that a Body with a share under 2.4 GB uses one core for its long calls, which wait for each other. A long call is one of over 125,000 steps. Shorter ones, modules, workers and Go kinds do not wait.
+The cost is that a Body with a share under 2.4 GB uses one core for its long calls, which wait for each other. A long call is one of over 125,000 steps.
 `TestLongCallsThatCouldPassABodysMemoryTogetherTakeTurns` failed before, with four calls at once in 32 MiB. A call that began under an earlier plan is not counted while it ends.
 
 In `d38684aa` the present values of a deploy took turns too. An independent tester (a model) found that a new siren then stayed silent for over 30 s beside three slow rules.
-They no longer wait, so at a deploy several calls can still run at once. `TestPresentValuesDoNotWaitForTheTurnOfALongCall` failed before.
+So they did not wait, and neither did modules. A tenant could then take its share once for each. `TestPresentValuesDoNotWaitForTheTurnOfALongCall` failed before.
+
+**Calls that skip their turn.** The JSON that a module or worker is given, and the values that it emits, were not counted at all. Both now are, the latter before they are parsed.
+Such a call, or a present value, starts at once, but with only a small room: an eighth of the bound, divided among all that could run so. One that outgrows that is dropped, and made again in turn, with the other seven eighths. Its component goes on taking turns until its calls are small again.
+So the counts of all calls add up to no more than the bound, no two calls can drop each other, and a siren's present value still waits for no slow rule. Short expressions run on the Body's loop, one at a time, and a long call's count begins with the most that one of them can build.
+
+The cost is one wasted start for a large call. A worker is not asked twice, since it keeps its last answer. A large present value now waits its turn, and those behind it with it.
+The line in which a worker answers, of up to 32 MiB, is read before it can be counted. Only a tenant that may run commands has workers.
+
+`TestModulesThatCouldPassABodysMemoryTogetherTakeTurns` failed before, with four modules at once, and so did `TestWhatAModuleEmitsMustFitTheBodysMemory` and `TestALargePresentValueWaitsForItsTurn`.

@@ -38,6 +38,8 @@ type absence struct {
 	overdue      int
 	// heavy is the weight of its last call, unless that was light.
 	heavy int64
+	// outgrown is set if its last calls were too large to skip their turn.
+	outgrown bool
 	succession
 }
 
@@ -46,7 +48,7 @@ type overseer struct {
 	leaving, out []*unit
 	checkAt      time.Duration
 	hoard        hoard
-	// building counts the errands that run expressions.
+	// building counts the errands that run expressions, or have taken a turn.
 	building int64
 }
 
@@ -136,13 +138,9 @@ func (r *Runner) dispatch() {
 		if !u.counted() {
 			r.out = append(r.out, u)
 		}
-		if !u.instance.Apart {
-			r.building++
-		}
+		e.takeRoom()
 		r.Link.Apart(e.run, func() {
-			if !u.instance.Apart {
-				r.building--
-			}
+			e.leaveRoom()
 			if e.abandoned {
 				u.overdue--
 				r.wake(u)
@@ -159,7 +157,7 @@ func (r *Runner) dispatch() {
 
 // planErrand returns nil if the unit has nothing to do.
 func (u *unit) planErrand() *errand {
-	e := &errand{scope: scope{unit: u}, present: u.runner.now, soonest: math.MaxInt64, callRoom: u.runner.callRoom}
+	e := &errand{scope: scope{unit: u}, present: u.runner.now, soonest: math.MaxInt64}
 	e.kept, e.version = u.runner.Keepsakes[u.index], u.nextVersion()
 	if !u.begun {
 		e.begins, e.first, e.count = true, u.firstCall(), 1
@@ -239,6 +237,7 @@ func (r *Runner) Oversee(now time.Duration) {
 	for _, u := range slices.Clone(r.out) {
 		if u.check() {
 			u.overdue++
+			u.errand.leaveRoom()
 			u.comeBack()
 		}
 	}

@@ -48,11 +48,10 @@ type errand struct {
 	count            int
 	// made is the bytes of its results, and taken how many of those the loop has carried out.
 	made, taken int
-	// callRoom is the Runner's, as it was when the errand left.
-	callRoom int64
 	// misled is set if the last of those failed only as it was carried out.
 	misled bool
 
+	errandRoom
 	*notes
 	// The call in progress did those from firstAct on, and used keys. It has missed if one of those is not here.
 	firstAct int
@@ -189,7 +188,7 @@ func (e *errand) attempt(n int) bool {
 	e.started, e.running = e.started+1, true
 	e.mu.Unlock()
 	e.firstAct, e.keys, e.sawTime, e.repeated = len(e.acts), e.keys[:0], false, false
-	e.evaluator.Made, e.evaluator.Room = quickBytes, e.callRoom-e.callRoom/8 // Go rounds sizes up by as much
+	e.countAfresh()
 	err := guard(func() error { return e.call(n) })
 	if _, own := err.(panicked); err != nil && !own { //nolint:errorlint // to unwrap would run a kind's code
 		err = errors.New(fmt.Sprint(err)) // even an error's text is the kind's own code
@@ -203,9 +202,11 @@ func (e *errand) attempt(n int) bool {
 	weight := weigh(e.acts[e.firstAct:], e.bytes)
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	switch e.running = false; {
-	case e.abandoned:
+	if e.running = false; e.abandoned {
 		return false
+	}
+	e.most = max(e.most, e.evaluator.Made)
+	switch {
 	case e.missed:
 		if weight > lightBytes {
 			e.drop()

@@ -46,7 +46,7 @@ func (e *errand) sumOfState(keys []string) ident.Hash {
 // worthKeeping and timed are about the call that has just been made.
 func (e *errand) worthKeeping(err error) bool {
 	dear := e.slow.Load() || err == nil && e.bytes > e.unit.runner.LargeBytes
-	return dear && e.bytes <= keepsake.MostBytes && e.unit.instance.Apart && !e.missed && !e.repeated &&
+	return dear && e.bytes <= keepsake.MostBytes && e.unit.instance.Apart && !e.missed && !e.repeated && !e.lacksRoom() &&
 		!slices.ContainsFunc(e.acts[e.firstAct:], func(a act) bool { return a.verb > cancels && a.verb != reports })
 }
 

@@ -111,9 +111,9 @@ type Runner struct {
 	readFloor uint64
 
 	// callRoom bounds the memory of a call, and the components in cramped need more.
-	callRoom int64
-	cramped  []int
-	defect   error
+	callRoom, asideRoom int64
+	cramped             []int
+	defect              error
 
 	round
 	ordering

@@ -14,6 +14,7 @@ const maxGivenBytes = 128 << 20
 type Signature struct {
 	In, Out, State *component.Type
 	key            *component.Expr
+	mostOmitted    int64
 }
 
 // Build reads a block's from, type, state and key, and gives it its port.
@@ -24,6 +25,7 @@ func Build(b component.Builder) Signature {
 		b.State(s.State)
 	}
 	b.Port("", s.Out)
+	s.mostOmitted = max(mostOmitted(s.Out), mostOmitted(s.State))
 	return s
 }
 
@@ -37,14 +39,14 @@ type Given struct {
 // If it is not, and there is no error, the state was not at hand, and the call will be made again with it.
 func (s *Signature) Give(ctx component.Context, head []byte, v component.Value) (g Given, ready bool, _ error) {
 	var whole bool
-	if g.Value, whole = s.In.AppendJSONWithin(head, v, maxGivenBytes); whole && s.State != nil {
+	if g.Value, whole = write(ctx, head, s.In, v); whole && s.State != nil {
 		key, err := ctx.Evaluator().Eval(s.key, v)
 		if err != nil {
 			return g, false, err
 		}
 		g.Key = key.Text()
 		if state, found := ctx.Load(g.Key); found {
-			g.Saved, whole = s.State.AppendJSONWithin(nil, state, maxGivenBytes)
+			g.Saved, whole = write(ctx, nil, s.State, state)
 		}
 	}
 	if !whole {

@@ -93,6 +93,9 @@ func (c *call) parse(function string, of *component.Type, text []byte) (v compon
 	}
 	err := fmt.Errorf("the text is longer than %d MiB", maxJSONBytes>>20)
 	if len(text) <= maxJSONBytes {
+		if c.failure = c.Reserve(c.ctx, text); c.failure != nil {
+			panic(c.failure)
+		}
 		v, err = of.ParseJSON(text)
 	}
 	if err != nil {

@@ -144,6 +144,9 @@ type answer struct {
 // obey carries out an answer. Its state is kept as it is. What it emits goes into traces and errors, so secrets are hidden
 // in those texts. They never are in numbers, since a count may reach a PIN.
 func (w *worker) obey(ctx component.Context, key string, call *exchange) error {
+	if err := w.Reserve(ctx, call.answer); err != nil {
+		return err
+	}
 	var exact answer
 	if err := wire.StrictJSON(bytes.TrimSpace(call.answer), &exact); err != nil || exact.ID != call.id {
 		return fmt.Errorf("an answer is JSON with id, and any of emit (a list), state and error (a text), but the worker wrote %.200q", call.secrets.Masked(call.answer))
