@@ -52,7 +52,7 @@ func (p *prover) News(id ident.Body, peer ident.Key) ([]byte, error) {
 	if b == nil {
 		return nil, errNotJoined(id)
 	}
-	return json.Marshal(b.View().For(peer))
+	return json.Marshal(b.ViewFor(peer))
 }
 
 func (p *prover) Led(ctx context.Context, id ident.Body) (led bool) {
@@ -111,7 +111,7 @@ func (b *Body) learn(ctx context.Context, judged *view.View, caller ident.Key, n
 	return b.Call(ctx, func(m *body.Member) {
 		// A View that has arrived meanwhile may be the one that removes the caller.
 		if m.View() == judged {
-			if m.Learn(view); m.View() == view {
+			if m.Learn(view); m.View() != judged {
 				b.logger.Info("heard from a member that joined while this host was away", "member", newcomer.Name)
 			}
 		}

@@ -4,12 +4,21 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+
+	"github.com/hearthnet/bodyline/internal/core/blind"
+	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 var remoteSeats atomic.Int64
 
 // RemoteSeats counts the running members in this process that are remote holders.
 func RemoteSeats() int { return int(remoteSeats.Load()) }
+
+// ViewFor returns what another host may know of the newest view.
+func (b *Body) ViewFor(host ident.Key) *view.View {
+	return blind.ViewFor(b.View(), host, (*env)(nil).Random)
+}
 
 // takeSeat counts a remote holder for as long as it is supervised, and has its home's calls wait for its start.
 func (b *Body) takeSeat() (leave func()) {

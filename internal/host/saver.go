@@ -16,6 +16,7 @@ import (
 func worthSaving(old, current *view.View) bool {
 	lasting := func(v view.View) view.View {
 		v.Height, v.Head, v.Plan, v.Clock, v.Tenures = 0, ident.Hash{}, view.Plan{}, view.Clock{}, nil
+		v.Sealed = nil
 		return v
 	}
 	return old != current && !reflect.DeepEqual(lasting(*old), lasting(*current))

@@ -24,7 +24,7 @@ func (m *Member) openBlobs() (err error) {
 // pollBlobs moves blobs along, and passes on those that have come.
 func (m *Member) pollBlobs() {
 	for _, p := range m.peers.All {
-		if p.Present() && !p.Diverges && m.local.Active() {
+		if p.Present() && !p.Diverges && m.local.Active() && !p.Blind && !m.blind() {
 			m.local.Blobs.Meet(p.Key)
 		} else {
 			m.local.Blobs.Lose(p.Key)

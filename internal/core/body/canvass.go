@@ -26,7 +26,7 @@ func (m *Member) canvassed(since time.Duration) bool {
 			return false
 		}
 		p := m.peers.ByKey(member.Key)
-		return member.Key == m.local.Key || p != nil && p.Greeted && !p.Diverges
+		return member.Key == m.local.Key || p != nil && p.Greeted && !p.Diverges && m.hidesNothing(p)
 	})
 }
 

@@ -11,6 +11,9 @@ import (
 // hear takes a greeting. A contact begins only with one that answers this member's challenge, so
 // nothing that was said before it, by this boot or a dead one, is evidence of anything.
 func (m *Member) hear(p *peers.Peer, boot uint64, g msg.Greeting) {
+	if m.peers.HearBlind(p, g.Blind); p.Blind {
+		g = g.FromBlind(m.View())
+	}
 	if !g.Versions.Overlaps(m.local.Versions()) || g.Versions.Newest < m.View().Version {
 		g.Presence = msg.Presence{Versions: g.Versions, Absent: true}
 	}
@@ -74,7 +77,7 @@ func (m *Member) hear(p *peers.Peer, boot uint64, g msg.Greeting) {
 func (m *Member) presence() msg.Presence {
 	now := msg.Presence{Versions: m.local.Versions(), Absent: !m.local.Active(), Forked: m.local.Forked, Stray: m.local.Stray, Disk: m.disk(), Lag: m.local.Lag.Announced(m.local.Now)}
 	now.Reach, now.Address = m.router.Reach(), *m.address.keeper.Offer()
-	now.Noticed = m.local.Condition.Noticed
+	now.Noticed, now.Blind = m.local.Condition.Noticed, m.blind()
 	m.clock.Announce(&now)
 	m.arbiter.Announce(&now)
 	if r := m.local.Replica; m.local.Active() && r != nil && r.Standing() == replica.Sound && r.Synced() != 0 {
@@ -137,6 +140,9 @@ func (m *Member) greet(p *peers.Peer, now msg.Presence) {
 		lane = wire.Ordinary // behind the term's last entries, without which its successor could not win
 	}
 	p.ToldLeading = now.Leading != 0 || p.ToldLeading && now.End.Index != 0
+	if p.Blind {
+		g = g.ForBlind()
+	}
 	m.peers.SendJSON(p, msg.KindGreeting, g, lane)
 	m.peers.Probe(p)
 	// This peer is now ahead of the others, and must hear if things go back to how they were.

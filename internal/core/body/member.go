@@ -95,7 +95,7 @@ func New(config Config, env Env) (*Member, error) {
 	if config.Storage != nil {
 		var err error
 		m.local.Replica, err = replica.Open(replica.Config{
-			Owner: owner{m}, Storage: *config.Storage, Boot: m.local.Self.Boot, Witnesses: &m.check.Witnesses, WithholdsCopy: m.arbiter.WithholdsCopy,
+			Owner: owner{m}, Storage: *config.Storage, Boot: m.local.Self.Boot, Witnesses: &m.check.Witnesses, WithholdsCopy: m.arbiter.WithholdsCopy, Seals: m.seals(),
 			CheckpointBytes: config.Tuning.CheckpointBytes, KeptLogBytes: config.Tuning.KeptLogBytes, ChunkBytes: config.Tuning.ChunkBytes,
 			AppendBytes: appendPieces * config.Tuning.PieceBytes, DiskScale: config.Tuning.DiskScale, Newest: config.Tuning.Newest,
 		})
@@ -104,8 +104,8 @@ func New(config Config, env Env) (*Member, error) {
 		}
 		standing := m.local.Replica.Standing()
 		m.local.Forked, m.local.Stray = standing.MetAnother(), msg.Stray{Strayed: standing == replica.Strayed, LastSent: m.local.Replica.LastSent()}
-		if saved := m.local.Saved(); saved != nil && saved.View.Body != view.Body {
-			return nil, fmt.Errorf("the stored data belongs to Body %s, not %s", saved.View.Body.Short(), view.Body.Short())
+		if saved := m.local.Replica.SavedView(); saved != nil && saved.Body != view.Body {
+			return nil, fmt.Errorf("the stored data belongs to Body %s, not %s", saved.Body.Short(), view.Body.Short())
 		}
 	}
 	m.local.SetView(view)
@@ -227,7 +227,10 @@ func (m *Member) advance() {
 	if saved := m.local.Saved(); saved != nil {
 		m.adopt(saved.View)
 		m.followProgram(saved)
+	} else if outline := m.local.Replica.SavedView(); outline != nil {
+		m.adopt(outline)
 	}
+	m.retireReadable()
 }
 
 // healthy reports whether the member can go on, and otherwise starts its end. Nothing may be

@@ -100,7 +100,7 @@ func (m *Member) receive(p *peers.Peer, message []byte) {
 		}
 		return
 	case kind == msg.KindView && !p.Diverges:
-		m.receiveView(in.Rest())
+		m.receiveView(p, in.Rest())
 		return
 	case kind == msg.KindProbe || kind == msg.KindEcho:
 		m.peers.TakeProbe(p, kind, in.Uint())
@@ -133,7 +133,9 @@ func (m *Member) receive(p *peers.Peer, message []byte) {
 	case msg.KindFromLeader:
 		m.receiveFromLeader(p, &in)
 	case msg.KindBlobs:
-		m.local.Blobs.Receive(p.Key, &in)
+		if !p.Blind && !m.blind() {
+			m.local.Blobs.Receive(p.Key, &in)
+		}
 	case msg.KindForgo:
 		if m.View().Owner(p.Key) != nil {
 			m.arbiter.Vouched()

@@ -121,7 +121,7 @@ func (m *Member) handBack() {
 
 // ChangesHolders reports whether this member's replica is amid a change of holders that a leader can end. It can leave no farewell meanwhile.
 func (m *Member) ChangesHolders() bool {
-	if m.local.Saved() == nil || !m.Led() {
+	if m.local.Replica == nil || m.local.Replica.SavedView() == nil || !m.Led() {
 		return false
 	}
 	_, settled := m.local.Replica.LastChange()

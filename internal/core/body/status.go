@@ -189,6 +189,8 @@ func (m *Member) diskTrouble() string {
 		return "its copy of the Body is damaged; it will be replaced"
 	case standing == replica.Overruled:
 		return "its state was not that of the other holders; it has been set aside, and will be replaced"
+	case standing == replica.Readable:
+		return "its readable copy is being replaced by one that it cannot read"
 	case standing == replica.Behind:
 		return "its data is older than what it had saved before; it will be replaced"
 	case m.arbiter.Dissent().Index != 0:

@@ -67,7 +67,7 @@ func (m *Member) Notify(from ident.Key, notice Notice) {
 	case m.View().MemberByKey(from) == nil:
 	case notice.Strayed:
 		m.check.Strays[from] = notice.Stray
-	case notice.View != nil:
+	case notice.View != nil && !m.View().MemberByKey(from).Blind:
 		m.Learn(notice.View)
 	}
 }

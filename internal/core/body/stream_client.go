@@ -153,7 +153,7 @@ func (m *Member) takeItem(kind, number uint64, payload []byte) bool {
 	in := wire.NewReader(payload)
 	switch kind {
 	case msg.DownView:
-		m.receiveView(payload)
+		m.receiveView(m.streamClient.leaderStream.Peer, payload)
 		m.local.WakeAt(m.local.Now)
 	case msg.DownProgram:
 		if hash := graph.ProgramHash(payload); hash == m.View().Program && m.lacks(hash) {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/blind"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
@@ -34,7 +35,10 @@ func (m *Member) replacesLostView(v *view.View) bool {
 // adopt takes a saved view if it is newer.
 func (m *Member) adopt(v *view.View) {
 	known := m.View()
-	if v.Body != known.Body || v.Height <= known.Height && !m.replacesLostView(v) || m.local.Forked {
+	if v.Body != known.Body || v.Height <= known.Height && !m.replacesLostView(v) && !sealsOutline(v, known) || m.local.Forked {
+		return
+	}
+	if v = m.legible(v); v == nil {
 		return
 	}
 	if v.Version > m.local.Tuning.Newest {
@@ -57,11 +61,12 @@ func (m *Member) adopt(v *view.View) {
 	// A peer that has not heard of a newcomer shuts it out, and so may have no leader stream to hear by.
 	joined := slices.ContainsFunc(v.Members, func(member view.Member) bool { return known.Member(member.ID) == nil })
 	for _, p := range m.peers.All {
+		m.peers.ReviewBlind(p)
 		// One that is too old has been refused its stream since the rise was proposed.
 		outgrown := v.Version > known.Version && p.Greeting.Versions.Newest < v.Version
 		left := v.MemberByKey(p.Key) == nil
 		// One that has rebooted may have none either, and the view says whom it waits for.
-		if left && p.Greeted || !left && p.Up && (joined || outgrown || p.Greeting.Rebooted) {
+		if left && p.Greeted || !left && p.Up && (joined || outgrown || p.Greeting.Rebooted || m.missesView(p, v)) {
 			p.ToldView = false
 			m.sendView(p)
 		}
@@ -72,9 +77,10 @@ func (m *Member) adopt(v *view.View) {
 	m.local.Env.Changed()
 }
 
-func (m *Member) receiveView(text []byte) {
+// receiveView believes a blind holder only what the home has sealed.
+func (m *Member) receiveView(from *peers.Peer, text []byte) {
 	view := &view.View{}
-	if json.Unmarshal(text, view) == nil {
+	if json.Unmarshal(text, view) == nil && (!from.Blind || view.Outlined) {
 		m.adopt(view)
 	}
 }
@@ -82,7 +88,7 @@ func (m *Member) receiveView(text []byte) {
 func (m *Member) sendView(p *peers.Peer) {
 	if !p.ToldView && !m.local.Forked && !m.local.Removed {
 		p.ToldView = true
-		m.peers.SendJSON(p, msg.KindView, m.View().For(p.Key), wire.Ordinary)
+		m.peers.SendJSON(p, msg.KindView, blind.ViewFor(m.View(), p.Key, m.local.Env.Random), wire.Ordinary)
 	}
 }
 

@@ -195,7 +195,7 @@ func (c *Clock) confirms(reading int64) bool {
 func (c *Clock) mostUnsynced() bool {
 	counts := map[bool]int{c.service == msg.CalendarUnsynced: 1}
 	for _, p := range c.peers.All {
-		if p.Present() {
+		if p.Present() && !p.Blind {
 			counts[p.Greeting.Calendar == msg.CalendarUnsynced]++
 		}
 	}

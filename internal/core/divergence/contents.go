@@ -28,10 +28,10 @@ func (a *Arbiter) findingOf(replicaID uint64) (finding ledger.Finding, sources r
 	return ledger.Finding{}, 0
 }
 
-// voters lists the holders of both halves of a joint state, oldest first.
+// voters lists the holders of both halves of a joint state, oldest first. It leaves out a blind one, which has no state to compare.
 func (a *Arbiter) voters() []uint64 {
-	holders := a.member.View().Holders
-	all := slices.Concat(holders.Voters, holders.Outgoing)
+	v := a.member.View()
+	all := slices.DeleteFunc(slices.Concat(v.Holders.Voters, v.Holders.Outgoing), v.Blinded)
 	slices.Sort(all)
 	return slices.Compact(all)
 }
@@ -51,7 +51,7 @@ func (a *Arbiter) upheld(finding ledger.Finding) bool {
 
 func (a *Arbiter) unanimous(finding ledger.Finding) bool {
 	holders := a.member.View().Holders
-	return len(holders.Outgoing) == 0 && !slices.ContainsFunc(holders.Voters, func(replicaID uint64) bool {
+	return len(holders.Outgoing) == 0 && !slices.ContainsFunc(a.voters(), func(replicaID uint64) bool {
 		found, _ := a.findingOf(replicaID)
 		return found != finding
 	})

@@ -157,7 +157,7 @@ func (a *Arbiter) Stopped() (why string, split bool) {
 		return "", false
 	}
 	return "the state on " + english.WordSeries(names, "and") + " differs from the last leader's, and no majority of holders in reach agrees with that; every disk is kept",
-		!view.Holders.Majority(agrees)
+		!view.Holders.Majority(func(replicaID uint64) bool { return agrees(replicaID) && !view.Blinded(replicaID) })
 }
 
 // Dissent is that of this member's replica, if it has one.

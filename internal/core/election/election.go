@@ -43,6 +43,8 @@ type campaign struct {
 	freeAt  time.Duration
 	// askAt is when it may next ask what is committed.
 	askAt time.Duration
+	// toldFailure is set once the operator has been told that a fetch fails.
+	toldFailure bool
 }
 
 // New returns an Election that is not campaigning.
@@ -51,7 +53,10 @@ func New(m *local.Facts, set *peers.Set, router *tunnel.Router) *Election {
 }
 
 // Reset forgets the campaigns so far.
-func (e *Election) Reset() { e.campaign = campaign{} }
+func (e *Election) Reset() {
+	e.campaign = campaign{}
+	e.member.Replica.EndFetch()
+}
 
 // Wedged says that this member's links let it down as leader.
 func (e *Election) Wedged() { e.peers.Me.Stumble(e.member.Now) }
@@ -162,6 +167,7 @@ func (e *Election) patience(failed int) time.Duration {
 // Poll campaigns if that is due, and reports whether it did. It is for a started replica that is not Led.
 func (e *Election) Poll() (stood bool) {
 	m, r := e.member, e.member.Replica
+	e.pollFetch()
 	if r.LearnJoint(m.View()); !e.eligible() || !m.Saved().View.Holders.Majority(e.peers.Ready) {
 		e.standing, e.waiting = 0, false
 		return false

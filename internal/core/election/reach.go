@@ -40,7 +40,7 @@ func (e *Election) CompareReach() {
 // reachesMore reports whether a peer could lead, and would have hosts for more components than this member, or else more hosts.
 func (e *Election) reachesMore(p *peers.Peer) bool {
 	v := e.member.View()
-	if p.Greeting.Tunnelled == "" || !p.Greeting.Ready || !slices.Contains(v.Holders.Voters, p.ReplicaID) || e.member.Saved() == nil {
+	if p.Blind || p.Greeting.Tunnelled == "" || !p.Greeting.Ready || !slices.Contains(v.Holders.Voters, p.ReplicaID) || e.member.Saved() == nil {
 		return false
 	}
 	inTouch := func(key ident.Key) bool {

@@ -30,7 +30,7 @@ func (e *Election) turn(holders view.Holders) time.Duration {
 			end = g.Last
 		}
 		switch {
-		case p.ReplicaID == 0 || !holders.Votes(p.ReplicaID) || !g.Ready && !starting || end.Index != 0 && !e.mayWin(holders, end, p):
+		case p.ReplicaID == 0 || p.Blind || !holders.Votes(p.ReplicaID) || !g.Ready && !starting || end.Index != 0 && !e.mayWin(holders, end, p):
 		case g.Abstains && m.Due(p.GreetedAt+p.RoundTrip(m.Now)): // a new contact may only not have been greeted yet
 		case g.Failed > e.failed:
 		case g.Failed == e.failed && g.Priority > priority:

@@ -114,6 +114,7 @@ func applyJoin(v *view.View, join *record.Join, now int64) *record.Rejection {
 	joiner.Remote = v.Invites[i].Remote
 	joiner.Sleeper = join.Sleeps && !joiner.Remote
 	joiner.Dozes = joiner.Sleeper
+	joiner.Blind = joiner.Remote && join.Member.Blind
 	joiner.Inviter, joiner.Unconfirmed = inviter, v.Unconfirmed(inviter)
 	if sponsor := v.Sponsor(inviter); sponsor != nil {
 		joiner.Decider = sponsor.Decider
@@ -160,6 +161,9 @@ func applyUpdate(v *view.View, update *record.Update) *record.Rejection {
 	}
 	if update.Sleeper != nil {
 		member.Sleeper, member.Wakeful = *update.Sleeper, member.Wakeful || !*update.Sleeper
+	}
+	if update.Blind {
+		member.Blind = member.Remote
 	}
 	if update.Dozes != nil {
 		member.Dozes = *update.Dozes

@@ -210,8 +210,10 @@ func (l *Leader) tellView() {
 	for _, link := range l.servers {
 		if link.Local() {
 			l.member.WakeAt(l.member.Now)
-		} else if l.told.MemberByKey(link.Peer.Key) != nil {
+		} else if member := l.told.MemberByKey(link.Peer.Key); member != nil && !member.Blind {
 			link.Put(msg.DownView, 0, text)
+		} else if member != nil {
+			link.Flush() // Nothing that was put for a readable holder may follow the view that makes it blind.
 		}
 	}
 	l.adopt(l.told)

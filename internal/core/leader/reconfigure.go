@@ -51,6 +51,7 @@ func (l *Leader) pollReconfig() {
 	l.watchClosers()
 	m.SoonAlone = l.steward.LosesLastStandby(f.View)
 	switch change, settled := l.steward.Next(f); {
+	case settled && l.blindRemote(f):
 	case settled:
 		l.removeRetired(f.View)
 	case change == nil:
@@ -105,6 +106,9 @@ func (l *Leader) holderFacts() *holders.Facts {
 		f.Progress = append(f.Progress, holders.Progress{ID: id, Match: match, Flowing: flowing, Installing: p != nil && p.Greeting.Installing})
 	})
 	for _, link := range l.servers {
+		if l.awaitsKeys(link) {
+			continue
+		}
 		f.Hosts = append(f.Hosts, holders.Host{
 			Host: link.host, Greeted: link.greeted, Hello: link.hello, Holdings: link.holdings,
 			SettledAt: link.Peer.SettledAt(), Flaps: link.Peer.Flapping(m.Now), StaysSince: max(link.Peer.StaysSince, m.WokeAt),

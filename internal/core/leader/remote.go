@@ -2,10 +2,13 @@ package leader
 
 import (
 	"reflect"
+	"slices"
 
+	"github.com/hearthnet/bodyline/internal/core/holders"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/service"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // takeFromRemote lets a remote holder speak only of itself. It knows every hashed credential, so no Caller that it names counts.
@@ -49,4 +52,50 @@ func (l *Leader) remoteLag() string {
 		}
 	}
 	return ""
+}
+
+// blinds reports whether a remote holder is to be blind from now on.
+func (l *Leader) blinds() bool {
+	return l.member.Tuning.Blinds && l.speculative.View.Version >= view.BlindVersion
+}
+
+// blindRemote makes a readable remote holder blind, and reports whether it did. That one then deletes its copy. So
+// the holders at home must be able to do without it, and the household must have a key to what takes its place.
+func (l *Leader) blindRemote(f *holders.Facts) bool {
+	v := f.View
+	key, _ := v.RemoteHolder()
+	remote, p := v.MemberByKey(key), l.peers.ByKey(key)
+	if !l.blinds() || remote == nil || remote.Blind || p == nil || !p.Present() || len(v.Backups.Schedule.Recipients) == 0 {
+		return false
+	}
+	lags := func(replicaID uint64) bool {
+		member := v.MemberByReplica(replicaID)
+		return member != remote && (member == nil || member.SealKey == nil || !l.isCurrent(f, replicaID))
+	}
+	if slices.ContainsFunc(v.Holders.Voters, lags) {
+		return false
+	}
+	l.member.Env.Log("the remote holder is to keep only what it cannot read", "member", remote.Name)
+	l.decide(record.Command{Update: &record.Update{Name: remote.Name, Blind: true}}, nil)
+	return true
+}
+
+// isCurrent reports whether a replica has the log and every blob, on a disk that is not in doubt.
+func (l *Leader) isCurrent(f *holders.Facts, replicaID uint64) bool {
+	link := slices.IndexFunc(l.servers, func(link *streamServer) bool { return link.hello.ReplicaID == replicaID })
+	if link < 0 || l.servers[link].Peer.Greeting.Rebooted || l.servers[link].holdings.LacksSince != 0 {
+		return false
+	}
+	return slices.Contains(f.Ready, replicaID) && !l.Unfit().Has(replicaID) && l.member.Replica.Matched(replicaID) >= l.openedIndex
+}
+
+// awaitsKeys reports whether a link is a blind holder's that must get no replica yet, since a holder at home could not open its log.
+func (l *Leader) awaitsKeys(link *streamServer) bool {
+	v := l.speculative.View
+	keyless := func(m view.Member) bool { return !m.Remote && m.SealKey == nil && v.Holders.Votes(m.ReplicaID) }
+	return link.Peer.Blind && link.hello.ReplicaID == 0 && slices.ContainsFunc(v.Members, keyless)
+}
+
+func (l *Leader) invitesRemote(join *record.Join) bool {
+	return slices.ContainsFunc(l.speculative.View.Invites, func(i view.Invite) bool { return i.Secret == join.Secret && i.Remote })
 }

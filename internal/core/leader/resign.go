@@ -55,7 +55,7 @@ func (l *Leader) hasSuccessor(suitable func(*peers.Peer) bool) (found bool) {
 	m := l.member
 	m.Replica.Progress(func(replicaID, match uint64, flowing bool) {
 		p := l.peers.WithReplica(replicaID)
-		found = found || p != nil && p.Greeting.Ready && flowing && suitable(p) &&
+		found = found || p != nil && !p.Blind && p.Greeting.Ready && flowing && suitable(p) &&
 			match >= l.openedIndex && match+successorLag >= l.saved.Index && slices.Contains(l.saved.View.Holders.Voters, replicaID)
 	})
 	return found

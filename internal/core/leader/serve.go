@@ -210,6 +210,7 @@ func (link *streamServer) submit(by *service.Caller, operation uint64, command r
 		command.Invite = l.datedNow(*command.Invite)
 	}
 	if command.Join != nil {
+		command.Join.Member.Blind = l.blinds() && l.invitesRemote(command.Join)
 		if rejection := cmp.Or(l.checkJoin(command.Join), l.checkSeats(command.Join)); rejection != nil {
 			link.refuse(operation, record.Result{}, rejection)
 			return

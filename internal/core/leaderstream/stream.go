@@ -9,6 +9,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/credit"
 	"github.com/hearthnet/bodyline/internal/core/local"
+	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/peers"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -81,6 +82,9 @@ func (l *Stream) PutLasting(kind, number uint64, payload []byte) { l.put(kind, n
 
 // put adds an item whose payload is head and then lasting. On the local stream, it ends with the number of its enclosure, or 0.
 func (l *Stream) put(kind, number uint64, head, lasting []byte) {
+	if l.Peer.Blind && !msg.ItemForBlind(kind) {
+		return
+	}
 	if len(l.out) >= MessageBytes {
 		l.Flush()
 	}

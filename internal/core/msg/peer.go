@@ -31,6 +31,8 @@ const (
 	KindTunnel   // an envelope of package tunnel, without boot or count
 	KindForgo    // the owner's word that an upgrade need wait for no other holder
 	KindFarewell // see package restart
+	// KindSealedBlobs is to or from a blind holder, from version 6 on.
+	KindSealedBlobs
 )
 
 // Presence is what a member announces whenever it changes.
@@ -42,6 +44,8 @@ type Presence struct {
 	ReplicaID uint64 `json:"seat,omitempty"`
 	Started   bool   `json:"started,omitempty"`
 	Ready     bool   `json:"ready,omitempty"`
+	// Blind says that the member knows itself to be a blind holder.
+	Blind bool `json:"blind,omitempty" since:"6"`
 	// Installing says that it has no state yet, or is getting a copy.
 	Installing bool     `json:"filling,omitempty"`
 	Priority   Priority `json:"will,omitempty"`

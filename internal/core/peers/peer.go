@@ -12,6 +12,8 @@ import (
 type Peer struct {
 	Key ident.Key
 	Up  bool
+	// Blind is set if the view or the peer itself says that it must be sent nothing that it could learn from.
+	Blind bool
 	// A contact is Greeted once a Boot has answered this member's challenge.
 	Boot      uint64
 	Greeted   bool

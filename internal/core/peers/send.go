@@ -37,7 +37,7 @@ func (s *Set) Send(p *Peer, message []byte, lane wire.Lane) {
 	case s.silenced():
 	case p == s.Me:
 		s.Loop(message, nil)
-	case p.Up:
+	case p.Up && (!p.Blind || forBlind(message)):
 		s.member.Env.Send(p.Key, message, lane)
 	}
 }

@@ -56,6 +56,9 @@ func (s *Set) Up(key ident.Key, opening Opening) {
 		p = &Peer{Key: key}
 		s.All = append(s.All, p)
 	}
+	if p != nil {
+		s.ReviewBlind(p)
+	}
 	if p != nil && !p.Up {
 		p.Up, p.MustGreet, p.ToldView = true, true, false
 		p.opening, p.Heard = opening.Ours, opening.Theirs
@@ -116,7 +119,7 @@ func (s *Set) Ready(replicaID uint64) bool {
 		return s.member.Ready()
 	}
 	p := s.WithReplica(replicaID)
-	return p != nil && p.Greeting.Ready
+	return p != nil && p.Greeting.Ready && (!p.Blind || !s.homeDiffers())
 }
 
 // LastGreeted is when the newest of the present peers came.

@@ -154,6 +154,8 @@ type Update struct {
 	// Sleeper and Dozes come from the leader; see holders.Steward.Sleepers.
 	Sleeper *bool `json:"sleeper,omitempty"`
 	Dozes   *bool `json:"dozes,omitempty" since:"6"`
+	// Blind comes from the leader, and is for a remote holder.
+	Blind bool `json:"blind,omitempty" since:"6"`
 	// DiskShare is set only under the mended rules.
 	DiskShare *int64 `json:"disk_share,omitempty"`
 	// Cramped comes from the leader; see limits.Storage.Cramped.
@@ -255,7 +257,8 @@ func (c *Command) Continues() bool {
 
 // LeaderOnly reports whether a command is one that no member may ask for.
 func (c *Command) LeaderOnly() bool {
-	return c.Found != nil || c.Plan != nil || c.Reconfiguration != nil || c.Remove != nil || c.Rules != 0 || c.Raise != 0 || c.Legacy != nil
+	return c.Found != nil || c.Plan != nil || c.Reconfiguration != nil || c.Remove != nil || c.Rules != 0 || c.Raise != 0 || c.Legacy != nil ||
+		c.Update != nil && c.Update.Blind
 }
 
 // Expiry lets go of the values of one Flow, up to Through.

@@ -63,6 +63,9 @@ func (r *Replica) Start() {
 	var applied uint64
 	if r.ledger != nil {
 		applied = r.ledger.Index
+	} else if r.meta.blindness == blindWithBase {
+		applied = r.meta.commit
+		r.clearSpare()
 	}
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: r.meta.replicaID, Storage: storage{&r.log, r}, Applied: applied, Logger: quiet,
@@ -128,6 +131,7 @@ func (r *Replica) Reconnected(replicaID uint64) {
 	defer r.guard()
 	r.abortSnapshot(replicaID)
 	r.endReplay(replicaID)
+	r.resumeSealing(replicaID)
 	if r.leading != 0 {
 		r.thrift.reset(r.transmit)
 		r.node.ReportUnreachable(replicaID)
@@ -170,6 +174,7 @@ func (r *Replica) noteRole() {
 		r.leading, r.commits = leading, nil
 		r.thrift, r.replays, r.shortcuts, r.postponed, r.checks = thrift{}, nil, nil, nil, leadChecks{}
 		r.closeOutgoing()
+		r.endSealing()
 	}
 }
 
@@ -202,6 +207,9 @@ func (r *Replica) Advance() {
 func (r *Replica) SyncBeforeSending(first bool) { r.syncFirst = first }
 
 func (r *Replica) applyWaiting() {
+	if r.Blind() {
+		r.skipApplies()
+	}
 	for len(r.applies) > 0 && r.Dissent().Index == 0 && !r.Congested() && !r.onlySyncs() && r.Err() == nil {
 		request := r.applies[0]
 		r.applies = slices.Delete(r.applies, 0, 1)
@@ -242,8 +250,11 @@ func (r *Replica) send(message *pb.Message) {
 	to := message.GetTo()
 	switch message.GetType() {
 	case pb.MsgSnap:
-		r.endReplay(to)
-		r.beginSnapshot(to)
+		if r.endReplay(to); r.blinded(to) {
+			r.needBase(to)
+		} else {
+			r.beginSnapshot(to)
+		}
 		return
 	case pb.MsgPreVote:
 		return
@@ -363,7 +374,11 @@ func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	if s.replica.ledger != nil {
 		holders = s.replica.ledger.View.Holders
 	}
-	return &pb.HardState{Term: &m.term, Vote: &m.vote, Commit: &m.commit}, confState(holders), nil
+	hard := &pb.HardState{Term: &m.term, Vote: &m.vote, Commit: &m.commit}
+	if s.replica.Blind() {
+		return hard, s.replica.blindConf(), nil
+	}
+	return hard, confState(holders), nil
 }
 
 // Snapshot only tells Raft that one exists. The snapshot that is sent describes itself.

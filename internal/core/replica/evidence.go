@@ -136,13 +136,15 @@ const (
 	Damaged            // what it has stored makes no sense, though its disk finds no fault
 	Strayed            // it is an old image that made a history alone, and then met the true one
 	Overruled          // its state differs from that of most holders; its host keeps a copy before it is refilled
+	Readable           // it is a remote holder's that has since been made blind
 )
 
 // MetAnother reports whether the replica has met another history. It is then kept for good, since it may be all that is left of its own.
 func (s Standing) MetAnother() bool { return s == Forked || s == Strayed }
 
 // metaFormat numbers the layout of a meta.
-const metaFormat = 4
+// Only a blind replica's has blindMetaFormat, so that the release before can still read any other.
+const metaFormat, blindMetaFormat = 4, 5
 
 // meta is written with every change to the log, so none of its parts can get ahead of another.
 // In particular the commit index is saved with the entries that it arrived with: without it a
@@ -164,10 +166,18 @@ type meta struct {
 	keeper uint64
 	// sources is stored only if there are any; see Replica.Sources.
 	sources Kin
+	// lastChange is stored only by a blind replica, which has no state to find it from; see Replica.LastChange.
+	blindness  blindness
+	lastChange uint64
 }
 
 func (m *meta) append(dst []byte, witnesses *Witnesses) []byte {
-	dst = wire.AppendUints(dst, metaFormat, m.replicaID, m.term, m.vote, m.commit, uint64(m.area), uint64(m.standing))
+	if m.blindness == sighted {
+		dst = wire.AppendUints(dst, metaFormat)
+	} else {
+		dst = wire.AppendUints(dst, blindMetaFormat, uint64(m.blindness), m.lastChange)
+	}
+	dst = wire.AppendUints(dst, m.replicaID, m.term, m.vote, m.commit, uint64(m.area), uint64(m.standing))
 	dst = wire.AppendBool(dst, m.hasState)
 	dst = wire.AppendUints(dst, m.lineage.Copied, m.lineage.Behind, m.chain.Before, uint64(len(m.chain.Boots)))
 	for _, boot := range m.chain.Boots {
@@ -194,10 +204,15 @@ func readMeta(stored []byte, witnesses *Witnesses) (meta, error) {
 	}
 	r := wire.NewReader(stored)
 	format := r.Uint()
-	if format > metaFormat {
-		return meta{}, fmt.Errorf("the log has format %d, and this version reads up to %d", format, metaFormat)
+	if format > blindMetaFormat {
+		return meta{}, fmt.Errorf("the log has format %d, and this version reads up to %d", format, blindMetaFormat)
+	}
+	var kind, lastChange uint64
+	if format == blindMetaFormat {
+		kind, lastChange = r.Uint(), r.Uint()
 	}
 	m := meta{
+		blindness: blindness(kind), lastChange: lastChange,
 		replicaID: r.Uint(), term: r.Uint(), vote: r.Uint(), commit: r.Uint(), area: byte(r.Uint()), standing: Standing(r.Uint()),
 		hasState: r.Bool(), lineage: disk.Lineage{Copied: r.Uint(), Behind: r.Uint()}, chain: Chain{Before: r.Uint()},
 	}

@@ -27,6 +27,9 @@ func (r *Replica) Current() bool { return r.meta.reboot == r.Storage.Reboot }
 // The change is settled if the replica has applied it, and is not one half of a joint state.
 func (r *Replica) LastChange() (index uint64, settled bool) {
 	defer r.guard()
+	if v := &r.vault; v.outline != nil {
+		return r.lastChange, v.outlineAt >= r.lastChange && len(v.outline.Needed().Outgoing) == 0
+	}
 	saved := r.Ledger()
 	if saved == nil {
 		return r.lastChange, false
@@ -49,10 +52,11 @@ func (r *Replica) noteChanges(request *pb.Message) {
 		r.lastChange = max(r.lastChange, request.Snapshot.GetMetadata().GetIndex())
 	}
 	for _, entry := range request.Entries {
-		if entry.GetType() == pb.EntryConfChangeV2 && changesVoters(entry) {
+		if entry.GetType() == pb.EntryConfChangeV2 && changesVoters(entry) || r.Blind() && entry.Data[0] != 0 {
 			r.lastChange = max(r.lastChange, entry.GetIndex())
 		}
 	}
+	r.meta.lastChange = r.lastChange
 }
 
 // changesVoters reports whether a change enters or leaves a joint state. Any other only adds or drops a standby.

@@ -23,7 +23,7 @@ func (r *Replica) HandBack(view *view.View) bool {
 			if err := state.Scan(nil, nil, func(_, _ []byte) bool { left = true; return false }); err != nil || !left {
 				return err
 			}
-			return state.Write([]disk.Change{clearArea(0), clearArea(spareArea(0))})
+			return state.Write([]disk.Change{clearArea(0), clearArea(spareArea(0)), clearArea(coverArea)})
 		}, func() { r.handedBack = true })
 	}
 	if id == 0 {
@@ -43,6 +43,9 @@ func (r *Replica) released(view *view.View) bool {
 // LeftBehind reports whether a saved view has no more use for this replica, which may still be a voter in its own history.
 func (r *Replica) LeftBehind(view *view.View) bool {
 	id, l := r.meta.replicaID, r.Ledger()
+	if outline := r.vault.outline; outline != nil {
+		return r.released(view) && slices.Contains(outline.Holders.Voters, id)
+	}
 	return id != 0 && r.released(view) && (l == nil || !r.Replayed() || slices.Contains(l.View.Holders.Voters, id))
 }
 
@@ -66,6 +69,11 @@ func Superseded(log disk.Log, view *view.View) bool {
 func StoredBody(storage disk.Storage) (none ident.Body) {
 	stored, _, err := storage.Log.Load()
 	m, unreadable := readMeta(stored, &Witnesses{})
+	if err == nil && unreadable == nil && m.blindness == blindWithBase {
+		if v, err := readVault(storage.State, &m, nil); err == nil {
+			return v.outline.Body
+		}
+	}
 	if err != nil || unreadable != nil || !m.hasState {
 		return none
 	}

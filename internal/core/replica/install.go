@@ -24,7 +24,12 @@ type incoming struct {
 }
 
 // Installing reports whether the replica lacks the state, or is too far behind to do without a snapshot.
-func (r *Replica) Installing() bool { return r.Ledger() == nil || r.receiving() }
+func (r *Replica) Installing() bool {
+	if r.Blind() {
+		return r.vault.base.Index == 0
+	}
+	return r.Ledger() == nil || r.receiving()
+}
 
 // receiving reports whether a snapshot is under way. A leader that steps down drops its own without a word,
 // and one that has gone on to append needs none.
@@ -34,6 +39,9 @@ func (r *Replica) receiving() bool {
 
 // Copying returns the bytes received so far of a snapshot, and about how many it has.
 func (r *Replica) Copying() (bytes, total int64) {
+	if a := r.vault.arriving; a != nil {
+		return int64(a.bytes), max(a.total, int64(a.bytes))
+	}
 	if !r.receiving() {
 		return 0, 0
 	}
@@ -43,7 +51,8 @@ func (r *Replica) Copying() (bytes, total int64) {
 // IsPage reports whether a message is part of a snapshot.
 func IsPage(message []byte) bool {
 	in := wire.NewReader(message)
-	return in.Uint() == kindPage
+	kind := in.Uint()
+	return kind == kindPage || kind == kindBasePart
 }
 
 // MissedPage tells a replica that a page came before its greeting, as a small snapshot can. It would wait for the answer for ever.
@@ -91,7 +100,11 @@ func (r *Replica) giveUpCopy() (work func() error) {
 		return func() error { return nil }
 	}
 	r.incoming, r.spareEmpty = nil, true
-	state, area := r.Storage.State, spareArea(r.meta.area)
+	return emptying(r.Storage.State, spareArea(r.meta.area))
+}
+
+// emptying returns work that deletes whatever an area has.
+func emptying(state disk.State, area byte) (work func() error) {
 	return func() error {
 		left := false
 		lo, hi := span{}.bounds(area)

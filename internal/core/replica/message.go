@@ -17,6 +17,14 @@ const (
 	kindPageAck
 	kindCommitted
 	kindMissedPage
+	// These are to and from a blind replica, from version 6 on.
+	kindCover
+	kindSealed
+	kindBasePart
+	kindBaseAck
+	kindAskPiece
+	kindLogPiece
+	kindBasePiece
 )
 
 // IsBallot reports whether a message asks for a vote, or answers that.
@@ -40,7 +48,15 @@ func (r *Replica) transmit(message *pb.Message) {
 	if size > repeatBytes && r.repeatsProbe(message) {
 		message.Entries, size = nil, repeatBytes
 	}
-	r.Owner.SendTo(message.GetTo(), appendMessage(append(r.Owner.Message(size), kindRaft), message), false)
+	if message.GetType() == pb.MsgApp && r.blinded(message.GetTo()) {
+		r.transmitSealed(message, size)
+		return
+	}
+	encoded := appendMessage(append(r.Owner.Message(size), kindRaft), message)
+	if r.Blind() && message.GetType() == pb.MsgAppResp {
+		encoded = r.appendStock(encoded)
+	}
+	r.Owner.SendTo(message.GetTo(), encoded, false)
 }
 
 // appendMessage encodes the fields that travel. Unlike protobuf, this form lets the receiver's
@@ -89,6 +105,14 @@ func (r *Replica) Receive(from uint64, data []byte) {
 		return
 	}
 	defer r.guard()
+	if r.Blind() {
+		r.receiveBlindly(from, data)
+		return
+	}
+	if r.blinded(from) {
+		r.receiveFromBlind(from, data)
+		return
+	}
 	switch in := wire.NewReader(data); in.Uint() {
 	case kindRaft:
 		if message := readMessage(from, &in); in.Err() == nil && r.accepts(message) {

@@ -100,6 +100,9 @@ func firstLedger(state disk.State, files blob.Files, found record.Found, now int
 // ErrNoCopy is the error of Salvage for a disk that has nothing of the Body.
 var ErrNoCopy = errors.New("this host keeps no copy of the Body")
 
+// ErrSealed is its error for a blind replica.
+var ErrSealed = errors.New("this host's copy of the Body is sealed, and opens only with a backup key or a member's identity")
+
 // Salvage returns everything that a stopped replica holds, whatever its standing. That includes
 // the entries that it never saw committed, since any of them may have been reported saved.
 // Records that its state rejects are a gap, which the image reports. The replica itself is left as it was.
@@ -116,6 +119,9 @@ func salvage(storage disk.Storage, memoryBytes int) (*Image, error) {
 	}
 	if m.replicaID == 0 {
 		return nil, ErrNoCopy
+	}
+	if m.blindness == blindWithBase {
+		return nil, ErrSealed
 	}
 	salvaged, err := ledger.Open(storage.State, m.area)
 	if err != nil {

@@ -19,6 +19,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/seal"
 	"github.com/hearthnet/bodyline/internal/core/version"
 )
 
@@ -45,6 +46,7 @@ type Config struct {
 	Witnesses *Witnesses
 	// WithholdsCopy, if set, is asked before each snapshot.
 	WithholdsCopy func() bool
+	Seals
 
 	CheckpointBytes, KeptLogBytes, ChunkBytes int
 	// AppendBytes of entries at most share a message.
@@ -79,6 +81,10 @@ type Replica struct {
 	checkpointer
 	consensus
 	snapshots
+	// vault is a blind replica's, sealing a leader's side of one, and fetch is set while the log is fetched from one.
+	vault   vault
+	sealing sealing
+	fetch   *fetch
 	// appended has, by replica, the index and the leader's term of the last large append.
 	appended map[uint64]Position
 	// loaded is the index of the last entry that this boot found.
@@ -131,7 +137,11 @@ func Open(config Config) (*Replica, error) {
 }
 
 func (r *Replica) load(extents []disk.Extent) (err error) {
-	if r.meta.hasState {
+	if r.Blind() {
+		if err := r.loadVault(); err != nil {
+			return err
+		}
+	} else if r.meta.hasState {
 		if r.ledger, err = ledger.OpenUpTo(cmp.Or(r.Newest, version.Newest), r.Storage.State, r.meta.area); err != nil {
 			return err
 		}
@@ -285,10 +295,13 @@ func (r *Replica) Vouch(then func()) {
 }
 
 // Take starts over, empty, with a new replica id. The old state stays until a snapshot has replaced it.
-func (r *Replica) Take(replicaID uint64) {
+func (r *Replica) Take(replicaID uint64) { r.take(replicaID, sighted) }
+
+func (r *Replica) take(replicaID uint64, blindness blindness) {
 	r.halt()
 	count := r.meta.chain.Last().Count
 	r.meta = meta{replicaID: replicaID, area: r.meta.area, lineage: r.Storage.Lineage, reboot: r.Storage.Reboot, chain: Chain{Boots: []Mark{{Boot: r.Boot, Count: count}}}}
+	r.meta.blindness = blindness
 	r.synced, r.savedTerm, r.checkpoint, r.unloaded, r.copied = 0, 0, Position{}, Position{}, false
 	r.handing, r.handedBack = false, false
 	r.log.reset(Position{})
@@ -298,6 +311,8 @@ func (r *Replica) Take(replicaID uint64) {
 // halt stops all work that is under way, and makes its callbacks do nothing.
 func (r *Replica) halt() {
 	r.closeSnapshots()
+	r.endSealing()
+	r.vault, r.fetch = vault{envelopes: map[seal.KeyID]Position{}}, nil
 	for i := range r.writes {
 		r.writes[i] = write{began: r.writes[i].began}
 	}
@@ -351,7 +366,7 @@ func (r *Replica) guard() {
 
 // Poll does what is due, and returns when it should be called again at the latest.
 func (r *Replica) Poll(now time.Duration) (next time.Duration) {
-	next = min(r.pollConsensus(now), r.pollCheckpoint(now), r.pollRoom(now))
+	next = min(r.pollConsensus(now), r.pollSealing(now), r.pollCheckpoint(now), r.pollRoom(now))
 	switch {
 	case !r.Witnesses.changed || r.meta.replicaID == 0:
 		r.witnessDue = 0

@@ -21,10 +21,12 @@ func (r *Replica) AskCommitted(replicaID uint64) {
 }
 
 func (r *Replica) tellCommitted(to, last uint64) {
-	if r.ledger == nil {
+	index := min(r.meta.commit, r.log.last(), last)
+	if r.ledger != nil {
+		index = min(r.ledger.Index, last)
+	} else if !r.Blind() || len(r.writes) > 0 { // A write may be replacing what is on the disk.
 		return
 	}
-	index := min(r.ledger.Index, last)
 	if term, err := r.log.Term(index); err == nil {
 		r.Owner.SendTo(to, wire.AppendUints(r.Owner.Message(24), kindCommitted, index, term), false)
 	}

@@ -45,10 +45,18 @@ func (r *Replica) SetShare(bytes int64) { r.room.share = bytes }
 
 // SetFree says how many bytes the disk has free, or 0 if that is unknown.
 func (r *Replica) SetFree(bytes int64) {
-	if !r.room.short() && r.ledger != nil && bytes > 0 && bytes < credit.Headroom {
-		r.room.level = r.ledger.StoredBytes()
+	if !r.room.short() && (r.ledger != nil || r.Blind()) && bytes > 0 && bytes < credit.Headroom {
+		r.room.level, _ = r.stored()
 	}
 	r.room.free = bytes
+}
+
+// stored returns the size of the state, and of the log that has yet to be applied to it. To a blind replica both are one.
+func (r *Replica) stored() (state, waiting int64) {
+	if r.ledger == nil {
+		return int64(r.vault.base.bytes) + r.log.bytesAfter(r.vault.base.Index), 0
+	}
+	return r.ledger.StoredBytes(), r.log.bytesAfter(r.ledger.Index)
 }
 
 func (r *Replica) scaled(bytes int64) int64 { return bytes * int64(max(r.DiskScale, 1)) }
@@ -65,13 +73,13 @@ func (r *Replica) OverShare() bool { return r.room.overShare }
 
 // shuns reports whether an append would only add to a full disk what is saved already. Raft sends it again.
 func (r *Replica) shuns(m *pb.Message) bool {
-	if len(m.Entries) == 0 || r.ledger == nil {
+	if len(m.Entries) == 0 || r.ledger == nil && !r.Blind() {
 		return false
 	}
 	if r.room.shunned, r.room.overShare = false, false; r.room.short() && m.GetCommit() >= m.GetIndex()+uint64(len(m.Entries)) {
-		stored := r.ledger.StoredBytes()
+		stored, waiting := r.stored()
 		r.room.level = min(r.room.level, stored)
-		r.room.shunned = r.scaled(stored+r.log.bytesAfter(r.ledger.Index)-r.room.level) > catchUpBytes
+		r.room.shunned = r.scaled(stored+waiting-r.room.level) > catchUpBytes
 	}
 	return r.room.shunned
 }

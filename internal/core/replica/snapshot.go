@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -85,7 +84,7 @@ func (r *Replica) snapshotTo(replicaID uint64) *outgoing {
 func (r *Replica) HoldSnapshots(held bool) { r.held = held }
 
 func (r *Replica) beginSnapshot(replicaID uint64) {
-	if r.held || !r.Owner.Reaches(replicaID) || r.postpones(replicaID) || r.WithholdsCopy != nil && r.WithholdsCopy() {
+	if !r.Owner.Reaches(replicaID) || r.postpones(replicaID) || !r.mayCopy() {
 		r.breakSnapshot(replicaID)
 		r.node.ReportSnapshot(replicaID, raft.SnapshotFailure)
 		return
@@ -281,7 +280,7 @@ func (r *Replica) closeSnapshots() {
 
 // copiesFrom is the lowest index after which a snapshot under way will need the log.
 func (r *Replica) copiesFrom() uint64 {
-	from := uint64(math.MaxUint64)
+	from := r.uploadsFrom()
 	for _, out := range r.outgoing {
 		from = min(from, out.index)
 	}
@@ -290,7 +289,7 @@ func (r *Replica) copiesFrom() uint64 {
 
 // SendingSnapshot reports whether a snapshot is on its way from this replica.
 func (r *Replica) SendingSnapshot() bool {
-	return slices.ContainsFunc(r.outgoing, func(out *outgoing) bool { return !out.broken() })
+	return r.sealing.upload != nil || slices.ContainsFunc(r.outgoing, func(out *outgoing) bool { return !out.broken() })
 }
 
 // CopiedTo counts the bytes that the snapshot under way has sent to a replica.

@@ -71,6 +71,9 @@ func (r *Replica) WriteTime(now time.Duration) time.Duration {
 // Stalled reports for how long the disk has had a write to do, and finished none. One that only
 // waits for a busy loop to hear of it is finished.
 func (r *Replica) Stalled(now time.Duration) time.Duration {
+	if r.vault.covering { // The log waits for the state store.
+		return now - r.vault.coveringAt
+	}
 	if len(r.writes) > 0 && r.log.finished.Load() == 0 {
 		return now - max(r.writes[0].began, r.writes[0].firstAt)
 	}
@@ -94,7 +97,9 @@ func (r *Replica) store(request *pb.Message) {
 	case voted || len(request.Entries) > 0 || request.Snapshot != nil:
 		batch := disk.Batch{Entries: toDisk(request.Entries), Reset: request.Snapshot != nil}
 		var then func()
-		if batch.Reset {
+		if batch.Reset && r.Blind() {
+			then = r.switchBase(true)
+		} else if batch.Reset {
 			then = r.installSnapshot()
 		}
 		w := r.write(batch, then)

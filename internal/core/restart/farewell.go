@@ -44,7 +44,7 @@ func (c *Check) threeSettled() []uint64 {
 	if _, settled := r.LastChange(); !settled {
 		return nil
 	}
-	v := r.Ledger().View
+	v := r.SavedView()
 	if v.Version == 0 || v.Settings.LaxRollCall || v.Settings.TrustReboots || len(v.Holders.Voters) != 3 || !v.Holders.Votes(r.ReplicaID()) {
 		return nil
 	}

@@ -20,7 +20,11 @@ func (c *Check) Poll() {
 	}
 	// Only the boot that the log names may start a replica from nothing, and only once.
 	if member := v.Member(c.member.Self.Member); member.ReplicaBoot == c.member.Self.Boot && member.ReplicaID > r.ReplicaID() {
-		r.Take(member.ReplicaID)
+		if member.Blind {
+			r.TakeBlind(member.ReplicaID)
+		} else {
+			r.Take(member.ReplicaID)
+		}
 		c.owner.TookReplicaID()
 	}
 	for _, p := range c.peers.All {
@@ -103,7 +107,7 @@ func (c *Check) outOfPatience(v *view.View) bool {
 	return !led && !complete(v, r.ReplicaID(), expected) || c.member.Due(c.patientUntil)
 }
 
-// longestLog is the end of this member's log, or of the longest in reach that could lead. A standby's may
+// longestLog is the end of this member's log, or of the longest in reach that could lead or be fetched. A standby's may
 // be longer still, but it never stands, and only a leader hands entries on.
 func (c *Check) longestLog() replica.Position {
 	longest, holders := c.member.Replica.Last(), c.member.View().Holders

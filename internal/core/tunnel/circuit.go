@@ -16,7 +16,7 @@ type circuit struct {
 // forward passes an envelope on between two members, and reports whether it could.
 func (r *Router) forward(from *path, e envelope) bool {
 	sender, to := r.idOf(from), r.pathTo(e.peer)
-	if sender == 0 || to == nil || !to.direct || to == from {
+	if sender == 0 || to == nil || !to.direct || to == from || r.blind(r.member.Key) {
 		return false
 	}
 	at := slices.IndexFunc(r.circuits, func(c circuit) bool { return c.ends == [2]*path{from, to} || c.ends == [2]*path{to, from} })

@@ -91,6 +91,12 @@ func (r *Router) idOf(p *path) view.MemberID {
 	return 0
 }
 
+// blind reports whether a member may be the end of a tunnel, but never its middle, where it could read what passes.
+func (r *Router) blind(key ident.Key) bool {
+	member := r.member.View().MemberByKey(key)
+	return member != nil && member.Blind
+}
+
 // Via returns the member that passes on messages to a peer, if one does.
 func (r *Router) Via(peer ident.Key) (via ident.Key, tunnelled bool) {
 	if p := r.find(peer); p != nil && p.tunnelled() {
@@ -227,10 +233,10 @@ func (r *Router) reached(at time.Duration) bool {
 
 func (r *Router) dropStrangers() {
 	for _, p := range r.paths {
-		if p.tunnel != nil && (r.idOf(p) == 0 || r.idOf(p.tunnel.via) == 0) {
+		if p.tunnel != nil && (r.idOf(p) == 0 || r.idOf(p.tunnel.via) == 0 || r.blind(p.tunnel.via.key)) {
 			r.closeTunnel(p)
 		}
-		if r.idOf(p) == 0 {
+		if r.idOf(p) == 0 || r.blind(r.member.Key) {
 			r.breakCircuits(p)
 		}
 	}
@@ -240,7 +246,7 @@ func (r *Router) dropStrangers() {
 func (r *Router) advertise() {
 	var all []view.MemberID
 	for _, p := range r.paths {
-		if id := r.idOf(p); p.direct && id != 0 {
+		if id := r.idOf(p); p.direct && id != 0 && !r.blind(r.member.Key) {
 			all = append(all, id)
 		}
 	}

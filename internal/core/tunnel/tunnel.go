@@ -33,7 +33,7 @@ func (r *Router) seek(p *path, id view.MemberID) {
 	if p.direct || p.tunnel != nil {
 		return
 	}
-	vias := slices.DeleteFunc(slices.Clone(r.paths), func(via *path) bool { return !slices.Contains(via.reaches, id) || r.idOf(via) == 0 })
+	vias := slices.DeleteFunc(slices.Clone(r.paths), func(via *path) bool { return !slices.Contains(via.reaches, id) || r.idOf(via) == 0 || r.blind(via.key) })
 	if len(vias) > 0 && r.reached(p.retryAt) {
 		nonce := r.Random() | 1
 		p.tunnel = &tunnel{id: nonce, opening: peers.Opening{Ours: nonce}, via: vias[p.failures%len(vias)], peer: id, openedAt: r.Now(), waitingSince: r.Now()}
@@ -44,7 +44,7 @@ func (r *Router) seek(p *path, id view.MemberID) {
 // take handles an envelope for this end, and reports whether it belongs to a tunnel.
 func (r *Router) take(via *path, e envelope) bool {
 	p := r.pathTo(e.peer)
-	if p == nil || p == via || r.idOf(via) == 0 {
+	if p == nil || p == via || r.idOf(via) == 0 || r.blind(via.key) {
 		return false
 	}
 	if e.op == opOpen {

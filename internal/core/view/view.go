@@ -58,6 +58,10 @@ type View struct {
 	Tenures map[string]Tenure `json:"tenures,omitempty"`
 	// FirstNames is replaced, never modified. Ask FirstName.
 	FirstNames map[string]string `json:"first_names,omitempty" since:"5"`
+
+	// Outlined marks an Outline, which no log or ledger has. It may have the whole view Sealed inside; see package blind.
+	Outlined bool   `json:"outlined,omitempty" since:"6"`
+	Sealed   []byte `json:"sealed,omitempty" since:"6"`
 }
 
 // MemberID numbers a member. It is never reused.
@@ -85,6 +89,8 @@ type Member struct {
 	Withholds bool `json:"withholds,omitempty"`
 	// Remote marks a member outside the home that only keeps the log and votes. It has no owner's rights, and runs no component.
 	Remote bool `json:"remote,omitempty"`
+	// Blind marks a Remote member that is given nothing but an Outline and what is sealed. It never ends.
+	Blind bool `json:"blind,omitempty" since:"6"`
 	// Sleeper marks a member that is expected to be away for hours; ask View.Sleeps. Wakeful marks one that has
 	// ever been cleared of that, so that its battery no longer counts against it.
 	Sleeper bool `json:"sleeper,omitempty"`
@@ -258,10 +264,12 @@ func (p *Plan) Reason(c int) string {
 	return ""
 }
 
-// For returns what a host may know of the view: all of it if it is a member, and otherwise only
-// enough to see that it no longer is.
+// For returns what a host may know of the view: all of it if it is a member, its Outline if that is blind,
+// and otherwise only enough to see that it no longer is.
 func (v *View) For(key ident.Key) *View {
-	if v.MemberByKey(key) != nil {
+	if member := v.MemberByKey(key); member != nil && member.Blind {
+		return v.Outline()
+	} else if member != nil {
 		return v
 	}
 	return &View{Body: v.Body, Ancestor: v.Ancestor, Forebears: v.Forebears, Height: v.Height, Head: v.Head, Former: []ident.Key{key}}

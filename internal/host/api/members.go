@@ -99,7 +99,7 @@ func (s *Server) admitted(r *Request) (*api.Welcome, error) {
 	}
 	if v := b.View(); joined(v) {
 		admission, err := b.Admit(v.MemberByKey(key))
-		return &api.Welcome{View: *v, Admission: admission}, err
+		return &api.Welcome{View: *b.ViewFor(key), Admission: admission}, err
 	}
 	return nil, &api.Error{Code: body.Unavailable, Unsure: true, Reason: "the inviter has fallen behind; join again with the same code"}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/admission"
+	"github.com/hearthnet/bodyline/internal/core/blind"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/timing"
@@ -81,7 +82,7 @@ func (w *world) prove(caller, peer *process) {
 			return
 		}
 		peer.After(w.delay(there)+w.delay(back), func() {
-			if news := caller.member.View().For(peer.key); passes() && news.MemberByKey(caller.key) != nil && peer.member.View() == judged {
+			if news := blind.ViewFor(caller.member.View(), peer.key, caller.Random); passes() && news.MemberByKey(caller.key) != nil && peer.member.View() == judged {
 				w.trace(peer.name, "is told the news by", caller.name)
 				peer.member.Learn(news)
 			}

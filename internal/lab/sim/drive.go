@@ -133,6 +133,10 @@ func (d *drive) apply(b disk.Batch) {
 		o.keep(kept, b.Entries)
 	}
 	d.entries = append(kept, b.Entries...)
+	if d.sealedLog() {
+		d.matchView(b.Entries[len(b.Entries)-1])
+		return
+	}
 	for _, entry := range b.Entries {
 		d.world.matchLogs(entry)
 	}
@@ -214,6 +218,7 @@ func (d *drive) Load() ([]byte, []disk.Extent, error) {
 
 // Append implements disk.Log.
 func (d *drive) Append(b disk.Batch, done func(error)) {
+	d.world.noteViews(b.Entries)
 	if len(b.Meta) == 0 {
 		d.world.fail("a batch has no metadata")
 	}

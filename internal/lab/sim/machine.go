@@ -240,6 +240,7 @@ func (p *process) Send(to ident.Key, message []byte, lane wire.Lane) {
 		p.checker.Report(history.Intruder, "%s sent a message to a stranger", p.name)
 	}
 	if e := p.channels[to]; e != nil {
+		p.watchSecrets(e.peer.process.machine, message)
 		p.sendLater(e, wire.Tighten(message), lane)
 	}
 }

@@ -28,6 +28,8 @@ type place struct {
 	dialsOut bool
 	// remote is set on a remote holder, which serves no client.
 	remote bool
+	// joinedBlind is set on one that has never been able to read.
+	joinedBlind bool
 }
 
 // drawPlace puts a machine at or near the limits of the run.
@@ -86,5 +88,5 @@ func (w *world) inReach(a, b *machine) bool {
 	if direct := w.linked(a, b); direct || !w.relayed {
 		return direct
 	}
-	return len(filter(w.fit(), func(via *machine) bool { return !via.retiring && w.linked(a, via) && w.linked(via, b) })) > 0
+	return len(filter(w.fit(), func(via *machine) bool { return !via.retiring && !via.remote && w.linked(a, via) && w.linked(via, b) })) > 0
 }

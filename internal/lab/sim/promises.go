@@ -21,7 +21,9 @@ func (w *world) observe(p *process) {
 	}
 	v, program := status.View, p.member.Program()
 	for _, member := range v.Members {
-		w.names[member.ID] = member.Name
+		if !v.Outlined {
+			w.names[member.ID] = member.Name
+		}
 	}
 	if status.Leader != 0 && slices.Contains(v.Plan.Hosts, status.Self) {
 		p.keptTime = v.Clock.Term
@@ -30,6 +32,9 @@ func (w *world) observe(p *process) {
 		Host: p.name, Boot: status.Self.Boot, Body: v.Body.String(), Majority: status.Majority,
 		Height: v.Height, Head: v.Head.String(), Epoch: v.Plan.Epoch,
 		Holders: view.Names(v.Roster().Holders), Outgoing: view.Names(v.Roster().Outgoing),
+	}
+	if v.Outlined { // It has no names.
+		claim.Holders, claim.Outgoing = nil, nil
 	}
 	if v != p.shown && program != nil && program.Hash == v.Plan.Program {
 		p.shown = v
@@ -47,7 +52,7 @@ func (w *world) observe(p *process) {
 	if status.Forked {
 		w.checker.Report(history.Fork, "%s has met another history", p.name)
 	}
-	if v.Height > w.newest.Height {
+	if v.Height > w.newest.Height && !v.Outlined {
 		w.advance(v)
 	}
 }

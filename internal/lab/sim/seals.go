@@ -2,9 +2,15 @@ package sim
 
 import "github.com/hearthnet/bodyline/internal/core/seal"
 
-// opener is the machine's, in a world whose members have any.
+// expectRemote prepares a world for a remote holder, which is blind once the version allows.
+func (w *world) expectRemote() {
+	w.secrets = &secrets{planted: map[uint64]string{}, viewsAt: map[logPosition]lastViews{}}
+	w.tuning.Blinds = true
+}
+
+// opener is the machine's. Only a world that expects a remote holder has any, which spares the others a record for each member.
 func (m *machine) opener() seal.Opener {
-	if !m.sealKeys {
+	if m.secrets == nil {
 		return seal.Opener{}
 	}
 	return seal.OpenerOf(m.key[:])

@@ -7,7 +7,7 @@ import (
 
 func TestEveryMemberAtHomeRecordsItsSealKey(t *testing.T) {
 	t.Parallel()
-	play := scripted(3, func(w *world) { w.sealKeys, w.light, w.foundedOld, w.mixed = true, true, false, false }, func(w *world) {
+	play := scripted(3, func(w *world) { w.expectRemote(); w.light, w.foundedOld, w.mixed = true, false, false }, func(w *world) {
 		w.join(nil, func() {})
 		w.kill(w.leader())()
 		w.settle()

@@ -103,6 +103,7 @@ func (s *sender) add() {
 	v := s.record.Next(s.now)
 	data, err := s.pipeline.Type().FromGo(nil, reflect.ValueOf(v))
 	s.must(err)
+	s.secrets.plant("a value", []byte(v.Pad[:min(len(v.Pad), 8)]))
 	s.last = v.N
 	s.pipeline.Add(data, nil, nil)
 }

@@ -21,6 +21,14 @@ func (w *world) addRemote() (remote, laptop *machine) {
 	laptop = pick(&w.timeline, w.holders()...)
 	laptop.battery = true
 	w.kill(laptop)()
+	return w.admitRemote(), laptop
+}
+
+// admitRemote adds a remote holder to a home that has two hosts which stay on, at most.
+func (w *world) admitRemote() (remote *machine) {
+	if w.secrets != nil {
+		w.plantSecrets()
+	}
 	remote = w.newMachine([]string{view.Storage})
 	remote.remote, remote.distance = true, w.between(5*ms, 25*ms)
 	w.admit(remote, func() {})
@@ -28,6 +36,9 @@ func (w *world) addRemote() (remote, laptop *machine) {
 	w.settle()
 	if !slices.Contains(w.holders(), remote) {
 		w.fail("the remote holder has no seat")
+	}
+	if w.secrets != nil && remote.joinedBlind == w.foundedOld {
+		w.fail("at version %d, the remote holder has joined with Blind %v", w.newest.Version, remote.joinedBlind)
 	}
 	p := remote.process
 	p.do(func() {
@@ -38,7 +49,7 @@ func (w *world) addRemote() (remote, laptop *machine) {
 		})
 	})
 	w.takeBackups()
-	return remote, laptop
+	return remote
 }
 
 // remoteHolder takes a home through the loss of either host and a power cut, while its laptop is off.

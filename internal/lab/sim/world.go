@@ -14,6 +14,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/core/wire"
 	"github.com/hearthnet/bodyline/internal/lab/history"
 	"github.com/hearthnet/bodyline/internal/lab/workload"
 )
@@ -56,8 +57,8 @@ type Result struct {
 
 // world is one run.
 type world struct {
-	// sealKeys gives each machine that starts an Opener.
-	sealKeys bool
+	// secrets is nil unless the world expects a remote holder.
+	secrets *secrets
 	// refusesClones makes a host keep its session with an original, as the real transport does.
 	refusesClones bool
 
@@ -239,6 +240,9 @@ func (w *world) trace(who string, what ...any) {
 var digestTable = crc64.MakeTable(crc64.ISO)
 
 func (w *world) digest(message []byte) {
+	if w.secrets != nil { // The bytes of an envelope differ from run to run.
+		message = wire.AppendUints(nil, uint64(len(message)))
+	}
 	w.result.Digest = crc64.Update(w.result.Digest^uint64(w.now), digestTable, message)
 }
 

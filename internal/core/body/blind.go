@@ -1,0 +1,67 @@
+package body
+
+import (
+	"github.com/hearthnet/bodyline/internal/core/blind"
+	"github.com/hearthnet/bodyline/internal/core/peers"
+	"github.com/hearthnet/bodyline/internal/core/replica"
+	"github.com/hearthnet/bodyline/internal/core/seal"
+	"github.com/hearthnet/bodyline/internal/core/view"
+)
+
+// blind reports whether this member is a remote holder that is given nothing to read.
+func (m *Member) blind() bool { return m.View().Outlined }
+
+func (m *Member) seals() replica.Seals {
+	return replica.Seals{Opener: m.local.Opener, Random: m.local.Env.Random, IsBlind: func(replicaID uint64) bool {
+		p := m.peers.WithReplica(replicaID)
+		return p != nil && p.Blind
+	}}
+}
+
+// legible returns a view in the form that this member keeps: an outline if it is blind, and otherwise the whole. That may be nil.
+func (m *Member) legible(v *view.View) *view.View {
+	if self := v.MemberByKey(m.local.Key); self != nil && self.Blind {
+		return v.Outline()
+	}
+	if !v.Outlined {
+		return v
+	}
+	whole, err := blind.Open(v, seal.NewRing(v.Body, m.local.Opener))
+	if err != nil { // It was sealed before this member had a key, or after it had left.
+		return nil
+	}
+	return whole
+}
+
+// sealsOutline reports whether a view adds to a blind member's what it needs in order to pass that on.
+func sealsOutline(v, known *view.View) bool {
+	return known.Outlined && known.Sealed == nil && v.Sealed != nil && v.Height == known.Height
+}
+
+// missesView reports whether a peer is blind, and would hear of a view neither on its stream nor with the entries.
+func (m *Member) missesView(p *peers.Peer, v *view.View) bool {
+	return p.Blind && m.leader != nil && (!p.Greeting.Blind || !p.Greeting.Started || !v.Holders.Has(p.ReplicaID))
+}
+
+// retireReadable gives up a replica that could read, once its member is blind. It is refilled as any stale disk is.
+func (m *Member) retireReadable() {
+	if r := m.local.Replica; m.blind() && r.ReplicaID() != 0 && !r.Blind() && r.Standing() == replica.Sound {
+		m.retireAs(replica.Readable, "the remote holder is to keep only what it cannot read")
+	}
+}
+
+// hidesNothing reports whether a peer's word that it knows of no later view can be taken. A blind one cannot
+// tell whether an entry ends a credential. So its log must be a leader's that is in touch, or no longer than this member's.
+func (m *Member) hidesNothing(p *peers.Peer) bool {
+	g, leader := &p.Greeting, m.peers.Leading()
+	switch {
+	case !p.Blind:
+		return true
+	case m.leader != nil:
+		return g.Term <= m.leader.Term()
+	case leader != nil:
+		return g.Term <= leader.Greeting.Leading
+	}
+	r := m.local.Replica
+	return r != nil && (g.End.Index != 0 || !g.Started) && !r.Last().Before(g.Last)
+}

@@ -1,0 +1,190 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/hearthnet/bodyline/internal/core/flight"
+	"github.com/hearthnet/bodyline/internal/core/seal"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// A leader uploads a base when the blind replica is too far behind for the log, when its log has outgrown the state,
+// and when somebody has come who cannot open what it has. Entries go on flowing meanwhile, if they can.
+
+// upload is a base on its way. An image always gives the same parts, so any can be sent again.
+type upload struct {
+	manifest
+	sealer *seal.Key
+	// image is nil until its checkpoint is written, and reading is set while it is in use off the loop.
+	image           *Image
+	reading, closed bool
+	// starts has the first key of each part from acked to sent, the next to be sent. ended is set once that is past the last.
+	starts      [][]byte
+	acked, sent uint64
+	ended       bool
+	window      flight.Window
+	// heardAt is when the replica last answered, or its connection broke.
+	heardAt time.Duration
+}
+
+func (u *upload) close() {
+	if u == nil || u.closed {
+		return
+	}
+	if u.closed = true; u.image != nil && !u.reading {
+		u.image.Close()
+	}
+}
+
+// rewind has all that is unanswered sent again.
+func (u *upload) rewind(now time.Duration) {
+	if u != nil {
+		u.sent, u.ended, u.starts, u.window, u.heardAt = u.acked, false, u.starts[:1], flight.Window{}, now
+	}
+}
+
+// mayCopy reports whether this replica's state may be given to another.
+func (r *Replica) mayCopy() bool { return !r.held && (r.WithholdsCopy == nil || !r.WithholdsCopy()) }
+
+// needBase is Raft's request for a snapshot to a blind replica.
+func (r *Replica) needBase(to uint64) {
+	if r.sealing.to != to {
+		r.endUpload(false)
+	}
+	switch {
+	case r.sealing.upload != nil:
+	case !r.Owner.Reaches(to) || r.postpones(to) || !r.mayCopy():
+		r.node.ReportSnapshot(to, raft.SnapshotFailure)
+	default:
+		r.beginUpload(to)
+		if !slices.Contains(r.shortcuts, to) {
+			r.shortcuts = append(r.shortcuts, to)
+		}
+	}
+}
+
+func (r *Replica) beginUpload(to uint64) {
+	r.cover(to)
+	s := &r.sealing
+	u := &upload{manifest: manifest{Position: r.checkpoint, upload: r.Random() | 1}, starts: [][]byte{nil}}
+	s.upload = u
+	r.afterCheckpoint(r.snapshotAwaits(to, func() {
+		if u.closed {
+			return
+		}
+		s.toldKey = nil // so that it has a view which is no older than its base
+		r.cover(to)
+		u.image, u.Position, u.bytes, u.heardAt = r.image(), r.checkpoint, uint64(r.ledger.StoredBytes()), r.Owner.Now()
+		if u.sealer, u.key = s.key, s.key.ID(); u.Index >= s.floor && u.Term == r.leading {
+			u.audience = s.audience
+		}
+		if r.BaseNames != nil {
+			u.names = r.BaseNames(r.ledger)
+		}
+	}))
+}
+
+// endUpload lets Raft go on, if it was waiting for the base.
+func (r *Replica) endUpload(installed bool) {
+	s := &r.sealing
+	if s.upload == nil {
+		return
+	}
+	s.upload.close()
+	if s.upload = nil; installed {
+		r.node.ReportSnapshot(s.to, raft.SnapshotFinish)
+	} else {
+		r.node.ReportSnapshot(s.to, raft.SnapshotFailure)
+		s.retryAt = r.Owner.Now() + refusalDelay
+	}
+}
+
+// baseIsDue reports whether the blind replica should have another base, though the log reaches it.
+func (r *Replica) baseIsDue() bool {
+	s := &r.sealing
+	if s.stock.base == 0 || r.ledger.Index < s.floor || r.ledger.Term != r.leading || !r.Owner.Reaches(s.to) {
+		return false
+	}
+	return s.stock.logBytes > uint64(max(int64(r.CheckpointBytes), 2*r.ledger.StoredBytes())) || s.stock.audience != s.audience
+}
+
+func (r *Replica) pollUpload(now time.Duration) (next time.Duration) {
+	s := &r.sealing
+	switch u := s.upload; {
+	case u == nil && !r.baseIsDue():
+	case u == nil && now < s.retryAt:
+		return s.retryAt
+	case u == nil:
+		if r.mayCopy() {
+			r.beginUpload(s.to)
+		}
+	case u.image == nil:
+	// An image keeps the store from freeing space, and the log from being trimmed.
+	case u.sealer != s.key, r.log.bytesAfter(u.Index) > 2*r.storedBytes+int64(r.mostUnwritten()/2):
+		r.endUpload(false)
+	case r.Owner.Reaches(s.to):
+		r.sendParts(u)
+	case now < u.heardAt+resumeTime:
+		return u.heardAt + resumeTime
+	default:
+		r.endUpload(false)
+	}
+	return never
+}
+
+// sendParts reads and sends the next part, if the window has room. The poll that follows sends another.
+func (r *Replica) sendParts(u *upload) {
+	if u.reading || u.ended || u.window.Full() {
+		return
+	}
+	part, from, size, to := u.sent, u.starts[len(u.starts)-1], max(r.ChunkBytes/chunkUnits, 1), r.sealing.to
+	var pairs, next []byte
+	var err error
+	u.reading = true
+	r.Owner.Go(func() { pairs, next, err = u.image.chunk(span{from: from}, size) }, r.snapshotAwaits(to, func() {
+		if u.reading = false; u.closed {
+			u.image.Close()
+			return
+		}
+		if r.fail(err); err != nil || u.sent != part {
+			return
+		}
+		head := u.manifest
+		if head.parts, u.ended = part, next == nil; !u.ended {
+			head.names = nil
+		}
+		message := wire.AppendUints(r.Owner.Message(len(pairs)+256), kindBasePart, r.leading)
+		message = wire.AppendBool(head.append(message), u.ended)
+		r.Owner.SendTo(to, wire.AppendBytes(message, u.sealer.Seal(nil, u.label(part, u.ended), pairs)), true)
+		u.sent, u.starts = part+1, append(u.starts, next)
+		u.window.Sent(r.Owner.Now(), 1)
+	}))
+}
+
+func (r *Replica) receiveBaseAck(from uint64, in *wire.Reader) {
+	id, part, verdict := in.Uint(), in.Uint(), in.Uint()
+	r.noteStock(from, in)
+	u := r.sealing.upload
+	switch {
+	case u == nil || u.upload != id || in.Err() != nil:
+	case verdict != baseStored:
+		r.endUpload(verdict == baseInstalled)
+	// The last part stays unanswered until the base is installed, so that a loss of that answer has it sent again.
+	case part < u.sent && (!u.ended || part+1 < u.sent):
+		for u.heardAt = r.Owner.Now(); u.acked <= part; u.acked, u.starts = u.acked+1, u.starts[1:] {
+			u.window.Answered(u.heardAt, r.copyLimits())
+		}
+	}
+}
+
+// uploadsFrom is the index after which a base under way will need the log.
+func (r *Replica) uploadsFrom() uint64 {
+	if u := r.sealing.upload; u != nil {
+		return u.Index
+	}
+	return math.MaxUint64
+}

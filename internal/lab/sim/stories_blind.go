@@ -1,0 +1,173 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/lab/history"
+)
+
+const (
+	loneServerStory = "lone-server-dies-at-night"
+	readableStory   = "readable-remote-holder"
+	conversionStory = "remote-holder-goes-blind"
+)
+
+var blindStories = []story{
+	{"blind-chaos", 2, 2, func(w *world) { w.admitRemote(); w.chaos() }},
+	{"blind-chaos-with-a-laptop", 3, 3, func(w *world) { w.addRemote(); w.chaos() }},
+	{"blind-churn", 2, 2, func(w *world) { w.admitRemote(); w.churn() }},
+	{"blind-relay-race", 2, 2, (*world).relayRace},
+	{loneServerStory, 2, 2, (*world).loneServerDies},
+	{"image-of-the-blind-holder", 2, 2, (*world).imageOfTheBlindHolder},
+	{"image-from-before-a-blind-swap", 3, 3, (*world).imageFromBeforeASwap},
+	{"farewell-to-the-blind-holder", 2, 2, func(w *world) { w.admitRemote(); w.cleanRebootsWhileAsleep() }},
+	{readableStory, 3, 3, (*world).remoteHolder},
+	{conversionStory, 2, 2, (*world).conversion},
+}
+
+// prepareForRemote is for the stories that have a remote holder.
+func (w *world) prepareForRemote() {
+	name := w.result.Story
+	if !slices.ContainsFunc(blindStories, func(s story) bool { return s.name == name }) {
+		return
+	}
+	w.expectRemote()
+	w.light = true // until large values can be sealed
+	w.foundedOld = name == readableStory || name == conversionStory
+	if name == loneServerStory { // so that a short night has two bases
+		w.tuning.CheckpointBytes = 2 << 10
+	}
+}
+
+// requireBlind ends a story in which the remote holder has become blind.
+func (w *world) requireBlind() {
+	for _, m := range w.members() {
+		if member := w.newest.MemberByKey(m.key); member != nil && member.Blind {
+			if kinds := m.secretsKept(); kinds != nil {
+				w.fail("the blind holder keeps %s", kinds[0])
+			}
+		}
+	}
+}
+
+// relayRace has the two holders at home take turns, so that each starts with nothing but the blind holder's log.
+func (w *world) relayRace() {
+	remote := w.admitRemote()
+	home := without(w.members(), remote)
+	back := w.kill(home[0])
+	for turn := range 5 {
+		w.requireRecovery()
+		w.wait(w.between(0, 3*time.Second))
+		w.flurry()
+		w.linger()
+		next := pick(&w.timeline, w.kill, func(m *machine) heal { return w.split(m) })(home[1-turn%2])
+		if w.oneIn(3) {
+			w.kill(remote)()
+		}
+		back()
+		back = next
+	}
+	back()
+}
+
+// loneServerDies saves through two bases while the laptop sleeps. The laptop then has only the blind holder.
+func (w *world) loneServerDies() {
+	server, laptop := w.machines[0], w.machines[1]
+	laptop.battery = true
+	w.kill(laptop)()
+	// Values that waited for the laptop would make the state grow as fast as the log, and then no base is ever due.
+	server.offers = slices.Compact(slices.Sorted(slices.Values(slices.Concat(server.offers, laptop.offers))))
+	w.checker.Offers(server.name, server.offers...)
+	w.command(record.Command{Update: &record.Update{Name: server.name, Offers: &server.offers}}, func(record.Result) {})
+	remote := w.admitRemote()
+	wake := w.sleep(laptop)
+	w.requireRecovery()
+	for range 2 {
+		trimmed := remote.drive.trimmed
+		w.await("a base", 10*settleLimit, func() bool { return remote.drive.trimmed > trimmed })
+	}
+	w.flurry()
+	revive := w.powerCut(server)
+	wake()
+	w.wait(20 * ms) // for the laptop to say that it is awake
+	w.requireRecovery()
+	w.await("the laptop's lead", history.RecoveryLimit, func() bool { return w.leader() == laptop })
+	w.wait(history.RecoveryLimit)
+	revive()
+}
+
+// imageOfTheBlindHolder turns its disk back after it has saved with one holder, and leaves it with the other.
+func (w *world) imageOfTheBlindHolder() {
+	remote := w.admitRemote()
+	w.beStrict()
+	home := shuffled(&w.timeline, without(w.members(), remote))
+	back := w.kill(home[0])
+	w.takeBackups()
+	w.wait(history.RecoveryLimit)
+	rejoin := w.split(home[1])
+	if w.oneIn(2) {
+		w.reimage(remote)()
+	} else {
+		defer w.clone(remote, perfectImage)()
+		rejoin = all(rejoin, w.cutLink(remote, home[0]))
+	}
+	back()
+	w.outlast(rejoin)
+}
+
+// imageFromBeforeASwap leaves an image of the server with the holder that has been dismissed since, and the blind one, which missed what followed.
+func (w *world) imageFromBeforeASwap() {
+	remote, heir := w.addRemote()
+	w.beStrict()
+	home := shuffled(&w.timeline, without(w.holders(), remote))
+	server, dismissed := home[0], home[1]
+	back := w.kill(dismissed)
+	w.takeBackups()
+	w.command(record.Command{Update: &record.Update{Name: heir.name, Sleeper: new(false)}}, func(record.Result) {})
+	w.await("the swap", settleLimit, func() bool { return slices.Contains(w.holders(), heir) && len(w.newest.Needed().Outgoing) == 0 })
+	on := w.powerCut(remote)
+	w.wait(history.RecoveryLimit)
+	rejoin := w.split(heir)
+	w.reimage(server)()
+	all(on, back)()
+	w.outlast(rejoin)
+}
+
+// conversion upgrades a Body with a readable remote holder. That keeps its copy until nothing depends on it, and then keeps no secret.
+func (w *world) conversion() {
+	remote := w.admitRemote()
+	home := without(w.members(), remote)
+	requireReadable := func(although string) {
+		if w.wait(2 * time.Second); w.newest.MemberByKey(remote.key).Blind {
+			w.fail("the remote holder was made blind, although %s", although)
+		}
+	}
+	if kinds := remote.secretsKept(); !slices.Contains(kinds, "a token's hash") || !slices.Contains(kinds, "a member's name") {
+		w.fail("a readable holder seems to keep only %q", kinds)
+	}
+	w.roll(nextRelease, w.members())
+	w.await("the version rises", settleLimit, func() bool { return w.newest.Version == nextRelease })
+	requireReadable("the household has no backup key")
+
+	back := w.kill(pick(&w.timeline, home...))
+	w.requireRecovery()
+	w.chores++
+	w.command(record.Command{BackupSchedule: &view.BackupSchedule{Every: time.Hour, To: "/backups", Recipients: []string{backupKey}}}, func(record.Result) { w.chores-- })
+	requireReadable("a holder at home is away")
+
+	remote.suspect, remote.sound, w.harmed = true, nil, true
+	back()
+	w.await("the remote holder is blind", settleLimit, func() bool { return w.newest.MemberByKey(remote.key).Blind })
+	w.linger()
+	w.endure(w.between(0, 2*time.Second), pick(&w.timeline, w.kill, func(m *machine) heal { return w.powerCut(m) })(w.victim()))
+	w.settle()
+
+	defer w.kill(pick(&w.timeline, home...))()
+	w.requireRecovery()
+}
+
+// backupKey is a public key of age, whose private half nobody has kept.
+const backupKey = "age1ql3z7hjy54pw3hyww5ayyfg7zqgvc7w3j2elw8zmrj2kg5sfn9aqmcac8p"
