@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"os"
@@ -70,6 +71,10 @@ var mutants = []struct {
 	}},
 	{"an entry leaves out values that still wait", "", []edit{{"ledger/spent.go", "c.last <= t.Consumed(c.stream) && ", ""}}},
 	{"a runner keeps state that was never saved", "", []edit{{"runner/estate.go", " || left.version != u.version", ""}}},
+	{"no view goes with the entries", "blind-churn", []edit{
+		{"replica/blind.go", "!r.vault.hasView(height) || ", "height == 0 || "},
+		{"replica/blind.go", "v.outline == nil || outline.Height > v.outline.Height", "v.outline == nil"},
+	}},
 	{"needs ignored", "", []edit{{"planner/place.go", "p.able[c] &= offering[need]", "_ = need"}}},
 }
 
@@ -134,5 +139,18 @@ func TestMutants(t *testing.T) {
 			}
 			t.Logf("caught by %d of %d seeds, as in %s", len(caught), *mutantSeeds, caught[0][0])
 		})
+	}
+}
+
+// The simulator's members would stand for election before this mutant did harm, so a script holds their messages.
+func TestMutantsOfTheFetch(t *testing.T) {
+	t.Parallel()
+	path := mutate(t, []edit{{"replica/fetch.go", "r.fetch.theirTerm) + 1", "r.fetch.theirTerm)"}})
+	if *mutantSeeds == 0 {
+		t.Skip("its edit still applies; build and run it with -mutants 1")
+	}
+	output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", path, "-vet=off", "-run", "BeneathALivingLeader", "../../core/replica").CombinedOutput()
+	if !bytes.Contains(output, []byte("two histories")) {
+		t.Fatalf("a fetch without its new term was not caught:\n%.2000s", output)
 	}
 }
