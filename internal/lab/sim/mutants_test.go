@@ -71,7 +71,7 @@ var mutants = []struct {
 	}},
 	{"an entry leaves out values that still wait", "", []edit{{"ledger/spent.go", "c.last <= t.Consumed(c.stream) && ", ""}}},
 	{"a runner keeps state that was never saved", "", []edit{{"runner/estate.go", " || left.version != u.version", ""}}},
-	{"no view goes with the entries", "blind-churn", []edit{
+	{"no view goes with the entries", "image-from-before-a-blind-swap", []edit{
 		{"replica/blind.go", "!r.vault.hasView(height) || ", "height == 0 || "},
 		{"replica/blind.go", "v.outline == nil || outline.Height > v.outline.Height", "v.outline == nil"},
 	}},

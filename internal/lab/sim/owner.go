@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/hearthnet/bodyline/internal/core/blind"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -25,7 +24,6 @@ func (w *world) tell(s story) {
 		w.order.tell()
 		return
 	}
-	w.prepareForRemote()
 	w.withDevices = w.withDevices || slices.ContainsFunc(timeStories, func(other story) bool { return other.name == s.name })
 	w.found(w.drawOffers(s.hosts, s.storers))
 	for range w.crowd {
@@ -42,7 +40,6 @@ func (w *world) tell(s story) {
 	w.wait(w.between(200*ms, time.Second))
 	if s.play(w); !w.outsidePromises {
 		w.finish()
-		w.requireBlind()
 	}
 	for _, n := range w.neighbours {
 		n.finish()
@@ -134,8 +131,7 @@ func (w *world) admit(m *machine, then func()) {
 				if view := p.member.View(); view.MemberByKey(m.key) != nil && done() {
 					chain, err := p.admission.Extend(p.private, view.Body, view.MemberByKey(m.key))
 					w.must(err)
-					m.view, m.admission = blind.ViewFor(view, m.key, p.Random), chain.Trimmed(view)
-					m.joinedBlind = m.view.Outlined
+					m.view, m.admission = view, chain.Trimmed(view)
 					w.chores--
 					w.after(w.about(20*ms), m.start)
 					then()

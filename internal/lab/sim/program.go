@@ -37,6 +37,7 @@ func (w *world) drawHabits() {
 		},
 	}
 	w.drawHarshness()
+	w.prepareForRemote()
 	w.trace("the run", w.result.Story, w.habits)
 }
 

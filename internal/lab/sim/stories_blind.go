@@ -44,7 +44,7 @@ func (w *world) prepareForRemote() {
 
 // requireBlind ends a story in which the remote holder has become blind.
 func (w *world) requireBlind() {
-	for _, m := range w.members() {
+	for _, m := range filter(w.machines, func(m *machine) bool { return m.remote && !m.gone }) {
 		if member := w.newest.MemberByKey(m.key); member != nil && member.Blind {
 			if kinds := m.secretsKept(); kinds != nil {
 				w.fail("the blind holder keeps %s", kinds[0])

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/core/blind"
 	"github.com/hearthnet/bodyline/internal/core/body"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -31,7 +32,10 @@ func (w *world) admitRemote() (remote *machine) {
 	}
 	remote = w.newMachine([]string{view.Storage})
 	remote.remote, remote.distance = true, w.between(5*ms, 25*ms)
-	w.admit(remote, func() {})
+	w.admit(remote, func() {
+		remote.view = blind.ViewFor(remote.view, remote.key, w.random.Uint64) // as its inviter's host does
+		remote.joinedBlind = remote.view.Outlined
+	})
 	w.recover()
 	w.settle()
 	if !slices.Contains(w.holders(), remote) {

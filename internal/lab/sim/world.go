@@ -192,6 +192,7 @@ func runStory(config Config, choose func(*world) story) (result Result) {
 	w.lax = config.Seed%2 == 1 && slices.Contains(Stories(), s.name)
 	w.foundedOld = w.foundedOld || beginsOld(s.name, config.Seed)
 	w.tell(s)
+	w.requireBlind()
 	return result
 }
 
