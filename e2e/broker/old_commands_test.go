@@ -11,7 +11,6 @@ import (
 
 	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
-	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
@@ -269,10 +268,8 @@ func TestACommandThatIsSentAgainAfterItsHostWasLostKeepsItsAge(t *testing.T) {
 
 // See journal/bugs/broker-outage-keeps-old-command.md.
 func TestACommandThatIsSentAgainAfterAnOutageOfAllKeepsItsAge(t *testing.T) {
+	testkit.Long(t)
 	t.Parallel()
-	if known.Bug(t, "unlock") {
-		return
-	}
 	h := OpenBrokerHosts(t, 1)[0]
 	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "door.hcl", expiringLock))
 	phone := ConnectWire(t, h.Addr, Lasting("phone"))
@@ -286,5 +283,27 @@ func TestACommandThatIsSentAgainAfterAnOutageOfAllKeepsItsAge(t *testing.T) {
 	phone.Send(&packets.Publish{Topic: "phone", Payload: []byte("unlock"), QoS: 1, PacketID: 1, Duplicate: true})
 	NextPacket[*packets.Puback](phone)
 	phone.Publish("phone", "ring", false)
+	lock.Expect("lock", "ring")
+}
+
+// The first connection stays open and says nothing, as it does when the phone's own link has broken.
+func TestACommandThatIsSentAgainAfterItsOwnLinkBrokeKeepsItsAge(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	h := OpenBrokerHosts(t, 1)[0]
+	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "door.hcl", expiringLock))
+	lock, phone := ConnectWire(t, h.Addr, Lasting("lock")), ConnectWire(t, h.Addr, Lasting("phone"))
+	lock.Subscribe("lock", 0)
+	repeat := func(command string) {
+		phone = ConnectWire(t, h.Addr, Lasting("phone"))
+		phone.Send(&packets.Publish{Topic: "phone", Payload: []byte(command), QoS: 1, PacketID: 1, Duplicate: true})
+		NextPacket[*packets.Puback](phone)
+	}
+	time.Sleep(7 * time.Second)
+	repeat("unlock")
+	time.Sleep(1500 * time.Millisecond)
+	phone.Send(&packets.Pingreq{})
+	NextPacket[*packets.Pingresp](phone)
+	repeat("ring") // It was first sent after the ping.
 	lock.Expect("lock", "ring")
 }

@@ -25,6 +25,8 @@ import (
 type MemberRun struct {
 	body   *Body
 	worker *worker
+	// First is set if the Body has had no other in this process.
+	First bool
 	// mount is nil if the member keeps no log.
 	mount    *mount
 	endpoint *transport.Endpoint
@@ -67,7 +69,7 @@ type MemberRun struct {
 // newMemberRun may take long, and is not for the loop.
 func newMemberRun(b *Body, m *mount) *MemberRun {
 	l := &MemberRun{
-		body: b, worker: b.worker, mount: m,
+		body: b, worker: b.worker, mount: m, First: b.memberRun.Load() == nil,
 		done:     make(chan struct{}),
 		places:   newBodyPlaces(),
 		loans:    loans{from: b.host.budget.arrears},

@@ -2,6 +2,7 @@ package body
 
 import (
 	"slices"
+	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -11,6 +12,14 @@ import (
 func (m *Member) LinkToBroker(listener brokerlink.Listener) *brokerlink.Link {
 	m.brokerLink = brokerlink.New(m.local.Draw(), listener)
 	return m.brokerLink
+}
+
+// FirstKnew returns the last entry that this member had on disk as it started, and when that was.
+func (m *Member) FirstKnew() (last brokerlink.Place, at time.Duration) {
+	if r := m.local.Replica; r != nil {
+		last = brokerlink.Place{Term: r.Loaded().Term, Index: r.Loaded().Index}
+	}
+	return last, m.local.Started
 }
 
 func (m *Member) hasBrokerWave() bool {

@@ -30,6 +30,9 @@ type Facts struct {
 	View  *view.View
 	// Index is where the saved log ends.
 	Index uint64
+	// Proposed is no earlier than the end of the whole log, and DownFrom is when the Body last had a leader before this one.
+	Proposed brokerlink.Place
+	DownFrom view.Noted
 	// Full is set while the Body stores all that its limit allows, or that its disks have room for.
 	Full bool
 	// Credit, unless 0, is how many bytes of steps may be unsaved. One step stays near that.
@@ -92,6 +95,9 @@ type Broker struct {
 	// admitted is for Admit.
 	admitted int64
 	rests    []rest
+	// heard has the event in hand, which has waited for heardAfter.
+	heard      *session
+	heardAfter time.Duration
 	// movingBacklog is set while the message in hand is one that has waited in the program.
 	movingBacklog bool
 
@@ -281,6 +287,10 @@ func (b *Broker) handle(l *listener, e brokerlink.Event) {
 		b.linger()
 	}
 	s := l.sessions[e.Conn]
+	plain, wait := e.Unaged()
+	if b.heard, b.heardAfter = s, wait; plain.Kind == brokerlink.Close {
+		e = plain
+	}
 	switch {
 	case s == nil && e.Kind == brokerlink.Connect:
 		b.connect(l, e)
@@ -292,6 +302,7 @@ func (b *Broker) handle(l *listener, e brokerlink.Event) {
 	case !b.handleFor(s, e):
 		b.expel(s, brokerlink.Malformed)
 	}
+	b.heard = nil
 }
 
 // handleFor reports whether the event made sense.

@@ -21,7 +21,9 @@ func (b *Broker) connect(l *listener, e brokerlink.Event) {
 	}
 	next.Came = b.arrivalOf(next.Member, &next.Hello)
 	s, last := b.sessions[nameOf(&next.Hello)], b.lastVisit(nameOf(&next.Hello))
-	switch tooLate := b.orderAfter(&next, last.Came); {
+	tooLate := b.orderAfter(&next, last.Came)
+	next.Hello.Follows = brokerlink.Place{} // It is of no more use, so it is not stored.
+	switch {
 	case code != brokerlink.Success:
 		b.order(l, &brokerlink.Order{Kind: brokerlink.ConnAck, Conn: e.Conn, Codes: []byte{code}})
 	case next.Hello.Asked < last.SavedFrom, next.Hello.Age > 0 && next.Hello.Asked < b.firstIndex: // That age leaves out the election.

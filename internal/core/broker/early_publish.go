@@ -32,11 +32,16 @@ type arrival struct {
 	// At is the latest that it can have been, and Doubt how much earlier.
 	At    view.Noted    `json:"at"`
 	Doubt time.Duration `json:"doubt,omitempty"`
+	// Before is where the log then ended, or later. Every entry after it was made after the arrival.
+	Before brokerlink.Place `json:"before,omitzero" since:"6"`
 }
 
 // arrivalOf also puts a Hello's bounds into its Age, since they mean nothing to another leader.
 func (b *Broker) arrivalOf(member view.MemberID, hello *brokerlink.Hello) arrival {
 	came := arrival{Member: member, At: b.now()}
+	if b.datesRepeats() {
+		came.Before = b.facts.Proposed
+	}
 	if hello.Latest != 0 {
 		hello.Age = max(hello.Age, b.facts.Now-hello.Latest)
 		came.Doubt = max(b.facts.Now-hello.Earliest-hello.Age, 0)
@@ -68,14 +73,14 @@ func (b *Broker) lastVisit(name sessionName) visit {
 
 // orderAfter sets a connection against its client's latest, and returns the report for one that must not count, or nothing.
 // Each host keeps its own in order. After an outage the latest may be any older than it seems, since only calendars
-// time that, and warily. See journal/bugs/broker-refuses-after-power-cut.md.
+// time that, and warily. But a host's own disk may show the order. See journal/bugs/broker-refuses-after-power-cut.md.
 func (b *Broker) orderAfter(next *successor, latest arrival) string {
 	slack, ago := arrivalSlack, max(-b.until(latest.At), 0) // An outage can move a time past the present.
 	if next.Hello.Repeatable {
 		slack = -repeatMargin
 	}
 	age := next.Hello.Age
-	isLater := latest == arrival{} || latest.Member == next.Member || age <= ago+slack
+	isLater := latest == arrival{} || latest.Member == next.Member || age <= ago+slack || next.Hello.Follows.IsAfter(latest.Before)
 	mayBeLater := age <= ago+arrivalSlack+latest.Doubt || b.facts.View.Clock.HasOutageSince(latest.At.Epoch)
 	switch {
 	case !isLater && !mayBeLater:
@@ -87,7 +92,7 @@ func (b *Broker) orderAfter(next *successor, latest arrival) string {
 	case !isLater: // Either may be the latest, so the next one must follow both, whichever host it comes from.
 		later := b.now()
 		later.At -= int64(ago)
-		next.Came = arrival{At: later, Doubt: next.Came.Doubt + age - ago}
+		next.Came = arrival{At: later, Doubt: next.Came.Doubt + age - ago, Before: next.Came.Before}
 	}
 	return ""
 }

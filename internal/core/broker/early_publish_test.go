@@ -1,8 +1,11 @@
 package broker
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 )
 
 // See journal/bugs/broker-hasty-publish.md.
@@ -209,4 +212,19 @@ func TestAMessagesWaitOnItsWayToTheBrokerCountsTowardsItsExpiry(t *testing.T) {
 	r.tick(3 * time.Second) // at the leader
 	lock.expect("door=ring q0 for 54s")
 	r.expectReports(`client "phone": dropped 1 message from it, the last to "door", because it may have waited longer than its expiry on its way to the broker`)
+}
+
+// journal/bugs/broker-refuses-after-power-cut.md
+func TestAHostsDiskCanShowThatAConnectionIsTheLaterOne(t *testing.T) {
+	r, door := newRig(t), lasting("door")
+	watcher := r.client(hello{Client: "watcher"}, filter{Text: "door"})
+	r.facts.View.Plan.Epoch, r.facts.Proposed = 1, brokerlink.Place{Term: 3, Index: 40}
+	r.hosts[1].findHasty(door, 0, "shut")
+	r.startCold()
+	for _, follows := range []brokerlink.Place{{Term: 2, Index: 50}, {Term: 3, Index: 40}, {Term: 3, Index: 41}} {
+		door.Follows = follows
+		r.hosts[2].findHasty(door, 10*time.Second, fmt.Sprint(follows.Index))
+	}
+	watcher.expect("door=shut q0", "door=41 q0")
+	r.expectReports(`client "door": `+doubtReport, `client "door": `+doubtReport)
 }

@@ -51,7 +51,8 @@ func (b *Broker) lastHeard(l *listener) view.Noted {
 // noteHeardAt comes just before the end of a session's connection.
 func (b *Broker) noteHeardAt(s *session) {
 	if s.listener != nil {
-		s.HeardAt, s.LostAt = b.lastHeard(s.listener), b.lossOf(s.listener)
+		s.HeardAt = b.lastHeard(s.listener)
+		b.noteLoss(s, b.lossOf(s))
 	}
 	if b.until(s.HeardAt) < b.until(s.Since) {
 		s.HeardAt = s.Since

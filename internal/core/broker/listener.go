@@ -38,6 +38,8 @@ type listener struct {
 	// earlier leaders missed it. waited is as much of it as is stored.
 	stream         Stream
 	lostAt, waited time.Duration
+	// goneAt is when it last went out of reach, by the Body's time. It is from before any outage that has followed.
+	goneAt view.Noted
 	// missed is set once it has lost a stream in this term, or if its first came late.
 	missed bool
 	// heardAt is for lastHeard. Unlike lostAt, it outlasts the term.
@@ -82,15 +84,17 @@ func (b *Broker) loadListeners() {
 			l.left, l.heardAt = r.Bool(), view.Noted{Epoch: r.Uint(), At: r.Int()}
 		}
 		if r.More() {
-			l.waited = time.Duration(r.Int())
+			l.waited, l.goneAt = time.Duration(r.Int()), view.Noted{Epoch: r.Uint(), At: r.Int()}
 			l.lostAt -= l.waited
+		} else {
+			l.goneAt, l.changed = b.facts.DownFrom, b.datesRepeats()
 		}
 		b.store.check(r.Err())
 	}
 }
 
 func (b *Broker) addListener(id uint64) *listener {
-	l := &listener{id: id, sessions: map[uint64]*session{}, lostAt: b.facts.Now}
+	l := &listener{id: id, sessions: map[uint64]*session{}, lostAt: b.facts.Now, goneAt: b.now()}
 	b.listeners = append(b.listeners, l)
 	return l
 }
@@ -156,6 +160,9 @@ func (b *Broker) Take(from Stream, id uint64, data []byte, now time.Duration, pr
 func (b *Broker) StreamLost(stream Stream, now time.Duration) {
 	for _, l := range b.listeners {
 		if l.stream == stream {
+			if now >= l.shakyUntil { // Otherwise it may still have what it had at its last loss.
+				l.goneAt = b.at(now)
+			}
 			l.stream, l.inbox, l.lostAt, l.missed = nil, nil, now, true
 			b.wakeSessionsOf(l) // Their successors need wait no longer.
 		}
@@ -235,7 +242,8 @@ func (b *Broker) forgetAbsentListeners() {
 		b.reportLost(l)
 		b.wakeSessionsOf(l)
 		for _, s := range l.sessions {
-			s.listener, s.HeardAt, s.LostAt = nil, l.heardAt, b.lossOf(l)
+			s.listener, s.HeardAt = nil, l.heardAt
+			b.noteLoss(s, l.goneAt)
 		}
 		b.hurry()
 		return true
@@ -304,10 +312,10 @@ func (b *Broker) storeListener(l *listener) news {
 		b.store.put(batchTable, pairKey(l.id, l.batches), batch)
 	}
 	heard := b.lastHeard(l)
-	place := wire.AppendBool(wire.AppendUints(make([]byte, 0, 32), l.taken, l.confirmed, l.batches), l.left)
+	place := wire.AppendBool(wire.AppendUints(make([]byte, 0, 48), l.taken, l.confirmed, l.batches), l.left)
 	place = wire.AppendInt(wire.AppendUints(place, heard.Epoch), heard.At)
-	if l.waited > 0 {
-		place = wire.AppendInt(place, int64(l.waited))
+	if l.stream == nil && b.datesRepeats() {
+		place = wire.AppendInt(wire.AppendUints(wire.AppendInt(place, int64(l.waited)), l.goneAt.Epoch), l.goneAt.At)
 	}
 	b.store.note(listenerTable, numberKey(l.id), place)
 	l.news++

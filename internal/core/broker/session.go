@@ -46,7 +46,7 @@ type terms struct {
 	Stranded bool `json:"stranded,omitempty"`
 	// HeardAt is when that connection's host was last heard.
 	HeardAt view.Noted `json:"heard_at,omitzero"`
-	// LostAt is when the broker lost that host, for as long as the client may yet repeat what it had sent there.
+	// LostAt is from when that connection may have left a message unanswered, for as long as the client may yet repeat one.
 	LostAt view.Noted `json:"lost_at,omitzero" since:"6"`
 	// Unserved counts the seconds since then in which no broker ran.
 	Unserved uint32 `json:"unserved,omitempty"`

@@ -14,33 +14,46 @@ const (
 	StaleAge = 65 * time.Second
 )
 
-// RepeatsSince is the first version in which a message that is sent again after the loss of its host has an age.
+// RepeatsSince is the first version in which a message that is sent again has an age.
 const RepeatsSince = 6
 
 // ageStep lets messages of about the same age be stored together.
 const ageStep = LateAge / 4
 
-// Older returns what an event becomes after a further wait, which changes only a message. gone is asked whether its client has.
+// Older returns what an event becomes after a further wait, which changes only a message or a Quit. gone is asked whether its client has.
 func (e Event) Older(wait time.Duration, gone func(conn uint64) bool) Event {
-	if wait < LateAge || !e.IsMessage() {
+	if wait < LateAge || !e.IsMessage() && e.Kind != Quit {
 		return e
 	}
 	plain, before := e.Unaged()
-	wait, plain.Kind = before+wait.Truncate(ageStep), Late
-	if e.Kind == Belated || wait > StaleAge && gone(e.Conn) {
-		plain.Kind = Belated
+	switch wait = before + wait.Truncate(ageStep); {
+	case e.Kind == Quit:
+		return plain.Dated(Quit, wait)
+	case e.Kind == Belated || wait > StaleAge && gone(e.Conn):
+		return plain.Dated(Belated, wait)
 	}
-	plain.Body = append(wire.AppendUints(nil, uint64(wait.Milliseconds())), plain.Body...)
-	return plain
+	return plain.Dated(Late, wait)
 }
 
-// Unaged returns the Publish for which a Late or a Belated stands, and its wait. It leaves other events as they are.
+// Dated returns the event of such a kind that stands for this one after a wait.
+func (e Event) Dated(kind EventKind, wait time.Duration) Event {
+	e.Kind, e.Body = kind, append(wire.AppendUints(nil, uint64(wait.Milliseconds())), e.Body...)
+	return e
+}
+
+// Unaged returns the Publish for which a Late or a Belated stands, or the Close of a Quit, and its wait. It leaves other events as they are.
 func (e Event) Unaged() (_ Event, wait time.Duration) {
-	if e.Kind == Late || e.Kind == Belated {
-		r := wire.NewReader(e.Body)
-		wait = time.Duration(r.Uint()) * time.Millisecond
-		e.Kind, e.Body = Publish, r.Rest()
+	switch e.Kind {
+	case Late, Belated:
+		e.Kind = Publish
+	case Quit:
+		e.Kind = Close
+	default:
+		return e, 0
 	}
+	r := wire.NewReader(e.Body)
+	wait = time.Duration(r.Uint()) * time.Millisecond
+	e.Body = r.Rest()
 	return e, wait
 }
 

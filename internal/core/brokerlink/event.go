@@ -27,6 +27,7 @@ const (
 	Duplicate                        // the next Publish has the DUP flag; since version 5, and at QoS 1 since RepeatsSince
 	Belated                          // a Late that has waited for over StaleAge, and whose client has gone; since version 5
 	Late                             // a varint and a Message, which has waited so many milliseconds at its host; since version 5
+	Quit                             // a varint and a Farewell: a Close whose client had nothing unanswered so many milliseconds ago; since RepeatsSince
 )
 
 // Event is one thing that a listener tells the broker.
@@ -87,6 +88,8 @@ type Hello struct {
 	// Earliest and Latest bound that moment on the clock of the leader that gave Asked. Unlike Age, they allow for a stall on the way.
 	Earliest time.Duration `json:"earliest,omitempty" since:"5"`
 	Latest   time.Duration `json:"latest,omitempty" since:"5"`
+	// Follows is an entry that its host had on disk before the connection came.
+	Follows Place `json:"follows,omitzero" since:"6"`
 	// Patient is set if the client has sent nothing but its CONNECT.
 	Patient bool `json:"patient,omitempty" since:"5"`
 	// Repeatable is set if the client has already sent a message of QoS 2 that it may have completed elsewhere.
@@ -96,6 +99,17 @@ type Hello struct {
 	// Address is the client's end of the TCP connection, and Dialled the host's. Whoever takes over the Body's address resets it by these.
 	Address string `json:"address,omitempty"`
 	Dialled string `json:"dialled,omitempty"`
+}
+
+// Place is that of an entry in the log. It is zero if it is unknown.
+type Place struct {
+	Term  uint64 `json:"term"`
+	Index uint64 `json:"index"`
+}
+
+// IsAfter reports whether an entry is known to have been made after another.
+func (p Place) IsAfter(other Place) bool {
+	return other.Term != 0 && (p.Term > other.Term || p.Term == other.Term && p.Index > other.Index)
 }
 
 // Farewell says how a connection ended.

@@ -67,6 +67,9 @@ func (t *Speculative) Apply(record []byte) (record.Result, *record.Rejection) {
 // WasLed says that the Body still had a leader at a time before this term, though it may have saved nothing.
 func (t *Speculative) WasLed(at int64) { t.downFrom.At = max(t.downFrom.At, at) }
 
+// DownFrom is when the Body is last known to have had a leader before this term.
+func (t *Speculative) DownFrom() view.Noted { return t.downFrom }
+
 // Down returns the time for which the Body had no leader before this term.
 func (t *Speculative) Down() (from, until int64) {
 	return t.Corrected(t.downFrom), t.Corrected(t.downUntil)

@@ -32,6 +32,8 @@ type log struct {
 	// cache holds the last entries.
 	cache []*pb.Entry
 	err   error
+	// first is where the log ended as it was loaded.
+	first Position
 	// finished counts the writes that the disk has done, and the loop has yet to hear of.
 	finished atomic.Int32
 }
@@ -64,8 +66,12 @@ func (l *log) load(stored []disk.Extent, checkpoint Position) error {
 	if term, err := l.Term(checkpoint.Index); err != nil || term != checkpoint.Term {
 		return fmt.Errorf("%w: the log does not continue the checkpoint", disk.ErrDamaged)
 	}
+	l.first = Position{l.last(), l.terms[len(l.terms)-1].Term}
 	return nil
 }
+
+// Loaded is the position of the last entry that was on disk at the start, or zero.
+func (r *Replica) Loaded() Position { return r.log.first }
 
 func (l *log) last() uint64 { return l.base + uint64(len(l.ends)) - 1 }
 

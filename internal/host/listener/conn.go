@@ -40,7 +40,7 @@ type conn struct {
 	foreign bool
 	// framed is set for a WebSocket, which stays off the loop because its library waits on locks of its own.
 	framed bool
-	// datesRepeats is set if the broker wants to know of those at QoS 1 too.
+	// datesRepeats is set if the broker wants to know of those at QoS 1 too, and how old they may be.
 	datesRepeats bool
 	// log is told of a panic in reading or writing, which ends only this connection.
 	log shield.Log
@@ -80,6 +80,8 @@ type conn struct {
 	ownAliases ownAliases
 	// unanswered has a token for each reply that the writer owes.
 	unanswered chan struct{}
+	// answeredAt is when the last packet came before which it owed none. Whatever the client may have to repeat is no older.
+	answeredAt time.Duration
 	// yielding is set once the client has a later connection. It is when this one is no longer read.
 	yielding atomic.Pointer[time.Time]
 	// parting is set once writes have a deadline.
@@ -211,7 +213,11 @@ func (c *conn) converse(ch *channel, first []brokerlink.Order) {
 		ch.hub.loop.Serve(c.socket, read)
 	}
 	farewell.Fault = faultIn(err)
-	_ = ch.send(brokerlink.Close, 0, wire.MustJSON(farewell)) // If the hub has ended, the broker forgets it whole.
+	last := brokerlink.Event{Kind: brokerlink.Close, Body: wire.MustJSON(farewell)}
+	if c.datesRepeats {
+		last = last.Dated(brokerlink.Quit, nonblock.Uptime()-max(c.answeredAt, c.came))
+	}
+	_ = ch.send(last.Kind, 0, last.Body) // If the hub has ended, the broker forgets it whole.
 	c.part()
 	out.finish(err)
 }

@@ -63,6 +63,18 @@ func (l *Listener) date(c *conn, hello *brokerlink.Hello) {
 	hello.Unkept = l.shelf.unkept.Swap(0)
 }
 
+// entryBefore returns one that the host had on disk before a connection came, if it knows of any.
+func (h *hub) entryBefore(c *conn) brokerlink.Place {
+	select {
+	case <-h.known:
+		if c.datesRepeats && h.startedAt < c.came {
+			return h.firstKnew
+		}
+	case <-h.ctx.Done():
+	}
+	return brokerlink.Place{}
+}
+
 // hasSentQoS2 reports whether such a message follows the CONNECT. Of a client that is still there, it knows only what came with that.
 func (c *conn) hasSentQoS2() bool {
 	if c.remains != nil {

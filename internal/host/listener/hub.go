@@ -35,6 +35,10 @@ type hub struct {
 	linked atomic.Pointer[time.Time]
 	// returned is when it last did so after more than an election takes, or nil.
 	returned atomic.Pointer[time.Time]
+	// Once known is closed, firstKnew is the last entry that the member had on disk at startedAt.
+	known     chan struct{}
+	firstKnew brokerlink.Place
+	startedAt time.Duration
 	// These are used only on the member's loop. unlinked is when the broker went out of reach.
 	link     *brokerlink.Link
 	unlinked time.Time
@@ -46,10 +50,17 @@ type hub struct {
 }
 
 func newHub(parent context.Context, run *host.MemberRun, on *loop.Loop) *hub {
-	h := &hub{run: run, loop: on, parent: parent, credit: semaphore.NewWeighted(hubCredit), channels: map[uint64]*channel{}}
+	h := &hub{run: run, loop: on, parent: parent, credit: semaphore.NewWeighted(hubCredit), channels: map[uint64]*channel{}, known: make(chan struct{})}
 	h.ctx, h.end = context.WithCancel(parent)
 	h.waves = waves{timer: on.NewJob(h.release, nil)}
-	run.Do(func(m *body.Member) { h.link = m.LinkToBroker(h) })
+	run.Do(func(m *body.Member) {
+		h.link = m.LinkToBroker(h)
+		h.firstKnew, h.startedAt = m.FirstKnew()
+		if run.First { // Its log is then as the last process left it, and so older than the sockets.
+			h.startedAt = 0
+		}
+		close(h.known)
+	})
 	go func() {
 		defer h.end()
 		select {

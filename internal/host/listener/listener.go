@@ -110,7 +110,11 @@ func (l *Listener) serve(socket net.Conn, door hostdir.Door, place *place, answe
 	// The hub may turn out to be over, or another CONNECT of this client may pass this one. Neither is a reason to refuse it.
 	for l.serves() && !l.abandoned(c) {
 		h, err := l.currentHub()
-		if l.date(c, hello); err != nil || !c.run(h, hello, answered) {
+		if err != nil {
+			return
+		}
+		hello.Follows = h.entryBefore(c)
+		if l.date(c, hello); !c.run(h, hello, answered) {
 			return
 		}
 		if h.ctx.Err() != nil { // The broker may not have heard the count.

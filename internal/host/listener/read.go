@@ -30,6 +30,9 @@ func (c *conn) read(ctx context.Context, task *loop.Task, send sender) (brokerli
 		if err == nil {
 			err = readPacket(c.in, c.version, maxPacketBytes, &pk, c.room)
 		}
+		if err == nil && len(c.unanswered) == 0 {
+			c.answeredAt = c.lapse.countedAt - c.lapse.span
+		}
 		if err == nil && pk.FixedHeader.Type == packets.Disconnect {
 			return c.farewell(&pk)
 		}

@@ -93,7 +93,7 @@ func (ch *channel) queue(e brokerlink.Event) {
 	h, now := ch.hub, time.Now()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	ch.closed = ch.closed || e.Kind == brokerlink.Close
+	ch.closed = ch.closed || e.Kind == brokerlink.Close || e.Kind == brokerlink.Quit
 	switch hold := h.add(e, &ch.acks, now); {
 	case h.posted:
 	case hold == 0:

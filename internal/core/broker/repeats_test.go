@@ -1,0 +1,77 @@
+package broker
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/brokerlink"
+	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// See journal/bugs/broker-outage-keeps-old-command.md.
+
+// expectRepeat has the phone send a message again that lasts for 100 s, and expects it to arrive like this.
+func (r *rig) expectRepeat(want ...string) {
+	r.t.Helper()
+	lock, phone := r.client(hello{Client: "lock"}, filter{Text: "door"}), r.client(lasting("phone"))
+	phone.send(brokerlink.Duplicate, 1, nil)
+	phone.publish(message{Topic: "door", QoS: 1, Lifetime: 100}, "unlock")
+	lock.expect(want...)
+}
+
+// quit ends a connection whose client had nothing unanswered so long ago.
+func (c *conn) quit(ago time.Duration) {
+	e := brokerlink.Event{Body: wire.MustJSON(brokerlink.Farewell{})}.Dated(brokerlink.Quit, ago)
+	c.send(e.Kind, 0, e.Body)
+	c.closed = true
+}
+
+// goDark ends the term and a host, and elects the next leader after so long.
+func (r *rig) goDark(h *host, span time.Duration) {
+	h.away, r.facts.DownFrom = true, view.Noted{At: r.facts.Time, Epoch: r.facts.View.Plan.Epoch}
+	r.tick(span)
+	r.elect()
+	r.settle()
+}
+
+func TestARepeatCountsFromBeforeEveryTimeWithoutALeader(t *testing.T) {
+	r := newRig(t)
+	r.hosts[1].client(lasting("phone"))
+	r.wait(time.Hour)
+	r.goDark(r.hosts[1], 20*time.Second)
+	r.goDark(r.hosts[1], 10*time.Second)
+	r.expectRepeat("door=unlock q0 for 70s")
+}
+
+func TestARepeatAfterAnUntimedOutageCountsAsOld(t *testing.T) {
+	r := newRig(t)
+	r.facts.View.Plan.Epoch = 1
+	r.hosts[1].client(lasting("phone"))
+	r.hosts[1].away, r.facts.DownFrom = true, view.Noted{At: r.facts.Time, Epoch: r.facts.View.Plan.Epoch}
+	r.facts.View.Clock.Outages = []view.Outage{{Before: 2}}
+	r.startCold()
+	r.expectRepeat()
+	r.expectReports(`client "phone": dropped 1 message from it, the last to "door", because it may have waited longer than its expiry on its way to the broker`)
+}
+
+func TestARepeatCountsTheWaitOfItsLastConnectionsEnd(t *testing.T) {
+	r := newRig(t)
+	phone := r.hosts[1].client(lasting("phone"))
+	r.wait(time.Hour)
+	phone.quit(10 * time.Second)
+	phone.host.link.Poll(r.facts.Now)
+	r.tick(20 * time.Second) // Its host has no leader.
+	r.settle()
+	r.expectRepeat("door=unlock q0 for 70s")
+}
+
+func TestAConnectionThatFailsAtOnceDoesNotRenewARepeat(t *testing.T) {
+	r := newRig(t)
+	phone := r.client(lasting("phone"))
+	r.wait(time.Hour)
+	phone.quit(0)
+	r.wait(30 * time.Second)
+	r.client(lasting("phone")).quit(0)
+	r.expectRepeat("door=unlock q0 for 70s")
+}
