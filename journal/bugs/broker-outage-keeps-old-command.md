@@ -84,6 +84,29 @@ The time that the broker took to notice the loss is not counted. If an election 
 
 **Test.** `TestACommandThatIsSentAgainAfterItsHostWasLostKeepsItsAge` failed before.
 
+### After an outage, or a broken link
+
+That fix left out the time before an election, and a repeat counted as new if only the client's own link had broken.
+
+**Fix.** One rule now covers all three. A repeat counts from the last moment at which its client is known to have had nothing unanswered.
+
+| The last connection ended | That moment | Test, which failed before |
+|---|---|---|
+| At a live host | The arrival of the last packet before which the host owed no answer. The host says how long ago that was, and the wait for a leader is added, as for a message. | `TestACommandThatIsSentAgainAfterItsOwnLinkBrokeKeepsItsAge` |
+| With its host, while the Body had no leader | When a member last had a leader, which a new leader already works out for its timers. If none stayed up, it is the log's last entry. It is stored with the listener's absence, so further elections keep it. | `TestACommandThatIsSentAgainAfterAnOutageOfAllKeepsItsAge` |
+
+A connection that fails within a second of its CONNACK keeps the earlier date, since it may not have got through its repeats. After an outage that no calendar has timed, a repeat counts as a year old.
+
+Dating by the last *packet* was wrong on paper: a client pings while its command waits for a leader, and the repeat would then be newer than its original.
+
+**What no design can do.** In one run the link breaks just after a ping, the client sends UNLOCK at once, and it notices 50 s later. In another it sends UNLOCK after those 50 s, and notices at once.
+The broker gets the same bytes at the same times in both, since MQTT gives a message no date. With an `expiry` of 5 s it must drop the first, so it drops both, and reports that.
+
+**Cost.** So a fresh repeat can expire after a short break in Wi-Fi, if the `expiry` is shorter than the client's silence before it. The release carried it out, and the old one too.
+If every member of an idle Body crashes, the repeat counts from its last write. A write every few seconds would narrow that, but would wear a card out for this one case.
+
+**Not dated.** A clean session's client may repeat nothing, and the broker keeps nothing by which to date it if it does. If a client's link breaks and its host is then lost before it notices, the repeat counts from that loss.
+
 ## Credit, histories and memory
 
 An independent tester (a model), on recent fixes, found three faults in that fix, commit bc5d8829.

@@ -21,11 +21,25 @@ A connection that is served in doubt is noted with the later of the two times, a
 |---|---|
 | Counting the outage as long as the calendars allow | Boards without a clock would still refuse. And an old message could pass a newer one by the margin. |
 | Serving whatever a restarted host passes on | A host can restart before the outage, out of the others' reach. |
-| Serving it if that host's disk had the last connection as it started | That is a proof, but one holder in three may lack the entry, and other members have no log. |
 
-**What no design can do.** In one run, a host that is out of reach takes a message with its CONNECT, the client connects elsewhere, and the others lose power. In another, the client connects, all lose power, and that host returns first and takes the message.
+**What no design can do.** In one run, a host that is out of reach takes a message with its CONNECT, the client connects elsewhere, and the others lose power. In another, the client connects, all lose power, and that host returns first and takes the message. That host keeps no log, or lacked the entry.
 Without a calendar every disk and packet is the same in both. The message must be dropped in the first, so it is dropped in both. It was never acknowledged, and is reported.
 
 **Cost.** After an outage, a CONNECT that a client has abandoned without closing its socket can end that client's newer connection, once.
 
 **Test.** `TestAClientThatWaitsThroughAnOutageIsServed` failed before. The tester's script had 10 of 10 connections refused before, and none after.
+
+## When the host's disk shows the order
+
+A client that published before its CONNACK was still refused after every short outage, although its new host usually had the proof on disk. That option had first been passed over because it does not cover every host.
+
+**Fix.** From version 6, the broker stores with each connection where the log then ended, and a host says where its own log ended as it started. If that is further, the host started after the last connection came, and so the new one is the later.
+What remains is the case above, in which nothing on any disk differs.
+
+Comparing the entries' times was the other option, but a host would have had to decode its log's unapplied end.
+
+**Wrong guess.** The first version used the proof only for connections that came after the member had started. A host opens its socket sooner, and the devices of a power cut come in between. The test showed that.
+
+**Cost.** About 35 bytes for each session.
+
+**Tests.** `TestAHastyMessageCountsIfItsHostsDiskHadTheClientsLastConnection` failed before. `TestAHostsDiskCanShowThatAConnectionIsTheLaterOne` has the disks that prove nothing.
