@@ -122,10 +122,10 @@ func (s survey) elsewhere(c int) (earliest record.Origin, seen int64) {
 	return earliest, seen
 }
 
-// isUnwound reports whether a component is a clock whose first step has yet to come. It may have ticked on its host meanwhile.
+// isUnwound reports whether a component is a clock, or emits a first value, and has yet to take its first step. It may have emitted on its host meanwhile.
 func (s survey) isUnwound(c int) bool {
 	spec := &s.Speculative.Graph.Components[c]
-	return !s.Speculative.Accounts[c].Begun && (spec.Kind == "interval" || spec.Kind == "schedule" || spec.Kind == "during" && !spec.Plain)
+	return !s.Speculative.Accounts[c].Begun && (spec.Begins || spec.Kind == "interval" || spec.Kind == "schedule" || spec.Kind == "during" && !spec.Plain)
 }
 
 func (s survey) waitingOn(edge int, matters bool) (origin record.Origin, waits bool) {

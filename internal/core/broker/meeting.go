@@ -75,7 +75,7 @@ func (b *Broker) olderThanNext(p *port, all []underway) (at int, waits bool) {
 		if u.origin.Compare(&next) >= 0 {
 			break
 		}
-		if kin.Awaits(p.component, u.at, u.behind) {
+		if kin.Awaits(p.component, u.at, u.behind, u.origin.Turn() == next.Turn()) {
 			return u.at, true
 		}
 	}

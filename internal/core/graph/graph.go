@@ -106,8 +106,8 @@ func decodeGraph(hash ident.Hash, data []byte) (*Graph, error) {
 	}
 	g.listPorts()
 	g.findBypasses()
-	g.findCompared()
 	g.Kin = shape.FindKin(g.Components)
+	g.findCompared()
 	g.HearsErrors, g.HearsTroubles = g.Listeners()
 	return g, nil
 }

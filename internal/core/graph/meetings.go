@@ -58,17 +58,27 @@ func (g *Graph) findBypasses() {
 }
 
 func (g *Graph) findCompared() {
-	if judged := shape.Judged(g.Components); slices.Contains(judged, true) {
-		g.compared = slices.Clone(judged)
-		for c := range judged {
-			for from := range g.Before(c) {
-				g.compared[from] = g.compared[from] || judged[c]
-			}
+	sorts := shape.Judged(g.Components)
+	compared := slices.Clone(sorts)
+	for c := range slices.Backward(sorts) {
+		if g.Language >= ChoicesSince && (g.Bypass(c).Strict || g.Kin.Has(c) || g.Components[c].IfStuck == shape.Wait) {
+			sorts[c], compared[c] = true, true
 		}
+		for from := range g.Before(c) {
+			edge := g.Components[from].Edge
+			compared[from] = compared[from] || sorts[c]
+			sorts[from] = sorts[from] || sorts[c] && (edge == shape.Inner || edge == shape.Input)
+		}
+	}
+	if slices.Contains(compared, true) {
+		g.compared = compared
 	}
 }
 
-// IsCompared reports whether a component's values can reach one that judges one input by another.
+// ChoicesSince is the first language in which a join that a path goes round must keep the order, unless it says otherwise.
+const ChoicesSince = 6
+
+// IsCompared reports whether a component's values can reach one that tells its sources' values apart by when they were saved.
 func (g *Graph) IsCompared(c int) bool { return g.compared != nil && g.compared[c] }
 
 // SortsSources reports whether any component takes all its sources' values in the order of their saving.

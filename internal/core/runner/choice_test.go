@@ -18,10 +18,10 @@ import (
 func alwaysWait() shape.IfStuck { return shape.Wait }
 func alwaysPass() shape.IfStuck { return shape.Pass }
 
-// decide adds a choice to each join that needs one. It leaves a program that has any choice or mistake as it is.
+// decide adds a choice to each join that needs one. It leaves a program that has a mistake as it is.
 func decide(source string, kinds *component.Registry, choose func() shape.IfStuck) string {
 	source = strings.ReplaceAll(source, ";", "\n")
-	former, err := program.Dialect{Language: 5, AsWritten: true}.Compile("test.hcl", []byte(source), kinds, nil)
+	former, err := program.Dialect{Language: 6, AsWritten: true, Kept: true}.Compile("test.hcl", []byte(source), kinds, nil)
 	if err != nil {
 		return source
 	}

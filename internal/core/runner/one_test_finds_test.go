@@ -1,8 +1,11 @@
 package runner
 
 import (
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/hearthnet/bodyline/internal/lang/kinds"
 )
 
 // The simulator's test of order found these. See journal/one-test.md.
@@ -19,4 +22,65 @@ func TestATimerInFrontOfAGateWaitsForAnInputWithoutAHost(t *testing.T) {
 	o.without()
 	o.live(o.now + int64(time.Minute))
 	o.shows("out", "2")
+}
+
+func TestStartValuesKeepTheirOrderOnAnyHosts(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, `input "in" { type = int }`)
+	o.putWithout(`input "in" { type = int }; variable "first" { start = 1 }; variable "second" { start = 2 };
+		map "both" {; from = [first, second]; to = value;}; gate "g" {; from = both; by = in; start = 1; when = true;};
+		output "out" { from = g }`, "first", "second")
+	o.move(2, []string{"first"})
+	sites := o.sites
+	o.sites, o.frozen = sites[:1], true
+	o.live(o.now + int64(time.Second))
+	o.sites, o.frozen = sites, false
+	o.live(o.now + int64(time.Second))
+	o.shows("out", "1 2")
+}
+
+// Values that share a log entry have one time. A host that has heard of only the first would take the other behind it.
+func TestAJoinThatWaitsTakesValuesOfOneEntryAsTheyWereSaved(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, strings.ReplaceAll(twoJoinsOfTwoDoors, "CHOICE", "wait"))
+	o.tellLater("back", "1", "2")
+	sites := o.sites
+	o.sites, o.now = nil, o.now+int64(time.Second)
+	o.onlySave("back", "3")
+	o.onlySave("front", "4")
+	o.sites = sites
+	o.without()
+	o.shows("chime", "1 2 3 4")
+}
+
+func (o *owner) onlySave(input, text string) {
+	now := o.now
+	o.tell(input, text)
+	o.now = now
+}
+
+func TestAJoinThatOneSourceReachesByAllInputsWaitsForThatInput(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, `input "door" { type = int }; input "bell" { type = int };
+		merge "both" {; from = [bell, door]; if_stuck = "pass";}; map "join" {; from = [door, both]; to = -value;};
+		map "one" {; from = door; to = value;}; map "two" {; from = one; to = value;}; map "three" {; from = two; to = value;};
+		output "panel" { from = [join, three, bell] }`)
+	o.without("door")
+	o.tellLater("door", "1")
+	o.tellLater("bell", "2")
+	o.without()
+	if got := o.printed("panel"); strings.Index(got, "-1") > strings.Index(got, " 1") {
+		t.Errorf("the door's shortest path is not the first in %s", got)
+	}
+}
+
+func TestNoValuePassesAJoinThatWasToldToWait(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, decide(`input "door" { type = int }; input "bell" { type = int }; map "far" {; from = door; to = value;};
+		merge "both" { from = [far, bell] }; map "warning" {; from = far; to = -value;}; output "panel" {; from = [both, warning]; if_stuck = "wait";}`, kinds.Builtin(), alwaysWait))
+	o.without("far")
+	o.tellLater("door", "1")
+	o.tellLater("bell", "2")
+	o.without()
+	o.shows("panel", "1 -1 2")
 }

@@ -53,6 +53,9 @@ func bypassesOf(components []Component) []Bypass {
 			b.Open = loose && !b.Strict
 		}
 		b.Awaited = b.Awaited || b.Strict && funnels[c].Waits(*b)
+		for from := range ways.into(c) { // Nothing may be marked as passing at a join that was told to wait.
+			beforeStrict[from] = beforeStrict[from] || components[c].IfStuck == Wait
+		}
 		for from := range ways.through(c) {
 			beforeStrict[from] = beforeStrict[from] || beforeStrict[c] || b.Strict
 			found[from].Awaited = found[from].Awaited || b.Awaited

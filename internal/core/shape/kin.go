@@ -100,9 +100,9 @@ func withBroker(components []Component) []Component {
 type Kin struct {
 	// Sets has the outputs that meet, in order.
 	Sets [][]int
-	// sources is that of ways. beside has, for each output, the components on the way to its kin that are not on its own.
-	sources []big.Int
-	beside  map[int]*big.Int
+	// sources is that of ways. beside has, for each output, the components on the way to it or its kin, and own the former.
+	sources     []big.Int
+	beside, own map[int]*big.Int
 }
 
 // FindKin returns that of a program.
@@ -120,15 +120,15 @@ func FindKin(components []Component) (k Kin) {
 			above[c].SetBit(&above[c], c, 1)
 		}
 	}
-	k.sources, k.beside = w.sources[:len(components)], map[int]*big.Int{}
+	k.sources, k.beside, k.own = w.sources[:len(components)], map[int]*big.Int{}, map[int]*big.Int{}
 	for meeting := len(components); meeting < len(all); meeting++ {
 		set := slices.Collect(w.into(meeting))
 		k.Sets = append(k.Sets, set)
 		for _, c := range set {
 			if k.beside[c] == nil {
-				k.beside[c] = new(big.Int)
+				k.beside[c], k.own[c] = new(big.Int), &above[c]
 			}
-			k.beside[c].AndNot(k.beside[c].Or(k.beside[c], &above[meeting]), &above[c])
+			k.beside[c].Or(k.beside[c], &above[meeting])
 		}
 	}
 	return k
@@ -154,7 +154,10 @@ func (k Kin) Beside(outputs []int) (components []int) {
 }
 
 // Awaits reports whether an output's later values wait for one that is at a component, and stems from the sources of the component behind.
-// Whatever is on its own way has been put in order by the time that it gets there.
-func (k Kin) Awaits(output, at, behind int) bool {
-	return k.Has(output) && k.beside[output].Bit(at) == 1 && overlap(&k.sources[output], &k.sources[behind])
+// What is on its own way is of another source, or has been put in order. But one of the same turn may have a shorter way left to its kin.
+func (k Kin) Awaits(output, at, behind int, sameTurn bool) bool {
+	if !k.Has(output) || k.beside[output].Bit(at) == 0 || at == output {
+		return false
+	}
+	return (sameTurn || k.own[output].Bit(at) == 0) && overlap(&k.sources[output], &k.sources[behind])
 }
