@@ -20,7 +20,7 @@ type Testimony struct {
 	// It took Count values from the Input at that position. If none, it was for a Timer, or else the component's first.
 	Input, Count int
 	Timer        *string
-	// The call had this Origin, and saw the time Now. Both are zero for a chain's.
+	// The call had this Origin, and saw the time Now. A chain tells only the time that its last value saw.
 	Origin record.Origin
 	Now    int64
 	// Present is the Body's time on its host, and Paused lists the components that the leader was holding.
@@ -45,6 +45,6 @@ func (c *call) testify(in *inlet) {
 // testifyToChain follows values that a chain has taken.
 func (in *inlet) testifyToChain(count int) {
 	if r := in.unit.runner; r.Witness != nil {
-		r.Witness.Called(Testimony{Component: in.unit.index, Input: in.position(), Count: count, Present: r.now, Paused: r.paused})
+		r.Witness.Called(Testimony{Component: in.unit.index, Input: in.position(), Count: count, Now: in.unit.clock, Present: r.now, Paused: r.paused})
 	}
 }

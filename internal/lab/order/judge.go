@@ -55,6 +55,8 @@ type Judge struct {
 	plan     *view.Plan
 	clock    view.Clock
 	versions map[view.Host][2]uint64
+	// everStopped and everAway gather those of all calls.
+	everStopped, everAway []int
 	timeline
 	failure error
 }
@@ -235,7 +237,7 @@ func (j *Judge) compareBirths(c int) {
 			for count, origin := range chunk.Runs() {
 				for _, v := range p.handed[p.compared:][:count] {
 					if got, want := j.born(origin.Birth), j.born(v.Birth); got != want {
-						j.failf(c, "is handed %d as born at %v, but at %v in a case", v.Int(), got, want)
+						j.failf(c, "is handed %d as born at %v, but at %v in a case", v.from.took.Int(), got, want)
 					}
 				}
 				p.compared, j.Tally["births"] = p.compared+count, j.Tally["births"]+count
@@ -258,9 +260,10 @@ func (j *Judge) Handed(name string) (values []int64) {
 }
 
 // Finish follows the last entry of a Body that has been well, and without input, for a while. delivered has what has
-// come out of each output and sink, which may include later values.
-func (j *Judge) Finish(delivered map[string]map[uint64]int64) error {
+// come out of each output and sink, and published what the broker has delivered. Both may include later values.
+func (j *Judge) Finish(delivered map[string]map[uint64]int64, published []int64) error {
 	j.checkRest()
+	j.checkPublished(published)
 	for _, name := range slices.Sorted(maps.Keys(delivered)) {
 		c, _ := j.graph.Index(name)
 		want := j.Handed(name)
@@ -299,7 +302,7 @@ func (j *Judge) compareWithCase() {
 	}
 	j.graph.Spread(free)
 	for c, node := range j.graph.Nodes {
-		if node.Outbox == graph.None || free[c] {
+		if node.Outbox == graph.None || free[c] || j.graph.Components[c].Broker != nil {
 			continue
 		}
 		var want []int64

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
@@ -77,8 +78,10 @@ var (
 type Program struct {
 	// Clients send to its Inputs, and read its Outputs. Its Sinks are effects, whose values show their births.
 	Inputs, Outputs, Sinks []string
-	blocks                 []*block
-	random                 *rand.Rand
+	// Publishes is set if it has mqtt_outs.
+	Publishes bool
+	blocks    []*block
+	random    *rand.Rand
 }
 
 type block struct {
@@ -113,6 +116,12 @@ func Draw(random *rand.Rand, kinds *component.Registry) (*Program, error) {
 			p.Sinks, text = append(p.Sinks, name), `sink "NAME" { from = [SOME] }`
 		}
 		p.add(p.fill(text, name, names))
+	}
+	if p.Publishes = random.IntN(4) == 0; p.Publishes {
+		for i := range 2 {
+			text := fmt.Sprintf(`mqtt_out "NAME" { from = [SOME]; topic = %q; payload = value * 10 + %d; qos = 2; expiry = "1000h" }`, BrokerTopic, i)
+			p.add(p.fill(text, fmt.Sprint("say", i), names))
+		}
 	}
 	return p, p.decide(kinds)
 }
@@ -171,9 +180,15 @@ func (p *Program) drawNeed() string {
 	return pick(p.random, Capabilities...)
 }
 
-// decide gives a choice to each join that needs one, and tells a few others to wait.
+// decide tells a few joins to wait, and then gives a choice to each that needs one.
 func (p *Program) decide(kinds *component.Registry) error {
-	kept := program.Dialect{Language: 6, AsWritten: true, Kept: true}
+	for _, b := range p.blocks {
+		from, _, _ := strings.Cut(b.attributes, "]")
+		if strings.HasPrefix(from, "from = [") && strings.Contains(from, ", ") && p.random.IntN(12) == 0 {
+			b.ifStuck = shape.Wait
+		}
+	}
+	kept := program.Dialect{Language: version.Newest, AsWritten: true, Kept: true}
 	undecided, err := kept.Compile("order.hcl", []byte(p.Source()), kinds, nil)
 	if err != nil {
 		return fmt.Errorf("%w, in\n%s", err, p.Source())
@@ -182,8 +197,6 @@ func (p *Program) decide(kinds *component.Registry) error {
 	for _, b := range p.blocks {
 		if slices.Contains(joins, b.name) {
 			b.ifStuck = pick(p.random, shape.Wait, shape.Pass)
-		} else if strings.Contains(strings.SplitAfter(b.attributes, "]")[0], ", ") && strings.HasPrefix(b.attributes, "from = [") && p.random.IntN(12) == 0 {
-			b.ifStuck = shape.Wait
 		}
 	}
 	return nil

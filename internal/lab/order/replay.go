@@ -36,9 +36,12 @@ type call struct {
 	placed
 	// cause emitted its value, or set its timer.
 	cause *call
-	rings bool
-	// overtaken is set if a call that belongs after it went first.
-	overtaken bool
+	took  component.Value
+	// highest is the one of the component's calls up to this that belongs last.
+	highest *call
+	rings   bool
+	// overtaken is set if a call that belongs after it went first, and overtook in that call.
+	overtaken, overtook bool
 	// behindTimer is set if that was for a timer which did not wait for it.
 	behindTimer bool
 	// stopped lists the components that were paused or had no host, and away the latter.
@@ -101,7 +104,7 @@ func (j *Judge) runFollowers() {
 func (j *Judge) repeat(told runner.Testimony) {
 	switch {
 	case told.Count > 0:
-		for range told.Count {
+		for ; told.Count > 0; told.Count-- {
 			j.take(told)
 		}
 	case told.Timer != nil:
@@ -121,7 +124,17 @@ func (j *Judge) newCall(told runner.Testimony, input int, origin record.Origin) 
 			made.stopped, made.away = append(made.stopped, c), append(made.away, c)
 		}
 	}
+	j.everStopped, j.everAway = union(j.everStopped, made.stopped), union(j.everAway, made.away)
 	return made
+}
+
+func union(all, more []int) []int {
+	for _, c := range more {
+		if !slices.Contains(all, c) {
+			all = append(all, c)
+		}
+	}
+	return all
 }
 
 func (j *Judge) clockOf(p *part) int64 { return j.log.Corrected(p.clock) }
@@ -136,7 +149,7 @@ func (j *Judge) take(told runner.Testimony) {
 	v := in.waiting[0]
 	in.waiting, in.taken = in.waiting[1:], in.taken+1
 	made := j.newCall(told, told.Input, v.at(&j.clock))
-	made.cause, made.Now = v.from, max(made.Now, j.clockOf(p))
+	made.took, made.cause, made.Now = v.Value, v.from, max(made.Now, j.clockOf(p))
 	now := j.checkValueTime(made, told)
 	input := told.Input
 	if input == len(j.graph.Components[c].From) {
@@ -214,6 +227,11 @@ func (j *Judge) make(made *call, what trial.Call) {
 	}
 	if made.Seq != record.BeginSeq || what.Value != nil {
 		j.checkOrder(made)
+		if made.highest = made; len(p.calls) > 0 {
+			if highest := p.calls[len(p.calls)-1].highest; new(highest.at(&j.clock)).Compare(&made.Origin) > 0 {
+				made.highest = highest
+			}
+		}
 		p.calls = append(p.calls, made)
 	}
 	if made.Seq != record.BeginSeq {

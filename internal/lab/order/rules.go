@@ -15,6 +15,9 @@ import (
 // BehindATimer counts, in a Tally, the times that an open bug has swapped two paths. See journal/bugs/path-falls-behind-a-timer.md.
 const BehindATimer = "paths that fell behind a timer"
 
+// recentCalls is how far back a call is held against those that do not belong after it.
+const recentCalls = 40
+
 // rules is what the program's text says of one component's order.
 type rules struct {
 	// judged is set if it judges one input by another, or is on the way to one that does.
@@ -83,33 +86,41 @@ func (j *Judge) checkOrder(later *call) {
 	if p.follows || j.closesLoop(later.component) { // Nothing waits for the values on their way back.
 		return
 	}
-	const recent = 40
 	for i, first := range slices.Backward(p.calls) {
 		if first.input == later.input || j.replay.Instance(later.component).Paced && first.rings != later.rings { // Its timers only set the pace.
 			continue
 		}
 		origin := first.at(&j.clock)
 		belongsAfter := origin.Compare(&later.Origin) > 0
-		if !belongsAfter && len(p.calls)-i > recent {
+		if len(p.calls)-i > recentCalls && new(first.highest.at(&j.clock)).Compare(&later.Origin) <= 0 {
 			break
 		}
 		if belongsAfter {
-			later.overtaken, p.free = true, true
-			later.behindTimer = later.behindTimer || first.rings
+			later.overtaken, first.overtook, p.free = true, true, true
+			later.behindTimer = later.behindTimer || j.isTimersWork(first, later)
 		}
 		if origin.Time == later.Time && !p.judged && first.source() != later.source() { // A case takes them as they were saved.
 			p.free, later.overtaken = true, true
 		}
-		rule := j.brokenRule(first, later, belongsAfter, origin.Time == later.Time)
-		if rule != "" && slices.ContainsFunc(j.ancestry(later)[1:], func(c *call) bool { return c.behindTimer }) {
-			j.Tally[BehindATimer]++
-		} else if rule != "" {
-			j.failf(later.component, "made %v before %v, though %s", first, later, rule)
-			return
+		if rule := j.brokenRule(first, later, belongsAfter, origin.Time == later.Time); rule != "" {
+			j.breach(first, later, "it made", rule)
 		}
 	}
 	if later.overtaken {
 		j.Tally["calls that were overtaken"]++
+	}
+}
+
+// isTimersWork reports whether a call that has gone before another is a timer's, or stems from one that did not wait.
+func (j *Judge) isTimersWork(first, later *call) bool {
+	return first.rings || slices.ContainsFunc(j.ancestry(first), func(c *call) bool { return c.rings && j.isExempt(c, j.ancestry(later)) })
+}
+
+func (j *Judge) breach(first, later *call, deed, rule string) {
+	if slices.ContainsFunc(j.ancestry(later)[1:], func(c *call) bool { return c.behindTimer }) {
+		j.Tally[BehindATimer]++
+	} else {
+		j.failf(later.component, "has %v, but %s %v first, though %s", later, deed, first, rule)
 	}
 }
 
@@ -134,9 +145,9 @@ func (j *Judge) brokenRule(first, later *call, belongsAfter, sameTime bool) stri
 		return ""
 	}
 	parted, otherParted := lastShared(j.carriers(firsts[1:]), j.carriers(laters[1:]))
-	if parted != nil && parted.Turn() != otherParted.Turn() && !rang(firsts, parted) && !rang(laters, otherParted) {
+	if parted != nil && !j.shareATurn(parted, otherParted) && !rang(firsts, parted) && !rang(laters, otherParted) {
 		// Paths that meet behind a component keep the order that it chose.
-		if parted.number > otherParted.number && !j.wasPassed(laters[1:], otherParted) {
+		if parted.number > otherParted.number && !j.wasPassed(laters[1:], otherParted) && !j.hasPassed(firsts[1:], parted) {
 			return j.name(parted.component) + " took them the other way round"
 		}
 		return ""
@@ -147,7 +158,7 @@ func (j *Judge) brokenRule(first, later *call, belongsAfter, sameTime bool) stri
 	switch {
 	case first.rings && len(p.sources) > 1 && len(stopped) > 0: // Its timers go on, since it has other sources to serve.
 		return ""
-	case j.wasPassed(laters[1:], nil):
+	case j.wasPassed(laters[1:], nil) || j.hasPassed(firsts[1:], nil):
 		return ""
 	case first.rings && overtakenBefore:
 		return ""
@@ -167,6 +178,11 @@ func (j *Judge) brokenRule(first, later *call, belongsAfter, sameTime bool) stri
 		return "values that have waited are taken oldest first"
 	}
 	return ""
+}
+
+func (j *Judge) shareATurn(a, b *call) bool {
+	one, other := a.at(&j.clock), b.at(&j.clock)
+	return one.Time == other.Time && one.Seq == other.Seq && one.Tie == other.Tie
 }
 
 // carriers ends an ancestry where a setting has changed, since that is no source of what goes on from there.
@@ -205,11 +221,20 @@ func overtakenOnBoth(firsts, laters []*call) bool {
 
 // wasPassed reports whether a value was overtaken, after one of its calls, at a join that was told to let others pass.
 func (j *Judge) wasPassed(ancestry []*call, since *call) bool {
+	return j.atAJoinThatLetsPass(ancestry, since, func(c *call) bool { return c.overtaken })
+}
+
+// hasPassed is wasPassed for the value that went first there.
+func (j *Judge) hasPassed(ancestry []*call, since *call) bool {
+	return j.atAJoinThatLetsPass(ancestry, since, func(c *call) bool { return c.overtook })
+}
+
+func (j *Judge) atAJoinThatLetsPass(ancestry []*call, since *call, happened func(*call) bool) bool {
 	for _, c := range ancestry {
 		if c == since {
 			break
 		}
-		if c.overtaken && j.graph.Components[c.component].IfStuck == shape.Pass {
+		if happened(c) && j.graph.Components[c.component].IfStuck == shape.Pass {
 			j.Tally["paths that a join let change places"]++
 			return true
 		}

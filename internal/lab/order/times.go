@@ -61,13 +61,14 @@ func (j *Judge) checkValueTime(made *call, told runner.Testimony) int64 {
 	if made.Now != made.Time && (p.timed || j.graph.Components[c].Timely) {
 		p.free = true
 	}
-	if p.live && told.Now != 0 {
+	if p.live && told.Count > 0 {
 		return told.Now
 	}
-	if told.Now < made.Now && told.Now >= max(made.Time, j.clockOf(p)) && made.Now > made.Time+stale {
+	isLate := max(made.Now, int64(j.born(made.Birth))) > made.Time+stale
+	if told.Now < made.Now && told.Now >= max(made.Time, j.clockOf(p)) && isLate {
 		made.Now = told.Now // A late timer's value has met a backlog.
 	}
-	if told.Now != 0 && told.Now != made.Now {
+	if told.Count == 1 && told.Now != made.Now {
 		j.failf(c, "sees %v for %v, but a case sees %v", moment(told.Now), made, moment(made.Now))
 	}
 	if p.timed {
@@ -133,6 +134,9 @@ func (j *Judge) latestAtMost(due int64) int64 {
 func (j *Judge) notePlan() {
 	j.planned, j.firstStep, j.paused, j.enteredAtPlan, j.latestAtPlan = j.log.Time, 0, false, j.log.LastSent(), j.log.LastSent()
 	for _, p := range j.parts {
+		if p.live { // It sees the present, and so saves no time.
+			p.clock = view.Noted{}
+		}
 		for _, in := range p.inlets {
 			for _, v := range in.waiting {
 				j.latestAtPlan = max(j.latestAtPlan, v.at(&j.clock).Now)

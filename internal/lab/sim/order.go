@@ -63,6 +63,7 @@ type ordering struct {
 	inputs  []*orderInput
 	// delivered has what has come out of each output and sink, by number.
 	delivered map[string]map[uint64]int64
+	published []int64
 	// count is the last value that was sent. judging is set while the kinds serve the judge.
 	count   int64
 	judging bool
@@ -246,7 +247,7 @@ func (o *ordering) comeToRest() {
 		o.wait(700 * ms)
 		traffic := o.ask(body.Question{Traffic: true}).Traffic
 		for c, ticks := range o.ticking() {
-			if flow := traffic[o.first.Components[c].Name]; flow.Waiting > 0 || flow.Timers > 0 && !ticks {
+			if flow := traffic[o.first.Components[c].Name]; flow.Waiting > 0 || flow.Unacknowledged > 0 && o.first.Components[c].Edge == shape.Effect || flow.Timers > 0 && !ticks {
 				quiet = -1
 			}
 		}
@@ -298,7 +299,7 @@ func (o *ordering) judge() {
 			o.must(fmt.Errorf("order: %w", err))
 		}
 	}
-	if err := judge.Finish(o.delivered); err != nil {
+	if err := judge.Finish(o.delivered, o.published); err != nil {
 		o.must(fmt.Errorf("order: %w", err))
 	}
 }

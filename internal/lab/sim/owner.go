@@ -110,6 +110,9 @@ func (w *world) build(offers [][]string) {
 	for _, offer := range offers[1:] {
 		w.join(offer, func() {})
 	}
+	if w.order != nil {
+		w.order.subscribe()
+	}
 	w.deploy()
 	w.settle()
 	w.takeBackups()

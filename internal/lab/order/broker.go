@@ -1,0 +1,59 @@
+package order
+
+import (
+	"slices"
+)
+
+// BrokerTopic is the one to which all of a Program's mqtt_outs publish. Each adds its number to ten times the value.
+const BrokerTopic = "order"
+
+// checkPublished judges what a subscriber has got. The broker is a join of the mqtt_outs, which may include later values.
+func (j *Judge) checkPublished(payloads []int64) {
+	var outs []int
+	for c, described := range j.graph.Components {
+		if described.Broker != nil {
+			outs = append(outs, c)
+		}
+	}
+	var published []*call
+	counts := make([]int, len(outs))
+	for _, payload := range payloads {
+		which := payload % 10
+		handed := j.parts[outs[which]].handed
+		if counts[which] == len(handed) {
+			continue
+		}
+		from := handed[counts[which]].from
+		if counts[which]++; from.took.Int() != payload/10 {
+			j.failf(from.component, "published %d as number %d, but its calls give %d", payload/10, counts[which], from.took.Int())
+			return
+		}
+		// The log does not say what was stopped as the broker took it.
+		later := &call{component: from.component, number: from.number, placed: placed{from.at(&j.clock), j.runners}, cause: from}
+		later.stopped, later.away = j.everStopped, j.everAway
+		j.Trace(j.name(from.component), "is published", later)
+		j.checkMeetingInBroker(published, later)
+		published = append(published, later)
+	}
+	for which, c := range outs {
+		if handed := len(j.parts[c].handed); counts[which] < handed {
+			j.failf(c, "published %d of its %d values", counts[which], handed)
+		}
+	}
+	j.Tally["published values"] += len(published)
+}
+
+func (j *Judge) checkMeetingInBroker(published []*call, later *call) {
+	laters := j.carriers(j.ancestry(later.cause))
+	for _, first := range slices.Backward(published[max(0, len(published)-recentCalls):]) {
+		if first.component == later.component {
+			continue
+		}
+		if parted, _ := lastShared(j.carriers(j.ancestry(first.cause)), laters); parted == nil {
+			continue
+		}
+		if rule := j.brokenRule(first, later, first.Compare(&later.Origin) > 0, first.Time == later.Time); rule != "" {
+			j.breach(first, later, "the broker published "+j.name(first.component)+"'s", rule)
+		}
+	}
+}
