@@ -2,8 +2,10 @@ package disk
 
 import (
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -16,7 +18,7 @@ import (
 
 // earlyImage takes an image of a Body's only member, and lets the Body grow to three holders and a standby.
 // It returns one of the others, and a function that starts the image at a new address and waits for it to stop.
-func earlyImage(t *testing.T, home LAN, first Machine) (other Machine, restart func()) {
+func earlyImage(t *testing.T, home LAN, first Machine) (other Machine, restart func(meanwhile ...func())) {
 	first.Do("deploy", Sums)
 	SendNumbers(t, first.Dir, 1, 3)
 	first.Host.Stop()
@@ -26,14 +28,19 @@ func earlyImage(t *testing.T, home LAN, first Machine) (other Machine, restart f
 	other.Join(first.Device, "storage,sensor,display")
 	home.Plug("c", "192.0.2.3").Join(first.Device, "storage")
 	home.Plug("d", "192.0.2.4").Join(first.Device, "storage").Await("a standby", func(s bodyline.Status) bool { return s.Settled && len(s.Standbys) == 1 })
-	return other, func() {
+	return other, func(meanwhile ...func()) {
 		restore()
 		time.Sleep(17 * time.Second) // By then the others ask for it only every 16 s.
 		first.Move("192.0.2.9")
 		rebooted := []string{"unshare", "-m", "sh", "-c", `mount -t tmpfs none /dev/shm && exec "$@"`, "sh", os.Args[0]}
 		Launchers.Store(first.Dir, slices.Concat([]string(first.Namespace), rebooted))
 		began := time.Now()
-		first.Run().Await("the image to stop", func(s bodyline.Status) bool { return !s.Majority && strings.Contains(s.Reason, "image") })
+		first.Run()
+		for _, do := range meanwhile {
+			do()
+			began = time.Now()
+		}
+		first.Await("the image to stop", func(s bodyline.Status) bool { return !s.Majority && strings.Contains(s.Reason, "image") })
 		t.Logf("it stopped after %v", time.Since(began))
 		if time.Since(began) > 5*time.Second {
 			t.Error("the image waited to be asked for")
@@ -80,4 +87,22 @@ func TestAnImageOfARemovedMemberThatWasOnceAloneStops(t *testing.T) {
 	other, restart := earlyImage(t, home, heir)
 	other.Do("remove", "heir", "--keep-tokens")
 	restart()
+}
+
+// Only the folder in its first place can pass for an image, so a copy plays the member that goes on running.
+func TestAnEarlyImageStopsBesideTheMemberThatItIsOf(t *testing.T) {
+	testkit.Long(t)
+	home, founder := foundOnLAN(t)
+	other, restart := earlyImage(t, home, founder)
+	founder.Signal(syscall.SIGSTOP)
+	member := home.Plug("e", "192.0.2.5")
+	Must(t, exec.Command("cp", "-aT", founder.Dir, member.Dir).Run())
+	member.Run()
+	other.AwaitUp("a")
+	founder.Ip(t, "link set eth0 down")
+	restart(func() {
+		founder.Await("the image to run alone", func(s bodyline.Status) bool { return s.Majority })
+		SendNumbers(t, founder.Dir, 100, 100)
+		founder.Ip(t, "link set eth0 up")
+	})
 }

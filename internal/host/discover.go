@@ -17,7 +17,7 @@ import (
 // so the repeats are only for packets that were lost.
 const longestAskingPause = time.Minute
 
-// discover asks the local networks for missing peers and former members, and answers those that miss this host.
+// discover asks the local networks for missing peers and for images of members, and answers those that miss this host.
 // It keeps the socket open only if there may be such a host on another machine.
 func (h *Host) discover() {
 	h.sightings = make(chan whereabouts, view.MaxFormer)
@@ -46,23 +46,29 @@ func (h *Host) discover() {
 }
 
 func (h *Host) search(finder *mdns.Finder, wanted func() bool) {
-	var sought []ident.Key
+	var sought, watched []ident.Key
 	var pause, waited time.Duration
 	for ok := true; ok && wanted(); ok = !within(h.ctx.Done(), surveyEvery) {
 		missing, moved := append(h.missingPeers(), h.formerMembers()...), finder.Survey()
 		if moved && h.holdsAlone() {
 			finder.AnswerUnasked()
 		}
-		if moved || slices.ContainsFunc(missing, func(key ident.Key) bool { return !slices.Contains(sought, key) }) {
+		present := slices.DeleteFunc(h.earlierMembers(), func(key ident.Key) bool { return slices.Contains(missing, key) })
+		if moved || hasNew(missing, sought) || hasNew(present, watched) {
 			pause = 0
 		}
-		if sought, waited = missing, waited+surveyEvery; waited >= pause {
+		sought, watched, waited = missing, present, waited+surveyEvery
+		if waited >= pause {
 			pause, waited = min(max(2*pause, surveyEvery), longestAskingPause), 0
-			if err := finder.Ask(missing); err != nil {
+			if err := finder.Ask(slices.Concat(missing, present)); err != nil {
 				h.logger.Debug("could not ask for missing members", "error", err)
 			}
 		}
 	}
+}
+
+func hasNew(keys, known []ident.Key) bool {
+	return slices.ContainsFunc(keys, func(key ident.Key) bool { return !slices.Contains(known, key) })
 }
 
 // Discovers reports whether this host may use multicast at all.

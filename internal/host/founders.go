@@ -1,6 +1,7 @@
 package host
 
 import (
+	"net"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
@@ -35,6 +36,14 @@ func (h *Host) formerMembers() (keys []ident.Key) {
 	return keys
 }
 
+// earlierMembers lists the present members that this host looks for, since an image of one may run beside it.
+func (h *Host) earlierMembers() (keys []ident.Key) {
+	for _, b := range h.unsortedBodies() {
+		keys = append(keys, b.View().JoinedBefore(h.Key())...)
+	}
+	return keys
+}
+
 // answered takes an answer by multicast. It must not wait.
 func (h *Host) answered(key ident.Key, addrs []string) {
 	h.transport.Suggest(key, addrs)
@@ -44,16 +53,33 @@ func (h *Host) answered(key ident.Key, addrs []string) {
 	}
 }
 
-// callOnSighted knocks wherever a removed member answers.
+// besidesLink returns the addresses of a sighting other than that of the link to its key. It has none if that link is down,
+// since the transport then dials them itself.
+func (h *Host) besidesLink(seen whereabouts) []string {
+	for _, link := range h.Links() {
+		if link.Key == seen.key && link.Up {
+			return slices.DeleteFunc(slices.Clone(seen.addrs), func(addr string) bool {
+				ip, _, _ := net.SplitHostPort(addr)
+				return ip == link.Seen
+			})
+		}
+	}
+	return nil
+}
+
+// callOnSighted knocks wherever a removed member answers, and wherever a second host answers for a present one.
 func (h *Host) callOnSighted() {
 	for {
 		select {
 		case <-h.ctx.Done():
 			return
 		case seen := <-h.sightings:
+			others := h.besidesLink(seen)
 			for _, b := range h.unsortedBodies() {
 				if slices.Contains(b.View().CallsOn(h.Key()), seen.key) {
 					_ = h.transport.Knock(b.id, seen.key, seen.addrs) // Most have left the Body, and say so.
+				} else if len(others) > 0 && slices.Contains(b.View().JoinedBefore(h.Key()), seen.key) {
+					_ = h.transport.Knock(b.id, seen.key, others[len(others)-1:]) // Most are the member's own second address.
 				}
 			}
 		}

@@ -68,3 +68,17 @@ Without multicast, only a present member and the founder are called, at their la
 **Cost.** A lone holder has UDP port 5353 open, and shows its key to each network that it joins. `--mdns=false` turns that off.
 
 **Test.** `TestAnEarlyImageOfAMemberStopsAtAnotherAddress`, `TestAnEarlyImageOfARemovedFounderStopsAtAnotherAddress` and `TestAnImageOfARemovedMemberThatWasOnceAloneStops` all failed before. The second replaces a marked test on loopback, which has no multicast.
+
+## An image beside its original
+
+An independent tester (a model) started such an image while the member that it was taken from still ran, as with a cloned virtual machine. It saved 312 values alone in 75 s, and neither side reported anything.
+Holders asked only for members that were missing, and this one was not.
+
+**Fix.** A member with a replica also asks for those that joined before it, and knocks wherever one of them answers from another address than that of its link. The image then stops in about 2 s.
+Only listening for the image's own announcement would send nothing, but would miss an image for good if that one packet were lost.
+
+**Cost.** A question a minute from each such member, its answers, and one knock a minute at a member that has two addresses on the network.
+
+An image that still runs release `3b4e5495` opens no mDNS socket, so no packet reaches it at a new address.
+
+**Test.** `TestAnEarlyImageStopsBesideTheMemberThatItIsOf` failed before.

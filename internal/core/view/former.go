@@ -30,6 +30,21 @@ func (v *View) CallsOn(host ident.Key) []ident.Key {
 	return v.Former
 }
 
+// JoinedBefore lists the members at home that are older than a host, if that keeps the log at home.
+// An image of such a member may know nothing of the host's join.
+func (v *View) JoinedBefore(host ident.Key) (keys []ident.Key) {
+	self := v.MemberByKey(host)
+	if self == nil || self.Remote || self.ReplicaID == 0 {
+		return nil
+	}
+	for i := range v.Members {
+		if m := &v.Members[i]; m.ID < self.ID && !m.Remote {
+			keys = append(keys, m.Key)
+		}
+	}
+	return keys
+}
+
 // MayHaveForgotten reports whether a member with this id, or one that joined later, was removed too long ago to be
 // listed in Former. The history then includes that id's join, so whoever has the id and is not a member was removed.
 // A greater Height would not show that, since an old disk image gains height by running alone.
