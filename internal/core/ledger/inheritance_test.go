@@ -19,6 +19,7 @@ func TestEachInheritedSettingIsWithheldOrHarmless(t *testing.T) {
 		"ErrorsKeep":    "it bounds only the new Body",
 		"LaxRollCall":   "it concerns only the new Body's holders",
 		"TrustReboots":  "it concerns only the new Body's holders",
+		"Holders":       "it concerns only the new Body's holders",
 		"MQTTAnonymous": "a port stays with the Body that it was opened for",
 		"Relays":        "a relay tells hosts apart by their Body's identity",
 		"RelaySecret":   "a relay tells hosts apart by their Body's identity",
