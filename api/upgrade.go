@@ -13,7 +13,7 @@ type Stage string
 const (
 	// Steady is any time but a trial.
 	Steady Stage = "steady"
-	// Restarting lasts until a host has stopped, or one on trial has rejoined its Bodies.
+	// Restarting lasts until a host has stopped, or one on trial has rejoined its Bodies and its workers have loaded.
 	Restarting Stage = "restarting"
 	OnTrial    Stage = "on_trial"
 )

@@ -111,3 +111,38 @@ func TestAWorkersSecretStaysOutOfErrorsLogsAndTraces(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEditShowsNoSecretInAWorkersState(t *testing.T) {
+	t.Parallel()
+	const secret, given = "correct-horse-battery-staple", "\nsecret_env = { KEY = \"key\" }"
+	const script = ":" + saysReady + `
+		while IFS=',:}' read -r _ id _ _ _ _ _ value _
+		do
+			test $value = 1 && state=",\"state\":[\"$KEY\",\"other\"]" || state=
+			echo "{\"id\":$id,\"emit\":[$value]$state}" >&3
+		done`
+	d := withWorker(t, script, "type = int\nstate = list(string)"+given)
+	Expect(t, 0, "", secret, "secret", "set", "key", "--dir", d.Dir)
+	d.Send("in", "1")
+	Values(t, d.Dir, "out", "1")
+	asks := func(attributes, question string) string {
+		r := Attempt(t, "", "deploy", Write(t, "program.hcl", workerProgram(script, "type = int\n"+attributes)), "--dir", d.Dir)
+		if r.Status == 0 || !strings.Contains(r.Stdout, question) {
+			t.Errorf("the deploy did not ask about %s: %s%s", question, r.Stdout, r.Stderr)
+		}
+		return r.Stdout + r.Stderr
+	}
+	shown := map[string]string{"a new type": asks("state = int"+given, "state"), "no secret": asks("state = list(string)", "secret")}
+	d.Deploy(workerProgram(script, "type = int\nstate = int\nmigrate = int(state[0])"+given))
+	d.Send("in", "2")
+	Values(t, d.Dir, "out", "2")
+	shown["status"], shown["errors"] = d.Do("status"), d.Do("recv", "errors", "--count", "1")
+	for where, text := range shown {
+		if strings.Contains(text, secret[:7]) {
+			t.Errorf("%s has the secret: %s", where, text)
+		}
+	}
+	if !strings.Contains(shown["errors"], `["[secret]","other"]`) {
+		t.Errorf("the rest of the state is lost: %s", shown["errors"])
+	}
+}

@@ -118,3 +118,20 @@ func TestATrialFailsBesideAWorkerThatAnswersOnStandardOutput(t *testing.T) {
 	Expect(t, 1, "descriptor 3", "", "upgrade", maker.Release("v1.1.0", "touch '"+mark+"'; exec BODYLINE"), "--dir", d.Dir, "--soak", "2s")
 	awaitBinary(d, api.BuildVersion(), api.Steady)
 }
+
+func TestATrialWaitsForAWorkerThatLoadsForLongerThanTheSoak(t *testing.T) {
+	testkit.Long(t)
+	for name, c := range map[string]struct {
+		to, says string
+		status   int
+	}{"a sound one": {"3", "pi: done", 0}, "one that prints": {"1", "descriptor 3", 1}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d, maker, mark := NewDevice(t, "pi").Found("storage,exec"), NewSigner(t), filepath.Join(t.TempDir(), "new")
+			script := `exec 4>&3; test -e "$0" && sleep 4 && exec 4>&` + c.to + `; echo '{"ready": true}' >&4; cat >/dev/null`
+			d.Deploy(fmt.Sprintf("input \"in\" { type = int }\nworker \"it\" {\nfrom = in\ntype = int\ncommand = [\"sh\", \"-c\", %q, %q]\n}", script, mark))
+			d.Do("upgrade", "trust", maker.Key)
+			Expect(t, c.status, c.says, "", "upgrade", maker.Release("v1.1.0", "touch '"+mark+"'; exec BODYLINE"), "--dir", d.Dir, "--soak", "1s")
+		})
+	}
+}

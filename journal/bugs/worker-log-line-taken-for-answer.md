@@ -27,3 +27,10 @@ No check of a program can find such a worker, so a host on trial reports it as a
 Keeping the old reading until each program's next deploy was rejected: the wrong answers would have stayed, and an unrelated edit would then have stopped the worker.
 
 **Tests.** `TestAWorkerThatAnswersOnStandardOutputIsRefused` replaces the test that was marked to fail. `TestATrialFailsBesideAWorkerThatAnswersOnStandardOutput` and `TestNothingThatAWorkerPrintsIsTakenForAnAnswerOnItsOwnDescriptor` have the rest.
+
+## A worker that loads for longer than the soak
+
+An independent tester (a model) upgraded beside a worker that printed `ready` after 40 s. The trial had passed by then, and the worker never ran again.
+
+**Fix.** A host on trial says that it is still restarting until each of its workers has once got ready or failed to. The soak begins only then, also under a command of `3b4e5495`.
+To call the wait a trouble would fail the trial of a sound worker that is as slow. `TestATrialWaitsForAWorkerThatLoadsForLongerThanTheSoak` has both, and failed before on the one that prints.

@@ -16,3 +16,16 @@ The test then found the secret in `why`, whose first table has each component's 
 **Cost.** A secret that a worker stores is in the log and in backups. A PIN that it emits as a number is seen by whoever may watch the Body.
 
 **Tests.** `TestAWorkerCountsPastItsPIN` and `TestAWorkersSecretStaysOutOfErrorsLogsAndTraces`. Both failed before, the second because its state came back changed.
+
+## What that fix showed
+
+An independent tester (a model) found the state in three more places. `TestAnEditShowsNoSecretInAWorkersState` failed on each.
+
+| Where | Now |
+|---|---|
+| A deploy quoted the state that it would discard. | It quotes no worker's. |
+| A failed `migrate` put the state in `errors`, and so in `status` and `why`. | The cause quotes nothing, and the value has its secrets hidden. To leave the value out would lose the only copy of the rest. |
+| Reports showed the state once `secret_env` was edited away. | That deploy asks. |
+
+To store a reference in place of each secret was weighed. It would keep them out of the log too, but `secret set` would then rewrite the state, and with it any text that only happened to equal the old secret.
+So a secret that has been replaced is no longer hidden, if the worker brings it out of its state. The host no longer has it.

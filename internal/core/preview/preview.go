@@ -50,7 +50,7 @@ const previewBytes = 4 << 20
 func describeState(l *ledger.Ledger, c int, of string) string {
 	pairs := l.AllState(c)
 	t, err := value.ParseType(of)
-	if err != nil || len(pairs) == 0 || l.NamesState(c) {
+	if err != nil || len(pairs) == 0 || l.NamesState(c) || l.Graph.Components[c].Kind == "worker" { // whose state may hold a secret
 		return judge.SomeState(c, of)
 	}
 	first := pairs[0]

@@ -368,8 +368,7 @@ func (e *errand) Load(key string) (v component.Value, found bool) {
 	v, err := e.unit.convert(unconverted)
 	if err != nil {
 		layout, data := handover.Unmark(unconverted)
-		lost := e.unit.failure(fmt.Sprintf("%v; the key %.1024q starts afresh, and the value is its whole state", err, key))
-		lost.Attach(e.unit.converter.TypeOf(layout), slices.Clone(data))
+		lost := e.unit.lostState(key, e.unit.converter.TypeOf(layout), data, err)
 		e.spend(len(data))
 		e.do(act{verb: loses, lost: &lost})
 		e.Delete(key)

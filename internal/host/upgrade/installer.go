@@ -164,6 +164,9 @@ func (in *Installer) assess(ctx context.Context) (*api.Installation, map[string]
 		if s.rejoined() {
 			outlooks[id] = Outlook{Up: s.Up, Troubles: s.troubles}
 		}
+		if onTrial && s.loadsWorker() { // No command counts that time toward the soak.
+			found.Stage = api.Restarting
+		}
 		if onTrial {
 			found.Trouble = cmp.Or(found.Trouble, in.retired(s), in.retiredWorker(s))
 			if before, known := state.Trial.Before[id]; known {

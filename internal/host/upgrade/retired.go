@@ -1,6 +1,8 @@
 package upgrade
 
 import (
+	"slices"
+
 	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/news"
 	"github.com/hearthnet/bodyline/internal/lang/resident"
@@ -29,6 +31,14 @@ func (in *Installer) retiredWorker(s sight) string {
 			return worker.Retired()
 		}
 		return nil
+	})
+}
+
+// loadsWorker reports whether a worker has yet to show that it runs under this binary.
+func (s sight) loadsWorker() bool {
+	return s.program != nil && slices.ContainsFunc(s.program.Instances, func(instance component.Instance) bool {
+		worker := resident.Of(&instance)
+		return worker != nil && worker.Loading()
 	})
 }
 

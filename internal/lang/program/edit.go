@@ -87,7 +87,7 @@ func (from Deployed) Edit(next *shape.Program, kinds *component.Registry, back b
 			state := e.withLegacy(e.state())
 			state.Holding, state.Hears = e.holding(), e.hears()
 			state.Reworded, state.Readdressed = e.reworded()
-			edit.Leftovers = append(edit.Leftovers, e.gaps()...)
+			edit.Leftovers = slices.Concat(edit.Leftovers, e.gaps(), e.disclosures(state))
 			renamed := next.Language >= pairsHandedSince && after.Variables() != nil && !slices.Equal(variableNames(e.before), variableNames(after))
 			if renamed || !slices.EqualFunc(e.before.Variables(), after.Variables(), func(a, b shape.Link) bool { return a.Component == was[b.Component] }) {
 				state.Starts = e.built().startsInJSON()

@@ -39,6 +39,12 @@ type worker struct {
 	last atomic.Pointer[exchange]
 	// prints is set while its process has said that it is ready only on standard output, where earlier releases listened too.
 	prints atomic.Bool
+	// starts counts the starts that are under way, and tried is set once one has come to an end by itself.
+	starts atomic.Int32
+	tried  atomic.Bool
+	// secrets are those of the latest process. told is closed once there are any.
+	secrets atomic.Pointer[device.Secrets]
+	told    chan struct{}
 }
 
 // exchange is one call on its way to the process and back.
@@ -58,7 +64,7 @@ type exchange struct {
 
 // BuildWorker builds the worker kind.
 func BuildWorker(b component.Builder) component.Processor {
-	w := &worker{Signature: foreign.Build(b), Command: NewCommand(b), calls: make(chan *exchange)}
+	w := &worker{Signature: foreign.Build(b), Command: NewCommand(b), calls: make(chan *exchange), told: make(chan struct{})}
 	if b.Has("code") {
 		code := strings.ReplaceAll(strings.TrimPrefix(string(b.File("code")), "\ufeff"), "\r\n", "\n")
 		if w.code = []string{code}; len(code) > maxCodeBytes || hasNUL(code) {
@@ -76,7 +82,37 @@ func (*worker) LimitsItself() {}
 // HasSecrets implements resident.Resident.
 func (w *worker) HasSecrets() bool { return len(w.SecretEnv) > 0 }
 
+// Hide implements resident.Resident.
+func (w *worker) Hide(text []byte) []byte {
+	if secrets := w.secrets.Load(); secrets != nil {
+		return secrets.Masked(text)
+	}
+	return nil
+}
+
+// knowsSecrets waits briefly until Hide works, since the loading of a state may have to report that.
+func (w *worker) knowsSecrets() bool {
+	if w.State == nil || !w.HasSecrets() || w.secrets.Load() != nil {
+		return true
+	}
+	select {
+	case <-w.told:
+		return true
+	case <-time.After(callPatience):
+		return false
+	}
+}
+
+func postpone(ctx component.Context) {
+	later, _ := wrapped.As[resident.Postponer](ctx)
+	later.Postpone()
+}
+
 func (w *worker) Process(ctx component.Context, _ int, v component.Value) error {
+	if !w.knowsSecrets() {
+		postpone(ctx)
+		return nil
+	}
 	// Nothing that the command prints by the way will have such an id. JavaScript still reads it exactly.
 	call := &exchange{id: 1<<52 + rand.Int64N(1<<52), done: make(chan struct{})}
 	head := component.TimeType.AppendJSON(fmt.Appendf(nil, `{"id":%d,"now":`, call.id), component.Time(ctx.Now()))
@@ -96,8 +132,7 @@ func (w *worker) Process(ctx component.Context, _ int, v component.Value) error 
 	case call.answer != nil:
 		return call.secrets.Clean(w.obey(ctx, given.Key, call))
 	case call.err == nil:
-		later, _ := wrapped.As[resident.Postponer](ctx)
-		later.Postpone()
+		postpone(ctx)
 	}
 	return call.err
 }

@@ -90,6 +90,9 @@ func (w *worker) Retired() error {
 	return nil
 }
 
+// Loading implements resident.Resident.
+func (w *worker) Loading() bool { return w.starts.Load() > 0 && !w.tried.Load() && !w.prints.Load() }
+
 // child is one process of a worker.
 type child struct {
 	*worker
@@ -106,11 +109,21 @@ type child struct {
 
 // start returns a process that has said that it is ready.
 func (w *worker) start(ctx context.Context, site component.Site) (*child, error) {
+	w.starts.Add(1)
+	defer func() {
+		if ctx.Err() == nil {
+			w.tried.Store(true)
+		}
+		w.starts.Add(-1)
+	}()
 	c := &child{worker: w, answers: newAnswers(), requests: make(chan []byte, 1)}
 	c.secrets = &device.Secrets{Site: site, Public: fmt.Sprint("id emit state error ", w.Out, w.State)}
 	cmd, err := w.Prepare(c.secrets, w.code...)
 	if err != nil {
 		return nil, err
+	}
+	if w.secrets.Swap(c.secrets) == nil {
+		close(w.told)
 	}
 	cmd.Converses, cmd.Answers, cmd.Stdout, cmd.Stderr = true, c.writer, &c.printed, &c.complaints
 	cmd.Env = append(cmd.Env, "PYTHONUNBUFFERED=1") // or its last words might never come
