@@ -157,6 +157,23 @@ func TestTheBrokersQueuesStayWithinAShareOfDisk(t *testing.T) {
 	}
 }
 
+func TestADeviceReachesTheProgramOfABodyThatIsPastALoweredShareOfDisk(t *testing.T) {
+	t.Parallel()
+	h := OpenBrokerHosts(t, 1)[0]
+	h.Deploy(strings.ReplaceAll(`input "in" { type = string }; history "past" {; from = in; keep = "1d"; }
+mqtt_in "smoke" {; topic = "smoke"; type = int; }; output "out" { from = smoke }`, ";", "\n"))
+	for range 30 {
+		h.Send("in", strings.TrimSpace(Noise(50_000)))
+	}
+	Eventually(t, "a large history", func() bool { return h.Traffic().StoredBytes > 1<<20 })
+	h.Do("allow", "disk", "1MiB")
+	Eventually(t, "a refusal", func() bool { return Attempt(t, `"a"`, "send", "in", "--timeout", "1s", "--dir", h.Dir).Status != 0 })
+	if code := ConnectWire(t, h.Addr, Lasting("smoke")).Publish("smoke", "1", false); code != 0 {
+		t.Fatalf("the alarm was refused with %#x", code)
+	}
+	Values(t, h.Dir, "out", "1")
+}
+
 func TestAnEffectsAnswerWaitsForAShareOfDisk(t *testing.T) {
 	testkit.Long(t)
 	t.Parallel()

@@ -47,7 +47,7 @@ Those were not judged by size, so the Body passed its allowance and was paused o
 | A step that is shipped, as any with a large call is | It waits at the leader. Only its components stand still, and later large steps of that host. |
 | A source's reading | It is refused, as in a full Body: an outside broker keeps its message, and any other reading is reported lost. |
 | An effect's answer | Its host keeps it, and the effect waits. |
-| A client's message at the Body's broker | It is refused and reported. |
+| A client's message at the Body's broker | It is refused and reported. A small one for the program alone still passes. The first version refused that too, so a lowered share silenced a smoke alarm. |
 
 The first three are the trouble `paused`, which names the component and the allowance. The fix that was undone failed for want of that, and for judging the wrong size. An `mqtt_in` still stands behind a message that has no room, but now because that message itself must be stored, and `health` says so.
 A step counts only by how much it adds, less the state that it replaces and the values that it is the last to read. Otherwise a state of over half the share could never change, and a full Body could not work its values off.
@@ -59,4 +59,4 @@ With only that, eight values of 300 KB that travel in the log still made 1.8 MB.
 **What is left.** A step that replaces something needs both on disk until it is saved. Smaller steps are not weighed, and only the margins and credit bound them.
 Whatever follows a waiting component on its host waits too, as behind any large step. The simulator sets no shares, so it does not run this.
 
-**Tests.** The last eight in `e2e/access/disk_test.go`. Six failed before, and the others guard a replaced state, and a wait across a lost leader and an edit.
+**Tests.** The last nine in `e2e/access/disk_test.go`. Six failed before, and the others guard that alarm, a replaced state, and a wait across a lost leader and an edit.

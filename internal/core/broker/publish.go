@@ -115,18 +115,18 @@ func (b *Broker) publishAfter(wait time.Duration, from *session, message *broker
 		it.expires.At -= int64(wait)
 	}
 	answerable := message.QoS > 0 && from.listener != nil // Only such a publisher hears of a refusal, and can try again.
-	passes := b.passesShare(from, len(encoded))
 	switch {
 	case !mqtttopic.ValidTopic(message.Topic) || mqtttopic.Shared(message.Topic):
 		return refuse(brokerlink.InvalidTopic, "that is not a valid topic")
 	case !b.mayWrite(from, message.Topic):
 		return refuse(brokerlink.NotAuthorized, "its user may not publish there")
-	case passes != "":
-		return refuse(brokerlink.QuotaExceeded, passes)
 	case answerable:
 		if full := b.obstacleTo(from, message); full != nil {
 			return refuse(brokerlink.QuotaExceeded, full.describeAsObstacle())
 		}
+	}
+	if passes := b.passesShare(from, message, len(encoded)); passes != "" {
+		return refuse(brokerlink.QuotaExceeded, passes)
 	}
 	switch {
 	case !message.Retain || b.retain(message, &it):
