@@ -91,6 +91,24 @@ func (k *Keeper) noteHouses(f *Facts) {
 	}
 }
 
+func (k *Keeper) noteHome(f *Facts) {
+	if f.Majority && !f.Relayed && k.fitness.For == f.Setting && (k.home == nil || *k.home != k.fitness.Router) {
+		k.home = new(k.fitness.Router)
+	}
+}
+
+// isOutside reports whether this host has left the home. To need a relay does not show that, since a neighbour may have been lost.
+// A host that has never done without one is at home if it is the only one in touch that stays on, besides a remote holder.
+func (k *Keeper) isOutside(f *Facts) bool {
+	switch {
+	case f.Remote || !f.Relayed:
+		return f.Remote
+	case k.home != nil:
+		return *k.home != k.fitness.Router
+	}
+	return slices.ContainsFunc(f.Members, func(c Candidate) bool { return c.Sleeps == (c.Host == f.Self) })
+}
+
 // isElsewhere reports whether more members are known to be in another house than in an offer's.
 func (k *Keeper) isElsewhere(o *Offer) bool {
 	in := func(house string) (members int) {

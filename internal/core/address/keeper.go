@@ -38,8 +38,10 @@ type Facts struct {
 	Round   *timing.Round
 	Setting view.Address
 	Self    view.Host
-	// Outside says that the host is in another house, whose network may well have the same numbers.
-	Leaving, Outside bool
+	Leaving bool
+	// Remote says that the host is in another house, whose network may well have the same numbers.
+	// One that is Relayed, and so needs a relay to reach a majority, may be.
+	Remote, Relayed bool
 	// Members has those in touch, and this one with Keeper.Offer. Majority says that they include most holders.
 	Members  []Candidate
 	Majority bool
@@ -126,7 +128,9 @@ type knowledge struct {
 	// hardware and houses outlast a member's loss, which is when they are needed.
 	hardware, houses map[view.MemberID]string
 	// houseOf gives the house of each router that has been seen.
-	houseOf   map[string]string
+	houseOf map[string]string
+	// home, unless it is nil, is the router that this host had when it last reached a majority without a relay.
+	home      *string
 	watchDue  time.Duration
 	nameUntil time.Duration
 	claim
@@ -211,7 +215,7 @@ func (k *Keeper) Poll(f *Facts) (wants Requests) {
 		k.knowledge = knowledge{setting: f.Setting, setAt: now, hardware: map[view.MemberID]string{}, houses: map[view.MemberID]string{}, houseOf: map[string]string{}}
 	}
 	k.offer.Fitness, k.offer.Leaving = k.fitness, f.Leaving
-	if f.Outside {
+	if k.noteHome(f); k.isOutside(f) {
 		k.offer.Fitness = unfit(f.Setting, "it is outside the home")
 	} else if k.network == nil {
 		k.offer.Fitness = unfit(f.Setting, "it serves no MQTT; run it with --mqtt")

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/view"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 )
 
 var setting = view.Address{IP: "192.0.2.50/24", Name: "home.local"}
@@ -51,13 +52,52 @@ func (r *rig) pass(span time.Duration) (sum Duty) {
 	return sum
 }
 
+func TestAHostThatNeedsARelayIsOutsideOnlyIfItHasLeftTheHome(t *testing.T) {
+	wasHome := func(r *rig) {
+		r.fitness.Router = "home"
+		r.pass(2 * time.Second)
+	}
+	alone := func(r *rig) { r.facts.Members = r.facts.Members[:1] }
+	for name, c := range map[string]struct {
+		arrange func(*rig)
+		holds   bool
+	}{
+		"its neighbour is lost":           {wasHome, true},
+		"it is carried to another router": {func(r *rig) { wasHome(r); r.fitness.Router = "cafe" }, false},
+		"it starts far from the others":   {func(*rig) {}, false},
+		"a server starts with the co-op":  {alone, true},
+		"a server starts with phones":     {func(r *rig) { r.facts.Members[1].Sleeps, r.facts.Members[2].Sleeps = true, true }, true},
+		"a laptop starts with the co-op":  {func(r *rig) { alone(r); r.facts.Members[0].Sleeps = true }, false},
+	} {
+		r := newRig()
+		c.arrange(r)
+		r.facts.Relayed = true
+		if r.pass(2 * time.Second); r.Offer().Holds != c.holds {
+			t.Errorf("%s: it has the address: %v", name, !c.holds)
+		}
+	}
+}
+
+// See journal/bugs/address-leaves-the-home.md.
+func TestAServerThatRestartsWhileItsNeighbourIsLostKnowsThatItIsHome(t *testing.T) {
+	if known.Bug(t, "it is outside the home") {
+		return
+	}
+	before, after := newRig(), newRig()
+	before.pass(2 * time.Second)
+	after.facts.Relayed = true
+	if after.pass(2 * time.Second); !before.Offer().Holds || !after.Offer().Holds {
+		t.Error(after.Offer().Unable)
+	}
+}
+
 func TestTheChoiceOfAnOwner(t *testing.T) {
 	for name, c := range map[string]struct {
 		arrange func(r *rig, m []Candidate)
 		want    view.MemberID
 	}{
 		"the leader saves hops":          {func(*rig, []Candidate) {}, 1},
-		"not one outside the home":       {func(r *rig, _ []Candidate) { r.facts.Outside = true }, 2},
+		"not one outside the home":       {func(r *rig, _ []Candidate) { r.facts.Relayed = true }, 2},
 		"not one that sleeps":            {func(_ *rig, m []Candidate) { m[0].Sleeps, m[1].Shaky = true, true }, 3},
 		"an owner outlasts an election":  {func(_ *rig, m []Candidate) { m[2].Offer.Holds, m[2].Sleeps = true, true }, 3},
 		"the address before only a name": {func(r *rig, m []Candidate) { r.fitness.Unable, m[1].Offer.Unable, m[2].Sleeps = "no", "no", true }, 3},

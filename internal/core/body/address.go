@@ -32,7 +32,7 @@ func (m *Member) pollAddress() {
 		Members: m.addressCandidates(m.address.members[:0]), Majority: m.local.Active() && m.peers.SoundMajority(v.Holders),
 	}
 	self := v.Member(f.Self.Member)
-	m.address.members, f.Outside = f.Members, m.local.Condition.Outside || self != nil && self.Remote
+	m.address.members, f.Relayed, f.Remote = f.Members, m.local.Condition.Outside, self != nil && self.Remote
 	if m.leader != nil {
 		f.Leads = m.leader.Term()
 	}
