@@ -67,7 +67,7 @@ dawdler "slow" { from = seconds }
 // slowValues has one component take seconds over its values, and too long over one. That one fails, and
 // nothing else notices.
 func (w *world) slowValues() {
-	slow, err := dialect.Compile("sim.hcl", []byte(w.opening().Source+slowBranch), w.kinds, nil)
+	slow, err := w.extend(w.opening(), slowBranch)
 	w.must(err)
 	before := w.newest.Program
 	w.command(record.Command{Deploy: &record.Deploy{Program: slow}}, func(record.Result) {})

@@ -14,7 +14,7 @@ func withPhone(t *testing.T, branch string, play func(w *world, phone *machine))
 	t.Parallel()
 	for seed, played := uint64(0), 0; played < 2; seed++ {
 		result := scripted(5, (*world).widenWindows, func(w *world) {
-			edited, err := dialect.Compile("sim.hcl", []byte(w.opening().Source+branch), w.kinds, nil)
+			edited, err := w.extend(w.opening(), branch)
 			w.must(err)
 			before := w.newest.Program
 			w.command(record.Command{Deploy: &record.Deploy{Program: edited}}, func(record.Result) {})
@@ -97,7 +97,7 @@ map "rover" {
 			requireSeeds(t, 2, scripted(4, (*world).widenWindows, func(w *world) {
 				phone, restarts := without(w.members(), w.holders()...)[0], map[uint64]bool{}
 				w.offer(phone, "desk")
-				edited, err := dialect.Compile("sim.hcl", []byte(w.opening().Source+branch), w.kinds, nil)
+				edited, err := w.extend(w.opening(), branch)
 				w.must(err)
 				w.command(record.Command{Deploy: &record.Deploy{Program: edited}}, func(record.Result) {})
 				for turn := range 12 {

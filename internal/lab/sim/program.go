@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -97,6 +98,7 @@ func (w *world) compile(revision int) *shape.Program {
 	if revision == 0 && w.first != nil {
 		return w.first
 	}
+	dialect := program.Dialect{Language: w.language(), AsWritten: true}
 	source := w.workload.In(dialect.Language).Source()
 	if revision > 0 {
 		source = w.workload.In(dialect.Language).Revised(revision)
@@ -122,10 +124,11 @@ func (w *world) compile(revision int) *shape.Program {
 func (w *world) opening() *shape.Program { return cmp.Or(w.withBroker, w.first) }
 
 func (w *world) load(p *shape.Program) []component.Instance {
-	if w.built[p.Source] == nil {
-		w.built[p.Source] = program.Load(p, w.kinds)
+	text := fmt.Sprint(p.Language, p.Source)
+	if w.built[text] == nil {
+		w.built[text] = program.Load(p, w.kinds)
 	}
-	return w.built[p.Source]
+	return w.built[text]
 }
 
 // instance returns a component that every revision has.
@@ -138,5 +141,18 @@ func (w *world) instance(name string) component.Instance {
 	panic("sim: the program has no component " + name)
 }
 
-// dialect is that of simulated programs. A Body of any version takes it, so they can be deployed during an upgrade.
-var dialect = program.Dialect{Language: version.Oldest, AsWritten: true}
+// language is the newest that the Body's version allows. So a deploy after an upgrade changes it, as an owner's does.
+func (w *world) language() version.Number {
+	switch {
+	case w.newest != nil:
+		return w.newest.Version
+	case w.foundedOld:
+		return thisRelease
+	}
+	return nextRelease
+}
+
+// extend adds blocks to a program, in its own language.
+func (w *world) extend(p *shape.Program, blocks string) (*shape.Program, error) {
+	return program.Dialect{Language: p.Language, AsWritten: true}.Compile("sim.hcl", []byte(p.Source+blocks), w.kinds, nil)
+}

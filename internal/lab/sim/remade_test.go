@@ -60,7 +60,7 @@ func makeBeside(kind func(*world) component.Kind, branch string, replan func(w *
 	adjust := func(w *world) { w.widenWindows(); w.tuning.PieceBytes = 1 << 10 }
 	return scripted(3, adjust, func(w *world) {
 		w.must(w.kinds.Add(kind(w)))
-		sealing, err := dialect.Compile("sim.hcl", []byte(w.first.Source+branch), w.kinds, nil)
+		sealing, err := w.extend(w.first, branch)
 		w.must(err)
 		w.draining, w.outsidePromises, w.linkRate = true, true, thinRate
 		w.review()

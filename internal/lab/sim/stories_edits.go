@@ -109,8 +109,7 @@ func (e *editor) deployNext() {
 		}
 	}
 	e.renames, e.migrations = e.renames+e.random.IntN(2), e.migrations+e.random.IntN(2)
-	source := e.opening().Source + e.source(e.workload.Components[e.workload.Inputs[0]].Name)
-	next, err := dialect.Compile("sim.hcl", []byte(source), e.kinds, nil)
+	next, err := e.extend(e.opening(), e.source(e.workload.Components[e.workload.Inputs[0]].Name))
 	if err == nil {
 		next.Edit, err = program.Deployed{Components: e.deployed.Components, Instances: e.load(e.deployed)}.Edit(next, e.kinds, false)
 	}
