@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
 )
 
@@ -83,4 +84,19 @@ func TestNoValuePassesAJoinThatWasToldToWait(t *testing.T) {
 	o.tellLater("bell", "2")
 	o.without()
 	o.shows("panel", "1 -1 2")
+}
+
+// See journal/bugs/path-falls-behind-a-timer.md.
+func TestAPathKeepsItsPlaceBehindAWatchdogThatDidNotWait(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "panel has 100 1 2 200") {
+		return
+	}
+	o := newOwner(t, `input "door" { type = int }; watchdog "dog" {; from = door; for = "10s";};
+		map "quiet" {; from = dog; to = value ? 100 : 200;}; output "panel" { from = [door, quiet] }`)
+	o.without("door")
+	o.tellLater("door", "1")
+	o.tellLater("door", "2")
+	o.live(o.now + int64(time.Minute))
+	o.without()
+	o.shows("panel", "100 1 200 2 100")
 }

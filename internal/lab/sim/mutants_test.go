@@ -76,6 +76,15 @@ var mutants = []struct {
 		{"replica/blind.go", "v.outline == nil || outline.Height > v.outline.Height", "v.outline == nil"},
 	}},
 	{"needs ignored", "", []edit{{"planner/place.go", "p.able[c] &= offering[need]", "_ = need"}}},
+
+	{"a meeting takes what is there", OrderStory, []edit{{"runner/order.go", "any = !careful && !u.meets && !u.wary ||", "any = !careful && !u.wary ||"}}},
+	{"a join forgets the order that it chose", OrderStory, []edit{{"runner/order.go", "origin = origin.Behind(&u.last)", "_ = origin"}}},
+	{"no join waits for a stuck source", OrderStory, []edit{{"stall/funnels.go", "return funnel == shape.PlainFunnel", "return false"}}},
+	{"a late timer always sees the present", OrderStory, []edit{{"runner/order.go", "!r.hasValueAfter(t.order) && !u.unseen", "!u.unseen"}}},
+	{"the leader tells of no return", OrderStory, []edit{{"leader/start.go", "return briefing.ReturnAt(at, l.speculative).Append(nil)", "return nil"}}},
+	{"a wait forgets its lateness", OrderStory, []edit{{"runner/timers.go", "origin.Birth = t.late.Birth(ended)", "origin.Birth = record.Birth{Noted: ended}"}}},
+	{"a step of the time leaves timers behind", OrderStory, []edit{{"runner/timers.go", "return clock.Corrected(saved, epoch)", "return saved"}}},
+	{"the broker waits for nothing", OrderStory, []edit{{"broker/meeting.go", "return u.at, true", "break"}}},
 }
 
 // mutate returns the file that has the go command build the core with these edits.
@@ -108,7 +117,7 @@ func writeFile(t *testing.T, path, text string) {
 // A mutant counts as caught only for breaking a promise of safety, not for crashing or stalling.
 var safetyRules = []history.Rule{
 	history.Missing, history.Repeated, history.Phantom, history.WrongResult, history.Inconsistent, history.Sequence,
-	history.Disagreement, history.Fork, history.WrongHost, history.Needs, history.EffectTwice,
+	history.Disagreement, history.Fork, history.WrongHost, history.Needs, history.EffectTwice, OrderStory,
 }
 
 var failedSeed = regexp.MustCompile(`(?m)^seed \d+ \(.*?\): ([a-z-]+): .*`)
@@ -129,15 +138,19 @@ func TestMutants(t *testing.T) {
 			}
 			cores.Lock()
 			defer cores.Unlock()
+			seeds, most := *mutantSeeds, "0"
+			if mutant.story == OrderStory { // Only one program in a hundred or so meets some of these, and the first failure is enough.
+				seeds, most = 15*seeds, "1"
+			}
 			output, _ := exec.CommandContext(t.Context(), program, "sim",
-				"--story", mutant.story, "--seeds", fmt.Sprint("1-", *mutantSeeds), "--max-failures", "0").CombinedOutput()
+				"--story", mutant.story, "--seeds", fmt.Sprint("1-", seeds), "--max-failures", most).CombinedOutput()
 			caught := filter(failedSeed.FindAllStringSubmatch(string(output), -1), func(match []string) bool {
 				return slices.Contains(safetyRules, history.Rule(match[1]))
 			})
 			if len(caught) == 0 {
 				t.Fatalf("not caught:\n%.2000s", output)
 			}
-			t.Logf("caught by %d of %d seeds, as in %s", len(caught), *mutantSeeds, caught[0][0])
+			t.Logf("caught by %d of %d seeds, as in %s", len(caught), seeds, caught[0][0])
 		})
 	}
 }

@@ -3,7 +3,6 @@ package sim
 import (
 	"context"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
@@ -27,22 +26,20 @@ import (
 	"github.com/hearthnet/bodyline/internal/lang/program"
 )
 
-// OrderResult is the outcome of RunOrder.
-type OrderResult struct {
-	Result
-	Program string
-	Tally   order.Tally
-}
+// OrderStory runs a random program under faults, and has package order judge the log. No seed chooses it.
+const OrderStory = "order"
 
-// RunOrder runs a random program under faults, and has package order judge the log. trace may be nil.
-func RunOrder(seed uint64, trace io.Writer) OrderResult {
+func runOrder(config Config) Result {
 	o := &ordering{entries: map[logPosition]loggedEntry{}, delivered: map[string]map[uint64]int64{}}
-	o.Sent, o.Steps = map[string][]int64{}, order.Steps{}
-	result := runStory(Config{Seed: seed, Story: "order", Trace: trace}, func(w *world) story {
+	o.Sent, o.Steps, config.MQTT = map[string][]int64{}, order.Steps{}, false
+	result := runStory(config, func(w *world) story {
 		o.world, w.order = w, o
-		return story{name: "order"}
+		return story{name: OrderStory}
 	})
-	return OrderResult{result, o.text, o.tally}
+	if result.Failure != "" {
+		result.Failure += "\n" + o.text
+	}
+	return result
 }
 
 // ordering is such a run.
@@ -55,7 +52,6 @@ type ordering struct {
 	deploying bool
 	// limit is the one that the Body is to have.
 	limit int64
-	tally order.Tally
 	order.Run
 	// founded is the first state, and entries has all that any disk has had of the log.
 	founded table
@@ -293,7 +289,7 @@ func (o *ordering) judge() {
 	o.judging, o.Trace = true, func(what ...any) { o.trace("the judge", what...) }
 	judge, err := order.NewJudge(o.Run, founded)
 	o.must(err)
-	o.tally = judge.Tally
+	o.result.Order = judge.Tally
 	for _, at := range slices.Backward(log) {
 		if err := judge.Apply(at.term, o.entries[at].data); err != nil {
 			o.must(fmt.Errorf("order: %w", err))

@@ -36,19 +36,19 @@ func TestOneOrder(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		players.Go(func() {
 			for seed := next.Add(1) - 1; seed <= last; seed = next.Add(1) - 1 {
-				result := RunOrder(seed, trace)
+				result := Run(Config{Story: OrderStory, Seed: seed, Trace: trace})
 				mu.Lock()
-				for _, counts := range []map[string]int{result.Tally, result.Faults} {
+				for _, counts := range []map[string]int{result.Order, result.Faults} {
 					for name, count := range counts {
 						tally[name] += count
 					}
 				}
-				if result.Tally[order.BehindATimer] > 0 {
+				if result.Order[order.BehindATimer] > 0 {
 					known = append(known, seed)
 				}
 				if result.Failure != "" {
 					failed++
-					t.Errorf("seed %d: %s\n%s", seed, result.Failure, result.Program)
+					t.Errorf("seed %d: %s", seed, result.Failure)
 				}
 				mu.Unlock()
 			}

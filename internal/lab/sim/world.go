@@ -43,6 +43,8 @@ type Result struct {
 	history.Summary
 	// Faults counts those that were brought on, by name.
 	Faults map[string]int
+	// Order counts what a run of OrderStory has shown.
+	Order map[string]int
 	// Forwarded counts the backlogs that plans have handed to their outputs by number.
 	Forwarded int
 	// Guesses counts the leaders that took the time from calendars, and GuessesDespiteKeeper those
@@ -166,7 +168,12 @@ func newWorld(t timeline, config Config) *world {
 }
 
 // Run plays one story.
-func Run(config Config) Result { return runStory(config, (*world).chooseStory) }
+func Run(config Config) Result {
+	if config.Story == OrderStory {
+		return runOrder(config)
+	}
+	return runStory(config, (*world).chooseStory)
+}
 
 func runStory(config Config, choose func(*world) story) (result Result) {
 	w := newWorld(timeline{&agenda{random: rand.New(rand.NewPCG(config.Seed, 0x73696d))}}, config)
