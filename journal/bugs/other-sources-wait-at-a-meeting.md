@@ -28,7 +28,8 @@ Two more designs were worked out on paper, and not built:
 | Repeat the shared components for each source, as is done [before a gate](stuck-value-overtaken-before-a-gate.md) | It serves only those without state, and gives the fold more inputs than its text has. It is the likelier of the two. |
 
 **The record check** reported five late recoveries in two runs. Three went once it knew that paths of one source wait for each other, and that values wait behind those on a connection.
-It now also allows the wait above, since it cannot know whether a photo had passed its map just before the loss, and is ahead of the smoke. Its summary counts those cases as `held_behind`. It goes on timing them, and counts each that takes over 5 s as a known miss, `held_late`. Only the wait between one source's own paths is excused without a count.
+In the simulator it also allows the wait above, since it cannot know whether a photo had passed its map just before the loss, and is ahead of the smoke. Its summary counts those cases as `held_behind`. It goes on timing them, and counts each that takes over 5 s as a known miss, `held_late`. Only the wait between one source's own paths is excused without a count.
+No promise allows that wait, so `chaos` and `fleet` report it as a violation. CI's fleets pass `--skip-held` until it is fixed.
 
 **Tests.** `TestAnotherSourceDoesNotWaitOnAConnectionThatItShares` and `TestAnotherSourcePassesOnAConnectionThatTheStuckOneCannotReach` failed before.
 `TestAValueThatPassedBeforeItsPathStoppedStillWaitsForItsSibling` and `TestAValueThatPassedByAFormerPathStillWaitsForItsSibling` fail without the rule's two conditions.

@@ -57,7 +57,7 @@ func (d *diary) ask(ctx context.Context, host string, pinned *bodyline.Client) {
 func (d *diary) askValues(ctx context.Context, host string, client *bodyline.Client) {
 	showed := d.judge.Read(host)
 	if entries, stale, err := d.entries(ctx, client); err == nil {
-		// An answer that calls itself stale may be old, but not wrong.
+		// An answer that calls itself stale may be old, but not wrong. By promise 1 a side without a majority "shows nothing that it computes".
 		if newest := d.judge.Whole(host, entries); !stale {
 			showed(newest)
 		}

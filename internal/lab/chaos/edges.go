@@ -178,6 +178,7 @@ func (e *edges) progress() map[string]uint64 {
 
 // await gives the output and the effects lab.Patience to reach a number. An action may take a save, so where saves
 // are slow, an effect gets that time again for as long as it keeps pace with a client that makes one save after another.
+// Promise 4 does not cover the time "after any older values".
 // Saves that a bug has slowed would stretch that without end, so the whole wait is capped by the time that each action may take.
 func (e *edges) await(goal uint64, perAction time.Duration) error {
 	ctx, cancel := context.WithCancel(e.ctx)

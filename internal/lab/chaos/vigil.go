@@ -30,7 +30,7 @@ func (v *vigil) expect(since time.Duration, live []string) {
 	v.live, v.since, v.recovery = live, since, v.checker.Disturbed(since, live)
 }
 
-// excuse says that there may be no majority.
+// excuse says that there may be no majority. Promise 4 needs "a majority of holders", and while they change one "of both the old and the new ones".
 func (v *vigil) excuse() {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()

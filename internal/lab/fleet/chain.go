@@ -83,14 +83,18 @@ func (h *household) judgeRecoveries(plans []datedPlan) {
 	}
 }
 
-func lackedMajority(plans []datedPlan, late lateRecovery) bool {
-	for i, plan := range plans {
-		inForce := plan.at < late.since+history.RecoveryLimit && (i+1 == len(plans) || plans[i+1].at > late.since)
-		if inForce && (!isMajority(late.live, view.Names(plan.Roster.Holders)) || !isMajority(late.live, view.Names(plan.Roster.Outgoing))) {
-			return true
+// lackedMajority goes by promise 4, which needs "a majority of holders", and while they change "a majority of both the old and the new ones".
+// It must have been lacking from the change until the limit. Holders that the Body chose after the change excuse nothing.
+func lackedMajority(plans []datedPlan, late lateRecovery) (lacked bool) {
+	for _, plan := range plans {
+		lacks := !isMajority(late.live, view.Names(plan.Roster.Holders)) || !isMajority(late.live, view.Names(plan.Roster.Outgoing))
+		if plan.at <= late.since+skew {
+			lacked = lacks
+		} else if plan.at < late.since+history.RecoveryLimit {
+			lacked = lacked && lacks
 		}
 	}
-	return false
+	return lacked
 }
 
 // isMajority is also true of an empty set.

@@ -47,6 +47,7 @@ func (w timedWaves) Sender(ctx context.Context, input string, told func(int64, i
 }
 
 // judgeWait holds a value's wait to the usual timeout, less the time for which the Body could not save.
+// By promise 1 a side without a majority "saves nothing", and promise 4 does not cover "a wait after a reboot".
 func (h *household) judgeWait(input string, from, to time.Duration) {
 	if to-from <= client.DefaultTimeout {
 		return

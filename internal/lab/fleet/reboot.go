@@ -74,7 +74,7 @@ func (h *home) namesAbsent(reason string, live []string, at time.Duration) bool 
 }
 
 // mayWaitAfter reports whether the limit on recovery is lifted from a change until the next.
-// So the change that brings the awaited member back is held to it again.
+// Promise 4 does not cover "a wait after a reboot". So the change that brings the awaited member back is held to it again.
 func (h *household) mayWaitAfter(at time.Duration) bool {
 	return time.Duration(h.wait.justified.Load()) == at
 }

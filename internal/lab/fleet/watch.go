@@ -26,7 +26,7 @@ type prospect int
 const (
 	keeps   prospect = iota // it has a majority, and must recover in time
 	loses                   // it has none, and must save nothing
-	lacks                   // it has none, unless its holders changed at the last moment
+	lacks                   // it has none, which promise 4 needs, unless its holders changed at the last moment
 	regains                 // hosts have only come back
 )
 
@@ -139,7 +139,8 @@ func (h *household) without(at time.Duration, live []string) (others []string) {
 }
 
 // time measures from a change until every output that live can run has delivered something new.
-// It gives up at the next change. The change is scheduled for at, and took effect at since.
+// Promise 4 asks nothing of the others, since it "needs a host that can run the component". It gives up at the next change.
+// The change is scheduled for at, and took effect at since.
 func (h *household) time(ctx context.Context, kind figure, at, since, next time.Duration, live []string) {
 	digest, began, loss := h.run.digest, h.run.now(), kind == recoveryTime
 	kind = kind.in(h.run.actAt(since).scenario)
@@ -178,6 +179,7 @@ func (h *household) time(ctx context.Context, kind figure, at, since, next time.
 }
 
 // isLate allows for the time that a returning host took to begin serving, but for no more of it than a recovery may take.
+// Promise 4 "needs a host that can run the component, and a majority of holders whose disks work".
 func isLate(took, starting time.Duration) bool {
 	return took-min(starting, history.RecoveryLimit) > history.RecoveryLimit
 }

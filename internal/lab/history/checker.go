@@ -91,6 +91,8 @@ type Checker struct {
 	// reported counts the violations of each kind, by its format.
 	reported map[string]int
 
+	timesHeld bool
+
 	senders []*Sender
 	outputs []*output // in the order of Program.Outputs
 	// outputAt and ports are by position in Program.Components, and mostly nil.

@@ -52,3 +52,27 @@ func TestAWaitBehindAnotherSourceIsAKnownMissOnlyIfItIsLate(t *testing.T) {
 		t.Errorf("%d outputs that delivered in time count as late", flowing.HeldLate)
 	}
 }
+
+func TestAWaitBehindAnotherSourceCanBeHeldToTheLimit(t *testing.T) {
+	late := func(strict bool) (total history.Summary) {
+		for seed := range uint64(100) {
+			s := newStory(t, workload.Mixed, seed, 40)
+			if strict {
+				s.TimeHeld()
+			}
+			s.Disturbed(0, []string{"disk"})
+			s.now = history.RecoveryLimit - time.Second
+			for range 100 {
+				for sender := range s.senders {
+					s.send(sender, history.Saved)
+				}
+			}
+			s.Tick(history.RecoveryLimit + time.Millisecond)
+			total.Add(s.Summary())
+		}
+		return total
+	}
+	if lax, strict := late(false), late(true); lax.HeldLate == 0 || strict.HeldLate != 0 || strict.Violations != lax.Violations+lax.HeldLate {
+		t.Errorf("%d violations and %d known misses became %d and %d", lax.Violations, lax.HeldLate, strict.Violations, strict.HeldLate)
+	}
+}

@@ -72,7 +72,11 @@ func (c *Checker) follow(now time.Duration, live []string, limited bool) *Recove
 		for route := range routes {
 			stopped[route.Stages[0]] = true
 		}
-		if limited && len(routes) == len(o.oracle.Routes) && anyInputRunsWhole(o.oracle.Routes, unplaceable) {
+		switch {
+		case len(routes) < len(o.oracle.Routes) || !anyInputRunsWhole(o.oracle.Routes, unplaceable):
+		case c.timesHeld && !o.stalled:
+			r.waiting[o] = 0
+		case limited:
 			r.followHeld(o)
 		}
 	}
@@ -86,6 +90,14 @@ func (c *Checker) follow(now time.Duration, live []string, limited bool) *Recove
 	}
 	c.watch = r
 	return r
+}
+
+// TimeHeld has an output recover even if all its routes can be held up by another source's stuck values. Promise 3 says that
+// "values from other sources pass those that are stuck". Otherwise a late one only counts as HeldLate.
+func (c *Checker) TimeHeld() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.timesHeld = true
 }
 
 func (r *Recovery) followHeld(o *output) {
