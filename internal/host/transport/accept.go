@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/host/lobby"
+	"github.com/hearthnet/bodyline/internal/host/nonblock"
 )
 
 const handshakeTimeout = 10 * time.Second
@@ -43,6 +44,11 @@ func (t *Transport) accept() {
 		if err != nil { // out of file descriptors, most likely
 			t.config.Logger.Warn("cannot accept a connection", "error", err)
 			time.Sleep(250 * time.Millisecond)
+			continue
+		}
+		// A host that wakes finds every call that was given up meanwhile, and each handshake would take a millisecond.
+		if gone, _ := nonblock.HungUp(conn); gone {
+			conn.Close()
 			continue
 		}
 		strangers.Enter(conn)
