@@ -93,7 +93,7 @@ func (l *Leader) IsOpen() bool { return l.speculative != nil }
 
 // Mending reports whether the Body is waiting for a plan or a holder.
 func (l *Leader) Mending() bool {
-	return l.speculative == nil || l.reconfiguring || l.running == 0 || l.paths.Draining()
+	return l.speculative == nil || l.reconfiguring || l.running == 0
 }
 
 // WallJumped has the Body's time checked against the calendars at once.
