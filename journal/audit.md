@@ -127,7 +127,7 @@ A review of the tests (by a model) objected that nobody could check that checker
 - Commit it as it was: 3,100 lines of Go and Python, with a second way to start hosts, a second list of faults and a second judge of delivery.
 - Give `bodylab chaos` the rows of the table above that it lacked, which were histories, traces and backups. That took about 400 lines, and CI runs them.
 
-We chose the second. The outside checker keeps its worth by being independent, and testers go on writing their own. [The lab](../docs/lab.md#what-chaos-excuses) lists each excuse of the project's checker.
+We chose the second. The outside checker keeps its worth by being independent, and testers go on writing their own. [The lab](../docs/lab.md#what-chaos-and-fleet-excuse) lists each excuse of the project's checker.
 It needs none of the three that were questioned, except that it does not compare a restored Body's times with the old one's.
 
 The judge is tested on 18 told stories, and four broken builds are caught: a history that skips values, a wrong sum, a trace step about another value, and a backup that is served again.
