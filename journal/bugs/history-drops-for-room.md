@@ -57,6 +57,7 @@ To refuse every call that makes over an eighth of the share was weighed. It need
 With only that, eight values of 300 KB that travel in the log still made 1.8 MB. So a runner now ships any call of over a sixteenth of the share.
 
 **What is left.** A step that replaces something needs both on disk until it is saved. Smaller steps are not weighed, and only the margins and credit bound them.
-Whatever follows a waiting component on its host waits too, as behind any large step. The simulator sets no shares, so it does not run this.
+Whatever follows a waiting component on its host waits too, as behind any large step.
 
 **Tests.** The last nine in `e2e/access/disk_test.go`. Six failed before, and the others guard that alarm, a replaced state, and a wait across a lost leader and an edit.
+In the simulator, `TestStepsThatWaitForAShareOfDiskLoseNothingToAFault` kills hosts beside such waits. It passed 60 seeds, with 37 waits.
