@@ -38,7 +38,7 @@ The mark needs a program that was deployed at version 5. In an older one, paths 
 
 The test allows one difference. If two results of one value both pass a join of several sources, and part again behind it, they can keep that join's order where `bodyline test` would put the shorter path first.
 
-**Tests.** `TestEachSourceKeepsItsOrderInAProgramOfAnyShape` and `TestAPathThroughAJoinStaysAheadOfALongerOneAroundIt` failed before. `runner/bypass_test.go` guards the marked values.
+**Tests.** `TestEachSourceKeepsItsOrderInAProgramOfAnyShape`, which [one test](../one-test.md) has since replaced, and `TestAPathThroughAJoinStaysAheadOfALongerOneAroundIt` failed before. `runner/bypass_test.go` guards the marked values.
 
 ## A swap under load
 

@@ -53,7 +53,7 @@ A siren waits with the gate if they share a component that has state or reads th
 
 Timers still go on in a full Body whose pause will not end, and a `watchdog` for an input without a host. The joins in front of those do not wait, unless they [also lead to a gate by another way](watchdog-beside-a-gate.md).
 
-**Tests.** `TestOutagesChangeNothingThatAGateOfManySourcesPasses` demands the answer of a run without outages, and no report. It failed before, as did `TestAGateJudgesInTurnValuesThatAlsoGoElsewhere`, `TestAGateWaitsForAHostThatHasNotYetBeenMissed` and `TestAGateWaitsForAnEarlierValueThatIsFedLater`.
+**Tests.** `TestOutagesChangeNothingThatAGateOfManySourcesPasses`, which [one test](../one-test.md) has since replaced, demanded the answer of a run without outages, and no report. It failed before, as did `TestAGateJudgesInTurnValuesThatAlsoGoElsewhere`, `TestAGateWaitsForAHostThatHasNotYetBeenMissed` and `TestAGateWaitsForAnEarlierValueThatIsFedLater`.
 `runner/twins_test.go` has the deploys. `TestAnAlarmThatWasDisarmedTwiceStaysSilentWhenAHostReturns` and `TestAChimeGoesOnWhileTheAlarmOfTheSameDoorsWaits` run on real hosts.
 
 **Still open.** One state can take two values in only one order, so either the siren waits or the gate is given results in the wrong order. `TestASirenDoesNotWaitWithAGateThatSharesAState` is marked to fail.

@@ -1,0 +1,61 @@
+# One test of order
+
+## The problem
+
+Three random tests compared the runner with `bodyline test`. Each had its own narrow programs, and ran on a stand-in for the leader, with no elections, no clocks and no broker.
+The simulator had all those, but its programs had no waits or gates, and were compiled at language 5. So no test ran `if_stuck` or the broker's waits under faults.
+
+## The design
+
+`bodylab sim --story order` draws a program of up to four inputs and seven blocks from 30 sorts, and up to four outputs and two `mqtt_out`s. A third of the blocks need a capability.
+It then brings lost leaders, paused and cut-off hosts, absences, power cuts, steps of the clock, a full Body and deploys that change needs. Some calls take over a second, and some values are blobs.
+
+Afterwards [a judge](../internal/lab/order/judge.go) reads the saved log. It has the machine of `bodyline test` repeat each accepted call, on the values that this machine has made itself.
+From the run it takes which input or timer went next, and what a late timer saw. It checks those against [the rules](../docs/order.md), by each value's ancestry. After every step it compares state, timers and births, and at the end all that was delivered.
+It also plays the saved inputs as an ordinary case. That must give the same at each output for which the run used no freedom, which is about half of all values. This checks the judge's own idea of the order.
+
+| Option for learning a run's choices | Why not |
+|---|---|
+| Infer them from the outputs | A gate or a `debounce` hides what it took. |
+| Read the traces | They are sampled, and a traced value never takes a chain, which is the main path. |
+| Predict them, with the case's `down` and `away` | When a timer is seen depends on a host's clock to the millisecond, and each later wait with it. A case also plays one absence at a time. |
+| A witness that the runner tells of each call | Chosen. It costs the product a test for nil in each call, and the log decides which calls count. |
+
+## What it found
+
+Each fix has a test in `runner/one_test_finds_test.go` that failed before, except the broker's, which seeds showed.
+
+| Seeds | Difference | Cause and fix |
+|---|---|---|
+| 1 of 600 | A wait in front of a gate ended, though a value that would cancel it was stuck in an input without a host | Only joins were held. Now the timers of any component on the way to a comparison are. |
+| 1 of 900 | Start values reached a gate in another order on two hosts | The leader's bound left out a variable that had yet to begin. |
+| 1 to 3 of 600 | Paths swapped behind a join that waits, with no fault | Values of one log entry had one time unless they led to a gate. From language 6 they get their own in front of any join that must keep the order. |
+| 1 of 600 | Paths swapped behind a join that one source reaches by all its inputs | It needs no choice since it waits anyway, but it did not for an input without a host. |
+| 1 of 600 | A source passed a join that said `"wait"` | An open join in front had marked it as passing. Such a join now needs a choice too. |
+| 5 of 900 | The broker published a longer path first, with no fault | It took all on an output's own way to be in order. One of the same turn can have a shorter way left to the other output. |
+| About 1 of 100 | [A path falls behind a timer that did not wait](bugs/path-falls-behind-a-timer.md) | This is open. |
+
+Two things that the manual did not say are now in it. Nothing waits for the start value of a component that has never had a host. And any late value's time counts as no later than that of a backlog it meets, not only a clock's.
+About fifteen other differences were mistakes of the judge's, most of them about times that an outage had moved.
+
+## Broken runners
+
+Eight are among the simulator's mutants. These are the first seeds that caught each, when they were added.
+
+| Mutant | Seed |
+|---|---|
+| A meeting takes what is there | 2 |
+| A late timer always sees the present | 3 |
+| No join waits for a stuck source | 5 |
+| The broker waits for nothing | 8 |
+| A join forgets the order that it chose | 14 |
+| A step of the time leaves timers behind | 21 |
+| The leader tells of no return | 73 |
+| A wait forgets its lateness | 73 |
+
+## What it does not show
+
+- The log does not say which pauses were lasting, so any timer may pass a paused component. Nor does it say what was stopped as the broker took a value.
+- It trusts `view.Clock` to correct times, and the kinds to do their work, since both sides use them.
+- Deploys change only needs. No call fails, no program has a device, a schedule or a history, and no run starts from a stored folder or an older version.
+- The case's own `away` is still checked by `TestACaseWithAnAbsenceGivesWhatABodyDoes`.
