@@ -62,7 +62,7 @@ type Status struct {
 	Address *Address `json:"address,omitempty"`
 	// Copy is set while this host is receiving the Body's state.
 	Copy *Progress `json:"copy,omitempty"`
-	// Fetching is the size of the saved large values that this host should hold, and has yet to get.
+	// Fetching is the size of the saved large or waiting values that this host should hold, and has yet to get.
 	Fetching int64 `json:"fetching_bytes,omitempty"`
 }
 

@@ -380,7 +380,7 @@ func succeed(h *host.Host, old *view.View, enrolment api.Enrolment, keepDevices 
 		return nil, fmt.Errorf("nothing was changed: this host has less than %s; recover there, or if that is gone too, add --without %s", list(further), strings.Join(further, ","))
 	}
 	var heir *host.Body
-	// A large value is given up only if no other survivor may have it.
+	// A value is given up only if no other survivor may have it.
 	image.Lenient = len(seen) == 0
 	kept, err := keepBackup(h, image, old.Body)
 	if err == nil {
@@ -390,8 +390,12 @@ func succeed(h *host.Host, old *view.View, enrolment api.Enrolment, keepDevices 
 	}
 	image.Close()
 	if others := slices.Sorted(maps.Keys(seen)); errors.Is(err, replica.ErrMissing) {
-		return nil, fmt.Errorf("nothing was changed: this host lacks large values that %s may have; run them together until its status has no Fetching line, "+
-			"or if they are gone or lack those too, add --without %s", list(others), strings.Join(others, ","))
+		kind := "large"
+		if image.Partial {
+			kind = "waiting"
+		}
+		return nil, fmt.Errorf("nothing was changed: this host lacks %s values that %s may have; run them together until its status has no Fetching line, "+
+			"or if they are gone or lack those too, add --without %s", kind, list(others), strings.Join(others, ","))
 	} else if err != nil {
 		return nil, withRoomAdvice(err)
 	}

@@ -111,7 +111,7 @@ func showStatus(p *page, s *api.Status) {
 		p.line("Disk\t%s", s.Disk)
 	}
 	if s.Fetching > 0 {
-		p.line("Fetching\t%s of large values", size(s.Fetching))
+		p.line("Fetching\t%s of saved values", size(s.Fetching))
 	}
 	if s.Copy != nil {
 		p.line("Copying\t%s of about %s", size(s.Copy.Bytes), size(s.Copy.Total))

@@ -18,7 +18,7 @@ type Image interface {
 	Close()
 }
 
-// backup waits for the member's own replica to reach a log index, then for a checkpoint, and then for its blobs.
+// backup waits for the member's own replica to reach a log index and have its segments, then for a checkpoint, and then for its blobs.
 type backup struct {
 	index uint64
 	asked bool
@@ -85,7 +85,7 @@ func (m *Member) pollBackups() {
 	for _, b := range slices.Clone(m.backups) {
 		if b.image != nil {
 			m.awaitBlobs(b)
-		} else if !b.asked && m.local.Saved().Index >= b.index {
+		} else if !b.asked && m.local.Saved().Index >= b.index && !m.local.Replica.LacksSegments() {
 			b.asked = true
 			m.local.WakeAt(m.local.Now)
 			m.local.Replica.Backup(func(image *replica.Image) { m.pin(b, image) })
@@ -95,7 +95,9 @@ func (m *Member) pollBackups() {
 
 func (m *Member) pin(b *backup, image *replica.Image) {
 	whole, err := image.Whole(m.local.Blobs.Files)
-	if err == nil && slices.Contains(m.backups, b) {
+	if err == nil && whole.Partial { // a snapshot has come meanwhile
+		b.asked = false
+	} else if err == nil && slices.Contains(m.backups, b) {
 		b.image = &pinned{whole, m, m.local.Blobs.Pin(whole.Blobs)}
 		return
 	}

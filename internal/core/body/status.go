@@ -61,7 +61,7 @@ type Status struct {
 	Rebooted bool
 	// Copied counts the bytes received so far of a copy of the state, whose size is about CopyTotal.
 	Copied, CopyTotal int64
-	// LacksBytes is the size of the blobs in use that this member should hold, and has yet to fetch.
+	// LacksBytes is the size of the blobs in use and the segments that this member should hold, and has yet to fetch.
 	LacksBytes int64
 	// Running is the plan whose components run here, or nil.
 	Running *view.Plan
@@ -224,6 +224,9 @@ func (m *Member) whyNoLeader() string {
 	missing := m.missingHolders()
 	if !m.peers.SoundMajority(view.Needed()) {
 		return "no majority of holders is reachable: " + strings.Join(missing, ", ")
+	}
+	if m.local.Replica != nil && m.local.Replica.LacksSegments() {
+		missing = append(missing, "this host can lead once it has fetched the values that waited while it was away")
 	}
 	return strings.Join(append([]string{"no leader is in reach yet"}, missing...), "; ")
 }

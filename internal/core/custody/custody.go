@@ -127,8 +127,11 @@ func (c *Custody) has(use ledger.Use) bool {
 	return c.member.Blobs.Sealed(use.ID) || !c.saved.UsesBlob(use.ID)
 }
 
-// Lacking returns the size of the blobs in use that the disk is without.
+// Lacking returns the size of the blobs in use, and of the segments, that the disk is without.
 func (c *Custody) Lacking() (bytes int64) {
+	if c.lacksSegments() {
+		bytes = c.member.Saved().LackedBytes()
+	}
 	for _, use := range c.lacking {
 		if c.current() && !c.has(use) {
 			bytes += int64(use.Size)
@@ -137,9 +140,13 @@ func (c *Custody) Lacking() (bytes int64) {
 	return bytes
 }
 
-// Installing reports whether the disk lacks blobs that were in use before it had its state, or were damaged, and are to be had.
+// Installing reports whether the disk lacks blobs that were in use before it had its state, or were damaged, and are to be had. Segments count likewise.
 func (c *Custody) Installing() bool {
-	return len(c.lacking) > 0 && c.lacking[0].Since == 1 && !c.missing.Only
+	return c.lacksSegments() || len(c.lacking) > 0 && c.lacking[0].Since == 1 && !c.missing.Only
+}
+
+func (c *Custody) lacksSegments() bool {
+	return c.member.Replica != nil && c.member.Replica.LacksSegments()
 }
 
 // Tell sends the leader the member's holdings, if they are not those that it was last told, and returns them.
@@ -153,6 +160,10 @@ func (c *Custody) Tell(to *leaderstream.Stream, told msg.Holdings) msg.Holdings 
 		}
 		if len(c.lacking) > 0 {
 			h.LacksSince = c.lacking[0].Since
+		}
+		// The leader always has the segments, so they are never given up as missing.
+		if c.lacksSegments() {
+			h.LacksSince, h.Missing.Only = 1, false
 		}
 		for _, r := range c.saved.Reserved {
 			if c.member.Blobs.Sealed(r.ID) {

@@ -87,7 +87,7 @@ func (e *Election) Priority() msg.Priority {
 	fit := saved != nil && member != nil && (member.MayHold() || len(saved.View.Holders.Outgoing) > 0) && !e.member.Condition.Leaving &&
 		slices.Contains(saved.View.Holders.Voters, e.member.Replica.ReplicaID())
 	switch {
-	case e.member.Clogged():
+	case e.member.Clogged() || e.member.Replica.LacksSegments():
 		return msg.Unable
 	case !fit || member.Remote || e.crawls() || e.Shaky() && e.member.Now-e.peers.Me.LostAt < timing.FreshDoubt:
 		return msg.Unwilling

@@ -21,7 +21,8 @@ type Facts struct {
 	SavedIndex, SavedHeight uint64
 	// The Body stores Stored bytes, and may store Limit.
 	Stored, Limit int64
-	UsesBlobs     bool
+	// UsesBlobs is also set while values wait, since a holder may lack their segments as it may a blob.
+	UsesBlobs bool
 	// Trip is the round trip to the farthest holder of the View, and SavedTrip to the farthest of the saved view.
 	Trip, SavedTrip time.Duration
 	// Ready lists the replicas of the View that can vote and write just now.

@@ -28,6 +28,9 @@ func (l *Leader) noteForwarded(outputs []int) {
 func (l *Leader) readsForwarded() bool {
 	l.forwarded = slices.DeleteFunc(l.forwarded, func(b forwardedBacklog) bool {
 		kept := b.outbox < len(l.saved.Flows) && l.saved.Flows[b.outbox].ID == b.id && l.saved.Gone(b.outbox) < b.through
+		if !kept { // A follower that ends its wait before it hears of this would apply and fetch what has gone.
+			l.member.Replica.HurryCommit()
+		}
 		return !kept || l.member.Now >= l.forwardedAt+timing.PostponeTime
 	})
 	return slices.ContainsFunc(l.forwarded, func(b forwardedBacklog) bool { return l.byStream[ofFollowers].first(b.outbox) != nil })

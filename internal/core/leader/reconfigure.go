@@ -90,7 +90,7 @@ func (l *Leader) holderFacts() *holders.Facts {
 	*f = holders.Facts{
 		Now: m.Now, OpenedAt: l.openedAt, Time: l.clock.BodyTime(l.speculative), View: v, Own: m.Replica.ReplicaID(),
 		SavedIndex: l.saved.Index, SavedHeight: l.saved.View.Height,
-		Stored: l.saved.StoredBytes(), Limit: l.storage.LimitNow(l.saved.View), UsesBlobs: l.saved.UsesBlobs(),
+		Stored: l.saved.StoredBytes(), Limit: l.storage.LimitNow(l.saved.View), UsesBlobs: l.saved.UsesBlobs() || l.saved.MayHaveSegments(),
 		Trip: l.peers.LongestTrip(v.Holders), SavedTrip: l.peers.LongestTrip(l.saved.View.Holders),
 		Ready: f.Ready[:0], Starting: l.starting(f.Starting[:0]), Progress: f.Progress[:0], Hosts: f.Hosts[:0],
 	}

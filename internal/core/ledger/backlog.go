@@ -52,6 +52,8 @@ type stock struct {
 	doubtedBytes int64
 	// Loans has the values that lie in another stream's folder, oldest first. The rest of the stock leaves them out.
 	Loans []loan `json:"loans,omitempty" since:"6"`
+	// Forwarded is the last value that a plan has put in an outbox. Another replica may have had those in their queue.
+	Forwarded uint64 `json:"forwarded,omitempty" since:"6"`
 
 	recent chunks
 	// named holds the Refs among the waiting values, which stand for namedBytes.
@@ -151,18 +153,23 @@ func (l *Ledger) ReadAsWritten(stream int, seq uint64, maxBytes int, into []reco
 	if found, ok := l.readTail(stream, seq, maxBytes, into); ok {
 		return found
 	}
+	return l.readUpTo(stream, seq, math.MaxUint64, maxBytes, into)
+}
+
+// readUpTo takes no chunk from the disk that begins after last.
+func (l *Ledger) readUpTo(stream int, seq, last uint64, maxBytes int, into []record.Chunk) []record.Chunk {
 	kept := max(seq, l.Gone(stream)+1)
 	switch n := l.loanFrom(stream, kept); {
 	case n == nil:
-		return l.readOwn(stream, seq, math.MaxUint64, maxBytes, into)
+		return l.readOwn(stream, seq, last, maxBytes, into)
 	case kept <= n.After:
-		found := l.readOwn(stream, kept, n.After, maxBytes, into)
+		found := l.readOwn(stream, kept, min(last, n.After), maxBytes, into)
 		own := slices.DeleteFunc(found[len(into):], func(c record.Chunk) bool { return c.First > n.After })
 		return found[:len(into)+len(own)]
 	default:
 		n.scan(&l.keys, kept, func(chunk record.Chunk) bool {
 			into, maxBytes = append(into, chunk), maxBytes-len(chunk.Values)
-			return maxBytes > 0
+			return maxBytes > 0 && chunk.Last() < last
 		})
 		return into
 	}
@@ -298,6 +305,7 @@ func (l *Ledger) filedBytesAfter(stream int, floor uint64) (total int64) {
 		}
 		return total
 	}
+	total -= l.lackedBetween(l.streamFolder(stream), floor, s.Stored)
 	return total + s.Added - s.start.find(&l.keys, l.streamFolder(stream), floor+1, s.Added-int64(s.recent.bytes))
 }
 

@@ -91,6 +91,9 @@ func OpenUpTo(newest version.Number, state disk.Reader, area byte) (*Ledger, err
 			l.countFormerMessage(stream)
 		}
 	}
+	if stored.Format >= SegmentsSince {
+		l.getJSON(segmentsFolder, nil, &l.segments)
+	}
 	l.loadUses()
 	l.findDroppedLenders()
 	l.measureDoubts()
@@ -146,6 +149,7 @@ func (l *Ledger) Unstored() (total int) {
 // BeginCheckpoint freezes the changes so far. One checkpoint is written at a time.
 func (l *Ledger) BeginCheckpoint() *Checkpoint {
 	l.file()
+	l.forgetSegments()
 	parcels, unused := l.stowParcels(), l.beginDropping()
 	l.next, _ = l.choosePages()
 	l.turnOver()

@@ -29,6 +29,7 @@ const (
 	layoutKeys   = 'l' // by account
 	handoverKeys = 'o'
 	traceKeys    = 'w' // by account or flow, then as package trace names them
+	segmentKeys  = 'k'
 	useKeys      = 'n' // by the folder and key that name a blob
 )
 

@@ -10,7 +10,7 @@ import (
 )
 
 func TestNoFieldOfACheckpointChangesAndEachNewOneNamesItsVersion(t *testing.T) {
-	layouts.Check(t, map[string]any{"checkpoint": storedMetadata{}})
+	layouts.Check(t, map[string]any{"checkpoint": storedMetadata{}, "segment": segment{}})
 }
 
 // One field can say where all the state is, so a build that passed over it would see none.

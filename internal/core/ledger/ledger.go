@@ -39,6 +39,7 @@ type Ledger struct {
 
 	keys
 	blobUses
+	lacking
 	arrivals *arrivals
 	tail     tail
 	// stocks is by stream. It has nil for most, since their values never wait.

@@ -106,7 +106,7 @@ func (l savedShelf) Forward(queue int, after uint64, outbox int, whole record.Ch
 			l.nameInStream(outbox, id, named{n.After + ref.last - after, ref.bytes})
 		}
 	}
-	l.heard[outbox] = nil
+	to.Forwarded, l.heard[outbox] = whole.Last(), nil
 	for _, last := range l.ReadAsWritten(queue, l.Flows[queue].Head, 1, nil) {
 		if !last.Named() {
 			l.hear(outbox, last.Values)
@@ -131,6 +131,7 @@ func (l *Ledger) loanFrom(stream int, seq uint64) *loan {
 func (l *Ledger) lentBytesAfter(stream int, floor uint64) (total int64) {
 	for n := l.loanFrom(stream, floor+1); n != nil; n = l.loanFrom(stream, n.Through+1) {
 		total += n.End - n.start.find(&l.keys, n.folder(), n.queued(floor)+1, n.End)
+		total -= l.lackedBetween(n.folder(), n.queued(floor), n.queued(n.Through))
 	}
 	return total
 }

@@ -2,6 +2,9 @@ package ledger
 
 import (
 	"bytes"
+	"encoding/binary"
+	"maps"
+	"math"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/view"
@@ -45,4 +48,49 @@ func (l *Ledger) Contradicts(other view.Place) bool {
 		}
 	}
 	return own.Leader != 0 && other.Leader != 0 && own.Leader != other.Leader
+}
+
+// Terms says how far each term of a history goes, from one on. An index and a term name one entry, so it shows how much of any log is committed.
+type Terms struct {
+	Since uint64
+	Ends  map[uint64]uint64
+}
+
+// TermsSince returns this Ledger's.
+func (l *Ledger) TermsSince(term uint64) Terms {
+	terms := Terms{Since: term, Ends: map[uint64]uint64{l.Term: l.Index}}
+	if term >= l.Term {
+		return terms
+	}
+	ended, _ := l.page(folder{kind: termKeys}, numberKey(term), math.MaxInt, math.MaxInt)
+	for _, pair := range ended {
+		in := wire.NewReader(pair.Value)
+		terms.Ends[binary.BigEndian.Uint64(pair.Key)] = in.Uint()
+	}
+	return terms
+}
+
+// Append encodes them.
+func (t Terms) Append(dst []byte) []byte {
+	return appendNumbers(wire.AppendUints(dst, t.Since), t.Ends)
+}
+
+// ReadTerms decodes what Append wrote.
+func ReadTerms(r *wire.Reader) Terms { return Terms{Since: r.Uint(), Ends: readNumbers(r)} }
+
+func appendNumbers(dst []byte, numbers map[uint64]uint64) []byte {
+	dst = wire.AppendUints(dst, uint64(len(numbers)))
+	for _, key := range slices.Sorted(maps.Keys(numbers)) {
+		dst = wire.AppendUints(dst, key, numbers[key])
+	}
+	return dst
+}
+
+func readNumbers(r *wire.Reader) map[uint64]uint64 {
+	numbers := map[uint64]uint64{}
+	for range r.Count() {
+		key := r.Uint()
+		numbers[key] = r.Uint()
+	}
+	return numbers
 }

@@ -138,7 +138,7 @@ func (m *Facts) Ready() bool {
 // MayLead reports whether the member has a state that the Body could go on from.
 func (m *Facts) MayLead() bool {
 	saved := m.Saved()
-	return saved != nil && (!m.Outdone || saved.View.HasFormat3Rules())
+	return saved != nil && !saved.LacksSegments() && (!m.Outdone || saved.View.HasFormat3Rules())
 }
 
 // Clogged reports whether the replica has waited too long for its state store to apply anything.

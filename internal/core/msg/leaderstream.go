@@ -96,7 +96,7 @@ type Holdings struct {
 	ReplicaID uint64 `json:"seat,omitempty"`
 	// Reserved numbers the reservations that it has applied, and has the blobs of.
 	Reserved []uint64 `json:"reserved,omitempty"`
-	// It has every blob that came into use before the log index LacksSince, or all if that is 0.
+	// It has every blob that came into use before the log index LacksSince, or all if that is 0. It is 1 while segments are lacking.
 	// Once it has read them all for a change of holders, Height says how far it has applied the chain.
 	LacksSince uint64  `json:"lacks_since,omitempty"`
 	Height     uint64  `json:"height,omitempty"`

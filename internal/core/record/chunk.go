@@ -46,6 +46,21 @@ func (c Chunk) From(seq uint64) Chunk {
 	return c
 }
 
+// UpTo returns the chunk without the values after seq, which is not before its first.
+func (c Chunk) UpTo(seq uint64) Chunk {
+	if seq >= c.Last() {
+		return c
+	}
+	c.Count = int(seq + 1 - c.First)
+	if ref, ok := blob.First(c.Values); ok {
+		ref.Run = c.Count
+		c.Values = ref.AppendField(nil)
+	} else {
+		c.Values = c.Values[:len(c.Values)-len(wire.Skip(c.Values, c.Count))]
+	}
+	return c
+}
+
 // FirstAttempt returns the place that one of the chunk's values first had in an effect's outbox.
 func (c Chunk) FirstAttempt(seq uint64) Attempt {
 	if c.Retry != nil {

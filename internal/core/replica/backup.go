@@ -79,7 +79,9 @@ type Whole struct {
 	Blobs []blob.ID
 	// End is the last entry that the image has applied.
 	End Position
-	// Lenient leaves out a blob that the disk lacks, which otherwise is an error.
+	// Partial is set if the image lacks segments. A Body that is founded on it goes without their values.
+	Partial bool
+	// Lenient leaves out a blob or segment that the disk lacks, which otherwise is an error.
 	Lenient bool
 }
 
@@ -89,18 +91,21 @@ func (i *Image) Whole(files blob.Files) (*Whole, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Whole{Image: i, Files: files, End: Position{Index: l.Index, Term: l.Term}}
+	w := &Whole{Image: i, Files: files, End: Position{Index: l.Index, Term: l.Term}, Partial: l.LacksSegments()}
 	for _, use := range l.Blobs() {
 		w.Blobs = append(w.Blobs, use.ID)
 	}
 	return w, nil
 }
 
-// ErrMissing is the error of a Whole whose disk lacks a blob.
+// ErrMissing is the error of a Whole whose disk lacks a blob or a segment.
 var ErrMissing = errors.New("a large value is damaged on this disk; try again once it has been fetched anew")
 
 // Each visits the keys and values, and then the blobs. The slices are valid only during the call.
 func (w *Whole) Each(visit func(key, value []byte) bool) error {
+	if w.Partial && !w.Lenient {
+		return ErrMissing
+	}
 	more := true
 	err := w.Image.Each(func(key, value []byte) bool {
 		more = visit(key, value)

@@ -98,6 +98,12 @@ func (r *Replica) sendReplays() {
 			continue
 		}
 		needed, probing := !r.commitsWithout(p.replicaID), false
+		if needed && r.outgrowsThin(p) {
+			if len(p.sent) == 0 { // A later answer would have Raft go back to the log.
+				r.Reconnected(p.replicaID)
+			}
+			continue
+		}
 		r.Progress(func(replicaID, _ uint64, flowing bool) { probing = probing || replicaID == p.replicaID && !flowing })
 		for p.held != nil && (needed || !p.window.Full()) {
 			part, rest, units := splitAppend(p.held, p.window.Share())

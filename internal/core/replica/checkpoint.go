@@ -96,6 +96,7 @@ func (r *Replica) work() {
 
 func (r *Replica) abandonCheckpoints() {
 	r.era++
+	r.segmentFetcher = segmentFetcher{asks: r.asks}
 	r.waiters, r.served = append(r.served, r.waiters...), nil
 	r.checkpointing, r.checkpointDue, r.jobs, r.staggered = false, 0, nil, false
 }

@@ -307,6 +307,7 @@ func (r *Replica) pollConsensus(now time.Duration) (next time.Duration) {
 		return never
 	}
 	r.sendReplays()
+	r.thinNeeded()
 	needed, behind, probing := r.ledger.Index, false, false
 	r.Progress(func(replicaID, match uint64, flowing bool) {
 		if r.noteCaughtUp(replicaID, match); replicaID != r.meta.replicaID && r.Owner.Reaches(replicaID) {

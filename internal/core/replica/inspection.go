@@ -24,7 +24,7 @@ func (r *Replica) InspectDispute() {
 
 // inspect takes the state as it is at this record.
 func (r *Replica) inspect(from record.Inspect) {
-	if r.inspecting >= mostInspections {
+	if r.inspecting >= mostInspections || r.ledger.LacksSegments() {
 		return
 	}
 	r.inspecting++

@@ -21,6 +21,8 @@ type incoming struct {
 	logged  uint64
 	sources Kin
 	ledger  *ledger.Ledger
+	// thinAt is where the log ended when the sender was told what it may leave out.
+	thinAt Position
 }
 
 // Installing reports whether the replica lacks the state, or is too far behind to do without a snapshot.
@@ -78,7 +80,9 @@ func (r *Replica) receivePage(from uint64, in *wire.Reader) {
 		if in.More() {
 			r.incoming.sources = Kin(in.Uint())
 		}
-		if !follows {
+		if in.More() {
+			r.unanswered = &openOffer{r.incoming, ledger.ReadTerms(in), answer}
+		} else if !follows {
 			r.survey(r.incoming, nil, nil, answer)
 		}
 	case current == nil || current.term != term || current.id != id || number > current.next:
@@ -162,6 +166,11 @@ func (r *Replica) storeChunk(current *incoming, p chunk, answer func(bool, ...by
 
 // offerSnapshot shows a complete snapshot to Raft, which takes it unless the log has caught up meanwhile.
 func (r *Replica) offerSnapshot(in *incoming, copied *ledger.Ledger, answer func(bool, ...byte)) {
+	if r.outdates(in, copied) {
+		r.incoming = nil
+		answer(false)
+		return
+	}
 	in.ledger = copied
 	r.step(&pb.Message{Type: pb.MsgSnap.Enum(), From: &in.from, To: new(r.meta.replicaID), Term: &in.term, Snapshot: snapshotOf(copied)})
 	r.Advance()

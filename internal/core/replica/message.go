@@ -25,6 +25,9 @@ const (
 	kindAskPiece
 	kindLogPiece
 	kindBasePiece
+	// These are for segments, from version 6 on.
+	kindAskSegments
+	kindSegments
 )
 
 // IsBallot reports whether a message asks for a vote, or answers that.
@@ -128,6 +131,10 @@ func (r *Replica) Receive(from uint64, data []byte) {
 		r.Reconnected(from)
 	case kindPageAck:
 		r.receivePageAck(from, &in)
+	case kindAskSegments:
+		r.supplySegments(from, &in)
+	case kindSegments:
+		r.receiveSegments(from, &in)
 	}
 }
 

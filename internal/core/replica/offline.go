@@ -91,6 +91,9 @@ func firstLedger(state disk.State, files blob.Files, found record.Found, now int
 	if err != nil {
 		return nil, err
 	}
+	if err := first.LoseSegments(state); err != nil {
+		return nil, err
+	}
 	if err := first.LoseBlobs(func(id blob.ID) bool { return !restored[id] }); err != nil {
 		return nil, err
 	}

@@ -66,16 +66,23 @@ func (p *patched) Scan(lo, hi []byte, visit func(key, value []byte) bool) error 
 			more = rest[0].Value == nil || visit(rest[0].Key, rest[0].Value)
 		}
 	}
-	err := p.base.Scan(lo, hi, func(key, value []byte) bool {
-		if visitPointsBefore(key); more && (len(rest) == 0 || byKey(rest[0], key) != 0) && !p.isCleared(key) {
+	visitBase := func(key, value []byte) bool {
+		if visitPointsBefore(key); more && (len(rest) == 0 || byKey(rest[0], key) != 0) {
 			more = visit(key, value)
 		}
 		return more
-	})
-	if err == nil {
-		visitPointsBefore(hi)
 	}
-	return err
+	// The cleared ranges are not read, since they may be most of the base.
+	for _, gap := range append(slices.Clip(p.cleared), disk.Change{Key: hi, End: hi}) {
+		if to := slices.MinFunc([][]byte{gap.Key, hi}, bytes.Compare); more && bytes.Compare(lo, to) < 0 {
+			if err := p.base.Scan(lo, to, visitBase); err != nil {
+				return err
+			}
+		}
+		lo = slices.MaxFunc([][]byte{lo, gap.End}, bytes.Compare)
+	}
+	visitPointsBefore(hi)
+	return nil
 }
 
 func (p *patched) Snapshot() disk.Snapshot { return p }

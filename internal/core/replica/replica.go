@@ -85,6 +85,7 @@ type Replica struct {
 	vault   vault
 	sealing sealing
 	fetch   *fetch
+	segmentFetcher
 	// appended has, by replica, the index and the leader's term of the last large append.
 	appended map[uint64]Position
 	// loaded is the index of the last entry that this boot found.
@@ -366,7 +367,8 @@ func (r *Replica) guard() {
 
 // Poll does what is due, and returns when it should be called again at the latest.
 func (r *Replica) Poll(now time.Duration) (next time.Duration) {
-	next = min(r.pollConsensus(now), r.pollSealing(now), r.pollCheckpoint(now), r.pollRoom(now))
+	r.pollOffer()
+	next = min(r.pollConsensus(now), r.pollSealing(now), r.pollCheckpoint(now), r.pollRoom(now), r.pollSegments(now))
 	switch {
 	case !r.Witnesses.changed || r.meta.replicaID == 0:
 		r.witnessDue = 0

@@ -5,6 +5,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -60,4 +61,27 @@ func (r *Replica) commitThrough(from, index, term uint64) {
 	if own, err := r.log.Term(index); err == nil && own == term && index > r.meta.commit {
 		r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: &from, To: new(r.meta.replicaID), Term: new(r.meta.term), Commit: &index})
 	}
+}
+
+// learnCommitted commits as much of the log as is in another replica's history, and returns how much that is.
+// It does nothing while entries are being written, since the log on disk is then not the one that Raft has.
+func (r *Replica) learnCommitted(from uint64, history ledger.Terms) (committed uint64, known bool) {
+	r.Advance()
+	if r.node == nil || r.leading != 0 || r.installing || slices.ContainsFunc(r.writes, func(w write) bool { return len(w.entries) > 0 }) {
+		return 0, false
+	}
+	end := r.log.last()
+	for _, first := range slices.Backward(r.log.terms) {
+		if last, shared := history.Ends[first.Term]; shared {
+			committed = min(end, last)
+			if committed > r.meta.commit {
+				r.request = nil
+				r.commitThrough(from, committed, first.Term)
+				r.Advance()
+			}
+			break
+		}
+		end = first.Index - 1
+	}
+	return committed, true
 }

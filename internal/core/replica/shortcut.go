@@ -24,18 +24,26 @@ func (s storage) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
 // takesShortcut reports whether Raft wants entries from next on for a follower that is better sent a snapshot.
 // Entries that have been applied are wanted for nothing but followers.
 func (r *Replica) takesShortcut(next uint64) (takes bool) {
-	// On a disk that is short of room, the checkpoint for a snapshot may not fit.
-	if r.leading == 0 || next > r.ledger.Index || r.log.bytesAfter(next-1) <= int64(r.ChunkBytes) || r.held || r.cramped {
+	if !r.mayShortcut(next) {
 		return false
 	}
-	all, postponed := true, true
+	all, postponed, needed := true, true, false
 	r.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if progress.Next == next && r.Owner.Reaches(replicaID) { // Raft does not say which of them it asks for
-			takes, all = true, all && progress.State == tracker.StateProbe && !slices.Contains(r.shortcuts, replicaID) && r.commitsWithout(replicaID)
+			takes, all = true, all && progress.State == tracker.StateProbe && !slices.Contains(r.shortcuts, replicaID)
 			postponed = postponed && slices.Contains(r.postponed, replicaID)
+			needed = needed || all && !r.commitsWithout(replicaID)
 		}
 	})
+	if needed {
+		return all && r.worthThinning(r.log.bytesAfter(next-1))
+	}
 	return takes && all && (postponed || next <= r.WorthReplaying())
+}
+
+// mayShortcut is false on a disk that is short of room, where the checkpoint for a snapshot may not fit.
+func (r *Replica) mayShortcut(next uint64) bool {
+	return r.leading != 0 && next <= r.ledger.Index && r.log.bytesAfter(next-1) > int64(r.ChunkBytes) && !r.held && !r.cramped
 }
 
 // Postpone names the followers that should not begin to catch up yet, because most of what is stored is about to go.
@@ -50,7 +58,7 @@ func (r *Replica) postpones(replicaID uint64) bool {
 func (r *Replica) PostponeApplying(postpone bool) { r.applyLater = postpone }
 
 func (r *Replica) onlySyncs() bool {
-	return r.applyLater && r.leading == 0 && !r.cramped && !r.room.short() && r.log.bytesAfter(r.ledger.Index) <= LagBytes
+	return r.applyLater && r.unanswered == nil && r.leading == 0 && !r.cramped && !r.room.short() && r.log.bytesAfter(r.ledger.Index) <= LagBytes
 }
 
 // noteCaughtUp lets a follower have another shortcut.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -37,6 +38,7 @@ type snapshots struct {
 	outgoing     []*outgoing
 	lastSnapshot uint64
 	incoming     *incoming
+	unanswered   *openOffer
 	// offered has the term and id of the newest offer. None is taken twice, since its chunks rely on its answer.
 	offered Position
 	// installing is set from Raft's acceptance of a snapshot until the switch is on disk.
@@ -53,6 +55,8 @@ type outgoing struct {
 	reading, closed bool
 	// small is known once the image is measured.
 	measured, small bool
+	// shortcut is set if the follower has not been offered one since it last kept up, so that Raft may not need this one.
+	shortcut bool
 	// attempt is nil once the connection has broken, which it did at brokeAt.
 	attempt *attempt
 	brokeAt time.Duration
@@ -61,6 +65,10 @@ type outgoing struct {
 // attempt is the part of a snapshot that ends with its connection.
 type attempt struct {
 	id uint64
+	// image is the outgoing one, or a thin view of it. It is chosen once the offer is answered.
+	image *Image
+	// standing is nil once the image has been made thin, and if the offer did not allow that.
+	standing *standing
 	// rest is what has yet to be sent or compared. It is empty until the offer is answered.
 	rest []span
 	// skipped counts the bytes that have matched since the last chunk.
@@ -89,17 +97,18 @@ func (r *Replica) beginSnapshot(replicaID uint64) {
 		r.node.ReportSnapshot(replicaID, raft.SnapshotFailure)
 		return
 	}
-	if !slices.Contains(r.shortcuts, replicaID) {
+	shortcut := !slices.Contains(r.shortcuts, replicaID)
+	if shortcut {
 		r.shortcuts = append(r.shortcuts, replicaID)
 	}
 	next := r.newAttempt()
 	if out := r.snapshotTo(replicaID); out != nil && out.broken() {
-		out.attempt = next // of the same image, all that has arrived is sure to match
+		out.attempt, out.shortcut = next, false // of the same image, all that has arrived is sure to match
 		r.offer(out)
 		return
 	}
 	r.closeSnapshot(replicaID)
-	out := &outgoing{replicaID: replicaID, index: r.checkpoint.Index, attempt: next}
+	out := &outgoing{replicaID: replicaID, index: r.checkpoint.Index, attempt: next, shortcut: shortcut}
 	r.outgoing = append(r.outgoing, out)
 	// A fresh checkpoint is sure to list the receiver among the holders, as Raft demands.
 	r.afterCheckpoint(r.snapshotAwaits(replicaID, func() {
@@ -156,7 +165,7 @@ func (r *Replica) offer(out *outgoing) {
 		return
 	}
 	message := wire.AppendBool(wire.AppendUints(r.beginPage(a, 0), uint64(r.ledger.StoredBytes())), out.small)
-	message = wire.AppendUints(message, uint64(r.sourcesOfCopy()))
+	message = r.appendThinOffer(wire.AppendUints(message, uint64(r.sourcesOfCopy())), out)
 	r.Owner.SendTo(out.replicaID, message, out.small)
 	if out.small {
 		a.acked, a.rest = 1, []span{{digest: []byte{0}}}
@@ -175,13 +184,18 @@ func (r *Replica) sendPages(out *outgoing) {
 	if out.reading || a == nil || len(a.rest) == 0 || a.window.Full() {
 		return
 	}
+	if a.image == nil && a.standing != nil && !r.commitsWithout(out.replicaID) {
+		r.thin(out, a)
+		return
+	}
+	a.image = cmp.Or(a.image, out.image)
 	// Each chunk costs its receiver a write, so chunks are as large as lets two be on their way.
 	unit := max(r.ChunkBytes/chunkUnits, 1)
 	size := unit * min(a.window.Size()/2, chunkUnits)
 	var p chunk
 	var rest []span
 	r.readImage(out, func() (err error) {
-		p, rest, err = out.image.next(a.rest, size, r.ChunkBytes)
+		p, rest, err = a.image.next(a.rest, size, r.ChunkBytes)
 		return err
 	}, func() {
 		a.rest, a.skipped = rest, a.skipped+p.skipped
@@ -208,6 +222,7 @@ func (r *Replica) receivePageAck(from uint64, in *wire.Reader) {
 	case number < a.acked:
 	case number == 0:
 		a.acked, a.rest = 1, readHeld(in)
+		a.standing = readStanding(in)
 		r.sendPages(out)
 	case len(a.rest) == 0 && number+1 == a.sent:
 		r.closeSnapshot(from)
@@ -275,7 +290,7 @@ func (r *Replica) closeOutgoing() {
 
 func (r *Replica) closeSnapshots() {
 	r.closeOutgoing()
-	r.incoming, r.offered, r.installing = nil, Position{}, false
+	r.incoming, r.unanswered, r.offered, r.installing = nil, nil, Position{}, false
 }
 
 // copiesFrom is the lowest index after which a snapshot under way will need the log.

@@ -1,0 +1,167 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/flight"
+	"github.com/hearthnet/bodyline/internal/core/ledger"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/core/wire"
+)
+
+// A replica that lacks segments asks one other at a time for them. That needs no leader, since it may have the only log
+// that can win, and may not lead until it is whole. Asks and answers both say what is committed: the other may have yet to apply
+// the values, or may have applied the entry that lets them go.
+
+const (
+	// An ask is given up after firstPatience, which doubles up to replayPatience, or after twice what the last took.
+	firstPatience = time.Second
+	// fetchPause follows an answer that had nothing.
+	fetchPause = probeInterval
+)
+
+// segmentFetcher brings the segments that a thin snapshot has left out.
+type segmentFetcher struct {
+	// source is the replica that was asked last. It is asked again for as long as it supplies values.
+	source   uint64
+	supplies bool
+	// asks counts them. The last was made at askedAt, and is awaited until answered or until fetchDue.
+	asks              uint64
+	awaited           bool
+	askedAt, fetchDue time.Duration
+	askPatience       time.Duration
+	askWindow         flight.Window
+	// sourcesTerm is the earliest in which a source has been seen to stand.
+	sourcesTerm uint64
+	filling     bool
+}
+
+// LacksSegments reports whether the replica is no copy of some waiting values, though it has acknowledged later entries.
+func (r *Replica) LacksSegments() bool { return r.Ledger() != nil && r.ledger.LacksSegments() }
+
+// mayFetch is false during a drain, which would take most of what is fetched. Without a leader there is none.
+func (r *Replica) mayFetch() bool { return !r.applyLater }
+
+func (r *Replica) fetchUnits() int {
+	return min(max(r.askWindow.Size()/flight.Narrowest, r.firstUnits()), chunkUnits)
+}
+
+func (r *Replica) fetchBytes() int { return r.fetchUnits() * max(r.ChunkBytes/chunkUnits, 1) }
+
+func (r *Replica) pollSegments(now time.Duration) (next time.Duration) {
+	if r.node == nil || !r.LacksSegments() || r.installing || r.filling {
+		return never
+	}
+	if now < r.fetchDue && (!r.awaited || r.Owner.Reaches(r.source)) {
+		return r.fetchDue
+	}
+	if r.awaited {
+		r.awaited, r.supplies, r.askWindow = false, false, flight.Window{}
+		r.askPatience = min(2*max(r.askPatience, firstPatience), replayPatience)
+	}
+	if !r.fits(2 * r.fetchBytes()) {
+		return now + crampedDelay
+	}
+	if !r.chooseSource() || !r.mayFetch() {
+		return never
+	}
+	r.asks, r.awaited, r.askedAt, r.fetchDue = r.asks+1, true, now, now+max(r.askPatience, firstPatience)
+	since := r.ledger.Term
+	if r.sourcesTerm != 0 {
+		since = min(since, r.sourcesTerm)
+	}
+	ask := wire.AppendUints(r.Owner.Message(256), kindAskSegments, r.Boot, r.asks, uint64(r.fetchBytes()), r.ledger.Term)
+	ask = r.ledger.TermsSince(since).Append(ask)
+	for _, want := range r.ledger.Wants() {
+		ask = want.Append(ask)
+	}
+	r.askWindow.Sent(now, flight.Narrowest*r.fetchUnits())
+	r.Owner.SendTo(r.source, ask, false)
+	return r.fetchDue
+}
+
+// chooseSource goes round the replicas in reach, and reports whether there is any.
+func (r *Replica) chooseSource() bool {
+	if r.supplies && r.Owner.Reaches(r.source) {
+		return true
+	}
+	holders := r.ledger.View.Holders
+	others := slices.DeleteFunc(slices.Concat(holders.Voters, holders.Outgoing, holders.Learners), func(replicaID uint64) bool {
+		return replicaID == r.meta.replicaID || !r.Owner.Reaches(replicaID)
+	})
+	if len(others) == 0 {
+		return false
+	}
+	slices.Sort(others)
+	next, _ := slices.BinarySearch(others, r.source+1)
+	r.source = others[next%len(others)]
+	return true
+}
+
+// supplySegments answers an ask with as much as this replica has, up to the size that it names.
+func (r *Replica) supplySegments(to uint64, in *wire.Reader) {
+	boot, ask, room, term, terms := in.Uint(), in.Uint(), min(in.Small(), r.ChunkBytes), in.Uint(), ledger.ReadTerms(in)
+	if in.Err() != nil {
+		return
+	}
+	r.learnCommitted(to, terms)
+	answer := wire.AppendUints(r.Owner.Message(256), kindSegments, boot, ask)
+	// A state that is in question is passed on to nobody.
+	if l := r.Ledger(); l != nil && (!r.held || r.leading == 0) {
+		answer = l.TermsSince(term).Append(wire.AppendUints(answer, uint64(r.sourcesOfCopy()), l.Term))
+		for in.More() && room > 0 {
+			want := ledger.ReadWant(in)
+			for _, chunk := range l.Supply(want, room) {
+				answer = append(chunk.AppendHeader(wire.AppendUints(answer, want.Flow)), chunk.Values...)
+				room -= chunk.Size()
+			}
+		}
+	}
+	if r.Err() == nil {
+		r.Owner.SendTo(to, answer, true)
+	}
+}
+
+func (r *Replica) receiveSegments(from uint64, in *wire.Reader) {
+	if boot, ask := in.Uint(), in.Uint(); !r.awaited || from != r.source || boot != r.Boot || ask != r.asks {
+		return
+	}
+	now, limits := r.Owner.Now(), r.copyLimits()
+	limits.Widest = flight.Narrowest * chunkUnits
+	r.askWindow.Answered(now, limits)
+	r.awaited, r.supplies, r.fetchDue, r.askPatience = false, false, now+fetchPause, min(2*(now-r.askedAt), replayPatience)
+	sources, term, terms := Kin(in.Uint()), in.Uint(), ledger.ReadTerms(in)
+	supplied := map[uint64][]record.Chunk{}
+	for in.More() {
+		flow := in.Uint()
+		supplied[flow] = append(supplied[flow], record.ReadChunk(in))
+	}
+	if in.Err() != nil {
+		return
+	}
+	if r.sourcesTerm == 0 || term < r.sourcesTerm {
+		r.sourcesTerm = term
+	}
+	if r.learnCommitted(from, terms); r.LacksSegments() && !r.installing {
+		r.fill(supplied, sources)
+	}
+}
+
+func (r *Replica) fill(supplied map[uint64][]record.Chunk, sources Kin) {
+	filling := r.ledger.BeginFilling(supplied)
+	if filling == nil {
+		return
+	}
+	if r.meta.sources|sources != r.meta.sources {
+		r.meta.sources |= sources
+		r.write(disk.Batch{}, nil)
+	}
+	r.filling, r.supplies, r.fetchDue = true, true, 0
+	state := r.Storage.State
+	r.enqueue(func() error { return filling.Write(state) }, func() {
+		r.filling = false
+		r.ledger.EndFilling(filling)
+	})
+}

@@ -1,0 +1,124 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/record"
+	"github.com/hearthnet/bodyline/internal/lab/testkit"
+)
+
+func TestWaitingValuesStayOnAMajorityOfDisksThroughReturns(t *testing.T) {
+	testkit.Long(t)
+	unlessShort(t)
+	t.Parallel()
+	for seed := range uint64(8) {
+		play(t, neededStory, 2+seed)
+	}
+}
+
+// missABacklog plays some seeds in which a holder is off while values pile up, and links then need 7 s or more for those.
+func missABacklog(t *testing.T, then func(w *world, back, other *machine, on heal)) {
+	unlessShort(t)
+	t.Parallel()
+	adjust := func(w *world) {
+		w.light, w.onDisplays, w.withDevices = true, true, false
+		w.tuning = body.Tuning{CheckpointBytes: 8 << 10, ChunkBytes: 4 << 10}
+	}
+	requireSeeds(t, 3, scripted(3, adjust, func(w *world) {
+		w.excuseAll(true)
+		defer w.guardCopies()()
+		heals, back := []heal{w.darken()}, w.follower()
+		for _, f := range w.readers[:len(w.workload.Outputs)] {
+			heals = append(heals, w.stall(f))
+		}
+		on, end := w.kill(back), w.surge(2000)
+		w.await("a backlog", settleLimit, func() bool { return w.leader().process.member.StoredBytes() > 600<<10 })
+		end()
+		w.draining = true
+		w.wait(time.Second)
+		w.linkRate = 80 << 10
+		then(w, back, without(w.holders(), w.leader(), back)[0], on)
+		w.linkRate, w.draining = 0, false
+		all(heals...)()
+		w.settle()
+		w.unload()
+	}))
+}
+
+// requireSaveBeforeBacklog has the leader save something that needs a holder, which must be without most of the backlog.
+func (w *world) requireSaveBeforeBacklog(back *machine) {
+	saved := false
+	w.command(record.Command{Label: map[string]string{"after": "the return"}}, func(record.Result) { saved = true })
+	w.await("a save with the holder that is back", 4*time.Second, func() bool { return saved })
+	if lacks := back.process.member.Status().LacksBytes; lacks < 100<<10 {
+		w.fail("the holder lacks only %d bytes", lacks)
+	}
+}
+
+func TestAHolderThatCommitsNeedCountsBeforeItHasTheBacklog(t *testing.T) {
+	missABacklog(t, func(w *world, back, other *machine, on heal) {
+		defer w.kill(other)()
+		on()
+		w.requireSaveBeforeBacklog(back)
+	})
+}
+
+func TestACopyLeavesOutTheBacklogOnceCommitsNeedIt(t *testing.T) {
+	missABacklog(t, func(w *world, back, other *machine, on heal) {
+		on()
+		w.wait(time.Second)
+		defer w.kill(other)()
+		w.requireSaveBeforeBacklog(back)
+	})
+}
+
+func TestAHolderThatHasMostOfTheBacklogKeepsItAndReplaysTheLog(t *testing.T) {
+	missABacklog(t, func(w *world, back, other *machine, on heal) {
+		w.linkRate = 0
+		on()
+		w.wait(2 * time.Second)
+		on, stored := w.kill(back), w.leader().process.member.StoredBytes()
+		last := w.leader().drive.entries[len(w.leader().drive.entries)-1].Index
+		logged := func() int64 {
+			return int64(entryBytes(w.leader().drive.entries[w.leader().drive.position(last):]))
+		}
+		end := w.surge(500)
+		w.await("some more log", settleLimit, func() bool { return logged() > stored/4 })
+		end()
+		defer w.kill(other)()
+		w.wait(time.Second)
+		on()
+		copied := func() bool { return back.running() && back.process.member.Status().Copied > 0 }
+		if w.watchFor(3*time.Second, copied) {
+			w.fail("it is sent %d bytes that it has, in place of %d of log", stored, logged())
+		}
+		if !back.process.member.Status().Majority {
+			w.fail("the Body has no majority")
+		}
+	})
+}
+
+func TestAHolderWithTheLongestLogFetchesItsSegmentsAndThenLeads(t *testing.T) {
+	missABacklog(t, func(w *world, back, other *machine, on heal) {
+		otherOn, leader := w.kill(other), w.leader()
+		on()
+		w.requireSaveBeforeBacklog(back)
+		defer w.kill(leader)()
+		otherOn()
+		w.linkRate = 0
+		w.await("the holder that is back to lead", 5*time.Second, func() bool { return w.leader() == back })
+	})
+}
+
+func TestNoChangeOfHoldersEndsWhileTooFewHaveTheSegments(t *testing.T) {
+	missABacklog(t, func(w *world, back, other *machine, on heal) {
+		w.kill(other)
+		on()
+		w.requireSaveBeforeBacklog(back)
+		w.replace(other)
+		w.replace(w.leader())
+		w.wait(15 * time.Second)
+	})
+}
