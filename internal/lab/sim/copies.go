@@ -51,16 +51,18 @@ func (w *world) requireCopies() {
 		if s == nil {
 			continue
 		}
-		if !m.suspect {
-			shelves[replicaID] = s
-		}
+		shelves[replicaID] = s
 		for flow := range s.gone {
 			saved[flow], gone[flow] = max(saved[flow], s.saved[flow]), max(gone[flow], s.gone[flow])
 		}
 	}
+	spoilt := func(replicaID uint64) bool {
+		member := w.newest.MemberByReplica(replicaID)
+		return member == nil || w.machine(member.Name).suspect
+	}
 	for _, flow := range slices.Sorted(maps.Keys(saved)) {
 		for seq := gone[flow] + 1; seq <= saved[flow]; seq++ {
-			if !holders.Majority(func(replicaID uint64) bool { return shelves[replicaID] == nil || shelves[replicaID].has(flow, seq) }) {
+			if !holders.Majority(func(replicaID uint64) bool { return shelves[replicaID].has(flow, seq) || spoilt(replicaID) }) {
 				w.checker.Report(history.Missing, "value %d of flow %d is saved and waits, but no majority of the holders %v has it", seq, flow, holders.Voters)
 				return
 			}
@@ -69,7 +71,7 @@ func (w *world) requireCopies() {
 }
 
 func (s *shelf) has(flow, seq uint64) bool {
-	return slices.ContainsFunc(s.readable[flow], func(r stretch) bool { return r.first <= seq && seq <= r.last })
+	return s != nil && slices.ContainsFunc(s.readable[flow], func(r stretch) bool { return r.first <= seq && seq <= r.last })
 }
 
 // shelf reads an image of the drive, and so leaves the run as it was. It is nil for one without a state.

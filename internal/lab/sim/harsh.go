@@ -57,6 +57,7 @@ var settings = map[string]func(*world){
 	"far-hosts":               (*world).widenWindows,
 	darkStory:                 func(w *world) { w.onDisplays, w.shared = true, w.oneIn(2) },
 	neededStory:               (*world).prepareNeededReturns,
+	neededOfFiveStory:         (*world).prepareNeededReturns,
 	"overload-2":              (*world).crowdSlowHosts,
 	"overload-10":             (*world).crowdSlowHosts,
 	"strained-hosts":          (*world).crowdSlowHosts,

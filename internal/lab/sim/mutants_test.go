@@ -70,9 +70,8 @@ var mutants = []struct {
 		{"holders/fitness.go", " && r.hasBlobs(p, mark)", ""},
 	}},
 	{"a thin snapshot takes from a holder what it had", neededStory, []edit{{"ledger/segments.go", "max(had[l.Flows[stream].ID], ", "max("}}},
-	{"a holder without its segments counts as a copy", neededStory, []edit{
-		{"custody/custody.go", "return c.member.Replica != nil && c.member.Replica.LacksSegments()", "return false"},
-	}},
+	{"a holder without its segments counts as a copy", neededStory, []edit{{"custody/custody.go",
+		"c.member.Replica != nil && c.member.Replica.LacksSegments()", "false"}}},
 	{"an entry leaves out values that still wait", "", []edit{{"ledger/spent.go", "c.last <= t.Consumed(c.stream) && ", ""}}},
 	{"a runner keeps state that was never saved", "", []edit{{"runner/estate.go", " || left.version != u.version", ""}}},
 	{"no view goes with the entries", "image-from-before-a-blind-swap", []edit{

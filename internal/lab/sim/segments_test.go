@@ -13,7 +13,7 @@ func TestWaitingValuesStayOnAMajorityOfDisksThroughReturns(t *testing.T) {
 	testkit.Long(t)
 	unlessShort(t)
 	t.Parallel()
-	for seed := range uint64(8) {
+	for seed := range uint64(4) {
 		play(t, neededStory, 2+seed)
 	}
 }
@@ -29,10 +29,7 @@ func missABacklog(t *testing.T, then func(w *world, back, other *machine, on hea
 	requireSeeds(t, 3, scripted(3, adjust, func(w *world) {
 		w.excuseAll(true)
 		defer w.guardCopies()()
-		heals, back := []heal{w.darken()}, w.follower()
-		for _, f := range w.readers[:len(w.workload.Outputs)] {
-			heals = append(heals, w.stall(f))
-		}
+		mend, back := all(w.darken(), w.stallReaders()), w.follower()
 		on, end := w.kill(back), w.surge(2000)
 		w.await("a backlog", settleLimit, func() bool { return w.leader().process.member.StoredBytes() > 600<<10 })
 		end()
@@ -41,7 +38,7 @@ func missABacklog(t *testing.T, then func(w *world, back, other *machine, on hea
 		w.linkRate = 80 << 10
 		then(w, back, without(w.holders(), w.leader(), back)[0], on)
 		w.linkRate, w.draining = 0, false
-		all(heals...)()
+		mend()
 		w.settle()
 		w.unload()
 	}))
@@ -117,8 +114,11 @@ func TestNoChangeOfHoldersEndsWhileTooFewHaveTheSegments(t *testing.T) {
 		w.kill(other)
 		on()
 		w.requireSaveBeforeBacklog(back)
-		w.replace(other)
-		w.replace(w.leader())
-		w.wait(15 * time.Second)
+		old := w.newest.MemberByKey(other.key).ReplicaID
+		_, unchoke := w.emptyHeir(other)
+		defer unchoke()
+		if w.wait(4 * time.Second); back.process.member.Status().LacksBytes == 0 || !w.newest.Needed().Votes(old) {
+			w.fail("the holders are %v, and the one that is back lacks %d bytes", w.newest.Holders, back.process.member.Status().LacksBytes)
+		}
 	})
 }

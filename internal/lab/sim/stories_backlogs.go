@@ -10,7 +10,11 @@ import (
 
 const darkStory = "dark-displays"
 
-var backlogStories = []story{{darkStory, 0, 3, (*world).darkDisplays}, {neededStory, 0, 3, (*world).neededReturns}}
+var backlogStories = []story{
+	{darkStory, 0, 3, (*world).darkDisplays},
+	{neededStory, 3, 3, (*world).neededReturns},
+	{neededOfFiveStory, 5, 5, (*world).neededReturns},
+}
 
 func (w *world) showOnDisplays() {
 	for i := range w.workload.Components {

@@ -2,7 +2,7 @@ package sim
 
 import "time"
 
-const neededStory = "needed-returns"
+const neededStory, neededOfFiveStory = "needed-returns", "needed-returns-5"
 
 // prepareNeededReturns has backlogs reach the disk, and outweigh the state.
 func (w *world) prepareNeededReturns() {
@@ -13,19 +13,22 @@ func (w *world) prepareNeededReturns() {
 // neededReturns has holders come back to large backlogs just as commits need them. Bulk stops reaching each once it
 // has been counted on, and the next blow falls before it flows again. Every waiting value must stay on a majority of disks.
 func (w *world) neededReturns() {
+	if len(w.members()) == 5 {
+		w.awaitFiveHolders()
+	}
 	w.excuseAll(true)
 	defer w.guardCopies()()
 	light, read := w.darken(), func() {}
-	if w.oneIn(2) {
-		read = w.stall(pick(&w.timeline, w.readers[:len(w.workload.Outputs)]...))
+	if !w.oneIn(4) { // A host that restarts has its display again.
+		read = w.stallReaders()
 	}
 	if w.oneIn(2) {
-		w.pileUp()
+		w.pileUpSlowly()
 	}
 	back := w.follower()
 	on, unchoke := w.goAway(back), func() {}
 	for range 1 + w.random.IntN(2) {
-		w.pileUp()
+		w.pileUpSlowly()
 		// Those that leave have the newest values, and so will be missed.
 		others := shuffled(&w.timeline, without(w.holders(), w.leader(), back))
 		var ons []heal
@@ -63,6 +66,24 @@ func (w *world) neededReturns() {
 	w.unload()
 }
 
+// pileUpSlowly takes some seconds, so that each stream has several stored chunks.
+func (w *world) pileUpSlowly() {
+	perSecond := 400
+	if w.tuning.PieceBytes > 0 || w.largeState {
+		perSecond = 60
+	}
+	defer w.surge(perSecond)()
+	w.wait(w.between(2*time.Second, 4*time.Second))
+}
+
+func (w *world) stallReaders() heal {
+	var heals []heal
+	for _, f := range w.readers[:len(w.workload.Outputs)] {
+		heals = append(heals, w.stall(f))
+	}
+	return all(heals...)
+}
+
 func (w *world) goAway(m *machine) heal {
 	if w.oneIn(2) {
 		return w.pause(m, false)
@@ -77,9 +98,11 @@ func (w *world) ledByARunningHost() bool {
 
 // strikeAfterReturn takes from the Body one of the two holders that have the whole backlog.
 func (w *world) strikeAfterReturn(away *machine) heal {
-	switch w.random.IntN(5) {
-	case 0:
-		w.replace(away)
+	switch w.random.IntN(6) {
+	case 0, 5:
+		_, unchoke := w.emptyHeir(away)
+		w.wait(w.between(chokeTime, 2*chokeTime))
+		unchoke()
 	case 1:
 		w.replace(w.leader())
 	case 2:
