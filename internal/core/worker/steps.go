@@ -48,14 +48,12 @@ func (w *Worker) widest() int {
 	return w.steps.window.Widest(w.member.Condition.Memory.Of(w.member.Tuning.UnsavedBytes))
 }
 
-// largeBytes is the size from which a call's step is shipped. The leader weighs only those against a host's `allow disk`,
-// so any other must be small beside the margin of an eighth.
-func (w *Worker) largeBytes() int {
-	large := w.member.Tuning.LargeBytes()
+// diskShare is the least `allow disk` among the hosts that keep the log, or 0.
+func (w *Worker) diskShare() int64 {
 	if member := w.member.View().LeastShare(); member != nil {
-		return int(min(int64(large), member.DiskShare/16))
+		return member.DiskShare
 	}
-	return large
+	return 0
 }
 
 func (w *Worker) stepCredit() int {

@@ -206,7 +206,7 @@ func (w *Worker) Round() (err error) {
 	}
 	w.watches, w.held = nil, nil
 	w.runner.StepCredit, w.runner.CacheBytes = w.stepCredit(), w.member.Condition.Memory.Of(w.member.Tuning.CacheBytes)
-	w.runner.LargeBytes = w.largeBytes()
+	w.runner.SetDiskShare(w.diskShare())
 	w.runner.SetShare(w.member.Condition.Memory)
 	w.runner.SetCallRoom(w.member.Condition.CallBytes)
 	w.runner.Oversee(w.member.Now)
@@ -258,7 +258,7 @@ func (w *Worker) startRunner() error {
 	started, err := runner.New(runner.Config{
 		Link: runnerLink{w}, Witness: witnessOf(w.member.Env), Estate: w.estate, Keepsakes: w.keeping.keepsakes, Tracer: &w.tracer, Retries: w.retried != program.Hash, Version: w.member.View().Version,
 		Graph: program.Graph, Instances: program.Instances, Earlier: w.earlier, Plan: w.plan, Clock: w.member.View().Clock, Margin: w.clock.Margin(), Slack: timing.HoldTime, Host: w.member.Self,
-		CacheBytes: tuning.CacheBytes, WindowBytes: w.member.Condition.Memory.Of(tuning.WindowBytes), UnsavedBytes: tuning.UnsavedBytes, LargeBytes: w.largeBytes(),
+		CacheBytes: tuning.CacheBytes, WindowBytes: w.member.Condition.Memory.Of(tuning.WindowBytes), UnsavedBytes: tuning.UnsavedBytes, LargeBytes: tuning.LargeBytes(),
 	}, w.start)
 	if w.estate = (runner.Estate{}); err != nil {
 		return err
