@@ -22,6 +22,8 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type Files struct {
 	Disk       disk.Blobs
 	PieceBytes int
+	// Matches, if set, takes the place of the hash as the test of a blob's bytes.
+	Matches func(ID, []byte) bool
 }
 
 func (id ID) fileName() string { return id.Hash.String() + "-" + strconv.Itoa(id.Size) }
@@ -30,7 +32,7 @@ func parseFileName(name string) (id ID, ok bool) {
 	hash, size, _ := strings.Cut(name, "-")
 	var err error
 	id.Size, err = strconv.Atoi(size)
-	return id, err == nil && id.Hash.UnmarshalText([]byte(hash)) == nil && id.Size > 0 && id.Size <= MaxBytes
+	return id, err == nil && id.Hash.UnmarshalText([]byte(hash)) == nil && id.Size > 0 && id.Size <= maxStoredBytes
 }
 
 // Unfinished reports whether a file that takes so many bytes has never had all of its blob. Either sign alone
@@ -103,7 +105,7 @@ func (f Files) read(id ID, s span, into []byte) (sound pieces, unreadable bool, 
 // Get returns a blob, or nil if the disk does not have all of it.
 func (f Files) Get(id ID) ([]byte, error) {
 	data := make([]byte, id.Size)
-	if _, _, err := f.read(id, f.whole(id), data); err != nil || Identify(data) != id {
+	if _, _, err := f.read(id, f.whole(id), data); err != nil || !f.matches(id, data) {
 		return nil, err
 	}
 	return data, nil

@@ -66,11 +66,11 @@ func (s *Store) load(e *entry) {
 	var data []byte
 	var sound pieces
 	var unreadable, matches bool
-	whole := s.whole(e.ID)
+	whole, files := s.whole(e.ID), s.Files
 	s.useFile(e, func() (err error) {
 		data = make([]byte, e.Size)
 		sound, unreadable, err = s.read(e.ID, whole, data)
-		matches = sound.covers(whole) && Identify(data) == e.ID
+		matches = sound.covers(whole) && files.matches(e.ID, data)
 		return err
 	}, func() {
 		if e.loaded, e.suspect, e.unreadable = true, false, unreadable; e.spoiled {
@@ -150,9 +150,9 @@ func (s *Store) save(e *entry) {
 }
 
 func (s *Store) verify(e *entry) {
-	data, matches := e.data, false
+	data, files, matches := e.data, s.Files, false
 	e.verifying = true
-	s.Owner.Go(func() { matches = Identify(data) == e.ID }, func() {
+	s.Owner.Go(func() { matches = files.matches(e.ID, data) }, func() {
 		switch {
 		case !e.verifying || &e.data[0] != &data[0]:
 		case matches:

@@ -89,7 +89,7 @@ func (s *Store) Receive(from ident.Key, in *wire.Reader) {
 	}
 	for in.More() {
 		kind := in.Uint()
-		id, ok := ReadID(in)
+		id, ok := ReadStoredID(in)
 		if !ok {
 			return
 		}

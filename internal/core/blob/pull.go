@@ -66,9 +66,12 @@ func (s *Store) obtainable(e *entry) bool {
 	return slices.ContainsFunc(e.sources, func(from *source) bool { return from.offer.exceeds(has) }) || has.count() == s.whole(e.ID).end
 }
 
-// Starved reports whether every peer in touch has said that it has no more of a blob that is wanted here.
+// Starved reports whether every peer in touch has said that it has no more of a blob that is wanted here, and it is not Elsewhere.
 func (s *Store) Starved(id ID) bool {
-	e := s.entries[id]
+	return s.unserved(s.entries[id]) && (s.Elsewhere == nil || !s.Elsewhere(id))
+}
+
+func (s *Store) unserved(e *entry) bool {
 	return e != nil && e.sought && !s.obtainable(e) && !slices.ContainsFunc(e.sources, func(from *source) bool { return !from.told })
 }
 

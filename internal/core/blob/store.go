@@ -45,6 +45,8 @@ type Config struct {
 	FlightBytes int
 	// Arrears, if set, is the memory in which all of a host's Stores catch up.
 	Arrears Lender
+	// Elsewhere, if set, reports whether the owner may yet get a blob that is Unserved, and Hold it.
+	Elsewhere func(ID) bool
 }
 
 // Store is the blobs that one member has, wants or is passing on. It is used on the member's loop.

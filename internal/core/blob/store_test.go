@@ -77,7 +77,7 @@ func newSwarm(t *testing.T, count, size int) (*swarm, Blob) {
 // start gives a member a new Store on the same disk.
 func (m *member) start() {
 	var err error
-	m.Store, err = Open(Config{Owner: m, Files: Files{m.disk, testPiece}, FlightBytes: 128 * testPiece})
+	m.Store, err = Open(Config{Owner: m, Files: Files{Disk: m.disk, PieceBytes: testPiece}, FlightBytes: 128 * testPiece})
 	testkit.Must(m.swarm, err)
 	m.jobs, m.lanes = nil, [wire.Lanes][]letter{}
 	for _, other := range m.swarm.members {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/blob"
+	"github.com/hearthnet/bodyline/internal/core/depot"
 	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/unpack"
@@ -13,6 +14,8 @@ import (
 func (m *Member) openBlobs() (err error) {
 	tuning := m.local.Tuning
 	config := blob.Config{Owner: blobOwner{owner{m}}, Files: blob.Files{PieceBytes: tuning.PieceBytes}, FlightBytes: tuning.FlightBytes, Arrears: m.config.Arrears}
+	m.depot = depot.NewHome(m.local, sealedOwner{blobOwner{owner{m}}})
+	config.Elsewhere = m.depot.MayHave
 	if m.config.Storage != nil {
 		config.Disk = m.config.Storage.Blobs
 	}
@@ -23,18 +26,23 @@ func (m *Member) openBlobs() (err error) {
 
 // pollBlobs moves blobs along, and passes on those that have come.
 func (m *Member) pollBlobs() {
-	for _, p := range m.peers.All {
-		if p.Present() && !p.Diverges && m.local.Active() && !p.Blind && !m.blind() {
-			m.local.Blobs.Meet(p.Key)
-		} else {
-			m.local.Blobs.Lose(p.Key)
-		}
+	m.meetStores()
+	m.depot.Gain(m.custody.Poll())
+	switch u := &m.streamClient; {
+	case m.shelf != nil:
+		m.shelf.Poll(u.leaderStream)
+	case u.leaderStream != nil:
+		u.holdings = m.custody.Tell(u.leaderStream, u.holdings)
 	}
-	if m.custody.Poll(); m.streamClient.leaderStream != nil {
-		m.streamClient.holdings = m.custody.Tell(m.streamClient.leaderStream, m.streamClient.holdings)
+	if m.leader != nil {
+		m.leader.Supply(m.depot, m.custody.Missing())
+	} else {
+		m.depot.EndSupply()
 	}
+	m.pollSealedBackups()
 	m.local.Blobs.ShareBytes = m.local.Condition.Memory.Of(m.local.Tuning.FlightBytes)
 	m.local.Blobs.Poll()
+	m.depot.Poll()
 	m.local.Unpack.Poll()
 }
 
@@ -54,7 +62,12 @@ func (o blobOwner) Go(work, then func()) {
 	})
 }
 
-func (o blobOwner) BlobMessage(size int) []byte { return o.peers.Message(msg.KindBlobs, size) }
+func (o blobOwner) BlobMessage(size int) []byte {
+	if o.shelf != nil {
+		return o.peers.Message(msg.KindSealedBlobs, size)
+	}
+	return o.peers.Message(msg.KindBlobs, size)
+}
 
 func (o blobOwner) SendBlobs(to ident.Key, message []byte, lane wire.Lane) {
 	if p := o.peers.ByKey(to); p != nil {
@@ -68,9 +81,9 @@ func (o blobOwner) DiskFailed(err error) { o.restart(err) }
 
 func (o blobOwner) Damaged(id blob.ID) {
 	o.local.Env.Log("a large value is damaged on this disk, and is fetched again", "blob", id.Hash.Short())
-	o.custody.Damaged(id)
+	o.catalog().Damaged(id)
 }
 
-func (o blobOwner) Needs(id blob.ID) bool { return o.custody.Needs(id) }
+func (o blobOwner) Needs(id blob.ID) bool { return o.catalog().Needs(id) }
 
-func (o blobOwner) Keeps(id blob.ID) bool { return o.custody.Keeps(id) }
+func (o blobOwner) Keeps(id blob.ID) bool { return o.catalog().Keeps(id) }

@@ -9,6 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/bodytime"
 	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/custody"
+	"github.com/hearthnet/bodyline/internal/core/depot"
 	"github.com/hearthnet/bodyline/internal/core/divergence"
 	"github.com/hearthnet/bodyline/internal/core/election"
 	"github.com/hearthnet/bodyline/internal/core/gateway"
@@ -45,6 +46,11 @@ type Member struct {
 	gateway  *gateway.Gateway
 	worker   *worker.Worker
 	custody  *custody.Custody
+	depot    *depot.Home
+	// sealedBackups wait for the log to be at rest.
+	sealedBackups []func(Image, *Error)
+	// shelf is nil unless the member is blind.
+	shelf *depot.Shelf
 	// brokerLink is nil until this host has had an MQTT client.
 	brokerLink *brokerlink.Link
 	// leader is nil unless this member leads.

@@ -63,6 +63,7 @@ func (m *Member) lose(p *peers.Peer) {
 	replicaID := p.ReplicaID
 	p.Lose(m.local.Now)
 	m.local.Blobs.Lose(p.Key)
+	m.depot.Lose(p.Key)
 	if replicaID != 0 && m.local.Replica != nil {
 		m.local.Replica.Reconnected(replicaID)
 	}
@@ -132,10 +133,8 @@ func (m *Member) receive(p *peers.Peer, message []byte) {
 		}
 	case msg.KindFromLeader:
 		m.receiveFromLeader(p, &in)
-	case msg.KindBlobs:
-		if !p.Blind && !m.blind() {
-			m.local.Blobs.Receive(p.Key, &in)
-		}
+	case msg.KindBlobs, msg.KindSealedBlobs:
+		m.receiveBlobs(p, kind, &in)
 	case msg.KindForgo:
 		if m.View().Owner(p.Key) != nil {
 			m.arbiter.Vouched()

@@ -198,6 +198,8 @@ func (m *Member) takeItem(kind, number uint64, payload []byte) bool {
 	case msg.DownBroker:
 		m.streamClient.leaderStream.TookBroker(len(payload))
 		return m.takeBatch(number, payload)
+	case msg.DownShelf:
+		return m.shelf != nil && m.shelf.Take(m.streamClient.leaderStream, number, payload)
 	case msg.DownGone:
 		m.gateway.Gone(number, in.Uint())
 	case msg.DownEnded:

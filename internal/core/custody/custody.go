@@ -58,8 +58,11 @@ func (c *Custody) Damaged(id blob.ID) {
 	c.lacking = slices.Insert(c.lacking, 0, ledger.Use{ID: id, Since: 1})
 }
 
-// Poll follows the replica.
-func (c *Custody) Poll() {
+// Missing describes the blobs that have long been lacking, and that nobody in touch has.
+func (c *Custody) Missing() msg.Missing { return c.missing }
+
+// Poll follows the replica, and returns the blobs that have come into use there.
+func (c *Custody) Poll() (gained []ledger.Use) {
 	m := c.member
 	saved := m.Saved()
 	if c.handedBack() && !c.emptied {
@@ -68,9 +71,10 @@ func (c *Custody) Poll() {
 	c.emptied = c.handedBack()
 	if saved == nil || m.View().Retired(m.Replica.ReplicaID()) || !m.Active() {
 		c.saved, c.lacking, c.famines = nil, nil, nil
-		return
+		return nil
 	}
-	if c.lacking = append(c.lacking, saved.GainedBlobs()...); saved != c.saved {
+	gained = saved.GainedBlobs()
+	if c.lacking = append(c.lacking, gained...); saved != c.saved {
 		c.saved, c.lacking, c.swept, c.audit = saved, saved.Blobs(), 0, audit{}
 	}
 	if at := m.Replica.Checkpointed(); at != c.swept && m.Replica.Replayed() {
@@ -83,6 +87,7 @@ func (c *Custody) Poll() {
 		starved = c.fetch()
 	}
 	c.noteStarved(starved)
+	return gained
 }
 
 // fetch returns the blobs that nobody in touch has.

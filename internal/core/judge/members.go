@@ -138,6 +138,7 @@ func applyUpdate(v *view.View, update *record.Update) *record.Rejection {
 	if update.SealKey != nil {
 		member.SealKey = update.SealKey
 	}
+	member.BlobSecret = cmp.Or(member.BlobSecret, update.BlobSecret)
 	if update.Addrs != nil {
 		member.Addrs = (*update.Addrs)[:min(len(*update.Addrs), maxListed)]
 	}

@@ -39,6 +39,7 @@ func (l *Leader) pollReconfig() {
 		return
 	}
 	l.recordShares()
+	l.drawBlobSecret()
 	f := l.holderFacts()
 	l.steward.Review(f)
 	if l.flagSleepers(f) {

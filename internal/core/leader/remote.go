@@ -19,6 +19,9 @@ func (link *streamServer) takeFromRemote(kind, number uint64, payload []byte) bo
 		return link.take(kind, number, payload)
 	case msg.UpProgram, msg.UpHoldings, msg.UpTime, msg.UpArrived:
 		return link.take(kind, number, payload)
+	case msg.UpShelf:
+		link.shelved = append(link.shelved, shelfItem{number, slices.Clone(payload)})
+		return link.Peer.Blind
 	case msg.UpSubmit, msg.UpAsk, msg.UpAcks:
 		if kind == msg.UpSubmit && link.announcesRestart(payload) {
 			return link.take(kind, number, payload)

@@ -56,6 +56,7 @@ type streamServer struct {
 
 	pending  []pending
 	holdings msg.Holdings
+	shelved  []shelfItem
 }
 
 func (l *Leader) streamServer(p *peers.Peer) *streamServer {

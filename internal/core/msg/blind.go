@@ -5,7 +5,9 @@ import "github.com/hearthnet/bodyline/internal/core/view"
 // These list what passes between the home and a blind holder, so that anything new stays at home until it is added here.
 
 // ItemForBlind reports whether a leader may put an item of this kind on a blind holder's stream. It can ask for nothing but to announce its restart.
-func ItemForBlind(kind uint64) bool { return kind == DownHealth || kind == DownReply }
+func ItemForBlind(kind uint64) bool {
+	return kind == DownHealth || kind == DownReply || kind == DownShelf
+}
 
 // ForBlind returns what a blind holder may know of a greeting: that which elections and roll calls go by, without names, reasons or times.
 func (g *Greeting) ForBlind() Greeting {

@@ -41,6 +41,7 @@ const (
 	UpBroker  // an MQTT listener; a brokerlink.Wave
 
 	UpBrokerArrived // bytes of DownBroker that have come
+	UpShelf         // a blind holder's listing; see package depot
 )
 
 // What the leader sends down.
@@ -78,6 +79,7 @@ const (
 
 	DownBrokerArrived // bytes of UpBroker that have come
 	DownReturn        // epoch; a briefing.Return, ahead of the start or DownHold that it is for
+	DownShelf         // that listing; orders for sealed blobs
 )
 
 // Hello is what a leader needs to know to plan for a member.

@@ -125,6 +125,7 @@ func (d blobDrive) Seal(name string) error {
 	if err := d.sync(name); err != nil {
 		return err
 	}
+	d.plantBlob(name)
 	file := d.blobs[name]
 	if file.sealed = true; file.volatile() {
 		d.world.checker.Report(history.Missing, "a large value was sealed on pages whose sync had failed")

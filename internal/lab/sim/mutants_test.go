@@ -64,6 +64,11 @@ var mutants = []struct {
 	{"the owner vouches past a running keeper", "vouch-past-keeper", []edit{{"restart/vouch.go", "!slices.Contains(off, keeper)", "false"}}},
 	{"a blob counts as saved before it is on any disk", heirsStory, []edit{{"leader/blobs.go",
 		"saved = saved && l.majorityHas(", "saved = saved || l.majorityHas("}}},
+	{"a blind holder counts before it has a blob", sealedStory, []edit{{"depot/supply.go", "if f.whole {\n\t\t\tnumbers", "if true {\n\t\t\tnumbers"}}},
+	{"a blind holder drops blobs that are in use", sealedStory, []edit{
+		{"depot/supply.go", "f.unusedAt == 0 && !saved.KeepsBlob(f.id)", "f.unusedAt == 0"},
+		{"depot/supply.go", "f := s.unused[0]; saved.KeepsBlob(f.id)", "f := s.unused[0]; false"},
+	}},
 	{"pages whose sync failed are believed", rotStory, []edit{{"blob/keep.go", "(e.inherited || !e.loaded)", "!e.loaded"}}},
 	{"holders leave without their blobs", heirsStory, []edit{
 		{"holders/handover.go", "done := !r.UsesBlobs ||", "done := true ||"},

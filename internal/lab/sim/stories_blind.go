@@ -15,7 +15,7 @@ const (
 	conversionStory = "remote-holder-goes-blind"
 )
 
-var blindStories = []story{
+var blindStories = append([]story{
 	{"blind-chaos", 2, 2, func(w *world) { w.admitRemote(); w.chaos() }},
 	{"blind-chaos-with-a-laptop", 3, 3, func(w *world) { w.addRemote(); w.chaos() }},
 	{"blind-churn", 2, 2, func(w *world) { w.admitRemote(); w.churn() }},
@@ -26,7 +26,7 @@ var blindStories = []story{
 	{"farewell-to-the-blind-holder", 2, 2, func(w *world) { w.admitRemote(); w.cleanRebootsWhileAsleep() }},
 	{readableStory, 3, 3, (*world).remoteHolder},
 	{conversionStory, 2, 2, (*world).conversion},
-}
+}, sealedStories...)
 
 // prepareForRemote is for the stories that have a remote holder.
 func (w *world) prepareForRemote() {
@@ -35,10 +35,9 @@ func (w *world) prepareForRemote() {
 		return
 	}
 	w.expectRemote()
-	w.light = true // until large values can be sealed
 	w.foundedOld = name == readableStory || name == conversionStory
 	if name == loneServerStory { // so that a short night has two bases
-		w.tuning.CheckpointBytes = 2 << 10
+		w.tuning.CheckpointBytes, w.light = 2<<10, true
 	}
 }
 

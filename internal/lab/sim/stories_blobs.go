@@ -18,14 +18,7 @@ func (w *world) passToHeirs() {
 	bulk := w.watchBulk()
 	read := w.stall(w.readers[0])
 	w.linkRate = 4 * thinRate
-	guarding := true
-	var guard func()
-	guard = func() {
-		if bulk.requireHeld(); guarding {
-			w.after(20*ms, guard)
-		}
-	}
-	guard()
+	end := bulk.guardHeld()
 	w.await("the large values to be saved", settleLimit, func() bool {
 		bulk.topUp()
 		return len(bulk.savedPads()) >= 6
@@ -36,16 +29,12 @@ func (w *world) passToHeirs() {
 		w.replace(m)
 		w.await(m.name+" to leave", 2*settleLimit, func() bool { return m.gone })
 	}
-	guarding, w.linkRate = false, 0
+	end()
+	w.linkRate = 0
 	w.wait(time.Second)
 	read()
 	bulk.drain()
-	w.draining = true
-	w.review()
-	w.await("the blobs to be collected", 3*settleLimit, func() bool {
-		return !slices.ContainsFunc(w.holders(), func(m *machine) bool { return m.drive.blobBytes() >= bulkBytes })
-	})
-	w.rest(0)
+	w.awaitCollection()
 }
 
 // rotStory has disks fail the syncs of large values, and then the reads.
@@ -109,7 +98,11 @@ func (b *bulkPath) requireHeld() {
 
 func (w *world) seals(replicaID uint64, name string) bool {
 	member := w.newest.MemberByReplica(replicaID)
-	return member != nil && w.machine(member.Name).drive.blobs[name].sealed
+	if member == nil {
+		return false
+	}
+	m := w.machine(member.Name)
+	return m.drive.blobs[m.fileOn(name)].sealed
 }
 
 // stallDuringCopy stalls the leader's state store while it copies that to a holder. The leader can then
