@@ -58,6 +58,8 @@ type Client struct {
 	name string
 	// noBody says why only requests about the host itself can be made.
 	noBody error
+	// blind is set in the folder of a remote holder that cannot read.
+	blind bool
 	// open, if set, stands in for dialling and upgrading.
 	open func() net.Conn
 

@@ -136,9 +136,13 @@ func (c *Client) Set(ctx context.Context, change api.SettingsChange) (*api.Setti
 }
 
 // Backup writes everything that the Body has saved, from a member that keeps the log. It fails
-// unless what it wrote is whole.
+// unless what it wrote is whole. In the folder of a remote holder that cannot read, it writes that one's sealed copy.
 func (c *Client) Backup(ctx context.Context, w io.Writer) error {
-	return c.request(ctx, anyMember, http.MethodGet, "/v1/backup", nil, func(r io.Reader) error {
+	path := "/v1/backup"
+	if c.blind {
+		path = "/v1/host/sealed"
+	}
+	return c.request(ctx, anyMember, http.MethodGet, path, nil, func(r io.Reader) error {
 		return backup.Check(io.TeeReader(r, w))
 	})
 }

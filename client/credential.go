@@ -61,6 +61,7 @@ func (c *Client) useFolder() error {
 	c.body, c.members = view.Body.String(), api.Contacts(view)
 	if self := view.MemberByKey(identity.Key); self != nil && self.Remote {
 		c.members = nil // No other host takes its key, and its own says why.
+		c.blind = self.Blind
 	}
 	return nil
 }

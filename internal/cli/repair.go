@@ -195,7 +195,7 @@ func (a *app) recover() *cobra.Command {
 	e.flags(cmd)
 	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "confirm that the old Body's majority is gone for good")
 	cmd.Flags().StringSliceVar(&without, "without", nil, "survivors that had more than this host, and are gone too")
-	cmd.Flags().StringVar(&identity, "identity", "", "the `file` of the private key that opens an encrypted backup")
+	cmd.Flags().StringVar(&identity, "identity", "", "the `file` of the private key that opens an encrypted backup; a member's folder also opens a remote holder's copy")
 	cmd.Flags().BoolVar(&keepDevices, "keep-devices", false, "keep tokens other than owners', MQTT passwords and the broker's certificate working; not after a theft")
 	return cmd
 }
@@ -205,6 +205,9 @@ func (a *app) recoverBackup(ctx context.Context, e *enrolling, where, identity s
 		return err
 	}
 	keys := bucketKeys()
+	if info, err := os.Stat(identity); err == nil && info.IsDir() {
+		identity = filepath.Join(identity, hostdir.IdentityFolder, hostdir.KeyFile)
+	}
 	if identity != "" {
 		file, err := os.Open(identity)
 		if err != nil {

@@ -8,6 +8,7 @@ package host
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -143,6 +144,9 @@ func Open(options Options) (_ *Host, err error) {
 	}
 	if h.lab, err = newLab(h); err != nil {
 		return nil, err
+	}
+	if h.lab != nil {
+		h.options.Ceiling = cmp.Or(h.options.Ceiling, h.lab.current.Load().Ceiling)
 	}
 	h.portable = hardware.Portable(h.lab.machineDir())
 	if h.lock, err = lockFolder(options.Dir); err != nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/version"
 	"github.com/hearthnet/bodyline/internal/host/hostdir"
 	"github.com/hearthnet/bodyline/internal/host/transport/impair"
 )
@@ -41,6 +42,8 @@ type Conditions struct {
 	MarkerDir    string   `json:"marker_dir,omitempty"`    // emptying it plays a reboot
 	MachineDir   string   `json:"machine_dir,omitempty"`   // stands for /sys; changing it plays other hardware
 	Unpacked     bool     `json:"unpacked,omitempty"`      // the folder is from an archive and has no original, so it can be vouched for
+	// Ceiling stands for Options.Ceiling, so that one build can play an upgrade.
+	Ceiling version.Number `json:"ceiling,omitempty"`
 }
 
 // Duration is a time.Duration whose text form is such as "4ms".

@@ -70,7 +70,17 @@ func firstLedger(state disk.State, files blob.Files, found record.Found, now int
 	var size int
 	var failed error
 	restored := map[blob.ID]bool{}
+	tail := sealedTail{state: state, files: files, restored: restored}
 	err := ancestor(func(key, value []byte) bool {
+		if inSealedTail(key) {
+			if len(batch) > 0 {
+				failed, batch = state.Write(batch), nil
+			}
+			if failed == nil {
+				failed = tail.take(key, value)
+			}
+			return failed == nil
+		}
 		if id, isBlob, err := restoreBlob(files, key, value); isBlob {
 			restored[id], failed = true, err
 			return err == nil
@@ -82,7 +92,7 @@ func firstLedger(state disk.State, files blob.Files, found record.Found, now int
 		return failed == nil
 	})
 	if err = errors.Join(err, failed); err == nil {
-		err = state.Write(batch)
+		err = errors.Join(state.Write(batch), tail.finish())
 	}
 	if err != nil {
 		return nil, err
@@ -104,7 +114,7 @@ func firstLedger(state disk.State, files blob.Files, found record.Found, now int
 var ErrNoCopy = errors.New("this host keeps no copy of the Body")
 
 // ErrSealed is its error for a blind replica.
-var ErrSealed = errors.New("this host's copy of the Body is sealed, and opens only with a backup key or a member's identity")
+var ErrSealed = errors.New("this host's copy of the Body is sealed; write it with `bodyline backup FILE` while the host runs, and give that to `bodyline recover` with --identity")
 
 // Salvage returns everything that a stopped replica holds, whatever its standing. That includes
 // the entries that it never saw committed, since any of them may have been reported saved.

@@ -45,6 +45,7 @@ func taking[T any](f func(context.Context, T) (any, error)) Handler {
 func (s *Server) routeHost() {
 	h := s.host
 	s.HandleHost("GET /v1/host/bodies", func(*Request) (any, error) { return Memberships(h), nil })
+	s.HandleHost("GET /v1/host/sealed", s.writeSealed)
 	s.HandleHost("POST /v1/host/init", taking(func(ctx context.Context, e api.Enrolment) (any, error) { return foundAndServe(ctx, h, e) }))
 	s.HandleHost("POST /v1/host/join", taking(func(ctx context.Context, e api.Enrolment) (any, error) { return Join(ctx, h, e) }))
 	s.HandleHost("POST /v1/host/recover", taking(func(ctx context.Context, r api.Recovery) (any, error) {

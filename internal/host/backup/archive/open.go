@@ -25,7 +25,7 @@ const (
 
 // Keys are what the owner brings to a recovery. Each may be empty if it is not needed.
 type Keys struct {
-	// Identity is the text of a file of age's private keys.
+	// Identity is the text of a file of age's private keys. A host's key.pem also opens a blind holder's copy.
 	Identity       string
 	Access, Secret string
 }
@@ -73,7 +73,7 @@ func Find(ctx context.Context, where string, keys Keys) (string, error) {
 }
 
 // Open checks the whole of a backup, encrypted or not, at a path or URL. What it decrypts is never written to a file.
-func Open(ctx context.Context, file string, keys Keys) (*backup.File, error) {
+func Open(ctx context.Context, file string, keys Keys) (*File, error) {
 	get := func() (io.ReadCloser, error) { return os.Open(file) }
 	if place.IsURL(file) {
 		where, name, err := place.Split(file)
@@ -98,10 +98,14 @@ func Open(ctx context.Context, file string, keys Keys) (*backup.File, error) {
 		}
 		return use(plain)
 	})
+	checked := &File{opened, keys.Identity}
+	if err == nil {
+		err = checked.check()
+	}
 	if _, named := errors.AsType[*os.PathError](err); err != nil && !named {
 		err = fmt.Errorf("%s: %w", file, err)
 	}
-	return opened, err
+	return checked, err
 }
 
 func decrypt(stored *bufio.Reader, identity string) (io.Reader, error) {
@@ -110,7 +114,7 @@ func decrypt(stored *bufio.Reader, identity string) (io.Reader, error) {
 	} else if string(start) != ageMagic {
 		return stored, nil
 	}
-	if identity == "" {
+	if identity == "" || isHostKey(identity) {
 		return nil, errors.New("the backup is encrypted; give the file of its private key with --identity")
 	}
 	identities, err := parseIdentities(identity)

@@ -1,0 +1,29 @@
+package api
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/hearthnet/bodyline/api"
+	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/host/access"
+	"github.com/hearthnet/bodyline/internal/host/backup"
+)
+
+// writeSealed is for a blind holder's own operator, who has its disk anyway.
+func (s *Server) writeSealed(r *Request) (any, error) {
+	bodies := s.gate.Candidates(r.Context(), r.URL.Query().Get("body"))
+	if len(bodies) != 1 {
+		return nil, api.Errorf(body.Rejected, "give the whole id of one of this host's Bodies")
+	}
+	image, err := access.OnLoop(context.WithoutCancel(r.Context()), bodies[0], (*body.Member).SealedBackup)
+	if err != nil {
+		return nil, err
+	}
+	defer image.Close()
+	setType(r.Writer, "application/octet-stream")
+	if backup.Write(pacedWriter{r.Writer, requestTimeout}, image) != nil {
+		panic(http.ErrAbortHandler) // The caller must not take what it has for a whole file.
+	}
+	return nil, nil
+}
