@@ -27,13 +27,17 @@ func yearCommand() *cobra.Command {
 		return errors.Join(within("years", years, 1, 100), within("draws", draws, 1, 100))
 	}
 	cmd := command("year", "Model how much of the time homes with sleeping members are down", check, func(cmd *cobra.Command) error {
+		span := time.Duration(years) * year.Year
+		if options.Churn {
+			span = 30 * 24 * time.Hour
+		}
 		for _, home := range homes {
 			results := make([]year.Result, draws)
 			var lives errgroup.Group
 			lives.SetLimit(runtime.GOMAXPROCS(0))
 			for i := range results {
 				lives.Go(func() error {
-					results[i] = year.Live(home, time.Duration(years)*year.Year, seed+uint64(i), options)
+					results[i] = year.Live(home, span, seed+uint64(i), options)
 					return cmd.Context().Err()
 				})
 			}
@@ -59,5 +63,7 @@ func yearCommand() *cobra.Command {
 	flags.Uint64Var(&seed, "seed", 1, "the seed of the first schedule")
 	flags.BoolVar(&options.Unannounced, "unannounced", false, "no machine stops its host before a shutdown, so that there are no farewells")
 	flags.BoolVar(&options.Unrecognised, "unrecognised", false, "no machine tells of its battery or its sleep")
+	flags.BoolVar(&options.OneSeat, "one-holder", false, "the owner has run \"bodyline set holders one\"")
+	flags.BoolVar(&options.Churn, "churn", false, "each host at home leaves about every five minutes, for about one; a home then lives 30 days")
 	return cmd
 }

@@ -9,10 +9,11 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
-// A replica that returns has caught up after catchUp, and a new one after copyTime.
+// A replica that returns has caught up after catchUp, and a new one after copyTime. The remote holder's log takes fetchTime to fetch.
 const (
-	catchUp  = 2 * time.Second
-	copyTime = 20 * time.Second
+	fetchTime = 3 * time.Second
+	catchUp   = 2 * time.Second
+	copyTime  = 20 * time.Second
 )
 
 type host struct {
@@ -43,8 +44,10 @@ type body struct {
 	// leader is nil unless the Body serves.
 	leader   *host
 	openedAt time.Duration
-	steward  holders.Steward
-	facts    holders.Facts
+	// fetchedAt is when the fetch that is under way will end, or 0.
+	fetchedAt time.Duration
+	steward   holders.Steward
+	facts     holders.Facts
 
 	powerless           int
 	down, waiting, dark time.Duration
@@ -65,6 +68,9 @@ func newBody(names []string, options Options) *body {
 		b.hosts = append(b.hosts, &host{Member: m, boot: 1, since: founded, staysSince: founded, fitAt: founded})
 	}
 	b.hosts[0].ReplicaID, b.hosts[0].disk, b.view.Holders.Voters = view.FirstReplicaID, view.FirstReplicaID, []uint64{view.FirstReplicaID}
+	if options.OneSeat {
+		b.view.Settings.Holders = view.OneSeat
+	}
 	b.runTo(0)
 	return b
 }
@@ -127,7 +133,8 @@ func (b *body) leave(h *host, why cause) {
 		}
 	}
 	// Disks die one at a time, so a Body that keeps its promises never ends.
-	if why == die && !slices.ContainsFunc(b.hosts, func(other *host) bool { return other.disk != other.ReplicaID }) {
+	alone := slices.Equal(b.view.Holders.Voters, []uint64{h.ReplicaID})
+	if why == die && !alone && !slices.ContainsFunc(b.hosts, func(other *host) bool { return other.disk != other.ReplicaID }) {
 		h.disk, h.boot, h.rebooted, h.keeper = 0, h.boot+1, false, nil
 	}
 }
@@ -160,7 +167,12 @@ func (b *body) callRolls() {
 			member := b.view.MemberByReplica(replicaID)
 			return member != nil && h.answered&(1<<member.ID) == 0
 		})
-		if !unheard || len(b.view.Holders.Voters) == 1 || h.keeper != nil && h.keeper.up() {
+		if voters := b.view.Holders.Voters; len(voters) == 1 {
+			unheard = voters[0] == h.ReplicaID && slices.ContainsFunc(b.hosts, func(standby *host) bool {
+				return standby != h && standby.ReplicaID != 0 && b.view.AwaitsStandby(standby.Member) && h.answered&(1<<standby.ID) == 0
+			})
+		}
+		if !unheard || h.keeper != nil && h.keeper.up() {
 			h.rebooted, h.keeper = false, nil
 		}
 	}
@@ -172,12 +184,14 @@ func (b *body) runTo(end time.Duration) {
 		next := end
 		if b.leader != nil {
 			next = min(end, max(b.due(), b.now+time.Second))
+		} else if b.fetchedAt != 0 {
+			next = min(end, b.fetchedAt)
 		}
 		switch long := next - b.now; {
 		case b.powerless > 0:
 			b.dark += long
 		case b.leader != nil:
-		case b.majority(func(h *host) bool { return h.up() && h.disk == h.ReplicaID }):
+		case b.fetchedAt == 0 && b.majority(func(h *host) bool { return h.up() && h.disk == h.ReplicaID }):
 			b.down, b.waiting = b.down+long, b.waiting+long
 		default:
 			b.down += long

@@ -42,10 +42,8 @@ func (b *body) due() time.Duration { return b.steward.Due - origin }
 // priority follows package election.
 func (b *body) priority(h *host) msg.Priority {
 	switch {
-	case !h.ready() || !slices.Contains(b.view.Holders.Voters, h.ReplicaID):
+	case !h.ready() || h.Remote || !slices.Contains(b.view.Holders.Voters, h.ReplicaID):
 		return msg.Unable
-	case h.Remote:
-		return msg.Unwilling
 	case b.view.Sleeps(h.Member):
 		return msg.Wary
 	case !h.Stores() || len(h.Addrs) == 0:
@@ -57,14 +55,20 @@ func (b *body) priority(h *host) msg.Priority {
 // elect gives the Body the best leader that it can have, and reports whether it has one.
 func (b *body) elect() bool {
 	if !b.majority((*host).ready) {
-		b.leader = nil
+		b.leader, b.fetchedAt = nil, 0
 		return false
 	}
 	best := slices.MaxFunc(b.hosts, func(x, y *host) int { return cmp.Compare(b.priority(x), b.priority(y)) })
 	if b.leader != nil && b.priority(b.leader) == b.priority(best) {
 		return true
 	}
-	b.leader, b.openedAt, b.steward = best, b.now, holders.Steward{}
+	behind := b.leader == nil || b.now < best.fitAt && !b.leader.ready()
+	if behind && !b.majority(func(h *host) bool { return h.ready() && !h.Remote }) {
+		if b.leader, b.fetchedAt = nil, cmp.Or(b.fetchedAt, b.now+fetchTime); b.now < b.fetchedAt {
+			return false
+		}
+	}
+	b.leader, b.openedAt, b.fetchedAt, b.steward = best, b.now, 0, holders.Steward{}
 	b.view.Plan.AwaySince = map[uint64]int64{}
 	for _, h := range b.hosts {
 		if !h.up() {

@@ -34,10 +34,14 @@ type schedule struct {
 	events []event
 }
 
-func drawSchedule(names []string, span time.Duration, seed uint64) []event {
+func drawSchedule(names []string, span time.Duration, seed uint64, churn bool) []event {
 	s := &schedule{Rand: rand.New(rand.NewPCG(seed, 0)), span: span}
-	s.mishaps(names)
-	s.days(names)
+	if churn {
+		s.churn(names)
+	} else {
+		s.mishaps(names)
+		s.days(names)
+	}
 	slices.SortStableFunc(s.events, func(a, b event) int { return cmp.Compare(a.at, b.at) })
 	return s.events
 }
@@ -74,7 +78,7 @@ func (s *schedule) mishaps(names []string) {
 			s.away(host, halt, at, at+time.Minute)
 		})
 		if isA(name, "coop") {
-			s.every(Year/12, func(at time.Duration) { s.away(host, vanish, at, at+s.about(time.Hour)) })
+			s.uplinkCuts(host)
 		} else {
 			s.every(Year/2, func(at time.Duration) { s.away(host, unplug, at, at+s.about(4*time.Hour)) })
 		}
@@ -82,10 +86,35 @@ func (s *schedule) mishaps(names []string) {
 	}
 	s.every(Year/4, func(at time.Duration) {
 		end := at + s.about(time.Hour)
-		for host := range names {
-			s.away(host, dark, at, end)
+		for host, name := range names {
+			if s.away(host, dark, at, end); isA(name, "coop") {
+				s.away(host, vanish, at, end+routerTime)
+			}
 		}
 	})
+}
+
+// routerTime passes after a power cut before the uplink is back.
+const routerTime = 3 * time.Minute
+
+func (s *schedule) uplinkCuts(remote int) {
+	s.every(Year/12, func(at time.Duration) { s.away(remote, vanish, at, at+s.about(time.Hour)) })
+}
+
+// churn has four absences in ten be sleeps, three silences, two pulled plugs and one a dead disk.
+func (s *schedule) churn(names []string) {
+	causes := []cause{sleep, sleep, sleep, sleep, vanish, vanish, vanish, unplug, unplug, die}
+	for host, name := range names {
+		if isA(name, "coop") {
+			s.uplinkCuts(host)
+			continue
+		}
+		for at := s.about(5 * time.Minute); at < s.span; at += s.about(5 * time.Minute) {
+			from := at
+			at += s.about(time.Minute)
+			s.away(host, causes[s.IntN(len(causes))], from, at)
+		}
+	}
 }
 
 // spell is a part of a day.

@@ -1,7 +1,8 @@
 // Package year plays made-up households through many years, and says for how much of the time their Bodies are down.
 //
 // Who holds and who is a sleeper is decided by the product's own holders.Steward. Elections, roll calls and farewells
-// are modelled, and take no time. Nobody vouches. testdata/stories.txt has what real hosts answered in the same situations.
+// are modelled, and take no time, but a leader that needs the remote holder after an outage first fetches its log. Nobody vouches.
+// testdata/stories.txt has what real hosts answered in the same situations.
 // Every schedule is an assumption, and none was measured in a home.
 //
 // A member's name says what it is. A server or a pi stays on and offers storage, and a board stays on and offers none.
@@ -34,10 +35,14 @@ var Homes = []string{
 	"board1 board2 board3 laptop1 laptop2 phone1 coop",
 }
 
-// Options choose what the hosts know of themselves.
+// Options choose what the hosts know of themselves, and how they live.
 type Options struct {
 	// Unannounced has no machine stop its host before it shuts down, and Unrecognised has none tell of its battery or its sleep.
 	Unannounced, Unrecognised bool
+	// OneSeat is the owner's choice of one holder. The Body is recovered when a dead holder's replacement comes.
+	OneSeat bool
+	// Churn has each host at home leave about every five minutes, for about one, in place of all other absences.
+	Churn bool
 }
 
 // Result is a home's time down, in percent of the time that it had power.
@@ -50,7 +55,7 @@ type Result struct {
 func Live(home string, span time.Duration, seed uint64, options Options) Result {
 	names := strings.Fields(home)
 	b := newBody(names, options)
-	for _, e := range drawSchedule(names, span, seed) {
+	for _, e := range drawSchedule(names, span, seed, options.Churn) {
 		if e.at < span {
 			b.runTo(e.at)
 			b.happen(e)

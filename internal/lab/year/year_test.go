@@ -43,3 +43,20 @@ func TestFarewellsSpareAHomeMostOfItsWaiting(t *testing.T) {
 		t.Errorf("it waits %.2f%% of the time with farewells, and %.2f%% without", with.Waiting, without.Waiting)
 	}
 }
+
+func TestTheOwnersChoiceOfOneHolderKeepsALoneServerUp(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	const home = "server laptop1 laptop2"
+	three, one := Live(home, Year, 1, Options{}), Live(home, Year, 1, Options{OneSeat: true})
+	if three.Down < 50 || one.Down > 1 || one.Waiting > 0 {
+		t.Errorf("it is down %+v with three holders, and %+v with one", three, one)
+	}
+}
+
+func TestAHolderThatWakesFetchesTheRemoteHoldersLog(t *testing.T) {
+	steps := []string{"sleep laptop1", "60", "vanish server", "?", "wake laptop1", "1", "?", "3", "?"}
+	if got, err := Tell("server laptop1 coop", steps); err != nil || got != "--+" {
+		t.Errorf("the model says %q, %v", got, err)
+	}
+}
