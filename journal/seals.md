@@ -18,6 +18,7 @@ The holder must still give its log to a laptop that has slept through any number
 | Chance | `Env.Random`, which on a host now asks the kernel | Go's own generator has its state in the process, so a copied machine would repeat it. HPKE and `age` draw their passing keys themselves, which changes no length, so a simulated run still repeats. |
 | Who can make an envelope? | Only the home. Each member's wrap is bound to a *pass* that is recorded with its public key. | With public keys alone, the holder could wrap a key of its own and forge entries. A leader's signature means nothing to a laptop that slept through that leader's join, nor does a secret that was drawn since. |
 
+The passes and the secret for large values travel beside their records, as the relay's secret does, since any watcher may read the history.
 Each seal is bound to the Body, and to its place: an entry's index and term, a view's height, or a base's upload, part and end.
 
 ## Large values

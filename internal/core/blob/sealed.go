@@ -47,16 +47,6 @@ func (s *Store) Filed() (ids []ID) {
 	return ids
 }
 
-// FiledBytes is their size when they are whole.
-func (s *Store) FiledBytes() (bytes int64) {
-	for id := range s.entries {
-		if s.HasFile(id) {
-			bytes += int64(id.Size)
-		}
-	}
-	return bytes
-}
-
 // Unserved lists the blobs that are wanted here, and of which every peer in touch has said that it has no more.
 func (s *Store) Unserved() (ids []ID) {
 	for _, e := range s.active {

@@ -96,23 +96,8 @@ func (s *Shelf) list() {
 	s.say(wordReplica, blob.ID{}, s.replicaID)
 }
 
-// hasRoom holds the home to its share of the disk, since nothing here can tell what its blobs are for.
 func (s *Shelf) hasRoom(name blob.ID) bool {
-	m := s.member
-	scale := int64(m.Tuning.DiskScale)
-	if !credit.Fits(int64(name.Size)*scale, m.Condition.DiskFree) {
-		return false
-	}
-	if m.Condition.DiskShare == 0 {
-		return true
-	}
-	bytes := m.Blobs.FiledBytes()
-	for _, o := range s.orders {
-		if (o.begun || o.name == name) && !m.Blobs.HasFile(o.name) {
-			bytes += int64(o.name.Size)
-		}
-	}
-	return bytes <= m.Condition.DiskShare
+	return credit.Fits(int64(name.Size)*int64(s.member.Tuning.DiskScale), s.member.Condition.DiskFree)
 }
 
 // Take follows the orders in a msg.DownShelf, and reports whether that made sense.

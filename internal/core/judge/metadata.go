@@ -240,6 +240,9 @@ func (b *Metadata) Encode(command record.Command) []byte {
 		shown.RelaySecret = ident.Hash{}
 		program, command.Settings = secret[:], &shown
 	}
+	if command.Update != nil {
+		command.Update, program = hideSeals(*command.Update)
+	}
 	return append(wire.AppendBytes([]byte{record.KindCommand}, wire.MustJSON(command)), program...)
 }
 
