@@ -36,4 +36,14 @@ A machine that sleeps without a battery is known only once it has slept. And a m
 
 ## Evidence
 
+`bodylab year` plays the product's own choice of holders. It charges 3 s for a fetch from the remote holder after each outage, and has the uplink return 3 minutes after the power. These are percent of the time down, as the mean and range of four schedules.
+
+| Stays on | `three` | `three`, with a remote holder | `one` (`--one-holder`) |
+|---|---|---|---|
+| A server | 70.9 (70.8 to 71.0) | 1.275 (1.13 to 1.35) | 0.147 (0.12 to 0.17), with or without a remote holder |
+| A server and a Pi | 1.54 (1.32 to 1.75) | 0.005 (0.003 to 0.008) | 0.147 |
+| None of five, which each leave every five minutes (`--churn`) | 4.60 (4.39 to 4.73) | 0.98 (0.85 to 1.10) | |
+
+The model recovers a dead lone holder when its replacement comes, after two days, and does not count what that loses. No schedule was measured in a home.
+
 Five stories run in the simulator under all its checkers (`go test ./internal/lab/sim -run 'Seat|ChoiceOfHolders' -seat-seeds 20`), and `e2e/holders/choice_test.go` has the join and the night on real hosts.

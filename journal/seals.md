@@ -53,3 +53,4 @@ Now the holder lists its files on each leader stream, and the leader drops each 
 The simulator's stories `large-values-sealed` and `large-values-sealed-heirs` check every 20 ms that a majority's disks have each saved value, search all that the holder is sent for planted values and blobs' hashes, and require that dead blobs go.
 Their first failures were the stories' own: one let a pinned sender roam during a split, and one sent more than the thin link could carry.
 The guard against an old leader's orders is argued, and no story is known to need it. `e2e/coop` has the same on real hosts, and searches the holder's folder and memory.
+There a laptop that had slept through two bases led 0.3 s after it woke, and had given out a 16 MiB value after 0.8 s, over loopback with 20 ms added to the holder's messages. The conversion also passed three times with hosts that began as the release `3b4e5495`.

@@ -111,6 +111,9 @@ func (s *Supply) Take(listing uint64, payload []byte) bool {
 // Poll moves the blobs along, and returns what a holder at home would have said of its own.
 func (s *Supply) Poll(saved *ledger.Ledger, ownMissing msg.Missing) msg.Holdings {
 	m := s.home.member
+	if s.replicaID != 0 && saved.View.Retired(s.replicaID) {
+		s.forget()
+	}
 	if secret, drawn := blind.BlobSecret(saved.View); drawn && s.secret == nil && s.replicaID != 0 {
 		s.secret, s.lacking = &secret, saved.Blobs()
 		s.recognise(saved)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/blind"
 	"github.com/hearthnet/bodyline/internal/core/blob"
@@ -158,7 +157,11 @@ func (w *world) sealedHeirs() {
 	w.await("the blind holder's blobs to be mended", settleLimit, func() bool {
 		return !slices.ContainsFunc(slices.Collect(maps.Values(remote.drive.blobs)), func(f blobFile) bool { return len(f.writes) == 0 })
 	})
-	w.wait(time.Second)
+	if w.oneIn(2) { // A third at home takes its seat.
+		w.join(home[0].offers, func() {})
+		w.settle()
+		w.await("the blind holder's blobs to go", settleLimit, func() bool { return len(remote.drive.blobs) == 0 })
+	}
 	read()
 	bulk.drain()
 	w.awaitCollection()
