@@ -19,7 +19,7 @@ So either the Body does not save then, or one disk can lose saved values. Only t
 | When is the joiner a sleeper? | From its join's record | Its first greeting would be too late for the next join. |
 | What does `--holders` do if nothing is asked? | Nothing | A script that joins a tenth laptop must not undo the owner's choice. |
 | Whom does a reboot await under `one`? | Standbys at home that stay on | That costs no night, and they would be the first new holders, so they can still expose an image. |
-| How old is the other copy? | The plan dates the standbys' absences under `one` | The leader's memory would make every copy fresh again at a reboot. |
+| How old is the other copy? | The plan dates the standbys' absences under `one` | The leader's memory would make every copy fresh again at a reboot. Without a leader, a standby gives only the time of its own last record. It first called its copy current then, as an independent tester (a model) found. |
 
 ## Options that lost
 

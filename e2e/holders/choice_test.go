@@ -3,6 +3,7 @@ package holders
 import (
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -93,4 +94,23 @@ func TestOnlyAJoinThatWouldSeatOrAwaitASleeperAsks(t *testing.T) {
 	}
 	laptop.Do("set", "holders", "one")
 	server.HeldBy("server")
+}
+
+func TestAStandbyThatWakesToADeadServerSaysWhereItsCopyEnds(t *testing.T) {
+	testkit.Long(t)
+	t.Parallel()
+	server := Mains(t, "server").Found("storage,sensor,display")
+	server.Do("deploy", Sums)
+	server.Do("set", "holders", "one")
+	laptop := Portable(t, "laptop").Join(server, "storage")
+	laptop.Await("its copy", func(s bodyline.Status) bool { return s.Settled && strings.Contains(s.DiskRisk, "is current") })
+	laptop.Freeze()
+	server.AwaitAway("laptop")
+	SendNumbers(t, server.Dir, 1, 3)
+	server.Kill()
+	laptop.Signal(syscall.SIGCONT)
+	s := laptop.Await("no majority", func(s bodyline.Status) bool { return !s.Majority })
+	if strings.Contains(s.DiskRisk, "current") || !strings.Contains(s.DiskRisk, "its last record is from") {
+		t.Errorf("status says: %s", s.DiskRisk)
+	}
 }

@@ -19,8 +19,8 @@ import (
 type Status struct {
 	View *view.View
 	Self view.Host
-	// Time is the Body's.
-	Time time.Time
+	// Time is the Body's, and CopyTime that of the last record in this member's own copy, if it has one.
+	Time, CopyTime time.Time
 	// Majority is set if this member is in touch with a leader that can save. Otherwise Reason says why not.
 	Majority bool
 	Reason   string
@@ -82,6 +82,9 @@ func (m *Member) Status() Status {
 	v := m.View()
 	s := Status{View: v, Self: m.local.Self, Removed: m.local.Removed, Forked: m.local.Forked, Disk: m.config.NoStorage, Stationary: !m.local.Condition.Battery}
 	s.Time = m.Time()
+	if saved := m.local.Saved(); saved != nil {
+		s.CopyTime = time.Unix(0, saved.Time)
+	}
 	s.Disks, s.Via = map[view.MemberID]msg.Disk{}, map[view.MemberID]string{}
 	s.Rollout, s.Needs = rollout.Assess(v, m.peers.Newest), m.local.Needs
 	s.Reaches, s.Strays, s.Address = m.peers.Links(v), m.strays(), m.addressStatus()

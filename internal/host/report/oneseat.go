@@ -19,10 +19,23 @@ func diskRisk(s body.Status) string {
 	return fmt.Sprintf("%s holds alone, as you chose; if its disk dies or is restored from an image, %s", holders[0].Name, otherCopy(s))
 }
 
+const recoverOn = "`bodyline recover` on %s founds a new Body, "
+
+// copyWithoutLeader speaks only of this member's own copy. None but a leader knows what another lacks, and this one's view may be a night old.
+func copyWithoutLeader(s body.Status) string {
+	self := s.View.Member(s.Self.Member)
+	if self == nil || s.CopyTime.IsZero() || s.View.Holders.Votes(self.ReplicaID) {
+		return fmt.Sprintf(recoverOn+"without all that it has missed; `bodyline status` there says where its copy ends", "a standby")
+	}
+	return fmt.Sprintf(recoverOn+"without all that it has missed; its last record is from %s", self.Name, s.CopyTime.UTC().Format("2006-01-02 15:04:05 MST"))
+}
+
 // otherCopy describes a recovery from the newest copy that a standby has.
 func otherCopy(s body.Status) string {
-	const recoverOn = "`bodyline recover` on %s founds a new Body, "
 	v := s.View
+	if !s.Majority && len(v.Holders.Learners) > 0 {
+		return copyWithoutLeader(s)
+	}
 	var newest *view.Member
 	for _, replicaID := range v.Holders.Learners {
 		m := v.MemberByReplica(replicaID)
@@ -41,7 +54,7 @@ func otherCopy(s body.Status) string {
 	}
 	since, dated := v.Plan.AwaySince[newest.ReplicaID]
 	if !dated {
-		return fmt.Sprintf(recoverOn+"without all that it has missed; its copy is not current", newest.Name)
+		return fmt.Sprintf(recoverOn+"without all that it has missed; its copy is behind", newest.Name)
 	}
 	age := max(0, s.Time.Sub(time.Unix(0, since))).Truncate(time.Second)
 	return fmt.Sprintf(recoverOn+"without all since it was last awake; its copy is at least %v old", newest.Name, age)
