@@ -162,3 +162,38 @@ func TestMoreRetainedMessagesThanTheLeaderSortsEnterOnceAndInOrder(t *testing.T)
 		t.Fatalf("they came out of order, from %s to %s", got[0], got[len(got)-1])
 	}
 }
+
+// The switch was pressed last, but its values meet none of the sensors'.
+func TestALampDoesNotWaitForTheReplayOfAnInputThatItNeverMeets(t *testing.T) {
+	t.Parallel()
+	h := OpenBrokerHosts(t, 1)[0]
+	sensors, lamp := ConnectWire(t, h.Addr, &packets.Connect{}), ConnectWire(t, h.Addr, &packets.Connect{})
+	lamp.Subscribe("out/+", 0)
+	for n := range 40_000 {
+		sensors.Send(&packets.Publish{Topic: fmt.Sprint("s/", n), Payload: fmt.Append(nil, n), Retain: true})
+	}
+	sensors.Publish("switch", "on", true)
+	Succeed(t, "deploy", "--dir", h.Dir, Write(t, "lamp.hcl", `mqtt_in "all" {
+		  topic   = "s/+"
+		  payload = int
+		}
+		filter "middle" {
+		  from = all
+		  when = value == 20000
+		}
+		mqtt_out "progress" {
+		  from  = middle
+		  topic = "out/progress"
+		}
+		mqtt_in "switch" { topic = "switch" }
+		delay "soon" {
+		  from = switch
+		  for  = "1ms"
+		}
+		mqtt_out "lamp" {
+		  from  = soon
+		  topic = "out/lamp"
+		}`))
+	lamp.Expect("out/lamp", "on")
+	lamp.Expect("out/progress", "20000")
+}

@@ -82,16 +82,12 @@ type Broker struct {
 	// ports has the sessions of the components that use the broker, as of the view followed.
 	ports    []*session
 	followed *view.View
-	// families has the outputs among them, by kin.
+	// families has the outputs among them, by kin, and lineups the inputs.
 	families [][]*session
+	lineups  []*lineup
 	// feeds holds what the step gives to inputs. Their values lie in fed, which is borrowed.
 	feeds []record.BrokerFeed
 	fed   []byte
-	// The last message that entered the program went to fedTo, with the time fedAt.
-	fedTo *port
-	fedAt view.Noted
-	// inputsWait is set if any input may have a queue, which no message for another may pass.
-	inputsWait bool
 	// admitted is for Admit.
 	admitted int64
 	rests    []rest
@@ -120,7 +116,7 @@ type Broker struct {
 // New reads the sessions and subscriptions from a ledger that has applied all earlier terms.
 func New(saved Saved, program Program, facts Facts) *Broker {
 	b := &Broker{
-		store: store{saved: saved}, program: program, facts: facts, firstIndex: facts.Index, timersDue: timing.Never, stepDue: timing.Never, inputsWait: true,
+		store: store{saved: saved}, program: program, facts: facts, firstIndex: facts.Index, timersDue: timing.Never, stepDue: timing.Never,
 		sessions: map[sessionName]*session{}, users: map[string]*record.BrokerUser{},
 		formers: map[sessionName][]*session{}, wills: map[string][]*session{},
 	}

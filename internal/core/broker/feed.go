@@ -12,7 +12,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
 
-// Messages enter the program in the order in which they came, also between inputs, and with the times at which they did.
+// Messages enter the program in the order in which they came, also between the inputs of a lineup, and with the times at which they did.
 // See journal/bugs/broker-queues-have-no-time.md.
 
 // mayAdvance reports whether an input has a first item that may enter now. A message that has waited only moves
@@ -28,11 +28,20 @@ func (b *Broker) mayAdvance(s *session) bool {
 	return it.replay == "" || b.followed != b.program.Metadata().View || b.takes(s.Port) // Until the next step, the port may name another component.
 }
 
-// feedInputs moves what waits for the inputs to their inboxes, oldest first.
+// feedInputs moves what waits for the inputs to their inboxes.
 func (b *Broker) feedInputs() {
-	if !b.inputsWait {
-		return
+	for i, l := range b.lineups {
+		if !l.waits {
+			continue
+		}
+		if b.feedInOrder(l); b.tired() { // The others go first in the next step.
+			b.lineups = slices.Concat(b.lineups[i+1:], b.lineups[:i+1])
+			return
+		}
 	}
+}
+
+func (b *Broker) feedInOrder(l *lineup) {
 	next := turns[uint64]{compare: cmp.Compare[uint64]}
 	line := func(s *session) {
 		if b.mayAdvance(s) {
@@ -40,7 +49,7 @@ func (b *Broker) feedInputs() {
 			next.add(s.turnOf(&it), s)
 		}
 	}
-	for _, s := range b.ports {
+	for _, s := range l.inputs {
 		line(s)
 	}
 	for len(next.all) > 0 && !b.tired() {
@@ -51,7 +60,7 @@ func (b *Broker) feedInputs() {
 		b.touch(s)
 		line(s)
 	}
-	b.inputsWait = slices.ContainsFunc(b.ports, func(s *session) bool { return s.waiting.count > 0 })
+	l.waits = slices.ContainsFunc(l.inputs, func(s *session) bool { return s.waiting.count > 0 })
 }
 
 // turnOf is an item's id, or that of the next retained message for which it stands.
@@ -62,8 +71,8 @@ func (s *session) turnOf(it *item) uint64 {
 	return it.id
 }
 
-// FedThrough is a time up to which every message has entered that is about to. Timers after it must wait for the rest.
-func (b *Broker) FedThrough() int64 { return b.enteredThrough(b.mayAdvance) }
+// FedThrough is a time up to which every message for a component has entered that is about to. Its later timers must wait for the rest.
+func (b *Broker) FedThrough(c int) int64 { return b.enteredThrough(c, b.mayAdvance) }
 
 // Only mostForkedFeeds messages of a step get times of their own, since each then takes the room of a chunk.
 const mostForkedFeeds = 64
@@ -76,12 +85,12 @@ func (b *Broker) feedFor(p *port, it *item) *record.BrokerFeed {
 	if it.arrived != (view.Noted{}) {
 		next.Time = min(next.Time, meta.Corrected(it.arrived))
 	}
-	least := meta.Corrected(b.fedAt)
-	if p != b.fedTo || p.forks && len(b.feeds) < mostForkedFeeds {
+	least := meta.Corrected(p.lineup.fedAt())
+	if p != p.lineup.last || p.forks && len(b.feeds) < mostForkedFeeds {
 		least += judge.TurnStep
 	}
 	next.Time = max(next.Time, least)
-	b.fedTo, b.fedAt = p, view.Noted{At: next.Time, Epoch: meta.View.Plan.Epoch}
+	p.lineup.last, p.fedAt = p, view.Noted{At: next.Time, Epoch: meta.View.Plan.Epoch}
 	if n := len(b.feeds); n == 0 || b.feeds[n-1].Inbox != next.Inbox || b.feeds[n-1].Time != next.Time || b.feeds[n-1].Age != next.Age {
 		b.feeds = append(b.feeds, next)
 		b.store.effort += b.mostEffort() / stepFeeds

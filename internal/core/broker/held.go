@@ -12,16 +12,7 @@ import (
 
 // HeldThrough is a time up to which all messages have entered the inputs that lead to a component.
 func (b *Broker) HeldThrough(c int) int64 {
-	meta, seen, inboxes := b.program.Metadata(), map[int]bool{}, map[uint64]bool{}
-	meta.Graph.Upstream(c, func(up int) bool {
-		if inbox := meta.Graph.Nodes[up].Inbox; inbox != graph.None {
-			inboxes[meta.Flows[inbox].ID] = true
-		}
-		first := !seen[up]
-		seen[up] = true
-		return first
-	})
-	return b.enteredThrough(func(s *session) bool { return inboxes[s.Port.Flow] })
+	return b.enteredThrough(c, func(*session) bool { return true })
 }
 
 // Admit lets the messages that came up to a time enter a held Body.
@@ -31,17 +22,26 @@ func (b *Broker) isAdmitted(it *item) bool {
 	return it.arrived != (view.Noted{}) && b.program.Metadata().Corrected(it.arrived) <= b.admitted
 }
 
-// enteredThrough is a time before the arrival of all that waits for the chosen inputs.
-func (b *Broker) enteredThrough(chosen func(*session) bool) (through int64) {
-	if through = math.MaxInt64; !b.inputsWait {
+// enteredThrough is a time before the arrival of all that waits for the chosen inputs among those that lead to a component.
+func (b *Broker) enteredThrough(c int, chosen func(*session) bool) (through int64) {
+	if through = math.MaxInt64; !b.inputsWait() {
 		return through
 	}
+	meta, seen, inboxes := b.program.Metadata(), map[int]bool{}, map[uint64]bool{}
+	meta.Graph.Upstream(c, func(up int) bool {
+		if inbox := meta.Graph.Nodes[up].Inbox; inbox != graph.None {
+			inboxes[meta.Flows[inbox].ID] = true
+		}
+		first := !seen[up]
+		seen[up] = true
+		return first
+	})
 	for _, s := range b.ports {
-		if s.waiting.count == 0 || !chosen(s) {
+		if s.waiting.count == 0 || !inboxes[s.Port.Flow] || !chosen(s) {
 			continue
 		}
 		if it, _ := s.waiting.front(); it.arrived != (view.Noted{}) {
-			through = min(through, b.program.Metadata().Corrected(it.arrived)-1)
+			through = min(through, meta.Corrected(it.arrived)-1)
 		}
 	}
 	return through

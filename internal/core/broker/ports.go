@@ -46,6 +46,9 @@ type port struct {
 	Heard []heard `json:"heard,omitempty"`
 
 	component, stream int
+	// lineup is an input's, and fedAt the time of its last message.
+	lineup *lineup
+	fedAt  view.Noted
 	// recital is set while an input gets its retained messages.
 	recital *recital
 	// topics, for an output that has kin, has those of the values that it last read.
@@ -107,6 +110,7 @@ func (b *Broker) followProgram() {
 		}
 	}
 	b.findKin()
+	b.findLineups()
 }
 
 func (b *Broker) portSession(flow uint64) *session {

@@ -247,7 +247,7 @@ func (b *Broker) offer(s *session, it *item) {
 
 func (b *Broker) mayHaveAtOnce(s *session) bool {
 	if s.Port != nil {
-		return !b.inputsWait
+		return s.Port.lineup != nil && !s.Port.lineup.waits
 	}
 	return b.admits(&s.Hello)
 }

@@ -199,7 +199,9 @@ func (b *Broker) enqueue(s *session, it *item) {
 	if s.waiting.push(it); it.replay != "" {
 		s.lastReplay = it.id
 	}
-	b.inputsWait = b.inputsWait || s.Port != nil
+	if s.Port != nil && s.Port.lineup != nil {
+		s.Port.lineup.waits = true
+	}
 	b.touch(s)
 	b.wakeIfOwed(s)
 }

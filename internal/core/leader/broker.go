@@ -117,13 +117,17 @@ func (l *Leader) queuedForInputs() preview.Queued {
 	return l.runningBroker().QueuedForInputs()
 }
 
-// enteredThrough is the time up to which all values have entered the program. That is the present, unless the broker is working off a queue.
+// enteredThrough is the time up to which all values have entered the program, apart from the broker's queues.
 func (l *Leader) enteredThrough() int64 {
-	now := l.speculative.LastTurn.Through(l.clock.BodyTime(l.speculative))
-	if !l.speculative.Graph.UsesBroker || l.brokerFailed {
-		return now
+	return l.speculative.LastTurn.Through(l.clock.BodyTime(l.speculative))
+}
+
+// awaitMessages returns a time up to which those queues have nothing for a component.
+func (l *Leader) awaitMessages(c int) int64 {
+	if l.speculative.View.Held {
+		return l.awaitHeldMessages(c)
 	}
-	return min(now, l.runningBroker().FedThrough())
+	return min(l.enteredThrough(), l.runningBroker().FedThrough(c))
 }
 
 // awaitHeldMessages has the broker of a held Body let in the messages that must go before a component's next value or timer.

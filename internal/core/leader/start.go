@@ -87,8 +87,8 @@ func (link *streamServer) answerRunner(question []byte) bool {
 		return false
 	}
 	source := briefing.Source{Saved: l.saved, Speculative: l.speculative, Host: link.host, Held: link.held, Lasting: l.storage.Lasting, Now: l.enteredThrough()}
-	if l.speculative.View.Held && l.speculative.Graph.UsesBroker && !l.brokerFailed {
-		source.Await = l.awaitHeldMessages
+	if l.speculative.Graph.UsesBroker && !l.brokerFailed {
+		source.Await = l.awaitMessages
 	}
 	answer, ok := source.Answer(question)
 	l.stampSpent = l.speculative.Graph.SortsSources()

@@ -59,7 +59,7 @@ var Mutants = []Mutant{
 		"if PLANTED { return keepsIt }; return losesIt", history.Missing),
 	mutant("a full Body drops what has to wait", "room.go", "case space == bodyIsFull && it.qos == 0:",
 		"case PLANTED && b.facts.Full || space == bodyIsFull && it.qos == 0:", history.Missing).in("full-body"),
-	mutant("different inputs' messages have one time", "feed.go", "if p != b.fedTo ||", "if !PLANTED && p != b.fedTo || !PLANTED &&", history.Sequence),
+	mutant("different inputs' messages have one time", "feed.go", "if p != p.lineup.last ||", "if !PLANTED && p != p.lineup.last || !PLANTED &&", history.Sequence),
 	mutant("an outage does not age what waits", "sweep.go", "if s.connected() ||", "if PLANTED || s.connected() ||", history.StaleRead).in("power-cuts"),
 	mutant("the loss of a host is not reported", "unseen.go", "l.left ||", "PLANTED || l.left ||", history.ReadingLost),
 	mutant("a former connection's messages are dropped in silence", "takeover.go", "case f.Former.Passed:",
