@@ -12,10 +12,14 @@ import (
 )
 
 // AddAuditors adds the clients that judge a message's age and the owner's reports. It returns a function that names the lock's host.
-func (h *Home) AddAuditors(now func() time.Duration) (lockHost func() string) {
+func (h *Home) AddAuditors(clock Clock) (lockHost func() string) {
+	now := func() time.Duration {
+		now, _ := clock()
+		return now
+	}
 	l := &lock{home: h, now: now, savedAt: map[job]time.Duration{}}
 	h.lock, h.meter = l, &meter{home: h, got: map[int]bool{}}
-	h.Clients = append(h.Clients, l, h.meter, &gauge{meter: h.meter})
+	h.Clients = append(h.Clients, l, h.meter, &gauge{meter: h.meter}, &phone{home: h, clock: clock}, &phone{home: h, clock: clock, qos: 1})
 	return func() string { return l.Host }
 }
 

@@ -8,7 +8,7 @@
 //   - A lamp has a clean session, and hears the counts at QoS 0.
 //   - Mayflies connect once, and vanish.
 //   - Rovers, if they are added, are a clean session at QoS 1, a shared subscription, a client with another's will, and one that works a gate.
-//   - Auditors, if they are added, check that no message comes stale, and that losses at QoS 0 are reported.
+//   - Auditors, if they are added, check that no message comes stale or counts as newer than it is, and that losses at QoS 0 are reported.
 //
 // Nothing here is safe for concurrent use.
 package mqttmodel

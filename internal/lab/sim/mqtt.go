@@ -27,6 +27,9 @@ func (l *listener) HasGone(conn uint64) bool { return l.conns[conn].ended }
 
 func (l *listener) Obey(order brokerlink.Order) {
 	c := l.conns[order.Conn]
+	if order.Kind == brokerlink.PubAck || order.Kind == brokerlink.PubRec {
+		c.unanswered--
+	}
 	switch {
 	case c.ended:
 	case order.Kind == brokerlink.Overtaken:
@@ -63,19 +66,36 @@ type mqttConn struct {
 	client                  *mqttClient
 	accepted, hungUp, ended bool
 	heardAt                 time.Duration
+	// answeredAt is when the client last sent something while none of its messages was unanswered.
+	unanswered int
+	answeredAt time.Duration
 }
 
+// send counts the wait for a paused process, as a real listener does.
 func (c *mqttConn) send(kind brokerlink.EventKind, packet uint16, body []byte) {
-	if l := c.listener; !c.ended {
-		l.process.do(func() {
-			l.link.Send(brokerlink.Event{Kind: kind, Conn: c.number, Packet: packet, Body: body}.Append(nil))
-			l.link.Expect(time.Duration(packet%8) * ms) // A hint may be wrong.
-		})
+	if c.ended {
+		return
 	}
+	l, sentAt := c.listener, c.client.now
+	if c.unanswered == 0 {
+		c.answeredAt = sentAt
+	}
+	if kind == brokerlink.Publish && packet != 0 {
+		c.unanswered++
+	}
+	l.process.do(func() {
+		e := brokerlink.Event{Kind: kind, Conn: c.number, Packet: packet, Body: body}
+		l.link.Send(e.Older(c.client.now-sentAt, l.HasGone).Append(nil))
+		l.link.Expect(time.Duration(packet%8) * ms) // A hint may be wrong.
+	})
 }
 
 func (c *mqttConn) end() {
-	c.send(brokerlink.Close, 0, wire.MustJSON(brokerlink.Farewell{}))
+	last := brokerlink.Event{Kind: brokerlink.Close, Body: wire.MustJSON(brokerlink.Farewell{})}
+	if p := c.listener.process; !p.dead && p.member.View().Version >= brokerlink.RepeatsSince {
+		last = last.Dated(brokerlink.Quit, c.client.now-c.answeredAt)
+	}
+	c.send(last.Kind, 0, last.Body)
 	c.ended = true
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
+	"github.com/hearthnet/bodyline/internal/core/brokerlink"
 	"github.com/hearthnet/bodyline/internal/core/judge"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
@@ -21,7 +22,18 @@ type mqttAudit struct {
 }
 
 func (a *mqttAudit) begin() {
-	a.lockHost = a.home.AddAuditors(func() time.Duration { return a.now })
+	a.lockHost = a.home.AddAuditors(a.clock)
+}
+
+// clock takes for an era the latest start of the Body's steady time that any host knows of.
+func (a *mqttAudit) clock() (now time.Duration, era uint64) {
+	for _, m := range filter(a.machines, (*machine).serves) {
+		v := m.process.member.View()
+		if era = max(era, v.Clock.Term); v.Version < brokerlink.RepeatsSince {
+			return a.now, 0
+		}
+	}
+	return a.now, era
 }
 
 // darkenLock ends a story of power cuts with a long one, which begins while messages wait for the lock.
