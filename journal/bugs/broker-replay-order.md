@@ -46,3 +46,23 @@ Refusing a deploy whose new filters match more was the other option. It would ha
 In one run each on three busy cores, an unrelated lamp waited 14 s in place of 2.1 behind 20 new inputs with 50,000 topics, and 9.0 s in place of 1.5 behind one with 500,000. The host took no more memory.
 
 **Test.** `TestMoreRetainedMessagesThanTheLeaderSortsEnterOnceAndInOrder` failed before.
+
+## Only inputs that meet wait for each other
+
+That lamp's wait was worse than in the release.
+
+**Wrong guess.** The repeated looks seemed to be the cost. In a profile they were half of the broker's time with 20 inputs, and a third with one. Reading each message by its topic, in the order of saving, took about 4 s in both. So no better sort would have brought the lamp back to 2 s.
+
+**Fix.** Only a component that has values from two inputs can tell in which order they entered. Inputs now line up only with those whose values can meet theirs, and such groups take turns. A timer waits only for the queues in front of its own component, as it already did in a held Body.
+
+| From the deploy until | 3b4e5495 | Before | Now |
+|---|---|---|---|
+| The lamp has its message, behind 20 inputs with 50,000 topics | 3.8 to 4.9 s | 13.9, 15.5 s | 0.08 to 0.09 s |
+| The same, behind one with 500,000 | 1.6 to 2.1 s | 7.2, 7.5 s | 0.04 to 0.14 s |
+| Each replay has ended | As the lamp | 13.9 s; 7.5 s | 12.9 s; 7.7 s |
+
+That is one host on four cores of a busy machine, with four runs of the release and of this build, and one for the last row.
+
+**What is left.** A replay itself still takes three to four times as long as in the release, which got its order wrong, and a message that can meet it waits for that.
+
+**Test.** `TestALampDoesNotWaitForTheReplayOfAnInputThatItNeverMeets` failed before.
