@@ -122,3 +122,13 @@ Those million messages still took a host to between 113 and 139 MiB in seven run
 
 **A history behind a join and a timer** still counted the wait at the host, since it needed the age to date a value that was overtaken. [A birth](../births.md) now keeps that wait apart.
 `TestAHistoryBehindAJoinAndATimerDatesSuchAReadingByItsEntry` failed before.
+
+## A checker in the simulator
+
+Only single tests on real hosts had checked these ages. Two simulated phones now retain messages with a long expiry, one at QoS 0 and one that repeats at QoS 1, and read them back on later connections.
+What is left of the expiry is the broker's own idea of their age, and must not be over 5 s short of the truth. Ages across an outage of all hosts are not judged, since the simulated calendars lie.
+
+Judging by when a message *arrives* was the other option, but a paused subscriber would then have looked like a fault.
+
+Two planted faults show that it works. Of eight seeds of `split-2-2`, five caught a broker that takes repeats for new, and three one that ignores the wait on its way.
+`long-pause` was tried first, and missed the second in 80 seeds, because a paused host is given up before it passes anything on.
