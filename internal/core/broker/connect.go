@@ -114,7 +114,7 @@ func (b *Broker) farewell(s *session, e brokerlink.Event) bool {
 	if lost && !farewell.Orderly {
 		b.noteMovedAway(s)
 	}
-	stranded := !farewell.Orderly && (lost || b.isCutOff(s))
+	stranded := !farewell.Orderly && (lost || farewell.Unanswered || b.isCutOff(s))
 	if farewell.Stalled || !farewell.Orderly && !stranded && s.unsure > 0 {
 		b.reports = append(b.reports, s.describe()+": may have missed its last messages at QoS 0, since its connection broke while they were on their way")
 	}

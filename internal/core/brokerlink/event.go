@@ -124,6 +124,8 @@ type Farewell struct {
 	Stalled bool `json:"stalled,omitempty" since:"5"`
 	// Attended says that the host has been without the broker for no longer than an election since it last passed on a ping.
 	Attended bool `json:"attended,omitempty" since:"5"`
+	// Unanswered says that the client hung up after it had waited for the broker's answer for LateAge or longer.
+	Unanswered bool `json:"unanswered,omitempty" since:"6"`
 	// Fault says what was wrong with a packet at which the listener ended the connection.
 	Fault string `json:"fault,omitempty"`
 }

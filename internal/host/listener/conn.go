@@ -213,11 +213,18 @@ func (c *conn) converse(ch *channel, first []brokerlink.Order) {
 		ch.hub.loop.Serve(c.socket, read)
 	}
 	farewell.Fault = faultIn(err)
-	last := brokerlink.Event{Kind: brokerlink.Close, Body: wire.MustJSON(farewell)}
-	if c.datesRepeats {
-		last = last.Dated(brokerlink.Quit, nonblock.Uptime()-max(c.answeredAt, c.came))
-	}
+	last := c.lastEvent(farewell)
 	_ = ch.send(last.Kind, 0, last.Body) // If the hub has ended, the broker forgets it whole.
 	c.part()
 	out.finish(err)
+}
+
+// lastEvent ends the connection at the broker. From RepeatsSince on, it says since when the client may have waited for an answer.
+func (c *conn) lastEvent(farewell brokerlink.Farewell) brokerlink.Event {
+	if !c.datesRepeats {
+		return brokerlink.Event{Kind: brokerlink.Close, Body: wire.MustJSON(farewell)}
+	}
+	wait := nonblock.Uptime() - max(c.answeredAt, c.came)
+	farewell.Unanswered = farewell.Fault == "" && len(c.unanswered) > 0 && wait >= brokerlink.LateAge
+	return brokerlink.Event{Body: wire.MustJSON(farewell)}.Dated(brokerlink.Quit, wait)
 }
