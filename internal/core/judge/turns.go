@@ -1,6 +1,10 @@
 package judge
 
-import "time"
+import (
+	"time"
+
+	"github.com/hearthnet/bodyline/internal/core/graph"
+)
 
 // The values of different inboxes are ordered only by their times, and all records of an entry have one time. So in front of a gate,
 // each change of inbox takes a TurnStep, or two gates could each break the tie in their own way. See journal/bugs/gates-disagree.md.
@@ -34,6 +38,10 @@ func (t Turn) Through(now int64) int64 { return max(now, t.After(now)-TurnStep) 
 
 // takeTurn returns the time of values that enter a stream now.
 func (b *Metadata) takeTurn(stream int) int64 {
+	if b.SentIn != b.View.Plan.Epoch && b.LastTurn.Flow != 0 && b.Graph.Language >= graph.ChoicesSince && b.Graph.IsInbox(stream) {
+		// A short outage can move the last value before it to the very time of the first one after it.
+		b.LastTurn.At = b.View.Clock.Corrected(b.LastTurn.At, b.SentIn)
+	}
 	at := b.LastTurn.After(b.Time)
 	switch {
 	case !b.takesTurns(stream):

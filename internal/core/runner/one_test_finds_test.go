@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hearthnet/bodyline/component"
+	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/kinds"
 )
@@ -99,4 +101,37 @@ func TestAPathKeepsItsPlaceBehindAWatchdogThatDidNotWait(t *testing.T) {
 	o.live(o.now + int64(time.Minute))
 	o.without()
 	o.shows("panel", "100 1 200 2 100")
+}
+
+// An outage that is shorter than its margin moves the last value before it to the very time of the first one after it.
+func TestAValueFromBeforeAShortOutageStaysAheadOfTheNext(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, `input "keypad" { type = int }; input "door" { type = int };
+		gate "breach" {; from = door; by = keypad; when = latest > 0;}; output "alarm" { from = breach }`)
+	o.retime(view.Retiming{Fresh: true, Gap: 1})
+	o.without()
+	o.tellLater("keypad", "1", "1")
+	o.without("breach")
+	o.sites = nil
+	o.onlySave("keypad", "0")
+	const gap = int64(200 * time.Millisecond)
+	o.retime(view.Retiming{Fresh: true, Gap: gap, Margin: 3 * gap})
+	o.onlySave("door", "7")
+	o.without()
+	o.shows("alarm", "")
+}
+
+func TestNowDoesNotGoBackBehindAJoinThatSeesThePresent(t *testing.T) {
+	t.Parallel()
+	relay := component.Kind{Name: "relay", Build: func(b component.Builder) component.Processor {
+		b.Port("", b.From())
+		return component.ProcessFunc(func(ctx component.Context, _ int, v component.Value) error { ctx.Emit(0, v); return nil })
+	}}
+	o := newOwner(t, `input "a" { type = int }; input "b" { type = int }; relay "both" { from = [a, b] };
+		fold "it" {; from = both; start = fromunix(0); next = now; emit = state >= previous;}; output "out" { from = it }`, relay)
+	o.without("a")
+	o.tellLater("a", "1")
+	o.tellLater("b", "2")
+	o.without()
+	o.shows("out", "true true")
 }

@@ -105,9 +105,17 @@ func newUnit(r *Runner, c int) *unit {
 	instance := &r.Instances[c]
 	u := &unit{turnState: turnState{runner: r, index: c}, instance: instance, state: newState(instance.State)}
 	_, timed := instance.Processor.(component.Waker)
-	u.keepsClock = timed && r.graph.Nodes[c].Ins > 0 || len(instance.From) > 1
+	u.keepsClock = timed && r.graph.Nodes[c].Ins > 0 || len(instance.From) > 1 || r.readsALiveJoin(c)
 	u.last, u.live = record.FirstOrigin, instance.Live || r.graph.Nodes[c].Ins == 0
 	return u
+}
+
+// readsALiveJoin reports whether the times on a component's only connection can go back at a plan. A join that sees the present saves no other time.
+func (r *Runner) readsALiveJoin(c int) bool {
+	for from := range r.graph.Before(c) {
+		return r.Instances[from].Live && (r.graph.Nodes[from].Ins > 1 || r.readsALiveJoin(from))
+	}
+	return false
 }
 
 func inGraphOrder(a, b *unit) int { return a.index - b.index }
