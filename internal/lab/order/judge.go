@@ -53,8 +53,10 @@ type Judge struct {
 	// runners is the epoch whose steps the log accepts, and plan and clock are as it began.
 	runners  uint64
 	plan     *view.Plan
-	clock    view.Clock
+	clock    *view.Clock
 	versions map[view.Host][2]uint64
+	// runnersOf has those of each epoch so far.
+	runnersOf map[uint64]uint64
 	// everStopped and everAway gather those of all calls.
 	everStopped, everAway []int
 	timeline
@@ -63,7 +65,7 @@ type Judge struct {
 
 // NewJudge starts from a Body's ledger as it was founded.
 func NewJudge(run Run, founded *ledger.Ledger) (j *Judge, err error) {
-	j = &Judge{Run: run, Tally: Tally{}, log: founded}
+	j = &Judge{Run: run, Tally: Tally{}, log: founded, runnersOf: map[uint64]uint64{}}
 	if j.graph, err = graph.Decode(graph.EncodeProgram(run.Program)); err != nil {
 		return nil, err
 	}
@@ -99,18 +101,20 @@ func (j *Judge) Apply(term uint64, data []byte) error {
 func (j *Judge) follow() {
 	j.followTime()
 	if plan := &j.log.View.Plan; plan.RunnersEpoch() != j.runners {
-		j.runners, j.plan, j.clock, j.versions = plan.RunnersEpoch(), plan, j.log.View.Clock, nil
-		j.replay.Plan(j.runners, j.clock)
+		j.runners, j.plan, j.clock, j.versions = plan.RunnersEpoch(), plan, new(j.log.View.Clock), nil
+		j.replay.Plan(j.runners, *j.clock)
 		j.Trace("plan", j.runners, plan.Cause, "places", plan.Placement, "at", moment(j.log.Time), fmt.Sprintf("%+v", plan.Retiming))
 		j.Tally["plans"]++
 		j.notePlan()
 	}
+	j.runnersOf[j.log.View.Plan.Epoch] = j.runners
 	j.followInputs()
 	calls := j.acceptedCalls()
 	j.noteStep(calls)
+	j.findUntold(calls)
 	j.runFollowers()
 	for _, told := range calls {
-		if j.failure == nil && !j.parts[told.Component].follows {
+		if j.failure == nil && !j.parts[told.Component].untold {
 			j.repeat(told)
 			j.runFollowers()
 		}
@@ -283,12 +287,11 @@ func (j *Judge) Finish(delivered map[string]map[uint64]int64, published []int64)
 // compareWithCase plays the saved values as `bodyline test` would. That must give the same wherever the run used no freedom.
 func (j *Judge) compareWithCase() {
 	var sent []trial.Sent
-	moved := false
+	moved, at := false, int64(0)
 	for _, e := range j.entered {
-		at := e.at(&j.clock).Time
+		at = max(at, e.at(j.clock).Time)
 		sent, moved = append(sent, trial.Sent{Component: e.input, Value: e.Value, At: time.Unix(0, at)}), moved || at != e.Origin.Time
 	}
-	slices.SortStableFunc(sent, func(a, b trial.Sent) int { return a.At.Compare(b.At) })
 	start, end := time.Unix(0, j.log.Corrected(j.deployed)), time.Unix(0, j.log.Time)
 	handed, err := trial.Play(j.Program, j.Kinds, start, end, sent)
 	if err != nil {

@@ -119,7 +119,7 @@ func Draw(random *rand.Rand, kinds *component.Registry) (*Program, error) {
 	}
 	if p.Publishes = random.IntN(4) == 0; p.Publishes {
 		for i := range 2 {
-			text := fmt.Sprintf(`mqtt_out "NAME" { from = [SOME]; topic = %q; payload = value * 10 + %d; qos = 2; expiry = "1000h" }`, BrokerTopic, i)
+			text := fmt.Sprintf(`mqtt_out "NAME" { from = [SOME]; topic = %q; payload = value * 10 + %d; qos = 2 }`, BrokerTopic, i)
 			p.add(p.fill(text, fmt.Sprint("say", i), names))
 		}
 	}

@@ -40,8 +40,10 @@ type call struct {
 	// highest is the one of the component's calls up to this that belongs last.
 	highest *call
 	rings   bool
-	// overtaken is set if a call that belongs after it went first, and overtook in that call.
-	overtaken, overtook bool
+	// overtaken is set if a call that belongs after it went first, and passed if a join that says "pass" let that one by.
+	overtaken, passed bool
+	// clock is the Body's, as it was then.
+	clock *view.Clock
 	// behindTimer is set if that was for a timer which did not wait for it.
 	behindTimer bool
 	// stopped lists the components that were paused or had no host, and away the latter.
@@ -55,7 +57,9 @@ const noInput = -1
 type part struct {
 	inlets []*inlet
 	// follows is set if it has no choices, so that the log's counts tell its calls.
-	follows, timed, live bool
+	// untold is set if it has also taken values in the present step without a word, in a chain or by a plan.
+	follows, untold bool
+	timed, live     bool
 	rules
 	calls []*call
 	// clock is the latest time that a call has seen.
@@ -92,10 +96,20 @@ func (j *Judge) makeParts() {
 	j.findRules()
 }
 
+func (j *Judge) findUntold(calls []runner.Testimony) {
+	counts := make([]uint64, len(j.parts))
+	for _, told := range calls {
+		counts[told.Component] += uint64(told.Count)
+	}
+	for c, p := range j.parts {
+		p.untold = p.follows && p.inlets[0].taken+counts[c] != j.log.Cursors[j.graph.Nodes[c].In]
+	}
+}
+
 // runFollowers takes what the log says that they have taken, as far as it has been made.
 func (j *Judge) runFollowers() {
 	for c, p := range j.parts {
-		for p.follows && len(p.inlets[0].waiting) > 0 && p.inlets[0].taken < j.log.Cursors[j.graph.Nodes[c].In] && j.failure == nil {
+		for p.untold && len(p.inlets[0].waiting) > 0 && p.inlets[0].taken < j.log.Cursors[j.graph.Nodes[c].In] && j.failure == nil {
 			j.take(runner.Testimony{Component: c, Present: j.log.Time})
 		}
 	}
@@ -117,7 +131,7 @@ func (j *Judge) repeat(told runner.Testimony) {
 func (j *Judge) newCall(told runner.Testimony, input int, origin record.Origin) *call {
 	made := &call{
 		component: told.Component, number: len(j.parts[told.Component].calls), input: input,
-		placed: placed{origin, j.runners}, stopped: slices.Clone(told.Paused), present: told.Present,
+		placed: placed{origin, j.runners}, stopped: slices.Clone(told.Paused), present: told.Present, clock: j.clock,
 	}
 	for c, host := range j.plan.Placement {
 		if host == 0 {
@@ -148,8 +162,11 @@ func (j *Judge) take(told runner.Testimony) {
 	}
 	v := in.waiting[0]
 	in.waiting, in.taken = in.waiting[1:], in.taken+1
-	made := j.newCall(told, told.Input, v.at(&j.clock))
+	made := j.newCall(told, told.Input, v.at(j.clock))
 	made.took, made.cause, made.Now = v.Value, v.from, max(made.Now, j.clockOf(p))
+	if born := told.Origin.Birth; born.At == made.Birth.At && j.runnersOf[born.Epoch] == j.runnersOf[made.Birth.Epoch] {
+		made.Birth.Epoch = born.Epoch // Epochs that share their runners have the same time.
+	}
 	now := j.checkValueTime(made, told)
 	input := told.Input
 	if input == len(j.graph.Components[c].From) {
@@ -168,6 +185,8 @@ func (j *Judge) ring(told runner.Testimony) {
 	t := timers[0]
 	made := j.newCall(told, noInput, j.placeOfTimer(c, t, told))
 	made.cause, made.rings, made.Now = p.setters[t.Name], true, told.Origin.Now
+	// After two outages, calls from between them can have moved past a timer from before both.
+	made.overtaken = made.Time > t.Due && made.Carried.Epoch != 0
 	ended := made.Noted(j.runners)
 	if p.live && !j.replay.Instance(c).Paced {
 		ended = view.Noted{At: made.Now, Epoch: j.runners}
@@ -187,7 +206,7 @@ func (j *Judge) placeOfTimer(c int, t trial.Timer, told runner.Testimony) record
 		origin.Time = told.Origin.Time
 	}
 	if len(p.calls) > 0 {
-		if last := p.calls[len(p.calls)-1].at(&j.clock); origin.Compare(&last) <= 0 {
+		if last := p.calls[len(p.calls)-1].at(j.clock); origin.Compare(&last) <= 0 {
 			return origin.Behind(&last)
 		}
 	}
@@ -196,14 +215,20 @@ func (j *Judge) placeOfTimer(c int, t trial.Timer, told runner.Testimony) record
 
 // shareNextPlace follows a timer that has gone before an earlier value, since that value sees a time at which the timer is due.
 func (j *Judge) shareNextPlace(made *call, t trial.Timer, told runner.Testimony) {
-	for _, in := range j.parts[made.component].inlets {
+	p := j.parts[made.component]
+	if told.Origin.Depth == 0 && told.Origin.Seq != 0 {
+		return
+	}
+	for _, in := range p.inlets {
 		if len(in.waiting) == 0 {
 			continue
 		}
-		next := in.waiting[0].at(&j.clock)
-		if next.Time <= told.Origin.Time+1 && next.Time >= told.Origin.Time && max(next.Now, j.clockOf(j.parts[made.component])) >= t.Due && next.Compare(&made.Origin) < 0 {
+		next := in.waiting[0].at(j.clock)
+		isDue := p.live || max(next.Now, j.clockOf(p)) >= t.Due
+		if isDue && (told.Origin.Depth > 0 || next.Time == told.Origin.Time) && next.Compare(&made.Origin) < 0 {
 			next.Now, next.Birth = made.Now, made.Birth
-			made.Origin, j.parts[made.component].free = next, true
+			made.Origin, p.free = next, true
+			made.behindTimer = slices.ContainsFunc(j.ancestry(in.waiting[0].from), func(c *call) bool { return c.behindTimer })
 		}
 	}
 }
@@ -222,13 +247,13 @@ func (j *Judge) make(made *call, what trial.Call) {
 	c, p := made.component, j.parts[made.component]
 	what.Component, what.Birth = c, made.Birth
 	j.traceCall(made, what)
-	if n := len(p.calls); n == 0 || new(p.calls[n-1].at(&j.clock)).Compare(&made.Origin) != 0 {
+	if n := len(p.calls); n == 0 || new(p.calls[n-1].at(j.clock)).Compare(&made.Origin) != 0 {
 		p.branches = 0
 	}
 	if made.Seq != record.BeginSeq || what.Value != nil {
 		j.checkOrder(made)
 		if made.highest = made; len(p.calls) > 0 {
-			if highest := p.calls[len(p.calls)-1].highest; new(highest.at(&j.clock)).Compare(&made.Origin) > 0 {
+			if highest := p.calls[len(p.calls)-1].highest; new(highest.at(j.clock)).Compare(&made.Origin) > 0 {
 				made.highest = highest
 			}
 		}
@@ -271,13 +296,13 @@ func (j *Judge) noteSetters(made *call, before []trial.Timer) {
 
 func (j *Judge) pass(e trial.Emission, origin record.Origin, from *call) {
 	if p := j.parts[from.component]; e.Port < 0 {
-		p.handed = append(p.handed, &value{e.Value, placed{origin, j.runners}, from})
+		p.handed = append(p.handed, &value{Value: e.Value, placed: placed{origin, j.runners}, from: from})
 		return
 	}
 	for _, edge := range j.graph.Streams[j.graph.Nodes[from.component].Out+e.Port].Readers {
 		reader := j.graph.Edges[edge].Reader
 		in := j.parts[reader].inlets[edge-j.graph.Nodes[reader].In]
-		in.waiting = append(in.waiting, &value{e.Value, placed{origin.Step(j.graph.BranchOf(edge)), j.runners}, from})
+		in.waiting = append(in.waiting, &value{Value: e.Value, placed: placed{origin.Step(j.graph.BranchOf(edge)), j.runners}, from: from})
 	}
 }
 

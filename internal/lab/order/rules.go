@@ -90,13 +90,20 @@ func (j *Judge) checkOrder(later *call) {
 		if first.input == later.input || j.replay.Instance(later.component).Paced && first.rings != later.rings { // Its timers only set the pace.
 			continue
 		}
-		origin := first.at(&j.clock)
+		origin := first.at(j.clock)
+		if origin.Time != first.Time && later.Noted(later.epoch).Epoch > first.epoch { // An outage has since moved it past what came after.
+			break
+		}
 		belongsAfter := origin.Compare(&later.Origin) > 0
-		if len(p.calls)-i > recentCalls && new(first.highest.at(&j.clock)).Compare(&later.Origin) <= 0 {
+		if belongsAfter && !j.belongedAfter(first, later) {
+			continue
+		}
+		if len(p.calls)-i > recentCalls && new(first.highest.at(j.clock)).Compare(&later.Origin) <= 0 {
 			break
 		}
 		if belongsAfter {
-			later.overtaken, first.overtook, p.free = true, true, true
+			later.overtaken, p.free = true, true
+			later.passed = later.passed || slices.ContainsFunc(j.ancestry(first), j.letsPass)
 			later.behindTimer = later.behindTimer || j.isTimersWork(first, later)
 		}
 		if origin.Time == later.Time && !p.judged && first.source() != later.source() { // A case takes them as they were saved.
@@ -111,13 +118,24 @@ func (j *Judge) checkOrder(later *call) {
 	}
 }
 
+// belongedAfter goes by the clock as the first call was made. A further outage can move the times from before another by more.
+func (j *Judge) belongedAfter(first, later *call) bool {
+	noted, then := later.Noted(later.epoch), later.Origin
+	then.Time = first.clock.Corrected(noted.At, noted.Epoch)
+	return first.Compare(&then) > 0
+}
+
 // isTimersWork reports whether a call that has gone before another is a timer's, or stems from one that did not wait.
 func (j *Judge) isTimersWork(first, later *call) bool {
 	return first.rings || slices.ContainsFunc(j.ancestry(first), func(c *call) bool { return c.rings && j.isExempt(c, j.ancestry(later)) })
 }
 
 func (j *Judge) breach(first, later *call, deed, rule string) {
-	if slices.ContainsFunc(j.ancestry(later)[1:], func(c *call) bool { return c.behindTimer }) {
+	// The timer's value can also pass one that is held up on another path.
+	didNotWait := func(c *call) bool {
+		return c.rings && slices.ContainsFunc(c.away, func(s int) bool { return j.parts[c.component].upstream[s] && j.graph.Components[s].Edge == shape.Input })
+	}
+	if slices.ContainsFunc(j.ancestry(later)[1:], func(c *call) bool { return c.behindTimer }) || slices.ContainsFunc(j.ancestry(first)[1:], didNotWait) {
 		j.Tally[BehindATimer]++
 	} else {
 		j.failf(later.component, "has %v, but %s %v first, though %s", later, deed, first, rule)
@@ -139,7 +157,7 @@ func (j *Judge) brokenRule(first, later *call, belongsAfter, sameTime bool) stri
 	stopped := slices.DeleteFunc(slices.Clone(first.stopped), func(s int) bool { return !p.upstream[s] })
 	overtakenBefore := slices.ContainsFunc(laters[1:], func(c *call) bool { return c.overtaken })
 	if p.judged {
-		if belongsAfter && !overtakenBefore && !j.isExempt(first, laters) {
+		if belongsAfter && !overtakenBefore && (!first.rings || !sameTime) && !j.isExempt(first, laters) {
 			return "it judges one input by another, or leads to a block that does"
 		}
 		return ""
@@ -147,7 +165,7 @@ func (j *Judge) brokenRule(first, later *call, belongsAfter, sameTime bool) stri
 	parted, otherParted := lastShared(j.carriers(firsts[1:]), j.carriers(laters[1:]))
 	if parted != nil && !j.shareATurn(parted, otherParted) && !rang(firsts, parted) && !rang(laters, otherParted) {
 		// Paths that meet behind a component keep the order that it chose.
-		if parted.number > otherParted.number && !j.wasPassed(laters[1:], otherParted) && !j.hasPassed(firsts[1:], parted) {
+		if parted.number > otherParted.number && !j.mayChangePlaces(firsts, laters, parted, otherParted) {
 			return j.name(parted.component) + " took them the other way round"
 		}
 		return ""
@@ -158,9 +176,12 @@ func (j *Judge) brokenRule(first, later *call, belongsAfter, sameTime bool) stri
 	switch {
 	case first.rings && len(p.sources) > 1 && len(stopped) > 0: // Its timers go on, since it has other sources to serve.
 		return ""
-	case j.wasPassed(laters[1:], nil) || j.hasPassed(firsts[1:], nil):
+	case j.mayChangePlaces(firsts, laters, nil, nil):
 		return ""
-	case first.rings && overtakenBefore:
+	case firsts[len(firsts)-1] != laters[len(laters)-1] && slices.ContainsFunc(firsts, func(c *call) bool { return c.rings && j.parts[c.component].live }):
+		// What the timers of a block that sees the present emit is from a source of its own.
+		return ""
+	case first.rings && (sameTime || overtakenBefore):
 		return ""
 	case first.rings:
 		return "a value that was saved before a timer was due goes first"
@@ -172,7 +193,7 @@ func (j *Judge) brokenRule(first, later *call, belongsAfter, sameTime bool) stri
 		return ""
 	case j.graph.Components[c].IfStuck == shape.Wait:
 		return "it was told to wait"
-	case j.graph.Components[c].IfStuck == shape.Pass && len(stopped) == 0:
+	case j.graph.Components[c].IfStuck == shape.Pass && !j.graph.Components[c].Twin && len(stopped) == 0:
 		return "it lets others pass only what is stuck"
 	case j.hasWaited(first) && !slices.ContainsFunc(firsts, func(c *call) bool { return len(c.stopped) > 0 }):
 		return "values that have waited are taken oldest first"
@@ -181,7 +202,7 @@ func (j *Judge) brokenRule(first, later *call, belongsAfter, sameTime bool) stri
 }
 
 func (j *Judge) shareATurn(a, b *call) bool {
-	one, other := a.at(&j.clock), b.at(&j.clock)
+	one, other := a.at(j.clock), b.at(j.clock)
 	return one.Time == other.Time && one.Seq == other.Seq && one.Tie == other.Tie
 }
 
@@ -219,27 +240,25 @@ func overtakenOnBoth(firsts, laters []*call) bool {
 	})
 }
 
-// wasPassed reports whether a value was overtaken, after one of its calls, at a join that was told to let others pass.
-func (j *Judge) wasPassed(ancestry []*call, since *call) bool {
-	return j.atAJoinThatLetsPass(ancestry, since, func(c *call) bool { return c.overtaken })
-}
-
-// hasPassed is wasPassed for the value that went first there.
-func (j *Judge) hasPassed(ancestry []*call, since *call) bool {
-	return j.atAJoinThatLetsPass(ancestry, since, func(c *call) bool { return c.overtook })
-}
-
-func (j *Judge) atAJoinThatLetsPass(ancestry []*call, since *call, happened func(*call) bool) bool {
-	for _, c := range ancestry {
-		if c == since {
-			break
+// mayChangePlaces reports whether a join that was told to let others pass has done so, since the two values' paths parted.
+func (j *Judge) mayChangePlaces(firsts, laters []*call, parted, otherParted *call) bool {
+	since := func(ancestry []*call, from *call) []*call {
+		if i := slices.Index(ancestry, from); i >= 0 {
+			return ancestry[1:i]
 		}
-		if happened(c) && j.graph.Components[c.component].IfStuck == shape.Pass {
-			j.Tally["paths that a join let change places"]++
-			return true
-		}
+		return ancestry[1:]
+	}
+	if slices.ContainsFunc(since(firsts, parted), j.letsPass) || slices.ContainsFunc(since(laters, otherParted), func(c *call) bool { return c.passed }) {
+		j.Tally["paths that a join let change places"]++
+		return true
 	}
 	return false
+}
+
+// letsPass reports whether a call was made at such a join, while a component in front of it was stopped.
+func (j *Judge) letsPass(c *call) bool {
+	isUpstream := func(stopped int) bool { return j.parts[c.component].upstream[stopped] }
+	return j.graph.Components[c.component].IfStuck == shape.Pass && slices.ContainsFunc(c.stopped, isUpstream)
 }
 
 // isExempt reports whether a call is one of those that do not wait for the value with this ancestry.

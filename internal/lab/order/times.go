@@ -61,15 +61,19 @@ func (j *Judge) checkValueTime(made *call, told runner.Testimony) int64 {
 	if made.Now != made.Time && (p.timed || j.graph.Components[c].Timely) {
 		p.free = true
 	}
-	if p.live && told.Count > 0 {
-		return told.Now
+	seen := told.Now
+	if p.live { // It sees the present, and passes the value's time on.
+		seen = told.Origin.Now
 	}
 	isLate := max(made.Now, int64(j.born(made.Birth))) > made.Time+stale
-	if told.Now < made.Now && told.Now >= max(made.Time, j.clockOf(p)) && isLate {
-		made.Now = told.Now // A late timer's value has met a backlog.
+	if seen < made.Now && seen >= max(made.Time, j.clockOf(p)) && isLate {
+		made.Now = seen // A late value has met a backlog.
 	}
-	if told.Count == 1 && told.Now != made.Now {
-		j.failf(c, "sees %v for %v, but a case sees %v", moment(told.Now), made, moment(made.Now))
+	if told.Count == 1 && seen != made.Now && (!p.live || !p.timed) {
+		j.failf(c, "sees %v for %v, but a case sees %v", moment(seen), made, moment(made.Now))
+	}
+	if p.live {
+		return told.Now
 	}
 	if p.timed {
 		if timers := j.replay.Timers(c); len(timers) > 0 && timers[0].Due <= min(made.Now, told.Present) {
@@ -139,7 +143,7 @@ func (j *Judge) notePlan() {
 		}
 		for _, in := range p.inlets {
 			for _, v := range in.waiting {
-				j.latestAtPlan = max(j.latestAtPlan, v.at(&j.clock).Now)
+				j.latestAtPlan = max(j.latestAtPlan, v.at(j.clock).Now)
 			}
 		}
 	}
@@ -159,7 +163,7 @@ func (j *Judge) checkRest() {
 	const longest = int64(3 * time.Second)
 	for c, p := range j.parts {
 		waits := func(in *inlet) bool {
-			return len(in.waiting) > 0 && in.waiting[0].at(&j.clock).Time < j.log.Time-longest
+			return len(in.waiting) > 0 && in.waiting[0].at(j.clock).Time < j.log.Time-longest
 		}
 		if slices.ContainsFunc(p.inlets, waits) {
 			j.failf(c, "has never taken a value")

@@ -232,14 +232,17 @@ func (in *orderInput) flush() {
 	})
 }
 
+// longestDrain allows for a slow component behind blocks that multiply their values, whose pace the senders must keep.
+const longestDrain = 20 * time.Minute
+
 // comeToRest waits until all that was sent has had its consequences, which waits in a row can put off.
 func (o *ordering) comeToRest() {
 	o.draining = true
 	o.settle()
-	o.await("the sends to be saved", settleLimit, func() bool {
+	o.await("the sends to be saved", longestDrain, func() bool {
 		return !slices.ContainsFunc(o.inputs, func(in *orderInput) bool { return in.saved < len(o.Sent[in.name]) })
 	})
-	for quiet, deadline := 0, o.now+5*settleLimit; quiet < 2; quiet++ {
+	for quiet, deadline := 0, o.now+longestDrain; quiet < 2; quiet++ {
 		o.wait(700 * ms)
 		traffic := o.ask(body.Question{Traffic: true}).Traffic
 		for c, ticks := range o.ticking() {
