@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/body"
@@ -128,7 +129,7 @@ func harshStories() (list []story) {
 }
 
 func (w *world) drawHarshness() {
-	ordinary := w.result.Story == "chaos" || w.result.Story == "churn"
+	ordinary := w.result.Story == "chaos" || w.result.Story == "churn" || strings.HasPrefix(w.result.Story, "blind-ch")
 	if set := settings[w.result.Story]; set != nil {
 		set(w)
 	} else if slices.ContainsFunc(slowStories, func(s story) bool { return s.name == w.result.Story }) {

@@ -34,6 +34,9 @@ func (w *world) prepareForRemote() {
 	if !slices.ContainsFunc(blindStories, func(s story) bool { return s.name == name }) {
 		return
 	}
+	if name == "blind-chaos" || name == "blind-churn" { // A neighbour needs three hosts.
+		w.crowd = 0
+	}
 	w.expectRemote()
 	w.foundedOld = name == readableStory || name == conversionStory
 	if name == loneServerStory { // so that a short night has two bases
