@@ -34,6 +34,9 @@ type envelope struct {
 }
 
 func (r *Router) post(to *path, e envelope) {
+	if e.tunnel != 0 && !e.inward && e.op != opClose && e.op != opAfresh && r.blind(to.key) {
+		return // It has only just been made blind, and the next Poll closes this tunnel.
+	}
 	if to.direct && !r.member.Stopped {
 		head := wire.AppendBool(wire.AppendUints(make([]byte, 0, 24+len(e.payload)), msg.KindTunnel, e.op), e.inward)
 		r.Env.Send(to.key, append(wire.AppendUints(head, uint64(e.peer), e.tunnel, uint64(e.lane)), e.payload...), e.lane)
