@@ -1,6 +1,7 @@
 package election
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/hearthnet/bodyline/internal/core/peers"
@@ -11,16 +12,16 @@ import (
 func (e *Election) pollFetch() {
 	m, r := e.member, e.member.Replica
 	at := slices.IndexFunc(e.peers.All, func(p *peers.Peer) bool { return p.Blind && p.ReplicaID != 0 && p.Greeting.End.Index != 0 })
-	if at < 0 || !m.MayLead() || m.Stalled() || !e.free() {
+	if at < 0 || m.Stalled() || !e.free() {
 		return
 	}
-	blind, saved := e.peers.All[at], m.Saved().View
-	// The newest view may have made this replica a holder, and the blind one may be all that knows of that commit.
+	// The newest view may have made this replica a holder, even before it had any state, and the blind one may be all that knows of that commit.
+	blind, saved := e.peers.All[at], cmp.Or(r.SavedView(), m.View())
 	if !m.View().Holders.Votes(r.ReplicaID()) && !saved.Holders.Votes(r.ReplicaID()) || e.canWin() || slices.ContainsFunc(e.peers.All, e.canWinInstead) {
 		return
 	}
 	if r.End().Before(blind.Greeting.End) {
-		next, failure := r.Fetch(blind.ReplicaID, blind.Greeting.End)
+		next, failure := r.Fetch(m.View().Body, blind.ReplicaID, blind.Greeting.End)
 		if m.WakeAt(next); failure != nil && !e.toldFailure {
 			e.toldFailure = true
 			m.Env.Log("the remote holder has more of the log, but this host cannot use it", "reason", failure.Error())

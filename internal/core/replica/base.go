@@ -6,7 +6,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
-	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/seal"
 	"github.com/hearthnet/bodyline/internal/core/wire"
 )
@@ -23,26 +22,14 @@ type manifest struct {
 	// audience is the fingerprint of those who can open the base and every entry after it, or 0 if that is not known.
 	audience     uint64
 	parts, bytes uint64
-	// names are those of the blobs that the base needs.
-	names []ident.Hash
 }
 
 func (m *manifest) append(dst []byte) []byte {
-	dst = wire.AppendUints(m.Position.append(dst), m.upload, uint64(m.key), m.audience, m.parts, m.bytes, uint64(len(m.names)))
-	for _, name := range m.names {
-		dst = wire.AppendBytes(dst, name[:])
-	}
-	return dst
+	return wire.AppendUints(m.Position.append(dst), m.upload, uint64(m.key), m.audience, m.parts, m.bytes)
 }
 
 func readManifest(in *wire.Reader) manifest {
-	m := manifest{Position: readPosition(in), upload: in.Uint(), key: seal.KeyID(in.Uint()), audience: in.Uint(), parts: in.Uint(), bytes: in.Uint()}
-	for range in.Count() {
-		var name ident.Hash
-		copy(name[:], in.Bytes())
-		m.names = append(m.names, name)
-	}
-	return m
+	return manifest{Position: readPosition(in), upload: in.Uint(), key: seal.KeyID(in.Uint()), audience: in.Uint(), parts: in.Uint(), bytes: in.Uint()}
 }
 
 func (m *manifest) label(part uint64, last bool) seal.Label {
@@ -61,8 +48,8 @@ type arrival struct {
 	switching bool
 }
 
-// Base returns where a blind replica's base stands, and the names of the blobs that it needs. It is zero until one is synced.
-func (r *Replica) Base() (Position, []ident.Hash) { return r.vault.base.Position, r.vault.base.names }
+// Base returns where a blind replica's base stands. It is zero until one is synced.
+func (r *Replica) Base() Position { return r.vault.base.Position }
 
 // What a blind replica says of a part.
 const (

@@ -189,9 +189,13 @@ func (r *Replica) receiveCover(in *wire.Reader) {
 	})
 }
 
-// forget drops what has come from a replica whose next message may be from another boot.
-func (v *vault) forget(replicaID uint64) {
+// dropDeferred is for a replica whose next message may be from another boot. If it is the same, it sends all that again.
+func (r *Replica) dropDeferred(replicaID uint64) {
+	v, before := &r.vault, len(r.vault.deferred)
 	v.deferred = slices.DeleteFunc(v.deferred, func(m deferred) bool { return m.from == replicaID })
+	if len(v.deferred) < before {
+		r.MissedPage(replicaID)
+	}
 }
 
 // keysInOrder lists the keys whose envelopes are here, in the same order every time.

@@ -70,7 +70,7 @@ func newTrio(t *testing.T) *trio {
 		s.boot()
 	}
 	c.elect(server, everything)
-	if base, _ := c.at(coop).Base(); base.Index == 0 {
+	if base := c.at(coop).Base(); base.Index == 0 {
 		t.Fatal("the blind replica got no base")
 	}
 	return c
@@ -175,7 +175,7 @@ func (c *trio) propose(id uint64, records ...[]byte) {
 // fetch has the laptop fetch for a second, and returns the last failure.
 func (c *trio) fetch(passes func(from, to uint64, message []byte) bool) (failure error) {
 	c.run(passes, func() {
-		if _, err := c.at(laptop).Fetch(coop, c.at(coop).Last()); err != nil {
+		if _, err := c.at(laptop).Fetch(c.at(coop).SavedView().Body, coop, c.at(coop).Last()); err != nil {
 			failure = err
 		}
 	})
@@ -231,7 +231,7 @@ func TestAFetchTakesNoByteThatTheHomeDidNotSeal(t *testing.T) {
 				c.propose(server)
 			}
 			c.run(between(server, coop))
-			if base, _ := c.at(coop).Base(); (base.Index > before.Index) != (name == "a base") {
+			if base := c.at(coop).Base(); (base.Index > before.Index) != (name == "a base") {
 				t.Fatalf("the base is at %v", base)
 			}
 			failure := c.fetch(func(from, to uint64, message []byte) bool {
@@ -315,5 +315,21 @@ func TestANewReaderOpensAllThatIsKeptAndAFormerOneNothing(t *testing.T) {
 		if entries == 0 {
 			t.Fatal("no entry follows the base")
 		}
+	}
+}
+
+// A holder whose disk was lost has its vote again before it has any state, and the base may be from before its time.
+func TestAReplicaThatHasNoStateFetchesAll(t *testing.T) {
+	c := newTrio(t)
+	c.propose(server)
+	c.run(everything)
+	const heir = 40
+	r := c.at(laptop)
+	r.Take(heir)
+	c.run(between(0, 0))
+	r.Start()
+	testkit.Must(t, c.fetch(between(laptop, coop)))
+	if r.Ledger() == nil || r.Last() != c.at(coop).Last() {
+		t.Fatalf("its log ends at %v", r.Last())
 	}
 }

@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
+	"github.com/hearthnet/bodyline/internal/core/ident"
 	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/seal"
 	"github.com/hearthnet/bodyline/internal/core/version"
@@ -40,14 +41,14 @@ type fetch struct {
 
 // Fetch brings the log a step nearer to a blind replica's, which ends later, at end. It returns when to call it again at the latest,
 // and why the last piece was of no use, if so. The caller has no leader, and calls EndFetch once it has.
-func (r *Replica) Fetch(from uint64, end Position) (next time.Duration, failure error) {
+func (r *Replica) Fetch(body ident.Body, from uint64, end Position) (next time.Duration, failure error) {
 	defer r.guard()
-	if r.Ledger() == nil || r.installing {
+	if r.Dissent().Index != 0 || r.installing {
 		return never, nil
 	}
 	if r.fetch == nil || r.fetch.from != from {
 		r.EndFetch()
-		r.fetch = &fetch{ask: ask{from: from, bytes: max(r.ChunkBytes/chunkUnits, 1)}, ring: seal.NewRing(r.ledger.View.Body, r.Opener)}
+		r.fetch = &fetch{ask: ask{from: from, bytes: max(r.ChunkBytes/chunkUnits, 1)}, ring: seal.NewRing(body, r.Opener)}
 	}
 	f, now := r.fetch, r.Owner.Now()
 	if f.copy != nil && f.copy != r.incoming {

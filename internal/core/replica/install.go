@@ -172,7 +172,12 @@ func (r *Replica) offerSnapshot(in *incoming, copied *ledger.Ledger, answer func
 		return
 	}
 	in.ledger = copied
-	r.step(&pb.Message{Type: pb.MsgSnap.Enum(), From: &in.from, To: new(r.meta.replicaID), Term: &in.term, Snapshot: snapshotOf(copied)})
+	snapshot := snapshotOf(copied)
+	// Raft takes no snapshot that lacks its receiver, as a base from before this replica's time does. The log will add it again.
+	if conf := snapshot.Metadata.ConfState; !copied.View.Holders.Has(r.meta.replicaID) && r.blinded(in.from) {
+		conf.Learners = append(conf.Learners, r.meta.replicaID)
+	}
+	r.step(&pb.Message{Type: pb.MsgSnap.Enum(), From: &in.from, To: new(r.meta.replicaID), Term: &in.term, Snapshot: snapshot})
 	r.Advance()
 	if !r.installing {
 		r.incoming = nil

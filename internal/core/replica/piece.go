@@ -70,7 +70,7 @@ func (r *Replica) tellLog(a ask, after Position) {
 
 func (r *Replica) tellBase(a ask) {
 	base, first := r.vault.base, uint64(0)
-	if base.names = nil; a.upload == base.upload {
+	if a.upload == base.upload {
 		first = a.parts
 	}
 	state, area := r.Storage.State, r.meta.area

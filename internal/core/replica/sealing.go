@@ -9,7 +9,6 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/blind"
 	"github.com/hearthnet/bodyline/internal/core/ident"
-	"github.com/hearthnet/bodyline/internal/core/ledger"
 	"github.com/hearthnet/bodyline/internal/core/seal"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -22,8 +21,6 @@ type Seals struct {
 	Opener  seal.Opener
 	// Random cannot be foreseen.
 	Random func() uint64
-	// BaseNames, if set, names the blobs that a base needs. The ledger is at the base or a little past it.
-	BaseNames func(*ledger.Ledger) []ident.Hash
 }
 
 func (s *Seals) blinded(replicaID uint64) bool { return s.IsBlind != nil && s.IsBlind(replicaID) }
@@ -171,7 +168,7 @@ func (r *Replica) resumeSealing(replicaID uint64) {
 	if f := r.fetch; f != nil && f.from == replicaID {
 		f.askAt, f.patience = 0, 0
 	}
-	r.vault.forget(replicaID)
+	r.dropDeferred(replicaID)
 }
 
 // pollSealing tells the blind replica of a view that no entry has followed, and sees to its base.

@@ -82,9 +82,6 @@ func (r *Replica) beginUpload(to uint64) {
 		if u.sealer, u.key = s.key, s.key.ID(); u.Index >= s.floor && u.Term == r.leading {
 			u.audience = s.audience
 		}
-		if r.BaseNames != nil {
-			u.names = r.BaseNames(r.ledger)
-		}
 	}))
 }
 
@@ -126,12 +123,16 @@ func (r *Replica) pollUpload(now time.Duration) (next time.Duration) {
 	// An image keeps the store from freeing space, and the log from being trimmed.
 	case u.sealer != s.key, r.log.bytesAfter(u.Index) > 2*r.storedBytes+int64(r.mostUnwritten()/2):
 		r.endUpload(false)
-	case r.Owner.Reaches(s.to):
-		r.sendParts(u)
-	case now < u.heardAt+resumeTime:
-		return u.heardAt + resumeTime
-	default:
+	case now >= u.heardAt+resumeTime && !r.Owner.Reaches(s.to):
 		r.endUpload(false)
+	default:
+		if now >= u.heardAt+resumeTime { // It may have dropped what it was sent.
+			u.rewind(now)
+		}
+		if r.Owner.Reaches(s.to) {
+			r.sendParts(u)
+		}
+		return u.heardAt + resumeTime
 	}
 	return never
 }
@@ -154,9 +155,7 @@ func (r *Replica) sendParts(u *upload) {
 			return
 		}
 		head := u.manifest
-		if head.parts, u.ended = part, next == nil; !u.ended {
-			head.names = nil
-		}
+		head.parts, u.ended = part, next == nil
 		message := wire.AppendUints(r.Owner.Message(len(pairs)+256), kindBasePart, r.leading)
 		message = wire.AppendBool(head.append(message), u.ended)
 		r.Owner.SendTo(to, wire.AppendBytes(message, u.sealer.Seal(nil, u.label(part, u.ended), pairs)), true)

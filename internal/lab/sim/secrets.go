@@ -10,6 +10,7 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/disk"
 	"github.com/hearthnet/bodyline/internal/core/ident"
+	"github.com/hearthnet/bodyline/internal/core/msg"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
@@ -86,12 +87,13 @@ func (w *world) plantSecrets() {
 	}
 }
 
-// watchSecrets checks a message. A remote holder that has been able to read is blind to a sender from when that knows so.
+// watchSecrets checks a message. A remote holder that has been able to read is blind to the message's maker from when that knows so.
 func (p *process) watchSecrets(to *machine, message []byte) {
 	if p.secrets == nil || !to.remote || p.member == nil {
 		return
 	}
-	if member := p.member.View().MemberByKey(to.key); to.joinedBlind || member != nil && member.Blind {
+	member, passedOn := p.member.View().MemberByKey(to.key), message[0] == msg.KindTunnel && message[2] == 1
+	if to.joinedBlind || member != nil && member.Blind && !passedOn {
 		if kinds := p.secrets.found(message, to); kinds != nil {
 			p.fail("%s sent the blind holder %s, in a message of kind %d", p.name, kinds[0], message[0])
 		}
