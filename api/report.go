@@ -94,6 +94,8 @@ type MemberStatus struct {
 	Retiring bool   `json:"retiring,omitempty"`
 	// Remote marks a remote holder, which only keeps the Body's data and votes.
 	Remote bool `json:"remote,omitempty"`
+	// Blind marks a remote holder that cannot read that data.
+	Blind bool `json:"blind,omitempty"`
 	// Sleeper marks a member that has a battery, or has slept or come back from a long absence in the last days.
 	Sleeper bool `json:"sleeper,omitempty"`
 	// Unconfirmed marks one that a removed device let in, and that the owner has yet to keep.

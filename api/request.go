@@ -43,7 +43,7 @@ const NoProgram = "none"
 // InviteRequest asks for an invite that lasts for TTL, such as "15m".
 type InviteRequest struct {
 	TTL string `json:"ttl,omitempty"`
-	// Remote invites a remote holder, which can read all the Body's data, and has no other right.
+	// Remote invites a remote holder, which keeps the Body's data and votes, and has no other right.
 	Remote bool `json:"remote,omitempty"`
 }
 
@@ -55,6 +55,8 @@ type Invitation struct {
 	Expires time.Time `json:"expires"`
 	Issuer  string    `json:"issuer,omitempty"`
 	Remote  bool      `json:"remote,omitempty"`
+	// Blind is shown with the Code of a remote holder that will be unable to read the Body's data.
+	Blind bool `json:"blind,omitempty"`
 }
 
 // Application is what a joiner shows the inviter. Its key comes from its TLS certificate.

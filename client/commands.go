@@ -70,7 +70,7 @@ func (c *Client) Invite(ctx context.Context, ttl time.Duration) (*api.Invitation
 	return c.invite(ctx, ttl, api.InviteRequest{})
 }
 
-// InviteRemote is Invite for a remote holder. Its operator can read all the Body's data, and has no other right.
+// InviteRemote is Invite for a remote holder. Unless the Invitation is Blind, its operator can read all the Body's data.
 func (c *Client) InviteRemote(ctx context.Context, ttl time.Duration) (*api.Invitation, error) {
 	return c.invite(ctx, ttl, api.InviteRequest{Remote: true})
 }

@@ -2,6 +2,7 @@ package harness
 
 import (
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -55,13 +56,16 @@ func Nightfall(t *testing.T) (server, pi, laptop *Device) {
 func WithRemote(t *testing.T) (server, pi, coop *Device) {
 	server, pi, _ = Nightfall(t)
 	invited := Attempt(t, "", "invite", "--remote", "--dir", server.Dir)
-	if !strings.Contains(invited.Stderr, "can read all of this Body's data") {
+	if !strings.Contains(invited.Stderr, "cannot read this Body's data") {
 		t.Fatalf("the owner is not told: %+v", invited)
 	}
 	coop = Mains(t, "coop")
 	coop.Impose("link", "20ms")
 	coop.Enrol(strings.TrimSpace(invited.Stdout), "storage,sensor,display")
-	coop.Run().HeldBy("server", "pi", "coop")
+	coop.Run().Await("its seat, beside two whose names it lacks", func(s bodyline.Status) bool {
+		return s.Settled && len(s.Holders) == 3 && s.Holders[2] == "coop" && !slices.Contains(s.Holders, "server")
+	})
+	server.HeldBy("server", "pi", "coop")
 	server.Await("a margin", func(s bodyline.Status) bool { return s.Settled && s.Survives == 1 && s.SleepRisk == "" })
 	return server, pi, coop
 }

@@ -2,9 +2,9 @@ package recovery
 
 import (
 	"slices"
-	"strings"
 	"testing"
 
+	"github.com/hearthnet/bodyline"
 	. "github.com/hearthnet/bodyline/e2e/harness"
 	"github.com/hearthnet/bodyline/internal/host/allow"
 )
@@ -22,18 +22,24 @@ func TestASurvivorOffersTheRecoveredBodyOnlyWhatItOfferedBefore(t *testing.T) {
 	}
 }
 
-func TestARemoteHolderRecoversItsBodyOnlyOnceTheHomeIsGone(t *testing.T) {
-	e := NewCoop(t)
-	e.HomeWithRemote()
-	e.Hosts["nas"].Stop()
-	e.On("oak", "label", "nas=stopped")
-	Expect(t, 1, "the Body is alive", "", "recover", "--yes", "--dir", e.Dir("nas"))
-	e.Hosts["oak"].Stop()
-	e.Hosts["old"].Stop()
-	e.On("nas", "recover", "--yes", "--without", "oak,old")
-	if allowed := e.On("nas", "allow"); !strings.Contains(allowed, "storage") {
-		t.Errorf("the new Body's only host has %s", allowed)
+func TestAReadableRemoteHolderRecoversItsBodyOnlyOnceTheHomeIsGone(t *testing.T) {
+	t.Parallel()
+	oak, old, nas := Mains(t, "oak"), Mains(t, "old"), Mains(t, "nas")
+	for _, d := range []*Device{oak, old, nas} {
+		d.Impose("ceiling", 5)
 	}
+	old.Join(oak.Found("storage"), "storage")
+	nas.Enrol(Fetch[struct{ Code string }](t, "invite", "--remote", "--dir", old.Dir).Code, "storage")
+	nas.Run()
+	oak.Await("three holders", func(s bodyline.Status) bool { return s.Settled && s.Survives == 1 })
+	Expect(t, 0, "nas can read the Body's data", "", "status", "--dir", oak.Dir)
+	nas.Host.Stop()
+	oak.Do("label", "nas=stopped")
+	Expect(t, 1, "the Body is alive", "", "recover", "--yes", "--dir", nas.Dir)
+	oak.Host.Stop()
+	old.Host.Stop()
+	nas.Do("recover", "--yes", "--without", "oak,old")
+	Expect(t, 0, "storage", "", "allow", "--dir", nas.Dir)
 }
 
 func TestASurvivorFollowsABodyThatWasRecoveredTwice(t *testing.T) {

@@ -33,7 +33,9 @@ func (a *app) invite() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if remote {
+			if invitation.Blind {
+				fmt.Fprintln(stderr, "The remote holder cannot read this Body's data, but sees when and how much is saved. If the home is lost, only a backup key opens its copy.")
+			} else if remote {
 				fmt.Fprintln(stderr, "Whoever runs the remote holder can read all of this Body's data, and can deploy, send and issue nothing. `bodyline remove` ends that.")
 			}
 			if !a.json {
@@ -43,7 +45,7 @@ func (a *app) invite() *cobra.Command {
 		}),
 	}
 	cmd.Flags().DurationVar(&ttl, "ttl", 15*time.Minute, "how long the code lasts")
-	cmd.Flags().BoolVar(&remote, "remote", false, "invite a host outside the home, which only keeps the Body's data and votes; it can read that data")
+	cmd.Flags().BoolVar(&remote, "remote", false, "invite a host outside the home, which only keeps the Body's data, sealed, and votes")
 	cmd.AddCommand(a.inviteCommands()...)
 	return cmd
 }

@@ -98,6 +98,9 @@ func showStatus(p *page, s *api.Status) {
 	if s.SleepRisk != "" {
 		p.line("Sleepers\t%s", s.SleepRisk)
 	}
+	if i := slices.IndexFunc(s.Members, func(m api.MemberStatus) bool { return m.Remote && !m.Blind }); i >= 0 {
+		p.line("Privacy\t%s can read the Body's data; that ends at version 6, once backups have a key and the holders at home are up", s.Members[i].Name)
+	}
 	if len(s.Undecided) > 0 {
 		p.line("Order\tin an outage, one source's paths can change places behind %s; bodyline check says how to mend that", list(s.Undecided))
 	}
@@ -143,6 +146,9 @@ func showStatus(p *page, s *api.Status) {
 		}
 		if m.Remote {
 			m.Role += ", remote"
+		}
+		if m.Blind {
+			m.Role += ", blind"
 		}
 		if m.Declines {
 			m.Role += ", declines to hold"

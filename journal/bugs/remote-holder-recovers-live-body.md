@@ -12,4 +12,4 @@
 
 **Cost.** Up to 5 s more for a true recovery there. A home that still runs `776ca872` does not give the answer. A remote holder does not learn whether a lone survivor at home has more than it.
 
-**Test.** `TestARemoteHolderRecoversItsBodyOnlyOnceTheHomeIsGone`, which failed before.
+**Test.** `TestAReadableRemoteHolderRecoversItsBodyOnlyOnceTheHomeIsGone`, which failed before.

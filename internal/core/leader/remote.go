@@ -58,9 +58,7 @@ func (l *Leader) remoteLag() string {
 }
 
 // blinds reports whether a remote holder is to be blind from now on.
-func (l *Leader) blinds() bool {
-	return l.member.Tuning.Blinds && l.speculative.View.Version >= view.BlindVersion
-}
+func (l *Leader) blinds() bool { return l.speculative.View.Version >= view.BlindVersion }
 
 // blindRemote makes a readable remote holder blind, and reports whether it did. That one then deletes its copy. So
 // the holders at home must be able to do without it, and the household must have a key to what takes its place.

@@ -33,8 +33,6 @@ type Tuning struct {
 	Senders int
 	// Newest is the highest version that the member says it can work at, so that a simulation can mix releases.
 	Newest version.Number
-	// Blinds has a leader make the remote holder blind. It is off until large values can be sealed; see journal/blind-holder.md.
-	Blinds bool
 }
 
 // WithDefaults fills in the zero fields.
@@ -51,7 +49,6 @@ func (t Tuning) WithDefaults() Tuning {
 		Senders:         cmp.Or(t.Senders, 256),
 		Newest:          cmp.Or(t.Newest, version.Newest),
 		DiskScale:       cmp.Or(t.DiskScale, 1),
-		Blinds:          t.Blinds,
 	}
 }
 

@@ -9,7 +9,8 @@ import (
 // BlindVersion is the first in which a remote holder can be Blind.
 const BlindVersion = 6
 
-// Outline returns all that a blind holder may read of the view, which is what it needs to find the members and to answer their roll calls.
+// Outline returns all that a blind holder may read of the view, which is what it needs to find the members, to answer their roll calls,
+// and to tell its operator whether the holders are as they should be.
 // It lists what is kept, so a new field is hidden until somebody adds it here.
 func (v *View) Outline() *View {
 	if v.Outlined {
@@ -28,6 +29,9 @@ func (v *View) Outline() *View {
 			ID: m.ID, Name: alias(m.ID), Key: m.Key, Addrs: m.Addrs, ReplicaID: m.ReplicaID, ReplicaBoot: m.ReplicaBoot,
 			Remote: m.Remote, Blind: m.Blind, Sleeper: m.Sleeper, Retiring: m.Retiring, Declines: m.Declines,
 			Newest: m.Newest, Forgone: m.Forgone, Restarting: m.Restarting, Trying: m.Trying,
+		}
+		if v.KeepsCopy(&m) {
+			shown.Offers = []string{Storage}
 		}
 		if m.Remote { // It has said all this of itself.
 			shown.Name, shown.Offers, shown.Withholds, shown.DiskShare = m.Name, m.Offers, m.Withholds, m.DiskShare

@@ -54,7 +54,11 @@ func (s *Server) invite(r *Request) (any, error) {
 	if issuer := r.Body.View().Member(rec.Issuer.Member); err != nil && access.AsFailure(err).Code == body.Rejected && issuer != nil && issuer.Retiring {
 		return nil, api.Errorf(body.Rejected, "%s is being removed; invite from another running member", issuer.Name)
 	}
-	return api.Invitation{ID: rec.Secret.Short(), Issuer: issuerName(r.Body.View(), rec.Issuer), Code: invite.Code(), Expires: time.Unix(0, rec.Expires).UTC(), Remote: rec.Remote}, err
+	v := r.Body.View()
+	return api.Invitation{
+		ID: rec.Secret.Short(), Issuer: issuerName(v, rec.Issuer), Code: invite.Code(), Expires: time.Unix(0, rec.Expires).UTC(),
+		Remote: rec.Remote, Blind: rec.Remote && v.Version >= view.BlindVersion,
+	}, err
 }
 
 // admit answers a joiner, whose credential is the invite's secret.

@@ -50,7 +50,7 @@ func Describe(s body.Status, links dials, program *body.Program) *api.Status {
 		member := api.MemberStatus{
 			Name: m.Name, Key: m.Key.String(), Offers: append([]string{}, m.Offers...), Addrs: append([]string{}, m.Addrs...),
 			Up: slices.Contains(s.Up, m.ID), Role: "member", Retiring: m.Retiring, Declines: m.Declines, Disk: string(s.Disks[m.ID]),
-			Via: s.Via[m.ID], Sleeper: known.Sleeps(known.Member(m.ID)), Remote: m.Remote, Unconfirmed: m.Unconfirmed, Version: s.Rollout.Newest[m.ID],
+			Via: s.Via[m.ID], Sleeper: known.Sleeps(known.Member(m.ID)), Remote: m.Remote, Blind: m.Blind, Unconfirmed: m.Unconfirmed, Version: s.Rollout.Newest[m.ID],
 		}
 		if slices.ContainsFunc(roster.All(), func(h view.Holder) bool { return h.Member == m.ID }) {
 			if member.Role = "holder"; !v.Needed().Votes(m.ReplicaID) {

@@ -13,7 +13,7 @@ import (
 // See journal/bugs/slow-uplink-stalls-home.md.
 func TestARemoteHolderThatStaysBehindIsATrouble(t *testing.T) {
 	t.Parallel()
-	requirePass(t, scripted(3, func(w *world) { w.lax, w.largeState = false, true }, func(w *world) {
+	requirePass(t, scripted(3, func(w *world) { w.lax, w.largeState = false, true; w.expectRemote() }, func(w *world) {
 		remote, laptop := w.addRemote()
 		defer w.powerCut(laptop)()
 		troubled := func() bool {

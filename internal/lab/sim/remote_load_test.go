@@ -34,7 +34,7 @@ func TestAHomeKeepsItsSendersPaceWithoutItsUplink(t *testing.T) {
 func steadyLoadThrough(fault func(*link) *int, loaded func()) func(seed uint64) Result {
 	// Inputs that wait for a holder still pass 320 values a second, so the load must be well above that.
 	const perSecond, span = 1000, 4 * history.RecoveryLimit
-	return scripted(3, (*world).widenWindows, func(w *world) {
+	return scripted(3, func(w *world) { w.widenWindows(); w.expectRemote() }, func(w *world) {
 		remote, laptop := w.addRemote()
 		wake := w.powerCut(laptop)
 		end := w.surge(perSecond)

@@ -11,7 +11,7 @@ import (
 func withRemote(t *testing.T, play func(w *world, remote *machine)) {
 	t.Parallel()
 	for seed := range uint64(2) {
-		result := scripted(3, func(w *world) { w.lax = false }, func(w *world) {
+		result := scripted(3, func(w *world) { w.lax = false; w.expectRemote() }, func(w *world) {
 			remote, _ := w.addRemote()
 			w.wait(3 * time.Second)
 			play(w, remote)

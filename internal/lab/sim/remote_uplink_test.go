@@ -16,7 +16,7 @@ func TestAHomeSavesAsFastWithASlowUplinkAsWithNone(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(10) {
 		longestWith := func(fault func(*link) *int) (longest time.Duration) {
-			result := scripted(3, func(w *world) { w.lax, w.largeState = false, true }, func(w *world) {
+			result := scripted(3, func(w *world) { w.lax, w.largeState = false, true; w.expectRemote() }, func(w *world) {
 				remote, laptop := w.addRemote()
 				defer w.powerCut(laptop)()
 				w.wait(history.RecoveryLimit)

@@ -5,7 +5,6 @@ import "github.com/hearthnet/bodyline/internal/core/seal"
 // expectRemote prepares a world for a remote holder, which is blind once the version allows.
 func (w *world) expectRemote() {
 	w.secrets = &secrets{planted: map[uint64]string{}, viewsAt: map[logPosition]lastViews{}}
-	w.tuning.Blinds = true
 }
 
 // opener is the machine's. Only a world that expects a remote holder has any, which spares the others a record for each member.

@@ -16,9 +16,14 @@ import (
 
 var seatSeeds = flag.Uint64("seat-seeds", 2, "how many seeds each story of the choice of holders plays")
 
-func playSeats(t *testing.T, hosts, storers int, play func(*world)) {
+func playSeats(t *testing.T, hosts, storers int, play func(*world), prepare ...func(*world)) {
 	t.Parallel()
-	adjust := func(w *world) { w.lax, w.light = false, true }
+	adjust := func(w *world) {
+		w.lax, w.light = false, true
+		for _, f := range prepare {
+			f(w)
+		}
+	}
 	for seed := range *seatSeeds {
 		result := runStory(Config{Seed: seed, adjust: adjust}, func(*world) story { return story{"seats", hosts, storers, play} })
 		if result.Failure != "" {
@@ -120,13 +125,11 @@ func TestTheChoiceOfHoldersCanBeChangedBothWays(t *testing.T) {
 func TestWithOneSeatARemoteHolderIsAStandby(t *testing.T) {
 	playSeats(t, 3, 3, func(w *world) {
 		server, laptops := w.shrinkToServer()
-		remote := w.newMachine([]string{view.Storage})
-		remote.remote, remote.distance = true, w.between(5*ms, 25*ms)
-		w.admit(remote, func() {})
+		remote := w.joinRemote()
 		w.requireHolders(server)
 		w.rebootsAtNight(server, append(laptops, remote)...)
 		w.requireHolders(server, remote, w.join(nil, func() {}))
-	})
+	}, (*world).expectRemote)
 }
 
 func TestOneSeatOutlastsChaos(t *testing.T) {

@@ -31,7 +31,7 @@ var blindStories = append([]story{
 // prepareForRemote is for the stories that have a remote holder.
 func (w *world) prepareForRemote() {
 	name := w.result.Story
-	if !slices.ContainsFunc(blindStories, func(s story) bool { return s.name == name }) {
+	if !slices.ContainsFunc(slices.Concat(remoteStories, blindStories), func(s story) bool { return s.name == name }) {
 		return
 	}
 	if name == "blind-chaos" || name == "blind-churn" { // A neighbour needs three hosts.

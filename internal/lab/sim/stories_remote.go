@@ -25,23 +25,27 @@ func (w *world) addRemote() (remote, laptop *machine) {
 	return w.admitRemote(), laptop
 }
 
-// admitRemote adds a remote holder to a home that has two hosts which stay on, at most.
-func (w *world) admitRemote() (remote *machine) {
-	if w.secrets != nil {
-		w.plantSecrets()
-	}
-	remote = w.newMachine([]string{view.Storage})
+// joinRemote needs a world that expects it.
+func (w *world) joinRemote() *machine {
+	w.plantSecrets()
+	remote := w.newMachine([]string{view.Storage})
 	remote.remote, remote.distance = true, w.between(5*ms, 25*ms)
 	w.admit(remote, func() {
 		remote.view = blind.ViewFor(remote.view, remote.key, w.random.Uint64) // as its inviter's host does
 		remote.joinedBlind = remote.view.Outlined
 	})
+	return remote
+}
+
+// admitRemote adds a remote holder to a home that has two hosts which stay on, at most.
+func (w *world) admitRemote() (remote *machine) {
+	remote = w.joinRemote()
 	w.recover()
 	w.settle()
 	if !slices.Contains(w.holders(), remote) {
 		w.fail("the remote holder has no seat")
 	}
-	if w.secrets != nil && remote.joinedBlind == w.foundedOld {
+	if remote.joinedBlind == w.foundedOld {
 		w.fail("at version %d, the remote holder has joined with Blind %v", w.newest.Version, remote.joinedBlind)
 	}
 	p := remote.process
