@@ -19,7 +19,7 @@ But every member was an owner, so one co-op key would have owned thousands of ho
 | Clients | It serves none, and is in no list of contacts. A token that it was shown would be a token that it had. |
 | Pace | While the home has a majority of its own, its round trip stretches no wait, and senders are not slowed for it. |
 
-[A later entry](coop-machines.md) makes it cheap.
+[A later entry](coop-machines.md) makes it cheap, and [another](blind-holder.md) blind.
 
 It is trusted not to lie in Raft or about the view. Nothing here withstands a changed binary that wins an election.
 

@@ -1,0 +1,67 @@
+# A blind holder
+
+**The decision.** From version 6, the remote holder keeps only ciphertext. It appends and votes, and never leads or applies. When its log is the longest, a holder at home fetches that log and then stands for election. [Seals](seals.md) has the keys and the large values.
+
+## The problem
+
+Most homes have one or two machines that stay on. A [remote holder](remote-holder.md) mends their nights, but it could read everything, so no co-op could turn it on for its members.
+These are percents of time down, from a model with made-up schedules. It charges the blind holder a fetch of 3 s after each outage.
+
+| Always on | No remote holder | A silent holder's seat moves after 10 s | A hardware counter on each host | Blind holder |
+|---|---|---|---|---|
+| A server | 70.9 | 70.4 | 70.3 | 1.28 |
+| A server and a Pi | 1.54 | 1.52 | 0.36 | 0.005 |
+| Three boards | 0.010 | 0.006 | 0.009 | 0.002 |
+| Three hosts, each away a minute in five | 10.9 | 10.9 | 9.9 | 1.7 (1.6 if it can read) |
+| Eight such hosts | 4.6 | 3.8 | 4.3 | 1.2 |
+
+## The design
+
+| Rule | Why |
+|---|---|
+| The leader seals each entry as it sends it. | The disks at home and the judge stay as they were. |
+| The blind replica's Raft is a learner beside a voter that does not exist. | The library lets a learner vote, and such a one can never stand or be misled by a change of holders. |
+| A holder at home steps each fetched piece into its Raft in a new term. | A leader that is still alive counts on what that holder has acknowledged. Its next heartbeat would commit whatever has replaced that entry. |
+| The leader uploads a *base*, which is a sealed checkpoint. | The blind holder cannot make one, so its log could never be trimmed. |
+| A base for a new reader waits for the last entry that was sealed without that reader. | Entries are sent before the record ahead of them is applied, so a base at that record would leave some that the reader cannot open. |
+| An append is taken only once the leader's view is synced. | Otherwise an image from before a swap is cleared by the dismissed holder and the unwitting blind one. |
+| The holder reads an outline of the view, with the whole view sealed inside. | One message then serves greetings, joins and knocks, and the home believes only what is inside. |
+| Messages, stream items, and the fields of greetings and views pass only if they are listed. | Whatever is added later stays at home by default. |
+| It is never the middle of a tunnel, and the home takes no time from it. | A go-between reads what it passes on. |
+| It does not count while the holders at home differ. | It has no state to compare, and with the leader it would go on saving what may be wrong. The owner must now choose, where a readable holder decided. |
+
+Each entry shows whether it may change the voters, since a keeper of [farewells](farewell.md) must know. The outline has the Body's pass for its relays, which a holder behind a router needs.
+
+A readable holder is converted as a stale disk is refilled. It gives up its replica once the record is saved, and deletes its log only after the home alone has saved the record that gives it a new one.
+
+## Options that lost
+
+| Option | Verdict |
+|---|---|
+| A witness without data, as MongoDB's arbiter is | It cannot be a value's second disk. |
+| No fetch | On the bare Raft library, 293 of 1,000 random runs stuck after a death at home. With it, all of 5,000 went on, with one history. |
+| A fetch in the present term | It forks, in a script that is now a test. |
+| The view and the envelope in the log's metadata | That is atomic with the entries, but is written with each of them, and a view has some KiB. They go to the state store, and appends wait for that. It costs one sync for each term and view. |
+| Sealing the snapshots that holders at home exchange | Those resume by digests of what the receiver has, which it cannot make of ciphertext. |
+| Pieces of a fixed size | A piece takes a round trip. Small ones, together with the forgotten asks below, took up to 17 s in the simulator, and large ones are asked for twice on a thin link. They now grow while they come quickly. |
+| Tell a phone or a relay who is behind | A search of all states found a fork: the server saves with the laptop out of the witness's reach, which then clears an image. |
+| Count boots in a TPM | So did this, with an image from within one boot. |
+| Note a counter while the laptop is shunned, or pledge to shun it | Both are safe, and would take a lone server from 1.28% to about 0.43%. A plain Pi has no counter, and a pledge stops a majority while the co-op is away. Neither is built. |
+| Two voters, the server and the co-op | That gives 0.34%, but the death of either ends the Body. |
+
+## Evidence
+
+Before it was built, the rules on votes, the fetch and the view were searched with an image or clone of either kind of holder, in worlds of up to 14.7 million states. None was bad. That search had one bad disk, one swap, three elections and no bases.
+
+The simulator searches every message to the holder, and its disk, for planted values, program text, names and a token's hash. It also requires that the holder's view is never two changes of holders behind its entries.
+That check is what catches the mutant without views. No story forks by it, since greetings carry views too, and a holder's marks betray most images. The fetch's mutant is caught by a script, since simulated members stand for election before it does harm.
+
+The first sweeps found these:
+
+- A lost disk has its vote again before its copy has come. If the leader died then, the readable holder led and refilled it. So a holder without any state must fetch, from a base that may not list it.
+- The holder dropped parts of a base while it synced a view, and the leader waited for ever.
+- It trimmed entries that its Raft had yet to read back.
+- It forgot a pending ask whenever the asker's term rose, which each piece makes it do. A fetch then took a second for each entry.
+- At the moment of conversion, a view went down its stream, and through a tunnel of which it was the middle.
+
+The checker of views was wrong twice. A new leader may pass on old entries before it has applied the views between them, and one with a stalled disk hears of a change before it applies that. Neither can put the holder two changes behind.
