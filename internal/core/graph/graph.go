@@ -42,6 +42,7 @@ type Graph struct {
 	bypasses []shape.Bypass
 	// compared, unless nil, marks the components whose values are judged by those of others.
 	compared []bool
+	sorts    bool
 }
 
 // Node locates one component's streams and connections.
@@ -105,9 +106,8 @@ func decodeGraph(hash ident.Hash, data []byte) (*Graph, error) {
 		return nil, err
 	}
 	g.listPorts()
-	g.findBypasses()
 	g.Kin = shape.FindKin(g.Components)
-	g.findCompared()
+	g.findOrder()
 	g.HearsErrors, g.HearsTroubles = g.Listeners()
 	return g, nil
 }

@@ -51,23 +51,23 @@ func (g *Graph) Timed() []bool {
 	return timed
 }
 
-func (g *Graph) findBypasses() {
-	if all := shape.Bypasses(g.Components); slices.ContainsFunc(all, func(b shape.Bypass) bool { return b.Strict || b.Open }) {
-		g.bypasses = all
+// findOrder works out where the order of several sources matters.
+func (g *Graph) findOrder() {
+	bypasses, matters := shape.Bypasses(g.Components), shape.Judged(g.Components)
+	if slices.ContainsFunc(bypasses, func(b shape.Bypass) bool { return b.Strict || b.Open }) {
+		g.bypasses = bypasses
 	}
-}
-
-func (g *Graph) findCompared() {
-	sorts := shape.Judged(g.Components)
-	compared := slices.Clone(sorts)
-	for c := range slices.Backward(sorts) {
-		if g.Language >= ChoicesSince && (g.Bypass(c).Strict || g.Kin.Has(c) || g.Components[c].IfStuck == shape.Wait) {
-			sorts[c], compared[c] = true, true
+	g.sorts = g.bypasses != nil || slices.Contains(matters, true)
+	compared := slices.Clone(matters)
+	for c := range slices.Backward(matters) {
+		sorts := g.Kin.Has(c) || g.Components[c].IfStuck == shape.Wait
+		if g.Language >= ChoicesSince && (sorts || bypasses[c].Tied && g.Nodes[c].Ins > 1) {
+			matters[c], compared[c], g.sorts = true, true, g.sorts || sorts
 		}
 		for from := range g.Before(c) {
 			edge := g.Components[from].Edge
-			compared[from] = compared[from] || sorts[c]
-			sorts[from] = sorts[from] || sorts[c] && (edge == shape.Inner || edge == shape.Input)
+			compared[from] = compared[from] || matters[c]
+			matters[from] = matters[from] || matters[c] && (edge == shape.Inner || edge == shape.Input)
 		}
 	}
 	if slices.Contains(compared, true) {
@@ -82,7 +82,7 @@ const ChoicesSince = 6
 func (g *Graph) IsCompared(c int) bool { return g.compared != nil && g.compared[c] }
 
 // SortsSources reports whether any component takes all its sources' values in the order of their saving.
-func (g *Graph) SortsSources() bool { return g.bypasses != nil || g.compared != nil }
+func (g *Graph) SortsSources() bool { return g.sorts }
 
 // Bypass returns that of a component, or nothing if no join of the program is bypassed.
 func (g *Graph) Bypass(c int) shape.Bypass {

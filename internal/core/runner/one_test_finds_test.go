@@ -135,3 +135,28 @@ func TestNowDoesNotGoBackBehindAJoinThatSeesThePresent(t *testing.T) {
 	o.without()
 	o.shows("out", "true true")
 }
+
+// The first values of two inputs in one log entry would otherwise be one turn.
+func TestPathsBehindAJoinKeepTwoValuesOfOneEntryApart(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, `input "a" { type = int }; input "b" { type = int }; merge "both" { from = [a, b] };
+		map "less" {; from = both; to = -value;}; output "out" { from = [both, less] }`)
+	o.sites = nil
+	o.onlySave("a", "1")
+	o.onlySave("b", "2")
+	o.without()
+	o.shows("out", "1 -1 2 -2")
+}
+
+// The bell's copy would be stuck too, and hold up its other one, if it had not been dropped.
+func TestAJoinThatOneSourceReachesByAllInputsWaitsForAJoinWithoutAHost(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, decide(`input "door" { type = int }; input "bell" { type = int }; filter "rare" {; from = bell; when = value > 9;};
+		merge "both" { from = [rare, door] }; map "join" {; from = [both, bell]; to = -value;};
+		output "panel" {; from = [join, door]; if_stuck = "wait";}`, kinds.Builtin(), alwaysPass))
+	o.without("both")
+	o.tellLater("door", "1", "2")
+	o.tellLater("bell", "3")
+	o.without()
+	o.shows("panel", "1 -1 2 -2 -3")
+}

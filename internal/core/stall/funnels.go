@@ -28,11 +28,12 @@ func (f *search) waitsAt(funnel shape.Funnel, s stuck) bool {
 	return f.holdsUpTimers(s) && (s.behind != graph.None || funnel != shape.WatchedFunnel)
 }
 
-// asSeenBy has a join that must keep the order wait for an input without a host as it would for any other stopped component.
-// One that is no Funnel needs no choice if a source reaches it by all its inputs, and so relies on that.
-func (f *search) asSeenBy(c int, s stuck) stuck {
+// asSeenBy has an edge of a join that must keep the order wait for any stopped component that its source leads to, whatever is stuck there.
+// Such a join needs no choice if one source reaches it by all its inputs, and so relies on that.
+func (f *search) asSeenBy(edge int, s stuck) stuck {
+	c := f.Graph.Edges[edge].Reader
 	keepsOrder := f.Graph.Language >= graph.ChoicesSince && f.Graph.Bypass(c).Strict && f.Graph.Components[c].IfStuck != shape.Pass
-	if keepsOrder && s.behind == graph.None {
+	if keepsOrder && !f.shareASource(s.behind, f.writer(edge)) {
 		s.behind = s.cause
 	}
 	return s

@@ -230,7 +230,7 @@ func (f *search) holdValues(c int, edges []int, all []stuck) []stuck {
 		slices.SortStableFunc(all, earliestFirst)
 		for _, edge := range edges {
 			first := slices.IndexFunc(all[:known], func(s stuck) bool {
-				return s.edge != edge && (f.holdsAll(c, s) || f.writer(edge) != c && f.mayFollow(f.asSeenBy(c, s), edge))
+				return s.edge != edge && (f.holdsAll(c, s) || f.writer(edge) != c && f.mayFollow(f.asSeenBy(edge, s), edge))
 			})
 			if first < 0 || f.Values[edge].Begun {
 				continue
