@@ -29,7 +29,7 @@ func (j *Judge) checkPublished(payloads []int64) {
 			return
 		}
 		// The log does not say what was stopped as the broker took it.
-		later := &call{component: from.component, number: from.number, placed: placed{from.at(j.clock), j.runners}, cause: from}
+		later := &call{component: from.component, number: from.number, placed: placed{from.at(j.clock), j.runners, from.first}, cause: from}
 		later.stopped, later.away = j.everStopped, j.everAway
 		j.Trace(j.name(from.component), "is published", later)
 		j.checkMeetingInBroker(published, later)
@@ -52,7 +52,8 @@ func (j *Judge) checkMeetingInBroker(published []*call, later *call) {
 		if parted, _ := lastShared(j.carriers(j.ancestry(first.cause)), laters); parted == nil {
 			continue
 		}
-		belongsAfter := first.Compare(&later.Origin) > 0 && j.belongedAfter(first.cause, later.cause) && !j.belongedAfter(later.cause, first.cause)
+		// The log does not say by which clock the broker went.
+		belongsAfter := first.Compare(&later.Origin) > 0 && isAfter(first.cause.clock, first, later) && isAfter(later.cause.clock, first, later)
 		if rule := j.brokenRule(first, later, belongsAfter, first.Time == later.Time); rule != "" {
 			j.breach(first, later, "the broker published "+j.name(first.component)+"'s", rule)
 		}

@@ -9,6 +9,7 @@ package order
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -146,7 +147,7 @@ func (j *Judge) followInputs() {
 				return
 			}
 			origin := record.Origin{Time: at.At, Now: at.At, Birth: record.Birth{Noted: at}, Seq: int64(n + 1)}
-			v := &value{Value: component.Int(j.Sent[j.name(c)][n]), placed: placed{origin, at.Epoch}}
+			v := &value{Value: component.Int(j.Sent[j.name(c)][n]), placed: placed{origin, at.Epoch, at}}
 			in.waiting = append(in.waiting, v)
 			j.entered = append(j.entered, entry{c, v})
 			j.Trace(j.name(c), "saves", v.Int(), "at", moment(at.At))
@@ -287,6 +288,10 @@ func (j *Judge) Finish(delivered map[string]map[uint64]int64, published []int64)
 // compareWithCase plays the saved values as `bodyline test` would. That must give the same wherever the run used no freedom.
 func (j *Judge) compareWithCase() {
 	var sent []trial.Sent
+	// In one entry, only the inputs whose order matters get times of their own.
+	slices.SortStableFunc(j.entered, func(a, b entry) int {
+		return cmp.Or(cmp.Compare(a.epoch, b.epoch), cmp.Compare(a.first.At, b.first.At))
+	})
 	moved, at := false, int64(0)
 	for _, e := range j.entered {
 		at = max(at, e.at(j.clock).Time)

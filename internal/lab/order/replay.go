@@ -17,6 +17,8 @@ import (
 type placed struct {
 	record.Origin
 	epoch uint64
+	// first is its time as that was first noted.
+	first view.Noted
 }
 
 func (p placed) at(clock *view.Clock) record.Origin { return p.Corrected(clock, p.epoch) }
@@ -39,7 +41,9 @@ type call struct {
 	took  component.Value
 	// highest is the one of the component's calls up to this that belongs last.
 	highest *call
-	rings   bool
+	// shares is set for a timer that has the place of the next value, whose call is then judged for both.
+	shares bool
+	rings  bool
 	// overtaken is set if a call that belongs after it went first, and passed if a join that says "pass" let that one by.
 	overtaken, passed bool
 	// clock is the Body's, as it was then.
@@ -128,10 +132,10 @@ func (j *Judge) repeat(told runner.Testimony) {
 	}
 }
 
-func (j *Judge) newCall(told runner.Testimony, input int, origin record.Origin) *call {
+func (j *Judge) newCall(told runner.Testimony, input int, origin record.Origin, first view.Noted) *call {
 	made := &call{
 		component: told.Component, number: len(j.parts[told.Component].calls), input: input,
-		placed: placed{origin, j.runners}, stopped: slices.Clone(told.Paused), present: told.Present, clock: j.clock,
+		placed: placed{origin, j.runners, first}, stopped: slices.Clone(told.Paused), present: told.Present, clock: j.clock,
 	}
 	for c, host := range j.plan.Placement {
 		if host == 0 {
@@ -162,7 +166,7 @@ func (j *Judge) take(told runner.Testimony) {
 	}
 	v := in.waiting[0]
 	in.waiting, in.taken = in.waiting[1:], in.taken+1
-	made := j.newCall(told, told.Input, v.at(j.clock))
+	made := j.newCall(told, told.Input, v.at(j.clock), v.first)
 	made.took, made.cause, made.Now = v.Value, v.from, max(made.Now, j.clockOf(p))
 	if born := told.Origin.Birth; born.At == made.Birth.At && j.runnersOf[born.Epoch] == j.runnersOf[made.Birth.Epoch] {
 		made.Birth.Epoch = born.Epoch // Epochs that share their runners have the same time.
@@ -183,7 +187,7 @@ func (j *Judge) ring(told runner.Testimony) {
 		return
 	}
 	t := timers[0]
-	made := j.newCall(told, noInput, j.placeOfTimer(c, t, told))
+	made := j.newCall(told, noInput, j.placeOfTimer(c, t, told), t.Noted)
 	made.cause, made.rings, made.Now = p.setters[t.Name], true, told.Origin.Now
 	// After two outages, calls from between them can have moved past a timer from before both.
 	made.overtaken = made.Time > t.Due && made.Carried.Epoch != 0
@@ -227,15 +231,14 @@ func (j *Judge) shareNextPlace(made *call, t trial.Timer, told runner.Testimony)
 		isDue := p.live || max(next.Now, j.clockOf(p)) >= t.Due
 		if isDue && (told.Origin.Depth > 0 || next.Time == told.Origin.Time) && next.Compare(&made.Origin) < 0 {
 			next.Now, next.Birth = made.Now, made.Birth
-			made.Origin, p.free = next, true
-			made.behindTimer = slices.ContainsFunc(j.ancestry(in.waiting[0].from), func(c *call) bool { return c.behindTimer })
+			made.Origin, made.first, made.cause, made.shares, p.free = next, in.waiting[0].first, in.waiting[0].from, true, true
 		}
 	}
 }
 
 func (j *Judge) begin(told runner.Testimony) {
 	p, before := j.parts[told.Component], j.replay.Timers(told.Component)
-	made := j.newCall(told, noInput, told.Origin)
+	made := j.newCall(told, noInput, told.Origin, view.Noted{At: told.Origin.Time, Epoch: j.runners})
 	j.make(made, trial.Call{Now: told.Now})
 	if made.number == 0 && len(j.replay.Timers(told.Component)) > len(before) && !p.live {
 		p.clock = view.Noted{At: made.Now, Epoch: j.runners}
@@ -296,13 +299,13 @@ func (j *Judge) noteSetters(made *call, before []trial.Timer) {
 
 func (j *Judge) pass(e trial.Emission, origin record.Origin, from *call) {
 	if p := j.parts[from.component]; e.Port < 0 {
-		p.handed = append(p.handed, &value{Value: e.Value, placed: placed{origin, j.runners}, from: from})
+		p.handed = append(p.handed, &value{Value: e.Value, placed: placed{origin, j.runners, from.first}, from: from})
 		return
 	}
 	for _, edge := range j.graph.Streams[j.graph.Nodes[from.component].Out+e.Port].Readers {
 		reader := j.graph.Edges[edge].Reader
 		in := j.parts[reader].inlets[edge-j.graph.Nodes[reader].In]
-		in.waiting = append(in.waiting, &value{Value: e.Value, placed: placed{origin.Step(j.graph.BranchOf(edge)), j.runners}, from: from})
+		in.waiting = append(in.waiting, &value{Value: e.Value, placed: placed{origin.Step(j.graph.BranchOf(edge)), j.runners, from.first}, from: from})
 	}
 }
 

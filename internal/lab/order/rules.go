@@ -8,6 +8,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/shape"
+	"github.com/hearthnet/bodyline/internal/core/view"
 )
 
 // These are the rules of docs/order.md on which call may go first. Each way in which a call may pass another names its rule.
@@ -86,12 +87,13 @@ func (j *Judge) checkOrder(later *call) {
 	if p.follows || j.closesLoop(later.component) { // Nothing waits for the values on their way back.
 		return
 	}
+	tookLater := false
 	for i, first := range slices.Backward(p.calls) {
 		if first.input == later.input || j.replay.Instance(later.component).Paced && first.rings != later.rings { // Its timers only set the pace.
 			continue
 		}
 		origin := first.at(j.clock)
-		if origin.Time != first.Time && later.Noted(later.epoch).Epoch > first.epoch { // An outage has since moved it past what came after.
+		if origin.Time != first.Time && j.runnersOf[later.first.Epoch] > first.epoch { // An outage has since moved it past what came after.
 			break
 		}
 		belongsAfter := origin.Compare(&later.Origin) > 0
@@ -109,7 +111,10 @@ func (j *Judge) checkOrder(later *call) {
 		if origin.Time == later.Time && !p.judged && first.source() != later.source() { // A case takes them as they were saved.
 			p.free, later.overtaken = true, true
 		}
-		if rule := j.brokenRule(first, later, belongsAfter, origin.Time == later.Time); rule != "" {
+		// A timer goes before any later value that its component takes, which is judged by itself.
+		pushed := first.rings && tookLater
+		tookLater = tookLater || belongsAfter && !first.rings
+		if rule := j.brokenRule(first, later, belongsAfter, origin.Time == later.Time); rule != "" && !later.shares && !pushed {
 			j.breach(first, later, "it made", rule)
 		}
 	}
@@ -120,9 +125,17 @@ func (j *Judge) checkOrder(later *call) {
 
 // belongedAfter goes by the clock as the first call was made. A further outage can move the times from before another by more.
 func (j *Judge) belongedAfter(first, later *call) bool {
-	noted, then := later.Noted(later.epoch), later.Origin
-	then.Time = first.clock.Corrected(noted.At, noted.Epoch)
-	return first.Compare(&then) > 0
+	if len(first.clock.Outages) == len(j.clock.Outages) && len(first.clock.Corrections) == len(j.clock.Corrections) || j.runnersOf[later.first.Epoch] > first.epoch {
+		return true
+	}
+	return isAfter(first.clock, first, later)
+}
+
+// isAfter compares two calls by an earlier clock.
+func isAfter(clock *view.Clock, a, b *call) bool {
+	one, other := a.Origin, b.Origin
+	one.Time, other.Time = clock.Corrected(a.first.At, a.first.Epoch), clock.Corrected(b.first.At, b.first.Epoch)
+	return one.Compare(&other) > 0
 }
 
 // isTimersWork reports whether a call that has gone before another is a timer's, or stems from one that did not wait.
@@ -133,7 +146,9 @@ func (j *Judge) isTimersWork(first, later *call) bool {
 func (j *Judge) breach(first, later *call, deed, rule string) {
 	// The timer's value can also pass one that is held up on another path.
 	didNotWait := func(c *call) bool {
-		return c.rings && slices.ContainsFunc(c.away, func(s int) bool { return j.parts[c.component].upstream[s] && j.graph.Components[s].Edge == shape.Input })
+		return c.rings && slices.ContainsFunc(c.stopped, func(s int) bool {
+			return j.parts[c.component].upstream[s] && (j.graph.Components[s].Edge == shape.Input || !slices.Contains(c.away, s))
+		})
 	}
 	if slices.ContainsFunc(j.ancestry(later)[1:], func(c *call) bool { return c.behindTimer }) || slices.ContainsFunc(j.ancestry(first)[1:], didNotWait) {
 		j.Tally[BehindATimer]++
@@ -165,7 +180,7 @@ func (j *Judge) brokenRule(first, later *call, belongsAfter, sameTime bool) stri
 	parted, otherParted := lastShared(j.carriers(firsts[1:]), j.carriers(laters[1:]))
 	if parted != nil && !j.shareATurn(parted, otherParted) && !rang(firsts, parted) && !rang(laters, otherParted) {
 		// Paths that meet behind a component keep the order that it chose.
-		if parted.number > otherParted.number && !j.mayChangePlaces(firsts, laters, parted, otherParted) {
+		if parted.number > otherParted.number && !j.mayChangePlaces(firsts, laters) {
 			return j.name(parted.component) + " took them the other way round"
 		}
 		return ""
@@ -176,7 +191,7 @@ func (j *Judge) brokenRule(first, later *call, belongsAfter, sameTime bool) stri
 	switch {
 	case first.rings && len(p.sources) > 1 && len(stopped) > 0: // Its timers go on, since it has other sources to serve.
 		return ""
-	case j.mayChangePlaces(firsts, laters, nil, nil):
+	case j.mayChangePlaces(firsts, laters):
 		return ""
 	case firsts[len(firsts)-1] != laters[len(laters)-1] && slices.ContainsFunc(firsts, func(c *call) bool { return c.rings && j.parts[c.component].live }):
 		// What the timers of a block that sees the present emit is from a source of its own.
@@ -240,15 +255,9 @@ func overtakenOnBoth(firsts, laters []*call) bool {
 	})
 }
 
-// mayChangePlaces reports whether a join that was told to let others pass has done so, since the two values' paths parted.
-func (j *Judge) mayChangePlaces(firsts, laters []*call, parted, otherParted *call) bool {
-	since := func(ancestry []*call, from *call) []*call {
-		if i := slices.Index(ancestry, from); i >= 0 {
-			return ancestry[1:i]
-		}
-		return ancestry[1:]
-	}
-	if slices.ContainsFunc(since(firsts, parted), j.letsPass) || slices.ContainsFunc(since(laters, otherParted), func(c *call) bool { return c.passed }) {
+// mayChangePlaces reports whether either value has passed another, or been passed, at a join that was told to let that happen.
+func (j *Judge) mayChangePlaces(firsts, laters []*call) bool {
+	if slices.ContainsFunc(slices.Concat(firsts[1:], laters[1:]), func(c *call) bool { return c.passed || j.letsPass(c) }) {
 		j.Tally["paths that a join let change places"]++
 		return true
 	}
@@ -273,6 +282,10 @@ func (j *Judge) isExempt(first *call, ancestry []*call) bool {
 		return true
 	}
 	// What is stuck in an input without a host holds up only the components where all sources wait, and no watchdog.
-	inInput := j.graph.Components[began].Edge == shape.Input && slices.Contains(first.away, began)
+	isAway := func(c int) bool { return j.graph.Components[c].Edge == shape.Input && slices.Contains(first.away, c) }
+	inInput := isAway(began)
+	if len(j.carriers(ancestry)) < len(ancestry) && len(p.sources) == 1 { // It is a setting, which has waited with that input's values.
+		inInput = inInput || slices.ContainsFunc(slices.Collect(maps.Keys(p.sources)), isAway)
+	}
 	return inInput && (p.watched || !p.judged && j.graph.Components[first.component].IfStuck != shape.Wait)
 }

@@ -138,7 +138,7 @@ func (j *Judge) latestAtMost(due int64) int64 {
 func (j *Judge) notePlan() {
 	j.planned, j.firstStep, j.paused, j.enteredAtPlan, j.latestAtPlan = j.log.Time, 0, false, j.log.LastSent(), j.log.LastSent()
 	for _, p := range j.parts {
-		if p.live { // It sees the present, and so saves no time.
+		if p.live || p.follows && j.plan.Retiming != nil { // One sees the present, and the other only its connection's times.
 			p.clock = view.Noted{}
 		}
 		for _, in := range p.inlets {

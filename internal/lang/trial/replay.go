@@ -103,13 +103,15 @@ type Timer struct {
 	Name string
 	Due  int64
 	Late record.Lateness
+	// Noted is Due as it was saved.
+	Noted view.Noted
 }
 
 // Timers returns those of a component, in the order in which they fire.
 func (r *Replay) Timers(c int) (timers []Timer) {
 	for _, name := range (&call{machine: r.machine, component: c}).Timers() {
 		t := r.machine.timers[slot{c, name}]
-		timers = append(timers, Timer{name, nanos(t.due), t.late})
+		timers = append(timers, Timer{name, nanos(t.due), t.late, r.noted[slot{c, name}]})
 	}
 	slices.SortStableFunc(timers, func(a, b Timer) int { return time.Unix(0, a.Due).Compare(time.Unix(0, b.Due)) })
 	return timers
@@ -233,6 +235,15 @@ func (c *replayed) SetTimer(name string, at time.Time) {
 		return
 	}
 	c.timers[named], c.replay.noted[named] = timer{due: at}, c.note(at)
+}
+
+// SetLateness saves the timer anew, if that changes it.
+func (c *replayed) SetLateness(name string, late record.Lateness) {
+	named := slot{c.component, name}
+	was := c.timers[named]
+	if c.call.SetLateness(name, late); c.timers[named].late != was.late {
+		c.replay.noted[named] = c.note(was.due)
+	}
 }
 
 func (c *replayed) MoveTimer(name string, to time.Time) {
