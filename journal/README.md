@@ -95,6 +95,7 @@ today's are in [performance](../docs/performance.md).
 | [Order](order.md) | Every value carries its origin. |
 | [Births](births.md) | A value has one birth, and a centre that takes turns was not built. |
 | [Late timers](late-timers.md) | What a case's `away` plays, and what comparing it with the runner found. |
+| [One test of order](one-test.md) | How a simulated Body is held to a case, and what that found. |
 | [A join's choice](join-choice.md) | A join that could swap paths waits, or its author chooses. |
 | [Edits](edits.md) | A deploy starts from present values. |
 | [Text and numbers](text-and-numbers.md) | Text is never normalised. |

@@ -33,10 +33,14 @@ Each fix has a test in `runner/one_test_finds_test.go` that failed before, excep
 | 1 of 600 | Paths swapped behind a join that one source reaches by all its inputs | It needs no choice since it waits anyway, but it did not for an input without a host. |
 | 1 of 600 | A source passed a join that said `"wait"` | An open join in front had marked it as passing. Such a join now needs a choice too. |
 | 5 of 900 | The broker published a longer path first, with no fault | It took all on an output's own way to be in order. One of the same turn can have a shorter way left to the other output. |
-| About 1 of 100 | [A path falls behind a timer that did not wait](bugs/path-falls-behind-a-timer.md) | This is open. |
+| 3 of 10,000 | `now` went back behind a join in Go, across a plan | Such a join saves only the present. Its reader now saves its own time. |
+| 1 of 10,000 | Paths swapped after an outage of 0.2 s | Its margin moved the last value before it to the very time of the first after it. |
+| 1 of 10,000 | Two values' paths were interleaved behind an ordinary `merge` | They had one time and the same number in their inputs, and so counted as one turn. They now get times of their own in front of any join whose paths meet. |
+| 2 of 10,000 | Paths swapped behind a join that needs no choice | It counted on the common source being stuck too, which a `filter` can prevent. |
+| About 1 of 200 | [A path falls behind a timer that did not wait](bugs/path-falls-behind-a-timer.md) | This is open. |
 
-Two things that the manual did not say are now in it. Nothing waits for the start value of a component that has never had a host. And any late value's time counts as no later than that of a backlog it meets, not only a clock's.
-About fifteen other differences were mistakes of the judge's, most of them about times that an outage had moved.
+Three things that the manual did not say are now in it. What a spaced `delay` emits has a source of its own. Nothing waits for the start value of a component that has never had a host. And any late value's time counts as no later than that of a backlog it meets, not only a clock's.
+About thirty other differences were mistakes of the judge's, most of them about times that an outage had moved.
 
 ## Broken runners
 
@@ -56,6 +60,7 @@ Eight are among the simulator's mutants. These are the first seeds that caught e
 ## What it does not show
 
 - The log does not say which pauses were lasting, so any timer may pass a paused component. Nor does it say what was stopped as the broker took a value.
+- A swap counts as the open bug if a timer on either path fired while an input in front of it had no host, or a component there was paused. That can hide another bug in those runs.
 - It trusts `view.Clock` to correct times, and the kinds to do their work, since both sides use them.
 - Deploys change only needs. No call fails, no program has a device, a schedule or a history, and no run starts from a stored folder or an older version.
 - The case's own `away` is still checked by `TestACaseWithAnAbsenceGivesWhatABodyDoes`.

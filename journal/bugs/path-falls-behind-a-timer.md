@@ -1,6 +1,6 @@
 # A path falls behind a timer that did not wait
 
-**Found by** [the simulator's test of order](../one-test.md), in about one seed of a hundred.
+**Found by** [the simulator's test of order](../one-test.md), in about one seed of two hundred.
 
 **How it shows.** A door reaches a panel directly, and also through a `watchdog`. Its input has no host, so two values are stuck, and the watchdog reports silence.
 When the input returns, the panel gets both direct values first, and only then the watchdog's answer to the first. A case has that answer between them.
