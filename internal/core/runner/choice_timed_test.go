@@ -77,3 +77,17 @@ func (o *owner) answer(effect string, seq uint64, printed string) {
 	o.command(record.Command{Claim: &record.Claim{Component: effect, Tenure: tenure, Seq: seq}})
 	o.command(record.Command{Ack: &record.Ack{Component: effect, Reader: tenure, Seq: seq, Results: [][]byte{result}}})
 }
+
+func TestACancelWaitsThroughALastingPauseAtASequenceThatAPathGoesRound(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, `input "front" { type = int }; input "back" { type = int }; map "far" {; from = front; to = value;};
+		sequence "it" {; from = far; cancel = back; steps = [{ emit = value }, { wait = "1h", emit = 0 }];};
+		map "same" {; from = far; to = value;}; map "warning" {; from = same; to = -value;}; output "panel" { from = [it, warning] }`)
+	o.lasting = true
+	o.sleep("far")
+	o.tellLater("front", "1")
+	o.tellLater("back", "2")
+	o.pause()
+	o.live(o.now + int64(2*time.Hour))
+	o.shows("panel", "1 -1")
+}

@@ -20,6 +20,8 @@ type Bypass struct {
 	Mixed bool
 	// Tied is set if the paths of one of its sources meet further on.
 	Tied bool
+	// Insists is set for a Strict join with timers that judges one input by another, and so lets no value pass in any pause.
+	Insists bool
 	// Awaited is set for a Strict join that waits for what is stuck, and for all in front of it.
 	Awaited bool
 	// Inputs is nil unless it is Mixed. It has the links, and then the inbox.
@@ -52,6 +54,7 @@ func bypassesOf(components []Component) []Bypass {
 			b.Strict = unlike || loose && (judged[c] || beforeStrict[c] || overlap(&ways.sources[c], &ways.timed[c]))
 			b.Open = loose && !b.Strict
 		}
+		b.Insists = b.Strict && funnels[c] == TimedFunnel && (components[c].Compares() || components[c].Steered)
 		b.Awaited = b.Awaited || b.Strict && funnels[c].Waits(*b)
 		for from := range ways.into(c) { // Nothing may be marked as passing at a join that was told to wait.
 			beforeStrict[from] = beforeStrict[from] || components[c].IfStuck == Wait

@@ -22,7 +22,9 @@ const (
 
 // Waits reports whether a join holds up its other sources wherever its Bypass needs that. In front of timers, it lets
 // them pass a component whose pause is lasting, which matters only if it is Strict.
-func (f Funnel) Waits(b Bypass) bool { return f == PlainFunnel || f == TimedFunnel && !b.Strict }
+func (f Funnel) Waits(b Bypass) bool {
+	return f == PlainFunnel || f == TimedFunnel && (!b.Strict || b.Insists)
+}
 
 // Funnels returns those of a program's components.
 func Funnels(components []Component) []Funnel {

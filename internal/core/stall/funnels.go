@@ -19,7 +19,9 @@ func (s Stops) MayWait() func(c int, meets bool) bool {
 
 // holdsAll reports whether the values of every source wait at a component for what is stuck. In front of timers
 // they do so only if those wait too, or the timers would fire for want of them.
-func (f *search) holdsAll(c int, s stuck) bool { return f.waitsAt(f.funnels[c], s) }
+func (f *search) holdsAll(c int, s stuck) bool {
+	return f.waitsAt(f.funnels[c], s) || f.Graph.Bypass(c).Insists
+}
 
 func (f *search) waitsAt(funnel shape.Funnel, s stuck) bool {
 	if funnel < shape.TimedFunnel {
