@@ -14,6 +14,9 @@ import (
 // The Body has then saved one more value, and the holder is still without most of the rest.
 func returnToABacklog(t *testing.T) (leader, off, back *Device, values []string) {
 	testkit.Long(t)
+	if testkit.Short() {
+		t.Skip("20 MB take 20 s under the race detector")
+	}
 	t.Parallel()
 	leader = NewDevice(t, "a").Found("storage")
 	off, back = NewDevice(t, "off").Join(leader, "storage"), LabDevice(t, "back", 0)

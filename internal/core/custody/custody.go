@@ -168,7 +168,7 @@ func (c *Custody) Tell(to *leaderstream.Stream, told msg.Holdings) msg.Holdings 
 		}
 		// The leader always has the segments, so they are never given up as missing.
 		if c.lacksSegments() {
-			h.LacksSince, h.Missing.Only = 1, false
+			h.LacksSegments, h.LacksSince, h.Missing.Only = true, 1, false
 		}
 		for _, r := range c.saved.Reserved {
 			if c.member.Blobs.Sealed(r.ID) {
@@ -178,7 +178,7 @@ func (c *Custody) Tell(to *leaderstream.Stream, told msg.Holdings) msg.Holdings 
 	}
 	// A reservation that has ended need not be taken back.
 	differs := c.current() && slices.ContainsFunc(c.saved.Reserved, func(r judge.Reservation) bool { return h.Has(r.Number) != told.Has(r.Number) })
-	if !differs && h.Height == told.Height && h.LacksSince == told.LacksSince && h.Missing == told.Missing && (h.ReplicaID == told.ReplicaID || told.ReplicaID == 0) {
+	if !differs && h.Height == told.Height && h.LacksSince == told.LacksSince && h.LacksSegments == told.LacksSegments && h.Missing == told.Missing && (h.ReplicaID == told.ReplicaID || told.ReplicaID == 0) {
 		return told
 	}
 	to.PutJSON(msg.UpHoldings, 0, h)

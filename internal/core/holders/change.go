@@ -61,7 +61,7 @@ func (r review) swapVoters() *record.Reconfiguration {
 	if slices.Equal(voters, v.Holders.Voters) || r.bringsNight(voters) || !v.Holders.Majority(r.seesItThrough) {
 		return nil
 	}
-	if !r.couldHandOver(next) {
+	if !r.couldHandOver(next) || r.strandsSegments(next) {
 		r.lookAgainSoon()
 		return nil
 	}

@@ -55,6 +55,24 @@ func (r review) couldHandOver(change view.Holders) bool {
 	})
 }
 
+// strandsSegments reports whether a change would first seat a blind holder beside one that may lack segments. The two
+// could then be the majority that is left, and the blind one supplies none. No new ones are left out while there is a remote holder.
+func (r review) strandsSegments(change view.Holders) bool {
+	blind := slices.IndexFunc(change.Voters, r.View.Blinded)
+	if blind < 0 || !r.UsesBlobs {
+		return false
+	}
+	seated := func(replicaID uint64) bool { return slices.Contains(change.Outgoing, replicaID) }
+	return slices.ContainsFunc(change.Voters, func(replicaID uint64) bool {
+		member := r.View.MemberByReplica(replicaID)
+		if member == nil || member.Blind || seated(replicaID) && seated(change.Voters[blind]) {
+			return false
+		}
+		host := r.hostOf(member)
+		return host == nil || host.Holdings.LacksSegments
+	})
+}
+
 // provenAlone reports whether a lone holder has read its copy, and mended what blobs it can.
 func (r review) provenAlone() bool {
 	return r.majority(r.View.Holders, func(h msg.Holdings) bool {

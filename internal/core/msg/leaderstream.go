@@ -103,6 +103,8 @@ type Holdings struct {
 	LacksSince uint64  `json:"lacks_since,omitempty"`
 	Height     uint64  `json:"height,omitempty"`
 	Missing    Missing `json:"missing,omitzero"`
+	// LacksSegments is set from version 6 on.
+	LacksSegments bool `json:"lacks_segments,omitempty"`
 }
 
 // Missing describes the blobs in use that have for some time been neither on a member's disk nor with any in touch.
