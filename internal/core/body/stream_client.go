@@ -174,10 +174,9 @@ func (m *Member) takeItem(kind, number uint64, payload []byte) bool {
 		m.streamClient.troubles = troubles
 		return ok
 	case msg.DownPath:
-		m.streamClient.leaderStream.Told = credit.Path{
-			Commit: time.Duration(number), Alone: in.Bool(), Drains: in.More() && in.Bool(), Crowded: in.More() && in.Bool(),
-			OnlySyncs: in.More() && in.Bool(),
-		}
+		next := func() bool { return in.More() && in.Bool() }
+		alone, _, crowded, onlySyncs := in.Bool(), next(), next(), next()
+		m.streamClient.leaderStream.Told = credit.Path{Commit: time.Duration(number), Alone: alone, Crowded: crowded, OnlySyncs: onlySyncs}
 	case msg.DownHealth:
 		m.streamClient.health = string(payload)
 	case msg.DownReply:

@@ -20,8 +20,6 @@ const (
 	crowdTime = timing.QueueTime * 3 / 2
 	// A window there has at least crowdFloor. Less would save no work, and take many slow trips to grow again.
 	crowdFloor = 2 * Initial
-	// While a path drains, an answer may take drainTime longer, and a window has at least drainFloor.
-	drainTime, drainFloor = 5 * timing.QueueTime, 512 << 10
 	// A value costs time and memory beyond its bytes, and so does the record of a batch.
 	valueWeight, batchWeight = 32, 128
 	// Values over largeBytes are fetched at their receivers' pace, and so count as largeWeight.
@@ -46,9 +44,6 @@ type Path struct {
 	Alone bool
 	// Crowded is set while the Bodies at either end all queue for their machine. That queue is not this window's, and a narrower one would not end it.
 	Crowded bool
-	// Drains is set while a host with many busy Bodies leads one through an old backlog. A return starts many of
-	// those at once, and each answer then waits for the others' turns however little is in the window.
-	Drains bool
 	// OnlySyncs is set during a drain, while nothing waits for a follower to apply the log.
 	OnlySyncs bool
 }
@@ -75,10 +70,7 @@ type Window struct {
 // Size returns the weight that may be unanswered. It starts at the same rate at any distance, where each widening costs two trips.
 func (w *Window) Size() int {
 	size := cmp.Or(w.size, Initial+w.head())
-	switch {
-	case w.Drains:
-		return max(size, drainFloor)
-	case w.Crowded:
+	if w.Crowded {
 		return max(size, crowdFloor)
 	}
 	return size
@@ -99,9 +91,6 @@ func (w *Window) horizon() time.Duration {
 	if w.Crowded {
 		horizon += crowdTime
 	}
-	if w.Drains {
-		horizon += drainTime
-	}
 	return horizon
 }
 
@@ -113,7 +102,7 @@ func (w *Window) Answered(took time.Duration, ahead, most int) {
 	w.base = min(cmp.Or(w.base, took), max(took, 1), timing.QueueTime/4+w.Commit+farTrips*w.Distance)
 	// Past enough, it grows only to keep the path full.
 	enough, queue := brisk, timing.BriskQueueTime
-	if w.Alone || w.Drains {
+	if w.Alone {
 		enough, queue = ample, timing.QueueTime/4+w.Precedence
 	} else if w.Precedence > 0 {
 		enough *= 3

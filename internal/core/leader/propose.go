@@ -233,7 +233,7 @@ func (l *Leader) Applied(result record.Result, rejection *record.Rejection) {
 // path is what the members' credit needs from the leader. The commit's time is coarse, so that it is seldom news.
 func (l *Leader) path() credit.Path {
 	return credit.Path{
-		Commit: l.quickest.Truncate(timing.QueueTime / 4), Alone: l.company.Alone, Drains: l.drains(), Crowded: l.member.Condition.Crowded,
+		Commit: l.quickest.Truncate(timing.QueueTime / 4), Alone: l.company.Alone, Crowded: l.member.Condition.Crowded,
 		// A holder fetches a blob once it has applied its reservation.
 		OnlySyncs: l.drains() && len(l.speculative.Reserved) == 0 && l.saved.View.Version >= record.ForwardVersion,
 	}

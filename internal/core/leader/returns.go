@@ -24,7 +24,7 @@ type returns struct {
 	forwardedAt time.Duration
 }
 
-// drains is set from before a drain's plan, so that runners know of it when they start.
+// drains is set from before a drain's plan, so that no replica begins to catch up meanwhile.
 func (l *Leader) drains() bool { return l.member.Now < l.drainsUntil }
 
 // ReviewReturns is part of Poll. It must also come between a greeting and the probe of that replica.

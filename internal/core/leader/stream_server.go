@@ -179,7 +179,7 @@ func (link *streamServer) flush() {
 	if path := link.leader.path(); path != link.Told {
 		link.Told = path
 		link.travelling.Path = link.Path()
-		flags := wire.AppendBool(wire.AppendBool(wire.AppendBool(nil, path.Alone), path.Drains), path.Crowded)
+		flags := wire.AppendBool(wire.AppendBool(wire.AppendBool(nil, path.Alone), false), path.Crowded)
 		if path.OnlySyncs { // since version 6
 			flags = wire.AppendBool(flags, true)
 		}

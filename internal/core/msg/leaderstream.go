@@ -64,7 +64,7 @@ const (
 	DownPlan                  // epoch; its plan, ahead of a start that does not wait for it to be saved
 	DownFirst                 // epoch; stream, a chunk that the runner is about to ask for
 	DownTroubles              // the whole list
-	DownPath                  // the quickest commit; whether a flood has the Body to itself; whether it drains; whether its leader is crowded; whether followers need only sync
+	DownPath                  // the quickest commit; whether a flood has the Body to itself; a flag that only earlier releases set; whether its leader is crowded; whether followers need only sync
 
 	DownLanded  // epoch, whose next shipped step is in the log
 	DownShipped // epoch; the log index by which such a step is saved

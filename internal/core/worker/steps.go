@@ -35,7 +35,7 @@ func (s *steps) add(bytes int, now time.Duration) {
 // firstCredit is that of a runner that this leader stream starts. Among busy Bodies the first answer may take
 // a second, so there it goes on from the last runner's. A plan does not change how soon steps are saved.
 func (w *Worker) firstCredit(from *leaderstream.Stream) (first steps) {
-	if path := from.Path(); path.Crowded || path.Drains {
+	if path := from.Path(); path.Crowded {
 		if from == w.leaderStream {
 			first = w.lastCredit
 		}

@@ -9,11 +9,11 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/peers"
 )
 
-func TestADrainHasItsCreditBeforeItsFirstStepIsSaved(t *testing.T) {
+func TestARunnerOnACrowdedHostHasItsCreditBeforeItsFirstStepIsSaved(t *testing.T) {
 	m := &local.Facts{Tuning: local.Tuning{}.WithDefaults()}
 	set, w := peers.NewSet(m), New(m, nil, nil)
 	w.leaderStream = leaderstream.New(m, set, set.Me, 0, 1, 1)
-	w.leaderStream.Told = credit.Path{Drains: true}
+	w.leaderStream.Told = credit.Path{Crowded: true}
 	if w.begin(work{steps: w.firstCredit(w.leaderStream)}); w.stepCredit() <= credit.Initial {
 		t.Errorf("it has %d bytes", w.stepCredit())
 	}

@@ -241,7 +241,7 @@ func (w *Worker) run() {
 	}
 	before, slice := env.Turn()
 	w.runner.Intake = w.intake.Size()
-	if path := w.leaderStream.Path(); path.Crowded || path.Drains {
+	if w.leaderStream.Path().Crowded {
 		slice, w.runner.Intake = slice*crowdedSlices, max(w.runner.Intake, crowdedIntake)
 	}
 	env.Called(w.runner.Round(now))
