@@ -33,6 +33,7 @@ These are percents of time down, from a model with made-up schedules. It charges
 Each entry shows whether it may change the voters, since a keeper of [farewells](farewell.md) must know. The outline has the Body's pass for its relays, which a holder behind a router needs.
 
 A readable holder is converted as a stale disk is refilled. It gives up its replica once the record is saved, and deletes its log only after the home alone has saved the record that gives it a new one.
+Until the first base has come, the loss of a holder at home stops the Body. So does one in the instant before the leader decides, which a sweep met once in 120 runs. No value is lost by that.
 
 ## Options that lost
 
@@ -64,4 +65,5 @@ The first sweeps found these:
 - It forgot a pending ask whenever the asker's term rose, which each piece makes it do. A fetch then took a second for each entry.
 - At the moment of conversion, a view went down its stream, and through a tunnel of which it was the middle.
 
+The search for program text first missed it on a readable holder too, where it is stored as JSON. The story of the conversion now requires that each kind of secret is found there.
 The checker of views was wrong twice. A new leader may pass on old entries before it has applied the views between them, and one with a stalled disk hears of a change before it applies that. Neither can put the holder two changes behind.

@@ -77,6 +77,7 @@ func (w *world) plantSecrets() {
 	for line := range strings.Lines(w.first.Source) {
 		if strings.HasSuffix(line, "{\n") && line[0] != ' ' {
 			w.secrets.plant("the program's text", []byte(line))
+			w.secrets.plant("the program's text", wire.MustJSON(line)[1:]) // as it is stored
 		}
 	}
 	for _, m := range w.machines {
@@ -113,9 +114,12 @@ func (m *machine) secretsKept() (kinds []string) {
 		search(row.Value)
 	}
 	for _, file := range m.drive.blobs {
+		var whole disk.Part
 		for _, part := range file.content() {
-			search(part.Data)
+			whole.Data = append(whole.Data, make([]byte, max(0, part.Offset+len(part.Data)-len(whole.Data)))...)
 		}
+		readInto(whole, file.content())
+		search(whole.Data)
 	}
 	return kinds
 }

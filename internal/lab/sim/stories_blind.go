@@ -40,7 +40,7 @@ func (w *world) prepareForRemote() {
 	w.expectRemote()
 	w.foundedOld = name == readableStory || name == conversionStory
 	if name == loneServerStory { // so that a short night has two bases
-		w.tuning.CheckpointBytes, w.light = 2<<10, true
+		w.tuning.CheckpointBytes = 2 << 10
 	}
 }
 
@@ -147,8 +147,8 @@ func (w *world) conversion() {
 			w.fail("the remote holder was made blind, although %s", although)
 		}
 	}
-	if kinds := remote.secretsKept(); !slices.Contains(kinds, "a token's hash") || !slices.Contains(kinds, "a member's name") {
-		w.fail("a readable holder seems to keep only %q", kinds)
+	for _, kind := range []string{"a value", "the program's text", "a token's hash", "a member's name"} {
+		w.await("the checker to find "+kind+" on a readable holder", settleLimit, func() bool { return slices.Contains(remote.secretsKept(), kind) })
 	}
 	w.roll(nextRelease, w.members())
 	w.await("the version rises", settleLimit, func() bool { return w.newest.Version == nextRelease })
@@ -156,6 +156,7 @@ func (w *world) conversion() {
 
 	back := w.kill(pick(&w.timeline, home...))
 	w.requireRecovery()
+	w.await("a plan that has it away", settleLimit, func() bool { return len(w.newest.Plan.Away) > 0 })
 	w.chores++
 	w.command(record.Command{BackupSchedule: &view.BackupSchedule{Every: time.Hour, To: "/backups", Recipients: []string{backupKey}}}, func(record.Result) { w.chores-- })
 	requireReadable("a holder at home is away")
