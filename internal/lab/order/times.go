@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hearthnet/bodyline/internal/core/runner"
+	"github.com/hearthnet/bodyline/internal/core/shape"
 	"github.com/hearthnet/bodyline/internal/core/timing"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/lang/trial"
@@ -53,7 +54,10 @@ func (j *Judge) followTime() {
 	}
 }
 
-func (j *Judge) hasWaited(c *call) bool { return c.Time < c.present-stale }
+// hasWaited leaves out a call that is made apart, and so was chosen before its present, and one where others go ahead of a join's.
+func (j *Judge) hasWaited(c *call) bool {
+	return c.Time < c.present-stale && !j.replay.Instance(c.component).Apart && !j.graph.Bypass(c.component).Mixed
+}
 
 // checkValueTime returns the time that a call for a value sees.
 func (j *Judge) checkValueTime(made *call, told runner.Testimony) int64 {
@@ -137,8 +141,8 @@ func (j *Judge) latestAtMost(due int64) int64 {
 // notePlan follows one that starts runners.
 func (j *Judge) notePlan() {
 	j.planned, j.firstStep, j.paused, j.enteredAtPlan, j.latestAtPlan = j.log.Time, 0, false, j.log.LastSent(), j.log.LastSent()
-	for _, p := range j.parts {
-		if p.live || p.follows && j.plan.Retiming != nil { // One sees the present, and the other only its connection's times.
+	for c, p := range j.parts {
+		if p.live || p.follows && j.plan.Retiming != nil && !j.readsALiveOne(c) { // One sees the present, and the other only its connection's times.
 			p.clock = view.Noted{}
 		}
 		for _, in := range p.inlets {
@@ -148,6 +152,10 @@ func (j *Judge) notePlan() {
 		}
 	}
 	j.latestMade = j.latestAtPlan
+}
+
+func (j *Judge) readsALiveOne(c int) bool {
+	return slices.ContainsFunc(j.graph.Components[c].From, func(link shape.Link) bool { return j.parts[link.Component].live })
 }
 
 // noteStep comes before the calls of one.
