@@ -89,7 +89,7 @@ func (c *call) close(err error, in *inlet, v *item) bool {
 	}
 	place := origin.Compare(&c.unit.last)
 	if place != 0 {
-		c.unit.branches = 0
+		c.unit.branches = c.unit.firstBranch(&origin)
 	}
 	if c.unit.touch(); c.origin.Seq != record.BeginSeq {
 		if c.unit.clock = max(c.origin.Now, c.unit.clock); !origin.IsPassing() && (place > 0 || !c.unit.mixed || !c.unit.fine) {

@@ -160,3 +160,26 @@ func TestAJoinThatOneSourceReachesByAllInputsWaitsForAJoinWithoutAHost(t *testin
 	o.without()
 	o.shows("panel", "1 -1 2 -2 -3")
 }
+
+// Timers that go just before a late value share its place, and so are told apart by how many values have been emitted there.
+func TestAPlanAmongTimersThatShareAPlaceKeepsTheirOrder(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, `input "in" { type = int }; delay "late" {; from = in; for = "1s";};
+		sequence "it" {; from = late; key = value; steps = [{ emit = value }, { wait = "9s", emit = value + 10 }];};
+		map "same" {; from = it; to = value;}; map "less" {; from = it; to = -value;}; output "out" { from = [same, less] }`)
+	o.tellLater("in", "1", "2")
+	o.live(o.now + int64(2*time.Second))
+	o.without("late")
+	o.tellLater("in", "3")
+	o.live(o.now + int64(time.Minute))
+
+	it, _ := o.saved.Graph.Index("it")
+	o.config.Instances[it].Apart = true // so that its timers and its value take a step each
+	o.move(0, []string{"out"})
+	for o.speculative.Flows[o.saved.Graph.Nodes[it].Out].Head < 4 {
+		o.advance(o.sites[0])
+	}
+	o.without("out")
+	o.without()
+	o.shows("out", "1 -1 2 -2 11 -11 12 -12 3 -3")
+}

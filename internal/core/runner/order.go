@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/hearthnet/bodyline/component"
 	"github.com/hearthnet/bodyline/internal/core/briefing"
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/record"
@@ -139,6 +140,20 @@ func (u *unit) inTurn(origin record.Origin) record.Origin {
 		origin = origin.Behind(&u.last)
 	}
 	return origin
+}
+
+// firstBranch numbers the first value that a call at a new place emits. Only the turn of the last call is saved, so before a plan
+// timers may have emitted at this very place. The numbers then go on from above any that they can have had.
+func (u *unit) firstBranch(origin *record.Origin) (branch int) {
+	if u.last.Depth > 0 || origin.Depth == 0 || origin.Turn() != u.last.Turn() {
+		return 0
+	}
+	if _, timed := u.instance.Processor.(component.Waker); timed {
+		for _, w := range u.outlets {
+			branch += int(w.last())
+		}
+	}
+	return branch
 }
 
 // queue puts an inlet among those that wait, by the origin of its next value, or takes it out if it has none.

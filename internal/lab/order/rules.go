@@ -105,7 +105,7 @@ func (j *Judge) checkOrder(later *call) {
 		}
 		if belongsAfter {
 			later.overtaken, p.free = true, true
-			later.passed = later.passed || slices.ContainsFunc(j.ancestry(first), j.letsPass)
+			later.passed = later.passed || slices.ContainsFunc(j.ancestry(first), j.letsPass) || j.hasGoneRound(first, later)
 			later.behindTimer = later.behindTimer || j.isTimersWork(first, later)
 		}
 		if origin.Time == later.Time && !p.judged && first.source() != later.source() { // A case takes them as they were saved.
@@ -268,6 +268,16 @@ func (j *Judge) mayChangePlaces(firsts, laters []*call) bool {
 func (j *Judge) letsPass(c *call) bool {
 	isUpstream := func(stopped int) bool { return j.parts[c.component].upstream[stopped] }
 	return j.graph.Components[c.component].IfStuck == shape.Pass && slices.ContainsFunc(c.stopped, isUpstream)
+}
+
+// hasGoneRound reports whether a value has gone first while the other was stuck, and both are from sources of such a join in front.
+func (j *Judge) hasGoneRound(first, later *call) bool {
+	for c := range j.parts[first.component].upstream {
+		if sources := j.parts[c].sources; sources[first.source()] && sources[later.source()] && j.letsPass(&call{component: c, stopped: first.stopped}) {
+			return true
+		}
+	}
+	return false
 }
 
 // isExempt reports whether a call is one of those that do not wait for the value with this ancestry.
