@@ -183,3 +183,16 @@ func TestAPlanAmongTimersThatShareAPlaceKeepsTheirOrder(t *testing.T) {
 	o.without()
 	o.shows("out", "1 -1 2 -2 11 -11 12 -12 3 -3")
 }
+
+func TestAJoinThatOneSourceReachesByAllInputsWaitsBehindAnotherLikeIt(t *testing.T) {
+	t.Parallel()
+	o := newOwner(t, decide(`input "door" { type = int }; input "key" { type = int }; input "bell" { type = int };
+		merge "entry" { from = [door, key] }; filter "rare" {; from = [key, bell]; when = value > 9;};
+		merge "both" { from = [rare, entry] }; map "join" {; from = [both, bell]; to = -value;};
+		output "panel" {; from = [join, entry]; if_stuck = "wait";}`, kinds.Builtin(), alwaysWait))
+	o.without("door")
+	o.tellLater("door", "1", "2")
+	o.tellLater("bell", "3")
+	o.without()
+	o.shows("panel", "1 -1 2 -2 -3")
+}

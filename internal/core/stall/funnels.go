@@ -1,6 +1,8 @@
 package stall
 
 import (
+	"math/big"
+
 	"github.com/hearthnet/bodyline/internal/core/graph"
 	"github.com/hearthnet/bodyline/internal/core/shape"
 )
@@ -30,13 +32,26 @@ func (f *search) waitsAt(funnel shape.Funnel, s stuck) bool {
 	return f.holdsUpTimers(s) && (s.behind != graph.None || funnel != shape.WatchedFunnel)
 }
 
-// asSeenBy has an edge of a join that must keep the order wait for any stopped component that its source leads to, whatever is stuck there.
-// Such a join needs no choice if one source reaches it by all its inputs, and so relies on that.
+// asSeenBy has a join that needs no choice, since one source reaches it by all its inputs, keep the order all the same. That source's
+// values may be dropped on the stuck path, and so cannot be relied on to wait. Behind a join that lets others pass,
+// only the sources of the stopped component do.
 func (f *search) asSeenBy(edge int, s stuck) stuck {
-	c := f.Graph.Edges[edge].Reader
+	c, from := f.Graph.Edges[edge].Reader, f.writer(edge)
 	keepsOrder := f.Graph.Language >= graph.ChoicesSince && f.Graph.Bypass(c).Strict && f.Graph.Components[c].IfStuck != shape.Pass
-	if keepsOrder && !f.shareASource(s.behind, f.writer(edge)) {
+	switch {
+	case !keepsOrder || f.shareASource(s.behind, from):
+	case !s.passable && f.hasCommonSource(c):
+		s.behind = from
+	default:
 		s.behind = s.cause
 	}
 	return s
+}
+
+func (f *search) hasCommonSource(c int) bool {
+	common := big.NewInt(-1)
+	for from := range f.Graph.Before(c) {
+		common.And(common, &f.sources[from])
+	}
+	return common.Sign() > 0
 }

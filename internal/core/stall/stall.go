@@ -95,6 +95,8 @@ type stuck struct {
 	behind int
 	// edge is the one by which it will reach the component in hand.
 	edge int
+	// passable is set from a join on that was told to let others pass it.
+	passable bool
 }
 
 // search goes through a program's components, each after those that it reads.
@@ -237,7 +239,7 @@ func (f *search) holdValues(c int, edges []int, all []stuck) []stuck {
 			}
 			wait := Wait{After: all[first].origin, For: all[first].cause}
 			if origin, waits := f.log.Waiting(edge); waits && origin.Compare(&wait.After) > 0 {
-				wait.Begun, all = true, append(all, stuck{origin, wait.For, f.writer(edge), edge})
+				wait.Begun, all = true, append(all, stuck{origin, wait.For, f.writer(edge), edge, all[first].passable})
 			}
 			f.Values[edge] = wait
 		}
@@ -278,8 +280,8 @@ func (f *search) isCutOff(c int, s stuck) bool {
 // passOn notes what a component's readers may have to wait for. Of those that would hold up the same, the earliest is enough.
 func (f *search) passOn(c int, all []stuck) {
 	type likeness struct {
-		behind int
-		timers bool
+		behind           int
+		timers, passable bool
 	}
 	seen := map[likeness]bool{}
 	slices.SortStableFunc(all, earliestFirst)
@@ -289,7 +291,8 @@ func (f *search) passOn(c int, all []stuck) {
 		} else if f.holdsAll(c, s) { // all of its sources now wait
 			s.behind = c
 		}
-		if like := (likeness{s.behind, f.holdsUpTimers(s)}); !seen[like] {
+		s.passable = s.passable || f.Graph.Components[c].IfStuck == shape.Pass
+		if like := (likeness{s.behind, f.holdsUpTimers(s), s.passable}); !seen[like] {
 			seen[like], f.owed[c] = true, append(f.owed[c], s)
 		}
 	}
