@@ -19,7 +19,7 @@ import (
 // spoilSession makes a session unreadable in one holder's checkpoint, without the disk noticing.
 func (w *world) spoilSession(m *machine) {
 	l := &listener{process: m.process}
-	l.conns = []*mqttConn{{listener: l, client: &mqttClient{}}}
+	l.conns = []*mqttConn{{listener: l, client: &mqttClient{world: w}}}
 	m.process.do(func() { l.link = m.process.member.LinkToBroker(l) })
 	l.conns[0].send(brokerlink.Connect, 0, wire.MustJSON(brokerlink.Hello{Client: "spoilt", User: mqttUser, Expiry: brokerlink.Forever}))
 	w.await("the session", time.Minute, func() bool { return l.conns[0].accepted })
