@@ -80,10 +80,10 @@ func (p *prover) Judge(ctx context.Context, id ident.Body, caller ident.Key, pro
 		return nil, nil, err
 	case notice != body.Notice{}:
 		return wire.MustJSON(notice), nil, nil
-	case finding != admission.Joined:
+	case !finding.BringsNews():
 		return nil, nil, admission.ErrNoNews
 	}
-	return nil, func(news []byte) error { return b.learn(ctx, judged, caller, news) }, nil
+	return nil, func(news []byte) error { return b.learn(ctx, judged, caller, finding, news) }, nil
 }
 
 func (p *prover) Notify(ctx context.Context, id ident.Body, peer ident.Key, encoded []byte) error {
@@ -99,10 +99,13 @@ func (p *prover) Notify(ctx context.Context, id ident.Body, peer ident.Key, enco
 }
 
 // learn gives the Member the View of a caller that has proved to have joined since judged.
-func (b *Body) learn(ctx context.Context, judged *view.View, caller ident.Key, news []byte) error {
+func (b *Body) learn(ctx context.Context, judged *view.View, caller ident.Key, finding admission.Finding, news []byte) error {
 	view := &view.View{}
 	if err := json.Unmarshal(news, view); err != nil {
 		return err
+	}
+	if !finding.Believes(view) {
+		return errors.New("a blind holder may pass on only what the home has sealed")
 	}
 	newcomer := view.MemberByKey(caller)
 	if newcomer == nil {
@@ -125,7 +128,7 @@ func (b *Body) CatchUp(ctx context.Context, view *view.View, inviter ident.Key, 
 	if known.Height >= view.Height {
 		return nil
 	}
-	if known.MemberByKey(inviter) == nil && admitted.Inviter().Verify(known, inviter) != nil {
+	if known.Owner(inviter) == nil && admitted.Inviter().Verify(known, inviter) != nil {
 		return fmt.Errorf("this host is a member of Body %s, and knows nobody who let the inviter in; remove it from the Body, and join from a new folder", b.id.Short())
 	}
 	if !b.host.hasStarted() {

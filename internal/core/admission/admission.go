@@ -6,6 +6,7 @@
 package admission
 
 import (
+	"bytes"
 	"cmp"
 	"crypto"
 	"crypto/ecdsa"
@@ -39,15 +40,23 @@ type link struct {
 	signer, signature []byte
 }
 
+// blindMark goes ahead of the signature for a blind holder, where no ordinary one has it. That holder may let nobody in.
+const blindMark = 0
+
+func (l *link) blind() bool { return len(l.signature) > 0 && l.signature[0] == blindMark }
+
 // Extend returns the Chain of a member that the owner of c, whose key is inviter, has let in.
 func (c Chain) Extend(inviter crypto.Signer, body ident.Body, member *view.Member) (Chain, error) {
 	public, err := x509.MarshalPKIXPublicKey(inviter.Public())
 	if err != nil {
 		return nil, err
 	}
-	signature, err := inviter.Sign(rand.Reader, statement(body, member.Key, member.ID), crypto.SHA256)
+	signature, err := inviter.Sign(rand.Reader, statement(body, member.Key, member.ID, member.Blind), crypto.SHA256)
 	if err != nil {
 		return nil, err
+	}
+	if member.Blind {
+		signature = slices.Insert(signature, 0, blindMark)
 	}
 	return append(encode([]link{{id: member.ID, signer: public, signature: signature}}), c...), nil
 }
@@ -75,24 +84,41 @@ var (
 	ErrNoNews  = errors.New("the admission is no newer than this host's list of members")
 	ErrUnknown = errors.New("the admission leads back to no member that this host knows")
 	ErrForged  = errors.New("the admission has a wrong signature")
+	ErrBlind   = errors.New("a remote holder may let nobody in")
 )
 
-// Verify checks that the host with this key joined the Body after view. It checks no signature
-// until it has found a member's, and then that one first, so an invented Chain costs at most one.
+// Verify checks that the host with this key joined the Body after view, and may let others in.
 func (c Chain) Verify(view *view.View, key ident.Key) error {
+	finding, err := c.find(view, key)
+	if finding == JoinedBlind {
+		return ErrBlind
+	}
+	return err
+}
+
+// find says as what a host has joined after view. It checks no signature until it has
+// found a member's, and then that one first, so an invented Chain costs at most one.
+func (c Chain) find(view *view.View, key ident.Key) (Finding, error) {
 	links, subjects := c.links(), []ident.Key{key}
 	for i, l := range links {
 		// A subject that had joined by this height, and is not listed, has been removed.
 		if uint64(l.id) <= view.Height {
-			return ErrNoNews
+			return 0, ErrNoNews
 		}
 		signer := ident.Sum(l.signer)
-		if view.Owner(signer) != nil {
-			return checkSignatures(view.Body, links[:i+1], subjects)
+		if view.Owner(signer) == nil {
+			subjects = append(subjects, signer)
+			continue
 		}
-		subjects = append(subjects, signer)
+		if err := checkSignatures(view.Body, links[:i+1], subjects); err != nil {
+			return 0, err
+		}
+		if links[0].blind() {
+			return JoinedBlind, nil
+		}
+		return Joined, nil
 	}
-	return ErrUnknown
+	return 0, ErrUnknown
 }
 
 // Inviter returns the Chain of the member that made this one.
@@ -103,8 +129,12 @@ func (c Chain) Inviter() Chain {
 
 func checkSignatures(body ident.Body, links []link, subjects []ident.Key) error {
 	for i, l := range slices.Backward(links) {
+		if l.blind() && i > 0 {
+			return ErrBlind
+		}
 		parsed, _ := x509.ParsePKIXPublicKey(l.signer)
-		if public, ok := parsed.(*ecdsa.PublicKey); !ok || !ecdsa.VerifyASN1(public, statement(body, subjects[i], l.id), l.signature) {
+		signed, signature := statement(body, subjects[i], l.id, l.blind()), bytes.TrimPrefix(l.signature, []byte{blindMark})
+		if public, ok := parsed.(*ecdsa.PublicKey); !ok || !ecdsa.VerifyASN1(public, signed, signature) {
 			return ErrForged
 		}
 	}
@@ -113,8 +143,12 @@ func checkSignatures(body ident.Body, links []link, subjects []ident.Key) error 
 
 // statement is the digest that an inviter signs. Its prefix sets it apart from all that TLS signs
 // with the same key.
-func statement(body ident.Body, subject ident.Key, id view.MemberID) []byte {
-	digest := sha256.Sum256(wire.AppendUints(slices.Concat([]byte("bodyline admission\x00"), body[:], subject[:]), uint64(id)))
+func statement(body ident.Body, subject ident.Key, id view.MemberID, blind bool) []byte {
+	prefix := "bodyline admission\x00"
+	if blind {
+		prefix = "bodyline blind admission\x00"
+	}
+	digest := sha256.Sum256(wire.AppendUints(slices.Concat([]byte(prefix), body[:], subject[:]), uint64(id)))
 	return digest[:]
 }
 

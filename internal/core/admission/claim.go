@@ -32,14 +32,24 @@ const (
 	Removed
 	// Forgotten means that a member has signed for a join that the View's history lacks, though it has run past it. So there are two histories.
 	Forgotten
+	// JoinedBlind is Joined for a blind holder.
+	JoinedBlind
 )
+
+// BringsNews reports whether the caller knows of a later View.
+func (f Finding) BringsNews() bool { return f == Joined || f == JoinedBlind }
+
+// Believes reports whether that may be learned. A blind holder's must be an outline, whose sealed view only the home can make.
+func (f Finding) Believes(news *view.View) bool {
+	return f == Joined || f == JoinedBlind && news.Outlined
+}
 
 // Judge weighs the Claim of a caller.
 func (c Claim) Judge(v *view.View, caller ident.Key) (Finding, error) {
-	err := c.Chain.Verify(v, caller)
+	finding, err := c.Chain.find(v, caller)
 	switch {
 	case err == nil:
-		return Joined, nil
+		return finding, nil
 	case v.MemberByKey(caller) != nil:
 	case c.ID != 0 && v.MayHaveForgotten(c.ID):
 		return Removed, nil
@@ -49,13 +59,13 @@ func (c Claim) Judge(v *view.View, caller ident.Key) (Finding, error) {
 	return 0, err
 }
 
-// showsForgotten reports whether the Chain has a signature by a member for a host that has never been a member in v's history.
+// showsForgotten reports whether the Chain has a signature by a member at home for a host that has never been a member in v's history.
 // It checks that signature first, so an invented Chain costs at most one.
 func (c Chain) showsForgotten(v *view.View, caller ident.Key) bool {
 	links, subjects := c.links(), []ident.Key{caller}
 	for i, l := range links {
 		signer := ident.Sum(l.signer)
-		if v.MemberByKey(signer) != nil {
+		if v.Owner(signer) != nil {
 			return v.NeverHad(subjects[i]) && checkSignatures(v.Body, links[:i+1], subjects) == nil
 		}
 		subjects = append(subjects, signer)

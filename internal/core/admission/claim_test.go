@@ -59,3 +59,23 @@ func FuzzClaim(f *testing.F) {
 		}
 	})
 }
+
+func TestABlindHolderProvesOnlyItsOwnJoin(t *testing.T) {
+	founder, coop := newHost(t, 1), newHost(t, 10)
+	coop.Remote, coop.Blind = true, true
+	coop = founder.admit(t, coop)
+	asleep := viewAt(5, founder)
+	finding, err := Claim{ID: coop.ID, Chain: coop.chain}.Judge(asleep, coop.Key)
+	if whole := viewAt(20, founder, coop); err != nil || !finding.Believes(whole.Outline()) || finding.Believes(whole) {
+		t.Errorf("its own claim gives finding %d: %v", finding, err)
+	}
+	guest, ran := coop.admit(t, newHost(t, 20)), viewAt(15, founder, coop)
+	for _, v := range []*view.View{asleep, ran, viewAt(30, founder, coop)} {
+		if finding, err := (Claim{ID: guest.ID, Chain: guest.chain}).Judge(v, guest.Key); err == nil {
+			t.Errorf("at height %d, a host that it has signed for gets finding %d", v.Height, finding)
+		}
+	}
+	if coop.chain.Verify(asleep, coop.Key) == nil {
+		t.Error("it passes for an inviter")
+	}
+}

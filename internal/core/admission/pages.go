@@ -30,10 +30,11 @@ func (c Claim) Examine(v *view.View, caller ident.Key, ask func(question []byte)
 		}
 		var subject ident.Key
 		chain := Chain(page[copy(subject[:], page):])
+		if subject == caller {
+			return chain.find(known, subject)
+		}
 		if err := chain.Verify(known, subject); err != nil {
 			return 0, err
-		} else if subject == caller {
-			return Joined, nil
 		}
 		known, checked = &view.View{Body: v.Body, Height: v.Height, Members: []view.Member{{Key: subject}}}, checked+len(chain.links())
 	}

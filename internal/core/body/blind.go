@@ -20,7 +20,8 @@ func (m *Member) seals() replica.Seals {
 
 // legible returns a view in the form that this member keeps: an outline if it is blind, and otherwise the whole. That may be nil.
 func (m *Member) legible(v *view.View) *view.View {
-	if self := v.MemberByKey(m.local.Key); self != nil && self.Blind {
+	// Anybody can make an outline, so none turns a member at home blind.
+	if self := v.MemberByKey(m.local.Key); self != nil && self.Blind && m.View().Owner(m.local.Key) == nil {
 		return v.Outline()
 	}
 	if !v.Outlined {

@@ -133,6 +133,7 @@ func (l *Leader) command(command record.Command, then func(record.Result)) (reco
 
 // decide appends a command of the leader's own, which the speculative state has no reason to reject.
 func (l *Leader) decide(command record.Command, then func(record.Result)) {
+	l.salt(&command)
 	if _, rejection := l.command(command, then); rejection != nil {
 		l.fail(rejection.Reason)
 	}

@@ -60,6 +60,15 @@ func (l *Leader) remoteLag() string {
 // blinds reports whether a remote holder is to be blind from now on.
 func (l *Leader) blinds() bool { return l.speculative.View.Version >= view.BlindVersion }
 
+// salt keeps a blind holder, which is shown the hash of each record that changes the view, from testing guesses at one.
+// A member's record has a nonce already, a plan has the program's hash, and a change of holders has no secret.
+func (l *Leader) salt(c *record.Command) {
+	blind := func(m view.Member) bool { return m.Blind }
+	if c.Continues() && c.Plan == nil && c.Reconfiguration == nil && slices.ContainsFunc(l.speculative.View.Members, blind) {
+		c.Nonce = l.member.Draw()
+	}
+}
+
 // blindRemote makes a readable remote holder blind, and reports whether it did. That one then deletes its copy. So
 // the holders at home must be able to do without it, and the household must have a key to what takes its place.
 func (l *Leader) blindRemote(f *holders.Facts) bool {

@@ -77,12 +77,12 @@ func (w *world) prove(caller, peer *process) {
 			w.trace(peer.name, "does not answer the knock of", caller.name, err)
 			return
 		}
-		if notice := peer.member.Answer(caller.key, finding, judged); notice != (body.Notice{}) || finding != admission.Joined {
+		if notice := peer.member.Answer(caller.key, finding, judged); notice != (body.Notice{}) || !finding.BringsNews() {
 			caller.After(w.delay(back), func() { caller.member.Notify(peer.key, notice) })
 			return
 		}
 		peer.After(w.delay(there)+w.delay(back), func() {
-			if news := blind.ViewFor(caller.member.View(), peer.key, caller.Random); passes() && news.MemberByKey(caller.key) != nil && peer.member.View() == judged {
+			if news := blind.ViewFor(caller.member.View(), peer.key, caller.Random); passes() && finding.Believes(news) && news.MemberByKey(caller.key) != nil && peer.member.View() == judged {
 				w.trace(peer.name, "is told the news by", caller.name)
 				peer.member.Learn(news)
 			}
