@@ -20,7 +20,7 @@ func joining(d *Device, code, offers string, flags ...string) []string {
 func requireChoice(t *testing.T, args []string) {
 	t.Helper()
 	r := Attempt(t, "one\n", args...) // A pipe is no person.
-	for _, want := range []string{"bodyline set holders one", "bodyline set holders three", "disk dies", "stops"} {
+	for _, want := range []string{"bodyline set holders one", "bodyline set holders three", "disk dies", "old image", "stops"} {
 		if r.Status != 1 || !strings.Contains(r.Stderr, want) {
 			t.Fatalf("the join does not say %q: %+v", want, r)
 		}

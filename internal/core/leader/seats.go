@@ -22,6 +22,7 @@ func (l *Leader) checkSeats(join *record.Join) *record.Rejection {
 	return record.Reject(record.Invalid, "%s sleeps, and fewer than three members stay on, so choose how many hold the Body's data:\n"+
 		"  one    The house runs on one host, also at night.\n"+
 		"         If that host's disk dies, you run `bodyline recover`, and lose all since another host was last awake.\n"+
+		"         If you start an old image of that disk, it runs as a second house until it meets another member.\n"+
 		"  three  %s\n%s", join.Member.Name, priceOfThree(v, join.Member.Name), record.ChooseSeats)
 }
 
