@@ -88,5 +88,10 @@ func (w *world) inReach(a, b *machine) bool {
 	if direct := w.linked(a, b); direct || !w.relayed {
 		return direct
 	}
-	return len(filter(w.fit(), func(via *machine) bool { return !via.retiring && !via.remote && w.linked(a, via) && w.linked(via, b) })) > 0
+	return slices.ContainsFunc(w.fit(), func(via *machine) bool {
+		// Promise 4 counts a blind holder too. That it passes nothing on is a known issue, which has a marked test.
+		member := w.newest.MemberByKey(via.key)
+		blind := member != nil && member.Blind
+		return !via.retiring && !blind && w.linked(a, via) && w.linked(via, b)
+	})
 }
