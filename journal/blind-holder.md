@@ -50,6 +50,11 @@ Until the first base has come, the loss of a holder at home stops the Body. So d
 | Note a counter while the laptop is shunned, or pledge to shun it | Both are safe, and would take a lone server from 1.28% to about 0.43%. A plain Pi has no counter, and a pledge stops a majority while the co-op is away. Neither is built. |
 | Two voters, the server and the co-op | That gives 0.34%, but the death of either ends the Body. |
 
+## What is left
+
+Promise 4 holds if hosts reach each other through one member, and a readable holder was such a member. A blind one passes nothing on, so of two hosts that reach only it, one is left out of the plan.
+A tunnel that its two ends seal would mend that. The simulator's checker does not count on a blind go-between meanwhile, and `TestABlindHolderJoinsTwoHostsThatCannotReachEachOther` is marked to fail.
+
 ## Evidence
 
 Before it was built, the rules on votes, the fetch and the view were searched with an image or clone of either kind of holder, in worlds of up to 14.7 million states. None was bad. That search had one bad disk, one swap, three elections and no bases.

@@ -9,6 +9,7 @@ A lone server is down 0.15% of a modelled year. Joining two laptops made that 70
 
 No default can mend this. Suppose that the server saves a value while every other disk sleeps. Only its disk has the value, so that disk's death or old image loses it.
 So either the Body does not save then, or one disk can lose saved values. Only the owner can weigh the two.
+An independent reviewer (a model) tried waking a laptop for each save, which a closed one away from home defeats. It found that the question left out one price of `one`, that an old image can run beside the Body, which it now names.
 
 ## What it is
 

@@ -55,6 +55,7 @@ Take a broker of 3.1.1, an edit from `b/c` to `b/+`, and a device that publishes
 
 A second session does not help. It has its own copies, and nothing says which of a run of equal messages was its first.
 To keep the old filter for ever leaves the second case for ever. So every input loses or doubles, and the most that it can do is to ask first and to list the gap.
+An independent reviewer (a model) tried telling the copies apart by QoS, which fails for a message at QoS 0, and by a marker in the topic, which every other subscriber would take for a message.
 
 The proof is for 3.1.1. MQTT 5 can mark copies by subscription, so at a broker that keeps those marks faithfully an input could do better. Mosquitto 2.0.11 forgets them at a restart, which an input need not see, and the two designs that relied on them each lost messages unseen (above).
-There the gap is a choice, of a loss that the owner confirms over one that nobody sees.
+There the gap is a choice, of a loss that the owner confirms over one that nobody sees. So the promises claim the limit only for 3.1.1.

@@ -64,3 +64,4 @@ Eight are among the simulator's mutants. These are the first seeds that caught e
 - It trusts `view.Clock` to correct times, and the kinds to do their work, since both sides use them.
 - Deploys change only needs. No call fails, no program has a device, a schedule or a history, and no run starts from a stored folder or an older version.
 - The case's own `away` is still checked by `TestACaseWithAnAbsenceGivesWhatABodyDoes`.
+- It pauses only what a full Body chooses. So the runner's two random tests stay, which pause or freeze any component and excuse no timer.

@@ -44,6 +44,7 @@ Now the holder lists its files on each leader stream, and the leader drops each 
 ## What it does not hide
 
 - A removed member keeps the secret. Together with the holder, it can confirm a guess at a whole large value. It also knows the others' passes, so the two could forge an envelope. So could a holder that was once readable.
+  That is an open bug, since a removal could renew the secret and the passes. `TestARemovedMemberLacksTheSecretOfLaterLargeValues` is marked to fail.
 - A backup key has no pass. Like any file of `age`, a copy that opens with one does not prove who made it, and the holder could hand over an older one.
 - The holder sees each blob's size, which blobs are equal, and about when each goes out of use.
 - A converted holder deletes its readable rows and files, but the store's log and tables are shared among all its Bodies, and keep dead bytes until they are reused. Its operator could have copied them at any time, so nothing was built to scrub them. Deleting the host's `data/` does it.

@@ -101,11 +101,15 @@ Dating by the last *packet* was wrong on paper: a client pings while its command
 
 **What no design can do.** In one run the link breaks just after a ping, the client sends UNLOCK at once, and it notices 50 s later. In another it sends UNLOCK after those 50 s, and notices at once.
 The broker gets the same bytes at the same times in both, since MQTT gives a message no date. With an `expiry` of 5 s it must drop the first, so it drops both, and reports that.
+An independent reviewer (a model) tried packet numbers and TCP's timestamps. The first are the client's to choose, and the second date only the new connection.
 
 **Cost.** So a fresh repeat can expire after a short break in Wi-Fi, if the `expiry` is shorter than the client's silence before it. The release carried it out, and the old one too.
 If every member of an idle Body crashes, the repeat counts from its last write. A write every few seconds would narrow that, but would wear a card out for this one case.
 
-**Not dated.** A clean session's client may repeat nothing, and the broker keeps nothing by which to date it if it does. If a client's link breaks and its host is then lost before it notices, the repeat counts from that loss.
+A clean session's client may repeat nothing, and the broker keeps nothing by which to date it if it does.
+
+**Still open.** If a client's link breaks and its host is then lost before it notices, the repeat counts from that loss. A host could tell the leader of clients that have fallen silent, and does not.
+`TestACommandThatIsSentAgainAfterItsLinkBrokeAndThenItsHostWasLostKeepsItsAge` is marked to fail. In a Body at version 5 every repeat counts as new.
 
 ## Credit, histories and memory
 

@@ -24,6 +24,7 @@ A connection that is served in doubt is noted with the later of the two times, a
 
 **What no design can do.** In one run, a host that is out of reach takes a message with its CONNECT, the client connects elsewhere, and the others lose power. In another, the client connects, all lose power, and that host returns first and takes the message. That host keeps no log, or lacked the entry.
 Without a calendar every disk and packet is the same in both. The message must be dropped in the first, so it is dropped in both. It was never acknowledged, and is reported.
+An independent reviewer (a model) tried having every member note each connection on its disk. That would spare some refusals, but not those of a host that was out of reach when the client last connected.
 
 **Cost.** After an outage, a CONNECT that a client has abandoned without closing its socket can end that client's newer connection, once.
 

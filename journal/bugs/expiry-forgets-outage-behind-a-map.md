@@ -30,8 +30,12 @@ A wait that counts from its value's own time now follows that time when the date
 Commit `ddd5c85c` gave every wait from before an outage a birth, and passed the marked test. But on boards without a time service, a flicker of two seconds then expired the action that shuts a valve an hour later. So it was undone.
 No rule serves both cases. Until a date comes, every clock and file reads the same after a flicker as after three hours, and the date may never come.
 
-Nor can the outage be counted afterwards, once the date has come. By then the wait's result may have opened a valve, and have started the wait that shuts it. Counting the outage would expire the second action and leave the first done.
-The same goes for a timer that an old value starts in a `watchdog` or a `script`: it rings on the wrong date, when nothing shows how long the outage was. [The promises](../../docs/promises.md#what-a-body-cannot-know) state this limit.
+The same goes for a timer that an old value starts in a `watchdog` or a `script`. [The promises](../../docs/promises.md#what-a-body-cannot-know) state this limit, for actions that are carried out before the date comes.
+An independent reviewer (a model) tried holding such an action until then, but the valve stays open if no date comes.
+
+**Still open.** Once the date has come, the Body knows that an action which still waits is hours old, and carries it out all the same.
+We first took that for a limit too, since the wait's result may by then have opened a valve and started the wait that shuts it. That reviewer noted that this is a reason for a choice, and no proof: where nothing else has followed from the wait, counting the outage does no harm.
+`TestAWaitFromBeforeAnOutageAgesThroughItThoughItEndsBeforeTheDateIsSet` is marked to fail.
 
 **Tests.** `TestACopyAgesThroughAnOutageThatShowsOnlyLater`, `TestAValueWithALaterTurnAgesThroughAnOutageThatShowsOnlyLater`, `TestAValueAgesThroughAnOutageBehindAnyWait` and those of an overtaken and a delayed value in `runner/expiry_outage_test.go` failed before.
 `TestAValveIsShutAfterAFlickerOnBoardsWithoutATimeService` and `TestAValveThatAWaitOpenedOnTheWrongDateIsShutOnceTheDateIsSet` guard the two sides of that limit.

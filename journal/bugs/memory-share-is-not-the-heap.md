@@ -47,6 +47,8 @@ Such a call, or a present value, starts at once, but with only a small room: an 
 So the counts of all calls add up to no more than the bound, no two calls can drop each other, and a siren's present value still waits for no slow rule. Short expressions run on the Body's loop, one at a time, and a long call's count begins with the most that one of them can build.
 
 The cost is one wasted start for a large call. A worker is not asked twice, since it keeps its last answer. A large present value now waits its turn, and those behind it with it.
-The line in which a worker answers, of up to 32 MiB, is read before it can be counted. Only a tenant that may run commands has workers.
 
 `TestModulesThatCouldPassABodysMemoryTogetherTakeTurns` failed before, with four modules at once, and so did `TestWhatAModuleEmitsMustFitTheBodysMemory` and `TestALargePresentValueWaitsForItsTurn`.
+
+**Still open.** The line in which a worker answers, of up to 32 MiB, is read before it is counted, and a tenant that may run commands can have many workers.
+An independent reviewer (a model) had five write 20 MB each under a share of 32 MiB, and the host grew by 196 MiB. `TestTheUnfinishedLinesOfWorkersFitTheirBodysMemory` is marked to fail.

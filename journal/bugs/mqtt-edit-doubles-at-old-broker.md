@@ -16,6 +16,7 @@
 
 **Fix.** An upgraded host refuses that deploy until the version has risen. To subscribe first at version 5 would bring back the code for copies, and the duplicates.
 A host of the earlier release cannot know to refuse. If it takes the deploy while an upgraded one runs the input, the gap is only listed.
-No later release can mend that. Once the old host has deployed, the owner cannot be asked, and [the input must lose or double](../mqtt-no-overlaps.md#why-the-gap-is-a-limit), or else not obey the deploy. So the changelog says to deploy through an upgraded host.
+That is still open, and the changelog says to deploy through an upgraded host. We first took it for a limit, since the owner can no longer be asked.
+An independent reviewer (a model) noted that the input could keep its old topic and raise a trouble until the owner confirms, and that `3b4e5495` itself misses nothing at a broker of MQTT 5. No test shows it, since that needs a host of the earlier release.
 
 **Test.** `TestAnEditBetweenOverlappingTopicsIsRefusedUntilTheBodyCanAsk` failed before.

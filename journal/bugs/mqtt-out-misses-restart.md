@@ -33,6 +33,7 @@ Not waiting where the uptime is hidden would have left such a lamp without its O
 **Why the rest is a limit.** A broker tells a publisher at most that nobody subscribes just now. That answer is the same whether the device returns in a second or never. Whatever time an output waits, a device can return after it, and an output that waits for ever holds up every later value behind one that nobody reads.
 Nor does a subscriber show that the device has returned, since it may be a logger. So no publisher can ensure that the device gets the message. Only the broker can, by `retain` or the device's lasting session.
 How long to wait is then a choice. For a computed topic any wait held up a siren, three times over, and at another broker a second attempt can double what its rules have consumed. Those outputs list a possible loss at once.
+An independent reviewer (a model) tried a subscription of the output's own, and `retain` unasked. The first shows only that the broker has the message, and the second repeats a command at each later start of the device.
 
 **Cost.** One idle connection for each host and login. A constant topic that nobody reads holds up its own output for Mosquitto's first minute.
 

@@ -38,7 +38,9 @@ It looks when calls begin, and remembers an empty way until the next deploy.
 | Judge by all kept programs | Wrong after 21 deploys, and one old fork would turn every repeated failure into a timeout. |
 
 If a way is never empty after a deploy or a host's start, as behind a busy `delay`, a repeat of a failed call gets 504 with the failure's cause. A first try still gets 422.
-A 422 speaks of the deployed program. A later deploy that leads a copy from a side branch to the output can still answer the call, which no answer could foresee.
+
+**Still open.** A later deploy that leads a copy from a side branch to the output can still answer a call that got 422. We first took that for a limit, since no answer can foresee a deploy.
+An independent reviewer (a model) noted that a Body could store the 422 with the call's key, or give 504 while any copy waits. `TestARepeatedCallHasOneOutcomeThoughADeployLeadsItsCopyToTheOutput` is marked to fail.
 
 **Cost.** A repeat of a failed call reads the kept answers to their end, and asks the leader a few more times.
 

@@ -49,8 +49,12 @@ We first took that for a limit of any command. An independent tester (a model) n
 **Fix.** Before a trial begins, the command tells each host that answers the tag of one trial that is under way, and the host saves it. A later run that finds the tag of a silent host counts that host, and knows that the rollout was begun elsewhere.
 One tag is enough for that, so a rollout costs each host two small writes. To tell all hosts of every trial would cost the square of their number. The tag goes once its host is seen out of its trial. A host that is off by then keeps it, which can stop a later run until `--retry`.
 
-**What no command can do.** Suppose that no host which the second run reaches could take word from the first, since each was off or ran `3b4e5495`. Compare a history in which there was no first run, and the silent host is switched off.
+**What no command can do.** Suppose that no host which the second run reaches could take word from the first, since each was off. Compare a history in which there was no first run, and the silent host is switched off.
 The second run has the same folder and gets the same answers in both. It must finish in that history, or a display that is off would stop every upgrade, so it finishes in the first too.
+An independent reviewer (a model) tried asking the operator, who may know no more than the second run, and that holds.
+
+**Still open.** We first counted hosts of `3b4e5495` among those that can take no word. That reviewer noted that they remember an offer, and say how much of its binary they have, so a first run could leave a trace there.
+It leaves none, so the bug stands for the upgrade from that release. `TestAnUpgradeThatIsResumedElsewhereCountsItsOnlyTrialBesideHostsThatTakeNoWord` is marked to fail.
 
 `TestAnUpgradeThatIsResumedElsewhereCountsItsOnlyTrial` was marked to fail.
 

@@ -44,6 +44,7 @@ A confirmed run is now never doubted. A confirmation after the start needs versi
 **What no design can mend.** Take boards that are off twice, and run for a minute in between without a time service. A wait of a day begins in that minute. Afterwards the date comes, and is two days ahead.
 In one history the first outage took the two days, and in the other the second did. Every clock, file and message reads the same in both. The wait has a day to go in the first, and is overdue in the second.
 So a timer is early in one or late in the other, and Bodyline takes late. [The promises](../../docs/promises.md#what-a-body-cannot-know) state this limit, and `TestOnlyAnOutageAgesWhatCameBeforeIt` has the rule.
+An independent reviewer (a model) tried dividing the step by uptimes and by the times of files, and asking the owner. The first two read the same in both histories, and nobody may be there to ask.
 
 ## Expiry
 

@@ -29,3 +29,4 @@ An independent tester (a model) found the state in three more places. `TestAnEdi
 
 To store a reference in place of each secret was weighed. It would keep them out of the log too, but `secret set` would then rewrite the state, and with it any text that only happened to equal the old secret.
 So a secret that has been replaced is no longer hidden, if the worker brings it out of its state. The host no longer has it.
+That is still open, since a host could keep what it needs to know a former secret again. `TestAWorkersErrorShowsNoSecretThatHasBeenReplaced` is marked to fail.

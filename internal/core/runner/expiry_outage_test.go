@@ -9,6 +9,7 @@ import (
 	"github.com/hearthnet/bodyline/internal/core/record"
 	"github.com/hearthnet/bodyline/internal/core/view"
 	"github.com/hearthnet/bodyline/internal/core/wire"
+	"github.com/hearthnet/bodyline/internal/lab/known"
 	"github.com/hearthnet/bodyline/internal/lang/kinds/device/rig"
 )
 
@@ -136,6 +137,15 @@ func TestAnAnswerAgesThroughAnOutageThatShowsOnlyLater(t *testing.T) {
 		o.live(o.now + int64(time.Second))
 	})
 	if !slices.Equal(got, []int{3}) {
+		t.Errorf("the actions are %v hours old", got)
+	}
+}
+
+func TestAWaitFromBeforeAnOutageAgesThroughItThoughItEndsBeforeTheDateIsSet(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "the actions are [0] hours old") {
+		return
+	}
+	if got := ageThroughHiddenOutage(t, `delay "it" {; from = front; for = "8s";}; exec "act" {; command = ["true"]; from = it;}`); !slices.Equal(got, []int{3}) {
 		t.Errorf("the actions are %v hours old", got)
 	}
 }
