@@ -62,6 +62,9 @@ Before it was built, the rules on votes, the fetch and the view were searched wi
 The simulator searches every message to the holder, and its disk, for planted values, program text, names and a token's hash. It also requires that the holder's view is never two changes of holders behind its entries.
 That check is what catches the mutant without views. No story forks by it, since greetings carry views too, and a holder's marks betray most images. The fetch's mutant is caught by a script, since simulated members stand for election before it does harm.
 
+Two runs of `bodylab coop` with 100 homes, on a machine that was overloaded with other work, had no violation. The holder took 0.04 cores in the calm, and 1,005 and 964 KiB a home at its peak.
+When all servers died at once, the slowest value took 1.3 and 2.1 s. The two runs of a readable holder that were to go between them did not finish starting in 120 s, so there is no comparison.
+
 The first sweeps found these:
 
 - A lost disk has its vote again before its copy has come. If the leader died then, the readable holder led and refilled it. So a holder without any state must fetch, from a base that may not list it.
