@@ -37,10 +37,25 @@ Each fix has a test in `runner/one_test_finds_test.go` that failed before, excep
 | 1 of 10,000 | Paths swapped after an outage of 0.2 s | Its margin moved the last value before it to the very time of the first after it. |
 | 1 of 10,000 | Two values' paths were interleaved behind an ordinary `merge` | They had one time and the same number in their inputs, and so counted as one turn. They now get times of their own in front of any join whose paths meet. |
 | 2 of 10,000 | Paths swapped behind a join that needs no choice | It counted on the common source being stuck too, which a `filter` can prevent. |
+| 1 of 10,000 | The same, where no join in front let others pass | The first fix waited only for the stopped component's own sources. Such a join now waits for all. |
+| 1 of 10,000 | Paths swapped after a plan, behind timers that shared a late value's place | The count of what they had emitted there began again. |
 | About 1 of 200 | [A path falls behind a timer that did not wait](bugs/path-falls-behind-a-timer.md) | This is open. |
 
 Three things that the manual did not say are now in it. What a spaced `delay` emits has a source of its own. Nothing waits for the start value of a component that has never had a host. And any late value's time counts as no later than that of a backlog it meets, not only a clock's.
 About thirty other differences were mistakes of the judge's, most of them about times that an outage had moved.
+
+## Runs of 10,000 new seeds
+
+Each took about three minutes on 32 busy cores, and had about 9.4 million calls. Failures include the judge's own mistakes, and the last column is apart from them.
+
+| First seed | Commit | Failed | Showed the open bug |
+|---|---|---|---|
+| 100001 | `5a8724ac` | 33 | 54 |
+| 300001 | `d8cc5f93` | 10 | 59 |
+| 400001 | `78752a64` | 4 | 58 |
+| 500001 | `879166b5` | 3 | 45 |
+
+A run from 200001, between the first two, had at least 25 failures. One of the last three was the judge's, and is mended. [The other two](bugs/rare-swaps-in-the-one-test.md) are open.
 
 ## Broken runners
 
