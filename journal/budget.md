@@ -12,3 +12,69 @@ After [backlogs were handed over by number](backlogs.md), no recovery was late a
 We sampled each process every second, and profiled the five seconds after the wake. The calm takes about two of the four cores. After the wake all four were full for three to four seconds, and healthy values took 1 to 1.5 s.
 Leaders sent all 160 MB of backlog at once, since each of 1,500 readers has its own credit. That costs about three core-seconds, over half of them in the readers.
 The woken host also spent 0.5 s of its first second on the handshakes of 454 calls that had been given up while it slept. It now asks the kernel first whether the caller is still there.
+
+## The design
+
+Only reads from the disk count, for readers and for runners alike. The first kilobyte of each is free, so every output resumes at once. Bodies pay after each portion and take turns.
+The rate starts at 4 MiB a second. Every 100 ms it grows by half if a drain had to wait, or falls by a third if most waves queued for 60 ms.
+Whatever the rate, a feed has sent the square of the elapsed part of 3.5 s, since a return's first second belongs to elections and catching up. A drain that outlasts the five seconds keeps to the budget again.
+
+**Copies are not in the budget,** though that was the plan. They never wait for it, so they go first, and drains yield to them through the queue. With drains held back, copies at full speed left healthy values under 0.65 s, so we saw nothing to gain.
+
+## What was tried
+
+All runs are on four cores of a 32-vCPU Intel Xeon VM, whose other cores were from a fifth to nearly all busy. **Equal runs differ tenfold in what is unserved,** so single runs are only hints. Semicolons separate runs.
+*New* is the slowest new value, *any* is when the last output delivered anything, and *unserved* is for healthy Bodies in the 15 s after the wake. All but the rows *before* skip the dead handshakes, whose own gain was not measured.
+
+| 60 Bodies | Violations | New, s | Any, s | Unserved, % |
+|---|---|---|---|---|
+| Before; the second was profiled | 0; 0; 0 | 2.6; 3.3; 2.8 | 2.1; 2.5; 2.2 | 0.1; 13; 4.2 |
+| Drains without precedence | 0 | 2.4 | 1.8 | 6.8 |
+| A fixed 1 MB a second for each host | 560 | 25 | 25 | 0 |
+| A fixed 15 MB a second | 8 | 5.8 | 5.8 | 0 |
+| A budget that is cut at a queue of 150 ms, with no deadline | 0 | 2.1 | 1.4 | 0 |
+| Cut at 60 ms, with the deadline | 0; 0 | 3.8; 3.4 | 1.7; 1.1 | 8.9; 0.7 |
+| That, without classes, rests or a drain's windows | 0 | 3.6 | 1.9 | 0 |
+| *From here on, snapshots leave the backlog out.* Before | 0 | 2.6 | 2.4 | 1.6 |
+| The budget | 0 | 2.9 | 1.5 | 0 |
+| That, without classes, rests, a drain's windows or idle plans | 0 | 4.6 | 4.0 | 3.1 |
+| Before, in turns with the next row | 0; 0; 0 | 3.0; 3.2; 2.7 | 3.0; 3.0; 2.2 | 10; 8.8; 3.8 |
+| **The budget, without a drain's windows** | 0; 0; 0 | 3.8; 3.3; 3.4 | 2.2; 1.8; 2.2 | **2.6**; 0.4; 0.2 |
+NEWSEEDS
+
+So the target of 1% is met in most runs, but not in all, and new values come about half a second later. In the one slow run that we traced by Body, the delay was in the first second, on the host that led most of them, and so before most of the drain.
+
+At 72 Bodies the work of a return nearly fills the five seconds, and the two aims conflict. These runs are from before snapshots left the backlog out.
+
+| 72 Bodies | Violations | New, s | Any, s | Unserved, % |
+|---|---|---|---|---|
+| Before | 0; 0 | 4.3; 3.9 | 3.3; 2.9 | 23; 20 |
+| Cut at 150 ms, to three quarters of what was used | 0 | 4.8 | 2.1 | 0.1 |
+| Cut once for each queue, from 8 MiB a second, beside tests of ours | 11 | 6.1 | 2.2 | 15 |
+| That, lifted from 2.5 to 5 s after the return | 1 | 5.2 | 2.7 | 12 |
+| **Cut at 60 ms, with the deadline** | 0 | 4.3 | 1.7 | 14 |
+| The last two without classes, rests or a drain's windows | 2; 2 | 5.8; 5.6 | 5.3; 3.6 | 19; 17 |
+
+The first budget fell to its floor on waves that had queued before its last cut, and then left cores idle for two seconds. Its good figure may be luck, and we did not repeat it.
+Waves are also a weak signal. A host sees only a few in 100 ms, and none shows a queue in a reader's process.
+
+## Components that compute
+
+To measure those, we turned off the handing over by number, so that all 4.9 million values passed through runners.
+
+| 60 Bodies | Violations | New, s | Unserved, % |
+|---|---|---|---|
+| Before | 7 | 6.1 | 11 |
+| The budget | 9; 14 | 6.2; 9.7 | 11; 20 |
+| **The budget, without a drain's windows** | 4; 15 | 5.6; 9.0 | 0.9; 6.9 |
+
+The budget alone gained nothing, since the deadline sends such a backlog at once. [The wider windows and slices of a drain](returns.md) then let runners take it in large steps. Without them, credit follows the queue as it does for other work, so they are gone.
+An earlier single run had 20 violations without them and 7 with. New values [stay late](bugs/return-behind-a-backlog.md) either way.
+
+## What stays
+
+The scheduler's classes and rests, and idle plans, were meant to go too. But the budget does not cover a replica that replays its log, which is what they hold back, and the runs above were mostly later without them.
+A storm on 47 of 60 Bodies, with seed 1, agreed. Untouched Bodies left 0.9% unserved after the return, 2.1% without rests, and 2.7% without all three, in one run each. The wait of copies for a drain was not tried again.
+
+**Tests.** `TestABacklogKeepsToTheBudgetAsFarAsThePromiseAllows`, in the simulator, fails without the pacing, and without the deadline. `TestFaultsLoseNothingWhileBacklogsWaitForTheBudget` strikes while feeds wait.
+Both use a stand-in for the budget, which `TestDrainsShareWhatTheHostCanSpare` runs against a model of a queue.

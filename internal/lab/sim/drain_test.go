@@ -6,7 +6,6 @@ import (
 
 	"github.com/hearthnet/bodyline/internal/core/elastic"
 	"github.com/hearthnet/bodyline/internal/lab/history"
-	"github.com/hearthnet/bodyline/internal/lab/testkit"
 )
 
 // stint gives each drain so many bytes in every 20 ms, and counts the times that one has to wait.
@@ -24,6 +23,7 @@ func (w *world) stint(bytes int, waits *int) {
 }
 
 func TestABacklogKeepsToTheBudgetAsFarAsThePromiseAllows(t *testing.T) {
+	unlessShort(t)
 	returnToADarkDisplay(t, func(w *world, _ *machine, on heal, _ int64) {
 		w.wait(time.Minute) // for a checkpoint
 		w.stint(0, new(int))
@@ -42,7 +42,7 @@ func TestABacklogKeepsToTheBudgetAsFarAsThePromiseAllows(t *testing.T) {
 }
 
 func TestFaultsLoseNothingWhileBacklogsWaitForTheBudget(t *testing.T) {
-	testkit.Long(t)
+	unlessShort(t)
 	t.Parallel()
 	waits := 0
 	for seed := range uint64(6) {
