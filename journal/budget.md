@@ -40,9 +40,9 @@ All runs are on four cores of a 32-vCPU Intel Xeon VM, whose other cores were fr
 | That, without classes, rests, a drain's windows or idle plans | 0 | 4.6 | 4.0 | 3.1 |
 | Before, in turns with the next row | 0; 0; 0 | 3.0; 3.2; 2.7 | 3.0; 3.0; 2.2 | 10; 8.8; 3.8 |
 | **The budget, without a drain's windows** | 0; 0; 0 | 3.8; 3.3; 3.4 | 2.2; 1.8; 2.2 | **2.6**; 0.4; 0.2 |
-NEWSEEDS
+| That, with seeds 8101 to 8105 | 0 | 2.3–3.0 | 1.2–1.8 | 0; 0.02; 0; **1.04**; 0 |
 
-So the target of 1% is met in most runs, but not in all, and new values come about half a second later. In the one slow run that we traced by Body, the delay was in the first second, on the host that led most of them, and so before most of the drain.
+So the target of 1% was met in six runs of eight, and new values come about half a second later. In the one slow run that we traced by Body, the delay was in the first second, on the host that led most of them, and so before most of the drain.
 
 At 72 Bodies the work of a return nearly fills the five seconds, and the two aims conflict. These runs are from before snapshots left the backlog out.
 

@@ -144,7 +144,7 @@ The *storm* below is 110 Bodies in 11 processes on eight cores, with three proce
 | Change | Its own gain |
 |---|---|
 | A replica that no commit needs waits up to 6 s while a backlog drains, and then gets a snapshot of the little that is left. | Above. The price is that it stays behind for those seconds, so a second loss must wait for its copy. |
-| A drain's windows have at least 512 KiB, and allow a second more. Runners hear of that before their plan. | Above. |
+| A drain's windows have at least 512 KiB, and allow a second more. Runners hear of that before their plan. | Above. [A budget](budget.md#components-that-compute) has since replaced it. |
 | A snapshot starts with 1 MiB, follows its offer at once if that is all, and allows a second of queue. | In churn beside the old build, the median copy had 2 pages for 9, and took 1.0 s for 2.4. |
 | A crowded host's windows have at least 128 KiB, and a connection may hold what its reader took in 400 ms, not 100. | Beside a fleet with neither, senders refused 260,000 inputs for 794,000, and on another seed none for 29,000. Beside each other, the first alone refused 64,000 and the second 113,000. |
 | A runner counts its leader's crowd as its own, and then takes on at least 32 KiB a round. A return that no component waits for is planned after a second, which spares a second plan for its disk. | Measured only together: the median flow after a return took 1.2 s for 3.9, with 57 violations for 60. |

@@ -1,6 +1,6 @@
 # Effects that fall behind, and a store that seems to grow
 
-**Decision.** Neither is a leak or a stall, so the code is unchanged, and the manual gives both bounds.
+**Decision.** Neither is a leak or a stall, so the code is unchanged, and the manual states both.
 
 An independent tester (a model) recorded 30 runs under faults at `3b4e5495`, and left two leads. We repeated three of those runs with its recorder, at once on four cores, two of them shortened.
 
