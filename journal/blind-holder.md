@@ -27,7 +27,8 @@ These are percents of time down, from a model with made-up schedules. It charges
 | An append is taken only once the leader's view is synced. | Otherwise an image from before a swap is cleared by the dismissed holder and the unwitting blind one. |
 | The holder reads an outline of the view, with the whole view sealed inside. | One message then serves greetings, joins and knocks, and the home believes only what is inside. |
 | Messages, stream items, and the fields of greetings and views pass only if they are listed. | Whatever is added later stays at home by default. |
-| It is never the middle of a tunnel, and the home takes no time from it. | A go-between reads what it passes on. |
+| It is never the middle of a tunnel. | A go-between reads what it passes on. |
+| It keeps the steady time, but the home believes it only within 0.4 s of what a member at home has kept. | At first it had none. An independent tester (a model) then saw each election of a restarted holder set the time back by that margin, until histories were dated 1.56 s early. |
 | It does not count while the holders at home differ. | It has no state to compare, and with the leader it would go on saving what may be wrong. The owner must now choose, where a readable holder decided. |
 
 Each entry shows whether it may change the voters, since a keeper of [farewells](farewell.md) must know. The outline has the Body's pass for its relays, which a holder behind a router needs.

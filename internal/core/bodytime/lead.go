@@ -66,28 +66,46 @@ func (c *Clock) Prepared(v *view.View, elected time.Duration) bool {
 	return found || !slices.ContainsFunc(v.Members, absent) || c.member.Due(until)
 }
 
-// keptOffset returns the best earliest bound in reach. Each leader may be a little behind the one
-// before, so a bound from before the last plan's leader is the last resort, and is set back to allow
-// for that. Any bound also takes the setbacks that it has missed.
-func (c *Clock) keptOffset(view *view.View) (best time.Duration, setbacks uint64, found bool) {
-	var bestTeller uint64
-	consider := func(term, teller, taken uint64, offset time.Duration) {
-		due := max(taken, view.Clock.Setbacks)
-		if teller = min(teller, view.Plan.Term); teller < view.Plan.Term {
-			due++
-		}
-		offset -= time.Duration(due-taken) * timing.QuickTrip
-		if term != 0 && term == view.Clock.Term && (!found || teller > bestTeller || teller == bestTeller && offset > best) {
-			best, bestTeller, setbacks, found = offset, teller, due, true
-		}
+// bound is the earliest that the steady time can be, by one member.
+type bound struct {
+	offset time.Duration
+	// It is from the leader of the term teller, and has taken so many setbacks. fresh is how far it has just been set back for want of a later one.
+	teller, setbacks uint64
+	fresh            time.Duration
+}
+
+// boundOf returns that of a member, and whether it keeps the Body's steady time. Each leader may be a little behind the
+// one before, so a bound from before the last plan's leader is set back to allow for that. It also takes the setbacks that it has missed.
+func boundOf(v *view.View, term, teller, taken uint64, offset time.Duration) (b bound, keeps bool) {
+	b = bound{teller: min(teller, v.Plan.Term), setbacks: max(taken, v.Clock.Setbacks)}
+	if b.teller < v.Plan.Term {
+		b.setbacks, b.fresh = b.setbacks+1, timing.QuickTrip
 	}
-	consider(c.term, c.teller, c.setbacks, c.earliest)
+	b.offset = offset - time.Duration(b.setbacks-taken)*timing.QuickTrip
+	return b, term != 0 && term == v.Clock.Term
+}
+
+// keptOffset returns the best earliest bound in reach. A blind holder's is believed only as far as it spares the home's a new setback.
+func (c *Clock) keptOffset(v *view.View) (offset time.Duration, setbacks uint64, found bool) {
+	best, found := boundOf(v, c.term, c.teller, c.setbacks, c.earliest)
+	var blind *bound
 	for _, p := range c.peers.All {
-		if p.Present() {
-			consider(p.Greeting.TimeTerm, p.Greeting.Teller, p.Greeting.Setbacks, p.TimeOffset)
+		b, keeps := boundOf(v, p.Greeting.TimeTerm, p.Greeting.Teller, p.Greeting.Setbacks, p.TimeOffset)
+		switch {
+		case !keeps || !p.Present():
+		case p.Blind:
+			blind = &b
+		case !found || b.teller > best.teller || b.teller == best.teller && b.offset > best.offset:
+			best, found = b, true
 		}
 	}
-	return best, max(setbacks, view.Clock.Setbacks), found
+	if !found {
+		return 0, v.Clock.Setbacks, false
+	}
+	if blind != nil && blind.fresh == 0 && best.fresh != 0 && blind.offset > best.offset {
+		best.offset, best.setbacks = min(blind.offset, best.offset+best.fresh), best.setbacks-1
+	}
+	return best.offset, best.setbacks, true
 }
 
 // walls returns the readings of the calendars in reach that have been set, in order.

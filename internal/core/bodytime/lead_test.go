@@ -78,3 +78,30 @@ func TestAStartSoonAfterAGuessIsMarked(t *testing.T) {
 		}
 	}
 }
+
+// The leader has restarted, and the only other member at home has its time from the leader before the last.
+func TestABlindHoldersTimeSparesASetbackAndCanDoNoMore(t *testing.T) {
+	const home = time.Hour
+	for name, c := range map[string]struct{ blind, want time.Duration }{
+		"it agrees":        {home - time.Millisecond, home - time.Millisecond},
+		"it is far ahead":  {2 * home, home},
+		"it is far behind": {0, home - timing.QuickTrip},
+	} {
+		clock, v := newClock(), &view.View{Plan: view.Plan{Term: 3}, Clock: view.Clock{Term: 1}}
+		keeper := func(teller uint64, offset time.Duration) *peers.Peer {
+			p := &peers.Peer{Greeted: true, TimeOffset: offset}
+			p.Greeting.TimeTerm, p.Greeting.Teller = 1, teller
+			return p
+		}
+		blind := keeper(3, c.blind)
+		blind.Blind = true
+		clock.peers.All = []*peers.Peer{blind}
+		if _, _, found := clock.keptOffset(v); found {
+			t.Errorf("%s: the time was taken from the blind holder alone", name)
+		}
+		clock.peers.All = append(clock.peers.All, keeper(2, home))
+		if got, _, _ := clock.keptOffset(v); got != c.want {
+			t.Errorf("%s: the offset is %v, not %v", name, got, c.want)
+		}
+	}
+}

@@ -4,9 +4,9 @@ import "github.com/hearthnet/bodyline/internal/core/view"
 
 // These list what passes between the home and a blind holder, so that anything new stays at home until it is added here.
 
-// ItemForBlind reports whether a leader may put an item of this kind on a blind holder's stream. It can ask for nothing but to announce its restart.
+// ItemForBlind reports whether a leader may put an item of this kind on a blind holder's stream. It can ask only for the time, and to announce its restart.
 func ItemForBlind(kind uint64) bool {
-	return kind == DownHealth || kind == DownReply || kind == DownShelf
+	return kind == DownHealth || kind == DownReply || kind == DownShelf || kind == DownTime || kind == DownTimeAnswer
 }
 
 // ForBlind returns what a blind holder may know of a greeting: that which elections and roll calls go by, without names, reasons or times.
@@ -17,11 +17,12 @@ func (g *Greeting) ForBlind() Greeting {
 	return shown
 }
 
-// FromBlind returns what the home believes of a blind holder's greeting. That has no time, and no claim to lead.
+// FromBlind returns what the home believes of a blind holder's greeting. That has no calendar, and no claim to lead.
 func (g *Greeting) FromBlind(v *view.View) Greeting {
 	taken := g.aboutDisk()
 	taken.Blind, taken.Priority, taken.Abstains = g.Blind, Unwilling, g.End.Index != 0
 	taken.Disk, taken.Reach = g.Disk, g.Reach
+	taken.TimeTerm, taken.Time, taken.Teller, taken.Setbacks = g.TimeTerm, g.Time, g.Teller, g.Setbacks
 	taken.Awaits, taken.SilentKeeper = v.Unalias(g.Awaits), v.Unalias(g.SilentKeeper)
 	return taken
 }
