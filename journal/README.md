@@ -40,6 +40,7 @@ today's are in [performance](../docs/performance.md).
 | [Placement](placement.md) | Work is packed onto few hosts. |
 | [Catching up](catch-up.md) | A new holder votes before it has the state. |
 | [Backlogs by number](backlogs.md) | A plan hands an output its backlog, and a returned replica applies after the drain. |
+| [Segments](segments.md) | A holder that commits wait for gets the state first, and its backlog later. |
 | [A budget for drains](budget.md) | Backlogs are read at a rate that follows the host's queue, but in time for the five seconds. |
 | [Two leads from a soak](soak-leads.md) | An effect behind slow saves, and a store that cleans late, are neither stalls nor leaks. |
 | [Continued plans](continued-plans.md) | A plan that moves nothing leaves the runners at work, and slow calls and timers outlive any other. |

@@ -98,7 +98,7 @@ With 60 Bodies, five fleets ran at once, and the builds took turns. *Before* is 
 
 ## What is left
 
-A needed holder still receives the whole backlog before it acknowledges, so the time still grows with the absence. Sealed segments beside the log would end that, and [an elastic budget](budget.md) would spare the neighbours.
+A needed holder still receives the whole backlog before it acknowledges, so the time still grows with the absence. [Segments](segments.md) would end that, and [an elastic budget](budget.md) would spare the neighbours.
 Both came later. Longer sleeps, and several machines, have not been measured with this build.
 
 **Tests.** `TestForwardedValuesReadAlikeWhereverTheyLie` compares replicas with a model through checkpoints, copies, deploys and blobs. The simulator's story `dark-displays` puts large backlogs under faults.
