@@ -102,3 +102,11 @@ needed for 3.1.1. One loop over both of Paho's codecs reads only as fast as read
 `mqtt_out` with `retain = true` does: the broker itself repeats that message to every device that reconnects, so it must be harmless.
 Without `retain` a payload may be `TOGGLE`. HTTP `PUT` is idempotent on paper, but lamps take steps of brightness by `PUT`, and a server
 that always answers 500 to one value would hold up all the rest. So no HTTP method repeats by default.
+
+## How a connector watches its broker
+
+While the broker refuses connections, each host tries it four times a second, so that the input is back before the broker's queue fills.
+Only Mosquitto shows what it drops, and the input recognises Mosquitto by reading `$SYS/broker/version`. It sees a restart by the next `$SYS/broker/uptime`, which by default comes within 10 s.
+The output's host stays connected in order to notice a restart.
+A publish waits for the broker's answer for 10 s and one more for each 4 KiB. On Linux it gives up once the path has been cut for 10 s, unless the cut is beyond a proxy.
+When a publish of 128 KiB or more is late, a second client sends the broker twice as many bytes of requests that do nothing. If those arrive and the publish still does not, it gives up too.

@@ -60,3 +60,12 @@ It withdraws old topics only while its own name is the same. Otherwise a new blo
 
 Home Assistant itself has still not been tried, since no package of it could be had for the development machine. Reports in its tracker show that it wants `min` below `max`, and no `measurement` for an energy meter.
 Those are now heeded. The least `step`, and the other classes of meter, are from memory of its rules.
+
+## Discovery on Zigbee2MQTT's devices
+
+Announcements were generated from the 4,739 device definitions of `zigbee2mqtt` 2.14.4, by its own code, and the blocks for each device were checked. Each distinct block was also given a made-up message or command, and none failed. No real device was used.
+
+| Format | Devices that announce anything | Whose blocks pass `check` | Features with blocks | Left out |
+|---|---|---|---|---|
+| Zigbee2MQTT's | 4,706 | All | 38,247 | None |
+| Home Assistant's | 4,650 | All that have any | At most 34,862 | 1,765 firmware updates, 35 sirens, 8 infrared senders, 68 templates that compute, those that test a part (not counted), and keys such as `availability` and `min` |
