@@ -104,3 +104,25 @@ The cost is that the Body may pass a share by up to 1 MiB, for values on their w
 - Three later runs disagree more: 8.9 and 16.9 ms, 30.1 and 11.0, and 11.3 and 34.6.
 - The leader's memory peaked at 158 and 214 MiB in two runs, which include the filling at full speed. Which phase takes that much was not found out.
 - Two runs on a quiet 32-core VM, at `1a13f00b`, settled the question of live p99: keeping values adds 0.2 ms, and charts of all sensors double it. With idle cores to spare, that is no contest for the processor; the cause was not traced. The year of all sensors took 88 and 95 ms there at a holder, and 138 and 127 ms without a copy.
+
+## The figures in full
+
+These are two runs of `go run ./history -rounds 3` in `bench/`, with three hosts and the client on 32 and on 8 cores of a quiet VM. A hundred thermometers each send `{celsius, sensor}` once a minute for a year, with noise, rounded to hundredths.
+With the default `keep`, that leaves **39 MiB** of state: a month of values, and a year of hours and days. Of the readings that are too old to be kept as values, the benchmark sends only one in 20, unless you add `-thin 1`.
+
+| Chart, through the Go client | Points | Median of 11 at a holder, ms | At a member without a copy |
+|---|---|---|---|
+| One sensor: 30 days by 30 minutes | 1,440 | 10; 14 | 17; 21 |
+| One sensor: a year by the day | 366 | 7; 10 | 14; 15 |
+| One sensor: a year by the hour | 8,760 | 30; 29 | 36; 43 |
+| All sensors: an hour's values | 6,000 | 16; 24 | 28; 34 |
+| All sensors: a day by 15 minutes | 9,600 | 28; 32 | 38; 37 |
+| All sensors: a week by the hour | 16,800 | 34; 35 | 44; 48 |
+| All sensors: a week by 30 minutes | 33,600 | 97; 88 | 90; 98 |
+| All sensors: a year by the day | 36,600 | 60; 61 | 76; 84 |
+| All sensors: 30 days by 90 minutes | 48,000 | **178; 182** | **212; 219** |
+
+The last misses the aim of 100 ms. A step that is not a whole number of hours reads every number that it covers, which for that month is 4.3 million. A query uses one core. The figures for all sensors were taken with four, so expect those to take longer.
+
+At 1,000 live values a second, their p99 was 2.5 and 2.6 ms when they were not kept, and 2.9 and 3.0 ms when they were. Nearly two charts a second, asked for by another process, do move it: to 3.1 and 3.7 ms for one sensor, and to **4.7 and 5.2 ms** for all sensors.
+Keeping the values added about 11% to the hosts' CPU. A reading adds about 160 bytes of state changes to the log (`BenchmarkReading` in `internal/lang/kinds/history`).

@@ -77,3 +77,17 @@ Tracing nothing in a flood would be simpler, but a sensor that reads each second
 
 In the long runs `636e2ff0` wrote 276, 274 and 275 bytes, in 27.7, 29.2 and 25.5 µs. In a profile of 31,000 samples there, the tracer had 0.13%, and its caller `took` another 0.31%.
 So the start no longer shows in latency, but a run of 4 s still has a fifth more bytes. The likely reason is that its first checkpoint stores the chains; that was not confirmed.
+
+## The cost in short
+
+Only traced values cost much, since they are written to the log with their notes. These figures compare builds with and without traces, which ran at the same time on the same cores of a busy machine.
+Single pairs differed by up to 8% in CPU.
+
+| Load | CPU | Bytes written |
+|---|---|---|
+| `bodylab bench` at 5 inputs a second | No measurable cost | Two to four times as many |
+| At 100, where nearly everything is traced | A tenth more | 2.4 times as many |
+| At a steady 5,000 | 1% more | 2% more |
+| `bench/devices` at 1,000 and 5,000 messages a second | No measurable cost | No measurable cost |
+
+A flood is traced until it proves to be more than a burst. For the 200 components of `bodylab bench`, that writes about 0.8 MB once, over three holders.
