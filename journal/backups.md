@@ -64,3 +64,10 @@ Without the flag, users are suspended as they are when their issuer is removed, 
 ## Not done
 
 The simulator does not take scheduled backups; the choice of the taker has a table test, and the rest is tested on real hosts. No server but SeaweedFS was tried, nor a bucket over TLS, nor the limit of 10 minutes without a byte.
+
+## How a backup is taken and checked
+
+The schedule and each result are in the Body's history. A backup is due when the last good one is `--every` old, and stays due until another is on record.
+One holder takes it: the one that took the last, or else the first that is up.
+A backup counts once the host has read it back from the place, decrypted it and checked it whole. For that it also encrypts to a key of its own, which it forgets afterwards.
+`recover` reads a backup twice, first to check it.

@@ -193,3 +193,8 @@ clone a reboot, and forked a Body. A boot id that is not on procfs now counts as
 | **The manifest of a clean stop names its own inode and birth time** | Chosen. The next start replaces that file, so no older copy fits. It also catches a restore that skips the unchanged anchor, as `rsync` does. |
 
 After a crash, a matching marker decides. A power cut followed by `chown` still needs the other holders or a `vouch`.
+
+## Two details of a start
+
+If a rebooted holder comes to count while another holder is silent, that costs one election.
+A large value is checked against its hash whenever it is read.

@@ -337,3 +337,23 @@ not, against 10. At first it was always 50, for a minute after any busy spell, w
 No silence is waited out for more than 2 s. A host does not count its own pauses against its peers.
 A lost peer is dialled again at once, then at pauses that grow to 1 s, and after about a
 minute to 4 s. For 5 minutes, a dial that gets no answer opens a further socket every 400 ms. A host that starts dials everyone at once, and keeps to 1 s for each peer until it has met it.
+
+## The waits in full
+
+| A host that | Is given up |
+|---|---|
+| Exits or is killed | At once |
+| Falls silent while work flows | After 65 ms, if another member agrees. That falls to 35 ms under dense work, once the host and its link have been punctual for 6 s. |
+| Falls silent while idle | Within 1.1 s, or 135 ms after it is next needed |
+
+These conditions lengthen the wait:
+
+| Condition | Added time |
+|---|---|
+| Bad Wi-Fi, or a link under 3 s old | 560 ms |
+| A long path | One or two round trips |
+| UDP blocked, or over 16 peers | 200 ms each |
+| No third member to ask, or one broken link | As long again, and at least 250 ms |
+| A host that is short of CPU | Six times its longest recent stall |
+
+The wait is never longer than 2 s.

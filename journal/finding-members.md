@@ -33,3 +33,11 @@ One that sleeps while all that it knew are replaced is stranded: it has nobody t
 records an address for it would need a majority, which may depend on this very member. Giving it a newcomer's address would
 need a knock in the other direction. But newcomers already ask for it by mDNS, so it has only to listen for a while. That failed
 when tried, because a host knocked only at members with a recorded address. It now also knocks at one that mDNS has found.
+
+## Which addresses are believed
+
+A name that ends in `.local`, of a member or a device, is looked up in `/etc/hosts`, then by mDNS, and after 0.4 s also in the DNS. If the DNS gives the same address for a made-up name, a public one is not believed, and a private one only once mDNS has failed.
+An mDNS answer must come from a neighbour, and give an address that is private or on that neighbour's network.
+While a host has only a link-local address, the Body keeps its earlier addresses on record.
+
+A newcomer proves its membership to a member that slept through its join, however many joins came between. A host that only dials out, and reaches no leader, can find a newcomer that has taken over an old member's address.

@@ -59,3 +59,37 @@ So 12,000 homes take 3 of 16 cores if every phone is out, and nearly 9 if every 
 No run had the target's round trip of 20 ms, since the machine's kernel could not add delay.
 
 A line's handshake costs the relay 0.7 ms. Hosts draw their whole pause at random, up to 4 s, and the lobby bounds the handshakes under way. With 13,500 lines waiting for one core, they were in after 9.4 s, and 9.3 s of CPU.
+
+## When a relay is dialled
+
+Direct addresses get a head start of 200 ms. While a connection is relayed they are tried again, by hosts every 1 to 4 s and by clients every 5 s, and one that answers takes over.
+If the direct link keeps dropping, hosts stay on the relay for up to a minute, unless they also share a Body that names no relay.
+If a relay says that a member is not connected, hosts that have met it ask again only after 15 to 30 s, since it calls them when it is back.
+A relayed connection has no datagrams, which is why its silence takes seconds to notice.
+
+## The figures in full
+
+These are from three cores of a busy 32-vCPU VM, with no added delay. On the internet, add the round trips: a relayed connection takes two more to set up than a direct one.
+
+Real hosts behind masquerading routers, in network namespaces (`go test ./e2e/relay -run RelayFigures -v -relay-figures 20`):
+
+| Figure | Result |
+|---|---|
+| What the relay adds to a save, as the median of 1,000 | 0.01 to 0.6 ms in three runs |
+| Sending 16 MiB | 3.8 s, which is the default `--rate`; 0.3 s directly |
+| One of two relays falls silent, until a phone's values flow again | 2.1 s; with a loss every 9 s, a median of 3.9 s and at worst 4.0 s of 20 |
+| A save within the home meanwhile | A median of 2.9 ms, and at worst 108 ms of 754 |
+| The relay's writes a second, for a home of three hosts whose phone is out | 8; 29 if the phone sends 5 values a second |
+
+One sixteenth of 12,000 homes, on one core. Stand-ins for the hosts keep four lines and three calls for each home, and write at those rates
+(`go test ./internal/host/relay/server -run none -bench Homes -relay "taskset -c 0 bodyline"`, and `-exchanges 3` for the first row):
+
+| 750 homes | Result |
+|---|---|
+| CPU, with every phone out | 0.2 of the core |
+| CPU, with every phone out and sending | 0.55 of the core |
+| Memory, without the kernel's buffers | 160 KiB a home |
+| One call, with `--rate 1GiB` | 740 MiB a second |
+| The relay restarts, until every line and call is back | 5.4 s, and 3.5 s of CPU |
+
+Six times as many homes, with three lines each, were all back on that core in 9.4 s (`-bench Return -homes 4500`).

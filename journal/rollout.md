@@ -72,3 +72,13 @@ The churn does not spare a Body's second holder, so some refusals are due; the r
 - A sleeper is upgraded only while the command runs. Fetching from a peer would need a binary of its platform there, and a way for hosts to take turns without the command.
 - Holders [take turns through the log](bugs/two-upgrades-take-a-majority.md), except for a remote holder, which writes nothing there.
 - The command asks every unfinished host in each round, and a round waits for its slowest delivery. It has not been run on more than 60 hosts.
+
+## Restarts, and how upgrades are tested
+
+Each host decides for itself when to restart, for all its Bodies, including those that the command does not know.
+A holder first announces its restart in the Body's log, so two commands at once cannot take a majority. That includes a remote holder.
+
+[A test](../internal/lab/rehearsal) builds a made-up next release, which adds a record, a field and a peer protocol. It rolls five real hosts forward, back and forward again under load, with kills,
+a sleeper, and a cut as the version rises. [Performance](../docs/performance.md#upgrades) has the pause that values see.
+
+Other tests run the command on real hosts under traffic: through a relay, with a kill, a sleeper, and binaries that crash, hang or are wrongly signed. The order of the waves is checked over 1,000 simulated Bodies.

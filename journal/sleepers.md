@@ -50,3 +50,8 @@ Four fifths of what is left to a server and a Pi is the wait after a power cut o
 **That any member which stays on is the better lone holder.** A laptop then gave its only seat to a display without `storage`, which could never be flagged, since a lone holder always leads. An independent tester (a model) found it. A sole seat now follows `storage` first.
 
 **That two members which only dial out cannot answer each other's roll calls.** They can, through any third. The model without that had a home with one server down 94% of the time.
+
+## What the manual's figures assume
+
+The figures come from `bodylab year`, which plays made-up households with the product's own choice of holders: the mean of four schedules of 50 years, without the time that the power is off.
+Each host reboots monthly, is unplugged twice a year and dies once in a decade. There are four power cuts a year and three weeks of holiday, and nobody vouches. The uplink fails monthly for about an hour, and returns three minutes after the power. A fetch from the remote holder takes 3 s. No schedule was measured in a real home.

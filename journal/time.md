@@ -120,3 +120,11 @@ had kept it. The first guess was a race between an election and the greetings th
 A new Body has no time to keep, and its first leader logged the same words as one that had lost it. It no longer does, and the
 simulator counts guesses. The logs of the first run are gone, so that they held only foundings is an inference. In each of the three
 runs with a member cut off, the only holder had restarted behind a partition. Waiting for that member would stop a Body that has its majority.
+
+## How a cold start is recognised
+
+If every member in reach has restarted, and no other answers within a second of the election, or 2.6 s of the start if that is later, the Body takes the time that most calendars agree on, or else the earliest that is not before its last record.
+
+A Linux host that runs `systemd-timesyncd`, has `fake-hwclock`, or is a board checks whether a time service has set its calendar yet. Under a system call filter, it first has a child process try `adjtimex`.
+If that child is killed, as on Android, a board counts as still waiting, so that its timers are late rather than early.
+A restart of all hosts counts as 0.6 s shorter than the calendars say, since they may have gained that much on the Body's time unnoticed.
